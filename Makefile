@@ -1,0 +1,53 @@
+GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT := bin/golangci-lint-$(GOLANGCI_LINT_VERSION)
+
+# Arguments of `make bench`; docs/benchmark.md describes them. An empty value keeps the layout's default.
+LAYOUT ?= dense
+RATE ?= 50000
+DURATION ?= 120s
+WARMUP ?=
+METERS ?=
+RANGES ?=
+SEED ?=
+SET ?=
+PROFILE ?=
+DATA_DIR ?=
+BENCH_FLAGS ?=
+
+.PHONY: build test test-race lint check demo bench clean
+
+build:
+	CGO_ENABLED=0 go build -o bin/tierkv ./cmd/tierkv
+
+test:
+	go test -timeout 30m ./...
+
+# The tests under test/ run the nodes as separate processes, which the race detector does not instrument.
+test-race:
+	go test -race -timeout 45m $$(go list ./... | grep -v '/tierkv/test$$')
+
+lint: $(GOLANGCI_LINT)
+	go mod tidy -diff
+	$(GOLANGCI_LINT) run
+
+check: lint test test-race
+
+demo: build
+	bin/tierkv demo
+
+bench: build
+	@bin/tierkv bench layout $(LAYOUT) --rate $(RATE) --duration $(DURATION) \
+		$(if $(WARMUP),--warmup $(WARMUP)) \
+		$(if $(METERS),--meters $(METERS)) \
+		$(if $(RANGES),--ranges $(RANGES)) \
+		$(if $(SEED),--seed $(SEED)) \
+		$(if $(PROFILE),--cpu-profile $(PROFILE)) \
+		$(if $(DATA_DIR),--data-dir $(DATA_DIR)) \
+		$(addprefix --set ,$(SET)) $(BENCH_FLAGS)
+
+clean:
+	rm -rf bin
+
+$(GOLANGCI_LINT):
+	GOBIN=$(CURDIR)/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+	mv bin/golangci-lint $@
