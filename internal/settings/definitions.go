@@ -1,0 +1,54 @@
+package settings
+
+import "time"
+
+// definition is one row of the table that drives parsing, help and the
+// reference in docs/settings.md.
+type definition struct {
+	name        string
+	field       field
+	description string
+}
+
+var definitions = []definition{
+	{"replicas", newChoiceField(func(s *Settings) *int { return &s.Replicas }, 1, 3, 5),
+		"Voting replicas per range: 3 or 5. 1 tolerates no failure and is for development only."},
+	{"disk_limit", newOptionalSizeField(func(s *Settings) *int64 { return &s.DiskLimit }, MinDiskLimit),
+		"Bytes that a node may allocate in its data directory, at least 256MiB. 0 derives the limit from the disk size."},
+	{"block_cache_size", newSizeField(func(s *Settings) *int64 { return &s.BlockCacheSize }, 0),
+		"Size of each node's on-disk cache of cold blocks."},
+	{"hot_retention", newDurationField(func(s *Settings) *time.Duration { return &s.HotRetention }, 0),
+		"Age at which uploaded data leaves local disks. Disk pressure evicts it earlier."},
+	{"upload_size", newSizeField(func(s *Settings) *int64 { return &s.UploadSize }, 1<<10),
+		"Bytes not yet uploaded at which a range starts an upload."},
+	{"upload_age", newDurationField(func(s *Settings) *time.Duration { return &s.UploadAge }, 100*time.Millisecond),
+		"Age of its oldest data not yet uploaded at which a range starts an upload."},
+	{"gc_interval", newDurationField(func(s *Settings) *time.Duration { return &s.GCInterval }, time.Second),
+		"Time between automatic object garbage collection cycles."},
+	{"gc_grace", newDurationField(func(s *Settings) *time.Duration { return &s.GCGrace }, 0),
+		"Time between finding an unreferenced object and deleting it."},
+	{"gc_paused", newBoolField(func(s *Settings) *bool { return &s.GCPaused }),
+		"Stops the deletion of objects."},
+	{"snapshot_rate", newSizeField(func(s *Settings) *int64 { return &s.SnapshotRate }, 64<<10),
+		"Bytes per second that a node may send as snapshots."},
+	{"repair_delay", newDurationField(func(s *Settings) *time.Duration { return &s.RepairDelay }, time.Second),
+		"Time that a node must be down before its replicas are rebuilt on other nodes."},
+	{"zone_repair_delay", newDurationField(func(s *Settings) *time.Duration { return &s.ZoneRepairDelay }, time.Second),
+		"Replaces repair_delay, if longer, while most nodes of a zone with several nodes are down together."},
+	{"auto_balance", newBoolField(func(s *Settings) *bool { return &s.AutoBalance }),
+		"Moves replicas and leaders to even out counts, load and disk use. Repair and drain run regardless."},
+	{"auto_split", newBoolField(func(s *Settings) *bool { return &s.AutoSplit }),
+		"Splits ranges by load and size."},
+	{"split_size", newSizeField(func(s *Settings) *int64 { return &s.SplitSize }, 64<<10),
+		"Hot bytes above which a range splits."},
+	{"split_cold_size", newSizeField(func(s *Settings) *int64 { return &s.SplitColdSize }, 64<<10),
+		"Cold bytes above which a range splits."},
+	{"split_load", newCountField(func(s *Settings) *int { return &s.SplitLoad }, 10),
+		"Requests per second above which a range splits."},
+	{"split_delay", newDurationField(func(s *Settings) *time.Duration { return &s.SplitDelay }, 100*time.Millisecond),
+		"Time that a range must stay above split_load before it splits."},
+	{"auto_merge", newBoolField(func(s *Settings) *bool { return &s.AutoMerge }),
+		"Merges adjacent ranges that together are under half of every split threshold."},
+	{"merge_delay", newDurationField(func(s *Settings) *time.Duration { return &s.MergeDelay }, 100*time.Millisecond),
+		"Time that two ranges must qualify for a merge before they merge."},
+}

@@ -1,0 +1,155 @@
+// Package settings defines the cluster-wide settings, their defaults, and
+// their conversion to and from text. The system range replicates one Settings
+// value and every node caches it.
+package settings
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// ErrInvalid marks an unknown setting name or an unacceptable value.
+var ErrInvalid = errors.New("invalid setting")
+
+// MinDiskLimit is the smallest disk limit, in bytes, that an operator may set.
+const MinDiskLimit = 256 << 20
+
+// Settings holds every cluster-wide setting. Sizes are bytes and rates are per
+// second. The definitions table documents each field.
+type Settings struct {
+	Replicas       int           `cbor:"1,keyasint"`
+	DiskLimit      int64         `cbor:"2,keyasint"`
+	BlockCacheSize int64         `cbor:"3,keyasint"`
+	HotRetention   time.Duration `cbor:"4,keyasint"`
+	UploadSize     int64         `cbor:"5,keyasint"`
+	UploadAge      time.Duration `cbor:"6,keyasint"`
+	GCInterval     time.Duration `cbor:"7,keyasint"`
+	GCGrace        time.Duration `cbor:"8,keyasint"`
+	GCPaused       bool          `cbor:"9,keyasint"`
+	SnapshotRate   int64         `cbor:"10,keyasint"`
+	RepairDelay    time.Duration `cbor:"11,keyasint"`
+
+	ZoneRepairDelay time.Duration `cbor:"12,keyasint"`
+	AutoBalance     bool          `cbor:"13,keyasint"`
+	AutoSplit       bool          `cbor:"14,keyasint"`
+	SplitSize       int64         `cbor:"15,keyasint"`
+	SplitColdSize   int64         `cbor:"16,keyasint"`
+	SplitLoad       int           `cbor:"17,keyasint"`
+	SplitDelay      time.Duration `cbor:"18,keyasint"`
+	AutoMerge       bool          `cbor:"19,keyasint"`
+	MergeDelay      time.Duration `cbor:"20,keyasint"`
+}
+
+// GetDefaults returns the settings of a new cluster.
+func GetDefaults() Settings {
+	return Settings{
+		Replicas:        3,
+		BlockCacheSize:  128 << 20,
+		HotRetention:    24 * time.Hour,
+		UploadSize:      32 << 20,
+		UploadAge:       time.Hour,
+		GCInterval:      time.Hour,
+		GCGrace:         10 * time.Minute,
+		SnapshotRate:    64 << 20,
+		RepairDelay:     5 * time.Minute,
+		ZoneRepairDelay: 30 * time.Minute,
+		AutoBalance:     true,
+		AutoSplit:       true,
+		SplitSize:       512 << 20,
+		SplitColdSize:   128 << 30,
+		SplitLoad:       2500,
+		SplitDelay:      10 * time.Second,
+		AutoMerge:       true,
+		MergeDelay:      10 * time.Minute,
+	}
+}
+
+// Assignment gives one setting a value in text form.
+type Assignment struct {
+	Name  string `cbor:"1,keyasint" json:"name"`
+	Value string `cbor:"2,keyasint" json:"value"`
+}
+
+// ParseAssignments parses and validates NAME=VALUE arguments.
+func ParseAssignments(arguments []string) ([]Assignment, error) {
+	assignments := make([]Assignment, 0, len(arguments))
+	for _, argument := range arguments {
+		name, value, hasValue := strings.Cut(argument, "=")
+		if !hasValue {
+			return nil, fmt.Errorf("%w: %q is not of the form NAME=VALUE", ErrInvalid, argument)
+		}
+		assignments = append(assignments, Assignment{Name: strings.TrimSpace(name), Value: value})
+	}
+	if _, err := GetDefaults().ApplyAssignments(assignments); err != nil {
+		return nil, err
+	}
+	return assignments, nil
+}
+
+// ApplyAssignments returns a copy of s with all assignments applied in order.
+func (s Settings) ApplyAssignments(assignments []Assignment) (Settings, error) {
+	for _, assignment := range assignments {
+		if err := s.Set(assignment.Name, assignment.Value); err != nil {
+			return Settings{}, err
+		}
+	}
+	return s, nil
+}
+
+// Set parses text and stores it in the named setting. An error wraps
+// ErrInvalid and leaves s unchanged.
+func (s *Settings) Set(name, text string) error {
+	definition, err := findDefinition(name)
+	if err != nil {
+		return err
+	}
+	if err := definition.field.parse(s, strings.TrimSpace(text)); err != nil {
+		return fmt.Errorf("%w: %s=%q: %w", ErrInvalid, name, text, err)
+	}
+	return nil
+}
+
+// Get returns the named setting in the text form that Set accepts.
+func (s Settings) Get(name string) (string, error) {
+	definition, err := findDefinition(name)
+	if err != nil {
+		return "", err
+	}
+	return definition.field.format(&s), nil
+}
+
+// Entry describes one setting and its value.
+type Entry struct {
+	Name        string `json:"name"`
+	Value       string `json:"value"`
+	Default     string `json:"default"`
+	Description string `json:"description"`
+}
+
+// ListEntries returns every setting in documentation order.
+func (s Settings) ListEntries() []Entry {
+	defaults := GetDefaults()
+	entries := make([]Entry, len(definitions))
+	for i, definition := range definitions {
+		entries[i] = Entry{
+			Name:        definition.name,
+			Value:       definition.field.format(&s),
+			Default:     definition.field.format(&defaults),
+			Description: definition.description,
+		}
+	}
+	return entries
+}
+
+func findDefinition(name string) (definition, error) {
+	names := make([]string, len(definitions))
+	for i, candidate := range definitions {
+		if candidate.name == name {
+			return candidate, nil
+		}
+		names[i] = candidate.name
+	}
+	return definition{}, fmt.Errorf("%w: unknown name %q; the settings are %s", ErrInvalid, name, strings.Join(names, ", "))
+}
