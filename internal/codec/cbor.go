@@ -1,0 +1,58 @@
+// Package codec holds the encoding primitives that stored and wire formats share.
+package codec
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// ErrCorrupt marks bytes that fail a checksum or do not parse.
+var ErrCorrupt = errors.New("corrupt data")
+
+// maxElementCount bounds decoded arrays and maps; the directory of a 100,000-range cluster is the largest.
+const maxElementCount = 1 << 22
+
+var (
+	// Strings are encoded as bytes because keys need not be UTF-8.
+	encoder = requireMode(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, String: cbor.StringToByteString, Time: cbor.TimeRFC3339Nano}.EncMode())
+	decoder = requireMode(cbor.DecOptions{
+		ByteStringToString: cbor.ByteStringToStringAllowed, FieldNameByteString: cbor.FieldNameByteStringAllowed, ByteStringToTime: cbor.ByteStringToTimeAllowed,
+		MaxArrayElements: maxElementCount, MaxMapPairs: maxElementCount,
+	}.DecMode())
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+func requireMode[T any](mode T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return mode
+}
+
+// Marshal encodes value as deterministic CBOR. It panics on a type that CBOR cannot represent.
+func Marshal(value any) []byte {
+	data, err := encoder.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return data
+}
+
+// Unmarshal decodes CBOR into the pointer value, which does not alias data afterwards.
+func Unmarshal(data []byte, value any) error {
+	if err := decoder.Unmarshal(data, value); err != nil {
+		return fmt.Errorf("%w: decode %T: %w", ErrCorrupt, value, err)
+	}
+	return nil
+}
+
+// ComputeChecksum returns the CRC-32C of data.
+func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// ExtendChecksum returns the CRC-32C of the bytes that gave checksum, followed by data.
+func ExtendChecksum(checksum uint32, data []byte) uint32 {
+	return crc32.Update(checksum, castagnoli, data)
+}

@@ -1,0 +1,97 @@
+package codec
+
+import (
+	"encoding/binary"
+	"fmt"
+)
+
+var errTruncated = fmt.Errorf("%w: truncated or malformed field", ErrCorrupt)
+
+// Reader decodes hand-encoded fields. After the first failure every read returns zero, so callers check GetError once.
+type Reader struct {
+	data      []byte
+	hasFailed bool
+}
+
+// NewReader returns a Reader over data. Slices that it returns alias data.
+func NewReader(data []byte) Reader { return Reader{data: data} }
+
+// GetError returns an error that wraps ErrCorrupt if any read failed.
+func (r *Reader) GetError() error {
+	if r.hasFailed {
+		return errTruncated
+	}
+	return nil
+}
+
+// GetRemaining returns the unread bytes, which are none after a failure.
+func (r *Reader) GetRemaining() []byte { return r.data }
+
+// HasMore reports whether unread bytes remain.
+func (r *Reader) HasMore() bool { return len(r.data) > 0 }
+
+// MarkCorrupt fails the Reader, for a field whose value is out of range.
+func (r *Reader) MarkCorrupt() { r.data, r.hasFailed = nil, true }
+
+// ReadUint8 reads one byte.
+func (r *Reader) ReadUint8() uint8 {
+	if len(r.data) == 0 {
+		r.MarkCorrupt()
+		return 0
+	}
+	value := r.data[0]
+	r.data = r.data[1:]
+	return value
+}
+
+// ReadUint32 reads a little-endian integer.
+func (r *Reader) ReadUint32() uint32 {
+	if data := r.ReadFixed(4); data != nil {
+		return binary.LittleEndian.Uint32(data)
+	}
+	return 0
+}
+
+// ReadUint64 reads a little-endian integer.
+func (r *Reader) ReadUint64() uint64 {
+	if data := r.ReadFixed(8); data != nil {
+		return binary.LittleEndian.Uint64(data)
+	}
+	return 0
+}
+
+// ReadUvarint reads what binary.AppendUvarint wrote.
+func (r *Reader) ReadUvarint() uint64 {
+	value, length := binary.Uvarint(r.data)
+	if length <= 0 {
+		r.MarkCorrupt()
+		return 0
+	}
+	r.data = r.data[length:]
+	return value
+}
+
+// ReadVarint reads what binary.AppendVarint wrote.
+func (r *Reader) ReadVarint() int64 {
+	value := r.ReadUvarint()
+	return int64(value>>1) ^ -int64(value&1)
+}
+
+// ReadFixed reads length bytes.
+func (r *Reader) ReadFixed(length uint64) []byte {
+	if length > uint64(len(r.data)) {
+		r.MarkCorrupt()
+		return nil
+	}
+	value := r.data[:length:length]
+	r.data = r.data[length:]
+	return value
+}
+
+// ReadBytes reads what AppendBytes wrote.
+func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadUvarint()) }
+
+// AppendBytes appends the length of value and then value.
+func AppendBytes[T ~string | ~[]byte](buffer []byte, value T) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
+}

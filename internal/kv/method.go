@@ -1,0 +1,25 @@
+package kv
+
+import "github.com/curlew-grid/tierkv/internal/keyspace"
+
+// Method names a control operation and fixes its request and response types, which travel as CBOR.
+// A router retries methods, so each must be idempotent or fenced by a version in its request.
+type Method[Request, Response any] struct{ Name string }
+
+// Empty is the request or response of a method that needs none.
+type Empty struct{}
+
+// GetRoutes is the node method that returns the node's cached routes and node addresses.
+var GetRoutes = Method[GetRoutesRequest, GetRoutesResponse]{Name: "node.get_routes"}
+
+// GetRoutesRequest selects the routes that overlap Span. An empty span selects none.
+type GetRoutesRequest struct {
+	Span keyspace.Span `cbor:"1,keyasint"`
+}
+
+// GetRoutesResponse holds routes in key order, possibly with gaps.
+type GetRoutesResponse struct {
+	ClusterID keyspace.ClusterID         `cbor:"1,keyasint"`
+	Routes    []Route                    `cbor:"2,keyasint"`
+	Addresses map[keyspace.NodeID]string `cbor:"3,keyasint"`
+}

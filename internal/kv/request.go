@@ -1,0 +1,123 @@
+// Package kv defines the requests and responses that clients and nodes exchange.
+package kv
+
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+// Size limits of user data.
+const (
+	MaxKeySize   = 4096
+	MaxValueSize = 4 << 20
+)
+
+// OperationID identifies one write across all its attempts.
+type OperationID struct {
+	Client   uint64 // random
+	Sequence uint64
+}
+
+// Stamp is server time in Unix milliseconds. A write keeps one Stamp across all attempts with one OperationID.
+type Stamp int64
+
+// NewStamp converts a time to a Stamp.
+func NewStamp(t time.Time) Stamp { return Stamp(t.UnixMilli()) }
+
+// Kind selects what a Request does.
+type Kind uint8
+
+// A range method runs on the leader of the range that owns Request.Key; a node method runs on the node that receives it.
+const (
+	KindGet Kind = iota + 1
+	KindPut
+	KindDelete
+	KindScan
+	KindRangeMethod
+	KindNodeMethod
+)
+
+// IsWrite reports whether the kind is deduplicated by OperationID.
+func (k Kind) IsWrite() bool { return k == KindPut || k == KindDelete }
+
+// Condition restricts a put or delete. If it does not hold, the status is StatusConditionFailed.
+type Condition uint8
+
+// ConditionEquals compares the current value with Request.Expected.
+const (
+	ConditionNone Condition = iota
+	ConditionAbsent
+	ConditionPresent
+	ConditionEquals
+)
+
+// Request is one operation. Its slices must not change until its Call completes.
+type Request struct {
+	Kind Kind
+	// RangeID is the range that the sender expects to own the key. A node answers StatusWrongRange if it is wrong or zero.
+	RangeID keyspace.RangeID
+	// Key is the operation's key, or the inclusive lower bound of a scan.
+	Key []byte
+	// Value is a put's value or a method's encoded request.
+	Value []byte
+
+	ID        OperationID // writes
+	Stamp     Stamp       // writes
+	Condition Condition   // writes
+	Expected  []byte      // writes with ConditionEquals
+
+	End       []byte // scans: the exclusive upper bound; empty means none
+	Limit     int    // scans: the most entries to return; zero means one full page
+	IsReverse bool   // scans
+
+	Method string // methods
+	// ClusterID and NodeID, when not zero, make any other node refuse a method.
+	ClusterID keyspace.ClusterID
+	NodeID    keyspace.NodeID
+}
+
+// IsOwnedBy reports whether the range with the given span must serve the request. A reverse scan starts in the range that holds the keys just below End.
+func (r *Request) IsOwnedBy(span keyspace.Span) bool {
+	if r.Kind != KindScan || !r.IsReverse {
+		return span.Contains(r.Key)
+	}
+	if len(r.End) == 0 {
+		return span.End == ""
+	}
+	return string(span.Start) < string(r.End) && (span.End == "" || string(r.End) <= string(span.End))
+}
+
+// Call is a Request in progress.
+type Call struct {
+	Request
+	Response Response
+	// Completer is told exactly once, on any task, that Response is set. The handler does not touch the Call afterwards.
+	Completer Completer
+	// Tag is for the submitter's own use.
+	Tag uint64
+}
+
+// Completer receives finished calls.
+type Completer interface {
+	// CompleteCall must not block or submit calls on the calling task: a worker calls it while holding its lock.
+	CompleteCall(call *Call)
+}
+
+// CompleterFunc adapts a function to Completer.
+type CompleterFunc func(call *Call)
+
+// CompleteCall implements Completer.
+func (f CompleterFunc) CompleteCall(call *Call) { f(call) }
+
+// Complete sets the call's response and tells its Completer.
+func (c *Call) Complete(response Response) {
+	c.Response = response
+	c.Completer.CompleteCall(c)
+}
+
+// Handler serves calls. A node serves them from its own replicas and never forwards; forwarding is a router's job.
+type Handler interface {
+	// Submit never blocks and does not keep the slice. It may complete calls before it returns.
+	Submit(calls []*Call)
+}

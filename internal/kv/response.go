@@ -1,0 +1,88 @@
+package kv
+
+import (
+	"fmt"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+// Status is the outcome of one attempt. Every status from StatusWrongRange to StatusFailed means that this attempt had no effect.
+type Status uint8
+
+const (
+	// StatusOK means success.
+	StatusOK Status = iota
+	// StatusNotFound means that a get's key has no value.
+	StatusNotFound
+	// StatusConditionFailed means that a write's Condition did not hold.
+	StatusConditionFailed
+	// StatusWrongRange means that this node has no replica of Request.RangeID that owns the key. Response.Route is its best hint, if it has one.
+	StatusWrongRange
+	// StatusNotLeader means that another replica leads. Response.Route names it, or has a zero Leader during an election.
+	StatusNotLeader
+	// StatusRetry means a transient refusal: a frozen range, overload, a node that is starting or a failed cold read. Retry after a backoff.
+	StatusRetry
+	// StatusStampExpired means that the range does not accept Request.Stamp. Response.Stamp is one that it accepts.
+	// A write may be sent again with a new ID and that stamp only if none of its earlier attempts can have taken effect.
+	StatusStampExpired
+	// StatusDiskLimit means that the leader or a majority of the replicas is at its disk limit.
+	StatusDiskLimit
+	// StatusInvalid means that the request is malformed.
+	StatusInvalid
+	// StatusFailed means a permanent failure, such as a missing object or a refused method.
+	StatusFailed
+	// StatusUnknown means that the attempt may yet take effect.
+	StatusUnknown
+)
+
+var statusNames = [...]string{
+	"ok", "not found", "condition failed", "wrong range", "not leader", "unavailable", "stamp expired", "disk limit reached", "invalid argument", "failed", "outcome unknown",
+}
+
+// String returns the status in words.
+func (s Status) String() string {
+	if int(s) < len(statusNames) {
+		return statusNames[s]
+	}
+	return fmt.Sprintf("status %d", uint8(s))
+}
+
+// Route is a hint: where a range was, and who led it in Term.
+type Route struct {
+	Descriptor keyspace.Descriptor `cbor:"1,keyasint"`
+	Leader     keyspace.NodeID     `cbor:"2,keyasint,omitempty"`
+	Term       keyspace.Term       `cbor:"3,keyasint,omitempty"`
+}
+
+// Response is the result of one attempt.
+type Response struct {
+	Status Status
+	// Value is a get's value, a method's encoded response, or a scan's page: each entry's key and value, by codec.AppendBytes.
+	// It may alias engine memory and must not be modified.
+	Value []byte
+	// ResumeKey is set if a scan has more to read: the next request's Key, or its End if the scan is reversed.
+	ResumeKey []byte
+	Stamp     Stamp
+	Route     *Route
+	// Message explains a status other than OK.
+	Message string
+}
+
+// Error is a status other than OK, with its explanation. A method handler returns one to choose its status; any other error is StatusFailed.
+type Error struct {
+	Status  Status
+	Message string
+}
+
+// NewError returns an *Error with a formatted message.
+func NewError(status Status, format string, arguments ...any) error {
+	return &Error{Status: status, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Error implements error.
+func (e *Error) Error() string {
+	if e.Message == "" {
+		return e.Status.String()
+	}
+	return e.Status.String() + ": " + e.Message
+}

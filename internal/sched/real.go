@@ -1,0 +1,87 @@
+package sched
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+)
+
+// Real is the Scheduler of a production process.
+type Real struct {
+	stopped  chan struct{}
+	stopOnce sync.Once
+	tasks    sync.WaitGroup
+	random   *rand.Rand
+}
+
+// runtimeSource is the runtime's generator, which is thread-safe and seeded by the operating system.
+type runtimeSource struct{}
+
+func (runtimeSource) Uint64() uint64 { return rand.Uint64() }
+
+// NewReal returns a Scheduler that uses goroutines and the system clock.
+func NewReal() *Real {
+	return &Real{stopped: make(chan struct{}), random: rand.New(runtimeSource{})}
+}
+
+// Stop ends all tasks and waits for them. A goroutine that is not a task must not block on the scheduler during or after Stop, since it would be ended too.
+func (r *Real) Stop() {
+	r.stopOnce.Do(func() { close(r.stopped) })
+	r.tasks.Wait()
+}
+
+// Go implements Scheduler.
+func (r *Real) Go(task func()) { r.tasks.Go(task) }
+
+// Now implements Scheduler.
+func (r *Real) Now() time.Time { return time.Now() }
+
+// Random implements Scheduler.
+func (r *Real) Random() *rand.Rand { return r.random }
+
+// Sleep implements Scheduler.
+func (r *Real) Sleep(duration time.Duration) { r.NewSignal().Wait(time.Now().Add(duration)) }
+
+// NewSignal implements Scheduler.
+func (r *Real) NewSignal() Signal {
+	return &realSignal{isSet: make(chan struct{}, 1), stopped: r.stopped}
+}
+
+type realSignal struct {
+	isSet   chan struct{}
+	stopped <-chan struct{}
+	timer   *time.Timer // reused, since one task waits at a time
+}
+
+func (s *realSignal) Notify() {
+	select {
+	case s.isSet <- struct{}{}:
+	default:
+	}
+}
+
+func (s *realSignal) Wait(deadline time.Time) bool {
+	var expired <-chan time.Time
+	if !deadline.IsZero() {
+		if s.timer == nil {
+			s.timer = time.NewTimer(time.Until(deadline))
+		} else {
+			s.timer.Reset(time.Until(deadline))
+		}
+		expired = s.timer.C
+	}
+	select {
+	case <-s.isSet:
+		return true
+	case <-expired:
+	case <-s.stopped:
+		runtime.Goexit()
+	}
+	select {
+	case <-s.isSet:
+		return true
+	default:
+		return false
+	}
+}

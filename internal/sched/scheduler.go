@@ -1,0 +1,30 @@
+// Package sched supplies concurrency, time and randomness to the code inside a node.
+// In production a task is a goroutine. In a simulation it is a coroutine on one thread, so a seed determines every interleaving.
+package sched
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// Scheduler runs the tasks of one process. Once it is stopped, each task ends inside its next blocking call, running its deferred functions.
+type Scheduler interface {
+	// Go starts a task.
+	Go(task func())
+	// Now returns the process's clock. Correctness never depends on it.
+	Now() time.Time
+	// Sleep blocks the calling task.
+	Sleep(duration time.Duration)
+	// NewSignal returns a signal that is not set.
+	NewSignal() Signal
+	// Random returns a generator that all tasks may share. It is unpredictable in production.
+	Random() *rand.Rand
+}
+
+// Signal is an event that resets when a Wait returns true. At most one task waits on it at a time.
+type Signal interface {
+	// Notify sets the signal. It never blocks.
+	Notify()
+	// Wait blocks until the signal is set or deadline passes, and reports whether it was set. A zero deadline never passes.
+	Wait(deadline time.Time) bool
+}

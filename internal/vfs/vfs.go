@@ -1,0 +1,44 @@
+// Package vfs is a node's view of its data directory.
+package vfs
+
+import (
+	"errors"
+	"io"
+)
+
+// ErrNoSpace is wrapped by the error of a write to a full disk.
+var ErrNoSpace = errors.New("no space left on device")
+
+// FS holds files under slash-separated names relative to the data directory. A missing file gives an error that wraps fs.ErrNotExist.
+// Create, Remove and Rename are durable only after SyncDirectory. All methods are thread-safe and may block.
+type FS interface {
+	// Create creates or truncates a file and opens it for reading and writing.
+	Create(name string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(name string) (File, error)
+	Remove(name string) error
+	// RemoveAll removes a file, or a directory with its contents. A missing name is not an error.
+	RemoveAll(name string) error
+	// Rename atomically moves a file or directory, replacing a file at newName.
+	Rename(oldName, newName string) error
+	// CreateDirectory durably creates a directory and its parents.
+	CreateDirectory(name string) error
+	// ListDirectory returns the sorted base names in a directory; "." is the root.
+	ListDirectory(name string) ([]string, error)
+	SyncDirectory(name string) error
+	// GetSpace returns the size of the underlying disk and its free bytes.
+	GetSpace() (totalBytes, freeBytes int64, err error)
+}
+
+// File is an open file. All methods are thread-safe.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Sync makes the file's data and size durable.
+	Sync() error
+	GetSize() (int64, error)
+	Truncate(size int64) error
+	// PunchHole frees the whole 4 KiB blocks in the extent, which then read as zeros. The file's size does not change.
+	PunchHole(offset, length int64) error
+}
