@@ -1,0 +1,112 @@
+// Package nodeapi is the boundary between a node and the services that run on it (tiering, collection, placement and the cold reader),
+// and lists the methods that a node serves.
+package nodeapi
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/curlew-grid/tierkv/internal/directory"
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+// Services is what a service gets from its node. Services start once the node has an identity, and register their methods before they return.
+type Services struct {
+	ClusterID keyspace.ClusterID
+	NodeID    keyspace.NodeID
+	Scheduler sched.Scheduler
+	FS        vfs.FS
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
+	Objects   *objstore.Client
+	Engine    *engine.Store
+	Router    *router.Router
+	// Directory is the node's route cache, which Router shares. The node adds the routes of its own replicas.
+	Directory *directory.Directory
+	Methods   *Registry
+	Host      Host
+}
+
+// Host gives services the node's replicas. Its methods are thread-safe. Errors are *kv.Error values that a method handler can return as they are,
+// except that a refusal at apply wraps rangestate.ErrRefused.
+type Host interface {
+	// ListReplicas returns the replicas that have data, sorted by range ID. It takes a few milliseconds for 12,000.
+	ListReplicas() []ReplicaStatus
+	GetReplica(rangeID keyspace.RangeID) (ReplicaStatus, bool)
+	// Propose commits a command through the local leader and resolves when it is applied, or when leadership is lost. It never blocks.
+	Propose(rangeID keyspace.RangeID, command *rangestate.Command) *sched.Future[rangestate.Result]
+	// AcquireSealed returns, for each range, a state and a hot version that holds all the data of that state's pending pairs.
+	// It first flushes sealed memtables, packed together. Ranges without a local replica are left out. The caller releases each version.
+	AcquireSealed(rangeIDs []keyspace.RangeID) ([]View, error)
+	// SetDigestHandler names the function that each replica calls, on a new task, when it applies ComputeDigest. The handler releases the view.
+	SetDigestHandler(handle func(id uint64, view View))
+	// SampleKeys returns up to 32 keys, with repeats, drawn uniformly from the leader's recent operations.
+	SampleKeys(rangeID keyspace.RangeID) []keyspace.Key
+	// AcquireView returns a replica's current data, without a ReadIndex. The caller releases it.
+	AcquireView(rangeID keyspace.RangeID) (View, bool)
+
+	// GetSystemState returns the newest system state that this node knows. It is never nil, and survives restarts.
+	GetSystemState() *system.State
+	// SetSystemState offers a state; one with a lower Version is ignored. The node retires itself if the state has removed it.
+	SetSystemState(state *system.State)
+	GetNodeLoad() NodeLoad
+	// GetCacheLimit returns the bytes of disk that the cold reader may use for blocks and for table metadata.
+	GetCacheLimit() (blockBytes, metadataBytes int64)
+	// IsNodeAlive reports the failure detector's verdict on a node that shares a range with this one.
+	IsNodeAlive(nodeID keyspace.NodeID) bool
+}
+
+// ReplicaStatus describes a local replica at one instant.
+type ReplicaStatus struct {
+	State        *rangestate.State
+	Leader       keyspace.NodeID
+	Term         keyspace.Term
+	AppliedIndex keyspace.LogIndex
+	// IsLeader is set once this replica leads and has applied an entry of its own term.
+	IsLeader bool
+	// LaggingNodes are, on a leader, the members that are suspected or far behind.
+	LaggingNodes []keyspace.NodeID
+	// HasDiskPressure is set, on a leader, if a live member's node needs uploads in order to free disk space.
+	HasDiskPressure bool
+	// HotBytes is all local data; it includes OpenBytes, of the open generation, and SealedBytes, of pending pairs.
+	HotBytes, OpenBytes, SealedBytes int64
+	// OpenSince is about when the open generation's oldest local data was written, or zero if it has none.
+	OpenSince time.Time
+	// OperationCount counts the reads and writes that this replica served as leader since its last split or merge, or since the node started.
+	OperationCount uint64
+}
+
+// View is a replica's data at one applied index. Newer sources come first: Memtables in order, then Hot, then State.Manifest.
+// Memtables must be clipped to State's span. AcquireSealed leaves Memtables empty.
+type View struct {
+	State     *rangestate.State
+	Memtables []engine.MemtableSnapshot
+	Hot       *engine.Version
+}
+
+// Release drops the view's hold on its hot tables.
+func (v View) Release() { v.Hot.Release() }
+
+// NodeLoad summarizes a node for placement and for operators.
+type NodeLoad struct {
+	ReplicaCount int   `cbor:"1,keyasint"`
+	LeaderCount  int   `cbor:"2,keyasint"`
+	DiskLimit    int64 `cbor:"3,keyasint"`
+	DiskBytes    int64 `cbor:"4,keyasint"`
+	// BacklogBytes is the local data that is not uploaded yet. Writes are refused when it nears BacklogLimit.
+	BacklogBytes  int64 `cbor:"5,keyasint"`
+	BacklogLimit  int64 `cbor:"6,keyasint"`
+	IsAtDiskLimit bool  `cbor:"7,keyasint"`
+	IsDiskStalled bool  `cbor:"8,keyasint"`
+	// IsLeaving is set once the node has begun to shut down.
+	IsLeaving bool `cbor:"9,keyasint"`
+}
