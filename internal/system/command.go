@@ -1,0 +1,225 @@
+package system
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/settings"
+)
+
+// MaxRangeIDCount is the most range IDs that one command allocates.
+const MaxRangeIDCount = 1 << 20
+
+// Command changes the system state. Exactly one field is set.
+type Command struct {
+	JoinNode         *JoinNode         `cbor:"1,keyasint,omitempty"`
+	UpdateNode       *UpdateNode       `cbor:"2,keyasint,omitempty"`
+	SetNodeState     *SetNodeState     `cbor:"3,keyasint,omitempty"`
+	RemoveNode       *RemoveNode       `cbor:"4,keyasint,omitempty"`
+	AllocateRangeIDs *AllocateRangeIDs `cbor:"5,keyasint,omitempty"`
+	SetSettings      *SetSettings      `cbor:"6,keyasint,omitempty"`
+	IssueGCEpoch     *IssueGCEpoch     `cbor:"7,keyasint,omitempty"`
+}
+
+// JoinNode adds a node, or finds the one that has joined with Token. A member at the same address becomes NodeReplaced.
+type JoinNode struct {
+	Address string `cbor:"1,keyasint"`
+	Zone    string `cbor:"2,keyasint"`
+	Token   Token  `cbor:"3,keyasint"`
+}
+
+// UpdateNode records the address and zone that a running node reports. A replaced node becomes active again.
+type UpdateNode struct {
+	ID      keyspace.NodeID `cbor:"1,keyasint"`
+	Address string          `cbor:"2,keyasint"`
+	Zone    string          `cbor:"3,keyasint"`
+}
+
+// SetNodeState makes nodes NodeActive, NodeDraining or NodeDecommissioning, all or none.
+type SetNodeState struct {
+	IDs   []keyspace.NodeID `cbor:"1,keyasint"`
+	State NodeState         `cbor:"2,keyasint"`
+}
+
+// RemoveNode completes a decommission or deletes a replaced node. The proposer has checked that no range has a replica there.
+type RemoveNode struct {
+	ID keyspace.NodeID `cbor:"1,keyasint"`
+}
+
+// AllocateRangeIDs reserves Count consecutive range IDs.
+type AllocateRangeIDs struct {
+	Count int `cbor:"1,keyasint"`
+}
+
+// SetSettings changes settings, all or none.
+type SetSettings struct {
+	Assignments []settings.Assignment `cbor:"1,keyasint"`
+}
+
+// IssueGCEpoch increments the GC epoch. It is refused if the last one was issued less than a nonzero MinInterval before IssuedAt.
+type IssueGCEpoch struct {
+	IssuedAt    int64         `cbor:"1,keyasint"` // Unix nanoseconds
+	MinInterval time.Duration `cbor:"2,keyasint"`
+}
+
+// Result holds the output of JoinNode, AllocateRangeIDs or IssueGCEpoch.
+type Result struct {
+	NodeID       keyspace.NodeID
+	FirstRangeID keyspace.RangeID
+	GCEpoch      keyspace.GCEpoch
+}
+
+// Apply returns the state after command. An error is a deterministic refusal, and the caller keeps state.
+func Apply(state *State, command *Command) (*State, Result, error) {
+	next := *state
+	var result Result
+	var err error
+	switch {
+	case command.JoinNode != nil:
+		result.NodeID, err = next.joinNode(command.JoinNode)
+	case command.UpdateNode != nil:
+		err = next.updateNode(command.UpdateNode)
+	case command.SetNodeState != nil:
+		err = next.setNodeState(command.SetNodeState)
+	case command.RemoveNode != nil:
+		err = next.removeNode(command.RemoveNode.ID)
+	case command.AllocateRangeIDs != nil:
+		result.FirstRangeID, err = next.allocateRangeIDs(command.AllocateRangeIDs.Count)
+	case command.SetSettings != nil:
+		err = next.setSettings(command.SetSettings.Assignments)
+	case command.IssueGCEpoch != nil:
+		result.GCEpoch, err = next.issueGCEpoch(command.IssueGCEpoch)
+	default:
+		err = errors.New("system command has no known variant")
+	}
+	if err != nil {
+		return nil, Result{}, err
+	}
+	if next.Settings != state.Settings || next.GCEpoch != state.GCEpoch || !slices.Equal(next.Nodes, state.Nodes) {
+		next.Version++
+	}
+	return &next, result, nil
+}
+
+func (s *State) joinNode(command *JoinNode) (keyspace.NodeID, error) {
+	if command.Address == "" || command.Token == (Token{}) {
+		return 0, fmt.Errorf("a joining node needs an address and a nonzero token; address is %q", command.Address)
+	}
+	if index := slices.IndexFunc(s.Nodes, func(node Node) bool { return node.Token == command.Token }); index >= 0 {
+		return s.Nodes[index].ID, nil
+	}
+	s.Nodes = slices.Clone(s.Nodes)
+	for i, node := range s.Nodes {
+		if node.Address == command.Address && node.HasAddress() {
+			s.Nodes[i].State = NodeReplaced
+		}
+	}
+	id := s.NextNodeID
+	s.NextNodeID++
+	s.Nodes = append(s.Nodes, Node{ID: id, Address: command.Address, Zone: command.Zone, Token: command.Token})
+	return id, nil
+}
+
+// editNode returns a member's record in a private copy of the node list.
+func (s *State) editNode(id keyspace.NodeID) (*Node, error) {
+	index, isFound := s.findNodeIndex(id)
+	if !isFound {
+		return nil, fmt.Errorf("node %d is not a member of the cluster", id)
+	}
+	s.Nodes = slices.Clone(s.Nodes)
+	return &s.Nodes[index], nil
+}
+
+func (s *State) updateNode(command *UpdateNode) error {
+	node, err := s.editNode(command.ID)
+	if err != nil {
+		return err
+	}
+	if command.Address == "" {
+		return fmt.Errorf("node %d reported an empty address", command.ID)
+	}
+	// A delayed report from a replaced node's last boot names the successor's address, and must not revive it.
+	if node.State == NodeReplaced && node.Address != command.Address {
+		node.State = NodeActive
+	}
+	node.Address, node.Zone = command.Address, command.Zone
+	return nil
+}
+
+func (s *State) setNodeState(command *SetNodeState) error {
+	if command.State > NodeDecommissioning {
+		return fmt.Errorf("a node cannot be set to %s", command.State)
+	}
+	for _, id := range command.IDs {
+		node, err := s.editNode(id)
+		if err != nil {
+			return err
+		}
+		if !node.HasAddress() && command.State == NodeDecommissioning {
+			continue
+		}
+		if !node.HasAddress() || node.State == NodeDecommissioning && command.State == NodeDraining {
+			return fmt.Errorf("node %d is %s and cannot become %s", id, node.State, command.State)
+		}
+		node.State = command.State
+	}
+	if command.State == NodeActive {
+		return nil
+	}
+	if s.countNodes(func(state NodeState) bool { return state == NodeActive }) == 0 {
+		return errors.New("no active node would remain to lead the ranges")
+	}
+	if count := s.countNodes(NodeState.KeepsReplicas); command.State == NodeDecommissioning && count < s.Settings.Replicas {
+		return fmt.Errorf("replicas=%d, but only %d nodes would remain; add a node first", s.Settings.Replicas, count)
+	}
+	return nil
+}
+
+func (s *State) removeNode(id keyspace.NodeID) error {
+	node, err := s.editNode(id)
+	if err != nil {
+		return err
+	}
+	switch node.State {
+	case NodeDecommissioning, NodeDecommissioned:
+		node.State = NodeDecommissioned
+	case NodeReplaced:
+		s.Nodes = slices.DeleteFunc(s.Nodes, func(candidate Node) bool { return candidate.ID == id })
+	default:
+		return fmt.Errorf("node %d is %s and cannot be removed", id, node.State)
+	}
+	return nil
+}
+
+func (s *State) allocateRangeIDs(count int) (keyspace.RangeID, error) {
+	if count < 1 || count > MaxRangeIDCount {
+		return 0, fmt.Errorf("range ID count %d is not between 1 and %d", count, MaxRangeIDCount)
+	}
+	first := s.NextRangeID
+	s.NextRangeID += keyspace.RangeID(count)
+	return first, nil
+}
+
+func (s *State) setSettings(assignments []settings.Assignment) error {
+	values, err := s.Settings.ApplyAssignments(assignments)
+	if err != nil {
+		return err
+	}
+	if count := s.countNodes(NodeState.KeepsReplicas); values.Replicas > s.Settings.Replicas && values.Replicas > count {
+		return fmt.Errorf("replicas=%d needs as many nodes, but the cluster has %d", values.Replicas, count)
+	}
+	s.Settings = values
+	return nil
+}
+
+func (s *State) issueGCEpoch(command *IssueGCEpoch) (keyspace.GCEpoch, error) {
+	if age := time.Duration(command.IssuedAt - s.GCEpochIssuedAt); command.MinInterval > 0 && age < command.MinInterval {
+		return 0, fmt.Errorf("GC epoch %d is %s old, less than the interval of %s", s.GCEpoch, age, command.MinInterval)
+	}
+	s.GCEpoch++
+	s.GCEpochIssuedAt = command.IssuedAt
+	return s.GCEpoch, nil
+}

@@ -1,0 +1,136 @@
+// Package system is the replicated state machine of the system range: the
+// cluster's nodes, ID counters, settings and garbage collection epoch. It does
+// no I/O and reads no clock.
+package system
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/settings"
+)
+
+// FirstNodeID is the ID of the node that initializes a cluster.
+const FirstNodeID keyspace.NodeID = 1
+
+// Token is chosen at random, and stored, by a data directory before it joins. It makes a repeated join idempotent.
+type Token [16]byte
+
+// NodeState is the membership state of a node. It is independent of whether the node is up.
+type NodeState uint8
+
+const (
+	// NodeActive accepts replicas and leadership.
+	NodeActive NodeState = iota
+	// NodeDraining keeps its replicas but leads none and receives no new ones.
+	NodeDraining
+	// NodeDecommissioning is having its replicas moved away.
+	NodeDecommissioning
+	// NodeDecommissioned holds no replicas. The state is final, and the process must exit instead of rejoining.
+	NodeDecommissioned
+	// NodeReplaced has a successor at its address, so its replicas are rebuilt without delay.
+	// It stays a member until they are, because its disk may return at another address.
+	NodeReplaced
+)
+
+var nodeStateNames = [...]string{"active", "draining", "decommissioning", "decommissioned", "replaced"}
+
+// String returns the state's name.
+func (s NodeState) String() string {
+	if int(s) < len(nodeStateNames) {
+		return nodeStateNames[s]
+	}
+	return fmt.Sprintf("state %d", uint8(s))
+}
+
+// KeepsReplicas reports whether replicas may stay on a node in this state.
+func (s NodeState) KeepsReplicas() bool { return s == NodeActive || s == NodeDraining }
+
+// Node is one member of the cluster.
+type Node struct {
+	ID      keyspace.NodeID `cbor:"1,keyasint"`
+	Address string          `cbor:"2,keyasint"`
+	Zone    string          `cbor:"3,keyasint,omitempty"`
+	Token   Token           `cbor:"4,keyasint"`
+	State   NodeState       `cbor:"5,keyasint,omitempty"`
+}
+
+// State is immutable: Apply returns a modified copy.
+type State struct {
+	ClusterID keyspace.ClusterID `cbor:"1,keyasint"`
+	// Version counts the changes that nodes must learn. Allocating range IDs is not one, so splits do not broadcast the state.
+	Version uint64 `cbor:"2,keyasint"`
+	// Nodes is sorted by ID.
+	Nodes       []Node            `cbor:"3,keyasint"`
+	NextNodeID  keyspace.NodeID   `cbor:"4,keyasint"`
+	NextRangeID keyspace.RangeID  `cbor:"5,keyasint"`
+	Settings    settings.Settings `cbor:"6,keyasint"`
+	GCEpoch     keyspace.GCEpoch  `cbor:"7,keyasint"`
+	// GCEpochIssuedAt is in Unix nanoseconds, and zero until the first IssueGCEpoch.
+	GCEpochIssuedAt int64 `cbor:"8,keyasint"`
+}
+
+// NewState returns the state of a new cluster. A zero firstNode.ID means FirstNodeID.
+func NewState(clusterID keyspace.ClusterID, firstNode Node, values settings.Settings) *State {
+	firstNode.ID = cmp.Or(firstNode.ID, FirstNodeID)
+	return &State{
+		ClusterID:   clusterID,
+		Version:     1,
+		Nodes:       []Node{firstNode},
+		NextNodeID:  firstNode.ID + 1,
+		NextRangeID: keyspace.FirstUserRangeID + 1,
+		Settings:    values,
+		GCEpoch:     1,
+	}
+}
+
+// FindNode returns the node with the given ID.
+func (s *State) FindNode(id keyspace.NodeID) (Node, bool) {
+	index, isFound := s.findNodeIndex(id)
+	if !isFound {
+		return Node{}, false
+	}
+	return s.Nodes[index], true
+}
+
+func (s *State) findNodeIndex(id keyspace.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(s.Nodes, id, func(node Node, id keyspace.NodeID) int { return cmp.Compare(node.ID, id) })
+}
+
+// IsRemoved reports whether the node was replaced and no range needs it any more. Its process may rejoin as a new node.
+func (s *State) IsRemoved(id keyspace.NodeID) bool {
+	_, isFound := s.findNodeIndex(id)
+	return !isFound && id < s.NextNodeID
+}
+
+// IsDecommissioned reports whether an operator has taken the node out of the cluster for good.
+func (s *State) IsDecommissioned(id keyspace.NodeID) bool {
+	node, isFound := s.FindNode(id)
+	return isFound && node.State == NodeDecommissioned
+}
+
+// GetAddresses returns a new map of the addresses of the nodes that are neither replaced nor decommissioned.
+func (s *State) GetAddresses() map[keyspace.NodeID]string {
+	addresses := make(map[keyspace.NodeID]string, len(s.Nodes))
+	for _, node := range s.Nodes {
+		if node.HasAddress() {
+			addresses[node.ID] = node.Address
+		}
+	}
+	return addresses
+}
+
+// HasAddress reports whether the node is still expected to answer at its address.
+func (n Node) HasAddress() bool { return n.State != NodeReplaced && n.State != NodeDecommissioned }
+
+func (s *State) countNodes(isCounted func(NodeState) bool) int {
+	count := 0
+	for _, node := range s.Nodes {
+		if isCounted(node.State) {
+			count++
+		}
+	}
+	return count
+}
