@@ -5,7 +5,8 @@ import "slices"
 // Role is a replica's part in its Raft configuration.
 type Role uint8
 
-// RoleIncoming and RoleOutgoing exist only in a joint configuration. Leaving it makes the former a voter and removes the latter.
+// RoleIncoming and RoleOutgoing exist only in a joint configuration. Leaving it makes the former a voter and the latter a learner,
+// which can still vote for a member that has not yet learned that the joint configuration ended.
 const (
 	RoleVoter Role = iota
 	RoleLearner

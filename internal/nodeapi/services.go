@@ -53,6 +53,8 @@ type Host interface {
 	SampleKeys(rangeID keyspace.RangeID) []keyspace.Key
 	// AcquireView returns a replica's current data, without a ReadIndex. The caller releases it.
 	AcquireView(rangeID keyspace.RangeID) (View, bool)
+	// ReportHotError takes an error from reading a replica's hot tables. If it wraps codec.ErrCorrupt, the replica is repaired from another one.
+	ReportHotError(rangeID keyspace.RangeID, err error)
 
 	// GetSystemState returns the newest system state that this node knows. It is never nil, and survives restarts.
 	GetSystemState() *system.State
