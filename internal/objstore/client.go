@@ -1,0 +1,242 @@
+package objstore
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const (
+	// defaultCallTimeout replaces a zero deadline.
+	defaultCallTimeout = 2 * time.Minute
+	// An attempt gets ClientOptions.AttemptTimeout plus the time to move its bytes at minBytesPerSecond.
+	// Each timeout doubles that, up to maxTimeoutDoublingCount times, so that a slow store still makes progress.
+	minBytesPerSecond       = 2 << 20
+	maxTimeoutDoublingCount = 4
+	minBackoff              = 25 * time.Millisecond
+	minThrottledBackoff     = 200 * time.Millisecond
+)
+
+var (
+	// errUnverified marks bytes that were damaged on their way to or from the store, which a retry can cure.
+	errUnverified     = errors.New("content failed verification")
+	errLimiterTimeout = fmt.Errorf("wait for the request limiter: %w", sched.ErrTimeout)
+)
+
+// ClientOptions tunes a Client. Zero values select the defaults.
+type ClientOptions struct {
+	// AttemptTimeout bounds the first attempt of a small request. The default is 2 s.
+	AttemptTimeout time.Duration
+	// MaxBackoff bounds the wait between attempts. The default is 2 s.
+	MaxBackoff time.Duration
+	// DisableHedging saves about one GET in ten and raises read p99 above the store's own. It exists to measure that: see journal/cold-reads.md.
+	DisableHedging bool
+}
+
+// Client is a node's only path for data requests. Each method retries with jittered backoff until its deadline, which if zero is two minutes away.
+// ErrNotFound, ErrTruncated, ErrMisconfigured and codec.ErrCorrupt are returned at once; after any other error the store was unavailable.
+type Client struct {
+	store     Store
+	scheduler sched.Scheduler
+	options   ClientOptions
+	limiter   *limiter
+	hedging   hedgePolicy
+
+	requestCounts, byteCounts, failureCounts *prometheus.CounterVec
+	hedgeCount                               prometheus.Counter
+}
+
+// NewClient returns a Client for store. metrics may be nil.
+func NewClient(store Store, scheduler sched.Scheduler, metrics prometheus.Registerer, options ClientOptions) *Client {
+	options.AttemptTimeout = cmp.Or(options.AttemptTimeout, 2*time.Second)
+	options.MaxBackoff = cmp.Or(options.MaxBackoff, 2*time.Second)
+	factory := promauto.With(metrics)
+	newCounters := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
+	}
+	client := &Client{
+		store: store, scheduler: scheduler, options: options, limiter: newLimiter(scheduler),
+		requestCounts: newCounters("tierkv_object_requests_total", "Object requests sent, retries and hedges included.", "operation", "priority"),
+		byteCounts:    newCounters("tierkv_object_bytes_total", "Bytes moved by successful object requests.", "operation", "priority"),
+		failureCounts: newCounters("tierkv_object_failures_total", "Object requests that failed or moved damaged bytes.", "cause"),
+		hedgeCount:    factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_object_hedges_total", Help: "Second GETs sent for slow reads."}),
+	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tierkv_object_window", Help: "Object requests allowed in flight; throttling lowers it."}, client.limiter.getWindow)
+	return client
+}
+
+// IsDamage reports whether err proves that an object is missing, truncated or corrupt.
+func IsDamage(err error) bool {
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrTruncated) || errors.Is(err, codec.ErrCorrupt)
+}
+
+// call is one Client method call, across its attempts.
+type call struct {
+	client   *Client
+	priority Priority
+	deadline time.Time
+	timeout  time.Duration // of an attempt that moves no bytes
+}
+
+func (c *Client) beginCall(priority Priority, deadline time.Time) *call {
+	if deadline.IsZero() {
+		deadline = c.scheduler.Now().Add(defaultCallTimeout)
+	}
+	return &call{client: c, priority: priority, deadline: deadline, timeout: c.options.AttemptTimeout}
+}
+
+// retryAttempt calls attempt until it succeeds, fails permanently or the deadline leaves no time for another.
+func (c *call) retryAttempt(attempt func() error) error {
+	client, backoff := c.client, minBackoff
+	for attemptCount := 1; ; attemptCount++ {
+		err := attempt()
+		switch {
+		case err == nil || IsDamage(err) || errors.Is(err, ErrMisconfigured):
+			return err
+		case errors.Is(err, errUnverified):
+			client.failureCounts.WithLabelValues("verification").Inc()
+		case errors.Is(err, ErrThrottled):
+			backoff = max(backoff, minThrottledBackoff)
+		case errors.Is(err, sched.ErrTimeout):
+			c.timeout = min(2*c.timeout, client.options.AttemptTimeout<<maxTimeoutDoublingCount)
+		}
+		backoff = min(backoff, client.options.MaxBackoff)
+		delay := backoff/2 + time.Duration(client.scheduler.Random().Int64N(int64(backoff/2)+1))
+		if !client.scheduler.Now().Add(delay).Before(c.deadline) {
+			return fmt.Errorf("object store unavailable after %d attempts: %w", attemptCount, err)
+		}
+		client.scheduler.Sleep(delay)
+		backoff *= 2
+	}
+}
+
+// sendRequest waits for the limiter and makes one request that moves about size bytes.
+func (c call) sendRequest(operation Operation, size int64, send func(deadline time.Time) error) error {
+	if !c.client.limiter.acquireSlot(c.priority, c.deadline) {
+		return errLimiterTimeout
+	}
+	return c.sendAdmitted(operation, size, send)
+}
+
+// sendAdmitted is sendRequest for a caller that holds a limiter slot, which it releases.
+func (c call) sendAdmitted(operation Operation, size int64, send func(deadline time.Time) error) error {
+	client := c.client
+	deadline := client.scheduler.Now().Add(c.timeout + time.Duration(size)*(time.Second/minBytesPerSecond))
+	if deadline.After(c.deadline) {
+		deadline = c.deadline
+	}
+	client.requestCounts.WithLabelValues(operation.String(), c.priority.String()).Inc()
+	err := send(deadline)
+	client.limiter.releaseSlot(c.priority, errors.Is(err, ErrThrottled))
+	switch {
+	case err == nil:
+		client.byteCounts.WithLabelValues(operation.String(), c.priority.String()).Add(float64(size))
+	case errors.Is(err, ErrThrottled):
+		client.failureCounts.WithLabelValues("throttled").Inc()
+	case errors.Is(err, sched.ErrTimeout):
+		client.failureCounts.WithLabelValues("timeout").Inc()
+	case !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrConflict):
+		client.failureCounts.WithLabelValues("error").Inc()
+	}
+	return err
+}
+
+// PutVerified stores data and confirms the stored size and checksum. It also replaces a damaged object of that name.
+// Every put is conditional on the version last seen, so an abandoned attempt that lands late cannot overwrite the verified object.
+func (c *Client) PutVerified(priority Priority, name string, data []byte, deadline time.Time) error {
+	call, version, needsPut := c.beginCall(priority, deadline), VersionAbsent, true
+	err := call.retryAttempt(func() error {
+		if needsPut {
+			err := call.sendRequest(OperationPut, int64(len(data)), func(deadline time.Time) error {
+				return c.store.PutIfVersion(name, data, version, deadline)
+			})
+			if err != nil && !errors.Is(err, ErrConflict) {
+				return err
+			}
+		}
+		var err error
+		version, err = call.verifyObject(name, data)
+		needsPut = errors.Is(err, errUnverified)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("put object %q: %w", name, err)
+	}
+	return nil
+}
+
+// verifyObject returns the stored version, and errUnverified if the object is absent or differs from data.
+func (c *call) verifyObject(name string, data []byte) (Version, error) {
+	attributes, err := c.getAttributes(name)
+	isEqual := attributes.Size == int64(len(data))
+	if err == nil && isEqual && attributes.HasChecksum {
+		isEqual = attributes.Checksum == codec.ComputeChecksum(data)
+	} else if err == nil && isEqual {
+		var stored []byte
+		stored, err = c.getExtent(ReadRequest{Name: name, Length: attributes.Size})
+		isEqual = bytes.Equal(stored, data)
+	}
+	if IsDamage(err) || err == nil && !isEqual {
+		err = fmt.Errorf("%w: sent %d bytes, the store holds %d", errUnverified, len(data), attributes.Size)
+	}
+	return attributes.Version, err
+}
+
+func (c *call) getAttributes(name string) (attributes Attributes, err error) {
+	err = c.sendRequest(OperationHead, 0, func(deadline time.Time) error {
+		attributes, err = c.client.store.GetAttributes(name, deadline)
+		return err
+	})
+	return attributes, err
+}
+
+// GetAttributes returns an object's size and, if the store reports it, its checksum.
+func (c *Client) GetAttributes(priority Priority, name string, deadline time.Time) (attributes Attributes, err error) {
+	call := c.beginCall(priority, deadline)
+	err = call.retryAttempt(func() error {
+		attributes, err = call.getAttributes(name)
+		return err
+	})
+	if err != nil {
+		return attributes, fmt.Errorf("get attributes of object %q: %w", name, err)
+	}
+	return attributes, nil
+}
+
+// List returns one page, as Store.List does.
+func (c *Client) List(priority Priority, prefix, token string, deadline time.Time) (objects []ObjectInfo, nextToken string, err error) {
+	call := c.beginCall(priority, deadline)
+	err = call.retryAttempt(func() error {
+		return call.sendRequest(OperationList, 0, func(deadline time.Time) error {
+			objects, nextToken, err = c.store.List(prefix, token, deadline)
+			return err
+		})
+	})
+	if err != nil {
+		return nil, "", fmt.Errorf("list objects with prefix %q: %w", prefix, err)
+	}
+	return objects, nextToken, nil
+}
+
+// Delete removes any number of objects. A missing object is not an error.
+func (c *Client) Delete(priority Priority, names []string, deadline time.Time) error {
+	call := c.beginCall(priority, deadline)
+	for batch := range slices.Chunk(names, MaxDeleteCount) {
+		err := call.retryAttempt(func() error {
+			return call.sendRequest(OperationDelete, 0, func(deadline time.Time) error { return c.store.Delete(batch, deadline) })
+		})
+		if err != nil {
+			return fmt.Errorf("delete %d objects starting with %q: %w", len(batch), batch[0], err)
+		}
+	}
+	return nil
+}

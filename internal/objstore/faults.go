@@ -1,0 +1,163 @@
+package objstore
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	// normalP99 is the 99th percentile of the standard normal distribution.
+	normalP99 = 2.3263478740408408
+	// maxLandingDelay bounds how long after its failure a put with OutcomeLateLanding lands.
+	maxLandingDelay = 5 * time.Second
+)
+
+// Faults is the misbehaviour of a stand-in store. The zero value is a healthy store without latency.
+type Faults struct {
+	// IsDown drops every request.
+	IsDown bool `json:"down"`
+	// LatencyP50 and LatencyP99 fix a log-normal time to first byte. A zero LatencyP99 makes it constant.
+	LatencyP50 time.Duration `json:"latency_p50_ns"`
+	LatencyP99 time.Duration `json:"latency_p99_ns"`
+	// ErrorRate is the share of requests that fail with no effect.
+	ErrorRate float64 `json:"error_rate"`
+	// PartialWriteRate is the share of puts and gets that get one of the partial outcomes.
+	PartialWriteRate float64 `json:"partial_write_rate"`
+	// Throttle is the number of requests per second above which requests are refused. Zero means no limit.
+	Throttle int `json:"throttle"`
+}
+
+// Validate returns an error that names the first value out of range.
+func (f Faults) Validate() error {
+	switch {
+	case f.LatencyP50 < 0:
+		return fmt.Errorf("latency p50 %v is negative", f.LatencyP50)
+	case f.LatencyP99 != 0 && (f.LatencyP50 == 0 || f.LatencyP99 < f.LatencyP50):
+		return fmt.Errorf("latency p99 %v needs a positive latency p50 that is not above it, got %v", f.LatencyP99, f.LatencyP50)
+	case !(f.ErrorRate >= 0 && f.ErrorRate <= 1):
+		return fmt.Errorf("error rate %v is not between 0 and 1", f.ErrorRate)
+	case !(f.PartialWriteRate >= 0 && f.PartialWriteRate <= 1):
+		return fmt.Errorf("partial write rate %v is not between 0 and 1", f.PartialWriteRate)
+	case f.Throttle < 0:
+		return fmt.Errorf("throttle %d is negative", f.Throttle)
+	}
+	return nil
+}
+
+// Outcome is what a stand-in store does with one request.
+type Outcome uint8
+
+// The outcomes from OutcomeTruncatedObject on are the partial ones.
+const (
+	OutcomeNormal Outcome = iota
+	OutcomeDown
+	OutcomeThrottled
+	OutcomeError
+	// OutcomeTruncatedObject stores a prefix of the object and acknowledges the put.
+	OutcomeTruncatedObject
+	// OutcomeLostAcknowledgement stores the object and reports a failure.
+	OutcomeLostAcknowledgement
+	// OutcomeLateLanding reports a failure and stores the object later.
+	OutcomeLateLanding
+	// OutcomeShortBody ends a get's body early.
+	OutcomeShortBody
+	// OutcomeCorruptBody flips one bit in a get's body.
+	OutcomeCorruptBody
+)
+
+// Decision is the treatment of one request.
+type Decision struct {
+	Latency time.Duration
+	Outcome Outcome
+	// fraction, in [0, 1), selects the damaged offset or the landing delay.
+	fraction float64
+}
+
+// GetDamageOffset returns where a body of the given size is cut or corrupted.
+func (d Decision) GetDamageOffset(size int64) int64 { return int64(d.fraction * float64(size)) }
+
+// GetLandingDelay returns the delay of OutcomeLateLanding.
+func (d Decision) GetLandingDelay() time.Duration {
+	return time.Duration(d.fraction * float64(maxLandingDelay))
+}
+
+// Stats holds a stand-in store's request counts, failed requests included, and its contents.
+type Stats struct {
+	Put     int64 `json:"put"`
+	Get     int64 `json:"get"`
+	Head    int64 `json:"head"`
+	List    int64 `json:"list"`
+	Delete  int64 `json:"delete"`
+	Objects int64 `json:"objects"`
+	Bytes   int64 `json:"bytes"`
+}
+
+// FaultInjector counts requests and draws their faults, for both Memory and s3sim. The zero value is ready and thread-safe.
+type FaultInjector struct {
+	mutex         sync.Mutex
+	faults        Faults
+	requestCounts [operationCount]int64
+	tokenCount    float64
+	refillTime    time.Time
+}
+
+// SetFaults replaces the active faults.
+func (f *FaultInjector) SetFaults(faults Faults) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.faults = faults
+}
+
+// GetRequestCounts returns Stats without Objects and Bytes.
+func (f *FaultInjector) GetRequestCounts() Stats {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	counts := f.requestCounts
+	return Stats{Put: counts[OperationPut], Get: counts[OperationGet], Head: counts[OperationHead], List: counts[OperationList], Delete: counts[OperationDelete]}
+}
+
+// DecideRequest counts a request that arrived at now and returns its treatment.
+func (f *FaultInjector) DecideRequest(operation Operation, now time.Time, random *rand.Rand) Decision {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.requestCounts[operation]++
+	decision := Decision{Latency: f.faults.LatencyP50, fraction: random.Float64()}
+	if f.faults.LatencyP99 > f.faults.LatencyP50 {
+		sigma := math.Log(float64(f.faults.LatencyP99)/float64(f.faults.LatencyP50)) / normalP99
+		decision.Latency = time.Duration(float64(f.faults.LatencyP50) * math.Exp(sigma*random.NormFloat64()))
+	}
+	isPartial := random.Float64() < f.faults.PartialWriteRate
+	switch {
+	case f.faults.IsDown:
+		decision.Outcome = OutcomeDown
+	case !f.takeToken(now):
+		decision.Outcome = OutcomeThrottled
+	case random.Float64() < f.faults.ErrorRate:
+		decision.Outcome = OutcomeError
+	case isPartial && operation == OperationPut:
+		decision.Outcome = OutcomeTruncatedObject + Outcome(random.IntN(3))
+	case isPartial && operation == OperationGet:
+		decision.Outcome = OutcomeShortBody + Outcome(random.IntN(2))
+	}
+	return decision
+}
+
+// takeToken is a token bucket that holds one second of requests.
+func (f *FaultInjector) takeToken(now time.Time) bool {
+	rate := float64(f.faults.Throttle)
+	if rate == 0 {
+		return true
+	}
+	if now.After(f.refillTime) {
+		f.tokenCount = min(rate, f.tokenCount+now.Sub(f.refillTime).Seconds()*rate)
+		f.refillTime = now
+	}
+	if f.tokenCount < 1 {
+		return false
+	}
+	f.tokenCount--
+	return true
+}

@@ -1,0 +1,119 @@
+package objstore
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// Priority is the class of a request. A lower value is served first.
+type Priority uint8
+
+// PriorityRead is for requests that a user waits for; the others are background work.
+const (
+	PriorityRead Priority = iota
+	PriorityUpload
+	PriorityCompaction
+	PriorityWarming
+	PriorityCollection
+	priorityCount
+)
+
+// String returns the name that metrics use.
+func (p Priority) String() string {
+	return [...]string{"read", "upload", "compaction", "warming", "collection"}[p]
+}
+
+const (
+	// maxWindow is the most requests that a node has in flight.
+	maxWindow = 512
+	// windowCutInterval makes one burst of throttled responses count as one signal.
+	windowCutInterval = 200 * time.Millisecond
+	// windowGrowth is the growth per successful request: the window regains a tenth of itself per round trip.
+	windowGrowth = 0.1
+)
+
+// classLimits bounds the requests in flight per priority, so that a background burst cannot fill the window.
+var classLimits = [priorityCount]int{maxWindow, 8, 16, 16, 4}
+
+// limiter admits requests in priority order into a window that halves when the store throttles and grows while it does not.
+// A class with nothing in flight is always admitted, so reads cannot starve the uploads that free the disk.
+type limiter struct {
+	scheduler    sched.Scheduler
+	mutex        sync.Mutex
+	window       float64
+	lastCutTime  time.Time
+	activeCount  int
+	activeCounts [priorityCount]int
+	waiters      [priorityCount][]sched.Signal
+}
+
+func newLimiter(scheduler sched.Scheduler) *limiter {
+	return &limiter{scheduler: scheduler, window: maxWindow}
+}
+
+// acquireSlot reports false if deadline passes before the request is admitted.
+func (l *limiter) acquireSlot(priority Priority, deadline time.Time) bool {
+	waiter := l.scheduler.NewSignal()
+	l.mutex.Lock()
+	if l.takeSlot(priority) {
+		l.mutex.Unlock()
+		return true
+	}
+	l.waiters[priority] = append(l.waiters[priority], waiter)
+	l.mutex.Unlock()
+	if waiter.Wait(deadline) {
+		return true
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	index := slices.Index(l.waiters[priority], waiter)
+	if index >= 0 {
+		l.waiters[priority] = slices.Delete(l.waiters[priority], index, index+1)
+	}
+	return index < 0
+}
+
+// tryAcquireSlot is acquireSlot without waiting.
+func (l *limiter) tryAcquireSlot(priority Priority) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.takeSlot(priority)
+}
+
+// takeSlot cannot overtake a waiter, because releaseSlot admits every waiter that fits.
+func (l *limiter) takeSlot(priority Priority) bool {
+	count := l.activeCounts[priority]
+	if count > 0 && (count >= classLimits[priority] || float64(l.activeCount) >= l.window) {
+		return false
+	}
+	l.activeCounts[priority]++
+	l.activeCount++
+	return true
+}
+
+func (l *limiter) releaseSlot(priority Priority, isThrottled bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !isThrottled {
+		l.window = min(maxWindow, l.window+windowGrowth)
+	} else if now := l.scheduler.Now(); now.Sub(l.lastCutTime).Abs() >= windowCutInterval {
+		l.window, l.lastCutTime = max(1, min(l.window, float64(l.activeCount))/2), now
+	}
+	l.activeCounts[priority]--
+	l.activeCount--
+	for class := range priorityCount {
+		for len(l.waiters[class]) > 0 && l.takeSlot(class) {
+			l.waiters[class][0].Notify()
+			l.waiters[class] = l.waiters[class][1:]
+		}
+	}
+}
+
+func (l *limiter) getWindow() float64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.window
+}

@@ -1,0 +1,106 @@
+package objstore
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// corruptReadCount is the number of reads that must return the same bad bytes before the object, not the transfer, counts as corrupt.
+const corruptReadCount = 3
+
+// ReadRequest names an extent of an object.
+type ReadRequest struct {
+	Priority Priority
+	Name     string
+	Offset   int64
+	// Length is negative for the rest of the object.
+	Length int64
+	// IsHedged allows a second GET when the first is slow. It suits small reads that a user waits for.
+	IsHedged bool
+	// Verify, if set, checks the bytes. It runs on the caller's task, last for the bytes that Read returns.
+	Verify func(data []byte) error
+}
+
+// Get is Read without hedging or verification.
+func (c *Client) Get(priority Priority, name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	return c.Read(ReadRequest{Priority: priority, Name: name, Offset: offset, Length: length}, deadline)
+}
+
+// Read returns an extent. It reads again when Verify fails; an error that wraps codec.ErrCorrupt means that the stored bytes are bad.
+func (c *Client) Read(request ReadRequest, deadline time.Time) (data []byte, err error) {
+	call := c.beginCall(request.Priority, deadline)
+	var badReadCounts map[uint32]int
+	err = call.retryAttempt(func() error {
+		if request.IsHedged && !c.options.DisableHedging {
+			data, err = call.getExtentHedged(request)
+		} else {
+			data, err = call.getExtent(request)
+		}
+		if err != nil || request.Verify == nil {
+			return err
+		}
+		cause := request.Verify(data)
+		if cause == nil {
+			return nil
+		}
+		if badReadCounts == nil {
+			badReadCounts = map[uint32]int{}
+		}
+		checksum := codec.ComputeChecksum(data)
+		if badReadCounts[checksum]++; badReadCounts[checksum] == corruptReadCount {
+			return fmt.Errorf("%w in %d identical reads: %w", codec.ErrCorrupt, corruptReadCount, cause)
+		}
+		// The cause is not wrapped, since it would classify the object as corrupt.
+		return fmt.Errorf("%w: %s", errUnverified, cause.Error())
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read object %q at offset %d, length %d: %w", request.Name, request.Offset, request.Length, err)
+	}
+	return data, nil
+}
+
+func (c call) getExtent(request ReadRequest) (data []byte, err error) {
+	err = c.sendRequest(OperationGet, max(request.Length, 0), func(deadline time.Time) error {
+		data, err = c.client.store.Get(request.Name, request.Offset, request.Length, deadline)
+		return err
+	})
+	return data, err
+}
+
+// getExtentHedged returns the first success of up to two GETs, or the last failure. The slower GET runs to its end, which keeps its connection
+// and gives the latency samples an unbiased tail.
+func (c call) getExtentHedged(request ReadRequest) ([]byte, error) {
+	client := c.client
+	if !client.limiter.acquireSlot(c.priority, c.deadline) {
+		return nil, errLimiterTimeout
+	}
+	result := sched.NewFuture[[]byte](client.scheduler)
+	var activeCount atomic.Int32
+	sendGet := func() {
+		var data []byte
+		startTime := client.scheduler.Now()
+		err := c.sendAdmitted(OperationGet, max(request.Length, 0), func(deadline time.Time) (err error) {
+			data, err = client.store.Get(request.Name, request.Offset, request.Length, deadline)
+			return err
+		})
+		if err == nil {
+			client.hedging.recordLatency(client.scheduler.Now().Sub(startTime))
+		}
+		if activeCount.Add(-1) == 0 || err == nil {
+			result.Resolve(data, err)
+		}
+	}
+	activeCount.Add(1)
+	client.scheduler.Go(sendGet)
+	_, _ = result.Wait(client.scheduler.Now().Add(client.hedging.beginRequest()))
+	if !result.IsResolved() && client.hedging.takeBudget() && client.limiter.tryAcquireSlot(c.priority) {
+		client.hedgeCount.Inc()
+		activeCount.Add(1)
+		client.scheduler.Go(sendGet)
+	}
+	return result.Wait(time.Time{})
+}

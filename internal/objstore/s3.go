@@ -1,0 +1,311 @@
+package objstore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	awsconfig "github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// DefaultRegion is the region of an S3Config that names none.
+const DefaultRegion = "us-east-1"
+
+// maxUnsizedBytes bounds a read whose length the caller does not know.
+const maxUnsizedBytes = 1 << 30
+
+// misconfigurationHints maps S3 error codes to the setting that the operator should check.
+var misconfigurationHints = map[string]string{
+	"NoSuchBucket":                 "the bucket does not exist",
+	"InvalidBucketName":            "the bucket name is invalid",
+	"InvalidAccessKeyId":           "the access key is unknown",
+	"SignatureDoesNotMatch":        "the secret key is wrong",
+	"AccessDenied":                 "the credentials are wrong or lack a permission",
+	"PermanentRedirect":            "the bucket is in another region",
+	"AuthorizationHeaderMalformed": "the region is wrong",
+	"InvalidStorageClass":          "the storage class is not supported",
+}
+
+// S3Config locates a bucket.
+type S3Config struct {
+	// Endpoint is the URL of an S3-compatible server, or empty for Amazon S3.
+	Endpoint string
+	Bucket   string
+	Region   string
+	// UsePathStyle puts the bucket in the URL's path instead of its host name.
+	UsePathStyle bool
+	// StorageClass is empty for the bucket's default.
+	StorageClass         string
+	AccessKey, SecretKey string
+	// UseDefaultCredentials selects the AWS SDK's credential chain, which ends at the instance metadata service, in place of static keys.
+	UseDefaultCredentials bool
+}
+
+// Validate returns an error that names the first missing or malformed value.
+func (c S3Config) Validate() error {
+	endpoint, err := url.Parse(c.Endpoint)
+	storageClass := types.StorageClass(c.StorageClass)
+	switch {
+	case c.Bucket == "":
+		return errors.New("the S3 bucket name is empty")
+	case c.Endpoint != "" && (err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https"):
+		return fmt.Errorf("S3 endpoint %q is not an http:// or https:// URL", c.Endpoint)
+	case c.UseDefaultCredentials && c.AccessKey+c.SecretKey != "":
+		return errors.New("static S3 keys and the default credential chain exclude each other")
+	case !c.UseDefaultCredentials && (c.AccessKey == "" || c.SecretKey == ""):
+		return errors.New("S3 needs both an access key and a secret key, or the default credential chain")
+	case slices.Contains([]types.StorageClass{types.StorageClassGlacier, types.StorageClassDeepArchive}, storageClass):
+		return fmt.Errorf("S3 storage class %q cannot be read without a restore", c.StorageClass)
+	}
+	return nil
+}
+
+// S3 is the Store for Amazon S3 and compatible servers.
+type S3 struct {
+	config S3Config
+	client *s3.Client
+}
+
+// NewS3 returns a Store for the bucket. It sends no request.
+func NewS3(config S3Config) (*S3, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	options := s3.Options{
+		Region:       config.Region,
+		UsePathStyle: config.UsePathStyle,
+		Credentials:  credentials.NewStaticCredentialsProvider(config.AccessKey, config.SecretKey, ""),
+		// Client retries instead: once the SDK's retry quota is spent, it fails calls without backoff.
+		Retryer: aws.NopRetryer{},
+		// The SDK's automatic checksums use trailers, which some compatible servers reject. Puts carry a checksum header instead.
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
+		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+		// "Expect: 100-continue" would cost a round trip per upload.
+		ContinueHeaderThresholdBytes: -1,
+		HTTPClient: awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
+			transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxWindow, maxWindow
+		}),
+	}
+	if config.Endpoint != "" {
+		options.BaseEndpoint = &config.Endpoint
+	}
+	if config.UseDefaultCredentials {
+		defaults, err := awsconfig.LoadDefaultConfig(context.Background(), awsconfig.WithRegion(config.Region))
+		if err != nil {
+			return nil, fmt.Errorf("load the default AWS configuration: %w", err)
+		}
+		options.Credentials, options.Region = defaults.Credentials, defaults.Region
+	}
+	options.Region = cmp.Or(options.Region, DefaultRegion)
+	return &S3{config: config, client: s3.New(options)}, nil
+}
+
+// CheckBucket makes one list request. An error that wraps ErrMisconfigured names the wrong setting;
+// any other error means that the store is unavailable, which must not keep a node from starting.
+func (s *S3) CheckBucket(deadline time.Time) error {
+	ctx, cancel := newRequestContext(deadline)
+	defer cancel()
+	// HeadBucket would do, but a HEAD response has no body to carry the error code.
+	_, err := s.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &s.config.Bucket, MaxKeys: aws.Int32(1)})
+	return s.classifyError(err)
+}
+
+// Put implements Store.
+func (s *S3) Put(name string, data []byte, deadline time.Time) error {
+	return s.putObject(&s3.PutObjectInput{Key: &name}, data, deadline)
+}
+
+// PutIfVersion implements Store.
+func (s *S3) PutIfVersion(name string, data []byte, expected Version, deadline time.Time) error {
+	input := &s3.PutObjectInput{Key: &name, IfMatch: aws.String(string(expected))}
+	if expected == VersionAbsent {
+		input.IfMatch, input.IfNoneMatch = nil, aws.String("*")
+	}
+	err := s.putObject(input, data, deadline)
+	if errors.Is(err, ErrNotFound) {
+		return fmt.Errorf("%w: it no longer exists", ErrConflict)
+	}
+	return err
+}
+
+func (s *S3) putObject(input *s3.PutObjectInput, data []byte, deadline time.Time) error {
+	ctx, cancel := newRequestContext(deadline)
+	defer cancel()
+	body := &revocableReader{reader: bytes.NewReader(data)}
+	defer body.revokeAccess()
+	input.Bucket, input.StorageClass = &s.config.Bucket, types.StorageClass(s.config.StorageClass)
+	input.Body, input.ContentLength = body, aws.Int64(int64(len(data)))
+	input.ChecksumCRC32C = aws.String(FormatChecksum(codec.ComputeChecksum(data)))
+	// The signed checksum header covers the body, so the signature need not hash it too.
+	_, err := s.client.PutObject(ctx, input, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
+	return s.classifyError(err)
+}
+
+// FormatChecksum returns a CRC-32C as the x-amz-checksum-crc32c header carries it.
+func FormatChecksum(checksum uint32) string {
+	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, checksum))
+}
+
+// Get implements Store.
+func (s *S3) Get(name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	if length == 0 {
+		// HTTP has no empty range.
+		_, err := s.GetAttributes(name, deadline)
+		return nil, err
+	}
+	ctx, cancel := newRequestContext(deadline)
+	defer cancel()
+	input := &s3.GetObjectInput{Bucket: &s.config.Bucket, Key: &name}
+	if length > 0 {
+		input.Range = aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+	} else if offset > 0 {
+		input.Range = aws.String(fmt.Sprintf("bytes=%d-", offset))
+	}
+	output, err := s.client.GetObject(ctx, input)
+	if err != nil {
+		return nil, s.classifyError(err)
+	}
+	defer output.Body.Close()
+	size := aws.ToInt64(output.ContentLength)
+	switch {
+	case output.ContentLength == nil || size < 0:
+		return nil, errors.New("GET response has no Content-Length")
+	case size < length:
+		return nil, fmt.Errorf("%w: only %d bytes follow the offset", ErrTruncated, size)
+	case offset > 0 && output.ContentRange == nil || length > 0 && size > length:
+		return nil, fmt.Errorf("server ignored range %q and sent %d bytes", *input.Range, size)
+	case length < 0 && size > maxUnsizedBytes:
+		return nil, fmt.Errorf("object of %d bytes exceeds the limit of %d for a read without a length", size, maxUnsizedBytes)
+	}
+	data := make([]byte, size)
+	if _, err := io.ReadFull(output.Body, data); err != nil {
+		return nil, fmt.Errorf("read GET body: %w", s.classifyError(err))
+	}
+	return data, nil
+}
+
+// GetAttributes implements Store.
+func (s *S3) GetAttributes(name string, deadline time.Time) (Attributes, error) {
+	ctx, cancel := newRequestContext(deadline)
+	defer cancel()
+	output, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.config.Bucket, Key: &name, ChecksumMode: types.ChecksumModeEnabled})
+	if err != nil {
+		return Attributes{}, s.classifyError(err)
+	}
+	attributes := Attributes{Size: aws.ToInt64(output.ContentLength), Version: Version(aws.ToString(output.ETag))}
+	if checksum, err := base64.StdEncoding.DecodeString(aws.ToString(output.ChecksumCRC32C)); err == nil && len(checksum) == 4 {
+		attributes.Checksum, attributes.HasChecksum = binary.BigEndian.Uint32(checksum), true
+	}
+	return attributes, nil
+}
+
+// List implements Store.
+func (s *S3) List(prefix, token string, deadline time.Time) ([]ObjectInfo, string, error) {
+	ctx, cancel := newRequestContext(deadline)
+	defer cancel()
+	input := &s3.ListObjectsV2Input{Bucket: &s.config.Bucket, Prefix: &prefix}
+	if token != "" {
+		input.ContinuationToken = &token
+	}
+	output, err := s.client.ListObjectsV2(ctx, input)
+	if err != nil {
+		return nil, "", s.classifyError(err)
+	}
+	objects := make([]ObjectInfo, len(output.Contents))
+	for i, object := range output.Contents {
+		objects[i] = ObjectInfo{Name: aws.ToString(object.Key), Size: aws.ToInt64(object.Size)}
+	}
+	if !aws.ToBool(output.IsTruncated) {
+		return objects, "", nil
+	}
+	if aws.ToString(output.NextContinuationToken) == "" {
+		return nil, "", errors.New("truncated listing has no continuation token")
+	}
+	return objects, *output.NextContinuationToken, nil
+}
+
+// Delete implements Store.
+func (s *S3) Delete(names []string, deadline time.Time) error {
+	if len(names) == 0 {
+		return nil
+	}
+	ctx, cancel := newRequestContext(deadline)
+	defer cancel()
+	identifiers := make([]types.ObjectIdentifier, len(names))
+	for i := range names {
+		identifiers[i].Key = &names[i]
+	}
+	output, err := s.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &s.config.Bucket, Delete: &types.Delete{Objects: identifiers, Quiet: aws.Bool(true)}})
+	if err == nil && len(output.Errors) > 0 {
+		// S3 reports per-object failures in a 200 response.
+		first := output.Errors[0]
+		err = fmt.Errorf("%d objects were not deleted, first %q: %w", len(output.Errors), aws.ToString(first.Key),
+			&smithy.GenericAPIError{Code: aws.ToString(first.Code), Message: aws.ToString(first.Message)})
+	}
+	return s.classifyError(err)
+}
+
+// classifyError wraps an SDK error with this package's sentinel for it. A 403 never becomes ErrNotFound,
+// although S3 answers it for a missing object when the caller may not list the bucket.
+func (s *S3) classifyError(err error) error {
+	if err == nil {
+		return nil
+	}
+	code, status := "", 0
+	if apiError, ok := errors.AsType[smithy.APIError](err); ok {
+		code = apiError.ErrorCode()
+	}
+	if responseError, ok := errors.AsType[*awshttp.ResponseError](err); ok {
+		status = responseError.HTTPStatusCode()
+	}
+	var class error
+	switch hint := misconfigurationHints[code]; {
+	case hint != "":
+		class = fmt.Errorf("%w: bucket %q at %s: %s", ErrMisconfigured, s.config.Bucket, cmp.Or(s.config.Endpoint, "Amazon S3"), hint)
+	case code == "NoSuchKey" || code == "NotFound" && isHeadError(err):
+		return ErrNotFound
+	case status == http.StatusRequestedRangeNotSatisfiable:
+		class = ErrTruncated
+	case status == http.StatusPreconditionFailed || code == "ConditionalRequestConflict":
+		class = ErrConflict
+	case status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests || code == "SlowDown":
+		class = ErrThrottled
+	case errors.Is(err, context.DeadlineExceeded):
+		class = sched.ErrTimeout
+	default:
+		return err
+	}
+	return fmt.Errorf("%w (%w)", class, err)
+}
+
+// isHeadError tells the bodiless 404 of a HEAD from the 404 of a proxy or of a server that is not S3.
+func isHeadError(err error) bool {
+	operationError, ok := errors.AsType[*smithy.OperationError](err)
+	return ok && operationError.OperationName == "HeadObject"
+}
+
+func newRequestContext(deadline time.Time) (context.Context, context.CancelFunc) {
+	if deadline.IsZero() {
+		return context.WithTimeout(context.Background(), defaultCallTimeout)
+	}
+	return context.WithDeadline(context.Background(), deadline)
+}
