@@ -130,7 +130,12 @@ type Config struct {
 // It keeps the retained log in memory. It is not thread-safe.
 //
 // A follower that knows a leader ignores vote and pre-vote requests, other than a transfer's, until ForgetLeader.
-// A leader ignores them too. Snapshots bypass the core: the receiver's owner builds a new Group.
+// A leader ignores them too.
+//
+// A new commit index reaches followers with the next append or heartbeat. Only a membership change has its commit announced at once.
+//
+// Snapshots bypass the core: the receiver's owner builds a new Group with the old term and vote. The owner refuses a snapshot at or below
+// the commit index, and keeps the entries after the snapshot if the log contains its position, since the replica may have acknowledged them.
 type Group interface {
 	// Step handles a message. It does not keep message or its Entries slice, only the entries' Data. It ignores a message that it cannot use.
 	Step(message *Message)
