@@ -1,0 +1,155 @@
+package table
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+)
+
+// maxPooledSize keeps the buffers of rare large blocks out of the pool.
+const maxPooledSize = 1 << 20
+
+// Block locates one data block. Offset is relative to the start of the table.
+type Block struct {
+	Index    int
+	Offset   int64
+	Length   int64
+	Checksum uint32
+}
+
+// Verify returns an error that wraps codec.ErrCorrupt unless stored is this block's bytes.
+func (b Block) Verify(stored []byte) error {
+	if checksum := codec.ComputeChecksum(stored); int64(len(stored)) != b.Length || checksum != b.Checksum {
+		return fmt.Errorf("%w: table block at offset %d has %d bytes and checksum %08x, expected %d and %08x",
+			codec.ErrCorrupt, b.Offset, len(stored), checksum, b.Length, b.Checksum)
+	}
+	return nil
+}
+
+// Get verifies stored, the block's bytes, and looks up key in it. The value belongs to the caller.
+func (b Block) Get(stored, key []byte) ([]byte, Presence, error) {
+	decoder := blockDecoders.Get().(*blockDecoder)
+	defer decoder.release()
+	return decoder.findKey(b, stored, key)
+}
+
+// ReadAndGet is Get on the bytes that it reads from the table that starts at offset 0 of reader.
+func (b Block) ReadAndGet(reader io.ReaderAt, key []byte) ([]byte, Presence, error) {
+	decoder := blockDecoders.Get().(*blockDecoder)
+	defer decoder.release()
+	if err := decoder.readStored(reader, b.Offset, b.Length); err != nil {
+		return nil, Absent, err
+	}
+	return decoder.findKey(b, decoder.stored, key)
+}
+
+// blockEntry locates a key in blockDecoder.keys and a value in blockDecoder.data.
+type blockEntry struct {
+	keyStart, keyEnd, valueStart, valueEnd uint32
+	isTombstone                            bool
+}
+
+// blockDecoder holds one decoded block. Blocks have no restart points: parsing a whole block costs less than decompressing it.
+type blockDecoder struct {
+	stored  []byte // filled by readStored only
+	data    []byte
+	keys    []byte
+	entries []blockEntry
+}
+
+var blockDecoders = sync.Pool{New: func() any { return new(blockDecoder) }}
+
+func (d *blockDecoder) release() {
+	if max(cap(d.stored), cap(d.data), cap(d.keys)) <= maxPooledSize {
+		d.stored, d.entries = d.stored[:0], d.entries[:0]
+		blockDecoders.Put(d)
+	}
+}
+
+func (d *blockDecoder) readStored(reader io.ReaderAt, offset, length int64) error {
+	d.stored = slices.Grow(d.stored[:0], int(length))[:length]
+	return ReadExtent(reader, d.stored, offset)
+}
+
+func (d *blockDecoder) decodeBlock(block Block, stored []byte) (err error) {
+	if err = block.Verify(stored); err != nil {
+		return err
+	}
+	if d.data, err = decompressBlock(d.data, stored); err != nil {
+		return err
+	}
+	keys, entries := d.keys[:0], d.entries[:0]
+	previousStart := 0
+	reader := codec.NewReader(d.data)
+	for reader.HasMore() {
+		sharedLength, suffixLength, valueCode := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+		keyStart := len(keys)
+		if sharedLength > uint64(keyStart-previousStart) || keyStart > maxBlockSize {
+			reader.MarkCorrupt()
+			break
+		}
+		keys = append(keys, keys[previousStart:previousStart+int(sharedLength)]...)
+		keys = append(keys, reader.ReadFixed(suffixLength)...)
+		value := reader.ReadFixed(max(valueCode, 1) - 1)
+		valueEnd := len(d.data) - len(reader.GetRemaining())
+		entries = append(entries, blockEntry{uint32(keyStart), uint32(len(keys)), uint32(valueEnd - len(value)), uint32(valueEnd), valueCode == 0})
+		previousStart = keyStart
+	}
+	d.keys, d.entries = keys, entries
+	if err = reader.GetError(); err != nil {
+		return fmt.Errorf("parse table block at offset %d: %w", block.Offset, err)
+	}
+	return nil
+}
+
+func (d *blockDecoder) getEntry(entryIndex int) (key, value []byte, isTombstone bool) {
+	entry := &d.entries[entryIndex]
+	return d.keys[entry.keyStart:entry.keyEnd:entry.keyEnd], d.data[entry.valueStart:entry.valueEnd:entry.valueEnd], entry.isTombstone
+}
+
+// searchEntries returns the index of the first entry whose key is at least key, and whether the keys are equal.
+func searchEntries[K ~string | ~[]byte](d *blockDecoder, key K) (int, bool) {
+	return slices.BinarySearchFunc(d.entries, key, func(entry blockEntry, key K) int {
+		return bytes.Compare(d.keys[entry.keyStart:entry.keyEnd], []byte(key))
+	})
+}
+
+func (d *blockDecoder) findKey(block Block, stored, key []byte) ([]byte, Presence, error) {
+	if err := d.decodeBlock(block, stored); err != nil {
+		return nil, Absent, err
+	}
+	entryIndex, isFound := searchEntries(d, key)
+	if !isFound {
+		return nil, Absent, nil
+	}
+	_, value, isTombstone := d.getEntry(entryIndex)
+	if isTombstone {
+		return nil, Deleted, nil
+	}
+	return bytes.Clone(value), Present, nil
+}
+
+// VerifyTable checks every checksum of the table that starts at offset 0 of reader.
+func VerifyTable(info Info, reader io.ReaderAt) error {
+	metadata, err := ReadMetadata(info, reader)
+	if err != nil {
+		return err
+	}
+	decoder := blockDecoders.Get().(*blockDecoder)
+	defer decoder.release()
+	source := readAhead{reader: reader, metadata: metadata}
+	for first, end := 0, metadata.GetBlockCount(); first < end; first++ {
+		stored, err := source.readBlock(decoder, first, end, Forward)
+		if err != nil {
+			return err
+		}
+		if err := metadata.GetBlock(first).Verify(stored); err != nil {
+			return err
+		}
+	}
+	return nil
+}
