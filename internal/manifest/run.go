@@ -1,0 +1,115 @@
+package manifest
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+// Table locates a cold table: an extent of an object that may also hold tables of other ranges.
+type Table struct {
+	Object     ObjectID   `cbor:"1,keyasint"`
+	ObjectSize int64      `cbor:"2,keyasint"`
+	Offset     int64      `cbor:"3,keyasint,omitempty"`
+	Info       table.Info `cbor:"4,keyasint"`
+	// OldestGeneration and NewestGeneration bound the generations of the table's entries. Repair uses them to find the hot copies.
+	OldestGeneration keyspace.Generation `cbor:"5,keyasint,omitempty"`
+	NewestGeneration keyspace.Generation `cbor:"6,keyasint,omitempty"`
+	// TombstoneCount is the part of Info.EntryCount that deletes keys.
+	TombstoneCount int64 `cbor:"7,keyasint,omitempty"`
+}
+
+// Reference makes the entries of a table visible inside Span. A key that leaves Span never returns to it (I1).
+type Reference struct {
+	Table Table         `cbor:"1,keyasint"`
+	Span  keyspace.Span `cbor:"2,keyasint"`
+	// Bytes estimates the share of the table inside Span. A cut halves it and a join adds it, so the total is conserved.
+	Bytes int64 `cbor:"3,keyasint"`
+}
+
+// clipToSpan returns the part of the reference inside span, which must overlap it.
+func (r Reference) clipToSpan(span keyspace.Span) Reference {
+	clipped := r.Span.Intersect(span)
+	if clipped.Start != r.Span.Start {
+		r.Bytes -= r.Bytes / 2
+	}
+	if clipped.End != r.Span.End {
+		r.Bytes /= 2
+	}
+	r.Span = clipped
+	return r
+}
+
+// Run is a list of references with disjoint spans, in key order. It is never modified in place.
+type Run []Reference
+
+// Find returns the reference whose span contains key, or nil.
+func (r Run) Find(key []byte) *Reference {
+	index := sort.Search(len(r), func(i int) bool { return r[i].Span.End == "" || string(r[i].Span.End) > string(key) })
+	if index == len(r) || string(r[index].Span.Start) > string(key) {
+		return nil
+	}
+	return &r[index]
+}
+
+// SelectOverlapping returns the references that overlap span, without clipping or copying them.
+func (r Run) SelectOverlapping(span keyspace.Span) Run {
+	if span.IsEmpty() {
+		return nil
+	}
+	rest := r[sort.Search(len(r), func(i int) bool { return r[i].Span.End == "" || r[i].Span.End > span.Start }):]
+	count := sort.Search(len(rest), func(i int) bool { return span.End != "" && rest[i].Span.Start >= span.End })
+	return rest[:count:count]
+}
+
+// Clip returns the part of the run inside span, or nil if there is none.
+func (r Run) Clip(span keyspace.Span) Run {
+	var clipped Run
+	for _, reference := range r.SelectOverlapping(span) {
+		clipped = append(clipped, reference.clipToSpan(span))
+	}
+	return clipped
+}
+
+// GetBytes returns the estimated stored size of the run.
+func (r Run) GetBytes() int64 {
+	var total int64
+	for i := range r {
+		total += r[i].Bytes
+	}
+	return total
+}
+
+// replaceSpan returns the run with its content inside span replaced.
+func (r Run) replaceSpan(span keyspace.Span, replacement Run) Run {
+	var before, after Run
+	if span.Start != "" {
+		before = r.Clip(keyspace.Span{End: span.Start})
+	}
+	if span.End != "" {
+		after = r.Clip(keyspace.Span{Start: span.End})
+	}
+	return slices.Concat(before, replacement, after)
+}
+
+// concatenateRuns joins the runs of two adjacent ranges. Two references become one only if they name the same table and touch exactly:
+// the gap between them may hold entries that a compaction has superseded.
+func concatenateRuns(left, right Run) Run {
+	joined := slices.Concat(left, right)
+	if len(left) == 0 || len(right) == 0 {
+		return joined
+	}
+	last, first := &joined[len(left)-1], right[0]
+	if last.Table != first.Table || last.Span.End != first.Span.Start {
+		return joined
+	}
+	last.Span.End, last.Bytes = first.Span.End, last.Bytes+first.Bytes
+	return slices.Delete(joined, len(left), len(left)+1)
+}
+
+// hasSameContent compares tables and spans. It ignores Bytes, which depends on the order of earlier cuts.
+func (r Run) hasSameContent(other Run) bool {
+	return slices.EqualFunc(r, other, func(a, b Reference) bool { return a.Table == b.Table && a.Span == b.Span })
+}

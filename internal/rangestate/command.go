@@ -1,0 +1,144 @@
+package rangestate
+
+import (
+	"fmt"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// The first byte of a log entry gives its kind and format version. The WAL and the peer frames checksum the entry.
+const (
+	entryKindCommand    byte = 1
+	entryKindWriteBatch byte = 2
+)
+
+// Command is a log entry other than a write batch. Exactly one field is set.
+type Command struct {
+	Seal              *Seal              `cbor:"1,keyasint,omitempty"`
+	CommitUpload      *CommitUpload      `cbor:"2,keyasint,omitempty"`
+	CommitCompaction  *CommitCompaction  `cbor:"3,keyasint,omitempty"`
+	AdvanceGCEpoch    *AdvanceGCEpoch    `cbor:"4,keyasint,omitempty"`
+	Split             *Split             `cbor:"5,keyasint,omitempty"`
+	SettleSplit       *SettleSplit       `cbor:"6,keyasint,omitempty"`
+	SetManualBoundary *SetManualBoundary `cbor:"7,keyasint,omitempty"`
+	PrepareMerge      *PrepareMerge      `cbor:"8,keyasint,omitempty"`
+	Freeze            *Freeze            `cbor:"9,keyasint,omitempty"`
+	CommitMerge       *CommitMerge       `cbor:"10,keyasint,omitempty"`
+	AbortMerge        *AbortMerge        `cbor:"11,keyasint,omitempty"`
+	Unfreeze          *Unfreeze          `cbor:"12,keyasint,omitempty"`
+	FinishMerge       *FinishMerge       `cbor:"13,keyasint,omitempty"`
+	ChangeReplicas    *ChangeReplicas    `cbor:"14,keyasint,omitempty"`
+	ComputeDigest     *ComputeDigest     `cbor:"15,keyasint,omitempty"`
+	System            *system.Command    `cbor:"16,keyasint,omitempty"`
+}
+
+// Seal closes Generation, which must be the open one, and makes it pending.
+type Seal struct {
+	Generation keyspace.Generation `cbor:"1,keyasint"`
+}
+
+// CommitUpload replaces pending Pairs by Run, which is empty if they held nothing to keep.
+type CommitUpload struct {
+	Epoch keyspace.Epoch `cbor:"1,keyasint"`
+	Pairs []Pair         `cbor:"2,keyasint"`
+	Run   manifest.Run   `cbor:"3,keyasint,omitempty"`
+}
+
+// CommitCompaction replaces Inputs, which are adjacent runs of the manifest clipped to Span, by Output.
+type CommitCompaction struct {
+	Epoch  keyspace.Epoch `cbor:"1,keyasint"`
+	Span   keyspace.Span  `cbor:"2,keyasint"`
+	Inputs []manifest.Run `cbor:"3,keyasint"`
+	Output manifest.Run   `cbor:"4,keyasint,omitempty"`
+}
+
+// AdvanceGCEpoch raises the range's GCEpoch. Afterwards the range refuses new objects with an epoch below Epoch-1.
+type AdvanceGCEpoch struct {
+	Epoch keyspace.GCEpoch `cbor:"1,keyasint"`
+}
+
+// Split gives the keys from Key onwards to the new range ChildID.
+type Split struct {
+	Epoch    keyspace.Epoch   `cbor:"1,keyasint"`
+	Key      keyspace.Key     `cbor:"2,keyasint"`
+	ChildID  keyspace.RangeID `cbor:"3,keyasint"`
+	IsManual bool             `cbor:"4,keyasint,omitempty"`
+}
+
+// SettleSplit records that a majority durably holds both halves of the split at Index.
+type SettleSplit struct {
+	Index keyspace.LogIndex `cbor:"1,keyasint"`
+}
+
+// SetManualBoundary sets Descriptor.IsManualBoundary.
+type SetManualBoundary struct {
+	IsManual bool `cbor:"1,keyasint,omitempty"`
+}
+
+// PrepareMerge starts an attempt to absorb Right. Epoch and ConfigVersion are the expected versions of the left range.
+type PrepareMerge struct {
+	Epoch         keyspace.Epoch         `cbor:"1,keyasint"`
+	ConfigVersion keyspace.ConfigVersion `cbor:"2,keyasint"`
+	Right         keyspace.Descriptor    `cbor:"3,keyasint"`
+}
+
+// Freeze stops the right range, if it still has the versions that Attempt expects.
+type Freeze struct {
+	Attempt Attempt `cbor:"1,keyasint"`
+}
+
+// CommitMerge decides, in the left range, that Attempt succeeds. Every right replica must have checkpointed its Freeze.
+type CommitMerge struct {
+	Attempt Attempt `cbor:"1,keyasint"`
+}
+
+// AbortMerge decides, in the left range, that Attempt fails.
+type AbortMerge struct {
+	Attempt Attempt `cbor:"1,keyasint"`
+}
+
+// Unfreeze undoes or forestalls the Freeze of Attempt. It may be proposed only after the left range has applied AbortMerge (I7).
+type Unfreeze struct {
+	Attempt Attempt `cbor:"1,keyasint"`
+}
+
+// FinishMerge clears an aborted Attempt from the left range, after the right range has accepted Unfreeze or has ceased to exist.
+type FinishMerge struct {
+	Attempt Attempt `cbor:"1,keyasint"`
+}
+
+// ChangeReplicas replaces the members of a range at ConfigVersion. It takes one step: it adds or removes learners,
+// enters a joint configuration, or leaves one.
+type ChangeReplicas struct {
+	ConfigVersion keyspace.ConfigVersion `cbor:"1,keyasint"`
+	Replicas      []keyspace.Replica     `cbor:"2,keyasint"`
+}
+
+// ComputeDigest changes nothing. It marks the log index at which replicas are compared.
+type ComputeDigest struct {
+	ID uint64 `cbor:"1,keyasint"`
+}
+
+// EncodeCommand returns the data of the command's log entry.
+func EncodeCommand(command *Command) []byte {
+	return append([]byte{entryKindCommand}, codec.Marshal(command)...)
+}
+
+// DecodeCommand is the inverse of EncodeCommand. Its errors wrap codec.ErrCorrupt.
+func DecodeCommand(data []byte) (*Command, error) {
+	if len(data) == 0 || data[0] != entryKindCommand {
+		return nil, fmt.Errorf("%w: a log entry of %d bytes does not start with the command kind", codec.ErrCorrupt, len(data))
+	}
+	command := new(Command)
+	if err := codec.Unmarshal(data[1:], command); err != nil {
+		return nil, err
+	}
+	// A replica that skipped a command from a newer release would diverge.
+	if *command == (Command{}) {
+		return nil, fmt.Errorf("%w: a log entry holds no command that this release knows", codec.ErrCorrupt)
+	}
+	return command, nil
+}

@@ -1,0 +1,146 @@
+// Package rangestate is the replicated state machine of a range: its state, the entries of its log, and the rules that apply them.
+// It is deterministic and does no I/O. A State is immutable; applying a command returns a new one.
+package rangestate
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// Pair names the writes of one sealed generation inside a span.
+type Pair struct {
+	Generation keyspace.Generation `cbor:"1,keyasint"`
+	Span       keyspace.Span       `cbor:"2,keyasint"`
+}
+
+// Attempt identifies one attempt to merge two ranges, and the versions of the right range that it expects.
+type Attempt struct {
+	LeftID             keyspace.RangeID       `cbor:"1,keyasint,omitempty"`
+	PrepareIndex       keyspace.LogIndex      `cbor:"2,keyasint,omitempty"`
+	RightID            keyspace.RangeID       `cbor:"3,keyasint,omitempty"`
+	RightEpoch         keyspace.Epoch         `cbor:"4,keyasint,omitempty"`
+	RightConfigVersion keyspace.ConfigVersion `cbor:"5,keyasint,omitempty"`
+}
+
+// MergeState is the left range's record of a merge in progress.
+type MergeState struct {
+	Attempt   Attempt `cbor:"1,keyasint"`
+	IsAborted bool    `cbor:"2,keyasint,omitempty"`
+}
+
+// UnsettledSplit is the log position of a split whose halves a majority is not yet known to hold durably (I6).
+type UnsettledSplit struct {
+	Index keyspace.LogIndex `cbor:"1,keyasint,omitempty"`
+	Term  keyspace.Term     `cbor:"2,keyasint,omitempty"`
+}
+
+// State is what all replicas of a range agree on at one log index, apart from the user data and the Deduplicator.
+type State struct {
+	Descriptor keyspace.Descriptor `cbor:"1,keyasint"`
+	// OpenGeneration receives new writes. It is above the generation of every pending pair.
+	OpenGeneration keyspace.Generation `cbor:"2,keyasint"`
+	// Pending lists the sealed data that is not uploaded yet, by generation and then by key.
+	Pending  []Pair            `cbor:"3,keyasint,omitempty"`
+	Manifest manifest.Manifest `cbor:"4,keyasint"`
+	// GCEpoch is the newest collection cycle that has visited any key of the range. It never falls.
+	GCEpoch keyspace.GCEpoch `cbor:"5,keyasint,omitempty"`
+	// Merge is set from PrepareMerge until CommitMerge or FinishMerge.
+	Merge MergeState `cbor:"6,keyasint,omitzero"`
+	// FrozenBy is set from Freeze until Unfreeze.
+	FrozenBy       Attempt        `cbor:"7,keyasint,omitzero"`
+	UnsettledSplit UnsettledSplit `cbor:"8,keyasint,omitzero"`
+	// System is set only in the system range.
+	System *system.State `cbor:"9,keyasint,omitempty"`
+}
+
+// NewState returns the state of a range that has no data. Generations start at 1, so that zero can mean none.
+func NewState(descriptor keyspace.Descriptor) *State {
+	return &State{Descriptor: descriptor, OpenGeneration: 1}
+}
+
+// IsFrozen reports whether the range refuses everything but Unfreeze.
+func (s *State) IsFrozen() bool { return s.FrozenBy.LeftID != 0 }
+
+// HasMerge reports whether the range is the left side of a merge in progress.
+func (s *State) HasMerge() bool { return s.Merge.Attempt.LeftID != 0 }
+
+// HasUnsettledSplit reports whether the range's last split awaits SettleSplit.
+func (s *State) HasUnsettledSplit() bool { return s.UnsettledSplit.Index != 0 }
+
+// IsUploaded reports whether the manifest holds every write of generation inside span.
+func (s *State) IsUploaded(generation keyspace.Generation, span keyspace.Span) bool {
+	return generation < s.OpenGeneration &&
+		!slices.ContainsFunc(s.Pending, func(pair Pair) bool { return pair.Generation == generation && pair.Span.Overlaps(span) })
+}
+
+// Validate checks the structural invariants of a state that came from a disk or a peer.
+func (s *State) Validate() error {
+	span := s.Descriptor.Span
+	if span.IsEmpty() {
+		return fmt.Errorf("range %d has the empty span %s", s.Descriptor.ID, span)
+	}
+	for _, pair := range s.Pending {
+		if pair.Generation >= s.OpenGeneration || pair.Span.IsEmpty() || !span.ContainsSpan(pair.Span) {
+			return fmt.Errorf("range %d with span %s and open generation %d has pending generation %d in %s",
+				s.Descriptor.ID, span, s.OpenGeneration, pair.Generation, pair.Span)
+		}
+	}
+	if err := s.Manifest.Validate(span); err != nil {
+		return fmt.Errorf("manifest of range %d: %w", s.Descriptor.ID, err)
+	}
+	return nil
+}
+
+// clipToSpan returns a copy of the state that covers only span.
+func (s *State) clipToSpan(span keyspace.Span) *State {
+	clipped := *s
+	clipped.Descriptor.Span, clipped.Manifest, clipped.Pending = span, s.Manifest.Clip(span), nil
+	for _, pair := range s.Pending {
+		if pair.Span.Overlaps(span) {
+			clipped.Pending = append(clipped.Pending, Pair{pair.Generation, pair.Span.Intersect(span)})
+		}
+	}
+	return &clipped
+}
+
+// Merge returns the state of the range that results from an accepted CommitMerge.
+// It panics unless right is frozen by left's attempt, because any other right state may lack acknowledged writes.
+func Merge(left, right *State) *State {
+	if !left.HasMerge() || left.Merge.IsAborted || right.FrozenBy != left.Merge.Attempt || left.Descriptor.Span.End != right.Descriptor.Span.Start {
+		panic(fmt.Sprintf("range %d %s with merge %+v cannot absorb range %d %s frozen by %+v",
+			left.Descriptor.ID, left.Descriptor.Span, left.Merge, right.Descriptor.ID, right.Descriptor.Span, right.FrozenBy))
+	}
+	merged := *left
+	merged.Descriptor.Span.End = right.Descriptor.Span.End
+	merged.Descriptor.Epoch = max(left.Descriptor.Epoch, right.Descriptor.Epoch) + 1
+	merged.OpenGeneration = max(left.OpenGeneration, right.OpenGeneration) + 1
+	merged.GCEpoch = max(left.GCEpoch, right.GCEpoch)
+	merged.Pending = coalescePairs(slices.Concat(left.Pending, right.Pending, []Pair{left.getOpenPair(), right.getOpenPair()}))
+	merged.Manifest = manifest.Merge(left.Manifest, right.Manifest)
+	merged.Merge = MergeState{}
+	return &merged
+}
+
+func (s *State) getOpenPair() Pair { return Pair{s.OpenGeneration, s.Descriptor.Span} }
+
+// coalescePairs sorts pairs in place and joins those of one generation that touch. Without the join, each split and merge during an
+// object storage outage would double the list.
+func coalescePairs(pairs []Pair) []Pair {
+	slices.SortFunc(pairs, func(a, b Pair) int {
+		return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Span.Start, b.Span.Start))
+	})
+	result := pairs[:1]
+	for _, pair := range pairs[1:] {
+		if last := &result[len(result)-1]; last.Generation == pair.Generation && last.Span.End == pair.Span.Start {
+			last.Span.End = pair.Span.End
+		} else {
+			result = append(result, pair)
+		}
+	}
+	return result
+}
