@@ -1,0 +1,53 @@
+package vfs
+
+import (
+	"errors"
+	"path"
+)
+
+const (
+	// SectorSize is the unit that a disk writes atomically, also at a power loss.
+	SectorSize = 512
+	// BlockSize is the unit of allocation.
+	BlockSize = 4096
+)
+
+// findWholeBlocks returns the half-open range of the blocks that lie entirely inside an extent.
+func findWholeBlocks(offset, length int64) (first, end int64) {
+	return (offset + BlockSize - 1) / BlockSize, (offset + length) / BlockSize
+}
+
+// ReadFile returns the contents of a file.
+func ReadFile(fileSystem FS, name string) ([]byte, error) {
+	file, err := fileSystem.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.GetSize()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	if _, err := file.ReadAt(data, 0); err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// ReplaceFile durably gives a file new contents, through the temporary file name+".tmp". A crash leaves the old contents or the new.
+func ReplaceFile(fileSystem FS, name string, data []byte) error {
+	temporaryName := name + ".tmp"
+	file, err := fileSystem.Create(temporaryName)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, 0)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(temporaryName, name); err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(path.Dir(name))
+}

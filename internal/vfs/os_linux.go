@@ -1,0 +1,39 @@
+package vfs
+
+import (
+	"errors"
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sync uses fdatasync, which skips the file system's journal when a write changed neither size nor allocation.
+func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
+
+func (f osFile) PunchHole(offset, length int64) error {
+	first, end := findWholeBlocks(offset, length)
+	if first >= end {
+		return nil
+	}
+	return f.callWithDescriptor("fallocate", func(descriptor int) error {
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, first*BlockSize, (end-first)*BlockSize)
+	})
+}
+
+// callWithDescriptor keeps a concurrent Close from releasing the descriptor during call.
+func (f osFile) callWithDescriptor(operation string, call func(descriptor int) error) error {
+	connection, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var callErr error
+	err = connection.Control(func(descriptor uintptr) {
+		for callErr = unix.EINTR; errors.Is(callErr, unix.EINTR); {
+			callErr = call(int(descriptor))
+		}
+	})
+	if err = errors.Join(err, callErr); err != nil {
+		return classifyError(&fs.PathError{Op: operation, Path: f.Name(), Err: err})
+	}
+	return nil
+}

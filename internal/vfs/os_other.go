@@ -1,0 +1,6 @@
+//go:build !linux
+
+package vfs
+
+// PunchHole frees nothing outside Linux; the extent's space returns when the file is removed.
+func (f osFile) PunchHole(_, _ int64) error { return nil }
