@@ -4,13 +4,17 @@ import "github.com/curlew-grid/tierkv/internal/keyspace"
 
 // Method names a control operation and fixes its request and response types, which travel as CBOR.
 // A router retries methods, so each must be idempotent or fenced by a version in its request.
-type Method[Request, Response any] struct{ Name string }
+type Method[Request, Response any] struct {
+	Name string
+	// IsReadOnly marks a method without effects, whose timeout is StatusRetry and never StatusUnknown.
+	IsReadOnly bool
+}
 
 // Empty is the request or response of a method that needs none.
 type Empty struct{}
 
 // GetRoutes is the node method that returns the node's cached routes and node addresses.
-var GetRoutes = Method[GetRoutesRequest, GetRoutesResponse]{Name: "node.get_routes"}
+var GetRoutes = Method[GetRoutesRequest, GetRoutesResponse]{Name: "node.get_routes", IsReadOnly: true}
 
 // GetRoutesRequest selects the routes that overlap Span. An empty span selects none.
 type GetRoutesRequest struct {

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -85,4 +86,23 @@ func (e *Error) Error() string {
 		return e.Status.String()
 	}
 	return e.Status.String() + ": " + e.Message
+}
+
+// GetError returns nil for StatusOK, and an *Error for any other status.
+func (r *Response) GetError() error {
+	if r.Status == StatusOK {
+		return nil
+	}
+	return &Error{Status: r.Status, Message: r.Message}
+}
+
+// GetStatus returns StatusOK for nil, the status of a wrapped *Error, and StatusFailed for any other error.
+func GetStatus(err error) Status {
+	if err == nil {
+		return StatusOK
+	}
+	if statusError, isFound := errors.AsType[*Error](err); isFound {
+		return statusError.Status
+	}
+	return StatusFailed
 }

@@ -10,7 +10,7 @@ import (
 // A transient obstacle, such as a merge in progress, is kv.StatusRetry; a lasting one is kv.StatusFailed.
 var (
 	// DescribeRange returns the route of the range that owns the key, linearizably.
-	DescribeRange = kv.Method[kv.Empty, kv.Route]{Name: "range.describe"}
+	DescribeRange = kv.Method[kv.Empty, kv.Route]{Name: "range.describe", IsReadOnly: true}
 	// SplitRange makes the routing key a boundary.
 	SplitRange = kv.Method[SplitRequest, kv.Empty]{Name: "range.split"}
 	// MergeRange makes the range that owns the routing key absorb its right neighbour.
@@ -28,7 +28,7 @@ var (
 	// Initialize creates a cluster on a node that has none. It fails if this node or one of its reachable join addresses belongs to another cluster.
 	Initialize = kv.Method[InitializeRequest, kv.Empty]{Name: "node.initialize"}
 	// GetNodeStatus needs no quorum.
-	GetNodeStatus = kv.Method[kv.Empty, NodeStatus]{Name: "node.get_status"}
+	GetNodeStatus = kv.Method[kv.Empty, NodeStatus]{Name: "node.get_status", IsReadOnly: true}
 	// EvictSpan drops this node's uploaded hot tables and cached blocks of the ranges that overlap the span.
 	// It first waits until the replicas have applied the given indexes.
 	EvictSpan = kv.Method[EvictRequest, kv.Empty]{Name: "node.evict_span"}

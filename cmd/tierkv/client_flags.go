@@ -1,0 +1,84 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+)
+
+const (
+	defaultAddress    = "127.0.0.1:7401"
+	endpointsVariable = "TIERKV_ENDPOINTS"
+	// shortTimeout is the default --timeout of a command that makes one request; long operations use noTimeout.
+	shortTimeout = 30 * time.Second
+	noTimeout    = time.Duration(0)
+	// connectTimeout bounds the wait for any endpoint to answer, when --timeout does not.
+	connectTimeout = 10 * time.Second
+)
+
+// clientFlags are the flags of every command that talks to a cluster.
+type clientFlags struct {
+	endpoints string
+	timeout   time.Duration
+	isJSON    bool
+}
+
+// invocation is what a client command works with.
+type invocation struct {
+	router *router.Router
+	// deadline is when --timeout ends, or zero if it never does.
+	deadline time.Time
+	isJSON   bool
+	output   io.Writer
+}
+
+// addClientFlags adds --endpoints, --timeout and --json to command.
+func addClientFlags(command *cobra.Command, defaultTimeout time.Duration) *clientFlags {
+	flags := &clientFlags{}
+	command.Flags().StringVar(&flags.endpoints, "endpoints", "",
+		fmt.Sprintf("comma-separated `addresses` of nodes (default $%s, or %s)", endpointsVariable, defaultAddress))
+	command.Flags().DurationVar(&flags.timeout, "timeout", defaultTimeout, "time limit of the command; 0 means none")
+	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
+	return flags
+}
+
+// getEndpoints returns the addresses from the flag, the environment or the default.
+func (f *clientFlags) getEndpoints() []string {
+	return splitAddresses(cmp.Or(f.endpoints, os.Getenv(endpointsVariable), defaultAddress))
+}
+
+func splitAddresses(list string) []string {
+	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+}
+
+// runWithRouter waits until an endpoint answers and then calls run. SIGINT and SIGTERM close the router, which ends its calls.
+func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation) error) error {
+	if f.timeout < 0 {
+		return newUsageError("--timeout is %s, expected 0 or more", f.timeout)
+	}
+	clusterRouter, err := rpc.NewRouter(f.getEndpoints())
+	if err != nil {
+		return newUsageError("--endpoints: %w", err)
+	}
+	defer clusterRouter.Close()
+	defer context.AfterFunc(command.Context(), clusterRouter.Close)()
+	current := invocation{router: clusterRouter, isJSON: f.isJSON, output: command.OutOrStdout()}
+	connectDeadline := time.Now().Add(cmp.Or(f.timeout, connectTimeout))
+	if f.timeout != noTimeout {
+		current.deadline = connectDeadline
+	}
+	if err := clusterRouter.WaitReachable(connectDeadline); err != nil {
+		return fmt.Errorf("no node answers at %s: %w", strings.Join(f.getEndpoints(), ", "), err)
+	}
+	return run(current)
+}

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"io"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+)
+
+// printJSON writes value as one line of JSON.
+func printJSON(output io.Writer, value any) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// encodeJSONBytes returns data as text if it is valid UTF-8 and otherwise in hexadecimal, for a pair of omitempty fields such as "key" and "key_hex".
+func encodeJSONBytes[T ~string | ~[]byte](data T) (text *string, hexadecimal string) {
+	if utf8.ValidString(string(data)) {
+		return new(string(data)), ""
+	}
+	return nil, hex.EncodeToString([]byte(data))
+}
+
+// formatBytes returns data unchanged if it is printable text, and otherwise quoted with escapes, so that it cannot disturb a terminal or a column.
+func formatBytes[T ~string | ~[]byte](data T) string {
+	text := string(data)
+	if text == "" || text[0] == '"' || !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+// entryJSON is the JSON form of a key and its value.
+type entryJSON struct {
+	Key      *string `json:"key,omitempty"`
+	KeyHex   string  `json:"key_hex,omitempty"`
+	Value    *string `json:"value,omitempty"`
+	ValueHex string  `json:"value_hex,omitempty"`
+}
+
+func newEntryJSON(key, value []byte) (entry entryJSON) {
+	entry.Key, entry.KeyHex = encodeJSONBytes(key)
+	entry.Value, entry.ValueHex = encodeJSONBytes(value)
+	return entry
+}

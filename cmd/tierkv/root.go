@@ -1,0 +1,101 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+)
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "tierkv",
+		Short: "An ordered, strongly consistent key-value store that tiers cold data to object storage",
+		Long: `tierkv is an ordered, strongly consistent key-value store that tiers cold data to object storage.
+
+Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or input,
+3 refused or unavailable with no effect, 4 outcome unknown.`,
+		Version:       getVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	addCommands(root, "Reading and writing:",
+		newPutCommand(),
+		newGetCommand(),
+		newDeleteCommand(),
+		newScanCommand(),
+	)
+	addCommands(root, "Operating a cluster:",
+		newNodeCommand(),
+	)
+	addCommands(root, "Maintaining stored data:")
+
+	addCommands(root, "Simulating object storage:")
+
+	addCommands(root, "Trying and measuring:")
+	return root
+}
+
+// addCommands adds commands under one heading of the help text.
+func addCommands(root *cobra.Command, heading string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: heading, Title: heading})
+	for _, command := range commands {
+		command.GroupID = heading
+		root.AddCommand(command)
+	}
+}
+
+// newGroupCommand returns a command that only holds subcommands. An unknown subcommand is a usage error.
+func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return newUsageError("missing subcommand\n\n%s", command.UsageString())
+		},
+	}
+	command.AddCommand(subcommands...)
+	return command
+}
+
+func getVersion() string {
+	if info, isAvailable := debug.ReadBuildInfo(); isAvailable && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}
+
+// runCommandLine runs one command, reports its error and returns the exit code.
+func runCommandLine(ctx context.Context, arguments []string, input io.Reader, output, errorOutput io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(input)
+	root.SetOut(output)
+	root.SetErr(errorOutput)
+	hasStarted := false
+	observeStart(root, func() { hasStarted = true })
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	fmt.Fprintf(errorOutput, "tierkv: %v\n", err)
+	if !hasStarted {
+		fmt.Fprintf(errorOutput, "Run '%s --help' for usage.\n", command.CommandPath())
+		return exitUsage
+	}
+	return getExitCode(err)
+}
+
+// observeStart calls onStart before any command runs. Cobra's own errors, all about usage, have no type that would tell them from a command's.
+func observeStart(command *cobra.Command, onStart func()) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			onStart()
+			return run(command, arguments)
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		observeStart(subcommand, onStart)
+	}
+}

@@ -1,0 +1,159 @@
+// Package directory caches the routes of ranges in key order. A route is only a hint: the range itself refuses a misrouted request.
+package directory
+
+import (
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+// Version counts the changes of one Directory. Versions of different directories are not comparable.
+type Version uint64
+
+// Directory is a thread-safe set of routes with disjoint spans, possibly with gaps between them.
+type Directory struct {
+	mutex   sync.RWMutex
+	entries []entry // sorted by start
+	version Version
+}
+
+type entry struct {
+	start   keyspace.Key // repeats the route's start key, which saves a binary search one cache miss per step
+	route   *kv.Route    // immutable
+	version Version
+}
+
+// New returns an empty Directory.
+func New() *Directory { return &Directory{} }
+
+// Update offers a route and reports whether the directory changed. The higher Epoch wins an overlap, and the losers are removed whole.
+// Within one range, the descriptor with the higher Epoch and ConfigVersion and the leader of the higher Term are kept independently.
+func (d *Directory) Update(route kv.Route) bool {
+	span := route.Descriptor.Span
+	if span.IsEmpty() {
+		return false
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	first, end := d.findOverlap(span)
+	if first < end && d.entries[first].route.Descriptor.ID == route.Descriptor.ID {
+		var isNewer bool
+		if route, isNewer = combineRoutes(d.entries[first].route, route); !isNewer {
+			return false
+		}
+		first, end = d.findOverlap(route.Descriptor.Span)
+	}
+	for _, overlapped := range d.entries[first:end] {
+		if cached := &overlapped.route.Descriptor; cached.ID != route.Descriptor.ID && cached.Epoch >= route.Descriptor.Epoch {
+			return false
+		}
+	}
+	d.version++
+	stored := route
+	d.entries = slices.Replace(d.entries, first, end, entry{start: stored.Descriptor.Span.Start, route: &stored, version: d.version})
+	return true
+}
+
+// combineRoutes returns the newest parts of two routes of one range, and whether offered contributed any.
+func combineRoutes(cached *kv.Route, offered kv.Route) (kv.Route, bool) {
+	hasNewerDescriptor := isNewerDescriptor(&offered.Descriptor, &cached.Descriptor)
+	hasNewerLeader := offered.Term > cached.Term || offered.Term == cached.Term && cached.Leader == 0 && offered.Leader != 0
+	if !hasNewerDescriptor {
+		offered.Descriptor = cached.Descriptor
+	}
+	if !hasNewerLeader {
+		offered.Leader, offered.Term = cached.Leader, cached.Term
+	}
+	return offered, hasNewerDescriptor || hasNewerLeader
+}
+
+func isNewerDescriptor(offered, cached *keyspace.Descriptor) bool {
+	if offered.Epoch != cached.Epoch {
+		return offered.Epoch > cached.Epoch
+	}
+	if offered.ConfigVersion != cached.ConfigVersion {
+		return offered.ConfigVersion > cached.ConfigVersion
+	}
+	// No counter versions the flag, and it is set far more often than cleared.
+	return offered.IsManualBoundary && !cached.IsManualBoundary
+}
+
+// findOverlap returns the interval of entries that overlap span. An empty interval is the insertion index.
+func (d *Directory) findOverlap(span keyspace.Span) (first, end int) {
+	first = sort.Search(len(d.entries), func(i int) bool { return d.entries[i].start > span.Start })
+	if first > 0 && d.entries[first-1].route.Descriptor.Span.ContainsKey(span.Start) {
+		first--
+	}
+	end = len(d.entries)
+	if span.End != "" {
+		end = sort.Search(end, func(i int) bool { return d.entries[i].start >= span.End })
+	}
+	return first, max(first, end)
+}
+
+// Find returns the route whose span contains key, or nil. The caller must not modify it.
+func (d *Directory) Find(key []byte) *kv.Route {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	index := sort.Search(len(d.entries), func(i int) bool { return string(d.entries[i].start) > string(key) })
+	if index == 0 || !d.entries[index-1].route.Descriptor.Span.Contains(key) {
+		return nil
+	}
+	return d.entries[index-1].route
+}
+
+// FindForRequest returns the route of the range that must serve request, or nil. The caller must not modify it.
+func (d *Directory) FindForRequest(request *kv.Request) *kv.Route {
+	if request.Kind != kv.KindScan || !request.IsReverse {
+		return d.Find(request.Key)
+	}
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	_, end := d.findOverlap(keyspace.Span{End: keyspace.Key(request.End)})
+	if end == 0 || !request.IsOwnedBy(d.entries[end-1].route.Descriptor.Span) {
+		return nil
+	}
+	return d.entries[end-1].route
+}
+
+// List returns the routes that overlap span, in key order.
+func (d *Directory) List(span keyspace.Span) []kv.Route {
+	if span.IsEmpty() {
+		return nil
+	}
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	first, end := d.findOverlap(span)
+	routes := make([]kv.Route, end-first)
+	for i := range routes {
+		routes[i] = *d.entries[first+i].route
+	}
+	return routes
+}
+
+// ListChanges returns, in key order, the routes that changed after version since, and the current version. Zero selects all routes.
+// Removals are implied: Update removes the routes that a change overlaps.
+func (d *Directory) ListChanges(since Version) ([]kv.Route, Version) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if since == d.version {
+		return nil, since
+	}
+	var routes []kv.Route
+	for _, entry := range d.entries {
+		if entry.version > since {
+			routes = append(routes, *entry.route)
+		}
+	}
+	return routes, d.version
+}
+
+// GetVersion returns the number of changes so far.
+func (d *Directory) GetVersion() Version {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.version
+}

@@ -1,0 +1,382 @@
+package router
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const (
+	// stallTicks is the silence, with requests in flight, after which a node counts as stalled. It spans several heartbeats.
+	stallTicks = int(500 * time.Millisecond / tickInterval)
+	// maxStallCount bounds the doubling of stallTicks for an operation that was in several stalls, such as a large value on a slow link.
+	maxStallCount = 5
+	// connectTicks bounds the dial and the handshake.
+	connectTicks = int(5 * time.Second / tickInterval)
+	// attemptTicks bounds one attempt of a data request on a node that still sends heartbeats. It is well inside the deduplication window.
+	attemptTicks = int(4 * time.Second / tickInterval)
+	// handshakeInterval is the least time between two handshakes of one connection.
+	handshakeInterval = 50 * time.Millisecond
+)
+
+var (
+	errStalled = errors.New("the node does not respond")
+	// handshakeRequest asks for the node's cluster and the addresses of its members. The span is empty, so it selects no routes.
+	handshakeRequest = kv.Request{
+		Kind: kv.KindNodeMethod, Method: kv.GetRoutes.Name,
+		Value: codec.Marshal(kv.GetRoutesRequest{Span: keyspace.Span{Start: keyspace.MinKey, End: keyspace.MinKey}}),
+	}
+)
+
+// connectionState decides which operations a connection accepts. None is sent before the handshake has an answer,
+// so a connection that never opens leaves no write with an unknown outcome.
+type connectionState uint8
+
+const (
+	stateConnecting connectionState = iota // the first attempt for this address: accepts all operations, and holds them
+	stateSuspected                         // connecting after a failure, or slowly: accepts none
+	stateUnverified                        // the node answers, but not as a member of the router's cluster: accepts addressed operations
+	stateReady                             // accepts all
+	stateFailed                            // accepts none, permanently
+)
+
+// connection is one stream to one node, with a sending and a receiving task.
+type connection struct {
+	router    *Router
+	address   string
+	createdAt time.Time
+	isLocal   bool
+	sendable  sched.Signal
+	// clientID and sequence form operation IDs. They need not outlive the connection, since a retry keeps its ID.
+	clientID  uint64
+	hasFailed atomic.Bool
+	// failure explains why operations are not accepted. A successor inherits it without the mutex.
+	failure atomic.Pointer[string]
+
+	mutex    sync.Mutex
+	state    connectionState
+	stream   Stream
+	queued   []*Operation
+	inFlight inFlightTable
+	sequence uint64
+
+	isHandshakeQueued   bool
+	isHandshakeInFlight bool
+	handshakeTime       time.Time
+
+	nodeStamp     kv.Stamp // the node's clock in its newest frame
+	nodeStampTime time.Time
+
+	tick         int
+	progressTick int // of the newest frame, or of the last check that found nothing in flight
+	graceEndTick int // no stall is declared before it
+	// hasAbandonedAttempts keeps the stall detector running until the next frame, when deadlines are shorter than a stall.
+	hasAbandonedAttempts bool
+}
+
+func startConnection(r *Router, address string, previous *connection, now time.Time) *connection {
+	c := &connection{
+		router: r, address: address, createdAt: now, isLocal: r.options.Local != nil && address == r.options.LocalAddress,
+		sendable: r.scheduler.NewSignal(), clientID: r.scheduler.Random().Uint64(), isHandshakeQueued: true, handshakeTime: now,
+	}
+	if previous != nil {
+		c.state = stateSuspected
+		c.failure.Store(previous.failure.Load())
+	}
+	r.scheduler.Go(func() { c.fail(c.sendRequests()) })
+	return c
+}
+
+func (c *connection) setFailure(cause error) string {
+	failure := fmt.Sprintf("%s: %v", c.address, cause)
+	c.failure.Store(&failure)
+	return failure
+}
+
+func (c *connection) isUsable() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.state == stateReady || c.state == stateConnecting
+}
+
+// enqueue takes the operation, or records why it cannot.
+func (c *connection) enqueue(operation *Operation, now time.Time) bool {
+	c.mutex.Lock()
+	if c.state == stateReady || c.state == stateConnecting || c.state == stateUnverified && operation.isAddressed() {
+		isFirst := len(c.queued) == 0
+		c.queued = append(c.queued, operation)
+		c.mutex.Unlock()
+		if isFirst {
+			c.sendable.Notify()
+		}
+		return true
+	}
+	if c.state == stateUnverified {
+		c.requestHandshake(now)
+	}
+	c.mutex.Unlock()
+	operation.recordFailure(*c.failure.Load())
+	return false
+}
+
+// requestHandshake requires the mutex.
+func (c *connection) requestHandshake(now time.Time) {
+	if !c.isHandshakeInFlight && now.Sub(c.handshakeTime).Abs() >= handshakeInterval {
+		c.isHandshakeQueued, c.handshakeTime = true, now
+		c.sendable.Notify()
+	}
+}
+
+func (c *connection) sendRequests() error {
+	stream, err := c.dial()
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	c.mutex.Lock()
+	c.stream = stream
+	c.mutex.Unlock()
+	c.router.scheduler.Go(func() { c.fail(c.receiveResponses(stream)) })
+	for !c.hasFailed.Load() {
+		frame := c.takeFrame()
+		if frame == nil {
+			c.sendable.Wait(time.Time{})
+		} else if err := stream.Send(kv.FinishFrame(frame)); err != nil {
+			return err
+		}
+	}
+	return errClosed
+}
+
+func (c *connection) dial() (Stream, error) {
+	if c.isLocal {
+		return DialLocal(c.router.scheduler, c.router.options.Local), nil
+	}
+	return c.router.options.Dialer.Dial(c.address)
+}
+
+// takeFrame moves queued operations into flight and encodes them. It returns nil if there is nothing to send.
+// It encodes under the mutex because a submitter may reuse an operation's slices as soon as another task completes it.
+func (c *connection) takeFrame() []byte {
+	now := c.router.scheduler.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isHandshakeQueued {
+		c.isHandshakeQueued, c.isHandshakeInFlight = false, true
+		return kv.AppendRequest(kv.BeginFrame(kv.NewStamp(now), handshakeRequest.EstimateSize()), handshakeTag, &handshakeRequest)
+	}
+	if len(c.queued) == 0 || c.state == stateConnecting || c.inFlight.weight >= maxInFlightWeight {
+		return nil
+	}
+	count, size := 0, 0
+	for ; count < min(len(c.queued), maxFrameRequestCount); count++ {
+		requestSize := c.queued[count].Request.EstimateSize()
+		if count > 0 && size+requestSize > targetFrameSize {
+			break
+		}
+		size += requestSize
+	}
+	frame := kv.BeginFrame(kv.NewStamp(now), size)
+	stamp := c.nodeStamp + kv.Stamp(now.Sub(c.nodeStampTime).Milliseconds())
+	for _, operation := range c.queued[:count] {
+		c.beginAttempt(operation, stamp)
+		frame = kv.AppendRequest(frame, c.inFlight.add(operation, c.tick), &operation.Request)
+	}
+	c.queued = slices.Delete(c.queued, 0, count)
+	return frame
+}
+
+// beginAttempt gives a write a new ID and stamp while no earlier attempt can have taken effect,
+// so that the whole deduplication window is left when one first goes unanswered.
+func (c *connection) beginAttempt(operation *Operation, stamp kv.Stamp) {
+	attempts := &operation.attempts
+	if attempts.stallCount > 0 {
+		c.graceEndTick = max(c.graceEndTick, c.tick+stallTicks<<attempts.stallCount)
+	}
+	if !operation.Request.Kind.IsWrite() || attempts.isAmbiguous {
+		return
+	}
+	c.sequence++
+	operation.Request.ID = kv.OperationID{Client: c.clientID, Sequence: c.sequence}
+	if !attempts.hasAcceptedStamp {
+		operation.Request.Stamp = stamp
+	}
+	attempts.hasAcceptedStamp = false
+}
+
+func (c *connection) receiveResponses(stream Stream) error {
+	var answered []*Operation
+	for {
+		frame, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		now := c.router.scheduler.Now()
+		var handshake *kv.Response
+		answered, handshake, err = c.matchResponses(frame, answered[:0], now)
+		for _, operation := range answered {
+			c.router.handleResponse(operation, c, now)
+		}
+		clear(answered)
+		if err != nil {
+			return err
+		}
+		if handshake != nil {
+			c.finishHandshake(handshake)
+		}
+	}
+}
+
+// matchResponses stores each response of frame in its operation, which it takes out of flight and appends to answered.
+func (c *connection) matchResponses(frame []byte, answered []*Operation, now time.Time) (_ []*Operation, handshake *kv.Response, err error) {
+	stamp, reader, err := kv.OpenFrame(frame)
+	if err != nil {
+		return answered, nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.nodeStamp, c.nodeStampTime, c.progressTick, c.hasAbandonedAttempts = stamp, now, c.tick, false
+	for reader.HasMore() {
+		var response kv.Response
+		tag := kv.ReadResponse(&reader, &response)
+		if reader.GetError() != nil {
+			break
+		}
+		if tag == handshakeTag {
+			handshake = new(response)
+		} else if operation := c.inFlight.remove(tag); operation != nil {
+			operation.Response = response
+			answered = append(answered, operation)
+		}
+	}
+	if len(c.queued) > 0 {
+		c.sendable.Notify()
+	}
+	return answered, handshake, reader.GetError()
+}
+
+func (c *connection) finishHandshake(response *kv.Response) {
+	var cluster kv.GetRoutesResponse
+	var err error
+	if response.Status != kv.StatusOK {
+		err = errors.New(cmp.Or(response.Message, response.Status.String()))
+	} else if err = codec.Unmarshal(response.Value, &cluster); err == nil {
+		err = c.router.learnCluster(&cluster)
+	}
+	var refused []*Operation
+	c.mutex.Lock()
+	c.isHandshakeInFlight = false
+	switch {
+	case c.state == stateFailed:
+	case err == nil:
+		c.state = stateReady
+	case c.state != stateReady:
+		c.setFailure(err)
+		c.state = stateUnverified
+		refused = c.takeQueued(func(operation *Operation) bool { return !operation.isAddressed() })
+	}
+	c.mutex.Unlock()
+	c.sendable.Notify()
+	if len(refused) > 0 {
+		c.redispatch(refused, *c.failure.Load())
+	}
+}
+
+// takeQueued requires the mutex.
+func (c *connection) takeQueued(isSelected func(*Operation) bool) (selected []*Operation) {
+	c.queued = slices.DeleteFunc(c.queued, func(operation *Operation) bool {
+		if !isSelected(operation) {
+			return false
+		}
+		selected = append(selected, operation)
+		return true
+	})
+	return selected
+}
+
+// checkTimeouts abandons expired attempts and, on a tick, detects a stall.
+func (c *connection) checkTimeouts(now time.Time, isTick bool) {
+	c.mutex.Lock()
+	if isTick {
+		c.tick++
+	}
+	isOpening := c.state == stateConnecting || c.state == stateSuspected
+	if !isOpening && c.inFlight.isEmpty() && !c.isHandshakeInFlight && !c.hasAbandonedAttempts {
+		c.progressTick = c.tick
+	}
+	isSilent := !c.isLocal && c.tick-c.progressTick >= stallTicks && c.tick >= c.graceEndTick
+	if isSilent && c.state == stateConnecting {
+		c.setFailure(errStalled)
+		c.state = stateSuspected
+	}
+	expired := c.inFlight.abandonAttempts(func(s slot) bool {
+		return s.operation.isExpired(now) || !s.operation.isMethod() && c.tick-s.sentTick >= attemptTicks<<s.operation.attempts.stallCount
+	})
+	if len(expired) > 0 {
+		c.hasAbandonedAttempts = true
+		c.sendable.Notify()
+	}
+	expired = append(expired, c.takeQueued(func(operation *Operation) bool { return c.state == stateSuspected || operation.isExpired(now) })...)
+	isStalled := isSilent && (!isOpening || c.tick >= connectTicks)
+	c.mutex.Unlock()
+	if isStalled {
+		c.fail(errStalled)
+	}
+	if len(expired) > 0 {
+		c.redispatch(expired, c.address+": no response")
+	}
+}
+
+// fail closes the connection and retries its operations elsewhere. Only the first cause counts.
+func (c *connection) fail(cause error) {
+	c.mutex.Lock()
+	if c.state == stateFailed {
+		c.mutex.Unlock()
+		return
+	}
+	failure := c.setFailure(cause)
+	c.state = stateFailed
+	c.hasFailed.Store(true)
+	operations := c.inFlight.abandonAttempts(func(slot) bool { return true })
+	if errors.Is(cause, errStalled) {
+		for _, operation := range operations {
+			operation.attempts.stallCount = min(operation.attempts.stallCount+1, maxStallCount)
+		}
+	}
+	operations = append(operations, c.queued...)
+	c.queued, c.inFlight = nil, inFlightTable{}
+	c.mutex.Unlock()
+	c.closeStream()
+	c.sendable.Notify()
+	c.redispatch(operations, failure)
+}
+
+func (c *connection) closeStream() {
+	c.mutex.Lock()
+	stream := c.stream
+	c.mutex.Unlock()
+	if stream != nil {
+		stream.Close()
+	}
+}
+
+func (c *connection) redispatch(operations []*Operation, failure string) {
+	now := c.router.scheduler.Now()
+	for _, operation := range operations {
+		// A node's refusal explains a timeout better than the attempt that the deadline interrupted.
+		if operation.Response.Status == kv.StatusOK || !operation.isExpired(now) {
+			operation.recordFailure(failure)
+		}
+		operation.attempts.refusedBy = c
+		c.router.dispatch(operation, now)
+	}
+}

@@ -1,0 +1,255 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+const (
+	// redialInterval is the least time between two connection attempts to one address.
+	redialInterval = 100 * time.Millisecond
+	// anyNodePeriod makes every so many attempts that miss the leader ask outside the cached replica set, which may be entirely stale.
+	anyNodePeriod = 4
+	// maxRedirectCount bounds the retries without a backoff, since nodes with stale hints can redirect to each other.
+	maxRedirectCount = 3
+	// The backoff is a fraction of the time since the first failure, so it prolongs an outage by at most that fraction.
+	backoffDivisor = 4
+	minBackoff     = 2 * time.Millisecond
+	maxBackoff     = 250 * time.Millisecond
+	// diskLimitTimeout is how long a write waits for disk space, so that a brief peak does not reach the caller.
+	diskLimitTimeout = time.Second
+)
+
+var errClosed = errors.New("the client is closed")
+
+// dispatch starts the next attempt of an operation.
+func (r *Router) dispatch(operation *Operation, now time.Time) {
+	switch {
+	case r.isClosed.Load():
+		operation.abandon(errClosed.Error())
+	case operation.isExpired(now):
+		operation.abandon("no result before the deadline")
+	case !r.enqueue(operation, now):
+		r.retryLater(operation, now)
+	}
+}
+
+// enqueue passes the operation to the best connection that accepts it.
+func (r *Router) enqueue(operation *Operation, now time.Time) bool {
+	request := &operation.Request
+	switch {
+	case operation.address != "":
+		return r.enqueueAt(operation.address, operation, now)
+	case request.Kind == kv.KindNodeMethod && request.NodeID != 0:
+		return r.enqueueAtNode(request.NodeID, operation, now)
+	case request.Kind == kv.KindNodeMethod:
+		return r.enqueueAtAnyNode(operation, now)
+	}
+	route := r.directory.FindForRequest(request)
+	if route == nil {
+		request.RangeID = 0
+		return r.enqueueAtAnyNode(operation, now)
+	}
+	request.RangeID = route.Descriptor.ID
+	if route.Leader != 0 && !r.wasRefusedBy(operation, route.Leader) && r.enqueueAtNode(route.Leader, operation, now) {
+		return true
+	}
+	operation.attempts.rotation++
+	if rotation := int(operation.attempts.rotation); rotation%anyNodePeriod != 0 {
+		replicas := route.Descriptor.Replicas
+		for i := range replicas {
+			nodeID := replicas[(rotation-rotation/anyNodePeriod+i)%len(replicas)].NodeID
+			if nodeID != route.Leader && r.enqueueAtNode(nodeID, operation, now) {
+				return true
+			}
+		}
+	}
+	return r.enqueueAtAnyNode(operation, now)
+}
+
+func (r *Router) wasRefusedBy(operation *Operation, nodeID keyspace.NodeID) bool {
+	return operation.attempts.refusedBy != nil && operation.attempts.refusedBy.address == r.findAddress(nodeID)
+}
+
+func (r *Router) enqueueAtNode(nodeID keyspace.NodeID, operation *Operation, now time.Time) bool {
+	if address := r.findAddress(nodeID); address == "" {
+		operation.recordFailure(fmt.Sprintf("the address of node %d is unknown", nodeID))
+	} else if r.enqueueAt(address, operation, now) {
+		return true
+	}
+	r.requestAddresses(now)
+	return false
+}
+
+func (r *Router) enqueueAtAnyNode(operation *Operation, now time.Time) bool {
+	r.mutex.RLock()
+	addresses := r.addresses
+	r.mutex.RUnlock()
+	first := 0
+	if operation.attempts.refusedBy != nil {
+		first = int(r.scheduler.Random().Uint32() >> 1)
+	}
+	for i := range addresses {
+		if r.enqueueAt(addresses[(first+i)%len(addresses)], operation, now) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Router) enqueueAt(address string, operation *Operation, now time.Time) bool {
+	connection := r.getConnection(address, now)
+	return connection != nil && connection.enqueue(operation, now)
+}
+
+func (r *Router) findAddress(nodeID keyspace.NodeID) string {
+	if r.options.GetAddress != nil {
+		if address := r.options.GetAddress(nodeID); address != "" {
+			return address
+		}
+	}
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.nodeAddresses[nodeID]
+}
+
+// getConnection returns the connection to address, and replaces one that failed long enough ago. It returns nil once the router is closed.
+func (r *Router) getConnection(address string, now time.Time) *connection {
+	r.mutex.RLock()
+	current := r.connections[address]
+	r.mutex.RUnlock()
+	if current != nil && (!current.hasFailed.Load() || now.Sub(current.createdAt) < redialInterval) {
+		return current
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.connections[address] == current && !r.isClosed.Load() {
+		r.connections[address] = startConnection(r, address, current, now)
+	}
+	return r.connections[address]
+}
+
+// requestAddresses asks one node for the current addresses, because a node is unknown or may have moved.
+func (r *Router) requestAddresses(now time.Time) {
+	last := r.addressRequestTime.Load()
+	if now.UnixNano()-last < int64(handshakeInterval) && now.UnixNano() >= last || !r.addressRequestTime.CompareAndSwap(last, now.UnixNano()) {
+		return
+	}
+	r.mutex.RLock()
+	addresses := r.addresses
+	r.mutex.RUnlock()
+	if len(addresses) == 0 {
+		return
+	}
+	if connection := r.getConnection(addresses[r.scheduler.Random().IntN(len(addresses))], now); connection != nil {
+		connection.mutex.Lock()
+		defer connection.mutex.Unlock()
+		connection.requestHandshake(now)
+	}
+}
+
+// handleResponse completes or retries an operation whose Response holds the result of an attempt on source.
+func (r *Router) handleResponse(operation *Operation, source *connection, now time.Time) {
+	response, attempts := &operation.Response, &operation.attempts
+	// An addressed node may belong to another cluster.
+	if response.Route != nil && !operation.isAddressed() {
+		r.directory.Update(*response.Route)
+	}
+	if operation.isProbe {
+		*response = kv.Response{}
+	}
+	attempts.refusedBy = source
+	switch response.Status {
+	case kv.StatusWrongRange, kv.StatusNotLeader:
+		r.handleRedirect(operation, now)
+	case kv.StatusUnknown:
+		operation.markAmbiguous()
+		r.retryLater(operation, now)
+	case kv.StatusRetry:
+		r.retryLater(operation, now)
+	case kv.StatusStampExpired:
+		attempts.refusedBy = nil
+		r.handleExpiredStamp(operation, now)
+	case kv.StatusDiskLimit:
+		attempts.refusedBy = nil
+		if attempts.diskLimitTime.IsZero() {
+			attempts.diskLimitTime = now
+		}
+		if now.Sub(attempts.diskLimitTime) < diskLimitTimeout {
+			r.retryLater(operation, now)
+		} else {
+			operation.complete()
+		}
+	default:
+		operation.complete()
+	}
+}
+
+// handleRedirect retries at once if the directory now names another range or another leader.
+func (r *Router) handleRedirect(operation *Operation, now time.Time) {
+	route := r.directory.FindForRequest(&operation.Request)
+	switch {
+	case route == nil || operation.Request.Kind == kv.KindNodeMethod:
+		r.retryLater(operation, now)
+	case route.Descriptor.ID != operation.Request.RangeID:
+		operation.attempts.refusedBy = nil
+		r.retryNow(operation, now)
+	case route.Leader != 0 && !r.wasRefusedBy(operation, route.Leader) && r.isNodeUsable(route.Leader, now):
+		r.retryNow(operation, now)
+	default:
+		r.retryLater(operation, now)
+	}
+}
+
+func (r *Router) isNodeUsable(nodeID keyspace.NodeID, now time.Time) bool {
+	address := r.findAddress(nodeID)
+	if address == "" {
+		return false
+	}
+	connection := r.getConnection(address, now)
+	return connection != nil && connection.isUsable()
+}
+
+func (r *Router) handleExpiredStamp(operation *Operation, now time.Time) {
+	switch {
+	case !operation.attempts.isAmbiguous:
+		operation.Request.Stamp, operation.attempts.hasAcceptedStamp = operation.Response.Stamp, true
+		r.retryNow(operation, now)
+	case operation.Request.Stamp > operation.Response.Stamp:
+		// The stamp is ahead of this leader's clock, which will reach it.
+		r.retryLater(operation, now)
+	default:
+		operation.abandon("the range no longer records the result of an unanswered attempt")
+	}
+}
+
+func (r *Router) retryNow(operation *Operation, now time.Time) {
+	if operation.attempts.redirectCount == maxRedirectCount {
+		r.retryLater(operation, now)
+		return
+	}
+	operation.attempts.redirectCount++
+	r.dispatch(operation, now)
+}
+
+func (r *Router) retryLater(operation *Operation, now time.Time) {
+	attempts := &operation.attempts
+	if attempts.firstFailureTime.IsZero() {
+		attempts.firstFailureTime = now
+	}
+	attempts.redirectCount = 0
+	dueTime := now.Add(min(max(now.Sub(attempts.firstFailureTime)/backoffDivisor, minBackoff), maxBackoff))
+	if !operation.Deadline.IsZero() && operation.Deadline.Before(dueTime) {
+		dueTime = operation.Deadline
+	}
+	switch isFirst, isAccepted := r.retries.push(operation, dueTime); {
+	case !isAccepted:
+		operation.abandon(errClosed.Error())
+	case isFirst:
+		r.wakeup.Notify()
+	}
+}

@@ -1,0 +1,69 @@
+package router
+
+const (
+	// maxInFlightWeight stops a connection from sending more requests. It admits about 65,000 small ones.
+	maxInFlightWeight = 32 << 20
+	// slotBits is the width of the slot index in a tag. The weight limit keeps the slot count below 1<<slotBits.
+	slotBits = 18
+	// handshakeTag is never the tag of an operation.
+	handshakeTag = 0
+)
+
+// inFlightTable finds the operation of a response by its tag. A tag holds a slot index and a sequence number,
+// so the late response to an abandoned attempt matches nothing.
+type inFlightTable struct {
+	slots       []slot
+	freeIndexes []uint32
+	sequence    uint64
+	weight      int64
+}
+
+type slot struct {
+	operation *Operation // nil if the slot is free
+	tag       uint64
+	sentTick  int
+}
+
+func (t *inFlightTable) isEmpty() bool { return len(t.slots) == len(t.freeIndexes) }
+
+func (t *inFlightTable) add(operation *Operation, tick int) (tag uint64) {
+	index := len(t.slots)
+	if lastIndex := len(t.freeIndexes) - 1; lastIndex >= 0 {
+		index, t.freeIndexes = int(t.freeIndexes[lastIndex]), t.freeIndexes[:lastIndex]
+	} else {
+		t.slots = append(t.slots, slot{})
+	}
+	t.sequence++
+	tag = t.sequence<<slotBits | uint64(index)
+	t.slots[index] = slot{operation: operation, tag: tag, sentTick: tick}
+	t.weight += getWeight(&operation.Request)
+	return tag
+}
+
+// remove returns nil for a tag that is not in the table.
+func (t *inFlightTable) remove(tag uint64) *Operation {
+	index := uint32(tag & (1<<slotBits - 1))
+	if int(index) >= len(t.slots) || t.slots[index].operation == nil || t.slots[index].tag != tag {
+		return nil
+	}
+	operation := t.slots[index].operation
+	t.slots[index] = slot{}
+	t.freeIndexes = append(t.freeIndexes, index)
+	t.weight -= getWeight(&operation.Request)
+	return operation
+}
+
+// abandonAttempts removes and returns the operations that isSelected selects. Their attempts may still take effect.
+func (t *inFlightTable) abandonAttempts(isSelected func(slot) bool) []*Operation {
+	var operations []*Operation
+	if t.isEmpty() {
+		return nil
+	}
+	for _, slot := range t.slots {
+		if slot.operation != nil && isSelected(slot) {
+			slot.operation.markAmbiguous()
+			operations = append(operations, t.remove(slot.tag))
+		}
+	}
+	return operations
+}

@@ -1,0 +1,104 @@
+package router
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+// Operation is a request with all its attempts. The submitter sets Request, Deadline and Completer; the router sets the request's
+// RangeID, ID and Stamp. Once it has completed, the router keeps no reference to it or to its slices, and it may be submitted again.
+type Operation struct {
+	// Request is sent to the leader that owns its key. A node method goes to Request.NodeID, or to any node if that is zero.
+	Request kv.Request
+	// Deadline ends the retries. A zero Deadline never passes.
+	Deadline time.Time
+	// Completer is told exactly once that Response is set.
+	Completer Completer
+	// Response has one of these statuses: OK, NotFound, ConditionFailed, Invalid, Failed, DiskLimit, Retry (unavailable) or Unknown.
+	// Only after OK or Unknown can a write have taken effect. Its slices alias a frame that other responses share.
+	Response kv.Response
+
+	address     string // if set, the only node that may serve the operation; it need not be a member of the cluster
+	isReadOnly  bool   // a method without effects
+	isProbe     bool   // any response completes the operation
+	isCancelled atomic.Bool
+	attempts    attemptState
+}
+
+// attemptState belongs to the task or queue that holds the operation.
+type attemptState struct {
+	// isAmbiguous is set once an attempt may have taken effect without a response. It is never cleared (I10), and it fixes the write's ID and stamp.
+	isAmbiguous bool
+	// hasAcceptedStamp is set while Request.Stamp is one that the range offered.
+	hasAcceptedStamp bool
+	redirectCount    uint8 // retries since the last backoff
+	stallCount       uint8
+	rotation         uint32      // selects among the nodes that are not the known leader
+	refusedBy        *connection // of the previous attempt, if that node is not worth asking next
+	firstFailureTime time.Time
+	diskLimitTime    time.Time // of the first refusal for the disk limit
+}
+
+// Completer receives finished operations.
+type Completer interface {
+	// CompleteOperation runs on a task of the router, or inside Submit. It must not block.
+	CompleteOperation(operation *Operation)
+}
+
+// CompleterFunc adapts a function to Completer.
+type CompleterFunc func(operation *Operation)
+
+// CompleteOperation implements Completer.
+func (f CompleterFunc) CompleteOperation(operation *Operation) { f(operation) }
+
+func (o *Operation) isMethod() bool {
+	return o.Request.Kind == kv.KindRangeMethod || o.Request.Kind == kv.KindNodeMethod
+}
+
+// isAddressed reports whether the operation names its node, and so needs no proof that the node belongs to the router's cluster.
+func (o *Operation) isAddressed() bool { return o.address != "" || o.isProbe }
+
+func (o *Operation) isExpired(now time.Time) bool {
+	return o.isCancelled.Load() || !o.Deadline.IsZero() && !now.Before(o.Deadline)
+}
+
+// markAmbiguous records that the current attempt ended without a result.
+func (o *Operation) markAmbiguous() {
+	if o.Request.Kind.IsWrite() || o.isMethod() && !o.isReadOnly {
+		o.attempts.isAmbiguous = true
+	}
+}
+
+// recordFailure keeps the cause of a failed attempt, which abandon reports if no later attempt succeeds.
+func (o *Operation) recordFailure(message string) {
+	o.Response = kv.Response{Status: kv.StatusRetry, Message: message}
+}
+
+// complete delivers Response. A refusal never hides an earlier attempt of a write that may have taken effect.
+func (o *Operation) complete() {
+	if o.attempts.isAmbiguous && o.Request.Kind.IsWrite() && o.Response.Status > kv.StatusConditionFailed {
+		o.Response.Status = kv.StatusUnknown
+	}
+	o.attempts.refusedBy = nil
+	o.Completer.CompleteOperation(o)
+}
+
+// abandon completes an operation that has no final response, and names the last failure.
+func (o *Operation) abandon(reason string) {
+	last := o.Response
+	o.Response = kv.Response{Status: kv.StatusRetry, Message: reason}
+	switch {
+	case last.Message != "":
+		o.Response.Message += "; last attempt: " + last.Message
+	case last.Status != kv.StatusOK:
+		o.Response.Message += "; last attempt: " + last.Status.String()
+	}
+	if o.attempts.isAmbiguous {
+		o.Response.Status = kv.StatusUnknown
+	} else if last.Status == kv.StatusDiskLimit {
+		o.Response = last
+	}
+	o.complete()
+}

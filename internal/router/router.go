@@ -1,0 +1,176 @@
+// Package router sends requests to the nodes that can serve them. Clients, forwarding nodes and a node's services all use it.
+//
+// It keeps one stream per node and sends whatever has queued up as one frame, so batching adds no wait. It follows redirects,
+// retries with backoff, and gives each write an ID and a stamp that make its retries take effect at most once (I10).
+package router
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/curlew-grid/tierkv/internal/directory"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// Options configures a Router. Scheduler, Dialer, and Endpoints or Local are required.
+type Options struct {
+	Scheduler sched.Scheduler
+	Dialer    Dialer
+	// Endpoints are the addresses to ask first. The router learns the others.
+	Endpoints []string
+	// Directory is the route cache. Nil selects a private one.
+	Directory *directory.Directory
+	// Local serves the requests for LocalAddress without the Dialer.
+	Local        kv.Handler
+	LocalAddress string
+	// GetAddress returns a node's address, or "" to use the one that the router has learned. It must not block.
+	GetAddress func(keyspace.NodeID) string
+}
+
+// Router routes and retries operations. It is thread-safe.
+type Router struct {
+	options   Options
+	scheduler sched.Scheduler
+	directory *directory.Directory
+	retries   retryQueue
+	wakeup    sched.Signal // of the monitor task
+
+	addressRequestTime atomic.Int64 // Unix nanoseconds
+	hasCancellations   atomic.Bool
+	isClosed           atomic.Bool
+
+	// mutex guards the fields below. It is never held together with a connection's mutex.
+	mutex         sync.RWMutex
+	clusterID     keyspace.ClusterID
+	nodeAddresses map[keyspace.NodeID]string
+	addresses     []string // the local address, the endpoints and all learned addresses; replaced, never modified
+	connections   map[string]*connection
+}
+
+// New returns a Router, which connects on demand. Its tasks end on Close or with the scheduler.
+func New(options Options) *Router {
+	r := &Router{
+		options: options, scheduler: options.Scheduler, directory: options.Directory, wakeup: options.Scheduler.NewSignal(),
+		nodeAddresses: map[keyspace.NodeID]string{}, connections: map[string]*connection{},
+	}
+	if r.directory == nil {
+		r.directory = directory.New()
+	}
+	r.rebuildAddresses()
+	r.scheduler.Go(r.runMonitor)
+	return r
+}
+
+// GetDirectory returns the route cache.
+func (r *Router) GetDirectory() *directory.Directory { return r.directory }
+
+// GetScheduler returns the scheduler on which the router runs.
+func (r *Router) GetScheduler() sched.Scheduler { return r.scheduler }
+
+// GetEndpoints returns Options.Endpoints.
+func (r *Router) GetEndpoints() []string { return r.options.Endpoints }
+
+// SetClusterID restricts the router to one cluster. Without it, the router adopts the cluster of the first node that answers.
+func (r *Router) SetClusterID(clusterID keyspace.ClusterID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.clusterID = clusterID
+}
+
+// Submit starts operations. It never blocks, so the submitter bounds their number. Operations may take effect in any order.
+func (r *Router) Submit(operations ...*Operation) {
+	now := r.scheduler.Now()
+	for _, operation := range operations {
+		operation.Response, operation.attempts = kv.Response{}, attemptState{}
+		operation.isCancelled.Store(false)
+		if err := operation.Request.Validate(); err != nil {
+			operation.Response = kv.Response{Status: kv.StatusInvalid, Message: err.Error()}
+			operation.complete()
+			continue
+		}
+		r.dispatch(operation, now)
+	}
+}
+
+// Cancel makes a submitted operation complete promptly, as if its deadline had passed. It does nothing to a completed one.
+func (r *Router) Cancel(operation *Operation) {
+	operation.isCancelled.Store(true)
+	if !r.hasCancellations.Swap(true) {
+		r.wakeup.Notify()
+	}
+}
+
+// Close completes all current and later operations as unavailable or of unknown outcome, and closes the streams.
+func (r *Router) Close() {
+	r.mutex.Lock()
+	r.isClosed.Store(true)
+	r.mutex.Unlock()
+	r.wakeup.Notify()
+	for _, connection := range r.listConnections() {
+		connection.fail(errClosed)
+	}
+	for _, operation := range r.retries.close() {
+		operation.abandon(errClosed.Error())
+	}
+}
+
+// listConnections returns the newest connection to each address, in a deterministic order.
+func (r *Router) listConnections() []*connection {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	connections := make([]*connection, 0, len(r.connections))
+	for _, address := range slices.Sorted(maps.Keys(r.connections)) {
+		connections = append(connections, r.connections[address])
+	}
+	return connections
+}
+
+// learnCluster stores the addresses and routes that a node reported, unless the node belongs to another cluster.
+func (r *Router) learnCluster(response *kv.GetRoutesResponse) error {
+	if err := r.learnAddresses(response); err != nil {
+		return err
+	}
+	for _, route := range response.Routes {
+		r.directory.Update(route)
+	}
+	return nil
+}
+
+func (r *Router) learnAddresses(response *kv.GetRoutesResponse) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.clusterID == (keyspace.ClusterID{}) {
+		r.clusterID = response.ClusterID
+	}
+	if response.ClusterID != r.clusterID {
+		return fmt.Errorf("the node belongs to cluster %s, expected %s", response.ClusterID, r.clusterID)
+	}
+	hasChanged := false
+	for nodeID, address := range response.Addresses {
+		if address != "" && r.nodeAddresses[nodeID] != address {
+			r.nodeAddresses[nodeID], hasChanged = address, true
+		}
+	}
+	if hasChanged {
+		r.rebuildAddresses()
+	}
+	return nil
+}
+
+func (r *Router) rebuildAddresses() {
+	candidates := slices.Concat(r.options.Endpoints, slices.Sorted(maps.Values(r.nodeAddresses)))
+	if r.options.Local != nil {
+		candidates = slices.Insert(candidates, 0, r.options.LocalAddress)
+	}
+	isListed := map[string]bool{}
+	r.addresses = slices.DeleteFunc(candidates, func(address string) bool {
+		isDuplicate := isListed[address]
+		isListed[address] = true
+		return isDuplicate
+	})
+}

@@ -1,0 +1,196 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const (
+	// targetFrameSize is the size at which a sender starts another frame.
+	targetFrameSize = 512 << 10
+	// maxFrameRequestCount bounds the requests of one frame.
+	maxFrameRequestCount = 4096
+	// callOverhead is the memory that a request occupies besides its own bytes.
+	callOverhead = 256
+	// sessionCapacity bounds the weight of a session's unanswered requests. A router stays well below it.
+	sessionCapacity = 96 << 20
+	// admissionTimeout ends a session whose requests neither complete nor are read by the sender.
+	admissionTimeout = 30 * time.Second
+	// heartbeatInterval is the longest silence of a session with unanswered requests. It lets a router tell a slow request from a stalled node.
+	heartbeatInterval = 100 * time.Millisecond
+)
+
+// session is the node's end of one stream.
+type session struct {
+	scheduler sched.Scheduler
+	stream    Stream
+	handler   kv.Handler
+	capacity  *sched.Semaphore
+	completed *sched.Queue[*sessionCall] // nil only wakes the sender
+
+	unansweredCount atomic.Int64
+	isSenderIdle    atomic.Bool
+	isClosed        atomic.Bool
+}
+
+type sessionCall struct {
+	kv.Call
+	session *session
+	weight  int64
+}
+
+var sessionCalls = sync.Pool{New: func() any { return new(sessionCall) }}
+
+func (c *sessionCall) CompleteCall(*kv.Call) { c.session.completed.Push(c) }
+
+func getWeight(request *kv.Request) int64 { return int64(request.EstimateSize() + callOverhead) }
+
+// ServeStream submits the requests of stream to handler and sends their responses. It blocks until the stream fails, closes it and returns the cause.
+func ServeStream(scheduler sched.Scheduler, stream Stream, handler kv.Handler) error {
+	s := &session{
+		scheduler: scheduler, stream: stream, handler: handler,
+		capacity: sched.NewSemaphore(scheduler, sessionCapacity), completed: sched.NewQueue[*sessionCall](scheduler),
+	}
+	senderFinished := scheduler.NewSignal()
+	scheduler.Go(func() {
+		defer senderFinished.Notify()
+		defer stream.Close()
+		s.sendResponses()
+	})
+	err := s.receiveRequests()
+	s.isClosed.Store(true)
+	stream.Close()
+	s.completed.Push(nil)
+	senderFinished.Wait(time.Time{})
+	return err
+}
+
+func (s *session) receiveRequests() error {
+	var calls []*kv.Call
+	for {
+		frame, err := s.stream.Receive()
+		if err != nil {
+			return err
+		}
+		if calls, err = s.admitFrame(frame, calls[:0]); err != nil {
+			return err
+		}
+		s.submitValidCalls(calls)
+		clear(calls)
+	}
+}
+
+// admitFrame decodes a frame's requests into calls and waits until the session has capacity for them.
+func (s *session) admitFrame(frame []byte, calls []*kv.Call) ([]*kv.Call, error) {
+	_, reader, err := kv.OpenFrame(frame)
+	if err != nil {
+		return nil, err
+	}
+	var weight int64
+	for reader.HasMore() {
+		if len(calls) == maxFrameRequestCount {
+			return nil, fmt.Errorf("%w: frame has more than %d requests", codec.ErrCorrupt, maxFrameRequestCount)
+		}
+		call := sessionCalls.Get().(*sessionCall)
+		call.Tag = kv.ReadRequest(&reader, &call.Request)
+		call.Completer, call.session, call.weight = call, s, getWeight(&call.Request)
+		weight += call.weight
+		calls = append(calls, &call.Call)
+	}
+	if err := reader.GetError(); err != nil {
+		return nil, err
+	}
+	if !s.capacity.Acquire(weight, s.scheduler.Now().Add(admissionTimeout)) {
+		return nil, errors.New("the stream has too many unanswered requests")
+	}
+	s.unansweredCount.Add(int64(len(calls)))
+	if s.isSenderIdle.Swap(false) {
+		s.completed.Push(nil)
+	}
+	return calls, nil
+}
+
+func (s *session) submitValidCalls(calls []*kv.Call) {
+	validCalls := calls[:0]
+	for _, call := range calls {
+		if err := call.Validate(); err != nil {
+			call.Complete(kv.Response{Status: kv.StatusInvalid, Message: err.Error()})
+		} else {
+			validCalls = append(validCalls, call)
+		}
+	}
+	if len(validCalls) > 0 {
+		s.handler.Submit(validCalls)
+	}
+}
+
+func (s *session) sendResponses() {
+	var calls []*sessionCall
+	deadline := s.scheduler.Now().Add(heartbeatInterval)
+	for {
+		calls = s.completed.TakeAll(calls, deadline)
+		if s.isClosed.Load() {
+			return
+		}
+		deadline = s.scheduler.Now().Add(heartbeatInterval)
+		if len(calls) == 0 {
+			// The flag is set before the count is read, and admitFrame does the reverse, so one of the two sees the other.
+			s.isSenderIdle.Store(true)
+			if s.unansweredCount.Load() == 0 {
+				deadline = time.Time{}
+			} else if s.stream.Send(kv.FinishFrame(kv.BeginFrame(kv.NewStamp(s.scheduler.Now()), 0))) != nil {
+				return
+			}
+		}
+		for remaining := calls; len(remaining) > 0; {
+			count, size := measureResponses(remaining)
+			if size > 0 && s.sendFrame(remaining[:count], size) != nil {
+				return
+			}
+			remaining = remaining[count:]
+		}
+	}
+}
+
+// measureResponses returns how many of calls fit in one frame, and their size.
+func measureResponses(calls []*sessionCall) (count, size int) {
+	for index, call := range calls {
+		if call == nil {
+			continue
+		}
+		if valueSize := len(call.Response.Value); valueSize > kv.MaxMethodSize {
+			call.Response = kv.Response{Status: kv.StatusFailed, Message: fmt.Sprintf("response has %d bytes, the limit is %d", valueSize, kv.MaxMethodSize)}
+		}
+		callSize := call.Response.EstimateSize()
+		if size > 0 && size+callSize > targetFrameSize {
+			return index, size
+		}
+		size += callSize
+	}
+	return len(calls), size
+}
+
+func (s *session) sendFrame(calls []*sessionCall, size int) error {
+	frame := kv.BeginFrame(kv.NewStamp(s.scheduler.Now()), size)
+	var weight, count int64
+	for _, call := range calls {
+		if call == nil {
+			continue
+		}
+		frame = kv.AppendResponse(frame, call.Tag, &call.Response)
+		weight += call.weight
+		count++
+		*call = sessionCall{}
+		sessionCalls.Put(call)
+	}
+	s.unansweredCount.Add(-count)
+	defer s.capacity.Release(weight)
+	return s.stream.Send(kv.FinishFrame(frame))
+}

@@ -1,0 +1,70 @@
+package router
+
+import (
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// Stream carries frames in order and without duplicates, in both directions, until it breaks. One task sends and one task receives.
+type Stream interface {
+	// Send takes ownership of frame. It may block.
+	Send(frame []byte) error
+	// Receive blocks until a frame arrives, which the caller then owns.
+	Receive() ([]byte, error)
+	// Close makes current and later calls of Send and Receive fail. It never blocks and may be called repeatedly.
+	Close()
+}
+
+// Dialer opens streams to nodes. The node's end of a stream is served by ServeStream.
+type Dialer interface {
+	// Dial may block for a bounded time, or leave connection errors to the stream.
+	Dial(address string) (Stream, error)
+}
+
+// DialLocal returns an in-memory stream that handler serves on a new task.
+func DialLocal(scheduler sched.Scheduler, handler kv.Handler) Stream {
+	requests, responses, isClosed := sched.NewQueue[[]byte](scheduler), sched.NewQueue[[]byte](scheduler), new(atomic.Bool)
+	scheduler.Go(func() {
+		// The dialer's end reports the failure, as io.ErrClosedPipe.
+		_ = ServeStream(scheduler, &pipeEnd{inbound: requests, outbound: responses, isClosed: isClosed}, handler)
+	})
+	return &pipeEnd{inbound: responses, outbound: requests, isClosed: isClosed}
+}
+
+// pipeEnd is one end of an in-memory stream. The limit on requests in flight bounds its queues.
+type pipeEnd struct {
+	inbound, outbound *sched.Queue[[]byte]
+	isClosed          *atomic.Bool
+	received          [][]byte
+	nextIndex         int
+}
+
+func (p *pipeEnd) Send(frame []byte) error {
+	if p.isClosed.Load() {
+		return io.ErrClosedPipe
+	}
+	p.outbound.Push(frame)
+	return nil
+}
+
+func (p *pipeEnd) Receive() ([]byte, error) {
+	if p.nextIndex == len(p.received) && !p.isClosed.Load() {
+		p.received, p.nextIndex = p.inbound.TakeAll(p.received, time.Time{}), 0
+	}
+	if p.isClosed.Load() {
+		return nil, io.ErrClosedPipe
+	}
+	p.nextIndex++
+	return p.received[p.nextIndex-1], nil
+}
+
+func (p *pipeEnd) Close() {
+	if !p.isClosed.Swap(true) {
+		p.inbound.Push(nil)
+		p.outbound.Push(nil)
+	}
+}

@@ -1,0 +1,120 @@
+// Package rpc carries a router's streams over gRPC, and joins a router to contexts and goroutines.
+package rpc
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const (
+	// windowSize is the HTTP/2 flow control window. A fixed window also turns off the ping that gRPC would send after each burst to estimate one.
+	windowSize = 8 << 20
+	// socketBufferSize lets one system call move a whole typical frame.
+	socketBufferSize = 256 << 10
+	// maxMessageSize admits the largest frame with its protobuf field header.
+	maxMessageSize = kv.MaxFrameSize + 16
+	// keepaliveInterval is the idle time after which a server checks that the client still exists.
+	keepaliveInterval = time.Minute
+)
+
+// Dialer opens one gRPC connection for each stream.
+type Dialer struct{}
+
+// Dial implements router.Dialer. It connects on first use, so that Close can interrupt the attempt.
+func (Dialer) Dial(address string) (router.Stream, error) {
+	connection, err := grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithDisableRetry(),
+		grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize),
+		grpc.WithReadBufferSize(socketBufferSize), grpc.WithWriteBufferSize(socketBufferSize),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize)))
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	open := sync.OnceValues(func() (tierkvv1.Batch_ExchangeClient, error) {
+		return tierkvv1.NewBatchClient(connection).Exchange(ctx)
+	})
+	return &clientStream{open: open, cancel: cancel}, nil
+}
+
+type clientStream struct {
+	open   func() (tierkvv1.Batch_ExchangeClient, error)
+	cancel context.CancelFunc
+}
+
+func (s *clientStream) Send(frame []byte) error {
+	stream, err := s.open()
+	if err == nil {
+		err = stream.Send(&tierkvv1.Frame{Data: frame})
+	}
+	return describeError(err)
+}
+
+func (s *clientStream) Receive() ([]byte, error) {
+	stream, err := s.open()
+	if err != nil {
+		return nil, describeError(err)
+	}
+	frame, err := stream.Recv()
+	return frame.GetData(), describeError(err)
+}
+
+func (s *clientStream) Close() { s.cancel() }
+
+// describeError drops the gRPC code, which says nothing about the outcome of the requests on a stream.
+func describeError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.New(status.Convert(err).Message())
+}
+
+// NewServer returns a gRPC server on which handler serves the streams of routers.
+func NewServer(scheduler sched.Scheduler, handler kv.Handler, options ...grpc.ServerOption) *grpc.Server {
+	server := grpc.NewServer(append([]grpc.ServerOption{
+		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize),
+		grpc.ReadBufferSize(socketBufferSize), grpc.WriteBufferSize(socketBufferSize),
+		grpc.MaxRecvMsgSize(maxMessageSize), grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
+	}, options...)...)
+	tierkvv1.RegisterBatchServer(server, &batchService{scheduler: scheduler, handler: handler})
+	return server
+}
+
+type batchService struct {
+	tierkvv1.UnimplementedBatchServer
+	scheduler sched.Scheduler
+	handler   kv.Handler
+}
+
+func (s *batchService) Exchange(stream tierkvv1.Batch_ExchangeServer) error {
+	if err := router.ServeStream(s.scheduler, serverStream{stream}, s.handler); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+type serverStream struct{ stream tierkvv1.Batch_ExchangeServer }
+
+func (s serverStream) Send(frame []byte) error { return s.stream.Send(&tierkvv1.Frame{Data: frame}) }
+
+func (s serverStream) Receive() ([]byte, error) {
+	frame, err := s.stream.Recv()
+	return frame.GetData(), err
+}
+
+// Close has nothing to do: gRPC ends the stream when Exchange returns, and fails both directions when one breaks.
+func (serverStream) Close() {}
