@@ -99,7 +99,7 @@ func convertToLibraryEntries(entries []Entry) []*raftpb.Entry {
 func listLibraryChanges(current, target []keyspace.Replica) []*raftpb.ConfChangeV2 {
 	var changes []*raftpb.ConfChangeV2
 	if isJoint(current) {
-		changes = append(changes, &raftpb.ConfChangeV2{}) // the empty change leaves the joint configuration
+		changes = append(changes, &raftpb.ConfChangeV2{}) // the empty change leaves the joint configuration and demotes the outgoing voters
 	}
 	addSimpleChanges := func(changeType raftpb.ConfChangeType, ids, excludedIDs []uint64) {
 		for _, id := range ids {
@@ -109,17 +109,16 @@ func listLibraryChanges(current, target []keyspace.Replica) []*raftpb.ConfChange
 		}
 	}
 	addSimpleChanges(raftpb.ConfChangeAddNode, listVoters(target, keyspace.RoleOutgoing), listVoters(current, keyspace.RoleIncoming))
-	addSimpleChanges(raftpb.ConfChangeAddLearnerNode, listMemberIDs(target, keyspace.RoleLearner), listMemberIDs(current, keyspace.RoleLearner))
-	addSimpleChanges(raftpb.ConfChangeRemoveNode,
-		listMemberIDs(current, keyspace.RoleVoter, keyspace.RoleIncoming, keyspace.RoleLearner),
-		listMemberIDs(target, keyspace.RoleVoter, keyspace.RoleIncoming, keyspace.RoleLearner, keyspace.RoleOutgoing))
+	addSimpleChanges(raftpb.ConfChangeAddLearnerNode, listMemberIDs(target, keyspace.RoleLearner), listMemberIDs(current, keyspace.RoleLearner, keyspace.RoleOutgoing))
+	allRoles := []keyspace.Role{keyspace.RoleVoter, keyspace.RoleLearner, keyspace.RoleIncoming, keyspace.RoleOutgoing}
+	addSimpleChanges(raftpb.ConfChangeRemoveNode, listMemberIDs(current, allRoles...), listMemberIDs(target, allRoles...))
 	if isJoint(target) {
 		enter := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum()}
 		for _, id := range listMemberIDs(target, keyspace.RoleIncoming) {
 			enter.Changes = append(enter.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id})
 		}
 		for _, id := range listMemberIDs(target, keyspace.RoleOutgoing) {
-			enter.Changes = append(enter.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &id})
+			enter.Changes = append(enter.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: &id})
 		}
 		changes = append(changes, enter)
 	}
@@ -133,6 +132,7 @@ func (s *libraryStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, e
 	configuration := &raftpb.ConfState{Voters: listVoters(s.members, keyspace.RoleIncoming), Learners: listMemberIDs(s.members, keyspace.RoleLearner)}
 	if isJoint(s.members) {
 		configuration.VotersOutgoing = listVoters(s.members, keyspace.RoleOutgoing)
+		configuration.LearnersNext = listMemberIDs(s.members, keyspace.RoleOutgoing)
 	}
 	state := &raftpb.HardState{Term: new(uint64(s.state.Term)), Vote: new(uint64(s.state.Vote)), Commit: new(uint64(s.state.Commit))}
 	return state, configuration, nil

@@ -1,0 +1,157 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+)
+
+// The bucket holds two kinds of object under the prefix of each node.
+//
+// A boot object's name is its whole content, so neither a truncated upload nor one that lands late can hide a boot.
+//
+// A witness object holds the last position of the node that another node, or the node itself, saw while one of its peers was down.
+// It exposes a rollback within one boot after that witness has gone down too. It is overwritten, so it may be stale but is never wrong.
+const (
+	bootNameFormat    = "boot-%010d-%016x"
+	witnessNamePrefix = "witness-"
+	witnessObjectSize = envelopeSize + positionSize
+
+	bucketRequestTimeout = 5 * time.Second
+	// republishTimeouts is the interval between a node's records of itself while a peer is down, in suspicion timeouts.
+	republishTimeouts = 20
+	// maxRetryTimeouts bounds the delay between attempts while the bucket is down, in suspicion timeouts.
+	maxRetryTimeouts = 4
+)
+
+func (m *Manager) formatPrefix(id keyspace.NodeID) string {
+	return fmt.Sprintf("nodes/%s/%d/", m.options.ClusterID, id)
+}
+
+func (m *Manager) getBucketDeadline() time.Time {
+	return m.options.Scheduler.Now().Add(bucketRequestTimeout)
+}
+
+// runBucketRecords writes nothing until the existing records are verified, so that a restored copy cannot replace them.
+func (m *Manager) runBucketRecords() {
+	if !m.retryBucketOperation("record this boot in the bucket", m.recordBoot) {
+		return
+	}
+	m.mutex.Lock()
+	m.isBucketVerified = true
+	m.updateConfirmation()
+	m.mutex.Unlock()
+
+	var published position
+	for m.retryBucketOperation("write witness records to the bucket", func() error { return m.publishRecords(&published) }) {
+		m.publishSignal.Wait(m.options.Scheduler.Now().Add(republishTimeouts * m.options.SuspicionTimeout))
+	}
+}
+
+// retryBucketOperation reports false if the node is retired first.
+func (m *Manager) retryBucketOperation(description string, operation func() error) bool {
+	for attempt, delay := 0, m.options.HeartbeatInterval; !m.isRetired.Load(); attempt++ {
+		err := operation()
+		switch {
+		case err == nil:
+			return true
+		case errors.Is(err, ErrRolledBack):
+			m.retireNode(err)
+		case attempt == 0:
+			m.options.Logger.Warn("cannot "+description+"; retrying", "error", err)
+		}
+		m.options.Scheduler.Sleep(delay/2 + time.Duration(m.options.Scheduler.Random().Int64N(int64(delay))))
+		delay = min(2*delay, maxRetryTimeouts*m.options.SuspicionTimeout)
+	}
+	return false
+}
+
+func (m *Manager) recordBoot() error {
+	store, prefix := m.options.ObjectStore, m.formatPrefix(m.options.NodeID)
+	for token := ""; ; {
+		objects, nextToken, err := store.List(prefix, token, m.getBucketDeadline())
+		if err != nil {
+			return err
+		}
+		for _, object := range objects {
+			seen, err := m.readRecord(object, strings.TrimPrefix(object.Name, prefix))
+			if err != nil {
+				return fmt.Errorf("read object %q: %w", object.Name, err)
+			}
+			if err := m.history.verifyPosition(seen, fmt.Sprintf("object %q", object.Name)); err != nil {
+				return err
+			}
+		}
+		if token = nextToken; token == "" {
+			return store.Put(prefix+fmt.Sprintf(bootNameFormat, m.boot.Number, m.boot.ID), []byte{formatVersion}, m.getBucketDeadline())
+		}
+	}
+}
+
+// readRecord returns the zero position for an object that holds no evidence, such as a truncated upload.
+func (m *Manager) readRecord(object objstore.ObjectInfo, baseName string) (position, error) {
+	var seen boot
+	if _, err := fmt.Sscanf(baseName, bootNameFormat, &seen.Number, &seen.ID); err == nil {
+		return position{Boot: seen}, nil
+	}
+	if !strings.HasPrefix(baseName, witnessNamePrefix) || object.Size != witnessObjectSize {
+		return position{}, nil
+	}
+	data, err := m.options.ObjectStore.Get(object.Name, 0, -1, m.getBucketDeadline())
+	if err != nil {
+		return position{}, err
+	}
+	return decodeWitnessObject(data)
+}
+
+func encodeWitnessObject(seen position) []byte {
+	return sealEnvelope(appendPosition(make([]byte, envelopeSize, witnessObjectSize), seen), nil)
+}
+
+func decodeWitnessObject(data []byte) (position, error) {
+	body, err := openEnvelope(data)
+	if err != nil {
+		return position{}, err
+	}
+	reader := codec.NewReader(body)
+	seen := readPosition(&reader)
+	return seen, reader.GetError()
+}
+
+// publishRecords writes the records of all suspected peers. It also writes this node's own position then, since it has lost a witness.
+// Only runBucketRecords accesses the published positions.
+func (m *Manager) publishRecords(ownPublished *position) error {
+	isDegraded := false
+	for _, peer := range m.listPeers() {
+		m.mutex.Lock()
+		witnessed, isDown := peer.witnessed, peer.sharesRange && peer.isSuspected.Load()
+		m.mutex.Unlock()
+		if isDown {
+			isDegraded = true
+			if err := m.publishRecord(peer.id, witnessed, &peer.published); err != nil {
+				return err
+			}
+		}
+	}
+	if !isDegraded {
+		return nil
+	}
+	return m.publishRecord(m.options.NodeID, m.getPosition(), ownPublished)
+}
+
+func (m *Manager) publishRecord(subject keyspace.NodeID, seen position, published *position) error {
+	if seen == *published {
+		return nil
+	}
+	name := fmt.Sprintf("%s%s%d", m.formatPrefix(subject), witnessNamePrefix, m.options.NodeID)
+	if err := m.options.ObjectStore.Put(name, encodeWitnessObject(seen), m.getBucketDeadline()); err != nil {
+		return err
+	}
+	*published = seen
+	return nil
+}

@@ -1,0 +1,102 @@
+package peer
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+const (
+	// formatVersion covers frames, the saved state and the records in the bucket.
+	formatVersion = 1
+	// envelopeSize is the version and the checksum that start each of them.
+	envelopeSize    = 1 + 4
+	positionSize    = 4 + 8 + 8
+	frameHeaderSize = envelopeSize + 1 + len(keyspace.ClusterID{}) + 4 + 4 + positionSize
+)
+
+type frameKind uint8
+
+const (
+	frameMessages frameKind = iota + 1
+	frameHeartbeat
+)
+
+type frameHeader struct {
+	kind      frameKind
+	clusterID keyspace.ClusterID
+	from, to  keyspace.NodeID
+	position  position
+}
+
+// heartbeat is the payload of a frameHeartbeat.
+type heartbeat struct {
+	Tick    int64  `cbor:"1,keyasint"`
+	Address string `cbor:"2,keyasint"`
+	Health  Health `cbor:"3,keyasint"`
+	// NeedsHeartbeats is clear if the sender only answers the receiver's heartbeats, so that two former peers fall silent.
+	NeedsHeartbeats bool `cbor:"4,keyasint,omitempty"`
+	// EchoedTick is the last Tick received from the boot in Witnessed.
+	EchoedTick int64 `cbor:"5,keyasint"`
+	// Witnessed is the sender's record of the receiver. IsWitnessSaved is set once the record's boot is durable.
+	Witnessed      position `cbor:"6,keyasint"`
+	IsWitnessSaved bool     `cbor:"7,keyasint,omitempty"`
+	// Verified is the receiver's record of the sender, which the sender has found in its own boot history.
+	Verified position `cbor:"8,keyasint"`
+}
+
+// sealEnvelope fills the first envelopeSize bytes of data. The checksum covers the rest of data and then payload.
+func sealEnvelope(data, payload []byte) []byte {
+	data[0] = formatVersion
+	binary.LittleEndian.PutUint32(data[1:], codec.ExtendChecksum(codec.ComputeChecksum(data[envelopeSize:]), payload))
+	return data
+}
+
+func openEnvelope(data []byte) ([]byte, error) {
+	if len(data) < envelopeSize {
+		return nil, fmt.Errorf("%w: %d bytes are too few for a version and a checksum", codec.ErrCorrupt, len(data))
+	}
+	if data[0] != formatVersion {
+		return nil, fmt.Errorf("%w: format version is %d, expected %d", codec.ErrCorrupt, data[0], formatVersion)
+	}
+	if binary.LittleEndian.Uint32(data[1:]) != codec.ComputeChecksum(data[envelopeSize:]) {
+		return nil, fmt.Errorf("%w: checksum mismatch", codec.ErrCorrupt)
+	}
+	return data[envelopeSize:], nil
+}
+
+func appendPosition(buffer []byte, p position) []byte {
+	buffer = binary.LittleEndian.AppendUint32(buffer, p.Boot.Number)
+	buffer = binary.LittleEndian.AppendUint64(buffer, p.Boot.ID)
+	return binary.LittleEndian.AppendUint64(buffer, p.Sequence)
+}
+
+func readPosition(reader *codec.Reader) position {
+	return position{Boot: boot{Number: reader.ReadUint32(), ID: reader.ReadUint64()}, Sequence: reader.ReadUint64()}
+}
+
+func encodeFrameHeader(header frameHeader, payload []byte) []byte {
+	data := append(make([]byte, envelopeSize, frameHeaderSize), byte(header.kind))
+	data = append(data, header.clusterID[:]...)
+	data = binary.LittleEndian.AppendUint32(data, uint32(header.from))
+	data = binary.LittleEndian.AppendUint32(data, uint32(header.to))
+	return sealEnvelope(appendPosition(data, header.position), payload)
+}
+
+func decodeFrame(frame []byte) (header frameHeader, payload []byte, err error) {
+	body, err := openEnvelope(frame)
+	if err != nil {
+		return header, nil, err
+	}
+	reader := codec.NewReader(body)
+	header.kind = frameKind(reader.ReadUint8())
+	copy(header.clusterID[:], reader.ReadFixed(uint64(len(header.clusterID))))
+	header.from, header.to = keyspace.NodeID(reader.ReadUint32()), keyspace.NodeID(reader.ReadUint32())
+	header.position = readPosition(&reader)
+	if header.kind != frameMessages && header.kind != frameHeartbeat || header.position.Boot.Number == 0 {
+		reader.MarkCorrupt()
+	}
+	return header, reader.GetRemaining(), reader.GetError()
+}

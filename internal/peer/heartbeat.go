@@ -1,0 +1,200 @@
+package peer
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+const (
+	// minTimeoutTicks allows for an echo that travels in the peer's next periodic heartbeat.
+	minTimeoutTicks = 3
+	// maxEchoAgeTimeouts bounds the round trip of a peer that counts as alive, in suspicion timeouts.
+	maxEchoAgeTimeouts = 10
+	// trafficTimeouts is how long heartbeats continue after a frame to a node that shares no range, in suspicion timeouts.
+	trafficTimeouts = 4
+)
+
+// liveness is the failure detector's state for one peer. Ticks are this node's unless stated otherwise.
+type liveness struct {
+	isMonitored bool
+	// trafficUntilTick and answerUntilTick keep a node monitored that was sent a frame, or asked for heartbeats.
+	trafficUntilTick, answerUntilTick int64
+	// progressTick is when echoedTick last advanced, or monitoring began.
+	progressTick int64
+	echoedTick   int64
+	// isDisconnected holds until the peer echoes a tick after disconnectTick.
+	isDisconnected bool
+	disconnectTick int64
+	// isRestarting is set while frames arrive from a boot that is not adopted yet.
+	isRestarting bool
+	// receivedTick is the peer's own last tick.
+	receivedTick int64
+}
+
+type outgoingHeartbeat struct {
+	to        keyspace.NodeID
+	addresses []string
+	message   heartbeat
+}
+
+func (m *Manager) runHeartbeats() {
+	for !m.isRetired.Load() {
+		m.sendHeartbeats(m.advanceTick()...)
+		m.options.Scheduler.Sleep(m.options.HeartbeatInterval)
+	}
+}
+
+func (m *Manager) advanceTick() []outgoingHeartbeat {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.tick++
+	var heartbeats []outgoingHeartbeat
+	for _, peer := range m.listPeers() {
+		if peer.hasTraffic.Swap(false) {
+			peer.trafficUntilTick = m.tick + trafficTimeouts*m.timeoutTicks
+		}
+		isMonitored := m.needsHeartbeats(peer) || m.tick <= peer.answerUntilTick
+		if isMonitored && !peer.isMonitored {
+			peer.progressTick, peer.isDisconnected = m.tick, false
+		}
+		peer.isMonitored = isMonitored
+		m.updateSuspicion(peer)
+		if isMonitored {
+			heartbeats = append(heartbeats, m.buildHeartbeat(peer, m.listAddresses(peer)...))
+		}
+	}
+	m.updateConfirmation()
+	return heartbeats
+}
+
+// needsHeartbeats includes former peers until this node is confirmed, since any of them may hold proof of a rollback.
+func (m *Manager) needsHeartbeats(peer *peerState) bool {
+	return peer.sharesRange || m.tick <= peer.trafficUntilTick || !m.isConfirmed.Load()
+}
+
+// listAddresses returns every known address of a peer that does not answer, because any of them may be the current one.
+func (m *Manager) listAddresses(peer *peerState) []string {
+	addresses := []string{m.GetAddress(peer.id)}
+	if peer.isSuspected.Load() || peer.advertisedAddress.Load() == nil {
+		for _, address := range []string{(*m.addresses.Load())[peer.id], peer.savedAddress} {
+			if !slices.Contains(addresses, address) {
+				addresses = append(addresses, address)
+			}
+		}
+	}
+	return addresses
+}
+
+// buildHeartbeat requires mutex.
+func (m *Manager) buildHeartbeat(peer *peerState, addresses ...string) outgoingHeartbeat {
+	return outgoingHeartbeat{to: peer.id, addresses: addresses, message: heartbeat{
+		Tick: m.tick, Address: m.options.Address, NeedsHeartbeats: m.needsHeartbeats(peer), EchoedTick: peer.receivedTick,
+		Witnessed: peer.witnessed, IsWitnessSaved: peer.savedBoot == peer.witnessed.Boot, Verified: peer.verified,
+	}}
+}
+
+func (m *Manager) sendHeartbeats(heartbeats ...outgoingHeartbeat) {
+	for _, outgoing := range heartbeats {
+		outgoing.message.Health = m.options.GetHealth()
+		payload := codec.Marshal(&outgoing.message)
+		for _, address := range outgoing.addresses {
+			m.sendFrame(frameHeartbeat, outgoing.to, address, payload)
+		}
+	}
+}
+
+func (m *Manager) handleHeartbeat(header frameHeader, message *heartbeat) {
+	if err := m.history.verifyPosition(message.Witnessed, fmt.Sprintf("node %d", header.from)); err != nil {
+		m.retireNode(err)
+		return
+	}
+	m.mutex.Lock()
+	peer := m.ensurePeer(header.from)
+	peer.verified = message.Witnessed
+	isAdopted := m.recordPosition(peer, header.position, message.Verified)
+	if isAdopted {
+		m.recordHeartbeat(peer, message)
+	}
+	reply := m.buildHeartbeat(peer, message.Address)
+	m.mutex.Unlock()
+	// Until both sides have adopted each other's boot, the exchange does not wait for ticks.
+	if !isAdopted || message.Witnessed.Boot != m.boot {
+		m.sendHeartbeats(reply)
+	}
+}
+
+// recordHeartbeat takes a heartbeat of the peer's adopted boot. It requires mutex.
+func (m *Manager) recordHeartbeat(peer *peerState, message *heartbeat) {
+	if message.Tick < peer.receivedTick {
+		return
+	}
+	peer.receivedTick = message.Tick
+	peer.health.Store(new(message.Health))
+	peer.advertisedAddress.Store(new(message.Address))
+	if message.NeedsHeartbeats {
+		peer.answerUntilTick = m.tick + m.timeoutTicks
+	}
+	if message.Witnessed.Boot == m.boot {
+		if message.EchoedTick > peer.echoedTick && m.tick-message.EchoedTick <= maxEchoAgeTimeouts*m.timeoutTicks {
+			peer.echoedTick, peer.progressTick, peer.isRestarting = message.EchoedTick, m.tick, false
+			peer.isDisconnected = peer.isDisconnected && message.EchoedTick <= peer.disconnectTick
+		}
+		if message.IsWitnessSaved && !peer.hasConfirmed.Swap(true) && !m.isConfirmed.Load() {
+			m.queueEvent(peer.id, Confirmed)
+			m.updateConfirmation()
+		}
+	}
+	m.updateSuspicion(peer)
+}
+
+// HandleDisconnect implements transport.Receiver.
+func (m *Manager) HandleDisconnect(address string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, peer := range m.listPeers() {
+		if m.GetAddress(peer.id) == address {
+			peer.isDisconnected, peer.disconnectTick = true, m.tick
+			m.updateSuspicion(peer)
+		}
+	}
+}
+
+// getSuspicionReason returns the empty string for a peer that is alive.
+func (m *Manager) getSuspicionReason(peer *peerState) string {
+	health := peer.health.Load()
+	switch {
+	case !peer.isMonitored:
+		return ""
+	case peer.isDisconnected:
+		return "the connection failed"
+	case peer.isRestarting:
+		return "it restarted"
+	case m.tick-peer.progressTick >= m.timeoutTicks:
+		return "heartbeats are not echoed"
+	case health != nil && health.IsDiskStalled:
+		return "its disk is stalled"
+	}
+	return ""
+}
+
+// updateSuspicion requires mutex.
+func (m *Manager) updateSuspicion(peer *peerState) {
+	reason := m.getSuspicionReason(peer)
+	if isSuspected := reason != ""; peer.isSuspected.Swap(isSuspected) == isSuspected {
+		return
+	}
+	if reason == "" {
+		m.suspectedCount.Dec()
+		m.notifications.Push(func() { m.options.Logger.Info("peer is no longer suspected", "peer", peer.id) })
+		m.queueEvent(peer.id, Alive)
+		return
+	}
+	m.suspectedCount.Inc()
+	m.queueEvent(peer.id, Suspected)
+	m.notifications.Push(func() { m.options.Logger.Warn("peer is suspected", "peer", peer.id, "reason", reason) })
+	m.saveSignal.Notify()
+	m.publishSignal.Notify()
+}

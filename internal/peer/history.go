@@ -1,0 +1,80 @@
+package peer
+
+import (
+	"fmt"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+// boot identifies one process that ran on a data directory. Number counts from 1.
+// A restored copy repeats the numbers of the boots that it lost, but not their random IDs.
+type boot struct {
+	Number uint32 `cbor:"1,keyasint,omitempty"`
+	ID     uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// position is a state that a node's disk durably had. The zero position means that none is known.
+type position struct {
+	Boot     boot   `cbor:"1,keyasint"`
+	Sequence uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+type historyEntry struct {
+	BootID uint64 `cbor:"1,keyasint"`
+	// RecoveredSequence is where this disk's copy of the previous boot ends.
+	RecoveredSequence uint64 `cbor:"2,keyasint"`
+}
+
+// bootHistory lists every boot of a data directory, the running one last.
+//
+// Comparing WAL sequences alone would trust a restored copy once it has written enough. The history instead fixes for good where each boot ended.
+// It is never trimmed, because a copy that restarts often enough would otherwise drop the evidence against it.
+type bootHistory []historyEntry
+
+func (h bootHistory) getCurrentBoot() boot {
+	return boot{Number: uint32(len(h)), ID: h[len(h)-1].BootID}
+}
+
+// verifyPosition returns an error that wraps ErrRolledBack unless this disk descends from the state that witness saw.
+func (h bootHistory) verifyPosition(seen position, witness string) error {
+	number := int(seen.Boot.Number)
+	switch {
+	case number == 0:
+		return nil
+	case number > len(h) || h[number-1].BootID != seen.Boot.ID:
+		return fmt.Errorf("%w: %s recorded boot %d with ID %016x, which is not in the local boot history", ErrRolledBack, witness, number, seen.Boot.ID)
+	case number < len(h) && seen.Sequence > h[number].RecoveredSequence:
+		return fmt.Errorf("%w: %s recorded WAL sequence %d in boot %d, but only %d was recovered", ErrRolledBack, witness, seen.Sequence, number, h[number].RecoveredSequence)
+	}
+	return nil
+}
+
+// savedState is the value of Options.Save.
+type savedState struct {
+	History bootHistory `cbor:"1,keyasint"`
+	// SyncedSequence exposes a WAL that is older than the rest of its data directory.
+	SyncedSequence uint64 `cbor:"2,keyasint"`
+	// RetiredReason keeps the proof, since its witness may be down at the next boot.
+	RetiredReason string      `cbor:"3,keyasint,omitempty"`
+	Peers         []savedPeer `cbor:"4,keyasint,omitempty"`
+}
+
+type savedPeer struct {
+	ID          keyspace.NodeID `cbor:"1,keyasint"`
+	Address     string          `cbor:"2,keyasint"`
+	Witnessed   position        `cbor:"3,keyasint"`
+	SharesRange bool            `cbor:"4,keyasint,omitempty"`
+}
+
+func encodeSavedState(state *savedState) []byte {
+	return sealEnvelope(append(make([]byte, envelopeSize), codec.Marshal(state)...), nil)
+}
+
+func decodeSavedState(data []byte) (state savedState, err error) {
+	body, err := openEnvelope(data)
+	if err == nil {
+		err = codec.Unmarshal(body, &state)
+	}
+	return state, err
+}

@@ -1,0 +1,294 @@
+package peer
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// Manager is a node's end of all its peer connections. Its methods are thread-safe and never block.
+type Manager struct {
+	options Options
+	history bootHistory
+	boot    boot
+	// timeoutTicks is SuspicionTimeout in heartbeat intervals. Timeouts count ticks and not time, so a pause of this process suspects nobody.
+	timeoutTicks int64
+
+	// peers and addresses are replaced under mutex and never modified.
+	peers       atomic.Pointer[peerTable]
+	addresses   atomic.Pointer[map[keyspace.NodeID]string]
+	isConfirmed atomic.Bool
+	isRetired   atomic.Bool
+
+	notifications *sched.Queue[func()]
+	saveSignal    sched.Signal
+	publishSignal sched.Signal
+
+	suspectedCount prometheus.Gauge
+	droppedFrames  *prometheus.CounterVec
+
+	// mutex guards the rest, and the fields of each peerState that are not atomic. No callback runs under it.
+	mutex sync.Mutex
+	tick  int64
+	// isBucketVerified is set once the bucket holds this boot and no record that contradicts the history.
+	isBucketVerified bool
+	hasPeerList      bool
+	retiredReason    error
+}
+
+type peerTable struct {
+	byID   map[keyspace.NodeID]*peerState
+	sorted []*peerState
+}
+
+// peerState is what this node knows about another.
+type peerState struct {
+	id keyspace.NodeID
+	// savedAddress and sharedRangeBeforeBoot come from the saved state.
+	savedAddress          string
+	sharedRangeBeforeBoot bool
+
+	isSuspected       atomic.Bool
+	health            atomic.Pointer[Health]
+	advertisedAddress atomic.Pointer[string]
+	hasTraffic        atomic.Bool
+	// hasConfirmed is set once the peer has durably recorded this node's current boot.
+	hasConfirmed atomic.Bool
+
+	sharesRange bool
+	liveness
+	witness
+}
+
+// Start records a new boot with Options.Save and starts the Manager's tasks. A damaged Options.Saved is an error that wraps codec.ErrCorrupt.
+func Start(options Options) (*Manager, error) {
+	var saved savedState
+	if options.Saved != nil {
+		var err error
+		if saved, err = decodeSavedState(options.Saved); err != nil {
+			return nil, fmt.Errorf("read the boot history: %w", err)
+		}
+	}
+	m := newManager(options, &saved)
+	switch {
+	case saved.RetiredReason != "":
+		m.retireNode(fmt.Errorf("%w, as an earlier boot found: %s", ErrRolledBack, saved.RetiredReason))
+	case options.RecoveredSequence < saved.SyncedSequence:
+		m.retireNode(fmt.Errorf("%w: WAL sequence %d was synced, but only %d was recovered", ErrRolledBack, saved.SyncedSequence, options.RecoveredSequence))
+	default:
+		// Nobody may learn of a boot that a crash could still erase, or a healthy disk would look rolled back.
+		state := m.captureState()
+		if err := options.Save(encodeSavedState(&state)); err != nil {
+			return nil, fmt.Errorf("record boot %d: %w", m.boot.Number, err)
+		}
+		m.isConfirmed.Store(options.Saved == nil)
+		options.Scheduler.Go(m.runHeartbeats)
+		if options.ObjectStore != nil {
+			options.Scheduler.Go(m.runBucketRecords)
+		}
+	}
+	options.Scheduler.Go(m.runSaves)
+	options.Scheduler.Go(m.runNotifications)
+	return m, nil
+}
+
+func newManager(options Options, saved *savedState) *Manager {
+	options.HeartbeatInterval = cmp.Or(options.HeartbeatInterval, DefaultHeartbeatInterval)
+	options.SuspicionTimeout = cmp.Or(options.SuspicionTimeout, DefaultSuspicionTimeout)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	scheduler, metrics := options.Scheduler, promauto.With(options.Metrics)
+	m := &Manager{
+		options:       options,
+		history:       append(saved.History, historyEntry{BootID: scheduler.Random().Uint64(), RecoveredSequence: options.RecoveredSequence}),
+		timeoutTicks:  max(minTimeoutTicks, int64(options.SuspicionTimeout/options.HeartbeatInterval)),
+		notifications: sched.NewQueue[func()](scheduler),
+		saveSignal:    scheduler.NewSignal(),
+		publishSignal: scheduler.NewSignal(),
+		suspectedCount: metrics.NewGauge(prometheus.GaugeOpts{
+			Name: "tierkv_peers_suspected", Help: "Peers that this node considers down.",
+		}),
+		droppedFrames: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "tierkv_peer_frames_rejected_total", Help: "Received peer frames that were discarded.",
+		}, []string{"reason"}),
+	}
+	m.boot = m.history.getCurrentBoot()
+	m.addresses.Store(new(map[keyspace.NodeID]string))
+	table := &peerTable{byID: map[keyspace.NodeID]*peerState{}}
+	for _, record := range saved.Peers {
+		peer := &peerState{id: record.ID, savedAddress: record.Address, sharedRangeBeforeBoot: record.SharesRange, sharesRange: record.SharesRange}
+		peer.witnessed, peer.savedBoot = record.Witnessed, record.Witnessed.Boot
+		table.byID[peer.id], table.sorted = peer, append(table.sorted, peer)
+	}
+	m.peers.Store(table)
+	return m
+}
+
+func (m *Manager) runNotifications() {
+	var notifications []func()
+	for {
+		notifications = m.notifications.TakeAll(notifications, time.Time{})
+		for _, notify := range notifications {
+			notify()
+		}
+	}
+}
+
+func (m *Manager) queueEvent(id keyspace.NodeID, event Event) {
+	m.notifications.Push(func() { m.options.OnChange(id, event) })
+}
+
+func (m *Manager) findPeer(id keyspace.NodeID) *peerState { return m.peers.Load().byID[id] }
+
+func (m *Manager) listPeers() []*peerState { return m.peers.Load().sorted }
+
+// ensurePeer requires mutex.
+func (m *Manager) ensurePeer(id keyspace.NodeID) *peerState {
+	table := m.peers.Load()
+	index, isKnown := slices.BinarySearchFunc(table.sorted, id, func(p *peerState, id keyspace.NodeID) int { return cmp.Compare(p.id, id) })
+	if isKnown {
+		return table.sorted[index]
+	}
+	peer := &peerState{id: id}
+	table = &peerTable{byID: maps.Clone(table.byID), sorted: slices.Insert(slices.Clone(table.sorted), index, peer)}
+	table.byID[id] = peer
+	m.peers.Store(table)
+	return peer
+}
+
+// SetPeers names all nodes that share a range with this one. They are sent heartbeats, as is any node that asks for them or was recently sent a frame.
+func (m *Manager) SetPeers(ids []keyspace.NodeID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, peer := range m.listPeers() {
+		peer.sharesRange = false
+	}
+	for _, id := range ids {
+		if id != m.options.NodeID {
+			m.ensurePeer(id).sharesRange = true
+		}
+	}
+	m.hasPeerList = true
+	m.updateConfirmation()
+}
+
+// SetAddresses replaces the addresses that the system range knows. The address in a node's own heartbeats takes precedence.
+func (m *Manager) SetAddresses(addresses map[keyspace.NodeID]string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := *m.addresses.Swap(new(maps.Clone(addresses)))
+	for _, peer := range m.listPeers() {
+		// A node that has moved and no longer sends heartbeats here would keep its old address for ever.
+		if previous[peer.id] != "" && previous[peer.id] != addresses[peer.id] && (!peer.isMonitored || peer.isSuspected.Load()) {
+			peer.advertisedAddress.Store(nil)
+		}
+	}
+}
+
+// GetAddress returns the best known address of a node, or the empty string.
+func (m *Manager) GetAddress(id keyspace.NodeID) string {
+	if id == m.options.NodeID {
+		return m.options.Address
+	}
+	peer := m.findPeer(id)
+	if peer == nil {
+		return (*m.addresses.Load())[id]
+	}
+	if address := peer.advertisedAddress.Load(); address != nil {
+		return *address
+	}
+	return cmp.Or((*m.addresses.Load())[id], peer.savedAddress)
+}
+
+// IsAlive reports whether a node is not suspected. This node, and any node that is not sent heartbeats, counts as alive.
+func (m *Manager) IsAlive(id keyspace.NodeID) bool {
+	peer := m.findPeer(id)
+	return peer == nil || !peer.isSuspected.Load()
+}
+
+// GetHealth returns what a node last reported, or the zero Health.
+func (m *Manager) GetHealth(id keyspace.NodeID) Health {
+	if id == m.options.NodeID {
+		return m.options.GetHealth()
+	}
+	if peer := m.findPeer(id); peer != nil {
+		if health := peer.health.Load(); health != nil {
+			return *health
+		}
+	}
+	return Health{}
+}
+
+// Send copies payload into a frame for another node. The frame may be lost, duplicated or reordered.
+func (m *Manager) Send(to keyspace.NodeID, payload []byte) {
+	peer := m.findPeer(to)
+	if peer == nil {
+		m.mutex.Lock()
+		peer = m.ensurePeer(to)
+		m.mutex.Unlock()
+	}
+	if !peer.hasTraffic.Load() {
+		peer.hasTraffic.Store(true)
+	}
+	m.sendFrame(frameMessages, to, m.GetAddress(to), payload)
+}
+
+func (m *Manager) getPosition() position {
+	return position{Boot: m.boot, Sequence: m.options.GetSyncedSequence()}
+}
+
+func (m *Manager) sendFrame(kind frameKind, to keyspace.NodeID, address string, payload []byte) {
+	if address == "" || m.isRetired.Load() {
+		return
+	}
+	header := frameHeader{kind: kind, clusterID: m.options.ClusterID, from: m.options.NodeID, to: to, position: m.getPosition()}
+	m.options.Network.Send(address, encodeFrameHeader(header, payload), payload)
+}
+
+// HandleFrame implements transport.Receiver.
+func (m *Manager) HandleFrame(frame []byte) {
+	if reason := m.dispatchFrame(frame); reason != "" {
+		m.droppedFrames.WithLabelValues(reason).Inc()
+	}
+}
+
+// dispatchFrame returns the reason for which it rejected frame, if any.
+func (m *Manager) dispatchFrame(frame []byte) string {
+	header, payload, err := decodeFrame(frame)
+	switch {
+	case err != nil:
+		return "corrupt"
+	case header.clusterID != m.options.ClusterID:
+		return "wrong_cluster"
+	case header.to != m.options.NodeID || header.from == m.options.NodeID:
+		return "wrong_node"
+	case m.isRetired.Load():
+		return "retired"
+	case header.kind == frameHeartbeat:
+		var message heartbeat
+		if codec.Unmarshal(payload, &message) != nil {
+			return "corrupt"
+		}
+		m.handleHeartbeat(header, &message)
+		return ""
+	}
+	m.mutex.Lock()
+	isAdopted := m.recordPosition(m.ensurePeer(header.from), header.position, position{})
+	m.mutex.Unlock()
+	if !isAdopted {
+		return "unverified_boot"
+	}
+	m.options.OnMessages(header.from, payload)
+	return ""
+}

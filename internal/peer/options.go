@@ -1,0 +1,95 @@
+// Package peer connects a node to the nodes that share a range with it. It frames Raft messages, detects failures with heartbeats,
+// and keeps invariant I11: a node whose disk is behind what other nodes or the bucket saw of it is retired and never confirmed.
+package peer
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/transport"
+)
+
+// ErrRolledBack is wrapped by the reason given to Options.OnRetired.
+var ErrRolledBack = errors.New("the data directory has lost durable state")
+
+// The values that replace a zero interval or timeout in Options.
+const (
+	DefaultHeartbeatInterval = 100 * time.Millisecond
+	DefaultSuspicionTimeout  = 500 * time.Millisecond
+)
+
+// DiskState says how close a node is to its disk limit.
+type DiskState uint8
+
+// The disk states, in order of severity.
+const (
+	DiskNormal DiskState = iota
+	DiskPressure
+	DiskAtLimit
+	DiskFull
+)
+
+// Health is what a node reports about itself in heartbeats.
+type Health struct {
+	// IsDiskStalled makes peers suspect the node.
+	IsDiskStalled bool      `cbor:"1,keyasint,omitempty"`
+	Disk          DiskState `cbor:"2,keyasint,omitempty"`
+	// IsLeaving is set while the node hands over its leaderships.
+	IsLeaving bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Event is a change in what is known about a node.
+type Event uint8
+
+const (
+	// Suspected reports that IsAlive became false.
+	Suspected Event = iota
+	// Alive reports that IsAlive became true. Frames sent before it may have been lost.
+	Alive
+	// Restarted reports that the node runs a new process, which leads no range yet.
+	Restarted
+	// Confirmed reports that IsConfirmed may have become true for voter sets that contain the node.
+	// With the local NodeID it reports that IsConfirmed is true for all of them.
+	Confirmed
+)
+
+// Options configures a Manager.
+type Options struct {
+	Scheduler sched.Scheduler
+	Network   transport.Network
+	// ObjectStore holds the boot records. If it is nil, only peers can confirm this node.
+	ObjectStore objstore.Store
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+
+	ClusterID keyspace.ClusterID
+	NodeID    keyspace.NodeID
+	Address   string
+
+	HeartbeatInterval time.Duration
+	SuspicionTimeout  time.Duration
+
+	// Saved is the last value given to Save, or nil on the first boot.
+	Saved []byte
+	// Save durably replaces that value. It must not advance the WAL sequence, or idle nodes would keep each other saving.
+	Save func([]byte) error
+	// RecoveredSequence is the last WAL sequence found at this boot. It must be durable.
+	RecoveredSequence uint64
+	// GetSyncedSequence must not block. Every durable change that a peer relies on must advance it before the peer is told.
+	GetSyncedSequence func() uint64
+	// GetHealth must not block.
+	GetHealth func() Health
+
+	// OnMessages takes ownership of a payload that a peer gave to Send. It is called concurrently and must not block.
+	OnMessages func(from keyspace.NodeID, payload []byte)
+	// OnChange and OnRetired are called in order from one task, possibly before Start returns.
+	OnChange func(keyspace.NodeID, Event)
+	// OnRetired reports proof that this NodeID must never be used again. Every later Start with the same saved value reports it again.
+	OnRetired func(reason error)
+}

@@ -1,0 +1,163 @@
+package peer
+
+import (
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+const (
+	// saveIntervalTicks bounds how much of a peer's progress within one boot this node forgets in a crash.
+	saveIntervalTicks = 2
+	// bucketWaitTimeouts is how long after boot peers have to present their records before the bucket alone confirms, in suspicion timeouts.
+	bucketWaitTimeouts = 2
+)
+
+// witness is this node's record of one peer's disk.
+//
+// The record moves to a later boot, which is then adopted, only when that boot reports that it found exactly the current record in its history.
+// So a restored copy can never overwrite the evidence against it. Messages of all other boots are discarded,
+// so a delayed acknowledgement of an earlier boot cannot count after the peer was confirmed without it.
+type witness struct {
+	witnessed position
+	// savedBoot is the boot of the durable record.
+	savedBoot boot
+	// published is the record last written to the bucket.
+	published position
+	// verified is the peer's record of this node, as last found in the local history.
+	verified position
+}
+
+// recordPosition takes the position in a peer's frame and reports whether its boot is adopted. It requires mutex.
+func (m *Manager) recordPosition(peer *peerState, current, verified position) bool {
+	previous := peer.witnessed
+	switch {
+	case current.Boot == previous.Boot:
+		peer.witnessed.Sequence = max(previous.Sequence, current.Sequence)
+		return true
+	case current.Boot.Number <= previous.Boot.Number:
+		return false
+	case verified != previous:
+		peer.isRestarting = true
+		m.updateSuspicion(peer)
+		return false
+	}
+	peer.witnessed, peer.receivedTick, peer.isRestarting = current, 0, false
+	if previous != (position{}) {
+		m.queueEvent(peer.id, Restarted)
+	}
+	m.saveSignal.Notify()
+	return true
+}
+
+// IsConfirmed reports whether this node's replica in a range with the given voters may vote, acknowledge appends and serve reads.
+// For a joint configuration, call it with each of the two voter sets. With no voters it reports whether that holds for every voter set.
+func (m *Manager) IsConfirmed(voters []keyspace.NodeID) bool {
+	if m.isRetired.Load() {
+		return false
+	}
+	if m.isConfirmed.Load() {
+		return true
+	}
+	confirmedCount := 0
+	for _, id := range voters {
+		if peer := m.findPeer(id); peer != nil && peer.hasConfirmed.Load() {
+			confirmedCount++
+		}
+	}
+	// Every majority contains one of the confirming voters if the others, this node included, are fewer than a majority.
+	return confirmedCount > 0 && len(voters)-confirmedCount <= len(voters)/2
+}
+
+// updateConfirmation confirms this node for all voter sets if all peers have, or if the bucket has and no reachable peer objected. It requires mutex.
+func (m *Manager) updateConfirmation() {
+	if m.isConfirmed.Load() || m.isRetired.Load() {
+		return
+	}
+	peerCount, confirmedCount := 0, 0
+	isWaiting := m.tick <= bucketWaitTimeouts*m.timeoutTicks
+	for _, peer := range m.listPeers() {
+		if !peer.sharesRange && !peer.sharedRangeBeforeBoot {
+			continue
+		}
+		peerCount++
+		if peer.hasConfirmed.Load() {
+			confirmedCount++
+		} else if peer.receivedTick == 0 && !peer.isSuspected.Load() {
+			isWaiting = true
+		}
+	}
+	// Having no peers proves nothing: the disk may be a copy from before other nodes joined.
+	source := "all peers"
+	if !m.hasPeerList || peerCount == 0 || confirmedCount < peerCount {
+		if !m.isBucketVerified || isWaiting {
+			return
+		}
+		source = "the bucket and the reachable peers"
+	}
+	m.isConfirmed.Store(true)
+	m.queueEvent(m.options.NodeID, Confirmed)
+	m.notifications.Push(func() { m.options.Logger.Info("data directory is confirmed as current", "by", source) })
+}
+
+// retireNode silences this node at once. runSaves reports the reason once it is durable.
+func (m *Manager) retireNode(reason error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.isRetired.Swap(true) {
+		m.retiredReason = reason
+		m.saveSignal.Notify()
+	}
+}
+
+func (m *Manager) captureState() savedState {
+	state := savedState{History: m.history, SyncedSequence: m.options.GetSyncedSequence()}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.retiredReason != nil {
+		state.RetiredReason = m.retiredReason.Error()
+	}
+	for _, peer := range m.listPeers() {
+		address := m.GetAddress(peer.id)
+		state.Peers = append(state.Peers, savedPeer{ID: peer.id, Address: address, Witnessed: peer.witnessed, SharesRange: peer.sharesRange})
+	}
+	return state
+}
+
+// runSaves makes changed records durable: periodically, and at once when a boot is adopted or a peer is suspected.
+func (m *Manager) runSaves() {
+	var saved savedState
+	for {
+		m.saveSignal.Wait(m.options.Scheduler.Now().Add(saveIntervalTicks * m.options.HeartbeatInterval))
+		state := m.captureState()
+		if state.RetiredReason == "" && state.SyncedSequence == saved.SyncedSequence && slices.Equal(state.Peers, saved.Peers) {
+			continue
+		}
+		err := m.options.Save(encodeSavedState(&state))
+		if err != nil {
+			m.options.Logger.Error("save peer records", "error", err)
+		}
+		if state.RetiredReason != "" {
+			m.notifications.Push(func() { m.options.OnRetired(m.retiredReason) })
+			return
+		}
+		if err == nil {
+			saved = state
+			m.sendHeartbeats(m.markSaved(state.Peers)...)
+		}
+	}
+}
+
+// markSaved returns heartbeats for the peers whose boot has just become durable here, since they are waiting to be confirmed.
+func (m *Manager) markSaved(records []savedPeer) []outgoingHeartbeat {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var heartbeats []outgoingHeartbeat
+	for _, record := range records {
+		if peer := m.findPeer(record.ID); peer.savedBoot != record.Witnessed.Boot {
+			peer.savedBoot = record.Witnessed.Boot
+			heartbeats = append(heartbeats, m.buildHeartbeat(peer, m.GetAddress(peer.id)))
+		}
+	}
+	return heartbeats
+}

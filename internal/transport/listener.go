@@ -1,0 +1,149 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// firstByteTimeout closes a connection that sends nothing.
+	firstByteTimeout = 30 * time.Second
+	readBufferBytes  = 64 << 10
+	// allocationStepBytes is the most that a frame's length field can allocate before its bytes arrive.
+	allocationStepBytes = 4 << 20
+	// acceptRetryDelay follows a failed accept, which usually means that file descriptors have run out.
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+type splitListener struct {
+	net.Listener
+	receiver Receiver
+	context  context.Context
+	cancel   context.CancelFunc
+	tasks    sync.WaitGroup
+	accepted chan net.Conn
+}
+
+// SplitListener lets peers and clients share a port. It delivers the frames of peer connections to receiver,
+// and returns all other connections from Accept. Close also closes the peer connections and waits for their deliveries.
+func SplitListener(listener net.Listener, receiver Receiver) net.Listener {
+	l := &splitListener{Listener: listener, receiver: receiver, accepted: make(chan net.Conn)}
+	l.context, l.cancel = context.WithCancel(context.Background())
+	l.tasks.Go(l.acceptConnections)
+	return l
+}
+
+func (l *splitListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.accepted:
+		return connection, nil
+	case <-l.context.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *splitListener) Close() error {
+	l.cancel()
+	err := l.Listener.Close()
+	l.tasks.Wait()
+	return err
+}
+
+func (l *splitListener) acceptConnections() {
+	defer l.cancel()
+	for l.context.Err() == nil {
+		connection, err := l.Listener.Accept()
+		switch {
+		case err == nil:
+			l.tasks.Go(func() { l.serveConnection(connection) })
+		case errors.Is(err, net.ErrClosed):
+			return
+		default:
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (l *splitListener) serveConnection(connection net.Conn) {
+	stopClosing := context.AfterFunc(l.context, func() { connection.Close() })
+	firstByte, err := readFirstByte(connection)
+	replayed := &prefixedConnection{Conn: connection, prefix: firstByte}
+	if err == nil && firstByte[0] != preamble[0] {
+		stopClosing()
+		select {
+		case l.accepted <- replayed:
+		case <-l.context.Done():
+			connection.Close()
+		}
+		return
+	}
+	defer stopClosing()
+	defer connection.Close()
+	if err == nil {
+		// Every error ends the connection, which the sender reports.
+		_ = receiveFrames(bufio.NewReaderSize(replayed, readBufferBytes), l.receiver)
+	}
+}
+
+func readFirstByte(connection net.Conn) ([]byte, error) {
+	if err := connection.SetReadDeadline(time.Now().Add(firstByteTimeout)); err != nil {
+		return nil, err
+	}
+	firstByte := make([]byte, 1)
+	if _, err := io.ReadFull(connection, firstByte); err != nil {
+		return nil, err
+	}
+	return firstByte, connection.SetReadDeadline(time.Time{})
+}
+
+// receiveFrames decodes a peer connection from its start until it fails.
+func receiveFrames(reader io.Reader, receiver Receiver) error {
+	buffer := make([]byte, len(preamble))
+	if _, err := io.ReadFull(reader, buffer); err != nil {
+		return err
+	}
+	if string(buffer) != preamble {
+		return fmt.Errorf("connection preamble is %q, expected %q", buffer, preamble)
+	}
+	for {
+		if _, err := io.ReadFull(reader, buffer[:lengthSize]); err != nil {
+			return err
+		}
+		frameSize := int(binary.LittleEndian.Uint32(buffer))
+		if frameSize > MaxFrameSize {
+			return fmt.Errorf("frame size %d exceeds the limit of %d bytes", frameSize, MaxFrameSize)
+		}
+		var frame []byte
+		for len(frame) < frameSize {
+			offset, length := len(frame), min(frameSize-len(frame), allocationStepBytes)
+			frame = slices.Grow(frame, length)[:offset+length]
+			if _, err := io.ReadFull(reader, frame[offset:]); err != nil {
+				return err
+			}
+		}
+		receiver.HandleFrame(frame)
+	}
+}
+
+// prefixedConnection returns the bytes that were read to classify a connection before the rest.
+type prefixedConnection struct {
+	net.Conn
+	prefix []byte
+}
+
+func (c *prefixedConnection) Read(buffer []byte) (int, error) {
+	if len(c.prefix) == 0 {
+		return c.Conn.Read(buffer)
+	}
+	copiedBytes := copy(buffer, c.prefix)
+	c.prefix = c.prefix[copiedBytes:]
+	return copiedBytes, nil
+}

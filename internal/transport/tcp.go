@@ -1,0 +1,230 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	// preamble starts a peer connection. Its first byte differs from that of the HTTP/2 preface, and its last is the protocol version.
+	preamble = "\x00tierkv\x01"
+	// lengthSize is the little-endian length before each frame. The frame's owner supplies the checksum.
+	lengthSize = 4
+
+	// MaxFrameSize bounds a frame, header included. A larger one is dropped.
+	MaxFrameSize = 64 << 20
+	// maxQueueBytes bounds what waits for one address. One frame may exceed it.
+	maxQueueBytes = 32 << 20
+	// maxRetainedBytes bounds each of the two buffers that an address keeps between writes.
+	maxRetainedBytes = 1 << 20
+
+	dialTimeout = time.Second
+	redialDelay = 50 * time.Millisecond
+	// stallTimeout ends a connection that accepts no data. A new connection recovers from a partition sooner than TCP's retransmission backoff does.
+	stallTimeout = 3 * time.Second
+	// writeChunkBytes is how much must be written within stallTimeout.
+	writeChunkBytes = 256 << 10
+	// idleTimeout frees the connection and the buffers of an address that is no longer used.
+	idleTimeout = time.Minute
+)
+
+// TCP is a Network with one outgoing connection per address. Frames that are queued during a write leave together in the next, so batching adds no delay.
+// Connections carry frames in one direction; SplitListener receives them.
+type TCP struct {
+	receiver      Receiver
+	context       context.Context
+	cancel        context.CancelFunc
+	tasks         sync.WaitGroup
+	sentBytes     prometheus.Counter
+	droppedFrames prometheus.Counter
+
+	// mutex is held for reading while a frame is queued, so that no frame enters a queue that is being removed.
+	mutex  sync.RWMutex
+	queues map[string]*sendQueue
+}
+
+type sendQueue struct {
+	isReady chan struct{}
+	mutex   sync.Mutex
+	buffer  []byte
+}
+
+// NewTCP returns a Network that reports failed connections to receiver.
+func NewTCP(receiver Receiver) *TCP {
+	t := &TCP{
+		receiver: receiver, queues: map[string]*sendQueue{},
+		sentBytes: prometheus.NewCounter(prometheus.CounterOpts{Name: "tierkv_transport_sent_bytes_total", Help: "Bytes written to peer connections."}),
+		droppedFrames: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "tierkv_transport_dropped_frames_total", Help: "Frames dropped because they were too large or a send queue was full.",
+		}),
+	}
+	t.context, t.cancel = context.WithCancel(context.Background())
+	return t
+}
+
+// RegisterMetrics adds the Network's counters to metrics.
+func (t *TCP) RegisterMetrics(metrics prometheus.Registerer) {
+	metrics.MustRegister(t.sentBytes, t.droppedFrames)
+}
+
+// Close drops all queued frames, closes the connections and waits for their goroutines.
+func (t *TCP) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.tasks.Wait()
+}
+
+// Send implements Network.
+func (t *TCP) Send(address string, header, payload []byte) {
+	t.mutex.RLock()
+	if queue := t.queues[address]; queue != nil {
+		t.queueFrame(queue, header, payload)
+		t.mutex.RUnlock()
+		return
+	}
+	t.mutex.RUnlock()
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.context.Err() != nil {
+		return
+	}
+	queue := t.queues[address]
+	if queue == nil {
+		queue = &sendQueue{isReady: make(chan struct{}, 1)}
+		t.queues[address] = queue
+		t.tasks.Go(func() { t.runSender(address, queue) })
+	}
+	t.queueFrame(queue, header, payload)
+}
+
+func (t *TCP) queueFrame(queue *sendQueue, header, payload []byte) {
+	frameSize := len(header) + len(payload)
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	wasEmpty := len(queue.buffer) == 0
+	if frameSize > MaxFrameSize || !wasEmpty && len(queue.buffer)+frameSize > maxQueueBytes {
+		t.droppedFrames.Inc()
+		return
+	}
+	queue.buffer = append(append(binary.LittleEndian.AppendUint32(queue.buffer, uint32(frameSize)), header...), payload...)
+	if wasEmpty {
+		select {
+		case queue.isReady <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// takeFrames returns the queued bytes and makes spare the new buffer.
+func (q *sendQueue) takeFrames(spare []byte) []byte {
+	if cap(spare) > maxRetainedBytes {
+		spare = nil
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	frames := q.buffer
+	q.buffer = spare[:0]
+	return frames
+}
+
+// runSender connects whenever frames are queued, until the address is idle or the Network is closed.
+func (t *TCP) runSender(address string, queue *sendQueue) {
+	for {
+		select {
+		case <-t.context.Done():
+			return
+		case <-time.After(redialDelay):
+			if t.removeIfEmpty(address, queue) {
+				return
+			}
+		case <-queue.isReady:
+		}
+		if err := t.sendFrames(address, queue); err == nil || t.context.Err() != nil {
+			continue
+		}
+		queue.takeFrames(nil)
+		t.receiver.HandleDisconnect(address)
+		select {
+		case <-t.context.Done():
+		case <-time.After(redialDelay):
+		}
+	}
+}
+
+func (t *TCP) removeIfEmpty(address string, queue *sendQueue) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if len(queue.buffer) > 0 {
+		return false
+	}
+	delete(t.queues, address)
+	return true
+}
+
+// sendFrames serves one connection. It returns nil if the connection was idle.
+func (t *TCP) sendFrames(address string, queue *sendQueue) error {
+	dialer := net.Dialer{Timeout: dialTimeout, Control: configureSocket}
+	connection, err := dialer.DialContext(t.context, "tcp", address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(t.context, func() { connection.Close() })()
+
+	// The other side never writes, so a read returns only when the connection ends. That reports a killed process without waiting for a write to fail.
+	isClosed := make(chan struct{})
+	t.tasks.Go(func() {
+		_, _ = connection.Read(make([]byte, 1))
+		close(isClosed)
+	})
+	idleTicker := time.NewTicker(idleTimeout)
+	defer idleTicker.Stop()
+
+	if err := t.writeBytes(connection, []byte(preamble)); err != nil {
+		return err
+	}
+	var frames []byte
+	for isIdle := false; ; {
+		if frames = queue.takeFrames(frames); len(frames) > 0 {
+			isIdle = false
+			if err := t.writeBytes(connection, frames); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-queue.isReady:
+		case <-isClosed:
+			return io.EOF
+		case <-idleTicker.C:
+			if isIdle {
+				return nil
+			}
+			isIdle = true
+		}
+	}
+}
+
+func (t *TCP) writeBytes(connection net.Conn, data []byte) error {
+	for len(data) > 0 {
+		if err := connection.SetWriteDeadline(time.Now().Add(stallTimeout)); err != nil {
+			return err
+		}
+		writtenBytes, err := connection.Write(data[:min(len(data), writeChunkBytes)])
+		t.sentBytes.Add(float64(writtenBytes))
+		if err != nil {
+			return err
+		}
+		data = data[writtenBytes:]
+	}
+	return nil
+}
