@@ -1,0 +1,120 @@
+// Package checkpoint is a small durable map that is read once, at start-up, and then only changed.
+// Each commit is one record of a private log. Compaction appends the live values of the oldest segment again and truncates it.
+package checkpoint
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+	"github.com/curlew-grid/tierkv/internal/wal"
+)
+
+const defaultSegmentSize = 4 << 20
+
+// Options configures a Store. FS, Directory and Scheduler are required.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	Scheduler sched.Scheduler
+	Metrics   prometheus.Registerer
+	// SegmentSize is the unit of compaction, 4 MiB by default. Disk use settles at twice the live data plus about four segments.
+	SegmentSize int64
+}
+
+// Change sets Key to Value, or deletes it if Value is nil.
+type Change struct {
+	Key   string
+	Value []byte
+}
+
+// location names the change that holds a key's current value.
+type location struct {
+	sequence    wal.Sequence
+	changeIndex int
+	size        int64
+}
+
+// Store is an open map. Its methods are thread-safe. It ends with its Scheduler.
+type Store struct {
+	log              *wal.Log
+	segmentSize      int64
+	compactionSignal sched.Signal
+
+	// mutex orders appends with updates of locations.
+	mutex     sync.Mutex
+	locations map[string]location
+	liveBytes int64
+	failure   error
+}
+
+// Open recovers or creates a store and returns its contents. Damage to synced data is an error that wraps codec.ErrCorrupt.
+func Open(options Options) (*Store, map[string][]byte, error) {
+	s := &Store{
+		segmentSize:      cmp.Or(options.SegmentSize, defaultSegmentSize),
+		compactionSignal: options.Scheduler.NewSignal(),
+		locations:        map[string]location{},
+	}
+	values := map[string][]byte{}
+	log, err := wal.Open(wal.Options{
+		FS: options.FS, Directory: options.Directory, Scheduler: options.Scheduler, Metrics: options.Metrics,
+		Name: "checkpoint", SegmentSize: s.segmentSize, MaxSpareCount: 1,
+	}, func(sequence wal.Sequence, record []byte) error {
+		changes, err := decodeChanges(record)
+		s.updateLocations(sequence, changes)
+		for _, change := range changes {
+			if change.Value == nil {
+				delete(values, change.Key)
+			} else {
+				values[change.Key] = bytes.Clone(change.Value)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	s.log = log
+	options.Scheduler.Go(s.runCompaction)
+	return s, values, nil
+}
+
+// Commit applies changes atomically and in order, and returns once they are durable. It does not keep the values.
+// After an error the changes may or may not survive a restart, and every later Commit fails.
+func (s *Store) Commit(changes []Change) error {
+	record := encodeChanges(changes)
+	s.mutex.Lock()
+	if s.failure != nil {
+		defer s.mutex.Unlock()
+		return s.failure
+	}
+	sequence := s.log.Append(record)
+	s.updateLocations(sequence, changes)
+	s.mutex.Unlock()
+	if err := s.log.WaitSynced(sequence); err != nil {
+		return fmt.Errorf("commit %d checkpoint changes: %w", len(changes), err)
+	}
+	s.compactionSignal.Notify()
+	return nil
+}
+
+// GetAllocatedBytes returns the size of the store's files.
+func (s *Store) GetAllocatedBytes() int64 { return s.log.GetAllocatedBytes() }
+
+func (s *Store) updateLocations(sequence wal.Sequence, changes []Change) {
+	for index, change := range changes {
+		s.liveBytes -= s.locations[change.Key].size
+		if change.Value == nil {
+			delete(s.locations, change.Key)
+			continue
+		}
+		size := change.estimateEncodedSize()
+		s.locations[change.Key] = location{sequence: sequence, changeIndex: index, size: size}
+		s.liveBytes += size
+	}
+}

@@ -1,0 +1,130 @@
+package wal
+
+import (
+	"fmt"
+	"path"
+	"strings"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+const (
+	segmentNameFormat = "%012d.log"
+	boundsNamePrefix  = "bounds-"
+	boundsNameFormat  = boundsNamePrefix + "v1-%d-%d-%d"
+)
+
+// bounds says which segments form the log, so that a missing one is noticed. Any other segment file is a spare.
+// It is stored as the name of an empty file: a rename is atomic and works on a full disk.
+type bounds struct {
+	first, last   segmentNumber
+	firstSequence Sequence
+}
+
+func (b bounds) formatName() string {
+	name := fmt.Sprintf(boundsNameFormat, b.first, b.last, b.firstSequence)
+	return fmt.Sprintf("%s-%08x", name, codec.ComputeChecksum([]byte(name)))
+}
+
+func parseBounds(name string) (b bounds, isValid bool) {
+	_, err := fmt.Sscanf(name, boundsNameFormat, &b.first, &b.last, &b.firstSequence)
+	return b, err == nil && b.formatName() == name
+}
+
+// directory is the files of a log. One task at a time changes it.
+type directory struct {
+	fs     vfs.FS
+	path   string
+	bounds bounds
+}
+
+// openDirectory reads or creates the bounds and returns the numbers of all segment files.
+func openDirectory(fileSystem vfs.FS, directoryPath string) (*directory, []segmentNumber, error) {
+	if err := fileSystem.CreateDirectory(directoryPath); err != nil {
+		return nil, nil, err
+	}
+	names, err := fileSystem.ListDirectory(directoryPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	d := &directory{fs: fileSystem, path: directoryPath}
+	var numbers []segmentNumber
+	var boundsNames []string
+	for _, name := range names {
+		var number segmentNumber
+		if strings.HasPrefix(name, boundsNamePrefix) {
+			boundsNames = append(boundsNames, name)
+		} else if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err == nil && name == fmt.Sprintf(segmentNameFormat, number) {
+			numbers = append(numbers, number)
+		}
+	}
+	if len(boundsNames) == 0 && len(numbers) == 0 {
+		err = d.createBounds()
+	} else {
+		err = d.loadBounds(boundsNames)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	// A killed process can leave directory updates that are visible but not durable.
+	return d, numbers, fileSystem.SyncDirectory(directoryPath)
+}
+
+func (d *directory) createBounds() error {
+	d.bounds = bounds{first: 1, firstSequence: 1}
+	file, err := d.fs.Create(path.Join(d.path, d.bounds.formatName()))
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func (d *directory) loadBounds(names []string) error {
+	isValid := len(names) == 1
+	if isValid {
+		d.bounds, isValid = parseBounds(names[0])
+	}
+	if !isValid {
+		return fmt.Errorf("%w: found bounds files %q, expected one valid name", codec.ErrCorrupt, names)
+	}
+	return nil
+}
+
+func (d *directory) setBounds(b bounds) error {
+	if err := d.fs.Rename(path.Join(d.path, d.bounds.formatName()), path.Join(d.path, b.formatName())); err != nil {
+		return err
+	}
+	d.bounds = b
+	return d.fs.SyncDirectory(d.path)
+}
+
+func (d *directory) getSegmentPath(number segmentNumber) string {
+	return path.Join(d.path, fmt.Sprintf(segmentNameFormat, number))
+}
+
+// addSegment extends the bounds by one segment, reusing the file of spare unless that is nil.
+// The number is durable before anything is written under it, so no file holds older sectors with that number.
+func (d *directory) addSegment(spare *segment) (*segment, error) {
+	extended := d.bounds
+	extended.last++
+	added, name := &segment{number: extended.last}, d.getSegmentPath(extended.last)
+	if spare != nil {
+		added.fileSize = spare.fileSize
+		if err := d.fs.Rename(d.getSegmentPath(spare.number), name); err != nil {
+			return nil, err
+		}
+	} else {
+		file, err := d.fs.Create(name)
+		if err != nil {
+			return nil, err
+		}
+		if err := file.Close(); err != nil {
+			return nil, err
+		}
+	}
+	if err := d.fs.SyncDirectory(d.path); err != nil {
+		return nil, err
+	}
+	return added, d.setBounds(extended)
+}

@@ -1,0 +1,242 @@
+// Package wal is a segmented write-ahead log with group commit. All replicas of a node share one.
+// Recovery drops only a group that provably was not synced; any other damage is codec.ErrCorrupt.
+package wal
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+const (
+	defaultSegmentSize   = 16 << 20
+	defaultMaxSpareCount = 4
+)
+
+// Sequence numbers the records of a log consecutively from 1, across restarts and truncations.
+type Sequence uint64
+
+// ReplayFunc receives a record, which it may keep. An error ends the replay.
+type ReplayFunc = func(sequence Sequence, record []byte) error
+
+// Options configures a Log. FS, Directory and Scheduler are required.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	Scheduler sched.Scheduler
+	// SegmentSize is the size at which a segment is closed; its last group may end past it. The default is 16 MiB.
+	SegmentSize int64
+	// MaxSpareCount bounds the truncated segments that are kept for reuse, since overwriting syncs faster than appending. The default is 4.
+	MaxSpareCount int
+	Metrics       prometheus.Registerer
+	// Name is the subsystem in metric names. The default is "wal".
+	Name string
+	// OnSynced is called on the writer task, which it delays, when all records up to a sequence have become durable.
+	OnSynced func(Sequence)
+	// OnFailure is called once, after a disk error. The log then syncs nothing more.
+	OnFailure func(error)
+}
+
+// segment describes a segment file. The sequences are set once it is active, and nextSequence once it is closed.
+type segment struct {
+	number                      segmentNumber
+	fileSize                    int64
+	firstSequence, nextSequence Sequence
+}
+
+type syncWaiter struct {
+	sequence Sequence
+	signal   sched.Signal
+}
+
+// Log is an open log. Its methods are thread-safe, and only WaitSynced and ReplayOldestSegment block. It ends with its Scheduler.
+type Log struct {
+	options Options
+	// directory and spares belong to the maintenance task.
+	directory *directory
+	spares    []*segment
+
+	writerSignal, maintenanceSignal sched.Signal
+	syncCount, writtenBytes         prometheus.Counter
+	syncSeconds                     prometheus.Counter
+
+	syncedSequence                atomic.Uint64
+	allocatedBytes, unsyncedBytes atomic.Int64
+
+	mutex         sync.Mutex
+	group         []byte // the next group: room for its header, then records
+	lastSequence  Sequence
+	syncStartTime time.Time
+	waiters       []syncWaiter
+	failure       error
+	closed        []*segment // oldest first
+	truncated     []*segment // no longer needed, but still inside the directory's bounds
+	prepared      *segment   // the successor of the active segment
+}
+
+// Open recovers or creates a log, calls replay for each retained record in order, and starts the log's tasks.
+// Replayed records are durable. They may include some that TruncateBefore had released.
+func Open(options Options, replay ReplayFunc) (*Log, error) {
+	options.SegmentSize = cmp.Or(options.SegmentSize, defaultSegmentSize)
+	options.MaxSpareCount = cmp.Or(options.MaxSpareCount, defaultMaxSpareCount)
+	options.Name = cmp.Or(options.Name, "wal")
+	l := &Log{
+		options: options, group: make([]byte, groupHeaderSize),
+		writerSignal: options.Scheduler.NewSignal(), maintenanceSignal: options.Scheduler.NewSignal(),
+	}
+	active, err := l.loadDirectory(replay)
+	if err != nil {
+		return nil, fmt.Errorf("open log %s: %w", options.Directory, err)
+	}
+	l.registerMetrics()
+	w := &writer{log: l, group: make([]byte, groupHeaderSize)}
+	options.Scheduler.Go(func() { l.recordFailure(w.writeGroups(active)) })
+	options.Scheduler.Go(func() { l.recordFailure(l.maintainSegments()) })
+	return l, nil
+}
+
+func (l *Log) loadDirectory(replay ReplayFunc) (active *segment, err error) {
+	var numbers []segmentNumber
+	if l.directory, numbers, err = openDirectory(l.options.FS, l.options.Directory); err != nil {
+		return nil, err
+	}
+	if err := l.recoverSegments(numbers, replay); err != nil {
+		return nil, err
+	}
+	return l.addSegment()
+}
+
+func (l *Log) registerMetrics() {
+	factory := promauto.With(l.options.Metrics)
+	newOptions := func(name, help string) prometheus.Opts {
+		return prometheus.Opts{Namespace: "tierkv", Subsystem: l.options.Name, Name: name, Help: help}
+	}
+	l.syncCount = factory.NewCounter(prometheus.CounterOpts(newOptions("syncs_total", "Groups written and synced.")))
+	l.syncSeconds = factory.NewCounter(prometheus.CounterOpts(newOptions("sync_seconds_total", "Time spent writing and syncing groups.")))
+	l.writtenBytes = factory.NewCounter(prometheus.CounterOpts(newOptions("written_bytes_total", "Bytes written, with sector headers and padding.")))
+	factory.NewGaugeFunc(prometheus.GaugeOpts(newOptions("allocated_bytes", "Size of all segment files, spares included.")),
+		func() float64 { return float64(l.GetAllocatedBytes()) })
+}
+
+// Append copies record into the next group and returns its sequence. The caller bounds memory by watching GetUnsyncedBytes.
+func (l *Log) Append(record []byte) Sequence {
+	l.mutex.Lock()
+	previousSize := len(l.group)
+	l.group = codec.AppendBytes(l.group, record)
+	l.unsyncedBytes.Add(int64(len(l.group) - previousSize))
+	l.lastSequence++
+	sequence := l.lastSequence
+	l.mutex.Unlock()
+	if previousSize == groupHeaderSize {
+		l.writerSignal.Notify()
+	}
+	return sequence
+}
+
+// GetLastSequence returns the sequence of the newest record, or zero if there never was one.
+func (l *Log) GetLastSequence() Sequence {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lastSequence
+}
+
+// GetSyncedSequence returns the sequence up to which records are durable.
+func (l *Log) GetSyncedSequence() Sequence { return Sequence(l.syncedSequence.Load()) }
+
+// WaitSynced blocks until the records up to sequence are durable, or the log has failed.
+func (l *Log) WaitSynced(sequence Sequence) error {
+	l.mutex.Lock()
+	if sequence > l.GetSyncedSequence() && l.failure == nil {
+		signal := l.options.Scheduler.NewSignal()
+		l.waiters = append(l.waiters, syncWaiter{sequence, signal})
+		l.mutex.Unlock()
+		signal.Wait(time.Time{})
+		l.mutex.Lock()
+	}
+	defer l.mutex.Unlock()
+	if sequence > l.GetSyncedSequence() {
+		return l.failure
+	}
+	return nil
+}
+
+// wakeWaiters requires l.mutex.
+func (l *Log) wakeWaiters() {
+	l.waiters = slices.DeleteFunc(l.waiters, func(waiter syncWaiter) bool {
+		isDone := l.failure != nil || waiter.sequence <= l.GetSyncedSequence()
+		if isDone {
+			waiter.signal.Notify()
+		}
+		return isDone
+	})
+}
+
+func (l *Log) recordFailure(err error) {
+	if err == nil {
+		return
+	}
+	err = fmt.Errorf("log %s: %w", l.options.Directory, err)
+	l.mutex.Lock()
+	isFirst := l.failure == nil
+	if isFirst {
+		l.failure = err
+		l.wakeWaiters()
+	}
+	l.mutex.Unlock()
+	if isFirst && l.options.OnFailure != nil {
+		l.options.OnFailure(err)
+	}
+}
+
+// TruncateBefore releases the closed segments that hold only records below sequence. A background task frees their files.
+func (l *Log) TruncateBefore(sequence Sequence) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.closed) > 0 && l.closed[0].nextSequence <= sequence {
+		l.truncated, l.closed = append(l.truncated, l.closed[0]), l.closed[1:]
+		l.maintenanceSignal.Notify()
+	}
+}
+
+// GetOldestSegmentEnd returns the last sequence in or before the oldest closed segment, and false if no segment is closed.
+func (l *Log) GetOldestSegmentEnd() (Sequence, bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.closed) == 0 {
+		return 0, false
+	}
+	return l.closed[0].nextSequence - 1, true
+}
+
+// GetClosedBytes returns the size of the closed segments, which is what TruncateBefore can release.
+func (l *Log) GetClosedBytes() (total int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, s := range l.closed {
+		total += s.fileSize
+	}
+	return total
+}
+
+// GetAllocatedBytes returns the size of all segment files. A fully truncated log keeps up to MaxSpareCount+2 of them.
+func (l *Log) GetAllocatedBytes() int64 { return l.allocatedBytes.Load() }
+
+// GetUnsyncedBytes returns the size of the records that are not durable yet.
+func (l *Log) GetUnsyncedBytes() int64 { return l.unsyncedBytes.Load() }
+
+// GetSyncStartTime returns when the write and sync in progress began.
+func (l *Log) GetSyncStartTime() (startTime time.Time, isInProgress bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.syncStartTime, !l.syncStartTime.IsZero()
+}

@@ -1,0 +1,65 @@
+package wal
+
+import "time"
+
+// maintainSegments does all directory updates, off the writer's path. It returns only on a disk error.
+func (l *Log) maintainSegments() error {
+	for {
+		l.mutex.Lock()
+		truncated, isPrepared := l.truncated, l.prepared != nil
+		l.truncated = nil
+		l.mutex.Unlock()
+		if err := l.dropSegments(truncated); err != nil {
+			return err
+		}
+		if !isPrepared {
+			prepared, err := l.addSegment()
+			if err != nil {
+				return err
+			}
+			l.mutex.Lock()
+			l.prepared = prepared
+			l.mutex.Unlock()
+			l.writerSignal.Notify()
+		}
+		l.maintenanceSignal.Wait(time.Time{})
+	}
+}
+
+func (l *Log) addSegment() (*segment, error) {
+	var spare *segment
+	if len(l.spares) > 0 {
+		spare, l.spares = l.spares[0], l.spares[1:]
+	}
+	return l.directory.addSegment(spare)
+}
+
+func (l *Log) dropSegments(segments []*segment) error {
+	if len(segments) == 0 {
+		return nil
+	}
+	newest := segments[len(segments)-1]
+	narrowed := bounds{first: newest.number + 1, last: l.directory.bounds.last, firstSequence: newest.nextSequence}
+	if err := l.directory.setBounds(narrowed); err != nil {
+		return err
+	}
+	for _, s := range segments {
+		if err := l.recycleSegment(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recycleSegment keeps the file of a segment outside the bounds as a spare, or removes it if it is too short to help or oversized.
+func (l *Log) recycleSegment(s *segment) error {
+	if size := l.options.SegmentSize; len(l.spares) < l.options.MaxSpareCount && s.fileSize >= size/2 && s.fileSize <= size+size/2 {
+		l.spares = append(l.spares, s)
+		return nil
+	}
+	if err := l.options.FS.Remove(l.directory.getSegmentPath(s.number)); err != nil {
+		return err
+	}
+	l.allocatedBytes.Add(-s.fileSize)
+	return nil
+}
