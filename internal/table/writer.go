@@ -68,6 +68,9 @@ func (w *Writer) Reset(output io.Writer) {
 // GetEntryCount returns the number of entries in the open table.
 func (w *Writer) GetEntryCount() int64 { return w.entryCount }
 
+// GetError returns the first failure of the open table, which Finish also returns.
+func (w *Writer) GetError() error { return w.err }
+
 // EstimateSize returns the approximate size that the open table would have if it were finished now.
 func (w *Writer) EstimateSize() int64 {
 	return w.writtenBytes + int64(len(w.entries)+len(w.index)+len(w.indexKeys)+len(w.hashes)*filterBitsPerKey/8)

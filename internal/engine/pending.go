@@ -1,0 +1,37 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+)
+
+// CountEvictable returns how many references at the old end of list hold only uploaded data (I2).
+// durable is the state in the replica's last durable checkpoint.
+func CountEvictable(list []Reference, durable *rangestate.State) int {
+	count := 0
+	for count < len(list) && isUploaded(&list[len(list)-1-count], durable) {
+		count++
+	}
+	return count
+}
+
+func isUploaded(reference *Reference, state *rangestate.State) bool {
+	// A state from before a merge says nothing about the absorbed span.
+	return reference.Generation < state.OpenGeneration && state.Descriptor.Span.ContainsSpan(reference.Span) &&
+		!slices.ContainsFunc(state.Pending, func(pair rangestate.Pair) bool {
+			return pair.Generation == reference.Generation && pair.Span.Overlaps(reference.Span)
+		})
+}
+
+// SelectPending returns, newest first, the parts of list that belong to pairs: the input of their upload.
+func SelectPending(list []Reference, pairs []rangestate.Pair) (selected []Reference) {
+	for _, reference := range list {
+		for _, pair := range pairs {
+			if pair.Generation == reference.Generation {
+				selected = appendClipped(selected, reference, pair.Span)
+			}
+		}
+	}
+	return selected
+}

@@ -1,0 +1,102 @@
+package engine
+
+import (
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+// minSortedRunLength is the number of unsorted records from which an iterator keeps its sort result for later iterators.
+// Without that, every page of a scan would sort the whole of a large memtable.
+const minSortedRunLength = 4096
+
+// sortedRun orders the records between the previous run's end and its own.
+type sortedRun struct {
+	locations []location
+	end       arenaPosition
+}
+
+// MemtableSnapshot is a memtable at one instant. It is thread-safe, also while the memtable takes writes. The zero value is empty.
+type MemtableSnapshot struct {
+	arena      arena
+	sortedRuns *atomic.Pointer[[]sortedRun]
+}
+
+// Snapshot returns the current contents in constant time.
+func (m *Memtable) Snapshot() MemtableSnapshot {
+	return MemtableSnapshot{arena: m.arena, sortedRuns: &m.sortedRuns}
+}
+
+// NewIterator iterates over the newest write of each key in span. The sort is deferred to the first call of Next.
+func (s MemtableSnapshot) NewIterator(span keyspace.Span, direction table.Direction) table.Iterator {
+	return table.Concatenate(direction, min(s.arena.recordCount, 1), func(int) (table.Iterator, error) {
+		var newestFirst []table.Iterator
+		for _, run := range slices.Backward(s.listRuns(span)) {
+			locations := run.locations[s.searchRun(run, span.Start):]
+			if span.End != "" {
+				locations = locations[:s.searchRun(sortedRun{locations: locations}, span.End)]
+			}
+			newestFirst = append(newestFirst, &runIterator{arena: &s.arena, locations: locations, direction: direction})
+		}
+		return table.Merge(direction, newestFirst...), nil
+	})
+}
+
+// listRuns returns runs, oldest first, that cover the snapshot's records in span.
+func (s *MemtableSnapshot) listRuns(span keyspace.Span) []sortedRun {
+	shared := s.sortedRuns.Load()
+	var runs []sortedRun
+	var start arenaPosition
+	if shared != nil {
+		for _, run := range *shared {
+			if run.end.recordCount <= s.arena.recordCount {
+				runs, start = append(runs, run), run.end
+			}
+		}
+	}
+	// A snapshot that is older than the last shared run cannot extend the list.
+	isShared := s.arena.recordCount-start.recordCount >= minSortedRunLength && (shared == nil || len(runs) == len(*shared))
+	if isShared {
+		span = keyspace.Span{}
+	}
+	runs = append(runs, sortRecords(&s.arena, start, span))
+	if isShared {
+		s.sortedRuns.CompareAndSwap(shared, &runs)
+	}
+	return runs
+}
+
+func (s *MemtableSnapshot) searchRun(run sortedRun, key keyspace.Key) int {
+	return sort.Search(len(run.locations), func(i int) bool {
+		return string(getRecordKey(s.arena.getRecord(run.locations[i]))) >= string(key)
+	})
+}
+
+type runIterator struct {
+	arena     *arena
+	locations []location // not yet visited
+	direction table.Direction
+	current   location
+}
+
+func (it *runIterator) Next() bool {
+	last := len(it.locations) - 1
+	switch {
+	case last < 0:
+		return false
+	case it.direction == table.Reverse:
+		it.current, it.locations = it.locations[last], it.locations[:last]
+	default:
+		it.current, it.locations = it.locations[0], it.locations[1:]
+	}
+	return true
+}
+
+func (it *runIterator) GetEntry() (key, value []byte, isTombstone bool) {
+	return parseRecord(it.arena.getRecord(it.current))
+}
+
+func (it *runIterator) GetError() error { return nil }

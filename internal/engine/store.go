@@ -1,0 +1,294 @@
+// Package engine is a node's hot tier: memtables, and immutable tables of many ranges packed into shared files.
+// It stores no list of its own. Each replica's references live in its checkpoint, and a table exists while a Version holds it.
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+const (
+	fileSuffix                = ".hot"
+	defaultMetadataCacheBytes = 128 << 20
+	defaultMaxOpenFiles       = 512
+)
+
+// Options configures a Store. FS, Directory and Scheduler are required.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	Scheduler sched.Scheduler
+	Metrics   prometheus.Registerer
+	Logger    *slog.Logger
+	// MetadataCacheBytes bounds the memory of table indexes and filters.
+	MetadataCacheBytes int64
+	// MaxOpenFiles bounds the file descriptors that stay open between reads.
+	MaxOpenFiles int
+	// BlockSize overrides the block size of table.HotOptions.
+	BlockSize int
+}
+
+// Store owns the files of hot tables. It is thread-safe.
+type Store struct {
+	options        Options
+	openFiles      fileCache
+	metadata       metadataCache
+	writeBuffers   sync.Pool
+	reclaimSignal  sched.Signal
+	allocatedBytes atomic.Int64
+	liveBytes      atomic.Int64
+
+	mutex      sync.Mutex
+	files      map[FileID]*hotFile
+	lastFileID FileID
+	dirtyFiles []*hotFile
+}
+
+// hotFile belongs to its FileWriter until that closes. Afterwards only the reclaim task uses size, holes and allocatedBytes.
+type hotFile struct {
+	id             FileID
+	name           string
+	size           int64
+	holes          []extent
+	allocatedBytes int64
+
+	// Guarded by Store.mutex.
+	tables  []*hotTable // live, by offset
+	isDirty bool        // in Store.dirtyFiles, or still being written
+}
+
+// hotTable is a live table. It reads as an io.ReaderAt whose offset 0 is the start of the table.
+type hotTable struct {
+	store     *Store
+	file      *hotFile
+	offset    int64
+	info      table.Info
+	holdCount int // guarded by Store.mutex
+	cached    cachedMetadata
+}
+
+// OpenStore returns a Version for each list, and frees everything in the directory that no list refers to.
+// A referenced file that is missing or too short gives an error that wraps codec.ErrCorrupt, and nothing is freed.
+func OpenStore(options Options, lists [][]Reference) (*Store, []*Version, error) {
+	store := newStore(options)
+	if err := store.registerReferences(slices.Concat(lists...)); err != nil {
+		return nil, nil, err
+	}
+	if err := store.removeUnreferencedFiles(); err != nil {
+		return nil, nil, fmt.Errorf("open hot table directory %q: %w", options.Directory, err)
+	}
+	versions := make([]*Version, len(lists))
+	for i, list := range lists {
+		versions[i] = store.NewVersion(list)
+	}
+	// The first pass is synchronous, so that the node does not evict live tables to make up for dead ones.
+	store.reclaimDirtyFiles()
+	store.registerMetrics()
+	options.Scheduler.Go(store.runReclaimLoop)
+	return store, versions, nil
+}
+
+func newStore(options Options) *Store {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.BlockSize = cmp.Or(options.BlockSize, table.HotOptions.BlockSize)
+	return &Store{
+		options:       options,
+		openFiles:     fileCache{fs: options.FS, capacity: cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles), entries: map[FileID]*openFile{}},
+		metadata:      metadataCache{capacity: cmp.Or(options.MetadataCacheBytes, defaultMetadataCacheBytes)},
+		reclaimSignal: options.Scheduler.NewSignal(),
+		files:         map[FileID]*hotFile{},
+	}
+}
+
+func (s *Store) registerMetrics() {
+	registerGauge := func(name, help string, value *atomic.Int64) {
+		promauto.With(s.options.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) })
+	}
+	registerGauge("tierkv_engine_allocated_bytes", "Disk space of hot table files.", &s.allocatedBytes)
+	registerGauge("tierkv_engine_live_bytes", "Total size of the hot tables in use.", &s.liveBytes)
+	registerGauge("tierkv_engine_metadata_cache_bytes", "Memory of cached hot table indexes and filters.", &s.metadata.usedBytes)
+}
+
+func (s *Store) newHotFile(id FileID) *hotFile {
+	return &hotFile{id: id, name: path.Join(s.options.Directory, fmt.Sprintf("%016x%s", id, fileSuffix)), isDirty: true}
+}
+
+// registerReferences creates the files and tables that references name, and checks them against the disk.
+func (s *Store) registerReferences(references []Reference) error {
+	slices.SortFunc(references, func(a, b Reference) int { return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Offset, b.Offset)) })
+	references = slices.CompactFunc(references, func(a, b Reference) bool { return a.File == b.File && a.Offset == b.Offset })
+	for _, reference := range references {
+		file := s.files[reference.File]
+		if file == nil {
+			file = s.newHotFile(reference.File)
+			s.files[file.id], s.lastFileID = file, file.id
+			if err := s.measureFile(file); err != nil {
+				return fmt.Errorf("open hot table file %q: %w", file.name, err)
+			}
+		}
+		if end := reference.Offset + reference.Info.Size; end > file.size {
+			return fmt.Errorf("%w: hot table file %q has %d bytes, expected at least %d", codec.ErrCorrupt, file.name, file.size, end)
+		}
+		s.registerTable(file, reference.Offset, reference.Info, 0)
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.files)) {
+		s.dirtyFiles = append(s.dirtyFiles, s.files[id])
+	}
+	return nil
+}
+
+func (s *Store) measureFile(file *hotFile) error {
+	handle, err := s.openFiles.acquireFile(file)
+	if err != nil {
+		return err
+	}
+	defer handle.release()
+	file.size, err = handle.GetSize()
+	s.setAllocatedBytes(file, roundUpToPage(file.size))
+	return err
+}
+
+func (s *Store) removeUnreferencedFiles() error {
+	if err := s.options.FS.CreateDirectory(s.options.Directory); err != nil {
+		return err
+	}
+	names, err := s.options.FS.ListDirectory(s.options.Directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		digits, hasSuffix := strings.CutSuffix(name, fileSuffix)
+		id, err := strconv.ParseUint(digits, 16, 64)
+		if !hasSuffix || err != nil || s.files[FileID(id)] != nil {
+			continue
+		}
+		s.lastFileID = max(s.lastFileID, FileID(id))
+		if err := s.options.FS.Remove(path.Join(s.options.Directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetAllocatedBytes returns the disk space of all files, including dead extents that are not freed yet.
+func (s *Store) GetAllocatedBytes() int64 { return s.allocatedBytes.Load() }
+
+// GetLiveBytes returns the total size of the tables that are held. Unlike GetAllocatedBytes, it falls at once on a release.
+func (s *Store) GetLiveBytes() int64 { return s.liveBytes.Load() }
+
+func (s *Store) setAllocatedBytes(file *hotFile, allocatedBytes int64) {
+	s.allocatedBytes.Add(allocatedBytes - file.allocatedBytes)
+	file.allocatedBytes = allocatedBytes
+}
+
+// registerTable adds a table after the existing tables of file.
+func (s *Store) registerTable(file *hotFile, offset int64, info table.Info, holdCount int) *hotTable {
+	added := &hotTable{store: s, file: file, offset: offset, info: info, holdCount: holdCount}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	file.tables = append(file.tables, added)
+	s.liveBytes.Add(info.Size)
+	return added
+}
+
+func (f *hotFile) searchTables(offset int64) (int, bool) {
+	return slices.BinarySearchFunc(f.tables, offset, func(t *hotTable, offset int64) int { return cmp.Compare(t.offset, offset) })
+}
+
+// findTables returns the table of each reference, and adds addedHolds to its hold count.
+func (s *Store) findTables(references []Reference, addedHolds int) []*hotTable {
+	tables := make([]*hotTable, len(references))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i := range references {
+		if file := s.files[references[i].File]; file != nil {
+			if tableIndex, isFound := file.searchTables(references[i].Offset); isFound {
+				tables[i] = file.tables[tableIndex]
+				tables[i].holdCount += addedHolds
+				continue
+			}
+		}
+		panic(fmt.Sprintf("no Version or FileWriter holds the hot table of %+v", references[i]))
+	}
+	return tables
+}
+
+func (s *Store) releaseTables(tables []*hotTable) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, released := range tables {
+		if released.holdCount--; released.holdCount > 0 {
+			continue
+		}
+		file := released.file
+		tableIndex, _ := file.searchTables(released.offset)
+		file.tables = slices.Delete(file.tables, tableIndex, tableIndex+1)
+		s.liveBytes.Add(-released.info.Size)
+		s.metadata.removeEntry(&released.cached)
+		if !file.isDirty {
+			s.enqueueFile(file)
+		}
+	}
+}
+
+// ReadAt implements io.ReaderAt.
+func (t *hotTable) ReadAt(buffer []byte, offset int64) (int, error) {
+	handle, err := t.store.openFiles.acquireFile(t.file)
+	if err != nil {
+		return 0, err
+	}
+	defer handle.release()
+	return handle.ReadAt(buffer, t.offset+offset)
+}
+
+func (t *hotTable) loadMetadata() (*table.Metadata, error) {
+	if metadata := t.cached.getMetadata(); metadata != nil {
+		return metadata, nil
+	}
+	metadata, err := table.ReadMetadata(t.info, t)
+	if err != nil {
+		return nil, t.wrapError(err)
+	}
+	t.store.metadata.addEntry(&t.cached, metadata)
+	return metadata, nil
+}
+
+func (t *hotTable) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("hot table at offset %d of %q: %w", t.offset, t.file.name, err)
+}
+
+// ReadTable fills buffer with the stored bytes from offset of the reference's table, which the caller must hold.
+func (s *Store) ReadTable(reference Reference, buffer []byte, offset int64) error {
+	if offset < 0 || offset+int64(len(buffer)) > reference.Info.Size {
+		return fmt.Errorf("read of %d bytes at offset %d is outside a table of %d bytes", len(buffer), offset, reference.Info.Size)
+	}
+	source := s.findTables([]Reference{reference}, 0)[0]
+	return source.wrapError(table.ReadExtent(source, buffer, offset))
+}
+
+// VerifyTable checks all checksums of the reference's table on disk, which the caller must hold.
+func (s *Store) VerifyTable(reference Reference) error {
+	source := s.findTables([]Reference{reference}, 0)[0]
+	return source.wrapError(table.VerifyTable(source.info, source))
+}

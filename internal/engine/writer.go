@@ -1,0 +1,165 @@
+package engine
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+const writeBufferSize = 256 << 10
+
+// writeBuffers is the memory that FileWriters reuse.
+type writeBuffers struct {
+	output      *bufio.Writer
+	tableWriter *table.Writer
+}
+
+// FileWriter packs tables into one new file, so that they share one sync. It is not thread-safe.
+// A table whose source fails is left out, and the others stay valid. After a write error every call fails.
+type FileWriter struct {
+	*writeBuffers
+	store  *Store
+	file   *hotFile
+	handle vfs.File
+	tables []*hotTable
+}
+
+// NewFileWriter creates a file. The caller adds tables, calls Finish, adopts the references into Versions and calls Close.
+func (s *Store) NewFileWriter() (*FileWriter, error) {
+	s.mutex.Lock()
+	s.lastFileID++
+	file := s.newHotFile(s.lastFileID)
+	s.files[file.id] = file
+	s.mutex.Unlock()
+
+	handle, err := s.options.FS.Create(file.name)
+	if err != nil {
+		s.closeFile(file)
+		return nil, fmt.Errorf("create hot table file %q: %w", file.name, err)
+	}
+	buffers, isPooled := s.writeBuffers.Get().(*writeBuffers)
+	if !isPooled {
+		options := table.HotOptions
+		options.BlockSize = s.options.BlockSize
+		buffers = &writeBuffers{output: bufio.NewWriterSize(nil, writeBufferSize), tableWriter: table.NewWriter(nil, options)}
+	}
+	buffers.output.Reset(fileAppender{s, file, handle})
+	return &FileWriter{writeBuffers: buffers, store: s, file: file, handle: handle}, nil
+}
+
+// closeFile ends a writer's ownership of file.
+func (s *Store) closeFile(file *hotFile) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.enqueueFile(file)
+}
+
+// fileAppender appends to a file and accounts for its disk space.
+type fileAppender struct {
+	store  *Store
+	file   *hotFile
+	handle vfs.File
+}
+
+func (a fileAppender) Write(data []byte) (int, error) {
+	length, err := a.handle.WriteAt(data, a.file.size)
+	a.file.size += int64(length)
+	a.store.setAllocatedBytes(a.file, roundUpToPage(a.file.size))
+	return length, err
+}
+
+// GetSize returns the bytes added so far.
+func (w *FileWriter) GetSize() int64 { return w.file.size + int64(w.output.Buffered()) }
+
+// AddTable writes the entries of a forward iterator as one table that is visible in span.
+// If there are none, it writes nothing and returns the zero Reference with isEmpty set.
+func (w *FileWriter) AddTable(iterator table.Iterator, generation keyspace.Generation, span keyspace.Span, createdAt int64) (reference Reference, isEmpty bool, err error) {
+	offset := w.GetSize()
+	w.tableWriter.Reset(w.output)
+	for iterator.Next() {
+		w.tableWriter.Add(iterator.GetEntry())
+	}
+	if err := iterator.GetError(); err != nil {
+		return Reference{}, false, err
+	}
+	if w.tableWriter.GetEntryCount() == 0 && w.tableWriter.GetError() == nil {
+		return Reference{}, true, nil
+	}
+	info, err := w.tableWriter.Finish()
+	if err != nil {
+		return Reference{}, false, w.wrapError(err)
+	}
+	w.tables = append(w.tables, w.store.registerTable(w.file, offset, info, 1))
+	return Reference{File: w.file.id, Offset: offset, Info: info, Generation: generation, Span: span, Bytes: info.Size, CreatedAt: createdAt}, false, nil
+}
+
+// CompactTables merges adjacent references of one generation, whose tables the caller holds, into one table.
+// It keeps tombstones, because older tables and the cold tier may hold their keys (I3).
+func (w *FileWriter) CompactTables(inputs []Reference) (reference Reference, isEmpty bool, err error) {
+	generation, span, createdAt := inputs[0].Generation, inputs[0].Span, inputs[0].CreatedAt
+	for _, input := range inputs[1:] {
+		if input.Generation != generation {
+			return Reference{}, false, fmt.Errorf("compaction inputs have generations %d and %d", generation, input.Generation)
+		}
+		span, createdAt = span.Enclose(input.Span), max(createdAt, input.CreatedAt)
+	}
+	return w.AddTable(w.store.NewIterator(inputs, span, table.Forward), generation, span, createdAt)
+}
+
+// ImportTable copies the source.Info.Size stored bytes of another node's table from reader, and verifies their checksums.
+// It returns source with its new position.
+func (w *FileWriter) ImportTable(source Reference, reader io.Reader) (Reference, error) {
+	if err := source.Info.Validate(); err != nil {
+		return Reference{}, w.wrapError(err)
+	}
+	source.File, source.Offset = w.file.id, w.GetSize()
+	if length, err := io.CopyN(w.output, reader, source.Info.Size); err != nil {
+		return Reference{}, w.wrapError(fmt.Errorf("import stopped after %d of %d bytes: %w", length, source.Info.Size, err))
+	}
+	// The block checksums arrive last, in the metadata, so verification reads the table back.
+	if err := w.output.Flush(); err != nil {
+		return Reference{}, w.wrapError(err)
+	}
+	if err := table.VerifyTable(source.Info, io.NewSectionReader(w.handle, source.Offset, source.Info.Size)); err != nil {
+		return Reference{}, w.wrapError(err)
+	}
+	w.tables = append(w.tables, w.store.registerTable(w.file, source.Offset, source.Info, 1))
+	return source, nil
+}
+
+// Finish makes the tables readable and durable.
+func (w *FileWriter) Finish() error {
+	if len(w.tables) == 0 {
+		return nil
+	}
+	if err := w.output.Flush(); err != nil {
+		return w.wrapError(err)
+	}
+	if err := w.handle.Sync(); err != nil {
+		return w.wrapError(err)
+	}
+	return w.wrapError(w.store.options.FS.SyncDirectory(w.store.options.Directory))
+}
+
+// Close drops the writer's hold on its tables, which frees those that no Version adopted. Further calls of Close do nothing.
+func (w *FileWriter) Close() {
+	if w.writeBuffers == nil {
+		return
+	}
+	w.store.writeBuffers.Put(w.writeBuffers)
+	w.writeBuffers = nil
+	w.store.releaseTables(w.tables)
+	w.store.closeFile(w.file)
+	_ = w.handle.Close() // Finish has reported whether the data is durable
+}
+
+func (w *FileWriter) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("write hot table file %q: %w", w.file.name, err)
+}
