@@ -1,0 +1,256 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
+)
+
+const (
+	defaultMaxPending      = 1 << 18
+	defaultMaxPendingBytes = 128 << 20
+	defaultWriteTimeout    = 30 * time.Second
+	// maxPooledBufferSize keeps the buffers of large values out of the pool.
+	maxPooledBufferSize = 16 << 10
+)
+
+// WriterOptions configures a Writer. A field that is zero or negative has its default.
+type WriterOptions struct {
+	// OnResult is called once for each write that Put or Delete accepted. It runs concurrently on the goroutines that receive responses,
+	// so it must be quick and must not call the Client or the Writer.
+	OnResult func(WriteResult)
+	// MaxPending bounds the writes without a result. The default is 262,144.
+	MaxPending int
+	// MaxPendingBytes bounds their keys and values. The default is 128 MiB.
+	MaxPendingBytes int
+	// Timeout bounds the retries of each write. The default is 30 seconds.
+	Timeout time.Duration
+}
+
+// WriteResult is the outcome of one asynchronous write.
+type WriteResult struct {
+	// Key is valid only until OnResult returns.
+	Key []byte
+	// Tag is the argument of Put or Delete.
+	Tag uint64
+	// Err is nil if the write is durable, and otherwise one of the errors of Client.Put.
+	Err error
+}
+
+// Writer sends writes without waiting for their results. It is safe for concurrent use.
+//
+// Writes of one key take effect in the order of the calls, unless one ends with ErrOutcomeUnknown. Writes of different keys have no order.
+// While a key has a write in flight, its later writes wait; then only the newest is sent, and all of them get its result.
+type Writer struct {
+	router  *router.Router
+	options WriterOptions
+
+	mutex        sync.Mutex
+	inFlight     map[string]*pendingWrite // each key aliases the buffer of its value
+	pendingCount int
+	pendingBytes int
+	sequence     uint64
+	released     chan struct{} // not nil while a caller waits for capacity
+	flushes      []*flush
+	firstErr     error // since the last Flush
+	isClosed     bool
+}
+
+type pendingWrite struct {
+	operation router.Operation
+	writer    *Writer
+	buffer    []byte // the key, then the value
+	tag       uint64
+	sequence  uint64
+	// successor is the newest write that waits for this one.
+	successor *pendingWrite
+	// superseded lists, newest first, the writes that this one overwrites before they are sent.
+	superseded *pendingWrite
+}
+
+// flush is a Flush call that waits for the writes up to a sequence.
+type flush struct {
+	sequence       uint64
+	remainingCount int
+	finished       chan struct{}
+}
+
+var pendingWrites = sync.Pool{New: func() any { return new(pendingWrite) }}
+
+// NewWriter returns a Writer that shares the client's connections.
+func (c *Client) NewWriter(options WriterOptions) *Writer {
+	options.MaxPending = cmp.Or(max(options.MaxPending, 0), defaultMaxPending)
+	options.MaxPendingBytes = cmp.Or(max(options.MaxPendingBytes, 0), defaultMaxPendingBytes)
+	options.Timeout = cmp.Or(max(options.Timeout, 0), defaultWriteTimeout)
+	return &Writer{router: c.router, options: options, inFlight: map[string]*pendingWrite{}}
+}
+
+// Put starts to set the value of key, and copies both. It blocks only while the writer is at a limit, until ctx ends.
+// If it returns an error, the write had no effect and gets no result. Otherwise the result carries tag.
+func (w *Writer) Put(ctx context.Context, key, value []byte, tag uint64) error {
+	return w.startWrite(ctx, kv.KindPut, key, value, tag)
+}
+
+// Delete is like Put, but removes key.
+func (w *Writer) Delete(ctx context.Context, key []byte, tag uint64) error {
+	return w.startWrite(ctx, kv.KindDelete, key, nil, tag)
+}
+
+func (w *Writer) startWrite(ctx context.Context, kind kv.Kind, key, value []byte, tag uint64) error {
+	write := pendingWrites.Get().(*pendingWrite)
+	request := &write.operation.Request
+	request.Kind, request.Key, request.Value = kind, key, value
+	if err := request.Validate(); err != nil {
+		return newInvalidArgumentError(err)
+	}
+	write.buffer = append(append(slices.Grow(write.buffer[:0], len(key)+len(value)), key...), value...)
+	request.Key, request.Value = write.buffer[:len(key):len(key)], write.buffer[len(key):]
+	write.writer, write.tag, write.operation.Completer = w, tag, write
+
+	w.mutex.Lock()
+	if err := w.waitForCapacity(ctx, len(write.buffer)); err != nil {
+		w.mutex.Unlock()
+		return convertError(ctx, err)
+	}
+	w.sequence++
+	w.pendingCount++
+	w.pendingBytes += len(write.buffer)
+	write.sequence, write.operation.Deadline = w.sequence, time.Now().Add(w.options.Timeout)
+	predecessor := w.inFlight[string(key)]
+	if predecessor == nil {
+		w.inFlight[write.getKey()] = write
+	} else {
+		write.superseded, predecessor.successor = predecessor.successor, write
+	}
+	w.mutex.Unlock()
+	if predecessor == nil {
+		w.router.Submit(&write.operation)
+	}
+	return nil
+}
+
+// getKey returns the key without a copy. The result is valid until the write is released.
+func (p *pendingWrite) getKey() string {
+	return unsafe.String(&p.buffer[0], len(p.operation.Request.Key))
+}
+
+// waitForCapacity requires the mutex, which it releases while it waits.
+func (w *Writer) waitForCapacity(ctx context.Context, size int) error {
+	for !w.isClosed && w.pendingCount > 0 && (w.pendingCount >= w.options.MaxPending || w.pendingBytes+size > w.options.MaxPendingBytes) {
+		if ctx.Err() != nil {
+			return kv.NewError(kv.StatusRetry, "the writer has %d pending writes of %d bytes", w.pendingCount, w.pendingBytes)
+		}
+		if w.released == nil {
+			w.released = make(chan struct{})
+		}
+		released := w.released
+		w.mutex.Unlock()
+		select {
+		case <-released:
+		case <-ctx.Done():
+		}
+		w.mutex.Lock()
+	}
+	if w.isClosed {
+		return kv.NewError(kv.StatusRetry, "the writer is closed")
+	}
+	return nil
+}
+
+// CompleteOperation implements router.Completer.
+func (p *pendingWrite) CompleteOperation(operation *router.Operation) {
+	w, err := p.writer, convertError(context.Background(), operation.Response.GetError())
+	key := p.getKey()
+	oldest := p.reverseSuperseded()
+	for write := oldest; write != nil && w.options.OnResult != nil; write = write.superseded {
+		w.options.OnResult(WriteResult{Key: write.operation.Request.Key, Tag: write.tag, Err: err})
+	}
+
+	w.mutex.Lock()
+	successor := p.successor
+	delete(w.inFlight, key)
+	if successor != nil {
+		w.inFlight[successor.getKey()] = successor
+	}
+	if w.firstErr == nil {
+		w.firstErr = err
+	}
+	for write := oldest; write != nil; {
+		write = w.releaseWrite(write)
+	}
+	if w.released != nil {
+		close(w.released)
+		w.released = nil
+	}
+	w.mutex.Unlock()
+	if successor != nil {
+		w.router.Submit(&successor.operation)
+	}
+}
+
+// reverseSuperseded turns the list that starts at p into the order of the calls, and returns its new head.
+func (p *pendingWrite) reverseSuperseded() (oldest *pendingWrite) {
+	for write := p; write != nil; {
+		next := write.superseded
+		write.superseded, oldest = oldest, write
+		write = next
+	}
+	return oldest
+}
+
+// releaseWrite recycles a write and returns the next of its list. It requires the mutex.
+func (w *Writer) releaseWrite(write *pendingWrite) *pendingWrite {
+	w.pendingCount--
+	w.pendingBytes -= len(write.buffer)
+	for _, flush := range w.flushes {
+		if write.sequence <= flush.sequence {
+			if flush.remainingCount--; flush.remainingCount == 0 {
+				close(flush.finished)
+			}
+		}
+	}
+	next := write.superseded
+	if cap(write.buffer) <= maxPooledBufferSize {
+		*write = pendingWrite{buffer: write.buffer}
+		pendingWrites.Put(write)
+	}
+	return next
+}
+
+// Flush waits until every write that was accepted before the call has had its result, and returns the first error of any write
+// since the previous Flush. If ctx ends first, it returns ErrOutcomeUnknown and the writes continue.
+func (w *Writer) Flush(ctx context.Context) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.pendingCount > 0 {
+		current := &flush{sequence: w.sequence, remainingCount: w.pendingCount, finished: make(chan struct{})}
+		w.flushes = append(w.flushes, current)
+		w.mutex.Unlock()
+		select {
+		case <-current.finished:
+		case <-ctx.Done():
+		}
+		w.mutex.Lock()
+		w.flushes = slices.DeleteFunc(w.flushes, func(f *flush) bool { return f == current })
+		if current.remainingCount > 0 {
+			return convertError(ctx, kv.NewError(kv.StatusUnknown, "%d writes are still pending", current.remainingCount))
+		}
+	}
+	err := w.firstErr
+	w.firstErr = nil
+	return err
+}
+
+// Close refuses further writes and then flushes, which WriterOptions.Timeout bounds.
+func (w *Writer) Close() error {
+	w.mutex.Lock()
+	w.isClosed = true
+	w.mutex.Unlock()
+	return w.Flush(context.Background())
+}
