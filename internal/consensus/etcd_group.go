@@ -77,6 +77,7 @@ func (g *etcdGroup) resetLibrary() {
 		panic(fmt.Sprintf("replica %d: create Raft state: %v", g.id, err))
 	}
 	g.node, g.role, g.leader, g.leadership = node, RoleFollower, 0, nil
+	g.drainLibrary(drainOptions{}) // the library must read its one committed entry before that entry can be compacted
 }
 
 // stepLibrary ignores the library's error, which only says that the sender of a response is not a member.
