@@ -32,7 +32,7 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 	)
 	addCommands(root, "Maintaining stored data:")
 
-	addCommands(root, "Simulating object storage:")
+	addCommands(root, "Simulating object storage:", newS3simCommand())
 
 	addCommands(root, "Trying and measuring:")
 	return root

@@ -38,8 +38,6 @@ type ClientOptions struct {
 	AttemptTimeout time.Duration
 	// MaxBackoff bounds the wait between attempts. The default is 2 s.
 	MaxBackoff time.Duration
-	// DisableHedging saves about one GET in ten and raises read p99 above the store's own. It exists to measure that: see journal/cold-reads.md.
-	DisableHedging bool
 }
 
 // Client is a node's only path for data requests. Each method retries with jittered backoff until its deadline, which if zero is two minutes away.

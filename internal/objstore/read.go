@@ -35,7 +35,7 @@ func (c *Client) Read(request ReadRequest, deadline time.Time) (data []byte, err
 	call := c.beginCall(request.Priority, deadline)
 	var badReadCounts map[uint32]int
 	err = call.retryAttempt(func() error {
-		if request.IsHedged && !c.options.DisableHedging {
+		if request.IsHedged {
 			data, err = call.getExtentHedged(request)
 		} else {
 			data, err = call.getExtent(request)

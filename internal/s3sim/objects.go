@@ -40,7 +40,7 @@ func (s *Server) putObject(e exchange) error {
 	}
 	condition := putCondition{expectedETag: e.request.Header.Get("If-Match"), mustBeAbsent: e.request.Header.Get("If-None-Match") == "*"}
 	if e.decision.Outcome == objstore.OutcomeLateLanding {
-		s.latePuts.Go(func() { s.landLatePut(e, staged, condition) })
+		go s.landLatePut(e, staged, condition)
 		return errInjected
 	}
 	defer staged.discardFile()
@@ -62,11 +62,10 @@ func (s *Server) putObject(e exchange) error {
 
 func (s *Server) landLatePut(e exchange, staged *stagedObject, condition putCondition) {
 	defer staged.discardFile()
-	select {
-	case <-time.After(e.decision.GetLandingDelay()):
+	if s.waitUnlessClosed(e.decision.GetLandingDelay()) && s.activity.TryRLock() {
+		defer s.activity.RUnlock()
 		// The client already has its error, so nobody is told whether this lands.
 		_, _ = s.bucket.publishObject(e.name, staged, condition)
-	case <-s.closed:
 	}
 }
 

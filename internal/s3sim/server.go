@@ -42,7 +42,8 @@ type Server struct {
 	random   *rand.Rand // used only under the injector's lock
 	lockFile *os.File
 	closed   chan struct{}
-	latePuts sync.WaitGroup
+	// activity is held shared by each request and each landing, and exclusively from Close on.
+	activity sync.RWMutex
 }
 
 // NewServer opens or creates the directory, which one server at a time may use.
@@ -68,10 +69,10 @@ func NewServer(options Options) (*Server, error) {
 	return &Server{options: options, bucket: bucket, lockFile: lockFile, random: rand.New(rand.NewPCG(rand.Uint64(), 0)), closed: make(chan struct{})}, nil
 }
 
-// Close drops the puts that have not landed yet and unlocks the directory. The HTTP server must have stopped.
+// Close waits for the requests in progress, drops the puts that have not landed yet and unlocks the directory. Later requests are dropped.
 func (s *Server) Close() error {
 	close(s.closed)
-	s.latePuts.Wait()
+	s.activity.Lock()
 	return s.lockFile.Close()
 }
 
@@ -88,6 +89,10 @@ type exchange struct {
 
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if !s.activity.TryRLock() {
+		panic(http.ErrAbortHandler)
+	}
+	defer s.activity.RUnlock()
 	if strings.HasPrefix(request.URL.Path, controlPrefix) {
 		s.serveControl(writer, request)
 	} else if err := s.serveS3(writer, request); err != nil {
@@ -102,7 +107,9 @@ func (s *Server) serveS3(writer http.ResponseWriter, request *http.Request) erro
 		return newError(http.StatusNotImplemented, "NotImplemented", "s3sim does not implement %s %q", request.Method, request.URL.RequestURI())
 	}
 	decision := s.injector.DecideRequest(operation, time.Now(), s.random)
-	time.Sleep(decision.Latency)
+	if decision.Latency > 0 && !s.waitUnlessClosed(decision.Latency) {
+		decision.Outcome = objstore.OutcomeDown
+	}
 	switch {
 	case decision.Outcome == objstore.OutcomeDown:
 		panic(http.ErrAbortHandler) // closes the connection without a response
@@ -120,6 +127,16 @@ func (s *Server) serveS3(writer http.ResponseWriter, request *http.Request) erro
 		}
 	}
 	return handle(exchange{writer: writer, request: request, name: name, decision: decision})
+}
+
+// waitUnlessClosed reports whether the whole delay passed.
+func (s *Server) waitUnlessClosed(delay time.Duration) bool {
+	select {
+	case <-time.After(delay):
+		return true
+	case <-s.closed:
+		return false
+	}
 }
 
 // findHandler returns a nil handler for a request outside the implemented subset.

@@ -30,6 +30,8 @@ type Settings struct {
 	GCPaused       bool          `cbor:"9,keyasint"`
 	SnapshotRate   int64         `cbor:"10,keyasint"`
 	RepairDelay    time.Duration `cbor:"11,keyasint"`
+	HedgeReads     bool          `cbor:"30,keyasint"`
+	WarmReplicas   bool          `cbor:"31,keyasint"`
 
 	ZoneRepairDelay time.Duration `cbor:"12,keyasint"`
 	AutoBalance     bool          `cbor:"13,keyasint"`
@@ -46,6 +48,8 @@ type Settings struct {
 func GetDefaults() Settings {
 	return Settings{
 		Replicas:        3,
+		HedgeReads:      true,
+		WarmReplicas:    true,
 		BlockCacheSize:  128 << 20,
 		HotRetention:    24 * time.Hour,
 		UploadSize:      32 << 20,

@@ -1,0 +1,265 @@
+// Package blockcache keeps extents of objects on local disk, within a byte limit and across restarts.
+//
+// The cache is a log of segment files, and eviction removes the oldest file. A hit on a record in the oldest quarter of the log
+// appends it again, which approximates LRU with sequential writes only. Nothing is synced: every record has checksums,
+// and a damaged record or a disk error is a miss.
+package blockcache
+
+import (
+	"fmt"
+	"path"
+	"sync"
+	"sync/atomic"
+
+	"github.com/google/btree"
+
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+const (
+	// A segment holds 1/segmentCount of the limit, within these bounds.
+	segmentCount   = 32
+	minSegmentSize = pageSize
+	maxSegmentSize = 256 << 20
+
+	indexDegree     = 32
+	loadConcurrency = 8
+)
+
+// Options configures a Cache.
+type Options struct {
+	FS vfs.FS
+	// Directory belongs to the cache, which deletes whatever it does not recognize there.
+	Directory string
+	Scheduler sched.Scheduler
+	// Limit is the initial bound on allocated bytes.
+	Limit int64
+	// OnError is told of each disk error and damaged record. The cache carries on without the record.
+	OnError func(error)
+}
+
+// entry locates a record.
+type entry struct {
+	key            Key
+	segment        *segment
+	offset, length int64
+}
+
+// Cache is thread-safe. Methods that read or write the disk block.
+type Cache struct {
+	options        Options
+	limit          atomic.Int64
+	allocatedBytes atomic.Int64
+	appendedBytes  atomic.Int64
+
+	writeMutex *sched.Mutex // guards segments, their size and keys, and nextNumber
+	segments   []*segment   // oldest first
+	nextNumber uint64
+
+	indexMutex sync.RWMutex
+	index      *btree.BTreeG[entry]
+}
+
+// Open loads the records that earlier runs left in the directory.
+func Open(options Options) (*Cache, error) {
+	if err := options.FS.CreateDirectory(options.Directory); err != nil {
+		return nil, fmt.Errorf("create cache directory %q: %w", options.Directory, err)
+	}
+	names, err := options.FS.ListDirectory(options.Directory)
+	if err != nil {
+		return nil, fmt.Errorf("list cache directory %q: %w", options.Directory, err)
+	}
+	segments, entries := make([]*segment, len(names)), make([][]entry, len(names))
+	err = sched.RunParallel(options.Scheduler, len(names), loadConcurrency, func(i int) (err error) {
+		if segments[i], entries[i], err = loadSegment(options.FS, options.Directory, names[i]); err != nil {
+			options.OnError(err)
+			return options.FS.RemoveAll(path.Join(options.Directory, names[i]))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, fmt.Errorf("remove an unreadable file from cache directory %q: %w", options.Directory, err)
+	}
+	cache := &Cache{
+		options: options, writeMutex: sched.NewMutex(options.Scheduler),
+		index: btree.NewG(indexDegree, func(a, b entry) bool { return CompareKeys(a.key, b.key) < 0 }),
+	}
+	for i, loaded := range segments {
+		if loaded == nil {
+			continue
+		}
+		loaded.position = cache.appendedBytes.Add(loaded.size) - loaded.size
+		cache.allocatedBytes.Add(loaded.getAllocatedBytes())
+		cache.segments, cache.nextNumber = append(cache.segments, loaded), loaded.number+1
+		for _, record := range entries[i] {
+			cache.index.ReplaceOrInsert(record)
+		}
+	}
+	cache.SetLimit(options.Limit)
+	return cache, nil
+}
+
+// GetAllocatedBytes returns the disk space in use. It never blocks.
+func (c *Cache) GetAllocatedBytes() int64 { return c.allocatedBytes.Load() }
+
+// GetAppendedBytes returns the total size of the records loaded and written since Open.
+// A record survives at least until an eighth of the limit has been appended after its last hit.
+func (c *Cache) GetAppendedBytes() int64 { return c.appendedBytes.Load() }
+
+// SetLimit changes the bound on allocated bytes, and evicts down to it.
+func (c *Cache) SetLimit(limit int64) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.limit.Store(limit)
+	if err := c.evictSegments(limit); err != nil {
+		c.options.OnError(err)
+	}
+}
+
+func (c *Cache) findEntry(key Key) (entry, bool) {
+	c.indexMutex.RLock()
+	defer c.indexMutex.RUnlock()
+	return c.index.Get(entry{key: key})
+}
+
+// Contains reports whether key has a record, without counting as a hit. It never blocks.
+func (c *Cache) Contains(key Key) bool {
+	_, isFound := c.findEntry(key)
+	return isFound
+}
+
+// Get returns the value of key, which then belongs to the caller.
+func (c *Cache) Get(key Key) ([]byte, bool) {
+	for {
+		found, isFound := c.findEntry(key)
+		if !isFound {
+			return nil, false
+		}
+		record := make([]byte, found.length)
+		length, err := found.segment.file.ReadAt(record, found.offset)
+		if length == len(record) {
+			var value []byte
+			if value, err = decodeRecord(key, record); err == nil {
+				if c.isNearEviction(found) {
+					c.Put(key, value)
+				}
+				return value, true
+			}
+		}
+		// If the entry is no longer in the index, the read only lost a race with eviction.
+		if c.deleteEntry(key, found.segment) {
+			c.options.OnError(fmt.Errorf("read cache segment %x at offset %d: %w", found.segment.number, found.offset, err))
+		}
+	}
+}
+
+// Refresh counts as a hit on key, but reads the value only if that is needed to keep it. It reports whether key has a record.
+func (c *Cache) Refresh(key Key) bool {
+	found, isFound := c.findEntry(key)
+	if isFound && c.isNearEviction(found) {
+		_, isFound = c.Get(key)
+	}
+	return isFound
+}
+
+func (c *Cache) isNearEviction(e entry) bool {
+	return c.appendedBytes.Load()-e.segment.position > c.limit.Load()/4*3
+}
+
+// deleteEntry removes key from the index if its record is in the given segment, and reports whether it did.
+func (c *Cache) deleteEntry(key Key, holder *segment) bool {
+	c.indexMutex.Lock()
+	defer c.indexMutex.Unlock()
+	current, isFound := c.index.Get(entry{key: key})
+	if !isFound || current.segment != holder {
+		return false
+	}
+	c.index.Delete(current)
+	return true
+}
+
+// Put stores a copy of value, unless it exceeds a quarter of the limit.
+func (c *Cache) Put(key Key, value []byte) {
+	if len(value) > maxValueSize || int64(headerSize+len(value)) > c.limit.Load()/4 {
+		return
+	}
+	record := encodeRecord(key, value)
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if found, isFound := c.findEntry(key); isFound && !c.isNearEviction(found) {
+		return
+	}
+	if err := c.appendRecord(key, record); err != nil {
+		c.options.OnError(fmt.Errorf("write to cache directory %q: %w", c.options.Directory, err))
+	}
+}
+
+func (c *Cache) appendRecord(key Key, record []byte) error {
+	length, limit := int64(len(record)), c.limit.Load()
+	// The file can grow by up to a page more than the record.
+	available := limit - length - pageSize
+	if err := c.evictSegments(max(available, 0)); err != nil || available < 0 {
+		return err
+	}
+	if count := len(c.segments); count == 0 || c.segments[count-1].size >= min(max(limit/segmentCount, minSegmentSize), maxSegmentSize) {
+		file, err := c.options.FS.Create(getSegmentName(c.options.Directory, c.nextNumber))
+		if err != nil {
+			return err
+		}
+		c.segments = append(c.segments, &segment{number: c.nextNumber, file: file, position: c.appendedBytes.Load()})
+		c.nextNumber++
+	}
+	last := c.segments[len(c.segments)-1]
+	// After a failure the next record overwrites whatever part of this one was written.
+	if _, err := last.file.WriteAt(record, last.size); err != nil {
+		return err
+	}
+	appended, allocatedBefore := entry{key: key, segment: last, offset: last.size, length: length}, last.getAllocatedBytes()
+	last.size, last.keys = last.size+length, append(last.keys, key)
+	c.allocatedBytes.Add(last.getAllocatedBytes() - allocatedBefore)
+	c.appendedBytes.Add(length)
+	c.indexMutex.Lock()
+	defer c.indexMutex.Unlock()
+	c.index.ReplaceOrInsert(appended)
+	return nil
+}
+
+// evictSegments removes the oldest segments until at most limit bytes are allocated.
+func (c *Cache) evictSegments(limit int64) error {
+	for c.allocatedBytes.Load() > limit && len(c.segments) > 0 {
+		oldest := c.segments[0]
+		if err := c.options.FS.RemoveAll(getSegmentName(c.options.Directory, oldest.number)); err != nil {
+			return err
+		}
+		for _, key := range oldest.keys {
+			c.deleteEntry(key, oldest)
+		}
+		c.segments[0], c.segments = nil, c.segments[1:]
+		err := oldest.file.Close()
+		c.allocatedBytes.Add(-oldest.getAllocatedBytes())
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RemoveExtent removes the records whose keys lie in the length bytes from start. Their space is freed when their segments are evicted.
+func (c *Cache) RemoveExtent(start Key, length int64) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	var removed []entry
+	c.indexMutex.RLock()
+	c.index.AscendRange(entry{key: start}, entry{key: Key{Object: start.Object, Offset: start.Offset + length}}, func(e entry) bool {
+		removed = append(removed, e)
+		return true
+	})
+	c.indexMutex.RUnlock()
+	for _, e := range removed {
+		c.deleteEntry(e.key, e.segment)
+		if _, err := e.segment.file.WriteAt([]byte{1}, e.offset+flagOffset); err != nil {
+			c.options.OnError(fmt.Errorf("remove a record from cache segment %x: %w", e.segment.number, err))
+		}
+	}
+}

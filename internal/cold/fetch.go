@@ -1,0 +1,144 @@
+package cold
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/blockcache"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+const (
+	// minFetchTimeout keeps a shared GET alive after the reader that started it has given up.
+	minFetchTimeout = 5 * time.Second
+	// maxFetchCount bounds the fetches that pile up while the bucket is down.
+	maxFetchCount = 8192
+	// maxSmallExtentSize separates point reads and short scans from long scans. Only small extents are hedged or enter the block cache.
+	maxSmallExtentSize = 128 << 10
+)
+
+var errTooManyFetches = fmt.Errorf("%d object reads are already in flight", maxFetchCount)
+
+// extent identifies a GET that concurrent readers share.
+type extent struct {
+	start  blockcache.Key
+	length int64
+}
+
+// fetch is a GET in flight.
+type fetch struct {
+	name   string
+	result *sched.Future[[]byte]
+}
+
+// waitForBytes returns the verified bytes, which other readers share.
+func (f fetch) waitForBytes(deadline time.Time) ([]byte, error) {
+	data, err := f.result.Wait(deadline)
+	if err != nil && !f.result.IsResolved() {
+		err = fmt.Errorf("read object %q: %w", f.name, err)
+	}
+	return data, err
+}
+
+// newReadRequest returns a request for length bytes at offset in the table.
+func (r *Reader) newReadRequest(t *manifest.Table, offset, length int64, priority objstore.Priority) objstore.ReadRequest {
+	return objstore.ReadRequest{Priority: priority, Name: t.Object.GetName(r.services.ClusterID), Offset: t.Offset + offset, Length: length}
+}
+
+func (r *Reader) shouldHedge(length int64) bool {
+	return length <= maxSmallExtentSize && r.services.Host.GetSystemState().Settings.HedgeReads
+}
+
+// startFetch reads an extent on its own task, or joins the task that is reading it. It never blocks.
+// store runs before the fetch is forgotten, so a later reader finds either the fetch or the cached bytes.
+func (r *Reader) startFetch(start blockcache.Key, request objstore.ReadRequest, deadline time.Time, store func(data []byte)) fetch {
+	scheduler, key := r.services.Scheduler, extent{start, request.Length}
+	r.fetchMutex.Lock()
+	defer r.fetchMutex.Unlock()
+	if result := r.fetches[key]; result != nil {
+		r.metrics.sharedFetches.Inc()
+		return fetch{request.Name, result}
+	}
+	result := sched.NewFuture[[]byte](scheduler)
+	if len(r.fetches) >= maxFetchCount {
+		result.Resolve(nil, errTooManyFetches)
+		return fetch{request.Name, result}
+	}
+	if earliest := scheduler.Now().Add(minFetchTimeout); !deadline.IsZero() && deadline.Before(earliest) {
+		deadline = earliest
+	}
+	r.fetches[key] = result
+	scheduler.Go(func() {
+		data, err := r.services.Objects.Read(request, deadline)
+		if err == nil {
+			store(data)
+		}
+		r.fetchMutex.Lock()
+		delete(r.fetches, key)
+		r.fetchMutex.Unlock()
+		result.Resolve(data, err)
+	})
+	return fetch{request.Name, result}
+}
+
+// fetchBlocks starts one GET for the blocks [first, end), and caches them.
+func (r *Reader) fetchBlocks(t *manifest.Table, metadata *table.Metadata, first, end int, mayHedge bool, deadline time.Time) fetch {
+	offset, length := metadata.GetExtent(first, end)
+	request := r.newReadRequest(t, offset, length, objstore.PriorityRead)
+	request.IsHedged = mayHedge && r.shouldHedge(length)
+	request.Verify = func(data []byte) error {
+		for i := first; i < end; i++ {
+			block := metadata.GetBlock(i)
+			if err := block.Verify(sliceBlock(data, offset, block)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	cache := r.blockCache
+	if length > maxSmallExtentSize && end-first > 1 {
+		cache = r.scanCache
+	}
+	return r.startFetch(getCacheKey(t, offset), request, deadline, func(data []byte) {
+		for i := first; i < end; i++ {
+			block := metadata.GetBlock(i)
+			cache.Put(getCacheKey(t, block.Offset), sliceBlock(data, offset, block))
+		}
+	})
+}
+
+// sliceBlock returns a block's bytes from data, which starts at offset in the table.
+func sliceBlock(data []byte, offset int64, block table.Block) []byte {
+	return data[block.Offset-offset:][:block.Length]
+}
+
+// readBlock returns a block's verified bytes from a cache or the bucket. key is a key of the range that reads it.
+func (r *Reader) readBlock(t *manifest.Table, metadata *table.Metadata, block table.Block, key []byte, deadline time.Time) ([]byte, error) {
+	cacheKey := getCacheKey(t, block.Offset)
+	for _, cache := range [...]*blockcache.Cache{r.blockCache, r.scanCache} {
+		stored, isFound := cache.Get(cacheKey)
+		if !isFound {
+			continue
+		}
+		if err := block.Verify(stored); err != nil {
+			r.reportCacheError(err)
+			cache.RemoveExtent(cacheKey, 1)
+			continue
+		}
+		r.metrics.blockHits.Inc()
+		if cache == r.blockCache {
+			r.hits.recordHit(cachedExtent{Key: cacheKey, Length: block.Length, Checksum: block.Checksum}, key)
+		}
+		return stored, nil
+	}
+	r.metrics.blockMisses.Inc()
+	return r.fetchBlocks(t, metadata, block.Index, block.Index+1, true, deadline).waitForBytes(deadline)
+}
+
+func (r *Reader) isBlockCached(t *manifest.Table, block table.Block) bool {
+	key := getCacheKey(t, block.Offset)
+	return r.blockCache.Contains(key) || r.scanCache.Contains(key)
+}

@@ -1,0 +1,195 @@
+// Package cold reads the tables that a manifest names, with as few object requests as possible, also just after a failover.
+//
+// Every replica keeps its tables' metadata on local disk, so an uncached get is one ranged GET. Blocks are cached on disk,
+// and concurrent misses share a GET. A leader announces the blocks that it hits, and its followers copy them from it.
+// Cached and copied bytes are verified against the manifest's checksums before use, so no cache state can change an answer.
+package cold
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/blockcache"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+// scanCacheDivisor gives long scans their own share of the block budget, so that they cannot evict the blocks of point reads.
+const scanCacheDivisor = 8
+
+// Options tunes a Reader. Zero values select the defaults.
+type Options struct {
+	// WarmingInterval is the time between announcements of hit blocks, and between searches for missing metadata. The default is 1 s.
+	WarmingInterval time.Duration
+	// MetadataMemoryBytes bounds the parsed metadata in memory. The default is 64 MiB.
+	MetadataMemoryBytes int64
+}
+
+// ReadError reports that the keys of Span could not be read from Object. objstore.IsDamage tells a missing or corrupt object from an outage.
+// A missing object is normal if the manifest has changed since the read began.
+type ReadError struct {
+	Object manifest.ObjectID
+	Span   keyspace.Span
+	Err    error
+}
+
+// Error implements error.
+func (e *ReadError) Error() string { return fmt.Sprintf("cold data in span %s: %v", e.Span, e.Err) }
+
+// Unwrap returns the cause, which names the object.
+func (e *ReadError) Unwrap() error { return e.Err }
+
+// Reader is a node's access to cold data. Its methods are thread-safe, and block unless they say otherwise.
+type Reader struct {
+	services *nodeapi.Services
+	options  Options
+	peers    peerCaller
+	metrics  metrics
+
+	blockCache, scanCache, metadataCache *blockcache.Cache
+	parsedMetadata                       metadataLRU
+	hits                                 hitTracker
+
+	fetchMutex sync.Mutex
+	fetches    map[extent]*sched.Future[[]byte]
+}
+
+// Start opens the caches, registers the warming methods and starts the warming tasks.
+func Start(services *nodeapi.Services) (*Reader, error) { return StartWithOptions(services, Options{}) }
+
+// StartWithOptions is Start with other than the default options.
+func StartWithOptions(services *nodeapi.Services, options Options) (*Reader, error) {
+	return startReader(services, options, routerCaller{services.Router})
+}
+
+func startReader(services *nodeapi.Services, options Options, peers peerCaller) (*Reader, error) {
+	options.WarmingInterval = cmp.Or(options.WarmingInterval, time.Second)
+	r := &Reader{services: services, options: options, peers: peers, metrics: newMetrics(services.Metrics), fetches: map[extent]*sched.Future[[]byte]{}}
+	r.parsedMetadata.limit = cmp.Or(options.MetadataMemoryBytes, 64<<20)
+	var errs []error
+	openCache := func(directory string, limit int64) *blockcache.Cache {
+		cache, err := blockcache.Open(blockcache.Options{FS: services.FS, Directory: directory, Scheduler: services.Scheduler, Limit: limit, OnError: r.reportCacheError})
+		errs = append(errs, err)
+		return cache
+	}
+	blockLimit, scanLimit, metadataLimit := r.getCacheLimits()
+	r.blockCache, r.scanCache, r.metadataCache = openCache("cache/blocks", blockLimit), openCache("cache/scans", scanLimit), openCache("cache/metadata", metadataLimit)
+	if err := errors.Join(errs...); err != nil {
+		return nil, err
+	}
+	nodeapi.RegisterNodeMethod(services.Methods, announceBlocks, r.handleAnnouncement)
+	nodeapi.RegisterNodeMethod(services.Methods, copyCached, r.handleCopy)
+	r.repeatRound(r.applyCacheLimits)
+	r.repeatRound(r.announceHits)
+	r.repeatRound(newMetadataWarmer(r).runRound)
+	return r, nil
+}
+
+// repeatRound gives run its own task, so that a slow peer or bucket delays only the work that needs it.
+func (r *Reader) repeatRound(run func()) {
+	r.services.Scheduler.Go(func() {
+		for {
+			r.services.Scheduler.Sleep(r.options.WarmingInterval)
+			run()
+		}
+	})
+}
+
+func (r *Reader) getCacheLimits() (blockLimit, scanLimit, metadataLimit int64) {
+	blockLimit, metadataLimit = r.services.Host.GetCacheLimit()
+	scanLimit = blockLimit / scanCacheDivisor
+	return blockLimit - scanLimit, scanLimit, metadataLimit
+}
+
+func (r *Reader) applyCacheLimits() {
+	blockLimit, scanLimit, metadataLimit := r.getCacheLimits()
+	r.blockCache.SetLimit(blockLimit)
+	r.scanCache.SetLimit(scanLimit)
+	r.metadataCache.SetLimit(metadataLimit)
+	r.metrics.blockCacheBytes.Set(float64(r.blockCache.GetAllocatedBytes() + r.scanCache.GetAllocatedBytes()))
+	r.metrics.metadataCacheBytes.Set(float64(r.metadataCache.GetAllocatedBytes()))
+}
+
+// reportCacheError logs at debug level because a full disk would otherwise log once per read.
+func (r *Reader) reportCacheError(err error) {
+	r.metrics.cacheErrors.Inc()
+	r.services.Logger.Debug("cold cache error", "error", err)
+}
+
+// GetAllocatedBytes returns the disk space of the caches. It never blocks.
+func (r *Reader) GetAllocatedBytes() int64 {
+	return r.blockCache.GetAllocatedBytes() + r.scanCache.GetAllocatedBytes() + r.metadataCache.GetAllocatedBytes()
+}
+
+// DropCachedBlocks forgets the cached blocks of the manifest's tables. Their metadata stays.
+func (r *Reader) DropCachedBlocks(m manifest.Manifest) {
+	for reference := range m.ListReferences() {
+		start := getCacheKey(&reference.Table, 0)
+		r.blockCache.RemoveExtent(start, reference.Table.Info.Size)
+		r.scanCache.RemoveExtent(start, reference.Table.Info.Size)
+	}
+}
+
+// Get returns the newest entry for key. Any error is a *ReadError.
+func (r *Reader) Get(m manifest.Manifest, key []byte, deadline time.Time) ([]byte, table.Presence, error) {
+	hash, hasRequestedMetadata := table.HashKey(key), false
+	for reference := range m.FindReferences(key) {
+		metadata := r.findLocalMetadata(&reference.Table)
+		if metadata == nil {
+			// The other runs probably lack their metadata too, and waiting for each in turn would add up the latencies.
+			if !hasRequestedMetadata {
+				hasRequestedMetadata = true
+				for other := range m.FindReferences(key) {
+					r.prefetchMetadata(&other.Table, deadline)
+				}
+			}
+			var err error
+			if metadata, err = r.GetMetadata(reference.Table, objstore.PriorityRead, deadline); err != nil {
+				return nil, table.Absent, newReadError(reference, err)
+			}
+		}
+		if !metadata.MayContainHash(hash) {
+			continue
+		}
+		value, presence, err := r.searchTable(&reference.Table, metadata, key, deadline)
+		if err != nil {
+			return nil, table.Absent, newReadError(reference, err)
+		}
+		if presence != table.Absent {
+			return value, presence, nil
+		}
+	}
+	return nil, table.Absent, nil
+}
+
+func (r *Reader) searchTable(t *manifest.Table, metadata *table.Metadata, key []byte, deadline time.Time) ([]byte, table.Presence, error) {
+	block, isFound := metadata.FindBlock(key)
+	if !isFound {
+		return nil, table.Absent, nil
+	}
+	stored, err := r.readBlock(t, metadata, block, key, deadline)
+	if err != nil {
+		return nil, table.Absent, err
+	}
+	return block.Get(stored, key)
+}
+
+func newReadError(reference *manifest.Reference, err error) error {
+	return &ReadError{Object: reference.Table.Object, Span: reference.Span, Err: err}
+}
+
+// getCacheKey returns the key of the bytes at offset in the table. It does not name a range, so splits and merges keep the cache.
+func getCacheKey(t *manifest.Table, offset int64) blockcache.Key {
+	key := blockcache.Key{Offset: t.Offset + offset}
+	length := copy(key.Object[:], t.Object.Random[:])
+	binary.LittleEndian.PutUint64(key.Object[length:], uint64(t.Object.GCEpoch))
+	return key
+}

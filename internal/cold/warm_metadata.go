@@ -1,0 +1,217 @@
+package cold
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/blockcache"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const (
+	// liveMetadataShare is the part of the metadata cache that warming fills. The rest holds replaced tables until they age out.
+	liveMetadataShare = 0.6
+	// A round fetches about maxRoundBytes at most, with at most maxRoundDownloadCount GETs.
+	maxRoundBytes         = 32 << 20
+	maxRoundDownloadCount = 8
+	downloadTimeout       = 5 * time.Second
+	// One GET covers the metadata of several tables of an object if the gaps and the total stay within these sizes.
+	maxDownloadGap  = 256 << 10
+	maxDownloadSize = 4 << 20
+	// bucketSource stands for the bucket among node IDs.
+	bucketSource keyspace.NodeID = 0
+)
+
+// metadataWarmer keeps the metadata of every local replica's tables in the metadata cache. It copies from the other replicas,
+// starting with the leader, which got it from its own upload; the bucket is the last resort.
+type metadataWarmer struct {
+	reader *Reader
+	ranges map[keyspace.RangeID]*rangeWarmth
+	// The cache's limit and appended bytes when all tables were last refreshed.
+	refreshLimit, refreshPosition int64
+}
+
+type rangeWarmth struct {
+	// firstRun identifies the manifest, which is immutable, so that an unchanged range costs one comparison per round.
+	firstRun      *manifest.Run
+	metadataBytes int64
+	isComplete    bool
+	// attemptCount counts the consecutive rounds that left metadata missing, and selects the source.
+	attemptCount int
+}
+
+func newMetadataWarmer(reader *Reader) *metadataWarmer {
+	return &metadataWarmer{reader: reader, ranges: map[keyspace.RangeID]*rangeWarmth{}}
+}
+
+func (w *metadataWarmer) runRound() {
+	r := w.reader
+	_, _, limit := r.getCacheLimits()
+	if !r.services.Host.GetSystemState().Settings.WarmReplicas || limit == 0 {
+		return
+	}
+	replicas := slices.DeleteFunc(r.services.Host.ListReplicas(), func(s nodeapi.ReplicaStatus) bool { return len(s.State.Manifest.Runs) == 0 })
+	share := liveMetadataShare * float64(limit) / float64(w.updateRanges(replicas, limit)+1)
+
+	tables, attempts := map[keyspace.NodeID][]*manifest.Table{}, map[keyspace.RangeID][]*manifest.Table{}
+	roundBytes, missingCount := int64(0), 0
+	// A random start keeps ranges that cannot be completed from using up every round.
+	start := r.services.Scheduler.Random().IntN(len(replicas) + 1)
+	for i := 0; i < len(replicas) && roundBytes < maxRoundBytes; i++ {
+		replica := &replicas[(start+i)%len(replicas)]
+		warmth := w.ranges[replica.State.Descriptor.ID]
+		if warmth.isComplete {
+			continue
+		}
+		missing := w.findMissingTables(replica.State.Manifest, int64(share*float64(warmth.metadataBytes)), limit)
+		if warmth.isComplete = len(missing) == 0; warmth.isComplete {
+			warmth.attemptCount = 0
+			continue
+		}
+		source := w.selectSource(replica, warmth.attemptCount)
+		for _, t := range missing {
+			if roundBytes < maxRoundBytes {
+				tables[source], roundBytes = append(tables[source], t), roundBytes+t.Info.MetadataSize
+				attempts[replica.State.Descriptor.ID] = append(attempts[replica.State.Descriptor.ID], t)
+			}
+		}
+		missingCount += len(missing)
+	}
+	r.metrics.missingMetadata.Set(float64(missingCount))
+	w.fetchTables(tables)
+	for rangeID, attempted := range attempts {
+		if slices.ContainsFunc(attempted, func(t *manifest.Table) bool { return !r.metadataCache.Contains(getMetadataKey(t)) }) {
+			w.ranges[rangeID].attemptCount++
+		} else {
+			w.ranges[rangeID].attemptCount = 0
+		}
+	}
+}
+
+// updateRanges marks the ranges that need a check, and returns the size of all their metadata.
+func (w *metadataWarmer) updateRanges(replicas []nodeapi.ReplicaStatus, limit int64) (totalBytes int64) {
+	// The cache evicts whatever is not hit as its log advances, so the advance triggers a check of every range.
+	position := w.reader.metadataCache.GetAppendedBytes()
+	needsRefresh := limit != w.refreshLimit || position-w.refreshPosition > limit/16
+	if needsRefresh {
+		w.refreshLimit, w.refreshPosition = limit, position
+	}
+	previous := w.ranges
+	if len(previous) > len(replicas) {
+		w.ranges = make(map[keyspace.RangeID]*rangeWarmth, len(replicas))
+	}
+	for i := range replicas {
+		state := replicas[i].State
+		warmth := previous[state.Descriptor.ID]
+		if warmth == nil {
+			warmth = &rangeWarmth{}
+		}
+		w.ranges[state.Descriptor.ID] = warmth
+		if needsRefresh || warmth.firstRun != &state.Manifest.Runs[0] {
+			*warmth = rangeWarmth{firstRun: &state.Manifest.Runs[0], attemptCount: warmth.attemptCount}
+			for reference := range state.Manifest.ListReferences() {
+				warmth.metadataBytes += reference.Table.Info.MetadataSize
+			}
+		}
+		totalBytes += warmth.metadataBytes
+	}
+	return totalBytes
+}
+
+// findMissingTables refreshes the cached metadata of the newest tables that fit in budget, and returns those that have none.
+func (w *metadataWarmer) findMissingTables(m manifest.Manifest, budget, limit int64) (missing []*manifest.Table) {
+	for reference := range m.ListReferences() {
+		t := &reference.Table
+		if size := t.Info.MetadataSize; size <= min(budget, limit/8) && t.Info.Validate() == nil {
+			budget -= size
+			if !w.reader.metadataCache.Refresh(getMetadataKey(t)) {
+				missing = append(missing, t)
+			}
+		}
+	}
+	return missing
+}
+
+// selectSource cycles through the leader, the live replicas and the bucket. A leader has one source fewer than its followers,
+// so when nobody has the metadata it is the first to download it.
+func (w *metadataWarmer) selectSource(replica *nodeapi.ReplicaStatus, attemptCount int) keyspace.NodeID {
+	services := w.reader.services
+	sources := slices.DeleteFunc(append([]keyspace.NodeID{replica.Leader}, replica.State.Descriptor.ListNodes()...), func(nodeID keyspace.NodeID) bool {
+		return nodeID == 0 || nodeID == services.NodeID || !services.Host.IsNodeAlive(nodeID)
+	})
+	sources = append(sources, bucketSource)
+	return sources[attemptCount%len(sources)]
+}
+
+func (w *metadataWarmer) fetchTables(tablesBySource map[keyspace.NodeID][]*manifest.Table) {
+	r, sources := w.reader, slices.Sorted(maps.Keys(tablesBySource))
+	_ = sched.RunParallel(r.services.Scheduler, len(sources), peerConcurrency, func(i int) error {
+		tables := tablesBySource[sources[i]]
+		slices.SortFunc(tables, func(a, b *manifest.Table) int { return blockcache.CompareKeys(getMetadataKey(a), getMetadataKey(b)) })
+		// The halves of a split share tables.
+		tables = slices.CompactFunc(tables, func(a, b *manifest.Table) bool { return getMetadataKey(a) == getMetadataKey(b) })
+		if sources[i] == bucketSource {
+			w.downloadTables(tables)
+			return nil
+		}
+		extents := make([]cachedExtent, len(tables))
+		for j, t := range tables {
+			extents[j] = getMetadataExtent(t)
+		}
+		copiedCount, _ := r.copyExtents(sources[i], true, extents)
+		r.metrics.metadataFromPeers.Add(float64(copiedCount))
+		return nil
+	})
+}
+
+func getMetadataExtent(t *manifest.Table) cachedExtent {
+	return cachedExtent{Key: getMetadataKey(t), Length: t.Info.MetadataSize, Checksum: t.Info.Checksum}
+}
+
+// downloadTables reads the metadata of some of the tables, which are sorted by object and offset.
+func (w *metadataWarmer) downloadTables(tables []*manifest.Table) {
+	r, scheduler := w.reader, w.reader.services.Scheduler
+	groups := groupNearbyTables(tables)
+	scheduler.Random().Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
+	deadline := scheduler.Now().Add(downloadTimeout)
+	err := sched.RunParallel(scheduler, min(len(groups), maxRoundDownloadCount), maxRoundDownloadCount, func(i int) error {
+		first, last := groups[i][0], groups[i][len(groups[i])-1]
+		start := getMetadataKey(first).Offset
+		data, err := r.services.Objects.Read(r.newReadRequest(first, first.Info.GetMetadataOffset(), last.Offset+last.Info.Size-start, objstore.PriorityWarming), deadline)
+		if err != nil {
+			return err
+		}
+		for _, t := range groups[i] {
+			extent := getMetadataExtent(t)
+			if value := data[extent.Key.Offset-start:][:extent.Length]; extent.hasContent(value) {
+				r.metadataCache.Put(extent.Key, value)
+				r.metrics.metadataFromBucket.Inc()
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		r.services.Logger.Debug("download of cold table metadata failed", "error", err)
+	}
+}
+
+// groupNearbyTables cuts sorted tables into groups whose metadata one GET covers.
+func groupNearbyTables(tables []*manifest.Table) (groups [][]*manifest.Table) {
+	for len(tables) > 0 {
+		count, start := 1, getMetadataKey(tables[0]).Offset
+		for ; count < len(tables); count++ {
+			previous, next := tables[count-1], tables[count]
+			gap := getMetadataKey(next).Offset - (previous.Offset + previous.Info.Size)
+			if next.Object != previous.Object || gap < 0 || gap > maxDownloadGap || next.Offset+next.Info.Size-start > maxDownloadSize {
+				break
+			}
+		}
+		groups, tables = append(groups, tables[:count]), tables[count:]
+	}
+	return groups
+}
