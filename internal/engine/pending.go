@@ -1,10 +1,6 @@
 package engine
 
-import (
-	"slices"
-
-	"github.com/curlew-grid/tierkv/internal/rangestate"
-)
+import "github.com/curlew-grid/tierkv/internal/rangestate"
 
 // CountEvictable returns how many references at the old end of list hold only uploaded data (I2).
 // durable is the state in the replica's last durable checkpoint.
@@ -18,10 +14,7 @@ func CountEvictable(list []Reference, durable *rangestate.State) int {
 
 func isUploaded(reference *Reference, state *rangestate.State) bool {
 	// A state from before a merge says nothing about the absorbed span.
-	return reference.Generation < state.OpenGeneration && state.Descriptor.Span.ContainsSpan(reference.Span) &&
-		!slices.ContainsFunc(state.Pending, func(pair rangestate.Pair) bool {
-			return pair.Generation == reference.Generation && pair.Span.Overlaps(reference.Span)
-		})
+	return state.Descriptor.Span.ContainsSpan(reference.Span) && state.IsUploaded(reference.Generation, reference.Span)
 }
 
 // SelectPending returns, newest first, the parts of list that belong to pairs: the input of their upload.
