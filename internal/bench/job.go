@@ -1,0 +1,217 @@
+// Package bench runs the main job, a utility's smart meters, against a cluster and checks every answer.
+// docs/benchmark.md defines the job and the report.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// operationTimeout is how long the client may retry one operation before it counts as an error.
+	operationTimeout = 60 * time.Second
+	progressInterval = 5 * time.Second
+	// minWarmup lets a new rate settle even if the background jobs are already running.
+	minWarmup           = 10 * time.Second
+	readBackConcurrency = 512
+)
+
+// job is the state of one run.
+type job struct {
+	options  Options
+	store    Store
+	checker  *checker
+	workload *workload
+
+	wrongAnswers     failureLog
+	failedOperations failureLog
+
+	sampleMutex sync.Mutex
+	// sample holds the acknowledged writes to read back.
+	sample []record
+}
+
+// Run splits and preloads the store, applies the load, and reads a sample of the acknowledged writes back.
+// Wrong answers and failed operations are part of the report; an error means that the run could not finish.
+func Run(ctx context.Context, store Store, options Options) (*Report, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	j := newJob(store, options.fillDefaults())
+	if err := j.splitRanges(ctx); err != nil {
+		return nil, fmt.Errorf("split into %d ranges: %w", j.options.RangeCount, err)
+	}
+	if err := j.preloadHistory(ctx); err != nil {
+		return nil, fmt.Errorf("preload history: %w", err)
+	}
+	windows, err := j.measureRates(ctx)
+	if err != nil {
+		return nil, err
+	}
+	report := newReport(j.options, windows)
+	report.ReadBackCount = j.readSampleBack(ctx)
+	report.WrongAnswerCount, report.WrongAnswerExamples = j.wrongAnswers.getFailures()
+	report.ErrorCount, report.ErrorExamples = j.failedOperations.getFailures()
+	return report, context.Cause(ctx)
+}
+
+func newJob(store Store, options Options) *job {
+	s := schema{meterCount: uint32(options.MeterCount), runID: rand.Uint64()}
+	return &job{
+		options:  options,
+		store:    store,
+		checker:  newChecker(s, uint32(options.TieredMeterCount)),
+		workload: newWorkload(s.meterCount, options.Seed),
+	}
+}
+
+func (j *job) printProgress(format string, arguments ...any) {
+	fmt.Fprintf(j.options.Progress, time.Now().Format(time.TimeOnly)+" "+format+"\n", arguments...)
+}
+
+// measureRates measures one window, or with Options.RateStep one for each rate up to the first that is too high.
+func (j *job) measureRates(ctx context.Context) ([]WindowReport, error) {
+	var windows []WindowReport
+	for rate := j.options.Rate; ; rate += j.options.RateStep {
+		report, err := j.measureRate(ctx, rate)
+		if err != nil {
+			return nil, fmt.Errorf("load at %d puts/s: %w", rate, err)
+		}
+		windows = append(windows, report)
+		j.printProgress("window closed: %.0f puts/s, put p99 %.1f ms", report.PutsPerSecond, report.PutP99)
+		if j.options.RateStep == 0 || !report.isSustained(relaxedP99Limit) {
+			return windows, nil
+		}
+	}
+}
+
+func (j *job) measureRate(ctx context.Context, rate int) (WindowReport, error) {
+	j.printProgress("warming up at %d puts/s for at most %v", rate, j.options.Warmup)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l := j.newLoad(rate)
+	l.startGenerators(ctx)
+	boundaries := startBoundaryChanges(ctx, j, rate)
+	progressContext, stopProgress := context.WithCancel(ctx)
+	var progress sync.WaitGroup
+	progress.Go(func() { l.printProgressPeriodically(progressContext) })
+
+	report, w, err := l.measureWindow(ctx, boundaries)
+	if err != nil {
+		cancel()
+	}
+	stopProgress()
+	progress.Wait()
+	report.UnsentPutCount = l.waitUntilDrained()
+	boundaries.stopAndWait()
+	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+		return WindowReport{}, err
+	}
+	report.LatencyReport = w.summarizeLatency()
+	report.deriveRatios(j.options)
+	return report, nil
+}
+
+// measureWindow waits for the warm-up, opens the window and returns when it ends.
+func (l *load) measureWindow(ctx context.Context, boundaries *boundaryChanger) (WindowReport, *window, error) {
+	before, err := l.waitForSteadyState(ctx)
+	if err != nil {
+		return WindowReport{}, nil, err
+	}
+	w := l.openWindow()
+	l.printProgress("measuring for %v", l.options.Duration)
+	startCPU, startSplits, startMerges := getProcessCPU(), boundaries.splitCount.Load(), boundaries.mergeCount.Load()
+
+	group, groupContext := errgroup.WithContext(ctx)
+	if l.options.DuringWindow != nil {
+		group.Go(func() error { return l.options.DuringWindow(groupContext) })
+	}
+	report := WindowReport{OfferedRate: l.rate, WarmupSeconds: w.start.Seconds(), DurationSeconds: l.options.Duration.Seconds()}
+	group.Go(func() error {
+		if err := sleepFor(groupContext, w.end-l.getElapsed()); err != nil {
+			return err
+		}
+		report.GeneratorCores = (getProcessCPU() - startCPU).Seconds() / report.DurationSeconds
+		report.SplitCount = boundaries.splitCount.Load() - startSplits
+		report.MergeCount = boundaries.mergeCount.Load() - startMerges
+		report.ServerReport = summarizeServers(before, l.store.GetMetrics(groupContext), l.options.Duration)
+		return nil
+	})
+	err = group.Wait()
+	return report, w, err
+}
+
+// waitForSteadyState returns the servers' metrics once upload, eviction and cold compaction have all made progress
+// under this load, or Options.Warmup has passed.
+func (l *load) waitForSteadyState(ctx context.Context) (ClusterMetrics, error) {
+	if err := sleepFor(ctx, min(minWarmup, l.options.Warmup)); err != nil {
+		return nil, err
+	}
+	// Counting starts only now, so that the preload's own background work is not mistaken for steady state.
+	initial := l.store.GetMetrics(ctx)
+	current := initial
+	for l.getElapsed() < l.options.Warmup && !summarizeServers(initial, current, time.Second).areBackgroundJobsRunning() {
+		if err := sleepFor(ctx, min(time.Second, l.options.Warmup-l.getElapsed())); err != nil {
+			return nil, err
+		}
+		current = l.store.GetMetrics(ctx)
+	}
+	return current, nil
+}
+
+func (l *load) printProgressPeriodically(ctx context.Context) {
+	var previousCount int64
+	var previousTime time.Duration
+	for sleepFor(ctx, progressInterval) == nil {
+		count, now := l.getCompletedCount(), l.getElapsed()
+		wrongAnswerCount, _ := l.wrongAnswers.getFailures()
+		errorCount, _ := l.failedOperations.getFailures()
+		l.printProgress("%4.0f s: %.0f puts/s, %d puts outstanding, %d wrong answers, %d errors; %s",
+			now.Seconds(), float64(count-previousCount)/(now-previousTime).Seconds(),
+			max(0, int64(now.Seconds()*float64(l.rate))-count), wrongAnswerCount, errorCount, l.store.GetMetrics(ctx).formatTotals())
+		previousCount, previousTime = count, now
+	}
+}
+
+func (j *job) addToSample(r record) {
+	j.sampleMutex.Lock()
+	defer j.sampleMutex.Unlock()
+	j.sample = append(j.sample, r)
+}
+
+// readSampleBack checks a random subset of the sampled writes, and returns how many the store answered.
+func (j *job) readSampleBack(ctx context.Context) int64 {
+	rand.Shuffle(len(j.sample), func(a, b int) { j.sample[a], j.sample[b] = j.sample[b], j.sample[a] })
+	sample := j.sample[:min(len(j.sample), targetSampleSize)]
+	j.printProgress("reading back %d acknowledged writes", len(sample))
+
+	var answeredCount atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(readBackConcurrency)
+	for _, r := range sample {
+		group.Go(func() error {
+			if ctx.Err() == nil && j.getAndCheck(ctx, r) {
+				answeredCount.Add(1)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // The tasks log their failures instead of returning them.
+	return answeredCount.Load()
+}
+
+// sleepFor returns the context's cause if the context ends before the duration has passed.
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return context.Cause(ctx)
+}

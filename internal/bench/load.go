@@ -1,0 +1,242 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/client"
+)
+
+// The operations that accompany 10,000 reports, which are 20,000 puts.
+const (
+	mixReportCount     = 10_000
+	mixStateGetCount   = 600
+	mixTieredGetCount  = 60
+	mixScanCount       = 6
+	mixCorrectionCount = 20
+	putsPerReport      = 2
+)
+
+const (
+	// putsPerGenerator is the rate that one goroutine sustains with ample idle time.
+	putsPerGenerator = 150_000
+	// A generator blocks, and its lag grows, at this many writes of its own or this many reads of all generators.
+	maxWritesInFlight = 1 << 17
+	maxReadsInFlight  = 50_000
+	// maxFinalLag is how long after the window a lagging generator may still send the window's puts.
+	maxFinalLag = 2 * time.Second
+	// targetSampleSize leaves a wide margin above the 100,000 writes that the job must read back.
+	targetSampleSize = 120_000
+)
+
+// load is open-loop traffic at one rate. Every operation has an intended send time that does not depend on any
+// answer, and its latency is measured from that time.
+type load struct {
+	*job
+	rate       int
+	startTime  time.Time
+	generators []*generator
+	readSlots  chan struct{}
+	// sampleProbability is the chance that an acknowledged write is read back.
+	sampleProbability float64
+	// window is nil during the warm-up.
+	window atomic.Pointer[window]
+	// running counts the generator goroutines and the reads in flight.
+	running sync.WaitGroup
+}
+
+// generator sends an equal share of a load's reports.
+type generator struct {
+	*load
+	index       int
+	random      *rand.Rand
+	sentCount   int64
+	unsentCount int64
+	writer      recordWriter
+
+	completedCount atomic.Int64
+	pendingMutex   sync.Mutex
+	// pending holds the writes in flight, indexed by their tags.
+	pending  []pendingWrite
+	freeTags []uint64
+}
+
+type pendingWrite struct {
+	record       record
+	ticket       writeTicket
+	intendedTime time.Duration
+	isSampled    bool
+}
+
+func (j *job) newLoad(rate int) *load {
+	l := &load{
+		job:               j,
+		rate:              rate,
+		startTime:         time.Now(),
+		readSlots:         make(chan struct{}, maxReadsInFlight),
+		sampleProbability: targetSampleSize / (float64(rate) * j.options.Duration.Seconds()),
+	}
+	for index := range min(rate/putsPerGenerator+1, runtime.GOMAXPROCS(0)) {
+		random := rand.New(rand.NewPCG(j.options.Seed+uint64(rate), uint64(index)))
+		g := &generator{load: l, index: index, random: random}
+		g.writer = j.newRecordWriter(maxWritesInFlight, g.finishWrite)
+		l.generators = append(l.generators, g)
+	}
+	return l
+}
+
+func (l *load) startGenerators(ctx context.Context) {
+	for _, g := range l.generators {
+		l.running.Go(func() {
+			g.generateReports(ctx)
+			_ = g.writer.Flush(ctx) // finishWrite has logged each failure.
+		})
+	}
+}
+
+func (l *load) getElapsed() time.Duration {
+	return time.Since(l.startTime)
+}
+
+// openWindow starts measuring. The generators stop when the window ends.
+func (l *load) openWindow() *window {
+	w := newWindow(l.getElapsed(), l.options.Duration, len(l.generators), l.options.RangeCount)
+	l.window.Store(w)
+	return w
+}
+
+func (l *load) getCompletedCount() int64 {
+	var total int64
+	for _, g := range l.generators {
+		total += g.completedCount.Load()
+	}
+	return total
+}
+
+// waitUntilDrained waits for the generators to stop and every operation to complete. It returns the number of puts
+// that were due before the window ended and never sent.
+func (l *load) waitUntilDrained() (unsentCount int64) {
+	l.running.Wait()
+	for _, g := range l.generators {
+		unsentCount += g.unsentCount
+	}
+	return unsentCount
+}
+
+func (g *generator) generateReports(ctx context.Context) {
+	putInterval := float64(time.Second) * float64(len(g.generators)) / float64(g.rate)
+	phase := putsPerReport * float64(g.index) / float64(len(g.generators))
+	for ctx.Err() == nil {
+		intendedTime := time.Duration((float64(g.sentCount) + phase) * putInterval)
+		lag := g.getElapsed() - intendedTime
+		w := g.window.Load()
+		switch {
+		case w != nil && intendedTime >= w.end:
+			return
+		case w != nil && intendedTime+lag > w.end+maxFinalLag:
+			g.unsentCount = int64(math.Ceil(float64(w.end-intendedTime) / putInterval))
+			return
+		case lag < 0:
+			time.Sleep(min(-lag, 100*time.Millisecond))
+			continue
+		}
+		g.sendReport(ctx, intendedTime)
+		if isRead := g.sendAccompanyingOperation(ctx, intendedTime); isRead && w != nil {
+			w.recordDuration(g.index, measurementGeneratorLag, lag) // Reads are a random 7% sample of the reports.
+		}
+	}
+}
+
+func (g *generator) sendReport(ctx context.Context, intendedTime time.Duration) {
+	meter := g.workload.pickReportingMeter(g.random, intendedTime)
+	state := record{kind: kindState, meter: meter}
+	ticket := g.checker.ledger.beginWrite(g.checker.getRegisterIndex(state))
+	g.sendWrite(ctx, state, ticket, intendedTime)
+	g.sendWrite(ctx, record{kindHistory, meter, uint32(ticket.version - 1)}, writeTicket{version: 1}, intendedTime)
+}
+
+// sendAccompanyingOperation draws the read or correction, if any, that goes with a report.
+func (g *generator) sendAccompanyingOperation(ctx context.Context, intendedTime time.Duration) (isRead bool) {
+	switch draw := g.random.IntN(mixReportCount); {
+	case draw < mixStateGetCount:
+		state := record{kind: kindState, meter: g.workload.pickQueriedMeter(g.random, intendedTime)}
+		g.startRead(measurementStateGet, intendedTime, func() { g.getAndCheck(ctx, state) })
+	case draw < mixStateGetCount+mixTieredGetCount:
+		reading := g.pickTieredReading()
+		g.startRead(measurementTieredGet, intendedTime, func() { g.getAndCheck(ctx, reading) })
+	case draw < mixStateGetCount+mixTieredGetCount+mixScanCount:
+		meter := g.pickTieredReading().meter
+		g.startRead(measurementScan, intendedTime, func() { g.scanAndCheck(ctx, meter) })
+	case draw < mixStateGetCount+mixTieredGetCount+mixScanCount+mixCorrectionCount:
+		reading := g.pickTieredReading()
+		g.sendWrite(ctx, reading, g.checker.ledger.beginWrite(g.checker.getRegisterIndex(reading)), intendedTime)
+		return false
+	default:
+		return false
+	}
+	return true
+}
+
+func (g *generator) pickTieredReading() record {
+	meter := g.checker.getTieredMeter(g.random.Uint32N(g.checker.tieredMeterCount))
+	return record{kindTiered, meter, g.random.Uint32N(readingsPerDay)}
+}
+
+func (g *generator) sendWrite(ctx context.Context, r record, ticket writeTicket, intendedTime time.Duration) {
+	g.sentCount++
+	tag := g.addPending(pendingWrite{r, ticket, intendedTime, g.random.Float64() < g.sampleProbability})
+	if err := g.writer.startWrite(ctx, r, ticket.version, tag); err != nil {
+		g.finishWrite(client.WriteResult{Tag: tag, Err: err})
+	}
+}
+
+func (g *generator) finishWrite(result client.WriteResult) {
+	write := g.removePending(result.Tag)
+	if write.record.kind != kindHistory {
+		g.checker.ledger.finishWrite(write.ticket, classifyWriteError(result.Err))
+	}
+	if result.Err != nil {
+		g.failedOperations.addFailure(g.checker.appendKey(nil, write.record), result.Err)
+	} else if write.isSampled {
+		g.addToSample(write.record)
+	}
+	if w := g.window.Load(); w != nil {
+		w.recordPut(g.index, g.getRangeIndex(write.record.meter), write.intendedTime, g.getElapsed(), result.Err == nil)
+	}
+	g.completedCount.Add(1)
+}
+
+func (g *generator) addPending(write pendingWrite) (tag uint64) {
+	g.pendingMutex.Lock()
+	defer g.pendingMutex.Unlock()
+	if len(g.freeTags) == 0 {
+		g.pending = append(g.pending, write)
+		return uint64(len(g.pending) - 1)
+	}
+	tag, g.freeTags = g.freeTags[len(g.freeTags)-1], g.freeTags[:len(g.freeTags)-1]
+	g.pending[tag] = write
+	return tag
+}
+
+func (g *generator) removePending(tag uint64) pendingWrite {
+	g.pendingMutex.Lock()
+	defer g.pendingMutex.Unlock()
+	g.freeTags = append(g.freeTags, tag)
+	return g.pending[tag]
+}
+
+func (g *generator) startRead(m measurement, intendedTime time.Duration, read func()) {
+	g.readSlots <- struct{}{}
+	g.running.Go(func() {
+		read()
+		if w := g.window.Load(); w != nil {
+			w.recordDuration(g.index, m, g.getElapsed()-intendedTime)
+		}
+		<-g.readSlots
+	})
+}

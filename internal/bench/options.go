@@ -1,0 +1,94 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+)
+
+// The size of the main job.
+const (
+	DefaultMeterCount       = 40_000_000
+	defaultRangeCount       = 12_000
+	defaultTieredMeterCount = 24_000
+)
+
+const (
+	// minScaledCount is the fewest ranges and tiered meters that scaling down the meter count yields.
+	minScaledCount = 4
+	// maxTieredMeterCount keeps the ledger's register index within 32 bits, and its memory within 10 GB.
+	maxTieredMeterCount = 1_000_000
+	maxRate             = 100_000_000
+	maxDuration         = 24 * time.Hour
+)
+
+// ErrInvalidOptions marks an option that is out of range.
+var ErrInvalidOptions = errors.New("invalid benchmark options")
+
+// Options configures one run of the main job.
+type Options struct {
+	// Rate is the offered load in puts per second.
+	Rate int
+	// RateStep, if positive, repeats the warm-up and the window with the rate raised by this much, until put p99
+	// exceeds 100 ms.
+	RateStep int
+	// Duration is the length of the measured window.
+	Duration time.Duration
+	// Warmup is the longest time that the load runs before the window opens. It opens earlier in steady state.
+	Warmup     time.Duration
+	MeterCount int
+	// RangeCount and TieredMeterCount scale with MeterCount if they are zero.
+	RangeCount       int
+	TieredMeterCount int
+	// Seed fixes the workload's choices. Zero picks a random seed.
+	Seed uint64
+	// ServerCoreCount, if positive, is the divisor of the report's puts per second per core.
+	ServerCoreCount int
+	// Progress receives a line for each phase and for each few seconds of load. Nil discards them.
+	Progress io.Writer
+	// DuringWindow, if set, runs concurrently with each window, for example to take a profile or inject a fault.
+	DuringWindow func(ctx context.Context) error
+}
+
+// fillDefaults returns o with its zero values replaced.
+func (o Options) fillDefaults() Options {
+	scaleCount := func(fullCount int) int {
+		return min(o.MeterCount, max(minScaledCount, fullCount*o.MeterCount/DefaultMeterCount))
+	}
+	if o.RangeCount == 0 {
+		o.RangeCount = scaleCount(defaultRangeCount)
+	}
+	if o.TieredMeterCount == 0 {
+		o.TieredMeterCount = scaleCount(defaultTieredMeterCount)
+	}
+	for o.Seed == 0 {
+		o.Seed = uint64(rand.Uint32()) // Small enough for JSON readers that use floating point.
+	}
+	if o.Progress == nil {
+		o.Progress = io.Discard
+	}
+	return o
+}
+
+// Validate returns an error that wraps ErrInvalidOptions and names each option out of range.
+func (o Options) Validate() error {
+	return errors.Join(
+		checkBounds("rate", o.Rate, 1, maxRate),
+		checkBounds("rate step", o.RateStep, 0, maxRate),
+		checkBounds("duration", o.Duration, time.Millisecond, maxDuration),
+		checkBounds("warm-up", o.Warmup, 0, maxDuration),
+		checkBounds("meter count", o.MeterCount, 1, maxMeterCount),
+		checkBounds("range count", o.RangeCount, 0, max(o.MeterCount, 0)),
+		checkBounds("tiered meter count", o.TieredMeterCount, 0, min(max(o.MeterCount, 0), maxTieredMeterCount)),
+	)
+}
+
+func checkBounds[T int | time.Duration](name string, value, minimum, maximum T) error {
+	if value < minimum || value > maximum {
+		return fmt.Errorf("%w: %s %v is not between %v and %v", ErrInvalidOptions, name, value, minimum, maximum)
+	}
+	return nil
+}
