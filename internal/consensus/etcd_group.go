@@ -118,11 +118,43 @@ func (g *etcdGroup) Step(message *Message) {
 			return
 		}
 	}
-	if message.Kind == MessageTimeoutNow {
+	switch message.Kind {
+	case MessageTimeoutNow:
 		g.reportApplied()
+	case MessagePreVote, MessagePreVoteResponse:
+		g.learnCommit(Position{Index: message.Commit, Term: keyspace.Term(message.Context)})
+	default:
 	}
 	g.stepLibrary(convertToLibraryMessage(message))
 	g.drainLibrary(drainOptions{keepEmptyAppends: message.Kind == MessageHeartbeatResponse})
+}
+
+// learnCommit takes the committed position in a pre-vote message, if it commits a membership change here.
+// Otherwise an election can deadlock: the replicas that know of the change are no longer voters, and refuse their votes to the shorter logs of the others.
+func (g *etcdGroup) learnCommit(committed Position) {
+	// Entries of one term come from one leader, so a matching term proves that the logs agree up to index.
+	index := min(committed.Index, g.log.getLastIndex())
+	if term, _ := g.log.getTerm(index); g.leader != 0 || index <= g.state.Commit || term != committed.Term {
+		return
+	}
+	if slices.ContainsFunc(g.log.getEntries(g.state.Commit, index), func(entry Entry) bool { return entry.IsMembershipChange }) {
+		g.MarkCommitted(index)
+	}
+}
+
+func (g *etcdGroup) MarkCommitted(index keyspace.LogIndex) {
+	if g.leadership != nil || index <= g.state.Commit || index > g.log.getLastIndex() {
+		return
+	}
+	if g.leader == 0 {
+		g.state.Commit = index
+		g.resetLibrary()
+		return
+	}
+	// The library takes a commit index only from a leader, so this is a heartbeat whose response is discarded.
+	messageCount := len(g.pending.messages)
+	g.Step(&Message{Kind: MessageHeartbeat, From: g.leader, To: g.id, Term: g.state.Term, Commit: index})
+	g.pending.messages = g.pending.messages[:messageCount]
 }
 
 func (g *etcdGroup) Propose(data []byte) (Position, bool) {

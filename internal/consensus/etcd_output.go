@@ -99,6 +99,9 @@ func (g *etcdGroup) queueMessage(libraryMessage *raftpb.Message, options drainOp
 		message.Context = g.leadership.lastReadContext
 	case MessageAppendResponse, MessageHeartbeatResponse:
 		message.Commit = g.state.Commit
+	case MessagePreVote, MessagePreVoteResponse:
+		term, _ := g.log.getTerm(g.state.Commit)
+		message.Commit, message.Context = g.state.Commit, uint64(term)
 	default:
 	}
 	g.pending.messages = append(g.pending.messages, message)

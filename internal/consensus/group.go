@@ -50,11 +50,11 @@ type Message struct {
 	// Index and LogTerm give the entry before Entries in an append, and the last entry in a vote request.
 	Index   keyspace.LogIndex
 	LogTerm keyspace.Term
-	// Commit is the sender's commit index, in append and heartbeat responses too.
+	// Commit is the sender's commit index, in responses and pre-votes too.
 	Commit     keyspace.LogIndex
 	IsRejected bool
 	RejectHint keyspace.LogIndex
-	// Context is the core's own: a read round in heartbeats, the transfer flag in vote requests.
+	// Context is the core's own: a read round in heartbeats, the transfer flag in vote requests, the term of Commit in pre-votes.
 	Context uint64
 	Entries []Entry
 }
@@ -167,6 +167,9 @@ type Group interface {
 	TakeOutput(output *Output)
 	// MarkSynced reports that the writes up to the Output with this SyncToken are durable.
 	MarkSynced(token uint64)
+	// MarkCommitted raises the commit index to an entry of the log that the owner knows to be committed. It sends nothing and implies no leader.
+	// A candidate becomes a follower; a leader ignores the call.
+	MarkCommitted(index keyspace.LogIndex)
 	// GetNextCommitted returns the entry after the last applied one, if it is committed and was handed out by TakeOutput.
 	// It returns the same entry until MarkApplied, so the owner can pause.
 	GetNextCommitted() (Entry, bool)
