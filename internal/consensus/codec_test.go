@@ -29,7 +29,7 @@ func TestMessageRoundTripAndTruncation(t *testing.T) {
 		if actual, err := decodeMessage(encoded); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("decoded %+v with error %v, expected %+v", actual, err, expected)
 		}
-		for length := range len(encoded) {
+		for length := range encoded {
 			if _, err := decodeMessage(encoded[:length]); err == nil {
 				t.Errorf("the first %d bytes of %+v decode without an error", length, expected)
 			}

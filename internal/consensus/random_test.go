@@ -119,7 +119,9 @@ func (s *randomSchedule) pickTarget(r *testReplica) []keyspace.Replica {
 	case choice == 0 && len(s.replicas) < maxReplicaCount:
 		target = append(target, keyspace.Replica{ID: s.addReplica(Config{}).id, Role: keyspace.RoleLearner})
 	case choice == 1:
-		target = slices.DeleteFunc(target, func(member keyspace.Replica) bool { return member.Role == keyspace.RoleLearner && s.random.IntN(3) == 0 })
+		target = slices.DeleteFunc(target, func(member keyspace.Replica) bool {
+			return member.Role == keyspace.RoleLearner && s.random.IntN(3) == 0
+		})
 	default:
 		for i, member := range target {
 			if member.Role == keyspace.RoleLearner && s.random.IntN(2) == 0 {
