@@ -1,0 +1,203 @@
+package placement
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+const (
+	// maxPeerCount bounds the nodes with which one node shares user ranges, through the number of its copysets.
+	maxPeerCount = 24
+	// minCopysetCount is the number of copysets that a node may have even if its partners are at their limit, so that a new node is never shut out.
+	minCopysetCount = 2
+	// copysetsPerNode is the number of copysets over which a node's replicas should spread, so that several nodes share its failover and repair.
+	copysetsPerNode = 4
+)
+
+// nodeSet is a small set of nodes. Those that name a copyset are sorted by ID.
+type nodeSet []*nodeModel
+
+func (s nodeSet) sortByID() {
+	slices.SortFunc(s, func(a, b *nodeModel) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+func (s nodeSet) containsNode(n *nodeModel) bool { return slices.Contains(s, n) }
+
+func (s nodeSet) filterNodes(isKept func(*nodeModel) bool) nodeSet {
+	var result nodeSet
+	for _, n := range s {
+		if isKept(n) {
+			result = append(result, n)
+		}
+	}
+	return result
+}
+
+func (s nodeSet) subtractSet(other nodeSet) nodeSet {
+	return s.filterNodes(func(n *nodeModel) bool { return !other.containsNode(n) })
+}
+
+// addNode returns a new sorted set.
+func (s nodeSet) addNode(n *nodeModel) nodeSet {
+	result := append(slices.Clip(s), n)
+	result.sortByID()
+	return result
+}
+
+func (s nodeSet) removeNode(n *nodeModel) nodeSet { return s.subtractSet(nodeSet{n}) }
+
+func (s nodeSet) countNodes(isCounted func(*nodeModel) bool) int {
+	count := 0
+	for _, n := range s {
+		if isCounted(n) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s nodeSet) countInZone(zone *zoneModel) int {
+	return s.countNodes(func(n *nodeModel) bool { return n.zone == zone })
+}
+
+// getZonePenalty returns the sum of the squared member counts of the zones. It is lowest when the members are spread evenly.
+func (s nodeSet) getZonePenalty() int {
+	penalty := 0
+	for _, n := range s {
+		penalty += s.countInZone(n.zone)
+	}
+	return penalty
+}
+
+// getLiveMargin returns the number of live members minus the number of others. A set has a quorum if it is positive.
+func (s nodeSet) getLiveMargin() int {
+	return 2*s.countNodes(func(n *nodeModel) bool { return n.IsLive }) - len(s)
+}
+
+func (s nodeSet) listIDs() []keyspace.NodeID {
+	ids := make([]keyspace.NodeID, len(s))
+	for i, n := range s {
+		ids[i] = n.ID
+	}
+	return ids
+}
+
+func (s nodeSet) appendKey(key []byte) []byte {
+	for _, n := range s {
+		key = binary.LittleEndian.AppendUint32(key, uint32(n.ID))
+	}
+	return key
+}
+
+// copyset is a set of nodes that holds at least one range. Copysets are derived from
+// the ranges for each plan, so there is no table to store or to keep consistent.
+type copyset struct {
+	members nodeSet
+	// ranges also holds those that the plan has moved away, which are busy; rangeCount does not count them.
+	ranges     []*rangeModel
+	rangeCount int
+	// isStable is set if the set has the configured size and all its members are up and staying.
+	isStable bool
+}
+
+func (m *model) findCopyset(members nodeSet) *copyset {
+	var buffer [32]byte
+	return m.copysetsByKey[string(members.appendKey(buffer[:0]))]
+}
+
+func (m *model) joinCopyset(r *rangeModel, members nodeSet) *copyset {
+	set := m.findCopyset(members)
+	if set == nil {
+		set = &copyset{members: slices.Clone(members)}
+		stableCount := members.countNodes(func(n *nodeModel) bool { return n.IsLive && !n.mustEvacuate })
+		set.isStable = stableCount == len(members) && stableCount == m.Settings.Replicas
+		m.copysetsByKey[string(members.appendKey(nil))] = set
+		m.copysets = append(m.copysets, set)
+		for _, n := range members {
+			n.copysets = append(n.copysets, set)
+		}
+	}
+	set.ranges = append(set.ranges, r)
+	set.rangeCount++
+	return set
+}
+
+func (m *model) leaveCopyset(set *copyset) {
+	if set.rangeCount--; set.rangeCount > 0 {
+		return
+	}
+	delete(m.copysetsByKey, string(set.members.appendKey(nil)))
+	for _, n := range set.members {
+		n.copysets = slices.DeleteFunc(n.copysets, func(candidate *copyset) bool { return candidate == set })
+	}
+}
+
+func (m *model) getCopysetLimit() int { return maxPeerCount / max(m.Settings.Replicas-1, 1) }
+
+// getCopysetShare returns the number of ranges above which a copyset should not grow if a new one can be formed.
+func (m *model) getCopysetShare() float64 { return m.scales[dimensionReplicas].mean / copysetsPerNode }
+
+func (s nodeSet) getMaxCopysetCount() int {
+	count := 0
+	for _, n := range s {
+		count = max(count, len(n.copysets))
+	}
+	return count
+}
+
+// canReplaceCopyset reports whether a range may move from source to target now, without weakening its replication.
+func (m *model) canReplaceCopyset(source, target nodeSet) bool {
+	for _, n := range target {
+		if !source.containsNode(n) && !m.canReceiveCopy(n) {
+			return false
+		}
+	}
+	return len(target) == len(source) && !slices.Equal(source, target) && target.getZonePenalty() <= source.getZonePenalty()
+}
+
+// dissolveCopysets empties the smallest copyset of each node that is in too many, as repairs and shrinking can cause.
+func (m *model) dissolveCopysets() {
+	for _, n := range m.nodes {
+		if len(n.copysets) <= m.getCopysetLimit() {
+			continue
+		}
+		var smallest *copyset
+		for _, set := range n.copysets {
+			isEssential := slices.ContainsFunc(set.members, func(member *nodeModel) bool { return len(member.copysets) <= minCopysetCount })
+			if set.isStable && !isEssential && (smallest == nil || set.rangeCount < smallest.rangeCount) {
+				smallest = set
+			}
+		}
+		if smallest != nil {
+			m.dissolveCopyset(smallest)
+		}
+	}
+}
+
+func (m *model) dissolveCopyset(source *copyset) {
+	for _, r := range source.ranges {
+		if !m.canRebalance(r) {
+			continue
+		}
+		var best *copyset
+		var bestCost float64
+		for _, n := range source.members {
+			for _, set := range n.copysets {
+				// Moving only into sets that are at least as large keeps two sets from exchanging their ranges.
+				if !set.isStable || set.rangeCount < source.rangeCount || !m.canReplaceCopyset(source.members, set.members) {
+					continue
+				}
+				if cost := set.members.subtractSet(source.members).sumUtilization(dimensionReplicas); best == nil || cost < bestCost {
+					best, bestCost = set, cost
+				}
+			}
+		}
+		if best == nil {
+			return
+		}
+		m.planMove(r, best.members, ReasonCopyset)
+	}
+}

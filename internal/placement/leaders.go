@@ -1,0 +1,92 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// maxTransferCount bounds the leadership transfers of one plan, so that they run while its view of the cluster is current.
+const maxTransferCount = 2048
+
+// mustShedLeaders reports whether the node should lead nothing.
+func (n *nodeModel) mustShedLeaders() bool { return n.State != system.NodeActive || n.IsImpaired }
+
+// isCatchingUp reports whether the node is still replaying what it missed. It then gets no new leadership, but keeps what it has.
+func (n *nodeModel) isCatchingUp() bool {
+	return float64(n.laggingCount) > max(1, catchUpFraction*n.usage[dimensionReplicas])
+}
+
+// selectFollower returns the least utilized member of r that could lead it, or nil.
+func (r *rangeModel) selectFollower(d dimension, isAcceptable func(*nodeModel) bool) *nodeModel {
+	var best *nodeModel
+	for _, n := range r.copyset.members {
+		if n == r.leader || !n.isReceiver || slices.Contains(r.Stats.LaggingNodes, n.ID) || !isAcceptable(n) {
+			continue
+		}
+		if best == nil || n.getUtilization(d) < best.getUtilization(d) {
+			best = n
+		}
+	}
+	return best
+}
+
+// selectSuccessor returns the member that should take over from a leader that must step down, or nil.
+func (r *rangeModel) selectSuccessor() *nodeModel {
+	if n := r.selectFollower(dimensionLeaders, func(n *nodeModel) bool { return !n.isCatchingUp() }); n != nil {
+		return n
+	}
+	return r.selectFollower(dimensionLeaders, func(*nodeModel) bool { return true })
+}
+
+// shedLeaders transfers leadership away from nodes that are draining, leaving or impaired.
+// The system range goes last, because its transfer discards the planner's soft state.
+func (m *model) shedLeaders() {
+	for i := range slices.Backward(m.ranges) {
+		r := &m.ranges[i]
+		if m.transferCount == maxTransferCount {
+			return
+		}
+		if !r.isReady() || !r.leader.mustShedLeaders() {
+			continue
+		}
+		if successor := r.selectSuccessor(); successor != nil {
+			m.planTransfer(r, successor, ReasonDrain)
+		}
+	}
+}
+
+// balanceLeaders transfers each leadership whose transfer narrows a difference by more than the margin.
+func (m *model) balanceLeaders(d dimension) {
+	s := m.scales[d]
+	// Striding through the key space spreads each node's new leaderships, and with them any busy region.
+	const stride = 7
+	for offset := range stride {
+		for i := offset; i < len(m.ranges) && m.transferCount < maxTransferCount; i += stride {
+			r := &m.ranges[i]
+			if r.isSystem() || !r.isReady() || r.leader.usage[d] <= s.limit || !r.Descriptor.HasOnlyVoters() {
+				continue
+			}
+			if d == dimensionLeaderLoad && r.Stats.Load < r.leader.usage[d]/r.leader.usage[dimensionLeaders]/2 {
+				continue
+			}
+			follower := r.selectFollower(d, func(n *nodeModel) bool {
+				return !n.isCatchingUp() && r.leader.usage[d]-n.predictUtilization(d, r) > s.margin && !m.causesOverload(dimensionLeaderLoad, r, r.leader, n)
+			})
+			if follower != nil {
+				m.planTransfer(r, follower, d.getReason())
+			}
+		}
+	}
+}
+
+func (m *model) planTransfer(r *rangeModel, leader *nodeModel, reason Reason) {
+	if !r.isSystem() {
+		r.addUsage(-1)
+		r.leader = leader
+		r.addUsage(1)
+	}
+	r.isBusy = true
+	m.transferCount++
+	m.operations = append(m.operations, Operation{Kind: OperationTransfer, Reason: reason, Range: r.Descriptor, Leader: leader.ID})
+}
