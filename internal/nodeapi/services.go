@@ -23,6 +23,8 @@ import (
 type Services struct {
 	ClusterID keyspace.ClusterID
 	NodeID    keyspace.NodeID
+	Address   string
+	Zone      string
 	Scheduler sched.Scheduler
 	FS        vfs.FS
 	Logger    *slog.Logger

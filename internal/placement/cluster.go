@@ -50,9 +50,10 @@ type RangeStats struct {
 // Range describes a range and the operation, if any, that is running on it.
 type Range struct {
 	Descriptor keyspace.Descriptor
-	// Leader is the destination of a leadership transfer, if one is running.
-	Leader keyspace.NodeID
-	Stats  RangeStats
+	Leader     keyspace.NodeID
+	Stats      RangeStats
+	// TargetLeader is the destination of a leadership transfer whose result is not reported yet.
+	TargetLeader keyspace.NodeID
 	// TargetNodes is the sorted destination of a running move.
 	TargetNodes []keyspace.NodeID
 	// IsBusy excludes the range from all operations: one is running, or the last one failed a moment ago.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -137,7 +138,7 @@ func (m *model) addRange(index int) {
 	r := &m.ranges[index]
 	*r = rangeModel{Range: &m.Ranges[index], index: index}
 	r.isBusy = r.IsBusy || r.Stats.IsMerging
-	r.leader = m.nodesByID[r.Leader]
+	r.leader = m.nodesByID[cmp.Or(r.TargetLeader, r.Leader)]
 	var buffer [8]*nodeModel
 	members := nodeSet(buffer[:0])
 	for _, replica := range r.Descriptor.Replicas {

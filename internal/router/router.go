@@ -174,3 +174,6 @@ func (r *Router) rebuildAddresses() {
 		return isDuplicate
 	})
 }
+
+// IsClosed reports whether Close has been called.
+func (r *Router) IsClosed() bool { return r.isClosed.Load() }

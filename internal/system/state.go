@@ -15,7 +15,7 @@ import (
 // FirstNodeID is the ID of the node that initializes a cluster.
 const FirstNodeID keyspace.NodeID = 1
 
-// Token is chosen at random, and stored, by a data directory before it joins. It makes a repeated join idempotent.
+// Token is chosen at random, by a process before it joins. It makes a retried join idempotent.
 type Token [16]byte
 
 // NodeState is the membership state of a node. It is independent of whether the node is up.

@@ -1,0 +1,124 @@
+// Package admin implements the operator's commands on a router. The command
+// line, the development cluster, the benchmark and the simulator share it, so
+// it takes concurrency and time from the router's scheduler. A zero deadline
+// never passes.
+package admin
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/control"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+const (
+	// nodeTimeout is how long a node may take to answer before a command treats it as down.
+	nodeTimeout  = 2 * time.Second
+	pollInterval = 100 * time.Millisecond
+)
+
+// Initialize creates a cluster on the node at address. The other nodes then join by themselves; see WaitUntilReady.
+func Initialize(r *router.Router, address string, values settings.Settings, deadline time.Time) (keyspace.ClusterID, error) {
+	request, random := nodeapi.InitializeRequest{Settings: values}, r.GetScheduler().Random()
+	binary.LittleEndian.PutUint64(request.ClusterID[:8], random.Uint64())
+	binary.LittleEndian.PutUint64(request.ClusterID[8:], random.Uint64())
+	if _, err := router.CallAddress(r, nodeapi.Initialize, address, request, deadline); err != nil {
+		return keyspace.ClusterID{}, fmt.Errorf("initialize the node at %s: %w", address, err)
+	}
+	return request.ClusterID, nil
+}
+
+// WaitUntilReady waits until at least nodeCount members answer, and every range has a leader and all its replicas.
+func WaitUntilReady(r *router.Router, nodeCount int, deadline time.Time) error {
+	return pollUntil(r, deadline, func() error {
+		status, err := GetStatus(r, deadline)
+		switch {
+		case err != nil:
+			return err
+		case status.CountLiveNodes() < nodeCount:
+			return fmt.Errorf("%d of %d nodes are up", status.CountLiveNodes(), nodeCount)
+		case !status.IsSystemAvailable || len(status.UnavailableRanges) > 0 || !status.IsComplete:
+			return errors.New("some ranges have no leader")
+		case status.UnderReplicatedCount > 0:
+			return fmt.Errorf("%d ranges lack replicas", status.UnderReplicatedCount)
+		}
+		return nil
+	})
+}
+
+// WaitUntilBalanced waits until no repair, move or leadership transfer is running or needed.
+func WaitUntilBalanced(r *router.Router, deadline time.Time) error {
+	return pollUntil(r, deadline, func() error {
+		status, err := router.CallRange(r, control.DescribePlacement, keyspace.SystemKey, nil, deadline)
+		if err == nil && !status.IsSettled {
+			err = fmt.Errorf("placement has not settled; %d operations are running", status.RunningCount)
+		}
+		return err
+	})
+}
+
+// GetSystemState returns the nodes and settings, linearizably.
+func GetSystemState(r *router.Router, deadline time.Time) (*system.State, error) {
+	state, err := router.CallRange(r, control.GetSystemState, keyspace.SystemKey, kv.Empty{}, deadline)
+	if err != nil {
+		return nil, fmt.Errorf("read the system range: %w", err)
+	}
+	return state, nil
+}
+
+// SetSetting is SetSettings for one setting.
+func SetSetting(r *router.Router, name, value string, deadline time.Time) error {
+	_, err := SetSettings(r, []settings.Assignment{{Name: name, Value: value}}, deadline)
+	return err
+}
+
+// SetSettings changes settings, all or none, and returns the new values once every node that is up has them.
+func SetSettings(r *router.Router, assignments []settings.Assignment, deadline time.Time) (settings.Settings, error) {
+	if _, err := settings.GetDefaults().ApplyAssignments(assignments); err != nil {
+		return settings.Settings{}, kv.NewError(kv.StatusInvalid, "%v", err)
+	}
+	state, err := router.CallRange(r, control.SetSettings, keyspace.SystemKey, system.SetSettings{Assignments: assignments}, deadline)
+	if err != nil {
+		return settings.Settings{}, fmt.Errorf("change settings: %w", err)
+	}
+	distributeState(r, state, deadline)
+	return state.Settings, nil
+}
+
+// distributeState waits until the nodes that answer have state. The others fetch it when they return.
+func distributeState(r *router.Router, state *system.State, deadline time.Time) {
+	deadline = limitDeadline(r, deadline, nodeTimeout)
+	_ = sched.RunParallel(r.GetScheduler(), len(state.Nodes), len(state.Nodes), func(i int) (err error) {
+		if node := state.Nodes[i]; node.HasAddress() {
+			_, err = router.CallNode(r, control.WaitSystemVersion, node.ID, state.Version, deadline)
+		}
+		return err
+	})
+}
+
+// limitDeadline returns deadline, or the end of timeout if that is earlier.
+func limitDeadline(r *router.Router, deadline time.Time, timeout time.Duration) time.Time {
+	if limit := r.GetScheduler().Now().Add(timeout); deadline.IsZero() || limit.Before(deadline) {
+		return limit
+	}
+	return deadline
+}
+
+// pollUntil calls check until it succeeds. At the deadline, or when the router is closed, it returns the last error.
+func pollUntil(r *router.Router, deadline time.Time, check func() error) error {
+	for scheduler := r.GetScheduler(); ; scheduler.Sleep(pollInterval) {
+		err := check()
+		if err == nil || r.IsClosed() || !deadline.IsZero() && scheduler.Now().Add(2*pollInterval).After(deadline) {
+			return err
+		}
+	}
+}

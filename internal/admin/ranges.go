@@ -1,0 +1,155 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/control"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const (
+	splitConcurrency = 256
+	// maxMergeAttemptCount bounds the attempts of a merge whose ranges someone else keeps moving apart.
+	maxMergeAttemptCount = 5
+	mergeHoldTime        = time.Minute
+)
+
+// ListRanges returns the user ranges in key order, as their leaders report them now.
+func ListRanges(r *router.Router, deadline time.Time) ([]RangeInfo, error) {
+	return ListSpanRanges(r, keyspace.UserSpan, deadline)
+}
+
+// ListSpanRanges is ListRanges for the ranges that overlap span, which may include the system range.
+func ListSpanRanges(r *router.Router, span keyspace.Span, deadline time.Time) ([]RangeInfo, error) {
+	s, err := surveyRanges(r, span, deadline, func(s *survey) bool { return s.isFullyLed(span) })
+	if err != nil {
+		return nil, err
+	}
+	ranges := s.listRanges(span)
+	if _, hasGap := findGap(ranges, span); hasGap {
+		if ranges, err = s.addCachedRoutes(r, span, deadline); err != nil {
+			return nil, err
+		}
+	}
+	if key, hasGap := findGap(ranges, span); hasGap {
+		return nil, kv.NewError(kv.StatusRetry, "no node that is up knows the range that holds key %q", key)
+	}
+	return ranges, nil
+}
+
+// addCachedRoutes fills in the ranges of which no replica answered, and returns the new list.
+func (s *survey) addCachedRoutes(r *router.Router, span keyspace.Span, deadline time.Time) ([]RangeInfo, error) {
+	cached, err := router.CallNode(r, kv.GetRoutes, 0, kv.GetRoutesRequest{Span: span}, limitDeadline(r, deadline, memberTimeout))
+	if err != nil {
+		return nil, fmt.Errorf("read cached routes: %w", err)
+	}
+	for _, route := range cached.Routes {
+		if s.routes.Update(route) && s.reports[route.Descriptor.ID] == nil {
+			s.reports[route.Descriptor.ID] = &control.RangeReport{}
+		}
+	}
+	return s.listRanges(span), nil
+}
+
+// ValidateBoundary returns an error unless key can be the boundary between two user ranges.
+func ValidateBoundary(key keyspace.Key) error {
+	if key <= keyspace.MinKey || len(key) > kv.MaxKeySize {
+		return kv.NewError(kv.StatusInvalid, "a boundary has 1 to %d bytes and is above the smallest key %q; this one has %d bytes", kv.MaxKeySize, keyspace.MinKey, len(key))
+	}
+	return nil
+}
+
+// SplitKeys makes every key a boundary that automatic merges keep. A range splits once at a
+// time, so the keys are taken in bisection order: each round doubles the ranges that work in parallel.
+func SplitKeys(r *router.Router, keys []keyspace.Key, deadline time.Time) error {
+	for _, key := range keys {
+		if err := ValidateBoundary(key); err != nil {
+			return err
+		}
+	}
+	groups := [][]keyspace.Key{slices.Compact(slices.Sorted(slices.Values(keys)))}
+	for {
+		if groups = slices.DeleteFunc(groups, func(group []keyspace.Key) bool { return len(group) == 0 }); len(groups) == 0 {
+			return nil
+		}
+		halves := make([][]keyspace.Key, 2*len(groups))
+		err := sched.RunParallel(r.GetScheduler(), len(groups), splitConcurrency, func(i int) error {
+			group, middle := groups[i], len(groups[i])/2
+			halves[2*i], halves[2*i+1] = group[:middle], group[middle+1:]
+			if _, err := router.CallRange(r, nodeapi.SplitRange, group[middle], nodeapi.SplitRequest{IsManual: true}, deadline); err != nil {
+				return fmt.Errorf("split at %q: %w", group[middle], err)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		groups = halves
+	}
+}
+
+// MergeAt removes the boundary at key. It first moves the right range to the left range's nodes if they differ.
+func MergeAt(r *router.Router, key keyspace.Key, deadline time.Time) error {
+	if err := ValidateBoundary(key); err != nil {
+		return err
+	}
+	var err error
+	for attempt := range maxMergeAttemptCount {
+		left, right, describeErr := describeNeighbours(r, key, deadline)
+		isColocated := slices.Equal(left.ListNodes(), right.ListNodes())
+		switch {
+		case describeErr != nil:
+			return fmt.Errorf("merge at %q: %w", key, describeErr)
+		case right.Span.Start != key && attempt == 0:
+			return kv.NewError(kv.StatusInvalid, "key %q is not a boundary: it is inside range %d %s", key, right.ID, right.Span)
+		case right.Span.Start != key:
+			return nil
+		case !isColocated:
+			holdRanges(r, mergeHoldTime, deadline, left.ID, right.ID)
+			_, err = router.CallRange(r, nodeapi.ChangeReplicas, key, nodeapi.ChangeReplicasRequest{RangeID: right.ID, Nodes: left.ListNodes()}, deadline)
+		}
+		if isColocated || err == nil {
+			_, err = router.CallRange(r, nodeapi.MergeRange, getPrecedingKey(key), nodeapi.MergeRequest{Boundary: key, IsManual: true}, deadline)
+		}
+		if kv.GetStatus(err) != kv.StatusFailed {
+			break
+		}
+		r.GetScheduler().Sleep(pollInterval)
+	}
+	if err != nil {
+		return fmt.Errorf("merge at %q: %w", key, err)
+	}
+	return nil
+}
+
+// describeNeighbours returns the ranges that hold the key before key, and key.
+func describeNeighbours(r *router.Router, key keyspace.Key, deadline time.Time) (left, right keyspace.Descriptor, err error) {
+	leftRoute, err := router.CallRange(r, nodeapi.DescribeRange, getPrecedingKey(key), kv.Empty{}, deadline)
+	if err != nil {
+		return left, right, err
+	}
+	rightRoute, err := router.CallRange(r, nodeapi.DescribeRange, key, kv.Empty{}, deadline)
+	return leftRoute.Descriptor, rightRoute.Descriptor, err
+}
+
+// getPrecedingKey returns the largest valid key below a valid boundary.
+func getPrecedingKey(key keyspace.Key) keyspace.Key {
+	prefix, last := key[:len(key)-1], key[len(key)-1]
+	if last == 0 {
+		return prefix
+	}
+	return prefix + keyspace.Key([]byte{last - 1}) + keyspace.Key(strings.Repeat("\xff", kv.MaxKeySize-len(key)))
+}
+
+// holdRanges asks the coordinator not to undo a move. The move itself does not need the system range, so a failure is ignored.
+func holdRanges(r *router.Router, duration time.Duration, deadline time.Time, rangeIDs ...keyspace.RangeID) {
+	request := control.HoldRequest{RangeIDs: rangeIDs, Duration: duration}
+	_, _ = router.CallRange(r, control.HoldRanges, keyspace.SystemKey, request, limitDeadline(r, deadline, nodeTimeout))
+}

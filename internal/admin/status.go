@@ -1,0 +1,139 @@
+package admin
+
+import (
+	"math"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/placement"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// maxRefusalHorizon is the longest time until refusal that is worth extrapolating.
+const maxRefusalHorizon = 365 * 24 * time.Hour
+
+// Status summarizes a cluster from the answers of the nodes that are up.
+type Status struct {
+	// State is the newest system state that any of them has.
+	State *system.State
+	// Nodes lists the members in ID order, without the decommissioned ones.
+	Nodes             []NodeInfo
+	IsSystemAvailable bool
+	// IsComplete is false if some keys have no replica on any node that answered.
+	IsComplete bool
+	// RangeCount and the sizes cover the user ranges, counting one replica of each.
+	RangeCount                        int
+	HotBytes, PendingBytes, ColdBytes int64
+	Load                              float64
+	// UnavailableRanges lists the user ranges without a leader.
+	UnavailableRanges []keyspace.RangeID
+	// UnderReplicatedCount counts the ranges, the system range included, with fewer voters on live nodes than they should have.
+	UnderReplicatedCount int
+	// HotSpots lists the ranges that are above split_load and that no split would relieve.
+	HotSpots []RangeInfo
+}
+
+// NodeInfo describes one member. Only Node is set unless it is live.
+type NodeInfo struct {
+	system.Node
+	IsLive bool
+	Load   nodeapi.NodeLoad
+	// BacklogGrowth is the recent change of the upload backlog, in bytes per second.
+	BacklogGrowth float64
+}
+
+// GetStatus asks every node. It answers as long as one member does.
+func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
+	s, err := surveyRanges(r, keyspace.Span{}, deadline, nil)
+	if err != nil {
+		return nil, err
+	}
+	status, keeperCount := &Status{State: s.state}, 0
+	for _, node := range s.state.Nodes {
+		info := NodeInfo{Node: node}
+		if description := s.descriptions[node.ID]; description != nil {
+			info.IsLive, info.Load, info.BacklogGrowth = true, description.Load, description.BacklogGrowth
+		}
+		if node.State != system.NodeDecommissioned {
+			status.Nodes = append(status.Nodes, info)
+		}
+		if node.State.KeepsReplicas() {
+			keeperCount++
+		}
+	}
+	ranges := s.listRanges(keyspace.Span{})
+	_, hasGap := findGap(ranges, keyspace.Span{})
+	status.IsComplete = !hasGap
+	for _, info := range ranges {
+		replicaCount := s.state.Settings.Replicas
+		if info.Descriptor.ID == keyspace.SystemRangeID {
+			status.IsSystemAvailable, replicaCount = info.Leader != 0, placement.GetSystemReplicaCount(keeperCount)
+		} else {
+			status.addUserRange(info)
+		}
+		if s.countLiveVoters(&info.Descriptor) < replicaCount {
+			status.UnderReplicatedCount++
+		}
+	}
+	return status, nil
+}
+
+func (s *survey) countLiveVoters(descriptor *keyspace.Descriptor) int {
+	count := 0
+	for _, replica := range descriptor.Replicas {
+		if (replica.Role == keyspace.RoleVoter || replica.Role == keyspace.RoleOutgoing) && s.descriptions[replica.NodeID] != nil {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Status) addUserRange(info RangeInfo) {
+	s.RangeCount++
+	s.HotBytes += info.Stats.HotBytes
+	s.PendingBytes += info.Stats.PendingBytes
+	s.ColdBytes += info.Stats.ColdBytes
+	s.Load += info.Stats.Load
+	if info.Leader == 0 {
+		s.UnavailableRanges = append(s.UnavailableRanges, info.Descriptor.ID)
+	}
+	if info.Stats.HotSpot.Key != "" {
+		s.HotSpots = append(s.HotSpots, info)
+	}
+}
+
+// CountLiveNodes returns the number of members that answered.
+func (s *Status) CountLiveNodes() int {
+	count := 0
+	for _, node := range s.Nodes {
+		if node.IsLive {
+			count++
+		}
+	}
+	return count
+}
+
+// EstimateTimeUntilRefusal returns how long the node's backlog can keep growing at its recent rate before the node refuses writes.
+// It returns false if the backlog is not growing.
+func (n *NodeInfo) EstimateTimeUntilRefusal() (time.Duration, bool) {
+	if n.Load.IsAtDiskLimit {
+		return 0, true
+	}
+	seconds := math.Max(float64(n.Load.BacklogLimit-n.Load.BacklogBytes), 0) / n.BacklogGrowth
+	if n.BacklogGrowth <= 0 || seconds > maxRefusalHorizon.Seconds() {
+		return 0, false
+	}
+	return time.Duration(seconds) * time.Second, true
+}
+
+// EstimateTimeUntilRefusal returns the shortest estimate of any node, and that node. The node is zero if no backlog is growing.
+func (s *Status) EstimateTimeUntilRefusal() (shortest time.Duration, nodeID keyspace.NodeID) {
+	for i := range s.Nodes {
+		if remaining, isGrowing := s.Nodes[i].EstimateTimeUntilRefusal(); isGrowing && (nodeID == 0 || remaining < shortest) {
+			shortest, nodeID = remaining, s.Nodes[i].ID
+		}
+	}
+	return shortest, nodeID
+}

@@ -1,0 +1,134 @@
+package admin
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/control"
+	"github.com/curlew-grid/tierkv/internal/directory"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/placement"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// memberTimeout bounds the wait for any member of a cluster to answer.
+const memberTimeout = 10 * time.Second
+
+// RangeInfo describes a range as its leader sees it. If no leader answered, Leader is zero and Stats comes from another replica, if any.
+type RangeInfo struct {
+	Descriptor keyspace.Descriptor
+	Leader     keyspace.NodeID
+	Stats      placement.RangeStats
+}
+
+// survey holds the answers of the nodes themselves, so it is current and needs no quorum.
+type survey struct {
+	state *system.State
+	// descriptions lacks the nodes that did not answer.
+	descriptions map[keyspace.NodeID]*control.NodeDescription
+	routes       *directory.Directory
+	reports      map[keyspace.RangeID]*control.RangeReport
+}
+
+type nodeAnswer struct {
+	nodeID      keyspace.NodeID
+	description control.NodeDescription
+	err         error
+}
+
+// surveyNodes asks every member, including those that only another member knows of, for its ranges in span.
+// It stops waiting for the remaining nodes once isSufficient, which may be nil, returns true.
+func surveyNodes(r *router.Router, span keyspace.Span, deadline time.Time, isSufficient func(*survey) bool) (*survey, error) {
+	first, err := router.CallNode(r, control.DescribeNode, 0, control.DescribeNodeRequest{}, limitDeadline(r, deadline, memberTimeout))
+	if err != nil {
+		return nil, fmt.Errorf("no member of an initialized cluster answers: %w", err)
+	}
+	s := &survey{
+		state: first.State, routes: directory.New(),
+		descriptions: map[keyspace.NodeID]*control.NodeDescription{}, reports: map[keyspace.RangeID]*control.RangeReport{},
+	}
+	answers, isAsked := sched.NewQueue[nodeAnswer](r.GetScheduler()), map[keyspace.NodeID]bool{}
+	for answerCount := 0; ; {
+		request := control.DescribeNodeRequest{Span: &span, SystemVersion: s.state.Version}
+		for _, node := range s.state.Nodes {
+			if node.HasAddress() && !isAsked[node.ID] {
+				isAsked[node.ID] = true
+				r.GetScheduler().Go(func() {
+					description, err := router.CallNode(r, control.DescribeNode, node.ID, request, limitDeadline(r, deadline, nodeTimeout))
+					answers.Push(nodeAnswer{nodeID: node.ID, description: description, err: err})
+				})
+			}
+		}
+		if answerCount == len(isAsked) || isSufficient != nil && isSufficient(s) {
+			return s, nil
+		}
+		for _, answer := range answers.TakeAll(nil, time.Time{}) {
+			if answerCount++; answer.err == nil {
+				s.addDescription(answer.nodeID, &answer.description)
+			}
+		}
+	}
+}
+
+func (s *survey) addDescription(nodeID keyspace.NodeID, description *control.NodeDescription) {
+	s.descriptions[nodeID] = description
+	if description.State != nil && description.State.Version > s.state.Version {
+		s.state = description.State
+	}
+	for i := range description.Ranges {
+		report := &description.Ranges[i]
+		s.routes.Update(report.Route)
+		if known := s.reports[report.Route.Descriptor.ID]; known == nil || report.Route.Leader != 0 && (known.Route.Leader == 0 || report.Route.Term > known.Route.Term) {
+			s.reports[report.Route.Descriptor.ID] = report
+		}
+	}
+}
+
+// listRanges returns the reported ranges that overlap span, in key order.
+func (s *survey) listRanges(span keyspace.Span) []RangeInfo {
+	routes := s.routes.List(span)
+	ranges := make([]RangeInfo, len(routes))
+	for i, route := range routes {
+		report := s.reports[route.Descriptor.ID]
+		ranges[i] = RangeInfo{Descriptor: route.Descriptor, Leader: report.Route.Leader, Stats: report.Stats}
+	}
+	return ranges
+}
+
+// findGap returns the first key of span that none of the ordered ranges contains.
+func findGap(ranges []RangeInfo, span keyspace.Span) (keyspace.Key, bool) {
+	next := span.Start
+	for _, info := range ranges {
+		if !info.Descriptor.Span.ContainsKey(next) {
+			break
+		}
+		if next = info.Descriptor.Span.End; next == "" || span.End != "" && next >= span.End {
+			return "", false
+		}
+	}
+	return next, true
+}
+
+// isFullyLed reports whether a leader has answered for every key of span.
+func (s *survey) isFullyLed(span keyspace.Span) bool {
+	ranges := s.listRanges(span)
+	for _, info := range ranges {
+		if info.Leader == 0 {
+			return false
+		}
+	}
+	_, hasGap := findGap(ranges, span)
+	return !hasGap
+}
+
+// surveyRanges repeats a survey for a short while if it catches a range in an election, split or merge.
+func surveyRanges(r *router.Router, span keyspace.Span, deadline time.Time, isSufficient func(*survey) bool) (*survey, error) {
+	for retryDeadline := limitDeadline(r, deadline, nodeTimeout); ; r.GetScheduler().Sleep(pollInterval) {
+		s, err := surveyNodes(r, span, deadline, isSufficient)
+		if err != nil || s.isFullyLed(span) || r.GetScheduler().Now().Add(2*pollInterval).After(retryDeadline) {
+			return s, err
+		}
+	}
+}

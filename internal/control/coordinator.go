@@ -1,0 +1,232 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/directory"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/placement"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+const (
+	// missedReportCount is the number of report intervals without a report after which a node is down.
+	missedReportCount = 6
+	maxRoutePageSize  = 8192
+	// A plan costs time in proportion to the range count, so the pause between plans grows with it.
+	minPlanPause      = 10 * time.Millisecond
+	planPausePerRange = 5 * time.Microsecond
+	// idlePauseFactor lengthens the pause when nothing has happened.
+	idlePauseFactor = 15
+	// changeHoldTime lets a series of splits, or someone else's move, finish before balancing touches the range.
+	changeHoldTime = 2 * time.Second
+)
+
+// coordinator is the placement state of one term of the system range.
+type coordinator struct {
+	*service
+	term keyspace.Term
+	// sharedVersion is where the directory stream starts for a node that was current under the previous coordinator.
+	sharedVersion directory.Version
+	wakeup        sched.Signal
+	transferSlots *sched.Semaphore
+
+	mutex sync.Mutex
+	// startedAt is when the coordinator began to listen for reports; no node can have been seen down for longer.
+	startedAt    time.Time
+	nodes        map[keyspace.NodeID]*nodeRecord
+	ranges       map[keyspace.RangeID]*rangeRecord
+	runningCount int
+}
+
+type nodeRecord struct {
+	load       nodeapi.NodeLoad
+	reportedAt time.Time
+	// returnedAt is when the node last reported after being down.
+	returnedAt time.Time
+	// noticedAt is when the coordinator first knew of the node.
+	noticedAt time.Time
+}
+
+type rangeRecord struct {
+	// stats was measured at statsEpoch by the leader of statsTerm.
+	stats      placement.RangeStats
+	statsEpoch keyspace.Epoch
+	statsTerm  keyspace.Term
+	// epoch and configVersion are those of the last plan.
+	epoch         keyspace.Epoch
+	configVersion keyspace.ConfigVersion
+	seenAt        time.Time
+	heldUntil     time.Time
+
+	isRunning    bool
+	targetNodes  []keyspace.NodeID
+	targetLeader keyspace.NodeID
+	// busyUntil is the end of a backoff, or of the wait for a report that shows an operation's result.
+	busyUntil    time.Time
+	failureCount int
+	lastError    string
+}
+
+func newCoordinator(s *service, term keyspace.Term) *coordinator {
+	return &coordinator{
+		service: s, term: term, sharedVersion: s.reporter.getSharedVersion(),
+		wakeup: s.Scheduler.NewSignal(), transferSlots: sched.NewSemaphore(s.Scheduler, maxConcurrentTransferCount),
+		startedAt: s.Scheduler.Now(), nodes: map[keyspace.NodeID]*nodeRecord{}, ranges: map[keyspace.RangeID]*rangeRecord{},
+	}
+}
+
+func (c *coordinator) isLeading() bool {
+	replica, isFound := c.Host.GetReplica(keyspace.SystemRangeID)
+	return isFound && replica.IsLeader && replica.Term == c.term
+}
+
+func getDownTimeout(state *system.State) time.Duration {
+	return missedReportCount * getReportInterval(state)
+}
+
+func (c *coordinator) runLoop() {
+	var planner placement.Planner
+	for c.isLeading() {
+		cluster, isInformed := c.describeCluster()
+		if isInformed {
+			c.startOperations(planner.PlanOperations(cluster), cluster)
+			c.removeEvacuatedNodes(cluster)
+		}
+		pause := minPlanPause + time.Duration(len(cluster.Ranges))*planPausePerRange
+		deadline := c.Scheduler.Now().Add(pause * idlePauseFactor)
+		c.Scheduler.Sleep(pause)
+		c.wakeup.Wait(deadline)
+		c.detectPause(deadline)
+	}
+}
+
+// detectPause restarts failure detection if this process was suspended, because it then missed reports that were sent.
+func (c *coordinator) detectPause(expectedAt time.Time) {
+	if now := c.Scheduler.Now(); now.Sub(expectedAt) > getDownTimeout(c.Host.GetSystemState())/2 {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.startedAt = now
+	}
+}
+
+func (c *coordinator) removeEvacuatedNodes(cluster *placement.Cluster) {
+	for _, id := range placement.ListEvacuatedNodes(cluster) {
+		if _, _, err := c.proposeCommand(system.Command{RemoveNode: &system.RemoveNode{ID: id}}); err != nil {
+			c.Logger.Warn("cannot remove an evacuated node", "node", id, "error", err)
+			return
+		}
+		c.Logger.Info("node removed", "node", id)
+	}
+}
+
+func (c *coordinator) handleReport(request reportRequest) (reportResponse, error) {
+	state := c.Host.GetSystemState()
+	if node, isMember := state.FindNode(request.NodeID); isMember && node.State != system.NodeDecommissioned {
+		if node.Address != request.Address || node.Zone != request.Zone {
+			update := &system.UpdateNode{ID: request.NodeID, Address: request.Address, Zone: request.Zone}
+			if _, _, err := c.proposeCommand(system.Command{UpdateNode: update}); err != nil {
+				return reportResponse{}, err
+			}
+		}
+		c.recordReport(&request, getDownTimeout(state))
+	}
+	response := reportResponse{State: c.getStateIfNewer(request.SystemVersion)}
+	response.Routes, response.Cursor = c.listRouteChanges(request.Cursor, request.HasRecentRoutes)
+	return response, nil
+}
+
+func (c *coordinator) recordReport(request *reportRequest, downTimeout time.Duration) {
+	now := c.Scheduler.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	node := c.ensureNodeRecord(request.NodeID, now)
+	wasDown := now.Sub(c.getSilenceStart(node)) >= downTimeout
+	if wasDown {
+		node.returnedAt = now
+	}
+	if wasDown || node.reportedAt.IsZero() || isImpaired(node.load) != isImpaired(request.Load) {
+		c.wakeup.Notify()
+	}
+	node.load, node.reportedAt = request.Load, now
+	for i := range request.Ranges {
+		route, stats := &request.Ranges[i].Route, request.Ranges[i].Stats
+		if c.Directory.Update(*route) {
+			c.wakeup.Notify()
+		}
+		record := c.ensureRangeRecord(route.Descriptor.ID)
+		if route.Leader == 0 || route.Term < record.statsTerm {
+			continue
+		}
+		// A new leader has not measured yet, and the load has not gone away.
+		if !stats.HasLoad && route.Descriptor.Epoch == record.statsEpoch {
+			stats.Load, stats.HasLoad = record.stats.Load, record.stats.HasLoad
+		}
+		record.stats, record.statsEpoch, record.statsTerm = stats, route.Descriptor.Epoch, route.Term
+	}
+}
+
+// listRouteChanges returns the next page of the directory changes after cursor.
+func (c *coordinator) listRouteChanges(cursor routeCursor, hasRecentRoutes bool) ([]kv.Route, routeCursor) {
+	if cursor.Term != c.term {
+		cursor = routeCursor{Term: c.term}
+		if hasRecentRoutes {
+			cursor.Version = c.sharedVersion
+		}
+	}
+	routes, version := c.Directory.ListChanges(cursor.Version)
+	if cursor.ResumeKey == "" {
+		cursor.NextVersion = version
+	}
+	first, _ := slices.BinarySearchFunc(routes, cursor.ResumeKey, func(route kv.Route, key keyspace.Key) int { return cmp.Compare(route.Descriptor.Span.Start, key) })
+	if routes = routes[first:]; len(routes) <= maxRoutePageSize {
+		return routes, routeCursor{Term: c.term, Version: cursor.NextVersion}
+	}
+	cursor.ResumeKey = routes[maxRoutePageSize].Descriptor.Span.Start
+	return routes[:maxRoutePageSize], cursor
+}
+
+func (c *coordinator) ensureNodeRecord(id keyspace.NodeID, now time.Time) *nodeRecord {
+	if c.nodes[id] == nil {
+		c.nodes[id] = &nodeRecord{noticedAt: now}
+	}
+	return c.nodes[id]
+}
+
+func (c *coordinator) ensureRangeRecord(id keyspace.RangeID) *rangeRecord {
+	if c.ranges[id] == nil {
+		c.ranges[id] = &rangeRecord{}
+	}
+	return c.ranges[id]
+}
+
+// getSilenceStart returns the time since which the coordinator has listened for the node without hearing from it.
+func (c *coordinator) getSilenceStart(node *nodeRecord) time.Time {
+	return slices.MaxFunc([]time.Time{c.startedAt, node.noticedAt, node.reportedAt}, time.Time.Compare)
+}
+
+func isImpaired(load nodeapi.NodeLoad) bool {
+	return load.IsLeaving || load.IsDiskStalled || load.IsAtDiskLimit
+}
+
+func (c *coordinator) holdRanges(request HoldRequest) (kv.Empty, error) {
+	heldUntil := c.Scheduler.Now().Add(request.Duration)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, id := range request.RangeIDs {
+		c.ensureRangeRecord(id).extendHold(heldUntil)
+	}
+	return kv.Empty{}, nil
+}
+
+func (r *rangeRecord) extendHold(until time.Time) {
+	if until.After(r.heldUntil) {
+		r.heldUntil = until
+	}
+}

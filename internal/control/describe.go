@@ -1,0 +1,96 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/placement"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// describeCluster returns the planner's input, and whether a new coordinator has heard from every node that is up.
+func (c *coordinator) describeCluster() (*placement.Cluster, bool) {
+	state, now := c.Host.GetSystemState(), c.Scheduler.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	cluster := &placement.Cluster{Now: now, Settings: state.Settings, Nodes: make([]placement.Node, len(state.Nodes))}
+	isInformed, downTimeout := true, getDownTimeout(state)
+	for i, node := range state.Nodes {
+		cluster.Nodes[i] = c.describeMember(node, now, downTimeout)
+		if node.HasAddress() && c.nodes[node.ID].reportedAt.Before(c.startedAt) && now.Sub(c.startedAt) < downTimeout {
+			isInformed = false
+		}
+	}
+	routes := c.Directory.List(keyspace.Span{})
+	cluster.Ranges = make([]placement.Range, len(routes))
+	for i := range routes {
+		cluster.Ranges[i] = c.ensureRangeRecord(routes[i].Descriptor.ID).describeRange(&routes[i], now)
+	}
+	if len(c.ranges) > len(routes) {
+		for id, record := range c.ranges {
+			if !record.seenAt.Equal(now) && !record.isRunning {
+				delete(c.ranges, id)
+			}
+		}
+	}
+	return cluster, isInformed
+}
+
+func (c *coordinator) describeMember(node system.Node, now time.Time, downTimeout time.Duration) placement.Node {
+	record := c.ensureNodeRecord(node.ID, now)
+	member := placement.Node{
+		ID: node.ID, Zone: node.Zone, State: node.State, DiskLimit: record.load.DiskLimit, IsImpaired: isImpaired(record.load),
+		IsLive: now.Sub(record.reportedAt) < downTimeout, LivenessChangedAt: record.returnedAt,
+	}
+	if !member.IsLive {
+		// The repair delay runs from the moment at which the node counts as down, so it is never shorter than downTimeout.
+		member.LivenessChangedAt = c.getSilenceStart(record).Add(downTimeout)
+	}
+	return member
+}
+
+func (r *rangeRecord) describeRange(route *kv.Route, now time.Time) placement.Range {
+	descriptor := &route.Descriptor
+	if r.epoch != descriptor.Epoch || r.configVersion != descriptor.ConfigVersion {
+		r.epoch, r.configVersion = descriptor.Epoch, descriptor.ConfigVersion
+		r.extendHold(now.Add(changeHoldTime))
+	}
+	if !r.isRunning && r.targetLeader != 0 && (route.Leader == r.targetLeader || !now.Before(r.busyUntil)) {
+		r.targetLeader, r.busyUntil = 0, time.Time{}
+	}
+	r.seenAt = now
+	described := placement.Range{
+		Descriptor: *descriptor, Leader: route.Leader, TargetLeader: r.targetLeader, TargetNodes: r.targetNodes,
+		IsBusy: r.isRunning || now.Before(r.busyUntil), IsHeld: now.Before(r.heldUntil), LastError: r.lastError,
+	}
+	if r.statsEpoch == descriptor.Epoch && r.statsTerm != 0 {
+		described.Stats = r.stats
+	} else {
+		// Without a size, a move would escape the limit on bytes in flight.
+		described.IsBusy = true
+	}
+	return described
+}
+
+func (c *coordinator) describePlacement(nodeIDs []keyspace.NodeID) (PlacementStatus, error) {
+	cluster, isInformed := c.describeCluster()
+	if !isInformed {
+		return PlacementStatus{}, kv.NewError(kv.StatusRetry, "the new system leader is waiting for the nodes' reports")
+	}
+	status := PlacementStatus{IsComplete: cluster.IsComplete(), Nodes: placement.ComputeProgress(cluster, nodeIDs)}
+	c.mutex.Lock()
+	status.RunningCount = c.runningCount
+	c.mutex.Unlock()
+	isChanging := slices.ContainsFunc(cluster.Ranges, func(r placement.Range) bool {
+		return r.IsBusy || r.Leader == 0 || r.Stats.IsMerging || !r.Descriptor.HasOnlyVoters()
+	})
+	if status.IsComplete && !isChanging {
+		for i := range cluster.Ranges {
+			cluster.Ranges[i].IsHeld, cluster.Ranges[i].Stats.LaggingNodes = false, nil
+		}
+		status.IsSettled = len(new(placement.Planner).PlanOperations(cluster)) == 0
+	}
+	return status, nil
+}

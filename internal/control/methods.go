@@ -1,0 +1,120 @@
+package control
+
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/directory"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/placement"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// Range methods of the system range. Their routing key is keyspace.SystemKey.
+var (
+	// Join adds a node to the cluster.
+	Join = kv.Method[JoinRequest, JoinResponse]{Name: "control.join"}
+	// AllocateRangeIDs reserves the given number of consecutive range IDs and returns the first.
+	AllocateRangeIDs = kv.Method[int, keyspace.RangeID]{Name: "control.allocate_range_ids"}
+	// GetSystemState reads the system state linearizably.
+	GetSystemState = kv.Method[kv.Empty, *system.State]{Name: "control.get_system_state", IsReadOnly: true}
+	// SetSettings changes settings and returns the new state.
+	SetSettings = kv.Method[system.SetSettings, *system.State]{Name: "control.set_settings"}
+	// SetNodeState starts or cancels a drain or decommission and returns the new state.
+	SetNodeState = kv.Method[system.SetNodeState, *system.State]{Name: "control.set_node_state"}
+	// DescribePlacement returns the coordinator's remaining work, in detail for the given nodes.
+	DescribePlacement = kv.Method[[]keyspace.NodeID, PlacementStatus]{Name: "control.describe_placement", IsReadOnly: true}
+	// HoldRanges keeps the coordinator from moving ranges for the sake of balance, until it loses leadership or the duration passes.
+	HoldRanges = kv.Method[HoldRequest, kv.Empty]{Name: "control.hold_ranges", IsReadOnly: true}
+
+	sendReport = kv.Method[reportRequest, reportResponse]{Name: "control.report", IsReadOnly: true}
+)
+
+// Node methods. They need no quorum.
+var (
+	// DescribeNode returns a node's load and the ranges that it leads.
+	DescribeNode = kv.Method[DescribeNodeRequest, NodeDescription]{Name: "control.describe_node", IsReadOnly: true}
+	// WaitSystemVersion returns once the node has the given version of the system state.
+	WaitSystemVersion = kv.Method[uint64, kv.Empty]{Name: "control.wait_system_version", IsReadOnly: true}
+)
+
+// JoinRequest is the request of Join.
+type JoinRequest = system.JoinNode
+
+// JoinResponse is the response of Join.
+type JoinResponse struct {
+	NodeID keyspace.NodeID `cbor:"1,keyasint"`
+	State  *system.State   `cbor:"2,keyasint"`
+}
+
+// HoldRequest is the request of HoldRanges.
+type HoldRequest struct {
+	RangeIDs []keyspace.RangeID `cbor:"1,keyasint"`
+	Duration time.Duration      `cbor:"2,keyasint"`
+}
+
+// PlacementStatus is the response of DescribePlacement.
+type PlacementStatus struct {
+	// IsComplete is set if the coordinator knows every range; otherwise the counts in Nodes may be too low.
+	IsComplete bool `cbor:"1,keyasint"`
+	// IsSettled is set if every range has a leader, and no repair, move or leadership transfer is running or needed.
+	IsSettled    bool                 `cbor:"2,keyasint"`
+	RunningCount int                  `cbor:"3,keyasint"`
+	Nodes        []placement.Progress `cbor:"4,keyasint"`
+}
+
+// DescribeNodeRequest is the request of DescribeNode.
+type DescribeNodeRequest struct {
+	// Span, if set, asks for the ranges that overlap it.
+	Span *keyspace.Span `cbor:"1,keyasint,omitempty"`
+	// SystemVersion is the version of the system state that the caller has.
+	SystemVersion uint64 `cbor:"2,keyasint"`
+}
+
+// NodeDescription is the response of DescribeNode.
+type NodeDescription struct {
+	Load nodeapi.NodeLoad `cbor:"1,keyasint"`
+	// BacklogGrowth is the smoothed change of Load.BacklogBytes per second.
+	BacklogGrowth float64 `cbor:"2,keyasint"`
+	// State is nil unless it is newer than the caller's.
+	State  *system.State `cbor:"3,keyasint,omitempty"`
+	Ranges []RangeReport `cbor:"4,keyasint,omitempty"`
+}
+
+// RangeReport comes from a range's leader. While a replica knows of no leader, it reports too, with a zero Route.Leader and only sizes in Stats.
+type RangeReport struct {
+	Route kv.Route             `cbor:"1,keyasint"`
+	Stats placement.RangeStats `cbor:"2,keyasint"`
+}
+
+// reportRequest is a node's periodic message to the coordinator. It doubles as the node's heartbeat.
+type reportRequest struct {
+	NodeID  keyspace.NodeID  `cbor:"1,keyasint"`
+	Address string           `cbor:"2,keyasint"`
+	Zone    string           `cbor:"3,keyasint"`
+	Load    nodeapi.NodeLoad `cbor:"4,keyasint"`
+	// Ranges holds what has changed since the last report that the coordinator of Cursor.Term acknowledged.
+	Ranges        []RangeReport `cbor:"5,keyasint,omitempty"`
+	SystemVersion uint64        `cbor:"6,keyasint"`
+	Cursor        routeCursor   `cbor:"7,keyasint"`
+	// HasRecentRoutes is set if the node's directory was current within recentRoutesAge.
+	HasRecentRoutes bool `cbor:"8,keyasint"`
+}
+
+type reportResponse struct {
+	// State is nil unless it is newer than the node's.
+	State  *system.State `cbor:"1,keyasint,omitempty"`
+	Routes []kv.Route    `cbor:"2,keyasint,omitempty"`
+	Cursor routeCursor   `cbor:"3,keyasint"`
+}
+
+// routeCursor is a node's position in the stream of a coordinator's directory changes.
+type routeCursor struct {
+	// Term is the system range's term, which identifies the coordinator.
+	Term    keyspace.Term     `cbor:"1,keyasint"`
+	Version directory.Version `cbor:"2,keyasint"`
+	// ResumeKey is set between the pages of one batch of changes. NextVersion replaces Version after the last page.
+	ResumeKey   keyspace.Key      `cbor:"3,keyasint,omitempty"`
+	NextVersion directory.Version `cbor:"4,keyasint,omitempty"`
+}

@@ -1,0 +1,215 @@
+package control
+
+import (
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/placement"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/settings"
+)
+
+const (
+	monitorInterval = 500 * time.Millisecond
+	// backlogTimeConstant smooths the backlog's growth over several uploads.
+	backlogTimeConstant = 30 * time.Second
+	maxSplitCount       = 8
+	splitTimeout        = 15 * time.Second
+)
+
+// monitor measures the ranges that this node leads and splits them. It keeps running while the system range is unavailable.
+type monitor struct {
+	*service
+
+	mutex   sync.Mutex
+	ranges  map[keyspace.RangeID]*monitoredRange
+	reports []RangeReport // replaced, never modified
+	backlog placement.RateEstimator
+	// splitCount counts the running splits.
+	splitCount int
+}
+
+// monitoredRange lasts for one term and one epoch of a range.
+type monitoredRange struct {
+	epoch         keyspace.Epoch
+	term          keyspace.Term
+	load          placement.LoadTracker
+	loggedHotSpot placement.HotSpot
+	seenAt        time.Time
+	isSplitting   bool
+	failureCount  int
+	retryAt       time.Time
+}
+
+func newMonitor(s *service) *monitor {
+	return &monitor{service: s, ranges: map[keyspace.RangeID]*monitoredRange{}}
+}
+
+func (m *monitor) runLoop() {
+	for {
+		m.inspectReplicas()
+		m.reporter.notifyMeasured()
+		m.Scheduler.Sleep(monitorInterval)
+	}
+}
+
+func (m *monitor) inspectReplicas() {
+	replicas, load, values := m.Host.ListReplicas(), m.Host.GetNodeLoad(), m.Host.GetSystemState().Settings
+	now := m.Scheduler.Now()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.backlog.AddSample(now, float64(load.BacklogBytes), backlogTimeConstant)
+	reports := make([]RangeReport, 0, len(m.reports))
+	hotSpotCount := 0
+	for i := range replicas {
+		replica := &replicas[i]
+		if !isReportable(replica) {
+			continue
+		}
+		report := newRangeReport(replica)
+		if replica.IsLeader && replica.State.System == nil {
+			m.inspectLeader(now, replica, &report.Stats, &values)
+		}
+		if report.Stats.HotSpot != (placement.HotSpot{}) {
+			hotSpotCount++
+		}
+		reports = append(reports, report)
+	}
+	for id, monitored := range m.ranges {
+		if !monitored.seenAt.Equal(now) {
+			delete(m.ranges, id)
+		}
+	}
+	m.reports = reports
+	m.metrics.hotSpots.Set(float64(hotSpotCount))
+}
+
+// isReportable selects leaders, and replicas without a leader, whose ranges nobody else would report.
+func isReportable(replica *nodeapi.ReplicaStatus) bool {
+	return replica.IsLeader || replica.Leader == 0
+}
+
+func newRangeReport(replica *nodeapi.ReplicaStatus) RangeReport {
+	return RangeReport{
+		Route: kv.Route{Descriptor: replica.State.Descriptor, Leader: replica.Leader, Term: replica.Term},
+		Stats: placement.RangeStats{
+			HotBytes:     replica.HotBytes,
+			PendingBytes: replica.OpenBytes + replica.SealedBytes,
+			ColdBytes:    replica.State.Manifest.GetBytes(),
+			LaggingNodes: replica.LaggingNodes,
+			IsMerging:    replica.State.HasMerge() || replica.State.IsFrozen(),
+		},
+	}
+}
+
+func (r *monitoredRange) isCurrent(replica *nodeapi.ReplicaStatus) bool {
+	return r != nil && replica.IsLeader && r.epoch == replica.State.Descriptor.Epoch && r.term == replica.Term
+}
+
+func (r *monitoredRange) fillStats(stats *placement.RangeStats) {
+	stats.Load, stats.HasLoad = r.load.GetRate()
+	stats.HotSpot = r.load.GetHotSpot()
+}
+
+// inspectLeader adds the range's load to stats, and starts a split if one is due.
+func (m *monitor) inspectLeader(now time.Time, replica *nodeapi.ReplicaStatus, stats *placement.RangeStats, values *settings.Settings) {
+	id := replica.State.Descriptor.ID
+	monitored := m.ranges[id]
+	if !monitored.isCurrent(replica) {
+		monitored = &monitoredRange{epoch: replica.State.Descriptor.Epoch, term: replica.Term}
+		m.ranges[id] = monitored
+	}
+	monitored.seenAt = now
+	loadKey, isOverloaded := monitored.load.RecordOperations(now, replica.OperationCount, values, func() []keyspace.Key { return m.Host.SampleKeys(id) })
+	previousHotSpot := monitored.loggedHotSpot
+	monitored.fillStats(stats)
+	if monitored.loggedHotSpot = stats.HotSpot; stats.HotSpot.Key != "" && previousHotSpot.Key == "" {
+		m.Logger.Warn("no split would divide the range's load", "range", id, "key", string(stats.HotSpot.Key), "is_moving", stats.HotSpot.IsMoving, "requests_per_second", int(stats.Load))
+	}
+	if !values.AutoSplit || monitored.isSplitting || now.Before(monitored.retryAt) || m.splitCount == maxSplitCount || stats.IsMerging || !replica.State.Descriptor.HasOnlyVoters() {
+		return
+	}
+	switch {
+	case isOverloaded:
+		m.startSplit(id, monitored, "load", func() (keyspace.Key, bool) { return loadKey, true })
+	case stats.HotBytes > values.SplitSize:
+		m.startSplit(id, monitored, "size", func() (keyspace.Key, bool) { return m.findHotMiddleKey(id, monitored.epoch) })
+	case stats.ColdBytes > values.SplitColdSize:
+		state := replica.State
+		m.startSplit(id, monitored, "cold_size", func() (keyspace.Key, bool) {
+			var pieces []placement.SizedSpan
+			for reference := range state.Manifest.ListReferences() {
+				pieces = append(pieces, placement.SizedSpan{Span: reference.Span, Bytes: reference.Bytes})
+			}
+			return placement.SelectSizeSplitKey(pieces)
+		})
+	}
+}
+
+func (m *monitor) findHotMiddleKey(id keyspace.RangeID, epoch keyspace.Epoch) (keyspace.Key, bool) {
+	view, isFound := m.Host.AcquireView(id)
+	if !isFound {
+		return "", false
+	}
+	defer view.Release()
+	if view.State.Descriptor.Epoch != epoch {
+		return "", false
+	}
+	return view.Hot.FindMiddleKey(view.State.Descriptor.Span)
+}
+
+// startSplit runs a split on its own task, because findKey may read from disk. The caller holds the mutex.
+func (m *monitor) startSplit(id keyspace.RangeID, monitored *monitoredRange, reason string, findKey func() (keyspace.Key, bool)) {
+	monitored.isSplitting = true
+	m.splitCount++
+	m.Scheduler.Go(func() {
+		if key, isFound := findKey(); isFound {
+			if _, err := router.CallRange(m.Router, nodeapi.SplitRange, key, nodeapi.SplitRequest{}, m.Scheduler.Now().Add(splitTimeout)); err != nil {
+				m.Logger.Warn("automatic split failed", "range", id, "key", string(key), "reason", reason, "error", err)
+			} else {
+				m.Logger.Info("range split", "range", id, "key", string(key), "reason", reason)
+				m.metrics.splits.WithLabelValues(reason).Inc()
+			}
+		}
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.splitCount--
+		// A successful split changes the epoch, which discards this record and its backoff.
+		monitored.isSplitting = false
+		monitored.failureCount++
+		monitored.retryAt = m.Scheduler.Now().Add(getBackoff(monitored.failureCount))
+	})
+}
+
+func (m *monitor) getReports() []RangeReport {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.reports
+}
+
+// describeNode reads the replicas again, so that its answer includes the effect of every command that has returned.
+func (m *monitor) describeNode(request DescribeNodeRequest) (NodeDescription, error) {
+	description := NodeDescription{Load: m.Host.GetNodeLoad(), State: m.getStateIfNewer(request.SystemVersion)}
+	var replicas []nodeapi.ReplicaStatus
+	if request.Span != nil {
+		replicas = m.Host.ListReplicas()
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	description.BacklogGrowth, _ = m.backlog.GetRate()
+	for i := range replicas {
+		replica := &replicas[i]
+		if !isReportable(replica) || !replica.State.Descriptor.Span.Overlaps(*request.Span) {
+			continue
+		}
+		report := newRangeReport(replica)
+		if monitored := m.ranges[replica.State.Descriptor.ID]; monitored.isCurrent(replica) {
+			monitored.fillStats(&report.Stats)
+		}
+		description.Ranges = append(description.Ranges, report)
+	}
+	return description, nil
+}

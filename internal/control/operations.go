@@ -1,0 +1,140 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/placement"
+	"github.com/curlew-grid/tierkv/internal/router"
+)
+
+const (
+	// maxConcurrentTransferCount keeps the ranges that are between two leaders a small share of all.
+	maxConcurrentTransferCount = 64
+	transferTimeout            = 3 * time.Second
+	mergeTimeout               = 15 * time.Second
+	// A move may take baseMoveTimeout plus moveTimeoutFactor times what snapshot_rate needs for one copy.
+	baseMoveTimeout   = 30 * time.Second
+	moveTimeoutFactor = 16
+	// loadHoldFactor times split_delay is how long a range that moved for load or disk stays, so that noise does not move it back.
+	loadHoldFactor = 6
+	// warningFailureCount is the number of consecutive failures on one range that is logged as a warning. Fewer are ordinary races.
+	warningFailureCount = 4
+)
+
+var errDeposed = errors.New("this node no longer leads the system range")
+
+// startOperations marks the operations' ranges busy and runs each operation on its own task.
+func (c *coordinator) startOperations(operations []placement.Operation, cluster *placement.Cluster) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, operation := range operations {
+		records := []*rangeRecord{c.ensureRangeRecord(operation.Range.ID)}
+		if operation.Kind == placement.OperationMerge {
+			records = append(records, c.ensureRangeRecord(operation.Right.ID))
+		}
+		moveTimeout := baseMoveTimeout
+		for _, record := range records {
+			record.isRunning, record.targetNodes, record.targetLeader = true, operation.Nodes, operation.Leader
+			moveTimeout += time.Duration(moveTimeoutFactor*record.stats.HotBytes/max(cluster.Settings.SnapshotRate, 1)) * time.Second
+		}
+		if operation.Kind == placement.OperationMove && (operation.Reason == placement.ReasonLoad || operation.Reason == placement.ReasonDisk) {
+			records[0].extendHold(cluster.Now.Add(loadHoldFactor * cluster.Settings.SplitDelay))
+		}
+		c.runningCount++
+		c.Scheduler.Go(func() { c.finishOperation(&operation, records, c.runOperation(&operation, moveTimeout)) })
+	}
+}
+
+func (c *coordinator) runOperation(operation *placement.Operation, moveTimeout time.Duration) error {
+	switch operation.Kind {
+	case placement.OperationTransfer:
+		return c.transferLeadership(operation)
+	case placement.OperationMerge:
+		return c.mergeRanges(operation, moveTimeout)
+	default:
+		return c.moveRange(&operation.Range, operation.Nodes, moveTimeout)
+	}
+}
+
+func (c *coordinator) transferLeadership(operation *placement.Operation) error {
+	c.transferSlots.Acquire(1, time.Time{})
+	defer c.transferSlots.Release(1)
+	if !c.isLeading() {
+		return errDeposed
+	}
+	request := nodeapi.TransferRequest{NodeID: operation.Leader}
+	_, err := router.CallRange(c.Router, nodeapi.TransferLeadership, operation.Range.Span.Start, request, c.Scheduler.Now().Add(transferTimeout))
+	return err
+}
+
+func (c *coordinator) moveRange(descriptor *keyspace.Descriptor, nodes []keyspace.NodeID, timeout time.Duration) error {
+	request := nodeapi.ChangeReplicasRequest{RangeID: descriptor.ID, Nodes: nodes}
+	route, err := router.CallRange(c.Router, nodeapi.ChangeReplicas, descriptor.Span.Start, request, c.Scheduler.Now().Add(timeout))
+	if err == nil {
+		c.Directory.Update(route)
+	}
+	return err
+}
+
+func (c *coordinator) mergeRanges(operation *placement.Operation, moveTimeout time.Duration) error {
+	for _, descriptor := range []*keyspace.Descriptor{&operation.Range, &operation.Right} {
+		if !slices.Equal(descriptor.ListNodes(), operation.Nodes) {
+			if err := c.moveRange(descriptor, operation.Nodes, moveTimeout); err != nil {
+				return err
+			}
+		}
+	}
+	request := nodeapi.MergeRequest{Boundary: operation.Right.Span.Start}
+	_, err := router.CallRange(c.Router, nodeapi.MergeRange, operation.Range.Span.Start, request, c.Scheduler.Now().Add(mergeTimeout))
+	return err
+}
+
+func (c *coordinator) finishOperation(operation *placement.Operation, records []*rangeRecord, err error) {
+	now := c.Scheduler.Now()
+	// Only a move returns its result. The others leave the range busy until its leader can have reported.
+	reportedAt := now.Add(2 * getReportInterval(c.Host.GetSystemState()))
+	c.mutex.Lock()
+	c.runningCount--
+	for _, record := range records {
+		record.isRunning, record.targetNodes = false, nil
+		if err != nil {
+			record.failureCount++
+			record.targetLeader, record.lastError, record.busyUntil = 0, err.Error(), now.Add(getBackoff(record.failureCount))
+			continue
+		}
+		record.failureCount, record.lastError = 0, ""
+		if operation.Kind != placement.OperationMove {
+			record.busyUntil = reportedAt
+		}
+	}
+	failureCount := records[0].failureCount
+	c.mutex.Unlock()
+	c.wakeup.Notify()
+	c.recordOutcome(operation, failureCount, err)
+}
+
+func (c *coordinator) recordOutcome(operation *placement.Operation, failureCount int, err error) {
+	result, level := "ok", slog.LevelDebug
+	attributes := []any{"kind", operation.Kind.String(), "reason", operation.Reason, "range", operation.Range.ID, "from", operation.Range.ListNodes()}
+	if operation.Kind == placement.OperationTransfer {
+		attributes = append(attributes, "leader", operation.Leader)
+	} else {
+		attributes = append(attributes, "to", operation.Nodes)
+	}
+	if err != nil {
+		result, attributes = "error", append(attributes, "error", err, "failure_count", failureCount)
+	}
+	if failureCount >= warningFailureCount {
+		level = slog.LevelWarn
+	} else if operation.Kind != placement.OperationTransfer {
+		level = slog.LevelInfo
+	}
+	c.Logger.Log(context.Background(), level, "placement operation finished", attributes...)
+	c.metrics.operations.WithLabelValues(operation.Kind.String(), string(operation.Reason), result).Inc()
+}

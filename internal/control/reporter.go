@@ -1,0 +1,175 @@
+package control
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/directory"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+const (
+	// maxReportRate bounds the reports per second that the system leader receives from a large cluster.
+	maxReportRate = 500
+	reportTimeout = 5 * time.Second
+	// maxReportCount bounds the ranges of one report.
+	maxReportCount = 4096
+	// refreshInterval is how often an unchanged range is reported, which also corrects a report that arrived out of order.
+	refreshInterval = time.Minute
+	// A measurement is reported again when it has changed by more than a fraction and an absolute amount.
+	changeFraction   = 0.1
+	loadChangeAmount = 5
+	sizeChangeAmount = 16 << 10
+	// recentRoutesAge is how stale a node's directory may be for a new coordinator to send it only recent changes.
+	recentRoutesAge = 10 * time.Second
+)
+
+// getReportInterval returns the time between two reports of one node.
+func getReportInterval(state *system.State) time.Duration {
+	return max(monitorInterval, time.Duration(len(state.Nodes))*time.Second/maxReportRate)
+}
+
+// reporter sends this node's changes to the coordinator, and receives directory changes and the system state.
+type reporter struct {
+	*service
+	// wakeup causes a report without delay.
+	wakeup sched.Signal
+
+	// These belong to runLoop.
+	acknowledged   map[keyspace.RangeID]*acknowledgedReport
+	cursor         routeCursor
+	synchronizedAt time.Time
+
+	mutex      sync.Mutex
+	notifiedAt time.Time
+	// versionSamples holds two versions of the local directory, taken at least 2*recentRoutesAge apart, older first.
+	versionSamples [2]directory.Version
+	sampledAt      time.Time
+}
+
+type acknowledgedReport struct {
+	RangeReport
+	sentAt, seenAt time.Time
+}
+
+func newReporter(s *service) *reporter {
+	return &reporter{service: s, wakeup: s.Scheduler.NewSignal(), acknowledged: map[keyspace.RangeID]*acknowledgedReport{}}
+}
+
+// notifyMeasured causes a report if one is due. Reporting right after a measurement keeps the coordinator's view fresh.
+func (r *reporter) notifyMeasured() {
+	now, interval := r.Scheduler.Now(), getReportInterval(r.Host.GetSystemState())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if now.Sub(r.notifiedAt).Abs() > interval-monitorInterval/2 {
+		r.notifiedAt = now
+		r.wakeup.Notify()
+	}
+}
+
+func (r *reporter) runLoop() {
+	wasFailing := false
+	for {
+		r.wakeup.Wait(time.Time{})
+		hasMore, err := r.exchangeReport()
+		if err != nil && !wasFailing {
+			r.Logger.Warn("cannot reach the system range; placement is paused", "error", err)
+		} else if err == nil && wasFailing {
+			r.Logger.Info("reached the system range again")
+		}
+		if wasFailing = err != nil; hasMore {
+			r.wakeup.Notify()
+		}
+	}
+}
+
+// exchangeReport sends one report, and reports whether either side has more to send.
+func (r *reporter) exchangeReport() (bool, error) {
+	now := r.Scheduler.Now()
+	changes := r.listChanges(now)
+	response, err := router.CallRange(r.Router, sendReport, keyspace.SystemKey, reportRequest{
+		NodeID: r.NodeID, Address: r.Address, Zone: r.Zone, Load: r.Host.GetNodeLoad(), Ranges: changes,
+		SystemVersion: r.Host.GetSystemState().Version, Cursor: r.cursor, HasRecentRoutes: now.Sub(r.synchronizedAt) < recentRoutesAge,
+	}, now.Add(reportTimeout))
+	if err != nil {
+		return false, err
+	}
+	if response.State != nil {
+		r.Host.SetSystemState(response.State)
+	}
+	for _, route := range response.Routes {
+		r.Directory.Update(route)
+	}
+	isNewCoordinator := response.Cursor.Term != r.cursor.Term
+	if isNewCoordinator {
+		clear(r.acknowledged)
+	}
+	for _, report := range changes {
+		r.acknowledged[report.Route.Descriptor.ID] = &acknowledgedReport{RangeReport: report, sentAt: now}
+	}
+	if r.cursor = response.Cursor; r.cursor.ResumeKey == "" {
+		r.recordSynchronized(now)
+	}
+	return isNewCoordinator || len(changes) == maxReportCount || r.cursor.ResumeKey != "", nil
+}
+
+// listChanges returns the reports that the coordinator lacks, and forgets the ranges that this node no longer reports.
+func (r *reporter) listChanges(now time.Time) []RangeReport {
+	var changes []RangeReport
+	reports := r.monitor.getReports()
+	for i := range reports {
+		previous := r.acknowledged[reports[i].Route.Descriptor.ID]
+		if previous != nil {
+			previous.seenAt = now
+		}
+		if len(changes) < maxReportCount && (previous == nil || now.Sub(previous.sentAt) >= refreshInterval || hasChanged(&previous.RangeReport, &reports[i])) {
+			changes = append(changes, reports[i])
+		}
+	}
+	for id, previous := range r.acknowledged {
+		if !previous.seenAt.Equal(now) {
+			delete(r.acknowledged, id)
+		}
+	}
+	return changes
+}
+
+func hasChanged(previous, current *RangeReport) bool {
+	before, after := &previous.Route.Descriptor, &current.Route.Descriptor
+	if before.Epoch != after.Epoch || before.ConfigVersion != after.ConfigVersion || before.IsManualBoundary != after.IsManualBoundary ||
+		previous.Route.Term != current.Route.Term || previous.Route.Leader != current.Route.Leader {
+		return true
+	}
+	old, stats := &previous.Stats, &current.Stats
+	return old.HasLoad != stats.HasLoad || old.IsMerging != stats.IsMerging || !slices.Equal(old.LaggingNodes, stats.LaggingNodes) ||
+		isSignificant(old.Load, stats.Load, loadChangeAmount) ||
+		isSignificant(float64(old.HotBytes), float64(stats.HotBytes), sizeChangeAmount) ||
+		isSignificant(float64(old.ColdBytes), float64(stats.ColdBytes), sizeChangeAmount)
+}
+
+// isSignificant also accepts a fall to almost nothing, so that an idle range is known to be idle whatever the thresholds are.
+func isSignificant(previous, current, amount float64) bool {
+	return math.Abs(current-previous) > max(amount, changeFraction*previous) || previous >= 1 && current < 1
+}
+
+func (r *reporter) recordSynchronized(now time.Time) {
+	r.synchronizedAt = now
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if now.Sub(r.sampledAt) >= 2*recentRoutesAge {
+		r.versionSamples, r.sampledAt = [2]directory.Version{r.versionSamples[1], r.Directory.GetVersion()}, now
+	}
+}
+
+// getSharedVersion returns a version of the local directory whose routes every recently synchronized node has.
+// As coordinator, this node sends them only later changes; the whole directory for every node would be gigabytes at each failover.
+func (r *reporter) getSharedVersion() directory.Version {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.versionSamples[0]
+}

@@ -1,0 +1,172 @@
+// Package control runs the placement policy. On every node, the monitor
+// measures and splits the ranges that the node leads, and the reporter
+// exchanges changes with the system leader. On the system leader, the
+// coordinator plans and drives repairs, moves, merges and leadership transfers.
+// None of it is on the data path, and all of its state can be rebuilt from reports.
+package control
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+const (
+	proposalTimeout = 10 * time.Second
+	// versionWaitTimeout bounds one attempt of WaitSystemVersion, because a handler does not learn that its caller has left.
+	versionWaitTimeout  = time.Second
+	versionPollInterval = 10 * time.Millisecond
+)
+
+type service struct {
+	*nodeapi.Services
+	metrics  metrics
+	monitor  *monitor
+	reporter *reporter
+
+	mutex sync.Mutex
+	// coordinator is that of the last term in which this node led the system range.
+	coordinator *coordinator
+}
+
+type metrics struct {
+	operations *prometheus.CounterVec
+	splits     *prometheus.CounterVec
+	hotSpots   prometheus.Gauge
+}
+
+// Start registers the package's methods and starts its tasks.
+func Start(services *nodeapi.Services) {
+	factory := promauto.With(services.Metrics)
+	s := &service{Services: services, metrics: metrics{
+		operations: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "tierkv_placement_operations_total", Help: "Moves, merges and leadership transfers that this node coordinated.",
+		}, []string{"kind", "reason", "result"}),
+		splits: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "tierkv_automatic_splits_total", Help: "Splits that this node started by itself.",
+		}, []string{"reason"}),
+		hotSpots: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "tierkv_hot_spot_ranges", Help: "Ranges led by this node that are above split_load and that no split would relieve.",
+		}),
+	}}
+	s.monitor, s.reporter = newMonitor(s), newReporter(s)
+	s.registerMethods()
+	s.Scheduler.Go(s.monitor.runLoop)
+	s.Scheduler.Go(s.reporter.runLoop)
+}
+
+func (s *service) registerMethods() {
+	nodeapi.RegisterRangeMethod(s.Methods, Join, s.handleJoin)
+	nodeapi.RegisterRangeMethod(s.Methods, AllocateRangeIDs, func(_ nodeapi.RangeTarget, count int) (keyspace.RangeID, error) {
+		_, result, err := s.proposeCommand(system.Command{AllocateRangeIDs: &system.AllocateRangeIDs{Count: count}})
+		return result.FirstRangeID, err
+	})
+	nodeapi.RegisterRangeMethod(s.Methods, GetSystemState, func(target nodeapi.RangeTarget, _ kv.Empty) (*system.State, error) {
+		if target.State.System == nil {
+			return nil, kv.NewError(kv.StatusInvalid, "range %d is not the system range", target.State.Descriptor.ID)
+		}
+		return target.State.System, nil
+	})
+	nodeapi.RegisterRangeMethod(s.Methods, SetSettings, func(_ nodeapi.RangeTarget, request system.SetSettings) (*system.State, error) {
+		return s.changeState(system.Command{SetSettings: &request})
+	})
+	nodeapi.RegisterRangeMethod(s.Methods, SetNodeState, func(_ nodeapi.RangeTarget, request system.SetNodeState) (*system.State, error) {
+		return s.changeState(system.Command{SetNodeState: &request})
+	})
+	registerCoordinatorMethod(s, sendReport, (*coordinator).handleReport)
+	registerCoordinatorMethod(s, DescribePlacement, (*coordinator).describePlacement)
+	registerCoordinatorMethod(s, HoldRanges, (*coordinator).holdRanges)
+	nodeapi.RegisterNodeMethod(s.Methods, DescribeNode, s.monitor.describeNode)
+	nodeapi.RegisterNodeMethod(s.Methods, WaitSystemVersion, s.waitSystemVersion)
+}
+
+func registerCoordinatorMethod[Request, Response any](s *service, method kv.Method[Request, Response], handle func(*coordinator, Request) (Response, error)) {
+	nodeapi.RegisterRangeMethod(s.Methods, method, func(_ nodeapi.RangeTarget, request Request) (Response, error) {
+		c := s.ensureCoordinator()
+		if c == nil {
+			return *new(Response), kv.NewError(kv.StatusRetry, "node %d does not lead the system range", s.NodeID)
+		}
+		return handle(c, request)
+	})
+}
+
+// ensureCoordinator returns the coordinator of the current term, and starts it if needed. It returns nil unless this node leads the system range.
+func (s *service) ensureCoordinator() *coordinator {
+	replica, isFound := s.Host.GetReplica(keyspace.SystemRangeID)
+	if !isFound || !replica.IsLeader {
+		return nil
+	}
+	s.Host.SetSystemState(replica.State.System)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.coordinator == nil || s.coordinator.term < replica.Term {
+		s.coordinator = newCoordinator(s, replica.Term)
+		s.Scheduler.Go(s.coordinator.runLoop)
+	}
+	return s.coordinator
+}
+
+func (s *service) handleJoin(_ nodeapi.RangeTarget, request JoinRequest) (JoinResponse, error) {
+	state, result, err := s.proposeCommand(system.Command{JoinNode: &request})
+	if err != nil {
+		return JoinResponse{}, err
+	}
+	s.Logger.Info("node joined", "node", result.NodeID, "address", request.Address, "zone", request.Zone)
+	return JoinResponse{NodeID: result.NodeID, State: state}, nil
+}
+
+// changeState commits a command that the coordinator should act on at once.
+func (s *service) changeState(command system.Command) (*system.State, error) {
+	state, _, err := s.proposeCommand(command)
+	if c := s.ensureCoordinator(); c != nil {
+		c.wakeup.Notify()
+	}
+	return state, err
+}
+
+func (s *service) proposeCommand(command system.Command) (*system.State, system.Result, error) {
+	result, err := s.Host.Propose(keyspace.SystemRangeID, &rangestate.Command{System: &command}).Wait(s.Scheduler.Now().Add(proposalTimeout))
+	if _, hasStatus := errors.AsType[*kv.Error](err); err != nil && !hasStatus && !errors.Is(err, rangestate.ErrRefused) {
+		err = kv.NewError(kv.StatusUnknown, "commit to the system range: %v", err)
+	}
+	if err != nil {
+		return nil, system.Result{}, err
+	}
+	s.Host.SetSystemState(result.State.System)
+	return result.State.System, result.System, nil
+}
+
+func (s *service) waitSystemVersion(version uint64) (kv.Empty, error) {
+	if s.Host.GetSystemState().Version < version {
+		s.reporter.wakeup.Notify()
+	}
+	for deadline := s.Scheduler.Now().Add(versionWaitTimeout); s.Host.GetSystemState().Version < version; s.Scheduler.Sleep(versionPollInterval) {
+		if s.Scheduler.Now().After(deadline) {
+			return kv.Empty{}, kv.NewError(kv.StatusRetry, "node %d has not received version %d of the system state", s.NodeID, version)
+		}
+	}
+	return kv.Empty{}, nil
+}
+
+// getStateIfNewer returns the node's system state, or nil if it is not newer than version.
+func (s *service) getStateIfNewer(version uint64) *system.State {
+	if state := s.Host.GetSystemState(); state.Version > version {
+		return state
+	}
+	return nil
+}
+
+// getBackoff returns the delay after failureCount consecutive failures of an operation on one range.
+func getBackoff(failureCount int) time.Duration {
+	const initialBackoff, maxDoublingCount = 250 * time.Millisecond, 6
+	return initialBackoff << min(failureCount-1, maxDoublingCount)
+}
