@@ -89,8 +89,8 @@ func Open(options Options) (*Cache, error) {
 		if loaded == nil {
 			continue
 		}
-		loaded.position = cache.appendedBytes.Add(loaded.size) - loaded.size
-		cache.allocatedBytes.Add(loaded.getAllocatedBytes())
+		loaded.position = cache.GetAppendedBytes()
+		cache.recordGrowth(loaded.getAllocatedBytes())
 		cache.segments, cache.nextNumber = append(cache.segments, loaded), loaded.number+1
 		for _, record := range entries[i] {
 			cache.index.ReplaceOrInsert(record)
@@ -103,9 +103,17 @@ func Open(options Options) (*Cache, error) {
 // GetAllocatedBytes returns the disk space in use. It never blocks.
 func (c *Cache) GetAllocatedBytes() int64 { return c.allocatedBytes.Load() }
 
-// GetAppendedBytes returns the total size of the records loaded and written since Open.
+// GetAppendedBytes returns the disk space of all records loaded and written since Open, evicted ones included.
 // A record survives at least until an eighth of the limit has been appended after its last hit.
 func (c *Cache) GetAppendedBytes() int64 { return c.appendedBytes.Load() }
+
+func (c *Cache) recordGrowth(byteCount int64) {
+	c.allocatedBytes.Add(byteCount)
+	c.appendedBytes.Add(byteCount)
+}
+
+// GetRecordSize returns the disk space that a value of the given length takes.
+func GetRecordSize(valueLength int64) int64 { return headerSize + valueLength }
 
 // SetLimit changes the bound on allocated bytes, and evicts down to it.
 func (c *Cache) SetLimit(limit int64) {
@@ -202,7 +210,8 @@ func (c *Cache) appendRecord(key Key, record []byte) error {
 	if err := c.evictSegments(max(available, 0)); err != nil || available < 0 {
 		return err
 	}
-	if count := len(c.segments); count == 0 || c.segments[count-1].size >= min(max(limit/segmentCount, minSegmentSize), maxSegmentSize) {
+	segmentSize := min(max(limit/segmentCount/pageSize*pageSize, minSegmentSize), maxSegmentSize)
+	if count := len(c.segments); count == 0 || c.segments[count-1].size > max(segmentSize-length, 0) {
 		file, err := c.options.FS.Create(getSegmentName(c.options.Directory, c.nextNumber))
 		if err != nil {
 			return err
@@ -217,8 +226,7 @@ func (c *Cache) appendRecord(key Key, record []byte) error {
 	}
 	appended, allocatedBefore := entry{key: key, segment: last, offset: last.size, length: length}, last.getAllocatedBytes()
 	last.size, last.keys = last.size+length, append(last.keys, key)
-	c.allocatedBytes.Add(last.getAllocatedBytes() - allocatedBefore)
-	c.appendedBytes.Add(length)
+	c.recordGrowth(last.getAllocatedBytes() - allocatedBefore)
 	c.indexMutex.Lock()
 	defer c.indexMutex.Unlock()
 	c.index.ReplaceOrInsert(appended)

@@ -19,7 +19,7 @@ const (
 type segment struct {
 	number uint64
 	file   vfs.File
-	// position is the number of bytes that were appended to the log before this segment.
+	// position is the cache's appended bytes when this segment was empty.
 	position int64
 	size     int64
 	keys     []Key // of its records, superseded ones included

@@ -115,7 +115,7 @@ func (w *metadataWarmer) updateRanges(replicas []nodeapi.ReplicaStatus, limit in
 		if needsRefresh || warmth.firstRun != &state.Manifest.Runs[0] {
 			*warmth = rangeWarmth{firstRun: &state.Manifest.Runs[0], attemptCount: warmth.attemptCount}
 			for reference := range state.Manifest.ListReferences() {
-				warmth.metadataBytes += reference.Table.Info.MetadataSize
+				warmth.metadataBytes += blockcache.GetRecordSize(reference.Table.Info.MetadataSize)
 			}
 		}
 		totalBytes += warmth.metadataBytes
@@ -127,7 +127,7 @@ func (w *metadataWarmer) updateRanges(replicas []nodeapi.ReplicaStatus, limit in
 func (w *metadataWarmer) findMissingTables(m manifest.Manifest, budget, limit int64) (missing []*manifest.Table) {
 	for reference := range m.ListReferences() {
 		t := &reference.Table
-		if size := t.Info.MetadataSize; size <= min(budget, limit/8) && t.Info.Validate() == nil {
+		if size := blockcache.GetRecordSize(t.Info.MetadataSize); size <= min(budget, limit/8) && t.Info.Validate() == nil {
 			budget -= size
 			if !w.reader.metadataCache.Refresh(getMetadataKey(t)) {
 				missing = append(missing, t)
@@ -137,11 +137,12 @@ func (w *metadataWarmer) findMissingTables(m manifest.Manifest, budget, limit in
 	return missing
 }
 
-// selectSource cycles through the leader, the live replicas and the bucket. A leader has one source fewer than its followers,
-// so when nobody has the metadata it is the first to download it.
+// selectSource cycles through the other live replicas and the bucket. A follower asks its leader first, and twice more before the bucket,
+// so when nobody has the metadata only the leader downloads it.
 func (w *metadataWarmer) selectSource(replica *nodeapi.ReplicaStatus, attemptCount int) keyspace.NodeID {
 	services := w.reader.services
-	sources := slices.DeleteFunc(append([]keyspace.NodeID{replica.Leader}, replica.State.Descriptor.ListNodes()...), func(nodeID keyspace.NodeID) bool {
+	sources := slices.Concat([]keyspace.NodeID{replica.Leader}, replica.State.Descriptor.ListNodes(), []keyspace.NodeID{replica.Leader, replica.Leader})
+	sources = slices.DeleteFunc(sources, func(nodeID keyspace.NodeID) bool {
 		return nodeID == 0 || nodeID == services.NodeID || !services.Host.IsNodeAlive(nodeID)
 	})
 	sources = append(sources, bucketSource)
