@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/dustin/go-humanize"
 )
 
 // printJSON writes value as one line of JSON.
@@ -46,3 +48,6 @@ func newEntryJSON(key, value []byte) (entry entryJSON) {
 	entry.Value, entry.ValueHex = encodeJSONBytes(value)
 	return entry
 }
+
+// formatSize returns a rounded size for people to read.
+func formatSize(size int64) string { return humanize.IBytes(uint64(max(0, size))) }

@@ -30,7 +30,10 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 	addCommands(root, "Operating a cluster:",
 		newNodeCommand(),
 	)
-	addCommands(root, "Maintaining stored data:")
+	addCommands(root, "Maintaining stored data:",
+		newGCCommand(),
+		newVerifyCommand(),
+	)
 
 	addCommands(root, "Simulating object storage:", newS3simCommand())
 

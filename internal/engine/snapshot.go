@@ -23,11 +23,15 @@ type sortedRun struct {
 type MemtableSnapshot struct {
 	arena      arena
 	sortedRuns *atomic.Pointer[[]sortedRun]
+	generation keyspace.Generation
 }
+
+// GetGeneration returns the generation of all writes in the snapshot.
+func (s MemtableSnapshot) GetGeneration() keyspace.Generation { return s.generation }
 
 // Snapshot returns the current contents in constant time.
 func (m *Memtable) Snapshot() MemtableSnapshot {
-	return MemtableSnapshot{arena: m.arena, sortedRuns: &m.sortedRuns}
+	return MemtableSnapshot{arena: m.arena, sortedRuns: &m.sortedRuns, generation: m.generation}
 }
 
 // NewIterator iterates over the newest write of each key in span. The sort is deferred to the first call of Next.

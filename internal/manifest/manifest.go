@@ -58,21 +58,23 @@ func (m Manifest) AddRun(run Run) Manifest {
 }
 
 // ReplaceRuns returns the manifest with inputs replaced by output inside span. Inputs must be adjacent runs of m.Clip(span), newest first.
-// The output takes the position of the oldest input, so a compaction that advances span by span never adds a run.
-func (m Manifest) ReplaceRuns(span keyspace.Span, inputs []Run, output Run) (Manifest, error) {
+//
+// The output joins an existing run, so a compaction that advances span by span never adds one. That run is the one with depth older runs
+// below it, if the output can go there without changing the order of any key's entries, and otherwise the nearest one where it can.
+func (m Manifest) ReplaceRuns(span keyspace.Span, inputs []Run, output Run, depth int) (Manifest, error) {
 	projected, indexes := m.projectRuns(span)
 	first, err := findAdjacentRuns(projected, inputs)
 	if err != nil {
 		return m, fmt.Errorf("in span %s: %w", span, err)
 	}
+	end := first + len(inputs)
 	runs := slices.Clone(m.Runs)
-	for i, index := range indexes[first : first+len(inputs)] {
-		var replacement Run
-		if i == len(inputs)-1 {
-			replacement = output
-		}
-		runs[index] = runs[index].replaceSpan(span, replacement)
+	for _, index := range indexes[first:end] {
+		runs[index] = runs[index].replaceSpan(span, nil)
 	}
+	nextOlderIndex := append(indexes, len(runs))[end]
+	target := min(max(len(runs)-1-depth, indexes[end-1]), nextOlderIndex-1)
+	runs[target] = runs[target].replaceSpan(span, output)
 	return Manifest{Runs: slices.DeleteFunc(runs, func(run Run) bool { return len(run) == 0 })}, nil
 }
 

@@ -45,7 +45,7 @@ func TestSplitAndMergeRestoresTheManifest(t *testing.T) {
 func TestMergeDoesNotCoverTheGapOfACompactedMiddleChild(t *testing.T) {
 	shared := Manifest{Runs: []Run{newRun(1, "a", "z")}}
 	middle := shared.Clip(newSpan("h", "p"))
-	middle, err := middle.ReplaceRuns(newSpan("h", "p"), middle.Runs, nil)
+	middle, err := middle.ReplaceRuns(newSpan("h", "p"), middle.Runs, nil, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -74,7 +74,7 @@ func TestReplaceRunsChangesOnlyItsSpan(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireTableIDs(t, older, "h", 1)
-	replaced, err := m.ReplaceRuns(span, inputs, newRun(5, "h", "p"))
+	replaced, err := m.ReplaceRuns(span, inputs, newRun(5, "h", "p"), 0)
 	if err != nil || len(replaced.Runs) != len(m.Runs) {
 		t.Fatalf("ReplaceRuns gave %d runs and error %v, expected %d runs", len(replaced.Runs), err, len(m.Runs))
 	}
@@ -82,6 +82,19 @@ func TestReplaceRunsChangesOnlyItsSpan(t *testing.T) {
 	requireTableIDs(t, replaced, "h", 4, 5, 1)
 	requireTableIDs(t, replaced, "x", 4, 3, 9, 2, 1)
 	requireTableIDs(t, m, "h", 4, 3, 2, 1)
+}
+
+func TestStepsOverDisjointRunsEndInOneRun(t *testing.T) {
+	m := Manifest{Runs: []Run{newRun(4, "d", "e"), newRun(3, "c", "d"), newRun(2, "b", "c"), newRun(1, "a", "b")}}
+	for _, input := range m.Runs[:3] {
+		var err error
+		if m, err = m.ReplaceRuns(input[0].Span, []Run{input}, input, 1); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(m.Runs) != 2 || len(m.Runs[0]) != 3 {
+		t.Fatalf("runs are %+v, expected all outputs in one run at depth 1", m.Runs)
+	}
 }
 
 func TestReplaceRunsRefusesWrongInputs(t *testing.T) {
@@ -94,7 +107,7 @@ func TestReplaceRunsRefusesWrongInputs(t *testing.T) {
 		"narrower span": {newRun(2, "a", "m")},
 		"past the end":  {m.Runs[2], m.Runs[2]},
 	} {
-		if _, err := m.ReplaceRuns(newSpan("a", "z"), inputs, nil); err == nil {
+		if _, err := m.ReplaceRuns(newSpan("a", "z"), inputs, nil, 0); err == nil {
 			t.Errorf("inputs %q were accepted", name)
 		}
 	}
@@ -125,7 +138,7 @@ func TestRandomEditsMatchPerKeyLists(t *testing.T) {
 				first := random.IntN(len(projected))
 				inputs := projected[first : first+1+random.IntN(len(projected)-first)]
 				var err error
-				if m, err = m.ReplaceRuns(span, inputs, output); err != nil {
+				if m, err = m.ReplaceRuns(span, inputs, output, random.IntN(len(m.Runs))); err != nil {
 					t.Fatalf("seed %d: %v", seed, err)
 				}
 				for i := start; i < end; i++ {

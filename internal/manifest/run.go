@@ -14,11 +14,10 @@ type Table struct {
 	ObjectSize int64      `cbor:"2,keyasint"`
 	Offset     int64      `cbor:"3,keyasint,omitempty"`
 	Info       table.Info `cbor:"4,keyasint"`
-	// OldestGeneration and NewestGeneration bound the generations of the table's entries. Repair uses them to find the hot copies.
+	// OldestGeneration is the oldest generation whose writes the table must supply. A replica that has evicted none from there on can rebuild it.
 	OldestGeneration keyspace.Generation `cbor:"5,keyasint,omitempty"`
-	NewestGeneration keyspace.Generation `cbor:"6,keyasint,omitempty"`
 	// TombstoneCount is the part of Info.EntryCount that deletes keys.
-	TombstoneCount int64 `cbor:"7,keyasint,omitempty"`
+	TombstoneCount int64 `cbor:"6,keyasint,omitempty"`
 }
 
 // Reference makes the entries of a table visible inside Span. A key that leaves Span never returns to it (I1).

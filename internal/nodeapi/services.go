@@ -95,6 +95,8 @@ type View struct {
 	State     *rangestate.State
 	Memtables []engine.MemtableSnapshot
 	Hot       *engine.Version
+	// EvictedGeneration is the highest generation of which the replica has evicted, or never received, a hot table. It has all writes of later ones.
+	EvictedGeneration keyspace.Generation
 }
 
 // Release drops the view's hold on its hot tables.

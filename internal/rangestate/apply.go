@@ -114,7 +114,7 @@ func (s *State) applyCommitCompaction(compaction *CommitCompaction) (err error) 
 	if err := s.checkEdit(compaction.Epoch, compaction.Span, compaction.Output); err != nil {
 		return err
 	}
-	s.Manifest, err = s.Manifest.ReplaceRuns(compaction.Span, compaction.Inputs, compaction.Output)
+	s.Manifest, err = s.Manifest.ReplaceRuns(compaction.Span, compaction.Inputs, compaction.Output, compaction.Depth)
 	return err
 }
 

@@ -82,7 +82,7 @@ func (r *testRange) uploadTable(tableID int64) {
 }
 
 func (r *testRange) planCompaction(epoch keyspace.GCEpoch, inputs ...manifest.Run) Command {
-	return Command{CommitCompaction: &CommitCompaction{r.Descriptor.Epoch, r.Descriptor.Span, inputs, newRun(99, epoch, r.Descriptor.Span)}}
+	return Command{CommitCompaction: &CommitCompaction{Epoch: r.Descriptor.Epoch, Span: r.Descriptor.Span, Inputs: inputs, Output: newRun(99, epoch, r.Descriptor.Span)}}
 }
 
 func (r *testRange) planSplit(key keyspace.Key) Command {

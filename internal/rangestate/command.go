@@ -53,6 +53,8 @@ type CommitCompaction struct {
 	Span   keyspace.Span  `cbor:"2,keyasint"`
 	Inputs []manifest.Run `cbor:"3,keyasint"`
 	Output manifest.Run   `cbor:"4,keyasint,omitempty"`
+	// Depth selects the run that Output joins: see manifest.Manifest.ReplaceRuns.
+	Depth int `cbor:"5,keyasint,omitempty"`
 }
 
 // AdvanceGCEpoch raises the range's GCEpoch. Afterwards the range refuses new objects with an epoch below Epoch-1.

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"fmt"
+	"path"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-grid/tierkv/internal/gc"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+)
+
+func newGCCommand() *cobra.Command {
+	return newGroupCommand("gc", "Collect unreferenced objects", newGCRunCommand(), newGCReferencesCommand())
+}
+
+func newGCRunCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Delete every object that is garbage now",
+		Long: `Delete every object that no range references now, whatever gc_interval is. Uploads in progress are repeated.
+If any range cannot be reached, nothing is deleted.`,
+		Args: cobra.NoArgs,
+	}
+	flags := addClientFlags(command, noTimeout)
+	grace := command.Flags().Duration("grace", 0, "time to wait before deleting, which spares reads in progress a retry")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *grace < 0 {
+			return newUsageError("--grace is %s, expected 0 or more", *grace)
+		}
+		return flags.runWithRouter(command, func(current invocation) error {
+			report, err := gc.RunCollection(current.router, *grace, current.deadline)
+			if err != nil {
+				return fmt.Errorf("gc run: %w", err)
+			}
+			if current.isJSON {
+				return printJSON(current.output, report)
+			}
+			_, err = fmt.Fprintf(current.output, "deleted %d objects (%s); kept %d objects (%s, of which about %s is referenced)\n",
+				report.DeletedObjects, formatSize(report.DeletedBytes), report.KeptObjects, formatSize(report.KeptBytes), formatSize(report.ReferencedBytes))
+			return err
+		})
+	}
+	return command
+}
+
+type holderJSON struct {
+	RangeID keyspace.RangeID `json:"range_id"`
+	spanJSON
+	Bytes int64 `json:"bytes"`
+}
+
+func newGCReferencesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "references OBJECT",
+		Short: "List the ranges that keep an object alive",
+		Long:  "List the ranges that reference an object, and for which keys. OBJECT is its name in the bucket, or the last element of that name.",
+		Args:  cobra.ExactArgs(1),
+	}
+	flags := addClientFlags(command, noTimeout)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		object, err := manifest.ParseObjectID(path.Base(arguments[0]))
+		if err != nil {
+			return newUsageError("%w", err)
+		}
+		return flags.runWithRouter(command, func(current invocation) error {
+			holders, err := gc.FindHolders(current.router, object, current.deadline)
+			if err != nil {
+				return fmt.Errorf("gc references: %w", err)
+			}
+			return printHolders(current, holders)
+		})
+	}
+	return command
+}
+
+func printHolders(current invocation, holders []gc.Holder) error {
+	if current.isJSON {
+		rows := make([]holderJSON, len(holders))
+		for i, holder := range holders {
+			rows[i] = holderJSON{holder.RangeID, newSpanJSON(holder.Reference.Span), holder.Reference.Bytes}
+		}
+		return printJSON(current.output, rows)
+	}
+	text := ""
+	for _, holder := range holders {
+		text += fmt.Sprintf("range %d, keys %s: about %s\n", holder.RangeID, holder.Reference.Span, formatSize(holder.Reference.Bytes))
+	}
+	if len(holders) == 0 {
+		text = "no range references the object\n"
+	}
+	_, err := fmt.Fprint(current.output, text)
+	return err
+}

@@ -1,0 +1,98 @@
+package gc
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/rangewalk"
+	"github.com/curlew-grid/tierkv/internal/router"
+)
+
+var (
+	// runCollection takes the grace period, and is routed by keyspace.SystemKey.
+	runCollection = kv.Method[time.Duration, Report]{Name: "gc.run_collection"}
+	advanceEpoch  = kv.Method[keyspace.GCEpoch, advanceResponse]{Name: "gc.advance_epoch"}
+	getManifest   = kv.Method[kv.Empty, RangeManifest]{Name: "gc.get_manifest", IsReadOnly: true}
+)
+
+type advanceResponse struct {
+	Span   keyspace.Span   `cbor:"1,keyasint"`
+	Leader keyspace.NodeID `cbor:"2,keyasint"`
+	Uses   []objectUse     `cbor:"3,keyasint"`
+}
+
+func (r advanceResponse) GetSpan() keyspace.Span { return r.Span }
+
+// objectUse is one reference to an object.
+type objectUse struct {
+	Object manifest.ObjectID `cbor:"1,keyasint"`
+	Bytes  int64             `cbor:"2,keyasint"`
+}
+
+// Report describes a completed collection.
+type Report struct {
+	Epoch          keyspace.GCEpoch `cbor:"1,keyasint" json:"epoch"`
+	DeletedObjects int              `cbor:"2,keyasint" json:"deleted_objects"`
+	DeletedBytes   int64            `cbor:"3,keyasint" json:"deleted_bytes"`
+	// KeptObjects are referenced, or were uploaded during the collection.
+	KeptObjects int   `cbor:"4,keyasint" json:"kept_objects"`
+	KeptBytes   int64 `cbor:"5,keyasint" json:"kept_bytes"`
+	// ReferencedBytes estimates the part of KeptBytes that manifests make visible.
+	ReferencedBytes int64 `cbor:"6,keyasint" json:"referenced_bytes"`
+	// ForeignObjects lie under the cluster's data prefix but are not named like data objects. They are never deleted.
+	ForeignObjects int `cbor:"7,keyasint" json:"foreign_objects"`
+}
+
+// RunCollection deletes all that is garbage now, after waiting for grace. Uploads in progress are refused and repeated. A zero deadline never passes.
+func RunCollection(r *router.Router, grace time.Duration, deadline time.Time) (Report, error) {
+	return router.CallRange(r, runCollection, keyspace.SystemKey, grace, deadline)
+}
+
+// RangeManifest is the manifest of one range.
+type RangeManifest struct {
+	RangeID  keyspace.RangeID  `cbor:"1,keyasint"`
+	Span     keyspace.Span     `cbor:"2,keyasint"`
+	Manifest manifest.Manifest `cbor:"3,keyasint"`
+}
+
+// GetSpan implements rangewalk.Response.
+func (m RangeManifest) GetSpan() keyspace.Span { return m.Span }
+
+// VisitManifests passes the manifest of each user range to visit, one at a time. They are not read at one instant, so they overlap if ranges merge meanwhile.
+func VisitManifests(r *router.Router, deadline time.Time, visit func(RangeManifest)) error {
+	type identity struct {
+		rangeID keyspace.RangeID
+		span    keyspace.Span
+	}
+	isVisited := map[identity]bool{}
+	options := rangewalk.Options{Span: keyspace.UserSpan, Concurrency: walkConcurrency, Deadline: deadline}
+	return rangewalk.CallAll(r, getManifest, kv.Empty{}, options, func(m RangeManifest) {
+		if key := (identity{m.RangeID, m.Span}); !isVisited[key] {
+			isVisited[key] = true
+			visit(m)
+		}
+	})
+}
+
+// Holder is one reference that keeps an object alive.
+type Holder struct {
+	RangeID   keyspace.RangeID
+	Reference manifest.Reference
+}
+
+// FindHolders returns the references to an object, in key order.
+func FindHolders(r *router.Router, object manifest.ObjectID, deadline time.Time) (holders []Holder, err error) {
+	err = VisitManifests(r, deadline, func(m RangeManifest) {
+		for reference := range m.Manifest.ListReferences() {
+			if reference.Table.Object == object {
+				holders = append(holders, Holder{m.RangeID, *reference})
+			}
+		}
+	})
+	slices.SortStableFunc(holders, func(a, b Holder) int { return cmp.Compare(a.Reference.Span.Start, b.Reference.Span.Start) })
+	return holders, err
+}

@@ -1,0 +1,266 @@
+// Package gc deletes the objects that no range references.
+//
+// There are no reference counts. A cycle takes a new epoch E and raises every range's GCEpoch to E, walking the key space.
+// From that entry on, the range refuses new objects with an epoch below E-1, and it reports what it references at that entry.
+// A key can gain a reference only through such a commit (I8), so an older object that no reply names is garbage for ever.
+// Neither clocks nor the collector's leadership affect safety.
+package gc
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/rangewalk"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/tiering"
+)
+
+const (
+	pollInterval    = time.Second
+	walkConcurrency = 64
+	// requestTimeout bounds one call to a range, or one request to the bucket, with its retries.
+	requestTimeout = time.Minute
+	// minLiveShare is the referenced share of an object below which its references are rewritten.
+	// It keeps the bucket within 1.5 times the referenced bytes (G9).
+	minLiveShare = 0.7
+	// maxReclaimCount bounds the message that lists mostly dead objects. The others wait for the next cycle.
+	maxReclaimCount = 1 << 16
+	reclaimTimeout  = 5 * time.Second
+)
+
+var errPaused = errors.New("garbage collection is paused by the setting gc_paused")
+
+type collector struct {
+	*nodeapi.Services
+	cycles                       *prometheus.CounterVec
+	deletedObjects, deletedBytes prometheus.Counter
+}
+
+// Start registers the collection methods, and runs automatic cycles whenever this node leads the system range.
+func Start(services *nodeapi.Services) {
+	factory := promauto.With(services.Metrics)
+	c := &collector{
+		Services:       services,
+		cycles:         factory.NewCounterVec(prometheus.CounterOpts{Name: "tierkv_gc_cycles_total", Help: "Collection cycles, by outcome."}, []string{"outcome"}),
+		deletedObjects: factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_gc_deleted_objects_total", Help: "Objects deleted by the collector."}),
+		deletedBytes:   factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_gc_deleted_bytes_total", Help: "Bytes deleted by the collector."}),
+	}
+	nodeapi.RegisterRangeMethod(c.Methods, runCollection, c.serveRunCollection)
+	nodeapi.RegisterRangeMethod(c.Methods, advanceEpoch, c.serveAdvanceEpoch)
+	nodeapi.RegisterRangeMethod(c.Methods, getManifest, func(target nodeapi.RangeTarget, _ kv.Empty) (RangeManifest, error) {
+		// A frozen range may already be part of another one, whose manifest is newer.
+		if target.State.IsFrozen() {
+			return RangeManifest{}, kv.NewError(kv.StatusRetry, "range %d is frozen for a merge", target.State.Descriptor.ID)
+		}
+		return RangeManifest{RangeID: target.State.Descriptor.ID, Span: target.State.Descriptor.Span, Manifest: target.State.Manifest}, nil
+	})
+	c.Scheduler.Go(c.runAutomaticCycles)
+}
+
+// getSettings prefers the local replica of the system range, which learns of a pause before the node's cached copy does.
+func (c *collector) getSettings() settings.Settings {
+	if replica, isFound := c.Host.GetReplica(keyspace.SystemRangeID); isFound {
+		return replica.State.System.Settings
+	}
+	return c.Host.GetSystemState().Settings
+}
+
+func (c *collector) runAutomaticCycles() {
+	for {
+		c.Scheduler.Sleep(pollInterval)
+		replica, isFound := c.Host.GetReplica(keyspace.SystemRangeID)
+		if !isFound || !replica.IsLeader {
+			continue
+		}
+		state := replica.State.System
+		if state.Settings.GCPaused || c.Scheduler.Now().Sub(time.Unix(0, state.GCEpochIssuedAt)) < state.Settings.GCInterval {
+			continue
+		}
+		epoch, err := c.issueEpoch(state.Settings.GCInterval)
+		if err != nil {
+			continue
+		}
+		found, err := c.runCycle(epoch, func() time.Duration { return c.getSettings().GCGrace })
+		if err != nil {
+			c.Logger.Warn("garbage collection cycle failed", "epoch", epoch, "error", err)
+			continue
+		}
+		c.announceSparseObjects(found)
+	}
+}
+
+// serveRunCollection issues two epochs, which puts every existing object below E-1, so one walk is enough.
+func (c *collector) serveRunCollection(target nodeapi.RangeTarget, grace time.Duration) (Report, error) {
+	if target.State.System == nil || grace < 0 {
+		return Report{}, kv.NewError(kv.StatusInvalid, "a collection needs the system key and a grace of 0 or more, not key %q and grace %s", target.Key, grace)
+	}
+	if target.State.System.Settings.GCPaused {
+		return Report{}, errPaused
+	}
+	var epoch keyspace.GCEpoch
+	for range 2 {
+		var err error
+		if epoch, err = c.issueEpoch(0); err != nil {
+			return Report{}, err
+		}
+	}
+	found, err := c.runCycle(epoch, func() time.Duration { return grace })
+	if err != nil {
+		// The status of the cause would make the caller repeat the cycle without end.
+		return Report{}, kv.NewError(kv.StatusFailed, "%v", err)
+	}
+	return found.report, nil
+}
+
+func (c *collector) issueEpoch(minInterval time.Duration) (keyspace.GCEpoch, error) {
+	issue := &system.IssueGCEpoch{IssuedAt: c.Scheduler.Now().UnixNano(), MinInterval: minInterval}
+	result, err := c.CommitCommand(keyspace.SystemRangeID, &rangestate.Command{System: &system.Command{IssueGCEpoch: issue}})
+	return result.System.GCEpoch, err
+}
+
+// serveAdvanceEpoch answers from the state at the AdvanceGCEpoch entry. An earlier state could miss a commit that the fence still let through.
+func (c *collector) serveAdvanceEpoch(target nodeapi.RangeTarget, epoch keyspace.GCEpoch) (advanceResponse, error) {
+	result, err := c.CommitCommand(target.State.Descriptor.ID, &rangestate.Command{AdvanceGCEpoch: &rangestate.AdvanceGCEpoch{Epoch: epoch}})
+	if err != nil {
+		return advanceResponse{}, err
+	}
+	response := advanceResponse{Span: result.State.Descriptor.Span, Leader: c.NodeID}
+	for reference := range result.State.Manifest.ListReferences() {
+		response.Uses = append(response.Uses, objectUse{Object: reference.Table.Object, Bytes: reference.Bytes})
+	}
+	return response, nil
+}
+
+// findings is the result of a walk and a listing.
+type findings struct {
+	report   Report
+	garbage  []objstore.ObjectInfo
+	sparse   []sparseObject
+	isLeader map[keyspace.NodeID]bool
+}
+
+type sparseObject struct {
+	id        manifest.ObjectID
+	liveShare float64
+}
+
+func (c *collector) runCycle(epoch keyspace.GCEpoch, getGrace func() time.Duration) (*findings, error) {
+	found, err := c.findGarbage(epoch)
+	if err == nil && len(found.garbage) > 0 {
+		// The wait only spares a slow reader its retry on the current manifest.
+		for start := c.Scheduler.Now(); c.Scheduler.Now().Sub(start) < getGrace(); {
+			c.Scheduler.Sleep(min(pollInterval, getGrace()))
+		}
+		err = c.deleteGarbage(found)
+	}
+	if err != nil {
+		c.cycles.WithLabelValues("failed").Inc()
+		return nil, err
+	}
+	c.cycles.WithLabelValues("completed").Inc()
+	return found, nil
+}
+
+func (c *collector) findGarbage(epoch keyspace.GCEpoch) (*findings, error) {
+	found := &findings{report: Report{Epoch: epoch}, isLeader: map[keyspace.NodeID]bool{}}
+	liveBytes := map[manifest.ObjectID]int64{}
+	options := rangewalk.Options{Span: keyspace.UserSpan, Concurrency: walkConcurrency, CallTimeout: requestTimeout}
+	err := rangewalk.CallAll(c.Router, advanceEpoch, epoch, options, func(response advanceResponse) {
+		found.isLeader[response.Leader] = true
+		for _, use := range response.Uses {
+			liveBytes[use.Object] += use.Bytes
+		}
+	})
+	if err != nil {
+		return nil, fmt.Errorf("nothing was deleted, because a range did not report its references: %w", err)
+	}
+	prefix := manifest.GetObjectPrefix(c.ClusterID)
+	for token := ""; ; {
+		var page []objstore.ObjectInfo
+		if page, token, err = c.Objects.List(objstore.PriorityCollection, prefix, token, c.Scheduler.Now().Add(requestTimeout)); err != nil {
+			return nil, fmt.Errorf("nothing was deleted, because listing %s failed: %w", prefix, err)
+		}
+		for _, object := range page {
+			found.classifyObject(object, prefix, liveBytes)
+		}
+		if token == "" {
+			return found, nil
+		}
+	}
+}
+
+func (f *findings) classifyObject(object objstore.ObjectInfo, prefix string, liveBytes map[manifest.ObjectID]int64) {
+	text, hasPrefix := strings.CutPrefix(object.Name, prefix)
+	id, err := manifest.ParseObjectID(text)
+	if !hasPrefix || err != nil {
+		f.report.ForeignObjects++
+		return
+	}
+	bytes, isReferenced := liveBytes[id]
+	isFenced := f.report.Epoch > 1 && id.GCEpoch < f.report.Epoch-1
+	if isFenced && !isReferenced {
+		f.garbage = append(f.garbage, object)
+		return
+	}
+	f.report.KeptObjects++
+	f.report.KeptBytes += object.Size
+	f.report.ReferencedBytes += bytes
+	// A young object is left alone: ordinary compaction is still releasing its tables.
+	if share := float64(bytes) / float64(max(1, object.Size)); isFenced && share < minLiveShare {
+		f.sparse = append(f.sparse, sparseObject{id, share})
+	}
+}
+
+func (c *collector) deleteGarbage(found *findings) error {
+	for batch := range slices.Chunk(found.garbage, objstore.MaxDeleteCount) {
+		if c.getSettings().GCPaused {
+			return errPaused
+		}
+		names, bytes := make([]string, len(batch)), int64(0)
+		for i, object := range batch {
+			names[i], bytes = object.Name, bytes+object.Size
+		}
+		if err := c.Objects.Delete(objstore.PriorityCollection, names, c.Scheduler.Now().Add(requestTimeout)); err != nil {
+			return fmt.Errorf("deleted %d of %d objects: %w", found.report.DeletedObjects, len(found.garbage), err)
+		}
+		found.report.DeletedObjects += len(batch)
+		found.report.DeletedBytes += bytes
+		c.deletedObjects.Add(float64(len(batch)))
+		c.deletedBytes.Add(float64(bytes))
+	}
+	return nil
+}
+
+// announceSparseObjects tells the leaders which objects are mostly dead, which no range can see alone. A node that misses it gets the next cycle's list.
+func (c *collector) announceSparseObjects(found *findings) {
+	slices.SortStableFunc(found.sparse, func(a, b sparseObject) int { return cmp.Compare(a.liveShare, b.liveShare) })
+	ids := make([]manifest.ObjectID, min(len(found.sparse), maxReclaimCount))
+	for i := range ids {
+		ids[i] = found.sparse[i].id
+	}
+	nodeIDs := slices.Sorted(maps.Keys(found.isLeader))
+	err := sched.RunParallel(c.Scheduler, len(nodeIDs), walkConcurrency, func(index int) error {
+		_, err := router.CallNode(c.Router, tiering.ReclaimObjects, nodeIDs[index], ids, c.Scheduler.Now().Add(reclaimTimeout))
+		return err
+	})
+	if err != nil {
+		c.Logger.Info("a node did not receive the list of mostly dead objects", "error", err)
+	}
+}

@@ -1,0 +1,85 @@
+package tiering
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/rangewalk"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const (
+	// walkConcurrency is high because a leader packs the ranges that wait at the same time into one object.
+	walkConcurrency  = 2048
+	evictConcurrency = 64
+	// evictTimeout ends the wait for a node that is down.
+	evictTimeout = time.Minute
+)
+
+var (
+	tierRange    = kv.Method[kv.Empty, tierResponse]{Name: "tiering.tier_range"}
+	compactRange = kv.Method[kv.Empty, compactResponse]{Name: "tiering.compact_range"}
+	// ReclaimObjects is the node method that names the mostly dead objects. The node's leaders rewrite their references to them.
+	// Each call replaces the previous list.
+	ReclaimObjects = kv.Method[[]manifest.ObjectID, kv.Empty]{Name: "tiering.reclaim_objects"}
+)
+
+type tierResponse struct {
+	Span    keyspace.Span    `cbor:"1,keyasint"`
+	RangeID keyspace.RangeID `cbor:"2,keyasint"`
+	// AppliedIndex is at or after the upload's commit.
+	AppliedIndex keyspace.LogIndex `cbor:"3,keyasint"`
+	Nodes        []keyspace.NodeID `cbor:"4,keyasint"`
+}
+
+func (r tierResponse) GetSpan() keyspace.Span { return r.Span }
+
+type compactResponse struct {
+	Span keyspace.Span `cbor:"1,keyasint"`
+}
+
+func (r compactResponse) GetSpan() keyspace.Span { return r.Span }
+
+// TierSpan uploads every write that was acknowledged before the call, in all ranges that overlap span. With shouldEvict
+// it then drops their hot copies and cached blocks on all replicas. It returns the number of ranges. A zero deadline never passes.
+func TierSpan(r *router.Router, span keyspace.Span, shouldEvict bool, deadline time.Time) (int, error) {
+	isTiered := map[keyspace.RangeID]bool{}
+	indexesByNode := map[keyspace.NodeID]map[keyspace.RangeID]keyspace.LogIndex{}
+	options := rangewalk.Options{Span: span, Concurrency: walkConcurrency, Deadline: deadline}
+	err := rangewalk.CallAll(r, tierRange, kv.Empty{}, options, func(response tierResponse) {
+		isTiered[response.RangeID] = true
+		for _, nodeID := range response.Nodes {
+			if indexesByNode[nodeID] == nil {
+				indexesByNode[nodeID] = map[keyspace.RangeID]keyspace.LogIndex{}
+			}
+			indexesByNode[nodeID][response.RangeID] = max(indexesByNode[nodeID][response.RangeID], response.AppliedIndex)
+		}
+	})
+	if err != nil || !shouldEvict {
+		return len(isTiered), err
+	}
+	scheduler, nodeIDs := r.GetScheduler(), slices.Sorted(maps.Keys(indexesByNode))
+	return len(isTiered), sched.RunParallel(scheduler, len(nodeIDs), evictConcurrency, func(index int) error {
+		nodeID := nodeIDs[index]
+		request := nodeapi.EvictRequest{Span: span.Intersect(keyspace.UserSpan), AppliedIndexes: indexesByNode[nodeID]}
+		if _, err := router.CallNode(r, nodeapi.EvictSpan, nodeID, request, rangewalk.LimitDeadline(deadline, scheduler.Now().Add(evictTimeout))); err != nil {
+			return fmt.Errorf("the data is uploaded, but node %d did not evict it: %w", nodeID, err)
+		}
+		return nil
+	})
+}
+
+// CompactSpan rewrites the cold data of each range that overlaps span into one run, and returns the number of ranges. A zero deadline never passes.
+func CompactSpan(r *router.Router, span keyspace.Span, deadline time.Time) (int, error) {
+	isCompacted := map[keyspace.Key]bool{}
+	options := rangewalk.Options{Span: span, Concurrency: walkConcurrency, Deadline: deadline}
+	err := rangewalk.CallAll(r, compactRange, kv.Empty{}, options, func(response compactResponse) { isCompacted[response.Span.Start] = true })
+	return len(isCompacted), err
+}

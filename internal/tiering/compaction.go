@@ -1,0 +1,181 @@
+package tiering
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+const (
+	// compactionPollCount is the number of upload polls per compaction poll. Waiting fills objects.
+	compactionPollCount = 8
+	// damageRetryDelay is how long compaction avoids an object that it could not read or repair.
+	damageRetryDelay = 10 * time.Minute
+)
+
+type compactor struct {
+	dispatcher
+
+	objectsMutex sync.Mutex
+	// isSparse holds the mostly dead objects that the last collection cycle found.
+	isSparse  map[manifest.ObjectID]bool
+	damagedAt map[manifest.ObjectID]time.Time
+}
+
+func startCompactor(s *service) *compactor {
+	c := &compactor{damagedAt: map[manifest.ObjectID]time.Time{}}
+	c.dispatcher = dispatcher{
+		service: s, kind: "compaction", pollInterval: compactionPollCount * s.options.PollInterval,
+		findDueTasks: c.findDueCompactions, runJob: c.runCompactions,
+	}
+	// One job at a time leaves the other cores to foreground traffic.
+	c.startDispatching(1)
+	return c
+}
+
+func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks []*task) {
+	if c.options.DisableCompaction {
+		return nil
+	}
+	now := c.Scheduler.Now()
+	c.objectsMutex.Lock()
+	defer c.objectsMutex.Unlock()
+	maps.DeleteFunc(c.damagedAt, func(_ manifest.ObjectID, damagedAt time.Time) bool { return now.Sub(damagedAt) > damageRetryDelay })
+	isDamaged := func(r manifest.Reference) bool { return !c.damagedAt[r.Table.Object].IsZero() }
+	isReclaimable := func(id manifest.ObjectID) bool { return c.isSparse[id] && c.damagedAt[id].IsZero() }
+	for i := range leaders {
+		state := leaders[i].State
+		runs := state.Manifest.Runs
+		// The runs above a damaged one are still compacted, so that their number stays bounded.
+		usableCount := 0
+		for usableCount < len(runs) && (len(c.damagedAt) == 0 || !slices.ContainsFunc(runs[usableCount], isDamaged)) {
+			usableCount++
+		}
+		plan := planCompaction(state.Manifest, state.Descriptor.Span, usableCount, c.options)
+		if plan.isEmpty() && len(c.isSparse) > 0 {
+			plan = planReclaim(state.Manifest, isReclaimable)
+		}
+		if !plan.isEmpty() {
+			tasks = append(tasks, &task{state: state, bytes: plan.inputs.GetBytes(), plan: plan})
+		}
+	}
+	return tasks
+}
+
+// runCompactions runs one step of each task's plan.
+func (c *compactor) runCompactions(tasks []*task) {
+	var references []manifest.Reference
+	sources := make([]runSource, len(tasks))
+	for i, t := range tasks {
+		if sources[i], t.err = c.prepareStep(t); t.err == nil {
+			references = append(references, slices.Concat(sources[i].replaced...)...)
+		}
+	}
+	inputs := &inputReader{service: c.service}
+	loadErr := inputs.loadSmallTables(references)
+	packer := c.newPacker(objstore.PriorityCompaction, c.metrics.compactionBytes)
+	defer packer.releaseBuffer()
+	for i, t := range tasks {
+		if t.err == nil && loadErr == nil {
+			sources[i].entries = inputs.newMergedIterator(sources[i].replaced)
+			t.err = packer.writeRun(t.state, sources[i], &t.command.CommitCompaction.Output)
+		} else if t.err == nil {
+			t.err = loadErr
+		}
+	}
+	c.commitEdits(packer, tasks)
+	for _, t := range tasks {
+		if damage, isDamage := errors.AsType[*DamageError](t.err); isDamage {
+			c.handleDamage(t, damage)
+		}
+	}
+}
+
+// prepareStep advances the task's plan by one step, and sets the task's command except for its output.
+func (c *compactor) prepareStep(t *task) (runSource, error) {
+	replica, isFound := c.Host.GetReplica(t.getRangeID())
+	if !isFound || !replica.IsLeader {
+		return runSource{}, kv.NewError(kv.StatusRetry, "node %d no longer leads range %d", c.NodeID, t.getRangeID())
+	}
+	step, rest := t.plan.takeStep(c.options.getStepBytes())
+	t.state, t.plan, t.bytes, t.hasMoreSteps = replica.State, rest, rest.inputs.GetBytes(), !rest.isEmpty()
+	edit, source, err := prepareEdit(t.state, step)
+	t.command = &rangestate.Command{CommitCompaction: edit}
+	return source, err
+}
+
+// prepareEdit checks that the plan's inputs are still in state. It returns the edit without its output, and the source without its entries.
+func prepareEdit(state *rangestate.State, plan compactionPlan) (*rangestate.CommitCompaction, runSource, error) {
+	// The plan survives a split that took away none of its inputs.
+	span := plan.span.Intersect(state.Descriptor.Span)
+	older, err := state.Manifest.GetOlderRuns(span, plan.inputs.Runs)
+	if err != nil {
+		return nil, runSource{}, fmt.Errorf("%w: %w", rangestate.ErrRefused, err)
+	}
+	source := runSource{older: older, oldestGeneration: math.MaxUint64, replaced: plan.inputs.Runs}
+	for reference := range plan.inputs.ListReferences() {
+		source.oldestGeneration = min(source.oldestGeneration, reference.Table.OldestGeneration)
+	}
+	return &rangestate.CommitCompaction{Epoch: state.Descriptor.Epoch, Span: span, Inputs: plan.inputs.Runs, Depth: plan.depth}, source, nil
+}
+
+// handleDamage repairs an unreadable input if it can. The task's caller then retries; otherwise it gets the damage.
+func (c *compactor) handleDamage(t *task, damage *DamageError) {
+	// The collector may have deleted the object after another leader replaced it.
+	remaining, err := FindCurrentReferences(c.Services, t.state, damage.Reference)
+	for _, reference := range remaining {
+		if repairErr := RepairReference(c.Services, t.state, reference); repairErr != nil {
+			c.Logger.Error("cold data is damaged", "range", t.getRangeID(), "error", damage, "repair_error", repairErr)
+			c.objectsMutex.Lock()
+			defer c.objectsMutex.Unlock()
+			c.damagedAt[reference.Table.Object] = c.Scheduler.Now()
+			return
+		}
+	}
+	if t.err = err; err == nil {
+		t.err = kv.NewError(kv.StatusRetry, "an input was replaced: %v", damage)
+	}
+}
+
+func (c *compactor) serveCompactRange(target nodeapi.RangeTarget, _ kv.Empty) (compactResponse, error) {
+	state := target.State
+	response := compactResponse{Span: state.Descriptor.Span}
+	if plan := planFullCompaction(state.Manifest, state.Descriptor.Span); !plan.isEmpty() {
+		return response, c.executeTask(&task{state: state, bytes: plan.inputs.GetBytes(), plan: plan})
+	}
+	return response, nil
+}
+
+func (c *compactor) serveReclaimObjects(objects []manifest.ObjectID) (kv.Empty, error) {
+	isSparse := make(map[manifest.ObjectID]bool, len(objects))
+	for _, id := range objects {
+		isSparse[id] = true
+	}
+	c.objectsMutex.Lock()
+	defer c.objectsMutex.Unlock()
+	c.isSparse = isSparse
+	return kv.Empty{}, nil
+}
+
+// newMergedIterator merges runs, newest first. It opens one table of each run at a time.
+func (r *inputReader) newMergedIterator(runs []manifest.Run) table.Iterator {
+	chunkBytes := r.options.ObjectSize / 2 / int64(max(maxInputRunCount, len(runs)))
+	iterators := make([]table.Iterator, len(runs))
+	for i, run := range runs {
+		iterators[i] = table.Concatenate(table.Forward, len(run), func(index int) (table.Iterator, error) {
+			return r.openReference(run[index], chunkBytes)
+		})
+	}
+	return table.Merge(table.Forward, iterators...)
+}

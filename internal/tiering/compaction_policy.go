@@ -1,0 +1,126 @@
+package tiering
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+)
+
+// maxInputRunCount bounds the tables that an automatic compaction reads at once.
+const maxInputRunCount = 16
+
+// compactionPlan is a rewrite of adjacent runs inside a span. Its zero value is no work.
+type compactionPlan struct {
+	span keyspace.Span
+	// inputs is clipped to span.
+	inputs manifest.Manifest
+	// depth is the number of runs below the oldest input when the plan was made. All steps put their output there.
+	depth int
+}
+
+func (p compactionPlan) isEmpty() bool { return len(p.inputs.Runs) == 0 }
+
+// newPlan returns the plan that rewrites m.Runs[first:end] inside span.
+func newPlan(m manifest.Manifest, first, end int, span keyspace.Span) compactionPlan {
+	return compactionPlan{span: span, inputs: manifest.Manifest{Runs: m.Runs[first:end]}.Clip(span), depth: len(m.Runs) - end}
+}
+
+// planFullCompaction rewrites all runs, which drops every tombstone.
+func planFullCompaction(m manifest.Manifest, span keyspace.Span) compactionPlan {
+	return newPlan(m, 0, len(m.Runs), span)
+}
+
+// planCompaction returns the automatic compaction that a manifest needs, if any. Only the newest usableCount runs can be read.
+func planCompaction(m manifest.Manifest, span keyspace.Span, usableCount int, options Options) compactionPlan {
+	if usableCount == len(m.Runs) && usableCount <= maxInputRunCount && isMostlyDeleted(m) {
+		return planFullCompaction(m, span)
+	}
+	isOverLimit := len(m.Runs) > options.MaxRunCount
+	if usableCount < 2 || usableCount < options.FanIn && !isOverLimit {
+		return compactionPlan{}
+	}
+	first, end, growth := findBestWindow(m.Runs[:usableCount])
+	if growth < float64(options.FanIn) && !isOverLimit {
+		return compactionPlan{}
+	}
+	return newPlan(m, first, end, findRewriteSpan(m.Runs[first:end], options.ObjectSize/8))
+}
+
+// findBestWindow returns the adjacent runs whose total size is the greatest multiple, growth, of the largest of them.
+// A byte is rewritten once each time its run grows by that factor, so the greatest factor means the fewest rewrites.
+func findBestWindow(runs []manifest.Run) (first, end int, growth float64) {
+	sizes := make([]int64, len(runs))
+	for i, run := range runs {
+		sizes[i] = max(1, run.GetBytes())
+	}
+	for i := range sizes {
+		total, largest := sizes[i], sizes[i]
+		for j := i + 1; j < min(len(sizes), i+maxInputRunCount); j++ {
+			total, largest = total+sizes[j], max(largest, sizes[j])
+			if ratio := float64(total) / float64(largest); ratio > growth {
+				first, end, growth = i, j+1, ratio
+			}
+		}
+	}
+	return first, end, growth
+}
+
+// isMostlyDeleted reports whether tombstones are a third of the entries, which means that about half of the values are deleted.
+func isMostlyDeleted(m manifest.Manifest) bool {
+	var tombstoneCount, entryCount float64
+	for reference := range m.ListReferences() {
+		share := float64(reference.Bytes) / float64(reference.Table.Info.Size)
+		tombstoneCount += share * float64(reference.Table.TombstoneCount)
+		entryCount += share * float64(reference.Table.Info.EntryCount)
+	}
+	return tombstoneCount > 0 && 3*tombstoneCount >= entryCount
+}
+
+// findRewriteSpan returns the span in which runs must be rewritten to become one. At both ends it leaves out
+// the tables of the oldest run that no newer run overlaps, unless they are smaller than smallBytes.
+func findRewriteSpan(runs []manifest.Run, smallBytes int64) keyspace.Span {
+	newer := runs[0][0].Span
+	for _, run := range runs[:len(runs)-1] {
+		newer = newer.Enclose(run[0].Span).Enclose(run[len(run)-1].Span)
+	}
+	span := newer
+	for _, reference := range runs[len(runs)-1] {
+		if reference.Bytes < smallBytes || reference.Span.Overlaps(newer) {
+			span = span.Enclose(reference.Span)
+		}
+	}
+	return span
+}
+
+// planReclaim rewrites the first reference to one of the given objects, which are mostly dead.
+func planReclaim(m manifest.Manifest, isSparse func(manifest.ObjectID) bool) compactionPlan {
+	for index, run := range m.Runs {
+		for i := range run {
+			if isSparse(run[i].Table.Object) {
+				return newPlan(m, index, index+1, run[i].Span)
+			}
+		}
+	}
+	return compactionPlan{}
+}
+
+// takeStep divides the plan at the end of the table with which the input reaches stepBytes. Tables of other runs
+// may straddle that key, so a step reads at most stepBytes and one more table of each run.
+func (p compactionPlan) takeStep(stepBytes int64) (step, rest compactionPlan) {
+	references := slices.Collect(p.inputs.ListReferences())
+	slices.SortFunc(references, func(a, b *manifest.Reference) int { return cmp.Compare(a.Span.End, b.Span.End) })
+	remainingBytes, takenBytes := p.inputs.GetBytes(), int64(0)
+	for _, reference := range references {
+		takenBytes, remainingBytes = takenBytes+reference.Bytes, remainingBytes-reference.Bytes
+		if key := reference.Span.End; takenBytes >= stepBytes && remainingBytes >= stepBytes/4 && p.span.ContainsKey(key) {
+			return p.clipPlan(keyspace.Span{Start: p.span.Start, End: key}), p.clipPlan(keyspace.Span{Start: key, End: p.span.End})
+		}
+	}
+	return p, compactionPlan{}
+}
+
+func (p compactionPlan) clipPlan(span keyspace.Span) compactionPlan {
+	return compactionPlan{span: span, inputs: p.inputs.Clip(span), depth: p.depth}
+}

@@ -1,0 +1,198 @@
+package tiering
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// gatherDelay lets the requests of one walk over many ranges share a job.
+const gatherDelay = 10 * time.Millisecond
+
+// task is one range's part of a job.
+type task struct {
+	// state is the range's state when the task was created.
+	state *rangestate.State
+	// bytes estimates the input.
+	bytes int64
+	// needsSeal makes an upload seal the open generation first.
+	needsSeal bool
+	// plan is what remains of a compaction.
+	plan compactionPlan
+	// done is nil unless a caller waits for the task.
+	done *sched.Future[kv.Empty]
+
+	// A job sets command, the edit to propose, or err. It sets hasMoreSteps to have the task queued again.
+	command      *rangestate.Command
+	err          error
+	hasMoreSteps bool
+}
+
+func (t *task) getRangeID() keyspace.RangeID { return t.state.Descriptor.ID }
+
+// dispatcher batches tasks of one kind into jobs. It takes ranges in key order, so neighbouring ranges share an object
+// and a later compaction reads their tables with one request. A range is in at most one of its jobs at a time.
+type dispatcher struct {
+	*service
+	kind         string
+	pollInterval time.Duration
+	// findDueTasks is called on the dispatcher's task with all ranges that the node leads.
+	findDueTasks func(leaders []nodeapi.ReplicaStatus) []*task
+	runJob       func(tasks []*task)
+
+	wakeup sched.Signal
+	// cursor is where the sweep over due ranges continues.
+	cursor keyspace.Key
+	// isQueueFirst alternates, so that neither queued nor due tasks starve the others.
+	isQueueFirst bool
+
+	mutex   sync.Mutex
+	queue   []*task
+	isBusy  map[keyspace.RangeID]bool
+	retryAt map[keyspace.RangeID]time.Time
+}
+
+func (d *dispatcher) startDispatching(concurrency int64) {
+	d.wakeup, d.isBusy, d.retryAt = d.Scheduler.NewSignal(), map[keyspace.RangeID]bool{}, map[keyspace.RangeID]time.Time{}
+	slots := sched.NewSemaphore(d.Scheduler, concurrency)
+	d.Scheduler.Go(func() {
+		for isBacklogged := false; ; {
+			if !isBacklogged && d.wakeup.Wait(d.Scheduler.Now().Add(d.pollInterval)) {
+				d.Scheduler.Sleep(gatherDelay)
+			}
+			slots.Acquire(1, time.Time{})
+			var tasks []*task
+			if tasks, isBacklogged = d.takeBatch(); len(tasks) == 0 {
+				slots.Release(1)
+				continue
+			}
+			d.Scheduler.Go(func() {
+				d.runJob(tasks)
+				d.finishTasks(tasks)
+				slots.Release(1)
+			})
+		}
+	})
+}
+
+// executeTask queues a task and waits for it. The error is for a method's caller: a refusal or a change of leader makes it retry.
+func (d *dispatcher) executeTask(t *task) error {
+	t.done = sched.NewFuture[kv.Empty](d.Scheduler)
+	d.mutex.Lock()
+	d.queue = append(d.queue, t)
+	d.mutex.Unlock()
+	d.wakeup.Notify()
+	_, err := t.done.Wait(time.Time{})
+	if isTransient(err) {
+		return kv.NewError(kv.StatusRetry, "%s of range %d: %v", d.kind, t.getRangeID(), err)
+	}
+	return err
+}
+
+// isTransient reports whether err comes from the range and not from storage: a refused edit, or a leader or replica that has gone.
+func isTransient(err error) bool {
+	_, isFromHost := errors.AsType[*kv.Error](err)
+	return isFromHost || errors.Is(err, rangestate.ErrRefused)
+}
+
+// takeBatch returns the tasks of the next job in key order, and whether it left any out for lack of room.
+func (d *dispatcher) takeBatch() (batch []*task, isBacklogged bool) {
+	leaders := slices.DeleteFunc(d.Host.ListReplicas(), func(r nodeapi.ReplicaStatus) bool { return !r.IsLeader || r.State.IsFrozen() })
+	now := d.Scheduler.Now()
+	due := d.findDueTasks(leaders)
+	sortTasks(due)
+	next, _ := slices.BinarySearchFunc(due, d.cursor, func(t *task, key keyspace.Key) int { return cmp.Compare(t.state.Descriptor.Span.Start, key) })
+	due = slices.Concat(due[next:], due[:next])
+
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	maps.DeleteFunc(d.retryAt, func(_ keyspace.RangeID, retryAt time.Time) bool { return !retryAt.After(now) })
+	isQueued := make(map[keyspace.RangeID]bool, len(d.queue))
+	for _, t := range d.queue {
+		isQueued[t.getRangeID()] = true
+	}
+	due = slices.DeleteFunc(due, func(t *task) bool { return isQueued[t.getRangeID()] || !d.retryAt[t.getRangeID()].IsZero() })
+	candidates := slices.Concat(due, d.queue)
+	if d.isQueueFirst = !d.isQueueFirst; d.isQueueFirst {
+		candidates = slices.Concat(d.queue, due)
+	}
+	var batchBytes int64
+	isTaken := map[*task]bool{}
+	for _, t := range candidates {
+		if d.isBusy[t.getRangeID()] {
+			continue
+		}
+		if isBacklogged = batchBytes >= d.options.getBatchBytes() || d.options.DisablePacking && len(batch) > 0; isBacklogged {
+			break
+		}
+		batch, batchBytes = append(batch, t), batchBytes+t.bytes
+		d.isBusy[t.getRangeID()], isTaken[t] = true, true
+		if !isQueued[t.getRangeID()] {
+			d.cursor = t.state.Descriptor.Span.End
+		}
+	}
+	d.queue = slices.DeleteFunc(d.queue, func(t *task) bool { return isTaken[t] })
+	sortTasks(batch)
+	return batch, isBacklogged
+}
+
+func sortTasks(tasks []*task) {
+	slices.SortStableFunc(tasks, func(a, b *task) int { return cmp.Compare(a.state.Descriptor.Span.Start, b.state.Descriptor.Span.Start) })
+}
+
+// commitEdits writes the job's last object and proposes the edit of each task that has not failed.
+func (s *service) commitEdits(packer *packer, tasks []*task) {
+	storeErr := packer.storeObject()
+	futures := make([]*sched.Future[rangestate.Result], len(tasks))
+	for i, t := range tasks {
+		if t.err = cmp.Or(t.err, storeErr); t.err == nil && t.command != nil {
+			futures[i] = s.Host.Propose(t.getRangeID(), t.command)
+		}
+	}
+	deadline := s.Scheduler.Now().Add(nodeapi.CommitTimeout)
+	for i, future := range futures {
+		if future == nil {
+			continue
+		}
+		if _, tasks[i].err = future.Wait(deadline); errors.Is(tasks[i].err, sched.ErrTimeout) {
+			tasks[i].err = kv.NewError(kv.StatusRetry, "the edit was not applied within %s", nodeapi.CommitTimeout)
+		}
+	}
+}
+
+func (d *dispatcher) finishTasks(tasks []*task) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var failed []*task
+	for _, t := range tasks {
+		delete(d.isBusy, t.getRangeID())
+		outcome := "committed"
+		if isTransient(t.err) {
+			outcome = "refused"
+		} else if t.err != nil {
+			outcome, failed = "failed", append(failed, t)
+			d.retryAt[t.getRangeID()] = d.Scheduler.Now().Add(2 * d.pollInterval)
+		}
+		d.metrics.edits.WithLabelValues(d.kind, outcome).Inc()
+		if t.err == nil && t.hasMoreSteps {
+			d.queue = append(d.queue, t)
+		} else if t.done != nil {
+			t.done.Resolve(kv.Empty{}, t.err)
+		}
+	}
+	if len(failed) > 0 {
+		d.Logger.Warn("tiering job failed", "kind", d.kind, "range_count", len(failed), "first_range", failed[0].getRangeID(), "error", failed[0].err)
+	}
+	if len(d.queue) > 0 {
+		d.wakeup.Notify()
+	}
+}

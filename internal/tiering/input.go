@@ -1,0 +1,231 @@
+package tiering
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+// loadConcurrency bounds the requests of one job.
+const loadConcurrency = 16
+
+// DamageError reports that the table of a reference is missing, truncated or corrupt.
+type DamageError struct {
+	Reference  manifest.Reference
+	ObjectName string
+	Cause      error
+}
+
+// Error names the object and the affected span.
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("object %s, which holds keys in %s, is damaged: %v", e.ObjectName, e.Reference.Span, e.Cause)
+}
+
+// Unwrap returns the cause.
+func (e *DamageError) Unwrap() error { return e.Cause }
+
+// tableReader reads the table of one reference from the bucket, past the block cache.
+type tableReader struct {
+	*nodeapi.Services
+	reference manifest.Reference
+	priority  objstore.Priority
+	timeout   time.Duration
+}
+
+func (r tableReader) describeError(err error) error {
+	name := r.reference.Table.Object.GetName(r.ClusterID)
+	switch {
+	case err == nil:
+		return nil
+	case objstore.IsDamage(err):
+		return &DamageError{Reference: r.reference, ObjectName: name, Cause: err}
+	}
+	return fmt.Errorf("read object %s: %w", name, err)
+}
+
+// readExtent reads from offset of the table. The client reads again if verify fails, since a response can be corrupt when the object is not.
+func (r tableReader) readExtent(offset, length int64, verify func([]byte) error) ([]byte, error) {
+	data, err := r.Objects.Read(objstore.ReadRequest{
+		Priority: r.priority, Name: r.reference.Table.Object.GetName(r.ClusterID), Offset: r.reference.Table.Offset + offset, Length: length, Verify: verify,
+	}, r.Scheduler.Now().Add(r.timeout))
+	return data, r.describeError(err)
+}
+
+// blockChunk is the blocks [first, end) of a table, which are read with one request.
+type blockChunk struct{ first, end int }
+
+// listChunks divides the blocks that can hold keys of span into chunks of about chunkBytes.
+func listChunks(metadata *table.Metadata, span keyspace.Span, chunkBytes int64) (chunks []blockChunk) {
+	first, end := metadata.FindBlocks(span)
+	for next := first + 1; next <= end; next++ {
+		if _, length := metadata.GetExtent(first, next); length >= chunkBytes || next == end {
+			chunks, first = append(chunks, blockChunk{first, next}), next
+		}
+	}
+	return chunks
+}
+
+func (r tableReader) readChunk(metadata *table.Metadata, chunk blockChunk) ([]byte, error) {
+	offset, length := metadata.GetExtent(chunk.first, chunk.end)
+	return r.readExtent(offset, length, func(data []byte) error {
+		for index := chunk.first; index < chunk.end; index++ {
+			block := metadata.GetBlock(index)
+			if err := block.Verify(data[block.Offset-offset:][:block.Length]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// newBlockSource serves the blocks of the reference in order, and reads one chunk ahead.
+func (r tableReader) newBlockSource(metadata *table.Metadata, chunkBytes int64) table.BlockSource {
+	chunks := listChunks(metadata, r.reference.Span, chunkBytes)
+	startRead := func() *sched.Future[[]byte] {
+		future := sched.NewFuture[[]byte](r.Scheduler)
+		if len(chunks) > 0 {
+			chunk := chunks[0]
+			r.Scheduler.Go(func() { future.Resolve(r.readChunk(metadata, chunk)) })
+		}
+		return future
+	}
+	var current blockChunk
+	var data []byte
+	next := startRead()
+	return func(block table.Block) (_ []byte, err error) {
+		for block.Index >= current.end {
+			if data, err = next.Wait(time.Time{}); err != nil {
+				return nil, err
+			}
+			current, chunks = chunks[0], chunks[1:]
+			next = startRead()
+		}
+		return data[block.Offset-metadata.GetBlock(current.first).Offset:][:block.Length], nil
+	}
+}
+
+// CheckReference reads from the bucket, and verifies, the metadata of a reference's table and every block in its span. Damage is a *DamageError.
+func CheckReference(services *nodeapi.Services, reference manifest.Reference, timeout time.Duration) error {
+	const chunkBytes = 4 << 20
+	reader := tableReader{services, reference, objstore.PriorityCollection, timeout}
+	info := reference.Table.Info
+	if info.Size <= chunkBytes/4 {
+		_, err := reader.readExtent(0, info.Size, func(data []byte) error { return table.VerifyTable(info, bytes.NewReader(data)) })
+		return err
+	}
+	var metadata *table.Metadata
+	_, err := reader.readExtent(info.GetMetadataOffset(), info.MetadataSize, func(data []byte) (err error) {
+		metadata, err = table.ParseMetadata(info, data)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, chunk := range listChunks(metadata, reference.Span, chunkBytes) {
+		if _, err := reader.readChunk(metadata, chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inputReader reads the inputs of one compaction job. It loads small tables whole, neighbours with one request, and streams the others.
+type inputReader struct {
+	*service
+	loaded map[manifest.Table][]byte
+}
+
+// extent is the part [start, end) of an object, which holds tables.
+type extent struct {
+	start, end int64
+	tables     []manifest.Table
+}
+
+// planExtents groups the small tables of references into extents of at most objectSize/4. Their total stays within 2*objectSize.
+func planExtents(references []manifest.Reference, objectSize int64) (extents []extent) {
+	// Reading a gap of 1 MiB, at the default size, takes less time than another request.
+	maxTableBytes, maxGapBytes, maxExtentBytes, budgetBytes := objectSize/16, objectSize/64, objectSize/4, 2*objectSize
+	var tables []manifest.Table
+	for _, reference := range references {
+		if reference.Table.Info.Size <= maxTableBytes {
+			tables = append(tables, reference.Table)
+		}
+	}
+	slices.SortFunc(tables, func(a, b manifest.Table) int {
+		return cmp.Or(a.Object.Compare(b.Object), cmp.Compare(a.Offset, b.Offset))
+	})
+	for _, t := range slices.Compact(tables) {
+		// Gaps may use only half of the budget, which leaves the rest for the tables of a full batch.
+		if budgetBytes < objectSize {
+			maxGapBytes = 0
+		}
+		end := t.Offset + t.Info.Size
+		if last := len(extents) - 1; last < 0 || extents[last].tables[0].Object != t.Object ||
+			t.Offset-extents[last].end > maxGapBytes || end-extents[last].start > maxExtentBytes {
+			extents = append(extents, extent{start: t.Offset, end: t.Offset})
+		}
+		last := &extents[len(extents)-1]
+		budgetBytes -= end - last.end
+		if last.end, last.tables = end, append(last.tables, t); budgetBytes < maxTableBytes {
+			break
+		}
+	}
+	return extents
+}
+
+// loadSmallTables fails only if the store is unavailable. A table that arrives damaged is left to be streamed, which retries and names the damage.
+func (r *inputReader) loadSmallTables(references []manifest.Reference) error {
+	extents := planExtents(references, r.options.ObjectSize)
+	contents := make([][]byte, len(extents))
+	deadline := r.getTransferDeadline()
+	err := sched.RunParallel(r.Scheduler, len(extents), loadConcurrency, func(index int) error {
+		e := extents[index]
+		name := e.tables[0].Object.GetName(r.ClusterID)
+		data, err := r.Objects.Get(objstore.PriorityCompaction, name, e.start, e.end-e.start, deadline)
+		if err == nil {
+			contents[index] = data
+		} else if !objstore.IsDamage(err) {
+			return fmt.Errorf("read object %s: %w", name, err)
+		}
+		return nil
+	})
+	r.loaded = map[manifest.Table][]byte{}
+	for index, e := range extents {
+		if contents[index] == nil {
+			continue
+		}
+		for _, t := range e.tables {
+			if data := contents[index][t.Offset-e.start:][:t.Info.Size]; table.VerifyTable(t.Info, bytes.NewReader(data)) == nil {
+				r.loaded[t] = data
+			}
+		}
+	}
+	return err
+}
+
+func (r *inputReader) openReference(reference manifest.Reference, chunkBytes int64) (table.Iterator, error) {
+	if data, isLoaded := r.loaded[reference.Table]; isLoaded {
+		info := reference.Table.Info
+		metadata, err := table.ParseMetadata(info, data[info.GetMetadataOffset():])
+		if err != nil {
+			return nil, err
+		}
+		source := func(block table.Block) ([]byte, error) { return data[block.Offset:][:block.Length], nil }
+		return table.NewIterator(metadata, source, reference.Span, table.Forward), nil
+	}
+	reader := tableReader{r.Services, reference, objstore.PriorityCompaction, r.options.TransferTimeout}
+	metadata, err := r.reader.GetMetadata(reference.Table, reader.priority, r.getTransferDeadline())
+	if err != nil {
+		return nil, reader.describeError(err)
+	}
+	return table.NewIterator(metadata, reader.newBlockSource(metadata, chunkBytes), reference.Span, table.Forward), nil
+}

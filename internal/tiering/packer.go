@@ -1,0 +1,129 @@
+package tiering
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+var objectBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// packer writes the tables of one job into shared objects. It holds one object in memory and needs no disk, so it works at the disk limit.
+type packer struct {
+	*service
+	priority    objstore.Priority
+	storedBytes prometheus.Counter
+	// gcEpoch is the newest epoch that any range of the job has seen.
+	gcEpoch keyspace.GCEpoch
+	buffer  *bytes.Buffer
+	writer  *table.Writer
+	// unstored lists the tables in buffer. Their references get an object when it is stored.
+	unstored []unstoredTable
+	// err is the failure to store an object, which ends the job.
+	err error
+}
+
+type unstoredTable struct {
+	run      *manifest.Run
+	index    int
+	replaced []manifest.Run
+}
+
+// runSource is the input of one new run.
+type runSource struct {
+	entries table.Iterator
+	// older holds the runs below the new one. A tombstone is kept only if they can hold its key (I3).
+	older            manifest.Manifest
+	oldestGeneration keyspace.Generation
+	// replaced lists the runs that the new one replaces, so that the block cache can follow.
+	replaced []manifest.Run
+}
+
+func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.Counter) *packer {
+	options := table.ColdOptions
+	options.BlockSize = s.options.BlockSize
+	buffer := objectBuffers.Get().(*bytes.Buffer)
+	return &packer{service: s, priority: priority, storedBytes: storedBytes, buffer: buffer, writer: table.NewWriter(buffer, options)}
+}
+
+func (p *packer) releaseBuffer() {
+	p.buffer.Reset()
+	objectBuffers.Put(p.buffer)
+}
+
+// writeRun appends the source's tables to *run, which is complete after the next storeObject. An error of the source leaves the job's other runs valid.
+func (p *packer) writeRun(state *rangestate.State, source runSource, run *manifest.Run) error {
+	p.gcEpoch = max(p.gcEpoch, state.GCEpoch)
+	var open manifest.Reference
+	var lastKey []byte
+	for p.err == nil && source.entries.Next() {
+		key, value, isTombstone := source.entries.GetEntry()
+		if isTombstone && !source.older.MayContain(key) {
+			continue
+		}
+		if p.writer.GetEntryCount() == 0 {
+			open = manifest.Reference{
+				Table: manifest.Table{Offset: int64(p.buffer.Len()), OldestGeneration: source.oldestGeneration},
+				Span:  keyspace.Span{Start: keyspace.Key(key)},
+			}
+		}
+		if isTombstone {
+			open.Table.TombstoneCount++
+		}
+		p.writer.Add(key, value, isTombstone)
+		lastKey = append(lastKey[:0], key...)
+		if open.Table.Offset+p.writer.EstimateSize() >= p.options.ObjectSize {
+			p.finishTable(open, lastKey, unstoredTable{run, len(*run), source.replaced})
+			p.err = p.storeObject()
+		}
+	}
+	if err := source.entries.GetError(); err != nil {
+		if p.writer.GetEntryCount() > 0 {
+			p.writer.Reset(p.buffer)
+			p.buffer.Truncate(int(open.Table.Offset))
+		}
+		return err
+	}
+	if p.err == nil && p.writer.GetEntryCount() > 0 {
+		p.finishTable(open, lastKey, unstoredTable{run, len(*run), source.replaced})
+	}
+	return p.err
+}
+
+// finishTable gives the reference the narrowest span that holds its keys, so that more tombstones can be dropped and fewer tables are cut by splits.
+func (p *packer) finishTable(reference manifest.Reference, lastKey []byte, position unstoredTable) {
+	reference.Table.Info, p.err = p.writer.Finish()
+	reference.Span.End, reference.Bytes = keyspace.Key(lastKey)+"\x00", reference.Table.Info.Size
+	*position.run = append(*position.run, reference)
+	p.unstored = append(p.unstored, position)
+}
+
+// storeObject uploads and verifies the buffered tables, if any.
+func (p *packer) storeObject() error {
+	if p.err != nil || len(p.unstored) == 0 {
+		return p.err
+	}
+	data := p.buffer.Bytes()
+	id := manifest.NewObjectID(max(p.gcEpoch, p.Host.GetSystemState().GCEpoch), p.Scheduler.Random())
+	name := id.GetName(p.ClusterID)
+	if err := p.Objects.PutVerified(p.priority, name, data, p.getTransferDeadline()); err != nil {
+		return fmt.Errorf("store object %s of %d bytes: %w", name, len(data), err)
+	}
+	p.storedBytes.Add(float64(len(data)))
+	for _, position := range p.unstored {
+		stored := &(*position.run)[position.index].Table
+		stored.Object, stored.ObjectSize = id, int64(len(data))
+		p.reader.AdoptTable(*stored, data[stored.Offset:][:stored.Info.Size], position.replaced)
+	}
+	p.buffer.Reset()
+	p.unstored = p.unstored[:0]
+	return nil
+}

@@ -1,0 +1,110 @@
+package tiering
+
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+// uploadConcurrency lets one job encode while another transfers.
+const uploadConcurrency = 2
+
+type uploader struct {
+	dispatcher
+	policy uploadPolicy
+}
+
+func startUploader(s *service) *uploader {
+	u := &uploader{policy: uploadPolicy{options: s.options}}
+	u.dispatcher = dispatcher{service: s, kind: "upload", pollInterval: s.options.PollInterval, runJob: u.runUploads}
+	u.findDueTasks = func(leaders []nodeapi.ReplicaStatus) []*task {
+		return u.policy.findDueUploads(leaders, s.Host.GetSystemState().Settings, s.Scheduler.Now())
+	}
+	u.startDispatching(uploadConcurrency)
+	return u
+}
+
+// runUploads turns all pending pairs of each range into one run.
+func (u *uploader) runUploads(tasks []*task) {
+	u.sealGenerations(tasks)
+	rangeIDs := make([]keyspace.RangeID, len(tasks))
+	for i, t := range tasks {
+		rangeIDs[i] = t.getRangeID()
+	}
+	views, acquireErr := u.Host.AcquireSealed(rangeIDs)
+	viewByRange := make(map[keyspace.RangeID]nodeapi.View, len(views))
+	for _, view := range views {
+		viewByRange[view.State.Descriptor.ID] = view
+	}
+	packer := u.newPacker(objstore.PriorityUpload, u.metrics.uploadBytes)
+	defer packer.releaseBuffer()
+	for _, t := range tasks {
+		if view, isFound := viewByRange[t.getRangeID()]; isFound {
+			t.command, t.err = u.writeUpload(packer, view)
+			view.Release()
+		} else {
+			t.err = kv.NewError(kv.StatusRetry, "the sealed data of range %d is not available (flush error: %v)", t.getRangeID(), acquireErr)
+		}
+	}
+	u.commitEdits(packer, tasks)
+}
+
+// sealGenerations ignores failures: the upload then covers what was sealed before, and the range stays due.
+func (u *uploader) sealGenerations(tasks []*task) {
+	var futures []*sched.Future[rangestate.Result]
+	for _, t := range tasks {
+		if t.needsSeal {
+			futures = append(futures, u.Host.Propose(t.getRangeID(), &rangestate.Command{Seal: &rangestate.Seal{Generation: t.state.OpenGeneration}}))
+		}
+	}
+	// One range without a quorum must not hold up the others for long.
+	deadline := u.Scheduler.Now().Add(2 * time.Second)
+	for _, future := range futures {
+		_, _ = future.Wait(deadline)
+	}
+}
+
+// writeUpload returns a nil command if nothing is pending.
+func (u *uploader) writeUpload(packer *packer, view nodeapi.View) (*rangestate.Command, error) {
+	state := view.State
+	if len(state.Pending) == 0 {
+		return nil, nil
+	}
+	upload := &rangestate.CommitUpload{Epoch: state.Descriptor.Epoch, Pairs: state.Pending}
+	entries := u.Engine.NewIterator(engine.SelectPending(view.Hot.GetReferences(), state.Pending), state.Descriptor.Span, table.Forward)
+	err := packer.writeRun(state, runSource{entries: entries, older: state.Manifest, oldestGeneration: state.Pending[0].Generation}, &upload.Run)
+	if readErr := entries.GetError(); readErr != nil {
+		u.Host.ReportHotError(state.Descriptor.ID, readErr)
+	}
+	return &rangestate.Command{CommitUpload: upload}, err
+}
+
+// serveTierRange returns once every write that the range had applied before the call is in the manifest.
+func (u *uploader) serveTierRange(target nodeapi.RangeTarget, _ kv.Empty) (tierResponse, error) {
+	rangeID, generation := target.State.Descriptor.ID, target.State.OpenGeneration
+	if _, err := u.CommitCommand(rangeID, &rangestate.Command{Seal: &rangestate.Seal{Generation: generation}}); err != nil {
+		return tierResponse{}, err
+	}
+	for {
+		replica, isFound := u.Host.GetReplica(rangeID)
+		if !isFound || !replica.IsLeader {
+			return tierResponse{}, kv.NewError(kv.StatusRetry, "node %d no longer leads range %d", u.NodeID, rangeID)
+		}
+		state := replica.State
+		if len(state.Pending) == 0 || state.Pending[0].Generation > generation {
+			// Keys that a merge has added meanwhile were not sealed by this call.
+			covered := state.Descriptor.Span.Intersect(target.State.Descriptor.Span)
+			return tierResponse{Span: covered, RangeID: rangeID, AppliedIndex: replica.AppliedIndex, Nodes: state.Descriptor.ListNodes()}, nil
+		}
+		if err := u.executeTask(&task{state: state, bytes: replica.SealedBytes}); err != nil {
+			return tierResponse{}, err
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package tiering
+
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/settings"
+)
+
+const (
+	// maxPendingPairCount bounds the pairs that merges leave in a range with few writes.
+	maxPendingPairCount = 16
+	// pressurePollCount is how many polls disk pressure waits for a backlog that is worth an object.
+	pressurePollCount = 10
+)
+
+// uploadPolicy decides which ranges to upload: by size, by age, or because a replica needs the disk space.
+// The Raft log already makes writes durable, so it waits as long as it can, for large objects and few runs.
+type uploadPolicy struct {
+	options Options
+	// oldestWriteAt outlives the seal that resets ReplicaStatus.OpenSince, so a failed upload stays due.
+	oldestWriteAt map[pendingKey]time.Time
+	// pressureSince is when disk pressure began to wait, or zero.
+	pressureSince time.Time
+}
+
+// pendingKey changes when a range's oldest data is uploaded.
+type pendingKey struct {
+	rangeID    keyspace.RangeID
+	generation keyspace.Generation
+}
+
+func getBacklog(replica *nodeapi.ReplicaStatus) int64 { return replica.OpenBytes + replica.SealedBytes }
+
+func (p *uploadPolicy) findDueUploads(leaders []nodeapi.ReplicaStatus, values settings.Settings, now time.Time) []*task {
+	ages, maxAge := p.measureAges(leaders, now)
+	minAge := values.UploadAge
+	if maxAge >= minAge {
+		// Ranges that will soon be due share the object, instead of each causing a request of its own.
+		minAge /= 2
+	}
+	pressureBytes, hasPressure := p.getPressureThreshold(leaders, now)
+	var tasks []*task
+	for i := range leaders {
+		replica := &leaders[i]
+		backlog, pairCount := getBacklog(replica), len(replica.State.Pending)
+		isDue := backlog >= values.UploadSize || ages[i] >= minAge || pairCount > maxPendingPairCount ||
+			hasPressure && replica.HasDiskPressure && backlog >= pressureBytes
+		if isDue && (backlog > 0 || pairCount > 0) {
+			// While uploads fail, sealing only in proportion to the backlog keeps the pending list short.
+			tasks = append(tasks, &task{state: replica.State, bytes: backlog, needsSeal: replica.OpenBytes > replica.SealedBytes/8})
+		}
+	}
+	return tasks
+}
+
+// measureAges returns the age of each range's oldest data that is not uploaded. Sealed data counts from when this leader first saw it.
+func (p *uploadPolicy) measureAges(leaders []nodeapi.ReplicaStatus, now time.Time) (ages []time.Duration, maxAge time.Duration) {
+	previous := p.oldestWriteAt
+	p.oldestWriteAt, ages = make(map[pendingKey]time.Time, len(previous)), make([]time.Duration, len(leaders))
+	for i := range leaders {
+		state, since := leaders[i].State, leaders[i].OpenSince
+		key := pendingKey{state.Descriptor.ID, state.OpenGeneration}
+		if len(state.Pending) > 0 {
+			key.generation = state.Pending[0].Generation
+			if known, isKnown := previous[key]; isKnown {
+				since = known
+			} else if since.IsZero() {
+				since = now
+			}
+		}
+		if !since.IsZero() {
+			p.oldestWriteAt[key], ages[i] = since, now.Sub(since)
+			maxAge = max(maxAge, ages[i])
+		}
+	}
+	return ages, maxAge
+}
+
+// getPressureThreshold returns the backlog from which a range under disk pressure is uploaded now, and false if none is.
+func (p *uploadPolicy) getPressureThreshold(leaders []nodeapi.ReplicaStatus, now time.Time) (int64, bool) {
+	var totalBytes, rangeCount int64
+	for i := range leaders {
+		if backlog := getBacklog(&leaders[i]); leaders[i].HasDiskPressure && backlog > 0 {
+			totalBytes, rangeCount = totalBytes+backlog, rangeCount+1
+		}
+	}
+	if rangeCount == 0 {
+		p.pressureSince = time.Time{}
+		return 0, false
+	}
+	if p.pressureSince.IsZero() {
+		p.pressureSince = now
+	}
+	// The pressure may come from ranges that other nodes lead, and then a small upload would not end it.
+	if totalBytes < p.options.ObjectSize/8 && now.Sub(p.pressureSince) < pressurePollCount*p.options.PollInterval {
+		return 0, false
+	}
+	p.pressureSince = now
+	// A range far below the mean would gain a run and free almost nothing.
+	return totalBytes / rangeCount / 4, true
+}

@@ -1,0 +1,112 @@
+package verify
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+// digest summarizes one replica at a ComputeDigest entry. Replicas flush, compact and evict independently, so it hashes
+// the logical content of each generation and not the tables.
+type digest struct {
+	StateHash uint64 `cbor:"1,keyasint"`
+	// Unuploaded covers the pending pairs and then the open generation, which every replica must hold.
+	Unuploaded []contentHash `cbor:"2,keyasint"`
+	// Uploaded covers the generations that are in the manifest and of which this replica still has a complete hot copy.
+	Uploaded          []contentHash       `cbor:"3,keyasint"`
+	EvictedGeneration keyspace.Generation `cbor:"4,keyasint"`
+	// ReadError is set if the replica could not read its hot tables.
+	ReadError string `cbor:"5,keyasint,omitempty"`
+}
+
+// contentHash covers the newest write of each key of a pair.
+type contentHash struct {
+	Pair       rangestate.Pair `cbor:"1,keyasint"`
+	EntryCount int64           `cbor:"2,keyasint"`
+	Hash       uint64          `cbor:"3,keyasint"`
+}
+
+// computeDigest also verifies the checksums of every hot table in the view.
+func computeDigest(store *engine.Store, view nodeapi.View) (digest, error) {
+	state := view.State
+	result := digest{StateHash: xxh3.Hash(codec.Marshal(state)), EvictedGeneration: view.EvictedGeneration}
+	hasData := map[keyspace.Generation]bool{}
+	for _, reference := range view.Hot.GetReferences() {
+		if err := store.VerifyTable(reference); err != nil {
+			return digest{}, err
+		}
+		hasData[reference.Generation] = true
+	}
+	for _, memtable := range view.Memtables {
+		hasData[memtable.GetGeneration()] = true
+	}
+	span := state.Descriptor.Span
+	for _, pair := range append(slices.Clip(state.Pending), rangestate.Pair{Generation: state.OpenGeneration, Span: span}) {
+		content, err := hashContent(store, view, pair)
+		if err != nil {
+			return digest{}, err
+		}
+		result.Unuploaded = append(result.Unuploaded, content)
+	}
+	for _, generation := range slices.Sorted(maps.Keys(hasData)) {
+		if generation <= view.EvictedGeneration || !state.IsUploaded(generation, span) {
+			continue
+		}
+		content, err := hashContent(store, view, rangestate.Pair{Generation: generation, Span: span})
+		if err != nil {
+			return digest{}, err
+		}
+		// After a split, a generation can have a table but no key in the span.
+		if content.EntryCount > 0 {
+			result.Uploaded = append(result.Uploaded, content)
+		}
+	}
+	return result, nil
+}
+
+func hashContent(store *engine.Store, view nodeapi.View, pair rangestate.Pair) (contentHash, error) {
+	var sources []table.Iterator
+	for _, memtable := range view.Memtables {
+		if memtable.GetGeneration() == pair.Generation {
+			sources = append(sources, memtable.NewIterator(pair.Span, table.Forward))
+		}
+	}
+	sources = append(sources, store.NewIterator(engine.SelectPending(view.Hot.GetReferences(), []rangestate.Pair{pair}), pair.Span, table.Forward))
+	result := contentHash{Pair: pair}
+	entries := table.Merge(table.Forward, sources...)
+	for entries.Next() {
+		key, value, isTombstone := entries.GetEntry()
+		result.EntryCount, result.Hash = result.EntryCount+1, xxh3.HashSeed(key, result.Hash)
+		if !isTombstone {
+			result.Hash = xxh3.HashSeed(value, result.Hash)
+		}
+	}
+	return result, entries.GetError()
+}
+
+// findDifference describes the first difference between two digests, or returns "".
+func findDifference(a, b digest) string {
+	if a.StateHash != b.StateHash {
+		return "the replicated state differs"
+	}
+	evicted := max(a.EvictedGeneration, b.EvictedGeneration)
+	listComparable := func(d digest) []contentHash {
+		return append(slices.DeleteFunc(slices.Clone(d.Uploaded), func(c contentHash) bool { return c.Pair.Generation <= evicted }), d.Unuploaded...)
+	}
+	first, second := listComparable(a), listComparable(b)
+	for _, content := range slices.Concat(first, second) {
+		if !slices.Contains(first, content) || !slices.Contains(second, content) {
+			return fmt.Sprintf("the writes of generation %d in %s differ", content.Pair.Generation, content.Pair.Span)
+		}
+	}
+	return ""
+}
