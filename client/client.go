@@ -70,7 +70,7 @@ func (c *Client) Close() error {
 
 // Get returns the value of key, or ErrNotFound. An empty value is an empty slice, not nil.
 func (c *Client) Get(ctx context.Context, key []byte) ([]byte, error) {
-	response := rpc.Execute(ctx, c.router, kv.Request{Kind: kv.KindGet, Key: key})
+	response := c.executeRequest(ctx, kv.Request{Kind: kv.KindGet, Key: key})
 	switch {
 	case response.Status == kv.StatusNotFound:
 		return nil, ErrNotFound
@@ -122,8 +122,12 @@ func (c *Client) DeleteIf(ctx context.Context, key []byte, condition Condition) 
 	return c.executeWrite(ctx, kv.Request{Kind: kv.KindDelete, Key: key, Condition: condition.kind, Expected: condition.expected})
 }
 
+func (c *Client) executeRequest(ctx context.Context, request kv.Request) kv.Response {
+	return rpc.Execute(ctx, c.router, request, time.Time{})
+}
+
 func (c *Client) executeWrite(ctx context.Context, request kv.Request) error {
-	response := rpc.Execute(ctx, c.router, request)
+	response := c.executeRequest(ctx, request)
 	if response.Status == kv.StatusConditionFailed {
 		return ErrConditionFailed
 	}
@@ -159,7 +163,7 @@ func (c *Client) Scan(ctx context.Context, options ScanOptions) iter.Seq2[Entry,
 			yield(Entry{}, convertError(ctx, spanErr))
 			return
 		}
-		fetchPage := func(request kv.Request) kv.Response { return rpc.Execute(ctx, c.router, request) }
+		fetchPage := func(request kv.Request) kv.Response { return c.executeRequest(ctx, request) }
 		for entry, err := range router.Scan(router.ScanOptions{Span: span, Limit: options.Limit, IsReverse: options.Reverse}, fetchPage) {
 			if !yield(Entry(entry), convertError(ctx, err)) {
 				return

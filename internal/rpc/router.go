@@ -7,6 +7,7 @@ import (
 	"net"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -49,14 +50,14 @@ var blockingOperations = sync.Pool{New: func() any {
 
 func (o *blockingOperation) CompleteOperation(*router.Operation) { o.completed <- struct{}{} }
 
-// Execute runs a request until it has a final response or ctx ends, with the statuses of router.Operation.
+// Execute runs a request until it has a final response, ctx ends or a non-zero deadline passes, with the statuses of router.Operation.
 // The request's slices may be reused once it returns.
-func Execute(ctx context.Context, r *router.Router, request kv.Request) kv.Response {
+func Execute(ctx context.Context, r *router.Router, request kv.Request, deadline time.Time) kv.Response {
 	if err := ctx.Err(); err != nil {
 		return kv.Response{Status: kv.StatusRetry, Message: "the request was not sent"}
 	}
 	operation := blockingOperations.Get().(*blockingOperation)
-	operation.Request = request
+	operation.Request, operation.Deadline = request, deadline
 	r.Submit(&operation.Operation)
 	select {
 	case <-operation.completed:

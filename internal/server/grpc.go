@@ -1,0 +1,175 @@
+// Package server holds a node's gRPC and HTTP interfaces. Package resp holds the Redis protocol.
+package server
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
+
+	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+)
+
+const (
+	// defaultCallTimeout bounds a unary call without a deadline.
+	defaultCallTimeout = 30 * time.Second
+	// maxDeadlineMargin is how early a call gives up, so that the caller learns whether its write had an effect.
+	maxDeadlineMargin = 100 * time.Millisecond
+	// A scan page stays below the 4 MiB that gRPC clients accept by default, unless its only entry is larger.
+	maxPageSize       = 1 << 20
+	maxPageEntryCount = 10_000
+	// maxConcurrentCalls bounds the unary calls of one connection.
+	maxConcurrentCalls = 4096
+	// workersPerCore sizes the pool of goroutines whose grown stacks unary calls reuse. Calls beyond it get new goroutines.
+	workersPerCore = 32
+	// healthInterval is how often the health service samples the node's readiness.
+	healthInterval = 100 * time.Millisecond
+)
+
+// Node is what the gRPC server needs from a node.
+type Node interface {
+	kv.Handler
+	GetRouter() *router.Router
+	IsReady() bool
+}
+
+// NewGRPC returns a server with the Batch, KV, health and reflection services. When ctx ends, the health service reports NOT_SERVING.
+func NewGRPC(ctx context.Context, node Node) *grpc.Server {
+	server := rpc.NewServer(node.GetRouter().GetScheduler(), node,
+		grpc.MaxConcurrentStreams(maxConcurrentCalls), grpc.NumStreamWorkers(uint32(workersPerCore*runtime.GOMAXPROCS(0))))
+	tierkvv1.RegisterKVServer(server, &kvService{router: node.GetRouter()})
+	healthServer := health.NewServer()
+	grpc_health_v1.RegisterHealthServer(server, healthServer)
+	reflection.Register(server)
+	updateHealth(healthServer, node)
+	go func() {
+		ticker := time.NewTicker(healthInterval)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ticker.C:
+				updateHealth(healthServer, node)
+			case <-ctx.Done():
+				healthServer.Shutdown()
+				return
+			}
+		}
+	}()
+	return server
+}
+
+func updateHealth(healthServer *health.Server, node Node) {
+	servingStatus := grpc_health_v1.HealthCheckResponse_NOT_SERVING
+	if node.IsReady() {
+		servingStatus = grpc_health_v1.HealthCheckResponse_SERVING
+	}
+	healthServer.SetServingStatus("", servingStatus)
+	healthServer.SetServingStatus(tierkvv1.KV_ServiceDesc.ServiceName, servingStatus)
+}
+
+// kvService forwards unary calls through the node's router.
+type kvService struct {
+	tierkvv1.UnimplementedKVServer
+	router *router.Router
+}
+
+func (s *kvService) Get(ctx context.Context, request *tierkvv1.GetRequest) (*tierkvv1.GetResponse, error) {
+	response := rpc.Execute(ctx, s.router, kv.Request{Kind: kv.KindGet, Key: request.GetKey()}, getDeadline(ctx))
+	return &tierkvv1.GetResponse{Value: response.Value}, convertError(response.GetError(), codes.Unavailable)
+}
+
+func (s *kvService) Put(ctx context.Context, request *tierkvv1.PutRequest) (*tierkvv1.PutResponse, error) {
+	return &tierkvv1.PutResponse{}, s.executeWrite(ctx, kv.Request{Kind: kv.KindPut, Key: request.GetKey(), Value: request.GetValue()}, request.GetCondition())
+}
+
+func (s *kvService) Delete(ctx context.Context, request *tierkvv1.DeleteRequest) (*tierkvv1.DeleteResponse, error) {
+	return &tierkvv1.DeleteResponse{}, s.executeWrite(ctx, kv.Request{Kind: kv.KindDelete, Key: request.GetKey()}, request.GetCondition())
+}
+
+func (s *kvService) executeWrite(ctx context.Context, request kv.Request, condition *tierkvv1.Condition) error {
+	switch kind := condition.GetKind().(type) {
+	case *tierkvv1.Condition_Exists:
+		request.Condition = kv.ConditionAbsent
+		if kind.Exists {
+			request.Condition = kv.ConditionPresent
+		}
+	case *tierkvv1.Condition_Equals:
+		request.Condition, request.Expected = kv.ConditionEquals, kind.Equals
+	default:
+		// A kind from a newer client must not turn into an unconditional write.
+		if condition != nil {
+			return status.Error(codes.InvalidArgument, "condition sets neither exists nor equals")
+		}
+	}
+	response := rpc.Execute(ctx, s.router, request, getDeadline(ctx))
+	// gRPC itself reports a broken connection as UNAVAILABLE, so that code cannot promise that a write had no effect.
+	return convertError(response.GetError(), codes.Aborted)
+}
+
+func (s *kvService) Scan(ctx context.Context, request *tierkvv1.ScanRequest) (*tierkvv1.ScanResponse, error) {
+	span, err := router.NewScanSpan(request.GetPrefix(), request.GetStart(), request.GetEnd())
+	if err != nil {
+		return nil, convertError(err, codes.Unavailable)
+	}
+	options := router.ScanOptions{Span: span, Limit: maxPageEntryCount, IsReverse: request.GetReverse()}
+	if limit := request.GetLimit(); limit > 0 {
+		options.Limit = int(min(limit, maxPageEntryCount))
+	}
+	deadline := getDeadline(ctx)
+	fetchPage := func(request kv.Request) kv.Response { return rpc.Execute(ctx, s.router, request, deadline) }
+	response, size := &tierkvv1.ScanResponse{}, 0
+	for entry, err := range router.Scan(options, fetchPage) {
+		if err != nil {
+			return nil, convertError(err, codes.Unavailable)
+		}
+		if size += len(entry.Key) + len(entry.Value); size > maxPageSize && len(response.Entries) > 0 {
+			break
+		}
+		response.Entries = append(response.Entries, &tierkvv1.Entry{Key: entry.Key, Value: entry.Value})
+	}
+	if size > maxPageSize || len(response.Entries) == options.Limit {
+		response.ResumeKey = response.Entries[len(response.Entries)-1].Key
+		if !options.IsReverse {
+			response.ResumeKey = append(slices.Clip(response.ResumeKey), 0)
+		}
+	}
+	return response, nil
+}
+
+func getDeadline(ctx context.Context) time.Time {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return time.Now().Add(defaultCallTimeout)
+	}
+	return deadline.Add(-min(time.Until(deadline)/10, maxDeadlineMargin))
+}
+
+// convertError returns the gRPC form of a router's error, or nil.
+func convertError(err error, unavailableCode codes.Code) error {
+	code := unavailableCode
+	switch kv.GetStatus(err) {
+	case kv.StatusOK:
+		return nil
+	case kv.StatusNotFound:
+		code = codes.NotFound
+	case kv.StatusConditionFailed:
+		code = codes.FailedPrecondition
+	case kv.StatusInvalid:
+		code = codes.InvalidArgument
+	case kv.StatusDiskLimit:
+		code = codes.ResourceExhausted
+	case kv.StatusUnknown:
+		code = codes.Unknown
+	}
+	return status.Error(code, err.Error())
+}

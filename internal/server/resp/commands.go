@@ -1,0 +1,174 @@
+package resp
+
+import (
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+const (
+	// maxKeyCount bounds the keys of one command.
+	maxKeyCount = 1 << 16
+	// maxEchoedSize bounds the client's text in an error reply.
+	maxEchoedSize = 64
+	unbounded     = math.MaxInt
+)
+
+// command describes one command. The counts and the arguments of add exclude its name.
+type command struct {
+	minCount, maxCount int
+	add                func(s *session, arguments [][]byte)
+}
+
+var (
+	getRequest = kv.Request{Kind: kv.KindGet}
+	// The condition yields the count of removed keys.
+	deleteRequest = kv.Request{Kind: kv.KindDelete, Condition: kv.ConditionPresent}
+)
+
+var commands = map[string]command{
+	"GET":    {1, 1, func(s *session, keys [][]byte) { s.addRequests(replyValue, getRequest, keys) }},
+	"MGET":   {1, unbounded, func(s *session, keys [][]byte) { s.addRequests(replyValues, getRequest, keys) }},
+	"EXISTS": {1, unbounded, func(s *session, keys [][]byte) { s.addRequests(replyCount, getRequest, keys) }},
+	"STRLEN": {1, 1, func(s *session, keys [][]byte) { s.addRequests(replyLength, getRequest, keys) }},
+	"DEL":    {1, unbounded, func(s *session, keys [][]byte) { s.addRequests(replyCount, deleteRequest, keys) }},
+	"UNLINK": {1, unbounded, func(s *session, keys [][]byte) { s.addRequests(replyCount, deleteRequest, keys) }},
+	"SET":    {2, unbounded, (*session).addSet},
+	"SETNX": {2, 2, func(s *session, arguments [][]byte) {
+		s.addRequests(replyCount, kv.Request{Kind: kv.KindPut, Value: arguments[1], Condition: kv.ConditionAbsent}, arguments[:1])
+	}},
+
+	"PING":    {0, 1, (*session).addPing},
+	"ECHO":    {1, 1, (*session).addPing},
+	"HELLO":   {0, 6, (*session).addHello},
+	"AUTH":    {1, 2, (*session).addAuth},
+	"SELECT":  {1, 1, (*session).addSelect},
+	"CLIENT":  {1, unbounded, (*session).addClient},
+	"CONFIG":  {1, unbounded, (*session).addConfig},
+	"COMMAND": {0, unbounded, (*session).addCommandList},
+	"INFO":    {0, unbounded, (*session).addInfo},
+	"QUIT":    {0, 0, (*session).addQuit},
+}
+
+const (
+	noExpiry       = "keys do not expire"
+	noAtomicity    = "writes of several keys are not atomic"
+	noTransactions = "there are no transactions"
+)
+
+// refusals explains why tierkv cannot keep the guarantee of some common commands.
+var refusals = map[string]string{
+	"SETEX": noExpiry, "PSETEX": noExpiry, "EXPIRE": noExpiry, "PEXPIRE": noExpiry, "EXPIREAT": noExpiry, "GETEX": noExpiry,
+	"MSET": noAtomicity, "MSETNX": noAtomicity, "RENAME": noAtomicity,
+	"MULTI": noTransactions + "; commands are refused until DISCARD", "EXEC": noTransactions, "DISCARD": noTransactions, "WATCH": noTransactions,
+}
+
+// convertToUpper converts a keyword to upper case in place.
+func convertToUpper(word []byte) []byte {
+	for i, letter := range word {
+		if 'a' <= letter && letter <= 'z' {
+			word[i] = letter - 'a' + 'A'
+		}
+	}
+	return word
+}
+
+func quoteArgument(argument []byte) string {
+	return fmt.Sprintf("%q", argument[:min(len(argument), maxEchoedSize)])
+}
+
+// addCommand appends exactly one reply, and the steps that it needs.
+func (s *session) addCommand(arguments [][]byte) {
+	name, arguments := convertToUpper(arguments[0]), arguments[1:]
+	command, isKnown := commands[string(name)]
+	switch {
+	case !isKnown:
+		s.addUnknownCommand(name)
+	case s.isInTransaction && string(name) != "QUIT":
+		s.addError("%s was not run: it follows a refused MULTI; send DISCARD", name)
+	case len(arguments) < command.minCount || len(arguments) > command.maxCount:
+		s.addError("wrong number of arguments for '%s' command", strings.ToLower(string(name)))
+	default:
+		command.add(s, arguments)
+	}
+}
+
+func (s *session) addUnknownCommand(name []byte) {
+	switch string(name) {
+	case "MULTI":
+		s.isInTransaction = true
+	case "EXEC":
+		s.isInTransaction = false
+	case "DISCARD":
+		if s.isInTransaction {
+			s.isInTransaction = false
+			s.addOK()
+			return
+		}
+	case "POST", "HOST:":
+		// The body of an HTTP request, which any web page can make a browser send here, must not run as commands.
+		s.isClosing = true
+	}
+	if reason, isRefused := refusals[string(name)]; isRefused {
+		s.addError("%s is not supported: %s", name, reason)
+	} else {
+		s.addError("unknown command %s", quoteArgument(name))
+	}
+}
+
+func (s *session) addLiteral(literal []byte) { s.replies = append(s.replies, reply{literal: literal}) }
+
+func (s *session) addOK() { s.addLiteral(redcon.AppendOK(nil)) }
+
+func (s *session) addError(format string, arguments ...any) {
+	s.addLiteral(redcon.AppendError(nil, "ERR "+fmt.Sprintf(format, arguments...)))
+}
+
+// addRequests adds one step for each key, or none if any is invalid.
+func (s *session) addRequests(kind replyKind, request kv.Request, keys [][]byte) {
+	if len(keys) > maxKeyCount {
+		s.addError("command has %d keys, expected at most %d", len(keys), maxKeyCount)
+		return
+	}
+	for _, request.Key = range keys {
+		if err := request.Validate(); err != nil {
+			s.addError("%v", err)
+			return
+		}
+	}
+	for _, request.Key = range keys {
+		s.batch.addStep(request, request.Kind == kv.KindGet && kind != replyCount)
+	}
+	s.replies = append(s.replies, reply{kind: kind, stepCount: len(keys), isRESP3: s.isRESP3})
+}
+
+func (s *session) addSet(arguments [][]byte) {
+	request := kv.Request{Kind: kv.KindPut, Value: arguments[1]}
+	for options := arguments[2:]; len(options) > 0; options = options[1:] {
+		option, isUnconditional := string(convertToUpper(options[0])), request.Condition == kv.ConditionNone
+		switch {
+		case option == "NX" && isUnconditional:
+			request.Condition = kv.ConditionAbsent
+		case option == "XX" && isUnconditional:
+			request.Condition = kv.ConditionPresent
+		case option == "IFEQ" && isUnconditional && len(options) > 1:
+			options = options[1:]
+			request.Condition, request.Expected = kv.ConditionEquals, options[0]
+		case option == "KEEPTTL":
+		case option == "EX" || option == "PX" || option == "EXAT" || option == "PXAT":
+			s.addError("SET option %s is not supported: %s", option, noExpiry)
+			return
+		case option == "GET":
+			s.addError("SET option GET is not supported: a write does not return the previous value")
+			return
+		default:
+			s.addError("syntax error at SET option %s", quoteArgument(options[0]))
+			return
+		}
+	}
+	s.addRequests(replyOK, request, arguments[:1])
+}

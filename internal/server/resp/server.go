@@ -1,0 +1,48 @@
+// Package resp serves the Redis protocol, versions 2 and 3, on top of a router.
+//
+// The commands of a pipeline run as one batch. Those that name the same key keep their order; the others run concurrently.
+package resp
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/router"
+)
+
+const (
+	// DefaultTimeout bounds the retries of a command.
+	DefaultTimeout = 10 * time.Second
+	// acceptBackoff follows a failed accept, such as one at the limit of open files.
+	acceptBackoff = 100 * time.Millisecond
+)
+
+// Serve accepts connections until ctx ends. Then it answers the commands in progress, closes the listener and the connections, and returns.
+func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Router, timeout time.Duration) error {
+	var sessions sync.WaitGroup
+	defer sessions.Wait()
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
+	for {
+		connection, err := listener.Accept()
+		switch {
+		case err == nil:
+			sessions.Go(func() {
+				defer connection.Close()
+				defer context.AfterFunc(ctx, func() {
+					_ = connection.SetReadDeadline(time.Now())
+					_ = connection.SetWriteDeadline(time.Now().Add(timeout))
+				})()
+				newSession(connection, clusterRouter, timeout).serveCommands()
+			})
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			time.Sleep(acceptBackoff)
+		}
+	}
+}

@@ -1,0 +1,183 @@
+package resp
+
+import (
+	"bufio"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
+)
+
+const writeBufferSize = 16 << 10
+
+// replyKind says how the steps of a command become its reply.
+type replyKind uint8
+
+const (
+	replyLiteral replyKind = iota // no steps
+	replyValue                    // GET
+	replyValues                   // MGET
+	replyLength                   // STRLEN
+	replyOK                       // SET: OK, or null if the condition failed
+	replyCount                    // DEL, EXISTS, SETNX: the number of steps that succeeded
+)
+
+// reply is the answer to one command, which waits for the batch to run.
+type reply struct {
+	kind      replyKind
+	literal   []byte
+	stepCount int
+	isRESP3   bool
+}
+
+// session is one client connection.
+type session struct {
+	reader  commandReader
+	writer  *bufio.Writer
+	batch   *batch
+	replies []reply
+
+	name    string
+	isRESP3 bool
+	// isInTransaction is set from a refused MULTI to its EXEC or DISCARD. Clients pipeline the commands between them, which must not run one by one.
+	isInTransaction bool
+	isClosing       bool
+}
+
+func newSession(connection io.ReadWriter, clusterRouter *router.Router, timeout time.Duration) *session {
+	return &session{reader: commandReader{source: connection}, writer: bufio.NewWriterSize(connection, writeBufferSize), batch: newBatch(clusterRouter, timeout)}
+}
+
+func (s *session) serveCommands() {
+	var spare [][]byte
+	for !s.isClosing {
+		arguments, isComplete, err := s.reader.parseCommand(spare)
+		switch {
+		case err != nil:
+			s.addError("%v", err)
+			s.isClosing = true
+		case isComplete && len(arguments) > 0:
+			s.addCommand(arguments)
+			spare = arguments
+		}
+		if isComplete && !s.isClosing && !s.batch.isFull() && len(s.replies) < maxWindow {
+			continue
+		}
+		if s.writeReplies() != nil || !isComplete && !s.isClosing && s.reader.readMore() != nil {
+			return
+		}
+	}
+}
+
+// writeReplies runs the batch and answers its commands in order.
+func (s *session) writeReplies() error {
+	if len(s.replies) == 0 {
+		return nil
+	}
+	s.batch.runSteps()
+	steps := s.batch.steps
+	for _, reply := range s.replies {
+		s.writeReply(reply, steps[:reply.stepCount])
+		steps = steps[reply.stepCount:]
+	}
+	s.batch.reset()
+	clear(s.replies)
+	s.replies = s.replies[:0]
+	return s.writer.Flush()
+}
+
+func (s *session) writeReply(reply reply, steps []*step) {
+	buffer := s.writer.AvailableBuffer()
+	if message := describeFailure(steps); message != "" {
+		s.write(redcon.AppendError(buffer, message))
+		return
+	}
+	switch reply.kind {
+	case replyLiteral:
+		s.write(reply.literal)
+	case replyValues:
+		s.write(redcon.AppendArray(buffer, len(steps)))
+		fallthrough
+	case replyValue:
+		for _, step := range steps {
+			s.writeValue(&step.operation.Response, reply.isRESP3)
+		}
+	case replyLength:
+		s.write(redcon.AppendInt(buffer, int64(len(steps[0].operation.Response.Value))))
+	case replyOK:
+		if countSuccesses(steps) == 0 {
+			s.write(appendNull(buffer, reply.isRESP3))
+		} else {
+			s.write(redcon.AppendOK(buffer))
+		}
+	case replyCount:
+		s.write(redcon.AppendInt(buffer, int64(countSuccesses(steps))))
+	}
+}
+
+// writeValue writes a large value from where it is, which redcon.AppendBulk would copy.
+func (s *session) writeValue(response *kv.Response, isRESP3 bool) {
+	buffer := s.writer.AvailableBuffer()
+	if response.Status == kv.StatusNotFound {
+		s.write(appendNull(buffer, isRESP3))
+		return
+	}
+	s.write(append(strconv.AppendInt(append(buffer, '$'), int64(len(response.Value)), 10), "\r\n"...))
+	s.write(response.Value)
+	s.write(append(s.writer.AvailableBuffer(), "\r\n"...))
+}
+
+// write leaves errors to Flush, since a bufio.Writer keeps its first one.
+func (s *session) write(data []byte) { _, _ = s.writer.Write(data) }
+
+func appendNull(buffer []byte, isRESP3 bool) []byte {
+	if isRESP3 {
+		return append(buffer, "_\r\n"...)
+	}
+	return redcon.AppendNull(buffer)
+}
+
+func countSuccesses(steps []*step) (count int) {
+	for _, step := range steps {
+		if step.operation.Response.Status == kv.StatusOK {
+			count++
+		}
+	}
+	return count
+}
+
+// describeFailure returns the error reply of a command, or "" if none of its steps failed.
+// Only UNKNOWN admits an effect, so it also covers a DEL that removed some keys and failed on others.
+func describeFailure(steps []*step) string {
+	var failure *kv.Response
+	mayHaveEffect := false
+	for _, step := range steps {
+		response := &step.operation.Response
+		if failure == nil && isFailure(response.Status) {
+			failure = response
+		}
+		if step.operation.Request.Kind.IsWrite() && (response.Status == kv.StatusOK || response.Status == kv.StatusUnknown) {
+			mayHaveEffect = true
+		}
+	}
+	if failure == nil {
+		return ""
+	}
+	code := "UNAVAILABLE "
+	switch {
+	case mayHaveEffect:
+		code = "UNKNOWN "
+	case failure.Status == kv.StatusDiskLimit:
+		code = "DISKLIMIT "
+	case failure.Status == kv.StatusInvalid:
+		code = "ERR "
+	}
+	if failure.Message == "" {
+		return code + failure.Status.String()
+	}
+	return code + failure.Message
+}
