@@ -50,6 +50,17 @@ func (s *Semaphore) Acquire(count int64, deadline time.Time) bool {
 	return false
 }
 
+// TryAcquire takes count units if they are available now. It never blocks.
+func (s *Semaphore) TryAcquire(count int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.waiters) > 0 || s.available < count {
+		return false
+	}
+	s.available -= count
+	return true
+}
+
 // Release returns count units. It never blocks.
 func (s *Semaphore) Release(count int64) {
 	s.mutex.Lock()

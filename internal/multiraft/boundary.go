@@ -1,0 +1,118 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
+)
+
+// applyBoundaryChange makes a committed split or merge durable on this node. Only this replica's apply waits for it.
+func (s *slot) applyBoundaryChange(change *replica.BoundaryChange) {
+	m := s.worker.manager
+	s.acquireLease()
+	defer s.releaseLease()
+	var job *checkpointJob
+	s.run(func(r *replica.Replica) {
+		if r.GetBoundaryChange() == change {
+			job = s.beginCheckpoint()
+		}
+	})
+	if job == nil {
+		return
+	}
+	defer job.view.Release()
+	defer m.writeMemtables([]*checkpointJob{job})()
+	if change.Result.NeedsRight {
+		m.applyMerge(job, change)
+	} else {
+		m.applySplit(job, change)
+	}
+}
+
+func (m *Manager) applySplit(parent *checkpointJob, change *replica.BoundaryChange) {
+	parentState, childState := change.Result.State, change.Result.Child
+	jobs := []*checkpointJob{parent}
+	entries := []spanEntry{{span: parentState.Descriptor.Span, slot: parent.slot}}
+	child := m.beginChildCheckpoint(childState)
+	if child != nil {
+		defer child.slot.releaseLease()
+		defer child.view.Release()
+		child.checkpoint.State, child.checkpoint.Applied, child.checkpoint.Deduplication = childState, replica.InitialPosition, parent.checkpoint.Deduplication
+		child.setReferences(engine.ClipReferences(parent.hot.References, childState.Descriptor.Span))
+		child.hot.EvictedGeneration = parent.hot.EvictedGeneration
+		jobs, entries = append(jobs, child), append(entries, spanEntry{span: childState.Descriptor.Span, slot: child.slot})
+	}
+	parent.checkpoint.AdvancePast(change, parentState)
+	parent.setReferences(engine.ClipReferences(parent.hot.References, parentState.Descriptor.Span))
+	m.commitCheckpoints(jobs)
+	m.spans.replaceSpans(nil, entries...)
+
+	// The child comes first, so that the parent's redirects find its route.
+	var isLeader, isConfirmed bool
+	parent.slot.run(func(r *replica.Replica) { isLeader, isConfirmed = r.IsLeader(), r.IsConfirmed() })
+	if child != nil {
+		child.slot.run(func(r *replica.Replica) {
+			r.InitializeFromSplit(&child.checkpoint, child.markDurable(), isConfirmed)
+			if isLeader {
+				r.Campaign()
+			}
+		})
+	}
+	parent.slot.run(func(r *replica.Replica) { r.FinishBoundaryChange(&parent.checkpoint, parent.markDurable()) })
+	if isLeader {
+		m.metrics.splits.Inc()
+	}
+}
+
+// beginChildCheckpoint leases and captures the local member of a split's child, which may have voted already.
+// It returns nil if the child has since been moved off this node or merged away, in which case its half is dropped here.
+func (m *Manager) beginChildCheckpoint(state *rangestate.State) (job *checkpointJob) {
+	member, _ := state.Descriptor.FindReplicaOnNode(m.NodeID)
+	w := m.getWorker(state.Descriptor.ID)
+	var s *slot
+	w.runLocked(func() { s = w.ensureSlot(state.Descriptor.ID, member.ID) })
+	if s == nil {
+		return nil
+	}
+	s.acquireLease()
+	if !s.run(func(*replica.Replica) { job = s.beginCheckpoint() }) {
+		s.releaseLease()
+		return nil
+	}
+	if job.checkpoint.State != nil {
+		panic(fmt.Sprintf("range %d has data on node %d before its parent's split", s.rangeID, m.NodeID))
+	}
+	return job
+}
+
+func (m *Manager) applyMerge(left *checkpointJob, change *replica.BoundaryChange) {
+	attempt := left.checkpoint.State.Merge.Attempt
+	rightSlot := m.findSlot(attempt.RightID)
+	var right *checkpointJob
+	if rightSlot != nil {
+		rightSlot.acquireLease()
+		defer rightSlot.releaseLease()
+		rightSlot.run(func(*replica.Replica) { right = rightSlot.beginCheckpoint() })
+	}
+	if right == nil || right.checkpoint.State == nil || len(right.view.Memtables) > 0 {
+		panic(fmt.Sprintf("node %d lacks the flushed right replica of merge %+v", m.NodeID, attempt))
+	}
+	defer right.view.Release()
+	merged := rangestate.Merge(left.checkpoint.State, right.checkpoint.State)
+	left.checkpoint.AdvancePast(change, merged)
+	m.haltOnError("merge deduplication records", left.checkpoint.MergeDeduplication(&right.checkpoint))
+	left.setReferences(engine.InterleaveReferences(left.hot.References, right.hot.References))
+	left.hot.EvictedGeneration = max(left.hot.EvictedGeneration, right.hot.EvictedGeneration)
+	m.commitCheckpoints([]*checkpointJob{left}, listRemovalChanges(attempt.RightID, mergedTombstone)...)
+	m.spans.replaceSpans([]keyspace.Key{right.checkpoint.State.Descriptor.Span.Start}, spanEntry{span: merged.Descriptor.Span, slot: left.slot})
+	left.slot.run(func(r *replica.Replica) {
+		r.FinishBoundaryChange(&left.checkpoint, left.markDurable())
+		if r.IsLeader() {
+			m.metrics.merges.Inc()
+		}
+	})
+	rightSlot.destroy(mergedTombstone)
+}

@@ -1,0 +1,165 @@
+package multiraft
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/checkpoint"
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+	"github.com/curlew-grid/tierkv/internal/wal"
+)
+
+// fullDiskRetryInterval is the pause between flushes that found the disk full.
+const fullDiskRetryInterval = 200 * time.Millisecond
+
+// checkpointJob is the next checkpoint of a replica whose lease the task holds.
+type checkpointJob struct {
+	slot       *slot
+	checkpoint replica.Checkpoint
+	view       replica.View
+	sequence   wal.Sequence
+	// hot starts as the current list; writeMemtables and boundary changes replace it.
+	hot           hotRecord
+	hasNewHot     bool
+	previousState *rangestate.State
+}
+
+// beginCheckpoint captures the replica under its worker's mutex. Between two batches, everything that it persisted is at or before the worker's last sequence.
+func (s *slot) beginCheckpoint() *checkpointJob {
+	capture := s.replica.BeginCheckpoint()
+	s.recentSequence = 0
+	return &checkpointJob{
+		slot: s, checkpoint: capture.Checkpoint, view: capture.View, sequence: s.worker.lastSequence, previousState: s.durableState,
+		hot: hotRecord{References: capture.View.Hot.GetReferences(), EvictedGeneration: capture.View.EvictedGeneration},
+	}
+}
+
+func (j *checkpointJob) setReferences(references []engine.Reference) {
+	j.hot.References, j.hasNewHot = references, true
+}
+
+// markDurable runs under the worker's mutex after the commit, and returns the hot tier for the replica.
+func (j *checkpointJob) markDurable() replica.HotTier {
+	s := j.slot
+	s.durableState, s.durableIndex, s.oldestSequence = j.checkpoint.State, j.checkpoint.Applied.Index, s.recentSequence
+	s.mayNeedCompaction = s.mayNeedCompaction || j.hasNewHot
+	return s.worker.manager.newHotTier(j.hot)
+}
+
+func (m *Manager) newHotTier(record hotRecord) replica.HotTier {
+	return replica.HotTier{Version: m.engine.NewVersion(record.References), EvictedGeneration: record.EvictedGeneration}
+}
+
+// writeMemtables writes the jobs' memtables into one synced file and adds the tables to the jobs' hot lists.
+// The caller calls the result once the lists are installed. While the disk is full it waits, since eviction needs no lease of a replica with new data.
+func (m *Manager) writeMemtables(jobs []*checkpointJob) (closeFile func()) {
+	if !slices.ContainsFunc(jobs, func(job *checkpointJob) bool { return len(job.view.Memtables) > 0 }) {
+		return func() {}
+	}
+	for {
+		writer, err := m.engine.NewFileWriter()
+		if err == nil {
+			if err = m.addMemtables(writer, jobs); err == nil {
+				return writer.Close
+			}
+			writer.Close()
+		}
+		if !errors.Is(err, vfs.ErrNoSpace) {
+			m.haltOnError("flush memtables", err)
+		}
+		m.Scheduler.Sleep(fullDiskRetryInterval)
+	}
+}
+
+func (m *Manager) addMemtables(writer *engine.FileWriter, jobs []*checkpointJob) error {
+	createdAt := m.Scheduler.Now().UnixNano()
+	for _, job := range jobs {
+		var references []engine.Reference
+		for _, memtable := range job.view.Memtables {
+			span := job.view.State.Descriptor.Span
+			reference, isEmpty, err := writer.AddTable(memtable.NewIterator(span, table.Forward), memtable.GetGeneration(), span, createdAt)
+			if err != nil {
+				return err
+			}
+			if !isEmpty {
+				references = append(references, reference)
+				m.metrics.flushBytes.Add(float64(reference.Bytes))
+			}
+		}
+		if references != nil {
+			job.setReferences(append(references, job.view.Hot.GetReferences()...))
+		}
+	}
+	return writer.Finish()
+}
+
+// commitCheckpoints makes the jobs and further changes durable, atomically.
+func (m *Manager) commitCheckpoints(jobs []*checkpointJob, changes ...checkpoint.Change) {
+	for _, job := range jobs {
+		// If the WAL lost a sequence that a checkpoint names, it would reuse it for a record that recovery then skips.
+		m.haltOnError("sync the WAL", m.log.WaitSynced(job.sequence))
+		saved := &job.checkpoint
+		changes = append(changes, newRaftChange(saved, job.sequence))
+		if saved.State != job.previousState {
+			changes = append(changes, newChange(statePrefix, saved.RangeID, saved.State))
+		}
+		if job.hasNewHot {
+			changes = append(changes, newChange(hotPrefix, saved.RangeID, job.hot))
+		}
+	}
+	m.haltOnError("write checkpoints", m.Checkpoints.Commit(changes))
+}
+
+// flushLeased checkpoints replicas whose leases the caller holds, and releases the leases.
+func (m *Manager) flushLeased(slots []*slot) {
+	var jobs []*checkpointJob
+	for _, s := range slots {
+		defer s.releaseLease()
+		s.run(func(*replica.Replica) { jobs = append(jobs, s.beginCheckpoint()) })
+	}
+	if len(jobs) == 0 {
+		return
+	}
+	defer m.writeMemtables(jobs)()
+	m.commitCheckpoints(jobs)
+	for _, job := range jobs {
+		job.slot.run(func(r *replica.Replica) { r.InstallHot(job.markDurable(), len(job.view.Memtables)) })
+		job.view.Release()
+	}
+}
+
+// tryFlush checkpoints, into one file, the replicas whose leases are free, and returns the others.
+func (m *Manager) tryFlush(slots []*slot) (busy []*slot) {
+	leased, busy := tryAcquireLeases(slots)
+	m.flushLeased(leased)
+	return busy
+}
+
+func tryAcquireLeases(slots []*slot) (leased, busy []*slot) {
+	for _, s := range slots {
+		if s.lease.TryAcquire(1) {
+			leased = append(leased, s)
+		} else {
+			busy = append(busy, s)
+		}
+	}
+	return leased, busy
+}
+
+// flushReplicas returns once everything that the replicas had applied before the call is in their checkpoints.
+func (m *Manager) flushReplicas(slots ...*slot) {
+	for chunk := range slices.Chunk(slots, maxFlushReplicaCount) {
+		for len(chunk) > 0 {
+			// Waiting for one lease while holding no other cannot deadlock.
+			chunk[0].acquireLease()
+			leased, busy := tryAcquireLeases(chunk[1:])
+			m.flushLeased(append(leased, chunk[0]))
+			chunk = busy
+		}
+	}
+}

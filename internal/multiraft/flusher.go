@@ -1,0 +1,107 @@
+package multiraft
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/wal"
+)
+
+// A flush holds its replicas' leases, which delays their splits and merges, so each one is small.
+const (
+	maxFlushBytes        = 8 << 20
+	maxFlushReplicaCount = 512
+	flushConcurrency     = 2
+)
+
+type flushCandidate struct {
+	slot          *slot
+	memtableBytes int64
+	// isDue is set if the replica must be flushed whatever the memory in use.
+	isDue bool
+}
+
+// runFlusher keeps memtables, retained logs and the WAL within their budgets.
+func (m *Manager) runFlusher() {
+	for {
+		m.flushSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval))
+		m.hasLargeMemtable.Store(false)
+		batches := m.planFlushes()
+		_ = sched.RunParallel(m.Scheduler, len(batches), flushConcurrency, func(index int) error {
+			m.tryFlush(batches[index])
+			return nil
+		})
+		m.truncateLogs()
+		// Workers signal after every batch while a budget is exceeded; busy leases must not turn that into a spin.
+		m.Scheduler.Sleep(m.Tuning.TickInterval / 10)
+	}
+}
+
+// planFlushes selects the replicas that are due, and then the largest memtables until memory is an eighth below its budget.
+func (m *Manager) planFlushes() (batches [][]*slot) {
+	var forcedSequence wal.Sequence
+	if m.isWALOverBudget() {
+		forcedSequence, _ = m.log.GetOldestSegmentEnd()
+	}
+	var candidates []flushCandidate
+	idleSince := m.Scheduler.Now().Add(-m.Tuning.IdleFlushAge)
+	m.visitSlots(func(s *slot) {
+		byteCount := s.replica.GetMemtableBytes()
+		isDue := s.oldestSequence != 0 && s.oldestSequence <= forcedSequence ||
+			byteCount > m.Tuning.MaxMemtableSize || byteCount > 0 && s.lastPersistAt.Before(idleSince)
+		if isDue || byteCount > 0 {
+			candidates = append(candidates, flushCandidate{slot: s, memtableBytes: byteCount, isDue: isDue})
+		}
+	})
+	var excessBytes int64
+	if used, limit := m.budget.memtableBytes.Load(), m.getMemtableBudget(); used > limit {
+		excessBytes = used - limit + limit/8
+		slices.SortStableFunc(candidates, func(a, b flushCandidate) int { return cmp.Compare(b.memtableBytes, a.memtableBytes) })
+	}
+	var batchBytes int64
+	for _, candidate := range candidates {
+		if !candidate.isDue && excessBytes <= 0 {
+			continue
+		}
+		if len(batches) == 0 || batchBytes >= maxFlushBytes || len(batches[len(batches)-1]) == maxFlushReplicaCount {
+			batches, batchBytes = append(batches, nil), 0
+		}
+		batches[len(batches)-1] = append(batches[len(batches)-1], candidate.slot)
+		batchBytes += candidate.memtableBytes
+		excessBytes -= candidate.memtableBytes
+	}
+	return batches
+}
+
+// truncateLogs frees the WAL segments that checkpoints cover, and the longest retained logs if memory requires it.
+func (m *Manager) truncateLogs() {
+	type retainedLog struct {
+		slot      *slot
+		byteCount int64
+	}
+	var logs []retainedLog
+	var excessBytes int64
+	// This is read before the scan, so it is below any record that the scan misses.
+	neededSequence := m.log.GetLastSequence() + 1
+	m.visitSlots(func(s *slot) {
+		if s.oldestSequence != 0 {
+			neededSequence = min(neededSequence, s.oldestSequence)
+		}
+		if byteCount := s.replica.GetLogBytes(); byteCount > 0 {
+			logs = append(logs, retainedLog{slot: s, byteCount: byteCount})
+			excessBytes += byteCount
+		}
+	})
+	m.log.TruncateBefore(neededSequence)
+	if excessBytes -= cmp.Or(m.Tuning.LogBudget, m.MemoryLimit/8); excessBytes <= 0 {
+		return
+	}
+	// Sacrificing the longest logs lets the most ranges still catch up without a snapshot.
+	slices.SortStableFunc(logs, func(a, b retainedLog) int { return cmp.Compare(b.byteCount, a.byteCount) })
+	for i := 0; i < len(logs) && excessBytes > 0; i++ {
+		logs[i].slot.run((*replica.Replica).CompactAppliedLog)
+		excessBytes -= logs[i].byteCount
+	}
+}

@@ -1,0 +1,137 @@
+package multiraft
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/peer"
+	"github.com/curlew-grid/tierkv/internal/replica"
+)
+
+// maxPayloadBytes ends a frame early, so that a burst of catch-up traffic does not become one huge frame.
+const maxPayloadBytes = 1 << 20
+
+// messageRun is consecutive envelopes of one frame that belong to one worker.
+type messageRun struct {
+	from keyspace.NodeID
+	data []byte
+}
+
+// appendEnvelope appends the range ID, the length of the rest, the replicated index and the message.
+// The length lets a receiver find each message's worker without decoding the message.
+func appendEnvelope(payload []byte, envelope *replica.Envelope) []byte {
+	payload = append(binary.AppendUvarint(payload, uint64(envelope.RangeID)), 0, 0, 0, 0)
+	bodyOffset := len(payload)
+	payload = consensus.AppendMessage(binary.AppendUvarint(payload, uint64(envelope.ReplicatedIndex)), envelope.Message)
+	binary.LittleEndian.PutUint32(payload[bodyOffset-4:], uint32(len(payload)-bodyOffset))
+	return payload
+}
+
+func readEnvelopeHeader(reader *codec.Reader) (rangeID keyspace.RangeID, body []byte) {
+	rangeID = keyspace.RangeID(reader.ReadUvarint())
+	return rangeID, reader.ReadFixed(uint64(reader.ReadUint32()))
+}
+
+// readEnvelope decodes into envelope and its Message.
+func readEnvelope(reader *codec.Reader, envelope *replica.Envelope) error {
+	rangeID, body := readEnvelopeHeader(reader)
+	bodyReader := codec.NewReader(body)
+	envelope.RangeID, envelope.ReplicatedIndex = rangeID, keyspace.LogIndex(bodyReader.ReadUvarint())
+	consensus.ReadMessage(&bodyReader, envelope.Message)
+	return bodyReader.GetError()
+}
+
+// dispatchMessages hands each part of a frame to its worker. Between nodes with equal worker counts, a frame is a single run.
+func (m *Manager) dispatchMessages(from keyspace.NodeID, payload []byte) {
+	reader := codec.NewReader(payload)
+	var runWorker *worker
+	for reader.HasMore() {
+		remaining := reader.GetRemaining()
+		rangeID, _ := readEnvelopeHeader(&reader)
+		if w := m.getWorker(rangeID); w != runWorker {
+			if runWorker != nil {
+				runWorker.enqueueMessages(messageRun{from: from, data: payload[:len(payload)-len(remaining)]})
+			}
+			runWorker, payload = w, remaining
+		}
+	}
+	if runWorker != nil {
+		runWorker.enqueueMessages(messageRun{from: from, data: payload})
+	}
+}
+
+func (w *worker) deliverMessages(run messageRun) {
+	envelope, message := &w.envelope, &w.message
+	envelope.Message = message
+	for reader := codec.NewReader(run.data); reader.HasMore(); {
+		if err := readEnvelope(&reader, envelope); err != nil {
+			w.manager.Logger.Error("dropped a malformed frame", "from", run.from, "error", err)
+			return
+		}
+		detachEntries(message.Entries)
+		if s := w.findAddressee(envelope.RangeID, message); s != nil {
+			s.replica.HandleMessage(run.from, envelope)
+		} else if message.Kind == consensus.MessageQueryLeader {
+			w.outbox.addEnvelope(run.from, &replica.Envelope{RangeID: envelope.RangeID, Message: replica.NewNotLeaderMessage(message)})
+		}
+	}
+}
+
+// detachEntries copies entries out of the buffer that they were decoded from, which one idle range's last entry would otherwise keep alive.
+func detachEntries(entries []consensus.Entry) {
+	for i := range entries {
+		entries[i].Data = bytes.Clone(entries[i].Data)
+	}
+}
+
+// findAddressee returns the replica that a message is for. A request from a leader or candidate creates it, without data.
+func (w *worker) findAddressee(rangeID keyspace.RangeID, message *consensus.Message) *slot {
+	if s := w.slots[rangeID]; s != nil && s.replica.GetID() == message.To {
+		return s
+	}
+	switch message.Kind {
+	case consensus.MessageAppend, consensus.MessageHeartbeat, consensus.MessagePreVote, consensus.MessageVote:
+		return w.ensureSlot(rangeID, message.To)
+	default:
+		return nil
+	}
+}
+
+// outbox collects envelopes into payloads for each peer.
+type outbox struct{ payloads []outgoingPayload }
+
+type outgoingPayload struct {
+	to   keyspace.NodeID
+	data []byte
+}
+
+func (o *outbox) addEnvelope(to keyspace.NodeID, envelope *replica.Envelope) {
+	index := len(o.payloads) - 1
+	for index >= 0 && o.payloads[index].to != to {
+		index--
+	}
+	if index < 0 || len(o.payloads[index].data) >= maxPayloadBytes {
+		// Growing within the capacity reuses the buffer of an earlier payload.
+		index = len(o.payloads)
+		o.payloads = slices.Grow(o.payloads, 1)[:index+1]
+		o.payloads[index].to = to
+	}
+	o.payloads[index].data = appendEnvelope(o.payloads[index].data, envelope)
+}
+
+func (o *outbox) isEmpty() bool { return len(o.payloads) == 0 }
+
+func (o *outbox) sendAll(peers *peer.Manager) {
+	for i := range o.payloads {
+		payload := &o.payloads[i]
+		peers.Send(payload.to, payload.data)
+		if payload.data = payload.data[:0]; cap(payload.data) >= maxPayloadBytes {
+			payload.data = nil
+		}
+	}
+	o.payloads = o.payloads[:0]
+}

@@ -1,0 +1,160 @@
+package multiraft
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/peer"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// ListReplicas implements nodeapi.Host.
+func (m *Manager) ListReplicas() []nodeapi.ReplicaStatus {
+	statuses := make([]nodeapi.ReplicaStatus, 0, m.spans.getLength())
+	m.visitSlots(func(s *slot) {
+		if s.replica.GetState() != nil {
+			statuses = append(statuses, s.getStatus())
+		}
+	})
+	slices.SortFunc(statuses, func(a, b nodeapi.ReplicaStatus) int { return cmp.Compare(a.State.Descriptor.ID, b.State.Descriptor.ID) })
+	return statuses
+}
+
+// runWithData calls action under the worker's mutex if the node has a replica of the range with data, and reports whether it did.
+func (m *Manager) runWithData(rangeID keyspace.RangeID, action func(s *slot)) (hasRun bool) {
+	w := m.getWorker(rangeID)
+	w.runLocked(func() {
+		s := w.slots[rangeID]
+		if hasRun = s != nil && s.replica.GetState() != nil; hasRun {
+			action(s)
+		}
+	})
+	return hasRun
+}
+
+// GetReplica implements nodeapi.Host.
+func (m *Manager) GetReplica(rangeID keyspace.RangeID) (status nodeapi.ReplicaStatus, isFound bool) {
+	isFound = m.runWithData(rangeID, func(s *slot) { status = s.getStatus() })
+	return status, isFound
+}
+
+func (s *slot) getStatus() nodeapi.ReplicaStatus {
+	m, r, usage := s.worker.manager, s.replica, s.replica.GetUsage()
+	status := nodeapi.ReplicaStatus{
+		State: r.GetState(), Leader: r.GetLeaderNode(), Term: r.GetTerm(), AppliedIndex: r.GetApplied().Index, IsLeader: r.IsLeader(),
+		HotBytes: usage.HotBytes, OpenBytes: usage.OpenBytes, SealedBytes: usage.SealedBytes, OpenSince: usage.OpenSince, OperationCount: usage.OperationCount,
+	}
+	if !status.IsLeader {
+		return status
+	}
+	for _, member := range status.State.Descriptor.Replicas {
+		if !r.IsCaughtUp(member) {
+			status.LaggingNodes = append(status.LaggingNodes, member.NodeID)
+		}
+		if m.IsNodeAlive(member.NodeID) && m.getNodeHealth(member.NodeID).Disk != peer.DiskNormal {
+			status.HasDiskPressure = true
+		}
+	}
+	return status
+}
+
+// Propose implements nodeapi.Host.
+func (m *Manager) Propose(rangeID keyspace.RangeID, command *rangestate.Command) *sched.Future[rangestate.Result] {
+	if s := m.findSlot(rangeID); s != nil {
+		return s.propose(command)
+	}
+	future := sched.NewFuture[rangestate.Result](m.Scheduler)
+	future.Resolve(rangestate.Result{}, newNotLeaderError(rangeID))
+	return future
+}
+
+func (s *slot) propose(command *rangestate.Command) *sched.Future[rangestate.Result] {
+	future := sched.NewFuture[rangestate.Result](s.worker.manager.Scheduler)
+	isPresent := s.run(func(r *replica.Replica) {
+		r.ProposeCommand(command, func(result rangestate.Result, err error) {
+			if command.CommitUpload != nil || command.CommitCompaction != nil {
+				s.updateBoundaryHold(err)
+			}
+			future.Resolve(result, err)
+		})
+	})
+	if !isPresent {
+		future.Resolve(rangestate.Result{}, newNotLeaderError(s.rangeID))
+	}
+	return future
+}
+
+// updateBoundaryHold follows the outcome of a manifest edit. After a boundary change has invalidated one, the next gets time to commit (I4).
+func (s *slot) updateBoundaryHold(err error) {
+	if errors.Is(err, rangestate.ErrStaleEpoch) || errors.Is(err, rangestate.ErrFrozen) {
+		s.boundaryHoldUntil = s.worker.now.Add(2 * s.worker.manager.Tuning.MaintenanceInterval)
+	} else if err == nil {
+		s.boundaryHoldUntil = s.worker.now
+	}
+}
+
+// AcquireSealed implements nodeapi.Host.
+func (m *Manager) AcquireSealed(rangeIDs []keyspace.RangeID) ([]nodeapi.View, error) {
+	views := make([]nodeapi.View, len(rangeIDs))
+	for {
+		var unflushed []*slot
+		for i, rangeID := range rangeIDs {
+			if views[i].State != nil {
+				continue
+			}
+			m.runWithData(rangeID, func(s *slot) {
+				if s.replica.HasSealedMemtable() {
+					unflushed = append(unflushed, s)
+				} else {
+					views[i] = s.replica.AcquireView()
+					views[i].Memtables = nil
+				}
+			})
+		}
+		if len(unflushed) == 0 {
+			return slices.DeleteFunc(views, func(view nodeapi.View) bool { return view.State == nil }), nil
+		}
+		m.flushReplicas(unflushed...)
+	}
+}
+
+// SetDigestHandler implements nodeapi.Host. It must be called before Start.
+func (m *Manager) SetDigestHandler(handle func(id uint64, view nodeapi.View)) {
+	m.handleDigest = handle
+}
+
+// SampleKeys implements nodeapi.Host.
+func (m *Manager) SampleKeys(rangeID keyspace.RangeID) (keys []keyspace.Key) {
+	m.runWithData(rangeID, func(s *slot) { keys = s.replica.GetSampleKeys() })
+	return keys
+}
+
+// AcquireView implements nodeapi.Host.
+func (m *Manager) AcquireView(rangeID keyspace.RangeID) (view nodeapi.View, isFound bool) {
+	isFound = m.runWithData(rangeID, func(s *slot) { view = s.replica.AcquireView() })
+	return view, isFound
+}
+
+// GetNodeLoad implements nodeapi.Host.
+func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
+	health := m.getHealth()
+	load := nodeapi.NodeLoad{
+		DiskLimit: m.budget.diskLimit.Load(), DiskBytes: m.getAllocatedBytes(), BacklogBytes: m.budget.backlogBytes.Load(),
+		IsAtDiskLimit: health.Disk >= peer.DiskAtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving,
+	}
+	load.BacklogLimit = max(m.budget.getDiskShare(refusalPercent)-(load.DiskBytes-m.engine.GetAllocatedBytes()), 0)
+	m.visitSlots(func(s *slot) {
+		if s.replica.GetState() != nil {
+			load.ReplicaCount++
+		}
+		if s.replica.IsLeader() {
+			load.LeaderCount++
+		}
+	})
+	return load
+}

@@ -1,0 +1,264 @@
+package multiraft
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/checkpoint"
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+const (
+	// maxCompactionBytes ends a file of hot compaction outputs.
+	maxCompactionBytes = 32 << 20
+	evictTimeout       = 5 * time.Second
+)
+
+// editHotLists durably replaces the hot lists of the replicas whose leases are free, and returns the others.
+// edit runs under the worker's mutex and reports whether it changed the record. Tables are freed only after the commit (I2).
+func (m *Manager) editHotLists(slots []*slot, edit func(s *slot, record *hotRecord) bool) (allBusy []*slot) {
+	for chunk := range slices.Chunk(slots, maxFlushReplicaCount) {
+		leased, busy := tryAcquireLeases(chunk)
+		allBusy = append(allBusy, busy...)
+		var changes []checkpoint.Change
+		records := make([]*hotRecord, len(leased))
+		for i, s := range leased {
+			s.run(func(r *replica.Replica) {
+				record := hotRecord{References: r.GetHot().Version.GetReferences(), EvictedGeneration: r.GetHot().EvictedGeneration}
+				if edit(s, &record) {
+					records[i] = &record
+				}
+			})
+			if records[i] != nil {
+				changes = append(changes, newChange(hotPrefix, s.rangeID, records[i]))
+			}
+		}
+		if changes != nil {
+			m.commitCheckpoints(nil, changes...)
+		}
+		for i, s := range leased {
+			if records[i] != nil {
+				s.run(func(r *replica.Replica) { r.InstallHot(m.newHotTier(*records[i]), 0) })
+			}
+			s.releaseLease()
+		}
+	}
+	return allBusy
+}
+
+// dropOldest removes count references from the end of the list and returns their bytes.
+func (r *hotRecord) dropOldest(count int) (byteCount int64) {
+	keptCount := len(r.References) - count
+	for _, reference := range r.References[keptCount:] {
+		r.EvictedGeneration = max(r.EvictedGeneration, reference.Generation)
+		byteCount += reference.Bytes
+	}
+	r.References = r.References[:keptCount]
+	return byteCount
+}
+
+// countExpired returns how many of the oldest references state allows to be evicted and were created at or before cutoff.
+func countExpired(references []engine.Reference, state *rangestate.State, cutoff int64) int {
+	if len(references) == 0 || references[len(references)-1].CreatedAt > cutoff {
+		return 0
+	}
+	count, evictableCount := 0, engine.CountEvictable(references, state)
+	for count < evictableCount && references[len(references)-1-count].CreatedAt <= cutoff {
+		count++
+	}
+	return count
+}
+
+// runEvictor evicts uploaded tables by age and by disk use, and measures the backlog.
+func (m *Manager) runEvictor() {
+	for {
+		m.evictionSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval))
+		cutoff := m.Scheduler.Now().Add(-m.System.GetSystemState().Settings.HotRetention).UnixNano()
+		if projectedBytes := m.getProjectedBytes(); projectedBytes > m.budget.getDiskShare(evictionPercent) {
+			cutoff = max(cutoff, m.findEvictionCutoff(projectedBytes-m.budget.getDiskShare(evictionTargetPercent)))
+		}
+		var backlogBytes, pendingBytes, maxRunCount int64
+		m.evictTables(cutoff, func(r *replica.Replica) bool {
+			usage := r.GetUsage()
+			backlogBytes += usage.OpenBytes + usage.SealedBytes
+			if r.IsLeader() {
+				pendingBytes += usage.SealedBytes
+			}
+			maxRunCount = max(maxRunCount, int64(len(r.GetState().Manifest.Runs)))
+			return true
+		})
+		m.budget.backlogBytes.Store(backlogBytes)
+		m.pendingBytes.Store(pendingBytes)
+		m.maxRunCount.Store(maxRunCount)
+		// Freed extents leave the allocated bytes a moment later; evicting again before then would overshoot.
+		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval / 5)
+	}
+}
+
+// findEvictionCutoff returns the creation time up to which evictable tables hold byteCount bytes.
+func (m *Manager) findEvictionCutoff(byteCount int64) int64 {
+	type evictable struct{ createdAt, byteCount int64 }
+	var tables []evictable
+	m.visitSlots(func(s *slot) {
+		references := s.replica.GetHot().Version.GetReferences()
+		for _, reference := range references[len(references)-countExpired(references, s.replica.GetState(), math.MaxInt64):] {
+			tables = append(tables, evictable{reference.CreatedAt, reference.Bytes})
+		}
+	})
+	slices.SortFunc(tables, func(a, b evictable) int { return cmp.Compare(a.createdAt, b.createdAt) })
+	for _, entry := range tables {
+		if byteCount -= entry.byteCount; byteCount <= 0 {
+			return entry.createdAt
+		}
+	}
+	return math.MaxInt64
+}
+
+// evictTables evicts the tables up to cutoff in the replicas that have data and that isSelected accepts. It reports whether it reached all of them.
+func (m *Manager) evictTables(cutoff int64, isSelected func(r *replica.Replica) bool) bool {
+	var slots, staleSlots []*slot
+	m.visitSlots(func(s *slot) {
+		if s.replica.GetState() == nil || !isSelected(s.replica) {
+			return
+		}
+		references := s.replica.GetHot().Version.GetReferences()
+		if count := countExpired(references, s.replica.GetState(), cutoff); count > 0 {
+			slots = append(slots, s)
+			// Only the durable state counts (I2), so an upload that no checkpoint records yet needs one first.
+			if countExpired(references, s.durableState, cutoff) < count {
+				staleSlots = append(staleSlots, s)
+			}
+		}
+	})
+	busyCount := 0
+	for chunk := range slices.Chunk(staleSlots, maxFlushReplicaCount) {
+		busyCount += len(m.tryFlush(chunk))
+	}
+	busy := m.editHotLists(slots, func(s *slot, record *hotRecord) bool {
+		count := countExpired(record.References, s.durableState, cutoff)
+		m.metrics.evictedBytes.Add(float64(record.dropOldest(count)))
+		return count > 0
+	})
+	return busyCount+len(busy) == 0
+}
+
+func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
+	isSelected := func(r *replica.Replica) bool {
+		return r.GetState() != nil && r.GetState().Descriptor.Span.Overlaps(request.Span)
+	}
+	var slots []*slot
+	hasApplied := m.waitUntil(evictTimeout, func() bool {
+		hasApplied := true
+		slots = slots[:0]
+		m.visitSlots(func(s *slot) {
+			if index, isListed := request.AppliedIndexes[s.rangeID]; isListed && s.replica.GetApplied().Index < index {
+				hasApplied = false
+			}
+			if isSelected(s.replica) {
+				slots = append(slots, s)
+			}
+		})
+		return hasApplied
+	})
+	if !hasApplied {
+		return kv.Empty{}, kv.NewError(kv.StatusRetry, "node %d has not applied the uploads of %s", m.NodeID, request.Span)
+	}
+	m.flushReplicas(slots...)
+	if !m.waitUntil(evictTimeout, func() bool { return m.evictTables(math.MaxInt64, isSelected) }) {
+		return kv.Empty{}, kv.NewError(kv.StatusRetry, "replicas of %s on node %d are busy", request.Span, m.NodeID)
+	}
+	for _, s := range slots {
+		if state := s.getState(); state != nil {
+			m.cold.Load().DropCachedBlocks(state.Manifest)
+		}
+	}
+	return kv.Empty{}, nil
+}
+
+// hotCompaction joins adjacent hot tables of one replica. It runs without the lease, and is discarded if its inputs changed meanwhile.
+type hotCompaction struct {
+	slot    *slot
+	version *engine.Version
+	inputs  []engine.Reference
+	output  engine.Reference
+}
+
+func (m *Manager) runHotCompactor() {
+	for {
+		jobs, reservedBytes := m.planHotCompactions()
+		if len(jobs) > 0 {
+			if err := m.compactHotTables(jobs); !errors.Is(err, vfs.ErrNoSpace) {
+				m.haltOnError("compact hot tables", err)
+			}
+		}
+		for _, job := range jobs {
+			job.version.Release()
+		}
+		m.releaseDisk(reservedBytes)
+		if reservedBytes < maxCompactionBytes {
+			m.Scheduler.Sleep(m.Tuning.MaintenanceInterval / 2)
+		}
+	}
+}
+
+func (m *Manager) planHotCompactions() (jobs []*hotCompaction, reservedBytes int64) {
+	m.visitSlots(func(s *slot) {
+		if !s.mayNeedCompaction || reservedBytes >= maxCompactionBytes || s.replica.IsDamaged() {
+			return
+		}
+		version := s.replica.GetHot().Version
+		inputs := engine.PickCompaction(version.GetReferences())
+		if s.mayNeedCompaction = inputs != nil; inputs == nil {
+			return
+		}
+		if byteCount := sumTableSizes(inputs); m.reserveDisk(byteCount, refusalPercent) {
+			version.Acquire()
+			jobs = append(jobs, &hotCompaction{slot: s, version: version, inputs: inputs})
+			reservedBytes += byteCount
+		}
+	})
+	return jobs, reservedBytes
+}
+
+func sumTableSizes(references []engine.Reference) (byteCount int64) {
+	for i := range references {
+		byteCount += references[i].Info.Size
+	}
+	return byteCount
+}
+
+func (m *Manager) compactHotTables(jobs []*hotCompaction) error {
+	writer, err := m.engine.NewFileWriter()
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	slots, jobsBySlot := make([]*slot, len(jobs)), map[*slot]*hotCompaction{}
+	for i, job := range jobs {
+		slots[i], jobsBySlot[job.slot] = job.slot, job
+		if job.output, _, err = writer.CompactTables(job.inputs); errors.Is(err, codec.ErrCorrupt) {
+			m.ReportHotError(job.slot.rangeID, err)
+			return nil
+		} else if err != nil {
+			return err
+		}
+		m.metrics.hotCompactionBytes.Add(float64(job.output.Bytes))
+	}
+	if err := writer.Finish(); err != nil {
+		return err
+	}
+	m.editHotLists(slots, func(s *slot, record *hotRecord) (isReplaced bool) {
+		record.References, isReplaced = engine.ReplaceReferences(record.References, jobsBySlot[s].inputs, jobsBySlot[s].output)
+		return isReplaced
+	})
+	return nil
+}

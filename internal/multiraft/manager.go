@@ -1,0 +1,202 @@
+// Package multiraft runs all replicas of a node on a few workers. It gives them one WAL, packed flushes and checkpoints, and performs the I/O of
+// splits, merges, moves, snapshots and reads.
+//
+// Two locks govern a replica. Its worker's mutex guards its memory and is never held across a blocking call. Its lease (see slot) is held by the one
+// task that may change its checkpoint. A worker's mutex is taken before Manager.mutex, and no task holds the mutexes of two workers.
+package multiraft
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/cold"
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/peer"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/wal"
+)
+
+// Directories under the data directory that a Manager owns.
+const (
+	WALDirectory   = "wal"
+	TableDirectory = "tables"
+)
+
+// Manager owns the replicas of one node.
+type Manager struct {
+	Options
+	replicaOptions replica.Options
+	metrics        *metrics
+	workers        []*worker
+	log            *wal.Log
+	engine         *engine.Store
+	peers          *peer.Manager
+	cold           atomic.Pointer[cold.Reader]
+	methods        *nodeapi.Registry
+	handleDigest   func(id uint64, view nodeapi.View)
+
+	budget            budget
+	flushSignal       sched.Signal
+	evictionSignal    sched.Signal
+	hasLargeMemtable  atomic.Bool
+	isLeaving         atomic.Bool
+	isDiskStalled     atomic.Bool
+	activeReadCount   atomic.Int64
+	activeColdCount   atomic.Int64
+	pendingBytes      atomic.Int64
+	maxRunCount       atomic.Int64
+	spans             *spanIndex
+	rangeIDs          rangeIDPool
+	outgoingSnapshots outgoingSnapshots
+	snapshotPacer     pacer
+
+	mutex sync.Mutex
+	// peerCounts gives the number of ranges that this node shares with each other node.
+	peerCounts map[keyspace.NodeID]int
+}
+
+// GetEngine returns the store of hot tables.
+func (m *Manager) GetEngine() *engine.Store { return m.engine }
+
+// GetPeers returns the receiver of peer frames.
+func (m *Manager) GetPeers() *peer.Manager { return m.peers }
+
+// Start adds the manager's methods to the complete registry and starts its tasks.
+func (m *Manager) Start(coldReader *cold.Reader, methods *nodeapi.Registry) {
+	m.cold.Store(coldReader)
+	m.methods = methods
+	m.registerMethods()
+	m.registerGauges()
+	for _, w := range m.workers {
+		m.Scheduler.Go(w.runLoop)
+	}
+	for _, task := range []func(){m.monitorDisk, m.runFlusher, m.runEvictor, m.runHotCompactor, m.runReplicaCollector} {
+		m.Scheduler.Go(task)
+	}
+}
+
+// Submit implements kv.Handler for everything but node methods.
+func (m *Manager) Submit(calls []*kv.Call) {
+	for _, call := range calls {
+		if err := validateRequest(&call.Request); err != nil {
+			call.Complete(NewErrorResponse(err))
+		} else {
+			m.getWorker(call.RangeID).enqueueCall(call)
+		}
+	}
+}
+
+func validateRequest(request *kv.Request) error {
+	isPointOperation := request.Kind == kv.KindGet || request.Kind.IsWrite()
+	switch {
+	case !isPointOperation && request.Kind != kv.KindScan && request.Kind != kv.KindRangeMethod:
+		return kv.NewError(kv.StatusInvalid, "unknown request kind %d", request.Kind)
+	case isPointOperation && (len(request.Key) == 0 || len(request.Key) > kv.MaxKeySize):
+		return kv.NewError(kv.StatusInvalid, "key has %d bytes, expected 1 to %d", len(request.Key), kv.MaxKeySize)
+	case request.Kind == kv.KindPut && len(request.Value) > kv.MaxValueSize:
+		return kv.NewError(kv.StatusInvalid, "value has %d bytes, expected at most %d", len(request.Value), kv.MaxValueSize)
+	case request.Condition > kv.ConditionEquals:
+		return kv.NewError(kv.StatusInvalid, "unknown condition %d", request.Condition)
+	default:
+		return nil
+	}
+}
+
+func (m *Manager) getWorker(rangeID keyspace.RangeID) *worker {
+	return m.workers[uint64(rangeID)%uint64(len(m.workers))]
+}
+
+// findSlot returns the local replica of a range, or nil.
+func (m *Manager) findSlot(rangeID keyspace.RangeID) *slot {
+	w := m.getWorker(rangeID)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.slots[rangeID]
+}
+
+// visitSlots calls visit for every replica, under its worker's mutex.
+func (m *Manager) visitSlots(visit func(s *slot)) {
+	// Short chunks keep a scan of 12,000 replicas from delaying requests.
+	const chunkLength = 128
+	for _, w := range m.workers {
+		w.mutex.Lock()
+		slots := w.sortedSlots
+		w.mutex.Unlock()
+		for chunk := range slices.Chunk(slots, chunkLength) {
+			w.runLocked(func() {
+				for _, s := range chunk {
+					if !s.isDestroyed {
+						visit(s)
+					}
+				}
+			})
+		}
+	}
+}
+
+// updatePeerSet records that a range's members changed, so that heartbeats go only to nodes that share a range.
+func (m *Manager) updatePeerSet(before, after []keyspace.Replica) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	hasChanged := false
+	for _, member := range after {
+		if member.NodeID != m.NodeID {
+			m.peerCounts[member.NodeID]++
+			hasChanged = hasChanged || m.peerCounts[member.NodeID] == 1
+		}
+	}
+	for _, member := range before {
+		if m.peerCounts[member.NodeID]--; m.peerCounts[member.NodeID] <= 0 {
+			delete(m.peerCounts, member.NodeID)
+			hasChanged = hasChanged || member.NodeID != m.NodeID
+		}
+	}
+	if hasChanged {
+		m.peers.SetPeers(slices.Sorted(maps.Keys(m.peerCounts)))
+	}
+}
+
+// IsNodeAlive implements nodeapi.Host.
+func (m *Manager) IsNodeAlive(nodeID keyspace.NodeID) bool {
+	if nodeID == m.NodeID {
+		return !m.isDiskStalled.Load()
+	}
+	return m.peers.IsAlive(nodeID)
+}
+
+func (m *Manager) handlePeerEvent(nodeID keyspace.NodeID, event peer.Event) {
+	for _, w := range m.workers {
+		w.enqueuePeerChange(peerChange{nodeID: nodeID, hasRestarted: event == peer.Restarted})
+	}
+}
+
+// haltOnError reports a failed write or sync and never returns from it: what the disk holds is unknown, so only recovery may continue.
+func (m *Manager) haltOnError(operation string, err error) {
+	if err != nil {
+		m.OnFailure(fmt.Errorf("%s: %w", operation, err))
+		m.Scheduler.NewSignal().Wait(time.Time{})
+	}
+}
+
+func (m *Manager) getDeadline(timeout time.Duration) time.Time { return m.Scheduler.Now().Add(timeout) }
+
+// waitUntil polls isDone and reports whether it held within timeout.
+func (m *Manager) waitUntil(timeout time.Duration, isDone func() bool) bool {
+	const maxInterval = 20 * time.Millisecond
+	deadline := m.getDeadline(timeout)
+	for interval := time.Millisecond; !isDone(); interval = min(interval*5/4, maxInterval) {
+		if m.Scheduler.Now().After(deadline) {
+			return false
+		}
+		m.Scheduler.Sleep(interval)
+	}
+	return true
+}

@@ -1,0 +1,186 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+var (
+	// setFrozenMethod commits Freeze or Unfreeze in the right range.
+	setFrozenMethod = kv.Method[setFrozenRequest, kv.Empty]{Name: "range.set_frozen"}
+	// awaitFrozenMethod succeeds once a node can apply the attempt's CommitMerge.
+	awaitFrozenMethod = kv.Method[awaitFrozenRequest, kv.Empty]{Name: "node.await_frozen"}
+)
+
+type setFrozenRequest struct {
+	Attempt  rangestate.Attempt `cbor:"1,keyasint"`
+	IsFrozen bool               `cbor:"2,keyasint"`
+}
+
+type awaitFrozenRequest struct {
+	Attempt       rangestate.Attempt `cbor:"1,keyasint"`
+	LeftReplicaID keyspace.ReplicaID `cbor:"2,keyasint"`
+}
+
+// mergeRange begins an attempt and waits for the driver to decide it.
+func (s *slot) mergeRange(target nodeapi.RangeTarget, request nodeapi.MergeRequest) (done kv.Empty, err error) {
+	span := target.State.Descriptor.Span
+	switch {
+	case s.rangeID == keyspace.SystemRangeID || request.Boundary <= span.Start:
+		return done, kv.NewError(kv.StatusInvalid, "boundary %q does not follow range %d %s", request.Boundary, s.rangeID, span)
+	case span.ContainsKey(request.Boundary):
+		return done, nil
+	case span.End != request.Boundary:
+		return done, fmt.Errorf("range %d %s ends before boundary %q", s.rangeID, span, request.Boundary)
+	}
+	state := target.State
+	if !state.HasMerge() {
+		if state, err = s.prepareMerge(request); err != nil {
+			return done, err
+		}
+	}
+	attempt := state.Merge.Attempt
+	state, err = s.waitForLeaderState(func(r *replica.Replica) bool { return r.GetState().Merge.Attempt != attempt })
+	if err == nil && !state.Descriptor.Span.ContainsKey(request.Boundary) {
+		err = kv.NewError(kv.StatusRetry, "the merge of ranges %d and %d has not committed", attempt.LeftID, attempt.RightID)
+	}
+	return done, err
+}
+
+func (s *slot) prepareMerge(request nodeapi.MergeRequest) (*rangestate.State, error) {
+	m := s.worker.manager
+	state, err := s.prepareBoundaryChange()
+	if err != nil {
+		return nil, err
+	}
+	route, err := m.describeRange(request.Boundary)
+	if err != nil {
+		return nil, kv.NewError(kv.StatusRetry, "describe the range at %q: %v", request.Boundary, err)
+	}
+	left, right := &state.Descriptor, &route.Descriptor
+	switch {
+	case right.IsManualBoundary && !request.IsManual:
+		return nil, fmt.Errorf("boundary %q was set by an operator", request.Boundary)
+	case left.HasOnlyVoters() && right.HasOnlyVoters() && !slices.Equal(left.ListNodes(), right.ListNodes()):
+		return nil, fmt.Errorf("range %d is on nodes %v, but range %d is on nodes %v", left.ID, left.ListNodes(), right.ID, right.ListNodes())
+	}
+	if err := m.requireLiveMembers(left); err != nil {
+		return nil, err
+	}
+	return s.commitCommand(rangestate.Command{PrepareMerge: &rangestate.PrepareMerge{Epoch: left.Epoch, ConfigVersion: left.ConfigVersion, Right: *right}})
+}
+
+func (m *Manager) requireLiveMembers(descriptor *keyspace.Descriptor) error {
+	for _, member := range descriptor.Replicas {
+		if !m.IsNodeAlive(member.NodeID) {
+			return kv.NewError(kv.StatusRetry, "a merge needs every replica, and node %d is not responding", member.NodeID)
+		}
+	}
+	return nil
+}
+
+// decideMerge commits the attempt once every right replica is durably frozen. It aborts on a refusal, a timeout or a suspected node,
+// since the right range serves nothing meanwhile.
+func (s *slot) decideMerge(state *rangestate.State) error {
+	m, attempt := s.worker.manager, state.Merge.Attempt
+	deadline := m.getDeadline(m.Tuning.MergeTimeout)
+	frozen := sched.NewFuture[kv.Empty](m.Scheduler)
+	m.Scheduler.Go(func() { frozen.Resolve(kv.Empty{}, m.freezeRight(state, deadline)) })
+	var err error
+	for !frozen.IsResolved() && err == nil {
+		_, _ = frozen.Wait(m.getDeadline(m.Tuning.TickInterval))
+		err = m.requireLiveMembers(&state.Descriptor)
+	}
+	if err == nil {
+		_, err = frozen.Wait(time.Time{})
+	}
+	if err == nil {
+		_, err = s.commitCommand(rangestate.Command{CommitMerge: &rangestate.CommitMerge{Attempt: attempt}})
+		return err
+	}
+	m.Logger.Info("aborting a merge", "left", attempt.LeftID, "right", attempt.RightID, "reason", err)
+	if _, err = s.commitCommand(rangestate.Command{AbortMerge: &rangestate.AbortMerge{Attempt: attempt}}); err == nil {
+		m.metrics.mergeAborts.Inc()
+	}
+	return err
+}
+
+func (m *Manager) freezeRight(left *rangestate.State, deadline time.Time) error {
+	attempt, members := left.Merge.Attempt, left.Descriptor.Replicas
+	if _, err := router.CallRange(m.Router, setFrozenMethod, left.Descriptor.Span.End, setFrozenRequest{Attempt: attempt, IsFrozen: true}, deadline); err != nil {
+		return err
+	}
+	return sched.RunParallel(m.Scheduler, len(members), len(members), func(index int) error {
+		request := awaitFrozenRequest{Attempt: attempt, LeftReplicaID: members[index].ID}
+		_, err := router.CallNode(m.Router, awaitFrozenMethod, members[index].NodeID, request, deadline)
+		return err
+	})
+}
+
+// finishAbortedMerge thaws the right range. state proves that the abort is in the left log (I7).
+func (s *slot) finishAbortedMerge(state *rangestate.State) error {
+	m, attempt := s.worker.manager, state.Merge.Attempt
+	_, err := router.CallRange(m.Router, setFrozenMethod, state.Descriptor.Span.End, setFrozenRequest{Attempt: attempt}, m.getDeadline(stepTimeout))
+	if err == nil {
+		_, err = s.commitCommand(rangestate.Command{FinishMerge: &rangestate.FinishMerge{Attempt: attempt}})
+	}
+	return err
+}
+
+func (s *slot) setFrozen(target nodeapi.RangeTarget, request setFrozenRequest) (done kv.Empty, err error) {
+	command := rangestate.Command{Unfreeze: &rangestate.Unfreeze{Attempt: request.Attempt}}
+	if request.IsFrozen {
+		if target.State.FrozenBy == request.Attempt {
+			return done, nil
+		}
+		if _, err := s.prepareBoundaryChange(); err != nil {
+			return done, err
+		}
+		command = rangestate.Command{Freeze: &rangestate.Freeze{Attempt: request.Attempt}}
+	}
+	state, err := s.commitCommand(command)
+	switch {
+	case state == nil || err == nil:
+		return done, err
+	case request.IsFrozen && state.FrozenBy == request.Attempt:
+		return done, nil
+	default:
+		// The versions that the attempt expects are gone for good, so a retry cannot help.
+		return done, kv.NewError(kv.StatusFailed, "%v", err)
+	}
+}
+
+func (m *Manager) awaitFrozen(request awaitFrozenRequest) (kv.Empty, error) {
+	attempt := request.Attempt
+	var right *slot
+	isReady := m.waitUntil(m.Tuning.MergeTimeout, func() bool {
+		// A left replica without data could later be filled from before the merge, after the frozen replica was collected as an orphan.
+		hasLeft := false
+		if left := m.findSlot(attempt.LeftID); left != nil {
+			left.run(func(r *replica.Replica) { hasLeft = r.GetID() == request.LeftReplicaID && r.GetState() != nil })
+		}
+		if right = m.findSlot(attempt.RightID); right == nil {
+			return false
+		}
+		state := right.getState()
+		return hasLeft && state != nil && state.FrozenBy == attempt
+	})
+	isDurable := false
+	if isReady {
+		m.flushReplicas(right)
+		right.run(func(*replica.Replica) { isDurable = right.durableState.FrozenBy == attempt })
+	}
+	if !isDurable {
+		return kv.Empty{}, fmt.Errorf("range %d is not frozen beside range %d on node %d", attempt.RightID, attempt.LeftID, m.NodeID)
+	}
+	return kv.Empty{}, nil
+}

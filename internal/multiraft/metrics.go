@@ -1,0 +1,45 @@
+package multiraft
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	flushBytes, hotCompactionBytes, evictedBytes, snapshotBytes prometheus.Counter
+	splits, merges, mergeAborts                                 prometheus.Counter
+	installedSnapshots, absorbedReplicas                        prometheus.Counter
+	removedReplicas, damagedReplicas, overloadRefusals          prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: "tierkv_" + name + "_total", Help: help})
+	}
+	return &metrics{
+		flushBytes:         newCounter("flush_bytes", "Bytes of hot tables written from memtables."),
+		hotCompactionBytes: newCounter("hot_compaction_bytes", "Bytes of hot tables written by compaction."),
+		evictedBytes:       newCounter("evicted_bytes", "Bytes of uploaded hot tables evicted."),
+		snapshotBytes:      newCounter("snapshot_sent_bytes", "Bytes of tables sent in snapshots."),
+		splits:             newCounter("splits", "Splits applied as leader."),
+		merges:             newCounter("merges", "Merges applied as leader."),
+		mergeAborts:        newCounter("merge_aborts", "Merges aborted as leader."),
+		installedSnapshots: newCounter("snapshots_installed", "Snapshots installed."),
+		absorbedReplicas:   newCounter("replicas_absorbed", "Merged replicas destroyed by a snapshot."),
+		removedReplicas:    newCounter("replicas_removed", "Replicas destroyed after leaving their range."),
+		damagedReplicas:    newCounter("replicas_damaged", "Replicas in which a corrupt hot table was found."),
+		overloadRefusals:   newCounter("overload_refusals", "Writes refused for lack of memory."),
+	}
+}
+
+func (m *Manager) registerGauges() {
+	addGauge := func(name, help string, getValue func() int64) {
+		promauto.With(m.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "tierkv_" + name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	addGauge("disk_allocated_bytes", "Bytes that the node's files occupy.", m.getAllocatedBytes)
+	addGauge("disk_limit_bytes", "The effective disk limit.", m.budget.diskLimit.Load)
+	addGauge("memtable_bytes", "Memory that memtables use.", m.budget.memtableBytes.Load)
+	addGauge("backlog_bytes", "Local data that is not uploaded yet.", m.budget.backlogBytes.Load)
+	addGauge("pending_bytes", "Sealed data of the ranges that this node leads that is not uploaded yet.", m.pendingBytes.Load)
+	addGauge("cold_runs_max", "The most runs in the manifest of a local replica.", m.maxRunCount.Load)
+}

@@ -1,0 +1,185 @@
+package multiraft
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
+)
+
+// changeReplicas takes one step after another toward the requested nodes: add learners, wait for them, enter and leave a joint configuration, remove learners.
+func (s *slot) changeReplicas(_ nodeapi.RangeTarget, request nodeapi.ChangeReplicasRequest) (kv.Route, error) {
+	m := s.worker.manager
+	nodeIDs := slices.Compact(slices.Sorted(slices.Values(request.Nodes)))
+	if request.RangeID != s.rangeID {
+		return kv.Route{}, fmt.Errorf("range %d owns the key, not range %d", s.rangeID, request.RangeID)
+	}
+	if len(nodeIDs) == 0 || len(nodeIDs) != len(request.Nodes) || nodeIDs[0] == 0 {
+		return kv.Route{}, kv.NewError(kv.StatusInvalid, "nodes %v are not a set of node IDs", request.Nodes)
+	}
+	for {
+		state, err := s.waitForLeaderState(func(r *replica.Replica) bool {
+			s.learnerDeadline = s.worker.now.Add(m.Tuning.LearnerTimeout)
+			return !r.GetState().HasUnsettledSplit()
+		})
+		if err != nil {
+			return kv.Route{}, err
+		}
+		descriptor := &state.Descriptor
+		switch members := planLearners(descriptor, nodeIDs); {
+		case descriptor.IsJoint():
+			err = s.leaveJoint(descriptor)
+		case !slices.Equal(members, descriptor.Replicas):
+			err = s.commitMembers(descriptor, members)
+		case !descriptor.HasOnlyVoters() || len(members) != len(nodeIDs):
+			err = s.enterJoint(descriptor, nodeIDs)
+		default:
+			return s.getLeaderRoute(state)
+		}
+		if err != nil {
+			return kv.Route{}, err
+		}
+	}
+}
+
+// planLearners returns the members with a learner on exactly those of nodeIDs that have no voter.
+func planLearners(descriptor *keyspace.Descriptor, nodeIDs []keyspace.NodeID) []keyspace.Replica {
+	members := slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(member keyspace.Replica) bool {
+		return member.Role == keyspace.RoleLearner && !slices.Contains(nodeIDs, member.NodeID)
+	})
+	nextID := descriptor.NextReplicaID
+	for _, nodeID := range nodeIDs {
+		if _, isMember := descriptor.FindReplicaOnNode(nodeID); !isMember {
+			members = append(members, keyspace.Replica{ID: nextID, NodeID: nodeID, Role: keyspace.RoleLearner})
+			nextID++
+		}
+	}
+	return members
+}
+
+func (s *slot) commitMembers(descriptor *keyspace.Descriptor, members []keyspace.Replica) error {
+	_, err := s.commitCommand(rangestate.Command{ChangeReplicas: &rangestate.ChangeReplicas{ConfigVersion: descriptor.ConfigVersion, Replicas: members}})
+	return err
+}
+
+// enterJoint swaps the voters once every learner has caught up, provided that both the old and the new voters have a working majority.
+func (s *slot) enterJoint(descriptor *keyspace.Descriptor, nodeIDs []keyspace.NodeID) error {
+	joint := keyspace.Descriptor{Replicas: slices.Clone(descriptor.Replicas)}
+	for i, member := range joint.Replicas {
+		if member.Role == keyspace.RoleLearner {
+			joint.Replicas[i].Role = keyspace.RoleIncoming
+		} else if !slices.Contains(nodeIDs, member.NodeID) {
+			joint.Replicas[i].Role = keyspace.RoleOutgoing
+		}
+	}
+	var obstacle error
+	_, err := s.waitForLeaderState(func(r *replica.Replica) bool {
+		obstacle = nil
+		if !joint.HasQuorum(r.IsCaughtUp) {
+			obstacle = kv.NewError(kv.StatusRetry, "range %d would have no working majority on nodes %v", s.rangeID, nodeIDs)
+		}
+		for _, member := range joint.Replicas {
+			if member.Role == keyspace.RoleIncoming && !r.IsCaughtUp(member) {
+				obstacle = kv.NewError(kv.StatusRetry, "the new replica of range %d on node %d has not caught up", s.rangeID, member.NodeID)
+			}
+		}
+		return obstacle == nil
+	})
+	if err == nil && obstacle == nil {
+		return s.commitMembers(descriptor, joint.Replicas)
+	}
+	return cmp.Or(err, obstacle)
+}
+
+// leaveJoint ends a joint configuration. An outgoing leader hands over instead, so that the range is never without a leader.
+func (s *slot) leaveJoint(descriptor *keyspace.Descriptor) error {
+	if self, _ := descriptor.FindReplicaOnNode(s.worker.manager.NodeID); self.Role != keyspace.RoleOutgoing {
+		return s.commitMembers(descriptor, rangestate.ListMembersAfterJoint(descriptor.Replicas))
+	}
+	_, err := s.waitForLeaderState(func(r *replica.Replica) bool {
+		s.startHandover()
+		return r.GetState().Descriptor.ConfigVersion != descriptor.ConfigVersion
+	})
+	return cmp.Or(err, kv.NewError(kv.StatusRetry, "no voter of range %d can take over its leadership", s.rangeID))
+}
+
+// finishAbandonedMove completes a joint configuration, and removes learners that no request has named for LearnerTimeout.
+func (s *slot) finishAbandonedMove(state *rangestate.State) error {
+	m := s.worker.manager
+	// A request in progress takes the step itself within this time.
+	m.Scheduler.Sleep(4 * m.Tuning.TickInterval)
+	var isUnchanged, isExpired bool
+	s.run(func(r *replica.Replica) {
+		isUnchanged = r.GetState().Descriptor.ConfigVersion == state.Descriptor.ConfigVersion
+		isExpired = s.worker.now.After(s.learnerDeadline)
+	})
+	switch {
+	case isUnchanged && state.Descriptor.IsJoint():
+		return s.leaveJoint(&state.Descriptor)
+	case isUnchanged && isExpired:
+		return s.commitMembers(&state.Descriptor, planLearners(&state.Descriptor, nil))
+	default:
+		return nil
+	}
+}
+
+func (s *slot) transferLeadership(_ nodeapi.RangeTarget, request nodeapi.TransferRequest) (done kv.Empty, err error) {
+	m := s.worker.manager
+	if request.NodeID == m.NodeID {
+		return done, nil
+	}
+	hasStarted := false
+	s.run(func(r *replica.Replica) {
+		member, isMember := r.GetState().Descriptor.FindReplicaOnNode(request.NodeID)
+		hasStarted = isMember && !m.getNodeHealth(request.NodeID).IsLeaving && r.TransferLeadership(member)
+	})
+	if !hasStarted {
+		if _, err := s.getLeaderState(); err != nil {
+			return done, err
+		}
+		return done, fmt.Errorf("node %d is not a live, caught-up voter of range %d", request.NodeID, s.rangeID)
+	}
+	var leader keyspace.NodeID
+	m.waitUntil(stepTimeout, func() bool {
+		return !s.run(func(r *replica.Replica) { leader = r.GetLeaderNode() }) || leader != m.NodeID && leader != 0
+	})
+	if leader != request.NodeID {
+		return done, fmt.Errorf("node %d did not take over range %d", request.NodeID, s.rangeID)
+	}
+	return done, nil
+}
+
+// startHandover begins a transfer to any suitable voter and reports whether there is one. It runs under the worker's mutex, on a leader.
+func (s *slot) startHandover() bool {
+	members := s.replica.GetState().Descriptor.Replicas
+	first := s.worker.manager.Scheduler.Random().IntN(len(members))
+	for i := range members {
+		member := members[(first+i)%len(members)]
+		if !s.worker.manager.getNodeHealth(member.NodeID).IsLeaving && s.replica.TransferLeadership(member) {
+			return true
+		}
+	}
+	return false
+}
+
+// HandOverLeadership stops campaigning and transfers every leadership that another node can take, until deadline.
+func (m *Manager) HandOverLeadership(deadline time.Time) {
+	m.isLeaving.Store(true)
+	m.waitUntil(deadline.Sub(m.Scheduler.Now()), func() bool {
+		transferCount := 0
+		m.visitSlots(func(s *slot) {
+			if s.replica.GetLeaderNode() == m.NodeID && s.startHandover() {
+				transferCount++
+			}
+		})
+		return transferCount == 0
+	})
+	// The new leaders need this node's votes, and its clients their redirects.
+	m.Scheduler.Sleep(2 * m.Tuning.TickInterval)
+}

@@ -1,0 +1,90 @@
+package multiraft
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/curlew-grid/tierkv/internal/checkpoint"
+	"github.com/curlew-grid/tierkv/internal/directory"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+// Options is what a Manager needs from its node.
+type Options struct {
+	NodeID      keyspace.NodeID
+	WorkerCount int
+	MemoryLimit int64
+	// DiskLimit overrides the cluster's setting if it is not zero.
+	DiskLimit int64
+	Tuning    Tuning
+
+	Scheduler   sched.Scheduler
+	FS          vfs.FS
+	Checkpoints *checkpoint.Store
+	Router      *router.Router
+	Directory   *directory.Directory
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+	System      SystemCache
+	// AllocateRangeIDs reserves count consecutive IDs.
+	AllocateRangeIDs func(count int, deadline time.Time) (keyspace.RangeID, error)
+	// OnFailure reports an error after which the node must stop.
+	OnFailure func(error)
+}
+
+// SystemCache holds the node's copy of the system state. Its methods never block.
+type SystemCache interface {
+	GetSystemState() *system.State
+	SetSystemState(state *system.State)
+}
+
+// Tuning holds the timeouts and sizes that only tests and the simulator change. A zero field selects its default.
+type Tuning struct {
+	TickInterval        time.Duration
+	ElectionStagger     time.Duration
+	SplitWait           time.Duration
+	TransferTimeout     time.Duration
+	DeduplicationWindow time.Duration
+	// MergeTimeout is how long the right range may take to freeze on every replica.
+	MergeTimeout time.Duration
+	// LearnerTimeout is how long learners outlive the last request for their membership change.
+	LearnerTimeout time.Duration
+	// StallTimeout is how long one WAL sync may take before the node gives up its leaderships.
+	StallTimeout    time.Duration
+	ColdReadTimeout time.Duration
+	// IdleFlushAge is how long a memtable stays in memory after its last write.
+	IdleFlushAge        time.Duration
+	MaintenanceInterval time.Duration
+
+	// MemtableBudget, LogBudget and WALSegmentSize are derived from the memory and disk limits by default.
+	MemtableBudget  int64
+	LogBudget       int64
+	WALSegmentSize  int64
+	MaxMemtableSize int64
+	// SnapshotChunkSize is the most table data in one snapshot message.
+	SnapshotChunkSize int64
+}
+
+func (t Tuning) addDefaults() Tuning {
+	t.TickInterval = cmp.Or(t.TickInterval, 50*time.Millisecond)
+	t.ElectionStagger = cmp.Or(t.ElectionStagger, 150*time.Millisecond)
+	t.SplitWait = cmp.Or(t.SplitWait, 2*time.Second)
+	t.TransferTimeout = cmp.Or(t.TransferTimeout, 500*time.Millisecond)
+	t.DeduplicationWindow = cmp.Or(t.DeduplicationWindow, 10*time.Second)
+	t.MergeTimeout = cmp.Or(t.MergeTimeout, 2*time.Second)
+	t.LearnerTimeout = cmp.Or(t.LearnerTimeout, 15*time.Second)
+	t.StallTimeout = cmp.Or(t.StallTimeout, 3*time.Second)
+	t.ColdReadTimeout = cmp.Or(t.ColdReadTimeout, 5*time.Second)
+	t.IdleFlushAge = cmp.Or(t.IdleFlushAge, time.Minute)
+	t.MaintenanceInterval = cmp.Or(t.MaintenanceInterval, time.Second)
+	t.MaxMemtableSize = cmp.Or(t.MaxMemtableSize, 16<<20)
+	t.SnapshotChunkSize = cmp.Or(t.SnapshotChunkSize, 1<<20)
+	return t
+}

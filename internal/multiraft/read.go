@@ -1,0 +1,142 @@
+package multiraft
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/cold"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+const (
+	// Reads that reach cold data may take at most half of the read tasks, so that a slow bucket cannot hold up hot reads.
+	maxActiveReadCount = 16384
+	maxActiveColdCount = maxActiveReadCount / 2
+	// A scan page ends at maxPageBytes, or after maxPageVisitCount keys, most of which may be tombstones.
+	maxPageBytes      = 1 << 20
+	maxPageVisitCount = 1 << 16
+)
+
+var errOverloaded = errors.New(overloadMessage)
+
+// startRead answers a get or scan on a new task, since tables are on disk or in the bucket.
+func (s *slot) startRead(request kv.Request, view replica.View, complete func(kv.Response)) {
+	m := s.worker.manager
+	isOverloaded := m.activeReadCount.Add(1) > maxActiveReadCount
+	m.Scheduler.Go(func() {
+		response, err := kv.Response{}, errOverloaded
+		switch {
+		case isOverloaded:
+		case request.Kind == kv.KindGet:
+			response, err = m.getValue(request.Key, view)
+		default:
+			response, err = m.scanPage(&request, view)
+		}
+		view.Release()
+		m.activeReadCount.Add(-1)
+		if err != nil {
+			response = s.classifyReadError(err, view)
+		}
+		complete(response)
+	})
+}
+
+// classifyReadError never turns an error into "not found" (I5). Only damage to an object that the range still references is final.
+func (s *slot) classifyReadError(err error, view replica.View) kv.Response {
+	response := kv.Response{Status: kv.StatusRetry, Message: err.Error()}
+	var coldError *cold.ReadError
+	if !errors.As(err, &coldError) {
+		s.worker.manager.ReportHotError(s.rangeID, err)
+	} else if objstore.IsDamage(err) && s.isCurrent(view) {
+		response.Status = kv.StatusFailed
+	}
+	return response
+}
+
+// isCurrent reports whether view still has the range's committed manifest. A deposed leader's may name objects that were collected.
+func (s *slot) isCurrent(view replica.View) bool {
+	m := s.worker.manager
+	span := view.State.Descriptor.Span
+	route, err := m.describeRange(span.Start)
+	return err == nil && route.Leader == m.NodeID && s.getState() == view.State
+}
+
+// enterColdRead counts a read that may reach the bucket. The caller calls leaveColdRead whatever the result.
+func (m *Manager) enterColdRead() error {
+	if m.activeColdCount.Add(1) > maxActiveColdCount {
+		return errOverloaded
+	}
+	return nil
+}
+
+func (m *Manager) leaveColdRead() { m.activeColdCount.Add(-1) }
+
+func (m *Manager) getValue(key []byte, view replica.View) (kv.Response, error) {
+	value, presence, err := view.Hot.Get(key)
+	if err == nil && presence == table.Absent && len(view.State.Manifest.Runs) > 0 {
+		defer m.leaveColdRead()
+		if err = m.enterColdRead(); err == nil {
+			value, presence, err = m.cold.Load().Get(view.State.Manifest, key, m.getDeadline(m.Tuning.ColdReadTimeout))
+		}
+	}
+	return replica.NewGetResponse(value, presence), err
+}
+
+// scanPage reads the part of a scan that lies in the view's range, up to one page.
+func (m *Manager) scanPage(request *kv.Request, view replica.View) (kv.Response, error) {
+	requested := keyspace.Span{Start: keyspace.Key(request.Key), End: keyspace.Key(request.End)}
+	span := requested.Intersect(view.State.Descriptor.Span)
+	if span.IsEmpty() {
+		return kv.Response{}, nil
+	}
+	direction := table.Forward
+	if request.IsReverse {
+		direction = table.Reverse
+	}
+	var sources []table.Iterator
+	for _, memtable := range view.Memtables {
+		sources = append(sources, memtable.NewIterator(span, direction))
+	}
+	sources = append(sources, view.Hot.NewIterator(span, direction))
+	if len(view.State.Manifest.Runs) > 0 {
+		defer m.leaveColdRead()
+		if err := m.enterColdRead(); err != nil {
+			return kv.Response{}, err
+		}
+		sources = append(sources, m.cold.Load().NewIterator(view.State.Manifest, span, direction, m.getDeadline(m.Tuning.ColdReadTimeout)))
+	}
+	page, lastKey, err := readPage(table.Merge(direction, sources...), request.Limit)
+	response := kv.Response{Value: page}
+	switch {
+	case lastKey != nil && request.IsReverse:
+		response.ResumeKey = lastKey
+	case lastKey != nil:
+		response.ResumeKey = append(lastKey, 0)
+	case request.IsReverse && span.Start > max(requested.Start, keyspace.MinKey):
+		response.ResumeKey = []byte(span.Start)
+	case !request.IsReverse && span.End != requested.End:
+		response.ResumeKey = []byte(span.End)
+	}
+	return response, err
+}
+
+// readPage encodes live entries. lastKey is nil if the iterator is exhausted.
+func readPage(iterator table.Iterator, limit int) (page, lastKey []byte, err error) {
+	entryCount := 0
+	for visitCount := 1; iterator.Next(); visitCount++ {
+		key, value, isTombstone := iterator.GetEntry()
+		if !isTombstone {
+			page = codec.AppendBytes(codec.AppendBytes(page, key), value)
+			entryCount++
+		}
+		if limit > 0 && entryCount == limit || len(page) >= maxPageBytes || visitCount == maxPageVisitCount {
+			return page, bytes.Clone(key), nil
+		}
+	}
+	return page, nil, iterator.GetError()
+}

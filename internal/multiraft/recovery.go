@@ -1,0 +1,200 @@
+package multiraft
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/peer"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/wal"
+)
+
+// recoveredReplica is a checkpoint onto which the WAL is being replayed.
+type recoveredReplica struct {
+	checkpoint replica.Checkpoint
+	hot        hotRecord
+	// sequence is the last WAL record that the stored checkpoint includes; oldestSequence is the first that was replayed onto it.
+	sequence, oldestSequence wal.Sequence
+}
+
+type recovery struct {
+	replicas   map[keyspace.RangeID]*recoveredReplica
+	tombstones map[keyspace.RangeID]keyspace.ReplicaID
+}
+
+// Open recovers the node's replicas from the checkpoint records and the WAL, and connects them to their peers.
+// It completes peerOptions with the callbacks that concern replicas. Damage is an error that wraps codec.ErrCorrupt.
+func Open(options Options, records map[string][]byte, peerOptions peer.Options) (*Manager, error) {
+	m := newManager(options)
+	recovered, err := loadCheckpoints(records)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.refreshDiskLimit(); err != nil {
+		return nil, err
+	}
+	m.log, err = wal.Open(wal.Options{
+		FS: m.FS, Directory: WALDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, MaxSpareCount: 2, OnSynced: m.notifySynced, OnFailure: m.OnFailure,
+		SegmentSize: cmp.Or(m.Tuning.WALSegmentSize, min(max(m.budget.diskLimit.Load()/64, 4<<20), 16<<20)),
+	}, recovered.replayRecord)
+	if err != nil {
+		return nil, fmt.Errorf("open the WAL: %w", err)
+	}
+	rangeIDs := slices.Sorted(maps.Keys(recovered.replicas))
+	hotLists := make([][]engine.Reference, len(rangeIDs))
+	for i, rangeID := range rangeIDs {
+		hotLists[i] = recovered.replicas[rangeID].hot.References
+	}
+	var versions []*engine.Version
+	m.engine, versions, err = engine.OpenStore(engine.Options{
+		FS: m.FS, Directory: TableDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, MetadataCacheBytes: m.MemoryLimit / 16,
+	}, hotLists)
+	if err != nil {
+		return nil, fmt.Errorf("open the hot tables: %w", err)
+	}
+	peerOptions.RecoveredSequence = uint64(m.log.GetLastSequence())
+	peerOptions.GetSyncedSequence = func() uint64 { return uint64(m.log.GetSyncedSequence()) }
+	peerOptions.GetHealth, peerOptions.OnMessages, peerOptions.OnChange = m.getHealth, m.dispatchMessages, m.handlePeerEvent
+	if m.peers, err = peer.Start(peerOptions); err != nil {
+		return nil, err
+	}
+	for rangeID, nextID := range recovered.tombstones {
+		m.getWorker(rangeID).tombstones[rangeID] = nextID
+	}
+	for i, rangeID := range rangeIDs {
+		m.restoreReplica(recovered.replicas[rangeID], versions[i])
+	}
+	return m, nil
+}
+
+func newManager(options Options) *Manager {
+	options.Tuning = options.Tuning.addDefaults()
+	scheduler, tuning := options.Scheduler, options.Tuning
+	m := &Manager{
+		Options: options, spans: newSpanIndex(), peerCounts: map[keyspace.NodeID]int{},
+		flushSignal: scheduler.NewSignal(), evictionSignal: scheduler.NewSignal(),
+		rangeIDs:          rangeIDPool{mutex: sched.NewMutex(scheduler)},
+		outgoingSnapshots: outgoingSnapshots{permits: sched.NewSemaphore(scheduler, maxOutgoingSnapshotCount), sources: map[snapshotID]*snapshotSource{}},
+		replicaOptions: replica.Options{
+			NodeID: options.NodeID, ElectionStagger: tuning.ElectionStagger, SplitWait: tuning.SplitWait,
+			TransferTimeout: tuning.TransferTimeout, DeduplicationWindow: tuning.DeduplicationWindow,
+		},
+	}
+	m.metrics = newMetrics(options.Metrics)
+	for range options.WorkerCount {
+		m.workers = append(m.workers, newWorker(m))
+	}
+	return m
+}
+
+func (m *Manager) restoreReplica(recovered *recoveredReplica, version *engine.Version) {
+	w := m.getWorker(recovered.checkpoint.RangeID)
+	w.runLocked(func() {
+		w.lastSequence = m.log.GetLastSequence()
+		s := w.addSlot(&recovered.checkpoint, replica.HotTier{Version: version, EvictedGeneration: recovered.hot.EvictedGeneration})
+		s.oldestSequence, s.recentSequence = recovered.oldestSequence, recovered.oldestSequence
+		if state := recovered.checkpoint.State; state != nil {
+			m.spans.replaceSpans(nil, spanEntry{span: state.Descriptor.Span, slot: s})
+		}
+	})
+}
+
+func loadCheckpoints(records map[string][]byte) (*recovery, error) {
+	r := &recovery{replicas: map[keyspace.RangeID]*recoveredReplica{}, tombstones: map[keyspace.RangeID]keyspace.ReplicaID{}}
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		name, number, isRangeRecord := strings.Cut(key, "/")
+		if !isRangeRecord {
+			continue
+		}
+		rangeID, err := strconv.ParseUint(number, 10, 64)
+		if err == nil {
+			err = r.loadRecord(name+"/", keyspace.RangeID(rangeID), records[key])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("checkpoint record %q: %w", key, err)
+		}
+	}
+	return r, nil
+}
+
+func (r *recovery) ensureReplica(rangeID keyspace.RangeID) *recoveredReplica {
+	if r.replicas[rangeID] == nil {
+		r.replicas[rangeID] = &recoveredReplica{checkpoint: replica.Checkpoint{RangeID: rangeID}}
+	}
+	return r.replicas[rangeID]
+}
+
+func (r *recovery) loadRecord(prefix string, rangeID keyspace.RangeID, value []byte) error {
+	switch prefix {
+	case tombstonePrefix:
+		var nextID keyspace.ReplicaID
+		err := codec.Unmarshal(value, &nextID)
+		r.tombstones[rangeID] = nextID
+		return err
+	case statePrefix:
+		return codec.Unmarshal(value, &r.ensureReplica(rangeID).checkpoint.State)
+	case hotPrefix:
+		return codec.Unmarshal(value, &r.ensureReplica(rangeID).hot)
+	case raftPrefix:
+		var record raftRecord
+		if err := codec.Unmarshal(value, &record); err != nil {
+			return err
+		}
+		recovered, reader := r.ensureReplica(rangeID), codec.NewReader(record.Entries)
+		saved := &recovered.checkpoint
+		recovered.sequence, saved.Entries = record.Sequence, consensus.ReadEntries(&reader, nil)
+		saved.ReplicaID, saved.HardState, saved.Applied, saved.Deduplication = record.ReplicaID, record.HardState, record.Applied, record.Deduplication
+		return reader.GetError()
+	default:
+		return fmt.Errorf("%w: unknown record type", codec.ErrCorrupt)
+	}
+}
+
+func (r *recovery) replayRecord(sequence wal.Sequence, record []byte) error {
+	for reader := codec.NewReader(record); reader.HasMore(); {
+		update, err := readLogUpdate(&reader)
+		if err != nil {
+			return err
+		}
+		if update.replicaID < r.tombstones[update.rangeID] {
+			continue
+		}
+		// A replica without data can have voted before its first checkpoint.
+		recovered := r.ensureReplica(update.rangeID)
+		recovered.checkpoint.ReplicaID = cmp.Or(recovered.checkpoint.ReplicaID, update.replicaID)
+		if sequence <= recovered.sequence {
+			continue
+		}
+		if err := replayUpdate(&recovered.checkpoint, update); err != nil {
+			return fmt.Errorf("%w: WAL record %d, range %d: %w", codec.ErrCorrupt, sequence, update.rangeID, err)
+		}
+		recovered.oldestSequence = cmp.Or(recovered.oldestSequence, sequence)
+	}
+	return nil
+}
+
+func replayUpdate(saved *replica.Checkpoint, update logUpdate) error {
+	if update.replicaID != saved.ReplicaID {
+		return fmt.Errorf("the update is for replica %d, the checkpoint for replica %d", update.replicaID, saved.ReplicaID)
+	}
+	saved.HardState = update.hardState
+	if len(update.entries) == 0 {
+		return nil
+	}
+	firstIndex, lastIndex := update.entries[0].Index, saved.Applied.Index+keyspace.LogIndex(len(saved.Entries))
+	if firstIndex <= saved.Applied.Index || firstIndex > lastIndex+1 {
+		return fmt.Errorf("entry %d does not continue the log from %d to %d", firstIndex, saved.Applied.Index, lastIndex)
+	}
+	detachEntries(update.entries)
+	saved.Entries = append(saved.Entries[:firstIndex-saved.Applied.Index-1], update.entries...)
+	return nil
+}

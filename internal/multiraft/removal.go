@@ -1,0 +1,123 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const (
+	// orphanAge is how long a replica may lack a leader before it asks whether its range still includes it.
+	orphanAge = 3 * time.Second
+	// maxOwnerQueryCount bounds those questions per round, since in an outage every replica lacks a leader.
+	maxOwnerQueryCount = 32
+)
+
+// startRemoval destroys, on a new task, a replica that is proven to be obsolete. It runs under the worker's mutex.
+func (s *slot) startRemoval(nextID keyspace.ReplicaID) {
+	if s.isBeingRemoved {
+		return
+	}
+	s.isBeingRemoved = true
+	m := s.worker.manager
+	m.Scheduler.Go(func() {
+		s.acquireLease()
+		defer s.releaseLease()
+		var removed []keyspace.Key
+		isPresent := s.run(func(r *replica.Replica) {
+			r.Suspend()
+			if state := r.GetState(); state != nil {
+				removed = append(removed, state.Descriptor.Span.Start)
+			}
+		})
+		if isPresent {
+			m.commitCheckpoints(nil, listRemovalChanges(s.rangeID, nextID)...)
+			m.spans.replaceSpans(removed)
+			s.destroy(nextID)
+			m.metrics.removedReplicas.Inc()
+		}
+	})
+}
+
+// destroy forgets a replica whose tombstone is durable. The caller holds its lease.
+func (s *slot) destroy(nextID keyspace.ReplicaID) {
+	w := s.worker
+	s.run(func(r *replica.Replica) {
+		r.Destroy()
+		w.manager.updatePeerSet(s.route.Descriptor.Replicas, nil)
+		s.isDestroyed = true
+		w.tombstones[s.rangeID] = nextID
+		delete(w.slots, s.rangeID)
+		index, _ := slices.BinarySearchFunc(w.sortedSlots, s, compareSlots)
+		w.sortedSlots = slices.Concat(w.sortedSlots[:index], w.sortedSlots[index+1:])
+	})
+}
+
+// runReplicaCollector removes the replicas that missed their own removal or merge.
+func (m *Manager) runReplicaCollector() {
+	for {
+		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval)
+		var merged, orphans []*slot
+		m.visitSlots(func(s *slot) {
+			state := s.replica.GetState()
+			if state == nil {
+				return
+			}
+			proof := &state.Descriptor
+			// Every descriptor in the directory was applied somewhere, so it is proof even if it is not the newest.
+			if route := m.Directory.Find([]byte(proof.Span.Start)); route != nil && !replica.IsRemovedBy(proof, s.replica.GetID(), state) {
+				proof = &route.Descriptor
+			}
+			switch {
+			case replica.IsRemovedBy(proof, s.replica.GetID(), state):
+				s.startRemoval(s.replica.GetID() + 1)
+			case replica.IsMergedAwayBy(proof, state):
+				merged = append(merged, s)
+			case s.isBlockingInstall || s.replica.GetLeaderlessDuration() > orphanAge:
+				s.isBlockingInstall = false
+				orphans = append(orphans, s)
+			}
+		})
+		for _, s := range merged {
+			if state := s.getState(); state != nil && m.isLeftDurablyPast(state.FrozenBy) {
+				s.run(func(*replica.Replica) { s.startRemoval(mergedTombstone) })
+			}
+		}
+		m.queryOwners(orphans)
+	}
+}
+
+// isLeftDurablyPast reports whether the attempt's left range has no local replica that could apply its CommitMerge, even after a crash.
+// It holds for the zero attempt of a range that is not frozen.
+func (m *Manager) isLeftDurablyPast(attempt rangestate.Attempt) bool {
+	isPast := true
+	if left := m.findSlot(attempt.LeftID); left != nil {
+		left.run(func(r *replica.Replica) {
+			isPast = replica.IsPastAttempt(left.durableState, left.durableIndex, attempt)
+			if !isPast && replica.IsPastAttempt(r.GetState(), r.GetApplied().Index, attempt) {
+				m.Scheduler.Go(func() { m.tryFlush([]*slot{left}) })
+			}
+		})
+	}
+	return isPast
+}
+
+// queryOwners puts the current owners of some replicas' start keys into the directory, where the next round finds them.
+func (m *Manager) queryOwners(slots []*slot) {
+	m.Scheduler.Random().Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
+	_ = sched.RunParallel(m.Scheduler, min(len(slots), maxOwnerQueryCount), maxOwnerQueryCount, func(index int) error {
+		state := slots[index].getState()
+		if state == nil {
+			return nil
+		}
+		route, err := m.describeRange(state.Descriptor.Span.Start)
+		if err == nil {
+			m.Directory.Update(route)
+		}
+		return err
+	})
+}

@@ -1,0 +1,262 @@
+package multiraft
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/wal"
+)
+
+// slot is a replica with its node's bookkeeping, and is that replica's Host. The worker's mutex guards the fields after lease.
+type slot struct {
+	worker  *worker
+	rangeID keyspace.RangeID
+	// lease is held by the task that is changing the replica's checkpoint or hot list. A task that waits for a second lease takes them in key order,
+	// or with a deadline.
+	lease *sched.Semaphore
+
+	replica     *replica.Replica
+	isDirty     bool
+	isTicking   bool
+	isDestroyed bool
+	// durableState and durableIndex are those of the last checkpoint.
+	durableState *rangestate.State
+	durableIndex keyspace.LogIndex
+	// oldestSequence is at most the first WAL record that the durable checkpoint lacks, and recentSequence at most the first
+	// that the latest capture lacks. Zero means none.
+	oldestSequence, recentSequence wal.Sequence
+	lastPersistAt                  time.Time
+
+	// route is what the directory and the peer set were last told.
+	route             kv.Route
+	hasDriver         bool
+	isBeingRemoved    bool
+	isBlockingInstall bool
+	mayNeedCompaction bool
+	// learnerDeadline is when the leader gives up on the learners of a membership change.
+	learnerDeadline time.Time
+	// boundaryHoldUntil keeps splits and merges from starving manifest edits (I4).
+	boundaryHoldUntil time.Time
+}
+
+// addSlot creates a replica from a durable checkpoint, or from an empty one.
+func (w *worker) addSlot(checkpoint *replica.Checkpoint, hot replica.HotTier) *slot {
+	m := w.manager
+	s := &slot{
+		worker: w, rangeID: checkpoint.RangeID, lease: sched.NewSemaphore(m.Scheduler, 1),
+		durableState: checkpoint.State, durableIndex: checkpoint.Applied.Index, lastPersistAt: w.now, mayNeedCompaction: true,
+	}
+	s.replica = replica.New(s, &m.replicaOptions, checkpoint, hot)
+	w.slots[s.rangeID] = s
+	index, _ := slices.BinarySearchFunc(w.sortedSlots, s, compareSlots)
+	if index == len(w.sortedSlots) {
+		w.sortedSlots = append(w.sortedSlots, s)
+	} else {
+		w.sortedSlots = slices.Concat(w.sortedSlots[:index], []*slot{s}, w.sortedSlots[index:])
+	}
+	s.NotifyChange()
+	return s
+}
+
+func compareSlots(a, b *slot) int { return cmp.Compare(a.rangeID, b.rangeID) }
+
+// ensureSlot returns the replica with the given ID, creating it without data if need be. It returns nil if that replica was removed,
+// or while its predecessor on this node is being destroyed.
+func (w *worker) ensureSlot(rangeID keyspace.RangeID, id keyspace.ReplicaID) *slot {
+	s := w.slots[rangeID]
+	switch {
+	case s == nil && rangeID != 0 && id != 0 && id >= w.tombstones[rangeID]:
+		return w.addSlot(&replica.Checkpoint{RangeID: rangeID, ReplicaID: id}, replica.HotTier{Version: w.manager.engine.NewVersion(nil)})
+	case s == nil || s.replica.GetID() > id:
+		return nil
+	case s.replica.GetID() < id:
+		// A node holds one member of a range, so the newer member proves that this one was removed.
+		s.startRemoval(id)
+		return nil
+	default:
+		return s
+	}
+}
+
+// run calls action under the worker's mutex, unless the replica is destroyed, and reports whether it did.
+func (s *slot) run(action func(r *replica.Replica)) (hasRun bool) {
+	s.worker.runLocked(func() {
+		if hasRun = !s.isDestroyed; hasRun {
+			action(s.replica)
+		}
+	})
+	return hasRun
+}
+
+// getState returns the applied state, or nil if the replica has no data or is destroyed.
+func (s *slot) getState() (state *rangestate.State) {
+	s.run(func(r *replica.Replica) { state = r.GetState() })
+	return state
+}
+
+// getLeaderState is getState for a leader, and an error for any other replica.
+func (s *slot) getLeaderState() (state *rangestate.State, err error) {
+	s.run(func(r *replica.Replica) {
+		if r.IsLeader() {
+			state = r.GetState()
+		}
+	})
+	if state == nil {
+		return nil, newNotLeaderError(s.rangeID)
+	}
+	return state, nil
+}
+
+func newNotLeaderError(rangeID keyspace.RangeID) error {
+	return kv.NewError(kv.StatusNotLeader, "this node does not lead range %d", rangeID)
+}
+
+func (s *slot) acquireLease() { s.lease.Acquire(1, time.Time{}) }
+func (s *slot) releaseLease() { s.lease.Release(1) }
+
+func (s *slot) GetTime() time.Time { return s.worker.now }
+
+func (s *slot) GetJitter(limit time.Duration) time.Duration {
+	return time.Duration(s.worker.manager.Scheduler.Random().Int64N(int64(limit)))
+}
+
+func (s *slot) IsAlive(nodeID keyspace.NodeID) bool { return s.worker.manager.IsNodeAlive(nodeID) }
+
+func (s *slot) CanCampaign() bool {
+	m := s.worker.manager
+	return !m.isLeaving.Load() && !m.isDiskStalled.Load()
+}
+
+func (s *slot) GetHeadroom(nodeID keyspace.NodeID) replica.Headroom {
+	return s.worker.manager.getHeadroom(nodeID)
+}
+
+func (s *slot) IsConfirmed(voters []keyspace.NodeID) bool {
+	return s.worker.manager.peers.IsConfirmed(voters)
+}
+
+func (s *slot) GetRequiredVoterCount() int {
+	// A range on its way from three replicas to five keeps serving.
+	return min(s.worker.manager.System.GetSystemState().Settings.Replicas, 3)
+}
+
+func (s *slot) CanStoreWrites() bool {
+	m := s.worker.manager
+	return m.budget.getMemoryState() != memoryExhausted && m.getHeadroom(m.NodeID) != replica.HeadroomNone
+}
+
+func (s *slot) ScheduleProcessing() {
+	if !s.isDirty {
+		s.isDirty = true
+		s.worker.dirty = append(s.worker.dirty, s)
+	}
+}
+
+func (s *slot) ScheduleTicks() {
+	if !s.isTicking {
+		s.isTicking = true
+		s.worker.ticking = append(s.worker.ticking, s)
+	}
+}
+
+func (s *slot) Persist(hardState consensus.HardState, entries []consensus.Entry) {
+	w := s.worker
+	w.record = appendLogUpdate(w.record, logUpdate{rangeID: s.rangeID, replicaID: s.replica.GetID(), hardState: hardState, entries: entries})
+	s.oldestSequence, s.recentSequence = cmp.Or(s.oldestSequence, w.recordFloor), cmp.Or(s.recentSequence, w.recordFloor)
+	s.lastPersistAt = w.now
+}
+
+func (s *slot) AwaitSync(token replica.SyncToken) {
+	s.worker.current.waiters = append(s.worker.current.waiters, syncWaiter{slot: s, token: token})
+}
+
+func (s *slot) Send(to keyspace.NodeID, envelope replica.Envelope, afterSync bool) {
+	if afterSync {
+		s.worker.current.outbox.addEnvelope(to, &envelope)
+	} else {
+		s.worker.outbox.addEnvelope(to, &envelope)
+	}
+}
+
+func (s *slot) CompleteCall(call *kv.Call, response kv.Response) {
+	s.worker.callBytes -= getCallBytes(call)
+	call.Complete(response)
+}
+
+func (s *slot) RedirectCall(call *kv.Call) {
+	s.worker.callBytes -= getCallBytes(call)
+	s.worker.manager.redirectCall(call, s.replica.GetRoute())
+}
+
+func (s *slot) AddMemtableBytes(delta int64) {
+	m := s.worker.manager
+	m.budget.memtableBytes.Add(delta)
+	if delta > 0 && s.replica.GetMemtableBytes() > m.Tuning.MaxMemtableSize && !m.hasLargeMemtable.Swap(true) {
+		m.flushSignal.Notify()
+	}
+}
+
+func (s *slot) StartRead(call *kv.Call, view replica.View) {
+	s.worker.callBytes -= getCallBytes(call)
+	s.startRead(call.Request, view, call.Complete)
+}
+
+func (s *slot) StartLookup(latch *replica.Latch, view replica.View) {
+	s.startRead(kv.Request{Kind: kv.KindGet, Key: latch.GetKey()}, view, func(lookup kv.Response) {
+		s.run(func(r *replica.Replica) { r.FinishLookup(latch, lookup) })
+	})
+}
+
+func (s *slot) StartMethod(call *kv.Call, state *rangestate.State) {
+	s.worker.callBytes -= getCallBytes(call)
+	s.worker.manager.Scheduler.Go(func() { s.runMethod(call, state) })
+}
+
+func (s *slot) StartDigest(id uint64, view replica.View) {
+	m := s.worker.manager
+	m.Scheduler.Go(func() { m.handleDigest(id, view) })
+}
+
+func (s *slot) StartSnapshot(to keyspace.Replica) {
+	term := s.replica.GetTerm()
+	s.worker.manager.Scheduler.Go(func() { s.runSnapshot(to, term) })
+}
+
+func (s *slot) StartBoundaryChange(change *replica.BoundaryChange) {
+	s.worker.manager.Scheduler.Go(func() { s.applyBoundaryChange(change) })
+}
+
+func (s *slot) NotifyChange() {
+	m, state := s.worker.manager, s.replica.GetState()
+	if state == nil {
+		return
+	}
+	if state.System != nil {
+		m.System.SetSystemState(state.System)
+	}
+	s.publishRoute(state)
+	if !s.hasDriver && s.replica.IsLeader() && hasUnfinishedChange(state) {
+		s.hasDriver, s.learnerDeadline = true, s.worker.now.Add(m.Tuning.LearnerTimeout)
+		m.Scheduler.Go(s.driveChanges)
+	}
+}
+
+func (s *slot) publishRoute(state *rangestate.State) {
+	m, before, after := s.worker.manager, &s.route.Descriptor, &state.Descriptor
+	leader, term := s.replica.GetLeaderNode(), s.replica.GetTerm()
+	if !slices.Equal(before.Replicas, after.Replicas) {
+		m.updatePeerSet(before.Replicas, after.Replicas)
+	} else if before.Epoch == after.Epoch && before.ConfigVersion == after.ConfigVersion && before.IsManualBoundary == after.IsManualBoundary &&
+		s.route.Leader == leader && s.route.Term == term {
+		return
+	}
+	s.route = kv.Route{Descriptor: *after, Leader: leader, Term: term}
+	m.Directory.Update(s.route)
+}

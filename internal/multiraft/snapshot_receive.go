@@ -1,0 +1,234 @@
+package multiraft
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/checkpoint"
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/router"
+)
+
+var errReplicaRemoved = errors.New("the replica was removed from this node")
+
+// installSnapshot copies the offer's tables while the replica keeps running, and then checks again and switches in one atomic checkpoint.
+func (m *Manager) installSnapshot(offer snapshotOffer) (snapshotResult, error) {
+	if err := m.validateOffer(&offer); err != nil {
+		return snapshotResult{}, kv.NewError(kv.StatusInvalid, "snapshot from node %d: %v", offer.From, err)
+	}
+	w := m.getWorker(offer.State.Descriptor.ID)
+	var s *slot
+	w.runLocked(func() { s = w.ensureSlot(offer.State.Descriptor.ID, offer.To) })
+	if s == nil {
+		return snapshotResult{}, errReplicaRemoved
+	}
+	switch err := s.receiveSnapshot(&offer); {
+	case err == nil || errors.Is(err, replica.ErrSnapshotUnneeded):
+		return snapshotResult{}, nil
+	case errors.Is(err, codec.ErrCorrupt):
+		return snapshotResult{Corruption: err.Error()}, nil
+	default:
+		// The sender makes a new offer; the router must not repeat this one.
+		return snapshotResult{}, kv.NewError(kv.StatusFailed, "%v", err)
+	}
+}
+
+func (m *Manager) validateOffer(offer *snapshotOffer) error {
+	if offer.State == nil {
+		return errors.New("the offer has no state")
+	}
+	if member, _ := offer.State.Descriptor.FindReplica(offer.To); member.NodeID != m.NodeID {
+		return fmt.Errorf("replica %d of range %d is not on node %d", offer.To, offer.State.Descriptor.ID, m.NodeID)
+	}
+	if _, err := rangestate.DecodeDeduplicator(offer.Deduplication); err != nil {
+		return err
+	}
+	return offer.State.Validate()
+}
+
+func (s *slot) receiveSnapshot(offer *snapshotOffer) error {
+	m := s.worker.manager
+	var localBytes int64
+	err := errReplicaRemoved
+	s.run(func(r *replica.Replica) {
+		err, localBytes = r.CheckSnapshot(offer.Applied, offer.State), r.GetHot().Version.GetBytes()+r.GetMemtableBytes()
+	})
+	if err != nil {
+		return err
+	}
+	if err := m.checkAbsorbable(m.spans.listOverlapping(offer.State.Descriptor.Span, s), offer); err != nil {
+		return err
+	}
+	hot, err := m.reserveSnapshot(offer, localBytes)
+	if err != nil {
+		return err
+	}
+	defer m.releaseDisk(sumTableSizes(hot.References))
+	if len(hot.References) == 0 {
+		return s.commitSnapshot(offer, hot)
+	}
+	writer, err := m.engine.NewFileWriter()
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	m.paceSnapshot(len(offer.FirstChunk))
+	stream := &snapshotStream{manager: m, offer: offer, chunk: offer.FirstChunk}
+	imported := make([]engine.Reference, len(hot.References))
+	for i, reference := range hot.References {
+		if imported[i], err = writer.ImportTable(reference, stream); err != nil {
+			return cmp.Or(stream.err, err)
+		}
+	}
+	if err := writer.Finish(); err != nil {
+		return err
+	}
+	hot.References = imported
+	return s.commitSnapshot(offer, hot)
+}
+
+// reserveSnapshot chooses the tables to copy: all if there is room, so that a new leader finds its data hot, and otherwise those that are not uploaded.
+func (m *Manager) reserveSnapshot(offer *snapshotOffer, localBytes int64) (hotRecord, error) {
+	hot := offer.Hot
+	if m.reserveDisk(sumTableSizes(hot.References), (evictionPercent+refusalPercent)/2) {
+		return hot, nil
+	}
+	hot.dropOldest(engine.CountEvictable(hot.References, offer.State))
+	byteCount, percent := sumTableSizes(hot.References), int64(refusalPercent)
+	if byteCount <= localBytes {
+		percent = rescuePercent
+	}
+	if !m.reserveDisk(byteCount, percent) {
+		return hot, fmt.Errorf("node %d has no disk space for %d bytes that are not uploaded", m.NodeID, byteCount)
+	}
+	return hot, nil
+}
+
+// checkAbsorbable fails unless the offer proves that every overlapped replica was merged away, and no local merge can still need it.
+func (m *Manager) checkAbsorbable(overlapped []*slot, offer *snapshotOffer) error {
+	for _, other := range overlapped {
+		state := other.getState()
+		isAbsorbable := state != nil && replica.IsMergedAwayBy(&offer.State.Descriptor, state)
+		if isAbsorbable && state.FrozenBy.LeftID == offer.State.Descriptor.ID {
+			isAbsorbable = replica.IsPastAttempt(offer.State, offer.Applied.Index, state.FrozenBy)
+		} else if isAbsorbable {
+			isAbsorbable = m.isLeftDurablyPast(state.FrozenBy)
+		}
+		if !isAbsorbable {
+			other.run(func(*replica.Replica) { other.isBlockingInstall = true })
+			return fmt.Errorf("the snapshot overlaps the replica of range %d", other.rangeID)
+		}
+	}
+	return nil
+}
+
+func (s *slot) commitSnapshot(offer *snapshotOffer, hot hotRecord) error {
+	m, span := s.worker.manager, offer.State.Descriptor.Span
+	s.acquireLease()
+	defer s.releaseLease()
+	if !m.spans.reserveSpan(span) {
+		return errors.New("another snapshot of the same keys is being installed")
+	}
+	defer m.spans.releaseSpan(span)
+	absorbed := m.spans.listOverlapping(span, s)
+	for _, other := range absorbed {
+		if !other.lease.Acquire(1, m.getDeadline(stepTimeout)) {
+			return fmt.Errorf("the overlapped replica of range %d is busy", other.rangeID)
+		}
+		defer other.releaseLease()
+	}
+	// A split can have completed before the last lease was acquired.
+	if !slices.Equal(absorbed, m.spans.listOverlapping(span, s)) {
+		return errors.New("the overlapped replicas changed")
+	}
+	if err := m.checkAbsorbable(absorbed, offer); err != nil {
+		return err
+	}
+	job, err := s.beginInstall(offer, hot)
+	if err != nil {
+		return err
+	}
+	var removals []checkpoint.Change
+	var removedKeys []keyspace.Key
+	for _, other := range absorbed {
+		removals = append(removals, listRemovalChanges(other.rangeID, mergedTombstone)...)
+		removedKeys = append(removedKeys, other.getState().Descriptor.Span.Start)
+	}
+	m.commitCheckpoints([]*checkpointJob{job}, removals...)
+	m.spans.replaceSpans(removedKeys, spanEntry{span: span, slot: s})
+	s.run(func(r *replica.Replica) { r.InstallCheckpoint(&job.checkpoint, job.markDurable()) })
+	for _, other := range absorbed {
+		other.destroy(mergedTombstone)
+		m.metrics.absorbedReplicas.Inc()
+	}
+	m.metrics.installedSnapshots.Inc()
+	return nil
+}
+
+func (s *slot) beginInstall(offer *snapshotOffer, hot hotRecord) (job *checkpointJob, err error) {
+	err = errReplicaRemoved
+	s.run(func(r *replica.Replica) {
+		if err = r.CheckSnapshot(offer.Applied, offer.State); err != nil {
+			return
+		}
+		job = &checkpointJob{slot: s, sequence: s.worker.lastSequence, hot: hot, hasNewHot: true, checkpoint: replica.Checkpoint{
+			RangeID: s.rangeID, ReplicaID: offer.To, State: offer.State, Applied: offer.Applied, Deduplication: offer.Deduplication,
+		}}
+		r.BeginSnapshotInstall(&job.checkpoint)
+		s.recentSequence = 0
+	})
+	return job, err
+}
+
+// snapshotStream reads an offer's concatenated tables from its sender.
+type snapshotStream struct {
+	manager *Manager
+	offer   *snapshotOffer
+	chunk   []byte
+	offset  int64
+	// err keeps a failed transfer from being taken for a corrupt table.
+	err error
+}
+
+func (t *snapshotStream) Read(buffer []byte) (int, error) {
+	m := t.manager
+	if len(t.chunk) == 0 && t.err == nil {
+		request := snapshotChunkRequest{ID: t.offer.ID, Offset: t.offset}
+		t.chunk, t.err = router.CallNode(m.Router, readSnapshotMethod, t.offer.From, request, m.getDeadline(snapshotIdleTimeout/4))
+		if t.err == nil && len(t.chunk) == 0 {
+			t.err = io.ErrUnexpectedEOF
+		}
+		m.paceSnapshot(len(t.chunk))
+	}
+	length := copy(buffer, t.chunk)
+	t.chunk, t.offset = t.chunk[length:], t.offset+int64(length)
+	return length, t.err
+}
+
+// pacer spreads transfers over time.
+type pacer struct {
+	mutex  sync.Mutex
+	freeAt time.Time
+}
+
+// paceSnapshot sleeps so that all incoming snapshots together stay within the snapshot rate.
+func (m *Manager) paceSnapshot(byteCount int) {
+	p, now := &m.snapshotPacer, m.Scheduler.Now()
+	p.mutex.Lock()
+	delay := min(max(p.freeAt.Sub(now), 0), snapshotIdleTimeout/2)
+	p.freeAt = now.Add(delay + time.Duration(int64(byteCount)*int64(time.Second)/m.System.GetSystemState().Settings.SnapshotRate))
+	p.mutex.Unlock()
+	if delay > 0 {
+		m.Scheduler.Sleep(delay)
+	}
+}

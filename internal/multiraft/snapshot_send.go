@@ -1,0 +1,233 @@
+package multiraft
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+const (
+	maxOutgoingSnapshotCount = 8
+	// snapshotIdleTimeout ends a snapshot whose receiver has stopped reading.
+	snapshotIdleTimeout = 20 * time.Second
+)
+
+var (
+	// installSnapshotMethod offers a snapshot. The receiver reads the tables that it has room for, and answers once it has installed them.
+	installSnapshotMethod = kv.Method[snapshotOffer, snapshotResult]{Name: "node.install_snapshot"}
+	// readSnapshotMethod returns a chunk of the concatenated tables of an offer.
+	readSnapshotMethod = kv.Method[snapshotChunkRequest, []byte]{Name: "node.read_snapshot"}
+)
+
+type snapshotID uint64
+
+// snapshotOffer is a replica's applied state and the list of its local tables. Cold data stays in the bucket.
+type snapshotOffer struct {
+	ID            snapshotID         `cbor:"1,keyasint"`
+	From          keyspace.NodeID    `cbor:"2,keyasint"`
+	To            keyspace.ReplicaID `cbor:"3,keyasint"`
+	Applied       consensus.Position `cbor:"4,keyasint"`
+	State         *rangestate.State  `cbor:"5,keyasint"`
+	Deduplication []byte             `cbor:"6,keyasint"`
+	Hot           hotRecord          `cbor:"7,keyasint"`
+	// FirstChunk makes a small snapshot a single call.
+	FirstChunk []byte `cbor:"8,keyasint"`
+}
+
+type snapshotResult struct {
+	// Corruption describes a table that failed its checksums. Frames have their own, so the sender's copy is damaged.
+	Corruption string `cbor:"1,keyasint,omitempty"`
+}
+
+type snapshotChunkRequest struct {
+	ID     snapshotID `cbor:"1,keyasint"`
+	Offset int64      `cbor:"2,keyasint"`
+}
+
+type outgoingSnapshots struct {
+	permits *sched.Semaphore
+	mutex   sync.Mutex
+	sources map[snapshotID]*snapshotSource
+}
+
+// snapshotSource serves the tables of one offer. The newest are built in memory from the memtables, so that sending writes nothing to disk.
+type snapshotSource struct {
+	rangeID      keyspace.RangeID
+	references   []engine.Reference
+	memoryTables [][]byte
+	version      *engine.Version
+	readCount    atomic.Int64
+}
+
+// runSnapshot sends the snapshot that the Raft core asked for in term.
+func (s *slot) runSnapshot(to keyspace.Replica, term keyspace.Term) {
+	m := s.worker.manager
+	err := s.sendSnapshot(to, term)
+	if err != nil {
+		m.Logger.Debug("snapshot failed", "range", s.rangeID, "to", to.NodeID, "error", err)
+		// The core asks again as soon as it hears of the failure.
+		backoff := 4 * m.Tuning.TickInterval
+		if m.getHeadroom(to.NodeID) != replica.HeadroomNormal {
+			backoff = m.Tuning.MaintenanceInterval
+		}
+		m.Scheduler.Sleep(backoff)
+	}
+	s.run(func(r *replica.Replica) { r.ReportSnapshot(to.ID, term, err == nil) })
+}
+
+func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
+	m := s.worker.manager
+	// Everything else may be waiting for the system range, so it does not queue.
+	if s.rangeID != keyspace.SystemRangeID {
+		m.outgoingSnapshots.permits.Acquire(1, time.Time{})
+		defer m.outgoingSnapshots.permits.Release(1)
+	}
+	isNeeded := func(r *replica.Replica) bool {
+		_, isMember := r.GetState().Descriptor.FindReplica(to.ID)
+		return isMember && r.GetTerm() == term && r.GetLeaderNode() == m.NodeID && m.IsNodeAlive(to.NodeID)
+	}
+	var capture *replica.Capture
+	s.run(func(r *replica.Replica) {
+		if isNeeded(r) {
+			capture = new(r.CaptureState())
+		}
+	})
+	if capture == nil {
+		return errSnapshotAbandoned
+	}
+	defer capture.View.Release()
+	source, err := m.newSnapshotSource(capture.View)
+	if err != nil {
+		return err
+	}
+	offer := snapshotOffer{
+		ID: snapshotID(m.Scheduler.Random().Uint64()), From: m.NodeID, To: to.ID,
+		Applied: capture.Checkpoint.Applied, State: capture.Checkpoint.State, Deduplication: capture.Checkpoint.Deduplication,
+		Hot: hotRecord{References: source.references, EvictedGeneration: capture.View.EvictedGeneration},
+	}
+	if offer.FirstChunk, err = m.readChunk(source, 0); err != nil {
+		return err
+	}
+	m.outgoingSnapshots.setSource(offer.ID, source)
+	defer m.outgoingSnapshots.setSource(offer.ID, nil)
+	return m.offerSnapshot(to.NodeID, offer, source, func() (isStillNeeded bool) {
+		s.run(func(r *replica.Replica) { isStillNeeded = isNeeded(r) })
+		return isStillNeeded
+	})
+}
+
+var errSnapshotAbandoned = errors.New("the leader or the members changed, or the receiver stopped responding")
+
+// offerSnapshot waits for the receiver for as long as it keeps reading and isNeeded holds.
+func (m *Manager) offerSnapshot(to keyspace.NodeID, offer snapshotOffer, source *snapshotSource, isNeeded func() bool) error {
+	// The call's deadline allows each chunk its whole timeout; the loop below ends a transfer that stops.
+	deadline := m.getDeadline(snapshotIdleTimeout * time.Duration(1+sumTableSizes(source.references)/m.Tuning.SnapshotChunkSize))
+	outcome := sched.NewFuture[snapshotResult](m.Scheduler)
+	m.Scheduler.Go(func() { outcome.Resolve(router.CallNode(m.Router, installSnapshotMethod, to, offer, deadline)) })
+	readCount, idleDeadline := int64(0), m.getDeadline(snapshotIdleTimeout)
+	for !outcome.IsResolved() {
+		if count := source.readCount.Load(); count != readCount {
+			readCount, idleDeadline = count, m.getDeadline(snapshotIdleTimeout)
+		}
+		if !isNeeded() || m.Scheduler.Now().After(idleDeadline) {
+			return errSnapshotAbandoned
+		}
+		_, _ = outcome.Wait(m.getDeadline(2 * m.Tuning.TickInterval))
+	}
+	result, err := outcome.Wait(time.Time{})
+	if result.Corruption != "" {
+		err = fmt.Errorf("%w: reported by node %d: %s", codec.ErrCorrupt, to, result.Corruption)
+		m.ReportHotError(source.rangeID, err)
+	}
+	return err
+}
+
+func (m *Manager) newSnapshotSource(view replica.View) (*snapshotSource, error) {
+	source := &snapshotSource{rangeID: view.State.Descriptor.ID, version: view.Hot}
+	span := view.State.Descriptor.Span
+	for _, memtable := range view.Memtables {
+		var buffer bytes.Buffer
+		writer := table.NewWriter(&buffer, table.HotOptions)
+		for iterator := memtable.NewIterator(span, table.Forward); iterator.Next(); {
+			writer.Add(iterator.GetEntry())
+		}
+		if writer.GetEntryCount() == 0 {
+			continue
+		}
+		info, err := writer.Finish()
+		if err != nil {
+			return nil, err
+		}
+		source.memoryTables = append(source.memoryTables, buffer.Bytes())
+		source.references = append(source.references, engine.Reference{
+			Info: info, Generation: memtable.GetGeneration(), Span: span, Bytes: info.Size, CreatedAt: m.Scheduler.Now().UnixNano(),
+		})
+	}
+	source.references = append(source.references, view.Hot.GetReferences()...)
+	return source, nil
+}
+
+// setSource publishes a source, or withdraws it if source is nil.
+func (o *outgoingSnapshots) setSource(id snapshotID, source *snapshotSource) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if source == nil {
+		delete(o.sources, id)
+	} else {
+		o.sources[id] = source
+	}
+}
+
+// acquireSource returns a published source with an extra hold on its version, or nil.
+func (o *outgoingSnapshots) acquireSource(id snapshotID) *snapshotSource {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	source := o.sources[id]
+	if source != nil {
+		source.version.Acquire()
+	}
+	return source
+}
+
+func (m *Manager) readSnapshot(request snapshotChunkRequest) ([]byte, error) {
+	source := m.outgoingSnapshots.acquireSource(request.ID)
+	if source == nil {
+		return nil, errSnapshotAbandoned
+	}
+	defer source.version.Release()
+	source.readCount.Add(1)
+	return m.readChunk(source, max(request.Offset, 0))
+}
+
+func (m *Manager) readChunk(source *snapshotSource, offset int64) ([]byte, error) {
+	chunk := make([]byte, min(m.Tuning.SnapshotChunkSize, max(sumTableSizes(source.references)-offset, 0)))
+	remaining := chunk
+	for i, reference := range source.references {
+		if length := min(reference.Info.Size-offset, int64(len(remaining))); length > 0 {
+			if i < len(source.memoryTables) {
+				copy(remaining[:length], source.memoryTables[i][offset:])
+			} else if err := m.engine.ReadTable(reference, remaining[:length], offset); err != nil {
+				m.ReportHotError(source.rangeID, err)
+				return nil, err
+			}
+			remaining = remaining[length:]
+		}
+		offset = max(offset-reference.Info.Size, 0)
+	}
+	m.metrics.snapshotBytes.Add(float64(len(chunk)))
+	return chunk, nil
+}

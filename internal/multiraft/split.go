@@ -1,0 +1,113 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const (
+	// rangeIDBlockSize lets a node split for a while without the system range.
+	rangeIDBlockSize = 64
+	// flushAheadBytes is the memtable size from which a flush at the split or freeze would delay requests noticeably.
+	flushAheadBytes = 1 << 20
+)
+
+// flushRangeMethod checkpoints a node's replica of a range.
+var flushRangeMethod = kv.Method[keyspace.RangeID, kv.Empty]{Name: "node.flush_range"}
+
+// rangeIDPool holds the IDs from next up to end. Those left at a restart are never used.
+type rangeIDPool struct {
+	mutex     *sched.Mutex
+	next, end keyspace.RangeID
+}
+
+func (m *Manager) takeRangeID() (keyspace.RangeID, error) {
+	pool, deadline := &m.rangeIDs, m.getDeadline(stepTimeout)
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	if pool.next == pool.end {
+		first, err := m.AllocateRangeIDs(rangeIDBlockSize, deadline)
+		if err != nil {
+			return 0, kv.NewError(kv.StatusRetry, "allocate a range ID: %v", err)
+		}
+		pool.next, pool.end = first, first+rangeIDBlockSize
+	}
+	pool.next++
+	return pool.next - 1, nil
+}
+
+func (s *slot) splitRange(target nodeapi.RangeTarget, request nodeapi.SplitRequest) (done kv.Empty, err error) {
+	if len(target.Key) == 0 || len(target.Key) > kv.MaxKeySize {
+		return done, kv.NewError(kv.StatusInvalid, "split key has %d bytes, expected 1 to %d", len(target.Key), kv.MaxKeySize)
+	}
+	if descriptor := &target.State.Descriptor; target.Key == descriptor.Span.Start {
+		// A frozen range is about to lose this boundary, so it refuses the command and the caller tries again.
+		if request.IsManual && !descriptor.IsManualBoundary || target.State.IsFrozen() {
+			_, err = s.commitCommand(rangestate.Command{SetManualBoundary: &rangestate.SetManualBoundary{IsManual: true}})
+		}
+		return done, err
+	}
+	state, err := s.prepareBoundaryChange()
+	if err != nil {
+		return done, err
+	}
+	childID, err := s.worker.manager.takeRangeID()
+	if err == nil {
+		_, err = s.commitCommand(rangestate.Command{Split: &rangestate.Split{
+			Epoch: state.Descriptor.Epoch, Key: target.Key, ChildID: childID, IsManual: request.IsManual,
+		}})
+	}
+	return done, err
+}
+
+// prepareBoundaryChange waits for a good moment to split, merge or freeze, and flushes ahead so that little is left to flush while requests wait.
+func (s *slot) prepareBoundaryChange() (*rangestate.State, error) {
+	m := s.worker.manager
+	var isHeld, isLarge bool
+	state, err := s.waitForLeaderState(func(r *replica.Replica) bool {
+		isHeld, isLarge = s.worker.now.Before(s.boundaryHoldUntil), r.GetMemtableBytes() > flushAheadBytes
+		// A follower that is behind at a burst of splits would need a snapshot for each child.
+		isLagging := func(member keyspace.Replica) bool { return m.IsNodeAlive(member.NodeID) && !r.IsCaughtUp(member) }
+		return !isHeld && !r.GetState().HasUnsettledSplit() && !slices.ContainsFunc(r.GetState().Descriptor.Replicas, isLagging)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if isHeld {
+		return nil, kv.NewError(kv.StatusRetry, "range %d is waiting for an upload to commit", s.rangeID)
+	}
+	if isLarge {
+		nodeIDs := slices.DeleteFunc(state.Descriptor.ListNodes(), func(nodeID keyspace.NodeID) bool { return !m.IsNodeAlive(nodeID) })
+		// A failure only makes the flush at apply larger.
+		_ = sched.RunParallel(m.Scheduler, len(nodeIDs), len(nodeIDs), func(index int) error {
+			_, err := router.CallNode(m.Router, flushRangeMethod, nodeIDs[index], s.rangeID, m.getDeadline(time.Second))
+			return err
+		})
+	}
+	return state, nil
+}
+
+func (m *Manager) flushRange(rangeID keyspace.RangeID) (kv.Empty, error) {
+	if s := m.findSlot(rangeID); s != nil {
+		m.flushReplicas(s)
+	}
+	return kv.Empty{}, nil
+}
+
+// settleSplit records that a majority holds the right half (I6). The child's leader answers only after it has committed an entry,
+// which only replicas with durable data can acknowledge.
+func (s *slot) settleSplit(state *rangestate.State) error {
+	if _, err := s.worker.manager.describeRange(state.Descriptor.Span.End); err != nil {
+		return err
+	}
+	_, err := s.commitCommand(rangestate.Command{SettleSplit: &rangestate.SettleSplit{Index: state.UnsettledSplit.Index}})
+	return err
+}

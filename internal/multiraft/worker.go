@@ -1,0 +1,284 @@
+package multiraft
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/wal"
+)
+
+const (
+	// maxQueuedCallCount bounds a worker's inbox; further calls are refused.
+	maxQueuedCallCount = 1 << 16
+	// callOverheadBytes estimates the memory of a call in progress beyond its key and value.
+	callOverheadBytes = 512
+	// maxKeptBufferBytes is the most capacity that a reused buffer keeps after a burst.
+	maxKeptBufferBytes = 4 << 20
+	overloadMessage    = "the node is overloaded"
+)
+
+type peerChange struct {
+	nodeID       keyspace.NodeID
+	hasRestarted bool
+}
+
+// inbox holds the events that wait for a worker.
+type inbox struct {
+	calls       []*kv.Call
+	messages    []messageRun
+	peerChanges []peerChange
+}
+
+// syncWaiter is a replica that waits for its part of a WAL record.
+type syncWaiter struct {
+	slot  *slot
+	token replica.SyncToken
+}
+
+// syncBatch is what one batch of events may release once the WAL is synced up to sequence.
+type syncBatch struct {
+	sequence wal.Sequence
+	waiters  []syncWaiter
+	outbox   outbox
+}
+
+// worker runs the replicas whose range ID it owns. Each pass of its loop yields at most one WAL record, and one frame per peer.
+type worker struct {
+	manager *Manager
+	signal  sched.Signal
+	// awaitsSync lets the WAL skip workers that have nothing to release.
+	awaitsSync atomic.Bool
+
+	inboxMutex sync.Mutex
+	inbox      inbox
+
+	mutex sync.Mutex
+	now   time.Time
+	slots map[keyspace.RangeID]*slot
+	// sortedSlots is replaced, never modified, so that a scan can release the mutex between chunks.
+	sortedSlots []*slot
+	// tombstones give the lowest replica ID that may still be created in a range.
+	tombstones map[keyspace.RangeID]keyspace.ReplicaID
+	dirty      []*slot
+	ticking    []*slot
+	nextTickAt time.Time
+	// callBytes is the memory of the calls that replicas hold.
+	callBytes int64
+
+	// record is the next WAL record. Its sequence will be at least recordFloor.
+	record       []byte
+	recordFloor  wal.Sequence
+	lastSequence wal.Sequence
+	outbox       outbox
+	current      *syncBatch
+	unsynced     []*syncBatch
+	spareBatches []*syncBatch
+
+	output   consensus.Output
+	message  consensus.Message
+	envelope replica.Envelope
+}
+
+func newWorker(m *Manager) *worker {
+	return &worker{
+		manager: m, signal: m.Scheduler.NewSignal(), now: m.Scheduler.Now(), current: &syncBatch{},
+		slots: map[keyspace.RangeID]*slot{}, tombstones: map[keyspace.RangeID]keyspace.ReplicaID{},
+	}
+}
+
+func (w *worker) enqueueCall(call *kv.Call) {
+	w.inboxMutex.Lock()
+	queuedCount := len(w.inbox.calls)
+	if queuedCount < maxQueuedCallCount {
+		w.inbox.calls = append(w.inbox.calls, call)
+	}
+	w.inboxMutex.Unlock()
+	if queuedCount == 0 {
+		w.signal.Notify()
+	} else if queuedCount >= maxQueuedCallCount {
+		call.Complete(kv.Response{Status: kv.StatusRetry, Message: overloadMessage})
+	}
+}
+
+func (w *worker) enqueueMessages(run messageRun) {
+	w.inboxMutex.Lock()
+	w.inbox.messages = append(w.inbox.messages, run)
+	w.inboxMutex.Unlock()
+	w.signal.Notify()
+}
+
+func (w *worker) enqueuePeerChange(change peerChange) {
+	w.inboxMutex.Lock()
+	if !slices.Contains(w.inbox.peerChanges, change) {
+		w.inbox.peerChanges = append(w.inbox.peerChanges, change)
+	}
+	w.inboxMutex.Unlock()
+	w.signal.Notify()
+}
+
+// runLocked lets another task use the worker's replicas. The worker then processes whatever run caused.
+func (w *worker) runLocked(run func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.now = w.manager.Scheduler.Now()
+	wasTicking := len(w.ticking) > 0
+	run()
+	if len(w.dirty) > 0 || !wasTicking && len(w.ticking) > 0 {
+		w.signal.Notify()
+	}
+}
+
+func (w *worker) runLoop() {
+	var events inbox
+	for {
+		w.inboxMutex.Lock()
+		events, w.inbox = w.inbox, events
+		w.inboxMutex.Unlock()
+		wakeAt := w.processBatch(&events)
+		clear(events.calls)
+		clear(events.messages)
+		events = inbox{calls: events.calls[:0], messages: events.messages[:0]}
+		w.signal.Wait(wakeAt)
+	}
+}
+
+// processBatch handles events and returns the time of the next tick, or zero if no replica needs one.
+func (w *worker) processBatch(events *inbox) time.Time {
+	m := w.manager
+	m.refreshBudget()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.now, w.recordFloor = m.Scheduler.Now(), m.log.GetLastSequence()+1
+	w.releaseSyncedBatches()
+	for _, change := range events.peerChanges {
+		for _, s := range w.sortedSlots {
+			s.replica.HandlePeerChange(change.nodeID, change.hasRestarted)
+		}
+	}
+	for _, run := range events.messages {
+		w.deliverMessages(run)
+	}
+	for _, call := range events.calls {
+		w.deliverCall(call)
+	}
+	w.tickReplicas()
+	// Processing may schedule more processing, so the list can grow during the loop.
+	for i := 0; i < len(w.dirty); i++ {
+		s := w.dirty[i]
+		s.isDirty = false
+		s.replica.Process(&w.output)
+	}
+	clear(w.dirty)
+	w.dirty = w.dirty[:0]
+	w.submitBatch()
+	if len(w.ticking) == 0 {
+		return time.Time{}
+	}
+	return w.nextTickAt
+}
+
+func getCallBytes(call *kv.Call) int64 {
+	return int64(callOverheadBytes + len(call.Key) + len(call.Value))
+}
+
+func (w *worker) deliverCall(call *kv.Call) {
+	m := w.manager
+	s := w.slots[call.RangeID]
+	switch {
+	case s == nil:
+		m.redirectCall(call, nil)
+	case call.Kind.IsWrite() && (m.budget.getMemoryState() != memoryNormal || w.callBytes > m.getCallBudget()):
+		m.metrics.overloadRefusals.Inc()
+		call.Complete(kv.Response{Status: kv.StatusRetry, Message: overloadMessage})
+	default:
+		w.callBytes += getCallBytes(call)
+		s.replica.HandleCall(call)
+	}
+}
+
+// redirectCall refuses a misrouted call with the best hint: the owner's route, else the route of the range that the sender expected.
+func (m *Manager) redirectCall(call *kv.Call, expected *kv.Route) {
+	call.Complete(kv.Response{Status: kv.StatusWrongRange, Route: cmp.Or(m.Directory.FindForRequest(&call.Request), expected)})
+}
+
+func (w *worker) tickReplicas() {
+	interval := w.manager.Tuning.TickInterval
+	// The second test recovers from a clock that jumped back.
+	if w.now.Before(w.nextTickAt) && w.nextTickAt.Sub(w.now) <= interval {
+		return
+	}
+	w.nextTickAt = w.now.Add(interval)
+	w.ticking = slices.DeleteFunc(w.ticking, func(s *slot) bool {
+		s.isTicking = s.replica.Tick()
+		return !s.isTicking
+	})
+}
+
+// submitBatch starts the batch's WAL write and sends its appends, so that the leader's sync runs in parallel with replication.
+func (w *worker) submitBatch() {
+	m := w.manager
+	hasWaiters := len(w.current.waiters) > 0 || !w.current.outbox.isEmpty()
+	if hasWaiters {
+		w.awaitsSync.Store(true)
+	}
+	if len(w.record) > 0 {
+		w.lastSequence = m.log.Append(w.record)
+		w.record = resetBuffer(w.record)
+	}
+	w.outbox.sendAll(m.peers)
+	if !hasWaiters {
+		return
+	}
+	w.current.sequence = w.lastSequence
+	w.unsynced = append(w.unsynced, w.current)
+	if last := len(w.spareBatches) - 1; last >= 0 {
+		w.current, w.spareBatches = w.spareBatches[last], w.spareBatches[:last]
+	} else {
+		w.current = &syncBatch{}
+	}
+	if w.lastSequence <= m.log.GetSyncedSequence() {
+		w.signal.Notify()
+	}
+}
+
+func (w *worker) releaseSyncedBatches() {
+	const maxSpareCount = 16
+	syncedSequence := w.manager.log.GetSyncedSequence()
+	for len(w.unsynced) > 0 && w.unsynced[0].sequence <= syncedSequence {
+		batch := w.unsynced[0]
+		w.unsynced = slices.Delete(w.unsynced, 0, 1)
+		batch.outbox.sendAll(w.manager.peers)
+		for _, waiter := range batch.waiters {
+			waiter.slot.replica.MarkSynced(waiter.token)
+		}
+		clear(batch.waiters)
+		batch.waiters = batch.waiters[:0]
+		if len(w.spareBatches) < maxSpareCount {
+			w.spareBatches = append(w.spareBatches, batch)
+		}
+	}
+	w.awaitsSync.Store(len(w.unsynced) > 0)
+}
+
+func (m *Manager) notifySynced(wal.Sequence) {
+	for _, w := range m.workers {
+		if w.awaitsSync.Load() {
+			w.signal.Notify()
+		}
+	}
+}
+
+func resetBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxKeptBufferBytes {
+		return nil
+	}
+	return buffer[:0]
+}

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+)
+
+// logEntryOverheadBytes estimates the memory of a retained entry beyond its data.
+const logEntryOverheadBytes = 128
+
+func (r *Replica) applyCommitted() {
+	for r.boundaryChange == nil && !r.isApplyPaused {
+		entry, isCommitted := r.group.GetNextCommitted()
+		// A replica stops at its own removal: a later merge would not find its other half on this node.
+		if !isCommitted || IsRemovedBy(&r.state.Descriptor, r.id, r.state) {
+			return
+		}
+		position := consensus.Position{Index: entry.Index, Term: entry.Term}
+		switch {
+		case len(entry.Data) == 0:
+			r.markApplied(position, nil)
+			r.host.NotifyChange()
+		case rangestate.IsWriteBatch(entry.Data):
+			r.applyWrites(position, entry.Data)
+		default:
+			r.applyCommand(position, entry.Data)
+		}
+	}
+}
+
+func (r *Replica) markApplied(position consensus.Position, members []keyspace.Replica) {
+	r.applied = position
+	r.group.MarkApplied(members)
+}
+
+func (r *Replica) applyWrites(position consensus.Position, data []byte) {
+	memtable := r.memtables.getMutable(r.state.OpenGeneration, r.host.GetTime())
+	statuses, err := rangestate.ApplyWriteBatch(r.state, &r.deduplicator, data, memtable.Memtable, r.writes.statuses[:0])
+	r.requireSuccess(err)
+	r.writes.statuses = statuses
+	if growth := memtable.GetSize() - memtable.accountedBytes; growth != 0 {
+		memtable.accountedBytes += growth
+		r.host.AddMemtableBytes(growth)
+	}
+	r.markApplied(position, nil)
+	if r.writes.takeProposal(position).callCount > 0 {
+		r.completeWrites(statuses)
+	}
+}
+
+func (r *Replica) applyCommand(position consensus.Position, data []byte) {
+	command, err := rangestate.DecodeCommand(data)
+	r.requireSuccess(err)
+	result, err := rangestate.Apply(r.state, command, position.Index, position.Term)
+	switch {
+	case err != nil:
+		r.markApplied(position, nil)
+	case result.Child != nil || result.NeedsRight:
+		r.boundaryChange = &BoundaryChange{Position: position, Result: result}
+		r.host.StartBoundaryChange(r.boundaryChange)
+		return
+	case command.ChangeReplicas != nil:
+		r.state = result.State
+		r.markApplied(position, r.state.Descriptor.Replicas)
+		r.host.ScheduleProcessing()
+		r.host.ScheduleTicks()
+		r.host.NotifyChange()
+	default:
+		r.state = result.State
+		r.markApplied(position, nil)
+		r.host.NotifyChange()
+		if command.ComputeDigest != nil {
+			r.host.StartDigest(command.ComputeDigest.ID, r.AcquireView())
+		}
+	}
+	if callback := r.writes.takeProposal(position).callback; callback != nil {
+		callback(result, err)
+	}
+}
+
+// compactReplicatedLog frees the entries that every member has. A member without disk space is left behind: only a snapshot can free its space.
+func (r *Replica) compactReplicatedLog() {
+	if r.isLeader {
+		replicatedIndex := r.applied.Index
+		for _, member := range r.state.Descriptor.Replicas {
+			if member.ID != r.id && r.host.GetHeadroom(member.NodeID) != HeadroomNone {
+				replicatedIndex = min(replicatedIndex, r.group.GetProgress(member.ID).Match)
+			}
+		}
+		r.replicatedIndex = max(r.replicatedIndex, replicatedIndex)
+	}
+	r.group.CompactLog(min(r.replicatedIndex, r.applied.Index))
+}
+
+// GetLogBytes estimates the memory of the retained log.
+func (r *Replica) GetLogBytes() int64 {
+	status := r.group.GetStatus()
+	return status.LogBytes + int64(status.LastIndex-status.CompactedIndex)*logEntryOverheadBytes
+}
+
+// CompactAppliedLog frees all applied entries. Members that lack some will need a snapshot.
+func (r *Replica) CompactAppliedLog() {
+	r.group.CompactLog(r.applied.Index)
+}

@@ -1,0 +1,170 @@
+package replica
+
+import (
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+)
+
+// Checkpoint is everything about a replica except its tables. It includes the unapplied log, so that it replaces all earlier WAL records.
+type Checkpoint struct {
+	RangeID   keyspace.RangeID
+	ReplicaID keyspace.ReplicaID
+	HardState consensus.HardState
+	// State is nil, and Applied zero, in a replica without data.
+	State   *rangestate.State
+	Applied consensus.Position
+	// Deduplication is an encoded rangestate.Deduplicator, or empty.
+	Deduplication []byte
+	// Entries follow Applied.
+	Entries []consensus.Entry
+}
+
+// Capture is a checkpoint in progress. It becomes valid once the view's memtables are in hot tables.
+type Capture struct {
+	Checkpoint Checkpoint
+	View       View
+}
+
+// BoundaryChange is a committed split or merge at which apply is paused.
+type BoundaryChange struct {
+	Position consensus.Position
+	Result   rangestate.Result
+}
+
+// BeginCheckpoint captures the applied state. The caller runs one checkpoint of a replica at a time, and releases the view.
+// A checkpoint that is never finished leaves the replica intact.
+func (r *Replica) BeginCheckpoint() Capture {
+	for i := range r.memtables {
+		r.memtables[i].isCaptured = true
+	}
+	return r.CaptureState()
+}
+
+// CaptureState is BeginCheckpoint for a snapshot: the memtables stay open.
+func (r *Replica) CaptureState() Capture {
+	hardState, entries := r.group.GetPersisted(r.applied.Index)
+	return Capture{
+		Checkpoint: Checkpoint{
+			RangeID: r.rangeID, ReplicaID: r.id, HardState: hardState, Entries: entries,
+			State: r.state, Applied: r.applied, Deduplication: r.deduplicator.AppendEncoded(nil),
+		},
+		View: r.AcquireView(),
+	}
+}
+
+// GetHot returns the current hot tables, without acquiring them.
+func (r *Replica) GetHot() HotTier { return r.hot }
+
+// InstallHot switches to a durable hot list, which includes the oldest flushedCount memtables. It takes over the caller's hold on hot.
+func (r *Replica) InstallHot(hot HotTier, flushedCount int) {
+	r.dropOldestMemtables(flushedCount)
+	if r.hot.Version != nil {
+		r.hot.Version.Release()
+	}
+	r.hot = hot
+}
+
+// GetBoundaryChange returns the change at which apply is paused, or nil.
+func (r *Replica) GetBoundaryChange() *BoundaryChange { return r.boundaryChange }
+
+// AdvancePast turns a capture that was taken at the pause into the checkpoint after the change.
+func (c *Checkpoint) AdvancePast(change *BoundaryChange, state *rangestate.State) {
+	c.State, c.Applied, c.Entries = state, change.Position, c.Entries[1:]
+}
+
+// MergeDeduplication adds the records of an absorbed range's checkpoint.
+func (c *Checkpoint) MergeDeduplication(right *Checkpoint) error {
+	merged, err := decodeDeduplicator(c.Deduplication)
+	if err != nil {
+		return err
+	}
+	absorbed, err := decodeDeduplicator(right.Deduplication)
+	if err != nil {
+		return err
+	}
+	merged.Merge(absorbed)
+	c.Deduplication = merged.AppendEncoded(nil)
+	return nil
+}
+
+// FinishBoundaryChange resumes apply from the durable checkpoint of a split or merge. It takes over the caller's hold on hot.
+func (r *Replica) FinishBoundaryChange(checkpoint *Checkpoint, hot HotTier) {
+	result := r.boundaryChange.Result
+	result.State = checkpoint.State
+	r.boundaryChange = nil
+	r.loadData(checkpoint, hot)
+	r.group.MarkApplied(nil)
+	r.abandonLatches()
+	if callback := r.writes.takeProposal(checkpoint.Applied).callback; callback != nil {
+		callback(result, nil)
+	}
+	r.host.ScheduleProcessing()
+	r.host.NotifyChange()
+}
+
+// InitializeFromSplit gives a replica without data its half of the parent. It keeps the term and vote, which may be newer than checkpoint's.
+func (r *Replica) InitializeFromSplit(checkpoint *Checkpoint, hot HotTier, parentIsConfirmed bool) {
+	current := *checkpoint
+	current.HardState, _ = r.group.GetPersisted(0)
+	r.isConfirmed = r.isConfirmed || parentIsConfirmed
+	r.InstallCheckpoint(&current, hot)
+}
+
+// IsConfirmed reports whether the replica has passed the check that follows a boot.
+func (r *Replica) IsConfirmed() bool { return r.isConfirmed }
+
+// InstallCheckpoint replaces the replica's data and log, and ends a suspension. It takes over the caller's hold on hot.
+func (r *Replica) InstallCheckpoint(checkpoint *Checkpoint, hot HotTier) {
+	r.abandonLeaderWork()
+	r.isSuspended, r.isDamaged, r.boundaryChange = false, false, nil
+	r.loadCheckpoint(checkpoint, hot)
+	if r.held.message != nil {
+		r.group.Step(r.held.message)
+		r.held.message = nil
+	}
+	r.host.NotifyChange()
+}
+
+func (r *Replica) loadCheckpoint(checkpoint *Checkpoint, hot HotTier) {
+	r.loadData(checkpoint, hot)
+	config := consensus.Config{ID: r.id, Applied: checkpoint.Applied, HardState: checkpoint.HardState, Entries: checkpoint.Entries}
+	if config.HardState.Term < checkpoint.Applied.Term {
+		config.HardState.Term, config.HardState.Vote = checkpoint.Applied.Term, 0
+	}
+	if r.state != nil {
+		config.Members = r.state.Descriptor.Replicas
+	}
+	r.group = consensus.NewGroup(config)
+	r.term, r.leader, r.isLeader = config.HardState.Term, 0, false
+	// The range probably has a leader, or one is campaigning; give it time to be heard.
+	r.scheduleElection(2)
+	r.host.ScheduleProcessing()
+}
+
+func (r *Replica) loadData(checkpoint *Checkpoint, hot HotTier) {
+	deduplicator, err := decodeDeduplicator(checkpoint.Deduplication)
+	r.requireSuccess(err)
+	r.InstallHot(hot, len(r.memtables))
+	r.state, r.applied, r.deduplicator, r.load = checkpoint.State, checkpoint.Applied, *deduplicator, loadSampler{}
+}
+
+func decodeDeduplicator(data []byte) (*rangestate.Deduplicator, error) {
+	if len(data) == 0 {
+		return &rangestate.Deduplicator{}, nil
+	}
+	return rangestate.DecodeDeduplicator(data)
+}
+
+// Suspend makes the replica ignore all events, so that what it has persisted stays final while it is replaced or destroyed.
+func (r *Replica) Suspend() {
+	r.isSuspended, r.isLeader, r.leader = true, false, 0
+	r.abandonLeaderWork()
+}
+
+// Destroy frees the memory and tables of a replica whose tombstone is durable.
+func (r *Replica) Destroy() {
+	r.Suspend()
+	r.InstallHot(HotTier{}, len(r.memtables))
+	r.state, r.boundaryChange = nil, nil
+}

@@ -1,0 +1,228 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+const (
+	// maxBackoffShift limits the interval between campaigns to 8 times ElectionStagger, plus jitter.
+	maxBackoffShift = 3
+	// maxHeartbeatGap is the most ticks between heartbeats to a member that stays behind.
+	maxHeartbeatGap = 8
+	// maxLagEntryCount is how far behind a member may be and still count as caught up.
+	maxLagEntryCount = 256
+)
+
+// electionTimer paces the campaigns of a replica without a leader.
+type electionTimer struct {
+	leaderlessSince time.Time
+	campaignAt      time.Time
+	campaignCount   int
+}
+
+// heartbeatTimer lets a leader notice members that made no progress for a whole tick. Healthy traffic causes no heartbeats.
+type heartbeatTimer struct {
+	lastIndex, commitIndex keyspace.LogIndex
+	readRound              uint64
+	gap, remainingTicks    int
+	transferDeadline       time.Time
+}
+
+// Tick runs the replica's timers and reports whether it needs further ticks. An idle, healthy range needs none.
+func (r *Replica) Tick() bool {
+	switch {
+	case r.isSuspended:
+		return false
+	case r.isLeader:
+		return r.tickLeader()
+	case r.leader != 0:
+		if !r.host.IsAlive(r.GetLeaderNode()) {
+			r.forgetLeader()
+		}
+		return false
+	default:
+		return r.tickCandidate()
+	}
+}
+
+func (r *Replica) tickLeader() bool {
+	timer, status := &r.heartbeat, r.group.GetStatus()
+	hasTransferFailed := status.IsTransferring && r.host.GetTime().After(timer.transferDeadline)
+	if hasTransferFailed || r.isDamaged || !r.host.IsAlive(r.options.NodeID) || !r.hasLiveQuorum() {
+		r.group.StepDown()
+		r.host.ScheduleProcessing()
+		return true
+	}
+	isStalled := r.reads.isRoundUnconfirmed(timer.readRound)
+	isBusy := status.IsTransferring || len(r.reads.rounds) > 0
+	for _, member := range r.state.Descriptor.Replicas {
+		if member.ID != r.id && r.host.IsAlive(member.NodeID) {
+			progress := r.group.GetProgress(member.ID)
+			isStalled = isStalled || progress.Match < timer.lastIndex || progress.Commit < timer.commitIndex
+			isBusy = isBusy || progress.Match < status.LastIndex || progress.Commit < status.Commit
+		}
+	}
+	timer.lastIndex, timer.commitIndex, timer.readRound = status.LastIndex, status.Commit, r.reads.lastRound
+	switch {
+	case !isStalled:
+		timer.gap, timer.remainingTicks = 0, 0
+	case timer.remainingTicks > 0:
+		timer.remainingTicks--
+	default:
+		timer.gap = min(2*timer.gap+1, maxHeartbeatGap)
+		timer.remainingTicks = timer.gap
+		r.sendHeartbeats()
+	}
+	return isBusy
+}
+
+func (r *Replica) tickCandidate() bool {
+	if r.state == nil {
+		return false
+	}
+	if self, isMember := r.state.Descriptor.FindReplica(r.id); !isMember || self.Role == keyspace.RoleLearner {
+		return false
+	}
+	now := r.host.GetTime()
+	if now.Before(r.election.campaignAt) {
+		return true
+	}
+	if r.isDamaged || !r.host.CanCampaign() || !r.hasLiveQuorum() || !r.checkConfirmed() {
+		// Keep the voters' order for the moment when the obstacle ends for all of them.
+		r.election.campaignAt = now.Add(time.Duration(r.getElectionRank()) * r.options.ElectionStagger)
+		return true
+	}
+	r.Campaign()
+	return true
+}
+
+// Campaign starts a pre-vote now.
+func (r *Replica) Campaign() {
+	if r.isSuspended || !r.checkConfirmed() {
+		return
+	}
+	r.election.campaignCount++
+	r.postponeElection()
+	r.group.Campaign()
+	r.host.ScheduleProcessing()
+	r.host.ScheduleTicks()
+}
+
+// scheduleElection starts the timer of a replica that has just lost its leader. The first-ranked voter waits extraStaggerCount staggers.
+func (r *Replica) scheduleElection(extraStaggerCount int) {
+	now := r.host.GetTime()
+	delay := time.Duration(r.getElectionRank()+extraStaggerCount) * r.options.ElectionStagger
+	r.election.leaderlessSince, r.election.campaignCount = now, 0
+	if campaignAt := now.Add(delay); campaignAt.After(r.election.campaignAt) {
+		r.election.campaignAt = campaignAt
+	}
+	r.host.ScheduleTicks()
+}
+
+// postponeElection gives the election in progress time to finish.
+func (r *Replica) postponeElection() {
+	backoff := r.options.ElectionStagger << min(r.election.campaignCount, maxBackoffShift)
+	r.election.campaignAt = r.host.GetTime().Add(backoff + r.host.GetJitter(backoff))
+}
+
+// getElectionRank orders the live voters. The order rotates with the range ID, which spreads a failed node's leaderships evenly.
+func (r *Replica) getElectionRank() int {
+	if r.state == nil {
+		return 0
+	}
+	liveCount, index := 0, 0
+	for _, member := range r.state.Descriptor.Replicas {
+		if member.ID == r.id {
+			index = liveCount
+		} else if member.Role == keyspace.RoleLearner || !r.host.IsAlive(member.NodeID) {
+			continue
+		}
+		liveCount++
+	}
+	return (index + int(r.rangeID%60)) % max(liveCount, 1)
+}
+
+func (r *Replica) hasLiveQuorum() bool {
+	return r.state.Descriptor.HasQuorum(func(member keyspace.Replica) bool { return r.host.IsAlive(member.NodeID) })
+}
+
+func (r *Replica) forgetLeader() {
+	r.group.ForgetLeader()
+	r.host.ScheduleProcessing()
+}
+
+func (r *Replica) sendHeartbeats() {
+	r.group.SendHeartbeats()
+	r.host.ScheduleProcessing()
+}
+
+// prepareForPreVote handles what a pre-vote says about leadership. Without per-range heartbeats, it is the only sign that a member's view is stale.
+func (r *Replica) prepareForPreVote(message *consensus.Message) {
+	switch {
+	case r.isLeader:
+		r.sendHeartbeats()
+	case r.leader == 0:
+	case r.leader == message.From || !r.host.IsAlive(r.GetLeaderNode()):
+		r.forgetLeader()
+	default:
+		r.sendMessage(&consensus.Message{Kind: consensus.MessageQueryLeader, From: r.id, To: r.leader, Term: r.term}, false)
+	}
+}
+
+func (r *Replica) answerLeaderQuery(query *consensus.Message) {
+	if r.isLeader {
+		r.sendHeartbeats()
+	} else {
+		r.sendMessage(NewNotLeaderMessage(query), false)
+	}
+}
+
+// NewNotLeaderMessage answers a MessageQueryLeader whose addressee does not lead or does not exist.
+func NewNotLeaderMessage(query *consensus.Message) *consensus.Message {
+	return &consensus.Message{Kind: consensus.MessageNotLeader, From: query.To, To: query.From, Term: query.Term}
+}
+
+// HandlePeerChange reacts to a node that was suspected, came back or restarted.
+func (r *Replica) HandlePeerChange(nodeID keyspace.NodeID, hasRestarted bool) {
+	if r.isSuspended {
+		return
+	}
+	if !r.isLeader {
+		if r.leader != 0 && r.GetLeaderNode() == nodeID && (hasRestarted || !r.host.IsAlive(nodeID)) {
+			r.forgetLeader()
+		}
+		return
+	}
+	if member, isMember := r.state.Descriptor.FindReplicaOnNode(nodeID); isMember {
+		if member.ID != r.id {
+			r.group.ReportUnreachable(member.ID)
+		}
+		r.heartbeat.gap, r.heartbeat.remainingTicks = 0, 0
+		r.host.ScheduleTicks()
+	}
+}
+
+// IsCaughtUp reports, on a leader, whether a member is alive, has data and is close to the end of the log.
+func (r *Replica) IsCaughtUp(member keyspace.Replica) bool {
+	match := r.group.GetProgress(member.ID).Match
+	return r.host.IsAlive(member.NodeID) && match > 0 && match+maxLagEntryCount >= r.applied.Index
+}
+
+// TransferLeadership starts a handover to a member that is caught up and stays a voter, and reports whether it did.
+func (r *Replica) TransferLeadership(member keyspace.Replica) bool {
+	isEligible := member.Role == keyspace.RoleVoter || member.Role == keyspace.RoleIncoming
+	if !r.isLeader || r.isSuspended || member.ID == r.id || !isEligible || !r.IsCaughtUp(member) {
+		return false
+	}
+	if !r.group.GetStatus().IsTransferring {
+		r.proposeBatch()
+		r.heartbeat.transferDeadline = r.host.GetTime().Add(r.options.TransferTimeout)
+		r.group.TransferLeadership(member.ID)
+		r.host.ScheduleProcessing()
+		r.host.ScheduleTicks()
+	}
+	return true
+}

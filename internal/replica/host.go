@@ -1,0 +1,111 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+)
+
+// Host is one replica's view of its node. No method blocks or calls back into the replica; slow work is only started.
+type Host interface {
+	// GetTime returns the time at which the current batch of events began.
+	GetTime() time.Time
+	// GetJitter returns a random duration below limit.
+	GetJitter(limit time.Duration) time.Duration
+	// IsAlive reports whether a node is responsive. The local node is not while its disk is stalled.
+	IsAlive(nodeID keyspace.NodeID) bool
+	// CanCampaign reports whether the node should take new leaderships.
+	CanCampaign() bool
+	// GetHeadroom returns what a node, local or remote, has disk space for.
+	GetHeadroom(nodeID keyspace.NodeID) Headroom
+	// IsConfirmed reports whether the local disk is known not to be behind what the voters saw of it (I11). Nil stands for any voters.
+	IsConfirmed(voters []keyspace.NodeID) bool
+	// GetRequiredVoterCount returns the number of voters below which a range refuses writes.
+	GetRequiredVoterCount() int
+	// CanStoreWrites reports whether the node has the memory and disk space for more replicated writes.
+	CanStoreWrites() bool
+
+	// ScheduleProcessing asks for a call of Process.
+	ScheduleProcessing()
+	// ScheduleTicks asks for calls of Tick until one returns false.
+	ScheduleTicks()
+	// Persist appends to the WAL.
+	Persist(hardState consensus.HardState, entries []consensus.Entry)
+	// AwaitSync asks for a call of MarkSynced once everything persisted so far is durable.
+	AwaitSync(token SyncToken)
+	// Send transmits a message; if afterSync is set, only once everything persisted so far is durable.
+	Send(to keyspace.NodeID, envelope Envelope, afterSync bool)
+	// CompleteCall finishes a call that the replica was given.
+	CompleteCall(call *kv.Call, response kv.Response)
+	// RedirectCall finishes a call whose key the replica does not own.
+	RedirectCall(call *kv.Call)
+	// AddMemtableBytes reports a change in the memory that memtables use.
+	AddMemtableBytes(delta int64)
+
+	// StartRead answers a get or scan from view, and releases view. The view of a get or lookup has no memtables, since they lack the key.
+	StartRead(call *kv.Call, view View)
+	// StartLookup reads the latch's key from view, releases view and calls FinishLookup.
+	StartLookup(latch *Latch, view View)
+	// StartMethod runs a range method.
+	StartMethod(call *kv.Call, state *rangestate.State)
+	// StartDigest handles a ComputeDigest entry, and releases view.
+	StartDigest(id uint64, view View)
+	// StartSnapshot sends a snapshot and calls ReportSnapshot.
+	StartSnapshot(to keyspace.Replica)
+	// StartBoundaryChange makes a split or merge durable and calls FinishBoundaryChange.
+	StartBoundaryChange(change *BoundaryChange)
+	// NotifyChange reports a new state or leader.
+	NotifyChange()
+}
+
+// Headroom is what a node's disk has space for.
+type Headroom uint8
+
+// A node with HeadroomReserve still stores writes that other nodes admitted; one with HeadroomNone does not.
+const (
+	HeadroomNormal Headroom = iota
+	HeadroomReserve
+	HeadroomNone
+)
+
+// Options holds a replica's timeouts.
+type Options struct {
+	NodeID keyspace.NodeID
+	// ElectionStagger separates the first campaigns of a range's voters, and is the base of the backoff between campaigns.
+	ElectionStagger time.Duration
+	// SplitWait is how long a replica without data waits for its parent's split before it asks for a snapshot.
+	SplitWait time.Duration
+	// TransferTimeout bounds a leadership transfer.
+	TransferTimeout time.Duration
+	// DeduplicationWindow is how far the horizon stays behind the leader's clock (I10).
+	DeduplicationWindow time.Duration
+}
+
+// View is a replica's data at one applied index. Newer sources come first: Memtables in order, then Hot, then State.Manifest.
+type View struct {
+	State     *rangestate.State
+	Memtables []engine.MemtableSnapshot
+	Hot       *engine.Version
+	// EvictedGeneration is as in HotTier.
+	EvictedGeneration keyspace.Generation
+}
+
+// HotTier is a replica's durable hot tables.
+type HotTier struct {
+	Version *engine.Version
+	// EvictedGeneration is the highest generation of which the replica evicted a table, or never received one. It has all data of later generations.
+	EvictedGeneration keyspace.Generation
+}
+
+// Release drops the view's hold on its hot tables.
+func (v View) Release() { v.Hot.Release() }
+
+// SyncToken identifies persisted state of one consensus group, which a snapshot may have replaced by the time it is durable.
+type SyncToken struct {
+	group consensus.Group
+	value uint64
+}

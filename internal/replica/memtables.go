@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+type memtable struct {
+	*engine.Memtable
+	createdAt time.Time
+	// accountedBytes is the size that the host was told of.
+	accountedBytes int64
+	// isCaptured is set once a checkpoint is flushing the memtable, which then takes no more writes.
+	isCaptured bool
+}
+
+// memtableList is newest first. Each memtable holds writes of one generation, all inside the replica's span.
+type memtableList []memtable
+
+func (l *memtableList) getMutable(generation keyspace.Generation, now time.Time) *memtable {
+	if len(*l) == 0 || (*l)[0].isCaptured || (*l)[0].GetGeneration() != generation {
+		*l = slices.Insert(*l, 0, memtable{Memtable: engine.NewMemtable(generation), createdAt: now})
+	}
+	return &(*l)[0]
+}
+
+func (l memtableList) get(key []byte) ([]byte, table.Presence) {
+	for i := range l {
+		if value, presence := l[i].Get(key); presence != table.Absent {
+			return value, presence
+		}
+	}
+	return nil, table.Absent
+}
+
+func (l memtableList) takeSnapshots() []engine.MemtableSnapshot {
+	snapshots := make([]engine.MemtableSnapshot, len(l))
+	for i := range l {
+		snapshots[i] = l[i].Snapshot()
+	}
+	return snapshots
+}
+
+// dropOldestMemtables removes memtables whose data is in hot tables now, or obsolete.
+func (r *Replica) dropOldestMemtables(count int) {
+	keptCount := len(r.memtables) - count
+	for _, dropped := range r.memtables[keptCount:] {
+		r.host.AddMemtableBytes(-dropped.accountedBytes)
+	}
+	r.memtables = slices.Delete(r.memtables, keptCount, len(r.memtables))
+}
+
+// GetMemtableBytes returns the memory of the replica's memtables.
+func (r *Replica) GetMemtableBytes() (total int64) {
+	for i := range r.memtables {
+		total += r.memtables[i].accountedBytes
+	}
+	return total
+}
+
+// HasSealedMemtable reports whether data of a sealed generation is only in memory.
+func (r *Replica) HasSealedMemtable() bool {
+	return len(r.memtables) > 0 && r.memtables[len(r.memtables)-1].GetGeneration() != r.state.OpenGeneration
+}

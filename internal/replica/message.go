@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+)
+
+// maxStrangerCount bounds the senders that a replica remembers beyond its descriptor.
+const maxStrangerCount = 8
+
+// Envelope is a Raft message with what its receiver needs around it.
+type Envelope struct {
+	RangeID keyspace.RangeID
+	// ReplicatedIndex lets a follower drop the entries that no member needs.
+	ReplicatedIndex keyspace.LogIndex
+	Message         *consensus.Message
+}
+
+// heldAppend is the first append of a new range, kept by a replica whose parent has not applied the split yet.
+// Rejecting it would cost a snapshot for nearly every split.
+type heldAppend struct {
+	message  *consensus.Message
+	deadline time.Time
+}
+
+// HandleMessage handles a message from another node. It does not keep envelope.
+func (r *Replica) HandleMessage(from keyspace.NodeID, envelope *Envelope) {
+	message := envelope.Message
+	if r.isSuspended || !r.checkConfirmed() {
+		return
+	}
+	r.rememberSender(keyspace.Replica{ID: message.From, NodeID: from})
+	switch message.Kind {
+	case consensus.MessageQueryLeader:
+		r.answerLeaderQuery(message)
+		return
+	case consensus.MessageNotLeader:
+		if message.From == r.leader && message.Term == r.term {
+			r.forgetLeader()
+		}
+		return
+	case consensus.MessagePreVote:
+		r.prepareForPreVote(message)
+	case consensus.MessageAppend:
+		if !r.admitAppend(message) {
+			return
+		}
+	case consensus.MessageTimeoutNow:
+		if r.isDamaged || !r.host.CanCampaign() {
+			return
+		}
+	default:
+	}
+	r.replicatedIndex = max(r.replicatedIndex, envelope.ReplicatedIndex)
+	r.group.Step(message)
+	r.host.ScheduleProcessing()
+}
+
+func (r *Replica) admitAppend(message *consensus.Message) bool {
+	if r.state == nil && message.Index == InitialPosition.Index && r.host.GetTime().Before(r.held.deadline) {
+		held := *message
+		held.Entries = slices.Clone(message.Entries)
+		r.held.message = &held
+		return false
+	}
+	// Commands pass even then: Seal and CommitUpload are what frees space.
+	return r.host.CanStoreWrites() ||
+		!slices.ContainsFunc(message.Entries, func(entry consensus.Entry) bool { return rangestate.IsWriteBatch(entry.Data) })
+}
+
+// checkConfirmed reports whether the replica may take part in its group after a boot (I11).
+func (r *Replica) checkConfirmed() bool {
+	switch {
+	case r.isConfirmed:
+	case r.state == nil:
+		r.isConfirmed = r.host.IsConfirmed(nil)
+	default:
+		r.isConfirmed = r.host.IsConfirmed(r.listVoterNodes(keyspace.RoleOutgoing)) && r.host.IsConfirmed(r.listVoterNodes(keyspace.RoleIncoming))
+	}
+	return r.isConfirmed
+}
+
+// listVoterNodes returns the nodes of one side of a joint configuration, or of the only configuration.
+func (r *Replica) listVoterNodes(side keyspace.Role) []keyspace.NodeID {
+	var nodeIDs []keyspace.NodeID
+	for _, member := range r.state.Descriptor.Replicas {
+		if member.Role == keyspace.RoleVoter || member.Role == side {
+			nodeIDs = append(nodeIDs, member.NodeID)
+		}
+	}
+	return nodeIDs
+}
+
+func (r *Replica) rememberSender(sender keyspace.Replica) {
+	if r.findNode(sender.ID) != 0 {
+		return
+	}
+	if len(r.strangers) == maxStrangerCount {
+		r.strangers = slices.Delete(r.strangers, 0, 1)
+	}
+	r.strangers = append(r.strangers, sender)
+}
+
+// findNode returns the node of a member or recent sender, or zero.
+func (r *Replica) findNode(id keyspace.ReplicaID) keyspace.NodeID {
+	if r.state != nil {
+		if member, isMember := r.state.Descriptor.FindReplica(id); isMember {
+			return member.NodeID
+		}
+	}
+	for _, stranger := range r.strangers {
+		if stranger.ID == id {
+			return stranger.NodeID
+		}
+	}
+	return 0
+}
+
+func (r *Replica) sendMessage(message *consensus.Message, afterSync bool) {
+	isVoteResponse := message.Kind == consensus.MessagePreVoteResponse || message.Kind == consensus.MessageVoteResponse
+	if isVoteResponse && !message.IsRejected {
+		r.postponeElection()
+	}
+	if nodeID := r.findNode(message.To); nodeID != 0 {
+		r.host.Send(nodeID, Envelope{RangeID: r.rangeID, ReplicatedIndex: r.replicatedIndex, Message: message}, afterSync)
+	}
+}

@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+const (
+	frozenMessage       = "the range is being merged"
+	leaderChangeMessage = "the range is changing its leader"
+)
+
+// readRound is the calls that arrived before one ReadIndex request.
+type readRound struct {
+	id uint64
+	// index is zero until a majority has confirmed the round.
+	index keyspace.LogIndex
+	calls []*kv.Call
+}
+
+// readPipeline holds a leader's reads and range methods until their read index is applied (I9).
+type readPipeline struct {
+	queued    []*kv.Call
+	rounds    []readRound
+	lastRound uint64
+}
+
+// confirmRound also confirms earlier rounds, whose calls arrived before this round began.
+func (p *readPipeline) confirmRound(read consensus.ReadState) {
+	for i := range p.rounds {
+		if round := &p.rounds[i]; round.id <= read.Round && round.index == 0 {
+			round.index = read.Index
+		}
+	}
+}
+
+// isRoundUnconfirmed reports whether a round up to id still lacks its majority.
+func (p *readPipeline) isRoundUnconfirmed(id uint64) bool {
+	for _, round := range p.rounds {
+		if round.index == 0 {
+			return round.id <= id
+		}
+	}
+	return false
+}
+
+func (r *Replica) startReadRound() {
+	reads := &r.reads
+	if len(reads.queued) == 0 {
+		return
+	}
+	reads.lastRound++
+	reads.rounds = append(reads.rounds, readRound{id: reads.lastRound, calls: reads.queued})
+	reads.queued = nil
+	r.group.RequestRead(reads.lastRound)
+	r.host.ScheduleTicks()
+}
+
+func (r *Replica) serveReads() {
+	reads := &r.reads
+	for len(reads.rounds) > 0 && reads.rounds[0].index != 0 && reads.rounds[0].index <= r.applied.Index {
+		for _, call := range reads.rounds[0].calls {
+			r.serveRead(call)
+		}
+		reads.rounds = dropFront(reads.rounds, 1)
+	}
+}
+
+// serveRead checks the bounds again, against the very state that it reads: a split or freeze may have been applied during the wait.
+func (r *Replica) serveRead(call *kv.Call) {
+	switch {
+	case !call.IsOwnedBy(r.state.Descriptor.Span):
+		r.host.RedirectCall(call)
+	case call.Kind == kv.KindRangeMethod:
+		r.host.StartMethod(call, r.state)
+	case r.state.IsFrozen():
+		r.refuseCall(call, kv.StatusRetry, frozenMessage)
+	case call.Kind == kv.KindScan:
+		r.host.StartRead(call, r.AcquireView())
+	default:
+		if value, presence := r.memtables.get(call.Key); presence != table.Absent {
+			r.host.CompleteCall(call, NewGetResponse(value, presence))
+		} else {
+			r.host.StartRead(call, r.acquireTables())
+		}
+	}
+}
+
+// NewGetResponse converts the final result of a lookup.
+func NewGetResponse(value []byte, presence table.Presence) kv.Response {
+	if presence != table.Present {
+		return kv.Response{Status: kv.StatusNotFound}
+	}
+	return kv.Response{Value: value}
+}
+
+func (r *Replica) abandonReads() {
+	reads := &r.reads
+	for _, round := range append(reads.rounds, readRound{calls: reads.queued}) {
+		for _, call := range round.calls {
+			r.refuseCall(call, kv.StatusNotLeader, "")
+		}
+	}
+	reads.rounds, reads.queued = nil, nil
+}
+
+// AcquireView returns the applied data of a replica that has some. The caller releases it.
+func (r *Replica) AcquireView() View {
+	view := r.acquireTables()
+	view.Memtables = r.memtables.takeSnapshots()
+	return view
+}
+
+// acquireTables returns a view for a key that the memtables do not hold.
+func (r *Replica) acquireTables() View {
+	r.hot.Version.Acquire()
+	return View{State: r.state, Hot: r.hot.Version, EvictedGeneration: r.hot.EvictedGeneration}
+}

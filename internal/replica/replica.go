@@ -1,0 +1,209 @@
+// Package replica joins one range's Raft group, replicated state and memtables: it orders proposals and reads, applies the log and decides when to campaign.
+// It does no I/O, starts no task and reads no clock. Events go in through methods, and actions come out through Host. A Replica is not thread-safe.
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+)
+
+// InitialPosition is where every range's log begins. It is above zero so that a replica without data cannot replay the log: it needs the split or a snapshot.
+var InitialPosition = consensus.Position{Index: 10, Term: 5}
+
+// Replica is the local member of one range.
+type Replica struct {
+	host    Host
+	options *Options
+	rangeID keyspace.RangeID
+	id      keyspace.ReplicaID
+	group   consensus.Group
+
+	// state is nil until a split or snapshot supplies data.
+	state        *rangestate.State
+	applied      consensus.Position
+	deduplicator rangestate.Deduplicator
+	memtables    memtableList
+	hot          HotTier
+	// boundaryChange pauses apply until the split or merge is durable.
+	boundaryChange *BoundaryChange
+	// isApplyPaused keeps the applied index still while a repair snapshot is fetched.
+	isApplyPaused bool
+	// isSuspended makes the replica ignore everything while it is being replaced or destroyed.
+	isSuspended bool
+	isDamaged   bool
+	isConfirmed bool
+
+	// term, leader and isLeader are the group's status as of the last Process.
+	term     keyspace.Term
+	leader   keyspace.ReplicaID
+	isLeader bool
+	// replicatedIndex is an index that no member needs from the log any more.
+	replicatedIndex keyspace.LogIndex
+	// strangers are senders that the descriptor does not list yet.
+	strangers []keyspace.Replica
+	held      heldAppend
+	election  electionTimer
+	heartbeat heartbeatTimer
+
+	writes  writePipeline
+	reads   readPipeline
+	latches []*Latch
+	load    loadSampler
+}
+
+// New returns a replica in the state that checkpoint records. It takes over the caller's hold on hot.
+func New(host Host, options *Options, checkpoint *Checkpoint, hot HotTier) *Replica {
+	r := &Replica{host: host, options: options, rangeID: checkpoint.RangeID, id: checkpoint.ReplicaID}
+	r.held.deadline = host.GetTime().Add(options.SplitWait)
+	r.loadCheckpoint(checkpoint, hot)
+	return r
+}
+
+// GetRangeID returns the ID of the replica's range.
+func (r *Replica) GetRangeID() keyspace.RangeID { return r.rangeID }
+
+// GetID returns the replica's ID within its range.
+func (r *Replica) GetID() keyspace.ReplicaID { return r.id }
+
+// GetState returns the applied state, or nil if the replica has no data.
+func (r *Replica) GetState() *rangestate.State { return r.state }
+
+// GetApplied returns the last applied entry.
+func (r *Replica) GetApplied() consensus.Position { return r.applied }
+
+// GetTerm returns the current term.
+func (r *Replica) GetTerm() keyspace.Term { return r.term }
+
+// IsLeader reports whether the replica leads and has applied an entry of its term, so that its state includes all earlier terms.
+func (r *Replica) IsLeader() bool { return r.isLeader && r.applied.Term == r.term }
+
+// GetLeaderNode returns the node of the known leader, or zero.
+func (r *Replica) GetLeaderNode() keyspace.NodeID { return r.findNode(r.leader) }
+
+// GetRoute returns the replica's view of its range, or nil if it has no data.
+func (r *Replica) GetRoute() *kv.Route {
+	if r.state == nil {
+		return nil
+	}
+	return &kv.Route{Descriptor: r.state.Descriptor, Leader: r.GetLeaderNode(), Term: r.term}
+}
+
+// GetLeaderlessDuration returns how long the replica has known no leader.
+func (r *Replica) GetLeaderlessDuration() time.Duration {
+	if r.leader != 0 {
+		return 0
+	}
+	return r.host.GetTime().Sub(r.election.leaderlessSince)
+}
+
+// HandleCall starts a client's operation or a range method.
+func (r *Replica) HandleCall(call *kv.Call) {
+	switch {
+	case r.state == nil || !call.IsOwnedBy(r.state.Descriptor.Span):
+		r.host.RedirectCall(call)
+	case !r.isLeader || r.isSuspended:
+		r.refuseCall(call, kv.StatusNotLeader, "")
+	case call.Kind.IsWrite():
+		r.load.recordOperation(call.Key)
+		r.handleWrite(call)
+	default:
+		if call.Kind != kv.KindRangeMethod {
+			r.load.recordOperation(call.Key)
+		}
+		r.reads.queued = append(r.reads.queued, call)
+		r.host.ScheduleProcessing()
+	}
+}
+
+// Process hands the host all work that earlier events caused. output is scratch space.
+func (r *Replica) Process(output *consensus.Output) {
+	if r.isSuspended {
+		return
+	}
+	r.proposeBatch()
+	r.startReadRound()
+	r.group.TakeOutput(output)
+	r.observeStatus()
+	r.dispatchOutput(output)
+	r.applyCommitted()
+	r.serveReads()
+	r.startLookups()
+	r.compactReplicatedLog()
+}
+
+// MarkSynced reports that the state that was persisted before AwaitSync(token) is durable.
+func (r *Replica) MarkSynced(token SyncToken) {
+	if token.group == r.group {
+		r.group.MarkSynced(token.value)
+		r.host.ScheduleProcessing()
+	}
+}
+
+func (r *Replica) dispatchOutput(output *consensus.Output) {
+	if output.MustPersist {
+		r.host.Persist(output.HardState, output.Entries)
+	}
+	for i := range output.Messages {
+		r.sendMessage(&output.Messages[i], false)
+	}
+	for i := range output.SyncedMessages {
+		r.sendMessage(&output.SyncedMessages[i], true)
+	}
+	if output.SyncToken != 0 {
+		r.host.AwaitSync(SyncToken{group: r.group, value: output.SyncToken})
+	}
+	for _, read := range output.Reads {
+		r.reads.confirmRound(read)
+	}
+	for _, id := range output.SnapshotTargets {
+		if member, isMember := r.state.Descriptor.FindReplica(id); isMember {
+			r.host.StartSnapshot(member)
+		}
+	}
+}
+
+// observeStatus reacts to a change of term or leader.
+func (r *Replica) observeStatus() {
+	status := r.group.GetStatus()
+	if status.Term == r.term && status.Leader == r.leader {
+		return
+	}
+	hadLeader, wasLeader := r.leader != 0, r.isLeader
+	r.term, r.leader, r.isLeader = status.Term, status.Leader, status.Role == consensus.RoleLeader
+	if wasLeader {
+		r.abandonLeaderWork()
+	}
+	if hadLeader && r.leader == 0 {
+		r.scheduleElection(0)
+	}
+	r.heartbeat = heartbeatTimer{}
+	r.host.ScheduleTicks()
+	r.host.NotifyChange()
+}
+
+// abandonLeaderWork answers every call that waits on this replica's leadership.
+func (r *Replica) abandonLeaderWork() {
+	r.abandonProposals()
+	r.abandonReads()
+	r.abandonLatches()
+}
+
+func (r *Replica) refuseCall(call *kv.Call, status kv.Status, message string) {
+	response := kv.Response{Status: status, Message: message}
+	if status == kv.StatusNotLeader {
+		response.Route = r.GetRoute()
+	}
+	r.host.CompleteCall(call, response)
+}
+
+// requireSuccess panics on the failure of a step that cannot fail on checksummed, committed input.
+func (r *Replica) requireSuccess(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("range %d replica %d after index %d: %v", r.rangeID, r.id, r.applied.Index, err))
+	}
+}

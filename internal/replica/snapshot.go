@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+)
+
+// Reasons not to install a snapshot.
+var (
+	// ErrSnapshotUnneeded means that the replica's log already reaches the snapshot, which is success for the sender.
+	ErrSnapshotUnneeded = errors.New("the replica's log reaches the snapshot")
+	errSplitInLog       = errors.New("the replica must first apply the split in its log")
+	errBoundaryChange   = errors.New("the replica is applying a split or merge")
+	errSnapshotTooOld   = errors.New("the snapshot is older than the damaged replica")
+	errUnconfirmed      = errors.New("the node's disk is not confirmed since its restart")
+)
+
+// CheckSnapshot decides whether the replica may be replaced by a committed state at position.
+func (r *Replica) CheckSnapshot(position consensus.Position, state *rangestate.State) error {
+	split := consensus.Position{Index: state.UnsettledSplit.Index, Term: state.UnsettledSplit.Term}
+	switch {
+	case r.boundaryChange != nil:
+		return errBoundaryChange
+	case !r.checkConfirmed():
+		return errUnconfirmed
+	case r.isDamaged && position.Index < r.applied.Index:
+		return errSnapshotTooOld
+	case !r.isDamaged && (position.Index <= r.group.GetStatus().Commit || r.hasEntry(position)):
+		return ErrSnapshotUnneeded
+	case state.HasUnsettledSplit() && split.Index > r.applied.Index && r.hasEntry(split):
+		// I6: this replica counts toward the majority that holds the right half, which the narrower snapshot would discard.
+		r.commitEntry(split)
+		return errSplitInLog
+	default:
+		return nil
+	}
+}
+
+func (r *Replica) hasEntry(position consensus.Position) bool {
+	term, isInLog := r.group.GetTerm(position.Index)
+	return isInLog && term == position.Term
+}
+
+// commitEntry raises the commit index to an entry that is in the log and is known to be committed.
+func (r *Replica) commitEntry(position consensus.Position) {
+	r.group.MarkCommitted(position.Index)
+	r.host.ScheduleProcessing()
+}
+
+// BeginSnapshotInstall suspends the replica and completes snapshot, which passed CheckSnapshot, with the local Raft state.
+func (r *Replica) BeginSnapshotInstall(snapshot *Checkpoint) {
+	r.Suspend()
+	var entries []consensus.Entry
+	snapshot.HardState, entries = r.group.GetPersisted(r.applied.Index)
+	// A log that matches the snapshot may hold acknowledged entries beyond it; any other log conflicts with committed entries from there on.
+	if keptOffset := int(snapshot.Applied.Index - r.applied.Index); r.hasEntry(snapshot.Applied) && keptOffset <= len(entries) {
+		snapshot.Entries = entries[keptOffset:]
+	}
+}
+
+// ReportSnapshot ends the snapshot that StartSnapshot began in term.
+func (r *Replica) ReportSnapshot(to keyspace.ReplicaID, term keyspace.Term, isSuccess bool) {
+	if r.isLeader && r.term == term {
+		r.group.ReportSnapshot(to, isSuccess)
+		r.sendHeartbeats()
+		r.host.ScheduleTicks()
+	}
+}
+
+// MarkDamaged records that a hot table is corrupt, and reports whether that is news. The log and votes are intact, so the replica keeps voting,
+// but it does not lead until a snapshot has replaced its data.
+func (r *Replica) MarkDamaged() bool {
+	wasDamaged := r.isDamaged
+	r.isDamaged = true
+	r.host.ScheduleTicks()
+	return !wasDamaged
+}
+
+// IsDamaged reports whether the replica awaits repair.
+func (r *Replica) IsDamaged() bool { return r.isDamaged }
+
+// SetApplyPaused stops or resumes apply. A repair snapshot must not be older than the applied index.
+func (r *Replica) SetApplyPaused(isPaused bool) {
+	r.isApplyPaused = isPaused
+	r.host.ScheduleProcessing()
+}

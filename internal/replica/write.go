@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+)
+
+const (
+	// maxBatchBytes ends a write batch, so that one entry stays small against a frame.
+	maxBatchBytes = 512 << 10
+	// writeOverheadBytes covers the encoding of a batch header and one write's fixed fields.
+	writeOverheadBytes = 48
+	// maxStampLead is how far ahead of the leader's clock a stamp may be. It bounds how long a deduplication record is kept.
+	maxStampLead = time.Minute
+	// maxIdleQueueLength is the most capacity that an empty queue keeps.
+	maxIdleQueueLength = 64
+)
+
+// CommandCallback receives the outcome of a command. It must not block.
+type CommandCallback func(rangestate.Result, error)
+
+// proposal is a log entry that this leader appended and has not applied. It holds either callCount writes or a command.
+type proposal struct {
+	position  consensus.Position
+	callCount int
+	callback  CommandCallback
+}
+
+// writePipeline holds a leader's writes from admission to apply.
+type writePipeline struct {
+	proposals []proposal
+	// calls are the writes of proposals, in order, followed by the batchCount writes of batch.
+	calls      []*kv.Call
+	batch      []byte
+	batchCount int
+	// statuses is scratch space for apply.
+	statuses []kv.Status
+}
+
+// dropFront removes the first count items of a queue in place.
+func dropFront[T any](queue []T, count int) []T {
+	if count == len(queue) && cap(queue) > maxIdleQueueLength {
+		return nil
+	}
+	return slices.Delete(queue, 0, count)
+}
+
+func (r *Replica) handleWrite(call *kv.Call) {
+	if response := r.checkAdmission(call); response.Status != kv.StatusOK {
+		r.host.CompleteCall(call, response)
+		return
+	}
+	if latch := r.findLatch(call.Key); latch != nil {
+		latch.waiters = append(latch.waiters, call)
+	} else if call.Condition != kv.ConditionNone {
+		r.acquireLatch(call)
+	} else {
+		r.addToBatch(call, getWriteKind(call))
+	}
+}
+
+func getWriteKind(call *kv.Call) rangestate.WriteKind {
+	if call.Kind == kv.KindDelete {
+		return rangestate.WriteDelete
+	}
+	return rangestate.WritePut
+}
+
+// checkAdmission refuses a write before it is proposed, so that the refusal has no effect.
+func (r *Replica) checkAdmission(call *kv.Call) kv.Response {
+	descriptor := &r.state.Descriptor
+	voterCount := 0
+	for _, member := range descriptor.Replicas {
+		if member.Role == keyspace.RoleVoter || member.Role == keyspace.RoleOutgoing {
+			voterCount++
+		}
+	}
+	hasHeadroom := func(member keyspace.Replica) bool { return r.host.GetHeadroom(member.NodeID) == HeadroomNormal }
+	freshStamp := r.getFreshStamp()
+	switch {
+	case r.state.IsFrozen():
+		return kv.Response{Status: kv.StatusRetry, Message: frozenMessage}
+	case voterCount < r.host.GetRequiredVoterCount():
+		return kv.Response{Status: kv.StatusRetry, Message: "the range has too few replicas to accept writes; more nodes must join"}
+	case r.host.GetHeadroom(r.options.NodeID) != HeadroomNormal || !descriptor.HasQuorum(hasHeadroom):
+		return kv.Response{Status: kv.StatusDiskLimit, Message: "uploads must free disk space first"}
+	case call.Stamp < r.deduplicator.GetHorizon() || call.Stamp > freshStamp+kv.Stamp(maxStampLead.Milliseconds()):
+		return kv.Response{Status: kv.StatusStampExpired, Stamp: freshStamp}
+	default:
+		return kv.Response{}
+	}
+}
+
+// getFreshStamp returns a stamp with a whole deduplication window ahead of it, even if an earlier leader's clock was ahead of this one's.
+func (r *Replica) getFreshStamp() kv.Stamp {
+	return max(kv.NewStamp(r.host.GetTime()), r.deduplicator.GetHorizon()+kv.Stamp(r.options.DeduplicationWindow.Milliseconds()))
+}
+
+func (r *Replica) addToBatch(call *kv.Call, kind rangestate.WriteKind) {
+	writes := &r.writes
+	write := rangestate.Write{ID: call.ID, Stamp: call.Stamp, Kind: kind, Key: call.Key}
+	if kind == rangestate.WritePut {
+		write.Value = call.Value
+	}
+	if writes.batchCount == 0 {
+		horizon := kv.NewStamp(r.host.GetTime().Add(-r.options.DeduplicationWindow))
+		writes.batch = rangestate.BeginWriteBatch(make([]byte, 0, writeOverheadBytes+len(write.Key)+len(write.Value)), horizon)
+	}
+	writes.batch = rangestate.AppendWrite(writes.batch, write)
+	writes.batchCount++
+	writes.calls = append(writes.calls, call)
+	if len(writes.batch) >= maxBatchBytes {
+		r.proposeBatch()
+	}
+	r.host.ScheduleProcessing()
+}
+
+func (r *Replica) proposeBatch() {
+	writes := &r.writes
+	if writes.batchCount == 0 {
+		return
+	}
+	position, isProposed := r.group.Propose(writes.batch)
+	if !isProposed {
+		r.refuseBatch()
+		return
+	}
+	writes.proposals = append(writes.proposals, proposal{position: position, callCount: writes.batchCount})
+	writes.batch, writes.batchCount = nil, 0
+	r.host.ScheduleTicks()
+}
+
+func (r *Replica) refuseBatch() {
+	writes := &r.writes
+	firstIndex := len(writes.calls) - writes.batchCount
+	for _, call := range writes.calls[firstIndex:] {
+		r.refuseCall(call, kv.StatusRetry, leaderChangeMessage)
+	}
+	writes.calls = slices.Delete(writes.calls, firstIndex, len(writes.calls))
+	writes.batch, writes.batchCount = nil, 0
+}
+
+// ProposeCommand appends a command to the log. callback runs when it is applied or its outcome becomes unknown, or at once if it cannot be proposed.
+func (r *Replica) ProposeCommand(command *rangestate.Command, callback CommandCallback) {
+	if !r.isLeader || r.isSuspended {
+		callback(rangestate.Result{}, kv.NewError(kv.StatusNotLeader, "range %d", r.rangeID))
+		return
+	}
+	r.proposeBatch()
+	var position consensus.Position
+	var isProposed bool
+	if data := rangestate.EncodeCommand(command); command.ChangeReplicas == nil {
+		position, isProposed = r.group.Propose(data)
+	} else if _, err := rangestate.Apply(r.state, command, r.applied.Index+1, r.term); err != nil {
+		// The core must not see a target that is illegal for the current members.
+		callback(rangestate.Result{}, err)
+		return
+	} else {
+		position, isProposed = r.group.ProposeMembership(command.ChangeReplicas.Replicas, data)
+	}
+	if !isProposed {
+		callback(rangestate.Result{}, kv.NewError(kv.StatusRetry, "range %d is changing its leader or members", r.rangeID))
+		return
+	}
+	r.writes.proposals = append(r.writes.proposals, proposal{position: position, callback: callback})
+	r.host.ScheduleProcessing()
+	r.host.ScheduleTicks()
+}
+
+// takeProposal returns this leader's proposal at position, or a zero one. Proposals are abandoned when the term ends, so they apply in order.
+func (w *writePipeline) takeProposal(position consensus.Position) proposal {
+	if len(w.proposals) == 0 || w.proposals[0].position != position {
+		return proposal{}
+	}
+	first := w.proposals[0]
+	w.proposals = dropFront(w.proposals, 1)
+	return first
+}
+
+func (r *Replica) completeWrites(statuses []kv.Status) {
+	for i, status := range statuses {
+		switch call := r.writes.calls[i]; status {
+		case kv.StatusWrongRange:
+			r.host.RedirectCall(call)
+		case kv.StatusStampExpired:
+			r.host.CompleteCall(call, kv.Response{Status: status, Stamp: r.getFreshStamp()})
+		default:
+			r.host.CompleteCall(call, kv.Response{Status: status})
+		}
+	}
+	r.writes.calls = dropFront(r.writes.calls, len(statuses))
+}
+
+func (r *Replica) abandonProposals() {
+	r.refuseBatch()
+	writes := r.writes
+	r.writes = writePipeline{}
+	for _, call := range writes.calls {
+		r.host.CompleteCall(call, kv.Response{Status: kv.StatusUnknown, Message: leaderChangeMessage, Route: r.GetRoute()})
+	}
+	for _, proposal := range writes.proposals {
+		if proposal.callback != nil {
+			proposal.callback(rangestate.Result{}, kv.NewError(kv.StatusUnknown, "range %d lost its leader before the command was applied", r.rangeID))
+		}
+	}
+}
