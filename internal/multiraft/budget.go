@@ -69,7 +69,7 @@ func (m *Manager) isWALOverBudget() bool {
 // GetCacheLimit implements nodeapi.Host.
 func (m *Manager) GetCacheLimit() (blockBytes, metadataBytes int64) {
 	limit := m.budget.diskLimit.Load()
-	return min(m.System.GetSystemState().Settings.BlockCacheSize, limit/10), limit / 32
+	return min(m.System.GetSystemState().Settings.BlockCacheSize, limit/10), limit / 24
 }
 
 func (m *Manager) getAllocatedBytes() int64 {

@@ -115,6 +115,11 @@ func (m *Manager) commitCheckpoints(jobs []*checkpointJob, changes ...checkpoint
 	m.haltOnError("write checkpoints", m.Checkpoints.Commit(changes))
 }
 
+// advanceWitnessedSequence makes a change that only the checkpoints hold count in the WAL sequence, by which peers detect a disk that was rolled back (I11).
+func (m *Manager) advanceWitnessedSequence() {
+	m.haltOnError("sync the WAL", m.log.WaitSynced(m.log.Append(nil)))
+}
+
 // flushLeased checkpoints replicas whose leases the caller holds, and releases the leases.
 func (m *Manager) flushLeased(slots []*slot) {
 	var jobs []*checkpointJob

@@ -99,7 +99,8 @@ func (m *Manager) runEvictor() {
 		m.budget.backlogBytes.Store(backlogBytes)
 		m.pendingBytes.Store(pendingBytes)
 		m.maxRunCount.Store(maxRunCount)
-		// Freed extents leave the allocated bytes a moment later; evicting again before then would overshoot.
+		// Workers signal after every batch while the disk is above the threshold, even if nothing is evictable,
+		// and freed extents leave the allocated bytes only a moment later.
 		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval / 5)
 	}
 }
@@ -216,7 +217,7 @@ func (m *Manager) planHotCompactions() (jobs []*hotCompaction, reservedBytes int
 			return
 		}
 		version := s.replica.GetHot().Version
-		inputs := engine.PickCompaction(version.GetReferences())
+		inputs := engine.PickCompaction(version.GetReferences(), m.Tuning.CompactionInputCount)
 		if s.mayNeedCompaction = inputs != nil; inputs == nil {
 			return
 		}

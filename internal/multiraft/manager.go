@@ -83,32 +83,8 @@ func (m *Manager) Start(coldReader *cold.Reader, methods *nodeapi.Registry) {
 	}
 }
 
-// Submit implements kv.Handler for everything but node methods.
-func (m *Manager) Submit(calls []*kv.Call) {
-	for _, call := range calls {
-		if err := validateRequest(&call.Request); err != nil {
-			call.Complete(NewErrorResponse(err))
-		} else {
-			m.getWorker(call.RangeID).enqueueCall(call)
-		}
-	}
-}
-
-func validateRequest(request *kv.Request) error {
-	isPointOperation := request.Kind == kv.KindGet || request.Kind.IsWrite()
-	switch {
-	case !isPointOperation && request.Kind != kv.KindScan && request.Kind != kv.KindRangeMethod:
-		return kv.NewError(kv.StatusInvalid, "unknown request kind %d", request.Kind)
-	case isPointOperation && (len(request.Key) == 0 || len(request.Key) > kv.MaxKeySize):
-		return kv.NewError(kv.StatusInvalid, "key has %d bytes, expected 1 to %d", len(request.Key), kv.MaxKeySize)
-	case request.Kind == kv.KindPut && len(request.Value) > kv.MaxValueSize:
-		return kv.NewError(kv.StatusInvalid, "value has %d bytes, expected at most %d", len(request.Value), kv.MaxValueSize)
-	case request.Condition > kv.ConditionEquals:
-		return kv.NewError(kv.StatusInvalid, "unknown condition %d", request.Condition)
-	default:
-		return nil
-	}
-}
+// SubmitCall starts a valid call of any kind but a node method. It never blocks.
+func (m *Manager) SubmitCall(call *kv.Call) { m.getWorker(call.RangeID).enqueueCall(call) }
 
 func (m *Manager) getWorker(rangeID keyspace.RangeID) *worker {
 	return m.workers[uint64(rangeID)%uint64(len(m.workers))]

@@ -177,6 +177,7 @@ func (m *Manager) awaitFrozen(request awaitFrozenRequest) (kv.Empty, error) {
 	isDurable := false
 	if isReady {
 		m.flushReplicas(right)
+		m.advanceWitnessedSequence()
 		right.run(func(*replica.Replica) { isDurable = right.durableState.FrozenBy == attempt })
 	}
 	if !isDurable {

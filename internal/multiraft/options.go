@@ -68,6 +68,10 @@ type Tuning struct {
 	LogBudget       int64
 	WALSegmentSize  int64
 	MaxMemtableSize int64
+	// CompactionInputCount is the fewest hot tables that one compaction joins.
+	CompactionInputCount int
+	// HotBlockSize overrides the block size of hot tables.
+	HotBlockSize int
 	// SnapshotChunkSize is the most table data in one snapshot message.
 	SnapshotChunkSize int64
 }
@@ -85,6 +89,7 @@ func (t Tuning) addDefaults() Tuning {
 	t.IdleFlushAge = cmp.Or(t.IdleFlushAge, time.Minute)
 	t.MaintenanceInterval = cmp.Or(t.MaintenanceInterval, time.Second)
 	t.MaxMemtableSize = cmp.Or(t.MaxMemtableSize, 16<<20)
+	t.CompactionInputCount = cmp.Or(t.CompactionInputCount, 8)
 	t.SnapshotChunkSize = cmp.Or(t.SnapshotChunkSize, 1<<20)
 	return t
 }

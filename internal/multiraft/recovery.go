@@ -56,7 +56,8 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	}
 	var versions []*engine.Version
 	m.engine, versions, err = engine.OpenStore(engine.Options{
-		FS: m.FS, Directory: TableDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, MetadataCacheBytes: m.MemoryLimit / 16,
+		FS: m.FS, Directory: TableDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, Logger: m.Logger,
+		MetadataCacheBytes: m.MemoryLimit / 16, BlockSize: m.Tuning.HotBlockSize,
 	}, hotLists)
 	if err != nil {
 		return nil, fmt.Errorf("open the hot tables: %w", err)

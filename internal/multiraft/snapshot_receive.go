@@ -165,6 +165,7 @@ func (s *slot) commitSnapshot(offer *snapshotOffer, hot hotRecord) error {
 		removedKeys = append(removedKeys, other.getState().Descriptor.Span.Start)
 	}
 	m.commitCheckpoints([]*checkpointJob{job}, removals...)
+	m.advanceWitnessedSequence()
 	m.spans.replaceSpans(removedKeys, spanEntry{span: span, slot: s})
 	s.run(func(r *replica.Replica) { r.InstallCheckpoint(&job.checkpoint, job.markDurable()) })
 	for _, other := range absorbed {

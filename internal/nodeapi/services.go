@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -89,18 +90,8 @@ type ReplicaStatus struct {
 	OperationCount uint64
 }
 
-// View is a replica's data at one applied index. Newer sources come first: Memtables in order, then Hot, then State.Manifest.
-// Memtables must be clipped to State's span. AcquireSealed leaves Memtables empty.
-type View struct {
-	State     *rangestate.State
-	Memtables []engine.MemtableSnapshot
-	Hot       *engine.Version
-	// EvictedGeneration is the highest generation of which the replica has evicted, or never received, a hot table. It has all writes of later ones.
-	EvictedGeneration keyspace.Generation
-}
-
-// Release drops the view's hold on its hot tables.
-func (v View) Release() { v.Hot.Release() }
+// View is a replica's data at one applied index. AcquireSealed leaves its Memtables empty.
+type View = replica.View
 
 // NodeLoad summarizes a node for placement and for operators.
 type NodeLoad struct {

@@ -53,6 +53,10 @@ func (r *Replica) applyCommand(position consensus.Position, data []byte) {
 	command, err := rangestate.DecodeCommand(data)
 	r.requireSuccess(err)
 	result, err := rangestate.Apply(r.state, command, position.Index, position.Term)
+	// Followers otherwise learn of a commit with the next append, and these commands wait for them to apply it.
+	if r.isLeader && err == nil && (command.Split != nil || command.Freeze != nil || command.CommitMerge != nil || command.ComputeDigest != nil) {
+		r.sendHeartbeats()
+	}
 	switch {
 	case err != nil:
 		r.markApplied(position, nil)

@@ -28,7 +28,9 @@ type heartbeatTimer struct {
 	lastIndex, commitIndex keyspace.LogIndex
 	readRound              uint64
 	gap, remainingTicks    int
-	transferDeadline       time.Time
+	// commitLagTicks counts the ticks for which a member has not known the commit index. The next append usually tells it, so that is not urgent.
+	commitLagTicks   int
+	transferDeadline time.Time
 }
 
 // Tick runs the replica's timers and reports whether it needs further ticks. An idle, healthy range needs none.
@@ -57,14 +59,20 @@ func (r *Replica) tickLeader() bool {
 		return true
 	}
 	isStalled := r.reads.isRoundUnconfirmed(timer.readRound)
+	isCommitBehind := false
 	isBusy := status.IsTransferring || len(r.reads.rounds) > 0
 	for _, member := range r.state.Descriptor.Replicas {
 		if member.ID != r.id && r.host.IsAlive(member.NodeID) {
 			progress := r.group.GetProgress(member.ID)
-			isStalled = isStalled || progress.Match < timer.lastIndex || progress.Commit < timer.commitIndex
+			isStalled = isStalled || progress.Match < timer.lastIndex
+			isCommitBehind = isCommitBehind || progress.Commit < timer.commitIndex
 			isBusy = isBusy || progress.Match < status.LastIndex || progress.Commit < status.Commit
 		}
 	}
+	if timer.commitLagTicks++; !isCommitBehind {
+		timer.commitLagTicks = 0
+	}
+	isStalled = isStalled || timer.commitLagTicks > maxHeartbeatGap
 	timer.lastIndex, timer.commitIndex, timer.readRound = status.LastIndex, status.Commit, r.reads.lastRound
 	switch {
 	case !isStalled:

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/cold"
+	"github.com/curlew-grid/tierkv/internal/multiraft"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/transport"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+// DefaultMemoryLimit replaces a zero Config.MemoryLimit.
+const DefaultMemoryLimit = 4 << 30
+
+// Config is what an operator chooses for one node.
+type Config struct {
+	// Address is where other nodes and clients reach this node.
+	Address string
+	Zone    string
+	// Join lists nodes to ask for membership. It may include Address.
+	Join        []string
+	MemoryLimit int64
+	// DiskLimit overrides the cluster's setting if it is not zero.
+	DiskLimit int64
+	// WorkerCount is the number of Raft workers. Zero selects one per two usable cores, which leaves cores for flushes and the network.
+	WorkerCount int
+	Tuning      Tuning
+}
+
+// Tuning holds the timeouts and sizes that only tests and the simulator change. A zero field selects its default.
+type Tuning struct {
+	Raft                  multiraft.Tuning
+	Cold                  cold.Options
+	Objects               objstore.ClientOptions
+	HeartbeatInterval     time.Duration
+	SuspicionTimeout      time.Duration
+	CheckpointSegmentSize int64
+}
+
+// Environment is everything outside the process's memory that a node touches.
+type Environment struct {
+	Scheduler sched.Scheduler
+	// FS is rooted at the data directory.
+	FS          vfs.FS
+	Network     transport.Network
+	Dialer      router.Dialer
+	ObjectStore objstore.Store
+	Logger      *slog.Logger
+}

@@ -1,0 +1,128 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/checkpoint"
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/control"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/multiraft"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// formatVersion covers the node's checkpoint records and the records of its WAL.
+const formatVersion = 1
+
+// The node's own checkpoint records.
+const (
+	identityKey = "identity"
+	systemKey   = "system"
+	peersKey    = "peers"
+)
+
+const (
+	joinTimeout = 2 * time.Second
+	// probeTimeout is how long Initialize waits for a join address to say whether it is in a cluster.
+	probeTimeout = time.Second
+)
+
+// identity is written once, together with the first system state.
+type identity struct {
+	FormatVersion int                `cbor:"1,keyasint"`
+	ClusterID     keyspace.ClusterID `cbor:"2,keyasint"`
+	NodeID        keyspace.NodeID    `cbor:"3,keyasint"`
+}
+
+func (n *Node) getDeadline(timeout time.Duration) time.Time {
+	return n.environment.Scheduler.Now().Add(timeout)
+}
+
+// joinCluster asks the join addresses for a node ID until one answers or the node is initialized.
+func (n *Node) joinCluster() {
+	const attemptsPerLogLine = 5
+	request := control.JoinRequest{Address: n.config.Address, Zone: n.config.Zone, Token: n.token}
+	n.environment.Logger.Info("waiting to join a cluster or to be initialized", "join", n.config.Join)
+	for attempt := 1; len(n.config.Join) > 0 && n.member.Load() == nil; attempt++ {
+		response, err := router.CallRange(n.router, control.Join, keyspace.SystemKey, request, n.getDeadline(joinTimeout))
+		if err == nil {
+			if err := n.becomeMember(response.NodeID, response.State, nil); err != nil {
+				n.fail(err)
+			}
+			return
+		}
+		if attempt%attemptsPerLogLine == 0 {
+			n.environment.Logger.Warn("cannot join a cluster", "error", err)
+		}
+		n.environment.Scheduler.Sleep(joinTimeout / 20)
+	}
+}
+
+// initialize creates a cluster whose two ranges have their only replica here. Placement adds replicas as nodes join.
+func (n *Node) initialize(request nodeapi.InitializeRequest) (kv.Empty, error) {
+	if request.ClusterID == (keyspace.ClusterID{}) || request.Settings.Replicas == 0 {
+		return kv.Empty{}, kv.NewError(kv.StatusInvalid, "the request lacks a cluster ID or settings")
+	}
+	if n.member.Load() == nil {
+		if err := n.checkNoOtherCluster(request.ClusterID); err != nil {
+			return kv.Empty{}, err
+		}
+	}
+	state := system.NewState(request.ClusterID, system.Node{Address: n.config.Address, Zone: n.config.Zone, Token: n.token}, request.Settings)
+	changes := slices.Concat(listRangeChanges(keyspace.SystemRangeID, keyspace.SystemSpan, state), listRangeChanges(keyspace.FirstUserRangeID, keyspace.UserSpan, nil))
+	return kv.Empty{}, n.becomeMember(system.FirstNodeID, state, changes)
+}
+
+// checkNoOtherCluster keeps a repeated init from making a second cluster out of a node that has not joined the first one yet.
+func (n *Node) checkNoOtherCluster(clusterID keyspace.ClusterID) error {
+	return sched.RunParallel(n.environment.Scheduler, len(n.config.Join), len(n.config.Join), func(index int) error {
+		status, err := router.CallAddress(n.router, nodeapi.GetNodeStatus, n.config.Join[index], kv.Empty{}, n.getDeadline(probeTimeout))
+		if err == nil && status.NodeID != 0 && status.ClusterID != clusterID {
+			return fmt.Errorf("the cluster is already initialized: the node at %s is in cluster %s", status.Address, status.ClusterID)
+		}
+		return nil
+	})
+}
+
+func listRangeChanges(rangeID keyspace.RangeID, span keyspace.Span, systemState *system.State) []checkpoint.Change {
+	state := rangestate.NewState(keyspace.Descriptor{
+		ID: rangeID, Span: span, Epoch: 1, ConfigVersion: 1, Replicas: []keyspace.Replica{{ID: 1, NodeID: system.FirstNodeID}}, NextReplicaID: 2,
+	})
+	state.System = systemState
+	return multiraft.ListInitialChanges(&replica.Checkpoint{RangeID: rangeID, ReplicaID: 1, State: state, Applied: replica.InitialPosition})
+}
+
+// becomeMember stores the node's identity and starts it. It does nothing if the node is already in that cluster.
+func (n *Node) becomeMember(nodeID keyspace.NodeID, state *system.State, changes []checkpoint.Change) error {
+	n.joinMutex.Lock()
+	defer n.joinMutex.Unlock()
+	if m := n.member.Load(); m != nil {
+		if m.identity.ClusterID != state.ClusterID {
+			return fmt.Errorf("the cluster is already initialized: the node at %s is in cluster %s", n.config.Address, m.identity.ClusterID)
+		}
+		return nil
+	}
+	changes = append(changes,
+		checkpoint.Change{Key: identityKey, Value: codec.Marshal(identity{FormatVersion: formatVersion, ClusterID: state.ClusterID, NodeID: nodeID})},
+		checkpoint.Change{Key: systemKey, Value: codec.Marshal(state)})
+	records := map[string][]byte{}
+	for _, change := range changes {
+		records[change.Key] = change.Value
+	}
+	err := n.checkpoints.Commit(changes)
+	if err == nil {
+		err = n.startMember(records)
+	}
+	if err != nil {
+		n.fail(err)
+	}
+	return err
+}

@@ -1,0 +1,138 @@
+package node
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/checkpoint"
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/cold"
+	"github.com/curlew-grid/tierkv/internal/control"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/multiraft"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/peer"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// member is the part of a node that exists once it has an identity. It implements nodeapi.Host.
+type member struct {
+	*multiraft.Manager
+	*systemCache
+	identity identity
+	methods  *nodeapi.Registry
+}
+
+// systemCache holds the newest system state that the node has seen, so that it can work and restart without the system range.
+type systemCache struct {
+	state   atomic.Pointer[system.State]
+	changed sched.Signal
+}
+
+func (c *systemCache) GetSystemState() *system.State { return c.state.Load() }
+
+func (c *systemCache) SetSystemState(state *system.State) {
+	for current := c.state.Load(); state.Version > current.Version; current = c.state.Load() {
+		if c.state.CompareAndSwap(current, state) {
+			c.changed.Notify()
+		}
+	}
+}
+
+// startMember recovers the replicas and starts the services.
+func (n *Node) startMember(records map[string][]byte) error {
+	m := &member{systemCache: &systemCache{changed: n.environment.Scheduler.NewSignal()}, methods: nodeapi.NewRegistry()}
+	if err := codec.Unmarshal(records[identityKey], &m.identity); err != nil {
+		return err
+	}
+	if m.identity.FormatVersion != formatVersion {
+		return fmt.Errorf("the data directory has format version %d, and this release reads version %d", m.identity.FormatVersion, formatVersion)
+	}
+	state := new(system.State)
+	if err := codec.Unmarshal(records[systemKey], state); err != nil {
+		return err
+	}
+	m.state.Store(state)
+	n.router.SetClusterID(m.identity.ClusterID)
+	if err := n.openReplicas(m, records); err != nil {
+		return err
+	}
+	m.GetPeers().SetAddresses(state.GetAddresses())
+	if err := n.startServices(m); err != nil {
+		return err
+	}
+	n.member.Store(m)
+	n.environment.Scheduler.Go(func() { n.followSystemState(m, state) })
+	n.environment.Scheduler.Go(func() { n.deleteRetiredFiles(m) })
+	m.Logger.Info("node started", "cluster", m.identity.ClusterID, "address", n.config.Address, "replicas", m.GetNodeLoad().ReplicaCount)
+	return nil
+}
+
+func (n *Node) openReplicas(m *member, records map[string][]byte) (err error) {
+	config, environment := &n.config, &n.environment
+	logger := environment.Logger.With("node", m.identity.NodeID)
+	m.Manager, err = multiraft.Open(multiraft.Options{
+		NodeID: m.identity.NodeID, WorkerCount: config.WorkerCount, MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
+		Scheduler: environment.Scheduler, FS: environment.FS, Checkpoints: n.checkpoints, Router: n.router, Directory: n.router.GetDirectory(),
+		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.fail,
+		AllocateRangeIDs: func(count int, deadline time.Time) (keyspace.RangeID, error) {
+			return router.CallRange(n.router, control.AllocateRangeIDs, keyspace.SystemKey, count, deadline)
+		},
+	}, records, peer.Options{
+		Scheduler: environment.Scheduler, Network: environment.Network, ObjectStore: environment.ObjectStore, Logger: logger, Metrics: n.metrics,
+		ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Address: config.Address,
+		HeartbeatInterval: config.Tuning.HeartbeatInterval, SuspicionTimeout: config.Tuning.SuspicionTimeout,
+		Saved: records[peersKey], Save: func(value []byte) error { return n.saveRecord(peersKey, value) }, OnRetired: n.retire,
+	})
+	return err
+}
+
+func (n *Node) startServices(m *member) error {
+	environment, tuning := &n.environment, &n.config.Tuning
+	services := &nodeapi.Services{
+		ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Address: n.config.Address, Zone: n.config.Zone,
+		Scheduler: environment.Scheduler, FS: environment.FS, Logger: m.Logger, Metrics: n.metrics,
+		Objects: objstore.NewClient(environment.ObjectStore, environment.Scheduler, n.metrics, tuning.Objects),
+		Engine:  m.GetEngine(), Router: n.router, Directory: n.router.GetDirectory(), Methods: m.methods, Host: m,
+	}
+	coldReader, err := cold.StartWithOptions(services, tuning.Cold)
+	if err != nil {
+		return fmt.Errorf("open the block cache: %w", err)
+	}
+	control.Start(services)
+	n.registerMethods(m.methods)
+	nodeapi.RegisterNodeMethod(m.methods, kv.GetRoutes, m.getRoutes)
+	m.Start(coldReader, m.methods)
+	return nil
+}
+
+func (n *Node) saveRecord(key string, value []byte) error {
+	err := n.checkpoints.Commit([]checkpoint.Change{{Key: key, Value: value}})
+	if err != nil {
+		n.fail(fmt.Errorf("write the %s record: %w", key, err))
+	}
+	return err
+}
+
+// followSystemState stores each new system state, and stops the node if the state has removed it.
+func (n *Node) followSystemState(m *member, saved *system.State) {
+	for {
+		state := m.GetSystemState()
+		m.GetPeers().SetAddresses(state.GetAddresses())
+		if state != saved && n.saveRecord(systemKey, codec.Marshal(state)) != nil {
+			return
+		}
+		saved = state
+		if state.IsDecommissioned(m.identity.NodeID) {
+			n.fail(ErrDecommissioned)
+		} else if state.IsRemoved(m.identity.NodeID) {
+			n.retire(fmt.Errorf("the cluster has replaced node %d", m.identity.NodeID))
+		}
+		m.changed.Wait(time.Time{})
+	}
+}

@@ -1,0 +1,193 @@
+// Package node assembles one tierkv node: it gives the data directory an identity in a cluster, and then starts the replicas and the services around them.
+// A node is crash-only. It has no orderly stop, and every start is a recovery.
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/curlew-grid/tierkv/internal/checkpoint"
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/directory"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/multiraft"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+var (
+	// ErrRetired means that the data directory must not act under its node ID again. The next Start sets its files aside and joins as a new node.
+	ErrRetired = errors.New("the node is retired")
+	// ErrDecommissioned means that an operator removed the node from its cluster.
+	ErrDecommissioned = errors.New("the node is decommissioned")
+)
+
+// Node is a running node. Its methods are thread-safe.
+type Node struct {
+	config      Config
+	environment Environment
+	metrics     *prometheus.Registry
+	router      *router.Router
+	checkpoints *checkpoint.Store
+	failure     *sched.Future[struct{}]
+	// token makes this process's join requests idempotent. It is not stored, since a copy of the directory from before the join would share it.
+	token system.Token
+	// joinMutex orders Initialize and the result of a join request.
+	joinMutex *sched.Mutex
+	// startupMethods are served until member is set.
+	startupMethods *nodeapi.Registry
+	member         atomic.Pointer[member]
+}
+
+// Start recovers the node in the data directory, or starts a new one that waits to join or to be initialized.
+func Start(config Config, environment Environment) (*Node, error) {
+	config.MemoryLimit = cmp.Or(config.MemoryLimit, DefaultMemoryLimit)
+	config.WorkerCount = cmp.Or(config.WorkerCount, max(runtime.GOMAXPROCS(0)/2, 1))
+	scheduler := environment.Scheduler
+	n := &Node{
+		config: config, environment: environment, metrics: prometheus.NewRegistry(),
+		failure: sched.NewFuture[struct{}](scheduler), joinMutex: sched.NewMutex(scheduler), startupMethods: nodeapi.NewRegistry(),
+	}
+	for i := range n.token {
+		n.token[i] = byte(scheduler.Random().Uint32())
+	}
+	n.registerMethods(n.startupMethods)
+	n.router = router.New(router.Options{
+		Scheduler: scheduler, Dialer: environment.Dialer, Endpoints: config.Join, Directory: directory.New(),
+		Local: n, LocalAddress: config.Address, GetAddress: n.getAddress,
+	})
+	if err := n.openDataDirectory(); errors.Is(err, codec.ErrCorrupt) {
+		n.retire(err)
+	} else if err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+func (n *Node) openDataDirectory() error {
+	if err := n.setAsideRetiredFiles(); err != nil {
+		return fmt.Errorf("set aside the files of the retired node: %w", err)
+	}
+	checkpoints, records, err := checkpoint.Open(checkpoint.Options{
+		FS: n.environment.FS, Directory: checkpointDirectory, Scheduler: n.environment.Scheduler, Metrics: n.metrics,
+		SegmentSize: n.config.Tuning.CheckpointSegmentSize,
+	})
+	if err != nil {
+		return fmt.Errorf("open the checkpoints: %w", err)
+	}
+	n.checkpoints = checkpoints
+	if records[identityKey] != nil {
+		return n.startMember(records)
+	}
+	if err := n.checkNoReplicaFiles(); err != nil {
+		return err
+	}
+	n.environment.Scheduler.Go(n.joinCluster)
+	return nil
+}
+
+// Wait blocks until the node must stop, and returns the reason. The caller then stops the scheduler or ends the process.
+func (n *Node) Wait() error {
+	_, err := n.failure.Wait(time.Time{})
+	return err
+}
+
+func (n *Node) fail(err error) { n.failure.Resolve(struct{}{}, err) }
+
+// GetRouter returns the router that forwards requests from this node.
+func (n *Node) GetRouter() *router.Router { return n.router }
+
+// GetMetrics returns the node's metrics.
+func (n *Node) GetMetrics() *prometheus.Registry { return n.metrics }
+
+// GetHost returns the node's replicas, or nil until it has joined a cluster.
+func (n *Node) GetHost() nodeapi.Host {
+	if m := n.member.Load(); m != nil {
+		return m
+	}
+	return nil
+}
+
+// IsReady reports whether the node belongs to a cluster and is neither stalled nor shutting down.
+func (n *Node) IsReady() bool {
+	m := n.member.Load()
+	if m == nil {
+		return false
+	}
+	load := m.GetNodeLoad()
+	return !load.IsLeaving && !load.IsDiskStalled
+}
+
+// HandOverLeadership prepares for a shutdown that no client notices.
+func (n *Node) HandOverLeadership(deadline time.Time) {
+	if m := n.member.Load(); m != nil {
+		m.HandOverLeadership(deadline)
+	}
+}
+
+// HandleFrame implements transport.Receiver.
+func (n *Node) HandleFrame(frame []byte) {
+	if m := n.member.Load(); m != nil {
+		m.GetPeers().HandleFrame(frame)
+	}
+}
+
+// HandleDisconnect implements transport.Receiver.
+func (n *Node) HandleDisconnect(address string) {
+	if m := n.member.Load(); m != nil {
+		m.GetPeers().HandleDisconnect(address)
+	}
+}
+
+func (n *Node) getAddress(nodeID keyspace.NodeID) string {
+	switch m := n.member.Load(); {
+	case m == nil:
+		return ""
+	case nodeID == m.identity.NodeID:
+		return n.config.Address
+	default:
+		return m.GetPeers().GetAddress(nodeID)
+	}
+}
+
+// Submit implements kv.Handler.
+func (n *Node) Submit(calls []*kv.Call) {
+	m := n.member.Load()
+	for _, call := range calls {
+		if err := n.checkAddressee(m, &call.Request); err != nil {
+			call.Complete(multiraft.NewErrorResponse(err))
+		} else if call.Kind != kv.KindNodeMethod {
+			m.SubmitCall(call)
+		} else {
+			methods := n.startupMethods
+			if m != nil {
+				methods = m.methods
+			}
+			n.environment.Scheduler.Go(func() { call.Complete(multiraft.RunMethod(methods, call, nodeapi.RangeTarget{})) })
+		}
+	}
+}
+
+// checkAddressee refuses a request that this node cannot serve yet, or that is meant for another cluster or for an earlier node at this address.
+func (n *Node) checkAddressee(m *member, request *kv.Request) error {
+	switch {
+	case m == nil:
+		if _, isServed := n.startupMethods.FindHandler(request.Kind, request.Method); !isServed || request.NodeID != 0 {
+			return kv.NewError(kv.StatusRetry, "the node at %s is not in a cluster yet; a new cluster needs `tierkv init`", n.config.Address)
+		}
+	case request.ClusterID != keyspace.ClusterID{} && request.ClusterID != m.identity.ClusterID:
+		return kv.NewError(kv.StatusRetry, "the node at %s is in cluster %s, not %s", n.config.Address, m.identity.ClusterID, request.ClusterID)
+	case request.NodeID != 0 && request.NodeID != m.identity.NodeID:
+		return kv.NewError(kv.StatusRetry, "the node at %s is node %d, not %d", n.config.Address, m.identity.NodeID, request.NodeID)
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/multiraft"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+const (
+	checkpointDirectory = "checkpoints"
+	cacheDirectory      = "cache"
+	// retirementMarker holds the name of the directory into which the node's files must move.
+	retirementMarker = "RETIRED"
+	retiredDirectory = "retired"
+	// retiredCheckInterval is the time between checks whether retired files are still needed.
+	retiredCheckInterval = 10 * time.Second
+)
+
+// retire durably forbids the data directory its node ID (I11) and stops the node.
+func (n *Node) retire(reason error) {
+	if n.failure.IsResolved() {
+		return
+	}
+	n.environment.Logger.Error("retiring this node; it will rejoin with a new ID", "reason", reason)
+	name := fmt.Sprintf("%s-%x", n.environment.Scheduler.Now().UTC().Format("20060102T150405Z"), n.token[:4])
+	n.joinMutex.Lock()
+	defer n.joinMutex.Unlock()
+	if err := vfs.ReplaceFile(n.environment.FS, retirementMarker, []byte(name)); err != nil {
+		n.fail(fmt.Errorf("record the node's retirement (%w): %w", reason, err))
+		return
+	}
+	n.fail(fmt.Errorf("%w: %w", ErrRetired, reason))
+}
+
+// setAsideRetiredFiles empties the data directory of a retired node. The marker goes last, so a crash only repeats the work.
+func (n *Node) setAsideRetiredFiles() error {
+	disk := n.environment.FS
+	name, err := vfs.ReadFile(disk, retirementMarker)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	destination := path.Join(retiredDirectory, path.Base(string(name)))
+	if err := disk.CreateDirectory(destination); err != nil {
+		return err
+	}
+	for _, directory := range []string{checkpointDirectory, multiraft.WALDirectory, multiraft.TableDirectory} {
+		if err := disk.Rename(directory, path.Join(destination, directory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := errors.Join(disk.RemoveAll(cacheDirectory), disk.SyncDirectory(destination), disk.SyncDirectory(".")); err != nil {
+		return err
+	}
+	return errors.Join(disk.Remove(retirementMarker), disk.SyncDirectory("."))
+}
+
+// checkNoReplicaFiles fails if a directory without an identity has a WAL, which is created only after the identity is durable.
+func (n *Node) checkNoReplicaFiles() error {
+	names, err := n.environment.FS.ListDirectory(".")
+	if err == nil && slices.Contains(names, multiraft.WALDirectory) {
+		err = fmt.Errorf("%w: the data directory has a WAL but no identity", codec.ErrCorrupt)
+	}
+	return err
+}
+
+// deleteRetiredFiles deletes what earlier nodes left in this directory, once no range needs a node that was replaced.
+func (n *Node) deleteRetiredFiles(m *member) {
+	disk := n.environment.FS
+	if names, err := disk.ListDirectory("."); err != nil || !slices.Contains(names, retiredDirectory) {
+		return
+	}
+	for !m.areAllRangesRepaired() {
+		n.environment.Scheduler.Sleep(retiredCheckInterval)
+	}
+	if err := disk.RemoveAll(retiredDirectory); err != nil {
+		m.Logger.Warn("cannot delete the files of the retired node", "error", err)
+	}
+}
+
+// areAllRangesRepaired reports whether the directory covers every key with ranges that have only voters, all on nodes that still have their address.
+func (m *member) areAllRangesRepaired() bool {
+	addresses := m.GetSystemState().GetAddresses()
+	routes := m.Directory.List(keyspace.Span{})
+	nextKey := keyspace.SystemKey
+	for _, route := range routes {
+		descriptor := &route.Descriptor
+		isOnLostNode := func(replica keyspace.Replica) bool { return addresses[replica.NodeID] == "" }
+		if descriptor.Span.Start != nextKey || !descriptor.HasOnlyVoters() || slices.ContainsFunc(descriptor.Replicas, isOnLostNode) {
+			return false
+		}
+		nextKey = descriptor.Span.End
+	}
+	return len(routes) > 0 && nextKey == ""
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+)
+
+// registerMethods adds the methods that a node serves with or without an identity.
+func (n *Node) registerMethods(methods *nodeapi.Registry) {
+	nodeapi.RegisterNodeMethod(methods, nodeapi.Initialize, n.initialize)
+	nodeapi.RegisterNodeMethod(methods, nodeapi.GetNodeStatus, n.getStatus)
+}
+
+func (m *member) getRoutes(request kv.GetRoutesRequest) (kv.GetRoutesResponse, error) {
+	addresses := m.GetSystemState().GetAddresses()
+	for nodeID := range addresses {
+		// A node's heartbeats give its new address before the system range records it.
+		if address := m.GetPeers().GetAddress(nodeID); address != "" {
+			addresses[nodeID] = address
+		}
+	}
+	return kv.GetRoutesResponse{ClusterID: m.identity.ClusterID, Routes: m.Directory.List(request.Span), Addresses: addresses}, nil
+}
+
+func (n *Node) getStatus(kv.Empty) (nodeapi.NodeStatus, error) {
+	status := nodeapi.NodeStatus{Address: n.config.Address, Zone: n.config.Zone, Metrics: map[string]float64{}}
+	if m := n.member.Load(); m != nil {
+		status.ClusterID, status.NodeID, status.Load = m.identity.ClusterID, m.identity.NodeID, m.GetNodeLoad()
+	}
+	families, err := n.metrics.Gather()
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			name := family.GetName()
+			var labels []string
+			for _, label := range metric.GetLabel() {
+				labels = append(labels, fmt.Sprintf("%s=%q", label.GetName(), label.GetValue()))
+			}
+			if labels != nil {
+				name += "{" + strings.Join(labels, ",") + "}"
+			}
+			if metric.GetCounter() != nil || metric.GetGauge() != nil {
+				status.Metrics[name] = metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			}
+		}
+	}
+	return status, err
+}
