@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/tiering"
 	"github.com/curlew-grid/tierkv/internal/transport"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
@@ -35,6 +36,7 @@ type Config struct {
 type Tuning struct {
 	Raft                  multiraft.Tuning
 	Cold                  cold.Options
+	Tiering               tiering.Options
 	Objects               objstore.ClientOptions
 	HeartbeatInterval     time.Duration
 	SuspicionTimeout      time.Duration

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/cold"
 	"github.com/curlew-grid/tierkv/internal/control"
+	"github.com/curlew-grid/tierkv/internal/gc"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/multiraft"
@@ -18,6 +19,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/tiering"
+	"github.com/curlew-grid/tierkv/internal/verify"
 )
 
 // member is the part of a node that exists once it has an identity. It implements nodeapi.Host.
@@ -104,6 +107,9 @@ func (n *Node) startServices(m *member) error {
 	if err != nil {
 		return fmt.Errorf("open the block cache: %w", err)
 	}
+	tiering.Start(services, coldReader, tuning.Tiering)
+	gc.Start(services)
+	verify.Start(services)
 	control.Start(services)
 	n.registerMethods(m.methods)
 	nodeapi.RegisterNodeMethod(m.methods, kv.GetRoutes, m.getRoutes)
