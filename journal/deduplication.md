@@ -1,0 +1,25 @@
+# Deduplication records
+
+## Problem
+A retried write must take effect at most once across failover, split and merge, so each range remembers every write of the last 10 s.
+At 667,000 puts/s on three nodes that is about 7 million records a node in 12,000 small sets. Each replica inserts one record per write,
+and each flush encodes a range's records into its checkpoint.
+
+## Options
+- **A Go map with a queue for expiry.** Not built. Every record would be inserted and later deleted, two cache misses instead of one.
+- **A high-water mark per client.** Not enough by itself: concurrent writes of one client arrive out of order, and a range sees only a sparse subset of its sequence numbers.
+- **Tables grouped by stamp (chosen).** All attempts of a write carry one stamp, so a lookup probes only the table of its 2,048 ms interval,
+  a record needs no stamp of its own, and expiry drops a whole table. A table is a flat array of 16-byte IDs with linear probing,
+  sized from the previous interval. Failed conditions go to a second table that is normally empty.
+
+## Measurement
+`go test ./internal/rangestate -run '^$' -bench ApplyWriteBatch` on a shared 32-core EPYC machine, one run: 12,000 ranges, 8 clients, 667,000 stamps a second.
+
+| | |
+|---|---|
+| Encode, decode and deduplicate a batch of one write | 438 ns |
+| Memory | 208 MiB |
+| Encoded records of all ranges | 26 MiB (under 4 bytes a record) |
+
+The working set is far larger than the caches, so the time is presumably misses; it was not profiled. If it matters once the Raft core is cheaper,
+the next step is an append-only list per interval with a high-water mark per client as the fast path, and a hash index built only when a write arrives out of order.
