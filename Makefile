@@ -11,7 +11,7 @@ RANGES ?=
 SEED ?=
 SET ?=
 PROFILE ?=
-DATA_DIR ?=
+DATA_DIR ?= bin
 BENCH_FLAGS ?=
 
 .PHONY: build test test-race lint check demo bench clean
