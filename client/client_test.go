@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 func connectToModel(t testing.TB) (*Client, *rpctest.Cluster) {
@@ -212,20 +213,31 @@ func TestWriterBlocksAtItsLimitAndReportsFailures(t *testing.T) {
 	requireError(t, writer.Close(), nil)
 }
 
-// BenchmarkWriter measures the writer, the router, gRPC and the server's session together, with nodes that only acknowledge.
+// BenchmarkWriter measures the writer, the router, gRPC and the server's session together, with nodes that only acknowledge, in groups, after 1 ms.
 func BenchmarkWriter(b *testing.B) {
 	client, cluster := connectToModel(b)
 	for i := range 12_000 {
 		cluster.SplitRange(fmt.Sprintf("m/%08d", i*1000), keyspace.NodeID(i%3+1))
 	}
 	requireError(b, client.router.LoadRoutes(keyspace.UserSpan, time.Time{}), nil)
-	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) { call.Complete(kv.Response{}) })
+	commitQueue := sched.NewQueue[*kv.Call](sched.NewReal())
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) { commitQueue.Push(call) })
+	ctx := b.Context()
+	go func() {
+		for calls := []*kv.Call(nil); ctx.Err() == nil; {
+			calls = commitQueue.TakeAll(calls, time.Now().Add(time.Second))
+			time.Sleep(time.Millisecond)
+			for _, call := range calls {
+				call.Complete(kv.Response{})
+			}
+		}
+	}()
 	writer := client.NewWriter(WriterOptions{MaxPending: 8192})
 	key, value := []byte("m/"), make([]byte, 128)
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
 		key = append(strconv.AppendInt(key[:2], int64(10_000_000+i*7919%2_000_000), 10), "/h/20270106/120000"...)
-		if err := writer.Put(b.Context(), key, value, 0); err != nil {
+		if err := writer.Put(ctx, key, value, 0); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -67,6 +67,7 @@ type connection struct {
 	stream   Stream
 	queued   []*Operation
 	inFlight inFlightTable
+	pacer    pacer
 	sequence uint64
 
 	isHandshakeQueued   bool
@@ -112,10 +113,10 @@ func (c *connection) isUsable() bool {
 func (c *connection) enqueue(operation *Operation, now time.Time) bool {
 	c.mutex.Lock()
 	if c.state == stateReady || c.state == stateConnecting || c.state == stateUnverified && operation.isAddressed() {
-		isFirst := len(c.queued) == 0
 		c.queued = append(c.queued, operation)
+		needsSender := c.pacer.needsSender(len(c.queued))
 		c.mutex.Unlock()
-		if isFirst {
+		if needsSender {
 			c.sendable.Notify()
 		}
 		return true
@@ -147,9 +148,9 @@ func (c *connection) sendRequests() error {
 	c.mutex.Unlock()
 	c.router.scheduler.Go(func() { c.fail(c.receiveResponses(stream)) })
 	for !c.hasFailed.Load() {
-		frame := c.takeFrame()
+		frame, sendTime := c.takeFrame()
 		if frame == nil {
-			c.sendable.Wait(time.Time{})
+			c.sendable.Wait(sendTime)
 		} else if err := stream.Send(kv.FinishFrame(frame)); err != nil {
 			return err
 		}
@@ -164,18 +165,21 @@ func (c *connection) dial() (Stream, error) {
 	return c.router.options.Dialer.Dial(c.address)
 }
 
-// takeFrame moves queued operations into flight and encodes them. It returns nil if there is nothing to send.
+// takeFrame moves queued operations into flight and encodes them. Without a frame, it returns when to try again, or zero.
 // It encodes under the mutex because a submitter may reuse an operation's slices as soon as another task completes it.
-func (c *connection) takeFrame() []byte {
+func (c *connection) takeFrame() (frame []byte, sendTime time.Time) {
 	now := c.router.scheduler.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isHandshakeQueued {
 		c.isHandshakeQueued, c.isHandshakeInFlight = false, true
-		return kv.AppendRequest(kv.BeginFrame(kv.NewStamp(now), handshakeRequest.EstimateSize()), handshakeTag, &handshakeRequest)
+		return kv.AppendRequest(kv.BeginFrame(kv.NewStamp(now), handshakeRequest.EstimateSize()), handshakeTag, &handshakeRequest), now
 	}
 	if len(c.queued) == 0 || c.state == stateConnecting || c.inFlight.weight >= maxInFlightWeight {
-		return nil
+		return nil, time.Time{}
+	}
+	if sendTime := c.pacer.getSendTime(len(c.queued), c.inFlight.getCount(), now); now.Before(sendTime) {
+		return nil, sendTime
 	}
 	count, size := 0, 0
 	for ; count < min(len(c.queued), maxFrameRequestCount); count++ {
@@ -185,14 +189,17 @@ func (c *connection) takeFrame() []byte {
 		}
 		size += requestSize
 	}
-	frame := kv.BeginFrame(kv.NewStamp(now), size)
+	frame = kv.BeginFrame(kv.NewStamp(now), size)
 	stamp := c.nodeStamp + kv.Stamp(now.Sub(c.nodeStampTime).Milliseconds())
 	for _, operation := range c.queued[:count] {
 		c.beginAttempt(operation, stamp)
 		frame = kv.AppendRequest(frame, c.inFlight.add(operation, c.tick), &operation.Request)
 	}
 	c.queued = slices.Delete(c.queued, 0, count)
-	return frame
+	if len(c.queued) == 0 {
+		c.pacer = pacer{}
+	}
+	return frame, now
 }
 
 // beginAttempt gives a write a new ID and stamp while no earlier attempt can have taken effect,
@@ -310,7 +317,7 @@ func (c *connection) checkTimeouts(now time.Time, isTick bool) {
 		c.tick++
 	}
 	isOpening := c.state == stateConnecting || c.state == stateSuspected
-	if !isOpening && c.inFlight.isEmpty() && !c.isHandshakeInFlight && !c.hasAbandonedAttempts {
+	if !isOpening && c.inFlight.getCount() == 0 && !c.isHandshakeInFlight && !c.hasAbandonedAttempts {
 		c.progressTick = c.tick
 	}
 	isSilent := !c.isLocal && c.tick-c.progressTick >= stallTicks && c.tick >= c.graceEndTick

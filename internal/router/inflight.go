@@ -24,7 +24,7 @@ type slot struct {
 	sentTick  int
 }
 
-func (t *inFlightTable) isEmpty() bool { return len(t.slots) == len(t.freeIndexes) }
+func (t *inFlightTable) getCount() int { return len(t.slots) - len(t.freeIndexes) }
 
 func (t *inFlightTable) add(operation *Operation, tick int) (tag uint64) {
 	index := len(t.slots)
@@ -56,7 +56,7 @@ func (t *inFlightTable) remove(tag uint64) *Operation {
 // abandonAttempts removes and returns the operations that isSelected selects. Their attempts may still take effect.
 func (t *inFlightTable) abandonAttempts(isSelected func(slot) bool) []*Operation {
 	var operations []*Operation
-	if t.isEmpty() {
+	if t.getCount() == 0 {
 		return nil
 	}
 	for _, slot := range t.slots {

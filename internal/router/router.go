@@ -1,6 +1,6 @@
 // Package router sends requests to the nodes that can serve them. Clients, forwarding nodes and a node's services all use it.
 //
-// It keeps one stream per node and sends whatever has queued up as one frame, so batching adds no wait. It follows redirects,
+// It keeps one stream per node and sends the requests that have queued up as one frame. It follows redirects,
 // retries with backoff, and gives each write an ID and a stamp that make its retries take effect at most once (I10).
 package router
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
@@ -33,11 +32,14 @@ type session struct {
 	stream    Stream
 	handler   kv.Handler
 	capacity  *sched.Semaphore
-	completed *sched.Queue[*sessionCall] // nil only wakes the sender
+	sendable  sched.Signal
 
-	unansweredCount atomic.Int64
-	isSenderIdle    atomic.Bool
-	isClosed        atomic.Bool
+	mutex           sync.Mutex
+	completed       []*sessionCall
+	unansweredCount int // includes completed
+	pacer           pacer
+	isSenderIdle    bool // the sender waits without a deadline
+	isClosed        bool
 }
 
 type sessionCall struct {
@@ -48,7 +50,16 @@ type sessionCall struct {
 
 var sessionCalls = sync.Pool{New: func() any { return new(sessionCall) }}
 
-func (c *sessionCall) CompleteCall(*kv.Call) { c.session.completed.Push(c) }
+func (c *sessionCall) CompleteCall(*kv.Call) {
+	s := c.session
+	s.mutex.Lock()
+	s.completed = append(s.completed, c)
+	needsSender := s.pacer.needsSender(len(s.completed))
+	s.mutex.Unlock()
+	if needsSender {
+		s.sendable.Notify()
+	}
+}
 
 func getWeight(request *kv.Request) int64 { return int64(request.EstimateSize() + callOverhead) }
 
@@ -56,7 +67,7 @@ func getWeight(request *kv.Request) int64 { return int64(request.EstimateSize() 
 func ServeStream(scheduler sched.Scheduler, stream Stream, handler kv.Handler) error {
 	s := &session{
 		scheduler: scheduler, stream: stream, handler: handler,
-		capacity: sched.NewSemaphore(scheduler, sessionCapacity), completed: sched.NewQueue[*sessionCall](scheduler),
+		capacity: sched.NewSemaphore(scheduler, sessionCapacity), sendable: scheduler.NewSignal(),
 	}
 	senderFinished := scheduler.NewSignal()
 	scheduler.Go(func() {
@@ -65,9 +76,11 @@ func ServeStream(scheduler sched.Scheduler, stream Stream, handler kv.Handler) e
 		s.sendResponses()
 	})
 	err := s.receiveRequests()
-	s.isClosed.Store(true)
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
 	stream.Close()
-	s.completed.Push(nil)
+	s.sendable.Notify()
 	senderFinished.Wait(time.Time{})
 	return err
 }
@@ -110,9 +123,12 @@ func (s *session) admitFrame(frame []byte, calls []*kv.Call) ([]*kv.Call, error)
 	if !s.capacity.Acquire(weight, s.scheduler.Now().Add(admissionTimeout)) {
 		return nil, errors.New("the stream has too many unanswered requests")
 	}
-	s.unansweredCount.Add(int64(len(calls)))
-	if s.isSenderIdle.Swap(false) {
-		s.completed.Push(nil)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unansweredCount += len(calls)
+	if s.isSenderIdle {
+		s.isSenderIdle = false
+		s.sendable.Notify()
 	}
 	return calls, nil
 }
@@ -133,28 +149,47 @@ func (s *session) submitValidCalls(calls []*kv.Call) {
 
 func (s *session) sendResponses() {
 	var calls []*sessionCall
-	deadline := s.scheduler.Now().Add(heartbeatInterval)
 	for {
-		calls = s.completed.TakeAll(calls, deadline)
-		if s.isClosed.Load() {
+		var isOpen bool
+		if calls, isOpen = s.waitForResponses(calls); !isOpen {
 			return
 		}
-		deadline = s.scheduler.Now().Add(heartbeatInterval)
-		if len(calls) == 0 {
-			// The flag is set before the count is read, and admitFrame does the reverse, so one of the two sees the other.
-			s.isSenderIdle.Store(true)
-			if s.unansweredCount.Load() == 0 {
-				deadline = time.Time{}
-			} else if s.stream.Send(kv.FinishFrame(kv.BeginFrame(kv.NewStamp(s.scheduler.Now()), 0))) != nil {
-				return
-			}
-		}
-		for remaining := calls; len(remaining) > 0; {
+		// Without calls, this sends one empty frame: the heartbeat.
+		for remaining, isFirst := calls, true; isFirst || len(remaining) > 0; isFirst = false {
 			count, size := measureResponses(remaining)
-			if size > 0 && s.sendFrame(remaining[:count], size) != nil {
+			if s.sendFrame(remaining[:count], size) != nil {
 				return
 			}
 			remaining = remaining[count:]
+		}
+		clear(calls)
+	}
+}
+
+// waitForResponses returns the calls to answer now, or none when a heartbeat is due. It reuses spare.
+func (s *session) waitForResponses(spare []*sessionCall) (calls []*sessionCall, isOpen bool) {
+	now := s.scheduler.Now()
+	heartbeatTime := now.Add(heartbeatInterval)
+	for ; ; now = s.scheduler.Now() {
+		s.mutex.Lock()
+		deadline := heartbeatTime
+		if len(s.completed) > 0 {
+			deadline = s.pacer.getSendTime(len(s.completed), s.unansweredCount, now)
+		}
+		isOpen = !s.isClosed
+		if isDue := !now.Before(deadline); !isOpen || isDue && s.unansweredCount > 0 {
+			calls, s.completed = s.completed, spare[:0]
+			s.unansweredCount -= len(calls)
+			s.pacer = pacer{}
+			s.mutex.Unlock()
+			return calls, isOpen
+		} else if isDue {
+			s.isSenderIdle, deadline = true, time.Time{}
+		}
+		s.mutex.Unlock()
+		s.sendable.Wait(deadline)
+		if deadline.IsZero() {
+			heartbeatTime = s.scheduler.Now().Add(heartbeatInterval)
 		}
 	}
 }
@@ -162,9 +197,6 @@ func (s *session) sendResponses() {
 // measureResponses returns how many of calls fit in one frame, and their size.
 func measureResponses(calls []*sessionCall) (count, size int) {
 	for index, call := range calls {
-		if call == nil {
-			continue
-		}
 		if valueSize := len(call.Response.Value); valueSize > kv.MaxMethodSize {
 			call.Response = kv.Response{Status: kv.StatusFailed, Message: fmt.Sprintf("response has %d bytes, the limit is %d", valueSize, kv.MaxMethodSize)}
 		}
@@ -179,18 +211,13 @@ func measureResponses(calls []*sessionCall) (count, size int) {
 
 func (s *session) sendFrame(calls []*sessionCall, size int) error {
 	frame := kv.BeginFrame(kv.NewStamp(s.scheduler.Now()), size)
-	var weight, count int64
+	var weight int64
 	for _, call := range calls {
-		if call == nil {
-			continue
-		}
 		frame = kv.AppendResponse(frame, call.Tag, &call.Response)
 		weight += call.weight
-		count++
 		*call = sessionCall{}
 		sessionCalls.Put(call)
 	}
-	s.unansweredCount.Add(-count)
 	defer s.capacity.Release(weight)
 	return s.stream.Send(kv.FinishFrame(frame))
 }
