@@ -33,6 +33,8 @@ type testNode struct {
 	address string
 	disk    testDisk
 	health  Health
+	// saveDelay slows every Save.
+	saveDelay time.Duration
 	// peerIDs replaces the list of all nodes in SetPeers if it is not nil.
 	peerIDs []keyspace.NodeID
 
@@ -167,7 +169,7 @@ func (n *testNode) buildOptions() Options {
 		Saved: n.disk.saved, RecoveredSequence: n.disk.sequence,
 		Save: func(data []byte) error {
 			// A crash may come before the write, or between the write and the return.
-			n.process.Sleep(2 * time.Millisecond)
+			n.process.Sleep(2*time.Millisecond + n.saveDelay)
 			n.disk.saved = data
 			n.process.Sleep(2 * time.Millisecond)
 			return nil

@@ -98,6 +98,35 @@ func TestRestoredCopyNeverOvertakesItsWitness(t *testing.T) {
 	}
 }
 
+func TestRestoredCopyCannotOverwriteWitnessRecord(t *testing.T) {
+	runThreeNodes(t, func(cluster *testCluster, a, b, _ *testNode) {
+		cluster.setBucketDown(true)
+		diskCopy := b.disk
+		b.acknowledgeWrite(a)
+		cluster.killNodes(b)
+		b.disk, a.payloads = diskCopy, nil
+		cluster.blockedLinks[link{a.id, b.id}] = true
+		cluster.startNodes(b)
+		b.acknowledgeWrite(a)
+		cluster.require(len(a.payloads) == 0 && !a.IsAlive(b.id), "the witness accepts a boot that has not verified its record")
+		clear(cluster.blockedLinks)
+		cluster.process.Sleep(settleTime)
+		cluster.requireRetired(b)
+	})
+}
+
+func TestConfirmationWaitsForDurableRecord(t *testing.T) {
+	runThreeNodes(t, func(cluster *testCluster, a, b, _ *testNode) {
+		cluster.setBucketDown(true)
+		a.saveDelay = 2 * settleTime
+		cluster.killNodes(b)
+		cluster.startNodes(b)
+		cluster.requireUnconfirmed(b)
+		cluster.process.Sleep(2 * a.saveDelay)
+		cluster.requireConfirmed(b)
+	})
+}
+
 func TestReachablePeerOverrulesBucket(t *testing.T) {
 	runThreeNodes(t, func(cluster *testCluster, a, b, _ *testNode) {
 		diskCopy := b.disk
@@ -220,6 +249,7 @@ func runRandomFaults(cluster *testCluster, nodes []*testNode, checkStep func()) 
 func TestHealthyNodesAreNeverRetired(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
 			runCluster(t, seed, 3+int(seed%3), func(cluster *testCluster) {
 				runRandomFaults(cluster, cluster.nodes, func() {
 					for _, node := range cluster.nodes {
@@ -240,6 +270,7 @@ func TestHealthyNodesAreNeverRetired(t *testing.T) {
 func TestCopyFromEarlierBootIsNeverConfirmed(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
 			runCluster(t, seed, 3, func(cluster *testCluster) {
 				cluster.startNodes(cluster.nodes...)
 				restoreCopy(cluster, true, func(a, b *testNode) { cluster.killNodes(a, b) })
