@@ -171,7 +171,7 @@ func (w *worker) processBatch(events *inbox) time.Time {
 	}
 	w.tickReplicas()
 	// Processing may schedule more processing, so the list can grow during the loop.
-	for i := 0; i < len(w.dirty); i++ {
+	for i := 0; i < len(w.dirty); i++ { //nolint:intrange // A range loop would read the length only once.
 		s := w.dirty[i]
 		s.isDirty = false
 		s.replica.Process(&w.output)

@@ -1,0 +1,94 @@
+package multiraft
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/wal"
+)
+
+const testRangeID keyspace.RangeID = 7
+
+func encodeUpdate(replicaID keyspace.ReplicaID, term keyspace.Term, indexes ...keyspace.LogIndex) []byte {
+	update := logUpdate{rangeID: testRangeID, replicaID: replicaID, hardState: consensus.HardState{Term: term, Vote: 3}}
+	for _, index := range indexes {
+		update.entries = append(update.entries, consensus.Entry{Index: index, Term: term, Data: []byte{byte(index)}})
+	}
+	return appendLogUpdate(nil, update)
+}
+
+// newTestRecovery holds replica 2 at applied index 10, with a checkpoint that includes WAL record 5.
+func newTestRecovery(t *testing.T) *recovery {
+	saved := &replica.Checkpoint{RangeID: testRangeID, ReplicaID: 2, Applied: replica.InitialPosition}
+	records := map[string][]byte{}
+	for _, change := range append(ListInitialChanges(saved), newRaftChange(saved, 5),
+		newChange(statePrefix, testRangeID, rangestate.NewState(keyspace.Descriptor{ID: testRangeID})), newChange(tombstonePrefix, testRangeID, 2)) {
+		records[change.Key] = change.Value
+	}
+	recovered, err := loadCheckpoints(records)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return recovered
+}
+
+func TestReplaySkipsSupersededRecordsAndReplacesConflicts(t *testing.T) {
+	recovered := newTestRecovery(t)
+	records := [][]byte{5: encodeUpdate(2, 6, 9, 10), encodeUpdate(1, 9, 40), encodeUpdate(2, 6, 11, 12, 13), encodeUpdate(2, 7, 12)}
+	for sequence, record := range records {
+		if err := recovered.replayRecord(wal.Sequence(sequence), record); err != nil {
+			t.Fatal(err)
+		}
+	}
+	actual := recovered.replicas[testRangeID]
+	expected := []consensus.Entry{{Index: 11, Term: 6, Data: []byte{11}}, {Index: 12, Term: 7, Data: []byte{12}}}
+	if !reflect.DeepEqual(actual.checkpoint.Entries, expected) || actual.checkpoint.HardState.Term != 7 || actual.oldestSequence != 7 {
+		t.Fatalf("got %+v, expected entries %+v from sequence 7 on", actual, expected)
+	}
+}
+
+func TestReplayRefusesAGapInTheLog(t *testing.T) {
+	if err := newTestRecovery(t).replayRecord(6, encodeUpdate(2, 6, 12)); !errors.Is(err, codec.ErrCorrupt) {
+		t.Fatalf("got %v, expected ErrCorrupt", err)
+	}
+}
+
+func TestReplayKeepsTheVoteOfAReplicaWithoutData(t *testing.T) {
+	recovered, _ := loadCheckpoints(nil)
+	if err := recovered.replayRecord(1, encodeUpdate(4, 6)); err != nil {
+		t.Fatal(err)
+	}
+	if saved := recovered.replicas[testRangeID].checkpoint; saved.ReplicaID != 4 || saved.HardState.Vote != 3 || saved.State != nil {
+		t.Fatalf("got %+v, expected replica 4 without data and with a vote for replica 3", saved)
+	}
+}
+
+func FuzzReplayRecord(f *testing.F) {
+	f.Add(encodeUpdate(2, 6, 11, 12))
+	f.Fuzz(func(t *testing.T, record []byte) {
+		if err := newTestRecovery(t).replayRecord(6, record); err != nil && !errors.Is(err, codec.ErrCorrupt) {
+			t.Fatalf("error %v does not wrap ErrCorrupt", err)
+		}
+	})
+}
+
+func FuzzReadEnvelope(f *testing.F) {
+	f.Add(appendEnvelope(nil, &replica.Envelope{RangeID: 300, ReplicatedIndex: 9, Message: &consensus.Message{
+		Kind: consensus.MessageAppend, From: 1, To: 2, Term: 6, Index: 10, Entries: []consensus.Entry{{Index: 11, Term: 6, Data: []byte("x")}},
+	}}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		first, second := replica.Envelope{Message: &consensus.Message{}}, replica.Envelope{Message: &consensus.Message{}}
+		if reader := codec.NewReader(payload); readEnvelope(&reader, &first) != nil {
+			return
+		}
+		if reader := codec.NewReader(appendEnvelope(nil, &first)); readEnvelope(&reader, &second) != nil || !reflect.DeepEqual(first, second) {
+			t.Fatalf("envelope %+v became %+v", first.Message, second.Message)
+		}
+	})
+}
