@@ -37,7 +37,11 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 
 	addCommands(root, "Simulating object storage:", newS3simCommand())
 
-	addCommands(root, "Trying and measuring:")
+	addCommands(root, "Trying and measuring:",
+		newDemoCommand(),
+		newDevCommand(),
+		newBenchCommand(),
+	)
 	return root
 }
 

@@ -72,10 +72,6 @@ func newJob(store Store, options Options) *job {
 	}
 }
 
-func (j *job) printProgress(format string, arguments ...any) {
-	fmt.Fprintf(j.options.Progress, time.Now().Format(time.TimeOnly)+" "+format+"\n", arguments...)
-}
-
 // measureRates measures one window, or with Options.RateStep one for each rate up to the first that is too high.
 func (j *job) measureRates(ctx context.Context) ([]WindowReport, error) {
 	var windows []WindowReport
@@ -85,7 +81,7 @@ func (j *job) measureRates(ctx context.Context) ([]WindowReport, error) {
 			return nil, fmt.Errorf("load at %d puts/s: %w", rate, err)
 		}
 		windows = append(windows, report)
-		j.printProgress("window closed: %.0f puts/s, put p99 %.1f ms", report.PutsPerSecond, report.PutP99)
+		j.options.printProgress("window closed: %.0f puts/s, put p99 %.1f ms", report.PutsPerSecond, report.PutP99)
 		if j.options.RateStep == 0 || !report.isSustained(relaxedP99Limit) {
 			return windows, nil
 		}
@@ -93,7 +89,7 @@ func (j *job) measureRates(ctx context.Context) ([]WindowReport, error) {
 }
 
 func (j *job) measureRate(ctx context.Context, rate int) (WindowReport, error) {
-	j.printProgress("warming up at %d puts/s for at most %v", rate, j.options.Warmup)
+	j.options.printProgress("warming up at %d puts/s for at most %v", rate, j.options.Warmup)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := j.newLoad(rate)
@@ -126,7 +122,7 @@ func (l *load) measureWindow(ctx context.Context, boundaries *boundaryChanger) (
 		return WindowReport{}, nil, err
 	}
 	w := l.openWindow()
-	l.printProgress("measuring for %v", l.options.Duration)
+	l.options.printProgress("measuring for %v", l.options.Duration)
 	startCPU, startSplits, startMerges := getProcessCPU(), boundaries.splitCount.Load(), boundaries.mergeCount.Load()
 
 	group, groupContext := errgroup.WithContext(ctx)
@@ -173,7 +169,7 @@ func (l *load) printProgressPeriodically(ctx context.Context) {
 		count, now := l.getCompletedCount(), l.getElapsed()
 		wrongAnswerCount, _ := l.wrongAnswers.getFailures()
 		errorCount, _ := l.failedOperations.getFailures()
-		l.printProgress("%4.0f s: %.0f puts/s, %d puts outstanding, %d wrong answers, %d errors; %s",
+		l.options.printProgress("%4.0f s: %.0f puts/s, %d puts outstanding, %d wrong answers, %d errors; %s",
 			now.Seconds(), float64(count-previousCount)/(now-previousTime).Seconds(),
 			max(0, int64(now.Seconds()*float64(l.rate))-count), wrongAnswerCount, errorCount, l.store.GetMetrics(ctx).formatTotals())
 		previousCount, previousTime = count, now
@@ -190,7 +186,7 @@ func (j *job) addToSample(r record) {
 func (j *job) readSampleBack(ctx context.Context) int64 {
 	rand.Shuffle(len(j.sample), func(a, b int) { j.sample[a], j.sample[b] = j.sample[b], j.sample[a] })
 	sample := j.sample[:min(len(j.sample), targetSampleSize)]
-	j.printProgress("reading back %d acknowledged writes", len(sample))
+	j.options.printProgress("reading back %d acknowledged writes", len(sample))
 
 	var answeredCount atomic.Int64
 	var group errgroup.Group

@@ -128,3 +128,5 @@ func (s *memoryStore) TierSpan(_ context.Context, _ keyspace.Span, shouldEvict b
 }
 
 func (*memoryStore) GetMetrics(context.Context) ClusterMetrics { return nil }
+
+func (*memoryStore) WaitUntilBalanced(context.Context) error { return nil }

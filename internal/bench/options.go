@@ -47,7 +47,7 @@ type Options struct {
 	Seed uint64
 	// ServerCoreCount, if positive, is the divisor of the report's puts per second per core.
 	ServerCoreCount int
-	// Progress receives a line for each phase and for each few seconds of load. Nil discards them.
+	// Progress receives a line for each phase and for each few seconds of load. It may be nil.
 	Progress io.Writer
 	// DuringWindow, if set, runs concurrently with each window, for example to take a profile or inject a fault.
 	DuringWindow func(ctx context.Context) error
@@ -67,10 +67,13 @@ func (o Options) fillDefaults() Options {
 	for o.Seed == 0 {
 		o.Seed = uint64(rand.Uint32()) // Small enough for JSON readers that use floating point.
 	}
-	if o.Progress == nil {
-		o.Progress = io.Discard
-	}
 	return o
+}
+
+func (o Options) printProgress(format string, arguments ...any) {
+	if o.Progress != nil {
+		fmt.Fprintf(o.Progress, time.Now().Format(time.TimeOnly)+" "+format+"\n", arguments...)
+	}
 }
 
 // Validate returns an error that wraps ErrInvalidOptions and names each option out of range.

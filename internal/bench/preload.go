@@ -26,24 +26,32 @@ func (j *job) getRangeIndex(meter uint32) int {
 
 // splitRanges cuts the meters into Options.RangeCount equal ranges.
 func (j *job) splitRanges(ctx context.Context) error {
-	j.printProgress("splitting into %d ranges", j.options.RangeCount)
+	j.options.printProgress("splitting into %d ranges", j.options.RangeCount)
 	var boundaries []keyspace.Key
 	for rangeIndex := 1; rangeIndex < j.options.RangeCount; rangeIndex++ {
 		firstMeter := (rangeIndex*j.options.MeterCount + j.options.RangeCount - 1) / j.options.RangeCount
 		boundaries = append(boundaries, keyspace.Key(j.checker.appendMeterPrefix(nil, uint32(firstMeter))))
 	}
-	return j.store.SplitAt(ctx, boundaries)
+	if err := j.store.SplitAt(ctx, boundaries); err != nil {
+		return err
+	}
+	j.options.printProgress("waiting for replicas and leaders to be balanced")
+	if err := j.store.WaitUntilBalanced(ctx); err != nil {
+		// A cluster with a node down never settles, and is still worth measuring.
+		j.options.printProgress("continuing on an unbalanced cluster: %v", err)
+	}
+	return context.Cause(ctx)
 }
 
 // preloadHistory writes the tiered day in preloadRunCount parts, uploads after each, and evicts after the last.
 func (j *job) preloadHistory(ctx context.Context) error {
 	for runIndex := range uint32(preloadRunCount) {
 		first, end := runIndex*readingsPerDay/preloadRunCount, (runIndex+1)*readingsPerDay/preloadRunCount
-		j.printProgress("preloading run %d of %d: %d readings", runIndex+1, preloadRunCount, (end-first)*j.checker.tieredMeterCount)
+		j.options.printProgress("preloading run %d of %d: %d readings", runIndex+1, preloadRunCount, (end-first)*j.checker.tieredMeterCount)
 		if err := j.writeTieredReadings(ctx, first, end); err != nil {
 			return err
 		}
-		j.printProgress("uploading run %d of %d", runIndex+1, preloadRunCount)
+		j.options.printProgress("uploading run %d of %d", runIndex+1, preloadRunCount)
 		if err := j.store.TierSpan(ctx, jobSpan, runIndex == preloadRunCount-1); err != nil {
 			return fmt.Errorf("tier run %d: %w", runIndex+1, err)
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
-// Store is the system under test. Cluster is the real one; tests substitute stores with known defects.
+// Store is the system under test. Tests substitute stores with known defects.
 type Store interface {
 	// NewWriter, Get and Scan behave like the methods of client.Client.
 	NewWriter(options client.WriterOptions) Writer
@@ -19,6 +19,8 @@ type Store interface {
 	SplitAt(ctx context.Context, keys []keyspace.Key) error
 	// MergeAt removes the range boundary at key.
 	MergeAt(ctx context.Context, key keyspace.Key) error
+	// WaitUntilBalanced waits, for a bounded time, until no replica or leader needs to move.
+	WaitUntilBalanced(ctx context.Context) error
 	// TierSpan uploads the span's data and, if shouldEvict is set, drops its hot copies and cached blocks.
 	TierSpan(ctx context.Context, span keyspace.Span, shouldEvict bool) error
 	// GetMetrics returns the metrics of the nodes that answer promptly.

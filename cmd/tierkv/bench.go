@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-grid/tierkv/internal/bench"
+	"github.com/curlew-grid/tierkv/internal/devcluster"
+	"github.com/curlew-grid/tierkv/internal/settings"
+)
+
+func newBenchCommand() *cobra.Command {
+	return newGroupCommand("bench", "Measure a cluster with the smart-meter workload", newBenchMetersCommand(), newBenchLayoutCommand())
+}
+
+func newBenchMetersCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "meters",
+		Short: "Run the smart-meter workload on a running cluster",
+		Long: `Split the keys under m/ into ranges, preload and tier one day of history, then apply open-loop load and check every read.
+The job overwrites keys under m/ and leaves its data and ranges behind, so never run it on a cluster that holds real data.
+
+Progress goes to standard error. The exit code is 1 if an answer was wrong.`,
+		Args: cobra.NoArgs,
+	}
+	flags := addClientFlags(command, noTimeout)
+	options := addJobFlags(command, 5*time.Second)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := options.Validate(); err != nil {
+			return newUsageError("%w", err)
+		}
+		options.Progress = command.ErrOrStderr()
+		return flags.runWithRouter(command, func(current invocation) error {
+			ctx := command.Context()
+			if !current.deadline.IsZero() {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithDeadline(ctx, current.deadline)
+				defer cancel()
+			}
+			report, err := bench.RunOnCluster(ctx, current.router.GetEndpoints(), *options)
+			return printBenchReport(command, report, err, current.isJSON)
+		})
+	}
+	return command
+}
+
+func newBenchLayoutCommand() *cobra.Command {
+	var layoutOptions bench.LayoutOptions
+	command := &cobra.Command{
+		Use:   "layout dense|sparse",
+		Short: "Run the smart-meter workload on a temporary cluster in a standard layout",
+		Long: `Start a cluster on 12 pinned cores, with s3sim at a latency of p50 30 ms and p99 150 ms, run 'bench meters', and remove it.
+dense is 3 nodes with 12,000 ranges; sparse is 12 nodes with 240 ranges.`,
+		Args: cobra.ExactArgs(1),
+	}
+	options := addJobFlags(command, 20*time.Minute)
+	assignments := addSetFlag(command)
+	isJSON := command.Flags().Bool("json", false, "print the report as one line of JSON")
+	command.Flags().StringVar(&layoutOptions.ParentDirectory, "data-dir", "", "parent `directory` of the cluster's temporary one (default $TMPDIR)")
+	command.Flags().StringVar(&layoutOptions.CPUProfilePath, "cpu-profile", "", "write the first node's CPU profile of the window to this `file`")
+	command.Flags().BoolVar(&layoutOptions.IsUnpinned, "unpinned", false, "let all processes share all CPUs, on a machine with fewer than 20")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if layoutOptions.Settings, err = settings.ParseAssignments(*assignments); err != nil {
+			return newUsageError("--set: %w", err)
+		}
+		if layoutOptions.Program, err = os.Executable(); err != nil {
+			return err
+		}
+		layoutOptions.Name, options.Progress = arguments[0], command.ErrOrStderr()
+		report, err := bench.RunLayout(command.Context(), layoutOptions, *options)
+		return printBenchReport(command, report, err, *isJSON)
+	}
+	return command
+}
+
+func addJobFlags(command *cobra.Command, defaultWarmup time.Duration) *bench.Options {
+	options, flags := &bench.Options{}, command.Flags()
+	flags.IntVar(&options.Rate, "rate", 50_000, "offered load in `puts` per second")
+	flags.IntVar(&options.RateStep, "rate-step", 0, "repeat the window with the rate raised by this many `puts` per second, until put p99 exceeds 100 ms")
+	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "length of the measured window")
+	flags.DurationVar(&options.Warmup, "warmup", defaultWarmup, "longest wait under load for upload, eviction and cold compaction to run")
+	flags.IntVar(&options.MeterCount, "meters", bench.DefaultMeterCount, "`number` of meters")
+	flags.IntVar(&options.RangeCount, "ranges", 0, "`number` of ranges (default: the layout's, or 12,000 per 40 million meters)")
+	flags.IntVar(&options.TieredMeterCount, "tiered-meters", 0, "`number` of meters with a preloaded day (default: 24,000 per 40 million meters)")
+	flags.Uint64Var(&options.Seed, "seed", 0, "`seed` of the workload (default: random)")
+	return options
+}
+
+// printBenchReport prints the outcome of a run, and returns the error that chooses its exit code.
+func printBenchReport(command *cobra.Command, report *bench.Report, err error, isJSON bool) error {
+	switch {
+	case errors.Is(err, bench.ErrInvalidOptions), errors.Is(err, devcluster.ErrInvalidOptions):
+		return newUsageError("%w", err)
+	case err != nil:
+		return err
+	case isJSON:
+		err = printJSON(command.OutOrStdout(), report)
+	default:
+		_, err = fmt.Fprint(command.OutOrStdout(), report)
+	}
+	if err == nil && report.WrongAnswerCount > 0 {
+		return newCheckError("%d wrong answers void the run", report.WrongAnswerCount)
+	}
+	return err
+}

@@ -1,0 +1,110 @@
+package bench
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/client"
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/tiering"
+)
+
+const (
+	connectTimeout = 10 * time.Second
+	metricsTimeout = 2 * time.Second
+	balanceTimeout = 5 * time.Minute
+)
+
+// liveCluster is the Store of a running cluster. Data goes through the public client; administration has its own
+// router, and so its own connections.
+type liveCluster struct {
+	client *client.Client
+	router *router.Router
+	nodes  []system.Node
+}
+
+// RunOnCluster runs the main job on the cluster that has a node at one of the endpoints.
+func RunOnCluster(ctx context.Context, endpoints []string, options Options) (*Report, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	adminRouter, err := rpc.NewRouter(endpoints)
+	if err != nil {
+		return nil, err
+	}
+	defer adminRouter.Close()
+	defer context.AfterFunc(ctx, adminRouter.Close)()
+	state, err := admin.GetSystemState(adminRouter, time.Now().Add(connectTimeout))
+	if err != nil {
+		return nil, err
+	}
+	dataClient, err := client.Connect(ctx, client.Config{Endpoints: endpoints})
+	if err != nil {
+		return nil, err
+	}
+	defer dataClient.Close()
+	return Run(ctx, &liveCluster{client: dataClient, router: adminRouter, nodes: state.Nodes}, options)
+}
+
+// getDeadline returns the context's deadline, or zero. Cancelling the run closes the router instead.
+func getDeadline(ctx context.Context) time.Time {
+	deadline, _ := ctx.Deadline()
+	return deadline
+}
+
+func (c *liveCluster) NewWriter(options client.WriterOptions) Writer {
+	return c.client.NewWriter(options)
+}
+
+func (c *liveCluster) Get(ctx context.Context, key []byte) ([]byte, error) {
+	return c.client.Get(ctx, key)
+}
+
+func (c *liveCluster) Scan(ctx context.Context, options client.ScanOptions) iter.Seq2[client.Entry, error] {
+	return c.client.Scan(ctx, options)
+}
+
+func (c *liveCluster) SplitAt(ctx context.Context, keys []keyspace.Key) error {
+	return admin.SplitKeys(c.router, keys, getDeadline(ctx))
+}
+
+func (c *liveCluster) MergeAt(ctx context.Context, key keyspace.Key) error {
+	return admin.MergeAt(c.router, key, getDeadline(ctx))
+}
+
+func (c *liveCluster) WaitUntilBalanced(context.Context) error {
+	return admin.WaitUntilBalanced(c.router, time.Now().Add(balanceTimeout))
+}
+
+func (c *liveCluster) TierSpan(ctx context.Context, span keyspace.Span, shouldEvict bool) error {
+	_, err := tiering.TierSpan(c.router, span, shouldEvict, getDeadline(ctx))
+	return err
+}
+
+func (c *liveCluster) GetMetrics(context.Context) ClusterMetrics {
+	metrics, deadline := ClusterMetrics{}, time.Now().Add(metricsTimeout)
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	for _, node := range c.nodes {
+		if !node.HasAddress() {
+			continue
+		}
+		requests.Go(func() {
+			if status, err := router.CallNode(c.router, nodeapi.GetNodeStatus, node.ID, kv.Empty{}, deadline); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				metrics[node.ID] = status.Metrics
+			}
+		})
+	}
+	requests.Wait()
+	return metrics
+}

@@ -1,0 +1,148 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/devcluster"
+	"github.com/curlew-grid/tierkv/internal/settings"
+)
+
+const (
+	serverCoreCount = 12
+	// minPinnedCoreCount leaves s3sim and the load generator eight cores of their own.
+	minPinnedCoreCount   = 20
+	objectStoreCoreCount = 2
+)
+
+// layout is one of the job's standard clusters.
+type layout struct {
+	nodeCount  int
+	rangeCount int
+	diskLimit  string
+}
+
+var layouts = map[string]layout{
+	"dense":  {nodeCount: 3, rangeCount: 12_000, diskLimit: "6GiB"},
+	"sparse": {nodeCount: 12, rangeCount: 240, diskLimit: "1536MiB"},
+}
+
+// LayoutOptions configures the cluster that RunLayout starts.
+type LayoutOptions struct {
+	// Name is "dense" or "sparse".
+	Name string
+	// Program is the path of the tierkv binary.
+	Program string
+	// ParentDirectory receives the cluster's temporary directory. Empty means the system's default.
+	ParentDirectory string
+	// Settings are applied after the layout's own.
+	Settings []settings.Assignment
+	// IsUnpinned lets all processes share all CPUs, on a machine that is too small for the layout.
+	IsUnpinned bool
+	// CPUProfilePath, if set, receives a CPU profile of the first node over the last window.
+	CPUProfilePath string
+}
+
+// RunLayout runs the main job on a temporary cluster in a standard layout. Unless IsUnpinned is set, it pins the
+// nodes to equal shares of 12 CPUs, and s3sim and the calling process to the others.
+func RunLayout(ctx context.Context, layoutOptions LayoutOptions, options Options) (*Report, error) {
+	chosen, isKnown := layouts[layoutOptions.Name]
+	if !isKnown {
+		return nil, fmt.Errorf("%w: layout %q is neither dense nor sparse", ErrInvalidOptions, layoutOptions.Name)
+	}
+	if options.RangeCount == 0 {
+		options.RangeCount = min(chosen.rangeCount, options.MeterCount)
+	}
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	layoutSettings := []settings.Assignment{{Name: "disk_limit", Value: chosen.diskLimit}, {Name: "block_cache_size", Value: "128MiB"}}
+	clusterOptions := devcluster.Options{
+		Program:       layoutOptions.Program,
+		NodeCount:     chosen.nodeCount,
+		Settings:      append(layoutSettings, layoutOptions.Settings...),
+		NodeArguments: []string{"--memory-limit", "4GiB"},
+	}
+	if !layoutOptions.IsUnpinned {
+		if err := assignCPUs(&clusterOptions); err != nil {
+			return nil, err
+		}
+		options.ServerCoreCount = serverCoreCount
+	}
+	var duringWindow func(context.Context, *devcluster.Cluster) error
+	if layoutOptions.CPUProfilePath != "" {
+		// An unwritable path must fail now, not after the warm-up.
+		if err := os.WriteFile(layoutOptions.CPUProfilePath, nil, 0o600); err != nil {
+			return nil, fmt.Errorf("%w: CPU profile: %w", ErrInvalidOptions, err)
+		}
+		duringWindow = func(ctx context.Context, cluster *devcluster.Cluster) error {
+			return saveCPUProfile(ctx, cluster.Nodes[0].HTTPAddress, options.Duration, layoutOptions.CPUProfilePath)
+		}
+	}
+	return runOnTemporaryCluster(ctx, layoutOptions.ParentDirectory, clusterOptions, options, duringWindow)
+}
+
+// assignCPUs divides the CPUs that this process may use, and moves this process onto its own share.
+func assignCPUs(clusterOptions *devcluster.Options) error {
+	cpus, err := listAllowedCPUs()
+	if err != nil {
+		return err
+	}
+	if len(cpus) < minPinnedCoreCount {
+		return fmt.Errorf("%w: a pinned layout needs %d CPUs and this process has %d; use --unpinned", ErrInvalidOptions, minPinnedCoreCount, len(cpus))
+	}
+	for nodeCPUs := range slices.Chunk(cpus[:serverCoreCount], serverCoreCount/clusterOptions.NodeCount) {
+		clusterOptions.NodeCPUs = append(clusterOptions.NodeCPUs, formatCPUList(nodeCPUs))
+	}
+	otherCPUs := cpus[serverCoreCount:]
+	clusterOptions.ObjectStoreCPUs = formatCPUList(otherCPUs[:objectStoreCoreCount])
+	return pinCurrentProcess(otherCPUs[objectStoreCoreCount:])
+}
+
+func formatCPUList(cpus []int) string {
+	texts := make([]string, len(cpus))
+	for index, cpu := range cpus {
+		texts[index] = strconv.Itoa(cpu)
+	}
+	return strings.Join(texts, ",")
+}
+
+// pinCurrentProcess restricts every thread of this process to the CPUs.
+func pinCurrentProcess(cpus []int) error {
+	output, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", formatCPUList(cpus), strconv.Itoa(os.Getpid())).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("pin the load generator: %w: %s", err, output)
+	}
+	runtime.GOMAXPROCS(len(cpus))
+	return nil
+}
+
+func saveCPUProfile(ctx context.Context, httpAddress string, duration time.Duration, path string) error {
+	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", httpAddress, max(1, duration/time.Second))
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	profile, err := io.ReadAll(response.Body)
+	if err != nil {
+		return fmt.Errorf("GET %s: %w", url, err)
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("GET %s: status %s: %q", url, response.Status, profile)
+	}
+	return os.WriteFile(path, profile, 0o600)
+}

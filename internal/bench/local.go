@@ -1,0 +1,80 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/devcluster"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/s3sim"
+	"github.com/curlew-grid/tierkv/internal/settings"
+)
+
+// objectStoreLatency is the job's object storage.
+var objectStoreLatency = objstore.Faults{LatencyP50: 30 * time.Millisecond, LatencyP99: 150 * time.Millisecond}
+
+// runOnTemporaryCluster starts a cluster in a new directory under parentDirectory, runs the job, and removes both.
+// duringWindow may be nil. A process that exits by itself fails the run.
+func runOnTemporaryCluster(
+	ctx context.Context, parentDirectory string, clusterOptions devcluster.Options, options Options,
+	duringWindow func(context.Context, *devcluster.Cluster) error,
+) (report *Report, err error) {
+	if clusterOptions.DataDirectory, err = os.MkdirTemp(parentDirectory, "tierkv-"); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(clusterOptions.DataDirectory)) }()
+
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	clusterOptions.OnExit = cancel
+	cluster, err := devcluster.Start(ctx, clusterOptions)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		cluster.Kill()
+		err = errors.Join(err, cluster.Close())
+	}()
+	options.printProgress("started %d nodes and s3sim, described in %s", len(cluster.Nodes), cluster.GetDescriptionPath())
+
+	if err := s3sim.SetFaults(ctx, cluster.GetObjectStoreEndpoint(), objectStoreLatency); err != nil {
+		return nil, err
+	}
+	if duringWindow != nil {
+		options.DuringWindow = func(ctx context.Context) error { return duringWindow(ctx, cluster) }
+	}
+	report, err = RunOnCluster(ctx, cluster.GetEndpoints(), options)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return report, nil
+}
+
+// RunDemo runs a small main job on three temporary nodes, one of which is killed and restarted under load.
+// program is the tierkv binary, and options needs only Progress.
+func RunDemo(ctx context.Context, program string, options Options) (*Report, error) {
+	options.Rate, options.Warmup, options.Duration = 4000, 2*time.Second, 12*time.Second
+	options.MeterCount, options.RangeCount, options.TieredMeterCount = 20_000, 24, 24
+	clusterOptions := devcluster.Options{
+		Program:   program,
+		NodeCount: 3,
+		// Data moves through all tiers within seconds instead of hours.
+		Settings: []settings.Assignment{{Name: "upload_age", Value: "1s"}, {Name: "hot_retention", Value: "2s"}},
+	}
+	return runOnTemporaryCluster(ctx, "", clusterOptions, options, func(ctx context.Context, cluster *devcluster.Cluster) error {
+		node := cluster.Nodes[0]
+		if err := sleepFor(ctx, options.Duration/4); err != nil {
+			return err
+		}
+		options.printProgress("killing %s with SIGKILL", node.Name)
+		node.Kill()
+		if err := sleepFor(ctx, options.Duration/4); err != nil {
+			return err
+		}
+		options.printProgress("restarting %s", node.Name)
+		return node.Start()
+	})
+}
