@@ -5,6 +5,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -34,6 +35,8 @@ const (
 	workersPerCore = 32
 	// healthInterval is how often the health service samples the node's readiness.
 	healthInterval = 100 * time.Millisecond
+	// drainInterval is the time that a call which was sent before the GOAWAY has to arrive, and the last response to leave.
+	drainInterval = 25 * time.Millisecond
 )
 
 // Node is what the gRPC server needs from a node.
@@ -43,9 +46,16 @@ type Node interface {
 	IsReady() bool
 }
 
+// GRPC is a node's gRPC server.
+type GRPC struct {
+	*grpc.Server
+	activeCallCount atomic.Int64
+}
+
 // NewGRPC returns a server with the Batch, KV, health and reflection services. When ctx ends, the health service reports NOT_SERVING.
-func NewGRPC(ctx context.Context, node Node) *grpc.Server {
-	server := rpc.NewServer(node.GetRouter().GetScheduler(), node,
+func NewGRPC(ctx context.Context, node Node) *GRPC {
+	server := &GRPC{}
+	server.Server = rpc.NewServer(node.GetRouter().GetScheduler(), node, grpc.UnaryInterceptor(server.countCall),
 		grpc.MaxConcurrentStreams(maxConcurrentCalls), grpc.NumStreamWorkers(uint32(workersPerCore*runtime.GOMAXPROCS(0))))
 	tierkvv1.RegisterKVServer(server, &kvService{router: node.GetRouter()})
 	healthServer := health.NewServer()
@@ -66,6 +76,24 @@ func NewGRPC(ctx context.Context, node Node) *grpc.Server {
 		}
 	}()
 	return server
+}
+
+func (s *GRPC) countCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	s.activeCallCount.Add(1)
+	defer s.activeCallCount.Add(-1)
+	return handle(ctx, request)
+}
+
+// Drain closes the listener, tells clients to connect elsewhere and waits for the unary calls in progress.
+// Unlike GracefulStop, it does not wait for the streams of routers, which stay open but retry elsewhere when the process ends.
+func (s *GRPC) Drain() {
+	go s.GracefulStop()
+	for idleCount := 0; idleCount < 2; idleCount++ {
+		time.Sleep(drainInterval)
+		if s.activeCallCount.Load() > 0 {
+			idleCount = -1
+		}
+	}
 }
 
 func updateHealth(healthServer *health.Server, node Node) {
