@@ -1,0 +1,204 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/curlew-grid/tierkv/internal/node"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/settings"
+)
+
+const (
+	variablePrefix = "TIERKV_"
+	// The default RESP and HTTP ports lie above the node's port, as in a development cluster, so nodes on one host need only distinct addresses.
+	respPortOffset = 30
+	httpPortOffset = 60
+	// disabledAddress turns a listener off.
+	disabledAddress = "off"
+	minMemoryLimit  = 128 << 20
+)
+
+// nodeOptions is the configuration of `tierkv node`.
+type nodeOptions struct {
+	node          node.Config
+	s3            objstore.S3Config
+	dataDirectory string
+	listenAddress string
+	respAddress   string
+	httpAddress   string
+	isInsecure    bool
+	logLevel      string
+	logFormat     string
+
+	// resolve parses these into the fields above.
+	configPath, join, memoryLimit, diskLimit string
+}
+
+func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
+	flags.SortFlags = false
+	flags.StringVar(&o.configPath, "config", "", "YAML `file` whose keys are the names of these flags")
+	flags.StringVar(&o.dataDirectory, "data-dir", "", "`directory` of this node's data, created if missing (required)")
+	flags.StringVar(&o.node.Address, "address", defaultAddress, "`host:port` at which clients and other nodes reach this node")
+	flags.StringVar(&o.listenAddress, "listen-address", "", "`host:port` to listen on, if it differs from --address")
+	flags.StringVar(&o.respAddress, "resp-address", "", "`host:port` of the Redis protocol, or off (default 127.0.0.1, 30 above the node's port)")
+	flags.StringVar(&o.httpAddress, "http-address", "", "`host:port` of metrics, probes and profiles, or off (default 127.0.0.1, 60 above the node's port)")
+	flags.BoolVar(&o.isInsecure, "insecure", false, "allow listeners outside loopback, although they have no TLS and no authentication")
+	flags.StringVar(&o.join, "join", "", "comma-separated `addresses` of nodes of the cluster; may include this node")
+	flags.StringVar(&o.node.Zone, "zone", "", "`name` of the failure domain; a range's replicas go to distinct zones")
+	flags.StringVar(&o.memoryLimit, "memory-limit", settings.FormatSize(node.DefaultMemoryLimit), "`size` of the process's memory")
+	flags.StringVar(&o.diskLimit, "disk-limit", "", "`size` of the data directory (default: the cluster setting disk_limit)")
+	flags.IntVar(&o.node.WorkerCount, "workers", 0, "`count` of Raft workers (default: derived from the usable cores)")
+	flags.StringVar(&o.s3.Bucket, "s3-bucket", "", "`name` of the cluster's bucket (required)")
+	flags.StringVar(&o.s3.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible server (default: Amazon S3)")
+	flags.StringVar(&o.s3.Region, "s3-region", "", "`region` of the bucket (default "+objstore.DefaultRegion+")")
+	flags.BoolVar(&o.s3.UsePathStyle, "s3-path-style", false, "put the bucket in the URL's path instead of its host name")
+	flags.StringVar(&o.s3.StorageClass, "s3-storage-class", "", "storage `class` of uploaded objects (default: the bucket's)")
+	flags.StringVar(&o.s3.AccessKey, "s3-access-key", "", "static access `key`")
+	flags.StringVar(&o.s3.SecretKey, "s3-secret-key", "", "static secret `key`; prefer the environment or the file, since other users can read a command line")
+	flags.BoolVar(&o.s3.UseDefaultCredentials, "s3-default-credentials", false, "use the AWS SDK's credential chain instead of static keys")
+	flags.StringVar(&o.logLevel, "log-level", "info", "`level` of the log: debug, info, warn or error")
+	flags.StringVar(&o.logFormat, "log-format", "text", "`format` of the log: text or json")
+}
+
+// resolve fills the flags that the command line left out from the environment and then from the file, and validates the result.
+func (o *nodeOptions) resolve(flags *pflag.FlagSet) error {
+	if err := applyEnvironment(flags); err != nil {
+		return err
+	}
+	if o.configPath != "" {
+		if err := applyConfigFile(flags, o.configPath); err != nil {
+			return fmt.Errorf("--config %s: %w", o.configPath, err)
+		}
+	}
+	switch {
+	case o.dataDirectory == "":
+		return errors.New("--data-dir is required")
+	case o.s3.Bucket == "":
+		return errors.New("--s3-bucket is required; `tierkv dev` runs a local cluster with its own object store")
+	case o.node.WorkerCount < 0:
+		return fmt.Errorf("--workers is %d, expected 0 or more", o.node.WorkerCount)
+	}
+	return cmp.Or(o.resolveLimits(), o.resolveAddresses(), o.s3.Validate())
+}
+
+func getVariableName(flagName string) string {
+	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+}
+
+func applyEnvironment(flags *pflag.FlagSet) (err error) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if value := os.Getenv(getVariableName(flag.Name)); value != "" && !flag.Changed {
+			if setErr := flags.Set(flag.Name, value); setErr != nil {
+				err = fmt.Errorf("%s: %w", getVariableName(flag.Name), setErr)
+			}
+		}
+	})
+	return err
+}
+
+// listUnknownVariables returns the variables that have the prefix but name no flag. They are not errors,
+// because Kubernetes sets variables such as TIERKV_SERVICE_HOST for a service called tierkv.
+func listUnknownVariables(flags *pflag.FlagSet) (names []string) {
+	isKnown := map[string]bool{endpointsVariable: true}
+	flags.VisitAll(func(flag *pflag.Flag) { isKnown[getVariableName(flag.Name)] = true })
+	for _, assignment := range os.Environ() {
+		if name, _, _ := strings.Cut(assignment, "="); strings.HasPrefix(name, variablePrefix) && !isKnown[name] {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func applyConfigFile(flags *pflag.FlagSet, path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var values map[string]yaml.Node
+	if err := yaml.Unmarshal(data, &values); err != nil {
+		return fmt.Errorf("expected lines of the form `name: value`: %w", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		value, flag := values[name], flags.Lookup(strings.ReplaceAll(name, "_", "-"))
+		if flag == nil || flag.Name == "config" || flag.Name == "help" {
+			return fmt.Errorf("line %d: unknown setting %q", value.Line, name)
+		}
+		items := []string{""}
+		if value.Kind == yaml.SequenceNode && flag.Name == "join" {
+			err = value.Decode(&items)
+		} else {
+			err = value.Decode(&items[0])
+		}
+		if err == nil && !flag.Changed {
+			err = flags.Set(flag.Name, strings.Join(items, ","))
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: setting %q: %w", value.Line, name, err)
+		}
+	}
+	return nil
+}
+
+func (o *nodeOptions) resolveLimits() (err error) {
+	if o.node.MemoryLimit, err = parseLimit("--memory-limit", o.memoryLimit, minMemoryLimit); err != nil || o.diskLimit == "" {
+		return err
+	}
+	o.node.DiskLimit, err = parseLimit("--disk-limit", o.diskLimit, settings.MinDiskLimit)
+	return err
+}
+
+func parseLimit(flagName, text string, minimum int64) (int64, error) {
+	size, err := settings.ParseSize(text)
+	if err != nil {
+		return 0, fmt.Errorf("%s %q: %w", flagName, text, err)
+	}
+	if size < minimum {
+		return 0, fmt.Errorf("%s is %s, expected at least %s", flagName, text, settings.FormatSize(minimum))
+	}
+	return size, nil
+}
+
+func (o *nodeOptions) resolveAddresses() error {
+	if err := rpc.ValidateAddress(o.node.Address); err != nil {
+		return fmt.Errorf("--address %w", err)
+	}
+	host, portText, _ := net.SplitHostPort(o.node.Address)
+	if net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("--address %s cannot be reached by other nodes; name this host, and use --listen-address to listen on all interfaces", o.node.Address)
+	}
+	o.node.Join = splitAddresses(o.join)
+	for _, address := range o.node.Join {
+		if err := rpc.ValidateAddress(address); err != nil {
+			return fmt.Errorf("--join %w", err)
+		}
+	}
+	port, _ := strconv.Atoi(portText)
+	o.listenAddress = cmp.Or(o.listenAddress, o.node.Address)
+	o.respAddress = cmp.Or(o.respAddress, fmt.Sprint("127.0.0.1:", port+respPortOffset))
+	o.httpAddress = cmp.Or(o.httpAddress, fmt.Sprint("127.0.0.1:", port+httpPortOffset))
+	return nil
+}
+
+// resolveListenAddress returns the one IP address and port to bind, so that the loopback check and the listener cannot disagree.
+func resolveListenAddress(address string, isInsecure bool) (*net.TCPAddr, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if !resolved.IP.IsLoopback() && !isInsecure {
+		return nil, fmt.Errorf("%s is not a loopback address, and anyone who can reach it gets full access without TLS or authentication; --insecure allows that", address)
+	}
+	return resolved, nil
+}

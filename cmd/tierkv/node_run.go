@@ -1,0 +1,180 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"runtime/debug"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/curlew-grid/tierkv/internal/node"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/server"
+	"github.com/curlew-grid/tierkv/internal/server/resp"
+	"github.com/curlew-grid/tierkv/internal/transport"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+const (
+	bucketCheckTimeout = 3 * time.Second
+	// handoverTimeout bounds the leadership transfers of a shutdown, and drainTimeout the forwarded requests that follow them.
+	handoverTimeout = 5 * time.Second
+	drainTimeout    = 2 * time.Second
+	// runtimeMemoryPercent of --memory-limit is Go's soft limit. The rest covers the executable and the overshoot of a collection cycle.
+	runtimeMemoryPercent = 90
+)
+
+// nodeListeners holds a node's sockets; resp and http are nil when turned off.
+type nodeListeners struct{ node, resp, http net.Listener }
+
+// runNode serves until ctx ends or the node fails. It releases nothing: the node is crash-only, and the process ends next.
+func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) error {
+	listeners, err := openNodeListeners(options)
+	if err != nil {
+		return err
+	}
+	debug.SetMemoryLimit(options.node.MemoryLimit / 100 * runtimeMemoryPercent)
+	disk, err := vfs.OpenOS(options.dataDirectory)
+	if err != nil {
+		return fmt.Errorf("--data-dir: %w", err)
+	}
+	store, err := openObjectStore(options.s3, logger)
+	if err != nil {
+		return err
+	}
+	var relay transport.Relay
+	network := transport.NewTCP(&relay)
+	listeners.node = transport.SplitListener(listeners.node, &relay)
+	running, err := node.Start(options.node, node.Environment{
+		Scheduler: sched.NewReal(), FS: disk, Network: network, Dialer: rpc.Dialer{}, ObjectStore: store, Logger: logger,
+	})
+	if err != nil {
+		return fmt.Errorf("start the node in %s: %w", options.dataDirectory, err)
+	}
+	relay.SetReceiver(running)
+	network.RegisterMetrics(running.GetMetrics())
+	running.GetMetrics().MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	logger.Info("listening", "address", options.listenAddress, "resp_address", options.respAddress, "http_address", options.httpAddress, "version", getVersion())
+
+	switch err := serveNode(ctx, running, listeners, logger); {
+	case errors.Is(err, node.ErrDecommissioned):
+		logger.Info("stopping", "reason", err)
+		return nil
+	case errors.Is(err, node.ErrRetired):
+		return restartProcess()
+	default:
+		return err
+	}
+}
+
+func openNodeListeners(options *nodeOptions) (listeners nodeListeners, _ error) {
+	for _, current := range []struct {
+		flagName, address string
+		listener          *net.Listener
+	}{
+		{"--address", options.listenAddress, &listeners.node},
+		{"--resp-address", options.respAddress, &listeners.resp},
+		{"--http-address", options.httpAddress, &listeners.http},
+	} {
+		if current.address == disabledAddress && current.listener != &listeners.node {
+			continue
+		}
+		resolved, err := resolveListenAddress(current.address, options.isInsecure)
+		if err != nil {
+			return listeners, newUsageError("%s: %w", current.flagName, err)
+		}
+		if *current.listener, err = net.ListenTCP("tcp", resolved); err != nil {
+			return listeners, fmt.Errorf("%s: %w", current.flagName, err)
+		}
+	}
+	return listeners, nil
+}
+
+// openObjectStore fails on a wrong bucket or credentials, but not on an outage, which must not keep a node from starting (I5).
+func openObjectStore(config objstore.S3Config, logger *slog.Logger) (objstore.Store, error) {
+	store, err := objstore.NewS3(config)
+	if err != nil {
+		return nil, newUsageError("%w", err)
+	}
+	if err := store.CheckBucket(time.Now().Add(bucketCheckTimeout)); errors.Is(err, objstore.ErrMisconfigured) {
+		return nil, newUsageError("bucket %s: %w", config.Bucket, err)
+	} else if err != nil {
+		logger.Warn("object storage is unavailable; starting without it", "error", err)
+	}
+	return store, nil
+}
+
+// serveNode returns the first failure of the node or a listener. When ctx ends, it hands over leadership, drains requests and returns nil.
+func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners, logger *slog.Logger) error {
+	failures := make(chan error, 4)
+	watchTask := func(task func() error) {
+		go func() {
+			if err := task(); err != nil {
+				failures <- err
+			}
+		}()
+	}
+	grpcServer := server.NewGRPC(ctx, running)
+	watchTask(running.Wait)
+	watchTask(func() error { return grpcServer.Serve(listeners.node) })
+	if listeners.http != nil {
+		watchTask(func() error { return server.NewHTTP(running.GetMetrics(), running.IsReady).Serve(listeners.http) })
+	}
+	var drains sync.WaitGroup
+	if listeners.resp != nil {
+		drains.Add(1)
+		watchTask(func() error {
+			defer drains.Done()
+			return resp.Serve(ctx, listeners.resp, running.GetRouter(), resp.DefaultTimeout)
+		})
+	}
+	select {
+	case err := <-failures:
+		return err
+	case <-ctx.Done():
+	}
+	logger.Info("handing over leadership before stopping")
+	running.HandOverLeadership(time.Now().Add(handoverTimeout))
+	drains.Go(grpcServer.Drain)
+	drained, markDrained := context.WithTimeout(context.Background(), drainTimeout)
+	go func() {
+		drains.Wait()
+		markDrained()
+	}()
+	<-drained.Done()
+	return nil
+}
+
+// restartProcess replaces the process with a new run of the same command, which keeps its process ID for a supervisor.
+func restartProcess() error {
+	executable, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(executable, os.Args, os.Environ())
+	}
+	return fmt.Errorf("restart the retired node: %w", err)
+}
+
+func newLogger(output io.Writer, levelName, format string) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return nil, fmt.Errorf("--log-level is %q, expected debug, info, warn or error", levelName)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); format {
+	case "text":
+		return slog.New(slog.NewTextHandler(output, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, options)), nil
+	default:
+		return nil, fmt.Errorf("--log-format is %q, expected text or json", format)
+	}
+}
