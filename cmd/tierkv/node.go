@@ -29,5 +29,6 @@ A flag that is left out is read from the environment (--data-dir from TIERKV_DAT
 		}
 		return runNode(command.Context(), &options, logger)
 	}
+	command.AddCommand(newNodeAdminCommands()...)
 	return command
 }

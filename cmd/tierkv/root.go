@@ -29,6 +29,10 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 	)
 	addCommands(root, "Operating a cluster:",
 		newNodeCommand(),
+		newInitCommand(),
+		newStatusCommand(),
+		newConfigCommand(),
+		newRangeCommand(),
 	)
 	addCommands(root, "Maintaining stored data:",
 		newGCCommand(),

@@ -26,8 +26,14 @@ func ListRanges(r *router.Router, deadline time.Time) ([]RangeInfo, error) {
 	return ListSpanRanges(r, keyspace.UserSpan, deadline)
 }
 
-// ListSpanRanges is ListRanges for the ranges that overlap span, which may include the system range.
+// ListSpanRanges is ListRanges for the ranges that overlap span. Only keyspace.SystemSpan selects the system range.
 func ListSpanRanges(r *router.Router, span keyspace.Span, deadline time.Time) ([]RangeInfo, error) {
+	if span != keyspace.SystemSpan {
+		span = span.Intersect(keyspace.UserSpan)
+	}
+	if span.IsEmpty() {
+		return nil, nil
+	}
 	s, err := surveyRanges(r, span, deadline, func(s *survey) bool { return s.isFullyLed(span) })
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -63,27 +64,26 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 			keeperCount++
 		}
 	}
-	ranges := s.listRanges(keyspace.Span{})
-	_, hasGap := findGap(ranges, keyspace.Span{})
+	_, hasGap := findGap(s.listRanges(keyspace.UserSpan), keyspace.UserSpan)
 	status.IsComplete = !hasGap
-	for _, info := range ranges {
+	for _, info := range s.listRanges(keyspace.Span{}) {
 		replicaCount := s.state.Settings.Replicas
 		if info.Descriptor.ID == keyspace.SystemRangeID {
 			status.IsSystemAvailable, replicaCount = info.Leader != 0, placement.GetSystemReplicaCount(keeperCount)
 		} else {
 			status.addUserRange(info)
 		}
-		if s.countLiveVoters(&info.Descriptor) < replicaCount {
+		if s.countLiveNodes(info.ListVoters()) < replicaCount {
 			status.UnderReplicatedCount++
 		}
 	}
 	return status, nil
 }
 
-func (s *survey) countLiveVoters(descriptor *keyspace.Descriptor) int {
+func (s *survey) countLiveNodes(nodeIDs []keyspace.NodeID) int {
 	count := 0
-	for _, replica := range descriptor.Replicas {
-		if (replica.Role == keyspace.RoleVoter || replica.Role == keyspace.RoleOutgoing) && s.descriptions[replica.NodeID] != nil {
+	for _, id := range nodeIDs {
+		if s.descriptions[id] != nil {
 			count++
 		}
 	}
@@ -101,6 +101,29 @@ func (s *Status) addUserRange(info RangeInfo) {
 	}
 	if info.Stats.HotSpot.Key != "" {
 		s.HotSpots = append(s.HotSpots, info)
+	}
+}
+
+// Health is a one-word summary of a Status.
+type Health string
+
+// A degraded cluster serves every key, but has a node down or impaired, a range short of replicas, or no system leader.
+const (
+	HealthOK          Health = "ok"
+	HealthDegraded    Health = "degraded"
+	HealthUnavailable Health = "unavailable"
+)
+
+// GetHealth returns HealthUnavailable if any user range has no leader.
+func (s *Status) GetHealth() Health {
+	isImpaired := func(node NodeInfo) bool { return !node.IsLive || node.Load.IsAtDiskLimit || node.Load.IsDiskStalled }
+	switch {
+	case !s.IsComplete || len(s.UnavailableRanges) > 0:
+		return HealthUnavailable
+	case !s.IsSystemAvailable || s.UnderReplicatedCount > 0 || slices.ContainsFunc(s.Nodes, isImpaired):
+		return HealthDegraded
+	default:
+		return HealthOK
 	}
 }
 

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/control"
@@ -21,6 +22,18 @@ type RangeInfo struct {
 	Descriptor keyspace.Descriptor
 	Leader     keyspace.NodeID
 	Stats      placement.RangeStats
+}
+
+// ListVoters returns the sorted nodes that hold the range. During a move, these are the old nodes until the new ones have become voters.
+func (i *RangeInfo) ListVoters() []keyspace.NodeID {
+	var nodeIDs []keyspace.NodeID
+	for _, replica := range i.Descriptor.Replicas {
+		if replica.Role == keyspace.RoleVoter || replica.Role == keyspace.RoleOutgoing {
+			nodeIDs = append(nodeIDs, replica.NodeID)
+		}
+	}
+	slices.Sort(nodeIDs)
+	return nodeIDs
 }
 
 // survey holds the answers of the nodes themselves, so it is current and needs no quorum.

@@ -106,19 +106,28 @@ func (m *model) listCandidates(donor *nodeModel, d dimension) []moveCandidate {
 // listReceivers returns nodes that are below the mean and clearly below donor, least utilized first.
 func (m *model) listReceivers(donor *nodeModel, d dimension) nodeSet {
 	ceiling := donor.getUtilization(d) - m.scales[d].margin
-	receivers := nodeSet(m.nodes).filterNodes(func(n *nodeModel) bool {
-		return n.getUtilization(d) < math.Min(ceiling, math.Max(m.scales[d].mean, n.zone.meanUtilization[d])) && m.canReceiveCopy(n)
-	})
-	slices.SortFunc(receivers, func(a, b *nodeModel) int {
-		return cmp.Or(cmp.Compare(a.getUtilization(d), b.getUtilization(d)), cmp.Compare(a.ID, b.ID))
-	})
-	var sample nodeSet
-	for _, n := range receivers {
-		if len(sample) < receiverSampleSize || n.zone == donor.zone && sample.countInZone(n.zone) < receiverSampleSize {
-			sample = append(sample, n)
+	var overall, inZone nodeSet
+	for _, n := range m.nodes {
+		if n.getUtilization(d) >= min(ceiling, max(m.scales[d].mean, n.zone.meanUtilization[d])) || !m.canReceiveCopy(n) {
+			continue
+		}
+		if overall = overall.keepLeastUtilized(n, d); n.zone == donor.zone {
+			inZone = inZone.keepLeastUtilized(n, d)
 		}
 	}
-	return sample
+	return append(overall, inZone.subtractSet(overall)...)
+}
+
+// keepLeastUtilized inserts n into a set that is ordered by utilization, and truncates the set to receiverSampleSize.
+func (s nodeSet) keepLeastUtilized(n *nodeModel, d dimension) nodeSet {
+	index := len(s)
+	for index > 0 && n.getUtilization(d) < s[index-1].getUtilization(d) {
+		index--
+	}
+	if index == receiverSampleSize {
+		return s
+	}
+	return slices.Insert(s[:min(len(s), receiverSampleSize-1)], index, n)
 }
 
 func (m *model) appendCandidate(candidates []moveCandidate, source *copyset, target nodeSet, d dimension) []moveCandidate {
@@ -145,11 +154,11 @@ func (m *model) rankCopyset(source, target nodeSet) copysetPreference {
 		}
 		return preferenceExisting
 	}
-	copysetCount, limit := target.getMaxCopysetCount(), m.getCopysetLimit()
-	switch {
-	case copysetCount < limit/2:
+	isShutOut := func(n *nodeModel) bool { return !source.containsNode(n) && len(n.copysets) < minCopysetCount }
+	switch scatter := target.predictScatter(); {
+	case scatter <= maxScatter/2:
 		return preferenceNewWithRoom
-	case copysetCount < limit, copysetCount == limit && target.subtractSet(source).getMaxCopysetCount() < minCopysetCount:
+	case scatter <= maxScatter, scatter <= maxScatter+scatterExcess && slices.ContainsFunc(target, isShutOut):
 		return preferenceNew
 	default:
 		return preferenceForbidden

@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	// maxPeerCount bounds the nodes with which one node shares user ranges, through the number of its copysets.
-	maxPeerCount = 24
-	// minCopysetCount is the number of copysets that a node may have even if its partners are at their limit, so that a new node is never shut out.
+	// maxScatter bounds a node's scatter: the nodes with which it shares user ranges, or twice its copysets if that is more.
+	maxScatter = 24
+	// A node with fewer than minCopysetCount copysets may push its partners over maxScatter by scatterExcess, so that a new node is never shut out.
 	minCopysetCount = 2
+	scatterExcess   = 4
 	// copysetsPerNode is the number of copysets over which a node's replicas should spread, so that several nodes share its failover and repair.
 	copysetsPerNode = 4
 )
@@ -118,6 +119,7 @@ func (m *model) joinCopyset(r *rangeModel, members nodeSet) *copyset {
 		m.copysets = append(m.copysets, set)
 		for _, n := range members {
 			n.copysets = append(n.copysets, set)
+			n.addPeers(members)
 		}
 	}
 	set.ranges = append(set.ranges, r)
@@ -132,21 +134,38 @@ func (m *model) leaveCopyset(set *copyset) {
 	delete(m.copysetsByKey, string(set.members.appendKey(nil)))
 	for _, n := range set.members {
 		n.copysets = slices.DeleteFunc(n.copysets, func(candidate *copyset) bool { return candidate == set })
+		n.peers = n.peers[:0]
+		for _, remaining := range n.copysets {
+			n.addPeers(remaining.members)
+		}
 	}
 }
 
-func (m *model) getCopysetLimit() int { return maxPeerCount / max(m.Settings.Replicas-1, 1) }
+func (n *nodeModel) isNewPeer(other *nodeModel) bool {
+	return other != n && !n.peers.containsNode(other)
+}
+
+func (n *nodeModel) addPeers(members nodeSet) {
+	for _, member := range members {
+		if n.isNewPeer(member) {
+			n.peers = append(n.peers, member)
+		}
+	}
+}
+
+func (n *nodeModel) getScatter() int { return max(len(n.peers), 2*len(n.copysets)) }
+
+// predictScatter returns the highest scatter of any member once the set has become a copyset.
+func (s nodeSet) predictScatter() int {
+	scatter := 0
+	for _, n := range s {
+		scatter = max(scatter, len(n.peers)+s.countNodes(n.isNewPeer), 2*len(n.copysets)+2)
+	}
+	return scatter
+}
 
 // getCopysetShare returns the number of ranges above which a copyset should not grow if a new one can be formed.
 func (m *model) getCopysetShare() float64 { return m.scales[dimensionReplicas].mean / copysetsPerNode }
-
-func (s nodeSet) getMaxCopysetCount() int {
-	count := 0
-	for _, n := range s {
-		count = max(count, len(n.copysets))
-	}
-	return count
-}
 
 // canReplaceCopyset reports whether a range may move from source to target now, without weakening its replication.
 func (m *model) canReplaceCopyset(source, target nodeSet) bool {
@@ -158,10 +177,10 @@ func (m *model) canReplaceCopyset(source, target nodeSet) bool {
 	return len(target) == len(source) && !slices.Equal(source, target) && target.getZonePenalty() <= source.getZonePenalty()
 }
 
-// dissolveCopysets empties the smallest copyset of each node that is in too many, as repairs and shrinking can cause.
+// dissolveCopysets empties the smallest copyset of each node whose scatter is over the limit, as repairs and shrinking can cause.
 func (m *model) dissolveCopysets() {
 	for _, n := range m.nodes {
-		if len(n.copysets) <= m.getCopysetLimit() {
+		if n.getScatter() <= maxScatter {
 			continue
 		}
 		var smallest *copyset

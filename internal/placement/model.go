@@ -54,6 +54,7 @@ type nodeModel struct {
 	laggingCount       int
 	usage              [dimensionCount]float64
 	copysets           []*copyset
+	peers              nodeSet
 	incoming, outgoing copyTraffic
 }
 

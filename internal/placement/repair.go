@@ -112,21 +112,15 @@ func selectSurplusMember(members nodeSet, leader *nodeModel) *nodeModel {
 }
 
 // extendSet adds eligible nodes to members until it has the given size or none is left.
-// It prefers the least represented zone, then nodes below the copyset limit, then low utilization.
+// It prefers the least represented zone, then nodes below maxScatter, then low utilization.
 func (m *model) extendSet(members nodeSet, size int, d dimension, isEligible func(*nodeModel) bool) nodeSet {
-	copysetLimit := m.getCopysetLimit()
 	for len(members) < size {
 		var best *nodeModel
 		for _, n := range m.nodes {
 			if !isEligible(n) || members.containsNode(n) {
 				continue
 			}
-			if best == nil || cmp.Or(
-				cmp.Compare(members.countInZone(n.zone), members.countInZone(best.zone)),
-				compareBools(len(n.copysets) >= copysetLimit, len(best.copysets) >= copysetLimit),
-				cmp.Compare(n.getUtilization(d), best.getUtilization(d)),
-				cmp.Compare(countSharedCopysets(n, members), countSharedCopysets(best, members)),
-			) < 0 {
+			if best == nil || isBetterMember(n, best, members, d) {
 				best = n
 			}
 		}
@@ -138,13 +132,14 @@ func (m *model) extendSet(members nodeSet, size int, d dimension, isEligible fun
 	return members
 }
 
-// countSharedCopysets breaks ties in favour of new partners; otherwise equally loaded nodes would always form the same set.
-func countSharedCopysets(n *nodeModel, members nodeSet) int {
-	count := 0
-	for _, set := range n.copysets {
-		count += members.countNodes(set.members.containsNode)
-	}
-	return count
+func isBetterMember(a, b *nodeModel, members nodeSet, d dimension) bool {
+	order := cmp.Or(
+		cmp.Compare(members.countInZone(a.zone), members.countInZone(b.zone)),
+		compareBools(a.getScatter() >= maxScatter, b.getScatter() >= maxScatter),
+		cmp.Compare(a.getUtilization(d), b.getUtilization(d)),
+	)
+	// A tie goes to a new partner; otherwise equally loaded nodes would always form the same set.
+	return order < 0 || order == 0 && members.countNodes(a.isNewPeer) > members.countNodes(b.isNewPeer)
 }
 
 // preferExistingCopyset returns a copyset in use that contains kept and is nearly as good as proposed, or else proposed.

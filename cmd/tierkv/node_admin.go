@@ -1,0 +1,145 @@
+package main
+
+import (
+	"cmp"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/placement"
+	"github.com/curlew-grid/tierkv/internal/router"
+)
+
+// progressInterval is the least time between two progress messages.
+const progressInterval = 2 * time.Second
+
+type nodeJSON struct {
+	ID            keyspace.NodeID `json:"id"`
+	Address       string          `json:"address"`
+	Zone          string          `json:"zone"`
+	State         string          `json:"state"`
+	IsLive        bool            `json:"live"`
+	ReplicaCount  int             `json:"replicas"`
+	LeaderCount   int             `json:"leaders"`
+	DiskBytes     int64           `json:"disk_bytes"`
+	DiskLimit     int64           `json:"disk_limit"`
+	BacklogBytes  int64           `json:"backlog_bytes"`
+	BacklogLimit  int64           `json:"backlog_limit"`
+	IsAtDiskLimit bool            `json:"at_disk_limit"`
+	IsDiskStalled bool            `json:"disk_stalled"`
+}
+
+// newNodeAdminCommands returns the subcommands of node.
+func newNodeAdminCommands() []*cobra.Command {
+	undrain := func(r *router.Router, nodeIDs []keyspace.NodeID, _ admin.ProgressFunc, deadline time.Time) error {
+		return admin.UndrainNodes(r, nodeIDs, deadline)
+	}
+	return []*cobra.Command{
+		newNodeListCommand(),
+		newNodeStateCommand("drain", "Move all leadership away from nodes, as before maintenance", noTimeout, admin.DrainNodes),
+		newNodeStateCommand("undrain", "Cancel a drain or an unfinished decommission", shortTimeout, undrain),
+		newNodeStateCommand("decommission", "Move all replicas away from nodes and remove them from the cluster", noTimeout, admin.DecommissionNodes),
+	}
+}
+
+func newNodeListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the cluster's nodes", Args: cobra.NoArgs}
+	flags := addClientFlags(command, shortTimeout)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.runWithRouter(command, func(current invocation) error {
+			status, err := admin.GetStatus(current.router, current.deadline)
+			if err != nil {
+				return err
+			}
+			if current.isJSON {
+				return printJSON(current.output, newNodesJSON(status.Nodes))
+			}
+			return printNodes(current.output, status.Nodes)
+		})
+	}
+	return command
+}
+
+func newNodesJSON(nodes []admin.NodeInfo) []nodeJSON {
+	result := make([]nodeJSON, len(nodes))
+	for i, node := range nodes {
+		load := node.Load
+		result[i] = nodeJSON{
+			ID: node.ID, Address: node.Address, Zone: node.Zone, State: node.State.String(), IsLive: node.IsLive,
+			ReplicaCount: load.ReplicaCount, LeaderCount: load.LeaderCount, DiskBytes: load.DiskBytes, DiskLimit: load.DiskLimit,
+			BacklogBytes: load.BacklogBytes, BacklogLimit: load.BacklogLimit, IsAtDiskLimit: load.IsAtDiskLimit, IsDiskStalled: load.IsDiskStalled,
+		}
+	}
+	return result
+}
+
+func printNodes(output io.Writer, nodes []admin.NodeInfo) error {
+	rows := [][]any{{"ID", "ADDRESS", "ZONE", "STATE", "HEALTH", "REPLICAS", "LEADERS", "DISK", "BACKLOG"}}
+	for _, node := range nodes {
+		row, load := []any{node.ID, formatBytes(node.Address), formatBytes(cmp.Or(node.Zone, "-")), node.State, describeNodeHealth(node)}, node.Load
+		if node.IsLive {
+			row = append(row, load.ReplicaCount, load.LeaderCount,
+				formatSize(load.DiskBytes)+" of "+formatSize(load.DiskLimit), formatSize(load.BacklogBytes)+" of "+formatSize(load.BacklogLimit))
+		} else {
+			row = append(row, "-", "-", "-", "-")
+		}
+		rows = append(rows, row)
+	}
+	return printTable(output, rows)
+}
+
+func describeNodeHealth(node admin.NodeInfo) string {
+	switch {
+	case !node.IsLive:
+		return "down"
+	case node.Load.IsDiskStalled:
+		return "disk-stalled"
+	case node.Load.IsAtDiskLimit:
+		return "at-disk-limit"
+	case node.Load.IsLeaving:
+		return "stopping"
+	default:
+		return "up"
+	}
+}
+
+type nodeStateFunc func(*router.Router, []keyspace.NodeID, admin.ProgressFunc, time.Time) error
+
+func newNodeStateCommand(name, summary string, timeout time.Duration, changeState nodeStateFunc) *cobra.Command {
+	command := &cobra.Command{Use: name + " NODE_ID...", Short: summary, Args: cobra.MinimumNArgs(1)}
+	flags := addClientFlags(command, timeout)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		nodeIDs := make([]keyspace.NodeID, len(arguments))
+		for i, argument := range arguments {
+			id, err := strconv.ParseUint(argument, 10, 32)
+			if err != nil || id == 0 {
+				return newUsageError("NODE_ID is %q, expected a number from 'tierkv node list'", argument)
+			}
+			nodeIDs[i] = keyspace.NodeID(id)
+		}
+		return flags.runWithRouter(command, func(current invocation) error {
+			if err := changeState(current.router, nodeIDs, newProgressPrinter(command), current.deadline); err != nil {
+				return err
+			}
+			return printWriteResult(current, kv.Response{})
+		})
+	}
+	return command
+}
+
+// newProgressPrinter prints progress to standard error when it has changed.
+func newProgressPrinter(command *cobra.Command) admin.ProgressFunc {
+	var printedAt time.Time
+	var printed string
+	return func(progresses []placement.Progress) {
+		if text := admin.FormatProgress(progresses); text != printed && time.Since(printedAt) >= progressInterval {
+			command.PrintErrln(text)
+			printed, printedAt = text, time.Now()
+		}
+	}
+}
