@@ -52,7 +52,7 @@ func convertError(ctx context.Context, err error) error {
 		class = ErrOutcomeUnknown
 	}
 	converted := &callError{message: "tierkv: " + err.Error(), causes: []error{class, err}}
-	if contextErr := ctx.Err(); contextErr != nil && class != ErrInvalidArgument {
+	if contextErr := ctx.Err(); contextErr != nil && kv.GetStatus(err) != kv.StatusInvalid {
 		converted.message, converted.causes = fmt.Sprintf("%s (%v)", converted.message, contextErr), append(converted.causes, contextErr)
 	}
 	return converted

@@ -119,12 +119,12 @@ func TestPipelineMatchesSequentialModel(t *testing.T) {
 	for i := range 3000 {
 		key := string(rune('a' + random.IntN(26)))
 		value, isPresent := model[key]
-		switch action := random.IntN(3); {
-		case action == 0:
+		switch random.IntN(3) {
+		case 0:
 			model[key] = fmt.Sprintf("%04d", i)
 			input.WriteString(encodeCommand("SET", key, model[key]))
 			expected = append(expected, "+OK")
-		case action == 1:
+		case 1:
 			delete(model, key)
 			input.WriteString(encodeCommand("DEL", key))
 			expected = append(expected, map[bool]string{false: ":0", true: ":1"}[isPresent])
