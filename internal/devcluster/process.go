@@ -56,7 +56,7 @@ func (p *Process) Start() error {
 
 	command := exec.Command(p.Command[0], p.Command[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
-	command.Env = getChildEnvironment()
+	command.Env = GetChildEnvironment()
 	command.SysProcAttr = getChildAttributes()
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
@@ -66,9 +66,9 @@ func (p *Process) Start() error {
 	return nil
 }
 
-// getChildEnvironment drops the TIERKV_ variables, so that a shell configured for another cluster or bucket cannot
-// redirect a local one.
-func getChildEnvironment() []string {
+// GetChildEnvironment returns the environment without its TIERKV_ variables, so that a shell configured for another
+// cluster or bucket cannot redirect a local one.
+func GetChildEnvironment() []string {
 	var environment []string
 	for _, variable := range os.Environ() {
 		if !strings.HasPrefix(variable, "TIERKV_") {

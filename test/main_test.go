@@ -1,0 +1,125 @@
+// Package test runs the tierkv binary as real processes and checks what clients observe.
+//
+// The harness is in main_test.go (the binary), harness_cluster_test.go (clusters and the command line) and
+// harness_load_test.go (recorded load). docs/testing.md shows how to use it.
+package test
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+const (
+	// operationTimeout bounds anything that a test waits for. It is far above the expected time, because tests check
+	// answers and not speed.
+	operationTimeout = 2 * time.Minute
+	coresPerCluster  = 4
+)
+
+var (
+	programDirectory string
+	buildProgramOnce = sync.OnceValues(buildProgram)
+	clusterSlots     = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
+)
+
+func TestMain(m *testing.M) {
+	var err error
+	if programDirectory, err = os.MkdirTemp("", "tierkv-test-program-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(programDirectory)
+	m.Run()
+}
+
+func buildProgram() (string, error) {
+	// go test caches a result until a file that the test inspected changes, and does not see what go build reads.
+	err := filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err == nil && (entry.Name() == ".git" || entry.Name() == "bin"):
+			return filepath.SkipDir
+		case err == nil && strings.HasSuffix(path, ".go"):
+			_, err = os.Stat(path)
+		}
+		return err
+	})
+	if err != nil {
+		return "", err
+	}
+	program := filepath.Join(programDirectory, "tierkv")
+	if output, err := exec.Command("go", "build", "-o", program, "../cmd/tierkv").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build tierkv: %w\n%s", err, output)
+	}
+	return program, nil
+}
+
+// getProgram returns the path of the tierkv binary, which is built once for all tests.
+func getProgram(t *testing.T) string {
+	t.Helper()
+	program, err := buildProgramOnce()
+	requireNoError(t, err)
+	return program
+}
+
+// acquireClusterSlot makes the test parallel, and blocks until the machine has cores for one more cluster.
+// startCluster calls it; a test that starts processes in another way calls it itself, once.
+func acquireClusterSlot(t *testing.T) {
+	t.Parallel()
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
+}
+
+// makeTestDirectory returns a directory that is removed after the test. If the test failed, its logs stay.
+func makeTestDirectory(t *testing.T) string {
+	t.Helper()
+	directory, err := os.MkdirTemp("", "tierkv-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
+	requireNoError(t, err)
+	t.Cleanup(func() {
+		if !t.Failed() {
+			requireNoError(t, os.RemoveAll(directory))
+			return
+		}
+		entries, err := os.ReadDir(directory)
+		requireNoError(t, err)
+		for _, entry := range entries {
+			if entry.IsDir() {
+				requireNoError(t, os.RemoveAll(filepath.Join(directory, entry.Name())))
+			}
+		}
+		t.Logf("logs are kept in %s", directory)
+	})
+	return directory
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// getDeadline returns the deadline for an operation that starts now.
+func getDeadline() time.Time {
+	return time.Now().Add(operationTimeout)
+}
+
+// waitUntil calls check until it returns nil, and fails the test with its last error after operationTimeout.
+func waitUntil(t *testing.T, check func() error) {
+	t.Helper()
+	for deadline := getDeadline(); ; time.Sleep(50 * time.Millisecond) {
+		err := check()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("after %v: %v", operationTimeout, err)
+		}
+	}
+}
