@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
@@ -39,7 +41,10 @@ func (r *Replica) applyWrites(position consensus.Position, data []byte) {
 	statuses, err := rangestate.ApplyWriteBatch(r.state, &r.deduplicator, data, memtable.Memtable, r.writes.statuses[:0])
 	r.requireSuccess(err)
 	r.writes.statuses = statuses
-	if growth := memtable.GetSize() - memtable.accountedBytes; growth != 0 {
+	if memtable.GetDataBytes() == 0 {
+		// A batch without effect leaves no memtable: a merge relies on a frozen replica staying flushed.
+		r.memtables = slices.Delete(r.memtables, 0, 1)
+	} else if growth := memtable.GetSize() - memtable.accountedBytes; growth != 0 {
 		memtable.accountedBytes += growth
 		r.host.AddMemtableBytes(growth)
 	}
