@@ -88,7 +88,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte) (err error) {
 		},
 	}, records, peer.Options{
 		Scheduler: environment.Scheduler, Network: environment.Network, ObjectStore: environment.ObjectStore, Logger: logger, Metrics: n.metrics,
-		ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Address: config.Address,
+		ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Address: config.Address, JoinAddresses: config.Join,
 		HeartbeatInterval: config.Tuning.HeartbeatInterval, SuspicionTimeout: config.Tuning.SuspicionTimeout,
 		Saved: records[peersKey], Save: func(value []byte) error { return n.saveRecord(peersKey, value) }, OnRetired: n.retire,
 	})

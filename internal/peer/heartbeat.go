@@ -79,8 +79,12 @@ func (m *Manager) needsHeartbeats(peer *peerState) bool {
 func (m *Manager) listAddresses(peer *peerState) []string {
 	addresses := []string{m.GetAddress(peer.id)}
 	if peer.isSuspected.Load() || peer.advertisedAddress.Load() == nil {
-		for _, address := range []string{(*m.addresses.Load())[peer.id], peer.savedAddress} {
-			if !slices.Contains(addresses, address) {
+		candidates := []string{(*m.addresses.Load())[peer.id], peer.savedAddress}
+		if peer.advertisedAddress.Load() == nil {
+			candidates = append(candidates, m.options.JoinAddresses...)
+		}
+		for _, address := range candidates {
+			if address != m.options.Address && !slices.Contains(addresses, address) {
 				addresses = append(addresses, address)
 			}
 		}

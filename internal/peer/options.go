@@ -71,6 +71,8 @@ type Options struct {
 	ClusterID keyspace.ClusterID
 	NodeID    keyspace.NodeID
 	Address   string
+	// JoinAddresses are also tried for a peer that has not been heard since this boot, so that nodes that all changed address find each other.
+	JoinAddresses []string
 
 	HeartbeatInterval time.Duration
 	SuspicionTimeout  time.Duration
