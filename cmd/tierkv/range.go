@@ -26,10 +26,13 @@ func newRangeMergeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "merge KEY",
 		Short: "Remove the boundary at KEY",
-		Long:  "Remove the boundary at KEY. The right range first moves to the left range's nodes. A merge waits until all their replicas are up.",
+		Long:  "Remove the boundary at KEY. The right range first moves to the left range's nodes. All of those nodes must be up.",
 		Args:  cobra.ExactArgs(1),
 	}
 	return completeBoundaryCommand(command, func(current invocation, keys []keyspace.Key) error {
+		if err := admin.CheckMerge(current.router, keys[0], current.deadline); err != nil {
+			return err
+		}
 		return admin.MergeAt(current.router, keys[0], current.deadline)
 	})
 }
@@ -82,7 +85,8 @@ func newRangeMoveCommand() *cobra.Command {
 				return err
 			}
 			command.PrintErrf("Copying %s of range %d to node %d\n", formatSize(move.Range.Stats.HotBytes), rangeID, *to)
-			if err := admin.ExecuteMove(current.router, move, current.deadline); err != nil {
+			onWait := func(reason error) { command.PrintErrf("Still moving range %d: %v\n", rangeID, reason) }
+			if err := admin.ExecuteMove(current.router, move, onWait, current.deadline); err != nil {
 				return err
 			}
 			return printWriteResult(current, kv.Response{})

@@ -12,8 +12,11 @@ import (
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
-// moveHoldTime is how long balancing leaves a range where an operator put it.
-const moveHoldTime = 10 * time.Minute
+const (
+	// moveHoldTime is how long balancing leaves a range where an operator put it.
+	moveHoldTime    = 10 * time.Minute
+	moveCallTimeout = 5 * time.Second
+)
 
 // Move is a checked request to move one replica.
 type Move struct {
@@ -28,7 +31,7 @@ func MoveReplica(r *router.Router, rangeID keyspace.RangeID, from, to keyspace.N
 	if err != nil {
 		return err
 	}
-	return ExecuteMove(r, move, deadline)
+	return ExecuteMove(r, move, nil, deadline)
 }
 
 // PrepareMove refuses a move that cannot succeed or that placement would undo. It changes nothing.
@@ -80,13 +83,23 @@ func countInZone(state *system.State, nodeIDs []keyspace.NodeID, zone string) in
 	return count
 }
 
-// ExecuteMove returns when the range is on move.Nodes.
-func ExecuteMove(r *router.Router, move Move, deadline time.Time) error {
+// ExecuteMove returns when the range is on move.Nodes. Every few seconds until then, it tells onWait, which may be nil, what it is waiting for.
+func ExecuteMove(r *router.Router, move Move, onWait func(reason error), deadline time.Time) error {
 	descriptor := &move.Range.Descriptor
 	holdRanges(r, moveHoldTime, deadline, descriptor.ID)
 	request := nodeapi.ChangeReplicasRequest{RangeID: descriptor.ID, Nodes: move.Nodes}
-	if _, err := router.CallRange(r, nodeapi.ChangeReplicas, descriptor.Span.Start, request, deadline); err != nil {
-		return fmt.Errorf("move range %d to nodes %v: %w", descriptor.ID, move.Nodes, err)
+	for {
+		callDeadline := limitDeadline(r, deadline, moveCallTimeout)
+		_, err := router.CallRange(r, nodeapi.ChangeReplicas, descriptor.Span.Start, request, callDeadline)
+		switch status := kv.GetStatus(err); {
+		case err == nil:
+			return nil
+		case status != kv.StatusRetry && status != kv.StatusUnknown:
+			return fmt.Errorf("move range %d to nodes %v: %w", descriptor.ID, move.Nodes, err)
+		case callDeadline.Equal(deadline) || r.IsClosed():
+			return kv.NewError(kv.StatusUnknown, "stopped waiting for range %d; its leader will finish or undo the move: %v", descriptor.ID, err)
+		case onWait != nil:
+			onWait(err)
+		}
 	}
-	return nil
 }

@@ -18,7 +18,9 @@ const (
 	splitConcurrency = 256
 	// maxMergeAttemptCount bounds the attempts of a merge whose ranges someone else keeps moving apart.
 	maxMergeAttemptCount = 5
-	mergeHoldTime        = time.Minute
+	// mergeProbeTimeout outlasts the restart of a node.
+	mergeProbeTimeout = 10 * time.Second
+	mergeHoldTime     = time.Minute
 )
 
 // ListRanges returns the user ranges in key order, as their leaders report them now.
@@ -99,6 +101,24 @@ func SplitKeys(r *router.Router, keys []keyspace.Key, deadline time.Time) error 
 		}
 		groups = halves
 	}
+}
+
+// CheckMerge refuses a merge at key that would wait for a node that is down.
+func CheckMerge(r *router.Router, key keyspace.Key, deadline time.Time) error {
+	if err := ValidateBoundary(key); err != nil {
+		return err
+	}
+	left, _, err := describeNeighbours(r, key, deadline)
+	if err != nil {
+		return fmt.Errorf("merge at %q: %w", key, err)
+	}
+	nodeIDs := left.ListNodes()
+	return sched.RunParallel(r.GetScheduler(), len(nodeIDs), len(nodeIDs), func(i int) error {
+		if _, err := router.CallNode(r, control.WaitSystemVersion, nodeIDs[i], 0, limitDeadline(r, deadline, mergeProbeTimeout)); err != nil {
+			return fmt.Errorf("a merge needs every replica of range %d, and node %d does not answer: %w", left.ID, nodeIDs[i], err)
+		}
+		return nil
+	})
 }
 
 // MergeAt removes the boundary at key. It first moves the right range to the left range's nodes if they differ.

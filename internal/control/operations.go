@@ -3,11 +3,13 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/placement"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -18,6 +20,7 @@ const (
 	maxConcurrentTransferCount = 64
 	transferTimeout            = 3 * time.Second
 	mergeTimeout               = 15 * time.Second
+	moveCallTimeout            = 5 * time.Second
 	// A move may take baseMoveTimeout plus moveTimeoutFactor times what snapshot_rate needs for one copy.
 	baseMoveTimeout   = 30 * time.Second
 	moveTimeoutFactor = 16
@@ -73,13 +76,35 @@ func (c *coordinator) transferLeadership(operation *placement.Operation) error {
 	return err
 }
 
+// moveRange resumes the move in short calls, so that it can give up as soon as the plan behind it is obsolete.
 func (c *coordinator) moveRange(descriptor *keyspace.Descriptor, nodes []keyspace.NodeID, timeout time.Duration) error {
 	request := nodeapi.ChangeReplicasRequest{RangeID: descriptor.ID, Nodes: nodes}
-	route, err := router.CallRange(c.Router, nodeapi.ChangeReplicas, descriptor.Span.Start, request, c.Scheduler.Now().Add(timeout))
-	if err == nil {
-		c.Directory.Update(route)
+	for deadline := c.Scheduler.Now().Add(timeout); ; {
+		route, err := router.CallRange(c.Router, nodeapi.ChangeReplicas, descriptor.Span.Start, request, c.Scheduler.Now().Add(moveCallTimeout))
+		if err == nil {
+			c.Directory.Update(route)
+			return nil
+		}
+		if status := kv.GetStatus(err); status != kv.StatusRetry && status != kv.StatusUnknown || c.Scheduler.Now().After(deadline) {
+			return err
+		}
+		if !c.isLeading() {
+			return errDeposed
+		}
+		for _, id := range nodes {
+			if _, isMember := descriptor.FindReplicaOnNode(id); !isMember && !c.canReceiveReplica(id) {
+				return fmt.Errorf("node %d can no longer receive the replica", id)
+			}
+		}
 	}
-	return err
+}
+
+func (c *coordinator) canReceiveReplica(id keyspace.NodeID) bool {
+	state, now := c.Host.GetSystemState(), c.Scheduler.Now()
+	node, isMember := state.FindNode(id)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return isMember && c.describeMember(node, now, getDownTimeout(state)).CanReceive()
 }
 
 func (c *coordinator) mergeRanges(operation *placement.Operation, moveTimeout time.Duration) error {

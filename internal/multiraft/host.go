@@ -130,7 +130,7 @@ func (m *Manager) SetDigestHandler(handle func(id uint64, view nodeapi.View)) {
 
 // SampleKeys implements nodeapi.Host.
 func (m *Manager) SampleKeys(rangeID keyspace.RangeID) (keys []keyspace.Key) {
-	m.runWithData(rangeID, func(s *slot) { keys = s.replica.GetSampleKeys() })
+	m.runWithData(rangeID, func(s *slot) { keys = s.replica.TakeSampleKeys() })
 	return keys
 }
 

@@ -34,6 +34,9 @@ type Node struct {
 	IsImpaired bool
 }
 
+// CanReceive reports whether the node may be given replicas and leadership.
+func (n Node) CanReceive() bool { return n.IsLive && n.State == system.NodeActive && !n.IsImpaired }
+
 // RangeStats is what a range's leader measures.
 type RangeStats struct {
 	// Load is the smoothed number of requests per second. It is valid if HasLoad is set.

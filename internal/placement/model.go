@@ -49,7 +49,7 @@ type nodeModel struct {
 	zone *zoneModel
 	// mustEvacuate is set if the node's replicas must be rebuilt elsewhere.
 	mustEvacuate bool
-	// isReceiver is set if the node may be given replicas.
+	// isReceiver caches CanReceive.
 	isReceiver         bool
 	laggingCount       int
 	usage              [dimensionCount]float64
@@ -97,7 +97,7 @@ func (m *model) addNodes() {
 			zonesByName[node.Zone] = zone
 			m.zones = append(m.zones, zone)
 		}
-		n := &nodeModel{Node: node, zone: zone, isReceiver: node.IsLive && node.State == system.NodeActive && !node.IsImpaired}
+		n := &nodeModel{Node: node, zone: zone, isReceiver: node.CanReceive()}
 		m.nodes = append(m.nodes, n)
 		m.nodesByID[n.ID] = n
 		if n.isReceiver {

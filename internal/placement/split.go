@@ -13,6 +13,8 @@ import (
 const (
 	// sampleBatchCount is the number of key samples that a busy range takes per split_delay.
 	sampleBatchCount = 8
+	// minSampleCount is the fewest keys, in each half of the window, that support a decision.
+	minSampleCount = 24
 	// minSideFraction is the share of the load that each side of a split must get.
 	minSideFraction = 0.2
 	// hotKeyFraction is the share of the load at which one key is blamed for an indivisible range.
@@ -71,14 +73,18 @@ func (t *LoadTracker) RecordOperations(now time.Time, operationCount uint64, val
 	if now.Sub(t.lastBatchAt) < values.SplitDelay/sampleBatchCount {
 		return "", false
 	}
+	// The first call only starts the sampling: what it returns is from an earlier busy period.
+	if batch := sampleKeys(); !t.lastBatchAt.IsZero() {
+		t.batches = append(t.batches[max(len(t.batches)-sampleBatchCount+1, 0):], batch)
+	}
 	t.lastBatchAt = now
-	t.batches = append(t.batches[max(len(t.batches)-sampleBatchCount+1, 0):], sampleKeys())
-	if now.Sub(t.busySince) < values.SplitDelay || len(t.batches) < 2 {
+	middle := len(t.batches) / 2
+	earlier, later := slices.Concat(t.batches[:middle]...), slices.Concat(t.batches[middle:]...)
+	if now.Sub(t.busySince) < values.SplitDelay || min(len(earlier), len(later)) < minSampleCount {
 		return "", false
 	}
-	middle := len(t.batches) / 2
 	var key keyspace.Key
-	key, t.hotSpot = selectLoadSplitKey(slices.Concat(t.batches[:middle]...), slices.Concat(t.batches[middle:]...))
+	key, t.hotSpot = selectLoadSplitKey(earlier, later)
 	return key, key != ""
 }
 
@@ -88,9 +94,6 @@ func (t *LoadTracker) GetHotSpot() HotSpot { return t.hotSpot }
 // selectLoadSplitKey picks the boundary that best divides the earlier keys, and accepts it only if it divides the later keys too.
 // A hot spot that moves fails the second test. The key is empty if there is no such boundary.
 func selectLoadSplitKey(earlier, later []keyspace.Key) (keyspace.Key, HotSpot) {
-	if len(earlier) == 0 || len(later) == 0 {
-		return "", HotSpot{}
-	}
 	slices.Sort(earlier)
 	slices.Sort(later)
 	bestIndex := 0

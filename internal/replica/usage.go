@@ -8,32 +8,37 @@ import (
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
 
-const (
-	sampleCount = 32
-	// sampleInterval is prime, so that short cycles in a client's keys do not bias the sample.
-	sampleInterval = 31
-)
+const sampleCount = 32
 
-// loadSampler counts operations and keeps some recent keys, from which placement picks a split key.
+// loadSampler counts operations. While placement is looking for a split key it also samples their keys; other ranges keep none.
 type loadSampler struct {
 	operationCount uint64
-	keys           []keyspace.Key
+	// takenAtCount is operationCount at the last TakeSampleKeys, and nextCount is that of the next sample, or zero.
+	takenAtCount, nextCount uint64
+	meanInterval            uint64
+	keys                    []keyspace.Key
 }
 
 func (s *loadSampler) recordOperation(key []byte) {
-	s.operationCount++
-	if s.operationCount%sampleInterval != 0 {
+	if s.operationCount++; s.operationCount != s.nextCount {
 		return
 	}
-	if len(s.keys) < sampleCount {
-		s.keys = append(s.keys, keyspace.Key(key))
-	} else {
-		s.keys[s.operationCount/sampleInterval%sampleCount] = keyspace.Key(key)
+	if s.keys = append(s.keys, keyspace.Key(key)); len(s.keys) < sampleCount {
+		// A hash varies the interval, so that a cycle in a client's keys does not bias the sample.
+		const multiplier = 0x9e3779b97f4a7c15
+		s.nextCount += 1 + (s.operationCount*multiplier>>32)%(2*s.meanInterval-1)
 	}
 }
 
-// GetSampleKeys returns some keys of the leader's recent operations.
-func (r *Replica) GetSampleKeys() []keyspace.Key { return slices.Clone(r.load.keys) }
+// TakeSampleKeys returns keys of the operations since the previous call, and starts a new sample that is paced for as many operations.
+func (r *Replica) TakeSampleKeys() []keyspace.Key {
+	previous := r.load
+	r.load = loadSampler{
+		operationCount: previous.operationCount, takenAtCount: previous.operationCount, nextCount: previous.operationCount + 1,
+		meanInterval: max((previous.operationCount-previous.takenAtCount)/sampleCount, 1),
+	}
+	return previous.keys
+}
 
 // Usage is a replica's load and the amount of its local data.
 type Usage struct {
