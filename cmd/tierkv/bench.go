@@ -15,7 +15,7 @@ import (
 )
 
 func newBenchCommand() *cobra.Command {
-	return newGroupCommand("bench", "Measure a cluster with the smart-meter workload", newBenchMetersCommand(), newBenchLayoutCommand())
+	return newGroupCommand("bench", "Measure a cluster with the smart-meter workload", newBenchMetersCommand(), newBenchLayoutCommand(), newBenchColdCommand())
 }
 
 func newBenchMetersCommand() *cobra.Command {
@@ -84,15 +84,20 @@ func addJobFlags(command *cobra.Command, defaultWarmup time.Duration) *bench.Opt
 	flags.IntVar(&options.RateStep, "rate-step", 0, "repeat the window with the rate raised by this many `puts` per second, until put p99 exceeds 100 ms")
 	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "length of the measured window")
 	flags.DurationVar(&options.Warmup, "warmup", defaultWarmup, "longest wait under load for upload, eviction and cold compaction to run")
+	addDataSetFlags(command, options)
+	return options
+}
+
+func addDataSetFlags(command *cobra.Command, options *bench.Options) {
+	flags := command.Flags()
 	flags.IntVar(&options.MeterCount, "meters", bench.DefaultMeterCount, "`number` of meters")
 	flags.IntVar(&options.RangeCount, "ranges", 0, "`number` of ranges (default: the layout's, or 12,000 per 40 million meters)")
 	flags.IntVar(&options.TieredMeterCount, "tiered-meters", 0, "`number` of meters with a preloaded day (default: 24,000 per 40 million meters)")
 	flags.Uint64Var(&options.Seed, "seed", 0, "`seed` of the workload (default: random)")
-	return options
 }
 
 // printBenchReport prints the outcome of a run, and returns the error that chooses its exit code.
-func printBenchReport(command *cobra.Command, report *bench.Report, err error, isJSON bool) error {
+func printBenchReport(command *cobra.Command, report interface{ GetWrongAnswerCount() int64 }, err error, isJSON bool) error {
 	switch {
 	case errors.Is(err, bench.ErrInvalidOptions), errors.Is(err, devcluster.ErrInvalidOptions):
 		return newUsageError("%w", err)
@@ -103,8 +108,8 @@ func printBenchReport(command *cobra.Command, report *bench.Report, err error, i
 	default:
 		_, err = fmt.Fprint(command.OutOrStdout(), report)
 	}
-	if err == nil && report.WrongAnswerCount > 0 {
-		return newCheckError("%d wrong answers void the run", report.WrongAnswerCount)
+	if err == nil && report.GetWrongAnswerCount() > 0 {
+		return newCheckError("%d wrong answers void the run", report.GetWrongAnswerCount())
 	}
 	return err
 }

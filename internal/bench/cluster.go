@@ -32,26 +32,35 @@ type liveCluster struct {
 }
 
 // RunOnCluster runs the main job on the cluster that has a node at one of the endpoints.
-func RunOnCluster(ctx context.Context, endpoints []string, options Options) (*Report, error) {
+func RunOnCluster(ctx context.Context, endpoints []string, options Options) (report *Report, err error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
+	err = useLiveCluster(ctx, endpoints, func(store *liveCluster) error {
+		report, err = Run(ctx, store, options)
+		return err
+	})
+	return report, err
+}
+
+// useLiveCluster connects to a cluster for the duration of use.
+func useLiveCluster(ctx context.Context, endpoints []string, use func(*liveCluster) error) error {
 	adminRouter, err := rpc.NewRouter(endpoints)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer adminRouter.Close()
 	defer context.AfterFunc(ctx, adminRouter.Close)()
 	state, err := admin.GetSystemState(adminRouter, time.Now().Add(connectTimeout))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	dataClient, err := client.Connect(ctx, client.Config{Endpoints: endpoints})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer dataClient.Close()
-	return Run(ctx, &liveCluster{client: dataClient, router: adminRouter, nodes: state.Nodes}, options)
+	return use(&liveCluster{client: dataClient, router: adminRouter, nodes: state.Nodes})
 }
 
 // getDeadline returns the context's deadline, or zero. Cancelling the run closes the router instead.

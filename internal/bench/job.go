@@ -57,8 +57,7 @@ func Run(ctx context.Context, store Store, options Options) (*Report, error) {
 	}
 	report := newReport(j.options, windows)
 	report.ReadBackCount = j.readSampleBack(ctx)
-	report.WrongAnswerCount, report.WrongAnswerExamples = j.wrongAnswers.getFailures()
-	report.ErrorCount, report.ErrorExamples = j.failedOperations.getFailures()
+	report.Failures = j.summarizeFailures()
 	return report, context.Cause(ctx)
 }
 

@@ -16,14 +16,29 @@ import (
 // objectStoreLatency is the job's object storage.
 var objectStoreLatency = objstore.Faults{LatencyP50: 30 * time.Millisecond, LatencyP99: 150 * time.Millisecond}
 
-// runOnTemporaryCluster starts a cluster in a new directory under parentDirectory, runs the job, and removes both.
-// duringWindow may be nil. A process that exits by itself fails the run.
+// runOnTemporaryCluster runs the main job on a temporary cluster. duringWindow may be nil.
 func runOnTemporaryCluster(
 	ctx context.Context, parentDirectory string, clusterOptions devcluster.Options, options Options,
 	duringWindow func(context.Context, *devcluster.Cluster) error,
 ) (report *Report, err error) {
+	err = useTemporaryCluster(ctx, parentDirectory, clusterOptions, options, func(ctx context.Context, cluster *devcluster.Cluster) error {
+		if duringWindow != nil {
+			options.DuringWindow = func(ctx context.Context) error { return duringWindow(ctx, cluster) }
+		}
+		report, err = RunOnCluster(ctx, cluster.GetEndpoints(), options)
+		return err
+	})
+	return report, err
+}
+
+// useTemporaryCluster starts a cluster in a new directory under parentDirectory, calls use, and removes both.
+// A process that exits by itself fails the run.
+func useTemporaryCluster(
+	ctx context.Context, parentDirectory string, clusterOptions devcluster.Options, options Options,
+	use func(context.Context, *devcluster.Cluster) error,
+) (err error) {
 	if clusterOptions.DataDirectory, err = os.MkdirTemp(parentDirectory, "tierkv-"); err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(clusterOptions.DataDirectory)) }()
 
@@ -32,7 +47,7 @@ func runOnTemporaryCluster(
 	clusterOptions.OnExit = cancel
 	cluster, err := devcluster.Start(ctx, clusterOptions)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() {
 		cluster.Kill()
@@ -41,16 +56,12 @@ func runOnTemporaryCluster(
 	options.printProgress("started %d nodes and s3sim, described in %s", len(cluster.Nodes), cluster.GetDescriptionPath())
 
 	if err := s3sim.SetFaults(ctx, cluster.GetObjectStoreEndpoint(), objectStoreLatency); err != nil {
-		return nil, err
+		return err
 	}
-	if duringWindow != nil {
-		options.DuringWindow = func(ctx context.Context) error { return duringWindow(ctx, cluster) }
+	if err := use(ctx, cluster); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
-	report, err = RunOnCluster(ctx, cluster.GetEndpoints(), options)
-	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
-	}
-	return report, nil
+	return nil
 }
 
 // RunDemo runs a small main job on three temporary nodes, one of which is killed and restarted under load.

@@ -26,11 +26,25 @@ type Report struct {
 	TieredMeterCount int    `json:"tiered_meters"`
 
 	// The counts below cover the whole run, warm-up and read-back included.
-	ReadBackCount       int64    `json:"read_back"`
+	ReadBackCount int64 `json:"read_back"`
+	Failures
+}
+
+// Failures counts the wrong answers and the failed operations of a run.
+type Failures struct {
 	WrongAnswerCount    int64    `json:"wrong_answers"`
 	WrongAnswerExamples []string `json:"wrong_answer_examples,omitempty"`
 	ErrorCount          int64    `json:"errors"`
 	ErrorExamples       []string `json:"error_examples,omitempty"`
+}
+
+// GetWrongAnswerCount returns the count that voids a run unless it is zero.
+func (f Failures) GetWrongAnswerCount() int64 { return f.WrongAnswerCount }
+
+func (j *job) summarizeFailures() (f Failures) {
+	f.WrongAnswerCount, f.WrongAnswerExamples = j.wrongAnswers.getFailures()
+	f.ErrorCount, f.ErrorExamples = j.failedOperations.getFailures()
+	return f
 }
 
 // WindowReport describes one measured window.

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-grid/tierkv/internal/bench"
+	"github.com/curlew-grid/tierkv/internal/settings"
+)
+
+func newBenchColdCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cold",
+		Short: "Measure the object requests of tiered reads, uncached and across a failover",
+		Long: `Start three temporary nodes, with s3sim at a latency of p50 30 ms and p99 150 ms, and preload the smart-meter history.
+Measure uncached gets and scans. Then read history by Zipf, fail the node that serves the most reads, and compare the GET rate
+and the read latency with their earlier values. Every answer is checked.`,
+		Example: `  tierkv bench cold
+  tierkv bench cold --set hedge_reads=false --set warm_replicas=false`,
+		Args: cobra.NoArgs,
+	}
+	var options bench.ColdOptions
+	flags, assignments := command.Flags(), addSetFlag(command)
+	isJSON := flags.Bool("json", false, "print the report as one line of JSON")
+	flags.IntVar(&options.Rate, "rate", 5000, "history `reads` per second around the failure")
+	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "length of each measurement")
+	flags.DurationVar(&options.Warmup, "warmup", 90*time.Second, "time under load before the failure")
+	flags.Float64Var(&options.ZipfExponent, "zipf-exponent", 1.25, "skew of the reads over the tiered meters, above 1; it sets the hit ratio")
+	flags.BoolVar(&options.ShouldPause, "pause", false, "fail the node with SIGSTOP instead of SIGKILL")
+	flags.StringVar(&options.ParentDirectory, "data-dir", "", "parent `directory` of the cluster's temporary one (default $TMPDIR)")
+	addDataSetFlags(command, &options.Options)
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if options.Settings, err = settings.ParseAssignments(*assignments); err != nil {
+			return newUsageError("--set: %w", err)
+		}
+		if options.Program, err = os.Executable(); err != nil {
+			return err
+		}
+		options.Progress = command.ErrOrStderr()
+		report, err := bench.RunCold(command.Context(), options)
+		return printBenchReport(command, report, err, *isJSON)
+	}
+	return command
+}
