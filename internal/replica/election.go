@@ -21,6 +21,7 @@ type electionTimer struct {
 	leaderlessSince time.Time
 	campaignAt      time.Time
 	campaignCount   int
+	questionedAt    time.Time
 }
 
 // heartbeatTimer lets a leader notice members that made no progress for a whole tick. Healthy traffic causes no heartbeats.
@@ -176,8 +177,20 @@ func (r *Replica) prepareForPreVote(message *consensus.Message) {
 	case r.leader == message.From || !r.host.IsAlive(r.GetLeaderNode()):
 		r.forgetLeader()
 	default:
-		r.sendMessage(&consensus.Message{Kind: consensus.MessageQueryLeader, From: r.id, To: r.leader, Term: r.term}, false)
+		r.sendLeaderQuery()
 	}
+}
+
+// questionLeader follows a misrouted call, which may be the only sign that the leader has stepped down and cannot campaign again.
+func (r *Replica) questionLeader() {
+	if now := r.host.GetTime(); r.leader != 0 && now.Sub(r.election.questionedAt).Abs() >= r.options.ElectionStagger {
+		r.election.questionedAt = now
+		r.sendLeaderQuery()
+	}
+}
+
+func (r *Replica) sendLeaderQuery() {
+	r.sendMessage(&consensus.Message{Kind: consensus.MessageQueryLeader, From: r.id, To: r.leader, Term: r.term}, false)
 }
 
 func (r *Replica) answerLeaderQuery(query *consensus.Message) {
