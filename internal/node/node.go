@@ -117,6 +117,14 @@ func (n *Node) GetHost() nodeapi.Host {
 	return nil
 }
 
+// GetNodeID returns zero until the node has joined a cluster.
+func (n *Node) GetNodeID() keyspace.NodeID {
+	if m := n.member.Load(); m != nil {
+		return m.identity.NodeID
+	}
+	return 0
+}
+
 // IsReady reports whether the node belongs to a cluster and is neither stalled nor shutting down.
 func (n *Node) IsReady() bool {
 	m := n.member.Load()

@@ -282,7 +282,8 @@ func (n *inode) countAllocatedBytes() int64 {
 // FileInfo describes a file of a Memory.
 type FileInfo struct {
 	Name string
-	Size int64
+	// AllocatedBytes counts whole blocks and leaves out holes.
+	Size, AllocatedBytes int64
 }
 
 // ListFiles returns the files of all directories in a fixed order. No fault applies to it.
@@ -292,7 +293,7 @@ func (m *Memory) ListFiles() []FileInfo {
 	var files []FileInfo
 	m.root.visitTree(".", func(name string, node *inode) {
 		if node.entries == nil {
-			files = append(files, FileInfo{Name: name, Size: node.current.size})
+			files = append(files, FileInfo{Name: name, Size: node.current.size, AllocatedBytes: node.countAllocatedBytes()})
 		}
 	})
 	return files

@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// bucket is the object store, with a record of its deletions.
+type bucket struct {
+	*objstore.Memory
+	faults objstore.Faults
+	// deletionNumbers gives each deleted object the value that deletionCount had after its deletion.
+	deletionNumbers map[string]int
+	deletionCount   int
+}
+
+func newBucket(process *sched.Process, latency time.Duration) *bucket {
+	b := &bucket{Memory: objstore.NewMemory(process), deletionNumbers: map[string]int{}}
+	b.updateFaults(func(f *objstore.Faults) { f.LatencyP50, f.LatencyP99 = latency, 5*latency })
+	return b
+}
+
+func (b *bucket) updateFaults(update func(*objstore.Faults)) {
+	update(&b.faults)
+	b.SetFaults(b.faults)
+}
+
+// bucketHandle is one process's access to the bucket.
+type bucketHandle struct {
+	objstore.Store
+	bucket *bucket
+}
+
+// Delete implements objstore.Store.
+func (h bucketHandle) Delete(names []string, deadline time.Time) error {
+	if err := h.Store.Delete(names, deadline); err != nil {
+		return err
+	}
+	h.bucket.deletionCount++
+	for _, name := range names {
+		h.bucket.deletionNumbers[name] = h.bucket.deletionCount
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// adapterPaths matches the code under internal/ that talks to the operating system and never runs in a simulation. All other code is checked.
+var adapterPaths = regexp.MustCompile(`^\.\./((bench|devcluster|rpc|s3sim|server|transport)/|objstore/s3|sched/real\.go|vfs/os|sim/batch\.go)|_test\.go$`)
+
+var (
+	bannedImports   = []string{"crypto/rand", "math/rand", "net/http", "os", "golang.org/x/sync/errgroup", "golang.org/x/sync/singleflight"}
+	bannedSelectors = regexp.MustCompile(`^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|context\.With\w+|sync\.(Cond|NewCond|WaitGroup)|` +
+		`rand\.(N|Int\w*|Uint\w*|\w*Float\d+|Perm|Shuffle))$`)
+)
+
+func listBannedConstructs(t *testing.T, path string, source any) (findings []string) {
+	t.Helper()
+	fileSet := token.NewFileSet()
+	file, err := parser.ParseFile(fileSet, path, source, parser.SkipObjectResolution)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for node := range ast.Preorder(file) {
+		var construct string
+		switch node := node.(type) {
+		case *ast.GoStmt, *ast.SelectStmt, *ast.ChanType:
+			construct = fmt.Sprintf("%T", node)
+		case *ast.ImportSpec:
+			if slices.Contains(bannedImports, strings.Trim(node.Path.Value, `"`)) {
+				construct = "import " + node.Path.Value
+			}
+		case *ast.SelectorExpr:
+			if qualifier, isIdentifier := node.X.(*ast.Ident); isIdentifier {
+				construct = bannedSelectors.FindString(qualifier.Name + "." + node.Sel.Name)
+			}
+		}
+		if construct != "" {
+			findings = append(findings, fmt.Sprintf("%s: %s", fileSet.Position(node.Pos()), construct))
+		}
+	}
+	return findings
+}
+
+func TestSimulatedCodeUsesOnlyTheScheduler(t *testing.T) {
+	paths, err := filepath.Glob("../*/*.go")
+	if err != nil || !slices.Contains(paths, "../wal/log.go") {
+		t.Fatalf("found source files %v, error %v", paths, err)
+	}
+	for _, path := range slices.DeleteFunc(paths, adapterPaths.MatchString) {
+		for _, finding := range listBannedConstructs(t, path, nil) {
+			t.Errorf("%s is not deterministic; use sched.Scheduler", finding)
+		}
+	}
+}
+
+func TestSourceCheckFindsBannedConstructs(t *testing.T) {
+	const source = `package p; import "os"; func f(c chan int, r *rand.Rand) { go f(); select {}; time.Now(); rand.IntN(2); r.IntN(2) }`
+	if findings := listBannedConstructs(t, "example.go", source); len(findings) != 6 {
+		t.Errorf("found %q, expected 6 constructs", findings)
+	}
+}
