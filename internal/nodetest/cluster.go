@@ -1,0 +1,194 @@
+// Package nodetest runs a cluster of production nodes in simulated time, for directed tests. Nothing fails unless the test asks for it.
+package nodetest
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/node"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+const (
+	networkDelay = 200 * time.Microsecond
+	// operationTimeout is in simulated time.
+	operationTimeout = 5 * time.Minute
+)
+
+// Options configures a Cluster. The zero value is three nodes with default settings, except that ranges never split or merge by themselves.
+type Options struct {
+	Seed      uint64
+	NodeCount int
+	Tuning    node.Tuning
+	// Settings holds NAME=VALUE assignments.
+	Settings []string
+	// WrapStore, if set, intercepts a node's object requests.
+	WrapStore func(objstore.Store) objstore.Store
+}
+
+// Cluster is a running cluster and the contents that it should have. A method that cannot do its job fails the test.
+type Cluster struct {
+	// Process is the scheduler of the test.
+	*sched.Process
+	Router *router.Router
+	Bucket *objstore.Memory
+	Nodes  []*Member
+
+	t        testing.TB
+	options  Options
+	expected map[string]string
+	// deletedKeys lists keys that must not be found, unless they are in expected.
+	deletedKeys []string
+}
+
+// Member is one node. Node is nil while it is down.
+type Member struct {
+	*node.Node
+	Address string
+	Disk    *vfs.Memory
+	process *sched.Process
+}
+
+// Run starts a cluster, waits until it serves requests and calls test.
+func Run(t testing.TB, options Options, test func(*Cluster)) {
+	t.Helper()
+	err := sched.NewSimulation(options.Seed).Run(func(process *sched.Process) {
+		c := &Cluster{Process: process, Bucket: objstore.NewMemory(process), t: t, options: options, expected: map[string]string{}}
+		for index := range cmp.Or(options.NodeCount, 3) {
+			c.Nodes = append(c.Nodes, &Member{Address: fmt.Sprintf("node%d:7401", index+1), Disk: vfs.NewMemory(process)})
+		}
+		for _, member := range c.Nodes {
+			c.StartNode(member)
+		}
+		c.Router = router.New(router.Options{Scheduler: process, Dialer: network{c}, Endpoints: c.listAddresses()})
+		assignments, err := settings.ParseAssignments(append([]string{"auto_split=false", "auto_merge=false"}, options.Settings...))
+		c.RequireNoError(err)
+		values, err := settings.GetDefaults().ApplyAssignments(assignments)
+		c.RequireNoError(err)
+		_, err = admin.Initialize(c.Router, c.Nodes[0].Address, values, c.GetDeadline())
+		c.RequireNoError(err)
+		c.RequireNoError(admin.WaitUntilReady(c.Router, len(c.Nodes), c.GetDeadline()))
+		test(c)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (c *Cluster) listAddresses() (addresses []string) {
+	for _, member := range c.Nodes {
+		addresses = append(addresses, member.Address)
+	}
+	return addresses
+}
+
+// StartNode starts a node that is down, on its disk.
+func (c *Cluster) StartNode(member *Member) {
+	c.t.Helper()
+	process := c.GetSimulation().NewProcess(member.Address)
+	var store objstore.Store = c.Bucket.WithScheduler(process)
+	if c.options.WrapStore != nil {
+		store = c.options.WrapStore(store)
+	}
+	logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", member.Address)
+	started, err := node.Start(
+		node.Config{Address: member.Address, Join: c.listAddresses(), WorkerCount: 2, Tuning: c.options.Tuning},
+		node.Environment{Scheduler: process, FS: member.Disk, Network: network{c}, Dialer: network{c}, ObjectStore: store, Logger: logger})
+	c.RequireNoError(err)
+	member.Node, member.process = started, process
+	process.Go(func() { c.GetSimulation().Abort(fmt.Errorf("node %s stopped: %w", member.Address, started.Wait())) })
+}
+
+// KillNode cuts a node's power.
+func (c *Cluster) KillNode(member *Member) {
+	member.process.Kill()
+	member.Node = nil
+	member.Disk.Crash()
+}
+
+// GetDeadline returns a deadline that only a stuck operation reaches.
+func (c *Cluster) GetDeadline() time.Time { return c.Now().Add(operationTimeout) }
+
+// RequireNoError fails the test if err is not nil.
+func (c *Cluster) RequireNoError(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatalf("after %s: %v", c.GetSimulation().GetElapsedTime(), err)
+	}
+}
+
+// WaitUntil polls until isDone, which description states, returns true.
+func (c *Cluster) WaitUntil(description string, isDone func() bool) {
+	c.t.Helper()
+	for deadline := c.GetDeadline(); !isDone(); c.Sleep(100 * time.Millisecond) {
+		if c.Now().After(deadline) {
+			c.t.Fatalf("timed out after %s waiting until %s", operationTimeout, description)
+		}
+	}
+}
+
+// SumMetric adds up a counter over the running nodes, and over the series that have all of labelValues.
+func (c *Cluster) SumMetric(name string, labelValues ...string) (total float64) {
+	c.t.Helper()
+	for _, member := range c.Nodes {
+		if member.Node == nil {
+			continue
+		}
+		families, err := member.GetMetrics().Gather()
+		c.RequireNoError(err)
+		for _, family := range families {
+			for _, metric := range family.GetMetric() {
+				missing := slices.Clone(labelValues)
+				for _, label := range metric.GetLabel() {
+					missing = slices.DeleteFunc(missing, func(value string) bool { return value == label.GetValue() })
+				}
+				if family.GetName() == name && len(missing) == 0 {
+					total += metric.GetCounter().GetValue()
+				}
+			}
+		}
+	}
+	return total
+}
+
+// ListDataObjects returns the objects that hold tables.
+func (c *Cluster) ListDataObjects() []objstore.ObjectInfo {
+	return slices.DeleteFunc(c.Bucket.ListObjects(""), func(object objstore.ObjectInfo) bool { return !strings.Contains(object.Name, "/data/") })
+}
+
+// network delivers every frame and stream between running nodes.
+type network struct{ cluster *Cluster }
+
+func (n network) findRunning(address string) *Member {
+	for _, member := range n.cluster.Nodes {
+		if member.Address == address && member.Node != nil {
+			return member
+		}
+	}
+	return nil
+}
+
+func (n network) Send(address string, header, payload []byte) {
+	if member := n.findRunning(address); member != nil {
+		receiver, frame := member.Node, slices.Concat(header, payload)
+		member.process.GoAfter(networkDelay, func() { receiver.HandleFrame(frame) })
+	}
+}
+
+func (n network) Dial(address string) (router.Stream, error) {
+	member := n.findRunning(address)
+	if member == nil {
+		return nil, fmt.Errorf("connection to %s refused", address)
+	}
+	return router.DialLocal(n.cluster.Process, member.Node), nil
+}
