@@ -57,6 +57,7 @@ type Member struct {
 	Address string
 	Disk    *vfs.Memory
 	process *sched.Process
+	streams []router.Stream
 }
 
 // Run starts a cluster, waits until it serves requests and calls test.
@@ -100,7 +101,7 @@ func (c *Cluster) StartNode(member *Member) {
 	if c.options.WrapStore != nil {
 		store = c.options.WrapStore(store)
 	}
-	logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", member.Address)
+	logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("address", member.Address)
 	started, err := node.Start(
 		node.Config{Address: member.Address, Join: c.listAddresses(), WorkerCount: 2, Tuning: c.options.Tuning},
 		node.Environment{Scheduler: process, FS: member.Disk, Network: network{c}, Dialer: network{c}, ObjectStore: store, Logger: logger})
@@ -112,7 +113,10 @@ func (c *Cluster) StartNode(member *Member) {
 // KillNode cuts a node's power.
 func (c *Cluster) KillNode(member *Member) {
 	member.process.Kill()
-	member.Node = nil
+	for _, stream := range member.streams {
+		stream.Close()
+	}
+	member.Node, member.streams = nil, nil
 	member.Disk.Crash()
 }
 
@@ -190,5 +194,7 @@ func (n network) Dial(address string) (router.Stream, error) {
 	if member == nil {
 		return nil, fmt.Errorf("connection to %s refused", address)
 	}
-	return router.DialLocal(n.cluster.Process, member.Node), nil
+	stream := router.DialLocal(n.cluster.Process, member.Node)
+	member.streams = append(member.streams, stream)
+	return stream, nil
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -128,6 +129,17 @@ func prepareEdit(state *rangestate.State, plan compactionPlan) (*rangestate.Comm
 		source.oldestGeneration = min(source.oldestGeneration, reference.Table.OldestGeneration)
 	}
 	return &rangestate.CommitCompaction{Epoch: state.Descriptor.Epoch, Span: span, Inputs: plan.inputs.Runs, Depth: plan.depth}, source, nil
+}
+
+// refreshEpoch lets an edit survive the splits and merges that happened during its job, if they left its inputs as they were.
+func (s *service) refreshEpoch(rangeID keyspace.RangeID, edit *rangestate.CommitCompaction) {
+	replica, isFound := s.Host.GetReplica(rangeID)
+	if !isFound || !replica.State.Descriptor.Span.ContainsSpan(edit.Span) {
+		return
+	}
+	if _, err := replica.State.Manifest.GetOlderRuns(edit.Span, edit.Inputs); err == nil {
+		edit.Epoch = replica.State.Descriptor.Epoch
+	}
 }
 
 // handleDamage repairs an unreadable input if it can. The task's caller then retries; otherwise it gets the damage.

@@ -154,9 +154,13 @@ func (s *service) commitEdits(packer *packer, tasks []*task) {
 	storeErr := packer.storeObject()
 	futures := make([]*sched.Future[rangestate.Result], len(tasks))
 	for i, t := range tasks {
-		if t.err = cmp.Or(t.err, storeErr); t.err == nil && t.command != nil {
-			futures[i] = s.Host.Propose(t.getRangeID(), t.command)
+		if t.err = cmp.Or(t.err, storeErr); t.err != nil || t.command == nil {
+			continue
 		}
+		if edit := t.command.CommitCompaction; edit != nil {
+			s.refreshEpoch(t.getRangeID(), edit)
+		}
+		futures[i] = s.Host.Propose(t.getRangeID(), t.command)
 	}
 	deadline := s.Scheduler.Now().Add(nodeapi.CommitTimeout)
 	for i, future := range futures {
@@ -173,11 +177,12 @@ func (d *dispatcher) finishTasks(tasks []*task) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var failed []*task
+	hasRefusal := false
 	for _, t := range tasks {
 		delete(d.isBusy, t.getRangeID())
 		outcome := "committed"
 		if isTransient(t.err) {
-			outcome = "refused"
+			outcome, hasRefusal = "refused", true
 		} else if t.err != nil {
 			outcome, failed = "failed", append(failed, t)
 			d.retryAt[t.getRangeID()] = d.Scheduler.Now().Add(2 * d.pollInterval)
@@ -192,7 +197,8 @@ func (d *dispatcher) finishTasks(tasks []*task) {
 	if len(failed) > 0 {
 		d.Logger.Warn("tiering job failed", "kind", d.kind, "range_count", len(failed), "first_range", failed[0].getRangeID(), "error", failed[0].err)
 	}
-	if len(d.queue) > 0 {
+	// After a refusal the range holds back its splits and merges for a short time, in which the next attempt must run.
+	if len(d.queue) > 0 || hasRefusal {
 		d.wakeup.Notify()
 	}
 }

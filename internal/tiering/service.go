@@ -78,7 +78,8 @@ func Start(services *nodeapi.Services, reader *cold.Reader, options Options) {
 			Name: "tierkv_tiering_edits_total", Help: "Uploads and compaction steps of single ranges, by outcome.",
 		}, []string{"kind", "outcome"}),
 	}}
-	uploads, compactions := startUploader(s), startCompactor(s)
+	compactions := startCompactor(s)
+	uploads := startUploader(s, compactions)
 	nodeapi.RegisterRangeMethod(s.Methods, tierRange, uploads.serveTierRange)
 	nodeapi.RegisterRangeMethod(s.Methods, compactRange, compactions.serveCompactRange)
 	nodeapi.RegisterNodeMethod(s.Methods, ReclaimObjects, compactions.serveReclaimObjects)

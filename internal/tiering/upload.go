@@ -1,6 +1,7 @@
 package tiering
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/engine"
@@ -18,11 +19,12 @@ const uploadConcurrency = 2
 
 type uploader struct {
 	dispatcher
-	policy uploadPolicy
+	policy    uploadPolicy
+	compactor *compactor
 }
 
-func startUploader(s *service) *uploader {
-	u := &uploader{policy: uploadPolicy{options: s.options}}
+func startUploader(s *service, c *compactor) *uploader {
+	u := &uploader{policy: uploadPolicy{options: s.options}, compactor: c}
 	u.dispatcher = dispatcher{service: s, kind: "upload", pollInterval: s.options.PollInterval, runJob: u.runUploads}
 	u.findDueTasks = func(leaders []nodeapi.ReplicaStatus) []*task {
 		return u.policy.findDueUploads(leaders, s.Host.GetSystemState().Settings, s.Scheduler.Now())
@@ -54,6 +56,10 @@ func (u *uploader) runUploads(tasks []*task) {
 		}
 	}
 	u.commitEdits(packer, tasks)
+	// Frequent uploads would add several more runs before the compactor's next poll.
+	if slices.ContainsFunc(views, func(view nodeapi.View) bool { return len(view.State.Manifest.Runs) >= u.options.MaxRunCount }) {
+		u.compactor.wakeup.Notify()
+	}
 }
 
 // sealGenerations ignores failures: the upload then covers what was sealed before, and the range stays due.

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -159,7 +160,7 @@ func TestCorruptHotTableIsReportedAndReplaced(t *testing.T) {
 		var damaged *nodetest.Member
 		for _, member := range c.Nodes {
 			for _, file := range member.Disk.ListFiles() {
-				if damaged == nil && strings.HasPrefix(file.Name, "hot/") {
+				if damaged == nil && strings.HasPrefix(file.Name, multiraft.TableDirectory+"/") {
 					damaged = member
 					c.RequireNoError(member.Disk.FlipBit(file.Name, 30))
 				}
