@@ -99,13 +99,27 @@ func (r *Replica) tickCandidate() bool {
 	if now.Before(r.election.campaignAt) {
 		return true
 	}
-	if r.isDamaged || !r.host.CanCampaign() || !r.hasLiveQuorum() || !r.checkConfirmed() {
+	if r.isDamaged {
+		r.announceNotLeader()
+		return true
+	}
+	if !r.host.CanCampaign() || !r.hasLiveQuorum() || !r.checkConfirmed() {
 		// Keep the voters' order for the moment when the obstacle ends for all of them.
 		r.election.campaignAt = now.Add(time.Duration(r.getElectionRank()) * r.options.ElectionStagger)
 		return true
 	}
 	r.Campaign()
 	return true
+}
+
+// announceNotLeader replaces the pre-vote of a replica that may not lead. If it led until now, the others have no other sign that it stopped.
+func (r *Replica) announceNotLeader() {
+	r.postponeElection()
+	for _, member := range r.state.Descriptor.Replicas {
+		if member.ID != r.id {
+			r.sendMessage(&consensus.Message{Kind: consensus.MessageNotLeader, From: r.id, To: member.ID, Term: r.term}, false)
+		}
+	}
 }
 
 // Campaign starts a pre-vote now.
