@@ -119,10 +119,10 @@ func (c *coordinator) detectPause(expectedAt time.Time) {
 func (c *coordinator) removeEvacuatedNodes(cluster *placement.Cluster) {
 	for _, id := range placement.ListEvacuatedNodes(cluster) {
 		if _, _, err := c.proposeCommand(system.Command{RemoveNode: &system.RemoveNode{ID: id}}); err != nil {
-			c.Logger.Warn("cannot remove an evacuated node", "node", id, "error", err)
+			c.Logger.Warn("cannot remove an evacuated node", "member", id, "error", err)
 			return
 		}
-		c.Logger.Info("node removed", "node", id)
+		c.Logger.Info("node removed", "member", id)
 	}
 }
 

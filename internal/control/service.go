@@ -120,7 +120,7 @@ func (s *service) handleJoin(_ nodeapi.RangeTarget, request JoinRequest) (JoinRe
 	if err != nil {
 		return JoinResponse{}, err
 	}
-	s.Logger.Info("node joined", "node", result.NodeID, "address", request.Address, "zone", request.Zone)
+	s.Logger.Info("node joined", "member", result.NodeID, "address", request.Address, "zone", request.Zone)
 	return JoinResponse{NodeID: result.NodeID, State: state}, nil
 }
 

@@ -133,8 +133,13 @@ func (n *Node) followSystemState(m *member, saved *system.State) {
 		if state != saved && n.saveRecord(systemKey, codec.Marshal(state)) != nil {
 			return
 		}
+		wasDecommissioned := saved.IsDecommissioned(m.identity.NodeID)
 		saved = state
 		if state.IsDecommissioned(m.identity.NodeID) {
+			if !wasDecommissioned {
+				// A client that knows only this node must first learn of the others.
+				n.environment.Scheduler.Sleep(2 * router.AddressRefreshInterval)
+			}
 			n.fail(ErrDecommissioned)
 		} else if state.IsRemoved(m.identity.NodeID) {
 			n.retire(fmt.Errorf("the cluster has replaced node %d", m.identity.NodeID))

@@ -13,6 +13,9 @@ const (
 	tickInterval = 50 * time.Millisecond
 	// monitorPause lets retries and cancellations accumulate between two passes of the monitor.
 	monitorPause = time.Millisecond
+	// AddressRefreshInterval is how often a client asks for the nodes' addresses. Without that, one
+	// that is idle while the nodes that it knows are replaced by others would never find the cluster again.
+	AddressRefreshInterval = 2 * time.Second
 )
 
 // runMonitor is the router's only timer: it starts the retries that are due, and checks deadlines and stalls.
@@ -24,6 +27,7 @@ func (r *Router) runMonitor() {
 		}
 	}()
 	var tickTime time.Time
+	refreshTime := r.scheduler.Now()
 	var dueOperations []*Operation
 	for !r.isClosed.Load() {
 		now := r.scheduler.Now()
@@ -38,6 +42,10 @@ func (r *Router) runMonitor() {
 				connection.checkTimeouts(now, isTick)
 			}
 		}
+		if r.options.Local == nil && now.Sub(refreshTime).Abs() >= AddressRefreshInterval {
+			refreshTime = now
+			r.refreshAddresses(now)
+		}
 		dueOperations = r.retries.takeDue(dueOperations[:0], now, hasCancellations)
 		for _, operation := range dueOperations {
 			r.dispatch(operation, now)
@@ -48,6 +56,22 @@ func (r *Router) runMonitor() {
 		}
 		r.wakeup.Wait(r.retries.getDueTime(tickTime))
 	}
+}
+
+// refreshAddresses asks a node to which the router is connected. If all its connections have failed, it dials one.
+func (r *Router) refreshAddresses(now time.Time) {
+	connections := r.listConnections()
+	if len(connections) == 0 {
+		return
+	}
+	if connections = slices.DeleteFunc(connections, func(c *connection) bool { return !c.isUsable() }); len(connections) == 0 {
+		r.requestAddresses(now)
+		return
+	}
+	connection := connections[r.scheduler.Random().IntN(len(connections))]
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	connection.requestHandshake(now)
 }
 
 // retryQueue holds the operations that are in a backoff.
