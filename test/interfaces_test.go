@@ -75,7 +75,9 @@ func listNetworkAPIs(t testing.TB, goClient *client.Client, node *devcluster.Nod
 		},
 	}, {
 		name: "RESP",
-		put:  func(ctx context.Context, key, value []byte) error { return redisClient.Set(ctx, string(key), value, 0).Err() },
+		put: func(ctx context.Context, key, value []byte) error {
+			return redisClient.Set(ctx, string(key), value, 0).Err()
+		},
 		get: func(ctx context.Context, key []byte) ([]byte, error) {
 			value, err := redisClient.Get(ctx, string(key)).Bytes()
 			if errors.Is(err, redis.Nil) {

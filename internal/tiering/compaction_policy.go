@@ -8,8 +8,12 @@ import (
 	"github.com/curlew-grid/tierkv/internal/manifest"
 )
 
-// maxInputRunCount bounds the tables that an automatic compaction reads at once.
-const maxInputRunCount = 16
+const (
+	// maxInputRunCount bounds the tables that an automatic compaction reads at once.
+	maxInputRunCount = 16
+	// maxFragmentCount is how many more references than its size needs a manifest may have. It lets two ranges merge without a rewrite.
+	maxFragmentCount = 32
+)
 
 // compactionPlan is a rewrite of adjacent runs inside a span. Its zero value is no work.
 type compactionPlan struct {
@@ -37,15 +41,30 @@ func planCompaction(m manifest.Manifest, span keyspace.Span, usableCount int, op
 	if usableCount == len(m.Runs) && usableCount <= maxInputRunCount && isMostlyDeleted(m) {
 		return planFullCompaction(m, span)
 	}
-	isOverLimit := len(m.Runs) > options.MaxRunCount
-	if usableCount < 2 || usableCount < options.FanIn && !isOverLimit {
-		return compactionPlan{}
+	smallBytes, isOverLimit := options.ObjectSize/8, len(m.Runs) > options.MaxRunCount
+	if usableCount >= options.FanIn || usableCount >= 2 && isOverLimit {
+		if first, end, growth := findBestWindow(m.Runs[:usableCount]); growth >= float64(options.FanIn) || isOverLimit {
+			return newPlan(m, first, end, findRewriteSpan(m.Runs[first:end], smallBytes))
+		}
 	}
-	first, end, growth := findBestWindow(m.Runs[:usableCount])
-	if growth < float64(options.FanIn) && !isOverLimit {
-		return compactionPlan{}
+	if index, isFound := findFragmentedRun(m.Runs[:usableCount], smallBytes); isFound {
+		return newPlan(m, index, index+1, span)
 	}
-	return newPlan(m, first, end, findRewriteSpan(m.Runs[first:end], options.ObjectSize/8))
+	return compactionPlan{}
+}
+
+// findFragmentedRun returns the run with the most references beyond one per smallBytes, if all runs together have too many.
+// Each split at a new key can leave a fragment in an old run, which no merge of runs may reach for months.
+func findFragmentedRun(runs []manifest.Run, smallBytes int64) (index int, isFound bool) {
+	var totalCount, worstCount int64
+	for i, run := range runs {
+		fragmentCount := max(0, int64(len(run))-run.GetBytes()/smallBytes)
+		if totalCount += fragmentCount; fragmentCount > worstCount {
+			index, worstCount = i, fragmentCount
+		}
+	}
+	// A rewrite can itself leave two small tables, at the end of one object and the start of the next.
+	return index, totalCount > maxFragmentCount && worstCount > 2
 }
 
 // findBestWindow returns the adjacent runs whose total size is the greatest multiple, growth, of the largest of them.

@@ -124,6 +124,19 @@ func TestManyTombstonesCauseAFullCompaction(t *testing.T) {
 	}
 }
 
+func TestOnlyARunOfManySmallTablesIsRewrittenAlone(t *testing.T) {
+	for size, expected := range map[int64]int{mebibyte: 1, 10 * mebibyte: 0} {
+		m := newManifest(1, 100)
+		m.Runs = append(m.Runs, nil)
+		for key := '0'; key < 'z'; key++ {
+			m.Runs[2] = append(m.Runs[2], newReference(byte(key), 0, size, keyspace.Key(key), keyspace.Key(key+1)))
+		}
+		if plan := planCompaction(m, keyspace.UserSpan, 3, defaultOptions); len(plan.inputs.Runs) != expected || plan.depth != 0 {
+			t.Errorf("with tables of %d bytes the plan has %d runs at depth %d, expected %d at depth 0", size, len(plan.inputs.Runs), plan.depth, expected)
+		}
+	}
+}
+
 func TestLargeTablesThatNothingOverlapsAreNotRewritten(t *testing.T) {
 	runs := []manifest.Run{
 		{newReference(1, 0, 10, "m", "n")},
