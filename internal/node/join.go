@@ -49,10 +49,9 @@ func (n *Node) getDeadline(timeout time.Duration) time.Time {
 // joinCluster asks the join addresses for a node ID until one answers or the node is initialized.
 func (n *Node) joinCluster() {
 	const attemptsPerLogLine = 5
-	request := control.JoinRequest{Address: n.config.Address, Zone: n.config.Zone, Token: n.token}
 	n.environment.Logger.Info("waiting to join a cluster or to be initialized", "join", n.config.Join)
 	for attempt := 1; len(n.config.Join) > 0 && n.member.Load() == nil; attempt++ {
-		response, err := router.CallRange(n.router, control.Join, keyspace.SystemKey, request, n.getDeadline(joinTimeout))
+		response, err := n.requestJoin(n.getDeadline(joinTimeout))
 		if err == nil {
 			if err := n.becomeMember(response.NodeID, response.State, nil); err != nil {
 				n.fail(err)
@@ -64,6 +63,15 @@ func (n *Node) joinCluster() {
 		}
 		n.environment.Scheduler.Sleep(joinTimeout / 20)
 	}
+}
+
+func (n *Node) requestJoin(deadline time.Time) (control.JoinResponse, error) {
+	state, err := router.CallRange(n.router, control.GetSystemState, keyspace.SystemKey, kv.Empty{}, deadline)
+	if err != nil {
+		return control.JoinResponse{}, err
+	}
+	request := control.JoinRequest{Address: n.config.Address, Zone: n.config.Zone, Token: n.token, NextNodeID: state.NextNodeID}
+	return router.CallRange(n.router, control.Join, keyspace.SystemKey, request, deadline)
 }
 
 // initialize creates a cluster whose two ranges have their only replica here. Placement adds replicas as nodes join.

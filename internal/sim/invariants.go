@@ -62,9 +62,9 @@ func (c *cluster) observeNodes() {
 	}
 }
 
-// checkDiskLimit leaves out the files of a retired node, as I12 does.
+// checkDiskLimit leaves out the files of a retired node, as I12 does. A power loss can undo removals, so the limit applies once the node has recovered.
 func (c *cluster) checkDiskLimit(m *machine) {
-	if limit, allocated := c.scenario.DiskLimit, m.disk.GetAllocatedBytes(); limit != 0 && allocated > limit {
+	if limit, allocated := c.scenario.DiskLimit, m.disk.GetAllocatedBytes(); m.getNodeID() != 0 && limit != 0 && allocated > limit {
 		if sizes := m.measureDirectories(); allocated-sizes["retired"] > limit {
 			c.failRun("%s has allocated %v bytes, above its limit of %d (I12)", m.address, sizes, limit)
 		}

@@ -29,6 +29,9 @@ type JoinNode struct {
 	Address string `cbor:"1,keyasint"`
 	Zone    string `cbor:"2,keyasint"`
 	Token   Token  `cbor:"3,keyasint"`
+	// NextNodeID is State.NextNodeID as the joining process read it. It may replace only a member that had joined by then,
+	// so the delayed request of a process that has died cannot replace its successor.
+	NextNodeID keyspace.NodeID `cbor:"4,keyasint"`
 }
 
 // UpdateNode records the address and zone that a running node reports. A replaced node becomes active again.
@@ -113,9 +116,13 @@ func (s *State) joinNode(command *JoinNode) (keyspace.NodeID, error) {
 	}
 	s.Nodes = slices.Clone(s.Nodes)
 	for i, node := range s.Nodes {
-		if node.Address == command.Address && node.HasAddress() {
-			s.Nodes[i].State = NodeReplaced
+		if node.Address != command.Address || !node.HasAddress() {
+			continue
 		}
+		if node.ID >= command.NextNodeID {
+			return 0, fmt.Errorf("node %d has joined at %s since the request was made", node.ID, node.Address)
+		}
+		s.Nodes[i].State = NodeReplaced
 	}
 	id := s.NextNodeID
 	s.NextNodeID++

@@ -46,9 +46,12 @@ func TestRepeatedJoinReturnsSameNode(t *testing.T) {
 }
 
 func TestJoinAtUsedAddressReplacesNode(t *testing.T) {
-	state, result := requireApplied(t, newTestState(t, 3), Command{JoinNode: &JoinNode{Address: "n2", Token: Token{9}}})
+	state, result := requireApplied(t, newTestState(t, 3), Command{JoinNode: &JoinNode{Address: "n2", Token: Token{9}, NextNodeID: 4}})
 	if node, _ := state.FindNode(2); result.NodeID != 4 || node.State != NodeReplaced || state.IsRemoved(2) || state.GetAddresses()[2] != "" {
 		t.Fatalf("new node ID = %d, old node = %+v", result.NodeID, node)
+	}
+	if _, _, err := Apply(state, &Command{JoinNode: &JoinNode{Address: "n2", Token: Token{8}, NextNodeID: 4}}); err == nil {
+		t.Fatal("the delayed join of an earlier process replaced its successor")
 	}
 	delayed, _ := requireApplied(t, state, Command{UpdateNode: &UpdateNode{ID: 2, Address: "n2"}})
 	if node, _ := delayed.FindNode(2); node.State != NodeReplaced {
