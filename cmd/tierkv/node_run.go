@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"syscall"
@@ -32,6 +33,8 @@ const (
 	drainTimeout    = 2 * time.Second
 	// runtimeMemoryPercent of --memory-limit is Go's soft limit. The rest covers the executable and the overshoot of a collection cycle.
 	runtimeMemoryPercent = 90
+	// ballastDivisor sets the least allocation between two collections, as a fraction of --memory-limit.
+	ballastDivisor = 32
 )
 
 // nodeListeners holds a node's sockets; resp and http are nil when turned off.
@@ -44,6 +47,8 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 		return err
 	}
 	debug.SetMemoryLimit(options.node.MemoryLimit / 100 * runtimeMemoryPercent)
+	// The collector runs whenever the heap doubles, which for a small heap under load is many times a second. Untouched pages are not resident.
+	defer runtime.KeepAlive(make([]byte, options.node.MemoryLimit/ballastDivisor))
 	disk, err := vfs.OpenOS(options.dataDirectory)
 	if err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
