@@ -63,6 +63,7 @@ dense is 3 nodes with 12,000 ranges; sparse is 12 nodes with 240 ranges.`,
 	isJSON := command.Flags().Bool("json", false, "print the report as one line of JSON")
 	command.Flags().StringVar(&layoutOptions.ParentDirectory, "data-dir", "", "parent `directory` of the cluster's temporary one (default $TMPDIR)")
 	command.Flags().StringVar(&layoutOptions.CPUProfilePath, "cpu-profile", "", "write the first node's CPU profile of the window to this `file`")
+	command.Flags().StringArrayVar(&layoutOptions.NodeArguments, "node-flag", nil, "`--flag=value` to add to each node's command; may be repeated")
 	command.Flags().BoolVar(&layoutOptions.IsUnpinned, "unpinned", false, "let all processes share all CPUs, on a machine with fewer than 20")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if layoutOptions.Settings, err = settings.ParseAssignments(*assignments); err != nil {

@@ -68,6 +68,7 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.s3.AccessKey, "s3-access-key", "", "static access `key`")
 	flags.StringVar(&o.s3.SecretKey, "s3-secret-key", "", "static secret `key`; prefer the environment or the file, since other users can read a command line")
 	flags.BoolVar(&o.s3.UseDefaultCredentials, "s3-default-credentials", false, "use the AWS SDK's credential chain instead of static keys")
+	flags.BoolVar(&o.node.Tuning.Tiering.DisablePacking, "disable-upload-packing", false, "give each range its own objects; only for measuring what packing saves")
 	flags.StringVar(&o.logLevel, "log-level", "info", "`level` of the log: debug, info, warn or error")
 	flags.StringVar(&o.logFormat, "log-format", "text", "`format` of the log: text or json")
 }

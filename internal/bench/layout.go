@@ -46,6 +46,8 @@ type LayoutOptions struct {
 	ParentDirectory string
 	// Settings are applied after the layout's own.
 	Settings []settings.Assignment
+	// NodeArguments are appended to each `tierkv node` command.
+	NodeArguments []string
 	// IsUnpinned lets all processes share all CPUs, on a machine that is too small for the layout.
 	IsUnpinned bool
 	// CPUProfilePath, if set, receives a CPU profile of the first node over the last window.
@@ -70,7 +72,7 @@ func RunLayout(ctx context.Context, layoutOptions LayoutOptions, options Options
 		Program:       layoutOptions.Program,
 		NodeCount:     chosen.nodeCount,
 		Settings:      append(layoutSettings, layoutOptions.Settings...),
-		NodeArguments: []string{"--memory-limit", "4GiB"},
+		NodeArguments: append([]string{"--memory-limit", "4GiB"}, layoutOptions.NodeArguments...),
 	}
 	if !layoutOptions.IsUnpinned {
 		if err := assignCPUs(&clusterOptions); err != nil {

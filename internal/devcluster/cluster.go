@@ -162,9 +162,9 @@ func (c *Cluster) newProcess(name, cpuList string, arguments ...string) *Process
 	return &Process{Name: name, Command: command, DataDirectory: dataDirectory, LogPath: dataDirectory + ".log", onExit: c.reportExit}
 }
 
-func (c *Cluster) reportExit(p *Process, err error) {
+func (c *Cluster) reportExit(err error) {
 	if cancelStart := c.cancelStart.Load(); cancelStart != nil {
-		(*cancelStart)(fmt.Errorf("%w, which ends with:\n%s", err, p.GetLogTail()))
+		(*cancelStart)(err)
 	} else if c.options.OnExit != nil {
 		c.options.OnExit(err)
 	}

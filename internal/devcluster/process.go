@@ -28,7 +28,7 @@ type Process struct {
 	// LogPath receives the standard output and standard error of every run.
 	LogPath string
 
-	onExit  func(*Process, error)
+	onExit  func(error)
 	mutex   sync.Mutex
 	current *processRun
 }
@@ -85,7 +85,7 @@ func (p *Process) waitForExit(command *exec.Cmd, run *processRun) {
 	isExitExpected := run.isExitExpected
 	p.mutex.Unlock()
 	if !isExitExpected {
-		p.onExit(p, fmt.Errorf("%s ended (%s); its log is %s", p.Name, command.ProcessState, p.LogPath))
+		p.onExit(fmt.Errorf("%s ended (%s); the end of %s is:\n%s", p.Name, command.ProcessState, p.LogPath, p.GetLogTail()))
 	}
 	close(run.exited)
 }

@@ -17,7 +17,7 @@ func newShellProcess(t *testing.T, script string) (*Process, <-chan error) {
 		Name:    "shell",
 		Command: []string{"sh", "-c", script},
 		LogPath: filepath.Join(t.TempDir(), "shell.log"),
-		onExit:  func(_ *Process, err error) { exits <- err },
+		onExit:  func(err error) { exits <- err },
 	}
 	t.Cleanup(p.Kill)
 	return p, exits
