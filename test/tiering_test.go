@@ -85,14 +85,6 @@ func (c *testCluster) waitUntilBucketIsExact() {
 	})
 }
 
-func (c *testCluster) sumMetric(key string) (total float64) {
-	c.t.Helper()
-	for _, node := range c.Nodes {
-		total += c.getMetrics(node)[key]
-	}
-	return total
-}
-
 // toggleBoundaries splits and merges at random keys whose index is workerIndex modulo workerCount, until remainingCount is used up.
 func (c *testCluster) toggleBoundaries(ctx context.Context, workerIndex, workerCount int, remainingCount *atomic.Int64) error {
 	random := rand.New(rand.NewPCG(2, uint64(workerIndex)))
