@@ -14,7 +14,7 @@ const maxSpaceAmplification = 2
 func (s *Store) runCompaction() {
 	for {
 		s.mutex.Lock()
-		threshold := maxSpaceAmplification*s.liveBytes + s.segmentSize
+		threshold := maxSpaceAmplification*s.liveBytes + s.log.GetSegmentSize()
 		s.mutex.Unlock()
 		if s.log.GetClosedBytes() <= threshold {
 			s.compactionSignal.Wait(time.Time{})

@@ -43,7 +43,6 @@ type location struct {
 // Store is an open map. Its methods are thread-safe. It ends with its Scheduler.
 type Store struct {
 	log              *wal.Log
-	segmentSize      int64
 	compactionSignal sched.Signal
 
 	// mutex orders appends with updates of locations.
@@ -56,14 +55,13 @@ type Store struct {
 // Open recovers or creates a store and returns its contents. Damage to synced data is an error that wraps codec.ErrCorrupt.
 func Open(options Options) (*Store, map[string][]byte, error) {
 	s := &Store{
-		segmentSize:      cmp.Or(options.SegmentSize, defaultSegmentSize),
 		compactionSignal: options.Scheduler.NewSignal(),
 		locations:        map[string]location{},
 	}
 	values := map[string][]byte{}
 	log, err := wal.Open(wal.Options{
 		FS: options.FS, Directory: options.Directory, Scheduler: options.Scheduler, Metrics: options.Metrics,
-		Name: "checkpoint", SegmentSize: s.segmentSize, MaxSpareCount: 1,
+		Name: "checkpoint", SegmentSize: cmp.Or(options.SegmentSize, defaultSegmentSize), MaxSpareCount: 1,
 	}, func(sequence wal.Sequence, record []byte) error {
 		changes, err := decodeChanges(record)
 		s.updateLocations(sequence, changes)
@@ -102,6 +100,9 @@ func (s *Store) Commit(changes []Change) error {
 	s.compactionSignal.Notify()
 	return nil
 }
+
+// LimitSegmentSize lowers the segment size, and with it the store's fixed disk use, to at most limit.
+func (s *Store) LimitSegmentSize(limit int64) { s.log.LimitSegmentSize(limit) }
 
 // GetAllocatedBytes returns the size of the store's files.
 func (s *Store) GetAllocatedBytes() int64 { return s.log.GetAllocatedBytes() }

@@ -55,6 +55,7 @@ type Store struct {
 	reclaimSignal  sched.Signal
 	allocatedBytes atomic.Int64
 	liveBytes      atomic.Int64
+	writingBytes   atomic.Int64
 
 	mutex      sync.Mutex
 	files      map[FileID]*hotFile
@@ -190,6 +191,9 @@ func (s *Store) removeUnreferencedFiles() error {
 
 // GetAllocatedBytes returns the disk space of all files, including dead extents that are not freed yet.
 func (s *Store) GetAllocatedBytes() int64 { return s.allocatedBytes.Load() }
+
+// GetWritingBytes returns the part of GetAllocatedBytes that is in the files of open FileWriters.
+func (s *Store) GetWritingBytes() int64 { return s.writingBytes.Load() }
 
 // GetLiveBytes returns the total size of the tables that are held. Unlike GetAllocatedBytes, it falls at once on a release.
 func (s *Store) GetLiveBytes() int64 { return s.liveBytes.Load() }

@@ -68,6 +68,7 @@ type fileAppender struct {
 func (a fileAppender) Write(data []byte) (int, error) {
 	length, err := a.handle.WriteAt(data, a.file.size)
 	a.file.size += int64(length)
+	a.store.writingBytes.Add(int64(length))
 	a.store.setAllocatedBytes(a.file, roundUpToPage(a.file.size))
 	return length, err
 }
@@ -152,6 +153,7 @@ func (w *FileWriter) Close() {
 	}
 	w.store.writeBuffers.Put(w.writeBuffers)
 	w.writeBuffers = nil
+	w.store.writingBytes.Add(-w.file.size)
 	w.store.releaseTables(w.tables)
 	w.store.closeFile(w.file)
 	_ = w.handle.Close() // Finish has reported whether the data is durable

@@ -11,6 +11,13 @@ import (
 
 // applyBoundaryChange makes a committed split or merge durable on this node. Only this replica's apply waits for it.
 func (s *slot) applyBoundaryChange(change *replica.BoundaryChange) {
+	for s.tryBoundaryChange(change) != nil {
+		s.worker.manager.Scheduler.Sleep(fullDiskRetryInterval)
+	}
+}
+
+// tryBoundaryChange fails only if the disk is full.
+func (s *slot) tryBoundaryChange(change *replica.BoundaryChange) error {
 	m := s.worker.manager
 	s.acquireLease()
 	defer s.releaseLease()
@@ -21,15 +28,20 @@ func (s *slot) applyBoundaryChange(change *replica.BoundaryChange) {
 		}
 	})
 	if job == nil {
-		return
+		return nil
 	}
 	defer job.view.Release()
-	defer m.writeMemtables([]*checkpointJob{job})()
+	closeFile, err := m.writeMemtables([]*checkpointJob{job})
+	if err != nil {
+		return err
+	}
+	defer closeFile()
 	if change.Result.NeedsRight {
 		m.applyMerge(job, change)
 	} else {
 		m.applySplit(job, change)
 	}
+	return nil
 }
 
 func (m *Manager) applySplit(parent *checkpointJob, change *replica.BoundaryChange) {

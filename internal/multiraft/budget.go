@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"cmp"
-	"fmt"
 	"sync/atomic"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -10,21 +9,36 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replica"
 )
 
-// Thresholds in percent of the disk limit (I12). They apply to the projected use, which counts memtables as if they were flushed.
+// Thresholds in percent of the disk limit (I12), for the three measures of diskUse.
 const (
-	// Above pressurePercent of data that is not uploaded, leaders seal and upload early.
+	// Above pressurePercent of backlog, leaders seal and upload early.
 	pressurePercent = 40
-	// Above evictionPercent, uploaded tables are evicted down to evictionTargetPercent.
-	evictionTargetPercent = 66
-	evictionPercent       = 70
-	// Above refusalPercent, writes are refused.
-	refusalPercent = 82
-	// Above fullPercent, a follower stores no more writes, and hot compaction stops. The gap covers writes that were admitted before the refusal was known.
-	fullPercent = 90
-	// A snapshot that frees space may use the disk up to rescuePercent. The rest is for votes, commands and checkpoints.
-	rescuePercent = 96
-	// diskSharePercent is the most that the limit takes of the space that is free or already the node's.
-	diskSharePercent = 90
+
+	// Above evictionPercent of stored bytes, uploaded tables are evicted down to evictionTargetPercent.
+	evictionTargetPercent = 62
+	evictionPercent       = 66
+	// Hot compaction, and a snapshot's copy of uploaded tables, stay below optionalPercent of stored bytes.
+	optionalPercent = 72
+
+	// Above refusalPercent of retained bytes, writes are refused with ErrDiskLimit.
+	refusalPercent = 76
+	// Above fullPercent of retained bytes, a follower stores no more writes. The gap covers writes that were admitted before the refusal was known.
+	fullPercent = 82
+
+	// Above truncationPercent of peak bytes, every closed WAL segment is freed.
+	truncationPercent = 84
+	// Above throttlePercent of peak bytes, clients' writes get a retryable refusal, and above dropPercent replicated writes are dropped.
+	throttlePercent = 88
+	dropPercent     = 92
+	// A snapshot may raise the peak bytes to snapshotPercent. The rest is for votes, commands and checkpoints.
+	snapshotPercent = 96
+)
+
+const (
+	// unappliedCopyCount is how many copies of a write can reach the disk before it is applied: the WAL, two checkpoints' log tails, and its table.
+	unappliedCopyCount = 4
+	// uploadSlackBytes is the room that a small disk keeps for the writes that arrive while an upload starts and runs.
+	uploadSlackBytes = 128 << 20
 )
 
 type memoryState int32
@@ -41,16 +55,39 @@ const (
 type budget struct {
 	diskLimit     atomic.Int64
 	memtableBytes atomic.Int64
+	// unappliedBytes is the writes between admission and apply.
+	unappliedBytes atomic.Int64
 	// reservedBytes is the disk space promised to snapshots and compactions in progress.
 	reservedBytes atomic.Int64
-	backlogBytes  atomic.Int64
-	diskState     atomic.Int32
-	memoryState   atomic.Int32
+	// logAndFileBytes is the part of the peak use that refreshBudget samples.
+	logAndFileBytes atomic.Int64
+	// The evictor measures backlogBytes, which is not uploaded, and evictableBytes.
+	backlogBytes, evictableBytes atomic.Int64
+	// retiredBytes is what earlier nodes left in the data directory.
+	retiredBytes atomic.Int64
+	// These record shortages that the sums do not show: a write that found the disk full, and snapshots that did not fit.
+	failedWrite, refusedVoter, refusedLearner shortage
+	diskState                                 atomic.Int32
+	memoryState                               atomic.Int32
+}
+
+// diskUse measures the node's files as if its memtables were flushed.
+type diskUse struct {
+	// storedBytes is everything but the WAL.
+	storedBytes int64
+	// retainedBytes is the part of storedBytes that only an upload can free.
+	retainedBytes int64
+	// peakBytes is the most that the files can reach without new writes.
+	peakBytes int64
 }
 
 func (b *budget) getMemoryState() memoryState { return memoryState(b.memoryState.Load()) }
 
-func (b *budget) getDiskShare(percent int64) int64 { return b.diskLimit.Load() / 100 * percent }
+func (b *budget) getDiskShare(percent int64) int64 { return b.diskLimit.Load() * percent / 100 }
+
+func (b *budget) getPeakBytes() int64 {
+	return b.logAndFileBytes.Load() + b.memtableBytes.Load() + b.reservedBytes.Load() + unappliedCopyCount*b.unappliedBytes.Load()
+}
 
 func (m *Manager) getMemtableBudget() int64 {
 	return cmp.Or(m.Tuning.MemtableBudget, min(m.MemoryLimit/4, m.budget.diskLimit.Load()/12))
@@ -60,10 +97,11 @@ func (m *Manager) getCallBudget() int64 { return m.MemoryLimit / 16 / int64(len(
 
 // isWALOverBudget reports whether the oldest segment must be freed. The budget also bounds the time and memory of recovery.
 func (m *Manager) isWALOverBudget() bool {
-	if peer.DiskState(m.budget.diskState.Load()) >= peer.DiskAtLimit {
+	b := &m.budget
+	if peer.DiskState(b.diskState.Load()) >= peer.DiskAtLimit || b.getPeakBytes() > b.getDiskShare(truncationPercent) {
 		return m.log.GetClosedBytes() > 0
 	}
-	return m.log.GetClosedBytes() > min(2*m.getMemtableBudget(), m.budget.diskLimit.Load()/8)
+	return m.log.GetClosedBytes() > min(2*m.getMemtableBudget(), b.diskLimit.Load()/8)
 }
 
 // GetCacheLimit implements nodeapi.Host.
@@ -72,56 +110,84 @@ func (m *Manager) GetCacheLimit() (blockBytes, metadataBytes int64) {
 	return min(m.System.GetSystemState().Settings.BlockCacheSize, limit/10), limit / 24
 }
 
-func (m *Manager) getAllocatedBytes() int64 {
-	total := m.Checkpoints.GetAllocatedBytes()
+// getOverheadBytes returns the space of the files that are neither WAL nor hot tables.
+func (m *Manager) getOverheadBytes() int64 {
+	total := m.Checkpoints.GetAllocatedBytes() + m.Ballast.GetSize()
 	if reader := m.cold.Load(); reader != nil {
-		total += m.log.GetAllocatedBytes() + m.engine.GetAllocatedBytes() + reader.GetAllocatedBytes()
+		total += reader.GetAllocatedBytes()
 	}
 	return total
 }
 
-func (m *Manager) getProjectedBytes() int64 {
-	return m.getAllocatedBytes() + m.budget.memtableBytes.Load()
+func (m *Manager) getAllocatedBytes() int64 {
+	return m.getOverheadBytes() + m.log.GetAllocatedBytes() + m.engine.GetAllocatedBytes()
 }
 
-// reserveDisk promises byteCount bytes if the projected use then stays within percent of the limit.
-func (m *Manager) reserveDisk(byteCount, percent int64) bool {
-	if m.getProjectedBytes()+m.budget.reservedBytes.Add(byteCount) > m.budget.getDiskShare(percent) && byteCount > 0 {
+// getBacklogLimit returns the backlog at which writes are refused.
+func (m *Manager) getBacklogLimit() int64 {
+	return max(m.budget.getDiskShare(refusalPercent)-m.getOverheadBytes(), 0)
+}
+
+func (m *Manager) measureDiskUse() diskUse {
+	b := &m.budget
+	// A table that is being written is still counted as its memtable or its reservation.
+	fileBytes := m.getOverheadBytes() + m.engine.GetAllocatedBytes() - m.engine.GetWritingBytes()
+	b.logAndFileBytes.Store(fileBytes + m.log.GetAllocatedBytes() + m.log.GetUnsyncedBytes())
+	storedBytes := fileBytes + b.memtableBytes.Load() + b.unappliedBytes.Load()
+	return diskUse{storedBytes: storedBytes, retainedBytes: storedBytes - b.evictableBytes.Load(), peakBytes: b.getPeakBytes()}
+}
+
+// reserveDisk promises byteCount bytes if the peak use allows it and isAcceptable agrees. The use that it gets includes all promises.
+func (m *Manager) reserveDisk(byteCount int64, isAcceptable func(use diskUse) bool) bool {
+	reservedBytes := m.budget.reservedBytes.Add(byteCount)
+	use := m.measureDiskUse()
+	use.storedBytes, use.retainedBytes = use.storedBytes+reservedBytes, use.retainedBytes+reservedBytes
+	if byteCount > 0 && (use.peakBytes > m.budget.getDiskShare(snapshotPercent) || !isAcceptable(use)) {
 		m.releaseDisk(byteCount)
 		return false
 	}
 	return true
 }
 
+// reserveOptionalDisk is reserveDisk for work that can wait, and so must not delay writes.
+func (m *Manager) reserveOptionalDisk(byteCount int64) bool {
+	return m.reserveDisk(byteCount, func(use diskUse) bool {
+		return use.storedBytes <= m.budget.getDiskShare(optionalPercent) && use.peakBytes <= m.budget.getDiskShare(throttlePercent)
+	})
+}
+
 func (m *Manager) releaseDisk(byteCount int64) { m.budget.reservedBytes.Add(-byteCount) }
 
-// refreshDiskLimit lowers the configured limit to what the disk can hold, so that a disk that others fill gives refusals instead of write errors.
-func (m *Manager) refreshDiskLimit() error {
-	_, freeBytes, err := m.FS.GetSpace()
-	if err != nil {
-		return fmt.Errorf("read the disk's free space: %w", err)
+// admitWrites counts byteCount bytes as unapplied, unless the peak use has reached percent. One batch of events can be larger than the whole disk.
+func (w *worker) admitWrites(byteCount, percent int64) bool {
+	b := &w.manager.budget
+	if b.getPeakBytes() >= b.getDiskShare(percent) {
+		return false
 	}
-	limit := (m.getAllocatedBytes() + freeBytes) / 100 * diskSharePercent
-	if configured := cmp.Or(m.DiskLimit, m.System.GetSystemState().Settings.DiskLimit); configured != 0 {
-		limit = min(limit, configured)
+	w.admittedBytes += byteCount
+	b.unappliedBytes.Add(byteCount)
+	return true
+}
+
+// settleAdmissions replaces the bytes that a batch admitted by the growth of its replicas' unapplied logs.
+func (w *worker) settleAdmissions(growth int64) {
+	if delta := growth - w.admittedBytes; delta != 0 {
+		w.manager.budget.unappliedBytes.Add(delta)
 	}
-	m.budget.diskLimit.Store(limit)
-	return nil
+	w.admittedBytes = 0
+}
+
+// measureLogGrowth returns the change of the replica's unapplied bytes since the last call.
+func (s *slot) measureLogGrowth() int64 {
+	growth := s.replica.GetUnappliedBytes() - s.unappliedBytes
+	s.unappliedBytes += growth
+	return growth
 }
 
 // refreshBudget derives the states that admission reads, and wakes the tasks that free space.
 func (m *Manager) refreshBudget() {
-	b := &m.budget
-	projectedBytes, diskState := m.getProjectedBytes(), peer.DiskNormal
-	switch {
-	case projectedBytes >= b.getDiskShare(fullPercent):
-		diskState = peer.DiskFull
-	case projectedBytes >= b.getDiskShare(refusalPercent):
-		diskState = peer.DiskAtLimit
-	case b.backlogBytes.Load() >= b.getDiskShare(pressurePercent):
-		diskState = peer.DiskPressure
-	}
-	b.diskState.Store(int32(diskState))
+	b, use := &m.budget, m.measureDiskUse()
+	b.diskState.Store(int32(m.classifyDiskUse(use)))
 
 	memtableBytes, memory := b.memtableBytes.Load(), memoryNormal
 	switch bufferedBytes := memtableBytes + 2*m.log.GetUnsyncedBytes(); {
@@ -135,24 +201,40 @@ func (m *Manager) refreshBudget() {
 	if memtableBytes > m.getMemtableBudget() || m.isWALOverBudget() {
 		m.flushSignal.Notify()
 	}
-	if projectedBytes > b.getDiskShare(evictionPercent) {
+	if m.getEvictionTarget(use) > 0 {
 		m.evictionSignal.Notify()
 	}
 }
 
-// monitorDisk follows the disk's free space and detects a stalled sync.
-func (m *Manager) monitorDisk() {
-	for {
-		m.haltOnError("monitor the disk", m.refreshDiskLimit())
-		m.refreshBudget()
-		startTime, isSyncing := m.log.GetSyncStartTime()
-		isStalled := isSyncing && m.Scheduler.Now().Sub(startTime) > m.Tuning.StallTimeout
-		if m.isDiskStalled.Swap(isStalled) != isStalled {
-			m.Logger.Warn("disk stall state changed", "is_stalled", isStalled)
-			m.handlePeerEvent(m.NodeID, peer.Suspected)
-		}
-		m.Scheduler.Sleep(2 * m.Tuning.TickInterval)
+func (m *Manager) classifyDiskUse(use diskUse) peer.DiskState {
+	b := &m.budget
+	// The WAL's open and spare segments matter only after the limit has fallen, when they could keep writes throttled for good.
+	openWALBytes := m.log.GetAllocatedBytes() - m.log.GetClosedBytes()
+	pressureBytes := min(b.getDiskShare(pressurePercent), max(m.getBacklogLimit()-uploadSlackBytes, b.diskLimit.Load()/8))
+	switch {
+	case use.retainedBytes >= b.getDiskShare(fullPercent) || m.isOutOfSpace():
+		return peer.DiskFull
+	case use.retainedBytes >= b.getDiskShare(refusalPercent) || use.retainedBytes+openWALBytes >= b.getDiskShare(throttlePercent) || b.refusedVoter.isRecent():
+		return peer.DiskAtLimit
+	case b.backlogBytes.Load() >= pressureBytes || b.refusedLearner.isRecent():
+		return peer.DiskPressure
+	default:
+		return peer.DiskNormal
 	}
+}
+
+func (m *Manager) isOutOfSpace() bool { return m.budget.failedWrite.isRecent() || m.Ballast.IsInUse() }
+
+// getEvictionTarget returns how many bytes of uploaded tables the disk needs evicted.
+func (m *Manager) getEvictionTarget(use diskUse) (byteCount int64) {
+	if use.storedBytes > m.budget.getDiskShare(evictionPercent) {
+		byteCount = use.storedBytes - m.budget.getDiskShare(evictionTargetPercent)
+	}
+	if m.isOutOfSpace() {
+		// A quota does not show in the free space, so the limit may not have fallen.
+		byteCount = max(byteCount, m.budget.memtableBytes.Load()+2*maxBallastBytes)
+	}
+	return byteCount
 }
 
 func (m *Manager) getHealth() peer.Health {

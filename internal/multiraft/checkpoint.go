@@ -1,16 +1,15 @@
 package multiraft
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/table"
-	"github.com/curlew-grid/tierkv/internal/vfs"
 	"github.com/curlew-grid/tierkv/internal/wal"
 )
 
@@ -56,24 +55,20 @@ func (m *Manager) newHotTier(record hotRecord) replica.HotTier {
 }
 
 // writeMemtables writes the jobs' memtables into one synced file and adds the tables to the jobs' hot lists.
-// The caller calls the result once the lists are installed. While the disk is full it waits, since eviction needs no lease of a replica with new data.
-func (m *Manager) writeMemtables(jobs []*checkpointJob) (closeFile func()) {
+// The caller calls closeFile once the lists are installed. It fails only if the disk is full. The caller then gives up the jobs and their leases,
+// which eviction needs.
+func (m *Manager) writeMemtables(jobs []*checkpointJob) (closeFile func(), err error) {
 	if !slices.ContainsFunc(jobs, func(job *checkpointJob) bool { return len(job.view.Memtables) > 0 }) {
-		return func() {}
+		return func() {}, nil
 	}
-	for {
-		writer, err := m.engine.NewFileWriter()
-		if err == nil {
-			if err = m.addMemtables(writer, jobs); err == nil {
-				return writer.Close
-			}
-			writer.Close()
+	writer, err := m.engine.NewFileWriter()
+	if err == nil {
+		if err = m.addMemtables(writer, jobs); err == nil {
+			return writer.Close, nil
 		}
-		if !errors.Is(err, vfs.ErrNoSpace) {
-			m.haltOnError("flush memtables", err)
-		}
-		m.Scheduler.Sleep(fullDiskRetryInterval)
+		writer.Close()
 	}
+	return nil, m.checkTableWrite("flush memtables", err)
 }
 
 func (m *Manager) addMemtables(writer *engine.FileWriter, jobs []*checkpointJob) error {
@@ -120,29 +115,35 @@ func (m *Manager) advanceWitnessedSequence() {
 	m.haltOnError("sync the WAL", m.log.WaitSynced(m.log.Append(nil)))
 }
 
-// flushLeased checkpoints replicas whose leases the caller holds, and releases the leases.
-func (m *Manager) flushLeased(slots []*slot) {
+// flushLeased checkpoints replicas whose leases the caller holds, and releases the leases. It fails only if the disk is full.
+func (m *Manager) flushLeased(slots []*slot) error {
 	var jobs []*checkpointJob
 	for _, s := range slots {
 		defer s.releaseLease()
 		s.run(func(*replica.Replica) { jobs = append(jobs, s.beginCheckpoint()) })
 	}
 	if len(jobs) == 0 {
-		return
+		return nil
 	}
-	defer m.writeMemtables(jobs)()
+	for _, job := range jobs {
+		defer job.view.Release()
+	}
+	closeFile, err := m.writeMemtables(jobs)
+	if err != nil {
+		return err
+	}
+	defer closeFile()
 	m.commitCheckpoints(jobs)
 	for _, job := range jobs {
 		job.slot.run(func(r *replica.Replica) { r.InstallHot(job.markDurable(), len(job.view.Memtables)) })
-		job.view.Release()
 	}
+	return nil
 }
 
-// tryFlush checkpoints, into one file, the replicas whose leases are free, and returns the others.
-func (m *Manager) tryFlush(slots []*slot) (busy []*slot) {
+// tryFlush checkpoints, into one file, the replicas whose leases are free, and reports whether it flushed all.
+func (m *Manager) tryFlush(slots []*slot) bool {
 	leased, busy := tryAcquireLeases(slots)
-	m.flushLeased(leased)
-	return busy
+	return m.flushLeased(leased) == nil && len(busy) == 0
 }
 
 func tryAcquireLeases(slots []*slot) (leased, busy []*slot) {
@@ -156,15 +157,18 @@ func tryAcquireLeases(slots []*slot) (leased, busy []*slot) {
 	return leased, busy
 }
 
-// flushReplicas returns once everything that the replicas had applied before the call is in their checkpoints.
-func (m *Manager) flushReplicas(slots ...*slot) {
+// flushReplicas returns once everything that the replicas had applied before the call is in their checkpoints. It fails only if the disk is full.
+func (m *Manager) flushReplicas(slots ...*slot) error {
 	for chunk := range slices.Chunk(slots, maxFlushReplicaCount) {
 		for len(chunk) > 0 {
 			// Waiting for one lease while holding no other cannot deadlock.
 			chunk[0].acquireLease()
 			leased, busy := tryAcquireLeases(chunk[1:])
-			m.flushLeased(append(leased, chunk[0]))
+			if err := m.flushLeased(append(leased, chunk[0])); err != nil {
+				return kv.NewError(kv.StatusDiskLimit, "node %d: %v", m.NodeID, err)
+			}
 			chunk = busy
 		}
 	}
+	return nil
 }

@@ -29,11 +29,14 @@ func (m *Manager) runFlusher() {
 		m.flushSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval))
 		m.hasLargeMemtable.Store(false)
 		batches := m.planFlushes()
-		_ = sched.RunParallel(m.Scheduler, len(batches), flushConcurrency, func(index int) error {
-			m.tryFlush(batches[index])
-			return nil
+		err := sched.RunParallel(m.Scheduler, len(batches), flushConcurrency, func(index int) error {
+			leased, _ := tryAcquireLeases(batches[index])
+			return m.flushLeased(leased)
 		})
 		m.truncateLogs()
+		if err != nil {
+			m.Scheduler.Sleep(fullDiskRetryInterval)
+		}
 		// Workers signal after every batch while a budget is exceeded; busy leases must not turn that into a spin.
 		m.Scheduler.Sleep(m.Tuning.TickInterval / 10)
 	}

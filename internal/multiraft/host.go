@@ -116,10 +116,9 @@ func (m *Manager) AcquireSealed(rangeIDs []keyspace.RangeID) ([]nodeapi.View, er
 				}
 			})
 		}
-		if len(unflushed) == 0 {
-			return slices.DeleteFunc(views, func(view nodeapi.View) bool { return view.State == nil }), nil
+		if err := m.flushReplicas(unflushed...); err != nil || len(unflushed) == 0 {
+			return slices.DeleteFunc(views, func(view nodeapi.View) bool { return view.State == nil }), err
 		}
-		m.flushReplicas(unflushed...)
 	}
 }
 
@@ -144,10 +143,9 @@ func (m *Manager) AcquireView(rangeID keyspace.RangeID) (view nodeapi.View, isFo
 func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 	health := m.getHealth()
 	load := nodeapi.NodeLoad{
-		DiskLimit: m.budget.diskLimit.Load(), DiskBytes: m.getAllocatedBytes(), BacklogBytes: m.budget.backlogBytes.Load(),
+		DiskLimit: m.budget.diskLimit.Load(), DiskBytes: m.getAllocatedBytes(), BacklogBytes: m.budget.backlogBytes.Load(), BacklogLimit: m.getBacklogLimit(),
 		IsAtDiskLimit: health.Disk >= peer.DiskAtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving,
 	}
-	load.BacklogLimit = max(m.budget.getDiskShare(refusalPercent)-(load.DiskBytes-m.engine.GetAllocatedBytes()), 0)
 	m.visitSlots(func(s *slot) {
 		if s.replica.GetState() != nil {
 			load.ReplicaCount++

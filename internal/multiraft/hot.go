@@ -2,19 +2,16 @@ package multiraft
 
 import (
 	"cmp"
-	"errors"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
-	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
-	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 const (
@@ -83,13 +80,15 @@ func (m *Manager) runEvictor() {
 	for {
 		m.evictionSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval))
 		cutoff := m.Scheduler.Now().Add(-m.System.GetSystemState().Settings.HotRetention).UnixNano()
-		if projectedBytes := m.getProjectedBytes(); projectedBytes > m.budget.getDiskShare(evictionPercent) {
-			cutoff = max(cutoff, m.findEvictionCutoff(projectedBytes-m.budget.getDiskShare(evictionTargetPercent)))
+		if byteCount := m.getEvictionTarget(m.measureDiskUse()); byteCount > 0 {
+			cutoff = max(cutoff, m.findEvictionCutoff(byteCount))
 		}
-		var backlogBytes, pendingBytes, maxRunCount int64
-		m.evictTables(cutoff, func(r *replica.Replica) bool {
+		var backlogBytes, evictableBytes, pendingBytes, maxRunCount int64
+		evictedBytes, _ := m.evictTables(cutoff, func(r *replica.Replica) bool {
 			usage := r.GetUsage()
 			backlogBytes += usage.OpenBytes + usage.SealedBytes
+			references := r.GetHot().Version.GetReferences()
+			evictableBytes += engine.SumBytes(references[len(references)-engine.CountEvictable(references, r.GetState()):])
 			if r.IsLeader() {
 				pendingBytes += usage.SealedBytes
 			}
@@ -99,6 +98,8 @@ func (m *Manager) runEvictor() {
 		m.budget.backlogBytes.Store(backlogBytes)
 		m.pendingBytes.Store(pendingBytes)
 		m.maxRunCount.Store(maxRunCount)
+		// Tables that a full disk keeps from being evicted do not matter here, since writes are refused then anyway.
+		m.budget.evictableBytes.Store(max(evictableBytes-evictedBytes, 0))
 		// Workers signal after every batch while the disk is above the threshold, even if nothing is evictable,
 		// and freed extents leave the allocated bytes only a moment later.
 		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval / 5)
@@ -124,8 +125,8 @@ func (m *Manager) findEvictionCutoff(byteCount int64) int64 {
 	return math.MaxInt64
 }
 
-// evictTables evicts the tables up to cutoff in the replicas that have data and that isSelected accepts. It reports whether it reached all of them.
-func (m *Manager) evictTables(cutoff int64, isSelected func(r *replica.Replica) bool) bool {
+// evictTables evicts the tables up to cutoff in the replicas that have data and that isSelected accepts.
+func (m *Manager) evictTables(cutoff int64, isSelected func(r *replica.Replica) bool) (evictedBytes int64, hasReachedAll bool) {
 	var slots, staleSlots []*slot
 	m.visitSlots(func(s *slot) {
 		if s.replica.GetState() == nil || !isSelected(s.replica) {
@@ -140,16 +141,17 @@ func (m *Manager) evictTables(cutoff int64, isSelected func(r *replica.Replica) 
 			}
 		}
 	})
-	busyCount := 0
+	hasReachedAll = true
 	for chunk := range slices.Chunk(staleSlots, maxFlushReplicaCount) {
-		busyCount += len(m.tryFlush(chunk))
+		hasReachedAll = m.tryFlush(chunk) && hasReachedAll
 	}
 	busy := m.editHotLists(slots, func(s *slot, record *hotRecord) bool {
 		count := countExpired(record.References, s.durableState, cutoff)
-		m.metrics.evictedBytes.Add(float64(record.dropOldest(count)))
+		evictedBytes += record.dropOldest(count)
 		return count > 0
 	})
-	return busyCount+len(busy) == 0
+	m.metrics.evictedBytes.Add(float64(evictedBytes))
+	return evictedBytes, hasReachedAll && len(busy) == 0
 }
 
 func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
@@ -173,8 +175,14 @@ func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
 	if !hasApplied {
 		return kv.Empty{}, kv.NewError(kv.StatusRetry, "node %d has not applied the uploads of %s", m.NodeID, request.Span)
 	}
-	m.flushReplicas(slots...)
-	if !m.waitUntil(evictTimeout, func() bool { return m.evictTables(math.MaxInt64, isSelected) }) {
+	if err := m.flushReplicas(slots...); err != nil {
+		return kv.Empty{}, err
+	}
+	isEvicted := func() bool {
+		_, hasReachedAll := m.evictTables(math.MaxInt64, isSelected)
+		return hasReachedAll
+	}
+	if !m.waitUntil(evictTimeout, isEvicted) {
 		return kv.Empty{}, kv.NewError(kv.StatusRetry, "replicas of %s on node %d are busy", request.Span, m.NodeID)
 	}
 	for _, s := range slots {
@@ -196,16 +204,12 @@ type hotCompaction struct {
 func (m *Manager) runHotCompactor() {
 	for {
 		jobs, reservedBytes := m.planHotCompactions()
-		if len(jobs) > 0 {
-			if err := m.compactHotTables(jobs); !errors.Is(err, vfs.ErrNoSpace) {
-				m.haltOnError("compact hot tables", err)
-			}
-		}
+		hasFailed := len(jobs) > 0 && m.checkTableWrite("compact hot tables", m.compactHotTables(jobs)) != nil
 		for _, job := range jobs {
 			job.version.Release()
 		}
 		m.releaseDisk(reservedBytes)
-		if reservedBytes < maxCompactionBytes {
+		if hasFailed || reservedBytes < maxCompactionBytes {
 			m.Scheduler.Sleep(m.Tuning.MaintenanceInterval / 2)
 		}
 	}
@@ -221,7 +225,7 @@ func (m *Manager) planHotCompactions() (jobs []*hotCompaction, reservedBytes int
 		if s.mayNeedCompaction = inputs != nil; inputs == nil {
 			return
 		}
-		if byteCount := sumTableSizes(inputs); m.reserveDisk(byteCount, refusalPercent) {
+		if byteCount := sumTableSizes(inputs); m.reserveOptionalDisk(byteCount) {
 			version.Acquire()
 			jobs = append(jobs, &hotCompaction{slot: s, version: version, inputs: inputs})
 			reservedBytes += byteCount
@@ -246,7 +250,7 @@ func (m *Manager) compactHotTables(jobs []*hotCompaction) error {
 	slots, jobsBySlot := make([]*slot, len(jobs)), map[*slot]*hotCompaction{}
 	for i, job := range jobs {
 		slots[i], jobsBySlot[job.slot] = job.slot, job
-		if job.output, _, err = writer.CompactTables(job.inputs); errors.Is(err, codec.ErrCorrupt) {
+		if job.output, _, err = writer.CompactTables(job.inputs); isTableDamage(err) {
 			m.ReportHotError(job.slot.rangeID, err)
 			return nil
 		} else if err != nil {

@@ -78,7 +78,7 @@ func (m *Manager) Start(coldReader *cold.Reader, methods *nodeapi.Registry) {
 	for _, w := range m.workers {
 		m.Scheduler.Go(w.runLoop)
 	}
-	for _, task := range []func(){m.monitorDisk, m.runFlusher, m.runEvictor, m.runHotCompactor, m.runReplicaCollector} {
+	for _, task := range []func(){m.monitorSpace, m.monitorHealth, m.runFlusher, m.runEvictor, m.runHotCompactor, m.runReplicaCollector} {
 		m.Scheduler.Go(task)
 	}
 }

@@ -175,8 +175,7 @@ func (m *Manager) awaitFrozen(request awaitFrozenRequest) (kv.Empty, error) {
 		return hasLeft && state != nil && state.FrozenBy == attempt
 	})
 	isDurable := false
-	if isReady {
-		m.flushReplicas(right)
+	if isReady && m.flushReplicas(right) == nil {
 		m.advanceWitnessedSequence()
 		right.run(func(*replica.Replica) { isDurable = right.durableState.FrozenBy == attempt })
 	}

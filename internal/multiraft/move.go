@@ -182,4 +182,5 @@ func (m *Manager) HandOverLeadership(deadline time.Time) {
 	})
 	// The new leaders need this node's votes, and its clients their redirects.
 	m.Scheduler.Sleep(2 * m.Tuning.TickInterval)
+	m.Logger.Info("handed over leadership", "remaining_leader_count", m.GetNodeLoad().LeaderCount)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/curlew-grid/tierkv/internal/ballast"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/directory"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -23,10 +24,14 @@ type Options struct {
 	MemoryLimit int64
 	// DiskLimit overrides the cluster's setting if it is not zero.
 	DiskLimit int64
-	Tuning    Tuning
+	// RetiredBytes is the initial value for SetRetiredBytes.
+	RetiredBytes int64
+	Tuning       Tuning
 
-	Scheduler   sched.Scheduler
-	FS          vfs.FS
+	Scheduler sched.Scheduler
+	FS        vfs.FS
+	// Ballast is FS for the WAL, which must keep writing on a full disk.
+	Ballast     *ballast.FS
 	Checkpoints *checkpoint.Store
 	Router      *router.Router
 	Directory   *directory.Directory

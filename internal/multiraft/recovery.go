@@ -39,12 +39,9 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	if err != nil {
 		return nil, err
 	}
-	if err := m.refreshDiskLimit(); err != nil {
-		return nil, err
-	}
 	m.log, err = wal.Open(wal.Options{
-		FS: m.FS, Directory: WALDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, MaxSpareCount: 2, OnSynced: m.notifySynced, OnFailure: m.OnFailure,
-		SegmentSize: cmp.Or(m.Tuning.WALSegmentSize, min(max(m.budget.diskLimit.Load()/64, 4<<20), 16<<20)),
+		FS: m.Ballast, Directory: WALDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, MaxSpareCount: 2, OnSynced: m.notifySynced, OnFailure: m.OnFailure,
+		SegmentSize: m.Tuning.WALSegmentSize,
 	}, recovered.replayRecord)
 	if err != nil {
 		return nil, fmt.Errorf("open the WAL: %w", err)
@@ -61,6 +58,10 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	}, hotLists)
 	if err != nil {
 		return nil, fmt.Errorf("open the hot tables: %w", err)
+	}
+	m.SetRetiredBytes(options.RetiredBytes)
+	if _, err := m.refreshDiskLimit(); err != nil {
+		return nil, err
 	}
 	peerOptions.RecoveredSequence = uint64(m.log.GetLastSequence())
 	peerOptions.GetSyncedSequence = func() uint64 { return uint64(m.log.GetSyncedSequence()) }

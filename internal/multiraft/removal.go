@@ -48,6 +48,7 @@ func (s *slot) destroy(nextID keyspace.ReplicaID) {
 	w := s.worker
 	s.run(func(r *replica.Replica) {
 		r.Destroy()
+		w.manager.budget.unappliedBytes.Add(s.measureLogGrowth())
 		w.manager.updatePeerSet(s.route.Descriptor.Replicas, nil)
 		s.isDestroyed = true
 		w.tombstones[s.rangeID] = nextID

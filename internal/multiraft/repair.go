@@ -3,6 +3,8 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"syscall"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
@@ -24,10 +26,16 @@ type repairRequest struct {
 	ReplicaID keyspace.ReplicaID `cbor:"2,keyasint"`
 }
 
+// isTableDamage reports whether reading a hot table met a bad checksum or an unreadable sector.
+func isTableDamage(err error) bool {
+	pathError, isFromFile := errors.AsType[*fs.PathError](err)
+	return errors.Is(err, codec.ErrCorrupt) || isFromFile && pathError.Op == "read" && errors.Is(err, syscall.EIO)
+}
+
 // ReportHotError implements nodeapi.Host.
 func (m *Manager) ReportHotError(rangeID keyspace.RangeID, err error) {
 	s := m.findSlot(rangeID)
-	if s == nil || !errors.Is(err, codec.ErrCorrupt) {
+	if s == nil || !isTableDamage(err) {
 		return
 	}
 	s.run(func(r *replica.Replica) {

@@ -33,6 +33,8 @@ type slot struct {
 	// that the latest capture lacks. Zero means none.
 	oldestSequence, recentSequence wal.Sequence
 	lastPersistAt                  time.Time
+	// unappliedBytes is the replica's share of budget.unappliedBytes.
+	unappliedBytes int64
 
 	// route is what the directory and the peer set were last told.
 	route             kv.Route
@@ -147,9 +149,13 @@ func (s *slot) GetRequiredVoterCount() int {
 	return min(s.worker.manager.System.GetSystemState().Settings.Replicas, 3)
 }
 
-func (s *slot) CanStoreWrites() bool {
+func (s *slot) AdmitProposal(byteCount int64) bool {
+	return s.worker.admitWrites(byteCount, throttlePercent)
+}
+
+func (s *slot) AdmitAppend(byteCount int64) bool {
 	m := s.worker.manager
-	return m.budget.getMemoryState() != memoryExhausted && m.getHeadroom(m.NodeID) != replica.HeadroomNone
+	return m.budget.getMemoryState() != memoryExhausted && m.getHeadroom(m.NodeID) != replica.HeadroomNone && s.worker.admitWrites(byteCount, dropPercent)
 }
 
 func (s *slot) ScheduleProcessing() {

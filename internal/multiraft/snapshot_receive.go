@@ -90,7 +90,7 @@ func (s *slot) receiveSnapshot(offer *snapshotOffer) error {
 			return cmp.Or(stream.err, err)
 		}
 	}
-	if err := writer.Finish(); err != nil {
+	if err := m.checkTableWrite("store a snapshot", writer.Finish()); err != nil {
 		return err
 	}
 	hot.References = imported
@@ -100,18 +100,24 @@ func (s *slot) receiveSnapshot(offer *snapshotOffer) error {
 // reserveSnapshot chooses the tables to copy: all if there is room, so that a new leader finds its data hot, and otherwise those that are not uploaded.
 func (m *Manager) reserveSnapshot(offer *snapshotOffer, localBytes int64) (hotRecord, error) {
 	hot := offer.Hot
-	if m.reserveDisk(sumTableSizes(hot.References), (evictionPercent+refusalPercent)/2) {
+	if m.reserveOptionalDisk(sumTableSizes(hot.References)) {
 		return hot, nil
 	}
 	hot.dropOldest(engine.CountEvictable(hot.References, offer.State))
-	byteCount, percent := sumTableSizes(hot.References), int64(refusalPercent)
-	if byteCount <= localBytes {
-		percent = rescuePercent
+	byteCount := sumTableSizes(hot.References)
+	// A snapshot that replaces more than it brings is how a full node frees space.
+	if m.reserveDisk(byteCount, func(use diskUse) bool {
+		return byteCount <= localBytes || use.retainedBytes-localBytes <= m.budget.getDiskShare(refusalPercent)
+	}) {
+		return hot, nil
 	}
-	if !m.reserveDisk(byteCount, percent) {
-		return hot, fmt.Errorf("node %d has no disk space for %d bytes that are not uploaded", m.NodeID, byteCount)
+	// An upload makes the snapshot smaller. Until then the replica stores no writes, so a leader must not count on it as a voter.
+	if member, _ := offer.State.Descriptor.FindReplica(offer.To); member.Role != keyspace.RoleLearner {
+		m.budget.refusedVoter.markNow()
+	} else {
+		m.budget.refusedLearner.markNow()
 	}
-	return hot, nil
+	return hot, fmt.Errorf("node %d has no disk space for %d bytes that are not uploaded", m.NodeID, byteCount)
 }
 
 // checkAbsorbable fails unless the offer proves that every overlapped replica was merged away, and no local merge can still need it.

@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/peer"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -119,8 +120,11 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 		Applied: capture.Checkpoint.Applied, State: capture.Checkpoint.State, Deduplication: capture.Checkpoint.Deduplication,
 		Hot: hotRecord{References: source.references, EvictedGeneration: capture.View.EvictedGeneration},
 	}
-	if offer.FirstChunk, err = m.readChunk(source, 0); err != nil {
-		return err
+	// A receiver that is short of space refuses most offers, and their chunks would bypass the snapshot rate.
+	if m.getNodeHealth(to.NodeID).Disk == peer.DiskNormal {
+		if offer.FirstChunk, err = m.readChunk(source, 0); err != nil {
+			return err
+		}
 	}
 	m.outgoingSnapshots.setSource(offer.ID, source)
 	defer m.outgoingSnapshots.setSource(offer.ID, nil)

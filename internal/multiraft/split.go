@@ -84,6 +84,10 @@ func (s *slot) prepareBoundaryChange() (*rangestate.State, error) {
 	if isHeld {
 		return nil, kv.NewError(kv.StatusRetry, "range %d is waiting for an upload to commit", s.rangeID)
 	}
+	if m.isOutOfSpace() {
+		// The change would pause apply, and with it reads, until its flush finds space.
+		return nil, kv.NewError(kv.StatusDiskLimit, "the disk of node %d, which leads range %d, is full", m.NodeID, s.rangeID)
+	}
 	if isLarge {
 		nodeIDs := slices.DeleteFunc(state.Descriptor.ListNodes(), func(nodeID keyspace.NodeID) bool { return !m.IsNodeAlive(nodeID) })
 		// A failure only makes the flush at apply larger.
@@ -97,7 +101,7 @@ func (s *slot) prepareBoundaryChange() (*rangestate.State, error) {
 
 func (m *Manager) flushRange(rangeID keyspace.RangeID) (kv.Empty, error) {
 	if s := m.findSlot(rangeID); s != nil {
-		m.flushReplicas(s)
+		return kv.Empty{}, m.flushReplicas(s)
 	}
 	return kv.Empty{}, nil
 }

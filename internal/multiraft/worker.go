@@ -72,6 +72,8 @@ type worker struct {
 	nextTickAt time.Time
 	// callBytes is the memory of the calls that replicas hold.
 	callBytes int64
+	// admittedBytes is the writes that are in the budget but not yet in a replica's count.
+	admittedBytes int64
 
 	// record is the next WAL record. Its sequence will be at least recordFloor.
 	record       []byte
@@ -170,15 +172,18 @@ func (w *worker) processBatch(events *inbox) time.Time {
 		w.deliverCall(call)
 	}
 	w.tickReplicas()
+	var logGrowth int64
 	// Processing may schedule more processing, so the list can grow during the loop.
 	for i := 0; i < len(w.dirty); i++ { //nolint:intrange // A range loop would read the length only once.
 		s := w.dirty[i]
 		s.isDirty = false
 		s.replica.Process(&w.output)
+		logGrowth += s.measureLogGrowth()
 	}
 	clear(w.dirty)
 	w.dirty = w.dirty[:0]
 	w.submitBatch()
+	w.settleAdmissions(logGrowth)
 	if len(w.ticking) == 0 {
 		return time.Time{}
 	}

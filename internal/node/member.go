@@ -79,10 +79,14 @@ func (n *Node) startMember(records map[string][]byte) error {
 func (n *Node) openReplicas(m *member, records map[string][]byte) (err error) {
 	config, environment := &n.config, &n.environment
 	logger := environment.Logger.With("node", m.identity.NodeID)
+	retiredBytes, err := n.measureRetiredFiles()
+	if err != nil {
+		return fmt.Errorf("measure the files of the retired node: %w", err)
+	}
 	m.Manager, err = multiraft.Open(multiraft.Options{
 		NodeID: m.identity.NodeID, WorkerCount: config.WorkerCount, MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
-		Scheduler: environment.Scheduler, FS: environment.FS, Checkpoints: n.checkpoints, Router: n.router, Directory: n.router.GetDirectory(),
-		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.fail,
+		Scheduler: environment.Scheduler, FS: environment.FS, Ballast: n.ballast, Checkpoints: n.checkpoints, Router: n.router, Directory: n.router.GetDirectory(),
+		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.fail, RetiredBytes: retiredBytes,
 		AllocateRangeIDs: func(count int, deadline time.Time) (keyspace.RangeID, error) {
 			return router.CallRange(n.router, control.AllocateRangeIDs, keyspace.SystemKey, count, deadline)
 		},

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/curlew-grid/tierkv/internal/ballast"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/directory"
@@ -38,7 +39,9 @@ type Node struct {
 	metrics     *prometheus.Registry
 	router      *router.Router
 	checkpoints *checkpoint.Store
-	failure     *sched.Future[struct{}]
+	// ballast is the data directory for the files that must stay writable on a full disk.
+	ballast *ballast.FS
+	failure *sched.Future[struct{}]
 	// token makes this process's join requests idempotent. It is not stored, since a copy of the directory from before the join would share it.
 	token system.Token
 	// joinMutex orders Initialize and the result of a join request.
@@ -73,12 +76,15 @@ func Start(config Config, environment Environment) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) openDataDirectory() error {
+func (n *Node) openDataDirectory() (err error) {
+	if n.ballast, err = ballast.Open(n.environment.FS, n.environment.Scheduler, n.environment.Logger); err != nil {
+		return err
+	}
 	if err := n.setAsideRetiredFiles(); err != nil {
 		return fmt.Errorf("set aside the files of the retired node: %w", err)
 	}
 	checkpoints, records, err := checkpoint.Open(checkpoint.Options{
-		FS: n.environment.FS, Directory: checkpointDirectory, Scheduler: n.environment.Scheduler, Metrics: n.metrics,
+		FS: n.ballast, Directory: checkpointDirectory, Scheduler: n.environment.Scheduler, Metrics: n.metrics,
 		SegmentSize: n.config.Tuning.CheckpointSegmentSize,
 	})
 	if err != nil {

@@ -24,6 +24,9 @@ const (
 	retiredCheckInterval = 10 * time.Second
 )
 
+// durableDirectories hold what a retired node keeps.
+var durableDirectories = []string{checkpointDirectory, multiraft.WALDirectory, multiraft.TableDirectory}
+
 // retire durably forbids the data directory its node ID (I11) and stops the node.
 func (n *Node) retire(reason error) {
 	if n.failure.IsResolved() {
@@ -33,7 +36,7 @@ func (n *Node) retire(reason error) {
 	name := fmt.Sprintf("%s-%x", n.environment.Scheduler.Now().UTC().Format("20060102T150405Z"), n.token[:4])
 	n.joinMutex.Lock()
 	defer n.joinMutex.Unlock()
-	if err := vfs.ReplaceFile(n.environment.FS, retirementMarker, []byte(name)); err != nil {
+	if err := vfs.ReplaceFile(n.ballast, retirementMarker, []byte(name)); err != nil {
 		n.fail(fmt.Errorf("record the node's retirement (%w): %w", reason, err))
 		return
 	}
@@ -42,7 +45,7 @@ func (n *Node) retire(reason error) {
 
 // setAsideRetiredFiles empties the data directory of a retired node. The marker goes last, so a crash only repeats the work.
 func (n *Node) setAsideRetiredFiles() error {
-	disk := n.environment.FS
+	disk := n.ballast
 	name, err := vfs.ReadFile(disk, retirementMarker)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -53,7 +56,7 @@ func (n *Node) setAsideRetiredFiles() error {
 	if err := disk.CreateDirectory(destination); err != nil {
 		return err
 	}
-	for _, directory := range []string{checkpointDirectory, multiraft.WALDirectory, multiraft.TableDirectory} {
+	for _, directory := range durableDirectories {
 		if err := disk.Rename(directory, path.Join(destination, directory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -73,6 +76,23 @@ func (n *Node) checkNoReplicaFiles() error {
 	return err
 }
 
+func (n *Node) measureRetiredFiles() (total int64, err error) {
+	names, err := n.environment.FS.ListDirectory(retiredDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	for _, name := range names {
+		for _, directory := range durableDirectories {
+			byteCount, err := vfs.MeasureFiles(n.environment.FS, path.Join(retiredDirectory, name, directory))
+			if err != nil {
+				return 0, err
+			}
+			total += byteCount
+		}
+	}
+	return total, nil
+}
+
 // deleteRetiredFiles deletes what earlier nodes left in this directory, once no range needs a node that was replaced.
 func (n *Node) deleteRetiredFiles(m *member) {
 	disk := n.environment.FS
@@ -84,7 +104,9 @@ func (n *Node) deleteRetiredFiles(m *member) {
 	}
 	if err := disk.RemoveAll(retiredDirectory); err != nil {
 		m.Logger.Warn("cannot delete the files of the retired node", "error", err)
+		return
 	}
+	m.SetRetiredBytes(0)
 }
 
 // areAllRangesRepaired reports whether the directory covers every key with ranges that have only voters, all on nodes that still have their address.

@@ -49,6 +49,7 @@ type Host interface {
 	Propose(rangeID keyspace.RangeID, command *rangestate.Command) *sched.Future[rangestate.Result]
 	// AcquireSealed returns, for each range, a state and a hot version that holds all the data of that state's pending pairs.
 	// It first flushes sealed memtables, packed together. Ranges without a local replica are left out. The caller releases each version.
+	// On a full disk it returns the views that need no flush, and an error.
 	AcquireSealed(rangeIDs []keyspace.RangeID) ([]View, error)
 	// SetDigestHandler names the function that each replica calls, on a new task, when it applies ComputeDigest. The handler releases the view.
 	SetDigestHandler(handle func(id uint64, view View))

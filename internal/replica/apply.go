@@ -41,6 +41,7 @@ func (r *Replica) applyWrites(position consensus.Position, data []byte) {
 	statuses, err := rangestate.ApplyWriteBatch(r.state, &r.deduplicator, data, memtable.Memtable, r.writes.statuses[:0])
 	r.requireSuccess(err)
 	r.writes.statuses = statuses
+	r.unappliedBytes -= int64(len(data))
 	if memtable.GetDataBytes() == 0 {
 		// A batch without effect leaves no memtable: a merge relies on a frozen replica staying flushed.
 		r.memtables = slices.Delete(r.memtables, 0, 1)

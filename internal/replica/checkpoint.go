@@ -135,6 +135,7 @@ func (r *Replica) loadCheckpoint(checkpoint *Checkpoint, hot HotTier) {
 	if r.state != nil {
 		config.Members = r.state.Descriptor.Replicas
 	}
+	r.persistedIndex, r.unappliedBytes = checkpoint.Applied.Index+keyspace.LogIndex(len(checkpoint.Entries)), sumWriteBytes(checkpoint.Entries)
 	r.group = consensus.NewGroup(config)
 	r.term, r.leader, r.isLeader = config.HardState.Term, 0, false
 	// The range probably has a leader, or one is campaigning; give it time to be heard.
@@ -166,5 +167,5 @@ func (r *Replica) Suspend() {
 func (r *Replica) Destroy() {
 	r.Suspend()
 	r.InstallHot(HotTier{}, len(r.memtables))
-	r.state, r.boundaryChange = nil, nil
+	r.state, r.boundaryChange, r.unappliedBytes = nil, nil, 0
 }

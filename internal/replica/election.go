@@ -30,7 +30,9 @@ type heartbeatTimer struct {
 	readRound              uint64
 	gap, remainingTicks    int
 	// commitLagTicks counts the ticks for which a member has not known the commit index. The next append usually tells it, so that is not urgent.
-	commitLagTicks   int
+	commitLagTicks int
+	// blockedTicks counts the ticks for which full disks have kept the commit index still.
+	blockedTicks     int
 	transferDeadline time.Time
 }
 
@@ -54,7 +56,14 @@ func (r *Replica) Tick() bool {
 func (r *Replica) tickLeader() bool {
 	timer, status := &r.heartbeat, r.group.GetStatus()
 	hasTransferFailed := status.IsTransferring && r.host.GetTime().After(timer.transferDeadline)
-	if hasTransferFailed || r.isDamaged || !r.host.IsAlive(r.options.NodeID) || !r.hasLiveQuorum() {
+	if timer.blockedTicks++; status.Commit != timer.commitIndex || !r.isBlockedByFullDisks(status) {
+		timer.blockedTicks = 0
+	}
+	isBlocked := timer.blockedTicks > maxBlockedTickCount
+	if isBlocked {
+		r.election.campaignAt = r.host.GetTime().Add(abstentionStaggerCount * r.options.ElectionStagger)
+	}
+	if hasTransferFailed || isBlocked || r.isDamaged || !r.host.IsAlive(r.options.NodeID) || !r.hasLiveQuorum() {
 		r.group.StepDown()
 		r.host.ScheduleProcessing()
 		return true

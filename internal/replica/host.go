@@ -26,8 +26,9 @@ type Host interface {
 	IsConfirmed(voters []keyspace.NodeID) bool
 	// GetRequiredVoterCount returns the number of voters below which a range refuses writes.
 	GetRequiredVoterCount() int
-	// CanStoreWrites reports whether the node has the memory and disk space for more replicated writes.
-	CanStoreWrites() bool
+	// AdmitProposal and AdmitAppend claim memory and disk space for byteCount bytes of writes, from a client and from the leader, and report whether there is any.
+	AdmitProposal(byteCount int64) bool
+	AdmitAppend(byteCount int64) bool
 
 	// ScheduleProcessing asks for a call of Process.
 	ScheduleProcessing()

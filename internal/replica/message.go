@@ -6,7 +6,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
 
 // maxStrangerCount bounds the senders that a replica remembers beyond its descriptor.
@@ -68,8 +67,8 @@ func (r *Replica) admitAppend(message *consensus.Message) bool {
 		return false
 	}
 	// Commands pass even then: Seal and CommitUpload are what frees space.
-	return r.host.CanStoreWrites() ||
-		!slices.ContainsFunc(message.Entries, func(entry consensus.Entry) bool { return rangestate.IsWriteBatch(entry.Data) })
+	byteCount := sumWriteBytes(message.Entries)
+	return byteCount == 0 || r.host.AdmitAppend(byteCount)
 }
 
 // checkConfirmed reports whether the replica may take part in its group after a boot (I11).

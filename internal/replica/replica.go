@@ -44,6 +44,9 @@ type Replica struct {
 	isLeader bool
 	// replicatedIndex is an index that no member needs from the log any more.
 	replicatedIndex keyspace.LogIndex
+	// persistedIndex ends the log that unappliedBytes counts.
+	persistedIndex keyspace.LogIndex
+	unappliedBytes int64
 	// strangers are senders that the descriptor does not list yet.
 	strangers []keyspace.Replica
 	held      heldAppend
@@ -148,6 +151,7 @@ func (r *Replica) MarkSynced(token SyncToken) {
 func (r *Replica) dispatchOutput(output *consensus.Output) {
 	if output.MustPersist {
 		r.host.Persist(output.HardState, output.Entries)
+		r.countPersisted(output.Entries)
 	}
 	for i := range output.Messages {
 		r.sendMessage(&output.Messages[i], false)

@@ -80,19 +80,16 @@ func (r *Replica) checkAdmission(call *kv.Call) kv.Response {
 			voterCount++
 		}
 	}
-	hasHeadroom := func(member keyspace.Replica) bool { return r.host.GetHeadroom(member.NodeID) == HeadroomNormal }
 	freshStamp := r.getFreshStamp()
 	switch {
 	case r.state.IsFrozen():
 		return kv.Response{Status: kv.StatusRetry, Message: frozenMessage}
 	case voterCount < r.host.GetRequiredVoterCount():
 		return kv.Response{Status: kv.StatusRetry, Message: "the range has too few replicas to accept writes; more nodes must join"}
-	case r.host.GetHeadroom(r.options.NodeID) != HeadroomNormal || !descriptor.HasQuorum(hasHeadroom):
-		return kv.Response{Status: kv.StatusDiskLimit, Message: "uploads must free disk space first"}
 	case call.Stamp < r.deduplicator.GetHorizon() || call.Stamp > freshStamp+kv.Stamp(maxStampLead.Milliseconds()):
 		return kv.Response{Status: kv.StatusStampExpired, Stamp: freshStamp}
 	default:
-		return kv.Response{}
+		return r.checkHeadroom()
 	}
 }
 
@@ -106,6 +103,10 @@ func (r *Replica) addToBatch(call *kv.Call, kind rangestate.WriteKind) {
 	write := rangestate.Write{ID: call.ID, Stamp: call.Stamp, Kind: kind, Key: call.Key}
 	if kind == rangestate.WritePut {
 		write.Value = call.Value
+	}
+	if !r.host.AdmitProposal(int64(writeOverheadBytes + len(write.Key) + len(write.Value))) {
+		r.refuseCall(call, kv.StatusRetry, "the node is waiting for flushes and evictions to free disk space")
+		return
 	}
 	if writes.batchCount == 0 {
 		horizon := kv.NewStamp(r.host.GetTime().Add(-r.options.DeduplicationWindow))

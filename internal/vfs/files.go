@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"io/fs"
 	"path"
 )
 
@@ -50,4 +51,24 @@ func ReplaceFile(fileSystem FS, name string, data []byte) error {
 		return err
 	}
 	return fileSystem.SyncDirectory(path.Dir(name))
+}
+
+// MeasureFiles returns the disk space of the files in a directory that has no subdirectories. A missing directory takes none.
+func MeasureFiles(fileSystem FS, directory string) (total int64, err error) {
+	names, err := fileSystem.ListDirectory(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	for _, name := range names {
+		file, err := fileSystem.Open(path.Join(directory, name))
+		if err != nil {
+			return 0, err
+		}
+		byteCount, err := file.GetAllocatedBytes()
+		if err := errors.Join(err, file.Close()); err != nil {
+			return 0, err
+		}
+		total += byteCount
+	}
+	return total, nil
 }

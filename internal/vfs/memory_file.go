@@ -27,7 +27,8 @@ func (c *content) takeSnapshot() content {
 	return content{blocks: slices.Clone(c.blocks), size: c.size, blockCount: c.blockCount}
 }
 
-var zeroBlock [BlockSize]byte
+// zeroBlock stands for holes. allocatedBlock is shared by the blocks that Allocate adds.
+var zeroBlock, allocatedBlock [BlockSize]byte
 
 // getBlock returns zeroBlock for a hole and past the end.
 func (c *content) getBlock(index int64) *[BlockSize]byte {
@@ -142,6 +143,32 @@ func (f *memoryFile) GetSize() (size int64, err error) {
 		return nil
 	})
 	return size, err
+}
+
+func (f *memoryFile) GetAllocatedBytes() (byteCount int64, err error) {
+	err = f.runOperation(OperationRead, func(current *content) error {
+		byteCount = current.blockCount * BlockSize
+		return nil
+	})
+	return byteCount, err
+}
+
+func (f *memoryFile) Allocate(size int64) error {
+	return f.runOperation(OperationWrite, func(current *content) error {
+		freeBytes := f.disk.getCapacity() - f.disk.root.countAllocatedBytes()
+		current.setSize(max(current.size, size))
+		for index := range (size + BlockSize - 1) / BlockSize {
+			if current.blocks[index].data != nil {
+				continue
+			}
+			if freeBytes -= BlockSize; freeBytes < 0 {
+				return ErrNoSpace
+			}
+			current.blocks[index] = block{data: &allocatedBlock, isFrozen: true}
+			current.blockCount++
+		}
+		return nil
+	})
 }
 
 func (f *memoryFile) Truncate(size int64) error {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -140,4 +141,21 @@ func (f osFile) GetSize() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+func (f osFile) GetAllocatedBytes() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Sys().(*syscall.Stat_t).Blocks * SectorSize, nil
+}
+
+// appendZeros is Allocate for a file without holes on a file system without fallocate.
+func (f osFile) appendZeros(size int64) error {
+	currentSize, err := f.GetSize()
+	if err == nil && currentSize < size {
+		_, err = f.WriteAt(make([]byte, size-currentSize), currentSize)
+	}
+	return err
 }

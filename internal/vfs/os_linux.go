@@ -20,6 +20,14 @@ func (f osFile) PunchHole(offset, length int64) error {
 	})
 }
 
+func (f osFile) Allocate(size int64) error {
+	err := f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
+	if errors.Is(err, errors.ErrUnsupported) {
+		return f.appendZeros(size)
+	}
+	return err
+}
+
 // callWithDescriptor keeps a concurrent Close from releasing the descriptor during call.
 func (f osFile) callWithDescriptor(operation string, call func(descriptor int) error) error {
 	connection, err := f.SyscallConn()

@@ -4,3 +4,5 @@ package vfs
 
 // PunchHole frees nothing outside Linux; the extent's space returns when the file is removed.
 func (f osFile) PunchHole(_, _ int64) error { return nil }
+
+func (f osFile) Allocate(size int64) error { return f.appendZeros(size) }

@@ -38,7 +38,11 @@ type File interface {
 	// Sync makes the file's data and size durable.
 	Sync() error
 	GetSize() (int64, error)
+	// GetAllocatedBytes returns the disk space that the file takes, which excludes its holes.
+	GetAllocatedBytes() (int64, error)
 	Truncate(size int64) error
+	// Allocate gives the first size bytes of the file disk space, and extends it with zeros if it is shorter.
+	Allocate(size int64) error
 	// PunchHole frees the whole 4 KiB blocks in the extent, which then read as zeros. The file's size does not change.
 	PunchHole(offset, length int64) error
 }

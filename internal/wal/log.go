@@ -72,6 +72,7 @@ type Log struct {
 
 	syncedSequence                atomic.Uint64
 	allocatedBytes, unsyncedBytes atomic.Int64
+	segmentSize                   atomic.Int64
 
 	mutex         sync.Mutex
 	group         []byte // the next group: room for its header, then records
@@ -94,6 +95,7 @@ func Open(options Options, replay ReplayFunc) (*Log, error) {
 		options: options, group: make([]byte, groupHeaderSize),
 		writerSignal: options.Scheduler.NewSignal(), maintenanceSignal: options.Scheduler.NewSignal(),
 	}
+	l.segmentSize.Store(options.SegmentSize)
 	active, err := l.loadDirectory(replay)
 	if err != nil {
 		return nil, fmt.Errorf("open log %s: %w", options.Directory, err)
@@ -142,6 +144,12 @@ func (l *Log) Append(record []byte) Sequence {
 	}
 	return sequence
 }
+
+// LimitSegmentSize makes segments close at the smaller of limit and Options.SegmentSize from now on.
+func (l *Log) LimitSegmentSize(limit int64) { l.segmentSize.Store(min(limit, l.options.SegmentSize)) }
+
+// GetSegmentSize returns the size at which a segment is closed.
+func (l *Log) GetSegmentSize() int64 { return l.segmentSize.Load() }
 
 // GetLastSequence returns the sequence of the newest record, or zero if there never was one.
 func (l *Log) GetLastSequence() Sequence {

@@ -43,6 +43,8 @@ func (l *Log) dropSegments(segments []*segment) error {
 	if err := l.directory.setBounds(narrowed); err != nil {
 		return err
 	}
+	// The earlier spares are checked again, since the segment size may have changed.
+	segments, l.spares = append(l.spares, segments...), nil
 	for _, s := range segments {
 		if err := l.recycleSegment(s); err != nil {
 			return err
@@ -53,7 +55,7 @@ func (l *Log) dropSegments(segments []*segment) error {
 
 // recycleSegment keeps the file of a segment outside the bounds as a spare, or removes it if it is too short to help or oversized.
 func (l *Log) recycleSegment(s *segment) error {
-	if size := l.options.SegmentSize; len(l.spares) < l.options.MaxSpareCount && s.fileSize >= size/2 && s.fileSize <= size+size/2 {
+	if size := l.GetSegmentSize(); len(l.spares) < l.options.MaxSpareCount && s.fileSize >= size/2 && s.fileSize <= size+size/2 {
 		l.spares = append(l.spares, s)
 		return nil
 	}

@@ -87,7 +87,7 @@ func (w *writer) publishGroup(last Sequence) {
 
 // rotateIfFull never waits for a directory sync: until the next segment is prepared, the active one keeps growing.
 func (w *writer) rotateIfFull() error {
-	if w.offset < w.log.options.SegmentSize {
+	if w.offset < w.log.GetSegmentSize() {
 		return nil
 	}
 	l := w.log

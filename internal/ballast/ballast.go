@@ -1,0 +1,178 @@
+// Package ballast lets a node's logs keep writing on a full disk. A preallocated file holds the space and gives it up piece by piece.
+package ballast
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+const (
+	// FileName is the ballast file in the data directory.
+	FileName = "BALLAST"
+	// marginBytes is released beyond a write's length, for the file system's metadata. Releasing more would only give it to other writers.
+	marginBytes = 16 * vfs.BlockSize
+	// retryInterval is the pause between attempts once the ballast is used up.
+	retryInterval = 200 * time.Millisecond
+)
+
+// FS is a file system whose writes, creations and renames never fail with vfs.ErrNoSpace: they shrink the ballast, and then wait for free space.
+// A failed sync is never repeated, since the kernel may have dropped the data.
+type FS struct {
+	vfs.FS
+	scheduler sched.Scheduler
+	logger    *slog.Logger
+
+	// mutex orders changes of the file's size.
+	mutex     *sched.Mutex
+	size      atomic.Int64
+	isInUse   atomic.Bool
+	isWaiting atomic.Bool
+}
+
+// Open adopts the ballast file of an earlier run, if there is one. It needs no free space.
+func Open(disk vfs.FS, scheduler sched.Scheduler, logger *slog.Logger) (*FS, error) {
+	b := &FS{FS: disk, scheduler: scheduler, logger: logger, mutex: sched.NewMutex(scheduler)}
+	file, err := disk.Open(FileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return b, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("open the ballast file: %w", err)
+	}
+	defer file.Close()
+	size, err := file.GetSize()
+	b.size.Store(size)
+	return b, err
+}
+
+// GetSize returns the space that the ballast holds.
+func (b *FS) GetSize() int64 { return b.size.Load() }
+
+// IsInUse reports whether a write has found the disk full since the last complete Resize.
+func (b *FS) IsInUse() bool { return b.isInUse.Load() }
+
+// Resize gives the ballast the target size. It fails with vfs.ErrNoSpace unless as much again stays free, so it never fills the disk itself.
+func (b *FS) Resize(target int64) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if growth := target - b.GetSize(); growth > 0 || b.IsInUse() {
+		_, freeBytes, err := b.GetSpace()
+		if err != nil {
+			return err
+		}
+		if freeBytes < growth+target {
+			return fmt.Errorf("%d bytes are free for a ballast of %d bytes: %w", freeBytes, target, vfs.ErrNoSpace)
+		}
+	}
+	if err := b.setSize(target); err != nil {
+		return err
+	}
+	b.isInUse.Store(false)
+	return nil
+}
+
+// setSize requires b.mutex.
+func (b *FS) setSize(size int64) error {
+	previousSize := b.GetSize()
+	if size == previousSize {
+		return nil
+	}
+	openFile := b.FS.Open
+	if previousSize == 0 {
+		openFile = b.FS.Create
+	}
+	file, err := openFile(FileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		// An operator deleted it to make room.
+		b.size.Store(0)
+	}
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if size < previousSize {
+		if err = file.Truncate(size); err == nil {
+			b.size.Store(size)
+		}
+		return err
+	}
+	if err := file.Allocate(size); err != nil {
+		return errors.Join(err, file.Truncate(previousSize))
+	}
+	b.size.Store(size)
+	return errors.Join(file.Sync(), b.SyncDirectory("."))
+}
+
+// releaseSpace frees room for a write of byteCount bytes, and reports whether any ballast was left to free.
+func (b *FS) releaseSpace(byteCount int64) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isInUse.Swap(true) {
+		b.logger.Warn("the disk is full; writes are refused until it has free space", "ballast_bytes", b.GetSize())
+	}
+	return b.GetSize() > 0 && b.setSize(max(b.GetSize()-byteCount-marginBytes, 0)/vfs.BlockSize*vfs.BlockSize) == nil
+}
+
+// retryWhileFull runs an idempotent operation that needs byteCount bytes.
+func (b *FS) retryWhileFull(byteCount int64, operation func() error) error {
+	for {
+		if err := operation(); !errors.Is(err, vfs.ErrNoSpace) {
+			return err
+		}
+		if b.releaseSpace(byteCount) {
+			b.isWaiting.Store(false)
+			continue
+		}
+		if !b.isWaiting.Swap(true) {
+			b.logger.Error("the disk is full and the ballast is used up; waiting for free space")
+		}
+		b.scheduler.Sleep(retryInterval)
+	}
+}
+
+func (b *FS) openFile(name string, open func(string) (vfs.File, error)) (vfs.File, error) {
+	wrapped := &file{disk: b}
+	err := b.retryWhileFull(0, func() (err error) {
+		wrapped.File, err = open(name)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return wrapped, nil
+}
+
+// Create implements vfs.FS.
+func (b *FS) Create(name string) (vfs.File, error) { return b.openFile(name, b.FS.Create) }
+
+// Open implements vfs.FS.
+func (b *FS) Open(name string) (vfs.File, error) { return b.openFile(name, b.FS.Open) }
+
+// Rename implements vfs.FS.
+func (b *FS) Rename(oldName, newName string) error {
+	return b.retryWhileFull(0, func() error { return b.FS.Rename(oldName, newName) })
+}
+
+// CreateDirectory implements vfs.FS.
+func (b *FS) CreateDirectory(name string) error {
+	return b.retryWhileFull(0, func() error { return b.FS.CreateDirectory(name) })
+}
+
+type file struct {
+	vfs.File
+	disk *FS
+}
+
+func (f *file) WriteAt(data []byte, offset int64) (length int, err error) {
+	err = f.disk.retryWhileFull(int64(len(data)), func() (err error) {
+		length, err = f.File.WriteAt(data, offset)
+		return err
+	})
+	return length, err
+}
