@@ -14,6 +14,8 @@ import (
 
 const (
 	monitorInterval = 500 * time.Millisecond
+	// intervalPerRange stretches the interval, up to twofold, on a node that leads thousands of ranges.
+	intervalPerRange = 250 * time.Microsecond
 	// backlogTimeConstant smooths the backlog's growth over several uploads.
 	backlogTimeConstant = 30 * time.Second
 	maxSplitCount       = 8
@@ -27,6 +29,7 @@ type monitor struct {
 	mutex   sync.Mutex
 	ranges  map[keyspace.RangeID]*monitoredRange
 	reports []RangeReport // replaced, never modified
+	load    nodeapi.NodeLoad
 	backlog placement.RateEstimator
 	// splitCount counts the running splits.
 	splitCount int
@@ -52,12 +55,13 @@ func (m *monitor) runLoop() {
 	for {
 		m.inspectReplicas()
 		m.reporter.notifyMeasured()
-		m.Scheduler.Sleep(monitorInterval)
+		reports, _ := m.getMeasurements()
+		m.Scheduler.Sleep(min(max(monitorInterval, time.Duration(len(reports))*intervalPerRange), 2*monitorInterval))
 	}
 }
 
 func (m *monitor) inspectReplicas() {
-	replicas, load, values := m.Host.ListReplicas(), m.Host.GetNodeLoad(), m.Host.GetSystemState().Settings
+	replicas, load, values := m.Host.ListNonFollowers(), m.Host.GetNodeLoad(), m.Host.GetSystemState().Settings
 	now := m.Scheduler.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -83,7 +87,7 @@ func (m *monitor) inspectReplicas() {
 			delete(m.ranges, id)
 		}
 	}
-	m.reports = reports
+	m.reports, m.load = reports, load
 	m.metrics.hotSpots.Set(float64(hotSpotCount))
 }
 
@@ -184,10 +188,10 @@ func (m *monitor) startSplit(id keyspace.RangeID, monitored *monitoredRange, rea
 	})
 }
 
-func (m *monitor) getReports() []RangeReport {
+func (m *monitor) getMeasurements() ([]RangeReport, nodeapi.NodeLoad) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.reports
+	return m.reports, m.load
 }
 
 // describeNode reads the replicas again, so that its answer includes the effect of every command that has returned.
@@ -195,7 +199,7 @@ func (m *monitor) describeNode(request DescribeNodeRequest) (NodeDescription, er
 	description := NodeDescription{Load: m.Host.GetNodeLoad(), State: m.getStateIfNewer(request.SystemVersion)}
 	var replicas []nodeapi.ReplicaStatus
 	if request.Span != nil {
-		replicas = m.Host.ListReplicas()
+		replicas = m.Host.ListNonFollowers()
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

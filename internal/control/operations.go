@@ -123,7 +123,7 @@ func (c *coordinator) mergeRanges(operation *placement.Operation, moveTimeout ti
 func (c *coordinator) finishOperation(operation *placement.Operation, records []*rangeRecord, err error) {
 	now := c.Scheduler.Now()
 	// Only a move returns its result. The others leave the range busy until its leader can have reported.
-	reportedAt := now.Add(2 * getReportInterval(c.Host.GetSystemState()))
+	reportedAt := now.Add(3 * getReportInterval(c.Host.GetSystemState()))
 	c.mutex.Lock()
 	c.runningCount--
 	for _, record := range records {

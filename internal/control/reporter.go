@@ -91,9 +91,10 @@ func (r *reporter) runLoop() {
 // exchangeReport sends one report, and reports whether either side has more to send.
 func (r *reporter) exchangeReport() (bool, error) {
 	now := r.Scheduler.Now()
-	changes := r.listChanges(now)
+	reports, load := r.monitor.getMeasurements()
+	changes := r.listChanges(reports, now)
 	response, err := router.CallRange(r.Router, sendReport, keyspace.SystemKey, reportRequest{
-		NodeID: r.NodeID, Address: r.Address, Zone: r.Zone, Load: r.Host.GetNodeLoad(), Ranges: changes,
+		NodeID: r.NodeID, Address: r.Address, Zone: r.Zone, Load: load, Ranges: changes,
 		SystemVersion: r.Host.GetSystemState().Version, Cursor: r.cursor, HasRecentRoutes: now.Sub(r.synchronizedAt) < recentRoutesAge,
 	}, now.Add(reportTimeout))
 	if err != nil {
@@ -119,9 +120,8 @@ func (r *reporter) exchangeReport() (bool, error) {
 }
 
 // listChanges returns the reports that the coordinator lacks, and forgets the ranges that this node no longer reports.
-func (r *reporter) listChanges(now time.Time) []RangeReport {
+func (r *reporter) listChanges(reports []RangeReport, now time.Time) []RangeReport {
 	var changes []RangeReport
-	reports := r.monitor.getReports()
 	for i := range reports {
 		previous := r.acknowledged[reports[i].Route.Descriptor.ID]
 		if previous != nil {

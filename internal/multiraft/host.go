@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -15,15 +16,39 @@ import (
 
 // ListReplicas implements nodeapi.Host.
 func (m *Manager) ListReplicas() []nodeapi.ReplicaStatus {
-	statuses := make([]nodeapi.ReplicaStatus, 0, m.spans.getLength())
+	return m.listStatuses(func(*replica.Replica) bool { return true })
+}
+
+// ListNonFollowers implements nodeapi.Host.
+func (m *Manager) ListNonFollowers() []nodeapi.ReplicaStatus {
+	return m.listStatuses(func(r *replica.Replica) bool { return !r.IsFollowing() })
+}
+
+// listStatuses sorts small keys instead of the statuses, whose range IDs are each a cache miss away.
+func (m *Manager) listStatuses(isSelected func(*replica.Replica) bool) []nodeapi.ReplicaStatus {
+	type sortKey struct {
+		rangeID keyspace.RangeID
+		index   int
+	}
+	buffer := statusBuffers.Get().(*[]nodeapi.ReplicaStatus)
+	defer statusBuffers.Put(buffer)
+	var keys []sortKey
 	m.visitSlots(func(s *slot) {
-		if s.replica.GetState() != nil {
-			statuses = append(statuses, s.getStatus())
+		if isSelected(s.replica) && s.replica.GetState() != nil {
+			keys, *buffer = append(keys, sortKey{s.rangeID, len(*buffer)}), append(*buffer, s.getStatus())
 		}
 	})
-	slices.SortFunc(statuses, func(a, b nodeapi.ReplicaStatus) int { return cmp.Compare(a.State.Descriptor.ID, b.State.Descriptor.ID) })
+	slices.SortFunc(keys, func(a, b sortKey) int { return cmp.Compare(a.rangeID, b.rangeID) })
+	statuses := make([]nodeapi.ReplicaStatus, len(keys))
+	for i, key := range keys {
+		statuses[i] = (*buffer)[key.index]
+	}
+	clear(*buffer)
+	*buffer = (*buffer)[:0]
 	return statuses
 }
+
+var statusBuffers = sync.Pool{New: func() any { return new([]nodeapi.ReplicaStatus) }}
 
 // runWithData calls action under the worker's mutex if the node has a replica of the range with data, and reports whether it did.
 func (m *Manager) runWithData(rangeID keyspace.RangeID, action func(s *slot)) (hasRun bool) {

@@ -44,6 +44,8 @@ type Services struct {
 type Host interface {
 	// ListReplicas returns the replicas that have data, sorted by range ID. It takes a few milliseconds for 12,000.
 	ListReplicas() []ReplicaStatus
+	// ListNonFollowers is ListReplicas without those that follow another replica, and costs that much less.
+	ListNonFollowers() []ReplicaStatus
 	GetReplica(rangeID keyspace.RangeID) (ReplicaStatus, bool)
 	// Propose commits a command through the local leader and resolves when it is applied, or when leadership is lost. It never blocks.
 	Propose(rangeID keyspace.RangeID, command *rangestate.Command) *sched.Future[rangestate.Result]

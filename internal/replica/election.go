@@ -249,6 +249,9 @@ func (r *Replica) HandlePeerChange(nodeID keyspace.NodeID, hasRestarted bool) {
 	}
 }
 
+// IsFollowing reports whether the replica knows another one to be the leader.
+func (r *Replica) IsFollowing() bool { return r.leader != 0 && r.leader != r.id }
+
 // IsCaughtUp reports, on a leader, whether a member is alive, has data and is close to the end of the log.
 func (r *Replica) IsCaughtUp(member keyspace.Replica) bool {
 	match := r.group.GetProgress(member.ID).Match

@@ -106,7 +106,7 @@ func isTransient(err error) bool {
 
 // takeBatch returns the tasks of the next job in key order, and whether it left any out for lack of room.
 func (d *dispatcher) takeBatch() (batch []*task, isBacklogged bool) {
-	leaders := slices.DeleteFunc(d.Host.ListReplicas(), func(r nodeapi.ReplicaStatus) bool { return !r.IsLeader || r.State.IsFrozen() })
+	leaders := slices.DeleteFunc(d.Host.ListNonFollowers(), func(r nodeapi.ReplicaStatus) bool { return !r.IsLeader || r.State.IsFrozen() })
 	now := d.Scheduler.Now()
 	due := d.findDueTasks(leaders)
 	sortTasks(due)
