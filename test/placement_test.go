@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -115,21 +114,6 @@ func (c *testCluster) listReferencedObjects() (objects []manifest.ObjectID) {
 	}))
 	slices.SortFunc(objects, manifest.ObjectID.Compare)
 	return slices.Compact(objects)
-}
-
-func (c *testCluster) sumMetric(name string) (total float64) {
-	c.t.Helper()
-	for _, node := range c.Nodes {
-		if !node.IsRunning() {
-			continue
-		}
-		for key, value := range c.getMetrics(node) {
-			if strings.HasPrefix(key, name) {
-				total += value
-			}
-		}
-	}
-	return total
 }
 
 func TestClusterGrowsAndShrinksWithoutErrorsOrColdCopies(t *testing.T) {

@@ -50,6 +50,12 @@ func (m *Manager) listStatuses(isSelected func(*replica.Replica) bool) []nodeapi
 
 var statusBuffers = sync.Pool{New: func() any { return new([]nodeapi.ReplicaStatus) }}
 
+// IsServing reports whether the node is neither shutting down nor waiting for a stalled disk.
+func (m *Manager) IsServing() bool {
+	health := m.getHealth()
+	return !health.IsLeaving && !health.IsDiskStalled
+}
+
 // runWithData calls action under the worker's mutex if the node has a replica of the range with data, and reports whether it did.
 func (m *Manager) runWithData(rangeID keyspace.RangeID, action func(s *slot)) (hasRun bool) {
 	w := m.getWorker(rangeID)

@@ -134,11 +134,7 @@ func (n *Node) GetNodeID() keyspace.NodeID {
 // IsReady reports whether the node belongs to a cluster and is neither stalled nor shutting down.
 func (n *Node) IsReady() bool {
 	m := n.member.Load()
-	if m == nil {
-		return false
-	}
-	load := m.GetNodeLoad()
-	return !load.IsLeaving && !load.IsDiskStalled
+	return m != nil && m.IsServing()
 }
 
 // HandOverLeadership prepares for a shutdown that no client notices.
