@@ -23,6 +23,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
 var (
@@ -54,6 +55,7 @@ type Node struct {
 // Start recovers the node in the data directory, or starts a new one that waits to join or to be initialized.
 func Start(config Config, environment Environment) (*Node, error) {
 	config.MemoryLimit = cmp.Or(config.MemoryLimit, DefaultMemoryLimit)
+	config.Tuning.Tiering.ObjectSize = cmp.Or(config.Tuning.Tiering.ObjectSize, tiering.ChooseObjectSize(config.MemoryLimit))
 	config.WorkerCount = cmp.Or(config.WorkerCount, max(runtime.GOMAXPROCS(0)/2, 1))
 	scheduler := environment.Scheduler
 	n := &Node{

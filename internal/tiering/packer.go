@@ -47,10 +47,13 @@ type runSource struct {
 	replaced []manifest.Run
 }
 
-func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.Counter) *packer {
+// newPacker returns a packer for about inputBytes of input.
+func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.Counter, inputBytes int64) *packer {
 	options := table.ColdOptions
 	options.BlockSize = s.options.BlockSize
 	buffer := objectBuffers.Get().(*bytes.Buffer)
+	// Growth by doubling would take twice the memory for an object just above ObjectSize.
+	buffer.Grow(int(min(inputBytes, s.options.ObjectSize) * 9 / 8))
 	return &packer{service: s, priority: priority, storedBytes: storedBytes, buffer: buffer, writer: table.NewWriter(buffer, options)}
 }
 

@@ -35,8 +35,13 @@ type Options struct {
 	DisablePacking, DisableCompaction bool
 }
 
+const defaultObjectSize = 64 << 20
+
+// ChooseObjectSize returns the ObjectSize for a node's memory limit. Its automatic jobs together hold up to about six objects' worth of memory.
+func ChooseObjectSize(memoryLimit int64) int64 { return min(defaultObjectSize, memoryLimit/64) }
+
 func (o Options) applyDefaults() Options {
-	o.ObjectSize = cmp.Or(o.ObjectSize, 64<<20)
+	o.ObjectSize = cmp.Or(o.ObjectSize, defaultObjectSize)
 	o.BlockSize = cmp.Or(o.BlockSize, table.ColdOptions.BlockSize)
 	o.PollInterval = cmp.Or(o.PollInterval, 500*time.Millisecond)
 	o.TransferTimeout = cmp.Or(o.TransferTimeout, time.Minute)

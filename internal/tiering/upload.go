@@ -37,15 +37,16 @@ func startUploader(s *service, c *compactor) *uploader {
 func (u *uploader) runUploads(tasks []*task) {
 	u.sealGenerations(tasks)
 	rangeIDs := make([]keyspace.RangeID, len(tasks))
+	var inputBytes int64
 	for i, t := range tasks {
-		rangeIDs[i] = t.getRangeID()
+		rangeIDs[i], inputBytes = t.getRangeID(), inputBytes+t.bytes
 	}
 	views, acquireErr := u.Host.AcquireSealed(rangeIDs)
 	viewByRange := make(map[keyspace.RangeID]nodeapi.View, len(views))
 	for _, view := range views {
 		viewByRange[view.State.Descriptor.ID] = view
 	}
-	packer := u.newPacker(objstore.PriorityUpload, u.metrics.uploadBytes)
+	packer := u.newPacker(objstore.PriorityUpload, u.metrics.uploadBytes, inputBytes)
 	defer packer.releaseBuffer()
 	for _, t := range tasks {
 		if view, isFound := viewByRange[t.getRangeID()]; isFound {

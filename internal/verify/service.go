@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -53,6 +54,8 @@ type digestEntry struct {
 type service struct {
 	*nodeapi.Services
 	digestSlots, checkSlots *sched.Semaphore
+	// lastOutage ends the checks that were waiting when one found the bucket unavailable, so that they do not time out one after another.
+	lastOutage atomic.Pointer[kv.Error]
 
 	mutex   sync.Mutex
 	digests map[uint64]*digestEntry
@@ -147,8 +150,13 @@ func (s *service) serveCheckRange(target nodeapi.RangeTarget, _ kv.Empty) (repor
 		}
 	}
 	references := slices.Collect(state.Manifest.ListReferences())
-	problems := make([][]Problem, len(references))
+	problems, earlierOutage := make([][]Problem, len(references)), s.lastOutage.Load()
 	err = sched.RunParallel(s.Scheduler, len(references), checkConcurrency, func(index int) (err error) {
+		s.checkSlots.Acquire(1, time.Time{})
+		defer s.checkSlots.Release(1)
+		if outage := s.lastOutage.Load(); outage != earlierOutage {
+			return outage
+		}
 		problems[index], err = s.checkReference(state, *references[index])
 		return err
 	})
@@ -196,17 +204,17 @@ func (s *service) compareReplicas(rangeID keyspace.RangeID) (state *rangestate.S
 	return result.State, problems, nil
 }
 
-// checkReference returns an error if the range must be checked again.
+// checkReference returns an error if the bucket is unavailable or the range must be checked again.
 func (s *service) checkReference(state *rangestate.State, reference manifest.Reference) (problems []Problem, err error) {
-	s.checkSlots.Acquire(1, time.Time{})
-	defer s.checkSlots.Release(1)
 	checkErr := tiering.CheckReference(s.Services, reference, objectTimeout)
 	if checkErr == nil {
 		return nil, nil
 	}
 	damage, isDamage := errors.AsType[*tiering.DamageError](checkErr)
 	if !isDamage {
-		return nil, kv.NewError(kv.StatusFailed, "object storage is unavailable: %v", checkErr)
+		outage := &kv.Error{Status: kv.StatusFailed, Message: checkErr.Error()}
+		s.lastOutage.Store(outage)
+		return nil, outage
 	}
 	remaining, err := tiering.FindCurrentReferences(s.Services, state, reference)
 	for _, current := range remaining {

@@ -1,0 +1,31 @@
+# Garbage collection
+
+## Problem
+After a split two ranges share an object, and packing makes hundreds share one. References move between ranges and nodes at any time,
+and an upload may be between its PUT and its commit. Deleting one live object loses data for good.
+
+## Options
+- **Reference counts** need an update outside the range's log at every split, merge and compaction. One lost update deletes live data, and orphans of crashed uploads need a sweep anyway.
+- **Mark and sweep with an age limit** is unsafe for an upload that stalls longer than the limit.
+- **Mark and sweep with an epoch fence (chosen).** The entry that reports a range's references also makes the range refuse older objects.
+
+Only the last was built. Three details were decided while building it:
+
+- The walk uses cached routes only to cut the key space into parallel parts. A key counts as covered when a reply's span contains it.
+  `range tier`, `range compact` and `verify` use the same walk.
+- `gc run` issues two epochs and walks once. Two full cycles would delete nothing more.
+- Only automatic cycles ask leaders to rewrite mostly dead objects. If `gc run` did, it would create new garbage just after it returned.
+
+## Test under load
+`go test ./test -run BoundaryChangesWithTiering -v -boundary-changes 5000`: three node processes and `s3sim` on a busy shared 32-core machine,
+5% errors and 5% partial writes, and `range tier --evict`, `range compact`, `gc run --grace 0s` and `verify` in loops beside the automatic jobs. One run.
+
+| | |
+|---|---|
+| Duration | 81 s |
+| Splits and merges requested; counted by leaders | 5,000; 2,503 and 2,495 |
+| Client calls, all linearizable and none failed | 79,216 |
+| Uploads and compaction steps committed | 682 and 201 |
+| Collection cycles; objects deleted | 132; 925 |
+
+Afterwards `verify` passed and the bucket held exactly the referenced objects.
