@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/gc"
+	"github.com/curlew-grid/tierkv/internal/history"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -200,7 +201,7 @@ func (c *client) probeWrites() error {
 	const timeout = 30 * time.Second
 	for remaining := c.workload.keys; len(remaining) > 0; {
 		key := remaining[0]
-		if response := c.writeKey(key, operation{value: c.workload.addValue(c.random, c.scenario.MaxValueSize)}, timeout); response.Status != kv.StatusOK {
+		if response := c.writeKey(key, history.Operation{Value: c.workload.addValue(c.random, c.scenario.MaxValueSize)}, timeout); response.Status != kv.StatusOK {
 			return fmt.Errorf("put of key %q: %w", key, response.GetError())
 		}
 		route := c.router.GetDirectory().Find([]byte(key))

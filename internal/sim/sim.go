@@ -77,7 +77,7 @@ func Run(options Options) Result {
 			c.failRun("%w", err)
 		}
 	})
-	if violation := c.workload.history.checkLinearizability(); err == nil {
+	if violation := c.workload.history.CheckLinearizability(); err == nil {
 		err = violation
 	} else if violation != nil {
 		err = fmt.Errorf("%w\nlater: %w", violation, err)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/history"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -21,17 +22,17 @@ type workload struct {
 	keys []string // sorted
 	// keysByPopularity puts the busy keys, which collect races, before the quiet ones, which turn cold.
 	keysByPopularity []string
-	values           []string // by valueID
-	valueIDs         map[string]valueID
+	values           []string // by history.ValueID
+	valueIDs         map[string]history.ValueID
 	// lastSeen supplies compare-and-swap with a value that is likely to be current.
-	lastSeen   map[string]valueID
-	history    history
+	lastSeen   map[string]history.ValueID
+	history    history.History
 	eventCount int64
 }
 
 func newWorkload(random *rand.Rand, keyCount int) *workload {
 	const keysPerPrefix = 4
-	w := &workload{values: []string{""}, valueIDs: map[string]valueID{}, lastSeen: map[string]valueID{}, history: history{}}
+	w := &workload{values: []string{""}, valueIDs: map[string]history.ValueID{}, lastSeen: map[string]history.ValueID{}, history: history.History{}}
 	for index := range keyCount {
 		w.keys = append(w.keys, fmt.Sprintf("m/%03d/%d", index/keysPerPrefix, index%keysPerPrefix))
 	}
@@ -63,8 +64,8 @@ func (w *workload) drawSpan(random *rand.Rand) keyspace.Span {
 	}
 }
 
-func (w *workload) addValue(random *rand.Rand, maxSize int) valueID {
-	id := valueID(len(w.values))
+func (w *workload) addValue(random *rand.Rand, maxSize int) history.ValueID {
+	id := history.ValueID(len(w.values))
 	value := fmt.Appendf(nil, "%d:", id)
 	for size := random.IntN(maxSize); len(value) < size; {
 		value = fmt.Appendf(value, "%x", random.Uint64())
@@ -91,16 +92,16 @@ func (c *cluster) addClient(name string) *client {
 
 func (c *client) getDeadline(timeout time.Duration) time.Time { return c.process.Now().Add(timeout) }
 
-func (c *client) takeInstant() instant {
+func (c *client) takeInstant() history.Instant {
 	c.workload.eventCount++
-	return instant{order: c.workload.eventCount, elapsed: c.simulation.GetElapsedTime()}
+	return history.Instant{Order: c.workload.eventCount, Elapsed: c.simulation.GetElapsedTime()}
 }
 
-func (c *client) recordOperation(key string, o operation) {
-	o.client = c.host.address
+func (c *client) recordOperation(key string, o history.Operation) {
+	o.Client = c.host.address
 	c.workload.history[key] = append(c.workload.history[key], &o)
-	if o.status == kv.StatusOK {
-		c.workload.lastSeen[key] = o.value
+	if o.Status == kv.StatusOK {
+		c.workload.lastSeen[key] = o.Value
 	}
 	c.logger.Debug("operation", "key", key, "result", &o)
 }
@@ -115,7 +116,7 @@ func (c *client) executeRequest(name string, request kv.Request, timeout time.Du
 	return response
 }
 
-func (c *client) identifyValue(key string, value []byte) valueID {
+func (c *client) identifyValue(key string, value []byte) history.ValueID {
 	id, isKnown := c.workload.valueIDs[string(value)]
 	if !isKnown {
 		c.failRun("key %q has the value %.40q, which no client wrote", key, value)
@@ -123,28 +124,28 @@ func (c *client) identifyValue(key string, value []byte) valueID {
 	return id
 }
 
-func (c *client) readKey(key string, timeout time.Duration) (valueID, error) {
-	o := operation{start: c.takeInstant()}
+func (c *client) readKey(key string, timeout time.Duration) (history.ValueID, error) {
+	o := history.Operation{Start: c.takeInstant()}
 	response := c.executeRequest("get", kv.Request{Kind: kv.KindGet, Key: []byte(key)}, timeout)
 	if response.Status == kv.StatusOK {
-		o.value = c.identifyValue(key, response.Value)
+		o.Value = c.identifyValue(key, response.Value)
 	} else if response.Status != kv.StatusNotFound {
 		return 0, response.GetError()
 	}
-	o.end = c.takeInstant()
+	o.End = c.takeInstant()
 	c.recordOperation(key, o)
-	return o.value, nil
+	return o.Value, nil
 }
 
 // writeKey runs the put or delete that o describes.
-func (c *client) writeKey(key string, o operation, timeout time.Duration) kv.Response {
-	request := kv.Request{Kind: kv.KindDelete, Key: []byte(key), Condition: o.condition, Expected: []byte(c.workload.values[o.expected])}
-	if o.value != valueAbsent {
-		request.Kind, request.Value = kv.KindPut, []byte(c.workload.values[o.value])
+func (c *client) writeKey(key string, o history.Operation, timeout time.Duration) kv.Response {
+	request := kv.Request{Kind: kv.KindDelete, Key: []byte(key), Condition: o.Condition, Expected: []byte(c.workload.values[o.Expected])}
+	if o.Value != history.ValueAbsent {
+		request.Kind, request.Value = kv.KindPut, []byte(c.workload.values[o.Value])
 	}
-	o.isWrite, o.start = true, c.takeInstant()
+	o.IsWrite, o.Start = true, c.takeInstant()
 	response := c.executeRequest("write", request, timeout)
-	o.status, o.end = response.Status, c.takeInstant()
+	o.Status, o.End = response.Status, c.takeInstant()
 	c.recordOperation(key, o)
 	return response
 }
@@ -158,7 +159,7 @@ func (c *client) scanSpan(options router.ScanOptions, timeout time.Duration) err
 	start, entryCount := c.takeInstant(), 0
 	recordAbsent := func(keys []string) {
 		for _, key := range keys {
-			c.recordOperation(key, operation{start: start, end: c.takeInstant()})
+			c.recordOperation(key, history.Operation{Start: start, End: c.takeInstant()})
 		}
 	}
 	for entry, err := range router.Scan(options, func(request kv.Request) kv.Response { return c.executeRequest("scan", request, timeout) }) {
@@ -172,7 +173,7 @@ func (c *client) scanSpan(options router.ScanOptions, timeout time.Duration) err
 			return nil
 		}
 		recordAbsent(remaining[:index])
-		c.recordOperation(key, operation{start: start, end: c.takeInstant(), value: c.identifyValue(key, entry.Value)})
+		c.recordOperation(key, history.Operation{Start: start, End: c.takeInstant(), Value: c.identifyValue(key, entry.Value)})
 		remaining, entryCount = remaining[index+1:], entryCount+1
 	}
 	if options.Limit == 0 || entryCount < options.Limit {
@@ -191,14 +192,14 @@ func (c *client) runRandomOperation() {
 	case choice < 38:
 		_ = c.scanSpan(router.ScanOptions{Span: w.drawSpan(random), Limit: drawItem(random, 0, 1, 5), IsReverse: drawBool(random)}, timeout)
 	default:
-		var write operation
+		var write history.Operation
 		if random.IntN(5) > 0 {
-			write.value = w.addValue(random, c.scenario.MaxValueSize)
+			write.Value = w.addValue(random, c.scenario.MaxValueSize)
 		}
 		if random.IntN(4) == 0 {
-			write.condition = drawItem(random, kv.ConditionAbsent, kv.ConditionPresent)
-			if seen := w.lastSeen[key]; seen != valueAbsent && drawBool(random) {
-				write.condition, write.expected = kv.ConditionEquals, seen
+			write.Condition = drawItem(random, kv.ConditionAbsent, kv.ConditionPresent)
+			if seen := w.lastSeen[key]; seen != history.ValueAbsent && drawBool(random) {
+				write.Condition, write.Expected = kv.ConditionEquals, seen
 			}
 		}
 		c.writeKey(key, write, timeout)

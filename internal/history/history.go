@@ -1,0 +1,178 @@
+// Package history checks what clients observed of single keys against a linearizable register.
+// The simulator and the fault tests of real processes share it.
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+// ValueID numbers the puts of a run. Every put writes a distinct value.
+type ValueID int
+
+const (
+	// ValueAbsent is what a delete writes, and what a read of a missing key returns.
+	ValueAbsent ValueID = 0
+	// valueUnread stands for the value of any put that timed out and that no read returned.
+	valueUnread ValueID = -1
+)
+
+// Instant orders calls and returns exactly; Elapsed is only for reports.
+type Instant struct {
+	Order   int64
+	Elapsed time.Duration
+}
+
+// Operation is what a client saw of one get or write. A scan is recorded as a get of each key that it covered.
+type Operation struct {
+	Client     string
+	Start, End Instant
+	IsWrite    bool
+	// Value is what was read or written; a delete writes ValueAbsent.
+	Value     ValueID
+	Condition kv.Condition
+	Expected  ValueID
+	Status    kv.Status
+}
+
+// String describes the operation in one line.
+func (o *Operation) String() string {
+	action := fmt.Sprintf("read %d", o.Value)
+	if o.IsWrite {
+		action = fmt.Sprintf("write %d%s: %v", o.Value, [...]string{"", " if absent", " if present", fmt.Sprintf(" if %d", o.Expected)}[o.Condition], o.Status)
+	}
+	return fmt.Sprintf("%.6f to %.6f %s %s", o.Start.Elapsed.Seconds(), o.End.Elapsed.Seconds(), o.Client, action)
+}
+
+// register is the model of one key.
+//
+// A write with an unknown outcome may take effect at any later time. Leaving such writes open makes the search exponential,
+// so the model only counts them, and spends one when a later operation cannot be explained otherwise.
+type register struct {
+	value                               ValueID
+	unknownPutCount, unknownDeleteCount int
+}
+
+func (r register) isConditionMet(o *Operation) bool {
+	switch o.Condition {
+	case kv.ConditionAbsent:
+		return r.value == ValueAbsent
+	case kv.ConditionPresent:
+		return r.value != ValueAbsent
+	case kv.ConditionEquals:
+		return r.value == o.Expected
+	default:
+		return true
+	}
+}
+
+func (r register) applyOperation(o *Operation) (next register, isLegal bool) {
+	switch {
+	case !o.IsWrite:
+		return r, r.value == o.Value
+	case o.Status == kv.StatusUnknown && o.Value == ValueAbsent:
+		r.unknownDeleteCount++
+	case o.Status == kv.StatusUnknown:
+		r.unknownPutCount++
+	case o.Status == kv.StatusConditionFailed:
+		return r, !r.isConditionMet(o)
+	case !r.isConditionMet(o):
+		return r, false
+	default:
+		r.value = o.Value
+	}
+	return r, true
+}
+
+func (r register) listSuccessors(o *Operation) (successors []any) {
+	if next, isLegal := r.applyOperation(o); isLegal {
+		return []any{next}
+	}
+	for _, spent := range []register{
+		{valueUnread, r.unknownPutCount - 1, r.unknownDeleteCount},
+		{ValueAbsent, r.unknownPutCount, r.unknownDeleteCount - 1},
+	} {
+		if next, isLegal := spent.applyOperation(o); isLegal && min(spent.unknownPutCount, spent.unknownDeleteCount) >= 0 {
+			successors = append(successors, next)
+		}
+	}
+	return successors
+}
+
+var registerModel = (&porcupine.NondeterministicModel{
+	Init: func() []any { return []any{register{}} },
+	Step: func(state, input, _ any) []any { return state.(register).listSuccessors(input.(*Operation)) },
+}).ToModel()
+
+// convertOperations drops refused writes and bounds the unknown ones. A put that was read took effect before that read returned.
+func convertOperations(operations []*Operation) (converted []porcupine.Operation) {
+	firstReadEnds := map[ValueID]int64{}
+	for _, o := range operations {
+		if previous, isRead := firstReadEnds[o.Value]; !o.IsWrite && o.Value != ValueAbsent && (!isRead || o.End.Order < previous) {
+			firstReadEnds[o.Value] = o.End.Order
+		}
+	}
+	for _, o := range operations {
+		input, end := *o, o.End.Order
+		if o.IsWrite && o.Status == kv.StatusUnknown {
+			end = o.Start.Order
+			if readEnd, isRead := firstReadEnds[o.Value]; isRead {
+				input.Status, end = kv.StatusOK, max(readEnd, end)
+			}
+		} else if o.IsWrite && o.Status != kv.StatusOK && o.Status != kv.StatusConditionFailed {
+			continue
+		}
+		converted = append(converted, porcupine.Operation{Input: &input, Call: o.Start.Order, Return: end})
+	}
+	return converted
+}
+
+// History holds the finished operations of each key.
+type History map[string][]*Operation
+
+// CheckLinearizability reports the first key whose operations no sequential order explains.
+func (h History) CheckLinearizability() error {
+	for _, key := range slices.Sorted(maps.Keys(h)) {
+		converted := convertOperations(h[key])
+		if !porcupine.CheckOperations(registerModel, converted) {
+			return fmt.Errorf("the history of key %q is not linearizable; value 0 is no value\n%s", key, describeViolation(h[key], converted))
+		}
+	}
+	return nil
+}
+
+// describeViolation lists the operations around the end of the longest order that is legal.
+func describeViolation(operations []*Operation, converted []porcupine.Operation) string {
+	_, info := porcupine.CheckOperationsVerbose(registerModel, converted, 0)
+	var longest []int
+	for _, order := range info.PartialLinearizations()[0] {
+		if len(order) > len(longest) {
+			longest = order
+		}
+	}
+	var culprit *Operation
+	for index, candidate := range converted {
+		if o := candidate.Input.(*Operation); !slices.Contains(longest, index) && (culprit == nil || o.End.Order < culprit.End.Order) {
+			culprit = o
+		}
+	}
+	const precedingCount = 12
+	sorted := slices.SortedFunc(slices.Values(operations), func(a, b *Operation) int { return cmp.Compare(a.Start.Order, b.Start.Order) })
+	culpritIndex := slices.IndexFunc(sorted, func(o *Operation) bool { return o.Start == culprit.Start })
+	var text strings.Builder
+	for index, o := range sorted {
+		isNear := index >= culpritIndex-precedingCount || o.End.Order > culprit.Start.Order
+		if isSource := o.IsWrite && o.Value == culprit.Value && o.Value != ValueAbsent; isSource || isNear && o.Start.Order < culprit.End.Order {
+			fmt.Fprintf(&text, "  %v\n", o)
+		}
+	}
+	return fmt.Sprintf("%sfirst unexplained: %v", &text, culprit)
+}
