@@ -156,6 +156,22 @@ func (c *testCluster) getMetrics(node *devcluster.Node) map[string]float64 {
 	return status.Metrics
 }
 
+// sumMetric adds up, over the running nodes, every series whose key starts with prefix.
+func (c *testCluster) sumMetric(prefix string) (total float64) {
+	c.t.Helper()
+	for _, node := range c.Nodes {
+		if !node.IsRunning() {
+			continue
+		}
+		for key, value := range c.getMetrics(node) {
+			if strings.HasPrefix(key, prefix) {
+				total += value
+			}
+		}
+	}
+	return total
+}
+
 func (c *testCluster) setObjectStoreFaults(faults objstore.Faults) {
 	c.t.Helper()
 	requireNoError(c.t, s3sim.SetFaults(newOperationContext(c.t), c.GetObjectStoreEndpoint(), faults))
