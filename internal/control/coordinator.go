@@ -51,7 +51,8 @@ type nodeRecord struct {
 	// returnedAt is when the node last reported after being down.
 	returnedAt time.Time
 	// noticedAt is when the coordinator first knew of the node.
-	noticedAt time.Time
+	noticedAt      time.Time
+	diskImpairedAt time.Time
 }
 
 type rangeRecord struct {
@@ -155,6 +156,9 @@ func (c *coordinator) recordReport(request *reportRequest, downTimeout time.Dura
 		c.wakeup.Notify()
 	}
 	node.load, node.reportedAt = request.Load, now
+	if request.Load.IsDiskStalled || request.Load.IsAtDiskLimit {
+		node.diskImpairedAt = now
+	}
 	for i := range request.Ranges {
 		route, stats := &request.Ranges[i].Route, request.Ranges[i].Stats
 		if c.Directory.Update(*route) {

@@ -103,6 +103,28 @@ func TestImpairedAndDrainingNodesLeadNothing(t *testing.T) {
 	}
 }
 
+func TestDiskLimitDoesNotMakeLeadersFlap(t *testing.T) {
+	c := newTestCluster(t, 3, 1, 300, 3)
+	setImpaired := func(isImpaired bool, nodeIDs ...keyspace.NodeID) (transferCount int) {
+		for _, id := range nodeIDs {
+			c.getNode(id).IsImpaired, c.getNode(id).DiskImpairedAt = isImpaired, c.Now
+		}
+		c.transferCount = 0
+		c.runUntilSettled()
+		return c.transferCount
+	}
+	if count := setImpaired(true, 1, 2); count != 0 {
+		t.Fatalf("%d transfers while no range could accept writes", count)
+	}
+	setImpaired(false, 2)
+	if count := setImpaired(false, 1) + setImpaired(true, 1) + setImpaired(false, 1); count != 0 || c.sumByNode(countLeader)[0] != 0 {
+		t.Fatalf("%d transfers followed the disk of node 1, and leader counts are %v", count, c.sumByNode(countLeader))
+	}
+	c.advanceTime(diskRecoveryTime)
+	c.runUntilSettled()
+	c.requireBalanced("leader count", countLeader, 0.05)
+}
+
 func TestRestartedNodeLeadsOnlyAfterCatchingUp(t *testing.T) {
 	c := newTestCluster(t, 3, 1, 300, 3)
 	c.setLive(false, 3)

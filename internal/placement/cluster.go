@@ -32,6 +32,8 @@ type Node struct {
 	DiskLimit         int64
 	// IsImpaired is set while the node is shutting down, or its disk is stalled or at its limit.
 	IsImpaired bool
+	// DiskImpairedAt is when the node last reported a stalled disk or one at its limit.
+	DiskImpairedAt time.Time
 }
 
 // CanReceive reports whether the node may be given replicas and leadership.

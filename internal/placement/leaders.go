@@ -12,9 +12,10 @@ const maxTransferCount = 2048
 // mustShedLeaders reports whether the node should lead nothing.
 func (n *nodeModel) mustShedLeaders() bool { return n.State != system.NodeActive || n.IsImpaired }
 
-// isCatchingUp reports whether the node is still replaying what it missed. It then gets no new leadership, but keeps what it has.
-func (n *nodeModel) isCatchingUp() bool {
-	return float64(n.laggingCount) > max(1, catchUpFraction*n.usage[dimensionReplicas])
+// isRecovering reports whether the node is still replaying what it missed, or its disk was impaired a moment ago.
+// It then gets no new leadership, but keeps what it has.
+func (n *nodeModel) isRecovering() bool {
+	return n.wasDiskImpaired || float64(n.laggingCount) > max(1, catchUpFraction*n.usage[dimensionReplicas])
 }
 
 // selectFollower returns the least utilized member of r that could lead it, or nil.
@@ -33,7 +34,7 @@ func (r *rangeModel) selectFollower(d dimension, isAcceptable func(*nodeModel) b
 
 // selectSuccessor returns the member that should take over from a leader that must step down, or nil.
 func (r *rangeModel) selectSuccessor() *nodeModel {
-	if n := r.selectFollower(dimensionLeaders, func(n *nodeModel) bool { return !n.isCatchingUp() }); n != nil {
+	if n := r.selectFollower(dimensionLeaders, func(n *nodeModel) bool { return !n.isRecovering() }); n != nil {
 		return n
 	}
 	return r.selectFollower(dimensionLeaders, func(*nodeModel) bool { return true })
@@ -48,6 +49,10 @@ func (m *model) shedLeaders() {
 			return
 		}
 		if !r.isReady() || !r.leader.mustShedLeaders() {
+			continue
+		}
+		// If most members are impaired, as in a long object storage outage, no leader can accept writes; the last healthy node would only collect all ranges.
+		if members := r.copyset.members; r.leader.State == system.NodeActive && 2*members.countNodes(func(n *nodeModel) bool { return n.IsImpaired }) > len(members) {
 			continue
 		}
 		if successor := r.selectSuccessor(); successor != nil {
@@ -71,7 +76,7 @@ func (m *model) balanceLeaders(d dimension) {
 				continue
 			}
 			follower := r.selectFollower(d, func(n *nodeModel) bool {
-				return !n.isCatchingUp() && r.leader.usage[d]-n.predictUtilization(d, r) > s.margin && !m.causesOverload(dimensionLeaderLoad, r, r.leader, n)
+				return !n.isRecovering() && r.leader.usage[d]-n.predictUtilization(d, r) > s.margin && !m.causesOverload(dimensionLeaderLoad, r, r.leader, n)
 			})
 			if follower != nil {
 				m.planTransfer(r, follower, d.getReason())

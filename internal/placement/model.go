@@ -18,6 +18,8 @@ const (
 
 	// catchUpFraction is the share of its replicas that must lag for a node to count as catching up.
 	catchUpFraction = 0.05
+	// diskRecoveryTime keeps thousands of leaderships from following a disk in and out of its limit.
+	diskRecoveryTime = 30 * time.Second
 )
 
 // model is the working copy of a Cluster for one plan. It counts each running or planned operation as finished.
@@ -51,6 +53,7 @@ type nodeModel struct {
 	mustEvacuate bool
 	// isReceiver caches CanReceive.
 	isReceiver         bool
+	wasDiskImpaired    bool
 	laggingCount       int
 	usage              [dimensionCount]float64
 	copysets           []*copyset
@@ -97,7 +100,7 @@ func (m *model) addNodes() {
 			zonesByName[node.Zone] = zone
 			m.zones = append(m.zones, zone)
 		}
-		n := &nodeModel{Node: node, zone: zone, isReceiver: node.CanReceive()}
+		n := &nodeModel{Node: node, zone: zone, isReceiver: node.CanReceive(), wasDiskImpaired: m.Now.Sub(node.DiskImpairedAt) < diskRecoveryTime}
 		m.nodes = append(m.nodes, n)
 		m.nodesByID[n.ID] = n
 		if n.isReceiver {
