@@ -217,7 +217,7 @@ func TestWriterBlocksAtItsLimitAndReportsFailures(t *testing.T) {
 func BenchmarkWriter(b *testing.B) {
 	client, cluster := connectToModel(b)
 	for i := range 12_000 {
-		cluster.SplitRange(fmt.Sprintf("m/%08d", i*1000), keyspace.NodeID(i%3+1))
+		cluster.SplitRange(fmt.Sprintf("m/%d", 10_000_000+i*1000), keyspace.NodeID(i%3+1))
 	}
 	requireError(b, client.router.LoadRoutes(keyspace.UserSpan, time.Time{}), nil)
 	commitQueue := sched.NewQueue[*kv.Call](sched.NewReal())
@@ -232,14 +232,30 @@ func BenchmarkWriter(b *testing.B) {
 			}
 		}
 	}()
+	for _, writerCount := range []int{1, 4} {
+		b.Run(fmt.Sprint("writers=", writerCount), func(b *testing.B) {
+			b.ReportAllocs()
+			var producers sync.WaitGroup
+			for first := range writerCount {
+				producers.Go(func() {
+					if err := putBenchmarkKeys(ctx, client, first, b.N, writerCount); err != nil {
+						b.Error(err)
+					}
+				})
+			}
+			producers.Wait()
+		})
+	}
+}
+
+func putBenchmarkKeys(ctx context.Context, client *Client, first, end, stride int) error {
 	writer := client.NewWriter(WriterOptions{MaxPending: 8192})
 	key, value := []byte("m/"), make([]byte, 128)
-	b.ReportAllocs()
-	for i := 0; b.Loop(); i++ {
-		key = append(strconv.AppendInt(key[:2], int64(10_000_000+i*7919%2_000_000), 10), "/h/20270106/120000"...)
+	for i := first; i < end; i += stride {
+		key = append(strconv.AppendInt(key[:2], int64(10_000_000+i*7919%12_000_000), 10), "/h/20270106/120000"...)
 		if err := writer.Put(ctx, key, value, 0); err != nil {
-			b.Fatal(err)
+			return err
 		}
 	}
-	requireError(b, writer.Close(), nil)
+	return writer.Close()
 }

@@ -39,7 +39,7 @@ func (Dialer) Dial(address string) (router.Stream, error) {
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize),
 		grpc.WithReadBufferSize(socketBufferSize), grpc.WithWriteBufferSize(socketBufferSize),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize), grpc.ForceCodecV2(newFrameCodec())))
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize)))
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +88,7 @@ func NewServer(scheduler sched.Scheduler, handler kv.Handler, options ...grpc.Se
 	server := grpc.NewServer(append([]grpc.ServerOption{
 		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize),
 		grpc.ReadBufferSize(socketBufferSize), grpc.WriteBufferSize(socketBufferSize),
-		grpc.MaxRecvMsgSize(maxMessageSize), grpc.ForceServerCodecV2(newFrameCodec()), grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
+		grpc.MaxRecvMsgSize(maxMessageSize), grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
 	}, options...)...)
 	tierkvv1.RegisterBatchServer(server, &batchService{scheduler: scheduler, handler: handler})
 	return server

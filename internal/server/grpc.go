@@ -3,7 +3,6 @@ package server
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -31,8 +30,6 @@ const (
 	maxPageEntryCount = 10_000
 	// maxConcurrentCalls bounds the unary calls of one connection.
 	maxConcurrentCalls = 4096
-	// workersPerCore sizes the pool of goroutines whose grown stacks unary calls reuse. Calls beyond it get new goroutines.
-	workersPerCore = 32
 	// healthInterval is how often the health service samples the node's readiness.
 	healthInterval = 100 * time.Millisecond
 	// drainInterval is the time that a call which was sent before the GOAWAY has to arrive, and the last response to leave.
@@ -56,7 +53,7 @@ type GRPC struct {
 func NewGRPC(ctx context.Context, node Node) *GRPC {
 	server := &GRPC{}
 	server.Server = rpc.NewServer(node.GetRouter().GetScheduler(), node, grpc.UnaryInterceptor(server.countCall),
-		grpc.MaxConcurrentStreams(maxConcurrentCalls), grpc.NumStreamWorkers(uint32(workersPerCore*runtime.GOMAXPROCS(0))))
+		grpc.MaxConcurrentStreams(maxConcurrentCalls))
 	tierkvv1.RegisterKVServer(server, &kvService{router: node.GetRouter()})
 	healthServer := health.NewServer()
 	grpc_health_v1.RegisterHealthServer(server, healthServer)
