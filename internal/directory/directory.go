@@ -2,6 +2,7 @@
 package directory
 
 import (
+	"encoding/binary"
 	"slices"
 	"sort"
 	"sync"
@@ -20,9 +21,19 @@ type Directory struct {
 	version Version
 }
 
+// keyPrefix is the first 16 bytes of a key, padded with zeros. Unequal prefixes order their keys.
+type keyPrefix struct{ high, low uint64 }
+
+func getKeyPrefix[T ~string | ~[]byte](key T) keyPrefix {
+	var padded [16]byte
+	copy(padded[:], key)
+	return keyPrefix{binary.BigEndian.Uint64(padded[:8]), binary.BigEndian.Uint64(padded[8:])}
+}
+
 type entry struct {
-	start   keyspace.Key // repeats the route's start key, which saves a binary search one cache miss per step
-	route   *kv.Route    // immutable
+	prefix  keyPrefix // of start; it saves Find one cache miss per step of its binary search
+	start   keyspace.Key
+	route   *kv.Route // immutable
 	version Version
 }
 
@@ -52,8 +63,8 @@ func (d *Directory) Update(route kv.Route) bool {
 		}
 	}
 	d.version++
-	stored := route
-	d.entries = slices.Replace(d.entries, first, end, entry{start: stored.Descriptor.Span.Start, route: &stored, version: d.version})
+	stored, start := route, route.Descriptor.Span.Start
+	d.entries = slices.Replace(d.entries, first, end, entry{prefix: getKeyPrefix(start), start: start, route: &stored, version: d.version})
 	return true
 }
 
@@ -98,11 +109,25 @@ func (d *Directory) findOverlap(span keyspace.Span) (first, end int) {
 func (d *Directory) Find(key []byte) *kv.Route {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	index := sort.Search(len(d.entries), func(i int) bool { return string(d.entries[i].start) > string(key) })
-	if index == 0 || !d.entries[index-1].route.Descriptor.Span.Contains(key) {
+	prefix := getKeyPrefix(key)
+	index := sort.Search(len(d.entries), func(i int) bool {
+		switch entry := &d.entries[i]; {
+		case entry.prefix.high != prefix.high:
+			return entry.prefix.high > prefix.high
+		case entry.prefix.low != prefix.low:
+			return entry.prefix.low > prefix.low
+		default:
+			return string(entry.start) > string(key)
+		}
+	})
+	if index == 0 {
 		return nil
 	}
-	return d.entries[index-1].route
+	route := d.entries[index-1].route
+	if end := route.Descriptor.Span.End; end != "" && string(key) >= string(end) {
+		return nil
+	}
+	return route
 }
 
 // FindForRequest returns the route of the range that must serve request, or nil. The caller must not modify it.

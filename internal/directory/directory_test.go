@@ -99,3 +99,28 @@ func TestLookupsRespectBoundsAndGaps(t *testing.T) {
 		}
 	}
 }
+
+func TestFindOrdersKeysThatShareAPrefix(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	generateKey := func() keyspace.Key {
+		key := make([]byte, random.IntN(20)+1)
+		key[random.IntN(len(key))] = []byte{0, 1, 0xff}[random.IntN(3)]
+		return keyspace.Key(key)
+	}
+	bounds := make([]keyspace.Key, 200)
+	for i := range bounds {
+		bounds[i] = generateKey()
+	}
+	slices.Sort(bounds)
+	directory := New()
+	for i, end := range bounds[1:] {
+		directory.Update(newRoute(keyspace.RangeID(i+1), bounds[i], end, 1))
+	}
+	for range 2000 {
+		key := generateKey()
+		route := directory.Find([]byte(key))
+		if isCovered := key >= bounds[0] && key < bounds[len(bounds)-1]; isCovered != (route != nil) || isCovered && !route.Descriptor.Span.ContainsKey(key) {
+			t.Fatalf("key %q has route %+v", key, route)
+		}
+	}
+}
