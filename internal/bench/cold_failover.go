@@ -16,7 +16,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
-// samplesPerSecond is how often the store's GET count is read. The worst second may start at any sample.
+// samplesPerSecond is how often the store's GET count is read.
 const samplesPerSecond = 10
 
 // FailoverReport compares the measurement before the failure of the node that serves the most reads with the one after it.
@@ -25,9 +25,12 @@ type FailoverReport struct {
 	HitRatio    float64 `json:"hit_ratio"`
 	FailedShare float64 `json:"failed_share"`
 	// FirstAnswer is the time from the failure to the first answer for a range that the failed node led.
-	FirstAnswer        float64 `json:"first_answer_ms"`
-	GetRateBefore      float64 `json:"gets_per_second_before"`
+	FirstAnswer   float64 `json:"first_answer_ms"`
+	GetRateBefore float64 `json:"gets_per_second_before"`
+	// WorstSecondGetRate covers the whole seconds from the failure on. WorstWindowGetRate covers one-second windows that start at any sample,
+	// so it also shows the reads that waited for a new leader arriving together.
 	WorstSecondGetRate float64 `json:"gets_in_worst_second"`
+	WorstWindowGetRate float64 `json:"gets_in_worst_sliding_second"`
 	P99Before          float64 `json:"p99_before_ms"`
 	// WorstSecondP99 covers the reads that were due from FirstAnswer on, second by second.
 	WorstSecondP99 float64 `json:"p99_in_worst_second_ms"`
@@ -36,9 +39,10 @@ type FailoverReport struct {
 // String returns the report as text.
 func (r FailoverReport) String() string {
 	return fmt.Sprintf("failover        hit ratio %.1f%%; the failed node served %.0f%% of the reads; first answer after %.0f ms\n"+
-		"  GETs/s        %.0f before, %.0f in the worst second (%.2fx)\n  read p99      %.1f ms before, %.1f ms in the worst second (%.2fx)\n",
+		"  GETs/s        %.0f before, %.0f in the worst second (%.2fx), %.0f in the worst sliding second (%.2fx)\n"+
+		"  read p99      %.1f ms before, %.1f ms in the worst second (%.2fx)\n",
 		100*r.HitRatio, 100*r.FailedShare, r.FirstAnswer, r.GetRateBefore, r.WorstSecondGetRate, r.WorstSecondGetRate/max(r.GetRateBefore, 1),
-		r.P99Before, r.WorstSecondP99, r.WorstSecondP99/r.P99Before)
+		r.WorstWindowGetRate, r.WorstWindowGetRate/max(r.GetRateBefore, 1), r.P99Before, r.WorstSecondP99, r.WorstSecondP99/r.P99Before)
 }
 
 // failoverRecord is the raw data of a failover. Times are offsets from the first read.
@@ -133,7 +137,11 @@ func (r *failoverRecord) summarizeFailover() (FailoverReport, error) {
 	failureSample := countOperations(samplesPerSecond, r.duration)
 	report.GetRateBefore = float64(r.getCounts[failureSample]-r.getCounts[0]) / float64(failureSample) * samplesPerSecond
 	for end := failureSample + samplesPerSecond; end < len(r.getCounts); end++ {
-		report.WorstSecondGetRate = max(report.WorstSecondGetRate, float64(r.getCounts[end]-r.getCounts[end-samplesPerSecond]))
+		getRate := float64(r.getCounts[end] - r.getCounts[end-samplesPerSecond])
+		report.WorstWindowGetRate = max(report.WorstWindowGetRate, getRate)
+		if (end-failureSample)%samplesPerSecond == 0 {
+			report.WorstSecondGetRate = max(report.WorstSecondGetRate, getRate)
+		}
 	}
 
 	failureIndex := countOperations(r.rate, r.failureTime)

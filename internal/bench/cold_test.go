@@ -28,7 +28,7 @@ func TestFailoverSummaryFindsStampedeAndSlowSecond(t *testing.T) {
 		raw.getCounts = append(raw.getCounts, count)
 	}
 	report, err := raw.summarizeFailover()
-	if err != nil || report.GetRateBefore != 100 || report.WorstSecondGetRate != 300 || report.FirstAnswer != 500 ||
+	if err != nil || report.GetRateBefore != 100 || report.WorstSecondGetRate != 200 || report.WorstWindowGetRate != 300 || report.FirstAnswer != 500 ||
 		math.Round(report.P99Before) != 10 || math.Round(report.WorstSecondP99) != 40 {
 		t.Errorf("report is %+v with error %v", report, err)
 	}
