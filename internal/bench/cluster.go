@@ -19,7 +19,7 @@ import (
 
 const (
 	connectTimeout = 10 * time.Second
-	metricsTimeout = 2 * time.Second
+	metricsTimeout = 4 * time.Second
 	balanceTimeout = 5 * time.Minute
 )
 

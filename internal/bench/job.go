@@ -16,8 +16,9 @@ import (
 
 const (
 	// operationTimeout is how long the client may retry one operation before it counts as an error.
-	operationTimeout = 60 * time.Second
-	progressInterval = 5 * time.Second
+	operationTimeout      = 60 * time.Second
+	progressInterval      = 5 * time.Second
+	backlogSampleInterval = 3 * time.Second
 	// minWarmup lets a new rate settle even if the background jobs are already running.
 	minWarmup           = 10 * time.Second
 	readBackConcurrency = 512
@@ -130,6 +131,11 @@ func (l *load) measureWindow(ctx context.Context, boundaries *boundaryChanger) (
 	}
 	report := WindowReport{OfferedRate: l.rate, WarmupSeconds: w.start.Seconds(), DurationSeconds: l.options.Duration.Seconds()}
 	group.Go(func() error {
+		report.FirstHalfBacklogBytes = l.measureMeanBacklog(groupContext, (w.start+w.end)/2)
+		report.SecondHalfBacklogBytes = l.measureMeanBacklog(groupContext, w.end)
+		return nil
+	})
+	group.Go(func() error {
 		if err := sleepFor(groupContext, w.end-l.getElapsed()); err != nil {
 			return err
 		}
@@ -141,6 +147,17 @@ func (l *load) measureWindow(ctx context.Context, boundaries *boundaryChanger) (
 	})
 	err = group.Wait()
 	return report, w, err
+}
+
+// measureMeanBacklog samples the largest upload backlog of any node until the given time, and returns the mean.
+// Uploads come in batches, so single samples say little about a trend.
+func (l *load) measureMeanBacklog(ctx context.Context, end time.Duration) int64 {
+	var totalBytes, sampleCount int64
+	for isDone := false; !isDone; {
+		totalBytes, sampleCount = totalBytes+l.store.GetMetrics(ctx).getMaximum(metricBacklogBytes), sampleCount+1
+		isDone = sleepFor(ctx, min(backlogSampleInterval, end-l.getElapsed())) != nil || l.getElapsed() >= end
+	}
+	return totalBytes / sampleCount
 }
 
 // waitForSteadyState returns the servers' metrics once upload, eviction and cold compaction have all made progress

@@ -20,7 +20,7 @@ const (
 	metricUploadBytes         = "tierkv_upload_bytes_total"
 	metricEvictedBytes        = "tierkv_evicted_bytes_total"
 	metricColdCompactionBytes = "tierkv_cold_compaction_bytes_total"
-	metricPendingBytes        = "tierkv_pending_bytes"
+	metricBacklogBytes        = "tierkv_backlog_bytes"
 	metricDiskBytes           = "tierkv_disk_allocated_bytes"
 	metricMaxColdRuns         = "tierkv_cold_runs_max"
 	metricObjectRequests      = "tierkv_object_requests_total"
@@ -78,10 +78,10 @@ func (m ClusterMetrics) getIncrease(earlier ClusterMetrics, name string, labels 
 	return total
 }
 
-// formatTotals describes the state of tiering for a progress line.
+// formatTotals describes the state of tiering for a progress line: the largest disk and backlog, and the jobs' totals.
 func (m ClusterMetrics) formatTotals() string {
-	return fmt.Sprintf("fullest disk %s, pending %s, uploaded %s, evicted %s, compacted %s",
-		formatBytes(m.getMaximum(metricDiskBytes)), formatBytes(m.getTotal(metricPendingBytes)), formatBytes(m.getTotal(metricUploadBytes)),
+	return fmt.Sprintf("disk %s, backlog %s, uploaded %s, evicted %s, compacted %s",
+		formatBytes(m.getMaximum(metricDiskBytes)), formatBytes(m.getMaximum(metricBacklogBytes)), formatBytes(m.getTotal(metricUploadBytes)),
 		formatBytes(m.getTotal(metricEvictedBytes)), formatBytes(m.getTotal(metricColdCompactionBytes)))
 }
 
@@ -102,8 +102,6 @@ func summarizeServers(before, after ClusterMetrics, duration time.Duration) Serv
 		UploadBytes:           getCount(metricUploadBytes),
 		EvictedBytes:          getCount(metricEvictedBytes),
 		ColdCompactionBytes:   getCount(metricColdCompactionBytes),
-		StartPendingBytes:     before.getTotal(metricPendingBytes),
-		EndPendingBytes:       after.getTotal(metricPendingBytes),
 		StartMaxColdRuns:      before.getMaximum(metricMaxColdRuns),
 		EndMaxColdRuns:        after.getMaximum(metricMaxColdRuns),
 		ObjectPutRate:         getRate(metricObjectRequests, `operation="put"`),

@@ -59,6 +59,9 @@ type WindowReport struct {
 	SplitCount     int64   `json:"splits"`
 	MergeCount     int64   `json:"merges"`
 	GeneratorCores float64 `json:"generator_cores"`
+	// These are the means, over each half of the window, of the most data that any node had not uploaded.
+	FirstHalfBacklogBytes  int64 `json:"first_half_backlog_bytes"`
+	SecondHalfBacklogBytes int64 `json:"second_half_backlog_bytes"`
 
 	PutsPerSecondPerCore     float64 `json:"puts_per_second_per_core,omitempty"`
 	ServerMicrosecondsPerPut float64 `json:"server_cpu_us_per_put"`
@@ -103,8 +106,6 @@ type ServerReport struct {
 	UploadBytes         int64 `json:"upload_bytes"`
 	EvictedBytes        int64 `json:"evicted_bytes"`
 	ColdCompactionBytes int64 `json:"cold_compaction_bytes"`
-	StartPendingBytes   int64 `json:"start_pending_bytes"`
-	EndPendingBytes     int64 `json:"end_pending_bytes"`
 	StartMaxColdRuns    int64 `json:"start_max_cold_runs"`
 	EndMaxColdRuns      int64 `json:"end_max_cold_runs"`
 
@@ -129,8 +130,8 @@ func (r *WindowReport) deriveRatios(options Options) {
 	if r.PutsPerSecond > 0 {
 		r.ServerMicrosecondsPerPut = r.ServerCores * 1e6 / r.PutsPerSecond
 	}
-	// Uploads come in batches, so the backlog oscillates. Growth below a tenth of the uploaded bytes is within that.
-	isBacklogStable := r.EndPendingBytes-r.StartPendingBytes <= r.UploadBytes/10
+	// The halves' midpoints are half a window apart. The backlog may have grown by a tenth of what a node flushed in that time.
+	isBacklogStable := r.SecondHalfBacklogBytes-r.FirstHalfBacklogBytes <= r.FlushBytes/int64(max(r.NodeCount, 1))/2/10
 	r.IsSteadyState = r.areBackgroundJobsRunning() && isBacklogStable
 }
 
@@ -175,7 +176,8 @@ func (r *Report) String() string {
 	addLine("day scans", "%v", r.Scans)
 	addLine("background", "flush %s, hot compaction %s, upload %s, eviction %s, cold compaction %s", formatBytes(r.FlushBytes),
 		formatBytes(r.HotCompactionBytes), formatBytes(r.UploadBytes), formatBytes(r.EvictedBytes), formatBytes(r.ColdCompactionBytes))
-	addLine("backlog", "pending %s to %s, most cold runs %d to %d", formatBytes(r.StartPendingBytes), formatBytes(r.EndPendingBytes), r.StartMaxColdRuns, r.EndMaxColdRuns)
+	addLine("backlog", "%s in the first half, %s in the second; most cold runs %d to %d",
+		formatBytes(r.FirstHalfBacklogBytes), formatBytes(r.SecondHalfBacklogBytes), r.StartMaxColdRuns, r.EndMaxColdRuns)
 	addLine("object store", "%.1f PUT/s, %.1f background requests/s, %.1f GET/s for reads", r.ObjectPutRate, r.BackgroundRequestRate, r.ObjectReadRate)
 	addLine("servers", "%.2f cores, %.1f us of CPU per put; largest node %s resident, %s on disk", r.ServerCores, r.ServerMicrosecondsPerPut,
 		formatBytes(r.MaxResidentBytes), formatBytes(r.MaxDiskBytes))

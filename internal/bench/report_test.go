@@ -47,17 +47,18 @@ func TestServerSummarySurvivesRestarts(t *testing.T) {
 
 func TestSteadyStateNeedsEveryJobAndNoBacklog(t *testing.T) {
 	for _, test := range []struct {
-		servers  ServerReport
-		expected bool
+		servers       ServerReport
+		backlogGrowth int64
+		expected      bool
 	}{
-		{ServerReport{UploadBytes: 100, EvictedBytes: 1, ColdCompactionBytes: 1, EndPendingBytes: 10}, true},
-		{ServerReport{UploadBytes: 100, EvictedBytes: 1, ColdCompactionBytes: 1, EndPendingBytes: 11}, false},
-		{ServerReport{UploadBytes: 100, EvictedBytes: 1}, false},
-		{ServerReport{UploadBytes: 100, ColdCompactionBytes: 1}, false},
+		{ServerReport{NodeCount: 3, FlushBytes: 600, UploadBytes: 1, EvictedBytes: 1, ColdCompactionBytes: 1}, 10, true},
+		{ServerReport{NodeCount: 3, FlushBytes: 600, UploadBytes: 1, EvictedBytes: 1, ColdCompactionBytes: 1}, 11, false},
+		{ServerReport{UploadBytes: 1, EvictedBytes: 1}, 0, false},
+		{ServerReport{UploadBytes: 1, ColdCompactionBytes: 1}, 0, false},
 	} {
-		report := WindowReport{ServerReport: test.servers}
+		report := WindowReport{ServerReport: test.servers, SecondHalfBacklogBytes: test.backlogGrowth}
 		if report.deriveRatios(Options{}); report.IsSteadyState != test.expected {
-			t.Errorf("steady state of %+v is %t, expected %t", test.servers, report.IsSteadyState, test.expected)
+			t.Errorf("steady state of %+v with backlog growth %d is %t, expected %t", test.servers, test.backlogGrowth, report.IsSteadyState, test.expected)
 		}
 	}
 }
