@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/control"
@@ -48,6 +49,8 @@ func WaitUntilReady(r *router.Router, nodeCount int, deadline time.Time) error {
 			return fmt.Errorf("%d of %d nodes are up", status.CountLiveNodes(), nodeCount)
 		case !status.IsSystemAvailable || len(status.UnavailableRanges) > 0 || !status.IsComplete:
 			return errors.New("some ranges have no leader")
+		case slices.ContainsFunc(status.Nodes, func(node NodeInfo) bool { return node.Load.IsUnconfirmed }):
+			return errors.New("the disk of a restarted node is not confirmed yet")
 		case status.UnderReplicatedCount > 0:
 			return fmt.Errorf("%d ranges lack replicas", status.UnderReplicatedCount)
 		}

@@ -216,7 +216,7 @@ func (c *coordinator) getSilenceStart(node *nodeRecord) time.Time {
 }
 
 func isImpaired(load nodeapi.NodeLoad) bool {
-	return load.IsLeaving || load.IsDiskStalled || load.IsAtDiskLimit
+	return load.IsLeaving || load.IsUnconfirmed || load.IsDiskStalled || load.IsAtDiskLimit
 }
 
 func (c *coordinator) holdRanges(request HoldRequest) (kv.Empty, error) {

@@ -57,6 +57,8 @@ type budget struct {
 	memtableBytes atomic.Int64
 	// unappliedBytes is the writes between admission and apply.
 	unappliedBytes atomic.Int64
+	// callBytes sums the workers' calls in progress as of their last batches.
+	callBytes atomic.Int64
 	// reservedBytes is the disk space promised to snapshots and compactions in progress.
 	reservedBytes atomic.Int64
 	// logAndFileBytes is the part of the peak use that refreshBudget samples.
@@ -67,15 +69,18 @@ type budget struct {
 	retiredBytes atomic.Int64
 	// These record shortages that the sums do not show: a write that found the disk full, and snapshots that did not fit.
 	failedWrite, refusedVoter, refusedLearner shortage
-	diskState                                 atomic.Int32
-	memoryState                               atomic.Int32
+	// droppingIntervalCount counts the consecutive maintenance intervals in which replicated writes had no space. Leaders must learn of a lasting shortage.
+	droppingIntervalCount atomic.Int32
+	diskState             atomic.Int32
+	memoryState           atomic.Int32
 }
 
 // diskUse measures the node's files as if its memtables were flushed.
 type diskUse struct {
 	// storedBytes is everything but the WAL.
 	storedBytes int64
-	// retainedBytes is the part of storedBytes that only an upload can free.
+	// retainedBytes is the part of storedBytes that only an upload can free. It counts the caches as full, so that nodes with the same
+	// replicas reach their limits together, and none falls behind the others.
 	retainedBytes int64
 	// peakBytes is the most that the files can reach without new writes.
 	peakBytes int64
@@ -93,7 +98,11 @@ func (m *Manager) getMemtableBudget() int64 {
 	return cmp.Or(m.Tuning.MemtableBudget, min(m.MemoryLimit/4, m.budget.diskLimit.Load()/12))
 }
 
-func (m *Manager) getCallBudget() int64 { return m.MemoryLimit / 16 / int64(len(m.workers)) }
+// isOverCallBudget bounds the calls in progress. Leaders that filled their disks' reserves with their own uncommitted writes could not store each other's.
+func (w *worker) isOverCallBudget() bool {
+	m := w.manager
+	return w.callBytes > m.MemoryLimit/16/int64(len(m.workers)) || m.budget.callBytes.Load()+w.callBytes-w.publishedCallBytes > m.budget.diskLimit.Load()/64
+}
 
 // isWALOverBudget reports whether the oldest segment must be freed. The budget also bounds the time and memory of recovery.
 func (m *Manager) isWALOverBudget() bool {
@@ -112,11 +121,14 @@ func (m *Manager) GetCacheLimit() (blockBytes, metadataBytes int64) {
 
 // getOverheadBytes returns the space of the files that are neither WAL nor hot tables.
 func (m *Manager) getOverheadBytes() int64 {
-	total := m.Checkpoints.GetAllocatedBytes() + m.Ballast.GetSize()
+	return m.Checkpoints.GetAllocatedBytes() + m.Ballast.GetSize() + m.getCacheBytes()
+}
+
+func (m *Manager) getCacheBytes() int64 {
 	if reader := m.cold.Load(); reader != nil {
-		total += reader.GetAllocatedBytes()
+		return reader.GetAllocatedBytes()
 	}
-	return total
+	return 0
 }
 
 func (m *Manager) getAllocatedBytes() int64 {
@@ -125,7 +137,12 @@ func (m *Manager) getAllocatedBytes() int64 {
 
 // getBacklogLimit returns the backlog at which writes are refused.
 func (m *Manager) getBacklogLimit() int64 {
-	return max(m.budget.getDiskShare(refusalPercent)-m.getOverheadBytes(), 0)
+	return max(m.budget.getDiskShare(refusalPercent)-m.getOverheadBytes()-m.getUnusedCacheBytes(), 0)
+}
+
+func (m *Manager) getUnusedCacheBytes() int64 {
+	blockBytes, metadataBytes := m.GetCacheLimit()
+	return max(blockBytes+metadataBytes-m.getCacheBytes(), 0)
 }
 
 func (m *Manager) measureDiskUse() diskUse {
@@ -134,7 +151,7 @@ func (m *Manager) measureDiskUse() diskUse {
 	fileBytes := m.getOverheadBytes() + m.engine.GetAllocatedBytes() - m.engine.GetWritingBytes()
 	b.logAndFileBytes.Store(fileBytes + m.log.GetAllocatedBytes() + m.log.GetUnsyncedBytes())
 	storedBytes := fileBytes + b.memtableBytes.Load() + b.unappliedBytes.Load()
-	return diskUse{storedBytes: storedBytes, retainedBytes: storedBytes - b.evictableBytes.Load(), peakBytes: b.getPeakBytes()}
+	return diskUse{storedBytes: storedBytes, retainedBytes: storedBytes + m.getUnusedCacheBytes() - b.evictableBytes.Load(), peakBytes: b.getPeakBytes()}
 }
 
 // reserveDisk promises byteCount bytes if the peak use allows it and isAcceptable agrees. The use that it gets includes all promises.
@@ -174,7 +191,10 @@ func (w *worker) settleAdmissions(growth int64) {
 	if delta := growth - w.admittedBytes; delta != 0 {
 		w.manager.budget.unappliedBytes.Add(delta)
 	}
-	w.admittedBytes = 0
+	if delta := w.callBytes - w.publishedCallBytes; delta != 0 {
+		w.manager.budget.callBytes.Add(delta)
+	}
+	w.admittedBytes, w.publishedCallBytes = 0, w.callBytes
 }
 
 // measureLogGrowth returns the change of the replica's unapplied bytes since the last call.
@@ -212,7 +232,7 @@ func (m *Manager) classifyDiskUse(use diskUse) peer.DiskState {
 	openWALBytes := m.log.GetAllocatedBytes() - m.log.GetClosedBytes()
 	pressureBytes := min(b.getDiskShare(pressurePercent), max(m.getBacklogLimit()-uploadSlackBytes, b.diskLimit.Load()/8))
 	switch {
-	case use.retainedBytes >= b.getDiskShare(fullPercent) || m.isOutOfSpace():
+	case use.retainedBytes >= b.getDiskShare(fullPercent) || m.isOutOfSpace() || b.droppingIntervalCount.Load() >= shortageIntervalCount:
 		return peer.DiskFull
 	case use.retainedBytes >= b.getDiskShare(refusalPercent) || use.retainedBytes+openWALBytes >= b.getDiskShare(throttlePercent) || b.refusedVoter.isRecent():
 		return peer.DiskAtLimit

@@ -50,10 +50,11 @@ func (m *Manager) listStatuses(isSelected func(*replica.Replica) bool) []nodeapi
 
 var statusBuffers = sync.Pool{New: func() any { return new([]nodeapi.ReplicaStatus) }}
 
-// IsServing reports whether the node is neither shutting down nor waiting for a stalled disk.
+// IsServing reports whether the node is neither shutting down nor waiting for a stalled or unconfirmed disk.
+// A rolling restart that moved on before the confirmation would stop the peer that has to give it.
 func (m *Manager) IsServing() bool {
 	health := m.getHealth()
-	return !health.IsLeaving && !health.IsDiskStalled
+	return !health.IsLeaving && !health.IsDiskStalled && m.peers.IsConfirmed(nil)
 }
 
 // runWithData calls action under the worker's mutex if the node has a replica of the range with data, and reports whether it did.
@@ -175,7 +176,7 @@ func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 	health := m.getHealth()
 	load := nodeapi.NodeLoad{
 		DiskLimit: m.budget.diskLimit.Load(), DiskBytes: m.getAllocatedBytes(), BacklogBytes: m.budget.backlogBytes.Load(), BacklogLimit: m.getBacklogLimit(),
-		IsAtDiskLimit: health.Disk >= peer.DiskAtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving,
+		IsAtDiskLimit: health.Disk >= peer.DiskAtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving, IsUnconfirmed: !m.peers.IsConfirmed(nil),
 	}
 	m.visitSlots(func(s *slot) {
 		if s.replica.GetState() != nil {

@@ -94,6 +94,11 @@ func (m *Manager) monitorHealth() {
 			elapsed, sequence = 0, m.log.GetLastSequence()
 		}
 		m.refreshBudget()
+		if b := &m.budget; b.getPeakBytes()-b.reservedBytes.Load() < b.getDiskShare(dropPercent) {
+			b.droppingIntervalCount.Store(0)
+		} else if elapsed == 0 {
+			b.droppingIntervalCount.Add(1)
+		}
 		startTime, isSyncing := m.log.GetSyncStartTime()
 		isStalled := isSyncing && m.Scheduler.Now().Sub(startTime) > m.Tuning.StallTimeout
 		if m.isDiskStalled.Swap(isStalled) != isStalled {

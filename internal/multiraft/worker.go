@@ -70,8 +70,8 @@ type worker struct {
 	dirty      []*slot
 	ticking    []*slot
 	nextTickAt time.Time
-	// callBytes is the memory of the calls that replicas hold.
-	callBytes int64
+	// callBytes is the memory of the calls that replicas hold, and publishedCallBytes the value that the budget was last told.
+	callBytes, publishedCallBytes int64
 	// admittedBytes is the writes that are in the budget but not yet in a replica's count.
 	admittedBytes int64
 
@@ -133,7 +133,7 @@ func (w *worker) runLocked(run func()) {
 	w.now = w.manager.Scheduler.Now()
 	wasTicking := len(w.ticking) > 0
 	run()
-	if len(w.dirty) > 0 || !wasTicking && len(w.ticking) > 0 {
+	if len(w.dirty) > 0 || w.callBytes != w.publishedCallBytes || !wasTicking && len(w.ticking) > 0 {
 		w.signal.Notify()
 	}
 }
@@ -200,7 +200,7 @@ func (w *worker) deliverCall(call *kv.Call) {
 	switch {
 	case s == nil:
 		m.redirectCall(call, nil)
-	case call.Kind.IsWrite() && (m.budget.getMemoryState() != memoryNormal || w.callBytes > m.getCallBudget()):
+	case call.Kind.IsWrite() && (m.budget.getMemoryState() != memoryNormal || w.isOverCallBudget()):
 		m.metrics.overloadRefusals.Inc()
 		call.Complete(kv.Response{Status: kv.StatusRetry, Message: overloadMessage})
 	default:

@@ -133,7 +133,7 @@ func (n *Node) GetNodeID() keyspace.NodeID {
 	return 0
 }
 
-// IsReady reports whether the node belongs to a cluster and is neither stalled nor shutting down.
+// IsReady reports whether the node belongs to a cluster, has a confirmed disk (I11), and is neither stalled nor shutting down.
 func (n *Node) IsReady() bool {
 	m := n.member.Load()
 	return m != nil && m.IsServing()

@@ -109,4 +109,6 @@ type NodeLoad struct {
 	IsDiskStalled bool  `cbor:"8,keyasint"`
 	// IsLeaving is set once the node has begun to shut down.
 	IsLeaving bool `cbor:"9,keyasint"`
+	// IsUnconfirmed is set from a boot until peers or the bucket have confirmed the disk (I11). Some replicas may not vote yet.
+	IsUnconfirmed bool `cbor:"10,keyasint"`
 }

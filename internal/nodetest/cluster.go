@@ -56,8 +56,13 @@ type Member struct {
 	*node.Node
 	Address string
 	Disk    *vfs.Memory
-	process *sched.Process
-	streams []router.Stream
+	// DiskLimit applies from the next start, and may be below the smallest setting.
+	DiskLimit int64
+	// IsStopAllowed makes a fatal error cut the node's power and set StopError, instead of failing the test.
+	IsStopAllowed bool
+	StopError     error
+	process       *sched.Process
+	streams       []router.Stream
 }
 
 // Run starts a cluster, waits until it serves requests and calls test.
@@ -103,11 +108,17 @@ func (c *Cluster) StartNode(member *Member) {
 	}
 	logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("address", member.Address)
 	started, err := node.Start(
-		node.Config{Address: member.Address, Join: c.listAddresses(), WorkerCount: 2, Tuning: c.options.Tuning},
+		node.Config{Address: member.Address, Join: c.listAddresses(), DiskLimit: member.DiskLimit, WorkerCount: 2, Tuning: c.options.Tuning},
 		node.Environment{Scheduler: process, FS: member.Disk, Network: network{c}, Dialer: network{c}, ObjectStore: store, Logger: logger})
 	c.RequireNoError(err)
 	member.Node, member.process = started, process
-	process.Go(func() { c.GetSimulation().Abort(fmt.Errorf("node %s stopped: %w", member.Address, started.Wait())) })
+	process.Go(func() {
+		if member.StopError = started.Wait(); member.IsStopAllowed {
+			c.Go(func() { c.KillNode(member) })
+		} else {
+			c.GetSimulation().Abort(fmt.Errorf("node %s stopped: %w", member.Address, member.StopError))
+		}
+	})
 }
 
 // KillNode cuts a node's power.

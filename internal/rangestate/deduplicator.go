@@ -39,6 +39,20 @@ func (d *Deduplicator) GetHorizon() kv.Stamp { return d.horizon }
 // IsEmpty reports whether there is no record. An empty write batch with a current horizon frees the records of an idle range.
 func (d *Deduplicator) IsEmpty() bool { return len(d.buckets) == 0 }
 
+// FindOutcome returns the result of a write that was applied, if its record is still kept.
+func (d *Deduplicator) FindOutcome(id kv.OperationID, stamp kv.Stamp) (status kv.Status, isFound bool) {
+	for i := range d.buckets {
+		switch records := &d.buckets[i]; {
+		case records.number != getBucketNumber(stamp):
+		case records.failed.containsID(id):
+			return kv.StatusConditionFailed, true
+		case records.applied.containsID(id):
+			return kv.StatusOK, true
+		}
+	}
+	return 0, false
+}
+
 func (d *Deduplicator) raiseHorizon(horizon kv.Stamp) {
 	previous := d.horizon
 	d.horizon = max(previous, horizon)

@@ -56,13 +56,7 @@ func (r *Replica) Tick() bool {
 func (r *Replica) tickLeader() bool {
 	timer, status := &r.heartbeat, r.group.GetStatus()
 	hasTransferFailed := status.IsTransferring && r.host.GetTime().After(timer.transferDeadline)
-	if timer.blockedTicks++; status.Commit != timer.commitIndex || !r.isBlockedByFullDisks(status) {
-		timer.blockedTicks = 0
-	}
-	isBlocked := timer.blockedTicks > maxBlockedTickCount
-	if isBlocked {
-		r.election.campaignAt = r.host.GetTime().Add(abstentionStaggerCount * r.options.ElectionStagger)
-	}
+	isBlocked := r.tickBlockedLog(status)
 	if hasTransferFailed || isBlocked || r.isDamaged || !r.host.IsAlive(r.options.NodeID) || !r.hasLiveQuorum() {
 		r.group.StepDown()
 		r.host.ScheduleProcessing()

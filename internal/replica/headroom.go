@@ -41,20 +41,33 @@ func (r *Replica) checkHeadroom() kv.Response {
 	}
 }
 
-// isBlockedByFullDisks reports whether the log ends in entries that too few members have or can store. The commands that free space would wait
-// behind them for ever; a leader with a shorter log discards them.
-func (r *Replica) isBlockedByFullDisks(status consensus.Status) bool {
-	descriptor := &r.state.Descriptor
+// tickBlockedLog handles a log that ends in entries which too few members have or can store, and reports whether the leader must step down.
+// The commands that free space would wait behind those entries for ever; a leader with a shorter log discards them.
+func (r *Replica) tickBlockedLog(status consensus.Status) (mustStepDown bool) {
+	timer, descriptor := &r.heartbeat, &r.state.Descriptor
 	canStore := func(member keyspace.Replica) bool {
 		return member.ID == r.id || r.host.IsAlive(member.NodeID) &&
 			(r.host.GetHeadroom(member.NodeID) != HeadroomNone || r.group.GetProgress(member.ID).Match > status.Commit)
 	}
-	// If every other voter is known to lack committed entries, none can take over, and staying keeps reads available.
+	if timer.blockedTicks++; status.Commit != timer.commitIndex || status.Commit == status.LastIndex || descriptor.HasQuorum(canStore) {
+		timer.blockedTicks = 0
+	}
+	if timer.blockedTicks <= maxBlockedTickCount {
+		return false
+	}
+	timer.blockedTicks = 0
 	mayTakeOver := func(member keyspace.Replica) bool {
 		match := r.group.GetProgress(member.ID).Match
 		return member.ID != r.id && member.Role != keyspace.RoleLearner && r.host.IsAlive(member.NodeID) && (match == 0 || match >= status.Commit)
 	}
-	return status.Commit < status.LastIndex && !descriptor.HasQuorum(canStore) && slices.ContainsFunc(descriptor.Replicas, mayTakeOver)
+	if !slices.ContainsFunc(descriptor.Replicas, mayTakeOver) {
+		// Every other voter lacks committed entries. Staying keeps reads available, but the waiting calls must not keep the node's call budget.
+		r.abandonProposals()
+		r.abandonLatches()
+		return false
+	}
+	r.election.campaignAt = r.host.GetTime().Add(abstentionStaggerCount * r.options.ElectionStagger)
+	return true
 }
 
 // GetUnappliedBytes returns the size of the write batches that are in the log but not in a memtable.

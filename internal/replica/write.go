@@ -52,6 +52,10 @@ func dropFront[T any](queue []T, count int) []T {
 
 func (r *Replica) handleWrite(call *kv.Call) {
 	if response := r.checkAdmission(call); response.Status != kv.StatusOK {
+		// The retry of a write that an earlier leader committed needs no space, and a refusal would leave its caller in doubt.
+		if status, isApplied := r.deduplicator.FindOutcome(call.ID, call.Stamp); isApplied {
+			response = kv.Response{Status: status}
+		}
 		r.host.CompleteCall(call, response)
 		return
 	}
