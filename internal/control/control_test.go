@@ -41,15 +41,26 @@ func findSystemLeader(c *nodetest.Cluster) *nodetest.Member {
 	})]
 }
 
-// readAtRate reads 200 keys a second for duration.
-func readAtRate(c *nodetest.Cluster, duration time.Duration, getKey func(index int) string) {
+func addNodes(c *nodetest.Cluster, count int) {
+	for range count {
+		member := &nodetest.Member{Address: fmt.Sprintf("node%d:7401", len(c.Nodes)+1), Disk: vfs.NewMemory(c.Process)}
+		c.Nodes = append(c.Nodes, member)
+		c.StartNode(member)
+	}
+}
+
+// readAtRate reads 200 keys a second for duration, and returns the longest latency in simulated time.
+func readAtRate(c *nodetest.Cluster, duration time.Duration, getKey func(index int) string) (maxLatency time.Duration) {
 	const interval = 5 * time.Millisecond
 	for index := range int(duration / interval) {
+		startTime := c.Now()
 		c.Router.Submit(&router.Operation{
-			Request: kv.Request{Kind: kv.KindGet, Key: []byte(getKey(index))}, Completer: router.CompleterFunc(func(*router.Operation) {}),
+			Request:   kv.Request{Kind: kv.KindGet, Key: []byte(getKey(index))},
+			Completer: router.CompleterFunc(func(*router.Operation) { maxLatency = max(maxLatency, c.Now().Sub(startTime)) }),
 		})
 		c.Sleep(interval)
 	}
+	return maxLatency
 }
 
 func TestLeadersBalanceAndEveryNodeLearnsEveryRoute(t *testing.T) {
@@ -128,10 +139,7 @@ func TestIdleClientFindsReplacementsOfAllKnownNodes(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		c.PutValue("value", "key")
 		original := slices.Clone(c.Nodes)
-		for index := range original {
-			c.Nodes = append(c.Nodes, &nodetest.Member{Address: fmt.Sprintf("new%d:7401", index), Disk: vfs.NewMemory(c.Process)})
-			c.StartNode(c.Nodes[len(c.Nodes)-1])
-		}
+		addNodes(c, len(original))
 		operator := c.Nodes[3].GetRouter()
 		c.RequireNoError(admin.WaitUntilReady(operator, 6, c.GetDeadline()))
 		c.RequireNoError(admin.DecommissionNodes(operator, []keyspace.NodeID{1, 2, 3}, nil, c.GetDeadline()))
@@ -140,6 +148,18 @@ func TestIdleClientFindsReplacementsOfAllKnownNodes(t *testing.T) {
 			c.KillNode(member)
 		}
 		c.RequireContents()
+	})
+}
+
+func TestMovingLeaderDoesNotStallItsRange(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		keys := listKeys[string](30)
+		c.SplitAt(listKeys[keyspace.Key](len(keys))...)
+		addNodes(c, 6)
+		maxLatency := readAtRate(c, 10*time.Second, func(index int) string { return keys[index%len(keys)] })
+		if moveCount := c.SumMetric("tierkv_placement_operations_total", "move", "ok"); moveCount < 15 || maxLatency > 50*time.Millisecond {
+			t.Fatalf("%.0f moves delayed a read by %s of simulated time, expected at least 15 and at most 50ms", moveCount, maxLatency)
+		}
 	})
 }
 

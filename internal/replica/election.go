@@ -21,6 +21,8 @@ type electionTimer struct {
 	leaderlessSince time.Time
 	campaignAt      time.Time
 	campaignCount   int
+	// takeover is a leader's MessageTimeoutNow that the replica has not acted on yet.
+	takeover *consensus.Message
 	questionedAt    time.Time
 }
 
@@ -135,6 +137,23 @@ func (r *Replica) Campaign() {
 	r.group.Campaign()
 	r.host.ScheduleProcessing()
 	r.host.ScheduleTicks()
+}
+
+// acceptTakeover starts the election that a leader asked for, once this replica has applied its own promotion.
+// In a move the request arrives together with that entry's commit, and the core would drop it, stalling the range for TransferTimeout.
+func (r *Replica) acceptTakeover() {
+	request := r.election.takeover
+	if request == nil || r.state == nil {
+		return
+	}
+	if self, _ := r.state.Descriptor.FindReplica(r.id); self.Role == keyspace.RoleLearner && request.Term >= r.term {
+		return
+	}
+	r.election.takeover = nil
+	if !r.isDamaged && r.host.CanCampaign() {
+		r.group.Step(request)
+		r.host.ScheduleProcessing()
+	}
 }
 
 // scheduleElection starts the timer of a replica that has just lost its leader. The first-ranked voter waits extraStaggerCount staggers.

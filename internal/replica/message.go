@@ -49,9 +49,9 @@ func (r *Replica) HandleMessage(from keyspace.NodeID, envelope *Envelope) {
 			return
 		}
 	case consensus.MessageTimeoutNow:
-		if r.isDamaged || !r.host.CanCampaign() {
-			return
-		}
+		r.election.takeover = &consensus.Message{Kind: message.Kind, From: message.From, To: message.To, Term: message.Term}
+		r.host.ScheduleProcessing()
+		return
 	default:
 	}
 	r.replicatedIndex = max(r.replicatedIndex, envelope.ReplicatedIndex)

@@ -135,6 +135,7 @@ func (r *Replica) Process(output *consensus.Output) {
 	r.observeStatus()
 	r.dispatchOutput(output)
 	r.applyCommitted()
+	r.acceptTakeover()
 	r.serveReads()
 	r.startLookups()
 	r.compactReplicatedLog()
