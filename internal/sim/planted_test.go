@@ -1,0 +1,110 @@
+//go:build planted
+
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var (
+	plantedSeedCount = flag.String("seeds", "5000", "the number of seeds after which a planted bug has survived")
+	plantedWorkers   = flag.String("workers", "8", "the number of seeds that run in parallel")
+)
+
+// sourceEdit replaces the only occurrence of before in a file under internal/.
+type sourceEdit struct{ path, before, after string }
+
+var plantedBugs = []struct {
+	name  string
+	edits []sourceEdit
+}{
+	{"acknowledge before sync", []sourceEdit{
+		{"consensus/etcd_output.go", "kind == MessageAppendResponse || kind == MessageVoteResponse", "kind == MessageVoteResponse"},
+	}},
+	{"read without ReadIndex", []sourceEdit{
+		{"replica/read.go", "readRound{id: reads.lastRound, calls: reads.queued}", "readRound{id: reads.lastRound, calls: reads.queued, index: r.applied.Index}"},
+	}},
+	{"no span check after the wait of a read", []sourceEdit{
+		{"replica/read.go", "case !call.IsOwnedBy(r.state.Descriptor.Span):", "case call.Kind != kv.KindGet && !call.IsOwnedBy(r.state.Descriptor.Span):"},
+	}},
+	{"widen a reference at merge", []sourceEdit{
+		{"manifest/run.go", "last.Table != first.Table || last.Span.End != first.Span.Start", "last.Table != first.Table"},
+	}},
+	{"drop a tombstone early", []sourceEdit{
+		{"tiering/packer.go", "isTombstone && !source.older.MayContain(key)", "isTombstone && (source.replaced != nil || !source.older.MayContain(key))"},
+	}},
+	{"evict a pending table", []sourceEdit{
+		{"engine/pending.go", "state.IsUploaded(reference.Generation, reference.Span)", "reference.Generation < state.OpenGeneration"},
+	}},
+	{"skip the GC epoch check", []sourceEdit{
+		{"rangestate/apply.go", "object.GCEpoch+1 < s.GCEpoch", "false"},
+	}},
+	{"thaw on timeout", []sourceEdit{
+		// The leader thaws the right range when its commit is slow, without an abort in the left log.
+		{"multiraft/merge.go", "_, err = s.commitCommand(rangestate.Command{CommitMerge: &rangestate.CommitMerge{Attempt: attempt}})",
+			"if _, err = s.propose(&rangestate.Command{CommitMerge: &rangestate.CommitMerge{Attempt: attempt}}).Wait(deadline); err != nil { _ = s.finishAbortedMerge(state) }"},
+	}},
+	{"commit a merge on a majority", []sourceEdit{
+		{"multiraft/merge.go", "sched.RunParallel(m.Scheduler, len(members), len(members),", "sched.RunParallel(m.Scheduler, len(members)/2+1, len(members),"},
+	}},
+	{"no deduplication", []sourceEdit{
+		{"rangestate/write.go", "case !records.applied.addID(write.ID):", "case !records.applied.addID(write.ID) && false:"},
+	}},
+	{"forget a vote at split", []sourceEdit{
+		{"replica/checkpoint.go", "current.HardState, _ = r.group.GetPersisted(0)", "current.HardState = consensus.HardState{}"},
+	}},
+	{"truncate past an unsettled split", []sourceEdit{
+		{"replica/snapshot.go", "case state.HasUnsettledSplit() &&", "case false &&"},
+	}},
+	{"trust an old disk", []sourceEdit{
+		{"peer/history.go", "case number == 0:", "case true:"},
+	}},
+}
+
+// writeOverlay returns a file for the -overlay flag of go build. The source tree does not change.
+func writeOverlay(t *testing.T, edits []sourceEdit) string {
+	directory, replacements := t.TempDir(), map[string]string{}
+	writeFile := func(name string, data []byte) string {
+		path := filepath.Join(directory, strings.ReplaceAll(name, "/", "_"))
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	for _, edit := range edits {
+		path := filepath.Join("..", edit.path)
+		source, err := os.ReadFile(path)
+		if count := strings.Count(string(source), edit.before); count != 1 {
+			t.Fatalf("%s contains %q %d times, expected once; read error: %v", edit.path, edit.before, count, err)
+		}
+		replacements[path] = writeFile(edit.path, []byte(strings.Replace(string(source), edit.before, edit.after, 1)))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return writeFile("overlay.json", overlay)
+}
+
+func TestSimulatorFindsPlantedBugs(t *testing.T) {
+	failurePattern := regexp.MustCompile(`(?m)^seed \d+ failed.{0,200}`)
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			command := exec.Command("go", "run", "-overlay", writeOverlay(t, bug.edits), "../../cmd/tierkv-sim",
+				"-count", *plantedSeedCount, "-workers", *plantedWorkers, "-max-failures", "1")
+			output, err := command.CombinedOutput()
+			failures := failurePattern.FindAllString(string(output), -1)
+			if failures == nil {
+				t.Fatalf("no seed failed; exit error: %v; output:\n%s", err, output)
+			}
+			t.Log(strings.Join(failures, "\n"))
+		})
+	}
+}
