@@ -15,7 +15,7 @@ type Process struct {
 	tasks       []*task
 	suspended   []*task // runnable, but the process is paused
 
-	isPaused, isKilled bool
+	isPaused, isKilled, hasPanicked bool
 }
 
 // Go implements Scheduler. It does nothing once the process is killed.

@@ -174,7 +174,10 @@ func (s *Simulation) wakeTask(t *task) {
 
 func (s *Simulation) killProcesses() {
 	for _, process := range s.processes {
-		process.Kill()
+		// A panic can leave a sync.Mutex locked, on which a deferred function of another task would block for ever.
+		if !process.hasPanicked {
+			process.Kill()
+		}
 	}
 	for _, c := range s.idle {
 		c.stop()

@@ -49,6 +49,7 @@ func newCoroutine() *coroutine {
 func (t *task) runToEnd() {
 	defer func() {
 		if value := recover(); value != nil && value != any(killedPanic{}) {
+			t.process.hasPanicked = true
 			t.process.simulation.Abort(fmt.Errorf("panic in process %s: %v\n%s", t.process.name, value, debug.Stack()))
 		}
 		t.process.removeTask(t)

@@ -51,13 +51,39 @@ func isChanging(state *rangestate.State) bool {
 // observeNodes checks the invariants that must hold at every instant.
 func (c *cluster) observeNodes() {
 	for ; ; c.process.Sleep(pollInterval) {
+		var descriptors []*keyspace.Descriptor
+		hiddenCount := 0
 		for _, m := range c.machines {
+			if m.getNodeID() == 0 || m == c.damagedMachine {
+				hiddenCount++
+			}
 			for _, status := range m.listReplicas() {
+				descriptors = append(descriptors, &status.State.Descriptor)
 				if err := c.checkReplica(status); err != nil {
 					c.failRun("range %d on %s: %w", status.State.Descriptor.ID, m.address, err)
 				}
 			}
 			c.checkDiskLimit(m)
+		}
+		c.checkCopyCounts(descriptors, hiddenCount)
+	}
+}
+
+// checkCopyCounts checks that a majority of machines holds the start of each range, in whichever replica (I6).
+// hiddenCount machines count as holding everything, because they are down or a fault took their data.
+func (c *cluster) checkCopyCounts(descriptors []*keyspace.Descriptor, hiddenCount int) {
+	if !c.hasBootstrapped {
+		return
+	}
+	for _, descriptor := range descriptors {
+		copyCount := 0
+		for _, other := range descriptors {
+			if other.Span.ContainsKey(descriptor.Span.Start) {
+				copyCount++
+			}
+		}
+		if copyCount+hiddenCount <= c.scenario.Settings.Replicas/2 {
+			c.failRun("only %d machines hold key %q of range %d (I6)", copyCount, descriptor.Span.Start, descriptor.ID)
 		}
 	}
 }

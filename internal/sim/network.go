@@ -146,6 +146,10 @@ func (s socket) Send(address string, header, payload []byte) {
 	receiver := to.server
 	for isCopyDue := true; isCopyDue; isCopyDue = n.drawChance(n.faults.duplicateRate) {
 		frame := slices.Concat(header, payload)
-		to.process.GoAfter(n.drawDelay(s.host.getLink(to)), func() { receiver.HandleFrame(frame) })
+		to.process.GoAfter(n.drawDelay(s.host.getLink(to)), func() {
+			if s.host.canReach(to) {
+				receiver.HandleFrame(frame)
+			}
+		})
 	}
 }

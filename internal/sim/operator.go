@@ -31,6 +31,7 @@ var adminOperations = []action[*adminCall]{
 	{"tier", func(a *adminCall) { _, a.err = tiering.TierSpan(a.router, a.drawSpan(), false, a.deadline) }},
 	{"evict", func(a *adminCall) { _, a.err = tiering.TierSpan(a.router, a.drawSpan(), true, a.deadline) }},
 	{"compact", func(a *adminCall) { _, a.err = tiering.CompactSpan(a.router, a.drawSpan(), a.deadline) }},
+	{"compact middle", (*adminCall).compactMiddle},
 	{"collect", func(a *adminCall) { _, a.err = gc.RunCollection(a.router, 0, a.deadline) }},
 	{"verify", (*adminCall).verifySpan},
 }
@@ -72,7 +73,10 @@ func (a *adminCall) splitRange() {
 		a.mergeRanges()
 		return
 	}
-	key := a.workload.drawBoundary(a.process.Random())
+	a.splitAt(a.workload.drawBoundary(a.process.Random()))
+}
+
+func (a *adminCall) splitAt(key keyspace.Key) {
 	a.target = key
 	_, a.err = router.CallRange(a.router, nodeapi.SplitRange, key, nodeapi.SplitRequest{IsManual: drawBool(a.process.Random())}, a.deadline)
 }
@@ -80,8 +84,23 @@ func (a *adminCall) splitRange() {
 func (a *adminCall) mergeRanges() {
 	span := a.drawRoute().Descriptor.Span
 	if boundary := drawItem(a.process.Random(), span.Start, span.End); a.err == nil {
-		a.target, a.err = boundary, admin.MergeAt(a.router, boundary, a.deadline)
+		a.mergeAt(boundary)
 	}
+}
+
+func (a *adminCall) mergeAt(key keyspace.Key) {
+	a.target, a.err = key, admin.MergeAt(a.router, key, a.deadline)
+}
+
+// compactMiddle splits a span off, compacts only that part and merges it back, which leaves references with a gap in between (I1).
+func (a *adminCall) compactMiddle() {
+	span := a.drawSpan()
+	a.splitAt(span.Start)
+	a.splitAt(span.End)
+	_, _ = tiering.TierSpan(a.router, span, true, a.deadline)
+	_, _ = tiering.CompactSpan(a.router, span, a.deadline)
+	a.mergeAt(span.Start)
+	a.mergeAt(span.End)
 }
 
 func (a *adminCall) moveReplica() {

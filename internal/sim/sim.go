@@ -62,6 +62,8 @@ type cluster struct {
 
 	faultState
 	observations
+	// hasBootstrapped is set if every range had all its replicas before the faults began.
+	hasBootstrapped bool
 	// isQuiescing is set once the faults and the workload must stop.
 	isQuiescing bool
 }
@@ -114,6 +116,7 @@ func (c *cluster) runPhases() (err error) {
 		if err := admin.WaitUntilReady(c.auditor.router, len(c.machines), c.auditor.getDeadline(progressTimeout)); err != nil {
 			return fmt.Errorf("bootstrap without faults: %w", err)
 		}
+		c.hasBootstrapped = true
 	}
 	c.process.GoAfter(c.scenario.FaultPhaseDuration, func() { c.isQuiescing = true })
 	tasks := []func(){c.injectFaults, c.auditor.auditObjects}
