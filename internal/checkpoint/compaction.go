@@ -13,18 +13,47 @@ const maxSpaceAmplification = 2
 
 func (s *Store) runCompaction() {
 	for {
-		s.mutex.Lock()
-		threshold := maxSpaceAmplification*s.liveBytes + s.log.GetSegmentSize()
-		s.mutex.Unlock()
-		if s.log.GetClosedBytes() <= threshold {
+		if !s.needsCompaction(false) {
 			s.compactionSignal.Wait(time.Time{})
-		} else if err := s.compactOldestSegment(); err != nil {
-			s.mutex.Lock()
-			s.failure = fmt.Errorf("compact checkpoints: %w", err)
-			s.mutex.Unlock()
+		} else if s.compactIfNeeded(false) != nil {
 			return
 		}
 	}
+}
+
+// waitForCompaction makes a commit do the compaction's work while that is far behind, which bounds disk use at any commit rate.
+func (s *Store) waitForCompaction() error {
+	for s.needsCompaction(true) {
+		if err := s.compactIfNeeded(true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) needsCompaction(isBeforeCommit bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	threshold := maxSpaceAmplification*s.liveBytes + s.log.GetSegmentSize()
+	if isBeforeCommit {
+		threshold += s.liveBytes/4 + 2*s.log.GetSegmentSize()
+	}
+	return s.log.GetClosedBytes() > threshold
+}
+
+func (s *Store) compactIfNeeded(isBeforeCommit bool) error {
+	s.compactionMutex.Lock()
+	defer s.compactionMutex.Unlock()
+	if !s.needsCompaction(isBeforeCommit) {
+		return nil
+	}
+	err := s.compactOldestSegment()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil && s.failure == nil {
+		s.failure = fmt.Errorf("compact checkpoints: %w", err)
+	}
+	return s.failure
 }
 
 // compactOldestSegment drops deletions, since no older segment can hold their keys.

@@ -44,6 +44,7 @@ type location struct {
 type Store struct {
 	log              *wal.Log
 	compactionSignal sched.Signal
+	compactionMutex  *sched.Mutex
 
 	// mutex orders appends with updates of locations.
 	mutex     sync.Mutex
@@ -56,6 +57,7 @@ type Store struct {
 func Open(options Options) (*Store, map[string][]byte, error) {
 	s := &Store{
 		compactionSignal: options.Scheduler.NewSignal(),
+		compactionMutex:  sched.NewMutex(options.Scheduler),
 		locations:        map[string]location{},
 	}
 	values := map[string][]byte{}
@@ -85,6 +87,9 @@ func Open(options Options) (*Store, map[string][]byte, error) {
 // Commit applies changes atomically and in order, and returns once they are durable. It does not keep the values.
 // After an error the changes may or may not survive a restart, and every later Commit fails.
 func (s *Store) Commit(changes []Change) error {
+	if err := s.waitForCompaction(); err != nil {
+		return err
+	}
 	record := encodeChanges(changes)
 	s.mutex.Lock()
 	if s.failure != nil {

@@ -116,6 +116,22 @@ func TestCompactionBoundsDiskUse(t *testing.T) {
 	}))
 }
 
+func TestCommitsWaitForCompactionThatIsFarBehind(t *testing.T) {
+	requireNoError(t, sched.NewSimulation(1).Run(func(p *sched.Process) {
+		disk := vfs.NewMemory(p)
+		disk.SetFaults(vfs.Faults{Latency: time.Millisecond, SyncLatency: time.Millisecond})
+		store, _, err := openStore(disk, p)
+		requireNoError(t, err)
+		const valueSize = 20 * testSegmentSize
+		for i := range 200 {
+			requireNoError(t, store.Commit([]Change{{Key: "key", Value: make([]byte, valueSize)}}))
+			if actual := store.log.GetClosedBytes(); actual > 10*valueSize {
+				t.Fatalf("closed segments hold %d bytes after %d commits of %d bytes", actual, i, valueSize)
+			}
+		}
+	}))
+}
+
 func TestBitFlipIsNeverSilentRollback(t *testing.T) {
 	requireNoError(t, sched.NewSimulation(1).Run(func(p *sched.Process) {
 		disk, process := vfs.NewMemory(p), p.GetSimulation().NewProcess("store")

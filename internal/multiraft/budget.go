@@ -35,8 +35,9 @@ const (
 )
 
 const (
-	// unappliedCopyCount is how many copies of a write can reach the disk before it is applied: the WAL, two checkpoints' log tails, and its table.
-	unappliedCopyCount = 4
+	// unappliedCopyCount is how many copies of a write can reach the disk before it is applied: the WAL, its table, and the log tails of
+	// four checkpoints, since each split or flush writes the tail again before the checkpoint store has compacted the earlier ones.
+	unappliedCopyCount = 6
 	// uploadSlackBytes is the room that a small disk keeps for the writes that arrive while an upload starts and runs.
 	uploadSlackBytes = 128 << 20
 )

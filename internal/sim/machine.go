@@ -82,7 +82,8 @@ func (m *machine) handleExit(process *sched.Process, err error) {
 	}
 	c := m.cluster
 	c.logger.Info("node exited", "machine", m.address, "error", err)
-	isInjected := errors.Is(err, vfs.ErrInjected) || errors.Is(err, vfs.ErrNoSpace)
+	// A full disk may keep a node from starting or retiring, but never stops one that runs.
+	isInjected := errors.Is(err, vfs.ErrInjected) || errors.Is(err, vfs.ErrNoSpace) && (m.getNodeID() == 0 || c.damagedMachine == m)
 	isDamageFound := errors.Is(err, node.ErrRetired) || errors.Is(err, codec.ErrCorrupt)
 	if !isInjected && (!isDamageFound || c.damagedMachine != m) {
 		c.failRun("the node on %s exited without cause: %w", m.address, err)
