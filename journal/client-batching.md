@@ -1,0 +1,47 @@
+# Batching and speed of the client path
+
+All figures are from an otherwise idle 32-core AMD EPYC virtual machine, three alternating runs each, given as median (range).
+On the development machine, at a load average of 60, the same comparisons varied twofold and decided nothing.
+
+## When to send a frame
+
+The first router sent whatever had queued while the previous frame was being written. The guess was that load would make the batches
+large by itself. It did not: gRPC's `Send` only queues the message, so the sender never falls behind. `BenchmarkWriter` showed four allocations
+per put where the per-put code makes none, and system calls at the top of the profile.
+
+A fixed delay would cost every lone request its full length. The rule chosen instead (`internal/router/pacer.go`) waits until the batch has
+an eighth of the stream's outstanding requests, for at most 0.5 ms. Outstanding requests are rate times latency, so the wait is a fixed share
+of the latency and is zero for a few callers. The node's responses use the same rule.
+
+| One writer, 6 cores shared with three acknowledging nodes | µs per put | CPU µs per put, both sides | Allocations per put |
+|---|---|---|---|
+| Send at once | 2.62 (2.17-2.74) | 11.7 (9.8-12.3) | 4 |
+| Paced | 1.85 (1.82-1.91) | 6.2 (6.0-6.3) | 1 |
+
+Gets from 64 closed-loop callers on real nodes did not change: 13.0 µs per call (12.3-13.2) against 12.8 (11.6-14.1).
+
+## Other changes, each by itself
+
+| Change | Measure, µs per call | Without | With | Kept |
+|---|---|---|---|---|
+| 16 key bytes inline in each directory entry | one writer, 12,000 ranges | 2.62 (2.51-2.99) | 2.18 (1.93-2.38) | yes |
+| Untouched heap allocation of 1/32 of `--memory-limit` | gRPC get, 128 B, 64 callers | 44.7 (38.4-44.7) | 36.1 (34.5-40.4) | yes |
+| The same | RESP get, 1 MiB, 8 callers | 1,171 (1,028-1,219) | 832 (765-893) | yes |
+| gRPC codec that saves two copies of a frame (commit f1ec3f1) | Go get, 1 MiB, 8 callers | 988 (976-1,125) | 955 (874-981) | no |
+| `grpc.NumStreamWorkers` | gRPC get, 128 B, 64 callers | 40.2 (37.0-40.6) | 36.1 (34.5-40.4) | no |
+
+Large gets through the Go client were no faster than through RESP with its extra hop. The wrong guess was protobuf's copies; removing them gained
+no more than the spread between runs. The larger cost was the collector, which runs many times a second while a node's live heap is small.
+Large puts spend half of a node's CPU in `pwrite`, for the WAL and flushes, and are the same through every interface.
+
+## Order in the asynchronous writer
+
+The router may reorder any two operations, so two puts of one key could leave the older value. Sending one write per key at a time keeps the order
+but limits a key to one write per round trip, and a hot key's queue then grows without bound. The writer sends only the newest waiting write and gives
+its result to the ones that it overwrites. That is linearizable, and no write waits for more than two round trips.
+
+## Parsing RESP
+
+redcon's `Server` and `Reader` copy each command and grow their buffer without a limit, and their source shows that a huge argument count
+is looped over and a huge bulk length overflows an index. `internal/server/resp` keeps redcon's `ReadNextCommand` and reply encoders, and supplies
+its own bounded buffer and a `recover` for bad lengths. Arguments alias that buffer, because a batch finishes before the next read.
