@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-grid/tierkv/client"
+	"github.com/curlew-grid/tierkv/internal/admin"
 )
 
 const modelKeyCount = 1200
@@ -129,5 +130,26 @@ func TestWritesSurviveTieringBoundaryChangesAndCrashes(t *testing.T) {
 
 	c.runCommand("range", "tier", "--evict")
 	model.checkKeys()
+	c.runCommand("verify")
+}
+
+func TestDataSurvivesWipingEveryNodeInTurn(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	model := newKeyModel(c)
+	model.putKeys(1, "cold")
+	c.runCommand("range", "tier", "--evict")
+	for index, node := range c.Nodes {
+		oldID := node.ID
+		c.wipeNode(node)
+		model.putKeys(2+index, node.Name)
+		model.deleteKeys(7 + index)
+		c.restartNodes(node)
+		if node.ID == oldID {
+			t.Fatalf("%s rejoined with an empty disk under its old ID %d", node.Name, oldID)
+		}
+		// The next wipe is safe only once no range counts the old ID among its voters.
+		requireNoError(t, admin.WaitUntilBalanced(c.GetRouter(), getDeadline()))
+		model.checkKeys()
+	}
 	c.runCommand("verify")
 }
