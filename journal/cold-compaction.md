@@ -31,8 +31,10 @@ a split each evening and a merge each night, and every size divided by 1,000 exc
 | `upload_size` 32 MiB, `upload_age` 1 h | 7,682 | 15 | 5.68 | 1.00, 1.58 |
 | 32 MiB, 6 h or 12 h | 5,043 | 14 | 5.63 | 1.00, 1.29 |
 | 64 MiB, 6 h (chosen) | 3,056 | 14 | 5.06 | 1.00, 1.39 |
+| The same, on later code with the fragment rule below | 3,035 | 15 | 4.97 | 1.00, 2.01 |
 
-The worst hour follows a large compaction, whose inputs wait for the next collection. These runs predate the fragment rule below.
+The worst hour is presumably one in which the inputs of a large compaction await collection; it was the only one above 1.5, of 8,030.
+The bucket here holds one range. With many ranges such rewrites do not coincide.
 
 ## What went wrong
 - **Steps that never reduce the run count.** A step's output first went to the oldest run that had data in the step's span. With
