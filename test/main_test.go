@@ -5,6 +5,7 @@
 package test
 
 import (
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
@@ -25,6 +26,7 @@ const (
 )
 
 var (
+	prebuiltProgram  = flag.String("program", "", "tierkv binary to test, instead of one built from this tree")
 	programDirectory string
 	buildProgramOnce = sync.OnceValues(buildProgram)
 	clusterSlots     = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
@@ -40,6 +42,9 @@ func TestMain(m *testing.M) {
 }
 
 func buildProgram() (string, error) {
+	if *prebuiltProgram != "" {
+		return filepath.Abs(*prebuiltProgram)
+	}
 	// go test caches a result until a file that the test inspected changes, and does not see what go build reads.
 	err := filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
 		switch {
