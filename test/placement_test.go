@@ -17,7 +17,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/manifest"
 )
 
-var isFullSize = flag.Bool("full", false, "run the placement tests with more nodes, ranges, data and days")
+var isFullSize = flag.Bool("full", false, "run the placement and disk tests with more nodes, ranges, data and days")
 
 func selectSize(quick, full int) int {
 	if *isFullSize {

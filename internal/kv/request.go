@@ -66,6 +66,8 @@ type Request struct {
 	Stamp     Stamp       // writes
 	Condition Condition   // writes
 	Expected  []byte      // writes with ConditionEquals
+	// IsAmbiguous is set by the router on a write of which an earlier attempt may have taken effect, so that a refusal would not be a result.
+	IsAmbiguous bool
 
 	End       []byte // scans: the exclusive upper bound; empty means none
 	Limit     int    // scans: the most entries to return; zero means one full page

@@ -23,6 +23,9 @@ const (
 	recordOverhead = 72
 )
 
+// ambiguousBit, in a write's condition byte, is Request.IsAmbiguous.
+const ambiguousBit = 1 << 7
+
 // The bits of a response's flag byte mark the optional fields that follow.
 const (
 	hasValue = 1 << iota
@@ -77,6 +80,9 @@ func AppendRequest(frame []byte, tag uint64, request *Request) []byte {
 		frame = binary.AppendUvarint(frame, request.ID.Sequence)
 		frame = binary.LittleEndian.AppendUint64(frame, uint64(request.Stamp))
 		frame = append(frame, byte(request.Condition))
+		if request.IsAmbiguous {
+			frame[len(frame)-1] |= ambiguousBit
+		}
 		if request.Condition == ConditionEquals {
 			frame = codec.AppendBytes(frame, request.Expected)
 		}
@@ -107,7 +113,8 @@ func ReadRequest(reader *codec.Reader, request *Request) (tag uint64) {
 	case KindPut, KindDelete:
 		request.ID = OperationID{Client: reader.ReadUint64(), Sequence: reader.ReadUvarint()}
 		request.Stamp = Stamp(reader.ReadUint64())
-		request.Condition = Condition(reader.ReadUint8())
+		condition := reader.ReadUint8()
+		request.Condition, request.IsAmbiguous = Condition(condition&^ambiguousBit), condition&ambiguousBit != 0
 		if request.Condition == ConditionEquals {
 			request.Expected = reader.ReadBytes()
 		}

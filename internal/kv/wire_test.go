@@ -14,7 +14,7 @@ var (
 	sampleRequests = []Request{
 		{Kind: KindGet, RangeID: 300, Key: []byte("k")},
 		{Kind: KindPut, Key: []byte("k"), Value: []byte("v"), ID: OperationID{1 << 63, 2}, Stamp: 3, Condition: ConditionEquals, Expected: []byte("e")},
-		{Kind: KindDelete, Key: []byte("k"), ID: OperationID{1, 2}, Stamp: 3, Condition: ConditionPresent},
+		{Kind: KindDelete, Key: []byte("k"), ID: OperationID{1, 2}, Stamp: 3, Condition: ConditionPresent, IsAmbiguous: true},
 		{Kind: KindScan, Key: []byte("a"), End: []byte("b"), Limit: 1000, IsReverse: true},
 		{Kind: KindRangeMethod, Key: []byte("k"), Method: "m", Value: []byte("v"), ClusterID: keyspace.ClusterID{9}, NodeID: 600},
 	}

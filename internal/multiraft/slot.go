@@ -140,6 +140,11 @@ func (s *slot) GetHeadroom(nodeID keyspace.NodeID) replica.Headroom {
 	return s.worker.manager.getHeadroom(nodeID)
 }
 
+func (s *slot) CanUseReserve() bool {
+	m := s.worker.manager
+	return !m.isOutOfSpace() && m.measureDiskUse().retainedBytes < m.budget.getDiskShare((refusalPercent+fullPercent)/2)
+}
+
 func (s *slot) IsConfirmed(voters []keyspace.NodeID) bool {
 	return s.worker.manager.peers.IsConfirmed(voters)
 }

@@ -72,9 +72,3 @@ func (x *spanIndex) releaseSpan(span keyspace.Span) {
 	defer x.mutex.Unlock()
 	x.reserved = slices.DeleteFunc(x.reserved, func(other keyspace.Span) bool { return other == span })
 }
-
-func (x *spanIndex) getLength() int {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	return x.entries.Len()
-}

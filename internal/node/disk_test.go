@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -213,5 +214,26 @@ func TestRestartedNodeIsNotReadyUntilConfirmed(t *testing.T) {
 		l.StartNode(witness)
 		l.WaitUntil("the node is ready", restarted.IsReady)
 		l.waitForWrites(mebibyte)
+	})
+}
+
+func TestFailoverAtLimitLeavesNoOutcomeUnknown(t *testing.T) {
+	limitDisk := func(_ int, member *nodetest.Member) { enforceDiskLimit(t, member, smallDiskBytes) }
+	runWithLoad(t, limitDisk, func(l *diskLoad) {
+		l.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		l.waitForRefusal()
+		l.stopWriters()
+		crashed := slices.MaxFunc(l.Nodes, func(a, b *nodetest.Member) int {
+			return a.GetHost().GetNodeLoad().LeaderCount - b.GetHost().GetNodeLoad().LeaderCount
+		})
+		// Calls that are in flight at the crash are in doubt, though each would have been refused.
+		l.PauseNode(crashed)
+		l.GoAfter(100*time.Millisecond, func() { l.KillNode(crashed) })
+		l.RequireNoError(sched.RunParallel(l.Process, writerCount, writerCount, func(int) error { return l.putNextKey() }))
+		if l.statusCounts[kv.StatusUnknown] > 0 {
+			t.Errorf("puts ended with statuses %v, expected no unknown outcome", l.statusCounts)
+		}
+		l.StartNode(crashed)
+		l.Bucket.SetFaults(objstore.Faults{})
 	})
 }

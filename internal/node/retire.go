@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/codec"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
@@ -99,7 +99,7 @@ func (n *Node) deleteRetiredFiles(m *member) {
 	if names, err := disk.ListDirectory("."); err != nil || !slices.Contains(names, retiredDirectory) {
 		return
 	}
-	for !m.areAllRangesRepaired() {
+	for !n.areAllRangesRepaired() {
 		n.environment.Scheduler.Sleep(retiredCheckInterval)
 	}
 	if err := disk.RemoveAll(retiredDirectory); err != nil {
@@ -109,18 +109,8 @@ func (n *Node) deleteRetiredFiles(m *member) {
 	m.SetRetiredBytes(0)
 }
 
-// areAllRangesRepaired reports whether the directory covers every key with ranges that have only voters, all on nodes that still have their address.
-func (m *member) areAllRangesRepaired() bool {
-	addresses := m.GetSystemState().GetAddresses()
-	routes := m.Directory.List(keyspace.Span{})
-	nextKey := keyspace.SystemKey
-	for _, route := range routes {
-		descriptor := &route.Descriptor
-		isOnLostNode := func(replica keyspace.Replica) bool { return addresses[replica.NodeID] == "" }
-		if descriptor.Span.Start != nextKey || !descriptor.HasOnlyVoters() || slices.ContainsFunc(descriptor.Replicas, isOnLostNode) {
-			return false
-		}
-		nextKey = descriptor.Span.End
-	}
-	return len(routes) > 0 && nextKey == ""
+// areAllRangesRepaired reports whether every range has a leader and all its replicas on nodes that answer, which a retired node ID never does.
+func (n *Node) areAllRangesRepaired() bool {
+	status, err := admin.GetStatus(n.router, n.getDeadline(retiredCheckInterval))
+	return err == nil && status.IsComplete && status.IsSystemAvailable && len(status.UnavailableRanges) == 0 && status.UnderReplicatedCount == 0
 }

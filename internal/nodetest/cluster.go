@@ -131,6 +131,9 @@ func (c *Cluster) KillNode(member *Member) {
 	member.Disk.Crash()
 }
 
+// PauseNode stops a node's tasks until it is killed, so that its calls go unanswered.
+func (c *Cluster) PauseNode(member *Member) { member.process.Pause() }
+
 // GetDeadline returns a deadline that only a stuck operation reaches.
 func (c *Cluster) GetDeadline() time.Time { return c.Now().Add(operationTimeout) }
 

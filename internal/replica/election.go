@@ -22,8 +22,8 @@ type electionTimer struct {
 	campaignAt      time.Time
 	campaignCount   int
 	// takeover is a leader's MessageTimeoutNow that the replica has not acted on yet.
-	takeover *consensus.Message
-	questionedAt    time.Time
+	takeover     *consensus.Message
+	questionedAt time.Time
 }
 
 // heartbeatTimer lets a leader notice members that made no progress for a whole tick. Healthy traffic causes no heartbeats.

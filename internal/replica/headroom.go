@@ -17,7 +17,7 @@ const (
 )
 
 // checkHeadroom admits a write if the leader and a live majority have disk space (I12). A leader that alone lacks it hands the range over.
-func (r *Replica) checkHeadroom() kv.Response {
+func (r *Replica) checkHeadroom(call *kv.Call) kv.Response {
 	descriptor := &r.state.Descriptor
 	hasHeadroom := func(member keyspace.Replica) bool {
 		return r.host.GetHeadroom(member.NodeID) == HeadroomNormal && r.host.IsAlive(member.NodeID)
@@ -34,6 +34,9 @@ func (r *Replica) checkHeadroom() kv.Response {
 			}
 		}
 		return kv.Response{Status: kv.StatusRetry, Message: leaderChangeMessage}
+	case call.IsAmbiguous && r.host.CanUseReserve() && descriptor.HasQuorum(r.canStoreWrites):
+		// It was probably admitted before a leader change, and a refusal would leave its outcome unknown.
+		return kv.Response{}
 	case !r.hasLiveQuorum():
 		return kv.Response{Status: kv.StatusRetry, Message: "a majority of the range's replicas is not responding"}
 	default:
@@ -41,13 +44,16 @@ func (r *Replica) checkHeadroom() kv.Response {
 	}
 }
 
+func (r *Replica) canStoreWrites(member keyspace.Replica) bool {
+	return r.host.IsAlive(member.NodeID) && r.host.GetHeadroom(member.NodeID) != HeadroomNone
+}
+
 // tickBlockedLog handles a log that ends in entries which too few members have or can store, and reports whether the leader must step down.
 // The commands that free space would wait behind those entries for ever; a leader with a shorter log discards them.
 func (r *Replica) tickBlockedLog(status consensus.Status) (mustStepDown bool) {
 	timer, descriptor := &r.heartbeat, &r.state.Descriptor
 	canStore := func(member keyspace.Replica) bool {
-		return member.ID == r.id || r.host.IsAlive(member.NodeID) &&
-			(r.host.GetHeadroom(member.NodeID) != HeadroomNone || r.group.GetProgress(member.ID).Match > status.Commit)
+		return member.ID == r.id || r.canStoreWrites(member) || r.group.GetProgress(member.ID).Match > status.Commit
 	}
 	if timer.blockedTicks++; status.Commit != timer.commitIndex || status.Commit == status.LastIndex || descriptor.HasQuorum(canStore) {
 		timer.blockedTicks = 0

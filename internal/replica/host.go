@@ -22,6 +22,8 @@ type Host interface {
 	CanCampaign() bool
 	// GetHeadroom returns what a node, local or remote, has disk space for.
 	GetHeadroom(nodeID keyspace.NodeID) Headroom
+	// CanUseReserve reports whether the node can take writes beyond its headroom and still leave space for those of other leaders.
+	CanUseReserve() bool
 	// IsConfirmed reports whether the local disk is known not to be behind what the voters saw of it (I11). Nil stands for any voters.
 	IsConfirmed(voters []keyspace.NodeID) bool
 	// GetRequiredVoterCount returns the number of voters below which a range refuses writes.

@@ -93,7 +93,7 @@ func (r *Replica) checkAdmission(call *kv.Call) kv.Response {
 	case call.Stamp < r.deduplicator.GetHorizon() || call.Stamp > freshStamp+kv.Stamp(maxStampLead.Milliseconds()):
 		return kv.Response{Status: kv.StatusStampExpired, Stamp: freshStamp}
 	default:
-		return r.checkHeadroom()
+		return r.checkHeadroom(call)
 	}
 }
 

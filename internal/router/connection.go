@@ -209,6 +209,7 @@ func (c *connection) beginAttempt(operation *Operation, stamp kv.Stamp) {
 	if attempts.stallCount > 0 {
 		c.graceEndTick = max(c.graceEndTick, c.tick+stallTicks<<attempts.stallCount)
 	}
+	operation.Request.IsAmbiguous = attempts.isAmbiguous
 	if !operation.Request.Kind.IsWrite() || attempts.isAmbiguous {
 		return
 	}
