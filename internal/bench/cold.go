@@ -19,7 +19,7 @@ const (
 	uncachedGetDivisor  = 5
 	uncachedScanDivisor = 25
 	// settleDelay lets a setting reach every node, and the replicas copy the metadata of the last upload.
-	settleDelay     = 4 * time.Second
+	settleDelay     = 7 * time.Second
 	maxColdRate     = 100_000
 	maxColdPhase    = time.Hour
 	coldNodeCount   = 3

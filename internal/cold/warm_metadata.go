@@ -23,6 +23,8 @@ const (
 	// One GET covers the metadata of several tables of an object if the gaps and the total stay within these sizes.
 	maxDownloadGap  = 256 << 10
 	maxDownloadSize = 4 << 20
+	// Listing the replicas costs time in proportion to their number, so a warmer that has caught up skips one round per replicasPerSkippedRound.
+	replicasPerSkippedRound = 3000
 	// bucketSource stands for the bucket among node IDs.
 	bucketSource keyspace.NodeID = 0
 )
@@ -34,6 +36,7 @@ type metadataWarmer struct {
 	ranges map[keyspace.RangeID]*rangeWarmth
 	// The cache's limit and appended bytes when all tables were last refreshed.
 	refreshLimit, refreshPosition int64
+	skipCount                     int
 }
 
 type rangeWarmth struct {
@@ -50,12 +53,18 @@ func newMetadataWarmer(reader *Reader) *metadataWarmer {
 }
 
 func (w *metadataWarmer) runRound() {
+	if w.skipCount > 0 {
+		w.skipCount--
+		return
+	}
 	r := w.reader
 	_, _, limit := r.getCacheLimits()
 	if !r.services.Host.GetSystemState().Settings.WarmReplicas || limit == 0 {
 		return
 	}
-	replicas := slices.DeleteFunc(r.services.Host.ListReplicas(), func(s nodeapi.ReplicaStatus) bool { return len(s.State.Manifest.Runs) == 0 })
+	replicas := r.services.Host.ListReplicas()
+	w.skipCount = len(replicas) / replicasPerSkippedRound
+	replicas = slices.DeleteFunc(replicas, func(s nodeapi.ReplicaStatus) bool { return len(s.State.Manifest.Runs) == 0 })
 	share := liveMetadataShare * float64(limit) / float64(w.updateRanges(replicas, limit)+1)
 
 	tables, attempts := map[keyspace.NodeID][]*manifest.Table{}, map[keyspace.RangeID][]*manifest.Table{}
@@ -84,9 +93,13 @@ func (w *metadataWarmer) runRound() {
 	}
 	r.metrics.missingMetadata.Set(float64(missingCount))
 	w.fetchTables(tables)
+	if roundBytes >= maxRoundBytes {
+		w.skipCount = 0
+	}
 	for rangeID, attempted := range attempts {
 		if slices.ContainsFunc(attempted, func(t *manifest.Table) bool { return !r.metadataCache.Contains(getMetadataKey(t)) }) {
 			w.ranges[rangeID].attemptCount++
+			w.skipCount = 0
 		} else {
 			w.ranges[rangeID].attemptCount = 0
 		}
