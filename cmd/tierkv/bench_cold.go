@@ -26,7 +26,7 @@ and the read latency with their earlier values. Every answer is checked.`,
 	isJSON := flags.Bool("json", false, "print the report as one line of JSON")
 	flags.IntVar(&options.Rate, "rate", 5000, "history `reads` per second around the failure")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "length of each measurement")
-	flags.DurationVar(&options.Warmup, "warmup", 90*time.Second, "time under load before the failure")
+	flags.DurationVar(&options.Warmup, "warmup", time.Minute, "time under load before the failure")
 	flags.Float64Var(&options.ZipfExponent, "zipf-exponent", 1.25, "skew of the reads over the tiered meters, above 1; it sets the hit ratio")
 	flags.BoolVar(&options.ShouldPause, "pause", false, "fail the node with SIGSTOP instead of SIGKILL")
 	flags.StringVar(&options.ParentDirectory, "data-dir", "", "parent `directory` of the cluster's temporary one (default $TMPDIR)")
