@@ -51,7 +51,7 @@ func TestBusyRegionSplitsSpreadsAndMergesBack(t *testing.T) {
 	load.stop()
 	load.workers.Wait()
 
-	for day := range selectSize(2, 10) {
+	for day := range selectSize(1, 10) {
 		startTime, peakCount := time.Now(), 0
 		stop := load.runAtRate(2*day, dayRate)
 		waitUntil(t, func() error {

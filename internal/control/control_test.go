@@ -231,10 +231,13 @@ func TestSplitsFollowLoadWithoutFlapping(t *testing.T) {
 		c.SplitAt("a", "z")
 		keys := listKeys[string](1000)
 		drawKey := func(int) string { return keys[c.Random().IntN(len(keys))] }
-		readAtRate(c, 60*time.Second, drawKey)
-		if count, mergeCount := len(listRanges(c)), c.SumMetric("tierkv_merges_total"); count < 6 || count > 10 || mergeCount > 0 {
-			t.Fatalf("%d ranges and %.0f merges under steady load, expected 6 to 10 and none", count, mergeCount)
+		for day := range 3 {
+			initialMergeCount := c.SumMetric("tierkv_merges_total")
+			readAtRate(c, 30*time.Second, drawKey)
+			if count, mergeCount := len(listRanges(c)), c.SumMetric("tierkv_merges_total")-initialMergeCount; count < 6 || count > 10 || mergeCount > 0 {
+				t.Fatalf("day %d: %d ranges and %.0f merges under steady load, expected 6 to 10 and none", day, count, mergeCount)
+			}
+			c.WaitUntil("only the manual boundaries remain", func() bool { return len(listRanges(c)) == 3 })
 		}
-		c.WaitUntil("only the manual boundaries remain", func() bool { return len(listRanges(c)) == 3 })
 	})
 }
