@@ -40,7 +40,7 @@ repair traffic land on two or three others; four was chosen for that reason, wit
   zone was lost, rebuilt and returned, the survivors were all at the limit, and replica counts stuck at 31 to 63 around a mean of 50. Sets that
   differ in one member add one peer, not four. The limit is now on peers, with a looser one on sets.
 - **The cost per operation in the ranking would decide whether whole ranges move at once.** It changes nothing in growth (last row); offering the whole new set does.
-- **Sorting the receivers for each move was the planner's main cost.** Replacing the sort took growth to 1,000 nodes and 100,000 ranges only from 135 s to 104 s of planning
+- **Sorting the receivers for each move was the planner's main cost.** Replacing the sort, together with the peer limit above, took growth to 1,000 nodes and 100,000 ranges only from 135 s to 104 s of planning
   over 522 plans, on a noisy machine. At 600 nodes the largest part of the profile is now the linear search for a new set's members.
 - **The last 32 sampled keys would do for a split decision.** At a low `split_load`, successive samples would overlap almost entirely, so a moving hot spot
   would look stationary. Samples are now disjoint, and are taken only while a range is busy.
