@@ -171,6 +171,9 @@ func (s *slot) startHandover() bool {
 // HandOverLeadership stops campaigning and transfers every leadership that another node can take, until deadline.
 func (m *Manager) HandOverLeadership(deadline time.Time) {
 	m.isLeaving.Store(true)
+	// Heartbeats must announce that first. The balancer reacts to the first transfer by sending a leadership back,
+	// and a leader that does not know yet would refuse writes for TransferTimeout.
+	m.Scheduler.Sleep(4 * m.Tuning.TickInterval)
 	m.waitUntil(deadline.Sub(m.Scheduler.Now()), func() bool {
 		transferCount := 0
 		m.visitSlots(func(s *slot) {
