@@ -73,3 +73,17 @@ Both bugs had passed a smoke test in simulated time, and both showed in the firs
   unflushed, and all three nodes panicked. It needs writes in flight during a merge.
 - A cluster that was reopened with every node on a new port never formed again: a heartbeat tells a peer the sender's new address, but nobody knew where to
   send one. Heartbeats for a peer that has not been heard now also go to the join addresses.
+
+## A change that gained nothing: pacing a tiering job's proposals
+
+In both baseline runs the backlog of puts peaked while all 12,000 ranges were being sealed and uploaded. The guess was that thousands of `Seal` and
+`CommitUpload` commands at once held the workers, so commit 69f2003 limited a job to 2,000 proposals a second. Alternating runs did not confirm it
+(`tierkv bench layout dense --rate 30000 --duration 24s --warmup 6s --tiered-meters 600 --set upload_age=12s`, load average 40 to 105):
+
+| | Put p99, ms | Worst range stall, ms |
+|---|---|---|
+| Unpaced | 22, 31, 39 | 65, 110, 70 |
+| Paced | 12, 75, 25 | 90, 146, 71 |
+
+The difference is within the noise, and pacing adds 2 s to a job of 4,000 ranges, so it was reverted. The cause of the baseline's stalls of several seconds is
+not established; competition for the CPUs is the likeliest. A quiet machine at a higher rate could still show a gain.

@@ -18,12 +18,6 @@ import (
 // gatherDelay lets the requests of one walk over many ranges share a job.
 const gatherDelay = 10 * time.Millisecond
 
-// A job of small ranges proposes thousands of commands. All at once, they would hold every replica's worker for hundreds of milliseconds.
-const (
-	proposalBurstCount    = 16
-	proposalBurstInterval = 8 * time.Millisecond
-)
-
 // task is one range's part of a job.
 type task struct {
 	// state is the range's state when the task was created.
@@ -155,14 +149,6 @@ func sortTasks(tasks []*task) {
 	slices.SortStableFunc(tasks, func(a, b *task) int { return cmp.Compare(a.state.Descriptor.Span.Start, b.state.Descriptor.Span.Start) })
 }
 
-// proposePaced proposes the command of the task at taskIndex in its job, after a pause if that begins a new burst.
-func (s *service) proposePaced(taskIndex int, rangeID keyspace.RangeID, command *rangestate.Command) *sched.Future[rangestate.Result] {
-	if taskIndex > 0 && taskIndex%proposalBurstCount == 0 {
-		s.Scheduler.Sleep(proposalBurstInterval)
-	}
-	return s.Host.Propose(rangeID, command)
-}
-
 // commitEdits writes the job's last object and proposes the edit of each task that has not failed.
 func (s *service) commitEdits(packer *packer, tasks []*task) {
 	storeErr := packer.storeObject()
@@ -174,7 +160,7 @@ func (s *service) commitEdits(packer *packer, tasks []*task) {
 		if edit := t.command.CommitCompaction; edit != nil {
 			s.refreshEpoch(t.getRangeID(), edit)
 		}
-		futures[i] = s.proposePaced(i, t.getRangeID(), t.command)
+		futures[i] = s.Host.Propose(t.getRangeID(), t.command)
 	}
 	deadline := s.Scheduler.Now().Add(nodeapi.CommitTimeout)
 	for i, future := range futures {

@@ -68,7 +68,7 @@ func (u *uploader) sealGenerations(tasks []*task) {
 	var futures []*sched.Future[rangestate.Result]
 	for _, t := range tasks {
 		if t.needsSeal {
-			futures = append(futures, u.proposePaced(len(futures), t.getRangeID(), &rangestate.Command{Seal: &rangestate.Seal{Generation: t.state.OpenGeneration}}))
+			futures = append(futures, u.Host.Propose(t.getRangeID(), &rangestate.Command{Seal: &rangestate.Seal{Generation: t.state.OpenGeneration}}))
 		}
 	}
 	// One range without a quorum must not hold up the others for long.
