@@ -97,10 +97,12 @@ func (b *FS) setSize(size int64) error {
 	}
 	defer file.Close()
 	if size < previousSize {
-		if err = file.Truncate(size); err == nil {
-			b.size.Store(size)
+		if err := file.Truncate(size); err != nil {
+			return err
 		}
-		return err
+		b.size.Store(size)
+		// Otherwise a power loss could bring back the old size, beside the files that have taken its place under the limit.
+		return file.Sync()
 	}
 	if err := file.Allocate(size); err != nil {
 		return errors.Join(err, file.Truncate(previousSize))
