@@ -15,7 +15,6 @@ import (
 
 // changeReplicas takes one step after another toward the requested nodes: add learners, wait for them, enter and leave a joint configuration, remove learners.
 func (s *slot) changeReplicas(_ nodeapi.RangeTarget, request nodeapi.ChangeReplicasRequest) (kv.Route, error) {
-	m := s.worker.manager
 	nodeIDs := slices.Compact(slices.Sorted(slices.Values(request.Nodes)))
 	if request.RangeID != s.rangeID {
 		return kv.Route{}, fmt.Errorf("range %d owns the key, not range %d", s.rangeID, request.RangeID)
@@ -24,10 +23,10 @@ func (s *slot) changeReplicas(_ nodeapi.RangeTarget, request nodeapi.ChangeRepli
 		return kv.Route{}, kv.NewError(kv.StatusInvalid, "nodes %v are not a set of node IDs", request.Nodes)
 	}
 	for {
-		state, err := s.waitForLeaderState(func(r *replica.Replica) bool {
-			s.learnerDeadline = s.worker.now.Add(m.Tuning.LearnerTimeout)
-			return !r.GetState().HasUnsettledSplit()
-		})
+		state, err := s.waitForLeaderState(func(r *replica.Replica) bool { return !r.GetState().HasUnsettledSplit() })
+		if err == nil {
+			err = s.checkNewMembers(&state.Descriptor, nodeIDs)
+		}
 		if err != nil {
 			return kv.Route{}, err
 		}
@@ -46,6 +45,33 @@ func (s *slot) changeReplicas(_ nodeapi.RangeTarget, request nodeapi.ChangeRepli
 			return kv.Route{}, err
 		}
 	}
+}
+
+// checkNewMembers keeps the learners of a request for another LearnerTimeout, unless one of their nodes has left the cluster or stays down.
+// The request then fails for good, because its retries would keep the range from splitting, merging and being repaired.
+func (s *slot) checkNewMembers(descriptor *keyspace.Descriptor, nodeIDs []keyspace.NodeID) (err error) {
+	m := s.worker.manager
+	cluster := m.System.GetSystemState()
+	s.run(func(*replica.Replica) {
+		now, isEveryLearnerAlive := s.worker.now, true
+		for _, nodeID := range nodeIDs {
+			member, isMember := descriptor.FindReplicaOnNode(nodeID)
+			node, _ := cluster.FindNode(nodeID)
+			switch {
+			case isMember && member.Role != keyspace.RoleLearner:
+			case cluster.IsRemoved(nodeID) || !node.HasAddress():
+				s.learnerDeadline, err = now, fmt.Errorf("node %d has left the cluster", nodeID)
+			case isMember && !m.IsNodeAlive(nodeID):
+				if isEveryLearnerAlive = false; now.Add(m.Tuning.LearnerTimeout / 2).After(s.learnerDeadline) {
+					s.learnerDeadline, err = now, fmt.Errorf("node %d is not responding", nodeID)
+				}
+			}
+		}
+		if err == nil && isEveryLearnerAlive {
+			s.learnerDeadline = now.Add(m.Tuning.LearnerTimeout)
+		}
+	})
+	return err
 }
 
 // planLearners returns the members with a learner on exactly those of nodeIDs that have no voter.

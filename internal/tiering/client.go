@@ -1,6 +1,7 @@
 package tiering
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -69,11 +70,28 @@ func TierSpan(r *router.Router, span keyspace.Span, shouldEvict bool, deadline t
 	return len(isTiered), sched.RunParallel(scheduler, len(nodeIDs), evictConcurrency, func(index int) error {
 		nodeID := nodeIDs[index]
 		request := nodeapi.EvictRequest{Span: span.Intersect(keyspace.UserSpan), AppliedIndexes: indexesByNode[nodeID]}
-		if _, err := router.CallNode(r, nodeapi.EvictSpan, nodeID, request, rangewalk.LimitDeadline(deadline, scheduler.Now().Add(evictTimeout))); err != nil {
+		if err := evictOnNode(r, nodeID, request, rangewalk.LimitDeadline(deadline, scheduler.Now().Add(evictTimeout))); err != nil {
 			return fmt.Errorf("the data is uploaded, but node %d did not evict it: %w", nodeID, err)
 		}
 		return nil
 	})
+}
+
+// evictOnNode also succeeds if the node leaves the cluster first, since its copies will never be read.
+func evictOnNode(r *router.Router, nodeID keyspace.NodeID, request nodeapi.EvictRequest, deadline time.Time) error {
+	scheduler := r.GetScheduler()
+	outcome := sched.NewFuture[kv.Empty](scheduler)
+	scheduler.Go(func() { outcome.Resolve(router.CallNode(r, nodeapi.EvictSpan, nodeID, request, deadline)) })
+	for {
+		if _, err := outcome.Wait(scheduler.Now().Add(time.Second)); !errors.Is(err, sched.ErrTimeout) {
+			return err
+		}
+		// The empty span selects no routes.
+		cluster, err := router.CallNode(r, kv.GetRoutes, 0, kv.GetRoutesRequest{Span: keyspace.Span{Start: keyspace.MinKey, End: keyspace.MinKey}}, deadline)
+		if err == nil && cluster.Addresses[nodeID] == "" {
+			return nil
+		}
+	}
 }
 
 // CompactSpan rewrites the cold data of each range that overlaps span into one run, and returns the number of ranges. A zero deadline never passes.
