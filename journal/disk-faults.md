@@ -6,7 +6,7 @@ The scenario is the one that breaks plain Raft: A and B acknowledge a write whil
 under a checked load, with a copy from an earlier boot, a copy from the same boot, an empty disk, and a flipped bit in the WAL, a checkpoint and a hot table.
 No variant served a stale value, and each recovered when A returned.
 
-After a crash of all three nodes, two served again in 1.5 to 1.6 s, of which 1 s is the wait for objections. All three served in 0.7 s with the bucket down.
+After a crash of all three nodes, two served again in 1.2 to 1.6 s, of which 1 s is the wait for objections. All three served in 0.6 to 0.7 s with the bucket down.
 A wiped node received 12.6 MiB in 3.6 s at a `snapshot_rate` of 4 MiB/s, and none of the 24 MiB of cold data.
 
 ## What did not

@@ -54,8 +54,8 @@ Three processes on one shared machine, ext4, incompressible values, 64 writers, 
 
 | Limits | Values at refusal | Highest sample | Writes resumed after |
 |---|---|---|---|
-| 3 × 256 MiB | 56% to 59% | 87% | 0.5 to 3.2 s |
-| 2 × 1 GiB and 256 MiB | 56% to 58% of 1 GiB | 86% on the small node | 1.4 to 8.6 s |
-| 1 GiB and 2 × 256 MiB | 57% | 81% | 0.7 to 1.3 s |
-| Default limit on a 300 MiB tmpfs | 57% | 81% | 1.5 s |
-| 256 MiB with a retired node's files | | 97%; 88% with 1/16 of the limit held back | |
+| 3 × 256 MiB | 56% to 59% | 88% | 0.5 to 4.8 s |
+| 2 × 1 GiB and 256 MiB | 56% to 58% of 1 GiB | 88% on the small node | 1.3 to 8.6 s |
+| 1 GiB and 2 × 256 MiB | 56% to 63% | 89% | 0.7 to 4.4 s |
+| Default limit on a 300 MiB tmpfs | 57% | 81% | 1.3 to 1.5 s |
+| 256 MiB with a retired node's files | | 97%; 88% to 91% with 1/16 of the limit held back | |

@@ -142,14 +142,15 @@ func (c *Cluster) startProcesses(ctx context.Context, existingCount int, initial
 }
 
 func (c *Cluster) assignPorts() (err error) {
-	basePort := c.options.BasePort
-	if basePort == 0 {
-		if basePort, c.portReservation, err = ReserveBasePort(); err != nil {
-			return err
-		}
+	if c.options.BasePort != 0 {
+		c.ports = portBlock(c.options.BasePort)
+		return c.ports.checkFree(c.options.NodeCount)
 	}
+	// The block is not checked a second time: a child that another cluster is forking may still hold a socket of the first check.
+	var basePort int
+	basePort, c.portReservation, err = ReserveBasePort()
 	c.ports = portBlock(basePort)
-	return c.ports.checkFree(c.options.NodeCount)
+	return err
 }
 
 // newProcess returns a process that keeps its data and its log under the given name.
