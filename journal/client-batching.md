@@ -45,3 +45,14 @@ its result to the ones that it overwrites. That is linearizable, and no write wa
 redcon's `Server` and `Reader` copy each command and grow their buffer without a limit, and their source shows that a huge argument count
 is looped over and a huge bulk length overflows an index. `internal/server/resp` keeps redcon's `ReadNextCommand` and reply encoders, and supplies
 its own bounded buffer and a `recover` for bad lengths. Arguments alias that buffer, because a batch finishes before the next read.
+
+## Stalls at SIGTERM
+
+With `redis-benchmark` writing through one node, SIGTERM to another stalled some write for 340 to 840 ms in four of seven runs, while SIGKILL cost 48 ms.
+These runs were on the loaded development machine. The first guess, that the handover changed its target between polls, was wrong. A trace of terms and leaders showed two causes:
+
+- The balancer saw the node lose its leaderships and sent some back before heartbeats had announced the shutdown. Each of those transfers blocked its range until it timed out.
+  The node now waits two heartbeats before its first transfer. That alone left two runs of twelve above 300 ms.
+- The target of a transfer kept its own election timer, whose pre-vote could discard the votes on their way to it. It now postpones that timer.
+
+With both, the worst write of each of 24 runs took 12 to 98 ms.

@@ -151,6 +151,8 @@ func (r *Replica) acceptTakeover() {
 	}
 	r.election.takeover = nil
 	if !r.isDamaged && r.host.CanCampaign() {
+		// Otherwise the replica's own election timer may start a pre-vote, which discards the votes that are on their way.
+		r.postponeElection()
 		r.group.Step(request)
 		r.host.ScheduleProcessing()
 	}
