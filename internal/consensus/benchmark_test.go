@@ -13,13 +13,16 @@ type benchmarkRange [3]Group
 type benchmarkBuffers struct {
 	output  Output
 	message Message
+	frame   []byte
+	pending []int
 }
 
 func (r *benchmarkRange) runUntilIdle(buffers *benchmarkBuffers) {
-	for pending := []int{0}; len(pending) > 0; pending = pending[1:] {
-		group, output := r[pending[0]], &buffers.output
+	pending := append(buffers.pending[:0], 0)
+	for next := 0; next < len(pending); next++ {
+		group, output := r[pending[next]], &buffers.output
 		group.TakeOutput(output)
-		var frame []byte
+		frame := buffers.frame[:0]
 		for _, messages := range [][]Message{output.Messages, output.SyncedMessages} {
 			for i := range messages {
 				frame = AppendMessage(frame, &messages[i])
@@ -27,7 +30,7 @@ func (r *benchmarkRange) runUntilIdle(buffers *benchmarkBuffers) {
 		}
 		if output.SyncToken != 0 {
 			group.MarkSynced(output.SyncToken)
-			pending = append(pending, pending[0])
+			pending = append(pending, pending[next])
 		}
 		for entry, isCommitted := group.GetNextCommitted(); isCommitted; entry, isCommitted = group.GetNextCommitted() {
 			group.MarkApplied(nil)
@@ -38,6 +41,7 @@ func (r *benchmarkRange) runUntilIdle(buffers *benchmarkBuffers) {
 			r[buffers.message.To-1].Step(&buffers.message)
 			pending = append(pending, int(buffers.message.To-1))
 		}
+		buffers.frame, buffers.pending = frame, pending
 	}
 }
 

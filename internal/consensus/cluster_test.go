@@ -13,7 +13,7 @@ import (
 var cores = []struct {
 	name     string
 	newGroup func(Config) Group
-}{{"etcd", NewGroup}}
+}{{"core", NewGroup}, {"etcd", newEtcdGroup}}
 
 func runOnAllCores(t *testing.T, test func(t *testing.T, newGroup func(Config) Group)) {
 	for _, core := range cores {

@@ -6,16 +6,20 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
-// entryOverheadBytes is the size of an Entry without its data.
-const entryOverheadBytes = 48
+const (
+	// entryOverheadBytes is the size of an Entry without its data.
+	entryOverheadBytes = 48
+	// maxIdleLogCapacity is the most entries that a nearly empty log keeps room for.
+	maxIdleLogCapacity = 16
+)
 
-// entryLog is the retained part of a replica's log. It never overwrites an element, so the slices that it returns stay valid.
+// entryLog is the retained part of a replica's log. It reuses its array, so a slice that it returns is valid only until the next change.
 type entryLog struct {
 	compacted Position
-	entries   []Entry
+	// buffer holds the entries from offset on.
+	buffer    []Entry
+	offset    int
 	dataBytes int64
-	// garbageBytes is the memory of compacted entries that the backing array of entries may still hold.
-	garbageBytes int64
 }
 
 func sumDataBytes(entries []Entry) (total int64) {
@@ -26,7 +30,20 @@ func sumDataBytes(entries []Entry) (total int64) {
 }
 
 func (l *entryLog) getLastIndex() keyspace.LogIndex {
-	return l.compacted.Index + keyspace.LogIndex(len(l.entries))
+	return l.compacted.Index + keyspace.LogIndex(len(l.buffer)-l.offset)
+}
+
+func (l *entryLog) getLastPosition() Position {
+	if len(l.buffer) == l.offset {
+		return l.compacted
+	}
+	last := &l.buffer[len(l.buffer)-1]
+	return Position{Index: last.Index, Term: last.Term}
+}
+
+// getBufferIndex returns where the entry after index is.
+func (l *entryLog) getBufferIndex(index keyspace.LogIndex) int {
+	return l.offset + int(index-l.compacted.Index)
 }
 
 func (l *entryLog) getTerm(index keyspace.LogIndex) (keyspace.Term, bool) {
@@ -36,36 +53,62 @@ func (l *entryLog) getTerm(index keyspace.LogIndex) (keyspace.Term, bool) {
 	case index == l.compacted.Index:
 		return l.compacted.Term, true
 	}
-	return l.entries[index-l.compacted.Index-1].Term, true
+	return l.buffer[l.getBufferIndex(index-1)].Term, true
+}
+
+func (l *entryLog) hasEntry(index keyspace.LogIndex, term keyspace.Term) bool {
+	actual, isRetained := l.getTerm(index)
+	return isRetained && actual == term
+}
+
+// findPossibleMatch returns the highest index, at most index, that can match a log whose term at index is term. It skips whole terms of conflicts.
+// The returned term is zero if the index is not retained.
+func (l *entryLog) findPossibleMatch(index keyspace.LogIndex, term keyspace.Term) (keyspace.LogIndex, keyspace.Term) {
+	for ; index > 0; index-- {
+		if actual, isRetained := l.getTerm(index); !isRetained || actual <= term {
+			return index, actual
+		}
+	}
+	return 0, 0
 }
 
 // getEntries returns the entries with an index in (after, last].
 func (l *entryLog) getEntries(after, last keyspace.LogIndex) []Entry {
-	return slices.Clip(l.entries[after-l.compacted.Index : last-l.compacted.Index])
+	return slices.Clip(l.buffer[l.getBufferIndex(after):l.getBufferIndex(last)])
+}
+
+func (l *entryLog) hasMembershipChange(after, last keyspace.LogIndex) bool {
+	return slices.ContainsFunc(l.getEntries(after, last), func(entry Entry) bool { return entry.IsMembershipChange })
 }
 
 // appendEntry replaces the log from entry.Index on.
 func (l *entryLog) appendEntry(entry Entry) {
-	if keptCount := int(entry.Index - l.compacted.Index - 1); keptCount < len(l.entries) {
-		l.dataBytes -= sumDataBytes(l.entries[keptCount:])
-		l.entries = slices.Clip(l.entries[:keptCount])
+	if keptLength := l.getBufferIndex(entry.Index - 1); keptLength < len(l.buffer) {
+		l.dataBytes -= sumDataBytes(l.buffer[keptLength:])
+		l.buffer = slices.Delete(l.buffer, keptLength, len(l.buffer))
 	}
-	l.entries = append(l.entries, entry)
+	l.buffer = append(l.buffer, entry)
 	l.dataBytes += int64(len(entry.Data))
 }
 
-// compactPrefix drops the entries up to index. It copies the rest only once the garbage outweighs it, so the amortized cost per entry is constant.
+// compactPrefix drops the entries up to index. It moves the rest only once they are outnumbered, so the amortized cost per entry is constant.
 func (l *entryLog) compactPrefix(index keyspace.LogIndex) {
 	if index <= l.compacted.Index {
 		return
 	}
 	dropped := l.getEntries(l.compacted.Index, index)
-	droppedBytes := sumDataBytes(dropped)
 	l.compacted = Position{Index: index, Term: dropped[len(dropped)-1].Term}
-	l.entries = l.entries[len(dropped):]
-	l.dataBytes -= droppedBytes
-	l.garbageBytes += droppedBytes + int64(len(dropped))*entryOverheadBytes
-	if l.garbageBytes > l.dataBytes+int64(len(l.entries))*entryOverheadBytes {
-		l.entries, l.garbageBytes = append([]Entry(nil), l.entries...), 0
+	l.dataBytes -= sumDataBytes(dropped)
+	l.offset += len(dropped)
+	clear(dropped)
+	switch kept := l.buffer[l.offset:]; {
+	case len(kept) > l.offset:
+	case cap(l.buffer) > maxIdleLogCapacity+8*len(kept):
+		l.buffer, l.offset = slices.Clone(kept), 0
+		if len(kept) == 0 {
+			l.buffer = nil
+		}
+	default:
+		l.buffer, l.offset = slices.Delete(l.buffer, 0, l.offset), 0
 	}
 }

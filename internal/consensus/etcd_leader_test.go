@@ -9,11 +9,11 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
-// leadership is the state that a leader keeps for one term.
+// etcdLeadership is the state that a leader keeps for one term.
 //
 // ReadIndex is implemented here and not by the library, which answers a sole voter before an entry of its term has committed,
 // carries queued reads into a later term, and broadcasts once per request.
-type leadership struct {
+type etcdLeadership struct {
 	members []memberState
 	// inheritedIndex ends the entries of earlier terms.
 	inheritedIndex keyspace.LogIndex
@@ -33,17 +33,15 @@ type memberState struct {
 	readContext       uint64
 }
 
-type pendingRead struct{ round, context uint64 }
-
-// newLeadership relies on the inherited entries being durable, which they are because vote requests wait for a sync.
-func newLeadership(id keyspace.ReplicaID, members []keyspace.Replica, inheritedIndex keyspace.LogIndex) *leadership {
-	l := &leadership{inheritedIndex: inheritedIndex, membershipIndex: inheritedIndex}
+// newEtcdLeadership relies on the inherited entries being durable, which they are because vote requests wait for a sync.
+func newEtcdLeadership(id keyspace.ReplicaID, members []keyspace.Replica, inheritedIndex keyspace.LogIndex) *etcdLeadership {
+	l := &etcdLeadership{inheritedIndex: inheritedIndex, membershipIndex: inheritedIndex}
 	l.setMembers(members)
 	l.findMember(id).Match = inheritedIndex
 	return l
 }
 
-func (l *leadership) setMembers(members []keyspace.Replica) {
+func (l *etcdLeadership) setMembers(members []keyspace.Replica) {
 	states := make([]memberState, len(members))
 	for i, member := range members {
 		states[i].id = member.ID
@@ -55,7 +53,7 @@ func (l *leadership) setMembers(members []keyspace.Replica) {
 }
 
 // findMember returns nil if l is nil or id is not a member.
-func (l *leadership) findMember(id keyspace.ReplicaID) *memberState {
+func (l *etcdLeadership) findMember(id keyspace.ReplicaID) *memberState {
 	if l == nil {
 		return nil
 	}

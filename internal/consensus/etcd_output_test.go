@@ -60,7 +60,7 @@ func (g *etcdGroup) setRole(state *raft.SoftState) {
 	g.leader, g.leadership = keyspace.ReplicaID(state.Lead), nil
 	switch state.RaftState {
 	case raft.StateLeader:
-		g.role, g.leadership = RoleLeader, newLeadership(g.id, g.members, g.log.getLastIndex()-1)
+		g.role, g.leadership = RoleLeader, newEtcdLeadership(g.id, g.members, g.log.getLastIndex()-1)
 	case raft.StateFollower:
 		g.role = RoleFollower
 	default:
@@ -94,7 +94,7 @@ func (g *etcdGroup) queueMessage(libraryMessage *raftpb.Message, options drainOp
 	message := convertFromLibraryMessage(libraryMessage)
 	switch message.Kind {
 	case MessageAppend:
-		message.Entries = g.log.getEntries(message.Index, message.Index+entryCount)
+		message.Entries = slices.Clone(g.log.getEntries(message.Index, message.Index+entryCount))
 	case MessageHeartbeat:
 		message.Context = g.leadership.lastReadContext
 	case MessageAppendResponse, MessageHeartbeatResponse:
@@ -105,12 +105,6 @@ func (g *etcdGroup) queueMessage(libraryMessage *raftpb.Message, options drainOp
 	default:
 	}
 	g.pending.messages = append(g.pending.messages, message)
-}
-
-// requiresSync includes vote requests, which the library would send at once. A candidate could then win and lead before its term is durable,
-// crash, and win the same term again with duplicated responses.
-func requiresSync(kind MessageKind) bool {
-	return kind == MessageAppendResponse || kind == MessageVoteResponse || kind == MessageVote
 }
 
 func (g *etcdGroup) TakeOutput(output *Output) {
@@ -125,7 +119,7 @@ func (g *etcdGroup) TakeOutput(output *Output) {
 	output.HardState = g.state
 	output.Entries = g.log.getEntries(g.pending.writtenIndex, g.log.getLastIndex())
 	output.MustPersist = len(output.Entries) > 0 || g.state.Term != g.outputState.Term || g.state.Vote != g.outputState.Vote
-	g.outputState, g.outputEntries = g.state, g.log.entries
+	g.saveOutputState()
 
 	messages := g.pending.messages
 	for i := range messages {

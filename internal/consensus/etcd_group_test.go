@@ -10,14 +10,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
-// Flow control of a leader toward one member.
-const (
-	maxAppendBytes      = 256 << 10
-	maxInflightMessages = 512
-	maxInflightBytes    = 8 << 20
-)
+const maxInflightMessages = 512
 
-// etcdGroup implements Group on go.etcd.io/raft.
+// etcdGroup implements Group on go.etcd.io/raft. It is the oracle that tests compare the core with.
 //
 // The library is never ticked, so neither its timers nor its random election timeout have any effect.
 // Every call drains the library into pending, which keeps the fields of this struct current.
@@ -32,7 +27,7 @@ type etcdGroup struct {
 	role    Role
 	leader  keyspace.ReplicaID
 	// leadership is nil unless role is RoleLeader.
-	leadership *leadership
+	leadership *etcdLeadership
 
 	pending pendingOutput
 	// outputState and outputEntries are the hard state and the log as of the last TakeOutput.
@@ -43,8 +38,7 @@ type etcdGroup struct {
 	lastSyncToken uint64
 }
 
-// NewGroup returns a follower that knows no leader.
-func NewGroup(config Config) Group {
+func newEtcdGroup(config Config) Group {
 	g := &etcdGroup{id: config.ID, members: config.Members, log: entryLog{compacted: config.Applied}, state: config.HardState, applied: config.Applied.Index}
 	for _, entry := range config.Entries {
 		if entry.Index != g.log.getLastIndex()+1 {
@@ -57,7 +51,7 @@ func NewGroup(config Config) Group {
 		g.state.Term, g.state.Vote = config.Applied.Term, 0
 	}
 	g.pending.writtenIndex = g.log.getLastIndex()
-	g.outputState, g.outputEntries = g.state, g.log.entries
+	g.saveOutputState()
 	g.resetLibrary()
 	return g
 }
@@ -227,9 +221,6 @@ func (g *etcdGroup) MarkApplied(members []keyspace.Replica) {
 
 func (g *etcdGroup) CompactLog(index keyspace.LogIndex) {
 	g.log.compactPrefix(min(index, g.applied))
-	if g.pending.writtenIndex == g.log.getLastIndex() {
-		g.outputEntries = g.log.entries // releases the compacted entries
-	}
 }
 
 func (g *etcdGroup) GetTerm(index keyspace.LogIndex) (keyspace.Term, bool) {
@@ -251,4 +242,8 @@ func (g *etcdGroup) GetStatus() Status {
 		CompactedIndex: g.log.compacted.Index, LastIndex: g.log.getLastIndex(), LogBytes: g.log.dataBytes,
 		IsTransferring: g.leadership != nil && g.leadership.isTransferring,
 	}
+}
+
+func (g *etcdGroup) saveOutputState() {
+	g.outputState, g.outputEntries = g.state, append(g.outputEntries[:0], g.log.getEntries(g.applied, g.log.getLastIndex())...)
 }

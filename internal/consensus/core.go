@@ -1,0 +1,328 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+// core implements Group. Replicating an entry allocates nothing: appends and acknowledgements are not queued, but derived from the state by TakeOutput.
+type core struct {
+	state   HardState
+	id      keyspace.ReplicaID
+	leader  keyspace.ReplicaID
+	role    Role
+	applied keyspace.LogIndex
+	log     entryLog
+
+	// writtenIndex ends the prefix of the log that outputs have covered, and written is the hard state of the last output.
+	writtenIndex keyspace.LogIndex
+	written      HardState
+	// acknowledgedIndex, if not zero, goes to the leader in the next output. It covers all appends since the last one.
+	acknowledgedIndex keyspace.LogIndex
+	// messages are the less frequent ones for the next output.
+	messages      []Message
+	lastSyncToken uint64
+
+	members []keyspace.Replica
+	// leadership is set in RoleLeader, and election in RoleCandidate.
+	leadership *leadership
+	election   *election
+	// replacedLog is the log as of the last output, while a conflict has replaced part of it since.
+	replacedLog []Entry
+}
+
+// NewGroup returns a follower that knows no leader.
+func NewGroup(config Config) Group {
+	c := &core{id: config.ID, members: config.Members, log: entryLog{compacted: config.Applied}, state: config.HardState, applied: config.Applied.Index}
+	for _, entry := range config.Entries {
+		if entry.Index != c.log.getLastIndex()+1 {
+			panic(fmt.Sprintf("replica %d: recovered entry %d does not follow index %d", c.id, entry.Index, c.log.getLastIndex()))
+		}
+		c.log.appendEntry(entry)
+	}
+	c.state.Commit = max(c.state.Commit, c.applied)
+	if c.state.Commit > c.log.getLastIndex() {
+		panic(fmt.Sprintf("replica %d: recovered commit index %d is beyond the last index %d", c.id, c.state.Commit, c.log.getLastIndex()))
+	}
+	if c.state.Term < config.Applied.Term {
+		c.state.Term, c.state.Vote = config.Applied.Term, 0
+	}
+	c.writtenIndex, c.written = c.log.getLastIndex(), c.state
+	return c
+}
+
+func (c *core) hasQuorum(isCounted func(keyspace.Replica) bool) bool {
+	descriptor := keyspace.Descriptor{Replicas: c.members}
+	return descriptor.HasQuorum(isCounted)
+}
+
+func (c *core) isVoter(id keyspace.ReplicaID) bool {
+	return slices.ContainsFunc(c.members, func(member keyspace.Replica) bool { return member.ID == id && member.Role != keyspace.RoleLearner })
+}
+
+func (c *core) becomeFollower(term keyspace.Term, leader keyspace.ReplicaID) {
+	if term != c.state.Term {
+		c.state.Term, c.state.Vote = term, 0
+	}
+	c.flushAcknowledgement()
+	c.role, c.leader, c.leadership, c.election = RoleFollower, leader, nil, nil
+}
+
+// queueMessage sends message in the current term, unless it names another.
+func (c *core) queueMessage(message Message) {
+	message.From = c.id
+	if message.Term == 0 {
+		message.Term = c.state.Term
+	}
+	c.messages = append(c.messages, message)
+}
+
+func (c *core) isUsable(message *Message) bool {
+	if message.Kind < MessageAppend || message.Kind > MessageTimeoutNow || message.Term == 0 || message.To != c.id || message.From == c.id || message.From == 0 {
+		return false
+	}
+	switch message.Kind {
+	case MessageAppend:
+		return len(message.Entries) == 0 || message.Entries[0].Index == message.Index+1
+	case MessageHeartbeat:
+		return message.Term < c.state.Term || message.Commit <= c.log.getLastIndex()
+	case MessageAppendResponse:
+		// Index 0 answers a message of an earlier term, and says nothing about the sender's log.
+		return message.Term != c.state.Term || message.Index > 0 && message.Index <= c.log.getLastIndex()
+	default:
+		return true
+	}
+}
+
+func (c *core) Step(message *Message) {
+	if !c.isUsable(message) {
+		return
+	}
+	if message.Kind == MessagePreVote || message.Kind == MessagePreVoteResponse {
+		c.learnCommit(Position{Index: message.Commit, Term: keyspace.Term(message.Context)})
+	}
+	if message.Term != c.state.Term && (c.isStrangerResponse(message) || !c.reconcileTerm(message)) {
+		return
+	}
+	switch message.Kind {
+	case MessageAppend, MessageHeartbeat:
+		c.handleLeaderMessage(message)
+	case MessageAppendResponse, MessageHeartbeatResponse:
+		if c.role == RoleLeader {
+			c.handleResponse(message)
+		}
+	case MessagePreVote, MessageVote:
+		c.handleVoteRequest(message)
+	case MessagePreVoteResponse, MessageVoteResponse:
+		if c.role == RoleCandidate && c.election.isPreVote == (message.Kind == MessagePreVoteResponse) {
+			c.recordVote(message.From, !message.IsRejected)
+		}
+	default:
+		if c.role == RoleFollower && c.canCampaign() {
+			c.startElection(transferFlag)
+		}
+	}
+}
+
+// isStrangerResponse reports a response from a replica that is not a member, whose term must not depose this one.
+func (c *core) isStrangerResponse(message *Message) bool {
+	isResponse := message.Kind == MessageAppendResponse || message.Kind == MessageHeartbeatResponse ||
+		message.Kind == MessagePreVoteResponse || message.Kind == MessageVoteResponse
+	return isResponse && !slices.ContainsFunc(c.members, func(member keyspace.Replica) bool { return member.ID == message.From })
+}
+
+// reconcileTerm handles a message of another term, and reports whether it is still to be processed.
+func (c *core) reconcileTerm(message *Message) bool {
+	isVoteRequest := message.Kind == MessagePreVote || message.Kind == MessageVote && message.Context != transferFlag
+	switch {
+	case message.Term < c.state.Term:
+		// The answer carries the term, which makes a deposed leader or a stale candidate step down.
+		if message.Kind == MessageAppend || message.Kind == MessageHeartbeat {
+			c.queueMessage(Message{Kind: MessageAppendResponse, To: message.From, Commit: c.state.Commit})
+		} else if message.Kind == MessagePreVote {
+			c.queuePreVoteMessage(Message{Kind: MessagePreVoteResponse, To: message.From, IsRejected: true})
+		}
+		return false
+	case isVoteRequest && c.leader != 0:
+		return false
+	case message.Kind == MessagePreVote || message.Kind == MessagePreVoteResponse && !message.IsRejected:
+		// These name a term that nobody has entered yet.
+		return true
+	default:
+		c.acknowledgedIndex = 0
+		c.becomeFollower(message.Term, 0)
+		return true
+	}
+}
+
+func (c *core) handleLeaderMessage(message *Message) {
+	if c.role == RoleLeader {
+		return
+	}
+	if c.leader != message.From {
+		c.becomeFollower(message.Term, message.From)
+	}
+	switch {
+	case message.Kind == MessageHeartbeat:
+		c.state.Commit = max(c.state.Commit, message.Commit)
+		c.queueMessage(Message{Kind: MessageHeartbeatResponse, To: message.From, Commit: c.state.Commit, Context: message.Context})
+	case message.Index < c.state.Commit:
+		c.acknowledgedIndex = max(c.acknowledgedIndex, c.state.Commit)
+	case c.log.hasEntry(message.Index, message.LogTerm):
+		c.appendEntries(message.Entries)
+		lastIndex := message.Index + keyspace.LogIndex(len(message.Entries))
+		c.state.Commit = max(c.state.Commit, min(message.Commit, lastIndex))
+		c.acknowledgedIndex = max(c.acknowledgedIndex, lastIndex)
+	default:
+		hintIndex, hintTerm := c.log.findPossibleMatch(min(message.Index, c.log.getLastIndex()), message.LogTerm)
+		c.queueMessage(Message{
+			Kind: MessageAppendResponse, To: message.From, Index: message.Index, IsRejected: true, RejectHint: hintIndex, LogTerm: hintTerm, Commit: c.state.Commit,
+		})
+	}
+}
+
+// appendEntries keeps the entries that the log already has, so that a delayed append cannot truncate it.
+func (c *core) appendEntries(entries []Entry) {
+	for _, entry := range entries {
+		if entry.Index <= c.log.getLastIndex() && c.log.hasEntry(entry.Index, entry.Term) {
+			continue
+		}
+		if entry.Index <= c.writtenIndex {
+			if c.replacedLog == nil {
+				c.replacedLog = slices.Clone(c.log.getEntries(c.log.compacted.Index, c.writtenIndex))
+			}
+			c.writtenIndex = entry.Index - 1
+		}
+		c.log.appendEntry(entry)
+	}
+}
+
+func (c *core) newAcknowledgement() Message {
+	return Message{Kind: MessageAppendResponse, From: c.id, To: c.leader, Term: c.state.Term, Index: c.acknowledgedIndex, Commit: c.state.Commit}
+}
+
+// flushAcknowledgement queues the pending acknowledgement while its addressee is still known.
+func (c *core) flushAcknowledgement() {
+	if c.acknowledgedIndex != 0 {
+		c.messages = append(c.messages, c.newAcknowledgement())
+		c.acknowledgedIndex = 0
+	}
+}
+
+func (c *core) MarkCommitted(index keyspace.LogIndex) {
+	if c.role != RoleLeader && index > c.state.Commit && index <= c.log.getLastIndex() {
+		c.state.Commit = index
+		c.becomeFollower(c.state.Term, c.leader)
+	}
+}
+
+func (c *core) ForgetLeader() {
+	if c.role == RoleFollower {
+		c.becomeFollower(c.state.Term, 0)
+	}
+}
+
+func (c *core) StepDown() {
+	if c.role == RoleLeader {
+		c.becomeFollower(c.state.Term, 0)
+	}
+}
+
+// requiresSync includes vote requests. A candidate could otherwise win and lead before its term is durable, crash,
+// and win the same term again with duplicated responses.
+func requiresSync(kind MessageKind) bool {
+	return kind == MessageAppendResponse || kind == MessageVoteResponse || kind == MessageVote
+}
+
+func (c *core) TakeOutput(output *Output) {
+	output.Messages, output.SyncedMessages = output.Messages[:0], output.SyncedMessages[:0]
+	output.Reads, output.SnapshotTargets, output.SyncToken = output.Reads[:0], output.SnapshotTargets[:0], 0
+	output.HardState, output.Entries = c.state, c.log.getEntries(c.writtenIndex, c.log.getLastIndex())
+	output.MustPersist = len(output.Entries) > 0 || c.state.Term != c.written.Term || c.state.Vote != c.written.Vote
+	c.writtenIndex, c.written = c.log.getLastIndex(), c.state
+	if c.replacedLog != nil {
+		c.replacedLog = nil
+	}
+	if c.acknowledgedIndex != 0 {
+		output.SyncedMessages = append(output.SyncedMessages, c.newAcknowledgement())
+		c.acknowledgedIndex = 0
+	}
+	if len(c.messages) > 0 {
+		c.takeQueuedMessages(output)
+	}
+	if c.role == RoleLeader {
+		c.takeLeaderOutput(output)
+	} else if c.role == RoleCandidate && !c.election.isPreVote && c.election.syncToken == 0 {
+		c.lastSyncToken++
+		c.election.syncToken, output.SyncToken = c.lastSyncToken, c.lastSyncToken
+	}
+}
+
+func (c *core) takeQueuedMessages(output *Output) {
+	for i := range c.messages {
+		if requiresSync(c.messages[i].Kind) {
+			output.SyncedMessages = append(output.SyncedMessages, c.messages[i])
+		} else {
+			output.Messages = append(output.Messages, c.messages[i])
+		}
+	}
+	if c.messages = c.messages[:0]; cap(c.messages) > 1 {
+		c.messages = nil
+	}
+}
+
+func (c *core) MarkSynced(token uint64) {
+	switch {
+	case c.role == RoleLeader && token > c.leadership.baseSyncToken:
+		c.recordOwnMatch(c.leadership.inheritedIndex + keyspace.LogIndex(token-c.leadership.baseSyncToken))
+	case c.role == RoleCandidate && c.election.syncToken != 0 && token >= c.election.syncToken:
+		c.recordVote(c.id, true)
+	}
+}
+
+func (c *core) GetNextCommitted() (Entry, bool) {
+	if c.applied >= min(c.state.Commit, c.writtenIndex) {
+		return Entry{}, false
+	}
+	return c.log.buffer[c.log.getBufferIndex(c.applied)], true
+}
+
+func (c *core) MarkApplied(members []keyspace.Replica) {
+	if c.applied >= min(c.state.Commit, c.writtenIndex) {
+		panic(fmt.Sprintf("replica %d: entry %d is applied but not committed", c.id, c.applied+1))
+	}
+	c.applied++
+	if members == nil {
+		return
+	}
+	c.members = members
+	if c.role == RoleLeader {
+		c.adoptMembers()
+	}
+}
+
+func (c *core) CompactLog(index keyspace.LogIndex) { c.log.compactPrefix(min(index, c.applied)) }
+
+func (c *core) GetTerm(index keyspace.LogIndex) (keyspace.Term, bool) { return c.log.getTerm(index) }
+
+func (c *core) GetPersisted(index keyspace.LogIndex) (HardState, []Entry) {
+	state, entries := c.written, c.replacedLog
+	state.Commit = max(state.Commit, c.applied)
+	if entries == nil {
+		entries = c.log.getEntries(c.log.compacted.Index, c.writtenIndex)
+	}
+	if len(entries) > 0 && index >= entries[0].Index {
+		entries = entries[min(int(index+1-entries[0].Index), len(entries)):]
+	}
+	return state, slices.Clone(entries)
+}
+
+func (c *core) GetStatus() Status {
+	return Status{
+		HardState: c.state, Role: c.role, Leader: c.leader,
+		CompactedIndex: c.log.compacted.Index, LastIndex: c.log.getLastIndex(), LogBytes: c.log.dataBytes,
+		IsTransferring: c.leadership != nil && c.leadership.transferee != 0,
+	}
+}

@@ -1,0 +1,176 @@
+package consensus
+
+import "github.com/curlew-grid/tierkv/internal/keyspace"
+
+// Flow control of a leader toward one member.
+const (
+	maxAppendBytes   = 256 << 10
+	maxInflightBytes = 8 << 20
+)
+
+type replicationMode uint8
+
+const (
+	// modeProbe sends one append at a time until the member's log is found to match.
+	modeProbe replicationMode = iota
+	// modeStream sends entries as they are appended.
+	modeStream
+	// modeSnapshot sends nothing until the member has a snapshot.
+	modeSnapshot
+)
+
+// memberProgress is a leader's record of one member.
+type memberProgress struct {
+	match, next keyspace.LogIndex
+	// commit is the member's last reported commit index. It can fall, because a member that restarts forgets what it did not persist.
+	commit      keyspace.LogIndex
+	readContext uint64
+	// inflightBytes is the size of the streamed entries after match.
+	inflightBytes int64
+	id            keyspace.ReplicaID
+	mode          replicationMode
+	// isPaused is set in modeProbe until the member responds.
+	isPaused bool
+	// isLossSuspected makes the next heartbeat response test the stream with an empty append. The heartbeats of reads do not set it.
+	isLossSuspected bool
+	// isSnapshotPending is set from naming a SnapshotTarget until its report.
+	isSnapshotPending bool
+}
+
+func getWireBytes(entries []Entry) int64 {
+	return sumDataBytes(entries) + int64(len(entries))*entryOverheadBytes
+}
+
+func (p *memberProgress) startProbing(nextIndex keyspace.LogIndex, isPaused bool) {
+	p.mode, p.next, p.inflightBytes, p.isPaused = modeProbe, max(nextIndex, p.match+1), 0, isPaused
+}
+
+// newAppend returns the append of the entries in (after, last].
+func (c *core) newAppend(to keyspace.ReplicaID, after, last keyspace.LogIndex) Message {
+	term, _ := c.log.getTerm(after)
+	message := Message{Kind: MessageAppend, From: c.id, To: to, Term: c.state.Term, Index: after, LogTerm: term, Commit: c.state.Commit}
+	if last > after {
+		message.Entries = c.log.getEntries(after, last)
+	}
+	return message
+}
+
+// findAppendEnd returns the last index of an append that starts after the given index, and its size. It takes at least one entry, if there is one.
+func (c *core) findAppendEnd(after keyspace.LogIndex) (last keyspace.LogIndex, byteCount int64) {
+	last = after
+	for entries := c.log.getEntries(after, c.log.getLastIndex()); len(entries) > 0 && byteCount < maxAppendBytes; entries = entries[1:] {
+		last, byteCount = last+1, byteCount+getWireBytes(entries[:1])
+	}
+	return last, byteCount
+}
+
+func (c *core) takeAppends(p *memberProgress, output *Output) {
+	for p.mode == modeProbe && !p.isPaused || p.mode == modeStream && p.next <= c.log.getLastIndex() && p.inflightBytes < maxInflightBytes {
+		if p.next <= c.log.compacted.Index {
+			// Remembering the index lets a successful report resume from there.
+			p.mode, p.next = modeSnapshot, c.log.compacted.Index+1
+			if !p.isSnapshotPending {
+				p.isSnapshotPending, output.SnapshotTargets = true, append(output.SnapshotTargets, p.id)
+			}
+			return
+		}
+		last, byteCount := c.findAppendEnd(p.next - 1)
+		output.Messages = append(output.Messages, c.newAppend(p.id, p.next-1, last))
+		if p.mode == modeProbe {
+			p.isPaused = true
+		} else {
+			p.next, p.inflightBytes = last+1, p.inflightBytes+byteCount
+		}
+	}
+}
+
+func (c *core) handleResponse(message *Message) {
+	p := c.findProgress(message.From)
+	if p == nil {
+		return
+	}
+	p.commit = message.Commit
+	switch {
+	case message.Kind == MessageHeartbeatResponse:
+		p.readContext = max(p.readContext, min(message.Context, c.leadership.lastReadContext))
+		c.resumeReplication(p)
+	case message.IsRejected:
+		c.handleRejection(p, message)
+	default:
+		c.handleAcknowledgement(p, message.Index)
+	}
+}
+
+// resumeReplication restarts whatever a lost message may have stopped, now that the member has responded.
+func (c *core) resumeReplication(p *memberProgress) {
+	compactedIndex, isLossSuspected := c.log.compacted.Index, p.isLossSuspected
+	p.isPaused, p.isLossSuspected = false, false
+	switch {
+	case p.match < compactedIndex && p.commit >= compactedIndex && p.mode != modeStream:
+		// The member reached the retained log without this leader, through a snapshot or by applying a split.
+		p.startProbing(compactedIndex+1, false)
+	case p.mode != modeStream || !isLossSuspected || p.match == c.log.getLastIndex():
+	case p.next <= compactedIndex:
+		p.startProbing(p.next, false)
+	default:
+		c.queueMessage(c.newAppend(p.id, p.next-1, p.next-1))
+	}
+}
+
+func (c *core) handleRejection(p *memberProgress, rejection *Message) {
+	switch {
+	case p.mode == modeStream && rejection.Index > p.match:
+		p.startProbing(p.match+1, false)
+	case p.mode == modeProbe && rejection.Index == p.next-1:
+		hintIndex := rejection.RejectHint
+		if rejection.LogTerm != 0 {
+			hintIndex, _ = c.log.findPossibleMatch(hintIndex, rejection.LogTerm)
+		}
+		p.startProbing(min(rejection.Index, hintIndex+1), false)
+	}
+}
+
+func (c *core) handleAcknowledgement(p *memberProgress, index keyspace.LogIndex) {
+	if index < p.match || index == p.match && p.mode != modeProbe {
+		return
+	}
+	compactedIndex := c.log.compacted.Index
+	switch {
+	case p.mode != modeStream && index >= compactedIndex:
+		p.mode, p.next, p.inflightBytes = modeStream, index+1, 0
+	case p.mode == modeProbe:
+		p.startProbing(index+1, false)
+	case p.mode == modeSnapshot:
+	case index+1 >= p.next || p.match < compactedIndex:
+		p.next, p.inflightBytes = max(p.next, index+1), 0
+	default:
+		p.inflightBytes -= getWireBytes(c.log.getEntries(p.match, index))
+	}
+	if p.match = index; index > c.state.Commit {
+		c.advanceCommit()
+	}
+	c.continueTransfer(p)
+}
+
+func (c *core) ReportUnreachable(to keyspace.ReplicaID) {
+	if p := c.findProgress(to); p != nil && p.mode == modeStream {
+		p.startProbing(p.match+1, true)
+	}
+}
+
+func (c *core) ReportSnapshot(to keyspace.ReplicaID, isSuccess bool) {
+	p := c.findProgress(to)
+	if p == nil {
+		return
+	}
+	p.isSnapshotPending = false
+	switch {
+	case p.mode != modeSnapshot:
+	case isSuccess:
+		// The response shows how far the snapshot went, in case the log was compacted again meanwhile.
+		p.startProbing(p.next, true)
+		c.leadership.needsHeartbeats = true
+	default:
+		p.startProbing(p.match+1, true)
+	}
+}
