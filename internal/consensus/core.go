@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
 )
 
 // core implements Group. Replicating an entry allocates nothing: appends and acknowledgements are not queued, but derived from the state by TakeOutput.
@@ -324,5 +325,20 @@ func (c *core) GetStatus() Status {
 		HardState: c.state, Role: c.role, Leader: c.leader,
 		CompactedIndex: c.log.compacted.Index, LastIndex: c.log.getLastIndex(), LogBytes: c.log.dataBytes,
 		IsTransferring: c.leadership != nil && c.leadership.transferee != 0,
+	}
+}
+
+func (c *core) Prefetch(depth int) {
+	switch {
+	case depth == 0:
+		prefetch.LoadValue(c)
+	case depth == 1:
+		prefetch.LoadSlice(c.members)
+		prefetch.LoadSlice(c.log.buffer[c.log.getBufferIndex(max(c.applied, c.log.compacted.Index+1)-1):])
+		if c.leadership != nil {
+			prefetch.LoadValue(c.leadership)
+		}
+	case c.applied < c.log.getLastIndex():
+		prefetch.LoadSlice(c.log.buffer[c.log.getBufferIndex(c.applied)].Data)
 	}
 }

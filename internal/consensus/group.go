@@ -182,6 +182,8 @@ type Group interface {
 	GetTerm(index keyspace.LogIndex) (keyspace.Term, bool)
 	// GetPersisted returns the hard state and the entries after index, at least the applied index, as of the last TakeOutput. The slice is the caller's.
 	GetPersisted(index keyspace.LogIndex) (HardState, []Entry)
+	// Prefetch loads the memory that the next event is likely to need. depth, from 0 to 2, counts the pointers to follow.
+	Prefetch(depth int)
 	GetStatus() Status
 	// GetProgress returns a leader's view of a member, itself included. It does not allocate.
 	GetProgress(id keyspace.ReplicaID) Progress

@@ -283,7 +283,8 @@ func (m *model) splitRange() error {
 	if result.Child == nil {
 		return nil
 	}
-	child := &replica{state: result.Child, deduplicator: r.deduplicator.Clone(), hot: r.hot.Acquire()}
+	child := &replica{state: result.Child, deduplicator: &rangestate.Deduplicator{}, hot: r.hot.Acquire()}
+	child.deduplicator.Merge(r.deduplicator)
 	m.replicas = slices.Insert(m.replicas, slices.Index(m.replicas, r)+1, child)
 	for _, half := range []*replica{r, child} {
 		m.saveCheckpoint(half, engine.ClipReferences(half.hot.GetReferences(), half.state.Descriptor.Span))

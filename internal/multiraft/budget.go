@@ -38,6 +38,8 @@ const (
 	// unappliedCopyCount is how many copies of a write can reach the disk before it is applied: the WAL, its table, and the log tails of
 	// four checkpoints, since each split or flush writes the tail again before the checkpoint store has compacted the earlier ones.
 	unappliedCopyCount = 6
+	// unsharedShift sets the fraction of the disk limit that a worker may admit before it tells the others.
+	unsharedShift = 14
 	// uploadSlackBytes is the room that a small disk keeps for the writes that arrive while an upload starts and runs.
 	uploadSlackBytes = 128 << 20
 )
@@ -179,23 +181,27 @@ func (m *Manager) releaseDisk(byteCount int64) { m.budget.reservedBytes.Add(-byt
 // admitWrites counts byteCount bytes as unapplied, unless the peak use has reached percent. One batch of events can be larger than the whole disk.
 func (w *worker) admitWrites(byteCount, percent int64) bool {
 	b := &w.manager.budget
-	if b.getPeakBytes() >= b.getDiskShare(percent) {
+	if b.getPeakBytes()+unappliedCopyCount*w.unsharedBytes >= b.getDiskShare(percent) {
 		return false
 	}
 	w.admittedBytes += byteCount
-	b.unappliedBytes.Add(byteCount)
+	// Updating the sum that all workers share costs more than a small write.
+	if w.unsharedBytes += byteCount; w.unsharedBytes > b.diskLimit.Load()>>unsharedShift {
+		b.unappliedBytes.Add(w.unsharedBytes)
+		w.unsharedBytes = 0
+	}
 	return true
 }
 
-// settleAdmissions replaces the bytes that a batch admitted by the growth of its replicas' unapplied logs.
+// settleAdmissions replaces the bytes that were admitted since the last call by the growth of the replicas' unapplied logs.
 func (w *worker) settleAdmissions(growth int64) {
-	if delta := growth - w.admittedBytes; delta != 0 {
+	if delta := growth - (w.admittedBytes - w.unsharedBytes); delta != 0 {
 		w.manager.budget.unappliedBytes.Add(delta)
 	}
 	if delta := w.callBytes - w.publishedCallBytes; delta != 0 {
 		w.manager.budget.callBytes.Add(delta)
 	}
-	w.admittedBytes, w.publishedCallBytes = 0, w.callBytes
+	w.admittedBytes, w.unsharedBytes, w.publishedCallBytes = 0, 0, w.callBytes
 }
 
 // measureLogGrowth returns the change of the replica's unapplied bytes since the last call.

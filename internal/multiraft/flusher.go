@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/wal"
@@ -49,11 +50,11 @@ func (m *Manager) planFlushes() (batches [][]*slot) {
 		forcedSequence, _ = m.log.GetOldestSegmentEnd()
 	}
 	var candidates []flushCandidate
-	idleSince := m.Scheduler.Now().Add(-m.Tuning.IdleFlushAge)
+	idleSince := kv.NewStamp(m.Scheduler.Now().Add(-m.Tuning.IdleFlushAge))
 	m.visitSlots(func(s *slot) {
 		byteCount := s.replica.GetMemtableBytes()
 		isDue := s.oldestSequence != 0 && s.oldestSequence <= forcedSequence ||
-			byteCount > m.Tuning.MaxMemtableSize || byteCount > 0 && s.lastPersistAt.Before(idleSince)
+			byteCount > m.Tuning.MaxMemtableSize || byteCount > 0 && s.lastPersistStamp < idleSince
 		if isDue || byteCount > 0 {
 			candidates = append(candidates, flushCandidate{slot: s, memtableBytes: byteCount, isDue: isDue})
 		}

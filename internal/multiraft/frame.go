@@ -65,18 +65,36 @@ func (m *Manager) dispatchMessages(from keyspace.NodeID, payload []byte) {
 }
 
 func (w *worker) deliverMessages(run messageRun) {
+	for reader := codec.NewReader(run.data); reader.HasMore(); {
+		chunk := reader
+		w.chunk = w.chunk[:0]
+		for reader.HasMore() && len(w.chunk) < chunkLength {
+			rangeID, _ := readEnvelopeHeader(&reader)
+			w.chunk = append(w.chunk, w.slots[rangeID])
+		}
+		prefetchSlots(w.chunk, replica.PrefetchDepthForEvents)
+		w.deliverChunk(run.from, chunk)
+		w.processDirty()
+	}
+}
+
+// deliverChunk delivers one envelope for each element of w.chunk.
+func (w *worker) deliverChunk(from keyspace.NodeID, reader codec.Reader) {
 	envelope, message := &w.envelope, &w.message
 	envelope.Message = message
-	for reader := codec.NewReader(run.data); reader.HasMore(); {
+	for _, s := range w.chunk {
 		if err := readEnvelope(&reader, envelope); err != nil {
-			w.manager.Logger.Error("dropped a malformed frame", "from", run.from, "error", err)
-			return
+			w.manager.Logger.Error("dropped a malformed message", "from", from, "error", err)
+			continue
 		}
 		detachEntries(message.Entries)
-		if s := w.findAddressee(envelope.RangeID, message); s != nil {
-			s.replica.HandleMessage(run.from, envelope)
+		if s == nil || s.replica.GetID() != message.To {
+			s = w.findAddressee(envelope.RangeID, message)
+		}
+		if s != nil {
+			s.replica.HandleMessage(from, envelope)
 		} else if message.Kind == consensus.MessageQueryLeader {
-			w.outbox.addEnvelope(run.from, &replica.Envelope{RangeID: envelope.RangeID, Message: replica.NewNotLeaderMessage(message)})
+			w.outbox.addEnvelope(from, &replica.Envelope{RangeID: envelope.RangeID, Message: replica.NewNotLeaderMessage(message)})
 		}
 	}
 }

@@ -98,16 +98,15 @@ func (m *Manager) findSlot(rangeID keyspace.RangeID) *slot {
 	return w.slots[rangeID]
 }
 
-// visitSlots calls visit for every replica, under its worker's mutex.
+// visitSlots calls visit for every replica, under its worker's mutex. It releases the mutex after each chunk, so that requests do not wait for the whole scan.
 func (m *Manager) visitSlots(visit func(s *slot)) {
-	// Short chunks keep a scan of 12,000 replicas from delaying requests.
-	const chunkLength = 128
 	for _, w := range m.workers {
 		w.mutex.Lock()
 		slots := w.sortedSlots
 		w.mutex.Unlock()
 		for chunk := range slices.Chunk(slots, chunkLength) {
 			w.runLocked(func() {
+				prefetchSlots(chunk, replica.PrefetchDepthForStatus)
 				for _, s := range chunk {
 					if !s.isDestroyed {
 						visit(s)

@@ -8,33 +8,35 @@ import (
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/wal"
 )
 
-// slot is a replica with its node's bookkeeping, and is that replica's Host. The worker's mutex guards the fields after lease.
+// slot is a replica with its node's bookkeeping, and is that replica's Host. The worker's mutex guards the fields that change.
 type slot struct {
-	worker  *worker
-	rangeID keyspace.RangeID
-	// lease is held by the task that is changing the replica's checkpoint or hot list. A task that waits for a second lease takes them in key order,
-	// or with a deadline.
-	lease *sched.Semaphore
-
+	// The fields before lease are those that every event uses.
+	worker      *worker
+	rangeID     keyspace.RangeID
 	replica     *replica.Replica
 	isDirty     bool
 	isTicking   bool
 	isDestroyed bool
-	// durableState and durableIndex are those of the last checkpoint.
-	durableState *rangestate.State
-	durableIndex keyspace.LogIndex
 	// oldestSequence is at most the first WAL record that the durable checkpoint lacks, and recentSequence at most the first
 	// that the latest capture lacks. Zero means none.
 	oldestSequence, recentSequence wal.Sequence
-	lastPersistAt                  time.Time
+	lastPersistStamp               kv.Stamp
 	// unappliedBytes is the replica's share of budget.unappliedBytes.
 	unappliedBytes int64
+
+	// lease is held by the task that is changing the replica's checkpoint or hot list. A task that waits for a second lease takes them in key order,
+	// or with a deadline.
+	lease *sched.Semaphore
+	// durableState and durableIndex are those of the last checkpoint.
+	durableState *rangestate.State
+	durableIndex keyspace.LogIndex
 
 	// route is what the directory and the peer set were last told.
 	route             kv.Route
@@ -53,7 +55,7 @@ func (w *worker) addSlot(checkpoint *replica.Checkpoint, hot replica.HotTier) *s
 	m := w.manager
 	s := &slot{
 		worker: w, rangeID: checkpoint.RangeID, lease: sched.NewSemaphore(m.Scheduler, 1),
-		durableState: checkpoint.State, durableIndex: checkpoint.Applied.Index, lastPersistAt: w.now, mayNeedCompaction: true,
+		durableState: checkpoint.State, durableIndex: checkpoint.Applied.Index, lastPersistStamp: kv.NewStamp(w.now), mayNeedCompaction: true,
 	}
 	s.replica = replica.New(s, &m.replicaOptions, checkpoint, hot)
 	w.slots[s.rangeID] = s
@@ -65,6 +67,25 @@ func (w *worker) addSlot(checkpoint *replica.Checkpoint, hot replica.HotTier) *s
 	}
 	s.NotifyChange()
 	return s
+}
+
+// prefetchSlots loads the memory of replicas that are about to be used, to the given depth. It skips nil slots.
+func prefetchSlots(slots []*slot, depthCount int) {
+	if len(slots) == 1 {
+		return
+	}
+	for _, s := range slots {
+		if s != nil {
+			prefetch.LoadFields(s, &s.lease)
+		}
+	}
+	for depth := range depthCount {
+		for _, s := range slots {
+			if s != nil {
+				s.replica.Prefetch(depth)
+			}
+		}
+	}
 }
 
 func compareSlots(a, b *slot) int { return cmp.Compare(a.rangeID, b.rangeID) }
@@ -181,7 +202,7 @@ func (s *slot) Persist(hardState consensus.HardState, entries []consensus.Entry)
 	w := s.worker
 	w.record = appendLogUpdate(w.record, logUpdate{rangeID: s.rangeID, replicaID: s.replica.GetID(), hardState: hardState, entries: entries})
 	s.oldestSequence, s.recentSequence = cmp.Or(s.oldestSequence, w.recordFloor), cmp.Or(s.recentSequence, w.recordFloor)
-	s.lastPersistAt = w.now
+	s.lastPersistStamp = kv.NewStamp(w.now)
 }
 
 func (s *slot) AwaitSync(token replica.SyncToken) {

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/wal"
@@ -22,7 +23,9 @@ const (
 	callOverheadBytes = 512
 	// maxKeptBufferBytes is the most capacity that a reused buffer keeps after a burst.
 	maxKeptBufferBytes = 4 << 20
-	overloadMessage    = "the node is overloaded"
+	// chunkLength is the number of events whose replicas are prefetched together. Their memory must fit in the core's own cache.
+	chunkLength     = 64
+	overloadMessage = "the node is overloaded"
 )
 
 type peerChange struct {
@@ -72,8 +75,8 @@ type worker struct {
 	nextTickAt time.Time
 	// callBytes is the memory of the calls that replicas hold, and publishedCallBytes the value that the budget was last told.
 	callBytes, publishedCallBytes int64
-	// admittedBytes is the writes that are in the budget but not yet in a replica's count.
-	admittedBytes int64
+	// admittedBytes is the writes that are not yet in a replica's count. Of these, unsharedBytes are not yet in the budget either.
+	admittedBytes, unsharedBytes int64
 
 	// record is the next WAL record. Its sequence will be at least recordFloor.
 	record       []byte
@@ -84,7 +87,8 @@ type worker struct {
 	unsynced     []*syncBatch
 	spareBatches []*syncBatch
 
-	output   consensus.Output
+	scratch  replica.Scratch
+	chunk    []*slot
 	message  consensus.Message
 	envelope replica.Envelope
 }
@@ -168,35 +172,55 @@ func (w *worker) processBatch(events *inbox) time.Time {
 	for _, run := range events.messages {
 		w.deliverMessages(run)
 	}
-	for _, call := range events.calls {
-		w.deliverCall(call)
+	for calls := range slices.Chunk(events.calls, chunkLength) {
+		w.deliverCalls(calls)
 	}
 	w.tickReplicas()
-	var logGrowth int64
-	// Processing may schedule more processing, so the list can grow during the loop.
-	for i := 0; i < len(w.dirty); i++ { //nolint:intrange // A range loop would read the length only once.
-		s := w.dirty[i]
-		s.isDirty = false
-		s.replica.Process(&w.output)
-		logGrowth += s.measureLogGrowth()
-	}
-	clear(w.dirty)
-	w.dirty = w.dirty[:0]
+	w.processDirty()
 	w.submitBatch()
-	w.settleAdmissions(logGrowth)
 	if len(w.ticking) == 0 {
 		return time.Time{}
 	}
 	return w.nextTickAt
 }
 
+// processDirty processes the replicas that events have touched, while their memory is still in the cache.
+func (w *worker) processDirty() {
+	var logGrowth int64
+	// Processing may schedule more processing, so the list can grow during the loop.
+	for i := 0; i < len(w.dirty); i++ { //nolint:intrange // A range loop would read the length only once.
+		s := w.dirty[i]
+		s.isDirty = false
+		s.replica.Process(&w.scratch)
+		logGrowth += s.measureLogGrowth()
+	}
+	w.dirty = w.dirty[:0]
+	w.settleAdmissions(logGrowth)
+}
+
+func (w *worker) deliverCalls(calls []*kv.Call) {
+	for _, call := range calls {
+		prefetch.LoadValue(call)
+	}
+	w.chunk = w.chunk[:0]
+	for _, call := range calls {
+		prefetch.LoadSlice(call.Key)
+		prefetch.LoadSlice(call.Value)
+		w.chunk = append(w.chunk, w.slots[call.RangeID])
+	}
+	prefetchSlots(w.chunk, replica.PrefetchDepthForEvents)
+	for i, call := range calls {
+		w.deliverCall(call, w.chunk[i])
+	}
+	w.processDirty()
+}
+
 func getCallBytes(call *kv.Call) int64 {
 	return int64(callOverheadBytes + len(call.Key) + len(call.Value))
 }
 
-func (w *worker) deliverCall(call *kv.Call) {
+func (w *worker) deliverCall(call *kv.Call, s *slot) {
 	m := w.manager
-	s := w.slots[call.RangeID]
 	switch {
 	case s == nil:
 		m.redirectCall(call, nil)
@@ -221,10 +245,18 @@ func (w *worker) tickReplicas() {
 		return
 	}
 	w.nextTickAt = w.now.Add(interval)
-	w.ticking = slices.DeleteFunc(w.ticking, func(s *slot) bool {
-		s.isTicking = s.replica.Tick()
-		return !s.isTicking
-	})
+	// A tick schedules no ticks for other replicas, so the list is filtered in place.
+	keptCount := 0
+	for chunk := range slices.Chunk(w.ticking, chunkLength) {
+		prefetchSlots(chunk, replica.PrefetchDepthForStatus)
+		for _, s := range chunk {
+			if s.isTicking = s.replica.Tick(); s.isTicking {
+				w.ticking[keptCount] = s
+				keptCount++
+			}
+		}
+	}
+	w.ticking = slices.Delete(w.ticking, keptCount, len(w.ticking))
 }
 
 // submitBatch starts the batch's WAL write and sends its appends, so that the leader's sync runs in parallel with replication.
@@ -261,8 +293,8 @@ func (w *worker) releaseSyncedBatches() {
 		batch := w.unsynced[0]
 		w.unsynced = slices.Delete(w.unsynced, 0, 1)
 		batch.outbox.sendAll(w.manager.peers)
-		for _, waiter := range batch.waiters {
-			waiter.slot.replica.MarkSynced(waiter.token)
+		for waiters := range slices.Chunk(batch.waiters, chunkLength) {
+			w.deliverSyncs(waiters)
 		}
 		clear(batch.waiters)
 		batch.waiters = batch.waiters[:0]
@@ -271,6 +303,18 @@ func (w *worker) releaseSyncedBatches() {
 		}
 	}
 	w.awaitsSync.Store(len(w.unsynced) > 0)
+}
+
+func (w *worker) deliverSyncs(waiters []syncWaiter) {
+	w.chunk = w.chunk[:0]
+	for _, waiter := range waiters {
+		w.chunk = append(w.chunk, waiter.slot)
+	}
+	prefetchSlots(w.chunk, replica.PrefetchDepthForEvents)
+	for _, waiter := range waiters {
+		waiter.slot.replica.MarkSynced(waiter.token)
+	}
+	w.processDirty()
 }
 
 func (m *Manager) notifySynced(wal.Sequence) {

@@ -1,10 +1,11 @@
 package rangestate
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
-	"unsafe"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -12,118 +13,161 @@ import (
 
 const (
 	deduplicatorVersion = 1
-	// bucketShift gives each bucket 2,048 ms of stamps.
-	bucketShift = 11
+	// chunkLength bounds the records that an insertion moves.
+	chunkLength = 64
 )
 
 // Deduplicator remembers the outcome of every write whose stamp is at or above its horizon (I10). It is replicated state,
 // but is modified in place and is not thread-safe. The zero value is empty.
 //
-// All attempts of a write have one stamp, so records are grouped by stamp: a lookup probes one table, and expiry drops whole tables.
+// All attempts of a write have one stamp, and stamps mostly rise, so the records are one list in stamp order:
+// most writes are appended without reading any record, and expiry drops whole chunks from the front.
 type Deduplicator struct {
 	horizon kv.Stamp
-	// buckets is sorted by number, and none lies wholly below the horizon.
-	buckets []bucket
+	// newestStamp is at least the stamp of every record.
+	newestStamp kv.Stamp
+	// expiryStamp is at most the last stamp of the oldest closed chunk.
+	expiryStamp kv.Stamp
+	// open follows closed. A chunk is empty only if all are.
+	open   []record
+	closed [][]record
 }
 
-type bucket struct {
-	number          int64
-	applied, failed idSet
+// record holds no pointer, so the garbage collector does not scan chunks.
+type record struct {
+	// stampAndFailure is the stamp, shifted left past a bit that marks a failed condition.
+	stampAndFailure uint64
+	id              kv.OperationID
 }
 
-func getBucketNumber(stamp kv.Stamp) int64 { return int64(stamp) >> bucketShift }
+func (r record) getStamp() kv.Stamp { return kv.Stamp(r.stampAndFailure >> 1) }
+
+func (r record) hasFailed() bool { return r.stampAndFailure&1 != 0 }
+
+func compareRecords(a, b record) int {
+	if a.getStamp() != b.getStamp() {
+		return cmp.Compare(a.getStamp(), b.getStamp())
+	}
+	return cmp.Or(cmp.Compare(a.id.Client, b.id.Client), cmp.Compare(a.id.Sequence, b.id.Sequence))
+}
 
 // GetHorizon returns the lowest stamp that the range accepts.
 func (d *Deduplicator) GetHorizon() kv.Stamp { return d.horizon }
 
-// IsEmpty reports whether there is no record. An empty write batch with a current horizon frees the records of an idle range.
-func (d *Deduplicator) IsEmpty() bool { return len(d.buckets) == 0 }
+func (d *Deduplicator) raiseHorizon(horizon kv.Stamp) {
+	switch d.horizon = max(d.horizon, horizon); {
+	case d.newestStamp < d.horizon:
+		d.open, d.closed = d.open[:0], nil
+	case d.expiryStamp < d.horizon && len(d.closed) > 0:
+		for len(d.closed) > 0 {
+			if d.expiryStamp = d.closed[0][len(d.closed[0])-1].getStamp(); d.expiryStamp >= d.horizon {
+				break
+			}
+			d.closed[0], d.closed = nil, d.closed[1:]
+		}
+	}
+}
+
+// recordWrite stores the outcome of a write at or above the horizon, unless the write has one. It returns the outcome that stands.
+func (d *Deduplicator) recordWrite(stamp kv.Stamp, id kv.OperationID, hasFailed bool) (hasRecordedFailure, isNew bool) {
+	added := record{stampAndFailure: uint64(stamp) << 1, id: id}
+	if hasFailed {
+		added.stampAndFailure |= 1
+	}
+	if stamp > d.newestStamp || len(d.open) == 0 || compareRecords(d.open[len(d.open)-1], added) < 0 {
+		d.appendRecord(added)
+		return hasFailed, true
+	}
+	chunkIndex, chunk, index, isFound := d.findRecord(added)
+	if isFound {
+		return (*chunk)[index].hasFailed(), false
+	}
+	if *chunk = slices.Insert(*chunk, index, added); len(*chunk) > chunkLength {
+		older := slices.Clone((*chunk)[:chunkLength/2])
+		*chunk = slices.Delete(*chunk, 0, chunkLength/2)
+		d.closed, d.expiryStamp = slices.Insert(d.closed, chunkIndex, older), 0
+	}
+	return hasFailed, true
+}
+
+// findRecord returns where target is or belongs. The open chunk has the index after the closed ones.
+func (d *Deduplicator) findRecord(target record) (chunkIndex int, chunk *[]record, index int, isFound bool) {
+	chunkIndex, chunk = len(d.closed), &d.open
+	if len(d.closed) > 0 && compareRecords(target, d.open[0]) < 0 {
+		chunkIndex, _ = slices.BinarySearchFunc(d.closed, target, func(chunk []record, target record) int { return compareRecords(chunk[len(chunk)-1], target) })
+		if chunkIndex < len(d.closed) {
+			chunk = &d.closed[chunkIndex]
+		}
+	}
+	index, isFound = slices.BinarySearchFunc(*chunk, target, compareRecords)
+	return chunkIndex, chunk, index, isFound
+}
 
 // FindOutcome returns the result of a write that was applied, if its record is still kept.
 func (d *Deduplicator) FindOutcome(id kv.OperationID, stamp kv.Stamp) (status kv.Status, isFound bool) {
-	for i := range d.buckets {
-		switch records := &d.buckets[i]; {
-		case records.number != getBucketNumber(stamp):
-		case records.failed.containsID(id):
-			return kv.StatusConditionFailed, true
-		case records.applied.containsID(id):
-			return kv.StatusOK, true
+	_, chunk, index, isFound := d.findRecord(record{stampAndFailure: uint64(stamp) << 1, id: id})
+	if isFound && (*chunk)[index].hasFailed() {
+		return kv.StatusConditionFailed, true
+	}
+	return kv.StatusOK, isFound
+}
+
+func (d *Deduplicator) appendRecord(added record) {
+	if len(d.open) >= chunkLength {
+		d.closed, d.open = append(d.closed, d.open), make([]record, 0, chunkLength)
+	}
+	d.open, d.newestStamp = append(d.open, added), max(d.newestStamp, added.getStamp())
+}
+
+// listRecords yields the records at or above the horizon, in order.
+func (d *Deduplicator) listRecords() iter.Seq[record] {
+	return func(yield func(record) bool) {
+		for _, chunk := range append(slices.Clip(d.closed), d.open) {
+			for _, current := range chunk {
+				if current.getStamp() >= d.horizon && !yield(current) {
+					return
+				}
+			}
 		}
 	}
-	return 0, false
-}
-
-func (d *Deduplicator) raiseHorizon(horizon kv.Stamp) {
-	previous := d.horizon
-	d.horizon = max(previous, horizon)
-	if getBucketNumber(d.horizon) != getBucketNumber(previous) {
-		d.dropExpiredBuckets()
-	}
-}
-
-func (d *Deduplicator) dropExpiredBuckets() {
-	d.buckets = slices.DeleteFunc(d.buckets, func(b bucket) bool { return b.number < getBucketNumber(d.horizon) })
-	if len(d.buckets) == 0 {
-		d.buckets = nil
-	}
-}
-
-func (d *Deduplicator) findOrAddBucket(number int64) *bucket {
-	index := len(d.buckets)
-	for index > 0 && d.buckets[index-1].number > number {
-		index--
-	}
-	if index > 0 && d.buckets[index-1].number == number {
-		return &d.buckets[index-1]
-	}
-	added := bucket{number: number}
-	if index > 0 {
-		// Under a steady load this is the final size, which avoids rehashing.
-		added.applied.reserveSlots(d.buckets[index-1].applied.countIDs())
-	}
-	d.buckets = slices.Insert(d.buckets, index, added)
-	return &d.buckets[index]
-}
-
-// Clone returns an independent copy, for the child of a split.
-func (d *Deduplicator) Clone() *Deduplicator {
-	clone := &Deduplicator{horizon: d.horizon}
-	for i := range d.buckets {
-		source := &d.buckets[i]
-		clone.buckets = append(clone.buckets, bucket{source.number, source.applied.cloneSet(), source.failed.cloneSet()})
-	}
-	return clone
 }
 
 // Merge adds the records of other, which it does not change, and takes the higher horizon.
 func (d *Deduplicator) Merge(other *Deduplicator) {
-	for i := range other.buckets {
-		source := &other.buckets[i]
-		target := d.findOrAddBucket(source.number)
-		target.applied.addAll(&source.applied)
-		target.failed.addAll(&source.failed)
+	left, right := slices.Collect(d.listRecords()), slices.Collect(other.listRecords())
+	*d = Deduplicator{horizon: max(d.horizon, other.horizon)}
+	for len(left)+len(right) > 0 {
+		if len(left) == 0 || len(right) > 0 && compareRecords(right[0], left[0]) < 0 {
+			left, right = right, left
+		}
+		if next := left[0]; next.getStamp() >= d.horizon {
+			d.recordWrite(next.getStamp(), next.id, next.hasFailed())
+		}
+		left = left[1:]
 	}
-	d.horizon = max(d.horizon, other.horizon)
-	d.dropExpiredBuckets()
 }
 
-// GetMemorySize returns the bytes that the records occupy.
-func (d *Deduplicator) GetMemorySize() int64 {
-	size := cap(d.buckets) * int(unsafe.Sizeof(bucket{}))
-	for i := range d.buckets {
-		size += (len(d.buckets[i].applied.slots) + len(d.buckets[i].failed.slots)) * int(unsafe.Sizeof(kv.OperationID{}))
-	}
-	return int64(size)
-}
+// recentIDs is the state that the encoder and decoder share: the last ID seen for each value of the client's low bits.
+// An ID is a byte with that index, the client if it differs from the remembered one, and the difference of the sequence numbers.
+type recentIDs [newClientFlag]kv.OperationID
 
-// AppendEncoded appends about four bytes a record. The order of records differs between replicas. The caller's container supplies the checksum.
+const newClientFlag = 0x80
+
+// AppendEncoded appends about five bytes a record. The caller's container supplies the checksum.
 func (d *Deduplicator) AppendEncoded(buffer []byte) []byte {
-	buffer = binary.AppendVarint(append(buffer, deduplicatorVersion), int64(d.horizon))
+	buffer = binary.AppendUvarint(append(slices.Grow(buffer, 16+6*(len(d.open)+chunkLength*len(d.closed))), deduplicatorVersion), uint64(d.horizon))
 	var recent recentIDs
-	for i := range d.buckets {
-		buffer = binary.AppendVarint(buffer, d.buckets[i].number)
-		buffer = d.buckets[i].applied.appendEncoded(buffer, &recent)
-		buffer = d.buckets[i].failed.appendEncoded(buffer, &recent)
+	previousStamp := d.horizon
+	for current := range d.listRecords() {
+		buffer = binary.AppendUvarint(buffer, current.stampAndFailure-uint64(previousStamp)<<1)
+		index := byte(current.id.Client % newClientFlag)
+		if recent[index].Client == current.id.Client {
+			buffer = append(buffer, index)
+		} else {
+			buffer = binary.LittleEndian.AppendUint64(append(buffer, index|newClientFlag), current.id.Client)
+		}
+		buffer = binary.AppendVarint(buffer, int64(current.id.Sequence-recent[index].Sequence))
+		previousStamp, recent[index] = current.getStamp(), current.id
 	}
 	return buffer
 }
@@ -134,14 +178,24 @@ func DecodeDeduplicator(data []byte) (*Deduplicator, error) {
 	if version := reader.ReadUint8(); version != deduplicatorVersion {
 		return nil, fmt.Errorf("%w: deduplication records have format version %d, expected %d", codec.ErrCorrupt, version, deduplicatorVersion)
 	}
-	d := &Deduplicator{horizon: kv.Stamp(reader.ReadVarint())}
+	d := &Deduplicator{horizon: kv.Stamp(reader.ReadUvarint())}
 	var recent recentIDs
-	for lowestNumber := getBucketNumber(d.horizon); reader.HasMore(); {
-		decoded := bucket{number: reader.ReadVarint(), applied: readIDSet(&reader, &recent), failed: readIDSet(&reader, &recent)}
-		if decoded.number < lowestNumber || decoded.number >= 1<<(63-bucketShift) {
+	for previousStamp := d.horizon; reader.HasMore(); previousStamp = d.newestStamp {
+		decoded := record{stampAndFailure: uint64(previousStamp)<<1 + reader.ReadUvarint()}
+		tag := reader.ReadUint8()
+		id := &recent[tag%newClientFlag]
+		if tag >= newClientFlag {
+			id.Client = reader.ReadUint64()
+		}
+		id.Sequence += uint64(reader.ReadVarint())
+		decoded.id = *id
+		if decoded.getStamp() < previousStamp || len(d.open) > 0 && compareRecords(d.open[len(d.open)-1], decoded) >= 0 {
 			reader.MarkCorrupt()
 		}
-		d.buckets, lowestNumber = append(d.buckets, decoded), decoded.number+1
+		d.appendRecord(decoded)
+	}
+	if d.horizon < 0 {
+		reader.MarkCorrupt()
 	}
 	if err := reader.GetError(); err != nil {
 		return nil, fmt.Errorf("deduplication records: %w", err)

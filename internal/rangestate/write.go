@@ -103,14 +103,10 @@ func applyWrite(deduplicator *Deduplicator, write *Write, sink Sink) kv.Status {
 	if write.Stamp < deduplicator.horizon {
 		return kv.StatusStampExpired
 	}
-	records := deduplicator.findOrAddBucket(getBucketNumber(write.Stamp))
-	switch {
-	case records.failed.containsID(write.ID):
+	switch hasFailed, isNew := deduplicator.recordWrite(write.Stamp, write.ID, write.Kind == WriteConditionFailed); {
+	case hasFailed:
 		return kv.StatusConditionFailed
-	case write.Kind == WriteConditionFailed && !records.applied.containsID(write.ID):
-		records.failed.addID(write.ID)
-		return kv.StatusConditionFailed
-	case !records.applied.addID(write.ID):
+	case !isNew:
 	case write.Kind == WritePut:
 		sink.Put(write.Key, write.Value)
 	default:

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"unsafe"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -55,7 +56,7 @@ func TestFrozenRangeRefusesWritesAndKeepsItsHorizon(t *testing.T) {
 	var d Deduplicator
 	var sink countingSink
 	requireStatuses(t, right.State, &d, &sink, encodeBatch(100, newWrite(WritePut, 1, 100, "p")), kv.StatusRetry)
-	if sink.putCount != 0 || d.GetHorizon() != 0 || !d.IsEmpty() {
+	if sink.putCount != 0 || d.GetHorizon() != 0 || len(d.open) > 0 {
 		t.Fatalf("a frozen range changed: sink %+v, deduplicator %+v", sink, d)
 	}
 }
@@ -100,8 +101,8 @@ func TestDeduplicatorMatchesAMap(t *testing.T) {
 			d, sibling = transformDeduplicator(t, random, d, sibling)
 		}
 		requireStatuses(t, state, d, nil, encodeBatch(1<<20))
-		if !d.IsEmpty() || d.GetMemorySize() != 0 {
-			t.Fatalf("seed %d: %d bytes remain after all records expired", seed, d.GetMemorySize())
+		if len(d.open)+len(d.closed) > 0 {
+			t.Fatalf("seed %d: %d records and %d chunks remain after all records expired", seed, len(d.open), len(d.closed))
 		}
 	}
 }
@@ -110,7 +111,9 @@ func TestDeduplicatorMatchesAMap(t *testing.T) {
 func transformDeduplicator(t *testing.T, random *rand.Rand, d, sibling *Deduplicator) (*Deduplicator, *Deduplicator) {
 	switch random.IntN(400) {
 	case 0:
-		return d.Clone(), d
+		var clone Deduplicator
+		clone.Merge(d)
+		return &clone, d
 	case 1:
 		d.Merge(sibling)
 	case 2:
@@ -184,7 +187,7 @@ func BenchmarkApplyWriteBatch(b *testing.B) {
 	}
 	var memoryBytes, encodedBytes int64
 	for i := range deduplicators {
-		memoryBytes += deduplicators[i].GetMemorySize()
+		memoryBytes += int64(len(deduplicators[i].closed)+1) * chunkLength * int64(unsafe.Sizeof(record{}))
 		encodedBytes += int64(len(deduplicators[i].AppendEncoded(nil)))
 	}
 	b.ReportMetric(float64(memoryBytes>>20), "memory-MiB")

@@ -8,10 +8,13 @@ import (
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
 
-// logEntryOverheadBytes estimates the memory of a retained entry beyond its data.
-const logEntryOverheadBytes = 128
+// accountingDivisor sets the growth at which a memtable is reported again, since the sum is shared by all workers.
+const accountingDivisor = 32
 
-func (r *Replica) applyCommitted() {
+// logEntryOverheadBytes estimates the memory of a retained entry beyond its data.
+const logEntryOverheadBytes = 96
+
+func (r *Replica) applyCommitted(scratch *Scratch) {
 	for r.boundaryChange == nil && !r.isApplyPaused {
 		entry, isCommitted := r.group.GetNextCommitted()
 		// A replica stops at its own removal: a later merge would not find its other half on this node.
@@ -24,7 +27,7 @@ func (r *Replica) applyCommitted() {
 			r.markApplied(position, nil)
 			r.host.NotifyChange()
 		case rangestate.IsWriteBatch(entry.Data):
-			r.applyWrites(position, entry.Data)
+			r.applyWrites(position, entry.Data, scratch)
 		default:
 			r.applyCommand(position, entry.Data)
 		}
@@ -36,21 +39,21 @@ func (r *Replica) markApplied(position consensus.Position, members []keyspace.Re
 	r.group.MarkApplied(members)
 }
 
-func (r *Replica) applyWrites(position consensus.Position, data []byte) {
+func (r *Replica) applyWrites(position consensus.Position, data []byte, scratch *Scratch) {
 	memtable := r.memtables.getMutable(r.state.OpenGeneration, r.host.GetTime())
-	statuses, err := rangestate.ApplyWriteBatch(r.state, &r.deduplicator, data, memtable.Memtable, r.writes.statuses[:0])
+	statuses, err := rangestate.ApplyWriteBatch(r.state, &r.deduplicator, data, memtable.Memtable, scratch.statuses[:0])
 	r.requireSuccess(err)
-	r.writes.statuses = statuses
+	scratch.statuses = statuses
 	r.unappliedBytes -= int64(len(data))
 	if memtable.GetDataBytes() == 0 {
 		// A batch without effect leaves no memtable: a merge relies on a frozen replica staying flushed.
 		r.memtables = slices.Delete(r.memtables, 0, 1)
-	} else if growth := memtable.GetSize() - memtable.accountedBytes; growth != 0 {
+	} else if growth := memtable.GetSize() - memtable.accountedBytes; growth > memtable.accountedBytes/accountingDivisor {
 		memtable.accountedBytes += growth
 		r.host.AddMemtableBytes(growth)
 	}
 	r.markApplied(position, nil)
-	if r.writes.takeProposal(position).callCount > 0 {
+	if r.isLeader && r.writes.takeProposal(position).callCount > 0 {
 		r.completeWrites(statuses)
 	}
 }

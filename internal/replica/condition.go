@@ -48,6 +48,9 @@ func (r *Replica) acquireLatch(call *kv.Call) {
 }
 
 func (r *Replica) startLookups() {
+	if len(r.latches) == 0 {
+		return
+	}
 	for _, latch := range slices.Clone(r.latches) {
 		if latch.isLookingUp || latch.barrier > r.applied.Index {
 			continue

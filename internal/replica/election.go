@@ -21,9 +21,7 @@ type electionTimer struct {
 	leaderlessSince time.Time
 	campaignAt      time.Time
 	campaignCount   int
-	// takeover is a leader's MessageTimeoutNow that the replica has not acted on yet.
-	takeover     *consensus.Message
-	questionedAt time.Time
+	questionedAt    time.Time
 }
 
 // heartbeatTimer lets a leader notice members that made no progress for a whole tick. Healthy traffic causes no heartbeats.
@@ -142,14 +140,14 @@ func (r *Replica) Campaign() {
 // acceptTakeover starts the election that a leader asked for, once this replica has applied its own promotion.
 // In a move the request arrives together with that entry's commit, and the core would drop it, stalling the range for TransferTimeout.
 func (r *Replica) acceptTakeover() {
-	request := r.election.takeover
-	if request == nil || r.state == nil {
+	request := r.takeover
+	if r.state == nil {
 		return
 	}
 	if self, _ := r.state.Descriptor.FindReplica(r.id); self.Role == keyspace.RoleLearner && request.Term >= r.term {
 		return
 	}
-	r.election.takeover = nil
+	r.takeover = nil
 	if !r.isDamaged && r.host.CanCampaign() {
 		// Otherwise the replica's own election timer may start a pre-vote, which discards the votes that are on their way.
 		r.postponeElection()

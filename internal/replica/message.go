@@ -49,7 +49,7 @@ func (r *Replica) HandleMessage(from keyspace.NodeID, envelope *Envelope) {
 			return
 		}
 	case consensus.MessageTimeoutNow:
-		r.election.takeover = &consensus.Message{Kind: message.Kind, From: message.From, To: message.To, Term: message.Term}
+		r.takeover = &consensus.Message{Kind: message.Kind, From: message.From, To: message.To, Term: message.Term}
 		r.host.ScheduleProcessing()
 		return
 	default:

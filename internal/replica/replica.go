@@ -17,46 +17,57 @@ var InitialPosition = consensus.Position{Index: 10, Term: 5}
 
 // Replica is the local member of one range.
 type Replica struct {
+	// The fields before writes are those that every event uses; see Prefetch.
 	host    Host
 	options *Options
+	group   consensus.Group
 	rangeID keyspace.RangeID
 	id      keyspace.ReplicaID
-	group   consensus.Group
 
-	// state is nil until a split or snapshot supplies data.
-	state        *rangestate.State
-	applied      consensus.Position
-	deduplicator rangestate.Deduplicator
-	memtables    memtableList
-	hot          HotTier
-	// boundaryChange pauses apply until the split or merge is durable.
-	boundaryChange *BoundaryChange
+	// leader, term and isLeader are the group's status as of the last Process.
+	leader   keyspace.ReplicaID
+	term     keyspace.Term
+	isLeader bool
 	// isApplyPaused keeps the applied index still while a repair snapshot is fetched.
 	isApplyPaused bool
 	// isSuspended makes the replica ignore everything while it is being replaced or destroyed.
 	isSuspended bool
 	isDamaged   bool
 	isConfirmed bool
-
-	// term, leader and isLeader are the group's status as of the last Process.
-	term     keyspace.Term
-	leader   keyspace.ReplicaID
-	isLeader bool
+	// boundaryChange pauses apply until the split or merge is durable.
+	boundaryChange *BoundaryChange
+	// takeover is a leader's MessageTimeoutNow that the replica has not acted on yet.
+	takeover *consensus.Message
 	// replicatedIndex is an index that no member needs from the log any more.
 	replicatedIndex keyspace.LogIndex
 	// persistedIndex ends the log that unappliedBytes counts.
 	persistedIndex keyspace.LogIndex
 	unappliedBytes int64
+
+	// state is nil until a split or snapshot supplies data.
+	state        *rangestate.State
+	applied      consensus.Position
+	memtables    memtableList
+	deduplicator rangestate.Deduplicator
+
+	// The fields from here to heartbeat are those that a leader's events use too.
+	writes    writePipeline
+	reads     readPipeline
+	latches   []*Latch
+	load      loadSampler
+	heartbeat heartbeatTimer
+
+	hot      HotTier
+	election electionTimer
 	// strangers are senders that the descriptor does not list yet.
 	strangers []keyspace.Replica
 	held      heldAppend
-	election  electionTimer
-	heartbeat heartbeatTimer
+}
 
-	writes  writePipeline
-	reads   readPipeline
-	latches []*Latch
-	load    loadSampler
+// Scratch is memory that the replicas of one worker share.
+type Scratch struct {
+	output   consensus.Output
+	statuses []kv.Status
 }
 
 // New returns a replica in the state that checkpoint records. It takes over the caller's hold on hot.
@@ -124,20 +135,25 @@ func (r *Replica) HandleCall(call *kv.Call) {
 	}
 }
 
-// Process hands the host all work that earlier events caused. output is scratch space.
-func (r *Replica) Process(output *consensus.Output) {
+// Process hands the host all work that earlier events caused.
+func (r *Replica) Process(scratch *Scratch) {
 	if r.isSuspended {
 		return
 	}
-	r.proposeBatch()
-	r.startReadRound()
-	r.group.TakeOutput(output)
+	if r.isLeader {
+		r.proposeBatch()
+		r.startReadRound()
+	}
+	r.group.TakeOutput(&scratch.output)
 	r.observeStatus()
-	r.dispatchOutput(output)
-	r.applyCommitted()
-	r.acceptTakeover()
-	r.serveReads()
-	r.startLookups()
+	r.dispatchOutput(&scratch.output)
+	r.applyCommitted(scratch)
+	if r.isLeader {
+		r.serveReads()
+		r.startLookups()
+	} else if r.takeover != nil {
+		r.acceptTakeover()
+	}
 	r.compactReplicatedLog()
 }
 

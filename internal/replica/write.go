@@ -38,8 +38,6 @@ type writePipeline struct {
 	calls      []*kv.Call
 	batch      []byte
 	batchCount int
-	// statuses is scratch space for apply.
-	statuses []kv.Status
 }
 
 // dropFront removes the first count items of a queue in place.
