@@ -47,7 +47,7 @@ func (s *Store) NewFileWriter() (*FileWriter, error) {
 		options.BlockSize = s.options.BlockSize
 		buffers = &writeBuffers{output: bufio.NewWriterSize(nil, writeBufferSize), tableWriter: table.NewWriter(nil, options)}
 	}
-	buffers.output.Reset(fileAppender{s, file, handle})
+	buffers.output.Reset(fileAppender{s, file, vfs.NewAppender(handle)})
 	return &FileWriter{writeBuffers: buffers, store: s, file: file, handle: handle}, nil
 }
 
@@ -62,11 +62,11 @@ func (s *Store) closeFile(file *hotFile) {
 type fileAppender struct {
 	store  *Store
 	file   *hotFile
-	handle vfs.File
+	output io.Writer
 }
 
 func (a fileAppender) Write(data []byte) (int, error) {
-	length, err := a.handle.WriteAt(data, a.file.size)
+	length, err := a.output.Write(data)
 	a.file.size += int64(length)
 	a.store.writingBytes.Add(int64(length))
 	a.store.setAllocatedBytes(a.file, roundUpToPage(a.file.size))

@@ -14,7 +14,6 @@ import (
 const (
 	maxFlushBytes        = 8 << 20
 	maxFlushReplicaCount = 512
-	flushConcurrency     = 2
 )
 
 type flushCandidate struct {
@@ -30,7 +29,7 @@ func (m *Manager) runFlusher() {
 		m.flushSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval))
 		m.hasLargeMemtable.Store(false)
 		batches := m.planFlushes()
-		err := sched.RunParallel(m.Scheduler, len(batches), flushConcurrency, func(index int) error {
+		err := sched.RunParallel(m.Scheduler, len(batches), m.getFlushConcurrency(), func(index int) error {
 			leased, _ := tryAcquireLeases(batches[index])
 			return m.flushLeased(leased)
 		})
@@ -41,6 +40,14 @@ func (m *Manager) runFlusher() {
 		// Workers signal after every batch while a budget is exceeded; busy leases must not turn that into a spin.
 		m.Scheduler.Sleep(m.Tuning.TickInterval / 10)
 	}
+}
+
+// getFlushConcurrency leaves the other cores to requests, unless flushes are falling behind.
+func (m *Manager) getFlushConcurrency() int {
+	if limit := m.getMemtableBudget(); m.budget.memtableBytes.Load() > limit+limit/8 {
+		return len(m.workers) + 1
+	}
+	return 1
 }
 
 // planFlushes selects the replicas that are due, and then the largest memtables until memory is an eighth below its budget.

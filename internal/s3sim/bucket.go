@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 const (
@@ -93,7 +94,7 @@ func (b *bucket) stageObject(body io.Reader) (*stagedObject, error) {
 		return nil, err
 	}
 	staged := &stagedObject{file: file}
-	if staged.size, staged.checksum, err = copyWithChecksum(file, body); err != nil {
+	if staged.size, staged.checksum, err = copyWithChecksum(vfs.NewAppender(vfs.WrapFile(file)), body); err != nil {
 		staged.discardFile()
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"math/bits"
+	"runtime"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 )
@@ -36,8 +37,9 @@ var (
 
 // Writer builds tables one after another, reusing its buffers. It writes each block with one call of Write.
 type Writer struct {
-	output  io.Writer
-	options WriterOptions
+	bytesSinceYield int
+	output          io.Writer
+	options         WriterOptions
 
 	entries        []byte // the open block
 	blockDataBytes int
@@ -50,6 +52,9 @@ type Writer struct {
 	writtenBytes   int64
 	err            error
 }
+
+// yieldBytes takes about 100 microseconds to build and compress.
+const yieldBytes = 32 << 10
 
 // NewWriter returns a Writer of tables to output.
 func NewWriter(output io.Writer, options WriterOptions) *Writer {
@@ -133,6 +138,11 @@ func (w *Writer) finishBlock() {
 	w.index = binary.LittleEndian.AppendUint32(w.index, uint32(w.writtenBytes))
 	w.index = binary.LittleEndian.AppendUint32(w.index, uint32(len(w.indexKeys)))
 	w.index = binary.LittleEndian.AppendUint32(w.index, codec.ComputeChecksum(w.stored))
+	// Building tables is a node's main background work. Unless it yields, the Go scheduler lets it keep a core from requests for 10 ms.
+	if w.bytesSinceYield += len(w.entries); w.bytesSinceYield >= yieldBytes {
+		w.bytesSinceYield = 0
+		runtime.Gosched()
+	}
 	w.entries, w.blockDataBytes = w.entries[:0], 0
 }
 

@@ -194,3 +194,6 @@ func (f *memoryFile) Close() error {
 	f.isClosed = true
 	return nil
 }
+
+// WriteBack promises no durability, so it has no effect here.
+func (f *memoryFile) WriteBack(_, _ int64) error { return nil }

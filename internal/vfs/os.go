@@ -128,6 +128,9 @@ func classifyError(err error) error {
 	return err
 }
 
+// WrapFile returns an open file of the operating system as a File.
+func WrapFile(file *os.File) File { return osFile{file} }
+
 type osFile struct{ *os.File }
 
 func (f osFile) WriteAt(data []byte, offset int64) (int, error) {

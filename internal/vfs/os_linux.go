@@ -10,6 +10,12 @@ import (
 // Sync uses fdatasync, which skips the file system's journal when a write changed neither size nor allocation.
 func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
 
+func (f osFile) WriteBack(offset, length int64) error {
+	return f.callWithDescriptor("sync_file_range", func(descriptor int) error {
+		return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	})
+}
+
 func (f osFile) PunchHole(offset, length int64) error {
 	first, end := findWholeBlocks(offset, length)
 	if first >= end {

@@ -6,3 +6,5 @@ package vfs
 func (f osFile) PunchHole(_, _ int64) error { return nil }
 
 func (f osFile) Allocate(size int64) error { return f.appendZeros(size) }
+
+func (f osFile) WriteBack(_, _ int64) error { return nil }

@@ -37,6 +37,9 @@ type File interface {
 	io.Closer
 	// Sync makes the file's data and size durable.
 	Sync() error
+	// WriteBack sends an extent to the disk and waits, without making it durable. A large file that is written back piece by piece
+	// never puts a long queue in front of the WAL's syncs.
+	WriteBack(offset, length int64) error
 	GetSize() (int64, error)
 	// GetAllocatedBytes returns the disk space that the file takes, which excludes its holes.
 	GetAllocatedBytes() (int64, error)

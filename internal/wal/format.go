@@ -3,9 +3,11 @@ package wal
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/vfs"
+	"github.com/klauspost/compress/s2"
 )
 
 // A segment is a series of groups, each written by one write and one sync. A group starts at a sector boundary and fills whole sectors.
@@ -13,10 +15,13 @@ import (
 //	sector:  checksum uint32, low half of the segment number uint32, index of the group's first sector uint32, payload
 //	group:   version uint8, size of the group uint64, first sequence uint64, records (codec.AppendBytes), zero padding
 //
+// If the version has compressedFlag set, the records are one S2 block, and the size is that of the stored group.
+//
 // A power loss leaves each sector old or new, so a torn group has only intact sectors, some from the file's previous use.
 // A sector that fails its checksum is therefore damage, even in the last group.
 const (
 	formatVersion     = 1
+	compressedFlag    = 0x80
 	sectorHeaderSize  = 12
 	sectorPayloadSize = vfs.SectorSize - sectorHeaderSize
 	groupHeaderSize   = 17
@@ -30,6 +35,31 @@ func setGroupHeader(group []byte, first Sequence) {
 	group[0] = formatVersion
 	binary.LittleEndian.PutUint64(group[1:], uint64(len(group)))
 	binary.LittleEndian.PutUint64(group[9:], uint64(first))
+}
+
+// compressGroup returns a compressed copy of group in buffer, if that saves enough to be worth decoding. Disk bandwidth is what limits a busy log.
+func compressGroup(buffer, group []byte) (stored []byte, isCompressed bool) {
+	records := group[groupHeaderSize:]
+	if len(records) < vfs.BlockSize {
+		return buffer, false
+	}
+	buffer = slices.Grow(append(buffer[:0], group[:groupHeaderSize]...), s2.MaxEncodedLen(len(records)))
+	buffer = buffer[:groupHeaderSize+len(s2.Encode(buffer[groupHeaderSize:cap(buffer)], records))]
+	buffer[0] |= compressedFlag
+	binary.LittleEndian.PutUint64(buffer[1:], uint64(len(buffer)))
+	return buffer, len(buffer) < len(group)-len(group)/16
+}
+
+// getRecords returns the records of a stored group.
+func getRecords(group []byte) ([]byte, error) {
+	if group[0]&compressedFlag == 0 {
+		return group[groupHeaderSize:], nil
+	}
+	records, err := s2.Decode(nil, group[groupHeaderSize:])
+	if err != nil {
+		return nil, fmt.Errorf("%w: decompress a group: %w", codec.ErrCorrupt, err)
+	}
+	return records, nil
 }
 
 // appendSectors appends the sectors of a group that will be written at offset.
@@ -90,7 +120,7 @@ func (p segmentParser) readGroup(start int) (group []byte, end int, err error) {
 			return nil, 0, fmt.Errorf("%w: sector %d is damaged", codec.ErrCorrupt, end)
 		}
 		if end == start {
-			if size = binary.LittleEndian.Uint64(payload[1:]); payload[0] != formatVersion || size < groupHeaderSize {
+			if size = binary.LittleEndian.Uint64(payload[1:]); payload[0]&^compressedFlag != formatVersion || size < groupHeaderSize {
 				return nil, 0, fmt.Errorf("%w: the group at sector %d has version %d and size %d", codec.ErrCorrupt, start, payload[0], size)
 			}
 			group = make([]byte, 0, min(size, uint64(len(p.data)))+sectorPayloadSize)
@@ -123,7 +153,11 @@ func (p segmentParser) replayRecords(next Sequence, replay ReplayFunc) (Sequence
 		if first := Sequence(binary.LittleEndian.Uint64(group[9:])); first != next {
 			return 0, fmt.Errorf("%w: the group at sector %d starts with sequence %d, expected %d", codec.ErrCorrupt, start, first, next)
 		}
-		for reader := codec.NewReader(group[groupHeaderSize:]); reader.HasMore(); next++ {
+		records, err := getRecords(group)
+		if err != nil {
+			return 0, err
+		}
+		for reader := codec.NewReader(records); reader.HasMore(); next++ {
 			record := reader.ReadBytes()
 			if err := reader.GetError(); err != nil {
 				return 0, err

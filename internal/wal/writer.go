@@ -11,11 +11,11 @@ const maxRetainedBufferSize = 8 << 20
 
 // writer is the state of the task that writes and syncs groups.
 type writer struct {
-	log            *Log
-	active         *segment
-	file           vfs.File
-	offset         int64
-	group, sectors []byte
+	log                        *Log
+	active                     *segment
+	file                       vfs.File
+	offset                     int64
+	group, compressed, sectors []byte
 }
 
 // writeGroups returns only when the log has failed.
@@ -54,7 +54,11 @@ func (w *writer) writeGroups(active *segment) error {
 
 func (w *writer) syncGroup() error {
 	setGroupHeader(w.group, w.log.GetSyncedSequence()+1)
-	w.sectors = appendSectors(w.sectors[:0], w.group, w.active.number, w.offset)
+	stored, isCompressed := compressGroup(w.compressed, w.group)
+	if w.compressed = stored; !isCompressed {
+		stored = w.group
+	}
+	w.sectors = appendSectors(w.sectors[:0], stored, w.active.number, w.offset)
 	end := w.offset + int64(len(w.sectors))
 	if growth := end - w.active.fileSize; growth > 0 {
 		w.active.fileSize = end
@@ -81,7 +85,7 @@ func (w *writer) publishGroup(last Sequence) {
 	l.syncCount.Inc()
 	l.writtenBytes.Add(float64(len(w.sectors)))
 	if len(w.group) > maxRetainedBufferSize {
-		w.group, w.sectors = make([]byte, groupHeaderSize), nil
+		w.group, w.compressed, w.sectors = make([]byte, groupHeaderSize), nil, nil
 	}
 }
 
