@@ -13,7 +13,7 @@ import (
 )
 
 // adapterPaths matches the code under internal/ that talks to the operating system and never runs in a simulation. All other code is checked.
-var adapterPaths = regexp.MustCompile(`^\.\./((bench|devcluster|rpc|s3sim|server|transport)/|objstore/s3|sched/real\.go|vfs/os|sim/batch\.go)|_test\.go$`)
+var adapterPaths = regexp.MustCompile(`^\.\./((bench|checker|devcluster|rpc|s3sim|server|transport)/|objstore/s3|sched/real\.go|vfs/os|sim/batch\.go)|_test\.go$`)
 
 var (
 	bannedImports   = []string{"crypto/rand", "math/rand", "net/http", "os", "golang.org/x/sync/errgroup", "golang.org/x/sync/singleflight"}
