@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/node"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
@@ -119,6 +120,27 @@ func TestLargeCompactionAdvancesInStepsToOneRun(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Two operators can ask at once, and so can one walk over ranges that have merged. Each step would invalidate the other request's plan.
+func TestConcurrentCompactionsOfOneRangeAllFinish(t *testing.T) {
+	const requestCount = 4
+	nodetest.Run(t, nodetest.Options{Tuning: smallObjects}, func(c *nodetest.Cluster) {
+		for round := range 4 {
+			c.PutKeys(listKeys(round*100, round*100+1000), newValueSource(c.Random()))
+			c.EvictAll()
+		}
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: 30 * time.Millisecond, LatencyP99: 150 * time.Millisecond})
+		c.RequireNoError(sched.RunParallel(c, requestCount, requestCount, func(index int) error {
+			c.Sleep(time.Duration(index) * 100 * time.Millisecond)
+			_, err := tiering.CompactSpan(c.Router, keyspace.UserSpan, c.GetDeadline())
+			return err
+		}))
+		if refusedCount := c.SumMetric("tierkv_tiering_edits_total", "compaction", "refused"); refusedCount != 0 {
+			t.Errorf("%v compaction steps were refused, expected none", refusedCount)
+		}
+		c.RequireIntact()
+	})
 }
 
 // After the merge one hot table spans both sides, but only the right side's part is pending. Uploading all of it would put an old value on top.

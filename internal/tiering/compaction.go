@@ -32,6 +32,9 @@ type compactor struct {
 	// isSparse holds the mostly dead objects that the last collection cycle found.
 	isSparse  map[manifest.ObjectID]bool
 	damagedAt map[manifest.ObjectID]time.Time
+
+	// requestedRanges holds the ID of each range with a compactRange call in progress.
+	requestedRanges sync.Map
 }
 
 func startCompactor(s *service) *compactor {
@@ -162,6 +165,11 @@ func (c *compactor) handleDamage(t *task, damage *DamageError) {
 
 func (c *compactor) serveCompactRange(target nodeapi.RangeTarget, _ kv.Empty) (compactResponse, error) {
 	state := target.State
+	// The steps of two plans for one range would invalidate each other for ever.
+	if _, isRequested := c.requestedRanges.LoadOrStore(state.Descriptor.ID, true); isRequested {
+		return compactResponse{}, kv.NewError(kv.StatusRetry, "another compaction of range %d is in progress", state.Descriptor.ID)
+	}
+	defer c.requestedRanges.Delete(state.Descriptor.ID)
 	response := compactResponse{Span: state.Descriptor.Span}
 	if plan := planFullCompaction(state.Manifest, state.Descriptor.Span); !plan.isEmpty() {
 		return response, c.executeTask(&task{state: state, bytes: plan.inputs.GetBytes(), plan: plan})
