@@ -100,3 +100,8 @@ func decodeFrame(frame []byte) (header frameHeader, payload []byte, err error) {
 	}
 	return header, reader.GetRemaining(), reader.GetError()
 }
+
+// IsMessageFrame reports whether a frame's header announces a payload of Manager.Send rather than a heartbeat.
+func IsMessageFrame(header []byte) bool {
+	return len(header) > envelopeSize && frameKind(header[envelopeSize]) == frameMessages
+}

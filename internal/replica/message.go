@@ -128,3 +128,6 @@ func (r *Replica) sendMessage(message *consensus.Message, afterSync bool) {
 		r.host.Send(nodeID, Envelope{RangeID: r.rangeID, ReplicatedIndex: r.replicatedIndex, Message: message}, afterSync)
 	}
 }
+
+// GetRaftStatus returns the consensus group's state, which may be newer than the last Process.
+func (r *Replica) GetRaftStatus() consensus.Status { return r.group.GetStatus() }

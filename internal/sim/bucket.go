@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -14,6 +15,8 @@ type bucket struct {
 	// deletionNumbers gives each deleted object the value that deletionCount had after its deletion.
 	deletionNumbers map[string]int
 	deletionCount   int
+	// afterVerification, if set, runs once, before the response to the next check of an uploaded table object.
+	afterVerification func()
 }
 
 func newBucket(process *sched.Process, latency time.Duration) *bucket {
@@ -43,4 +46,14 @@ func (h bucketHandle) Delete(names []string, deadline time.Time) error {
 		h.bucket.deletionNumbers[name] = h.bucket.deletionCount
 	}
 	return nil
+}
+
+// GetAttributes implements objstore.Store.
+func (h bucketHandle) GetAttributes(name string, deadline time.Time) (objstore.Attributes, error) {
+	attributes, err := h.Store.GetAttributes(name, deadline)
+	if delayResponse := h.bucket.afterVerification; delayResponse != nil && err == nil && strings.Contains(name, "/data/") {
+		h.bucket.afterVerification = nil
+		delayResponse()
+	}
+	return attributes, err
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // faults lists every fault. Each blocks until it has been undone, and any number may overlap.
-var faults = []action[*cluster]{
+var faults = append([]action[*cluster]{
 	{"frame loss", (*cluster).loseFrames},
 	{"frame duplication", (*cluster).duplicateFrames},
 	{"frame delay", (*cluster).delayFrames},
@@ -38,7 +38,7 @@ var faults = []action[*cluster]{
 	{"partial objects", (*cluster).damageTransfers},
 	{"bucket throttling", (*cluster).throttleBucket},
 	{"slow bucket", (*cluster).slowBucket},
-}
+}, directedFaults...)
 
 // faultState coordinates the faults of a run.
 type faultState struct {
@@ -47,6 +47,8 @@ type faultState struct {
 	isExclusive bool
 	// adminStarted lets a fault strike in the middle of an operator's command.
 	adminStarted sched.Signal
+	// idleClient sends requests only for a fault, so its routes stay stale.
+	idleClient *client
 	// damagedMachine is the one machine that may have lost durable state. damagedNodeID is the newest ID that it had then.
 	damagedMachine *machine
 	damagedNodeID  keyspace.NodeID

@@ -64,6 +64,7 @@ func (c *cluster) observeNodes() {
 				}
 			}
 			c.checkDiskLimit(m)
+			m.checkAcknowledgements()
 		}
 		c.checkCopyCounts(descriptors, hiddenCount)
 	}

@@ -26,6 +26,8 @@ type machine struct {
 	clockOffset time.Duration
 	// holdCount is the number of faults that keep the node stopped.
 	holdCount int
+	// activeReplicas have sent a Raft message since the node started.
+	activeReplicas map[replicaKey]bool
 }
 
 func (c *cluster) newMachine(address string) *machine {
@@ -53,7 +55,7 @@ func (m *machine) startNode() {
 	c := m.cluster
 	process := c.simulation.NewProcess(m.address)
 	process.SetClockOffset(m.clockOffset)
-	m.process, m.isPoweredOff = process, false
+	m.process, m.isPoweredOff, m.activeReplicas = process, false, map[replicaKey]bool{}
 	process.Go(func() {
 		err := m.runNode(process)
 		c.process.Go(func() { m.handleExit(process, err) })
@@ -72,6 +74,7 @@ func (m *machine) runNode(process *sched.Process) error {
 		return err
 	}
 	m.node, m.server = started, started
+	m.checkAcknowledgements()
 	return started.Wait()
 }
 

@@ -47,6 +47,8 @@ type network struct {
 	maxLatency time.Duration
 	faults     frameFaults
 	hosts      []*host
+	// inspectFrame sees each frame that is sent, and reports whether it is lost.
+	inspectFrame func(from, to *host, header, payload []byte) bool
 }
 
 func (n *network) addHost(address string) *host {
@@ -136,7 +138,7 @@ type socket struct {
 func (s socket) Send(address string, header, payload []byte) {
 	n := s.host.network
 	to := n.findHost(address)
-	if s.process.IsKilled() || to == nil || !s.host.canReach(to) || n.drawChance(n.faults.lossRate) {
+	if s.process.IsKilled() || to == nil || n.inspectFrame(s.host, to, header, payload) || !s.host.canReach(to) || n.drawChance(n.faults.lossRate) {
 		return
 	}
 	if to.server == nil {

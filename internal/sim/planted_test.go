@@ -5,17 +5,21 @@ package sim
 import (
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 )
 
 var (
-	plantedSeedCount = flag.String("seeds", "5000", "the number of seeds after which a planted bug has survived")
-	plantedWorkers   = flag.String("workers", "8", "the number of seeds that run in parallel")
+	plantedFirstSeed   = flag.Int("first-seed", 1, "the first seed for each planted bug")
+	plantedSeedCount   = flag.Int("seeds", 2000, "the number of seeds after which a planted bug has survived")
+	plantedWorkerCount = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of seeds that run in parallel")
 )
 
 // sourceEdit replaces the only occurrence of before in a file under internal/.
@@ -27,6 +31,10 @@ var plantedBugs = []struct {
 }{
 	{"acknowledge before sync", []sourceEdit{
 		{"consensus/etcd_output.go", "kind == MessageAppendResponse || kind == MessageVoteResponse", "kind == MessageVoteResponse"},
+	}},
+	{"no WAL sync", []sourceEdit{
+		// The checkpoint store uses the same package, and keeps its syncs.
+		{"wal/writer.go", "return w.file.Sync()", `if w.log.options.Directory == "wal" { return nil }; return w.file.Sync()`},
 	}},
 	{"read without ReadIndex", []sourceEdit{
 		{"replica/read.go", "readRound{id: reads.lastRound, calls: reads.queued}", "readRound{id: reads.lastRound, calls: reads.queued, index: r.applied.Index}"},
@@ -82,7 +90,7 @@ func writeOverlay(t *testing.T, edits []sourceEdit) string {
 		path := filepath.Join("..", edit.path)
 		source, err := os.ReadFile(path)
 		if count := strings.Count(string(source), edit.before); count != 1 {
-			t.Fatalf("%s contains %q %d times, expected once; read error: %v", edit.path, edit.before, count, err)
+			t.Errorf("%s contains %q %d times, expected once; read error: %v", edit.path, edit.before, count, err)
 		}
 		replacements[path] = writeFile(edit.path, []byte(strings.Replace(string(source), edit.before, edit.after, 1)))
 	}
@@ -93,18 +101,37 @@ func writeOverlay(t *testing.T, edits []sourceEdit) string {
 	return writeFile("overlay.json", overlay)
 }
 
+// findFirstFailure returns the lowest failing seed of the simulator that overlay modifies, and its violation.
+func findFirstFailure(t *testing.T, overlay string) (seed int, violation string) {
+	output, err := exec.Command("go", "run", "-overlay", overlay, "../../cmd/tierkv-sim", "-max-failures", "1",
+		"-seed", fmt.Sprint(*plantedFirstSeed), "-count", fmt.Sprint(*plantedSeedCount), "-workers", fmt.Sprint(*plantedWorkerCount)).CombinedOutput()
+	// Seeds start in order and those in progress finish, so no lower seed is missing.
+	for _, match := range regexp.MustCompile(`(?m)^seed (\d+) failed at [\d.]+ s: (.{0,160})`).FindAllStringSubmatch(string(output), -1) {
+		if failedSeed, _ := strconv.Atoi(match[1]); violation == "" || failedSeed < seed {
+			seed, violation = failedSeed, match[2]
+		}
+	}
+	if violation == "" {
+		t.Fatalf("no seed failed; exit error: %v; output:\n%s", err, output)
+	}
+	return seed, violation
+}
+
 func TestSimulatorFindsPlantedBugs(t *testing.T) {
-	failurePattern := regexp.MustCompile(`(?m)^seed \d+ failed.{0,200}`)
+	var overlays []string
 	for _, bug := range plantedBugs {
+		overlays = append(overlays, writeOverlay(t, bug.edits))
+	}
+	if t.Failed() {
+		t.FailNow()
+	}
+	for index, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			command := exec.Command("go", "run", "-overlay", writeOverlay(t, bug.edits), "../../cmd/tierkv-sim",
-				"-count", *plantedSeedCount, "-workers", *plantedWorkers, "-max-failures", "1")
-			output, err := command.CombinedOutput()
-			failures := failurePattern.FindAllString(string(output), -1)
-			if failures == nil {
-				t.Fatalf("no seed failed; exit error: %v; output:\n%s", err, output)
+			seed, violation := findFirstFailure(t, overlays[index])
+			t.Logf("found after %d seeds: %s", seed-*plantedFirstSeed+1, violation)
+			if result := Run(Options{Seed: uint64(seed)}); result.Err != nil {
+				t.Errorf("without the planted bug, %s", result.FormatFailure())
 			}
-			t.Log(strings.Join(failures, "\n"))
 		})
 	}
 }

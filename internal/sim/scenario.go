@@ -53,9 +53,9 @@ func drawScenario(random *rand.Rand) scenario {
 		Faults: drawSubset(random, listNames(faults), drawItem(random, 0.15, 0.3, 0.6)), HasBootstrapFaults: random.IntN(8) == 0,
 	}
 	s.MachineCount = s.Settings.Replicas + drawItem(random, 0, 1, 1, 2)
-	if random.IntN(6) == 0 {
+	if random.IntN(4) == 0 {
 		// One fault in quick succession, with a log so short that every absence ends in a snapshot.
-		s.Faults = []string{drawItem(random, "rotating isolation", drawItem(random, listNames(faults)...))}
+		s.Faults = []string{drawItem(random, "rotating isolation", drawItem(random, listNames(directedFaults)...), drawItem(random, listNames(faults)...))}
 		s.Tuning.Raft.LogBudget, s.Tuning.Raft.MaintenanceInterval = 1, 100*time.Millisecond
 	}
 	if random.IntN(5) == 0 {

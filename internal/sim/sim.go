@@ -61,6 +61,7 @@ type cluster struct {
 	auditor *client
 
 	faultState
+	messageState
 	observations
 	// hasBootstrapped is set if every range had all its replicas before the faults began.
 	hasBootstrapped bool
@@ -92,7 +93,8 @@ func (c *cluster) startCluster() {
 	c.logger.Debug("scenario", "values", fmt.Sprintf("%+v", c.scenario))
 	c.simulation.SetSchedulingDelay(c.scenario.SchedulingDelayRate, c.scenario.MaxSchedulingDelay)
 	c.workload = newWorkload(c.random, c.scenario.KeyCount)
-	c.network = &network{process: c.process, maxLatency: c.scenario.NetworkLatency}
+	c.network = &network{process: c.process, maxLatency: c.scenario.NetworkLatency, inspectFrame: c.inspectFrame}
+	c.acknowledged = map[replicaKey]acknowledgements{}
 	c.bucket = newBucket(c.process, c.scenario.BucketLatency)
 	for index := range c.scenario.MachineCount {
 		c.machines = append(c.machines, c.newMachine(fmt.Sprintf("n%d", index+1)))

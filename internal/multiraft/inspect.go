@@ -1,0 +1,35 @@
+package multiraft
+
+import (
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/replica"
+)
+
+// RaftStatus is the Raft state of one local replica, which may have no data.
+type RaftStatus struct {
+	RangeID   keyspace.RangeID
+	ReplicaID keyspace.ReplicaID
+	consensus.Status
+}
+
+// ListRaftStatuses lets the simulator and tests compare what replicas hold with what they have acknowledged.
+func (m *Manager) ListRaftStatuses() (statuses []RaftStatus) {
+	m.visitSlots(func(s *slot) {
+		statuses = append(statuses, RaftStatus{RangeID: s.rangeID, ReplicaID: s.replica.GetID(), Status: s.replica.GetRaftStatus()})
+	})
+	return statuses
+}
+
+// DecodeEnvelopes lets a simulated network read the payload of a Raft frame. The entries alias payload.
+func DecodeEnvelopes(payload []byte) (envelopes []replica.Envelope, err error) {
+	for reader := codec.NewReader(payload); reader.HasMore(); {
+		envelope := replica.Envelope{Message: &consensus.Message{}}
+		if err := readEnvelope(&reader, &envelope); err != nil {
+			return nil, err
+		}
+		envelopes = append(envelopes, envelope)
+	}
+	return envelopes, nil
+}
