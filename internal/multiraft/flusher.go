@@ -93,14 +93,17 @@ func (m *Manager) truncateLogs() {
 		byteCount int64
 	}
 	var logs []retainedLog
-	var excessBytes int64
+	var excessBytes, heldBytes int64
 	// This is read before the scan, so it is below any record that the scan misses.
 	neededSequence := m.log.GetLastSequence() + 1
 	m.visitSlots(func(s *slot) {
 		if s.oldestSequence != 0 {
 			neededSequence = min(neededSequence, s.oldestSequence)
 		}
-		if byteCount := s.replica.GetLogBytes(); byteCount > 0 {
+		byteCount := s.replica.GetLogBytes()
+		if s.worker.now.Before(s.logHoldUntil) && heldBytes+byteCount <= m.MemoryLimit/16 {
+			heldBytes += byteCount
+		} else if byteCount > 0 {
 			logs = append(logs, retainedLog{slot: s, byteCount: byteCount})
 			excessBytes += byteCount
 		}

@@ -104,7 +104,7 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 	var capture *replica.Capture
 	s.run(func(r *replica.Replica) {
 		if isNeeded(r) {
-			capture = new(r.CaptureState())
+			capture, s.logHoldUntil = new(r.CaptureState()), m.getDeadline(stepTimeout)
 		}
 	})
 	if capture == nil {
@@ -129,7 +129,7 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 	m.outgoingSnapshots.setSource(offer.ID, source)
 	defer m.outgoingSnapshots.setSource(offer.ID, nil)
 	return m.offerSnapshot(to.NodeID, offer, source, func() (isStillNeeded bool) {
-		s.run(func(r *replica.Replica) { isStillNeeded = isNeeded(r) })
+		s.run(func(r *replica.Replica) { isStillNeeded, s.logHoldUntil = isNeeded(r), m.getDeadline(stepTimeout) })
 		return isStillNeeded
 	})
 }
