@@ -3,8 +3,10 @@ package sim
 import (
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
 )
 
 // faults lists every fault. Each blocks until it has been undone, and any number may overlap.
@@ -22,6 +24,8 @@ var faults = append([]action[*cluster]{
 	{"clock jump", (*cluster).jumpClock},
 	{"kill", (*cluster).killNode},
 	{"planned restart", (*cluster).restartNode},
+	{"drain", (*cluster).drainNode},
+	{"address change", (*cluster).changeAddress},
 	{"power loss", (*cluster).cutPower},
 	{"power loss of several machines", (*cluster).cutSharedPower},
 	{"power loss during a disk operation", (*cluster).cutPowerDuringDiskOperation},
@@ -42,7 +46,7 @@ var faults = append([]action[*cluster]{
 
 // faultState coordinates the faults of a run.
 type faultState struct {
-	activeFaultCount int
+	activeFaultCount, outageCount int
 	// isExclusive keeps further faults from starting.
 	isExclusive bool
 	// adminStarted lets a fault strike in the middle of an operator's command.
@@ -52,7 +56,8 @@ type faultState struct {
 	// damagedMachine is the one machine that may have lost durable state. damagedNodeID is the newest ID that it had then.
 	damagedMachine *machine
 	damagedNodeID  keyspace.NodeID
-	hasFlippedBits bool
+
+	hasFlippedBits, hasChangedAddress bool
 }
 
 // injectFaults returns once the fault phase has ended and every fault is undone.
@@ -165,6 +170,27 @@ func (c *cluster) restartNode() {
 	}
 	defer m.holdNode(false)()
 	c.waitDuringFault("planned restart", "machine", m.address)
+}
+
+func (c *cluster) drainNode() {
+	nodeIDs := []keyspace.NodeID{c.drawMachine().getNodeID()}
+	// A refusal or timeout leaves a node that may or may not be draining; the cluster must work either way.
+	_ = admin.SetNodeState(c.auditor.router, nodeIDs, system.NodeDraining, c.auditor.getDeadline(2*time.Second))
+	c.waitDuringFault("drain", "node", nodeIDs[0])
+	_ = admin.UndrainNodes(c.auditor.router, nodeIDs, c.auditor.getDeadline(2*time.Second))
+}
+
+// changeAddress restarts a node at a new address. The first machine keeps its address, so that every list of endpoints stays usable.
+// It does not combine with the loss of a disk, since a cluster recognizes a replacement by its address.
+func (c *cluster) changeAddress() {
+	m := c.drawMachine()
+	if m == c.machines[0] || m.getNodeID() == 0 || c.damagedMachine != nil {
+		return
+	}
+	c.hasChangedAddress = true
+	defer m.holdNode(false)()
+	m.address += "x"
+	c.waitDuringFault("address change", "machine", m.address)
 }
 
 func (c *cluster) cutPower() {

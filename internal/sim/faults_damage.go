@@ -17,7 +17,7 @@ func (c *cluster) claimDamage(m *machine) bool {
 		return false
 	}
 	// The check blocks, so another fault may have made a claim.
-	if c.damagedMachine != previous || c.damagedNodeID != previousID || m.getNodeID() == 0 {
+	if c.damagedMachine != previous || c.damagedNodeID != previousID || m.getNodeID() == 0 || c.hasChangedAddress {
 		return false
 	}
 	c.damagedMachine, c.damagedNodeID = m, m.getNodeID()

@@ -7,7 +7,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
-// overrideBucket applies update until the fault ends. Overlapping faults of one kind end together.
+// overrideBucket applies update until the fault ends.
 func (c *cluster) overrideBucket(name string, update func(f *objstore.Faults, isActive bool)) {
 	c.bucket.updateFaults(func(f *objstore.Faults) { update(f, true) })
 	c.waitDuringFaultFor(drawDuration(c.random, 500*time.Millisecond, 20*time.Second), name, "faults", c.bucket.faults)
@@ -23,7 +23,14 @@ func selectIfActive[T any](c *cluster, isActive bool, values ...T) (selected T) 
 }
 
 func (c *cluster) stopBucket() {
-	c.overrideBucket("bucket outage", func(f *objstore.Faults, isActive bool) { f.IsDown = isActive })
+	c.overrideBucket("bucket outage", func(f *objstore.Faults, isActive bool) {
+		if isActive {
+			c.outageCount++
+		} else {
+			c.outageCount--
+		}
+		f.IsDown = c.outageCount > 0
+	})
 }
 
 func (c *cluster) failBucketRequests() {

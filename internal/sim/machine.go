@@ -65,7 +65,10 @@ func (m *machine) startNode() {
 func (m *machine) runNode(process *sched.Process) error {
 	c, network := m.cluster, socket{m.host, process}
 	started, err := node.Start(
-		node.Config{Address: m.address, Join: c.listAddresses(), DiskLimit: c.scenario.DiskLimit, WorkerCount: c.scenario.WorkerCount, Tuning: c.scenario.Tuning},
+		node.Config{
+			Address: m.address, Join: c.listAddresses(), MemoryLimit: c.scenario.MemoryLimit, DiskLimit: c.scenario.DiskLimit,
+			WorkerCount: c.scenario.WorkerCount, Tuning: c.scenario.Tuning,
+		},
 		node.Environment{
 			Scheduler: process, FS: m.disk, Network: network, Dialer: network,
 			ObjectStore: bucketHandle{c.bucket.WithScheduler(process), c.bucket}, Logger: c.logger.With("machine", m.address),

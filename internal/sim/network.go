@@ -124,7 +124,8 @@ func (h *host) stopProcess() {
 
 func (h *host) reportDisconnect(from *host) {
 	if receiver := h.server; receiver != nil && from.canReach(h) {
-		h.process.GoAfter(h.network.drawDelay(from.getLink(h)), func() { receiver.HandleDisconnect(from.address) })
+		address := from.address
+		h.process.GoAfter(h.network.drawDelay(from.getLink(h)), func() { receiver.HandleDisconnect(address) })
 	}
 }
 

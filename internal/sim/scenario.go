@@ -15,7 +15,7 @@ import (
 // since a mixture of all of them rarely lets any one go far.
 type scenario struct {
 	MachineCount, WorkerCount int
-	DiskLimit                 int64
+	MemoryLimit, DiskLimit    int64
 	Settings                  settings.Settings
 	Tuning                    node.Tuning
 
@@ -37,7 +37,7 @@ type scenario struct {
 
 func drawScenario(random *rand.Rand) scenario {
 	s := scenario{
-		WorkerCount: 1 + random.IntN(3), Settings: drawSettings(random), Tuning: drawTuning(random),
+		WorkerCount: 1 + random.IntN(3), MemoryLimit: drawItem[int64](random, 0, 0, 1<<20), Settings: drawSettings(random), Tuning: drawTuning(random),
 
 		NetworkLatency:      drawDuration(random, 200*time.Microsecond, 10*time.Millisecond),
 		DiskLatency:         drawDuration(random, 200*time.Microsecond, 20*time.Millisecond),
