@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"go/ast"
+	"go/build"
 	"go/parser"
 	"go/token"
 	"path/filepath"
@@ -12,8 +13,8 @@ import (
 	"testing"
 )
 
-// adapterPaths matches the code under internal/ that talks to the operating system and never runs in a simulation. All other code is checked.
-var adapterPaths = regexp.MustCompile(`^\.\./((bench|checker|devcluster|rpc|s3sim|server|transport)/|objstore/s3|sched/real\.go|vfs/os|sim/batch\.go)|_test\.go$`)
+// adapterPaths matches the files of simulated packages that talk to the operating system and never run in a simulation.
+var adapterPaths = regexp.MustCompile(`^\.\./(transport/|objstore/s3|sched/real\.go|vfs/os|sim/batch\.go)|_test\.go$`)
 
 var (
 	bannedImports   = []string{"crypto/rand", "math/rand", "net/http", "os", "golang.org/x/sync/errgroup", "golang.org/x/sync/singleflight"}
@@ -49,12 +50,33 @@ func listBannedConstructs(t *testing.T, path string, source any) (findings []str
 	return findings
 }
 
-func TestSimulatedCodeUsesOnlyTheScheduler(t *testing.T) {
-	paths, err := filepath.Glob("../*/*.go")
-	if err != nil || !slices.Contains(paths, "../wal/log.go") {
-		t.Fatalf("found source files %v, error %v", paths, err)
+// listSimulatedFiles returns the source files of this package and of the internal packages that it imports, directly or not.
+func listSimulatedFiles(t *testing.T) (paths []string) {
+	t.Helper()
+	names := []string{"sim"}
+	for index := 0; index < len(names); index++ {
+		found, err := build.ImportDir(filepath.Join("..", names[index]), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, file := range found.GoFiles {
+			paths = append(paths, filepath.Join(found.Dir, file))
+		}
+		for _, imported := range found.Imports {
+			if name, isInternal := strings.CutPrefix(imported, "github.com/curlew-grid/tierkv/internal/"); isInternal && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
 	}
-	for _, path := range slices.DeleteFunc(paths, adapterPaths.MatchString) {
+	return slices.DeleteFunc(paths, adapterPaths.MatchString)
+}
+
+func TestSimulatedCodeUsesOnlyTheScheduler(t *testing.T) {
+	paths := listSimulatedFiles(t)
+	if !slices.Contains(paths, "../wal/log.go") {
+		t.Fatalf("found only the source files %v", paths)
+	}
+	for _, path := range paths {
 		for _, finding := range listBannedConstructs(t, path, nil) {
 			t.Errorf("%s is not deterministic; use sched.Scheduler", finding)
 		}
