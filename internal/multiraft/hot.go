@@ -112,8 +112,11 @@ func (m *Manager) findEvictionCutoff(byteCount int64) int64 {
 	var tables []evictable
 	m.visitSlots(func(s *slot) {
 		references := s.replica.GetHot().Version.GetReferences()
-		for _, reference := range references[len(references)-countExpired(references, s.replica.GetState(), math.MaxInt64):] {
-			tables = append(tables, evictable{reference.CreatedAt, reference.Bytes})
+		// A table goes only with all older ones, whose creation times may be later if they came from another clock.
+		createdAt := int64(math.MinInt64)
+		for _, reference := range slices.Backward(references[len(references)-countExpired(references, s.replica.GetState(), math.MaxInt64):]) {
+			createdAt = max(createdAt, reference.CreatedAt)
+			tables = append(tables, evictable{createdAt, reference.Bytes})
 		}
 	})
 	slices.SortFunc(tables, func(a, b evictable) int { return cmp.Compare(a.createdAt, b.createdAt) })
