@@ -21,6 +21,7 @@ type Latch struct {
 	// barrier is the last entry that can have written the key.
 	barrier     keyspace.LogIndex
 	isLookingUp bool
+	isOvertaken bool
 	waiters     []*kv.Call
 }
 
@@ -44,6 +45,18 @@ func (r *Replica) acquireLatch(call *kv.Call) {
 	r.proposeBatch()
 	// The key is copied because the lookup may outlive the call.
 	r.latches = append(r.latches, &Latch{call: call, key: bytes.Clone(call.Key), barrier: r.group.GetStatus().LastIndex})
+	r.host.ScheduleProcessing()
+}
+
+// overtakeLatch logs an unconditional write ahead of the latch's, whose lookup may be waiting for the bucket, and repeats that lookup.
+// The key is then hot, so later writes can wait their turn and the conditional write does not starve.
+func (r *Replica) overtakeLatch(latch *Latch, call *kv.Call) {
+	r.addToBatch(call, getWriteKind(call))
+	r.proposeBatch()
+	// FinishLookup ignores the result for the replaced latch.
+	r.latches[slices.Index(r.latches, latch)] = &Latch{
+		call: latch.call, key: latch.key, barrier: r.group.GetStatus().LastIndex, isOvertaken: true, waiters: latch.waiters,
+	}
 	r.host.ScheduleProcessing()
 }
 
