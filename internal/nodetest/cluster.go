@@ -121,6 +121,11 @@ func (c *Cluster) StartNode(member *Member) {
 	})
 }
 
+// SetClockOffset shifts a node's clock until its next start.
+func (c *Cluster) SetClockOffset(member *Member, offset time.Duration) {
+	member.process.SetClockOffset(offset)
+}
+
 // KillNode cuts a node's power.
 func (c *Cluster) KillNode(member *Member) {
 	member.process.Kill()
