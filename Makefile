@@ -14,7 +14,7 @@ PROFILE ?=
 DATA_DIR ?= bin
 BENCH_FLAGS ?=
 
-.PHONY: build test test-race lint check demo bench clean
+.PHONY: build test test-race simulate lint check demo bench clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/tierkv ./cmd/tierkv
@@ -29,6 +29,9 @@ test-race:
 lint: $(GOLANGCI_LINT)
 	go mod tidy -diff
 	$(GOLANGCI_LINT) run
+
+simulate:
+	go run ./cmd/tierkv-sim -count 1000000 -duration 2m
 
 check: lint test test-race
 

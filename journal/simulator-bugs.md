@@ -1,0 +1,28 @@
+# Bugs that the simulator found
+
+Seeds are not given, since each belongs to one commit.
+
+| # | Symptom | Cause | Fix | Test |
+|---|---|---|---|---|
+| 1 | Panic at a merge, in 27 of the first 60 seeds | A write batch that reached a frozen replica was refused, but left an empty memtable, so the replica no longer counted as flushed. | A batch without effect leaves no memtable. | `TestSeedsKeepPromises` |
+| 2 | A range stays without a leader, in 8 of 400 seeds | A leader with a corrupt table stepped down and may not campaign. An idle range has no heartbeats, so its followers kept naming it. | A follower that refuses a call asks its leader whether it still leads. | Seeds |
+| 3 | A healthy node retires, in 1 of 2,174 seeds | The join request of a process that had lost power arrived after its successor had joined at the same address, and replaced it with an ID that no process held. | A join names the newest node ID that it knew of, and replaces no later node. | `TestJoinAtUsedAddressReplacesNode` |
+| 4 | A node passes its disk limit | A follower caught up through many splits. Each wrote the whole unapplied log into the checkpoint store, faster than it compacted. | Commits wait for a compaction that is far behind; admission counts six copies of an unapplied write, not four. | `TestCommitsWaitForCompactionThatIsFarBehind` |
+| 5 | A follower never catches up | While a snapshot was in transit, the log budget discarded the entries that follow it, so the follower needed another. | A log is kept while its snapshot is sent, within a sixteenth of the memory limit. | `TestLogOutlivesSlowSnapshot` |
+| 6 | A node refuses writes for ever | Eviction chose a cutoff by creation time, but evicts in list order. After a clock jump, one table with a later time blocked all the tables that the cutoff counted on. | A table counts with the latest time of those before it. | `TestEvictionPassesTableFromFutureClock` |
+| 7 | A put ends with an unknown outcome although only the bucket is down | It waited behind the latch of a conditional write, whose lookup needed the bucket, until its retry was outside the deduplication window. | The put goes first and the lookup is repeated, once per latch. | `TestPutOvertakesConditionalWriteThatWaitsForBucket` |
+
+None of these gave a wrong answer or lost an acknowledged write. Most were stalls, which only the requirement to recover after the faults exposes.
+
+## Mistakes in the simulator
+
+- **Disk use after a power loss.** The limit check failed on a stopped node, because the crash undid unsynced removals. Recovery frees those files again, so the check now applies to nodes that have recovered.
+- **Files of a retired node** were counted toward the limit, although I12 leaves them out.
+- **Overlapping bucket outages ended together**, which made them much shorter than intended.
+- **Frames in flight crossed a cut link.** A follower then always heard of a commit that it had acknowledged, which hid the window that I6 is about.
+- **A wrong guess about a hang.** I blamed a mutex that a panicking task had left locked, and stopped unwinding such a process. The hang was an endless heartbeat exchange under a planted bug.
+
+## Unknown outcomes in the history
+
+An open-ended write multiplies porcupine's search. A put that some read returned is closed at that read. The other unknown writes are only counted in the model's state,
+and one is spent when an operation has no other explanation. The price is that an unknown conditional write that nobody read is treated as unconditional.
