@@ -11,6 +11,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/certificate"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -33,6 +34,13 @@ const (
 type Config struct {
 	// Endpoints are the HOST:PORT addresses of one or more nodes. The client learns the other nodes from them.
 	Endpoints []string
+	// CAFile turns on TLS. It is the path of the PEM certificates of the cluster's authorities.
+	// All files are read again for each new connection, so a renewed certificate needs no new Client.
+	CAFile string
+	// CertificateFile and KeyFile are the paths of a user's PEM certificate and key.
+	CertificateFile, KeyFile string
+	// Token authenticates a user instead of a certificate. It needs CAFile, and has precedence if both are set.
+	Token string
 }
 
 // Client is a connection to a cluster. It is safe for any number of goroutines, and keeps no argument after a call returns.
@@ -41,8 +49,15 @@ type Client struct {
 }
 
 // Connect returns a Client once a member of the cluster answers. It tries until ctx ends, or for 30 seconds if ctx has no deadline.
+// Rejected credentials end it at once, with ErrUnauthenticated.
 func Connect(ctx context.Context, config Config) (*Client, error) {
-	clusterRouter, err := rpc.NewRouter(config.Endpoints)
+	dialer, err := rpc.NewDialer(rpc.Credentials{
+		Files: certificate.Files{CA: config.CAFile, Certificate: config.CertificateFile, Key: config.KeyFile}, Token: config.Token,
+	})
+	if err != nil {
+		return nil, newInvalidArgumentError(err)
+	}
+	clusterRouter, err := dialer.NewRouter(config.Endpoints)
 	if err != nil {
 		return nil, newInvalidArgumentError(err)
 	}

@@ -20,6 +20,10 @@ var (
 	ErrUnavailable = errors.New("tierkv: unavailable")
 	// ErrDiskLimit means that the write's replicas are at their disk limit. It had no effect, and succeeds again once uploads free space.
 	ErrDiskLimit = errors.New("tierkv: disk limit reached")
+	// ErrUnauthenticated means that a node rejected the client's certificate or token, or the client a node's certificate. The request had no effect.
+	ErrUnauthenticated = errors.New("tierkv: authentication failed")
+	// ErrPermissionDenied means that the user lacks a right that the request needs. It had no effect.
+	ErrPermissionDenied = errors.New("tierkv: permission denied")
 	// ErrOutcomeUnknown means that the write may have taken effect, or may still do so.
 	ErrOutcomeUnknown = errors.New("tierkv: outcome unknown")
 )
@@ -50,6 +54,10 @@ func convertError(ctx context.Context, err error) error {
 		class = ErrDiskLimit
 	case kv.StatusUnknown:
 		class = ErrOutcomeUnknown
+	case kv.StatusUnauthenticated:
+		class = ErrUnauthenticated
+	case kv.StatusDenied:
+		class = ErrPermissionDenied
 	}
 	converted := &callError{message: "tierkv: " + err.Error(), causes: []error{class, err}}
 	if contextErr := ctx.Err(); contextErr != nil && kv.GetStatus(err) != kv.StatusInvalid {

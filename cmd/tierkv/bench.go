@@ -42,7 +42,7 @@ Progress goes to standard error. The exit code is 1 if an answer was wrong.`,
 				ctx, cancel = context.WithDeadline(ctx, current.deadline)
 				defer cancel()
 			}
-			report, err := bench.RunOnCluster(ctx, current.router.GetEndpoints(), *options)
+			report, err := bench.RunOnCluster(ctx, current.router.GetEndpoints(), current.credentials, *options)
 			return printBenchReport(command, report, err, current.isJSON)
 		})
 	}
@@ -64,6 +64,7 @@ dense is 3 nodes with 12,000 ranges; sparse is 12 nodes with 240 ranges.`,
 	command.Flags().StringVar(&layoutOptions.ParentDirectory, "data-dir", "", "parent `directory` of the cluster's temporary one (default $TMPDIR)")
 	command.Flags().StringVar(&layoutOptions.CPUProfilePath, "cpu-profile", "", "write the first node's CPU profile of the window to this `file`")
 	command.Flags().StringArrayVar(&layoutOptions.NodeArguments, "node-flag", nil, "`--flag=value` to add to each node's command; may be repeated")
+	command.Flags().BoolVar(&layoutOptions.HasTLS, "tls", false, "use TLS and authentication on all connections of the nodes and the load generator")
 	command.Flags().BoolVar(&layoutOptions.IsUnpinned, "unpinned", false, "let all processes share all CPUs, on a machine with fewer than 20")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if layoutOptions.Settings, err = settings.ParseAssignments(*assignments); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/rpc"
 )
@@ -28,27 +29,30 @@ const (
 
 // clientFlags are the flags of every command that talks to a cluster.
 type clientFlags struct {
-	endpoints string
-	timeout   time.Duration
-	isJSON    bool
+	endpoints   string
+	timeout     time.Duration
+	isJSON      bool
+	credentials credentialFlags
 }
 
 // invocation is what a client command works with.
 type invocation struct {
-	router *router.Router
+	router      *router.Router
+	credentials rpc.Credentials
 	// deadline is when --timeout ends, or zero if it never does.
 	deadline time.Time
 	isJSON   bool
 	output   io.Writer
 }
 
-// addClientFlags adds --endpoints, --timeout and --json to command.
+// addClientFlags adds --endpoints, --timeout, --json and the credentials to command.
 func addClientFlags(command *cobra.Command, defaultTimeout time.Duration) *clientFlags {
 	flags := &clientFlags{}
 	command.Flags().StringVar(&flags.endpoints, "endpoints", "",
 		fmt.Sprintf("comma-separated `addresses` of nodes (default $%s, or %s)", endpointsVariable, defaultAddress))
 	command.Flags().DurationVar(&flags.timeout, "timeout", defaultTimeout, "time limit of the command; 0 means none")
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
+	flags.credentials.addFlags(command.Flags())
 	return flags
 }
 
@@ -66,18 +70,28 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 	if f.timeout < 0 {
 		return newUsageError("--timeout is %s, expected 0 or more", f.timeout)
 	}
-	clusterRouter, err := rpc.NewRouter(f.getEndpoints())
+	credentials, err := f.credentials.getCredentials()
+	if err != nil {
+		return err
+	}
+	dialer, err := rpc.NewDialer(credentials)
+	if err != nil {
+		return newUsageError("--tls-ca, --tls-cert, --tls-key and the token: %w", err)
+	}
+	clusterRouter, err := dialer.NewRouter(f.getEndpoints())
 	if err != nil {
 		return newUsageError("--endpoints: %w", err)
 	}
 	defer clusterRouter.Close()
 	defer context.AfterFunc(command.Context(), clusterRouter.Close)()
-	current := invocation{router: clusterRouter, isJSON: f.isJSON, output: command.OutOrStdout()}
+	current := invocation{router: clusterRouter, credentials: credentials, isJSON: f.isJSON, output: command.OutOrStdout()}
 	connectDeadline := time.Now().Add(cmp.Or(f.timeout, connectTimeout))
 	if f.timeout != noTimeout {
 		current.deadline = connectDeadline
 	}
-	if err := clusterRouter.WaitReachable(connectDeadline); err != nil {
+	if err := clusterRouter.WaitReachable(connectDeadline); kv.GetStatus(err) == kv.StatusUnauthenticated {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("no node answers at %s: %w", strings.Join(f.getEndpoints(), ", "), err)
 	}
 	return run(current)

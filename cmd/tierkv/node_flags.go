@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/curlew-grid/tierkv/internal/certificate"
 	"github.com/curlew-grid/tierkv/internal/node"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rpc"
@@ -38,6 +39,7 @@ type nodeOptions struct {
 	listenAddress string
 	respAddress   string
 	httpAddress   string
+	tlsFiles      certificate.Files
 	isInsecure    bool
 	logLevel      string
 	logFormat     string
@@ -54,7 +56,10 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.listenAddress, "listen-address", "", "`host:port` to listen on, if it differs from --address")
 	flags.StringVar(&o.respAddress, "resp-address", "", "`host:port` of the Redis protocol, or off (default 127.0.0.1, 30 above the node's port)")
 	flags.StringVar(&o.httpAddress, "http-address", "", "`host:port` of metrics, probes and profiles, or off (default 127.0.0.1, 60 above the node's port)")
-	flags.BoolVar(&o.isInsecure, "insecure", false, "allow listeners outside loopback, although they have no TLS and no authentication")
+	flags.StringVar(&o.tlsFiles.CA, "tls-ca", "", "PEM `file` of the cluster's certificate authorities; turns on TLS and authentication on all listeners")
+	flags.StringVar(&o.tlsFiles.Certificate, "tls-cert", "", "PEM `file` of this node's certificate")
+	flags.StringVar(&o.tlsFiles.Key, "tls-key", "", "PEM `file` of this node's private key")
+	flags.BoolVar(&o.isInsecure, "insecure", false, "allow listeners outside loopback without TLS and authentication")
 	flags.StringVar(&o.join, "join", "", "comma-separated `addresses` of nodes of the cluster; may include this node")
 	flags.StringVar(&o.node.Zone, "zone", "", "`name` of the failure domain; a range's replicas go to distinct zones")
 	flags.StringVar(&o.memoryLimit, "memory-limit", settings.FormatSize(node.DefaultMemoryLimit), "`size` of the process's memory")
@@ -88,11 +93,15 @@ func (o *nodeOptions) resolve(flags *pflag.FlagSet) error {
 		return errors.New("--data-dir is required")
 	case o.s3.Bucket == "":
 		return errors.New("--s3-bucket is required; `tierkv dev` runs a local cluster with its own object store")
+	case o.isInsecure && o.hasTLS():
+		return errors.New("--insecure contradicts --tls-ca, --tls-cert and --tls-key")
 	case o.node.WorkerCount < 0:
 		return fmt.Errorf("--workers is %d, expected 0 or more", o.node.WorkerCount)
 	}
 	return cmp.Or(o.resolveLimits(), o.resolveAddresses(), o.s3.Validate())
 }
+
+func (o *nodeOptions) hasTLS() bool { return o.tlsFiles != certificate.Files{} }
 
 func getVariableName(flagName string) string {
 	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
@@ -112,7 +121,7 @@ func applyEnvironment(flags *pflag.FlagSet) (err error) {
 // listUnknownVariables returns the variables that have the prefix but name no flag. They are not errors,
 // because Kubernetes sets variables such as TIERKV_SERVICE_HOST for a service called tierkv.
 func listUnknownVariables(flags *pflag.FlagSet) (names []string) {
-	isKnown := map[string]bool{endpointsVariable: true}
+	isKnown := map[string]bool{endpointsVariable: true, tokenVariable: true, getVariableName(tokenFileFlag): true}
 	flags.VisitAll(func(flag *pflag.Flag) { isKnown[getVariableName(flag.Name)] = true })
 	for _, assignment := range os.Environ() {
 		if name, _, _ := strings.Cut(assignment, "="); strings.HasPrefix(name, variablePrefix) && !isKnown[name] {
@@ -193,13 +202,13 @@ func (o *nodeOptions) resolveAddresses() error {
 }
 
 // resolveListenAddress returns the one IP address and port to bind, so that the loopback check and the listener cannot disagree.
-func resolveListenAddress(address string, isInsecure bool) (*net.TCPAddr, error) {
+func resolveListenAddress(address string, isAnyHostAllowed bool) (*net.TCPAddr, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	if !resolved.IP.IsLoopback() && !isInsecure {
-		return nil, fmt.Errorf("%s is not a loopback address, and anyone who can reach it gets full access without TLS or authentication; --insecure allows that", address)
+	if !resolved.IP.IsLoopback() && !isAnyHostAllowed {
+		return nil, fmt.Errorf("%s is not a loopback address, and anyone who can reach it gets full access without TLS or authentication; set --tls-ca, --tls-cert and --tls-key, or allow that with --insecure", address)
 	}
 	return resolved, nil
 }

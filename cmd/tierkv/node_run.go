@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -15,7 +16,10 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"google.golang.org/grpc"
 
+	"github.com/curlew-grid/tierkv/internal/auth"
+	"github.com/curlew-grid/tierkv/internal/certificate"
 	"github.com/curlew-grid/tierkv/internal/node"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rpc"
@@ -38,11 +42,18 @@ const (
 )
 
 // nodeListeners holds a node's sockets; resp and http are nil when turned off.
-type nodeListeners struct{ node, resp, http net.Listener }
+type nodeListeners struct {
+	node, resp, http net.Listener
+	hasTLS           bool
+}
 
 // runNode serves until ctx ends or the node fails. It releases nothing: the node is crash-only, and the process ends next.
 func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) error {
-	listeners, err := openNodeListeners(options)
+	certificates, err := openNodeCertificates(options, logger)
+	if err != nil {
+		return err
+	}
+	listeners, err := openNodeListeners(options, certificates)
 	if err != nil {
 		return err
 	}
@@ -59,10 +70,14 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 		return err
 	}
 	var relay transport.Relay
-	network := transport.NewTCP(&relay)
-	listeners.node = transport.SplitListener(listeners.node, &relay)
+	var newTLSConfig func() *tls.Config
+	if certificates != nil {
+		newTLSConfig = certificates.NewClientConfig
+	}
+	network := transport.NewTLS(&relay, newTLSConfig)
+	listeners.node = transport.SplitListener(listeners.node, &relay, certificate.HasNodeCertificate)
 	running, err := node.Start(options.node, node.Environment{
-		Scheduler: sched.NewReal(), FS: disk, Network: network, Dialer: rpc.Dialer{}, ObjectStore: store, Logger: logger,
+		Scheduler: sched.NewReal(), FS: disk, Network: network, Dialer: rpc.NewNodeDialer(certificates), ObjectStore: store, Logger: logger,
 	})
 	if err != nil {
 		return fmt.Errorf("start the node in %s: %w", options.dataDirectory, err)
@@ -70,7 +85,10 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	relay.SetReceiver(running)
 	network.RegisterMetrics(running.GetMetrics())
 	running.GetMetrics().MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
-	logger.Info("listening", "address", options.listenAddress, "resp_address", options.respAddress, "http_address", options.httpAddress, "version", getVersion())
+	if certificates != nil {
+		registerExpiryMetric(running.GetMetrics(), certificates)
+	}
+	logger.Info("listening", "address", options.listenAddress, "resp_address", options.respAddress, "http_address", options.httpAddress, "tls", listeners.hasTLS, "version", getVersion())
 
 	switch err := serveNode(ctx, running, listeners, logger); {
 	case errors.Is(err, node.ErrDecommissioned):
@@ -83,24 +101,30 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	}
 }
 
-func openNodeListeners(options *nodeOptions) (listeners nodeListeners, _ error) {
+// openNodeListeners returns TLS listeners unless certificates is nil.
+func openNodeListeners(options *nodeOptions, certificates *certificate.Source) (listeners nodeListeners, _ error) {
+	listeners.hasTLS = certificates != nil
 	for _, current := range []struct {
 		flagName, address string
 		listener          *net.Listener
+		protocols         []string // ALPN
 	}{
-		{"--address", options.listenAddress, &listeners.node},
-		{"--resp-address", options.respAddress, &listeners.resp},
-		{"--http-address", options.httpAddress, &listeners.http},
+		{"--address", options.listenAddress, &listeners.node, []string{"h2"}},
+		{"--resp-address", options.respAddress, &listeners.resp, nil},
+		{"--http-address", options.httpAddress, &listeners.http, []string{"http/1.1"}},
 	} {
 		if current.address == disabledAddress && current.listener != &listeners.node {
 			continue
 		}
-		resolved, err := resolveListenAddress(current.address, options.isInsecure)
+		resolved, err := resolveListenAddress(current.address, listeners.hasTLS || options.isInsecure)
 		if err != nil {
 			return listeners, newUsageError("%s: %w", current.flagName, err)
 		}
 		if *current.listener, err = net.ListenTCP("tcp", resolved); err != nil {
 			return listeners, fmt.Errorf("%s: %w", current.flagName, err)
+		}
+		if listeners.hasTLS {
+			*current.listener = tls.NewListener(*current.listener, certificates.NewServerConfig(current.protocols...))
 		}
 	}
 	return listeners, nil
@@ -130,18 +154,26 @@ func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners,
 			}
 		}()
 	}
-	grpcServer := server.NewGRPC(ctx, running)
+	httpServer := server.NewHTTP(running.GetMetrics(), running.IsReady)
+	var authenticator *auth.Authenticator
+	var grpcOptions []grpc.ServerOption
+	if listeners.hasTLS {
+		authenticator = auth.NewAuthenticator(running.GetUsers)
+		grpcOptions = server.ListAccessOptions(authenticator)
+		server.RestrictHTTP(httpServer, authenticator, logger)
+	}
+	grpcServer := server.NewGRPC(ctx, running, grpcOptions...)
 	watchTask(running.Wait)
 	watchTask(func() error { return grpcServer.Serve(listeners.node) })
 	if listeners.http != nil {
-		watchTask(func() error { return server.NewHTTP(running.GetMetrics(), running.IsReady).Serve(listeners.http) })
+		watchTask(func() error { return httpServer.Serve(listeners.http) })
 	}
 	var drains sync.WaitGroup
 	if listeners.resp != nil {
 		drains.Add(1)
 		watchTask(func() error {
 			defer drains.Done()
-			return resp.Serve(ctx, listeners.resp, running.GetRouter(), resp.DefaultTimeout)
+			return resp.Serve(ctx, listeners.resp, running.GetRouter(), resp.DefaultTimeout, authenticator)
 		})
 	}
 	select {

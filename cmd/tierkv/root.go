@@ -34,6 +34,11 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 		newConfigCommand(),
 		newRangeCommand(),
 	)
+	addCommands(root, "Securing a cluster:",
+		newCertCommand(),
+		newUserCommand(),
+		newTokenCommand(),
+	)
 	addCommands(root, "Maintaining stored data:",
 		newGCCommand(),
 		newVerifyCommand(),

@@ -32,11 +32,11 @@ type liveCluster struct {
 }
 
 // RunOnCluster runs the main job on the cluster that has a node at one of the endpoints.
-func RunOnCluster(ctx context.Context, endpoints []string, options Options) (report *Report, err error) {
+func RunOnCluster(ctx context.Context, endpoints []string, credentials rpc.Credentials, options Options) (report *Report, err error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	err = useLiveCluster(ctx, endpoints, func(store *liveCluster) error {
+	err = useLiveCluster(ctx, endpoints, credentials, func(store *liveCluster) error {
 		report, err = Run(ctx, store, options)
 		return err
 	})
@@ -44,8 +44,12 @@ func RunOnCluster(ctx context.Context, endpoints []string, options Options) (rep
 }
 
 // useLiveCluster connects to a cluster for the duration of use.
-func useLiveCluster(ctx context.Context, endpoints []string, use func(*liveCluster) error) error {
-	adminRouter, err := rpc.NewRouter(endpoints)
+func useLiveCluster(ctx context.Context, endpoints []string, credentials rpc.Credentials, use func(*liveCluster) error) error {
+	dialer, err := rpc.NewDialer(credentials)
+	if err != nil {
+		return err
+	}
+	adminRouter, err := dialer.NewRouter(endpoints)
 	if err != nil {
 		return err
 	}
@@ -55,7 +59,9 @@ func useLiveCluster(ctx context.Context, endpoints []string, use func(*liveClust
 	if err != nil {
 		return err
 	}
-	dataClient, err := client.Connect(ctx, client.Config{Endpoints: endpoints})
+	dataClient, err := client.Connect(ctx, client.Config{
+		Endpoints: endpoints, CAFile: credentials.Files.CA, CertificateFile: credentials.Files.Certificate, KeyFile: credentials.Files.Key, Token: credentials.Token,
+	})
 	if err != nil {
 		return err
 	}

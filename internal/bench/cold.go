@@ -99,7 +99,7 @@ func RunCold(ctx context.Context, options ColdOptions) (*ColdReport, error) {
 	report := &ColdReport{Seed: options.Seed}
 	clusterOptions := devcluster.Options{Program: options.Program, NodeCount: coldNodeCount, Settings: options.Settings}
 	err := useTemporaryCluster(ctx, options.ParentDirectory, clusterOptions, options.Options, func(ctx context.Context, cluster *devcluster.Cluster) error {
-		return useLiveCluster(ctx, cluster.GetEndpoints(), func(store *liveCluster) error {
+		return useLiveCluster(ctx, cluster.GetEndpoints(), cluster.GetRootCredentials(), func(store *liveCluster) error {
 			j := &coldJob{newJob(store, options.Options), options, cluster, rand.New(rand.NewPCG(options.Seed, 0))}
 			return j.runPhases(ctx, report)
 		})

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/certificate"
 	"github.com/curlew-grid/tierkv/internal/devcluster"
 	"github.com/curlew-grid/tierkv/internal/settings"
 )
@@ -48,6 +49,8 @@ type LayoutOptions struct {
 	Settings []settings.Assignment
 	// NodeArguments are appended to each `tierkv node` command.
 	NodeArguments []string
+	// HasTLS turns on TLS and authentication. The job then runs as the root user.
+	HasTLS bool
 	// IsUnpinned lets all processes share all CPUs, on a machine that is too small for the layout.
 	IsUnpinned bool
 	// CPUProfilePath, if set, receives a CPU profile of the first node over the last window.
@@ -71,6 +74,7 @@ func RunLayout(ctx context.Context, layoutOptions LayoutOptions, options Options
 	clusterOptions := devcluster.Options{
 		Program:       layoutOptions.Program,
 		NodeCount:     chosen.nodeCount,
+		HasTLS:        layoutOptions.HasTLS,
 		Settings:      append(layoutSettings, layoutOptions.Settings...),
 		NodeArguments: append([]string{"--memory-limit", "4GiB"}, layoutOptions.NodeArguments...),
 	}
@@ -87,7 +91,7 @@ func RunLayout(ctx context.Context, layoutOptions LayoutOptions, options Options
 			return nil, fmt.Errorf("%w: CPU profile: %w", ErrInvalidOptions, err)
 		}
 		duringWindow = func(ctx context.Context, cluster *devcluster.Cluster) error {
-			return saveCPUProfile(ctx, cluster.Nodes[0].HTTPAddress, options.Duration, layoutOptions.CPUProfilePath)
+			return saveCPUProfile(ctx, cluster, options.Duration, layoutOptions.CPUProfilePath)
 		}
 	}
 	return runOnTemporaryCluster(ctx, layoutOptions.ParentDirectory, clusterOptions, options, duringWindow)
@@ -128,13 +132,21 @@ func pinCurrentProcess(cpus []int) error {
 	return nil
 }
 
-func saveCPUProfile(ctx context.Context, httpAddress string, duration time.Duration, path string) error {
-	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", httpAddress, max(1, duration/time.Second))
+func saveCPUProfile(ctx context.Context, cluster *devcluster.Cluster, duration time.Duration, path string) error {
+	httpClient, scheme := http.DefaultClient, "http"
+	if files := cluster.GetRootCredentials().Files; files.CA != "" {
+		certificates, err := certificate.OpenClient(files)
+		if err != nil {
+			return err
+		}
+		httpClient, scheme = &http.Client{Transport: &http.Transport{TLSClientConfig: certificates.NewClientConfig(), DisableKeepAlives: true}}, "https"
+	}
+	url := fmt.Sprintf("%s://%s/debug/pprof/profile?seconds=%d", scheme, cluster.Nodes[0].HTTPAddress, max(1, duration/time.Second))
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return err
 	}

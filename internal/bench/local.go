@@ -25,7 +25,7 @@ func runOnTemporaryCluster(
 		if duringWindow != nil {
 			options.DuringWindow = func(ctx context.Context) error { return duringWindow(ctx, cluster) }
 		}
-		report, err = RunOnCluster(ctx, cluster.GetEndpoints(), options)
+		report, err = RunOnCluster(ctx, cluster.GetEndpoints(), cluster.GetRootCredentials(), options)
 		return err
 	})
 	return report, err

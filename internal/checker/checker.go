@@ -95,7 +95,7 @@ func (r *run) printProgress(format string, arguments ...any) {
 
 // runLoad runs the main job, and during its window the recorded workload, the operator and the faults.
 func (r *run) runLoad(ctx context.Context) (Report, error) {
-	meters, err := bench.RunOnCluster(ctx, r.Endpoints, bench.Options{
+	meters, err := bench.RunOnCluster(ctx, r.Endpoints, rpc.Credentials{}, bench.Options{
 		Rate: r.MeterRate, Duration: r.Duration, Seed: r.Seed, Progress: r.Progress, DuringWindow: r.runWorkload,
 		MeterCount: meterCount, RangeCount: meterRangeCount, TieredMeterCount: tieredMeterCount,
 	})

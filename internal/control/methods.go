@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/access"
 	"github.com/curlew-grid/tierkv/internal/directory"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -23,6 +24,8 @@ var (
 	SetSettings = kv.Method[system.SetSettings, *system.State]{Name: "control.set_settings"}
 	// SetNodeState starts or cancels a drain or decommission and returns the new state.
 	SetNodeState = kv.Method[system.SetNodeState, *system.State]{Name: "control.set_node_state"}
+	// ChangeUser edits a user and returns the new state.
+	ChangeUser = kv.Method[access.Change, *system.State]{Name: "control.change_user"}
 	// DescribePlacement returns the coordinator's remaining work, in detail for the given nodes.
 	DescribePlacement = kv.Method[[]keyspace.NodeID, PlacementStatus]{Name: "control.describe_placement", IsReadOnly: true}
 	// HoldRanges keeps the coordinator from moving ranges for the sake of balance, until it loses leadership or the duration passes.

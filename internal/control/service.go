@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/curlew-grid/tierkv/internal/access"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -81,6 +82,9 @@ func (s *service) registerMethods() {
 	})
 	nodeapi.RegisterRangeMethod(s.Methods, SetNodeState, func(_ nodeapi.RangeTarget, request system.SetNodeState) (*system.State, error) {
 		return s.changeState(system.Command{SetNodeState: &request})
+	})
+	nodeapi.RegisterRangeMethod(s.Methods, ChangeUser, func(_ nodeapi.RangeTarget, request access.Change) (*system.State, error) {
+		return s.changeState(system.Command{ChangeUser: &request})
 	})
 	registerCoordinatorMethod(s, sendReport, (*coordinator).handleReport)
 	registerCoordinatorMethod(s, DescribePlacement, (*coordinator).describePlacement)

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -114,7 +115,14 @@ func (c *Cluster) startProcesses(ctx context.Context, existingCount int, initial
 	if err := c.assignPorts(); err != nil {
 		return err
 	}
-	if c.router, err = rpc.NewRouter(c.GetEndpoints()); err != nil {
+	if err := c.createCertificates(); err != nil {
+		return err
+	}
+	dialer, err := rpc.NewDialer(c.GetRootCredentials())
+	if err != nil {
+		return err
+	}
+	if c.router, err = dialer.NewRouter(c.GetEndpoints()); err != nil {
 		return err
 	}
 	defer context.AfterFunc(ctx, c.router.Close)()
@@ -196,7 +204,7 @@ func (c *Cluster) startNextNode(extraArguments ...string) (*Node, error) {
 		"--join", strings.Join(c.GetEndpoints(), ","),
 		"--s3-endpoint", c.GetObjectStoreEndpoint(), "--s3-bucket", s3sim.DefaultBucket, "--s3-region", "us-east-1", "--s3-path-style",
 		"--s3-access-key", s3simCredential, "--s3-secret-key", s3simCredential,
-	}, c.options.NodeArguments...)
+	}, slices.Concat(c.listTLSArguments(), c.options.NodeArguments)...)
 	cpuList := ""
 	if nodeIndex < len(c.options.NodeCPUs) {
 		cpuList = c.options.NodeCPUs[nodeIndex]

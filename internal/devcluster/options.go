@@ -24,6 +24,8 @@ type Options struct {
 	Settings []settings.Assignment
 	// NodeArguments are appended to each node's command.
 	NodeArguments []string
+	// HasTLS turns on TLS and authentication, with certificates in the data directory.
+	HasTLS bool
 	// NodeCPUs and ObjectStoreCPUs pin processes with taskset. NodeCPUs has one CPU list for each node, or none.
 	NodeCPUs        []string
 	ObjectStoreCPUs string

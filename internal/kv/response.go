@@ -34,10 +34,15 @@ const (
 	StatusFailed
 	// StatusUnknown means that the attempt may yet take effect.
 	StatusUnknown
+	// StatusUnauthenticated means that the credentials of either side are missing or invalid. The attempt had no effect.
+	StatusUnauthenticated
+	// StatusDenied means that the user lacks a right that the request needs. The attempt had no effect.
+	StatusDenied
 )
 
 var statusNames = [...]string{
 	"ok", "not found", "condition failed", "wrong range", "not leader", "unavailable", "stamp expired", "disk limit reached", "invalid argument", "failed", "outcome unknown",
+	"authentication failed", "permission denied",
 }
 
 // String returns the status in words.
@@ -94,6 +99,19 @@ func (r *Response) GetError() error {
 		return nil
 	}
 	return &Error{Status: r.Status, Message: r.Message}
+}
+
+// NewErrorResponse converts a handler's error. One that carries no status is a permanent failure.
+func NewErrorResponse(err error) Response {
+	var statusError *Error
+	switch {
+	case !errors.As(err, &statusError):
+		return Response{Status: StatusFailed, Message: err.Error()}
+	case err.Error() == statusError.Error():
+		return Response{Status: statusError.Status, Message: statusError.Message}
+	default:
+		return Response{Status: statusError.Status, Message: err.Error()}
+	}
 }
 
 // GetStatus returns StatusOK for nil, the status of a wrapped *Error, and StatusFailed for any other error.

@@ -178,7 +178,7 @@ func ReadResponse(reader *codec.Reader, response *Response) (tag uint64) {
 	tag = reader.ReadUvarint()
 	response.Status = Status(reader.ReadUint8())
 	flags := reader.ReadUint8()
-	if response.Status > StatusUnknown || flags&^allResponseFlags != 0 {
+	if int(response.Status) >= len(statusNames) || flags&^allResponseFlags != 0 {
 		reader.MarkCorrupt()
 	}
 	if flags&hasValue != 0 {

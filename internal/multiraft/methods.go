@@ -57,26 +57,13 @@ func (s *slot) runMethod(call *kv.Call, state *rangestate.State) {
 func RunMethod(methods *nodeapi.Registry, call *kv.Call, target nodeapi.RangeTarget) kv.Response {
 	handle, isFound := methods.FindHandler(call.Kind, call.Method)
 	if !isFound {
-		return NewErrorResponse(kv.NewError(kv.StatusInvalid, "unknown method %q", call.Method))
+		return kv.NewErrorResponse(kv.NewError(kv.StatusInvalid, "unknown method %q", call.Method))
 	}
 	value, err := handle(target, call.Value)
 	if err != nil {
-		return NewErrorResponse(err)
+		return kv.NewErrorResponse(err)
 	}
 	return kv.Response{Value: value}
-}
-
-// NewErrorResponse converts a handler's error. One that carries no status is a permanent failure.
-func NewErrorResponse(err error) kv.Response {
-	var statusError *kv.Error
-	switch {
-	case !errors.As(err, &statusError):
-		return kv.Response{Status: kv.StatusFailed, Message: err.Error()}
-	case err.Error() == statusError.Error():
-		return kv.Response{Status: statusError.Status, Message: statusError.Message}
-	default:
-		return kv.Response{Status: statusError.Status, Message: err.Error()}
-	}
 }
 
 func (s *slot) describeRange(target nodeapi.RangeTarget, _ kv.Empty) (kv.Route, error) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/curlew-grid/tierkv/internal/access"
 	"github.com/curlew-grid/tierkv/internal/ballast"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/codec"
@@ -133,6 +134,15 @@ func (n *Node) GetNodeID() keyspace.NodeID {
 	return 0
 }
 
+// GetUsers returns the users in the node's copy of the system state, and its version, which is zero until the node has joined a cluster.
+func (n *Node) GetUsers() (access.Users, uint64) {
+	if m := n.member.Load(); m != nil {
+		state := m.GetSystemState()
+		return state.Users, state.Version
+	}
+	return nil, 0
+}
+
 // IsReady reports whether the node belongs to a cluster, has a confirmed disk (I11), and is neither stalled nor shutting down.
 func (n *Node) IsReady() bool {
 	m := n.member.Load()
@@ -176,7 +186,7 @@ func (n *Node) Submit(calls []*kv.Call) {
 	m := n.member.Load()
 	for _, call := range calls {
 		if err := n.checkAddressee(m, &call.Request); err != nil {
-			call.Complete(multiraft.NewErrorResponse(err))
+			call.Complete(kv.NewErrorResponse(err))
 		} else if call.Kind != kv.KindNodeMethod {
 			m.SubmitCall(call)
 		} else {

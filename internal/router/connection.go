@@ -61,6 +61,8 @@ type connection struct {
 	hasFailed atomic.Bool
 	// failure explains why operations are not accepted. A successor inherits it without the mutex.
 	failure atomic.Pointer[string]
+	// rejection is failure if that is about the credentials of either side, and otherwise nil.
+	rejection atomic.Pointer[string]
 
 	mutex    sync.Mutex
 	state    connectionState
@@ -92,14 +94,22 @@ func startConnection(r *Router, address string, previous *connection, now time.T
 	if previous != nil {
 		c.state = stateSuspected
 		c.failure.Store(previous.failure.Load())
+		c.rejection.Store(previous.rejection.Load())
 	}
 	r.scheduler.Go(func() { c.fail(c.sendRequests()) })
 	return c
 }
 
 func (c *connection) setFailure(cause error) string {
-	failure := fmt.Sprintf("%s: %v", c.address, cause)
+	response := kv.NewErrorResponse(cause)
+	failure := fmt.Sprintf("%s: %s", c.address, response.Message)
 	c.failure.Store(&failure)
+	if response.Status == kv.StatusUnauthenticated {
+		c.rejection.Store(&failure)
+		c.router.hasSeenRejection.Store(true)
+	} else {
+		c.rejection.Store(nil)
+	}
 	return failure
 }
 

@@ -34,8 +34,30 @@ func (r *Router) dispatch(operation *Operation, now time.Time) {
 	case operation.isExpired(now):
 		operation.abandon("no result before the deadline")
 	case !r.enqueue(operation, now):
-		r.retryLater(operation, now)
+		if failure, isRejected := r.findRejection(); isRejected && !operation.attempts.isAmbiguous {
+			operation.Response = kv.Response{Status: kv.StatusUnauthenticated, Message: failure}
+			operation.complete()
+		} else {
+			r.retryLater(operation, now)
+		}
 	}
+}
+
+// findRejection returns a connection's failure to authenticate if no other connection is usable, since retries would then only hide the cause.
+// A node keeps retrying: its callers' credentials are not at fault.
+func (r *Router) findRejection() (failure string, isRejected bool) {
+	if r.options.Local != nil || !r.hasSeenRejection.Load() {
+		return "", false
+	}
+	for _, connection := range r.listConnections() {
+		if connection.isUsable() {
+			return "", false
+		}
+		if rejection := connection.rejection.Load(); rejection != nil {
+			failure, isRejected = *rejection, true
+		}
+	}
+	return failure, isRejected
 }
 
 // enqueue passes the operation to the best connection that accepts it.

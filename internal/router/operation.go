@@ -16,7 +16,7 @@ type Operation struct {
 	Deadline time.Time
 	// Completer is told exactly once that Response is set.
 	Completer Completer
-	// Response has one of these statuses: OK, NotFound, ConditionFailed, Invalid, Failed, DiskLimit, Retry (unavailable) or Unknown.
+	// Response has one of these statuses: OK, NotFound, ConditionFailed, Invalid, Failed, DiskLimit, Unauthenticated, Denied, Retry (unavailable) or Unknown.
 	// Only after OK or Unknown can a write have taken effect. Its slices alias a frame that other responses share.
 	Response kv.Response
 

@@ -21,7 +21,7 @@ type Stream interface {
 
 // Dialer opens streams to nodes. The node's end of a stream is served by ServeStream.
 type Dialer interface {
-	// Dial may block for a bounded time, or leave connection errors to the stream.
+	// Dial may block for a bounded time, or leave connection errors to the stream. An error with kv.StatusUnauthenticated ends a client's retries unless another node is usable.
 	Dial(address string) (Stream, error)
 }
 

@@ -14,8 +14,11 @@ import (
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
+// NewRouter is Dialer.NewRouter for a cluster without TLS.
+func NewRouter(endpoints []string) (*router.Router, error) { return Dialer{}.NewRouter(endpoints) }
+
 // NewRouter returns a router that reaches a cluster over gRPC. It connects on demand, and the caller closes it.
-func NewRouter(endpoints []string) (*router.Router, error) {
+func (d Dialer) NewRouter(endpoints []string) (*router.Router, error) {
 	if len(endpoints) == 0 {
 		return nil, errors.New("no endpoints given, expected at least one HOST:PORT")
 	}
@@ -24,7 +27,7 @@ func NewRouter(endpoints []string) (*router.Router, error) {
 			return nil, fmt.Errorf("endpoint %w", err)
 		}
 	}
-	return router.New(router.Options{Scheduler: sched.NewReal(), Dialer: Dialer{}, Endpoints: endpoints}), nil
+	return router.New(router.Options{Scheduler: sched.NewReal(), Dialer: d, Endpoints: endpoints}), nil
 }
 
 // ValidateAddress returns an error unless address has the form HOST:PORT.

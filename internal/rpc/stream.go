@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/auth"
+	"github.com/curlew-grid/tierkv/internal/certificate"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -30,13 +32,16 @@ const (
 	keepaliveInterval = time.Minute
 )
 
-// Dialer opens one gRPC connection for each stream.
-type Dialer struct{}
+// Dialer opens one gRPC connection for each stream. The zero value uses no TLS.
+type Dialer struct {
+	certificates *certificate.Source
+	token        string
+}
 
 // Dial implements router.Dialer. It connects on first use, so that Close can interrupt the attempt.
-func (Dialer) Dial(address string) (router.Stream, error) {
+func (d Dialer) Dial(address string) (router.Stream, error) {
 	connection, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithDisableRetry(),
+		grpc.WithTransportCredentials(d.newTransportCredentials()), grpc.WithNoProxy(), grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize),
 		grpc.WithReadBufferSize(socketBufferSize), grpc.WithWriteBufferSize(socketBufferSize),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize)))
@@ -46,7 +51,8 @@ func (Dialer) Dial(address string) (router.Stream, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	open := sync.OnceValues(func() (tierkvv1.Batch_ExchangeClient, error) {
-		return tierkvv1.NewBatchClient(connection).Exchange(ctx)
+		stream, err := tierkvv1.NewBatchClient(connection).Exchange(d.attachToken(ctx))
+		return stream, d.describeOpenError(err)
 	})
 	return &clientStream{open: open, cancel: cancel}, nil
 }
@@ -58,16 +64,20 @@ type clientStream struct {
 
 func (s *clientStream) Send(frame []byte) error {
 	stream, err := s.open()
-	if err == nil {
-		err = stream.Send(&tierkvv1.Frame{Data: frame})
+	if err != nil {
+		return err
 	}
-	return describeError(err)
+	// io.EOF means that the stream has ended. Receive reports the cause, which this error would race with.
+	if err := stream.Send(&tierkvv1.Frame{Data: frame}); !errors.Is(err, io.EOF) {
+		return describeError(err)
+	}
+	return nil
 }
 
 func (s *clientStream) Receive() ([]byte, error) {
 	stream, err := s.open()
 	if err != nil {
-		return nil, describeError(err)
+		return nil, err
 	}
 	frame, err := stream.Recv()
 	return frame.GetData(), describeError(err)
@@ -79,6 +89,9 @@ func (s *clientStream) Close() { s.cancel() }
 func describeError(err error) error {
 	if err == nil {
 		return nil
+	}
+	if status.Code(err) == codes.Unauthenticated {
+		return kv.NewError(kv.StatusUnauthenticated, "%s", status.Convert(err).Message())
 	}
 	return errors.New(status.Convert(err).Message())
 }
@@ -101,7 +114,11 @@ type batchService struct {
 }
 
 func (s *batchService) Exchange(stream tierkvv1.Batch_ExchangeServer) error {
-	if err := router.ServeStream(s.scheduler, serverStream{stream}, s.handler); !errors.Is(err, io.EOF) {
+	handler := s.handler
+	if caller, isFound := auth.FindCaller(stream.Context()); isFound {
+		handler = caller.NewHandler(handler)
+	}
+	if err := router.ServeStream(s.scheduler, serverStream{stream}, handler); !errors.Is(err, io.EOF) {
 		return err
 	}
 	return nil

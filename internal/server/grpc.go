@@ -50,10 +50,10 @@ type GRPC struct {
 }
 
 // NewGRPC returns a server with the Batch, KV, health and reflection services. When ctx ends, the health service reports NOT_SERVING.
-func NewGRPC(ctx context.Context, node Node) *GRPC {
+func NewGRPC(ctx context.Context, node Node, options ...grpc.ServerOption) *GRPC {
 	server := &GRPC{}
-	server.Server = rpc.NewServer(node.GetRouter().GetScheduler(), node, grpc.UnaryInterceptor(server.countCall),
-		grpc.MaxConcurrentStreams(maxConcurrentCalls))
+	options = append(options, grpc.UnaryInterceptor(server.countCall), grpc.MaxConcurrentStreams(maxConcurrentCalls))
+	server.Server = rpc.NewServer(node.GetRouter().GetScheduler(), node, options...)
 	tierkvv1.RegisterKVServer(server, &kvService{router: node.GetRouter()})
 	healthServer := health.NewServer()
 	grpc_health_v1.RegisterHealthServer(server, healthServer)
@@ -195,6 +195,10 @@ func convertError(err error, unavailableCode codes.Code) error {
 		code = codes.ResourceExhausted
 	case kv.StatusUnknown:
 		code = codes.Unknown
+	case kv.StatusUnauthenticated:
+		code = codes.Unauthenticated
+	case kv.StatusDenied:
+		code = codes.PermissionDenied
 	}
 	return status.Error(code, err.Error())
 }

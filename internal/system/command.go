@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/access"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/settings"
 )
@@ -22,6 +23,7 @@ type Command struct {
 	AllocateRangeIDs *AllocateRangeIDs `cbor:"5,keyasint,omitempty"`
 	SetSettings      *SetSettings      `cbor:"6,keyasint,omitempty"`
 	IssueGCEpoch     *IssueGCEpoch     `cbor:"7,keyasint,omitempty"`
+	ChangeUser       *access.Change    `cbor:"8,keyasint,omitempty"`
 }
 
 // JoinNode adds a node, or finds the one that has joined with Token. A member at the same address becomes NodeReplaced.
@@ -95,13 +97,15 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 		err = next.setSettings(command.SetSettings.Assignments)
 	case command.IssueGCEpoch != nil:
 		result.GCEpoch, err = next.issueGCEpoch(command.IssueGCEpoch)
+	case command.ChangeUser != nil:
+		next.Users, err = state.Users.ApplyChange(command.ChangeUser)
 	default:
 		err = errors.New("system command has no known variant")
 	}
 	if err != nil {
 		return nil, Result{}, err
 	}
-	if next.Settings != state.Settings || next.GCEpoch != state.GCEpoch || !slices.Equal(next.Nodes, state.Nodes) {
+	if next.Settings != state.Settings || next.GCEpoch != state.GCEpoch || !slices.Equal(next.Nodes, state.Nodes) || command.ChangeUser != nil {
 		next.Version++
 	}
 	return &next, result, nil

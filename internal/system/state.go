@@ -1,5 +1,5 @@
 // Package system is the replicated state machine of the system range: the
-// cluster's nodes, ID counters, settings and garbage collection epoch. It does
+// cluster's nodes, ID counters, settings, users and garbage collection epoch. It does
 // no I/O and reads no clock.
 package system
 
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/access"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/settings"
 )
@@ -69,7 +70,8 @@ type State struct {
 	Settings    settings.Settings `cbor:"6,keyasint"`
 	GCEpoch     keyspace.GCEpoch  `cbor:"7,keyasint"`
 	// GCEpochIssuedAt is in Unix nanoseconds, and zero until the first IssueGCEpoch.
-	GCEpochIssuedAt int64 `cbor:"8,keyasint"`
+	GCEpochIssuedAt int64        `cbor:"8,keyasint"`
+	Users           access.Users `cbor:"9,keyasint,omitempty"`
 }
 
 // NewState returns the state of a new cluster. A zero firstNode.ID means FirstNodeID.

@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	// firstByteTimeout closes a connection that sends nothing.
+	// firstByteTimeout closes a connection that sends nothing. It includes the TLS handshake.
 	firstByteTimeout = 30 * time.Second
 	readBufferBytes  = 64 << 10
 	// allocationStepBytes is the most that a frame's length field can allocate before its bytes arrive.
@@ -26,6 +27,7 @@ const (
 type splitListener struct {
 	net.Listener
 	receiver Receiver
+	isNode   func(*tls.ConnectionState) bool
 	context  context.Context
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
@@ -34,8 +36,9 @@ type splitListener struct {
 
 // SplitListener lets peers and clients share a port. It delivers the frames of peer connections to receiver,
 // and returns all other connections from Accept. Close also closes the peer connections and waits for their deliveries.
-func SplitListener(listener net.Listener, receiver Receiver) net.Listener {
-	l := &splitListener{Listener: listener, receiver: receiver, accepted: make(chan net.Conn)}
+// If listener is a TLS listener, only a connection for which isNode returns true can be a peer; otherwise isNode is not used.
+func SplitListener(listener net.Listener, receiver Receiver, isNode func(*tls.ConnectionState) bool) net.Listener {
+	l := &splitListener{Listener: listener, receiver: receiver, isNode: isNode, accepted: make(chan net.Conn)}
 	l.context, l.cancel = context.WithCancel(context.Background())
 	l.tasks.Go(l.acceptConnections)
 	return l
@@ -87,21 +90,21 @@ func (l *splitListener) serveConnection(connection net.Conn) {
 	}
 	defer stopClosing()
 	defer connection.Close()
-	if err == nil {
+	if err == nil && l.isPeerAllowed(connection) {
 		// Every error ends the connection, which the sender reports.
 		_ = receiveFrames(bufio.NewReaderSize(replayed, readBufferBytes), l.receiver)
 	}
 }
 
 func readFirstByte(connection net.Conn) ([]byte, error) {
-	if err := connection.SetReadDeadline(time.Now().Add(firstByteTimeout)); err != nil {
+	if err := connection.SetDeadline(time.Now().Add(firstByteTimeout)); err != nil {
 		return nil, err
 	}
 	firstByte := make([]byte, 1)
 	if _, err := io.ReadFull(connection, firstByte); err != nil {
 		return nil, err
 	}
-	return firstByte, connection.SetReadDeadline(time.Time{})
+	return firstByte, connection.SetDeadline(time.Time{})
 }
 
 // receiveFrames decodes a peer connection from its start until it fails.

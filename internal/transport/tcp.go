@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"io"
 	"net"
@@ -38,6 +39,7 @@ const (
 // Connections carry frames in one direction; SplitListener receives them.
 type TCP struct {
 	receiver      Receiver
+	newTLSConfig  func() *tls.Config // nil without TLS
 	context       context.Context
 	cancel        context.CancelFunc
 	tasks         sync.WaitGroup
@@ -56,9 +58,12 @@ type sendQueue struct {
 }
 
 // NewTCP returns a Network that reports failed connections to receiver.
-func NewTCP(receiver Receiver) *TCP {
+func NewTCP(receiver Receiver) *TCP { return NewTLS(receiver, nil) }
+
+// NewTLS is NewTCP with mutual TLS, unless newTLSConfig is nil. It calls newTLSConfig for each connection.
+func NewTLS(receiver Receiver, newTLSConfig func() *tls.Config) *TCP {
 	t := &TCP{
-		receiver: receiver, queues: map[string]*sendQueue{},
+		receiver: receiver, newTLSConfig: newTLSConfig, queues: map[string]*sendQueue{},
 		sentBytes: prometheus.NewCounter(prometheus.CounterOpts{Name: "tierkv_transport_sent_bytes_total", Help: "Bytes written to peer connections."}),
 		droppedFrames: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "tierkv_transport_dropped_frames_total", Help: "Frames dropped because they were too large or a send queue was full.",
@@ -174,12 +179,17 @@ func (t *TCP) removeIfEmpty(address string, queue *sendQueue) bool {
 // sendFrames serves one connection. It returns nil if the connection was idle.
 func (t *TCP) sendFrames(address string, queue *sendQueue) error {
 	dialer := net.Dialer{Timeout: dialTimeout, Control: configureSocket}
-	connection, err := dialer.DialContext(t.context, "tcp", address)
+	socket, err := dialer.DialContext(t.context, "tcp", address)
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
-	defer context.AfterFunc(t.context, func() { connection.Close() })()
+	// Closing the TLS layer instead would wait for a stalled peer to accept an alert.
+	defer socket.Close()
+	defer context.AfterFunc(t.context, func() { socket.Close() })()
+	connection, err := t.secureConnection(socket, address)
+	if err != nil {
+		return err
+	}
 
 	// The other side never writes, so a read returns only when the connection ends. That reports a killed process without waiting for a write to fail.
 	isClosed := make(chan struct{})

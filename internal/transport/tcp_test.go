@@ -48,7 +48,7 @@ func openListener(t testing.TB) net.Listener {
 // startPair returns a Network and a listener that share one receiver.
 func startPair(t testing.TB) (*TCP, net.Listener, *channelReceiver) {
 	receiver, relay := newChannelReceiver(), &Relay{}
-	network, listener := NewTCP(relay), SplitListener(openListener(t), relay)
+	network, listener := NewTCP(relay), SplitListener(openListener(t), relay, nil)
 	relay.SetReceiver(receiver)
 	t.Cleanup(func() {
 		network.Close()

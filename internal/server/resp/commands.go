@@ -86,6 +86,7 @@ func (s *session) addCommand(arguments [][]byte) {
 	name, arguments := convertToUpper(arguments[0]), arguments[1:]
 	command, isKnown := commands[string(name)]
 	switch {
+	case !s.admitCommand(name):
 	case !isKnown:
 		s.addUnknownCommand(name)
 	case s.isInTransaction && string(name) != "QUIT":
@@ -128,7 +129,7 @@ func (s *session) addError(format string, arguments ...any) {
 	s.addLiteral(redcon.AppendError(nil, "ERR "+fmt.Sprintf(format, arguments...)))
 }
 
-// addRequests adds one step for each key, or none if any is invalid.
+// addRequests adds one step for each key, or none if any is invalid or denied.
 func (s *session) addRequests(kind replyKind, request kv.Request, keys [][]byte) {
 	if len(keys) > maxKeyCount {
 		s.addError("command has %d keys, expected at most %d", len(keys), maxKeyCount)
@@ -137,6 +138,9 @@ func (s *session) addRequests(kind replyKind, request kv.Request, keys [][]byte)
 	for _, request.Key = range keys {
 		if err := request.Validate(); err != nil {
 			s.addError("%v", err)
+			return
+		}
+		if !s.authorizeRequest(&request) {
 			return
 		}
 	}

@@ -11,7 +11,7 @@ import (
 const (
 	// redisVersion is reported to clients that choose their handshake by version.
 	redisVersion = "7.0.0"
-	// defaultUser is the only user. Like Redis's default user before a password is set, it accepts any password.
+	// defaultUser is the name that clients send with a password alone. Without TLS it is the only user, and accepts any password.
 	defaultUser       = "default"
 	maxClientNameSize = 1024
 )
@@ -41,12 +41,15 @@ func (s *session) addSelect(arguments [][]byte) {
 }
 
 func (s *session) addAuth(arguments [][]byte) {
-	switch {
-	case len(arguments) == 1:
+	if s.login == nil && len(arguments) == 1 {
 		s.addError("AUTH <password> called without any password configured for the default user")
-	case string(arguments[0]) != defaultUser:
-		s.addError("user %s does not exist", quoteArgument(arguments[0]))
-	default:
+		return
+	}
+	userName := []byte(defaultUser)
+	if len(arguments) == 2 {
+		userName = arguments[0]
+	}
+	if s.authenticateToken(userName, arguments[len(arguments)-1]) {
 		s.addOK()
 	}
 }
@@ -62,10 +65,10 @@ func (s *session) addHello(arguments [][]byte) {
 	}
 	for len(arguments) > 0 {
 		switch option := string(convertToUpper(arguments[0])); {
-		case option == "AUTH" && len(arguments) >= 3 && string(arguments[1]) != defaultUser:
-			s.addAuth(arguments[1:3])
-			return
 		case option == "AUTH" && len(arguments) >= 3:
+			if !s.authenticateToken(arguments[1], arguments[2]) {
+				return
+			}
 			arguments = arguments[3:]
 		case option == "SETNAME" && len(arguments) >= 2 && len(arguments[1]) <= maxClientNameSize:
 			name, arguments = arguments[1], arguments[2:]
@@ -73,6 +76,9 @@ func (s *session) addHello(arguments [][]byte) {
 			s.addError("syntax error at HELLO option %s", quoteArgument(arguments[0]))
 			return
 		}
+	}
+	if !s.authenticateSession() {
+		return
 	}
 	s.isRESP3, s.name = isRESP3, string(name)
 	protocol := int64(2)

@@ -142,7 +142,7 @@ func TestGoRedisConnectsWithBothProtocols(t *testing.T) {
 	clusterRouter, listener := rpctest.StartCluster(t).NewRouter(t), rpctest.Listen(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	served := make(chan error)
-	go func() { served <- Serve(ctx, listener, clusterRouter, time.Minute) }()
+	go func() { served <- Serve(ctx, listener, clusterRouter, time.Minute, nil) }()
 	for _, protocol := range []int{2, 3} {
 		client := redis.NewClient(&redis.Options{Addr: listener.Addr().String(), Protocol: protocol, ClientName: "test", ReadTimeout: time.Minute})
 		defer client.Close()

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/router"
 )
 
@@ -21,7 +22,8 @@ const (
 )
 
 // Serve accepts connections until ctx ends. Then it answers the commands in progress, closes the listener and the connections, and returns.
-func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Router, timeout time.Duration) error {
+// With an authenticator, listener is a TLS listener and every session must authenticate; nil gives every session all rights.
+func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Router, timeout time.Duration, authenticator *auth.Authenticator) error {
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
@@ -35,7 +37,12 @@ func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Rou
 					_ = connection.SetReadDeadline(time.Now())
 					_ = connection.SetWriteDeadline(time.Now().Add(timeout))
 				})()
-				newSession(connection, clusterRouter, timeout).serveCommands()
+				s := newSession(connection, clusterRouter, timeout)
+				if authenticator == nil {
+					s.serveCommands()
+				} else {
+					s.serveWithAuthentication(connection, authenticator)
+				}
 			})
 		case ctx.Err() != nil:
 			return nil

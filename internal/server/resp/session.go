@@ -40,6 +40,8 @@ type session struct {
 	writer  *bufio.Writer
 	batch   *batch
 	replies []reply
+	// login is nil on a listener without TLS.
+	login *login
 
 	name    string
 	isRESP3 bool

@@ -1,0 +1,196 @@
+package access
+
+import (
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+// methodScope says who may call a method.
+type methodScope uint8
+
+const (
+	scopeNodes        methodScope = iota
+	scopeClusterAdmin             // RightAdmin on all keys
+	scopeKeyAdmin                 // RightAdmin on the routing key of a range method
+	scopeUsers                    // any authenticated user
+)
+
+// methodScopes lists the methods that users may call. Any other method, such as a join, a snapshot or a merge step, is for nodes only.
+var methodScopes = map[string]methodScope{
+	kv.GetRoutes.Name: scopeUsers,
+
+	"range.describe":        scopeKeyAdmin,
+	"range.split":           scopeKeyAdmin,
+	"tiering.tier_range":    scopeKeyAdmin,
+	"tiering.compact_range": scopeKeyAdmin,
+
+	"control.change_user":         scopeClusterAdmin,
+	"control.describe_node":       scopeClusterAdmin,
+	"control.describe_placement":  scopeClusterAdmin,
+	"control.get_system_state":    scopeClusterAdmin,
+	"control.hold_ranges":         scopeClusterAdmin,
+	"control.set_node_state":      scopeClusterAdmin,
+	"control.set_settings":        scopeClusterAdmin,
+	"control.wait_system_version": scopeClusterAdmin,
+	"gc.get_manifest":             scopeClusterAdmin,
+	"gc.run_collection":           scopeClusterAdmin,
+	"node.evict_span":             scopeClusterAdmin,
+	"node.get_status":             scopeClusterAdmin,
+	"node.initialize":             scopeClusterAdmin,
+	"range.change_replicas":       scopeClusterAdmin,
+	"range.merge":                 scopeClusterAdmin,
+	"range.transfer_leadership":   scopeClusterAdmin,
+	"verify.check_range":          scopeClusterAdmin,
+}
+
+// keySet is the union of some prefixes, as sorted spans that neither overlap nor touch.
+type keySet []keyspace.Span
+
+func newKeySet(grants []Grant, rights Right) (set keySet) {
+	for _, grant := range grants {
+		if grant.Rights&rights == 0 {
+			continue
+		}
+		span := keyspace.NewPrefixSpan(grant.Prefix)
+		if last := len(set) - 1; last >= 0 && (set[last].End == "" || span.Start <= set[last].End) {
+			set[last] = set[last].Enclose(span)
+		} else {
+			set = append(set, span)
+		}
+	}
+	return set
+}
+
+// findSpan returns the only span that can contain key, or nil if the set is empty.
+func (s keySet) findSpan(key []byte) *keyspace.Span {
+	if len(s) == 0 {
+		return nil
+	}
+	for len(s) > 1 {
+		if middle := len(s) / 2; string(key) < string(s[middle].Start) {
+			s = s[:middle]
+		} else {
+			s = s[middle:]
+		}
+	}
+	return &s[0]
+}
+
+func (s keySet) containsKey(key []byte) bool {
+	span := s.findSpan(key)
+	return span != nil && (*span == keyspace.Span{} || span.Contains(key))
+}
+
+// containsSpan reports whether the set has every key from start to end. An empty end means no upper bound.
+func (s keySet) containsSpan(start, end []byte) bool {
+	span := s.findSpan(start)
+	return span != nil && span.Contains(start) && (span.End == "" || len(end) > 0 && string(end) <= string(span.End))
+}
+
+// Principal is a user or a node, with its rights in the form that is fastest to check. It is immutable.
+type Principal struct {
+	name                             string
+	isNode                           bool
+	readable, writable, administered keySet
+}
+
+var (
+	rootPrincipal = NewPrincipal(User{Name: RootUser, Grants: []Grant{{Rights: RightAdmin}}})
+	// NodePrincipal may send any request.
+	NodePrincipal = &Principal{isNode: true, readable: keySet{{}}, writable: keySet{{}}, administered: keySet{{}}}
+)
+
+// NewPrincipal compiles a user's grants.
+func NewPrincipal(user User) *Principal {
+	return &Principal{
+		name:     user.Name,
+		readable: newKeySet(user.Grants, RightRead|RightAdmin), writable: newKeySet(user.Grants, RightWrite|RightAdmin), administered: newKeySet(user.Grants, RightAdmin),
+	}
+}
+
+// GetName returns the user's name, or "" for a node.
+func (p *Principal) GetName() string { return p.name }
+
+// Authorize returns a kv.StatusDenied error unless the principal may send request. A kind or method without a rule is denied to all users.
+func (p *Principal) Authorize(request *kv.Request) error {
+	if p.isNode {
+		return nil
+	}
+	switch request.Kind {
+	case kv.KindPut, kv.KindDelete:
+		if err := p.authorizeKey(p.writable, RightWrite, request.Key); err != nil || request.Condition != kv.ConditionEquals {
+			return err
+		}
+		// The outcome of a comparison would confirm a guess of the value.
+		return p.authorizeKey(p.readable, RightRead, request.Key)
+	case kv.KindGet:
+		return p.authorizeKey(p.readable, RightRead, request.Key)
+	case kv.KindScan:
+		return p.authorizeSpan(p.readable, RightRead, request)
+	case kv.KindRangeMethod, kv.KindNodeMethod:
+		return p.authorizeMethod(request)
+	default:
+		return kv.NewError(kv.StatusDenied, "only nodes may send requests of kind %d", request.Kind)
+	}
+}
+
+// AuthorizeClusterAdmin returns a kv.StatusDenied error unless the principal has RightAdmin on all keys.
+func (p *Principal) AuthorizeClusterAdmin() error {
+	if !p.administered.containsSpan(nil, nil) {
+		return kv.NewError(kv.StatusDenied, "user %q lacks the admin right on all keys", p.name)
+	}
+	return nil
+}
+
+func (p *Principal) authorizeKey(set keySet, right Right, key []byte) error {
+	if !set.containsKey(key) {
+		return kv.NewError(kv.StatusDenied, "user %q lacks the %s right on key %.80q", p.name, right, key)
+	}
+	return nil
+}
+
+func (p *Principal) authorizeSpan(set keySet, right Right, request *kv.Request) error {
+	if !set.containsSpan(request.Key, request.End) {
+		span := keyspace.Span{Start: keyspace.Key(request.Key), End: keyspace.Key(request.End)}
+		return kv.NewError(kv.StatusDenied, "user %q lacks the %s right on part of span %.200s", p.name, right, span)
+	}
+	return nil
+}
+
+func (p *Principal) authorizeMethod(request *kv.Request) error {
+	switch scope := methodScopes[request.Method]; {
+	case scope == scopeNodes:
+		return kv.NewError(kv.StatusDenied, "only nodes may call method %q", request.Method)
+	case scope == scopeUsers:
+		return nil
+	case scope == scopeKeyAdmin && request.Kind == kv.KindRangeMethod:
+		return p.authorizeKey(p.administered, RightAdmin, request.Key)
+	default:
+		return p.AuthorizeClusterAdmin()
+	}
+}
+
+// Index finds the principal of a user name or a token. It is immutable.
+type Index struct {
+	byName  map[string]*Principal
+	byToken map[TokenHash]*Principal
+}
+
+// NewIndex compiles users, and adds RootUser.
+func NewIndex(users Users) *Index {
+	index := &Index{byName: map[string]*Principal{RootUser: rootPrincipal}, byToken: map[TokenHash]*Principal{}}
+	for _, user := range users {
+		principal := NewPrincipal(user)
+		index.byName[user.Name] = principal
+		for _, hash := range user.Tokens {
+			index.byToken[hash] = principal
+		}
+	}
+	return index
+}
+
+// FindByName returns nil if the user does not exist.
+func (i *Index) FindByName(name string) *Principal { return i.byName[name] }
+
+// FindByToken returns nil if no user has the token. Its running time depends only on the hash, which reveals nothing of a token.
+func (i *Index) FindByToken(hash TokenHash) *Principal { return i.byToken[hash] }

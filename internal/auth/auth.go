@@ -1,0 +1,158 @@
+// Package auth authenticates the callers of a node's listeners by certificate or token, and applies their rights to requests.
+package auth
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"strings"
+	"sync/atomic"
+
+	"github.com/curlew-grid/tierkv/internal/access"
+	"github.com/curlew-grid/tierkv/internal/certificate"
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+// tokenPrefix makes a leaked token recognizable to secret scanners.
+const tokenPrefix = "tkv_"
+
+// NewToken returns a token with 130 random bits.
+func NewToken() string { return tokenPrefix + rand.Text() }
+
+// UserSource returns a node's cached users and their version, which is zero until the node is in a cluster. It must not block.
+type UserSource func() (users access.Users, version uint64)
+
+// Authenticator finds callers among the users that a node has cached. It is thread-safe.
+type Authenticator struct {
+	getUsers UserSource
+	cache    atomic.Pointer[versionedIndex]
+}
+
+type versionedIndex struct {
+	*access.Index
+	version uint64
+}
+
+// NewAuthenticator returns an Authenticator that follows every change of getUsers.
+func NewAuthenticator(getUsers UserSource) *Authenticator { return &Authenticator{getUsers: getUsers} }
+
+func (a *Authenticator) getIndex() *versionedIndex {
+	users, version := a.getUsers()
+	index := a.cache.Load()
+	if index == nil || index.version != version {
+		index = &versionedIndex{access.NewIndex(users), version}
+		a.cache.Store(index)
+	}
+	return index
+}
+
+// Caller holds the credentials of a connection or call. It stores no rights, so a revocation applies to open connections.
+type Caller struct {
+	authenticator *Authenticator
+	isNode        bool
+	userName      string
+	tokenHash     *access.TokenHash
+}
+
+// NewCaller returns the caller that a connection's certificate names, if it has one. state may be nil.
+func (a *Authenticator) NewCaller(state *tls.ConnectionState) *Caller {
+	caller := &Caller{authenticator: a, isNode: certificate.HasNodeCertificate(state)}
+	if leaf := certificate.GetVerifiedLeaf(state); leaf != nil {
+		caller.userName = leaf.Subject.CommonName
+	}
+	return caller
+}
+
+// WithToken returns a caller that has only token: the connection's certificate no longer counts.
+func (c *Caller) WithToken(token string) *Caller {
+	return &Caller{authenticator: c.authenticator, tokenHash: new(access.HashToken(token))}
+}
+
+// WithAuthorizationHeader is WithToken for the value of an HTTP or gRPC header. An empty value changes nothing.
+func (c *Caller) WithAuthorizationHeader(value string) *Caller {
+	if value == "" {
+		return c
+	}
+	scheme, token, _ := strings.Cut(value, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		token = ""
+	}
+	return c.WithToken(token)
+}
+
+// Authenticate returns the caller's current rights. Its errors have kv.StatusUnauthenticated, or kv.StatusRetry while the node knows no users.
+func (c *Caller) Authenticate() (*access.Principal, error) {
+	if c.isNode {
+		return access.NodePrincipal, nil
+	}
+	if c.tokenHash == nil && c.userName == "" {
+		return nil, kv.NewError(kv.StatusUnauthenticated, "a client certificate or a token is required")
+	}
+	index := c.authenticator.getIndex()
+	var principal *access.Principal
+	if c.tokenHash != nil {
+		principal = index.FindByToken(*c.tokenHash)
+	} else {
+		principal = index.FindByName(c.userName)
+	}
+	switch {
+	case principal != nil:
+		return principal, nil
+	case index.version == 0:
+		return nil, kv.NewError(kv.StatusRetry, "the node is not in a cluster yet, so it knows no user but %s", access.RootUser)
+	case c.tokenHash != nil:
+		return nil, kv.NewError(kv.StatusUnauthenticated, "the token is unknown or revoked")
+	default:
+		return nil, kv.NewError(kv.StatusUnauthenticated, "user %q of the client certificate does not exist", c.userName)
+	}
+}
+
+// NewHandler returns a handler that passes to next only the calls that the caller may make.
+func (c *Caller) NewHandler(next kv.Handler) kv.Handler {
+	if c.isNode {
+		return next
+	}
+	return &callerHandler{caller: c, next: next}
+}
+
+type callerHandler struct {
+	caller *Caller
+	next   kv.Handler
+}
+
+// Submit authenticates once per batch, and passes each run of authorized calls on without copying it.
+func (h *callerHandler) Submit(calls []*kv.Call) {
+	principal, authenticationErr := h.caller.Authenticate()
+	runStart := 0
+	for index, call := range calls {
+		err := authenticationErr
+		if err == nil {
+			err = principal.Authorize(&call.Request)
+		}
+		if err != nil {
+			h.submitRun(calls[runStart:index])
+			runStart = index + 1
+			call.Complete(kv.NewErrorResponse(err))
+		}
+	}
+	h.submitRun(calls[runStart:])
+}
+
+func (h *callerHandler) submitRun(calls []*kv.Call) {
+	if len(calls) > 0 {
+		h.next.Submit(calls)
+	}
+}
+
+type callerKey struct{}
+
+// NewContext returns a context that carries caller.
+func NewContext(ctx context.Context, caller *Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, caller)
+}
+
+// FindCaller returns the caller of NewContext. There is none on a listener without TLS.
+func FindCaller(ctx context.Context) (*Caller, bool) {
+	caller, isFound := ctx.Value(callerKey{}).(*Caller)
+	return caller, isFound
+}

@@ -1,0 +1,123 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/access"
+	"github.com/curlew-grid/tierkv/internal/auth"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/transport"
+)
+
+// ListAccessOptions returns the options with which NewGRPC authenticates and authorizes every call on a TLS listener.
+func ListAccessOptions(authenticator *auth.Authenticator) []grpc.ServerOption {
+	// Unlike an interceptor, a tap runs before any message is read, so a caller without credentials cannot make the node buffer one.
+	authenticateCall := func(ctx context.Context, info *tap.Info) (context.Context, error) {
+		remote, isFound := peer.FromContext(ctx)
+		if !isFound {
+			return nil, status.Error(codes.Unauthenticated, "the call has no connection")
+		}
+		connection, _ := remote.AuthInfo.(credentials.TLSInfo)
+		caller := authenticator.NewCaller(&connection.State).WithAuthorizationHeader(strings.Join(info.Header.Get(rpc.AuthorizationHeader), ","))
+		if _, err := caller.Authenticate(); kv.GetStatus(err) == kv.StatusUnauthenticated {
+			return nil, status.Error(codes.Unauthenticated, kv.NewErrorResponse(err).Message)
+		} else if err != nil {
+			return nil, convertError(err, codes.Unavailable)
+		}
+		return auth.NewContext(ctx, caller), nil
+	}
+	return []grpc.ServerOption{grpc.Creds(terminatedTLS{}), grpc.InTapHandle(authenticateCall), grpc.ChainUnaryInterceptor(authorizeCall)}
+}
+
+func authorizeCall(ctx context.Context, message any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	caller, isFound := auth.FindCaller(ctx)
+	if !isFound {
+		return nil, status.Error(codes.Unauthenticated, "the call was not authenticated")
+	}
+	principal, err := caller.Authenticate()
+	if err == nil {
+		err = authorizeMessage(principal, message)
+	}
+	if err != nil {
+		return nil, convertError(err, codes.Unavailable)
+	}
+	return handle(ctx, message)
+}
+
+// authorizeMessage denies a message without a case, because the node forwards unary calls under its own certificate.
+func authorizeMessage(principal *access.Principal, message any) error {
+	switch message := message.(type) {
+	case *grpc_health_v1.HealthCheckRequest, *grpc_health_v1.HealthListRequest:
+		return nil
+	case *tierkvv1.GetRequest:
+		return principal.Authorize(&kv.Request{Kind: kv.KindGet, Key: message.GetKey()})
+	case *tierkvv1.PutRequest:
+		return authorizeWrite(principal, kv.KindPut, message.GetKey(), message.GetCondition())
+	case *tierkvv1.DeleteRequest:
+		return authorizeWrite(principal, kv.KindDelete, message.GetKey(), message.GetCondition())
+	case *tierkvv1.ScanRequest:
+		return authorizeSpan(principal, kv.KindScan, message)
+	default:
+		return kv.NewError(kv.StatusDenied, "no right allows a message of type %T", message)
+	}
+}
+
+func authorizeWrite(principal *access.Principal, kind kv.Kind, key []byte, condition *tierkvv1.Condition) error {
+	request := kv.Request{Kind: kind, Key: key}
+	if _, isComparison := condition.GetKind().(*tierkvv1.Condition_Equals); isComparison {
+		request.Condition = kv.ConditionEquals
+	}
+	return principal.Authorize(&request)
+}
+
+// spanMessage selects the keys that start with a prefix and lie between two bounds.
+type spanMessage interface {
+	GetPrefix() []byte
+	GetStart() []byte
+	GetEnd() []byte
+}
+
+func authorizeSpan(principal *access.Principal, kind kv.Kind, message spanMessage) error {
+	span, err := router.NewScanSpan(message.GetPrefix(), message.GetStart(), message.GetEnd())
+	if err != nil || span.IsEmpty() {
+		return err
+	}
+	return principal.Authorize(&kv.Request{Kind: kind, Key: []byte(span.Start), End: []byte(span.End)})
+}
+
+// terminatedTLS hands gRPC the result of a handshake that is already complete: the listener had to decrypt a first byte to tell peers from gRPC.
+type terminatedTLS struct{}
+
+func (terminatedTLS) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	state := transport.GetTLSState(connection)
+	if state == nil || !state.HandshakeComplete {
+		return nil, nil, errors.New("the connection has not completed a TLS handshake")
+	}
+	return connection, credentials.TLSInfo{State: *state, CommonAuthInfo: credentials.CommonAuthInfo{SecurityLevel: credentials.PrivacyAndIntegrity}}, nil
+}
+
+func (terminatedTLS) ClientHandshake(context.Context, string, net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return nil, nil, errors.ErrUnsupported
+}
+
+func (terminatedTLS) Info() credentials.ProtocolInfo {
+	return credentials.ProtocolInfo{SecurityProtocol: "tls"}
+}
+
+func (t terminatedTLS) Clone() credentials.TransportCredentials { return t }
+
+func (terminatedTLS) OverrideServerName(string) error { return errors.ErrUnsupported }

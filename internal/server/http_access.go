@@ -1,0 +1,41 @@
+package server
+
+import (
+	"log/slog"
+	"net/http"
+
+	"github.com/curlew-grid/tierkv/internal/auth"
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+// RestrictHTTP makes a server of NewHTTP, on a TLS listener, check its callers. The probes are open, because orchestrators send them
+// without credentials. The metrics are for any user. Every other path is for cluster administrators.
+func RestrictHTTP(server *http.Server, authenticator *auth.Authenticator, logger *slog.Logger) {
+	// Anyone can cause a failed handshake, so it must not fill the log.
+	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelDebug)
+	next := server.Handler
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		switch err := authorizeHTTP(authenticator, request); kv.GetStatus(err) {
+		case kv.StatusOK:
+			next.ServeHTTP(w, request)
+		case kv.StatusUnauthenticated:
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			http.Error(w, err.Error(), http.StatusUnauthorized)
+		case kv.StatusDenied:
+			http.Error(w, err.Error(), http.StatusForbidden)
+		default:
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		}
+	})
+}
+
+func authorizeHTTP(authenticator *auth.Authenticator, request *http.Request) error {
+	if request.URL.Path == "/healthz" || request.URL.Path == "/readyz" {
+		return nil
+	}
+	principal, err := authenticator.NewCaller(request.TLS).WithAuthorizationHeader(request.Header.Get("Authorization")).Authenticate()
+	if err != nil || request.URL.Path == "/metrics" {
+		return err
+	}
+	return principal.AuthorizeClusterAdmin()
+}
