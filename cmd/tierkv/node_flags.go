@@ -103,6 +103,8 @@ func (o *nodeOptions) resolve(flags *pflag.FlagSet) error {
 
 func (o *nodeOptions) hasTLS() bool { return o.tlsFiles != certificate.Files{} }
 
+func (o *nodeOptions) isAnyHostAllowed() bool { return o.hasTLS() || o.isInsecure }
+
 func getVariableName(flagName string) string {
 	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }

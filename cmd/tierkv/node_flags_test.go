@@ -64,7 +64,16 @@ func TestInvalidNodeSettingsNameTheirCause(t *testing.T) {
 }
 
 // The addresses are literals and nothing listens or connects.
-func TestListenerOutsideLoopbackNeedsInsecure(t *testing.T) {
+func TestListenerOutsideLoopbackNeedsTLSOrInsecure(t *testing.T) {
+	const tlsConfig = "tls-ca: ca.crt\ntls-cert: node.crt\ntls-key: node.key\n"
+	for config, expected := range map[string]bool{"": false, "insecure: true": true, tlsConfig: true} {
+		if options, err := resolveNodeOptions(t, requiredNodeConfig+config); err != nil || options.isAnyHostAllowed() != expected {
+			t.Errorf("%q gave %v, expected no error and permission %t", config, err, expected)
+		}
+	}
+	if _, err := resolveNodeOptions(t, requiredNodeConfig+tlsConfig+"insecure: true"); err == nil {
+		t.Error("--insecure was accepted together with TLS")
+	}
 	for address, isLoopback := range map[string]bool{"127.0.0.1:7401": true, "[::1]:7401": true, ":7401": false, "0.0.0.0:7401": false, "[::]:7401": false} {
 		_, defaultErr := resolveListenAddress(address, false)
 		_, insecureErr := resolveListenAddress(address, true)

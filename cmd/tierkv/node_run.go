@@ -116,7 +116,7 @@ func openNodeListeners(options *nodeOptions, certificates *certificate.Source) (
 		if current.address == disabledAddress && current.listener != &listeners.node {
 			continue
 		}
-		resolved, err := resolveListenAddress(current.address, listeners.hasTLS || options.isInsecure)
+		resolved, err := resolveListenAddress(current.address, options.isAnyHostAllowed())
 		if err != nil {
 			return listeners, newUsageError("%s: %w", current.flagName, err)
 		}

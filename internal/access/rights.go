@@ -43,48 +43,43 @@ var methodScopes = map[string]methodScope{
 	"verify.check_range":          scopeClusterAdmin,
 }
 
-// keySet is the union of some prefixes, as sorted spans that neither overlap nor touch.
-type keySet []keyspace.Span
+// keySet is the union of some sorted prefixes, none of which starts with another.
+type keySet []keyspace.Key
 
 func newKeySet(grants []Grant, rights Right) (set keySet) {
 	for _, grant := range grants {
-		if grant.Rights&rights == 0 {
-			continue
-		}
-		span := keyspace.NewPrefixSpan(grant.Prefix)
-		if last := len(set) - 1; last >= 0 && (set[last].End == "" || span.Start <= set[last].End) {
-			set[last] = set[last].Enclose(span)
-		} else {
-			set = append(set, span)
+		if grant.Rights&rights != 0 && !set.containsKey([]byte(grant.Prefix)) {
+			set = append(set, grant.Prefix)
 		}
 	}
 	return set
 }
 
-// findSpan returns the only span that can contain key, or nil if the set is empty.
-func (s keySet) findSpan(key []byte) *keyspace.Span {
-	if len(s) == 0 {
-		return nil
-	}
+// findPrefix returns the prefix that key starts with.
+func (s keySet) findPrefix(key []byte) (prefix keyspace.Key, isFound bool) {
 	for len(s) > 1 {
-		if middle := len(s) / 2; string(key) < string(s[middle].Start) {
+		if middle := len(s) / 2; string(key) < string(s[middle]) {
 			s = s[:middle]
 		} else {
 			s = s[middle:]
 		}
 	}
-	return &s[0]
+	if len(s) == 0 || len(key) < len(s[0]) {
+		return "", false
+	}
+	return s[0], s[0] == "" || string(key[:len(s[0])]) == string(s[0])
 }
 
 func (s keySet) containsKey(key []byte) bool {
-	span := s.findSpan(key)
-	return span != nil && (*span == keyspace.Span{} || span.Contains(key))
+	_, isFound := s.findPrefix(key)
+	return isFound
 }
 
-// containsSpan reports whether the set has every key from start to end. An empty end means no upper bound.
+// containsSpan reports whether one prefix covers every key from start to end. An empty end means no upper bound.
 func (s keySet) containsSpan(start, end []byte) bool {
-	span := s.findSpan(start)
-	return span != nil && span.Contains(start) && (span.End == "" || len(end) > 0 && string(end) <= string(span.End))
+	prefix, isFound := s.findPrefix(start)
+	limit := keyspace.NewPrefixSpan(prefix).End
+	return isFound && (limit == "" || len(end) > 0 && string(end) <= string(limit))
 }
 
 // Principal is a user or a node, with its rights in the form that is fastest to check. It is immutable.
@@ -97,7 +92,7 @@ type Principal struct {
 var (
 	rootPrincipal = NewPrincipal(User{Name: RootUser, Grants: []Grant{{Rights: RightAdmin}}})
 	// NodePrincipal may send any request.
-	NodePrincipal = &Principal{isNode: true, readable: keySet{{}}, writable: keySet{{}}, administered: keySet{{}}}
+	NodePrincipal = &Principal{isNode: true, administered: keySet{""}}
 )
 
 // NewPrincipal compiles a user's grants.
@@ -113,9 +108,14 @@ func (p *Principal) GetName() string { return p.name }
 
 // Authorize returns a kv.StatusDenied error unless the principal may send request. A kind or method without a rule is denied to all users.
 func (p *Principal) Authorize(request *kv.Request) error {
-	if p.isNode {
+	// The plain put is the hot path.
+	if p.isNode || request.Kind == kv.KindPut && request.Condition == kv.ConditionNone && p.writable.containsKey(request.Key) {
 		return nil
 	}
+	return p.authorizeByKind(request)
+}
+
+func (p *Principal) authorizeByKind(request *kv.Request) error {
 	switch request.Kind {
 	case kv.KindPut, kv.KindDelete:
 		if err := p.authorizeKey(p.writable, RightWrite, request.Key); err != nil || request.Condition != kv.ConditionEquals {
@@ -152,7 +152,7 @@ func (p *Principal) authorizeKey(set keySet, right Right, key []byte) error {
 func (p *Principal) authorizeSpan(set keySet, right Right, request *kv.Request) error {
 	if !set.containsSpan(request.Key, request.End) {
 		span := keyspace.Span{Start: keyspace.Key(request.Key), End: keyspace.Key(request.End)}
-		return kv.NewError(kv.StatusDenied, "user %q lacks the %s right on part of span %.200s", p.name, right, span)
+		return kv.NewError(kv.StatusDenied, "user %q lacks the %s right on a prefix that covers span %.200s", p.name, right, span)
 	}
 	return nil
 }

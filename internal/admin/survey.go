@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/control"
 	"github.com/curlew-grid/tierkv/internal/directory"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/placement"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -55,7 +56,9 @@ type nodeAnswer struct {
 // It stops waiting for the remaining nodes once isSufficient, which may be nil, returns true.
 func surveyNodes(r *router.Router, span keyspace.Span, deadline time.Time, isSufficient func(*survey) bool) (*survey, error) {
 	first, err := router.CallNode(r, control.DescribeNode, 0, control.DescribeNodeRequest{}, limitDeadline(r, deadline, memberTimeout))
-	if err != nil {
+	if kv.GetStatus(err) == kv.StatusDenied {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("no member of an initialized cluster answers: %w", err)
 	}
 	s := &survey{

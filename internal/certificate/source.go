@@ -57,7 +57,8 @@ type material struct {
 // and keeps the last valid set while they are missing, mismatched or otherwise unusable. It is thread-safe.
 type Source struct {
 	files    Files
-	nodeHost string // empty for a client
+	isNode   bool
+	nodeHost string
 	logger   *slog.Logger
 
 	mutex       sync.Mutex
@@ -67,10 +68,10 @@ type Source struct {
 
 // OpenNode returns the Source of a node. Its certificate must be a node's, name host, be valid now, and chain to files.CA.
 func OpenNode(files Files, host string, logger *slog.Logger) (*Source, error) {
-	if files.CA == "" || files.Certificate == "" || files.Key == "" || host == "" {
-		return nil, errors.New("a node needs a CA file, a certificate file, a key file and a host")
+	if files.CA == "" || files.Certificate == "" || files.Key == "" {
+		return nil, errors.New("a node needs a CA file, a certificate file and a key file")
 	}
-	return openSource(&Source{files: files, nodeHost: host, logger: logger})
+	return openSource(&Source{files: files, isNode: true, nodeHost: host, logger: logger})
 }
 
 // OpenClient returns the Source of a client.
@@ -102,7 +103,7 @@ func (s *Source) reloadFiles() error {
 			return fmt.Errorf("%s and %s: %w", s.files.Certificate, s.files.Key, err)
 		}
 	}
-	if s.nodeHost != "" {
+	if s.isNode {
 		if err := next.verifyNodeCertificate(s.nodeHost); err != nil {
 			return fmt.Errorf("%s: %w", s.files.Certificate, err)
 		}
