@@ -30,7 +30,7 @@ var plantedBugs = []struct {
 	edits []sourceEdit
 }{
 	{"acknowledge before sync", []sourceEdit{
-		{"consensus/etcd_output.go", "kind == MessageAppendResponse || kind == MessageVoteResponse", "kind == MessageVoteResponse"},
+		{"consensus/core.go", "output.SyncedMessages = append(output.SyncedMessages, c.newAcknowledgement())", "output.Messages = append(output.Messages, c.newAcknowledgement())"},
 	}},
 	{"no WAL sync", []sourceEdit{
 		// The checkpoint store uses the same package, and keeps its syncs.
@@ -63,7 +63,7 @@ var plantedBugs = []struct {
 		{"multiraft/merge.go", "sched.RunParallel(m.Scheduler, len(members), len(members),", "sched.RunParallel(m.Scheduler, len(members)/2+1, len(members),"},
 	}},
 	{"no deduplication", []sourceEdit{
-		{"rangestate/write.go", "case !records.applied.addID(write.ID):", "case !records.applied.addID(write.ID) && false:"},
+		{"rangestate/write.go", "case !isNew:", "case !isNew && false:"},
 	}},
 	{"forget a vote at split", []sourceEdit{
 		{"replica/checkpoint.go", "current.HardState, _ = r.group.GetPersisted(0)", "current.HardState = consensus.HardState{}"},
