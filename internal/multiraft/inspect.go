@@ -4,6 +4,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
 )
 
@@ -32,4 +33,17 @@ func DecodeEnvelopes(payload []byte) (envelopes []replica.Envelope, err error) {
 		envelopes = append(envelopes, envelope)
 	}
 	return envelopes, nil
+}
+
+// ListCommands returns the commands among a message's entries.
+func ListCommands(message *consensus.Message) (commands []*rangestate.Command) {
+	for _, entry := range message.Entries {
+		if len(entry.Data) == 0 || rangestate.IsWriteBatch(entry.Data) {
+			continue
+		}
+		if command, err := rangestate.DecodeCommand(entry.Data); err == nil {
+			commands = append(commands, command)
+		}
+	}
+	return commands
 }

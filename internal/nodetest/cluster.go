@@ -46,6 +46,7 @@ type Cluster struct {
 
 	t        testing.TB
 	options  Options
+	filters  []*MessageFilter
 	expected map[string]string
 	// deletedKeys lists keys that must not be found, unless they are in expected.
 	deletedKeys []string
@@ -76,7 +77,7 @@ func Run(t testing.TB, options Options, test func(*Cluster)) {
 		for _, member := range c.Nodes {
 			c.StartNode(member)
 		}
-		c.Router = router.New(router.Options{Scheduler: process, Dialer: network{c}, Endpoints: c.listAddresses()})
+		c.Router = router.New(router.Options{Scheduler: process, Dialer: network{cluster: c}, Endpoints: c.listAddresses()})
 		assignments, err := settings.ParseAssignments(append([]string{"auto_split=false", "auto_merge=false"}, options.Settings...))
 		c.RequireNoError(err)
 		values, err := settings.GetDefaults().ApplyAssignments(assignments)
@@ -109,7 +110,7 @@ func (c *Cluster) StartNode(member *Member) {
 	logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("address", member.Address)
 	started, err := node.Start(
 		node.Config{Address: member.Address, Join: c.listAddresses(), DiskLimit: member.DiskLimit, WorkerCount: 2, Tuning: c.options.Tuning},
-		node.Environment{Scheduler: process, FS: member.Disk, Network: network{c}, Dialer: network{c}, ObjectStore: store, Logger: logger})
+		node.Environment{Scheduler: process, FS: member.Disk, Network: network{c, member}, Dialer: network{c, member}, ObjectStore: store, Logger: logger})
 	c.RequireNoError(err)
 	member.Node, member.process = started, process
 	process.Go(func() {
@@ -189,8 +190,11 @@ func (c *Cluster) ListDataObjects() []objstore.ObjectInfo {
 	return slices.DeleteFunc(c.Bucket.ListObjects(""), func(object objstore.ObjectInfo) bool { return !strings.Contains(object.Name, "/data/") })
 }
 
-// network delivers every frame and stream between running nodes.
-type network struct{ cluster *Cluster }
+// network delivers every stream, and every frame that no filter drops, between running nodes.
+type network struct {
+	cluster *Cluster
+	sender  *Member
+}
 
 func (n network) findRunning(address string) *Member {
 	for _, member := range n.cluster.Nodes {
@@ -202,7 +206,7 @@ func (n network) findRunning(address string) *Member {
 }
 
 func (n network) Send(address string, header, payload []byte) {
-	if member := n.findRunning(address); member != nil {
+	if member := n.findRunning(address); member != nil && !n.cluster.isFrameLost(n.sender, member, header, payload) {
 		receiver, frame := member.Node, slices.Concat(header, payload)
 		member.process.GoAfter(networkDelay, func() { receiver.HandleFrame(frame) })
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/history"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -45,11 +46,8 @@ type commandTrigger struct {
 
 // observeMessage reports whether the trigger has fired, on this message or an earlier one.
 func (t *commandTrigger) observeMessage(message raftMessage) bool {
-	for _, entry := range message.Message.Entries {
-		if t.command != nil || len(entry.Data) == 0 || rangestate.IsWriteBatch(entry.Data) {
-			continue
-		}
-		if command, err := rangestate.DecodeCommand(entry.Data); err == nil && t.isSelected(command) {
+	for _, command := range multiraft.ListCommands(message.Message) {
+		if t.command == nil && t.isSelected(command) {
 			t.command, t.rangeID, t.leader, t.follower = command, message.RangeID, message.from, message.to
 			t.fired.Notify()
 		}

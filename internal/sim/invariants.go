@@ -53,6 +53,7 @@ func (c *cluster) observeNodes() {
 	for ; ; c.process.Sleep(pollInterval) {
 		var descriptors []*keyspace.Descriptor
 		hiddenCount := 0
+		c.frameCount = 0
 		for _, m := range c.machines {
 			if m.getNodeID() == 0 || m == c.damagedMachine {
 				hiddenCount++

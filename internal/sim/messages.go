@@ -11,6 +11,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replica"
 )
 
+// maxFramesPerPoll is far above any legitimate burst. Beyond it frames are multiplying, and the run would not end in real time.
+const maxFramesPerPoll = 20_000
+
 // raftMessage is a message that a node is sending.
 type raftMessage struct {
 	from, to *host
@@ -37,6 +40,8 @@ type acknowledgements struct {
 type messageState struct {
 	filters      []*messageFilter
 	acknowledged map[replicaKey]acknowledgements
+	// frameCount counts the frames since the last poll.
+	frameCount int
 }
 
 func (c *cluster) addFilter(filter messageFilter) (remove func()) {
@@ -48,6 +53,11 @@ func (c *cluster) addFilter(filter messageFilter) (remove func()) {
 
 // inspectFrame records a frame's acknowledgements and reports whether a filter drops it.
 func (c *cluster) inspectFrame(from, to *host, header, payload []byte) (isLost bool) {
+	if c.frameCount++; c.frameCount == maxFramesPerPoll {
+		c.process.Go(func() {
+			c.failRun("the nodes sent %d frames within %s, the last from %s to %s", maxFramesPerPoll, pollInterval, from, to)
+		})
+	}
 	if !peer.IsMessageFrame(header) {
 		return false
 	}

@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+)
+
+func TestRequestsThatWaitAcrossASplitAreRedirected(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.a.submitRequest(g.newPut("z", "old"))
+		g.a.proposeSplit()
+		// The child may already serve on other nodes, while this replica still has the parent's bounds.
+		calls := []*kv.Call{
+			g.a.submitRequest(newGet("z")), g.a.submitRequest(kv.Request{Kind: kv.KindScan, Key: []byte("n")}),
+			g.a.submitRequest(kv.Request{Kind: kv.KindScan, IsReverse: true}), g.a.submitRequest(g.newPut("z", "new")),
+		}
+		leftPut := g.a.submitRequest(g.newPut("a", "left"))
+		for _, call := range calls {
+			g.requireResponse(call, statusPending, "")
+		}
+		g.a.finishSplit()
+		for _, call := range calls {
+			g.requireResponse(call, kv.StatusWrongRange, "")
+		}
+		g.requireResponse(leftPut, kv.StatusOK, "")
+	})
+}
+
+func TestRequestsThatWaitAcrossAFreezeAreRefused(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.a.submitRequest(g.newPut("k", "old"))
+		// The followers hold the freeze, but the leader does not know that it is committed.
+		g.isLost = func(message *consensus.Message) bool { return message.To == g.a.id }
+		g.a.proposeCommand(rangestate.Command{Freeze: &rangestate.Freeze{
+			Attempt: rangestate.Attempt{LeftID: 9, PrepareIndex: 20, RightID: testRangeID, RightEpoch: 1, RightConfigVersion: 1},
+		}})
+		get, put := g.a.submitRequest(newGet("k")), g.a.submitRequest(g.newPut("k", "new"))
+		// One batch of acknowledgements commits the freeze and confirms the read.
+		g.isLost = nil
+		for _, follower := range []*fakeHost{g.b, g.c} {
+			g.inTransit = append(g.inTransit, follower.sent...)
+		}
+		g.runUntilIdle()
+		g.requireResponse(get, kv.StatusRetry, "")
+		g.requireResponse(put, kv.StatusRetry, "")
+		g.requireResponse(g.a.submitRequest(newGet("k")), kv.StatusRetry, "")
+	})
+}
+
+func TestNewLeaderReadsOnlyAfterCommittingInItsTerm(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		// The followers learn of this commit only with the next message.
+		g.requireResponse(g.a.submitRequest(g.newPut("k", "acknowledged")), kv.StatusOK, "")
+		appliedIndex := g.b.GetApplied().Index
+		g.isLost = func(message *consensus.Message) bool {
+			return message.From == g.a.id || message.To == g.a.id || message.Kind == consensus.MessageAppendResponse
+		}
+		g.startElection(g.b)
+		if !g.b.isLeader || appliedIndex >= g.a.GetApplied().Index {
+			t.Fatalf("replica 2 must lead with a stale commit index: %+v", g.b.GetRaftStatus())
+		}
+		get := g.b.submitRequest(newGet("k"))
+		g.requireResponse(get, statusPending, "")
+		g.isolateHost(g.a)
+		g.broadcastCommit(g.b)
+		g.requireResponse(get, kv.StatusOK, "acknowledged")
+	})
+}
+
+func TestDeposedLeaderAnswersNothingHoweverLittleTimePassed(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.a.submitRequest(g.newPut("k", "old"))
+		g.requireResponse(g.a.submitRequest(newGet("k")), kv.StatusOK, "old")
+		g.isolateHost(g.a)
+		g.electLeader(g.b)
+		g.requireResponse(g.b.submitRequest(g.newPut("k", "new")), kv.StatusOK, "")
+		condition := g.newPut("k", "absent")
+		condition.Condition = kv.ConditionAbsent
+		get, conditionalPut := g.a.submitRequest(newGet("k")), g.a.submitRequest(condition)
+		g.requireResponse(get, statusPending, "")
+		g.requireResponse(conditionalPut, statusPending, "")
+		g.isLost = nil
+		g.broadcastCommit(g.b)
+		g.requireResponse(get, kv.StatusNotLeader, "")
+		g.requireResponse(conditionalPut, kv.StatusUnknown, "")
+	})
+}
+
+func TestWriteIsAcknowledgedOnlyAfterAMajorityHasSynced(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.a.isDiskStalled, g.b.isDiskStalled, g.c.isDiskStalled = true, true, true
+		put := g.a.submitRequest(g.newPut("k", "value"))
+		for _, h := range []*fakeHost{g.b, g.a} {
+			g.requireResponse(put, statusPending, "")
+			h.isDiskStalled = false
+			g.runUntilIdle()
+		}
+		g.requireResponse(put, kv.StatusOK, "")
+	})
+}
+
+func TestWriteLoggedByTwoLeadersIsAppliedOnce(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		request := g.newPut("k", "retried")
+		g.isLost = func(message *consensus.Message) bool { return message.To == g.a.id }
+		first := g.a.submitRequest(request)
+		g.replaceLeader(g.a, g.b)
+		// The entry has committed in the new term, so a refusal would be false.
+		g.requireResponse(first, kv.StatusUnknown, "")
+		g.requireResponse(g.b.submitRequest(newGet("k")), kv.StatusOK, "retried")
+		g.b.submitRequest(g.newPut("k", "newer"))
+		g.requireResponse(g.b.submitRequest(request), kv.StatusOK, "")
+		g.requireResponse(g.b.submitRequest(newGet("k")), kv.StatusOK, "newer")
+	})
+}
+
+func TestRetryAfterItsRecordExpiredIsNotApplied(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		request := g.newPut("k", "retried")
+		g.a.submitRequest(request)
+		g.now = g.now.Add(time.Minute)
+		g.a.submitRequest(g.newPut("k", "newer"))
+		g.requireResponse(g.a.submitRequest(request), kv.StatusStampExpired, "")
+		g.requireResponse(g.a.submitRequest(newGet("k")), kv.StatusOK, "newer")
+	})
+}
+
+func TestLookupThatAWriteOvertookIsDiscarded(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		request := g.newPut("k", "conditional")
+		request.Condition = kv.ConditionAbsent
+		conditional, plain := g.a.submitRequest(request), g.a.submitRequest(g.newPut("k", "plain"))
+		g.requireResponse(plain, kv.StatusOK, "")
+		g.a.FinishLookup(g.a.lookups[0], kv.Response{Status: kv.StatusNotFound})
+		g.runUntilIdle()
+		g.requireResponse(conditional, kv.StatusConditionFailed, "")
+		g.requireResponse(g.a.submitRequest(newGet("k")), kv.StatusOK, "plain")
+	})
+}
+
+func TestLookupFromAnEarlierTermIsDiscarded(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		request := g.newPut("k", "conditional")
+		request.Condition = kv.ConditionAbsent
+		conditional := g.a.submitRequest(request)
+		g.replaceLeader(g.a, g.b)
+		g.b.submitRequest(g.newPut("k", "other"))
+		g.replaceLeader(g.b, g.a)
+		g.a.FinishLookup(g.a.lookups[0], kv.Response{Status: kv.StatusNotFound})
+		g.requireResponse(conditional, kv.StatusRetry, "")
+		g.requireResponse(g.a.submitRequest(newGet("k")), kv.StatusOK, "other")
+	})
+}
+
+func TestDestructionEndsWaitingRequestsWithoutAResult(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.a.submitRequest(g.newPut("k", "value"))
+		g.isolateHost(g.a)
+		get, put := g.a.submitRequest(newGet("k")), g.a.submitRequest(g.newPut("k", "other"))
+		g.a.Destroy()
+		g.isLost, g.inTransit = nil, g.b.sent
+		g.runUntilIdle()
+		g.requireResponse(get, kv.StatusNotLeader, "")
+		g.requireResponse(put, kv.StatusUnknown, "")
+		g.requireResponse(g.a.submitRequest(newGet("k")), kv.StatusWrongRange, "")
+	})
+}
+
+func TestFullFollowersStoreCommandsAndConfirmReads(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.a.submitRequest(g.newPut("k", "value"))
+		g.b.isDiskFull, g.c.isDiskFull = true, true
+		g.a.proposeCommand(rangestate.Command{Seal: &rangestate.Seal{Generation: 1}})
+		if generation := g.a.GetState().OpenGeneration; generation != 2 {
+			t.Errorf("the open generation is %d after the seal, expected 2", generation)
+		}
+		g.requireResponse(g.a.submitRequest(g.newPut("k", "other")), statusPending, "")
+		g.requireResponse(g.a.submitRequest(newGet("k")), kv.StatusOK, "value")
+	})
+}
