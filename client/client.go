@@ -86,6 +86,10 @@ func (c *Client) Close() error {
 // Get returns the value of key, or ErrNotFound. An empty value is an empty slice, not nil.
 func (c *Client) Get(ctx context.Context, key []byte) ([]byte, error) {
 	response := c.executeRequest(ctx, kv.Request{Kind: kv.KindGet, Key: key})
+	return convertGetResponse(ctx, &response)
+}
+
+func convertGetResponse(ctx context.Context, response *kv.Response) ([]byte, error) {
 	switch {
 	case response.Status == kv.StatusNotFound:
 		return nil, ErrNotFound
@@ -143,6 +147,10 @@ func (c *Client) executeRequest(ctx context.Context, request kv.Request) kv.Resp
 
 func (c *Client) executeWrite(ctx context.Context, request kv.Request) error {
 	response := c.executeRequest(ctx, request)
+	return convertWriteResponse(ctx, &response)
+}
+
+func convertWriteResponse(ctx context.Context, response *kv.Response) error {
 	if response.Status == kv.StatusConditionFailed {
 		return ErrConditionFailed
 	}

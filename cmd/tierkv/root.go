@@ -26,6 +26,8 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 		newGetCommand(),
 		newDeleteCommand(),
 		newScanCommand(),
+		newBatchCommand(),
+		newDeleteRangeCommand(),
 	)
 	addCommands(root, "Operating a cluster:",
 		newNodeCommand(),

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -53,7 +52,7 @@ Each key is read linearizably, but the output is not a snapshot.`,
 func printScan(current invocation, options router.ScanOptions, encoding *hexFlag) error {
 	output := bufio.NewWriterSize(current.output, 64<<10)
 	fetchPage := func(request kv.Request) kv.Response {
-		return current.router.Execute(request, cmp.Or(current.deadline, time.Now().Add(shortTimeout)))
+		return current.router.Execute(request, current.getStepDeadline())
 	}
 	for entry, err := range router.Scan(options, fetchPage) {
 		switch {

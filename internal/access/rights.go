@@ -127,6 +127,8 @@ func (p *Principal) authorizeByKind(request *kv.Request) error {
 		return p.authorizeKey(p.readable, RightRead, request.Key)
 	case kv.KindScan:
 		return p.authorizeSpan(p.readable, RightRead, request)
+	case kv.KindDeleteRange:
+		return p.authorizeSpan(p.writable, RightWrite, request)
 	case kv.KindRangeMethod, kv.KindNodeMethod:
 		return p.authorizeMethod(request)
 	default:

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/bench"
@@ -114,7 +115,7 @@ func (r *run) runWorkload(ctx context.Context) error {
 	r.printProgress("recording under %s; history times count from %s", r.workload.prefix, r.workload.startTime.Format(time.StampMicro))
 	window, cancel := context.WithTimeout(ctx, r.Duration)
 	defer cancel()
-	defer startTasks(ctx, append(r.workload.listTasks(), r.operator.listTasks()...), r.Seed)()
+	defer startTasks(ctx, slices.Concat(r.workload.listTasks(), r.operator.listTasks(), r.workload.listOperationTasks()), r.Seed)()
 	if r.InjectFaults != nil {
 		if err := r.InjectFaults(ctx, r.workload); err != nil {
 			return err
@@ -131,6 +132,7 @@ func (r *run) readFinalState(ctx context.Context) error {
 		run  func(context.Context) error
 	}{
 		{"get every key", r.workload.getAllKeys},
+		{"check the counters", r.workload.checkCounters},
 		{"verify", r.operator.verifyCluster},
 		{"evict, compact and collect", r.operator.rewriteAllData},
 		{"scan every key", r.workload.scanAllKeys},

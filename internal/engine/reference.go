@@ -80,7 +80,7 @@ func InterleaveReferences(left, right []Reference) []Reference {
 	return append(append(result, left...), right...)
 }
 
-// PickCompaction returns at least minInputCount adjacent references of one generation and of similar size, or nil.
+// PickCompaction returns at least minInputCount adjacent references of one generation that have similar sizes or one table, or nil.
 // A higher minInputCount rewrites less and leaves more tables for reads to consult.
 func PickCompaction(list []Reference, minInputCount int) []Reference {
 	for start := 0; start+minInputCount <= len(list); start++ {
@@ -99,7 +99,7 @@ func PickCompaction(list []Reference, minInputCount int) []Reference {
 			return slices.Clone(list[start : start+inputCount])
 		}
 	}
-	return nil
+	return pickFragments(list, max(minInputCount, 2))
 }
 
 // ReplaceReferences replaces inputs with output, or only removes them if output is the zero Reference of an empty table.

@@ -29,8 +29,9 @@ func (r advanceResponse) GetSpan() keyspace.Span { return r.Span }
 
 // objectUse is one reference to an object.
 type objectUse struct {
-	Object manifest.ObjectID `cbor:"1,keyasint"`
-	Bytes  int64             `cbor:"2,keyasint"`
+	Object         manifest.ObjectID `cbor:"1,keyasint"`
+	Bytes          int64             `cbor:"2,keyasint"`
+	IsPartlyErased bool              `cbor:"3,keyasint,omitempty"`
 }
 
 // Report describes a completed collection.

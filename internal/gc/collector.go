@@ -143,7 +143,7 @@ func (c *collector) serveAdvanceEpoch(target nodeapi.RangeTarget, epoch keyspace
 	}
 	response := advanceResponse{Span: result.State.Descriptor.Span, Leader: c.NodeID}
 	for reference := range result.State.Manifest.ListReferences() {
-		response.Uses = append(response.Uses, objectUse{Object: reference.Table.Object, Bytes: reference.Bytes})
+		response.Uses = append(response.Uses, objectUse{Object: reference.Table.Object, Bytes: reference.Bytes, IsPartlyErased: reference.IsPartlyErased})
 	}
 	return response, nil
 }
@@ -154,6 +154,8 @@ type findings struct {
 	garbage  []objstore.ObjectInfo
 	sparse   []sparseObject
 	isLeader map[keyspace.NodeID]bool
+	// isPartlyErased holds the objects whose referenced bytes are overestimated by an unknown amount.
+	isPartlyErased map[manifest.ObjectID]bool
 }
 
 type sparseObject struct {
@@ -179,13 +181,16 @@ func (c *collector) runCycle(epoch keyspace.GCEpoch, getGrace func() time.Durati
 }
 
 func (c *collector) findGarbage(epoch keyspace.GCEpoch) (*findings, error) {
-	found := &findings{report: Report{Epoch: epoch}, isLeader: map[keyspace.NodeID]bool{}}
+	found := &findings{report: Report{Epoch: epoch}, isLeader: map[keyspace.NodeID]bool{}, isPartlyErased: map[manifest.ObjectID]bool{}}
 	liveBytes := map[manifest.ObjectID]int64{}
 	options := rangewalk.Options{Span: keyspace.UserSpan, Concurrency: walkConcurrency, CallTimeout: requestTimeout}
 	err := rangewalk.CallAll(c.Router, advanceEpoch, epoch, options, func(response advanceResponse) {
 		found.isLeader[response.Leader] = true
 		for _, use := range response.Uses {
 			liveBytes[use.Object] += use.Bytes
+			if use.IsPartlyErased {
+				found.isPartlyErased[use.Object] = true
+			}
 		}
 	})
 	if err != nil {
@@ -223,7 +228,7 @@ func (f *findings) classifyObject(object objstore.ObjectInfo, prefix string, liv
 	f.report.KeptBytes += object.Size
 	f.report.ReferencedBytes += bytes
 	// A young object is left alone: ordinary compaction is still releasing its tables.
-	if share := float64(bytes) / float64(max(1, object.Size)); isFenced && share < minLiveShare {
+	if share := float64(bytes) / float64(max(1, object.Size)); isFenced && (share < minLiveShare || f.isPartlyErased[id]) {
 		f.sparse = append(f.sparse, sparseObject{id, share})
 	}
 }

@@ -66,6 +66,17 @@ func (s Span) Enclose(other Span) Span {
 	return result
 }
 
+// ListComplement returns, in order, the spans of the keys below and above a span that is not empty.
+func (s Span) ListComplement() (spans []Span) {
+	if s.Start != "" {
+		spans = append(spans, Span{End: s.Start})
+	}
+	if s.End != "" {
+		spans = append(spans, Span{Start: s.End})
+	}
+	return spans
+}
+
 // Overlaps reports whether a key is in both spans.
 func (s Span) Overlaps(other Span) bool { return !s.Intersect(other).IsEmpty() }
 

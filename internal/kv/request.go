@@ -11,6 +11,9 @@ import (
 const (
 	MaxKeySize   = 4096
 	MaxValueSize = 4 << 20
+	// MaxBatchCount bounds the keys of a batch get or batch write, and MaxBatchSize its keys and values.
+	MaxBatchCount = 10_000
+	MaxBatchSize  = 32 << 20
 )
 
 // OperationID identifies one write across all its attempts.
@@ -36,10 +39,12 @@ const (
 	KindScan
 	KindRangeMethod
 	KindNodeMethod
+	// KindDeleteRange erases [Key, End). Its condition is that one range owns the whole span and, unless Epoch is zero, has that epoch.
+	KindDeleteRange
 )
 
 // IsWrite reports whether the kind is deduplicated by OperationID.
-func (k Kind) IsWrite() bool { return k == KindPut || k == KindDelete }
+func (k Kind) IsWrite() bool { return k == KindPut || k == KindDelete || k == KindDeleteRange }
 
 // Condition restricts a put or delete. If it does not hold, the status is StatusConditionFailed.
 type Condition uint8
@@ -57,7 +62,7 @@ type Request struct {
 	Kind Kind
 	// RangeID is the range that the sender expects to own the key. A node answers StatusWrongRange if it is wrong or zero.
 	RangeID keyspace.RangeID
-	// Key is the operation's key, or the inclusive lower bound of a scan.
+	// Key is the operation's key, or the inclusive lower bound of a scan or range deletion.
 	Key []byte
 	// Value is a put's value or a method's encoded request.
 	Value []byte
@@ -69,14 +74,21 @@ type Request struct {
 	// IsAmbiguous is set by the router on a write of which an earlier attempt may have taken effect, so that a refusal would not be a result.
 	IsAmbiguous bool
 
-	End       []byte // scans: the exclusive upper bound; empty means none
+	End       []byte // scans and range deletions: the exclusive upper bound; empty means none
 	Limit     int    // scans: the most entries to return; zero means one full page
 	IsReverse bool   // scans
+
+	Epoch keyspace.Epoch // range deletions
 
 	Method string // methods
 	// ClusterID and NodeID, when not zero, make any other node refuse a method.
 	ClusterID keyspace.ClusterID
 	NodeID    keyspace.NodeID
+}
+
+// GetSpan returns the keys of a scan or range deletion.
+func (r *Request) GetSpan() keyspace.Span {
+	return keyspace.Span{Start: keyspace.Key(r.Key), End: keyspace.Key(r.End)}
 }
 
 // IsOwnedBy reports whether the range with the given span must serve the request. A reverse scan starts in the range that holds the keys just below End.

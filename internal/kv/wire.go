@@ -75,7 +75,7 @@ func AppendRequest(frame []byte, tag uint64, request *Request) []byte {
 	frame = binary.AppendUvarint(frame, uint64(request.RangeID))
 	frame = codec.AppendBytes(frame, request.Key)
 	switch request.Kind {
-	case KindPut, KindDelete:
+	case KindPut, KindDelete, KindDeleteRange:
 		frame = binary.LittleEndian.AppendUint64(frame, request.ID.Client)
 		frame = binary.AppendUvarint(frame, request.ID.Sequence)
 		frame = binary.LittleEndian.AppendUint64(frame, uint64(request.Stamp))
@@ -88,6 +88,8 @@ func AppendRequest(frame []byte, tag uint64, request *Request) []byte {
 		}
 		if request.Kind == KindPut {
 			frame = codec.AppendBytes(frame, request.Value)
+		} else if request.Kind == KindDeleteRange {
+			frame = binary.AppendUvarint(codec.AppendBytes(frame, request.End), uint64(request.Epoch))
 		}
 	case KindScan:
 		frame = codec.AppendBytes(frame, request.End)
@@ -110,7 +112,7 @@ func ReadRequest(reader *codec.Reader, request *Request) (tag uint64) {
 	request.Key = reader.ReadBytes()
 	switch request.Kind {
 	case KindGet:
-	case KindPut, KindDelete:
+	case KindPut, KindDelete, KindDeleteRange:
 		request.ID = OperationID{Client: reader.ReadUint64(), Sequence: reader.ReadUvarint()}
 		request.Stamp = Stamp(reader.ReadUint64())
 		condition := reader.ReadUint8()
@@ -120,6 +122,8 @@ func ReadRequest(reader *codec.Reader, request *Request) (tag uint64) {
 		}
 		if request.Kind == KindPut {
 			request.Value = reader.ReadBytes()
+		} else if request.Kind == KindDeleteRange {
+			request.End, request.Epoch = reader.ReadBytes(), keyspace.Epoch(reader.ReadUvarint())
 		}
 	case KindScan:
 		request.End = reader.ReadBytes()

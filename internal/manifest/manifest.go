@@ -22,6 +22,16 @@ func (m Manifest) Clip(span keyspace.Span) Manifest {
 	return Manifest{Runs: runs}
 }
 
+// Erase returns the manifest without the keys of span. No tombstone is needed, since every run loses them (I3).
+func (m Manifest) Erase(span keyspace.Span) (erased Manifest) {
+	for _, run := range m.Runs {
+		if kept := run.Erase(span); len(kept) > 0 {
+			erased.Runs = append(erased.Runs, kept)
+		}
+	}
+	return erased
+}
+
 // projectRuns returns the runs that overlap span, clipped to it, and their indexes in m.Runs.
 func (m Manifest) projectRuns(span keyspace.Span) (runs []Run, indexes []int) {
 	for index, run := range m.Runs {

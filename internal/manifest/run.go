@@ -26,6 +26,8 @@ type Reference struct {
 	Span  keyspace.Span `cbor:"2,keyasint"`
 	// Bytes estimates the share of the table inside Span. A cut halves it and a join adds it, so the total is conserved.
 	Bytes int64 `cbor:"3,keyasint"`
+	// IsPartlyErased marks what an erasure left of a reference. Bytes cannot show how much of the table is dead, so the table is due for a rewrite.
+	IsPartlyErased bool `cbor:"4,keyasint,omitempty"`
 }
 
 // clipToSpan returns the part of the reference inside span, which must overlap it.
@@ -93,6 +95,27 @@ func (r Run) replaceSpan(span keyspace.Span, replacement Run) Run {
 	return slices.Concat(before, replacement, after)
 }
 
+// Erase returns the run without the keys of span.
+func (r Run) Erase(span keyspace.Span) Run {
+	if len(r.SelectOverlapping(span)) == 0 {
+		return r
+	}
+	var kept Run
+	for _, reference := range r {
+		if !reference.Span.Overlaps(span) {
+			kept = append(kept, reference)
+			continue
+		}
+		reference.IsPartlyErased = true
+		for _, outside := range span.ListComplement() {
+			if reference.Span.Overlaps(outside) {
+				kept = append(kept, reference.clipToSpan(outside))
+			}
+		}
+	}
+	return kept
+}
+
 // concatenateRuns joins the runs of two adjacent ranges. Two references become one only if they name the same table and touch exactly:
 // the gap between them may hold entries that a compaction has superseded.
 func concatenateRuns(left, right Run) Run {
@@ -104,7 +127,7 @@ func concatenateRuns(left, right Run) Run {
 	if last.Table != first.Table || last.Span.End != first.Span.Start {
 		return joined
 	}
-	last.Span.End, last.Bytes = first.Span.End, last.Bytes+first.Bytes
+	last.Span.End, last.Bytes, last.IsPartlyErased = first.Span.End, last.Bytes+first.Bytes, last.IsPartlyErased || first.IsPartlyErased
 	return slices.Delete(joined, len(left), len(left)+1)
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replica"
 )
 
-// applyBoundaryChange makes a committed split or merge durable on this node. Only this replica's apply waits for it.
+// applyBoundaryChange makes a committed split, merge or erasure durable on this node. Only this replica's apply waits for it.
 func (s *slot) applyBoundaryChange(change *replica.BoundaryChange) {
 	for s.tryBoundaryChange(change) != nil {
 		s.worker.manager.Scheduler.Sleep(fullDiskRetryInterval)
@@ -36,12 +36,24 @@ func (s *slot) tryBoundaryChange(change *replica.BoundaryChange) error {
 		return err
 	}
 	defer closeFile()
-	if change.Result.NeedsRight {
+	switch {
+	case change.Erasure != nil:
+		m.applyErasure(job, change)
+	case change.Result.NeedsRight:
 		m.applyMerge(job, change)
-	} else {
+	default:
 		m.applySplit(job, change)
 	}
 	return nil
+}
+
+// applyErasure removes a span from the hot list and the manifest in one checkpoint, so that neither tier can outlive the other (I2).
+// A hot compaction that read the erased keys finds its inputs changed, and is discarded.
+func (m *Manager) applyErasure(job *checkpointJob, change *replica.BoundaryChange) {
+	m.haltOnError("record an erasure", job.checkpoint.AdvancePastErasure(change))
+	job.setReferences(m.engine.EraseSpan(job.hot.References, change.Erasure.Span))
+	m.commitCheckpoints([]*checkpointJob{job})
+	job.slot.run(func(r *replica.Replica) { r.FinishBoundaryChange(&job.checkpoint, job.markDurable()) })
 }
 
 func (m *Manager) applySplit(parent *checkpointJob, change *replica.BoundaryChange) {

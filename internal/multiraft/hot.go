@@ -237,9 +237,12 @@ func (m *Manager) planHotCompactions() (jobs []*hotCompaction, reservedBytes int
 	return jobs, reservedBytes
 }
 
+// sumTableSizes counts adjacent references to one table once, as a snapshot sends them.
 func sumTableSizes(references []engine.Reference) (byteCount int64) {
 	for i := range references {
-		byteCount += references[i].Info.Size
+		if !engine.RepeatsTable(references, i) {
+			byteCount += references[i].Info.Size
+		}
 	}
 	return byteCount
 }

@@ -86,7 +86,10 @@ func (s *slot) receiveSnapshot(offer *snapshotOffer) error {
 	stream := &snapshotStream{manager: m, offer: offer, chunk: offer.FirstChunk}
 	imported := make([]engine.Reference, len(hot.References))
 	for i, reference := range hot.References {
-		if imported[i], err = writer.ImportTable(reference, stream); err != nil {
+		if engine.RepeatsTable(hot.References, i) {
+			imported[i] = reference
+			imported[i].File, imported[i].Offset = imported[i-1].File, imported[i-1].Offset
+		} else if imported[i], err = writer.ImportTable(reference, stream); err != nil {
 			return cmp.Or(stream.err, err)
 		}
 	}

@@ -221,6 +221,9 @@ func (m *Manager) readChunk(source *snapshotSource, offset int64) ([]byte, error
 	chunk := make([]byte, min(m.Tuning.SnapshotChunkSize, max(sumTableSizes(source.references)-offset, 0)))
 	remaining := chunk
 	for i, reference := range source.references {
+		if engine.RepeatsTable(source.references, i) {
+			continue
+		}
 		if length := min(reference.Info.Size-offset, int64(len(remaining))); length > 0 {
 			if i < len(source.memoryTables) {
 				copy(remaining[:length], source.memoryTables[i][offset:])

@@ -154,3 +154,15 @@ func (c *Cluster) RequireIntact() {
 	}
 	c.RequireContents()
 }
+
+// DeleteRange erases a span.
+func (c *Cluster) DeleteRange(span keyspace.Span) {
+	c.t.Helper()
+	for _, key := range slices.Sorted(maps.Keys(c.expected)) {
+		if span.ContainsKey(keyspace.Key(key)) {
+			delete(c.expected, key)
+			c.deletedKeys = append(c.deletedKeys, key)
+		}
+	}
+	c.RequireNoError(c.Router.DeleteRange(span, func(request kv.Request) kv.Response { return c.Router.Execute(request, c.GetDeadline()) }))
+}

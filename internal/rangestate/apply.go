@@ -105,8 +105,13 @@ func (s *State) applyCommitUpload(upload *CommitUpload) error {
 	if count == 0 || count > len(s.Pending) || !slices.Equal(upload.Pairs, s.Pending[:count]) {
 		return fmt.Errorf("the %d uploaded pairs are not the oldest of the %d pending pairs", count, len(s.Pending))
 	}
-	s.Pending = append([]Pair(nil), s.Pending[count:]...)
-	s.Manifest = s.Manifest.AddRun(upload.Run)
+	run, err := s.Erasures.clipRun(upload.Run, upload.ErasureCount)
+	if err != nil {
+		return err
+	}
+	// Every other upload in progress includes these pairs and will be refused, so none needs the spans.
+	s.Pending, s.Erasures.Recent = append([]Pair(nil), s.Pending[count:]...), nil
+	s.Manifest = s.Manifest.AddRun(run)
 	return nil
 }
 

@@ -73,7 +73,7 @@ func (r *testRange) requireRefused(command Command, expected error) {
 func (r *testRange) sealGeneration() { r.requireAccepted(Command{Seal: &Seal{r.OpenGeneration}}) }
 
 func (r *testRange) planUpload(tableID int64, epoch keyspace.GCEpoch) Command {
-	return Command{CommitUpload: &CommitUpload{r.Descriptor.Epoch, r.Pending, newRun(tableID, epoch, r.Descriptor.Span)}}
+	return Command{CommitUpload: &CommitUpload{r.Descriptor.Epoch, r.Pending, newRun(tableID, epoch, r.Descriptor.Span), r.Erasures.Count}}
 }
 
 func (r *testRange) uploadTable(tableID int64) {
@@ -137,7 +137,7 @@ func TestUploadMustNameTheOldestPairsExactly(t *testing.T) {
 	for _, pairs := range [][]Pair{nil, r.Pending[1:], {{1, newSpan("a", "m")}}} {
 		r.requireRefused(Command{CommitUpload: &CommitUpload{Epoch: 1, Pairs: pairs}}, ErrRefused)
 	}
-	r.requireRefused(Command{CommitUpload: &CommitUpload{1, r.Pending, newRun(1, 0, newSpan("a", ""))}}, ErrRefused)
+	r.requireRefused(Command{CommitUpload: &CommitUpload{Epoch: 1, Pairs: r.Pending, Run: newRun(1, 0, newSpan("a", ""))}}, ErrRefused)
 }
 
 func TestEditsFromBeforeASplitAndMergeAreRefused(t *testing.T) {

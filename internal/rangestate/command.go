@@ -33,6 +33,8 @@ type Command struct {
 	ChangeReplicas    *ChangeReplicas    `cbor:"14,keyasint,omitempty"`
 	ComputeDigest     *ComputeDigest     `cbor:"15,keyasint,omitempty"`
 	System            *system.Command    `cbor:"16,keyasint,omitempty"`
+	// DeleteRange needs the Deduplicator, so ApplyDeleteRange applies it and Apply does not.
+	DeleteRange *DeleteRange `cbor:"17,keyasint,omitempty"`
 }
 
 // Seal closes Generation, which must be the open one, and makes it pending.
@@ -45,6 +47,8 @@ type CommitUpload struct {
 	Epoch keyspace.Epoch `cbor:"1,keyasint"`
 	Pairs []Pair         `cbor:"2,keyasint"`
 	Run   manifest.Run   `cbor:"3,keyasint,omitempty"`
+	// ErasureCount is State.Erasures.Count in the view that Run was read from.
+	ErasureCount uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // CommitCompaction replaces Inputs, which are adjacent runs of the manifest clipped to Span, by Output.

@@ -56,6 +56,8 @@ type State struct {
 	UnsettledSplit UnsettledSplit `cbor:"8,keyasint,omitzero"`
 	// System is set only in the system range.
 	System *system.State `cbor:"9,keyasint,omitempty"`
+	// Erasures matters only to uploads of the current epoch.
+	Erasures ErasureLog `cbor:"10,keyasint,omitzero"`
 }
 
 // NewState returns the state of a range that has no data. Generations start at 1, so that zero can mean none.
@@ -99,6 +101,7 @@ func (s *State) Validate() error {
 // clipToSpan returns a copy of the state that covers only span.
 func (s *State) clipToSpan(span keyspace.Span) *State {
 	clipped := *s
+	clipped.Erasures = ErasureLog{}
 	clipped.Descriptor.Span, clipped.Manifest, clipped.Pending = span, s.Manifest.Clip(span), nil
 	for _, pair := range s.Pending {
 		if pair.Span.Overlaps(span) {
@@ -122,7 +125,7 @@ func Merge(left, right *State) *State {
 	merged.GCEpoch = max(left.GCEpoch, right.GCEpoch)
 	merged.Pending = coalescePairs(slices.Concat(left.Pending, right.Pending, []Pair{left.getOpenPair(), right.getOpenPair()}))
 	merged.Manifest = manifest.Merge(left.Manifest, right.Manifest)
-	merged.Merge = MergeState{}
+	merged.Merge, merged.Erasures = MergeState{}, ErasureLog{}
 	return &merged
 }
 

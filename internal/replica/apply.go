@@ -61,6 +61,10 @@ func (r *Replica) applyWrites(position consensus.Position, data []byte, scratch 
 func (r *Replica) applyCommand(position consensus.Position, data []byte) {
 	command, err := rangestate.DecodeCommand(data)
 	r.requireSuccess(err)
+	if command.DeleteRange != nil {
+		r.applyDeleteRange(position, command.DeleteRange)
+		return
+	}
 	result, err := rangestate.Apply(r.state, command, position.Index, position.Term)
 	// Followers otherwise learn of a commit with the next append, and these commands wait for them to apply it.
 	if r.isLeader && err == nil && (command.Split != nil || command.Freeze != nil || command.CommitMerge != nil || command.ComputeDigest != nil) {

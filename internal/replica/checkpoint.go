@@ -26,10 +26,12 @@ type Capture struct {
 	View       View
 }
 
-// BoundaryChange is a committed split or merge at which apply is paused.
+// BoundaryChange is a committed split, merge or erasure at which apply is paused. Each changes the spans of the hot references.
 type BoundaryChange struct {
 	Position consensus.Position
 	Result   rangestate.Result
+	// Erasure is set if the range keeps its bounds and loses the keys of a span.
+	Erasure *rangestate.DeleteRange
 }
 
 // BeginCheckpoint captures the applied state. The caller runs one checkpoint of a replica at a time, and releases the view.
@@ -88,14 +90,18 @@ func (c *Checkpoint) MergeDeduplication(right *Checkpoint) error {
 	return nil
 }
 
-// FinishBoundaryChange resumes apply from the durable checkpoint of a split or merge. It takes over the caller's hold on hot.
+// FinishBoundaryChange resumes apply from the durable checkpoint of a BoundaryChange. It takes over the caller's hold on hot.
 func (r *Replica) FinishBoundaryChange(checkpoint *Checkpoint, hot HotTier) {
-	result := r.boundaryChange.Result
+	result, isErasure, load := r.boundaryChange.Result, r.boundaryChange.Erasure != nil, r.load
 	result.State = checkpoint.State
 	r.boundaryChange = nil
 	r.loadData(checkpoint, hot)
 	r.group.MarkApplied(nil)
-	r.abandonLatches()
+	if isErasure {
+		r.load = load
+	} else {
+		r.abandonLatches()
+	}
 	if callback := r.writes.takeProposal(checkpoint.Applied).callback; callback != nil {
 		callback(result, nil)
 	}

@@ -34,7 +34,7 @@ type Replica struct {
 	isSuspended bool
 	isDamaged   bool
 	isConfirmed bool
-	// boundaryChange pauses apply until the split or merge is durable.
+	// boundaryChange pauses apply until the split, merge or erasure is durable.
 	boundaryChange *BoundaryChange
 	// takeover is a leader's MessageTimeoutNow that the replica has not acted on yet.
 	takeover *consensus.Message

@@ -57,7 +57,9 @@ func (r *Replica) handleWrite(call *kv.Call) {
 		r.host.CompleteCall(call, response)
 		return
 	}
-	if latch := r.findLatch(call.Key); latch != nil && call.Condition == kv.ConditionNone && !latch.isOvertaken {
+	if call.Kind == kv.KindDeleteRange {
+		r.proposeDeleteRange(call)
+	} else if latch := r.findLatch(call.Key); latch != nil && call.Condition == kv.ConditionNone && !latch.isOvertaken {
 		r.overtakeLatch(latch, call)
 	} else if latch != nil {
 		latch.waiters = append(latch.waiters, call)

@@ -59,8 +59,11 @@ func Scan(options ScanOptions, execute func(kv.Request) kv.Response) iter.Seq2[E
 
 // NewScanSpan returns the keys that start with prefix and lie in [start, end). Each may be empty. Its errors have kv.StatusInvalid.
 func NewScanSpan(prefix, start, end []byte) (keyspace.Span, error) {
+	if size := max(len(prefix), len(start), len(end)); size > kv.MaxBoundSize {
+		return keyspace.Span{}, kv.NewError(kv.StatusInvalid, "span bound has %d bytes, expected at most %d", size, kv.MaxBoundSize)
+	}
 	if len(end) > 0 && string(start) > string(end) {
-		return keyspace.Span{}, kv.NewError(kv.StatusInvalid, "scan start %q is above end %q", start, end)
+		return keyspace.Span{}, kv.NewError(kv.StatusInvalid, "span start %q is above end %q", start, end)
 	}
 	return keyspace.NewPrefixSpan(keyspace.Key(prefix)).Intersect(keyspace.Span{Start: keyspace.Key(start), End: keyspace.Key(end)}), nil
 }

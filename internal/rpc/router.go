@@ -39,6 +39,8 @@ func ValidateAddress(address string) error {
 	return nil
 }
 
+var unsentResponse = kv.Response{Status: kv.StatusRetry, Message: "the request was not sent"}
+
 // blockingOperation is pooled, so a blocking call allocates nothing.
 type blockingOperation struct {
 	router.Operation
@@ -57,7 +59,7 @@ func (o *blockingOperation) CompleteOperation(*router.Operation) { o.completed <
 // The request's slices may be reused once it returns.
 func Execute(ctx context.Context, r *router.Router, request kv.Request, deadline time.Time) kv.Response {
 	if err := ctx.Err(); err != nil {
-		return kv.Response{Status: kv.StatusRetry, Message: "the request was not sent"}
+		return unsentResponse
 	}
 	operation := blockingOperations.Get().(*blockingOperation)
 	operation.Request, operation.Deadline = request, deadline

@@ -3,6 +3,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,8 @@ const (
 	healthInterval = 100 * time.Millisecond
 	// drainInterval is the time that a call which was sent before the GOAWAY has to arrive, and the last response to leave.
 	drainInterval = 25 * time.Millisecond
+	// refusedWriteCode is not UNAVAILABLE, with which gRPC itself reports a broken connection, and which so cannot promise that a write had no effect.
+	refusedWriteCode = codes.Aborted
 )
 
 // Node is what the gRPC server needs from a node.
@@ -113,15 +116,36 @@ func (s *kvService) Get(ctx context.Context, request *tierkvv1.GetRequest) (*tie
 	return &tierkvv1.GetResponse{Value: response.Value}, convertError(response.GetError(), codes.Unavailable)
 }
 
-func (s *kvService) Put(ctx context.Context, request *tierkvv1.PutRequest) (*tierkvv1.PutResponse, error) {
-	return &tierkvv1.PutResponse{}, s.executeWrite(ctx, kv.Request{Kind: kv.KindPut, Key: request.GetKey(), Value: request.GetValue()}, request.GetCondition())
+func (s *kvService) Put(ctx context.Context, put *tierkvv1.PutRequest) (*tierkvv1.PutResponse, error) {
+	request, err := newPutRequest(put)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return &tierkvv1.PutResponse{}, s.executeWrite(ctx, request)
 }
 
-func (s *kvService) Delete(ctx context.Context, request *tierkvv1.DeleteRequest) (*tierkvv1.DeleteResponse, error) {
-	return &tierkvv1.DeleteResponse{}, s.executeWrite(ctx, kv.Request{Kind: kv.KindDelete, Key: request.GetKey()}, request.GetCondition())
+func (s *kvService) Delete(ctx context.Context, deletion *tierkvv1.DeleteRequest) (*tierkvv1.DeleteResponse, error) {
+	request, err := newDeleteRequest(deletion)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return &tierkvv1.DeleteResponse{}, s.executeWrite(ctx, request)
 }
 
-func (s *kvService) executeWrite(ctx context.Context, request kv.Request, condition *tierkvv1.Condition) error {
+func (s *kvService) executeWrite(ctx context.Context, request kv.Request) error {
+	response := rpc.Execute(ctx, s.router, request, getDeadline(ctx))
+	return convertError(response.GetError(), refusedWriteCode)
+}
+
+func newPutRequest(put *tierkvv1.PutRequest) (kv.Request, error) {
+	return addCondition(kv.Request{Kind: kv.KindPut, Key: put.GetKey(), Value: put.GetValue()}, put.GetCondition())
+}
+
+func newDeleteRequest(deletion *tierkvv1.DeleteRequest) (kv.Request, error) {
+	return addCondition(kv.Request{Kind: kv.KindDelete, Key: deletion.GetKey()}, deletion.GetCondition())
+}
+
+func addCondition(request kv.Request, condition *tierkvv1.Condition) (kv.Request, error) {
 	switch kind := condition.GetKind().(type) {
 	case *tierkvv1.Condition_Exists:
 		request.Condition = kv.ConditionAbsent
@@ -133,12 +157,10 @@ func (s *kvService) executeWrite(ctx context.Context, request kv.Request, condit
 	default:
 		// A kind from a newer client must not turn into an unconditional write.
 		if condition != nil {
-			return status.Error(codes.InvalidArgument, "condition sets neither exists nor equals")
+			return request, errors.New("condition sets neither exists nor equals")
 		}
 	}
-	response := rpc.Execute(ctx, s.router, request, getDeadline(ctx))
-	// gRPC itself reports a broken connection as UNAVAILABLE, so that code cannot promise that a write had no effect.
-	return convertError(response.GetError(), codes.Aborted)
+	return request, nil
 }
 
 func (s *kvService) Scan(ctx context.Context, request *tierkvv1.ScanRequest) (*tierkvv1.ScanResponse, error) {

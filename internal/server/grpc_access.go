@@ -71,9 +71,30 @@ func authorizeMessage(principal *access.Principal, message any) error {
 		return authorizeWrite(principal, kv.KindDelete, message.GetKey(), message.GetCondition())
 	case *tierkvv1.ScanRequest:
 		return authorizeSpan(principal, kv.KindScan, message)
+	case *tierkvv1.DeleteRangeRequest:
+		return authorizeSpan(principal, kv.KindDeleteRange, message)
+	case *tierkvv1.BatchGetRequest:
+		return authorizeEach(message.GetKeys(), func(key []byte) error { return principal.Authorize(&kv.Request{Kind: kv.KindGet, Key: key}) })
+	case *tierkvv1.BatchWriteRequest:
+		return authorizeEach(message.GetWrites(), func(write *tierkvv1.Write) error {
+			if put := write.GetPut(); put != nil {
+				return authorizeMessage(principal, put)
+			}
+			return authorizeMessage(principal, write.GetDelete())
+		})
 	default:
 		return kv.NewError(kv.StatusDenied, "no right allows a message of type %T", message)
 	}
+}
+
+// authorizeEach denies a whole batch if any of its items is denied.
+func authorizeEach[Item any](items []Item, authorize func(Item) error) error {
+	for _, item := range items {
+		if err := authorize(item); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func authorizeWrite(principal *access.Principal, kind kv.Kind, key []byte, condition *tierkvv1.Condition) error {

@@ -31,6 +31,7 @@ func (c *client) runFinalChecks() error {
 	}{
 		{"recovery", func() error { return c.waitUntil(c.checkConvergence) }},
 		{"read-back", c.readAllKeys},
+		{"counter", c.checkCounter},
 		{"replica comparison", c.compareReplicas},
 		{"writes", func() error { return c.waitUntil(c.probeWrites) }},
 		{"power loss of all machines", c.cyclePower},

@@ -24,6 +24,8 @@ type scenario struct {
 	MaxSchedulingDelay                         time.Duration
 
 	ClientCount, KeyCount, MaxValueSize int
+	DeleteRangePercent                  int
+	HasCounter                          bool
 	MaxThinkTime                        time.Duration
 	OperatorCount                       int
 	MaxAdminPause                       time.Duration
@@ -52,6 +54,7 @@ func drawScenario(random *rand.Rand) scenario {
 		FaultPhaseDuration: drawDuration(random, 10*time.Second, 40*time.Second), MaxFaultPause: drawDuration(random, time.Second, 8*time.Second),
 		Faults: drawSubset(random, listNames(faults), drawItem(random, 0.15, 0.3, 0.6)), HasBootstrapFaults: random.IntN(8) == 0,
 	}
+	s.DeleteRangePercent, s.HasCounter = drawItem(random, 0, 0, 2, 8), random.IntN(3) == 0
 	s.MachineCount = s.Settings.Replicas + drawItem(random, 0, 1, 1, 2)
 	if random.IntN(4) == 0 {
 		// One fault in quick succession, with a log so short that every absence ends in a snapshot.

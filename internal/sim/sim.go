@@ -124,6 +124,9 @@ func (c *cluster) runPhases() (err error) {
 	tasks := []func(){c.injectFaults, c.auditor.auditObjects}
 	for _, worker := range c.clients {
 		tasks = append(tasks, func() { worker.runTasks(clientConcurrency, worker.runRandomOperation, c.scenario.MaxThinkTime) })
+		if c.scenario.HasCounter {
+			tasks = append(tasks, func() { worker.runTasks(clientConcurrency, worker.incrementCounter, 2*c.scenario.MaxThinkTime) })
+		}
 	}
 	operator := c.addClient("operator")
 	tasks = append(tasks, func() {

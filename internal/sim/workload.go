@@ -39,11 +39,12 @@ func newWorkload(random *rand.Rand, keyCount int) *workload {
 	for _, index := range random.Perm(keyCount) {
 		w.keysByPopularity = append(w.keysByPopularity, w.keys[index])
 	}
+	w.keys = append(w.keys, counterKey)
 	return w
 }
 
 func (w *workload) drawKey(random *rand.Rand) string {
-	return w.keysByPopularity[int(math.Pow(random.Float64(), 2.5)*float64(len(w.keys)))]
+	return w.keysByPopularity[int(math.Pow(random.Float64(), 2.5)*float64(len(w.keysByPopularity)))]
 }
 
 // drawBoundary returns a key or the prefix of one.
@@ -191,6 +192,8 @@ func (c *client) runRandomOperation() {
 		_, _ = c.readKey(key, timeout)
 	case choice < 38:
 		_ = c.scanSpan(router.ScanOptions{Span: w.drawSpan(random), Limit: drawItem(random, 0, 1, 5), IsReverse: drawBool(random)}, timeout)
+	case choice < 38+c.scenario.DeleteRangePercent:
+		c.deleteSpan(w.drawErasedSpan(random), timeout)
 	default:
 		var write history.Operation
 		if random.IntN(5) > 0 {

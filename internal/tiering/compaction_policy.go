@@ -118,7 +118,12 @@ func planReclaim(m manifest.Manifest, isSparse func(manifest.ObjectID) bool) com
 	for index, run := range m.Runs {
 		for i := range run {
 			if isSparse(run[i].Table.Object) {
-				return newPlan(m, index, index+1, run[i].Span)
+				// The parts that erasures left of a table become one table again.
+				span := run[i].Span
+				for j := i + 1; j < len(run) && run[j].Table == run[i].Table; j++ {
+					span.End = run[j].Span.End
+				}
+				return newPlan(m, index, index+1, span)
 			}
 		}
 	}

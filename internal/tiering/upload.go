@@ -84,7 +84,7 @@ func (u *uploader) writeUpload(packer *packer, view nodeapi.View) (*rangestate.C
 	if len(state.Pending) == 0 {
 		return nil, nil
 	}
-	upload := &rangestate.CommitUpload{Epoch: state.Descriptor.Epoch, Pairs: state.Pending}
+	upload := &rangestate.CommitUpload{Epoch: state.Descriptor.Epoch, Pairs: state.Pending, ErasureCount: state.Erasures.Count}
 	entries := u.Engine.NewIterator(engine.SelectPending(view.Hot.GetReferences(), state.Pending), state.Descriptor.Span, table.Forward)
 	err := packer.writeRun(state, runSource{entries: entries, older: state.Manifest, oldestGeneration: state.Pending[0].Generation}, &upload.Run)
 	if readErr := entries.GetError(); readErr != nil {

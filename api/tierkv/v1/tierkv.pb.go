@@ -612,6 +612,430 @@ func (x *ScanResponse) GetResumeKey() []byte {
 	return nil
 }
 
+// Result is the outcome for one key of a batch.
+type Result struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The gRPC status code with which the call for this key alone would have ended; 0 is OK.
+	Code    int32  `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// The value that a get found.
+	Value         []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Result) Reset() {
+	*x = Result{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Result) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Result) ProtoMessage() {}
+
+func (x *Result) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Result.ProtoReflect.Descriptor instead.
+func (*Result) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Result) GetCode() int32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *Result) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Result) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+type BatchGetRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 10,000.
+	Keys          [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchGetRequest) Reset() {
+	*x = BatchGetRequest{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchGetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchGetRequest) ProtoMessage() {}
+
+func (x *BatchGetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchGetRequest.ProtoReflect.Descriptor instead.
+func (*BatchGetRequest) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BatchGetRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type BatchGetResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each key, in order. Once the values total 32 MiB, the remaining keys get RESOURCE_EXHAUSTED.
+	Results       []*Result `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchGetResponse) Reset() {
+	*x = BatchGetResponse{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchGetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchGetResponse) ProtoMessage() {}
+
+func (x *BatchGetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchGetResponse.ProtoReflect.Descriptor instead.
+func (*BatchGetResponse) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BatchGetResponse) GetResults() []*Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+type Write struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Write_Put
+	//	*Write_Delete
+	Kind          isWrite_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Write) Reset() {
+	*x = Write{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Write) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Write) ProtoMessage() {}
+
+func (x *Write) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Write.ProtoReflect.Descriptor instead.
+func (*Write) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Write) GetKind() isWrite_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Write) GetPut() *PutRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_Put); ok {
+			return x.Put
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetDelete() *DeleteRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*Write_Delete); ok {
+			return x.Delete
+		}
+	}
+	return nil
+}
+
+type isWrite_Kind interface {
+	isWrite_Kind()
+}
+
+type Write_Put struct {
+	Put *PutRequest `protobuf:"bytes,1,opt,name=put,proto3,oneof"`
+}
+
+type Write_Delete struct {
+	Delete *DeleteRequest `protobuf:"bytes,2,opt,name=delete,proto3,oneof"`
+}
+
+func (*Write_Put) isWrite_Kind() {}
+
+func (*Write_Delete) isWrite_Kind() {}
+
+type BatchWriteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 10,000, with at most 32 MiB of keys and values.
+	Writes        []*Write `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchWriteRequest) Reset() {
+	*x = BatchWriteRequest{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchWriteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchWriteRequest) ProtoMessage() {}
+
+func (x *BatchWriteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchWriteRequest.ProtoReflect.Descriptor instead.
+func (*BatchWriteRequest) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *BatchWriteRequest) GetWrites() []*Write {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+type BatchWriteResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each write, in order.
+	Results       []*Result `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchWriteResponse) Reset() {
+	*x = BatchWriteResponse{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchWriteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchWriteResponse) ProtoMessage() {}
+
+func (x *BatchWriteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchWriteResponse.ProtoReflect.Descriptor instead.
+func (*BatchWriteResponse) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *BatchWriteResponse) GetResults() []*Result {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// DeleteRangeRequest sets either prefix, or end and optionally start.
+type DeleteRangeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Inclusive; empty means the first key.
+	Start []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Exclusive.
+	End           []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Prefix        []byte `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteRangeRequest) Reset() {
+	*x = DeleteRangeRequest{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteRangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteRangeRequest) ProtoMessage() {}
+
+func (x *DeleteRangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteRangeRequest.ProtoReflect.Descriptor instead.
+func (*DeleteRangeRequest) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DeleteRangeRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *DeleteRangeRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *DeleteRangeRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+type DeleteRangeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteRangeResponse) Reset() {
+	*x = DeleteRangeResponse{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteRangeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteRangeResponse) ProtoMessage() {}
+
+func (x *DeleteRangeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteRangeResponse.ProtoReflect.Descriptor instead.
+func (*DeleteRangeResponse) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{18}
+}
+
 var File_tierkv_v1_tierkv_proto protoreflect.FileDescriptor
 
 const file_tierkv_v1_tierkv_proto_rawDesc = "" +
@@ -650,12 +1074,37 @@ const file_tierkv_v1_tierkv_proto_rawDesc = "" +
 	"\fScanResponse\x12*\n" +
 	"\aentries\x18\x01 \x03(\v2\x10.tierkv.v1.EntryR\aentries\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x02 \x01(\fR\tresumeKey2\xf2\x01\n" +
+	"resume_key\x18\x02 \x01(\fR\tresumeKey\"L\n" +
+	"\x06Result\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"%\n" +
+	"\x0fBatchGetRequest\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"?\n" +
+	"\x10BatchGetResponse\x12+\n" +
+	"\aresults\x18\x01 \x03(\v2\x11.tierkv.v1.ResultR\aresults\"n\n" +
+	"\x05Write\x12)\n" +
+	"\x03put\x18\x01 \x01(\v2\x15.tierkv.v1.PutRequestH\x00R\x03put\x122\n" +
+	"\x06delete\x18\x02 \x01(\v2\x18.tierkv.v1.DeleteRequestH\x00R\x06deleteB\x06\n" +
+	"\x04kind\"=\n" +
+	"\x11BatchWriteRequest\x12(\n" +
+	"\x06writes\x18\x01 \x03(\v2\x10.tierkv.v1.WriteR\x06writes\"A\n" +
+	"\x12BatchWriteResponse\x12+\n" +
+	"\aresults\x18\x01 \x03(\v2\x11.tierkv.v1.ResultR\aresults\"T\n" +
+	"\x12DeleteRangeRequest\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"\x15\n" +
+	"\x13DeleteRangeResponse2\xd5\x03\n" +
 	"\x02KV\x129\n" +
 	"\x03Get\x12\x15.tierkv.v1.GetRequest\x1a\x16.tierkv.v1.GetResponse\"\x03\x90\x02\x01\x124\n" +
 	"\x03Put\x12\x15.tierkv.v1.PutRequest\x1a\x16.tierkv.v1.PutResponse\x12=\n" +
 	"\x06Delete\x12\x18.tierkv.v1.DeleteRequest\x1a\x19.tierkv.v1.DeleteResponse\x12<\n" +
-	"\x04Scan\x12\x16.tierkv.v1.ScanRequest\x1a\x17.tierkv.v1.ScanResponse\"\x03\x90\x02\x012;\n" +
+	"\x04Scan\x12\x16.tierkv.v1.ScanRequest\x1a\x17.tierkv.v1.ScanResponse\"\x03\x90\x02\x01\x12H\n" +
+	"\bBatchGet\x12\x1a.tierkv.v1.BatchGetRequest\x1a\x1b.tierkv.v1.BatchGetResponse\"\x03\x90\x02\x01\x12I\n" +
+	"\n" +
+	"BatchWrite\x12\x1c.tierkv.v1.BatchWriteRequest\x1a\x1d.tierkv.v1.BatchWriteResponse\x12L\n" +
+	"\vDeleteRange\x12\x1d.tierkv.v1.DeleteRangeRequest\x1a\x1e.tierkv.v1.DeleteRangeResponse2;\n" +
 	"\x05Batch\x122\n" +
 	"\bExchange\x12\x10.tierkv.v1.Frame\x1a\x10.tierkv.v1.Frame(\x010\x01B6Z4github.com/curlew-grid/tierkv/api/tierkv/v1;tierkvv1b\x06proto3"
 
@@ -671,39 +1120,58 @@ func file_tierkv_v1_tierkv_proto_rawDescGZIP() []byte {
 	return file_tierkv_v1_tierkv_proto_rawDescData
 }
 
-var file_tierkv_v1_tierkv_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tierkv_v1_tierkv_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tierkv_v1_tierkv_proto_goTypes = []any{
-	(*Frame)(nil),          // 0: tierkv.v1.Frame
-	(*Condition)(nil),      // 1: tierkv.v1.Condition
-	(*GetRequest)(nil),     // 2: tierkv.v1.GetRequest
-	(*GetResponse)(nil),    // 3: tierkv.v1.GetResponse
-	(*PutRequest)(nil),     // 4: tierkv.v1.PutRequest
-	(*PutResponse)(nil),    // 5: tierkv.v1.PutResponse
-	(*DeleteRequest)(nil),  // 6: tierkv.v1.DeleteRequest
-	(*DeleteResponse)(nil), // 7: tierkv.v1.DeleteResponse
-	(*ScanRequest)(nil),    // 8: tierkv.v1.ScanRequest
-	(*Entry)(nil),          // 9: tierkv.v1.Entry
-	(*ScanResponse)(nil),   // 10: tierkv.v1.ScanResponse
+	(*Frame)(nil),               // 0: tierkv.v1.Frame
+	(*Condition)(nil),           // 1: tierkv.v1.Condition
+	(*GetRequest)(nil),          // 2: tierkv.v1.GetRequest
+	(*GetResponse)(nil),         // 3: tierkv.v1.GetResponse
+	(*PutRequest)(nil),          // 4: tierkv.v1.PutRequest
+	(*PutResponse)(nil),         // 5: tierkv.v1.PutResponse
+	(*DeleteRequest)(nil),       // 6: tierkv.v1.DeleteRequest
+	(*DeleteResponse)(nil),      // 7: tierkv.v1.DeleteResponse
+	(*ScanRequest)(nil),         // 8: tierkv.v1.ScanRequest
+	(*Entry)(nil),               // 9: tierkv.v1.Entry
+	(*ScanResponse)(nil),        // 10: tierkv.v1.ScanResponse
+	(*Result)(nil),              // 11: tierkv.v1.Result
+	(*BatchGetRequest)(nil),     // 12: tierkv.v1.BatchGetRequest
+	(*BatchGetResponse)(nil),    // 13: tierkv.v1.BatchGetResponse
+	(*Write)(nil),               // 14: tierkv.v1.Write
+	(*BatchWriteRequest)(nil),   // 15: tierkv.v1.BatchWriteRequest
+	(*BatchWriteResponse)(nil),  // 16: tierkv.v1.BatchWriteResponse
+	(*DeleteRangeRequest)(nil),  // 17: tierkv.v1.DeleteRangeRequest
+	(*DeleteRangeResponse)(nil), // 18: tierkv.v1.DeleteRangeResponse
 }
 var file_tierkv_v1_tierkv_proto_depIdxs = []int32{
 	1,  // 0: tierkv.v1.PutRequest.condition:type_name -> tierkv.v1.Condition
 	1,  // 1: tierkv.v1.DeleteRequest.condition:type_name -> tierkv.v1.Condition
 	9,  // 2: tierkv.v1.ScanResponse.entries:type_name -> tierkv.v1.Entry
-	2,  // 3: tierkv.v1.KV.Get:input_type -> tierkv.v1.GetRequest
-	4,  // 4: tierkv.v1.KV.Put:input_type -> tierkv.v1.PutRequest
-	6,  // 5: tierkv.v1.KV.Delete:input_type -> tierkv.v1.DeleteRequest
-	8,  // 6: tierkv.v1.KV.Scan:input_type -> tierkv.v1.ScanRequest
-	0,  // 7: tierkv.v1.Batch.Exchange:input_type -> tierkv.v1.Frame
-	3,  // 8: tierkv.v1.KV.Get:output_type -> tierkv.v1.GetResponse
-	5,  // 9: tierkv.v1.KV.Put:output_type -> tierkv.v1.PutResponse
-	7,  // 10: tierkv.v1.KV.Delete:output_type -> tierkv.v1.DeleteResponse
-	10, // 11: tierkv.v1.KV.Scan:output_type -> tierkv.v1.ScanResponse
-	0,  // 12: tierkv.v1.Batch.Exchange:output_type -> tierkv.v1.Frame
-	8,  // [8:13] is the sub-list for method output_type
-	3,  // [3:8] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	11, // 3: tierkv.v1.BatchGetResponse.results:type_name -> tierkv.v1.Result
+	4,  // 4: tierkv.v1.Write.put:type_name -> tierkv.v1.PutRequest
+	6,  // 5: tierkv.v1.Write.delete:type_name -> tierkv.v1.DeleteRequest
+	14, // 6: tierkv.v1.BatchWriteRequest.writes:type_name -> tierkv.v1.Write
+	11, // 7: tierkv.v1.BatchWriteResponse.results:type_name -> tierkv.v1.Result
+	2,  // 8: tierkv.v1.KV.Get:input_type -> tierkv.v1.GetRequest
+	4,  // 9: tierkv.v1.KV.Put:input_type -> tierkv.v1.PutRequest
+	6,  // 10: tierkv.v1.KV.Delete:input_type -> tierkv.v1.DeleteRequest
+	8,  // 11: tierkv.v1.KV.Scan:input_type -> tierkv.v1.ScanRequest
+	12, // 12: tierkv.v1.KV.BatchGet:input_type -> tierkv.v1.BatchGetRequest
+	15, // 13: tierkv.v1.KV.BatchWrite:input_type -> tierkv.v1.BatchWriteRequest
+	17, // 14: tierkv.v1.KV.DeleteRange:input_type -> tierkv.v1.DeleteRangeRequest
+	0,  // 15: tierkv.v1.Batch.Exchange:input_type -> tierkv.v1.Frame
+	3,  // 16: tierkv.v1.KV.Get:output_type -> tierkv.v1.GetResponse
+	5,  // 17: tierkv.v1.KV.Put:output_type -> tierkv.v1.PutResponse
+	7,  // 18: tierkv.v1.KV.Delete:output_type -> tierkv.v1.DeleteResponse
+	10, // 19: tierkv.v1.KV.Scan:output_type -> tierkv.v1.ScanResponse
+	13, // 20: tierkv.v1.KV.BatchGet:output_type -> tierkv.v1.BatchGetResponse
+	16, // 21: tierkv.v1.KV.BatchWrite:output_type -> tierkv.v1.BatchWriteResponse
+	18, // 22: tierkv.v1.KV.DeleteRange:output_type -> tierkv.v1.DeleteRangeResponse
+	0,  // 23: tierkv.v1.Batch.Exchange:output_type -> tierkv.v1.Frame
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tierkv_v1_tierkv_proto_init() }
@@ -715,13 +1183,17 @@ func file_tierkv_v1_tierkv_proto_init() {
 		(*Condition_Exists)(nil),
 		(*Condition_Equals)(nil),
 	}
+	file_tierkv_v1_tierkv_proto_msgTypes[14].OneofWrappers = []any{
+		(*Write_Put)(nil),
+		(*Write_Delete)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tierkv_v1_tierkv_proto_rawDesc), len(file_tierkv_v1_tierkv_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -147,6 +147,8 @@ func (c *Cluster) serveRequest(nodeID keyspace.NodeID, request *kv.Request) kv.R
 		return kv.Response{Value: codec.Marshal(nodeID)}
 	case request.Kind == kv.KindScan:
 		return c.serveScan(request, route.Descriptor.Span)
+	case request.Kind == kv.KindDeleteRange:
+		return kv.Response{Status: c.applyDeleteRange(request, &route.Descriptor), Route: route}
 	case request.Kind.IsWrite():
 		return kv.Response{Status: c.applyWrite(request)}
 	}
@@ -178,6 +180,19 @@ func (c *Cluster) applyWrite(request *kv.Request) kv.Status {
 		c.values[string(request.Key)] = bytes.Clone(request.Value)
 	default:
 		delete(c.values, string(request.Key))
+	}
+	c.results[request.ID] = status
+	return status
+}
+
+func (c *Cluster) applyDeleteRange(request *kv.Request, descriptor *keyspace.Descriptor) kv.Status {
+	if status, isDuplicate := c.results[request.ID]; isDuplicate {
+		return status
+	}
+	span, status := request.GetSpan(), kv.StatusConditionFailed
+	if descriptor.Span.ContainsSpan(span) && (request.Epoch == 0 || request.Epoch == descriptor.Epoch) {
+		maps.DeleteFunc(c.values, func(key string, _ []byte) bool { return span.ContainsKey(keyspace.Key(key)) })
+		status = kv.StatusOK
 	}
 	c.results[request.ID] = status
 	return status

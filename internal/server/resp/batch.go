@@ -10,17 +10,11 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/rpc"
 )
 
-const (
-	// The window is the number of operations in flight. It shrinks when values are large, so that their responses total about targetWindowSize.
-	initialWindow    = 32
-	minWindow        = 4
-	maxWindow        = 512
-	targetWindowSize = 16 << 20
-	// maxReplySize bounds the values that one batch holds before it writes them.
-	maxReplySize = 128 << 20
-)
+// maxReplySize bounds the values that one batch holds before it writes them.
+const maxReplySize = 128 << 20
 
 // step is one operation of a batch.
 type step struct {
@@ -41,7 +35,7 @@ type keyHistory struct {
 type batch struct {
 	router  *router.Router
 	timeout time.Duration
-	window  int
+	window  rpc.Window
 	steps   []*step // in command order; the steps beyond its length are reused
 	// histories is indexed by the hash of a key. A collision only orders two independent steps.
 	histories map[uint64]keyHistory
@@ -52,13 +46,13 @@ type batch struct {
 }
 
 func newBatch(clusterRouter *router.Router, timeout time.Duration) *batch {
-	return &batch{router: clusterRouter, timeout: timeout, window: initialWindow, histories: map[uint64]keyHistory{}, seed: maphash.MakeSeed()}
+	return &batch{router: clusterRouter, timeout: timeout, window: rpc.NewWindow(), histories: map[uint64]keyHistory{}, seed: maphash.MakeSeed()}
 }
 
 // CompleteOperation implements router.Completer.
 func (b *batch) CompleteOperation(*router.Operation) { b.inFlight.Done() }
 
-func (b *batch) isFull() bool { return len(b.steps) >= b.window }
+func (b *batch) isFull() bool { return len(b.steps) >= int(b.window) }
 
 func (b *batch) addStep(request kv.Request, isValueNeeded bool) {
 	hash, isWrite := maphash.Bytes(b.seed, request.Key), request.Kind.IsWrite()
@@ -82,7 +76,7 @@ func (b *batch) runSteps() {
 	deadline, replySize := time.Now().Add(b.timeout), 0
 	for remaining := b.ordered; len(remaining) > 0; {
 		count := 1
-		for count < min(len(remaining), b.window) && remaining[count].round == remaining[0].round {
+		for count < min(len(remaining), int(b.window)) && remaining[count].round == remaining[0].round {
 			count++
 		}
 		size, hasFailed := b.runWindow(remaining[:count], deadline, replySize > maxReplySize)
@@ -108,7 +102,7 @@ func (b *batch) runWindow(steps []*step, deadline time.Time, isReplyFull bool) (
 	b.inFlight.Add(len(b.submitted))
 	b.router.Submit(b.submitted...)
 	b.inFlight.Wait()
-	largestSize := 1
+	largestSize := 0
 	for _, step := range steps {
 		response := &step.operation.Response
 		largestSize, hasFailed = max(largestSize, len(response.Value)), hasFailed || isFailure(response.Status)
@@ -117,10 +111,7 @@ func (b *batch) runWindow(steps []*step, deadline time.Time, isReplyFull bool) (
 		}
 		replySize += len(response.Value)
 	}
-	if len(steps) >= b.window {
-		b.window = min(2*b.window, maxWindow)
-	}
-	b.window = max(min(b.window, targetWindowSize/largestSize), minWindow)
+	b.window.Adjust(len(steps), largestSize)
 	return replySize, hasFailed
 }
 
@@ -131,7 +122,7 @@ func (b *batch) reset() {
 	for _, step := range b.steps {
 		step.operation.Request, step.operation.Response = kv.Request{}, kv.Response{}
 	}
-	if len(b.steps) > 2*maxWindow {
+	if len(b.steps) > 2*rpc.MaxWindow {
 		b.steps, b.ordered, b.histories = nil, nil, map[uint64]keyHistory{}
 	}
 	b.steps = b.steps[:0]

@@ -42,6 +42,11 @@ var commands = map[string]command{
 		s.addRequests(replyCount, kv.Request{Kind: kv.KindPut, Value: arguments[1], Condition: kv.ConditionAbsent}, arguments[:1])
 	}},
 
+	"DELIFEQ":   {2, 2, (*session).addDeleteIfEqual},
+	"DELEX":     {1, 3, (*session).addConditionalDelete},
+	"DELRANGE":  {2, 2, func(s *session, bounds [][]byte) { s.deleteSpan(nil, bounds[0], bounds[1]) }},
+	"DELPREFIX": {1, 1, func(s *session, prefixes [][]byte) { s.deleteSpan(prefixes[0], nil, nil) }},
+
 	"PING":    {0, 1, (*session).addPing},
 	"ECHO":    {1, 1, (*session).addPing},
 	"HELLO":   {0, 6, (*session).addHello},

@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/rpc"
 )
 
 const writeBufferSize = 16 << 10
@@ -66,7 +67,7 @@ func (s *session) serveCommands() {
 			s.addCommand(arguments)
 			spare = arguments
 		}
-		if isComplete && !s.isClosing && !s.batch.isFull() && len(s.replies) < maxWindow {
+		if isComplete && !s.isClosing && !s.batch.isFull() && len(s.replies) < rpc.MaxWindow {
 			continue
 		}
 		if s.writeReplies() != nil || !isComplete && !s.isClosing && s.reader.readMore() != nil {
@@ -169,17 +170,26 @@ func describeFailure(steps []*step) string {
 	if failure == nil {
 		return ""
 	}
-	code := "UNAVAILABLE "
-	switch {
-	case mayHaveEffect:
-		code = "UNKNOWN "
-	case failure.Status == kv.StatusDiskLimit:
-		code = "DISKLIMIT "
-	case failure.Status == kv.StatusInvalid:
-		code = "ERR "
+	code := getErrorCode(failure.Status)
+	if mayHaveEffect {
+		code = getErrorCode(kv.StatusUnknown)
 	}
 	if failure.Message == "" {
 		return code + failure.Status.String()
 	}
 	return code + failure.Message
+}
+
+// getErrorCode returns the first word of an error reply, and a space.
+func getErrorCode(status kv.Status) string {
+	switch status {
+	case kv.StatusUnknown:
+		return "UNKNOWN "
+	case kv.StatusDiskLimit:
+		return "DISKLIMIT "
+	case kv.StatusInvalid:
+		return "ERR "
+	default:
+		return "UNAVAILABLE "
+	}
 }

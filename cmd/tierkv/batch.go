@@ -1,0 +1,234 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+)
+
+// maxLineSize admits a value and an expected value of the largest size, both with every byte escaped as \u00XX.
+const maxLineSize = 13 * kv.MaxValueSize
+
+func newBatchCommand() *cobra.Command {
+	return newGroupCommand("batch", "Read or write many keys, with a result for each", newBatchGetCommand(), newBatchWriteCommand())
+}
+
+func newBatchGetCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "get [KEY...]",
+		Short: "Print the values of many keys",
+		Long: `Print the values of the given keys, or of the keys on the lines of the input. The output is not a snapshot.
+Each output line has the key, the status and the value, separated by tabs.`,
+		Example: "  tierkv batch get a b c\n  tierkv batch get --file keys.txt --json",
+	}
+	b := addBatchFlags(command)
+	b.parseLine = func(line []byte) (request kv.Request, err error) {
+		request.Kind = kv.KindGet
+		request.Key, err = b.encoding.decodeArgument("key", string(line))
+		return request, err
+	}
+	return command
+}
+
+func newBatchWriteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "write",
+		Short: "Put and delete many keys",
+		Long: `Apply the writes on the lines of the input, each a JSON object as ` + "`scan --json`" + ` prints it:
+"key", and "value" or "delete": true. "if_absent": true, "if_present": true or "if_value" adds a condition.
+"key_hex", "value_hex" and "if_value_hex" hold binary data.
+
+The batch is not atomic. Writes of one key keep their order. Each output line has the key and the status.`,
+		Example: `  tierkv scan --prefix m/ --json | tierkv batch write --endpoints other:7401
+  echo '{"key": "a", "value": "2", "if_value": "1"}' | tierkv batch write`,
+		Args: cobra.NoArgs,
+	}
+	addBatchFlags(command).parseLine = parseWriteLine
+	return command
+}
+
+// batchRun streams an input of any length through batches of bounded size.
+type batchRun struct {
+	invocation
+	ctx       context.Context //nolint:containedctx // A batchRun lasts for one command.
+	encoding  *hexFlag
+	parseLine func(line []byte) (kv.Request, error)
+
+	lines     []batchLine
+	isWritten map[string]bool
+	size      int
+	window    rpc.Window
+	// counts has the number of results by exit code.
+	counts      [exitOutcomeUnknown + 1]int
+	hasWritten  bool
+	lastPrinted int
+}
+
+// batchLine is one input line. err is set if it is invalid, and then it is not sent.
+type batchLine struct {
+	number  int
+	request kv.Request
+	err     error
+}
+
+func addBatchFlags(command *cobra.Command) *batchRun {
+	flags, b := addClientFlags(command, noTimeout), &batchRun{encoding: addHexFlag(command), isWritten: map[string]bool{}, window: rpc.NewWindow()}
+	path := command.Flags().StringP("file", "f", "-", "read the lines from this `path`; - is standard input")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		input := command.InOrStdin()
+		if len(arguments) > 0 && command.Flags().Changed("file") {
+			return newUsageError("expected either KEY arguments or --file")
+		} else if *path != "-" {
+			file, err := os.Open(*path)
+			if err != nil {
+				return newUsageError("--file: %w", err)
+			}
+			defer file.Close()
+			input = file
+		}
+		return flags.runWithRouter(command, func(current invocation) error {
+			output := bufio.NewWriterSize(current.output, 64<<10)
+			b.ctx, b.invocation, b.output = command.Context(), current, output
+			err := b.addInput(arguments, input)
+			return b.summarizeResults(cmp.Or(err, output.Flush()))
+		})
+	}
+	return b
+}
+
+// addInput runs the arguments, or else the lines of input.
+func (b *batchRun) addInput(arguments []string, input io.Reader) error {
+	for index, argument := range arguments {
+		if err := b.addLine(index+1, []byte(argument)); err != nil {
+			return err
+		}
+	}
+	scanner := bufio.NewScanner(input)
+	scanner.Buffer(make([]byte, 64<<10), maxLineSize)
+	for number := 1; len(arguments) == 0 && scanner.Scan(); number++ {
+		line := scanner.Bytes()
+		if number == 1 {
+			line = bytes.TrimPrefix(line, []byte("\ufeff"))
+		}
+		if len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		if err := b.addLine(number, line); err != nil {
+			return err
+		}
+	}
+	if err := b.runLines(); err != nil || scanner.Err() == nil {
+		return err
+	}
+	return newUsageError("read the input, whose lines may have %d bytes: %w", maxLineSize, scanner.Err())
+}
+
+func (b *batchRun) addLine(number int, text []byte) error {
+	line := batchLine{number: number}
+	if line.request, line.err = b.parseLine(text); line.err == nil {
+		line.err = line.request.Validate()
+	}
+	request, maxCount := &line.request, kv.MaxBatchCount
+	if request.Kind == kv.KindGet {
+		maxCount = int(b.window)
+	}
+	if len(b.lines) >= maxCount || b.size+request.GetDataSize() > kv.MaxBatchSize || b.isWritten[string(request.Key)] {
+		if err := b.runLines(); err != nil {
+			return err
+		}
+	}
+	if b.lines, b.size = append(b.lines, line), b.size+request.GetDataSize(); request.Kind.IsWrite() {
+		b.isWritten[string(request.Key)] = true
+	}
+	return nil
+}
+
+// runLines prints the results of the collected lines. It fails if the cluster did not serve one, since a later write of that key must not follow.
+func (b *batchRun) runLines() error {
+	var requests []kv.Request
+	for _, line := range b.lines {
+		if line.err == nil {
+			requests = append(requests, line.request)
+		}
+	}
+	responses, largestSize := rpc.ExecuteBatch(b.ctx, b.router, requests, b.getStepDeadline()), 0
+	var failure, printErr error
+	for _, line := range b.lines {
+		var response kv.Response
+		if line.err == nil {
+			response, responses = responses[0], responses[1:]
+		} else {
+			response = kv.Response{Status: kv.StatusInvalid, Message: fmt.Sprintf("line %d: %v", line.number, line.err)}
+		}
+		exitCode := getExitCode(response.GetError())
+		if b.counts[exitCode]++; exitCode >= exitUnavailable {
+			failure = cmp.Or(failure, response.GetError())
+		}
+		b.hasWritten = b.hasWritten || exitCode == exitSuccess && line.request.Kind.IsWrite()
+		b.lastPrinted, largestSize = line.number, max(largestSize, len(response.Value))
+		printErr = cmp.Or(printErr, b.printResult(&line.request, &response))
+	}
+	b.window.Adjust(len(b.lines), largestSize)
+	clear(b.lines)
+	clear(b.isWritten)
+	b.lines, b.size = b.lines[:0], 0
+	return cmp.Or(printErr, failure)
+}
+
+type resultJSON struct {
+	entryJSON
+	Status  string `json:"status"`
+	Message string `json:"message,omitempty"`
+}
+
+func (b *batchRun) printResult(request *kv.Request, response *kv.Response) (err error) {
+	key, hasValue := request.Key[:min(len(request.Key), kv.MaxKeySize)], request.Kind == kv.KindGet && response.Status == kv.StatusOK
+	if b.isJSON {
+		result := resultJSON{Status: strings.ReplaceAll(response.Status.String(), " ", "_"), Message: response.Message}
+		if result.Key, result.KeyHex = encodeJSONBytes(key); hasValue {
+			result.Value, result.ValueHex = encodeJSONBytes(response.Value)
+		}
+		return printJSON(b.output, result)
+	}
+	fields := []string{b.encoding.formatBytes(key), response.Status.String()}
+	if hasValue {
+		fields = append(fields, b.encoding.formatBytes(response.Value))
+	} else if response.Message != "" {
+		fields = append(fields, formatBytes(response.Message))
+	}
+	_, err = io.WriteString(b.output, strings.Join(fields, "\t")+"\n")
+	return err
+}
+
+// summarizeResults returns the error with the highest exit code of any result. stopErr is why the input was not finished, if it was not.
+func (b *batchRun) summarizeResults(stopErr error) error {
+	exitCode, totalCount := getExitCode(stopErr), 0
+	for code, count := range b.counts {
+		if totalCount += count; count > 0 {
+			exitCode = max(exitCode, code)
+		}
+	}
+	if exitCode == exitSuccess {
+		return nil
+	}
+	if exitCode == exitUnavailable && b.hasWritten {
+		// Code 3 promises that nothing changed.
+		exitCode = exitOutcomeUnknown
+	}
+	err := fmt.Errorf("%d of %d keys did not succeed", totalCount-b.counts[exitSuccess], totalCount)
+	if stopErr != nil {
+		err = errors.Join(err, fmt.Errorf("nothing after line %d was sent: %w", b.lastPrinted, stopErr))
+	}
+	return &exitError{err, exitCode}
+}

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
+)
+
+func newDeleteRangeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "delete-range (--prefix P | [--start A] --end B)",
+		Short: "Remove all keys of a span",
+		Long: `Remove all keys of a span, at a cost that does not depend on their number.
+The deletion is atomic within each range. After exit code 4, repeat the command to finish it.`,
+		Example: `  tierkv delete-range --prefix m/0042/
+  tierkv delete-range --start m/0042/ --end m/0042/2024`,
+		Args: cobra.NoArgs,
+	}
+	flags, encoding := addClientFlags(command, noTimeout), addHexFlag(command)
+	prefix := command.Flags().String("prefix", "", "the keys that start with this `key`")
+	start := command.Flags().String("start", "", "first `key`, inclusive")
+	end := command.Flags().String("end", "", "last `key`, exclusive")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		prefixKey, prefixErr := encoding.decodeArgument("--prefix", *prefix)
+		startKey, startErr := encoding.decodeArgument("--start", *start)
+		endKey, endErr := encoding.decodeArgument("--end", *end)
+		if err := errors.Join(prefixErr, startErr, endErr); err != nil {
+			return err
+		}
+		if command.Flags().Changed("start") && len(startKey) == 0 {
+			return newUsageError("--start is empty; leave it out to delete from the first key")
+		}
+		span, err := router.NewDeleteSpan(prefixKey, startKey, endKey)
+		if err != nil {
+			return err
+		}
+		return flags.runWithRouter(command, func(current invocation) error {
+			execute := func(request kv.Request) kv.Response {
+				return current.router.Execute(request, current.getStepDeadline())
+			}
+			if err := current.router.DeleteRange(span, execute); err != nil {
+				return fmt.Errorf("delete %s: %w", span, err)
+			}
+			return printWriteResult(current, kv.Response{})
+		})
+	}
+	return command
+}
+
+// getStepDeadline returns the deadline of one request of a command that makes many.
+func (i invocation) getStepDeadline() time.Time {
+	return cmp.Or(i.deadline, time.Now().Add(shortTimeout))
+}

@@ -1,0 +1,41 @@
+package engine
+
+import (
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+// EraseSpan returns list without the keys of span. The caller holds the list's tables.
+//
+// It reads one block of each overlapping table, and cuts only those that hold a key of span or cannot be read.
+// Erasing old keys therefore does not fragment the tables of new ones.
+func (s *Store) EraseSpan(list []Reference, span keyspace.Span) (kept []Reference) {
+	for i, reference := range list {
+		if entries := s.NewIterator(list[i:i+1], span, table.Forward); !entries.Next() && entries.GetError() == nil {
+			kept = append(kept, reference)
+			continue
+		}
+		for _, outside := range span.ListComplement() {
+			kept = appendClipped(kept, reference, outside)
+		}
+	}
+	return kept
+}
+
+// RepeatsTable reports whether list[index] names the same table as the reference before it, as the parts that an erasure leaves do.
+func RepeatsTable(list []Reference, index int) bool {
+	return index > 0 && list[index].File == list[index-1].File && list[index].Offset == list[index-1].Offset && list[index].Info == list[index-1].Info
+}
+
+// pickFragments returns at least minInputCount adjacent references to one table, or nil. Their sizes can be too uneven for a size-tiered pick.
+func pickFragments(list []Reference, minInputCount int) []Reference {
+	for start, end := 0, 0; start < len(list); start = end {
+		for end = start + 1; end < len(list) && RepeatsTable(list, end); {
+			end++
+		}
+		if end-start >= minInputCount {
+			return list[start:end:end]
+		}
+	}
+	return nil
+}

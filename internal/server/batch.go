@@ -1,0 +1,99 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+)
+
+func newResult(err error) *tierkvv1.Result {
+	converted := status.Convert(err)
+	return &tierkvv1.Result{Code: int32(converted.Code()), Message: converted.Message()}
+}
+
+func checkBatch(requests []kv.Request) error {
+	if err := kv.ValidateBatch(requests); err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	return nil
+}
+
+func (s *kvService) BatchGet(ctx context.Context, batch *tierkvv1.BatchGetRequest) (*tierkvv1.BatchGetResponse, error) {
+	if err := kv.ValidateBatchCount(len(batch.GetKeys())); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	requests := make([]kv.Request, len(batch.GetKeys()))
+	for i, key := range batch.GetKeys() {
+		requests[i] = kv.Request{Kind: kv.KindGet, Key: key}
+	}
+	if err := checkBatch(requests); err != nil {
+		return nil, err
+	}
+	results := make([]*tierkvv1.Result, 0, len(requests))
+	deadline, window, size := getDeadline(ctx), rpc.NewWindow(), 0
+	for len(results) < len(requests) && size <= kv.MaxBatchSize {
+		next := requests[len(results):min(len(results)+int(window), len(requests))]
+		largestSize := 0
+		for _, response := range rpc.ExecuteBatch(ctx, s.router, next, deadline) {
+			if size += len(response.Value); size > kv.MaxBatchSize {
+				break
+			}
+			result := newResult(convertError(response.GetError(), codes.Unavailable))
+			result.Value, largestSize = response.Value, max(largestSize, len(response.Value))
+			results = append(results, result)
+		}
+		window.Adjust(len(next), largestSize)
+	}
+	for len(results) < len(requests) {
+		results = append(results, &tierkvv1.Result{Code: int32(codes.ResourceExhausted), Message: responseFullMessage})
+	}
+	return &tierkvv1.BatchGetResponse{Results: results}, nil
+}
+
+var responseFullMessage = fmt.Sprintf("the values have more than %d bytes; request this key again", kv.MaxBatchSize)
+
+func (s *kvService) BatchWrite(ctx context.Context, batch *tierkvv1.BatchWriteRequest) (*tierkvv1.BatchWriteResponse, error) {
+	if err := kv.ValidateBatchCount(len(batch.GetWrites())); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	requests := make([]kv.Request, len(batch.GetWrites()))
+	for i, write := range batch.GetWrites() {
+		var err error
+		switch kind := write.GetKind().(type) {
+		case *tierkvv1.Write_Put:
+			requests[i], err = newPutRequest(kind.Put)
+		case *tierkvv1.Write_Delete:
+			requests[i], err = newDeleteRequest(kind.Delete)
+		default:
+			err = errors.New("write sets neither put nor delete")
+		}
+		if err != nil {
+			return nil, status.Errorf(codes.InvalidArgument, "batch index %d: %v", i, err)
+		}
+	}
+	if err := checkBatch(requests); err != nil {
+		return nil, err
+	}
+	results := make([]*tierkvv1.Result, len(requests))
+	for i, response := range rpc.ExecuteBatch(ctx, s.router, requests, getDeadline(ctx)) {
+		results[i] = newResult(convertError(response.GetError(), refusedWriteCode))
+	}
+	return &tierkvv1.BatchWriteResponse{Results: results}, nil
+}
+
+func (s *kvService) DeleteRange(ctx context.Context, request *tierkvv1.DeleteRangeRequest) (*tierkvv1.DeleteRangeResponse, error) {
+	span, err := router.NewDeleteSpan(request.GetPrefix(), request.GetStart(), request.GetEnd())
+	if err == nil {
+		deadline := getDeadline(ctx)
+		err = s.router.DeleteRange(span, func(request kv.Request) kv.Response { return rpc.Execute(ctx, s.router, request, deadline) })
+	}
+	return &tierkvv1.DeleteRangeResponse{}, convertError(err, refusedWriteCode)
+}

@@ -1,0 +1,52 @@
+package resp
+
+import (
+	"time"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
+)
+
+// addDeleteIfEqual serves Valkey's DELIFEQ key value.
+func (s *session) addDeleteIfEqual(arguments [][]byte) {
+	s.addRequests(replyCount, kv.Request{Kind: kv.KindDelete, Condition: kv.ConditionEquals, Expected: arguments[1]}, arguments[:1])
+}
+
+// addConditionalDelete serves Redis's DELEX key [IFEQ value].
+func (s *session) addConditionalDelete(arguments [][]byte) {
+	switch {
+	case len(arguments) == 1:
+		s.addRequests(replyCount, deleteRequest, arguments)
+	case len(arguments) == 3 && string(convertToUpper(arguments[1])) == "IFEQ":
+		s.addDeleteIfEqual([][]byte{arguments[0], arguments[2]})
+	default:
+		s.addError("DELEX supports only the condition IFEQ value")
+	}
+}
+
+// deleteSpan runs alone, after the earlier commands of a pipeline and before the later ones, since it may share keys with any of them.
+func (s *session) deleteSpan(prefix, start, end []byte) {
+	span, err := router.NewDeleteSpan(prefix, start, end)
+	if err != nil {
+		s.addError("%v", err)
+		return
+	}
+	if !span.IsEmpty() && !s.authorizeRequest(&kv.Request{Kind: kv.KindDeleteRange, Key: []byte(span.Start), End: []byte(span.End)}) {
+		return
+	}
+	if s.writeReplies() != nil {
+		s.isClosing = true
+		return
+	}
+	clusterRouter := s.batch.router
+	err = clusterRouter.DeleteRange(span, func(request kv.Request) kv.Response {
+		return clusterRouter.Execute(request, time.Now().Add(s.batch.timeout))
+	})
+	if err != nil {
+		s.addLiteral(redcon.AppendError(nil, getErrorCode(kv.GetStatus(err))+err.Error()))
+		return
+	}
+	s.addOK()
+}

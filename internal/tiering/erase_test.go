@@ -1,0 +1,205 @@
+package tiering_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const householdCount = 20
+
+func getHouseholdSpan(index int) keyspace.Span {
+	return keyspace.NewPrefixSpan(keyspace.Key(fmt.Sprintf("h/%02d/", index)))
+}
+
+// putReadings writes ten keys for each household, with values that do not compress.
+func putReadings(c *nodetest.Cluster, round int) {
+	var keys []string
+	for index := range 10 * householdCount {
+		keys = append(keys, fmt.Sprintf("%s%d/%d", getHouseholdSpan(index/10).Start, round, index%10))
+	}
+	c.PutKeys(keys, func(key string) string { return string(new(sha256.Sum256([]byte(key)))[:]) })
+}
+
+// runDuring starts slowJob with a slow bucket, and calls action while the job's first request is in flight.
+func runDuring(t *testing.T, c *nodetest.Cluster, slowJob, action func()) {
+	c.Bucket.SetFaults(objstore.Faults{LatencyP50: 400 * time.Millisecond, LatencyP99: 400 * time.Millisecond})
+	finished := sched.NewFuture[kv.Empty](c)
+	c.Go(func() {
+		slowJob()
+		finished.Resolve(kv.Empty{}, nil)
+	})
+	c.Sleep(200 * time.Millisecond)
+	action()
+	if finished.IsResolved() {
+		t.Fatal("the job ended before the action")
+	}
+	_, err := finished.Wait(c.GetDeadline())
+	c.RequireNoError(err)
+	c.Bucket.SetFaults(objstore.Faults{})
+}
+
+func TestErasedSpanStaysErasedInEveryTier(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.SplitAt("h/05/1", "h/07")
+		putReadings(c, 0)
+		c.EvictAll()
+		putReadings(c, 1)
+		c.TierAll()
+		putReadings(c, 2)
+		// The erasure must not need the bucket (I5).
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.DeleteRange(keyspace.Span{Start: "h/03/", End: "h/09/1"})
+		c.DeleteRange(getHouseholdSpan(15))
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.PutValue("new", "h/04/0/0", "h/15/1/1")
+		for _, step := range []func(){
+			func() {},
+			func() {
+				for _, member := range c.Nodes {
+					c.KillNode(member)
+					c.StartNode(member)
+				}
+			},
+			func() { c.MergeAt("h/05/1", "h/07") },
+			func() { c.SplitAt("h/15/1") },
+			c.EvictAll,
+			func() { c.CompactSpan(keyspace.UserSpan) },
+		} {
+			step()
+			c.RequireIntact()
+		}
+	})
+}
+
+func TestUploadInFlightIsClippedAndCommits(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		putReadings(c, 0)
+		runDuring(t, c, c.TierAll, func() {
+			c.DeleteRange(getHouseholdSpan(3))
+			c.DeleteRange(getHouseholdSpan(7))
+			c.PutValue("new", "h/03/0/1")
+		})
+		if refusalCount := c.SumMetric("tierkv_tiering_edits_total", "refused"); refusalCount > 0 {
+			t.Errorf("%v edits were refused", refusalCount)
+		}
+		c.RequireIntact()
+		c.EvictAll()
+		c.RequireIntact()
+	})
+}
+
+func TestColdCompactionInFlightDoesNotRestoreErasedKeys(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		for round := range 2 {
+			putReadings(c, round)
+			c.EvictAll()
+		}
+		runDuring(t, c, func() { c.CompactSpan(keyspace.UserSpan) }, func() { c.DeleteRange(getHouseholdSpan(3)) })
+		c.RequireIntact()
+	})
+}
+
+func TestConditionalWriteDoesNotUseValueFromBeforeErasure(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.PutValue("old", "a", "h/03/key", "z")
+		c.EvictAll()
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: 400 * time.Millisecond, LatencyP99: 400 * time.Millisecond})
+		swapped := sched.NewFuture[kv.Response](c)
+		c.Go(func() {
+			swap := kv.Request{Kind: kv.KindPut, Key: []byte("h/03/key"), Value: []byte("new"), Condition: kv.ConditionEquals, Expected: []byte("old")}
+			swapped.Resolve(c.Router.Execute(swap, c.GetDeadline()), nil)
+		})
+		c.Sleep(200 * time.Millisecond)
+		c.DeleteRange(getHouseholdSpan(3))
+		if response, _ := swapped.Wait(time.Time{}); response.Status != kv.StatusConditionFailed {
+			t.Errorf("the swap has status %q, expected a failed condition", response.Status)
+		}
+		c.RequireIntact()
+	})
+}
+
+func TestErasedBytesLeaveTheBucketWithoutAnOperator(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Settings: []string{"gc_interval=2s", "gc_grace=0s"}}, func(c *nodetest.Cluster) {
+		putReadings(c, 0)
+		c.EvictAll()
+		original := c.ListDataObjects()[0]
+		c.DeleteRange(keyspace.Span{Start: "h/01/", End: "h/19/"})
+		c.WaitUntil("one smaller object has replaced the erased one", func() bool {
+			objects := c.ListDataObjects()
+			return len(objects) == 1 && objects[0].Size < original.Size/4
+		})
+		c.RequireIntact()
+	})
+}
+
+func TestSnapshotSendsFragmentedTableOnce(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{NodeCount: 4, Settings: []string{"repair_delay=1s", "zone_repair_delay=1s"}}, func(c *nodetest.Cluster) {
+		putReadings(c, 0)
+		c.DeleteRange(getHouseholdSpan(3))
+		c.DeleteRange(getHouseholdSpan(7))
+		var holders []*nodetest.Member
+		for _, member := range c.Nodes {
+			if _, isFound := member.GetHost().GetReplica(keyspace.FirstUserRangeID); isFound {
+				holders = append(holders, member)
+			} else {
+				holders = append([]*nodetest.Member{member}, holders...)
+			}
+		}
+		c.KillNode(holders[1])
+		c.WaitUntil("the spare node has the range", func() bool {
+			_, isFound := holders[0].GetHost().GetReplica(keyspace.FirstUserRangeID)
+			return isFound
+		})
+		view, _ := holders[0].GetHost().AcquireView(keyspace.FirstUserRangeID)
+		defer view.Release()
+		if references := view.Hot.GetReferences(); len(references) != 3 || references[0].Offset != references[2].Offset {
+			t.Errorf("the new replica has the references %+v, expected three parts of one table", references)
+		}
+		c.RequireContents()
+	})
+}
+
+func TestCounterIsExactThroughSplitsMergesEvictionAndFailover(t *testing.T) {
+	const clientCount = 16
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		key, successCount, isStopping := []byte("counter"), 0, false
+		c.PutValue("0", string(key))
+		incrementCounter := func() {
+			current := c.GetKey(string(key)).Value
+			count, err := strconv.Atoi(string(current))
+			c.RequireNoError(err)
+			swap := kv.Request{Kind: kv.KindPut, Key: key, Value: []byte(strconv.Itoa(count + 1)), Condition: kv.ConditionEquals, Expected: current}
+			if response := c.Router.Execute(swap, c.GetDeadline()); response.Status != kv.StatusConditionFailed {
+				c.RequireNoError(response.GetError())
+				successCount++
+			}
+		}
+		c.RequireNoError(sched.RunParallel(c, clientCount+1, clientCount+1, func(index int) error {
+			for ; index < clientCount && !isStopping; c.Sleep(time.Duration(c.Random().Int64N(int64(200 * time.Millisecond)))) {
+				incrementCounter()
+			}
+			for round := 0; index == clientCount && round < 2*len(c.Nodes); round++ {
+				c.SplitAt("c", "d")
+				c.EvictAll()
+				c.KillNode(c.Nodes[round%len(c.Nodes)])
+				c.Sleep(time.Second)
+				c.StartNode(c.Nodes[round%len(c.Nodes)])
+				c.MergeAt("c", "d")
+			}
+			isStopping = true
+			return nil
+		}))
+		if actual := string(c.GetKey(string(key)).Value); actual != strconv.Itoa(successCount) || successCount < 100 {
+			t.Errorf("the counter is %s after %d increments", actual, successCount)
+		}
+	})
+}
