@@ -79,6 +79,11 @@ type connection struct {
 	nodeStamp     kv.Stamp // the node's clock in its newest frame
 	nodeStampTime time.Time
 
+	// No operation's deadline is before firstDeadline, which is zero if none has one, and no attempt times out before firstTimeoutTick.
+	// Searching a long queue on every tick would hold the mutex for most of the time, just when the node is behind.
+	firstDeadline    time.Time
+	firstTimeoutTick int
+
 	tick         int
 	progressTick int // of the newest frame, or of the last check that found nothing in flight
 	graceEndTick int // no stall is declared before it
@@ -124,6 +129,10 @@ func (c *connection) enqueue(operation *Operation, now time.Time) bool {
 	c.mutex.Lock()
 	if c.state == stateReady || c.state == stateConnecting || c.state == stateUnverified && operation.isAddressed() {
 		c.queued = append(c.queued, operation)
+		c.recordDeadline(operation)
+		if operation.isCancelled.Load() {
+			c.firstDeadline = now
+		}
 		needsSender := c.pacer.needsSender(len(c.queued))
 		c.mutex.Unlock()
 		if needsSender {
@@ -137,6 +146,13 @@ func (c *connection) enqueue(operation *Operation, now time.Time) bool {
 	c.mutex.Unlock()
 	operation.recordFailure(*c.failure.Load())
 	return false
+}
+
+// recordDeadline requires the mutex.
+func (c *connection) recordDeadline(operation *Operation) {
+	if !operation.Deadline.IsZero() && (c.firstDeadline.IsZero() || operation.Deadline.Before(c.firstDeadline)) {
+		c.firstDeadline = operation.Deadline
+	}
 }
 
 // requestHandshake requires the mutex.
@@ -205,7 +221,12 @@ func (c *connection) takeFrame() (frame []byte, sendTime time.Time) {
 		c.beginAttempt(operation, stamp)
 		frame = kv.AppendRequest(frame, c.inFlight.add(operation, c.tick), &operation.Request)
 	}
-	c.queued = slices.Delete(c.queued, 0, count)
+	if len(c.queued) > 2*count {
+		clear(c.queued[:count])
+		c.queued = c.queued[count:]
+	} else {
+		c.queued = slices.Delete(c.queued, 0, count)
+	}
 	if len(c.queued) == 0 {
 		c.pacer = pacer{}
 	}
@@ -322,7 +343,7 @@ func (c *connection) takeQueued(isSelected func(*Operation) bool) (selected []*O
 }
 
 // checkTimeouts abandons expired attempts and, on a tick, detects a stall.
-func (c *connection) checkTimeouts(now time.Time, isTick bool) {
+func (c *connection) checkTimeouts(now time.Time, isTick, hasCancellations bool) {
 	c.mutex.Lock()
 	if isTick {
 		c.tick++
@@ -336,14 +357,10 @@ func (c *connection) checkTimeouts(now time.Time, isTick bool) {
 		c.setFailure(errStalled)
 		c.state = stateSuspected
 	}
-	expired := c.inFlight.abandonAttempts(func(s slot) bool {
-		return s.operation.isExpired(now) || !s.operation.isMethod() && c.tick-s.sentTick >= attemptTicks<<s.operation.attempts.stallCount
-	})
-	if len(expired) > 0 {
-		c.hasAbandonedAttempts = true
-		c.sendable.Notify()
+	var expired []*Operation
+	if hasCancellations || c.state == stateSuspected || c.tick >= c.firstTimeoutTick || !c.firstDeadline.IsZero() && !now.Before(c.firstDeadline) {
+		expired = c.takeExpired(now)
 	}
-	expired = append(expired, c.takeQueued(func(operation *Operation) bool { return c.state == stateSuspected || operation.isExpired(now) })...)
 	isStalled := isSilent && (!isOpening || c.tick >= connectTicks)
 	c.mutex.Unlock()
 	if isStalled {
@@ -352,6 +369,33 @@ func (c *connection) checkTimeouts(now time.Time, isTick bool) {
 	if len(expired) > 0 {
 		c.redispatch(expired, c.address+": no response")
 	}
+}
+
+// takeExpired requires the mutex. It also finds when the next operation can expire.
+func (c *connection) takeExpired(now time.Time) []*Operation {
+	c.firstDeadline, c.firstTimeoutTick = time.Time{}, c.tick+attemptTicks
+	isExpired := func(operation *Operation) bool {
+		if operation.isExpired(now) {
+			return true
+		}
+		c.recordDeadline(operation)
+		return false
+	}
+	expired := c.inFlight.abandonAttempts(func(s slot) bool {
+		if !s.operation.isMethod() {
+			timeoutTick := s.sentTick + attemptTicks<<s.operation.attempts.stallCount
+			if c.tick >= timeoutTick {
+				return true
+			}
+			c.firstTimeoutTick = min(c.firstTimeoutTick, timeoutTick)
+		}
+		return isExpired(s.operation)
+	})
+	if len(expired) > 0 {
+		c.hasAbandonedAttempts = true
+		c.sendable.Notify()
+	}
+	return append(expired, c.takeQueued(func(operation *Operation) bool { return c.state == stateSuspected || isExpired(operation) })...)
 }
 
 // fail closes the connection and retries its operations elsewhere. Only the first cause counts.

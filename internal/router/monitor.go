@@ -39,7 +39,7 @@ func (r *Router) runMonitor() {
 		}
 		if isTick || hasCancellations {
 			for _, connection := range r.listConnections() {
-				connection.checkTimeouts(now, isTick)
+				connection.checkTimeouts(now, isTick, hasCancellations)
 			}
 		}
 		if r.options.Local == nil && now.Sub(refreshTime).Abs() >= AddressRefreshInterval {
@@ -52,7 +52,8 @@ func (r *Router) runMonitor() {
 		}
 		clear(dueOperations)
 		if hasCancellations || len(dueOperations) > 0 {
-			r.scheduler.Sleep(monitorPause)
+			// A pass that searched long queues for cancellations must leave the mutexes free for most of the time.
+			r.scheduler.Sleep(min(monitorPause+2*r.scheduler.Now().Sub(now).Abs(), tickInterval))
 		}
 		r.wakeup.Wait(r.retries.getDueTime(tickTime))
 	}
