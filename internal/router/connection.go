@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
@@ -24,6 +25,8 @@ const (
 	connectTicks = int(5 * time.Second / tickInterval)
 	// attemptTicks bounds one attempt of a data request on a node that still sends heartbeats. It is well inside the deduplication window.
 	attemptTicks = int(4 * time.Second / tickInterval)
+	// prefetchCount is the number of operations whose memory is loaded together.
+	prefetchCount = 32
 	// handshakeInterval is the least time between two handshakes of one connection.
 	handshakeInterval = 50 * time.Millisecond
 )
@@ -64,13 +67,17 @@ type connection struct {
 	// rejection is failure if that is about the credentials of either side, and otherwise nil.
 	rejection atomic.Pointer[string]
 
-	mutex    sync.Mutex
-	state    connectionState
-	stream   Stream
-	queued   []*Operation
-	inFlight inFlightTable
-	pacer    pacer
-	sequence uint64
+	// intake is open only in stateReady. Its operations follow those of queued.
+	intake intake
+
+	mutex       sync.Mutex
+	spareIntake []*Operation
+	state       connectionState
+	stream      Stream
+	queued      []*Operation
+	inFlight    inFlightTable
+	pacer       pacer
+	sequence    uint64
 
 	isHandshakeQueued   bool
 	isHandshakeInFlight bool
@@ -126,18 +133,18 @@ func (c *connection) isUsable() bool {
 
 // enqueue takes the operation, or records why it cannot.
 func (c *connection) enqueue(operation *Operation, now time.Time) bool {
+	if isAdded, needsSender := c.intake.add(operation); isAdded {
+		if needsSender {
+			c.sendable.Notify()
+		}
+		return true
+	}
 	c.mutex.Lock()
 	if c.state == stateReady || c.state == stateConnecting || c.state == stateUnverified && operation.isAddressed() {
 		c.queued = append(c.queued, operation)
 		c.recordDeadline(operation)
-		if operation.isCancelled.Load() {
-			c.firstDeadline = now
-		}
-		needsSender := c.pacer.needsSender(len(c.queued))
 		c.mutex.Unlock()
-		if needsSender {
-			c.sendable.Notify()
-		}
+		c.sendable.Notify()
 		return true
 	}
 	if c.state == stateUnverified {
@@ -148,10 +155,35 @@ func (c *connection) enqueue(operation *Operation, now time.Time) bool {
 	return false
 }
 
+// drainIntake requires the mutex. It also makes the intake follow the state.
+func (c *connection) drainIntake() {
+	added := c.intake.exchange(c.spareIntake, c.state == stateReady)
+	for chunk := range slices.Chunk(added, prefetchCount) {
+		prefetchOperations(chunk)
+		for _, operation := range chunk {
+			c.recordDeadline(operation)
+		}
+	}
+	c.queued = append(c.queued, added...)
+	clear(added)
+	c.spareIntake = added[:0]
+}
+
+// prefetchOperations loads operations that another core wrote, or that have waited too long to be in the cache.
+func prefetchOperations(operations []*Operation) {
+	for _, operation := range operations {
+		prefetch.LoadValue(operation)
+	}
+}
+
 // recordDeadline requires the mutex.
 func (c *connection) recordDeadline(operation *Operation) {
-	if !operation.Deadline.IsZero() && (c.firstDeadline.IsZero() || operation.Deadline.Before(c.firstDeadline)) {
-		c.firstDeadline = operation.Deadline
+	deadline := operation.Deadline
+	if operation.isCancelled.Load() {
+		deadline = c.createdAt
+	}
+	if !deadline.IsZero() && (c.firstDeadline.IsZero() || deadline.Before(c.firstDeadline)) {
+		c.firstDeadline = deadline
 	}
 }
 
@@ -201,14 +233,33 @@ func (c *connection) takeFrame() (frame []byte, sendTime time.Time) {
 		c.isHandshakeQueued, c.isHandshakeInFlight = false, true
 		return kv.AppendRequest(kv.BeginFrame(kv.NewStamp(now), handshakeRequest.EstimateSize()), handshakeTag, &handshakeRequest), now
 	}
-	if len(c.queued) == 0 || c.state == stateConnecting || c.inFlight.weight >= maxInFlightWeight {
+	c.drainIntake()
+	if c.state == stateConnecting || c.inFlight.weight >= maxInFlightWeight {
 		return nil, time.Time{}
 	}
-	if sendTime := c.pacer.getSendTime(len(c.queued), c.inFlight.getCount(), now); now.Before(sendTime) {
+	wakeCount := 1
+	if len(c.queued) > 0 {
+		sendTime, wakeCount = c.pacer.getSendTime(len(c.queued), c.inFlight.getCount(), now), 0
+		if now.Before(sendTime) {
+			wakeCount = c.pacer.targetCount - len(c.queued)
+		}
+	}
+	if wakeCount > 0 {
+		if c.intake.requestWakeup(wakeCount) {
+			c.sendable.Notify()
+		}
 		return nil, sendTime
 	}
+	return c.encodeFrame(now), now
+}
+
+// encodeFrame requires the mutex.
+func (c *connection) encodeFrame(now time.Time) (frame []byte) {
 	count, size := 0, 0
 	for ; count < min(len(c.queued), maxFrameRequestCount); count++ {
+		if count%prefetchCount == 0 {
+			prefetchOperations(c.queued[count:min(count+prefetchCount, len(c.queued))])
+		}
 		requestSize := c.queued[count].Request.EstimateSize()
 		if count > 0 && size+requestSize > targetFrameSize {
 			break
@@ -217,9 +268,15 @@ func (c *connection) takeFrame() (frame []byte, sendTime time.Time) {
 	}
 	frame = kv.BeginFrame(kv.NewStamp(now), size)
 	stamp := c.nodeStamp + kv.Stamp(now.Sub(c.nodeStampTime).Milliseconds())
-	for _, operation := range c.queued[:count] {
-		c.beginAttempt(operation, stamp)
-		frame = kv.AppendRequest(frame, c.inFlight.add(operation, c.tick), &operation.Request)
+	for chunk := range slices.Chunk(c.queued[:count], prefetchCount) {
+		for _, operation := range chunk {
+			prefetch.LoadSlice(operation.Request.Key)
+			prefetch.LoadSlice(operation.Request.Value)
+		}
+		for _, operation := range chunk {
+			c.beginAttempt(operation, stamp)
+			frame = kv.AppendRequest(frame, c.inFlight.add(operation, c.tick), &operation.Request)
+		}
 	}
 	if len(c.queued) > 2*count {
 		clear(c.queued[:count])
@@ -230,7 +287,7 @@ func (c *connection) takeFrame() (frame []byte, sendTime time.Time) {
 	if len(c.queued) == 0 {
 		c.pacer = pacer{}
 	}
-	return frame, now
+	return frame
 }
 
 // beginAttempt gives a write a new ID and stamp while no earlier attempt can have taken effect,
@@ -262,8 +319,14 @@ func (c *connection) receiveResponses(stream Stream) error {
 		now := c.router.scheduler.Now()
 		var handshake *kv.Response
 		answered, handshake, err = c.matchResponses(frame, answered[:0], now)
-		for _, operation := range answered {
-			c.router.handleResponse(operation, c, now)
+		for chunk := range slices.Chunk(answered, prefetchCount) {
+			for _, operation := range chunk {
+				prefetch.LoadValue(operation)
+				prefetch.LoadSlice(operation.Request.Key)
+			}
+			for _, operation := range chunk {
+				c.router.handleResponse(operation, c, now)
+			}
 		}
 		clear(answered)
 		if err != nil {
@@ -283,6 +346,7 @@ func (c *connection) matchResponses(frame []byte, answered []*Operation, now tim
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	wasFull := c.inFlight.weight >= maxInFlightWeight
 	c.nodeStamp, c.nodeStampTime, c.progressTick, c.hasAbandonedAttempts = stamp, now, c.tick, false
 	for reader.HasMore() {
 		var response kv.Response
@@ -297,7 +361,7 @@ func (c *connection) matchResponses(frame []byte, answered []*Operation, now tim
 			answered = append(answered, operation)
 		}
 	}
-	if len(c.queued) > 0 {
+	if wasFull || len(c.queued) > 0 {
 		c.sendable.Notify()
 	}
 	return answered, handshake, reader.GetError()
@@ -345,6 +409,7 @@ func (c *connection) takeQueued(isSelected func(*Operation) bool) (selected []*O
 // checkTimeouts abandons expired attempts and, on a tick, detects a stall.
 func (c *connection) checkTimeouts(now time.Time, isTick, hasCancellations bool) {
 	c.mutex.Lock()
+	c.drainIntake()
 	if isTick {
 		c.tick++
 	}
@@ -408,6 +473,7 @@ func (c *connection) fail(cause error) {
 	failure := c.setFailure(cause)
 	c.state = stateFailed
 	c.hasFailed.Store(true)
+	c.drainIntake()
 	operations := c.inFlight.abandonAttempts(func(slot) bool { return true })
 	if errors.Is(cause, errStalled) {
 		for _, operation := range operations {

@@ -1,8 +1,8 @@
 package router
 
 const (
-	// maxInFlightWeight stops a connection from sending more requests. It admits about 65,000 small ones.
-	maxInFlightWeight = 32 << 20
+	// maxInFlightWeight stops a connection from sending more requests. It admits about 16,000 small ones.
+	maxInFlightWeight = 8 << 20
 	// slotBits is the width of the slot index in a tag. The weight limit keeps the slot count below 1<<slotBits.
 	slotBits = 18
 	// handshakeTag is never the tag of an operation.
@@ -22,6 +22,7 @@ type slot struct {
 	operation *Operation // nil if the slot is free
 	tag       uint64
 	sentTick  int
+	weight    int64
 }
 
 func (t *inFlightTable) getCount() int { return len(t.slots) - len(t.freeIndexes) }
@@ -35,8 +36,8 @@ func (t *inFlightTable) add(operation *Operation, tick int) (tag uint64) {
 	}
 	t.sequence++
 	tag = t.sequence<<slotBits | uint64(index)
-	t.slots[index] = slot{operation: operation, tag: tag, sentTick: tick}
-	t.weight += getWeight(&operation.Request)
+	t.slots[index] = slot{operation: operation, tag: tag, sentTick: tick, weight: getWeight(&operation.Request)}
+	t.weight += t.slots[index].weight
 	return tag
 }
 
@@ -47,9 +48,9 @@ func (t *inFlightTable) remove(tag uint64) *Operation {
 		return nil
 	}
 	operation := t.slots[index].operation
+	t.weight -= t.slots[index].weight
 	t.slots[index] = slot{}
 	t.freeIndexes = append(t.freeIndexes, index)
-	t.weight -= getWeight(&operation.Request)
 	return operation
 }
 
