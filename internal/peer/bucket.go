@@ -39,7 +39,7 @@ func (m *Manager) getBucketDeadline() time.Time {
 
 // runBucketRecords writes nothing until the existing records are verified, so that a restored copy cannot replace them.
 func (m *Manager) runBucketRecords() {
-	if !m.retryBucketOperation("record this boot in the bucket", m.recordBoot) {
+	if !m.recordBoot() {
 		return
 	}
 	m.mutex.Lock()
@@ -71,26 +71,37 @@ func (m *Manager) retryBucketOperation(description string, operation func() erro
 	return false
 }
 
-func (m *Manager) recordBoot() error {
+// recordBoot verifies the node's records and adds this boot. It reports false if the node is retired.
+// Each request is retried by itself: a node has a record from every peer that ever suspected it, and on a failing bucket they never all succeed in a row.
+func (m *Manager) recordBoot() bool {
 	store, prefix := m.options.ObjectStore, m.formatPrefix(m.options.NodeID)
-	for token := ""; ; {
-		objects, nextToken, err := store.List(prefix, token, m.getBucketDeadline())
-		if err != nil {
+	for token, isListed := "", false; !isListed; isListed = token == "" {
+		var objects []objstore.ObjectInfo
+		isDone := m.retryBucketOperation("list this node's records in the bucket", func() error {
+			page, nextToken, err := store.List(prefix, token, m.getBucketDeadline())
+			if err == nil {
+				objects, token = page, nextToken
+			}
 			return err
-		}
+		})
 		for _, object := range objects {
-			seen, err := m.readRecord(object, strings.TrimPrefix(object.Name, prefix))
-			if err != nil {
-				return fmt.Errorf("read object %q: %w", object.Name, err)
-			}
-			if err := m.history.verifyPosition(seen, fmt.Sprintf("object %q", object.Name)); err != nil {
-				return err
-			}
+			isDone = isDone && m.retryBucketOperation("verify this node's records in the bucket", func() error { return m.verifyRecord(object, prefix) })
 		}
-		if token = nextToken; token == "" {
-			return store.Put(prefix+fmt.Sprintf(bootNameFormat, m.boot.Number, m.boot.ID), []byte{formatVersion}, m.getBucketDeadline())
+		if !isDone {
+			return false
 		}
 	}
+	return m.retryBucketOperation("record this boot in the bucket", func() error {
+		return store.Put(prefix+fmt.Sprintf(bootNameFormat, m.boot.Number, m.boot.ID), []byte{formatVersion}, m.getBucketDeadline())
+	})
+}
+
+func (m *Manager) verifyRecord(object objstore.ObjectInfo, prefix string) error {
+	seen, err := m.readRecord(object, strings.TrimPrefix(object.Name, prefix))
+	if err != nil {
+		return fmt.Errorf("read object %q: %w", object.Name, err)
+	}
+	return m.history.verifyPosition(seen, fmt.Sprintf("object %q", object.Name))
 }
 
 // readRecord returns the zero position for an object that holds no evidence, such as a truncated upload.
