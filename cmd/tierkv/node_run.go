@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"google.golang.org/grpc"
 
 	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/certificate"
@@ -120,9 +119,11 @@ func openNodeListeners(options *nodeOptions, certificates *certificate.Source) (
 		if err != nil {
 			return listeners, newUsageError("%s: %w", current.flagName, err)
 		}
-		if *current.listener, err = net.ListenTCP("tcp", resolved); err != nil {
+		socket, err := net.ListenTCP("tcp", resolved)
+		if err != nil {
 			return listeners, fmt.Errorf("%s: %w", current.flagName, err)
 		}
+		*current.listener = server.LimitConnections(socket, server.MaxConnectionCount)
 		if listeners.hasTLS {
 			*current.listener = tls.NewListener(*current.listener, certificates.NewServerConfig(current.protocols...))
 		}
@@ -156,13 +157,11 @@ func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners,
 	}
 	httpServer := server.NewHTTP(running.GetMetrics(), running.IsReady)
 	var authenticator *auth.Authenticator
-	var grpcOptions []grpc.ServerOption
 	if listeners.hasTLS {
 		authenticator = auth.NewAuthenticator(running.GetUsers)
-		grpcOptions = server.ListAccessOptions(authenticator)
 		server.RestrictHTTP(httpServer, authenticator, logger)
 	}
-	grpcServer := server.NewGRPC(ctx, running, grpcOptions...)
+	grpcServer := server.NewGRPC(ctx, running, authenticator)
 	watchTask(running.Wait)
 	watchTask(func() error { return grpcServer.Serve(listeners.node) })
 	if listeners.http != nil {

@@ -81,7 +81,7 @@ func (r *Request) validateMethod() error {
 // ValidateBatchCount returns an error if a batch may not have count keys.
 func ValidateBatchCount(count int) error {
 	if count > MaxBatchCount {
-		return fmt.Errorf("batch has %d keys, expected at most %d", count, MaxBatchCount)
+		return fmt.Errorf("batch has more than %d keys", MaxBatchCount)
 	}
 	return nil
 }

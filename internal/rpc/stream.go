@@ -30,6 +30,8 @@ const (
 	maxMessageSize = kv.MaxFrameSize + 16
 	// keepaliveInterval is the idle time after which a server checks that the client still exists.
 	keepaliveInterval = time.Minute
+	// idleTimeout ends a connection without calls. gRPC clients reconnect by themselves.
+	idleTimeout = 10 * time.Minute
 )
 
 // Dialer opens one gRPC connection for each stream. The zero value uses no TLS.
@@ -101,7 +103,7 @@ func NewServer(scheduler sched.Scheduler, handler kv.Handler, options ...grpc.Se
 	server := grpc.NewServer(append([]grpc.ServerOption{
 		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize),
 		grpc.ReadBufferSize(socketBufferSize), grpc.WriteBufferSize(socketBufferSize),
-		grpc.MaxRecvMsgSize(maxMessageSize), grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
+		grpc.MaxRecvMsgSize(maxMessageSize), grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, MaxConnectionIdle: idleTimeout}),
 	}, options...)...)
 	tierkvv1.RegisterBatchServer(server, &batchService{scheduler: scheduler, handler: handler})
 	return server

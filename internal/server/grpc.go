@@ -14,8 +14,10 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/rpc"
@@ -53,9 +55,24 @@ type GRPC struct {
 }
 
 // NewGRPC returns a server with the Batch, KV, health and reflection services. When ctx ends, the health service reports NOT_SERVING.
-func NewGRPC(ctx context.Context, node Node, options ...grpc.ServerOption) *GRPC {
+// With an authenticator, it serves a TLS listener and authenticates and authorizes every call; nil gives every caller all rights.
+func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) *GRPC {
 	server := &GRPC{}
-	options = append(options, grpc.UnaryInterceptor(server.countCall), grpc.MaxConcurrentStreams(maxConcurrentCalls))
+	admitCall := func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
+		if authenticator != nil {
+			if ctx, err = authenticateCall(ctx, info, authenticator); err != nil {
+				return nil, err
+			}
+		}
+		return startRequestTimer(ctx, info), nil
+	}
+	options := []grpc.ServerOption{
+		grpc.InTapHandle(admitCall), grpc.UnaryInterceptor(server.countCall), grpc.ForceServerCodecV2(newBatchCodec()),
+		grpc.MaxConcurrentStreams(maxConcurrentCalls), grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(transferTimeout),
+	}
+	if authenticator != nil {
+		options = append(options, listAccessOptions()...)
+	}
 	server.Server = rpc.NewServer(node.GetRouter().GetScheduler(), node, options...)
 	tierkvv1.RegisterKVServer(server, &kvService{router: node.GetRouter()})
 	healthServer := health.NewServer()
@@ -79,6 +96,7 @@ func NewGRPC(ctx context.Context, node Node, options ...grpc.ServerOption) *GRPC
 }
 
 func (s *GRPC) countCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	stopRequestTimer(ctx)
 	s.activeCallCount.Add(1)
 	defer s.activeCallCount.Add(-1)
 	return handle(ctx, request)

@@ -23,24 +23,25 @@ import (
 	"github.com/curlew-grid/tierkv/internal/transport"
 )
 
-// ListAccessOptions returns the options with which NewGRPC authenticates and authorizes every call on a TLS listener.
-func ListAccessOptions(authenticator *auth.Authenticator) []grpc.ServerOption {
-	// Unlike an interceptor, a tap runs before any message is read, so a caller without credentials cannot make the node buffer one.
-	authenticateCall := func(ctx context.Context, info *tap.Info) (context.Context, error) {
-		remote, isFound := peer.FromContext(ctx)
-		if !isFound {
-			return nil, status.Error(codes.Unauthenticated, "the call has no connection")
-		}
-		connection, _ := remote.AuthInfo.(credentials.TLSInfo)
-		caller := authenticator.NewCaller(&connection.State).WithAuthorizationHeader(strings.Join(info.Header.Get(rpc.AuthorizationHeader), ","))
-		if _, err := caller.Authenticate(); kv.GetStatus(err) == kv.StatusUnauthenticated {
-			return nil, status.Error(codes.Unauthenticated, kv.NewErrorResponse(err).Message)
-		} else if err != nil {
-			return nil, convertError(err, codes.Unavailable)
-		}
-		return auth.NewContext(ctx, caller), nil
+// listAccessOptions returns the options that authorize every call that authenticateCall has admitted.
+func listAccessOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{grpc.Creds(terminatedTLS{}), grpc.ChainUnaryInterceptor(authorizeCall)}
+}
+
+// authenticateCall runs in a tap. Unlike an interceptor, that precedes any message, so a caller without credentials cannot make the node buffer one.
+func authenticateCall(ctx context.Context, info *tap.Info, authenticator *auth.Authenticator) (context.Context, error) {
+	remote, isFound := peer.FromContext(ctx)
+	if !isFound {
+		return nil, status.Error(codes.Unauthenticated, "the call has no connection")
 	}
-	return []grpc.ServerOption{grpc.Creds(terminatedTLS{}), grpc.InTapHandle(authenticateCall), grpc.ChainUnaryInterceptor(authorizeCall)}
+	connection, _ := remote.AuthInfo.(credentials.TLSInfo)
+	caller := authenticator.NewCaller(&connection.State).WithAuthorizationHeader(strings.Join(info.Header.Get(rpc.AuthorizationHeader), ","))
+	if _, err := caller.Authenticate(); kv.GetStatus(err) == kv.StatusUnauthenticated {
+		return nil, status.Error(codes.Unauthenticated, kv.NewErrorResponse(err).Message)
+	} else if err != nil {
+		return nil, convertError(err, codes.Unavailable)
+	}
+	return auth.NewContext(ctx, caller), nil
 }
 
 func authorizeCall(ctx context.Context, message any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {

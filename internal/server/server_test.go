@@ -35,7 +35,7 @@ func (n *modelNode) IsReady() bool             { return n.isReady.Load() }
 func startServer(t *testing.T) (*grpc.ClientConn, *rpctest.Cluster, *modelNode) {
 	cluster, listener := rpctest.StartCluster(t), rpctest.Listen(t)
 	node := &modelNode{Handler: cluster.GetHandler(1), router: cluster.NewRouter(t)}
-	server := NewGRPC(t.Context(), node)
+	server := NewGRPC(t.Context(), node, nil)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	connection, err := grpc.NewClient("passthrough:///"+listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"strconv"
 
 	"github.com/tidwall/redcon"
 
@@ -13,7 +13,12 @@ import (
 )
 
 const (
-	readBufferSize = 16 << 10
+	// A connection reads into readBufferSize bytes, and into pipelineBufferSize while that fills, so that one read yields a whole window of small commands.
+	readBufferSize     = 16 << 10
+	pipelineBufferSize = 128 << 10
+	bufferGrowthFactor = 8
+	// maxArgumentCount leaves room for a clear error above maxKeyCount.
+	maxArgumentCount = 2 * maxKeyCount
 	// maxCommandSize admits a SET with both a value and an IFEQ operand of the largest size, and a clear error for somewhat more.
 	maxCommandSize = 4 * kv.MaxValueSize
 	// maxInlineSize is small because redcon allocates the rest of the line for each argument of an inline command.
@@ -25,19 +30,23 @@ type commandReader struct {
 	source   io.Reader
 	buffer   []byte
 	unparsed []byte // a suffix of buffer
+	limiter  limiter
+	// neededSize is a lower bound of the incomplete command's size.
+	neededSize int
+	// isTimed is set once the timeout of the incomplete command has started.
+	isTimed bool
 }
 
 // readMore reads from the source, which invalidates the arguments of all parsed commands.
 func (r *commandReader) readMore() error {
-	switch {
-	case len(r.unparsed) == 0 && cap(r.buffer) > 4*readBufferSize && len(r.buffer) <= readBufferSize:
-		// The large commands that grew the buffer have ended.
-		r.buffer = nil
-	case len(r.unparsed) < len(r.buffer):
-		r.buffer = r.buffer[:copy(r.buffer, r.unparsed)]
+	if err := r.prepareBuffer(); err != nil {
+		return err
 	}
-	if len(r.buffer) == cap(r.buffer) {
-		r.buffer = slices.Grow(r.buffer, max(len(r.buffer), readBufferSize))
+	if len(r.buffer) == 0 {
+		r.limiter.setReadTimeout(idleTimeout)
+	} else if !r.isTimed {
+		r.limiter.setReadTimeout(transferTimeout)
+		r.isTimed = true
 	}
 	count, err := r.source.Read(r.buffer[len(r.buffer):cap(r.buffer)])
 	r.buffer = r.buffer[:len(r.buffer)+count]
@@ -46,6 +55,32 @@ func (r *commandReader) readMore() error {
 		return nil
 	}
 	return err
+}
+
+// prepareBuffer moves the unparsed bytes to the start of a buffer that has space for more.
+func (r *commandReader) prepareBuffer() error {
+	size := cap(r.buffer)
+	switch {
+	case len(r.unparsed) == 0 && len(r.buffer) < readBufferSize:
+		size = readBufferSize
+	case len(r.unparsed) == size:
+		// A declared length alone allocates little.
+		size = max(min(bufferGrowthFactor*size, max(r.neededSize+readBufferSize, size+size/4)), pipelineBufferSize)
+	case r.neededSize < pipelineBufferSize && size > pipelineBufferSize, len(r.buffer) == size && size < pipelineBufferSize:
+		size = pipelineBufferSize
+	}
+	if size == cap(r.buffer) {
+		if len(r.unparsed) < len(r.buffer) {
+			r.buffer = r.buffer[:copy(r.buffer, r.unparsed)]
+		}
+		return nil
+	}
+	if err := r.limiter.reserveBuffer(max(size-pipelineBufferSize, 0)); err != nil {
+		return err
+	}
+	r.buffer = append(make([]byte, 0, size), r.unparsed...)
+	r.unparsed = r.buffer
+	return nil
 }
 
 // parseCommand returns the next buffered command, reusing spare. A blank line is a command without arguments.
@@ -60,8 +95,32 @@ func (r *commandReader) parseCommand(spare [][]byte) (arguments [][]byte, isComp
 		return nil, false, fmt.Errorf("protocol error: inline command has more than %d bytes", maxInlineSize)
 	}
 	isComplete, arguments, _, r.unparsed, err = redcon.ReadNextCommand(r.unparsed, spare)
-	if err == nil && !isComplete && len(r.unparsed) >= maxCommandSize {
-		err = fmt.Errorf("protocol error: command has more than %d bytes", maxCommandSize)
+	if isComplete {
+		r.isTimed = false
+	} else if err == nil {
+		r.neededSize, err = measureCommand(r.unparsed)
 	}
 	return arguments, isComplete && err == nil, err
+}
+
+// measureCommand returns a lower bound of an incomplete command's size, and refuses it as soon as a declared length exceeds a limit.
+func measureCommand(data []byte) (size int, _ error) {
+	for len(data) > 0 && data[0] == '*' && size < len(data) {
+		line, _, isComplete := bytes.Cut(data[size:], []byte("\r\n"))
+		if !isComplete || len(line) == 0 {
+			break
+		}
+		// Atoi saturates a length that is out of range, and redcon has refused any other syntax.
+		length, _ := strconv.Atoi(string(line[1:]))
+		if size == 0 && length > maxArgumentCount {
+			return 0, fmt.Errorf("protocol error: command has more than %d arguments", maxArgumentCount)
+		} else if size > 0 {
+			size += min(max(length, 0), maxCommandSize) + len("\r\n")
+		}
+		size += len(line) + len("\r\n")
+	}
+	if size = max(size, len(data)); size >= maxCommandSize {
+		return 0, fmt.Errorf("protocol error: command has more than %d bytes", maxCommandSize)
+	}
+	return size, nil
 }

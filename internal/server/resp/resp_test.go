@@ -21,13 +21,18 @@ import (
 	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
 )
 
+type noLimiter struct{}
+
+func (noLimiter) setReadTimeout(time.Duration) {}
+func (noLimiter) reserveBuffer(int) error      { return nil }
+
 // runSession returns the replies to input, with a space for each line end.
 func runSession(clusterRouter *router.Router, input io.Reader, timeout time.Duration) string {
 	var output bytes.Buffer
 	newSession(struct {
 		io.Reader
 		io.Writer
-	}{input, &output}, clusterRouter, timeout).serveCommands()
+	}{input, &output}, noLimiter{}, clusterRouter, timeout).serveCommands()
 	return strings.TrimSuffix(strings.ReplaceAll(output.String(), "\r\n", " "), " ")
 }
 

@@ -8,7 +8,10 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -25,24 +28,20 @@ const (
 // With an authenticator, listener is a TLS listener and every session must authenticate; nil gives every session all rights.
 func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Router, timeout time.Duration, authenticator *auth.Authenticator) error {
 	var sessions sync.WaitGroup
+	var sessionCount atomic.Int64
+	budget := semaphore.NewWeighted(largeBufferBudget)
 	defer sessions.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	for {
 		connection, err := listener.Accept()
 		switch {
+		case err == nil && sessionCount.Load() >= maxConnectionCount:
+			sessions.Go(func() { refuseConnection(connection) })
 		case err == nil:
+			sessionCount.Add(1)
 			sessions.Go(func() {
-				defer connection.Close()
-				defer context.AfterFunc(ctx, func() {
-					_ = connection.SetReadDeadline(time.Now())
-					_ = connection.SetWriteDeadline(time.Now().Add(timeout))
-				})()
-				s := newSession(connection, clusterRouter, timeout)
-				if authenticator == nil {
-					s.serveCommands()
-				} else {
-					s.serveWithAuthentication(connection, authenticator)
-				}
+				defer sessionCount.Add(-1)
+				serveConnection(&limitedConnection{Conn: connection, ctx: ctx, shutdownTimeout: timeout, budget: budget}, clusterRouter, timeout, authenticator)
 			})
 		case ctx.Err() != nil:
 			return nil
@@ -51,5 +50,19 @@ func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Rou
 		default:
 			time.Sleep(acceptBackoff)
 		}
+	}
+}
+
+func serveConnection(connection *limitedConnection, clusterRouter *router.Router, timeout time.Duration, authenticator *auth.Authenticator) {
+	defer connection.Close()
+	defer context.AfterFunc(connection.ctx, connection.interruptTransfers)()
+	s := newSession(connection, connection, clusterRouter, timeout)
+	if authenticator == nil {
+		s.serveCommands()
+	} else {
+		s.serveWithAuthentication(connection.Conn, authenticator)
+	}
+	if _ = connection.reserveBuffer(0); s.isClosing {
+		connection.discardInput()
 	}
 }

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"strconv"
 	"time"
@@ -51,8 +52,8 @@ type session struct {
 	isClosing       bool
 }
 
-func newSession(connection io.ReadWriter, clusterRouter *router.Router, timeout time.Duration) *session {
-	return &session{reader: commandReader{source: connection}, writer: bufio.NewWriterSize(connection, writeBufferSize), batch: newBatch(clusterRouter, timeout)}
+func newSession(connection io.ReadWriter, limits limiter, clusterRouter *router.Router, timeout time.Duration) *session {
+	return &session{reader: commandReader{source: connection, limiter: limits}, writer: bufio.NewWriterSize(connection, writeBufferSize), batch: newBatch(clusterRouter, timeout)}
 }
 
 func (s *session) serveCommands() {
@@ -70,10 +71,20 @@ func (s *session) serveCommands() {
 		if isComplete && !s.isClosing && !s.batch.isFull() && len(s.replies) < rpc.MaxWindow {
 			continue
 		}
-		if s.writeReplies() != nil || !isComplete && !s.isClosing && s.reader.readMore() != nil {
+		if s.writeReplies() != nil || !isComplete && !s.isClosing && s.readMore() != nil {
 			return
 		}
 	}
+}
+
+// readMore tells the client of a limit that ends the session.
+func (s *session) readMore() error {
+	err := s.reader.readMore()
+	if limit, isLimit := errors.AsType[limitError](err); isLimit {
+		s.addError("%v", limit)
+		s.isClosing = s.writeReplies() == nil
+	}
+	return err
 }
 
 // writeReplies runs the batch and answers its commands in order.

@@ -1,0 +1,114 @@
+package server
+
+import (
+	"context"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/encoding"
+	protocodec "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/tap"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+const (
+	// MaxConnectionCount bounds the open connections of one listener.
+	MaxConnectionCount = 16_384
+	// transferTimeout is the time that a client has to send a unary request, or an HTTP request, and to accept an HTTP response.
+	transferTimeout = 30 * time.Second
+	maxHeaderSize   = 64 << 10
+)
+
+// LimitConnections returns a listener that closes new connections while maxCount are open.
+// A listener that stopped accepting instead would leave clients waiting in the kernel's queue.
+func LimitConnections(listener *net.TCPListener, maxCount int64) net.Listener {
+	return &limitedListener{TCPListener: listener, maxCount: maxCount}
+}
+
+type limitedListener struct {
+	*net.TCPListener
+	maxCount  int64
+	openCount atomic.Int64
+}
+
+func (l *limitedListener) Accept() (net.Conn, error) {
+	for {
+		connection, err := l.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		counted := &countedConnection{TCPConn: connection, release: sync.OnceFunc(func() { l.openCount.Add(-1) })}
+		if l.openCount.Add(1) <= l.maxCount {
+			return counted, nil
+		}
+		_ = counted.Close()
+	}
+}
+
+type countedConnection struct {
+	*net.TCPConn
+	release func()
+}
+
+func (c *countedConnection) Close() error {
+	c.release()
+	return c.TCPConn.Close()
+}
+
+type requestTimerKey struct{}
+
+// startRequestTimer runs when a call's headers arrive, and cancels a unary call whose message does not follow in time.
+func startRequestTimer(ctx context.Context, info *tap.Info) context.Context {
+	if !strings.HasPrefix(info.FullMethodName, "/tierkv.v1.KV/") {
+		return ctx
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	return context.WithValue(ctx, requestTimerKey{}, time.AfterFunc(transferTimeout, cancel))
+}
+
+func stopRequestTimer(ctx context.Context) {
+	if timer, isSet := ctx.Value(requestTimerKey{}).(*time.Timer); isSet {
+		timer.Stop()
+	}
+}
+
+// batchCodec is the protobuf codec, except that it decodes only enough of a batch to show that it is too long.
+// An empty item takes two bytes on the wire and fifty times that in memory.
+type batchCodec struct{ encoding.CodecV2 }
+
+func newBatchCodec() batchCodec { return batchCodec{encoding.GetCodecV2(protocodec.Name)} }
+
+func (c batchCodec) Unmarshal(data mem.BufferSlice, message any) error {
+	switch message.(type) {
+	case *tierkvv1.BatchGetRequest, *tierkvv1.BatchWriteRequest:
+		buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+		defer buffer.Free()
+		return proto.Unmarshal(truncateBatch(buffer.ReadOnlyData()), message.(proto.Message))
+	default:
+		return c.CodecV2.Unmarshal(data, message)
+	}
+}
+
+// truncateBatch cuts a batch message after its first item above kv.MaxBatchCount. It leaves malformed input to the decoder.
+func truncateBatch(encoded []byte) []byte {
+	const itemsFieldNumber = 1
+	size := 0
+	for itemCount := 0; itemCount <= kv.MaxBatchCount; {
+		number, wireType, length := protowire.ConsumeField(encoded[size:])
+		if length < 0 {
+			return encoded
+		}
+		if size += length; number == itemsFieldNumber && wireType == protowire.BytesType {
+			itemCount++
+		}
+	}
+	return encoded[:size]
+}

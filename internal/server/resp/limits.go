@@ -1,0 +1,107 @@
+package resp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	maxConnectionCount = 10_000
+	// idleTimeout is the longest wait for a command's first byte, and transferTimeout for the rest of it, or for the client to accept a part of a reply.
+	idleTimeout     = 10 * time.Minute
+	transferTimeout = 30 * time.Second
+	// largeBufferBudget bounds the read buffers above pipelineBufferSize of all connections together.
+	largeBufferBudget = 512 << 20
+	// lingerTimeout lets a client finish sending a refused command, since closing a socket with unread input discards the reply.
+	lingerTimeout = time.Second
+)
+
+// limitError is a limit that ends a connection, after a reply that names it.
+type limitError string
+
+func (e limitError) Error() string { return string(e) }
+
+// limiter is what a commandReader needs to bound its time and memory.
+type limiter interface {
+	// setReadTimeout applies to all reads until the next call.
+	setReadTimeout(timeout time.Duration)
+	// reserveBuffer makes size the connection's share of largeBufferBudget.
+	reserveBuffer(size int) error
+}
+
+// limitedConnection implements limiter. When ctx ends, its reads fail and its writes get shutdownTimeout.
+type limitedConnection struct {
+	net.Conn
+	ctx             context.Context //nolint:containedctx // Read and Write take no context.
+	shutdownTimeout time.Duration
+	budget          *semaphore.Weighted
+	reservedSize    int
+	readTimeout     time.Duration
+}
+
+func (c *limitedConnection) setReadTimeout(timeout time.Duration) {
+	c.readTimeout = timeout
+	// ctx is checked afterwards, so that this cannot undo the deadline of a shutdown.
+	if _ = c.SetReadDeadline(time.Now().Add(timeout)); c.ctx.Err() != nil {
+		c.interruptTransfers()
+	}
+}
+
+func (c *limitedConnection) interruptTransfers() {
+	_ = c.SetReadDeadline(time.Now())
+	_ = c.SetWriteDeadline(time.Now().Add(c.shutdownTimeout))
+}
+
+// Read names only the timeout of an incomplete command. A pooled client would take a message on an idle connection for its next reply.
+func (c *limitedConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if errors.Is(err, os.ErrDeadlineExceeded) && c.readTimeout == transferTimeout && c.ctx.Err() == nil {
+		err = limitError(fmt.Sprintf("the command did not arrive within %s", transferTimeout))
+	}
+	return count, err
+}
+
+func (c *limitedConnection) Write(data []byte) (int, error) {
+	if c.ctx.Err() == nil {
+		_ = c.SetWriteDeadline(time.Now().Add(transferTimeout))
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *limitedConnection) reserveBuffer(size int) error {
+	if size <= c.reservedSize {
+		c.budget.Release(int64(c.reservedSize - size))
+	} else {
+		ctx, cancel := context.WithTimeout(c.ctx, DefaultTimeout)
+		defer cancel()
+		if c.budget.Acquire(ctx, int64(size-c.reservedSize)) != nil {
+			return limitError(fmt.Sprintf("the node is already receiving %d bytes of large commands", largeBufferBudget))
+		}
+	}
+	c.reservedSize = size
+	return nil
+}
+
+// discardInput ends the output and then reads until the client closes, for at most lingerTimeout.
+func (c *limitedConnection) discardInput() {
+	if halfCloser, canClose := c.Conn.(interface{ CloseWrite() error }); canClose {
+		_ = halfCloser.CloseWrite()
+	}
+	c.setReadTimeout(lingerTimeout)
+	_, _ = io.Copy(io.Discard, c.Conn)
+}
+
+// refuseConnection answers a connection above maxConnectionCount as Redis does.
+func refuseConnection(connection net.Conn) {
+	defer connection.Close()
+	_ = connection.SetDeadline(time.Now().Add(lingerTimeout))
+	_, _ = io.WriteString(connection, "-ERR max number of clients reached\r\n")
+	_, _ = io.Copy(io.Discard, connection)
+}
