@@ -14,7 +14,7 @@ PROFILE ?=
 DATA_DIR ?= bin
 BENCH_FLAGS ?=
 
-.PHONY: build test test-race simulate lint check demo bench clean
+.PHONY: build test test-race simulate planted-bugs fuzz lint check demo bench clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/tierkv ./cmd/tierkv
@@ -32,6 +32,16 @@ lint: $(GOLANGCI_LINT)
 
 simulate:
 	go run ./cmd/tierkv-sim -count 1000000 -duration 2m
+
+planted-bugs:
+	go test -tags planted -timeout 0 -v ./internal/sim -run TestSimulatorFindsPlantedBugs
+
+# go test fuzzes one target at a time.
+FUZZ_TIME ?= 10s
+fuzz:
+	@grep -rHoE --include='*_test.go' '^func Fuzz\w+' . | while IFS=': ' read -r file _ target; do \
+		echo "$$target"; go test "$$(dirname "$$file")" -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZ_TIME) || exit 1; \
+	done
 
 check: lint test test-race
 

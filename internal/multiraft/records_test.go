@@ -7,7 +7,9 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/wal"
@@ -89,6 +91,46 @@ func FuzzReadEnvelope(f *testing.F) {
 		}
 		if reader := codec.NewReader(appendEnvelope(nil, &first)); readEnvelope(&reader, &second) != nil || !reflect.DeepEqual(first, second) {
 			t.Fatalf("envelope %+v became %+v", first.Message, second.Message)
+		}
+	})
+}
+
+func FuzzLoadCheckpoint(f *testing.F) {
+	saved := &replica.Checkpoint{
+		RangeID: testRangeID, ReplicaID: 2, Applied: replica.InitialPosition, State: newFuzzState(), Entries: []consensus.Entry{{Index: 11, Term: 6, Data: []byte("x")}},
+	}
+	hot := hotRecord{References: []engine.Reference{{File: 1, Generation: 1, Span: keyspace.UserSpan}}}
+	for _, change := range append(ListInitialChanges(saved), newChange(hotPrefix, testRangeID, hot), newChange(tombstonePrefix, testRangeID, 2)) {
+		f.Add(change.Key, change.Value)
+	}
+	f.Fuzz(func(t *testing.T, key string, value []byte) {
+		// A node retires only for ErrCorrupt; any other error would fail each of its restarts.
+		if _, err := loadCheckpoints(map[string][]byte{key: value}); err != nil && !errors.Is(err, codec.ErrCorrupt) {
+			t.Fatalf("error %v does not wrap ErrCorrupt", err)
+		}
+	})
+}
+
+func newFuzzState() *rangestate.State {
+	state := rangestate.NewState(keyspace.Descriptor{ID: testRangeID, Span: keyspace.UserSpan, Replicas: []keyspace.Replica{{ID: 2, NodeID: 3}}})
+	state.OpenGeneration, state.Pending = 2, []rangestate.Pair{{Generation: 1, Span: keyspace.UserSpan}}
+	state.Manifest = state.Manifest.AddRun(manifest.Run{{Span: keyspace.Span{Start: "a", End: "b"}, Bytes: 1}})
+	return state
+}
+
+// A snapshot that is older than its receiver's membership could replay a merge whose other half the node never had.
+func FuzzValidateOffer(f *testing.F) {
+	for _, receiverID := range []keyspace.ReplicaID{2, 3} {
+		f.Add(codec.Marshal(snapshotOffer{To: receiverID, State: newFuzzState(), Deduplication: new(rangestate.Deduplicator).AppendEncoded(nil)}))
+	}
+	m := &Manager{Options: Options{NodeID: 3}}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var offer snapshotOffer
+		if codec.Unmarshal(data, &offer) != nil || m.validateOffer(&offer) != nil {
+			return
+		}
+		if _, isMember := offer.State.Descriptor.FindReplica(offer.To); !isMember {
+			t.Fatalf("replica %d accepted a snapshot with members %v", offer.To, offer.State.Descriptor.Replicas)
 		}
 	})
 }

@@ -1,0 +1,44 @@
+package node_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+)
+
+// fuzzedMethods leaves out control.set_node_state, which may legitimately stop a node.
+var fuzzedMethods = strings.Fields(`
+	cold.announce_blocks cold.copy_cached control.allocate_range_ids control.change_user control.describe_node control.describe_placement
+	control.get_system_state control.hold_ranges control.join control.report control.set_settings control.wait_system_version
+	gc.advance_epoch gc.get_manifest gc.run_collection node.await_frozen node.evict_span node.flush_range node.get_routes node.get_status
+	node.initialize node.install_snapshot node.read_snapshot range.change_replicas range.describe range.merge range.repair_replica range.set_frozen
+	range.split range.transfer_leadership tiering.compact_range tiering.rebuild_reference tiering.reclaim_objects tiering.tier_range
+	verify.check_range verify.get_digest`)
+
+// The target passes one request to every method, as a node method and as a range method of both first ranges. No node may panic or stop.
+func FuzzMethodRequest(f *testing.F) {
+	emptyMap := map[int]any{}
+	for _, request := range []any{
+		nil, -1, emptyMap, []any{nil}, map[int]any{1: emptyMap}, map[int]any{1: []any{nil}}, map[int]any{1: []any{emptyMap}},
+		map[int]any{1: 2, 2: []any{}}, map[int]any{1: 2, 2: []any{emptyMap}}, map[int]any{1: 2, 2: emptyMap}, map[int]any{1: 1, 2: -1},
+	} {
+		f.Add(codec.Marshal(request))
+	}
+	f.Fuzz(func(t *testing.T, request []byte) {
+		nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+			c.PutValue("value", "k")
+			c.TierAll()
+			for _, method := range fuzzedMethods {
+				for _, target := range []kv.Request{{Kind: kv.KindNodeMethod}, {Kind: kv.KindRangeMethod}, {Kind: kv.KindRangeMethod, Key: []byte("k")}} {
+					target.Method, target.Value = method, request
+					c.Router.Execute(target, c.Now().Add(100*time.Millisecond))
+				}
+			}
+			c.Sleep(2 * time.Second)
+		})
+	})
+}
