@@ -36,11 +36,11 @@ simulate:
 planted-bugs:
 	go test -tags planted -timeout 0 -v ./internal/sim -run TestSimulatorFindsPlantedBugs
 
-# go test fuzzes one target at a time.
+# go test fuzzes one target at a time. By default, minimizing one large input could take all its time.
 FUZZ_TIME ?= 10s
 fuzz:
 	@grep -rHoE --include='*_test.go' '^func Fuzz\w+' . | while IFS=': ' read -r file _ target; do \
-		echo "$$target"; go test "$$(dirname "$$file")" -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZ_TIME) || exit 1; \
+		echo "$$target"; go test "$$(dirname "$$file")" -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZ_TIME) -fuzzminimizetime 20x || exit 1; \
 	done
 
 check: lint test test-race
