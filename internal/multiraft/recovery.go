@@ -118,10 +118,10 @@ func loadCheckpoints(records map[string][]byte) (*recovery, error) {
 			continue
 		}
 		rangeID, err := strconv.ParseUint(number, 10, 64)
-		if err == nil {
-			err = r.loadRecord(name+"/", keyspace.RangeID(rangeID), records[key])
-		}
 		if err != nil {
+			return nil, fmt.Errorf("%w: checkpoint key %q does not end in a range ID", codec.ErrCorrupt, key)
+		}
+		if err := r.loadRecord(name+"/", keyspace.RangeID(rangeID), records[key]); err != nil {
 			return nil, fmt.Errorf("checkpoint record %q: %w", key, err)
 		}
 	}
