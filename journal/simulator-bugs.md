@@ -11,6 +11,7 @@ Seeds are not given, since each belongs to one commit.
 | 5 | A follower never catches up | While a snapshot was in transit, the log budget discarded the entries that follow it, so the follower needed another. | A log is kept while its snapshot is sent, within a sixteenth of the memory limit. | `TestLogOutlivesSlowSnapshot` |
 | 6 | A node refuses writes for ever | Eviction chose a cutoff by creation time, but evicts in list order. After a clock jump, one table with a later time blocked all the tables that the cutoff counted on. | A table counts with the latest time of those before it. | `TestEvictionPassesTableFromFutureClock` |
 | 7 | A put ends with an unknown outcome although only the bucket is down | It waited behind the latch of a conditional write, whose lookup needed the bucket, until its retry was outside the deduplication window. | The put goes first and the lookup is repeated, once per latch. | `TestPutOvertakesConditionalWriteThatWaitsForBucket` |
+| 8 | A node exits in hot compaction, in 2 of 1,832 seeds | Two memtables of a snapshot had equal contents and, having no file, equal positions. The receiver took them for the parts of one table that a range deletion leaves, and compacted them across generations. | Each such table gets its own offset. | `TestSnapshotKeepsEqualMemtablesApart` |
 
 None of these gave a wrong answer or lost an acknowledged write. Most were stalls, which only the requirement to recover after the faults exposes.
 
@@ -18,6 +19,7 @@ None of these gave a wrong answer or lost an acknowledged write. Most were stall
 
 - **Disk use after a power loss.** The limit check failed on a stopped node, because the crash undid unsynced removals. Recovery frees those files again, so the check now applies to nodes that have recovered.
 - **Files of a retired node** were counted toward the limit, although I12 leaves them out.
+- **The write probe overwrote the counter key** during a bucket outage, which looked like a lost increment in 10 of 1,832 seeds. It now uses the other keys.
 - **Overlapping bucket outages ended together**, which made them much shorter than intended.
 - **Frames in flight crossed a cut link.** A follower then always heard of a commit that it had acknowledged, which hid the window that I6 is about.
 - **A wrong guess about a hang.** I blamed a mutex that a panicking task had left locked, and stopped unwinding such a process. The hang was an endless heartbeat exchange under a planted bug.

@@ -178,7 +178,9 @@ func (m *Manager) newSnapshotSource(view replica.View) (*snapshotSource, error) 
 		}
 		source.memoryTables = append(source.memoryTables, buffer.Bytes())
 		source.references = append(source.references, engine.Reference{
-			Info: info, Generation: memtable.GetGeneration(), Span: span, Bytes: info.Size, CreatedAt: m.Scheduler.Now().UnixNano(),
+			// The offset only tells tables with equal contents apart, which would otherwise pass for parts of one table.
+			Offset: int64(len(source.references)),
+			Info:   info, Generation: memtable.GetGeneration(), Span: span, Bytes: info.Size, CreatedAt: m.Scheduler.Now().UnixNano(),
 		})
 	}
 	source.references = append(source.references, view.Hot.GetReferences()...)

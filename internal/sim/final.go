@@ -197,10 +197,10 @@ func (c *client) compareReplica(m *machine, rangeID keyspace.RangeID) error {
 	return nil
 }
 
-// probeWrites puts one key in every range.
+// probeWrites puts one key in every range. It leaves the counter alone, since it also runs while clients increment that.
 func (c *client) probeWrites() error {
 	const timeout = 30 * time.Second
-	for remaining := c.workload.keys; len(remaining) > 0; {
+	for remaining := slices.DeleteFunc(slices.Clone(c.workload.keys), func(key string) bool { return key == counterKey }); len(remaining) > 0; {
 		key := remaining[0]
 		if response := c.writeKey(key, history.Operation{Value: c.workload.addValue(c.random, c.scenario.MaxValueSize)}, timeout); response.Status != kv.StatusOK {
 			return fmt.Errorf("put of key %q: %w", key, response.GetError())
