@@ -57,6 +57,7 @@ type Writer struct {
 	pendingBytes int
 	sequence     uint64
 	released     chan struct{} // not nil while a caller waits for capacity
+	wakeCount    int           // the pendingCount at which released is closed
 	flushes      []*flush
 	firstErr     error // since the last Flush
 	isClosed     bool
@@ -80,6 +81,9 @@ type flush struct {
 	remainingCount int
 	finished       chan struct{}
 }
+
+// wakeDivisor sets the fraction of the pending writes that must finish before a blocked caller continues.
+const wakeDivisor = 64
 
 var pendingWrites = sync.Pool{New: func() any { return new(pendingWrite) }}
 
@@ -147,7 +151,7 @@ func (w *Writer) waitForCapacity(ctx context.Context, size int) error {
 			return kv.NewError(kv.StatusRetry, "the writer has %d pending writes of %d bytes", w.pendingCount, w.pendingBytes)
 		}
 		if w.released == nil {
-			w.released = make(chan struct{})
+			w.released, w.wakeCount = make(chan struct{}), w.pendingCount-1-w.pendingCount/wakeDivisor
 		}
 		released := w.released
 		w.mutex.Unlock()
@@ -184,7 +188,8 @@ func (p *pendingWrite) CompleteOperation(operation *router.Operation) {
 	for write := oldest; write != nil; {
 		write = w.releaseWrite(write)
 	}
-	if w.released != nil {
+	// Waking a blocked caller for every single result would keep it and this goroutine contending for the mutex.
+	if w.released != nil && w.pendingCount <= w.wakeCount {
 		close(w.released)
 		w.released = nil
 	}

@@ -31,10 +31,11 @@ func getKeyPrefix[T ~string | ~[]byte](key T) keyPrefix {
 }
 
 type entry struct {
-	prefix  keyPrefix // of start; it saves Find one cache miss per step of its binary search
-	start   keyspace.Key
-	route   *kv.Route // immutable
-	version Version
+	// The prefixes of the span's bounds save Find the cache misses of reading the keys.
+	prefix, endPrefix keyPrefix
+	start             keyspace.Key
+	route             *kv.Route // immutable
+	version           Version
 }
 
 // New returns an empty Directory.
@@ -46,6 +47,12 @@ func (d *Directory) Update(route kv.Route) bool {
 	span := route.Descriptor.Span
 	if span.IsEmpty() {
 		return false
+	}
+	// After a leader change every queued request brings the same news, and a write lock for each would stop all routing.
+	if cached := d.Find([]byte(span.Start)); cached != nil && cached.Descriptor.ID == route.Descriptor.ID {
+		if _, isNewer := combineRoutes(cached, route); !isNewer {
+			return false
+		}
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -64,7 +71,7 @@ func (d *Directory) Update(route kv.Route) bool {
 	}
 	d.version++
 	stored, start := route, route.Descriptor.Span.Start
-	d.entries = slices.Replace(d.entries, first, end, entry{prefix: getKeyPrefix(start), start: start, route: &stored, version: d.version})
+	d.entries = slices.Replace(d.entries, first, end, entry{prefix: getKeyPrefix(start), endPrefix: getKeyPrefix(route.Descriptor.Span.End), start: start, route: &stored, version: d.version})
 	return true
 }
 
@@ -123,7 +130,10 @@ func (d *Directory) Find(key []byte) *kv.Route {
 	if index == 0 {
 		return nil
 	}
-	route := d.entries[index-1].route
+	route, endPrefix := d.entries[index-1].route, d.entries[index-1].endPrefix
+	if prefix.high < endPrefix.high || prefix.high == endPrefix.high && prefix.low < endPrefix.low {
+		return route
+	}
 	if end := route.Descriptor.Span.End; end != "" && string(key) >= string(end) {
 		return nil
 	}

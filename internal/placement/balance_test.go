@@ -152,6 +152,12 @@ func TestBusyRegionSpreadsOverNodes(t *testing.T) {
 	for i := 100; i < 124; i++ {
 		c.Ranges[i].Stats.Load = 2000
 	}
+	for _, operation := range c.runPlan() {
+		if operation.Kind == OperationTransfer && operation.Reason == ReasonLoad {
+			t.Fatalf("planned %+v before the imbalance had lasted for split_delay", operation)
+		}
+	}
+	c.Now = c.Now.Add(c.Settings.SplitDelay)
 	c.runUntilSettled()
 	c.requireBalanced("replica count", countReplica, 0.2)
 	loads := c.sumByNode(func(r *Range, _ keyspace.NodeID) float64 { return r.Stats.Load })

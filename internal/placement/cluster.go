@@ -114,6 +114,8 @@ type Operation struct {
 type Planner struct {
 	// mergeableSince holds, by right range, when each boundary began to qualify for a merge.
 	mergeableSince map[keyspace.RangeID]time.Time
+	// leaderOverloadSince is when some node began to lead too much of the load, or zero if none does.
+	leaderOverloadSince time.Time
 }
 
 // PlanOperations returns the operations to start now, at most one per range.
@@ -127,7 +129,7 @@ func (p *Planner) PlanOperations(cluster *Cluster) []Operation {
 		m.balanceReplicas(dimensionDisk)
 		m.balanceReplicas(dimensionLoad)
 		m.balanceReplicas(dimensionReplicas)
-		m.balanceLeaders(dimensionLeaderLoad)
+		p.balanceLeaderLoad(m)
 		m.balanceLeaders(dimensionLeaders)
 	}
 	return m.operations

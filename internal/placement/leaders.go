@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/system"
 )
@@ -58,6 +59,20 @@ func (m *model) shedLeaders() {
 		if successor := r.selectSuccessor(); successor != nil {
 			m.planTransfer(r, successor, ReasonDrain)
 		}
+	}
+}
+
+// balanceLeaderLoad acts only on an imbalance that has lasted for split_delay. Nodes report at different times, so a sudden rise of
+// an even load looks uneven for a few seconds, and thousands of transfers at that moment would add to it.
+func (p *Planner) balanceLeaderLoad(m *model) {
+	limit := m.scales[dimensionLeaderLoad].limit
+	switch {
+	case nodeSet(m.nodes).countNodes(func(n *nodeModel) bool { return n.usage[dimensionLeaderLoad] > limit }) == 0:
+		p.leaderOverloadSince = time.Time{}
+	case p.leaderOverloadSince.IsZero():
+		p.leaderOverloadSince = m.Now
+	case m.Now.Sub(p.leaderOverloadSince) >= m.Settings.SplitDelay:
+		m.balanceLeaders(dimensionLeaderLoad)
 	}
 }
 

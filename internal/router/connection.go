@@ -126,6 +126,9 @@ func (c *connection) setFailure(cause error) string {
 }
 
 func (c *connection) isUsable() bool {
+	if c.intake.isAccepting() {
+		return true
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.state == stateReady || c.state == stateConnecting

@@ -7,7 +7,7 @@ type intake struct {
 	mutex      sync.Mutex
 	operations []*Operation
 	isOpen     bool
-	// wakeCount is the length at which the sender wants to run, or zero if something else wakes it.
+	// wakeCount is the length at which the sender is due, or zero if something else wakes it.
 	wakeCount int
 }
 
@@ -36,4 +36,10 @@ func (i *intake) requestWakeup(count int) bool {
 	defer i.mutex.Unlock()
 	i.wakeCount = count
 	return len(i.operations) >= count
+}
+
+func (i *intake) isAccepting() bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.isOpen
 }
