@@ -117,10 +117,32 @@ func (s *slot) enterJoint(descriptor *keyspace.Descriptor, nodeIDs []keyspace.No
 		}
 		return obstacle == nil
 	})
-	if err == nil && obstacle == nil {
-		return s.commitMembers(descriptor, joint.Replicas)
+	if err != nil || obstacle != nil {
+		return cmp.Or(err, obstacle)
 	}
-	return cmp.Or(err, obstacle)
+	isAttempted, err := s.commitJoint(descriptor, &joint)
+	if !isAttempted {
+		// Writes must get through between two attempts.
+		s.worker.manager.Scheduler.Sleep(stepTimeout)
+		return kv.NewError(kv.StatusRetry, "no majority of nodes %v has the whole log of range %d", nodeIDs, s.rangeID)
+	}
+	return err
+}
+
+// commitJoint holds writes back for a round trip or two. Until the entry is applied, the old voters alone commit; if the new voters then lacked
+// the disk space for those writes, the range could commit nothing more, not even the upload that frees space.
+func (s *slot) commitJoint(descriptor, joint *keyspace.Descriptor) (isAttempted bool, err error) {
+	m := s.worker.manager
+	s.run(func(r *replica.Replica) { r.AddWriteHolds(1) })
+	defer s.run(func(r *replica.Replica) { r.AddWriteHolds(-1) })
+	isAttempted = m.waitUntil(m.Tuning.TransferTimeout/2, func() (hasWholeLog bool) {
+		s.run(func(r *replica.Replica) { hasWholeLog = joint.HasQuorum(r.HasWholeLog) })
+		return hasWholeLog
+	})
+	if isAttempted {
+		err = s.commitMembers(descriptor, joint.Replicas)
+	}
+	return isAttempted, err
 }
 
 // leaveJoint ends a joint configuration. An outgoing leader hands over instead, so that the range is never without a leader.

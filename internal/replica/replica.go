@@ -32,8 +32,10 @@ type Replica struct {
 	isApplyPaused bool
 	// isSuspended makes the replica ignore everything while it is being replaced or destroyed.
 	isSuspended bool
-	isDamaged   bool
-	isConfirmed bool
+	// writeHoldCount is the number of membership changes for which writes are refused.
+	writeHoldCount int32
+	isDamaged      bool
+	isConfirmed    bool
 	// boundaryChange pauses apply until the split, merge or erasure is durable.
 	boundaryChange *BoundaryChange
 	// takeover is a leader's MessageTimeoutNow that the replica has not acted on yet.

@@ -90,6 +90,8 @@ func (r *Replica) checkAdmission(call *kv.Call) kv.Response {
 	switch {
 	case r.state.IsFrozen():
 		return kv.Response{Status: kv.StatusRetry, Message: frozenMessage}
+	case r.writeHoldCount > 0:
+		return kv.Response{Status: kv.StatusRetry, Message: "the range is changing its members"}
 	case voterCount < r.host.GetRequiredVoterCount():
 		return kv.Response{Status: kv.StatusRetry, Message: "the range has too few replicas to accept writes; more nodes must join"}
 	case call.Stamp < r.deduplicator.GetHorizon() || call.Stamp > freshStamp+kv.Stamp(maxStampLead.Milliseconds()):
@@ -97,6 +99,14 @@ func (r *Replica) checkAdmission(call *kv.Call) kv.Response {
 	default:
 		return r.checkHeadroom(call)
 	}
+}
+
+// AddWriteHolds changes the number of reasons for which new writes get a retryable refusal.
+func (r *Replica) AddWriteHolds(delta int32) { r.writeHoldCount += delta }
+
+// HasWholeLog reports, on a leader, whether a member durably has every entry and no write is waiting to become one.
+func (r *Replica) HasWholeLog(member keyspace.Replica) bool {
+	return r.writes.batchCount == 0 && r.group.GetProgress(member.ID).Match == r.group.GetStatus().LastIndex
 }
 
 // getFreshStamp returns a stamp with a whole deduplication window ahead of it, even if an earlier leader's clock was ahead of this one's.
