@@ -18,8 +18,8 @@ const benchmarkKeyCount = 96
 
 func getBenchmarkKey(index int64) []byte { return fmt.Appendf(nil, "%02d", index%benchmarkKeyCount) }
 
-// BenchmarkInterfaces times closed-loop calls on three nodes and six ranges. gRPC and RESP use one node, which forwards two thirds of them.
-func BenchmarkInterfaces(b *testing.B) {
+// startBenchmarkCluster starts three nodes with six ranges.
+func startBenchmarkCluster(b *testing.B) (*devcluster.Cluster, *client.Client) {
 	requireSuccess := func(err error) {
 		if err != nil {
 			b.Fatal(err)
@@ -29,18 +29,26 @@ func BenchmarkInterfaces(b *testing.B) {
 	requireSuccess(err)
 	cluster, err := devcluster.Start(b.Context(), devcluster.Options{Program: program, DataDirectory: b.TempDir(), NodeCount: 3})
 	requireSuccess(err)
-	defer cluster.Close()
+	b.Cleanup(func() { _ = cluster.Close() })
 	requireSuccess(admin.SplitKeys(cluster.GetRouter(), []keyspace.Key{"16", "32", "48", "64", "80"}, getDeadline()))
 	requireSuccess(admin.WaitUntilBalanced(cluster.GetRouter(), getDeadline()))
 	goClient, err := client.Connect(b.Context(), client.Config{Endpoints: cluster.GetEndpoints()})
 	requireSuccess(err)
-	defer goClient.Close()
+	b.Cleanup(func() { _ = goClient.Close() })
+	return cluster, goClient
+}
+
+// BenchmarkInterfaces times closed-loop calls on three nodes and six ranges. gRPC and RESP use one node, which forwards two thirds of them.
+func BenchmarkInterfaces(b *testing.B) {
+	cluster, goClient := startBenchmarkCluster(b)
 	apis := listNetworkAPIs(b, goClient, cluster.Nodes[0])
 	for _, load := range []struct{ valueSize, callerCount int }{{128, 1}, {128, 64}, {1 << 20, 1}, {1 << 20, 8}} {
 		value := make([]byte, load.valueSize)
 		_, _ = rand.Read(value)
 		for index := range int64(benchmarkKeyCount) {
-			requireSuccess(goClient.Put(b.Context(), getBenchmarkKey(index), value))
+			if err := goClient.Put(b.Context(), getBenchmarkKey(index), value); err != nil {
+				b.Fatal(err)
+			}
 		}
 		for _, api := range apis {
 			name := fmt.Sprintf("size=%d/callers=%d/%s/", load.valueSize, load.callerCount, api.name)

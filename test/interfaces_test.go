@@ -39,7 +39,7 @@ type keyValueAPI struct {
 
 func dialGRPC(t testing.TB, node *devcluster.Node) *grpc.ClientConn {
 	connection, err := grpc.NewClient("passthrough:///"+node.Address, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(2*client.MaxValueSize)))
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(2*client.MaxBatchSize)))
 	if err != nil {
 		t.Fatal(err)
 	}

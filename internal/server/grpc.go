@@ -201,8 +201,12 @@ func (s *kvService) Scan(ctx context.Context, request *tierkvv1.ScanRequest) (*t
 			break
 		}
 		response.Entries = append(response.Entries, &tierkvv1.Entry{Key: entry.Key, Value: entry.Value})
+		// Asking for another entry would fetch a whole page from the range, only to drop it.
+		if size >= maxPageSize {
+			break
+		}
 	}
-	if size > maxPageSize || len(response.Entries) == options.Limit {
+	if size >= maxPageSize || len(response.Entries) == options.Limit {
 		response.ResumeKey = response.Entries[len(response.Entries)-1].Key
 		if !options.IsReverse {
 			response.ResumeKey = append(slices.Clip(response.ResumeKey), 0)
