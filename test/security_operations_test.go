@@ -1,6 +1,9 @@
 package test
 
 import (
+	"bufio"
+	"crypto/tls"
+	"io"
 	"testing"
 
 	"google.golang.org/grpc/metadata"
@@ -59,5 +62,21 @@ func TestRightsApplyToBatchesAndRangeDeletions(t *testing.T) {
 	writer.deleteRange("m/2", "m0").requireSuccess(t)
 	if actual, expected := c.root.runCommand("scan"), "m/1\tvalue\nother\tvalue\n"; actual != expected {
 		t.Errorf("the cluster holds %q, expected %q", actual, expected)
+	}
+}
+
+// The node stops waiting for the rest of a pipeline by a read timeout, which must leave a TLS connection usable.
+func TestPauseInsideCommandKeepsTLSConnection(t *testing.T) {
+	c := startSecureCluster(t)
+	connection, err := tls.Dial("tcp", c.Nodes[0].RESPAddress, c.root.newTLSConfig())
+	requireNoError(t, err)
+	defer connection.Close()
+	replies := bufio.NewReader(connection)
+	for _, input := range []string{"SET a 1\r\nSET b", " 2\r\n"} {
+		_, err := io.WriteString(connection, input)
+		requireNoError(t, err)
+		if reply, err := replies.ReadString('\n'); reply != "+OK\r\n" {
+			t.Fatalf("after %q, the reply is %q and the error is %v", input, reply, err)
+		}
 	}
 }

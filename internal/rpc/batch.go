@@ -40,10 +40,9 @@ func ExecuteBatch(ctx context.Context, r *router.Router, requests []kv.Request, 
 }
 
 const (
-	initialWindow = 32
-	minWindow     = 4
-	// MaxWindow is the most requests that a Window admits at once.
-	MaxWindow        = 512
+	initialWindow    = 32
+	minWindow        = 4
+	maxWindow        = 512
 	targetWindowSize = 16 << 20
 )
 
@@ -57,7 +56,7 @@ func NewWindow() Window { return initialWindow }
 // Adjust follows the completion of requestCount requests whose largest value had largestSize bytes.
 func (w *Window) Adjust(requestCount, largestSize int) {
 	if requestCount >= int(*w) {
-		*w = min(4**w, MaxWindow)
+		*w = min(4**w, maxWindow)
 	}
 	*w = max(min(*w, Window(targetWindowSize/max(largestSize, 1))), minWindow)
 }

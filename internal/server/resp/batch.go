@@ -13,8 +13,12 @@ import (
 	"github.com/curlew-grid/tierkv/internal/rpc"
 )
 
-// maxReplySize bounds the values that one batch holds before it writes them.
-const maxReplySize = 128 << 20
+const (
+	// maxReplySize bounds the values that one batch holds before it writes them.
+	maxReplySize = 128 << 20
+	// maxBatchLength ends a batch, and bounds the steps in flight. Only gets also count toward the window, since a write's response is small.
+	maxBatchLength = 4096
+)
 
 // step is one operation of a batch.
 type step struct {
@@ -33,10 +37,11 @@ type keyHistory struct {
 
 // batch collects and runs the operations of pipelined commands.
 type batch struct {
-	router  *router.Router
-	timeout time.Duration
-	window  rpc.Window
-	steps   []*step // in command order; the steps beyond its length are reused
+	router   *router.Router
+	timeout  time.Duration
+	window   rpc.Window
+	getCount int
+	steps    []*step // in command order; the steps beyond its length are reused
 	// histories is indexed by the hash of a key. A collision only orders two independent steps.
 	histories map[uint64]keyHistory
 	seed      maphash.Seed
@@ -52,7 +57,7 @@ func newBatch(clusterRouter *router.Router, timeout time.Duration) *batch {
 // CompleteOperation implements router.Completer.
 func (b *batch) CompleteOperation(*router.Operation) { b.inFlight.Done() }
 
-func (b *batch) isFull() bool { return len(b.steps) >= int(b.window) }
+func (b *batch) isFull() bool { return b.getCount >= int(b.window) || len(b.steps) >= maxBatchLength }
 
 func (b *batch) addStep(request kv.Request, isValueNeeded bool) {
 	hash, isWrite := maphash.Bytes(b.seed, request.Key), request.Kind.IsWrite()
@@ -61,6 +66,9 @@ func (b *batch) addStep(request kv.Request, isValueNeeded bool) {
 		history.round++
 	}
 	b.histories[hash] = keyHistory{round: history.round, isWrite: isWrite}
+	if !isWrite {
+		b.getCount++
+	}
 	index := len(b.steps)
 	b.steps = slices.Grow(b.steps, 1)[:index+1]
 	if b.steps[index] == nil {
@@ -75,11 +83,13 @@ func (b *batch) runSteps() {
 	slices.SortStableFunc(b.ordered, func(x, y *step) int { return cmp.Compare(x.round, y.round) })
 	deadline, replySize := time.Now().Add(b.timeout), 0
 	for remaining := b.ordered; len(remaining) > 0; {
-		count := 1
-		for count < min(len(remaining), int(b.window)) && remaining[count].round == remaining[0].round {
-			count++
+		count, getCount := 0, 0
+		for ; count < min(len(remaining), maxBatchLength) && getCount < int(b.window) && remaining[count].round == remaining[0].round; count++ {
+			if remaining[count].operation.Request.Kind == kv.KindGet {
+				getCount++
+			}
 		}
-		size, hasFailed := b.runWindow(remaining[:count], deadline, replySize > maxReplySize)
+		size, hasFailed := b.runWindow(remaining[:count], getCount, deadline, replySize > maxReplySize)
 		remaining, replySize = remaining[count:], replySize+size
 		// Progress renews the timeout; an outage uses one timeout for the whole batch.
 		if !hasFailed && len(remaining) > 0 {
@@ -89,7 +99,7 @@ func (b *batch) runSteps() {
 }
 
 // runWindow runs steps concurrently and returns the size of the values that it keeps.
-func (b *batch) runWindow(steps []*step, deadline time.Time, isReplyFull bool) (replySize int, hasFailed bool) {
+func (b *batch) runWindow(steps []*step, getCount int, deadline time.Time, isReplyFull bool) (replySize int, hasFailed bool) {
 	b.submitted = b.submitted[:0]
 	for _, step := range steps {
 		if step.isValueNeeded && isReplyFull {
@@ -111,7 +121,7 @@ func (b *batch) runWindow(steps []*step, deadline time.Time, isReplyFull bool) (
 		}
 		replySize += len(response.Value)
 	}
-	b.window.Adjust(len(steps), largestSize)
+	b.window.Adjust(getCount, largestSize)
 	return replySize, hasFailed
 }
 
@@ -122,9 +132,9 @@ func (b *batch) reset() {
 	for _, step := range b.steps {
 		step.operation.Request, step.operation.Response = kv.Request{}, kv.Response{}
 	}
-	if len(b.steps) > 2*rpc.MaxWindow {
+	if len(b.steps) > 2*maxBatchLength {
 		b.steps, b.ordered, b.histories = nil, nil, map[uint64]keyHistory{}
 	}
-	b.steps = b.steps[:0]
+	b.steps, b.getCount = b.steps[:0], 0
 	clear(b.histories)
 }

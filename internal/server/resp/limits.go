@@ -34,6 +34,8 @@ type limiter interface {
 	setReadTimeout(timeout time.Duration)
 	// reserveBuffer makes size the connection's share of largeBufferBudget.
 	reserveBuffer(size int) error
+	// tryReserveBuffer is reserveBuffer for a larger size, without waiting.
+	tryReserveBuffer(size int) bool
 }
 
 // limitedConnection implements limiter. When ctx ends, its reads fail and its writes get shutdownTimeout.
@@ -76,9 +78,9 @@ func (c *limitedConnection) Write(data []byte) (int, error) {
 }
 
 func (c *limitedConnection) reserveBuffer(size int) error {
-	if size <= c.reservedSize {
+	if size < c.reservedSize {
 		c.budget.Release(int64(c.reservedSize - size))
-	} else {
+	} else if size > c.reservedSize {
 		ctx, cancel := context.WithTimeout(c.ctx, DefaultTimeout)
 		defer cancel()
 		if c.budget.Acquire(ctx, int64(size-c.reservedSize)) != nil {
@@ -87,6 +89,14 @@ func (c *limitedConnection) reserveBuffer(size int) error {
 	}
 	c.reservedSize = size
 	return nil
+}
+
+func (c *limitedConnection) tryReserveBuffer(size int) bool {
+	isReserved := c.budget.TryAcquire(int64(size - c.reservedSize))
+	if isReserved {
+		c.reservedSize = size
+	}
+	return isReserved
 }
 
 // discardInput ends the output and then reads until the client closes, for at most lingerTimeout.

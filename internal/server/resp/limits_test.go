@@ -1,14 +1,19 @@
 package resp
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
 )
 
 // startSession serves an in-memory connection that can run only commands without keys.
@@ -77,4 +82,28 @@ func TestLargeCommandsShareOneBudget(t *testing.T) {
 			t.Errorf("with the holder idle, the reply is %q", reply)
 		}
 	})
+}
+
+func TestIncompleteCommandDoesNotHoldBackEarlierReplies(t *testing.T) {
+	clusterRouter, budget := rpctest.StartCluster(t).NewRouter(t), semaphore.NewWeighted(largeBufferBudget)
+	connection, serverEnd := net.Pipe()
+	var session sync.WaitGroup
+	session.Go(func() {
+		serveConnection(&limitedConnection{Conn: serverEnd, ctx: t.Context(), budget: budget}, clusterRouter, time.Minute, nil)
+	})
+	var input, expected strings.Builder
+	for index, size := range []int{100, readBufferSize, 100, pipelineBufferSize, 1 << 20, 100, kv.MaxValueSize, 100} {
+		key, value := fmt.Sprint(index), strings.Repeat(fmt.Sprint(index), size)
+		input.WriteString(encodeCommand("SET", key, value) + encodeCommand("GET", key))
+		fmt.Fprintf(&expected, "+OK\r\n$%d\r\n%s\r\n", size, value)
+	}
+	go func() { _, _ = io.WriteString(connection, input.String()+"*2\r\n$3\r\nGE") }()
+	actual := make([]byte, expected.Len())
+	if _, err := io.ReadFull(connection, actual); err != nil || string(actual) != expected.String() {
+		t.Errorf("the replies differ from the values that were set; error: %v", err)
+	}
+	_ = connection.Close()
+	if session.Wait(); !budget.TryAcquire(largeBufferBudget) {
+		t.Error("the closed connection still has a part of the budget")
+	}
 }

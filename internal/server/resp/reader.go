@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"time"
 
 	"github.com/tidwall/redcon"
 
@@ -17,6 +18,9 @@ const (
 	readBufferSize     = 16 << 10
 	pipelineBufferSize = 128 << 10
 	bufferGrowthFactor = 8
+	// One batch gathers input for at most gatherTimeout, and in at most maxGatheredSize bytes of buffers.
+	gatherTimeout   = 5 * time.Millisecond
+	maxGatheredSize = 16 << 20
 	// maxArgumentCount leaves room for a clear error above maxKeyCount.
 	maxArgumentCount = 2 * maxKeyCount
 	// maxCommandSize admits a SET with both a value and an IFEQ operand of the largest size, and a clear error for somewhat more.
@@ -35,6 +39,35 @@ type commandReader struct {
 	neededSize int
 	// isTimed is set once the timeout of the incomplete command has started.
 	isTimed bool
+	// isGathering is set from the first gatherMore to the next readMore, and heldSize is the earlier buffers that arguments alias meanwhile.
+	isGathering bool
+	heldSize    int
+}
+
+// gatherMore briefly waits for the rest of an incomplete command, and reports whether any arrived. The arguments of parsed commands stay valid.
+// The client is in the middle of a pipeline then, and running its start alone would cost one more round of replication.
+func (r *commandReader) gatherMore() bool {
+	if len(r.unparsed) == 0 {
+		return false
+	}
+	if len(r.buffer) == cap(r.buffer) {
+		size, heldSize := max(r.neededSize+readBufferSize, pipelineBufferSize), r.heldSize+cap(r.buffer)
+		if heldSize+size > maxGatheredSize || !r.limiter.tryReserveBuffer(heldSize+size-pipelineBufferSize) {
+			return false
+		}
+		r.buffer = append(make([]byte, 0, size), r.unparsed...)
+		r.unparsed, r.heldSize = r.buffer, heldSize
+	}
+	if !r.isGathering {
+		r.limiter.setReadTimeout(gatherTimeout)
+		r.isGathering, r.isTimed = true, false
+	}
+	// readMore meets any error other than the timeout again.
+	count, _ := r.source.Read(r.buffer[len(r.buffer):cap(r.buffer)])
+	offset := len(r.buffer) - len(r.unparsed)
+	r.buffer = r.buffer[:len(r.buffer)+count]
+	r.unparsed = r.buffer[offset:]
+	return count > 0
 }
 
 // readMore reads from the source, which invalidates the arguments of all parsed commands.
@@ -69,17 +102,15 @@ func (r *commandReader) prepareBuffer() error {
 	case r.neededSize < pipelineBufferSize && size > pipelineBufferSize, len(r.buffer) == size && size < pipelineBufferSize:
 		size = pipelineBufferSize
 	}
-	if size == cap(r.buffer) {
-		if len(r.unparsed) < len(r.buffer) {
-			r.buffer = r.buffer[:copy(r.buffer, r.unparsed)]
-		}
-		return nil
-	}
+	r.isGathering, r.heldSize = false, 0
 	if err := r.limiter.reserveBuffer(max(size-pipelineBufferSize, 0)); err != nil {
 		return err
 	}
-	r.buffer = append(make([]byte, 0, size), r.unparsed...)
-	r.unparsed = r.buffer
+	if size != cap(r.buffer) {
+		r.buffer = append(make([]byte, 0, size), r.unparsed...)
+	} else if len(r.unparsed) < len(r.buffer) {
+		r.buffer = r.buffer[:copy(r.buffer, r.unparsed)]
+	}
 	return nil
 }
 

@@ -24,6 +24,7 @@ import (
 type noLimiter struct{}
 
 func (noLimiter) setReadTimeout(time.Duration) {}
+func (noLimiter) tryReserveBuffer(int) bool    { return true }
 func (noLimiter) reserveBuffer(int) error      { return nil }
 
 // runSession returns the replies to input, with a space for each line end.

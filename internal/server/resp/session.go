@@ -11,7 +11,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/rpc"
 )
 
 const writeBufferSize = 16 << 10
@@ -68,7 +67,8 @@ func (s *session) serveCommands() {
 			s.addCommand(arguments)
 			spare = arguments
 		}
-		if isComplete && !s.isClosing && !s.batch.isFull() && len(s.replies) < rpc.MaxWindow {
+		hasCapacity := !s.isClosing && !s.batch.isFull() && len(s.replies) < maxBatchLength
+		if hasCapacity && (isComplete || len(s.batch.steps) > 0 && s.reader.gatherMore()) {
 			continue
 		}
 		if s.writeReplies() != nil || !isComplete && !s.isClosing && s.readMore() != nil {
