@@ -15,7 +15,10 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/checker"
+	"github.com/curlew-grid/tierkv/internal/control"
 	"github.com/curlew-grid/tierkv/internal/devcluster"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/router"
 )
 
 var (
@@ -32,7 +35,9 @@ var faultSettings = []string{
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	c := startCluster(t, clusterOptions{nodeCount: *faultReplicaCount + 2, settings: append(faultSettings, fmt.Sprint("replicas=", *faultReplicaCount))})
+	c := startCluster(t, clusterOptions{
+		nodeCount: *faultReplicaCount + 2, settings: append(faultSettings, fmt.Sprint("replicas=", *faultReplicaCount)), nodeArguments: []string{"--log-level", "debug"},
+	})
 	injector := newFaultInjector(c, *faultReplicaCount, *faultSeed, *faultPattern)
 	directory := filepath.Dir(c.GetDescriptionPath())
 	progress, err := os.Create(filepath.Join(directory, "checker.log"))
@@ -65,6 +70,12 @@ func (c *testCluster) saveDiagnostics(directory string) {
 	ranges := c.tryCommand("range", "list", "--timeout", timeout.String())
 	saveFile("ranges.txt", ranges.output+ranges.errorOutput, nil)
 	for _, node := range c.Nodes {
+		description, err := router.CallAddress(c.GetRouter(), control.DescribeNode, node.Address, control.DescribeNodeRequest{Span: &keyspace.Span{}}, time.Now().Add(timeout))
+		var replicas []byte
+		for _, report := range description.Ranges {
+			replicas = fmt.Appendf(replicas, "%+v\n", report)
+		}
+		saveFile(node.Name+"-replicas.txt", replicas, err)
 		for suffix, path := range map[string]string{"-metrics.txt": "/metrics", "-goroutines.txt": "/debug/pprof/goroutine?debug=1"} {
 			var content []byte
 			response, err := (&http.Client{Timeout: timeout}).Get("http://" + node.HTTPAddress + path)
