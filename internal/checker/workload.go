@@ -174,6 +174,7 @@ func (w *Workload) FillDisks(ctx context.Context) (keys []string, maxRefusalLate
 	var writers errgroup.Group
 	for range bulkWriterCount {
 		writers.Go(func() error {
+			lastSuccessTime := time.Now()
 			for range maxBulkKeyCount / bulkWriterCount {
 				id, startTime := firstBulkValueID+w.allocateValueID(), time.Now()
 				key := fmt.Sprint(w.getShardPrefix(int(id)%shardCount), id)
@@ -186,9 +187,13 @@ func (w *Workload) FillDisks(ctx context.Context) (keys []string, maxRefusalLate
 					maxRefusalLatency = max(maxRefusalLatency, time.Since(startTime))
 				}
 				w.mutex.Unlock()
-				if isAtLimit {
+				// One unknown outcome is legal, but a series of them must not hide a range that is stuck.
+				switch {
+				case isAtLimit:
 					return nil
-				} else if errors.Is(err, client.ErrUnavailable) {
+				case err == nil:
+					lastSuccessTime = time.Now()
+				case errors.Is(err, client.ErrUnavailable) || time.Since(lastSuccessTime) >= recoveryTimeout:
 					return fmt.Errorf("put %q: expected success or ErrDiskLimit: %w", key, err)
 				}
 			}
