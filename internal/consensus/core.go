@@ -140,9 +140,10 @@ func (c *core) reconcileTerm(message *Message) bool {
 	switch {
 	case message.Term < c.state.Term:
 		// The answer carries the term, which makes a deposed leader or a stale candidate step down.
-		if message.Kind == MessageAppend || message.Kind == MessageHeartbeat {
+		switch message.Kind {
+		case MessageAppend, MessageHeartbeat:
 			c.queueMessage(Message{Kind: MessageAppendResponse, To: message.From, Commit: c.state.Commit})
-		} else if message.Kind == MessagePreVote {
+		case MessagePreVote:
 			c.queuePreVoteMessage(Message{Kind: MessagePreVoteResponse, To: message.From, IsRejected: true})
 		}
 		return false

@@ -27,7 +27,7 @@ func (g *shadowedGroup) requireEqual(subject string, actual, expected any) {
 func (g *shadowedGroup) callBoth(subject any, call func(Group)) {
 	call(g.Group)
 	call(g.oracle)
-	if actual, expected := g.Group.GetStatus(), g.oracle.GetStatus(); actual != expected {
+	if actual, expected := g.GetStatus(), g.oracle.GetStatus(); actual != expected {
 		g.requireEqual(fmt.Sprintf("status after %+v", subject), actual, expected)
 	}
 }
@@ -75,7 +75,7 @@ func (g *shadowedGroup) CompactLog(index keyspace.LogIndex) {
 }
 
 func (g *shadowedGroup) MarkApplied(members []keyspace.Replica) {
-	actual, _ := g.Group.GetNextCommitted()
+	actual, _ := g.GetNextCommitted()
 	expected, _ := g.oracle.GetNextCommitted()
 	g.requireEqual("committed entry", actual, expected)
 	g.callBoth("MarkApplied", func(group Group) { group.MarkApplied(members) })

@@ -29,13 +29,15 @@ func RepeatsTable(list []Reference, index int) bool {
 
 // pickFragments returns at least minInputCount adjacent references to one table, or nil. Their sizes can be too uneven for a size-tiered pick.
 func pickFragments(list []Reference, minInputCount int) []Reference {
-	for start, end := 0, 0; start < len(list); start = end {
-		for end = start + 1; end < len(list) && RepeatsTable(list, end); {
+	for start := 0; start < len(list); {
+		end := start + 1
+		for end < len(list) && RepeatsTable(list, end) {
 			end++
 		}
 		if end-start >= minInputCount {
 			return list[start:end:end]
 		}
+		start = end
 	}
 	return nil
 }

@@ -86,9 +86,10 @@ func AppendRequest(frame []byte, tag uint64, request *Request) []byte {
 		if request.Condition == ConditionEquals {
 			frame = codec.AppendBytes(frame, request.Expected)
 		}
-		if request.Kind == KindPut {
+		switch request.Kind {
+		case KindPut:
 			frame = codec.AppendBytes(frame, request.Value)
-		} else if request.Kind == KindDeleteRange {
+		case KindDeleteRange:
 			frame = binary.AppendUvarint(codec.AppendBytes(frame, request.End), uint64(request.Epoch))
 		}
 	case KindScan:
@@ -120,9 +121,10 @@ func ReadRequest(reader *codec.Reader, request *Request) (tag uint64) {
 		if request.Condition == ConditionEquals {
 			request.Expected = reader.ReadBytes()
 		}
-		if request.Kind == KindPut {
+		switch request.Kind {
+		case KindPut:
 			request.Value = reader.ReadBytes()
-		} else if request.Kind == KindDeleteRange {
+		case KindDeleteRange:
 			request.End, request.Epoch = reader.ReadBytes(), keyspace.Epoch(reader.ReadUvarint())
 		}
 	case KindScan:
