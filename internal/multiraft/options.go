@@ -62,7 +62,8 @@ type Tuning struct {
 	// LearnerTimeout is how long learners outlive the last request for their membership change.
 	LearnerTimeout time.Duration
 	// StallTimeout is how long one WAL sync may take before the node gives up its leaderships.
-	StallTimeout    time.Duration
+	StallTimeout time.Duration
+	// ColdReadTimeout is below the 4 s after which a router abandons an attempt, so that the bucket's error reaches the caller.
 	ColdReadTimeout time.Duration
 	// IdleFlushAge is how long a memtable stays in memory after its last write.
 	IdleFlushAge        time.Duration
@@ -90,7 +91,7 @@ func (t Tuning) addDefaults() Tuning {
 	t.MergeTimeout = cmp.Or(t.MergeTimeout, 2*time.Second)
 	t.LearnerTimeout = cmp.Or(t.LearnerTimeout, 15*time.Second)
 	t.StallTimeout = cmp.Or(t.StallTimeout, 3*time.Second)
-	t.ColdReadTimeout = cmp.Or(t.ColdReadTimeout, 5*time.Second)
+	t.ColdReadTimeout = cmp.Or(t.ColdReadTimeout, 3500*time.Millisecond)
 	t.IdleFlushAge = cmp.Or(t.IdleFlushAge, time.Minute)
 	t.MaintenanceInterval = cmp.Or(t.MaintenanceInterval, time.Second)
 	t.MaxMemtableSize = cmp.Or(t.MaxMemtableSize, 16<<20)

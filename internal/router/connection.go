@@ -503,8 +503,11 @@ func (c *connection) closeStream() {
 func (c *connection) redispatch(operations []*Operation, failure string) {
 	now := c.router.scheduler.Now()
 	for _, operation := range operations {
-		// A node's refusal explains a timeout better than the attempt that the deadline interrupted.
-		if operation.Response.Status == kv.StatusOK || !operation.isExpired(now) {
+		// A node's refusal explains a timeout better than the attempt that the deadline interrupted. A redirect that was followed does not.
+		isRedirected := operation.attempts.redirectCount > 0
+		if isRedirected && operation.attempts.refusal != nil && operation.isExpired(now) {
+			operation.recordFailure(*operation.attempts.refusal)
+		} else if isRedirected || operation.Response.Status == kv.StatusOK || !operation.isExpired(now) {
 			operation.recordFailure(failure)
 		}
 		operation.attempts.refusedBy = c

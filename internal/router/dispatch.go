@@ -192,6 +192,9 @@ func (r *Router) handleResponse(operation *Operation, source *connection, now ti
 		operation.markAmbiguous()
 		r.retryLater(operation, now)
 	case kv.StatusRetry:
+		if response.Message != "" {
+			attempts.refusal = new(response.Message)
+		}
 		r.retryLater(operation, now)
 	case kv.StatusStampExpired:
 		attempts.refusedBy = nil

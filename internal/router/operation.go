@@ -37,6 +37,7 @@ type attemptState struct {
 	stallCount       uint8
 	rotation         uint32      // selects among the nodes that are not the known leader
 	refusedBy        *connection // of the previous attempt, if that node is not worth asking next
+	refusal          *string     // the message of the last StatusRetry that had one
 	firstFailureTime time.Time
 	diskLimitTime    time.Time // of the first refusal for the disk limit
 }

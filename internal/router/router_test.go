@@ -103,6 +103,28 @@ func TestExpiredStampIsReplacedOnlyWithoutAmbiguity(t *testing.T) {
 	})
 }
 
+func TestTimeoutNamesItsCauseAndNotARedirect(t *testing.T) {
+	for timeout, expected := range map[time.Duration]string{time.Second: "n2: no response", 5 * time.Second: "the bucket is down"} {
+		runWithFixture(t, func(f *fixture) {
+			f.requireStatus(newGet("k"), kv.StatusNotFound)
+			f.SetLeader("k", 2)
+			f.SetInterceptor(func(nodeID keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+				if nodeID != 2 {
+					call.Complete(serve())
+					return
+				}
+				f.scheduler.Go(func() {
+					f.scheduler.Sleep(3 * time.Second)
+					call.Complete(kv.Response{Status: kv.StatusRetry, Message: "the bucket is down"})
+				})
+			})
+			if response := f.router.Execute(newGet("k"), time.Now().Add(timeout)); !strings.HasSuffix(response.Message, expected) {
+				f.t.Errorf("message after %s is %q, expected the suffix %q", timeout, response.Message, expected)
+			}
+		})
+	}
+}
+
 func TestUnsentWriteHasNoEffect(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.setHandler("n1", nil)
