@@ -43,6 +43,8 @@ func TestDataCommands(t *testing.T) {
 		{"put a <2> --if-value 1 --json", "", exitSuccess, `{"ok":true}` + "\n"},
 		{"put i --file -", "", exitSuccess, ""},
 		{"get i --json", "", exitSuccess, `{"key":"i","value":""}` + "\n"},
+		{"--json --timeout 5s get i", "", exitSuccess, `{"key":"i","value":""}` + "\n"},
+		{"node --json", "", exitUsage, ""},
 		{"put --hex ff --file -", "\x1b\xfe\n", exitSuccess, ""},
 		{"get --hex ff", "", exitSuccess, "1bfe0a\n"},
 		{"get --hex ff --output -", "", exitSuccess, "\x1b\xfe\n"},

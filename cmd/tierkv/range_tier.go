@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -53,7 +54,7 @@ func setSpanOperation(command *cobra.Command, pastTense string, run func(invocat
 			if current.isJSON {
 				return printJSON(current.output, map[string]int{"ranges": rangeCount})
 			}
-			_, err = fmt.Fprintf(current.output, "%s %d ranges\n", pastTense, rangeCount)
+			_, err = fmt.Fprintf(current.output, "%s %s\n", pastTense, english.Plural(rangeCount, "range", ""))
 			return err
 		})
 	}

@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 func newRootCommand() *cobra.Command {
@@ -53,8 +55,26 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 		newDevCommand(),
 		newBenchCommand(),
 	)
+	declareJSONFlag(root)
 	return root
 }
+
+// declareJSONFlag lets --json precede a subcommand's name, which Cobra would otherwise take as the value of an unknown flag.
+func declareJSONFlag(command *cobra.Command) {
+	if command.HasSubCommands() && command.Flags().Lookup("json") == nil {
+		command.Flags().AddFlag(&pflag.Flag{Name: "json", Value: subcommandFlag{}, NoOptDefVal: "true", Hidden: true})
+	}
+	for _, subcommand := range command.Commands() {
+		declareJSONFlag(subcommand)
+	}
+}
+
+// subcommandFlag is a pflag.Value that only a subcommand accepts.
+type subcommandFlag struct{}
+
+func (subcommandFlag) String() string   { return "" }
+func (subcommandFlag) Type() string     { return "bool" }
+func (subcommandFlag) Set(string) error { return errors.New("only a subcommand takes this flag") }
 
 // addCommands adds commands under one heading of the help text.
 func addCommands(root *cobra.Command, heading string, commands ...*cobra.Command) {

@@ -26,7 +26,7 @@ func OpenOS(directory string) (*OS, error) {
 	if err := createDirectories(root); err != nil {
 		return nil, err
 	}
-	lock, err := os.Open(root)
+	lock, err := os.OpenFile(root, os.O_RDONLY|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return nil, err
 	}
