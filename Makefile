@@ -30,8 +30,11 @@ lint: $(GOLANGCI_LINT)
 	go mod tidy -diff
 	$(GOLANGCI_LINT) run
 
+# Without SEED, the first seed is the hash of the committed code: each change gets new seeds, and a rerun gets the same ones.
+SEED_COUNT ?= 4000
+SIMULATE_TIME ?= 3m
 simulate:
-	go run ./cmd/tierkv-sim -count 1000000 -duration 2m
+	go run ./cmd/tierkv-sim -seed $(or $(SEED),0x$(shell git rev-parse HEAD:internal | cut -c1-10)) -count $(SEED_COUNT) -duration $(SIMULATE_TIME)
 
 planted-bugs:
 	go test -tags planted -timeout 0 -v ./internal/sim -run TestSimulatorFindsPlantedBugs
