@@ -20,7 +20,7 @@ type defectiveStore struct {
 	values, previous map[string][]byte
 }
 
-func (s *defectiveStore) showsDefect(defect string) bool {
+func (s *defectiveStore) injectsDefect(defect string) bool {
 	return s.defect == defect && s.random.IntN(20) == 0
 }
 
@@ -29,11 +29,11 @@ func (s *defectiveStore) Close() error { return nil }
 func (s *defectiveStore) Get(_ context.Context, key []byte) ([]byte, error) {
 	value, previous := s.values[string(key)], s.previous[string(key)]
 	switch {
-	case value != nil && previous != nil && s.showsDefect("stale read"), value == nil && previous != nil && s.showsDefect("revived value"):
+	case value != nil && previous != nil && s.injectsDefect("stale read"), value == nil && previous != nil && s.injectsDefect("revived value"):
 		return previous, nil
 	case value == nil:
 		return nil, client.ErrNotFound
-	case len(value) > valueIDSize && s.showsDefect("truncated value"):
+	case len(value) > valueIDSize && s.injectsDefect("truncated value"):
 		return value[:len(value)-1], nil
 	}
 	return value, nil
@@ -47,22 +47,22 @@ func (s *defectiveStore) Write(_ context.Context, request writeRequest) error {
 	// Only the final read-back can find the defects of unique keys.
 	isUnique := strings.Contains(key, "/u/")
 	switch {
-	case !isMet && !s.showsDefect("ignored condition"):
+	case !isMet && !s.injectsDefect("ignored condition"):
 		return client.ErrConditionFailed
-	case isUnique && s.showsDefect("lost write"):
+	case isUnique && s.injectsDefect("lost write"):
 		return nil
-	case s.showsDefect("none"):
+	case s.injectsDefect("none"):
 		return drawItem(s.random, client.ErrUnavailable, client.ErrDiskLimit, client.ErrOutcomeUnknown)
 	}
 	s.previous[key], s.values[key] = current, request.value
 	switch {
-	case isUnique && s.showsDefect("refused write applied"):
+	case isUnique && s.injectsDefect("refused write applied"):
 		return client.ErrUnavailable
-	case isUnique && s.showsDefect("write applied at the disk limit"):
+	case isUnique && s.injectsDefect("write applied at the disk limit"):
 		return client.ErrDiskLimit
-	case isUnique && s.showsDefect("key that nobody wrote"):
+	case isUnique && s.injectsDefect("key that nobody wrote"):
 		s.values[key+"x"] = request.value
-	case s.showsDefect("none"):
+	case s.injectsDefect("none"):
 		return client.ErrOutcomeUnknown
 	}
 	return nil
@@ -70,12 +70,12 @@ func (s *defectiveStore) Write(_ context.Context, request writeRequest) error {
 
 func (s *defectiveStore) Scan(_ context.Context, options client.ScanOptions) iter.Seq2[client.Entry, error] {
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(s.values)), func(key string) bool {
-		return key < string(options.Start) || key >= string(options.End) || s.values[key] == nil || s.showsDefect("scan skips a key")
+		return key < string(options.Start) || key >= string(options.End) || s.values[key] == nil || s.injectsDefect("scan skips a key")
 	})
-	if options.Reverse != s.showsDefect("scan in the wrong order") {
+	if options.Reverse != s.injectsDefect("scan in the wrong order") {
 		slices.Reverse(keys)
 	}
-	if options.Limit > 0 && !s.showsDefect("scan past its limit") {
+	if options.Limit > 0 && !s.injectsDefect("scan past its limit") {
 		keys = keys[:min(len(keys), options.Limit)]
 	}
 	return func(yield func(client.Entry, error) bool) {

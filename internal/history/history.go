@@ -158,21 +158,21 @@ func describeViolation(operations []*Operation, converted []porcupine.Operation)
 			longest = order
 		}
 	}
-	var culprit *Operation
+	var unexplained *Operation
 	for index, candidate := range converted {
-		if o := candidate.Input.(*Operation); !slices.Contains(longest, index) && (culprit == nil || o.End.Order < culprit.End.Order) {
-			culprit = o
+		if o := candidate.Input.(*Operation); !slices.Contains(longest, index) && (unexplained == nil || o.End.Order < unexplained.End.Order) {
+			unexplained = o
 		}
 	}
 	const precedingCount = 12
 	sorted := slices.SortedFunc(slices.Values(operations), func(a, b *Operation) int { return cmp.Compare(a.Start.Order, b.Start.Order) })
-	culpritIndex := slices.IndexFunc(sorted, func(o *Operation) bool { return o.Start == culprit.Start })
+	unexplainedIndex := slices.IndexFunc(sorted, func(o *Operation) bool { return o.Start == unexplained.Start })
 	var text strings.Builder
 	for index, o := range sorted {
-		isNear := index >= culpritIndex-precedingCount || o.End.Order > culprit.Start.Order
-		if isSource := o.IsWrite && o.Value == culprit.Value && o.Value != ValueAbsent; isSource || isNear && o.Start.Order < culprit.End.Order {
+		isNear := index >= unexplainedIndex-precedingCount || o.End.Order > unexplained.Start.Order
+		if isSource := o.IsWrite && o.Value == unexplained.Value && o.Value != ValueAbsent; isSource || isNear && o.Start.Order < unexplained.End.Order {
 			fmt.Fprintf(&text, "  %v\n", o)
 		}
 	}
-	return fmt.Sprintf("%sfirst unexplained: %v", &text, culprit)
+	return fmt.Sprintf("%sfirst unexplained: %v", &text, unexplained)
 }

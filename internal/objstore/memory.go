@@ -75,7 +75,7 @@ func (m *Memory) GetStats() Stats {
 func (m *Memory) ListObjects(prefix string) []ObjectInfo {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.landLatePuts()
+	m.applyLatePuts()
 	var objects []ObjectInfo
 	for name, object := range m.objects {
 		if strings.HasPrefix(name, prefix) {
@@ -104,7 +104,7 @@ func (m *Memory) putObject(put memoryPut, deadline time.Time) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.landLatePuts()
+	m.applyLatePuts()
 	switch {
 	case errors.Is(err, sched.ErrTimeout) && getOutcomeError(decision.Outcome) == nil:
 		// The server finishes a request that its client gave up on.
@@ -132,7 +132,7 @@ func (b *memoryBucket) storeObject(put memoryPut) bool {
 	return true
 }
 
-func (b *memoryBucket) landLatePuts() {
+func (b *memoryBucket) applyLatePuts() {
 	now := b.clock.Now()
 	b.latePuts = slices.DeleteFunc(b.latePuts, func(put memoryPut) bool {
 		isDue := !put.landingTime.After(now)
@@ -146,7 +146,7 @@ func (b *memoryBucket) landLatePuts() {
 func (b *memoryBucket) findObject(name string) (memoryObject, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.landLatePuts()
+	b.applyLatePuts()
 	object, isFound := b.objects[name]
 	if !isFound {
 		return object, ErrNotFound
@@ -216,7 +216,7 @@ func (m *Memory) Delete(names []string, deadline time.Time) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.landLatePuts()
+	m.applyLatePuts()
 	for _, name := range names {
 		delete(m.objects, name)
 	}

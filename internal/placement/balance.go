@@ -46,12 +46,12 @@ func (m *model) balanceReplicas(d dimension) {
 	}
 	for donors := nodeSet(m.nodes).filterNodes(isDonor); len(donors) > 0; {
 		slices.SortStableFunc(donors, func(a, b *nodeModel) int { return cmp.Compare(b.getUtilization(d), a.getUtilization(d)) })
-		donors = donors.filterNodes(func(n *nodeModel) bool { return isDonor(n) && m.relieveNode(n, d) })
+		donors = donors.filterNodes(func(n *nodeModel) bool { return isDonor(n) && m.offloadNode(n, d) })
 	}
 }
 
-// relieveNode plans one move away from donor, and reports whether it found one.
-func (m *model) relieveNode(donor *nodeModel, d dimension) bool {
+// offloadNode plans one move away from donor, and reports whether it found one.
+func (m *model) offloadNode(donor *nodeModel, d dimension) bool {
 	candidates := m.listCandidates(donor, d)
 	slices.SortStableFunc(candidates, func(a, b moveCandidate) int {
 		return cmp.Or(cmp.Compare(a.preference, b.preference), cmp.Compare(b.score, a.score))

@@ -48,9 +48,9 @@ func (r *Replica) acquireLatch(call *kv.Call) {
 	r.host.ScheduleProcessing()
 }
 
-// overtakeLatch logs an unconditional write ahead of the latch's, whose lookup may be waiting for the bucket, and repeats that lookup.
+// bypassLatch logs an unconditional write ahead of the latch's, whose lookup may be waiting for the bucket, and repeats that lookup.
 // The key is then hot, so later writes can wait their turn and the conditional write does not starve.
-func (r *Replica) overtakeLatch(latch *Latch, call *kv.Call) {
+func (r *Replica) bypassLatch(latch *Latch, call *kv.Call) {
 	r.addToBatch(call, getWriteKind(call))
 	r.proposeBatch()
 	// FinishLookup ignores the result for the replaced latch.

@@ -217,8 +217,8 @@ func (r *Replica) prepareForPreVote(message *consensus.Message) {
 	}
 }
 
-// questionLeader follows a misrouted call, which may be the only sign that the leader has stepped down and cannot campaign again.
-func (r *Replica) questionLeader() {
+// probeLeader follows a misrouted call, which may be the only sign that the leader has stepped down and cannot campaign again.
+func (r *Replica) probeLeader() {
 	if now := r.host.GetTime(); r.leader != 0 && now.Sub(r.election.questionedAt).Abs() >= r.options.ElectionStagger {
 		r.election.questionedAt = now
 		r.sendLeaderQuery()

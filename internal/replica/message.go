@@ -32,7 +32,7 @@ func (r *Replica) HandleMessage(from keyspace.NodeID, envelope *Envelope) {
 	if r.isSuspended || !r.checkConfirmed() {
 		return
 	}
-	r.rememberSender(keyspace.Replica{ID: message.From, NodeID: from})
+	r.recordSender(keyspace.Replica{ID: message.From, NodeID: from})
 	switch message.Kind {
 	case consensus.MessageQueryLeader:
 		r.answerLeaderQuery(message)
@@ -94,7 +94,7 @@ func (r *Replica) listVoterNodes(side keyspace.Role) []keyspace.NodeID {
 	return nodeIDs
 }
 
-func (r *Replica) rememberSender(sender keyspace.Replica) {
+func (r *Replica) recordSender(sender keyspace.Replica) {
 	if r.findNode(sender.ID) != 0 {
 		return
 	}

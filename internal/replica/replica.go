@@ -124,7 +124,7 @@ func (r *Replica) HandleCall(call *kv.Call) {
 		r.host.RedirectCall(call)
 	case !r.isLeader || r.isSuspended:
 		r.refuseCall(call, kv.StatusNotLeader, "")
-		r.questionLeader()
+		r.probeLeader()
 	case call.Kind.IsWrite():
 		r.load.recordOperation(call.Key)
 		r.handleWrite(call)

@@ -60,7 +60,7 @@ func (r *Replica) handleWrite(call *kv.Call) {
 	if call.Kind == kv.KindDeleteRange {
 		r.proposeDeleteRange(call)
 	} else if latch := r.findLatch(call.Key); latch != nil && call.Condition == kv.ConditionNone && !latch.isOvertaken {
-		r.overtakeLatch(latch, call)
+		r.bypassLatch(latch, call)
 	} else if latch != nil {
 		latch.waiters = append(latch.waiters, call)
 	} else if call.Condition != kv.ConditionNone {

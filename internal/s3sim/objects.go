@@ -40,7 +40,7 @@ func (s *Server) putObject(e exchange) error {
 	}
 	condition := putCondition{expectedETag: e.request.Header.Get("If-Match"), mustBeAbsent: e.request.Header.Get("If-None-Match") == "*"}
 	if e.decision.Outcome == objstore.OutcomeLateLanding {
-		go s.landLatePut(e, staged, condition)
+		go s.applyLatePut(e, staged, condition)
 		return errInjected
 	}
 	defer staged.discardFile()
@@ -60,7 +60,7 @@ func (s *Server) putObject(e exchange) error {
 	return nil
 }
 
-func (s *Server) landLatePut(e exchange, staged *stagedObject, condition putCondition) {
+func (s *Server) applyLatePut(e exchange, staged *stagedObject, condition putCondition) {
 	defer staged.discardFile()
 	if s.waitUnlessClosed(e.decision.GetLandingDelay()) && s.activity.TryRLock() {
 		defer s.activity.RUnlock()

@@ -57,19 +57,19 @@ func TestSimulatedSignalReportsNotificationOrTimeout(t *testing.T) {
 
 func TestKillRunsDeferredFunctionsAndEndsTasks(t *testing.T) {
 	runSimulation(t, 1, func(p *sched.Process) {
-		victim := p.GetSimulation().NewProcess("victim")
+		target := p.GetSimulation().NewProcess("target")
 		hasUnwound := false
-		victim.Go(func() {
+		target.Go(func() {
 			defer func() {
 				hasUnwound = true
-				victim.Sleep(time.Second)
+				target.Sleep(time.Second)
 				t.Error("a blocking call returned in a killed process")
 			}()
-			victim.Sleep(time.Minute)
+			target.Sleep(time.Minute)
 		})
-		victim.GoAfter(time.Minute, func() { t.Error("a task started in a killed process") })
+		target.GoAfter(time.Minute, func() { t.Error("a task started in a killed process") })
 		p.Sleep(time.Second)
-		victim.Kill()
+		target.Kill()
 		if !hasUnwound {
 			t.Error("Kill returned before the deferred function ran")
 		}

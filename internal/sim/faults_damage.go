@@ -10,7 +10,7 @@ import (
 
 // The faults in this file destroy durable state. The cluster promises to survive that on a minority only, so they strike one machine at a time.
 
-// claimDamage reports whether m may lose durable state now: every range has all its replicas, none of them on an earlier victim's disk.
+// claimDamage reports whether m may lose durable state now: every range has all its replicas, none of them on a disk that was damaged earlier.
 func (c *cluster) claimDamage(m *machine) bool {
 	previous, previousID := c.damagedMachine, c.damagedNodeID
 	if previous != nil && previous.getNodeID() <= previousID || c.auditor.checkRedundancy() != nil {

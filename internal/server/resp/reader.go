@@ -39,14 +39,14 @@ type commandReader struct {
 	neededSize int
 	// isTimed is set once the timeout of the incomplete command has started.
 	isTimed bool
-	// isGathering is set from the first gatherMore to the next readMore, and heldSize is the earlier buffers that arguments alias meanwhile.
+	// isGathering is set from the first waitForMoreInput to the next readMore, and heldSize is the earlier buffers that arguments alias meanwhile.
 	isGathering bool
 	heldSize    int
 }
 
-// gatherMore briefly waits for the rest of an incomplete command, and reports whether any arrived. The arguments of parsed commands stay valid.
+// waitForMoreInput briefly waits for the rest of an incomplete command, and reports whether any arrived. The arguments of parsed commands stay valid.
 // The client is in the middle of a pipeline then, and running its start alone would cost one more round of replication.
-func (r *commandReader) gatherMore() bool {
+func (r *commandReader) waitForMoreInput() bool {
 	if len(r.unparsed) == 0 {
 		return false
 	}

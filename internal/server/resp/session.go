@@ -68,7 +68,7 @@ func (s *session) serveCommands() {
 			spare = arguments
 		}
 		hasCapacity := !s.isClosing && !s.batch.isFull() && len(s.replies) < maxBatchLength
-		if hasCapacity && (isComplete || len(s.batch.steps) > 0 && s.reader.gatherMore()) {
+		if hasCapacity && (isComplete || len(s.batch.steps) > 0 && s.reader.waitForMoreInput()) {
 			continue
 		}
 		if s.writeReplies() != nil || !isComplete && !s.isClosing && s.readMore() != nil {
