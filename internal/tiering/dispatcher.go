@@ -77,7 +77,12 @@ func (d *dispatcher) startDispatching(concurrency int64) {
 			}
 			d.Scheduler.Go(func() {
 				d.runJob(tasks)
+				hasCommitted := slices.ContainsFunc(tasks, func(t *task) bool { return t.command != nil && t.err == nil })
 				d.finishTasks(tasks)
+				// A job whose proposals are refused ends without blocking and leaves its ranges due, so a backlog would be a busy loop.
+				if !hasCommitted {
+					d.Scheduler.Sleep(gatherDelay)
+				}
 				slots.Release(1)
 			})
 		}
