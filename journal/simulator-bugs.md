@@ -13,6 +13,7 @@ Seeds are not given, since each belongs to one commit.
 | 7 | A put ends with an unknown outcome although only the bucket is down | It waited behind the latch of a conditional write, whose lookup needed the bucket, until its retry was outside the deduplication window. | The put goes first and the lookup is repeated, once per latch. | `TestPutOvertakesConditionalWriteThatWaitsForBucket` |
 | 8 | A node exits in hot compaction, in 2 of 1,832 seeds | Two memtables of a snapshot had equal contents and, having no file, equal positions. The receiver took them for the parts of one table that a range deletion leaves, and compacted them across generations. | Each such table gets its own offset. | `TestSnapshotKeepsEqualMemtablesApart` |
 | 9 | The upload dispatcher runs in a busy loop, in 1 of 102,400 seeds | More ranges were due than one job takes, and their seals failed without blocking. The ranges stayed due, and a dispatcher with a backlog does not sleep. | A job that commits no edit keeps its slot for 10 ms. | `TestBacklogOfJobsWithoutEditsIsNotBusyLoop` |
+| 10 | A get reports an intact object as corrupt, in 2 of 102,400 seeds | Three transfers of an 11-byte block flipped the same bit. | The bad bodies must be consecutive, and a short extent needs more of them. | `TestShortExtentIsCorruptOnlyIfStoredBytesAreBad` |
 
 None of these gave a wrong answer or lost an acknowledged write. Most were stalls, which only the requirement to recover after the faults exposes.
 

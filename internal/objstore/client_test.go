@@ -95,6 +95,23 @@ func TestCorruptTransfersAreNotDamage(t *testing.T) {
 	})
 }
 
+func TestShortExtentIsCorruptOnlyIfStoredBytesAreBad(t *testing.T) {
+	runSimulated(t, func(f clientFixture) {
+		const length = 11
+		startTime := f.Now()
+		_, err := f.client.Read(newVerifiedRequest("object", make([]byte, length)), time.Time{})
+		if elapsed := f.Now().Sub(startTime); !errors.Is(err, codec.ErrCorrupt) || elapsed > time.Second {
+			t.Errorf("error is %v after %v, expected corruption within 1s", err, elapsed)
+		}
+		f.store.SetFaults(objstore.Faults{PartialWriteRate: 0.9})
+		for range 1000 {
+			if _, err := f.client.Read(newVerifiedRequest("object", f.data[:length]), time.Time{}); objstore.IsDamage(err) {
+				t.Fatalf("error is %v, expected one that does not blame the stored object", err)
+			}
+		}
+	})
+}
+
 func TestOutageFailsByDeadlineWithBackoff(t *testing.T) {
 	for _, faults := range []objstore.Faults{{IsDown: true}, {LatencyP50: time.Hour}} {
 		runSimulated(t, func(f clientFixture) {

@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"fmt"
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -9,8 +10,13 @@ import (
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
-// corruptReadCount is the number of reads that must return the same bad bytes before the object, not the transfer, counts as corrupt.
-const corruptReadCount = 3
+// countConfirmingReads returns how many consecutive reads must return the same bad bytes before the object, not the transfer, counts as corrupt.
+// Two transfers damage the same byte with probability 1/length, so a short extent needs more reads for a false verdict to stay below 2^-24.
+func countConfirmingReads(length int) int {
+	const confidenceBits, minReadCount = 24, 3
+	bitsPerRead := max(bits.Len(uint(length))-1, 1)
+	return max(1+(confidenceBits+bitsPerRead-1)/bitsPerRead, minReadCount)
+}
 
 // ReadRequest names an extent of an object.
 type ReadRequest struct {
@@ -33,29 +39,32 @@ func (c *Client) Get(priority Priority, name string, offset, length int64, deadl
 // Read returns an extent. It reads again when Verify fails; an error that wraps codec.ErrCorrupt means that the stored bytes are bad.
 func (c *Client) Read(request ReadRequest, deadline time.Time) (data []byte, err error) {
 	call := c.beginCall(request.Priority, deadline)
-	var badReadCounts map[uint32]int
+	var badChecksum uint32
+	identicalCount := 0
 	err = call.retryAttempt(func() error {
-		if request.IsHedged {
-			data, err = call.getExtentHedged(request)
-		} else {
-			data, err = call.getExtent(request)
+		// A repeated bad body is read again without backoff, so that damage is reported well before the deadline.
+		for {
+			if request.IsHedged {
+				data, err = call.getExtentHedged(request)
+			} else {
+				data, err = call.getExtent(request)
+			}
+			if err != nil || request.Verify == nil {
+				return err
+			}
+			cause := request.Verify(data)
+			if cause == nil {
+				return nil
+			}
+			if checksum := codec.ComputeChecksum(data); identicalCount == 0 || checksum != badChecksum {
+				badChecksum, identicalCount = checksum, 1
+				// The cause is not wrapped, since it would classify the object as corrupt.
+				return fmt.Errorf("%w: %s", errUnverified, cause.Error())
+			}
+			if identicalCount++; identicalCount >= countConfirmingReads(len(data)) {
+				return fmt.Errorf("%w in %d identical reads: %w", codec.ErrCorrupt, identicalCount, cause)
+			}
 		}
-		if err != nil || request.Verify == nil {
-			return err
-		}
-		cause := request.Verify(data)
-		if cause == nil {
-			return nil
-		}
-		if badReadCounts == nil {
-			badReadCounts = map[uint32]int{}
-		}
-		checksum := codec.ComputeChecksum(data)
-		if badReadCounts[checksum]++; badReadCounts[checksum] == corruptReadCount {
-			return fmt.Errorf("%w in %d identical reads: %w", codec.ErrCorrupt, corruptReadCount, cause)
-		}
-		// The cause is not wrapped, since it would classify the object as corrupt.
-		return fmt.Errorf("%w: %s", errUnverified, cause.Error())
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read object %q at offset %d, length %d: %w", request.Name, request.Offset, request.Length, err)
