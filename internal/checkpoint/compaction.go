@@ -11,6 +11,12 @@ import (
 // At 2, compaction rewrites at most one byte per committed byte on average.
 const maxSpaceAmplification = 2
 
+const (
+	// openSegmentCount counts the active segment, its successor and the spare.
+	openSegmentCount        = 3
+	maintenancePollInterval = time.Millisecond
+)
+
 func (s *Store) runCompaction() {
 	for {
 		if !s.needsCompaction(false) {
@@ -23,22 +29,33 @@ func (s *Store) runCompaction() {
 
 // waitForCompaction makes a commit do the compaction's work while that is far behind, which bounds disk use at any commit rate.
 func (s *Store) waitForCompaction() error {
-	for s.needsCompaction(true) {
-		if err := s.compactIfNeeded(true); err != nil {
-			return err
+	for {
+		switch {
+		case s.needsCompaction(true):
+			if err := s.compactIfNeeded(true); err != nil {
+				return err
+			}
+		// During a slow directory sync the active segment keeps growing and truncated segments keep their space.
+		case s.log.GetAllocatedBytes() > s.getCompactionThreshold(true)+openSegmentCount*s.log.GetSegmentSize() && s.log.IsMaintenancePending():
+			s.scheduler.Sleep(maintenancePollInterval)
+		default:
+			return nil
 		}
 	}
-	return nil
 }
 
 func (s *Store) needsCompaction(isBeforeCommit bool) bool {
+	return s.log.GetClosedBytes() > s.getCompactionThreshold(isBeforeCommit)
+}
+
+func (s *Store) getCompactionThreshold(isBeforeCommit bool) int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	threshold := maxSpaceAmplification*s.liveBytes + s.log.GetSegmentSize()
 	if isBeforeCommit {
 		threshold += s.liveBytes/4 + 2*s.log.GetSegmentSize()
 	}
-	return s.log.GetClosedBytes() > threshold
+	return threshold
 }
 
 func (s *Store) compactIfNeeded(isBeforeCommit bool) error {

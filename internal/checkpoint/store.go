@@ -43,6 +43,7 @@ type location struct {
 // Store is an open map. Its methods are thread-safe. It ends with its Scheduler.
 type Store struct {
 	log              *wal.Log
+	scheduler        sched.Scheduler
 	compactionSignal sched.Signal
 	compactionMutex  *sched.Mutex
 
@@ -56,6 +57,7 @@ type Store struct {
 // Open recovers or creates a store and returns its contents. Damage to synced data is an error that wraps codec.ErrCorrupt.
 func Open(options Options) (*Store, map[string][]byte, error) {
 	s := &Store{
+		scheduler:        options.Scheduler,
 		compactionSignal: options.Scheduler.NewSignal(),
 		compactionMutex:  sched.NewMutex(options.Scheduler),
 		locations:        map[string]location{},

@@ -132,6 +132,35 @@ func TestCommitsWaitForCompactionThatIsFarBehind(t *testing.T) {
 	}))
 }
 
+// slowDirectoryFS delays every directory sync by one second.
+type slowDirectoryFS struct {
+	vfs.FS
+	scheduler sched.Scheduler
+}
+
+func (f slowDirectoryFS) SyncDirectory(name string) error {
+	f.scheduler.Sleep(time.Second)
+	return f.FS.SyncDirectory(name)
+}
+
+func TestCommitsWaitForSlowSegmentMaintenance(t *testing.T) {
+	requireNoError(t, sched.NewSimulation(1).Run(func(p *sched.Process) {
+		store, _, err := openStore(slowDirectoryFS{vfs.NewMemory(p), p}, p)
+		requireNoError(t, err)
+		const valueSize = 20 * testSegmentSize
+		for i := range 50 {
+			value := make([]byte, valueSize)
+			for index := range value {
+				value[index] = byte(p.Random().Uint32())
+			}
+			requireNoError(t, store.Commit([]Change{{Key: "key", Value: value}}))
+			if actual := store.GetAllocatedBytes(); actual > 5*valueSize {
+				t.Fatalf("the store has allocated %d bytes after %d commits of %d bytes", actual, i+1, valueSize)
+			}
+		}
+	}))
+}
+
 func TestBitFlipIsNeverSilentRollback(t *testing.T) {
 	requireNoError(t, sched.NewSimulation(1).Run(func(p *sched.Process) {
 		disk, process := vfs.NewMemory(p), p.GetSimulation().NewProcess("store")

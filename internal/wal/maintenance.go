@@ -1,17 +1,22 @@
 package wal
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // maintainSegments does all directory updates, off the writer's path. It returns only on a disk error.
 func (l *Log) maintainSegments() error {
 	for {
 		l.mutex.Lock()
-		truncated, isPrepared := l.truncated, l.prepared != nil
-		l.truncated = nil
+		truncated, isPrepared := slices.Clone(l.truncated), l.prepared != nil
 		l.mutex.Unlock()
 		if err := l.dropSegments(truncated); err != nil {
 			return err
 		}
+		l.mutex.Lock()
+		l.truncated = l.truncated[len(truncated):]
+		l.mutex.Unlock()
 		if !isPrepared {
 			prepared, err := l.addSegment()
 			if err != nil {
@@ -24,6 +29,14 @@ func (l *Log) maintainSegments() error {
 		}
 		l.maintenanceSignal.Wait(time.Time{})
 	}
+}
+
+// IsMaintenancePending reports whether truncated segments are not freed yet, or the active segment has no successor and so cannot be closed.
+// GetClosedBytes counts neither. It is false once the log has failed.
+func (l *Log) IsMaintenancePending() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.failure == nil && (len(l.truncated) > 0 || l.prepared == nil)
 }
 
 func (l *Log) addSegment() (*segment, error) {
