@@ -46,6 +46,8 @@ type fakeHost struct {
 	sent                                     []consensus.Message
 	snapshotTargets                          []keyspace.Replica
 	lookups                                  []*Latch
+	// isFullAfterAppend makes the next admitted append set isDiskFull.
+	isFullAfterAppend bool
 }
 
 func newTestState() *rangestate.State {
@@ -254,8 +256,13 @@ func (hostAdapter) StartMethod(call *kv.Call, _ *rangestate.State) { call.Respon
 func (a hostAdapter) GetTime() time.Time                           { return a.h.group.now }
 func (a hostAdapter) IsConfirmed([]keyspace.NodeID) bool           { return !a.h.isUnconfirmed }
 func (a hostAdapter) AdmitProposal(int64) bool                     { return !a.h.isDiskFull }
-func (a hostAdapter) AdmitAppend(int64) bool                       { return !a.h.isDiskFull }
 func (a hostAdapter) ScheduleProcessing()                          { a.h.isDirty = true }
+
+func (a hostAdapter) AdmitAppend(int64) bool {
+	isAdmitted := !a.h.isDiskFull
+	a.h.isDiskFull = a.h.isDiskFull || a.h.isFullAfterAppend
+	return isAdmitted
+}
 
 func (a hostAdapter) Persist(hardState consensus.HardState, _ []consensus.Entry) {
 	a.h.persisted = hardState

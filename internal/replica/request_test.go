@@ -182,3 +182,23 @@ func TestFullFollowersStoreCommandsAndConfirmReads(t *testing.T) {
 		g.requireResponse(g.a.submitRequest(newGet("k")), kv.StatusOK, "value")
 	})
 }
+
+func TestLaggingFollowerStoresOnlyEntriesThatFit(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		expectedIndex := g.c.GetRaftStatus().LastIndex + 1
+		g.isolateHost(g.c)
+		for range 5 {
+			g.requireResponse(g.a.submitRequest(g.newPut("k", "value")), kv.StatusOK, "")
+		}
+		g.isLost, g.c.isFullAfterAppend = nil, true
+		g.broadcastCommit(g.a)
+		if actual := g.c.GetRaftStatus().LastIndex; actual != expectedIndex {
+			t.Errorf("the last index is %d with space for one entry, expected %d", actual, expectedIndex)
+		}
+		g.c.isFullAfterAppend, g.c.isDiskFull = false, false
+		g.broadcastCommit(g.a)
+		if actual, expected := g.c.GetApplied(), g.a.GetApplied(); actual != expected {
+			t.Errorf("the applied position is %v once there is space, expected %v", actual, expected)
+		}
+	})
+}
