@@ -114,7 +114,8 @@ func (m *Manager) readRecord(object objstore.ObjectInfo, baseName string) (posit
 		return position{}, nil
 	}
 	data, err := m.options.ObjectStore.Get(object.Name, 0, -1, m.getBucketDeadline())
-	if err != nil {
+	// A truncated upload can have replaced the object since it was listed, and no retry would then succeed.
+	if err != nil || len(data) != witnessObjectSize {
 		return position{}, err
 	}
 	return decodeWitnessObject(data)
