@@ -80,6 +80,9 @@ func (r *Replica) applyCommand(position consensus.Position, data []byte) {
 	case command.ChangeReplicas != nil:
 		r.state = result.State
 		r.markApplied(position, r.state.Descriptor.Replicas)
+		// Without the commit index, a restart would return to the previous members, whose majority may be gone for good.
+		hardState, _ := r.group.GetPersisted(position.Index)
+		r.host.Persist(hardState, nil)
 		r.host.ScheduleProcessing()
 		r.host.ScheduleTicks()
 		r.host.NotifyChange()
