@@ -78,7 +78,8 @@ func (d *Directory) Update(route kv.Route) bool {
 // combineRoutes returns the newest parts of two routes of one range, and whether offered contributed any.
 func combineRoutes(cached *kv.Route, offered kv.Route) (kv.Route, bool) {
 	hasNewerDescriptor := isNewerDescriptor(&offered.Descriptor, &cached.Descriptor)
-	hasNewerLeader := offered.Term > cached.Term || offered.Term == cached.Term && cached.Leader == 0 && offered.Leader != 0
+	// A term without a leader proves nothing: its candidate can lose it in a crash, and the range then continues in a lower one.
+	hasNewerLeader := offered.Leader != 0 && (cached.Leader == 0 || offered.Term > cached.Term)
 	if !hasNewerDescriptor {
 		offered.Descriptor = cached.Descriptor
 	}
