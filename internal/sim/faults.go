@@ -174,7 +174,7 @@ func (c *cluster) restartNode() {
 
 func (c *cluster) drainNode() {
 	nodeIDs := []keyspace.NodeID{c.drawMachine().getNodeID()}
-	// A refusal or timeout leaves a node that may or may not be draining; the cluster must work either way.
+	// Either call may fail, or take effect late; endDrains finishes the job.
 	_ = admin.SetNodeState(c.auditor.router, nodeIDs, system.NodeDraining, c.auditor.getDeadline(2*time.Second))
 	c.waitDuringFault("drain", "node", nodeIDs[0])
 	_ = admin.UndrainNodes(c.auditor.router, nodeIDs, c.auditor.getDeadline(2*time.Second))

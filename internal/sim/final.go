@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/gc"
 	"github.com/curlew-grid/tierkv/internal/history"
@@ -15,6 +16,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
 	"github.com/curlew-grid/tierkv/internal/table"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 	"github.com/curlew-grid/tierkv/internal/verify"
@@ -29,7 +31,7 @@ func (c *client) runFinalChecks() error {
 		name string
 		run  func() error
 	}{
-		{"recovery", func() error { return c.waitUntil(c.checkConvergence) }},
+		{"recovery", func() error { return c.waitUntil(c.checkRecovery) }},
 		{"read-back", c.readAllKeys},
 		{"counter", c.checkCounter},
 		{"replica comparison", c.compareReplicas},
@@ -103,6 +105,28 @@ func (c *cluster) checkMembers(descriptor *keyspace.Descriptor) error {
 		return fmt.Errorf("range %d has only the members %v", descriptor.ID, descriptor.Replicas)
 	}
 	return nil
+}
+
+func (c *client) checkRecovery() error {
+	if err := c.endDrains(); err != nil {
+		return err
+	}
+	return c.checkConvergence()
+}
+
+// endDrains undoes the drains that their faults could not. A draining node takes no replica, so repair may be waiting for it.
+func (c *client) endDrains() error {
+	deadline := c.getDeadline(2 * time.Second)
+	state, err := admin.GetSystemState(c.router, deadline)
+	if err != nil {
+		return err
+	}
+	for _, member := range state.Nodes {
+		if member.State == system.NodeDraining {
+			err = errors.Join(err, admin.UndrainNodes(c.router, []keyspace.NodeID{member.ID}, deadline))
+		}
+	}
+	return err
 }
 
 // checkConvergence fails unless every node runs, every member has its replica, no change is in progress and no other replica is left.
