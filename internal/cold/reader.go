@@ -63,10 +63,7 @@ type Reader struct {
 }
 
 // Start opens the caches, registers the warming methods and starts the warming tasks.
-func Start(services *nodeapi.Services) (*Reader, error) { return StartWithOptions(services, Options{}) }
-
-// StartWithOptions is Start with other than the default options.
-func StartWithOptions(services *nodeapi.Services, options Options) (*Reader, error) {
+func Start(services *nodeapi.Services, options Options) (*Reader, error) {
 	return startReader(services, options, routerCaller{services.Router})
 }
 

@@ -107,7 +107,7 @@ func (n *Node) startServices(m *member) error {
 		Objects: objstore.NewClient(environment.ObjectStore, environment.Scheduler, n.metrics, tuning.Objects),
 		Engine:  m.GetEngine(), Router: n.router, Directory: n.router.GetDirectory(), Methods: m.methods, Host: m,
 	}
-	coldReader, err := cold.StartWithOptions(services, tuning.Cold)
+	coldReader, err := cold.Start(services, tuning.Cold)
 	if err != nil {
 		return fmt.Errorf("open the block cache: %w", err)
 	}
