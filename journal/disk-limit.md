@@ -59,3 +59,15 @@ Three processes on one shared machine, ext4, incompressible values, 64 writers, 
 | 1 GiB and 2 × 256 MiB | 56% to 63% | 89% | 0.7 to 4.4 s |
 | Default limit on a 300 MiB tmpfs | 57% | 81% | 1.3 to 1.5 s |
 | 256 MiB with a retired node's files | | 97%; 88% to 91% with 1/16 of the limit held back | |
+
+## Deadlocks that the fault harness found
+
+About one disk fill in 40 left a range without a working leader for good. No answer was wrong.
+
+- **First diagnosis: a move.** New voters could enter a joint configuration while they lacked writes that they had no space for. That is a real hole, and entering now
+  holds writes until a majority of the new voters has the whole log. But the next two failures showed no joint configuration, so it was not their cause.
+- **An inherited log.** The rule that makes a blocked leader step down counted a full follower as able to store the log if it had any entry past the commit index.
+  Inherited entries commit only with the term's first entry, so part of the log is no use. Found by reading; the directed test fails without the fix.
+- **Not fixed: a full follower, and then a lost disk.** The follower needs room for its old copy and the snapshot side by side, and the upload that would shrink the snapshot
+  needs its vote. It takes one range with a backlog of about 40% of the limit. Dropping the old copy first would break I6. Sending only the missing writes would solve it.
+  For now `status` warns, and a larger `disk_limit` is the way out.

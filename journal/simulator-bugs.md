@@ -16,6 +16,7 @@ Seeds are not given, since each belongs to one commit.
 | 10 | A get reports an intact object as corrupt, in 2 of 102,400 seeds | Three transfers of an 11-byte block flipped the same bit. | The bad bodies must be consecutive, and a short extent needs more of them. | `TestShortExtentIsCorruptOnlyIfStoredBytesAreBad` |
 | 11 | Checkpoints alone exceed the disk limit, in 1 of 102,400 seeds | Commits waited only for closed segments. During one slow directory sync the active segment could not be closed, and grew by a log tail for every range deletion that the follower applied. | A commit also waits for segment maintenance while the store's files exceed their bound. | `TestCommitsWaitForSlowSegmentMaintenance` |
 | 12 | A lagging follower exceeds its disk limit, in 1 of 102,400 seeds | Admission accepted a whole append if the peak was below 92% before it. An append to a lagging member holds 256 KiB, whose copies are half of a 3 MiB limit. | Committed entries are admitted one by one, and the follower stores the prefix that fits. | `TestLaggingFollowerStoresOnlyEntriesThatFit` |
+| 13 | A restored disk is trusted, in 1 of 102,400 seeds | The copy was taken after the identity record and before the first boot record, so it looked like a first boot, which needs no confirmation. | Only the process that received the node ID skips confirmation. | `TestCopyFromBeforeFirstBootRecordIsNotConfirmed` |
 
 None of these gave a wrong answer or lost an acknowledged write. Most were stalls, which only the requirement to recover after the faults exposes.
 

@@ -22,6 +22,7 @@ type statusJSON struct {
 	RangeCount           int                `json:"range_count"`
 	UnavailableRanges    []keyspace.RangeID `json:"unavailable_ranges"`
 	UnderReplicatedCount int                `json:"under_replicated_range_count"`
+	OutOfSpaceCount      int                `json:"out_of_space_range_count"`
 	Load                 float64            `json:"requests_per_second"`
 	HotBytes             int64              `json:"hot_bytes"`
 	PendingBytes         int64              `json:"pending_bytes"`
@@ -59,7 +60,7 @@ func newStatusJSON(status *admin.Status) statusJSON {
 	result := statusJSON{
 		ClusterID: status.State.ClusterID.String(), Health: string(status.GetHealth()), IsSystemAvailable: status.IsSystemAvailable, IsComplete: status.IsComplete,
 		RangeCount: status.RangeCount, UnavailableRanges: append([]keyspace.RangeID{}, status.UnavailableRanges...), UnderReplicatedCount: status.UnderReplicatedCount,
-		Load: math.Round(status.Load), HotBytes: status.HotBytes, PendingBytes: status.PendingBytes, ColdBytes: status.ColdBytes,
+		OutOfSpaceCount: status.OutOfSpaceCount, Load: math.Round(status.Load), HotBytes: status.HotBytes, PendingBytes: status.PendingBytes, ColdBytes: status.ColdBytes,
 		HotSpots: newRangesJSON(status.HotSpots), Nodes: newNodesJSON(status.Nodes),
 	}
 	if remaining, nodeID := status.EstimateTimeUntilRefusal(); nodeID != 0 {
@@ -77,6 +78,9 @@ func printStatus(output io.Writer, status *admin.Status) error {
 		{"Load:", fmt.Sprintf("%.0f requests/s", status.Load)},
 		{"Data:", fmt.Sprintf("%s hot, %s cold", formatSize(status.HotBytes), formatSize(status.ColdBytes))},
 		{"Upload backlog:", formatSize(status.PendingBytes) + "; " + describeBacklog(status)},
+	}
+	if status.OutOfSpaceCount > 0 {
+		rows = append(rows, []any{"Warning:", fmt.Sprintf("%d ranges have a replica that is behind for lack of disk space; do not stop or replace another node", status.OutOfSpaceCount)})
 	}
 	if !status.IsSystemAvailable {
 		rows = append(rows, []any{"System range:", "no leader; joins, settings and placement wait for it, and other ranges keep serving"})

@@ -32,6 +32,8 @@ type Status struct {
 	UnavailableRanges []keyspace.RangeID
 	// UnderReplicatedCount counts the ranges, the system range included, with fewer voters on live nodes than they should have.
 	UnderReplicatedCount int
+	// OutOfSpaceCount counts the ranges with a replica that is behind on a node at its disk limit. It may be unable to help form a majority.
+	OutOfSpaceCount int
 	// HotSpots lists the ranges that are above split_load and that no split would relieve.
 	HotSpots []RangeInfo
 }
@@ -72,6 +74,12 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 			status.IsSystemAvailable, replicaCount = info.Leader != 0, placement.GetSystemReplicaCount(keeperCount)
 		} else {
 			status.addUserRange(info)
+		}
+		isOutOfSpace := func(id keyspace.NodeID) bool {
+			return s.descriptions[id] != nil && s.descriptions[id].Load.IsAtDiskLimit
+		}
+		if slices.ContainsFunc(info.Stats.LaggingNodes, isOutOfSpace) {
+			status.OutOfSpaceCount++
 		}
 		if s.countLiveNodes(info.ListVoters()) < replicaCount {
 			status.UnderReplicatedCount++

@@ -127,7 +127,7 @@ func (n *Node) becomeMember(nodeID keyspace.NodeID, state *system.State, changes
 	}
 	err := n.checkpoints.Commit(changes)
 	if err == nil {
-		err = n.startMember(records)
+		err = n.startMember(records, true)
 	}
 	if err != nil {
 		n.fail(err)

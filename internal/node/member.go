@@ -48,7 +48,7 @@ func (c *systemCache) SetSystemState(state *system.State) {
 }
 
 // startMember recovers the replicas and starts the services.
-func (n *Node) startMember(records map[string][]byte) error {
+func (n *Node) startMember(records map[string][]byte, isNew bool) error {
 	m := &member{systemCache: &systemCache{changed: n.environment.Scheduler.NewSignal()}, methods: nodeapi.NewRegistry()}
 	if err := codec.Unmarshal(records[identityKey], &m.identity); err != nil {
 		return err
@@ -62,7 +62,7 @@ func (n *Node) startMember(records map[string][]byte) error {
 	}
 	m.state.Store(state)
 	n.router.SetClusterID(m.identity.ClusterID)
-	if err := n.openReplicas(m, records); err != nil {
+	if err := n.openReplicas(m, records, isNew); err != nil {
 		return err
 	}
 	m.GetPeers().SetAddresses(state.GetAddresses())
@@ -76,7 +76,7 @@ func (n *Node) startMember(records map[string][]byte) error {
 	return nil
 }
 
-func (n *Node) openReplicas(m *member, records map[string][]byte) (err error) {
+func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (err error) {
 	config, environment := &n.config, &n.environment
 	logger := environment.Logger.With("node", m.identity.NodeID)
 	retiredBytes, err := n.measureRetiredFiles()
@@ -94,7 +94,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte) (err error) {
 		Scheduler: environment.Scheduler, Network: environment.Network, ObjectStore: environment.ObjectStore, Logger: logger, Metrics: n.metrics,
 		ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Address: config.Address, JoinAddresses: config.Join,
 		HeartbeatInterval: config.Tuning.HeartbeatInterval, SuspicionTimeout: config.Tuning.SuspicionTimeout,
-		Saved: records[peersKey], Save: func(value []byte) error { return n.saveRecord(peersKey, value) }, OnRetired: n.retire,
+		IsNew: isNew, Saved: records[peersKey], Save: func(value []byte) error { return n.saveRecord(peersKey, value) }, OnRetired: n.retire,
 	})
 	return err
 }

@@ -95,7 +95,7 @@ func (n *Node) openDataDirectory() (err error) {
 	}
 	n.checkpoints = checkpoints
 	if records[identityKey] != nil {
-		return n.startMember(records)
+		return n.startMember(records, false)
 	}
 	if err := n.checkNoReplicaFiles(); err != nil {
 		return err

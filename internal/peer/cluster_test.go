@@ -166,7 +166,7 @@ func (n *testNode) buildOptions() Options {
 	return Options{
 		Scheduler: n.process, Network: (*testNetwork)(n), ObjectStore: n.cluster.bucket.WithScheduler(n.process),
 		ClusterID: keyspace.ClusterID{1}, NodeID: n.id, Address: n.address,
-		Saved: n.disk.saved, RecoveredSequence: n.disk.sequence,
+		IsNew: n.disk.saved == nil, Saved: n.disk.saved, RecoveredSequence: n.disk.sequence,
 		Save: func(data []byte) error {
 			// A crash may come before the write, or between the write and the return.
 			n.process.Sleep(2*time.Millisecond + n.saveDelay)

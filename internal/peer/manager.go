@@ -93,7 +93,7 @@ func Start(options Options) (*Manager, error) {
 		if err := options.Save(encodeSavedState(&state)); err != nil {
 			return nil, fmt.Errorf("record boot %d: %w", m.boot.Number, err)
 		}
-		m.isConfirmed.Store(options.Saved == nil)
+		m.isConfirmed.Store(options.IsNew)
 		options.Scheduler.Go(m.runHeartbeats)
 		if options.ObjectStore != nil {
 			options.Scheduler.Go(m.runBucketRecords)

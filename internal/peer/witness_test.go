@@ -166,6 +166,15 @@ func TestWALOlderThanSavedStateRetires(t *testing.T) {
 	})
 }
 
+func TestCopyFromBeforeFirstBootRecordIsNotConfirmed(t *testing.T) {
+	runThreeNodes(t, func(cluster *testCluster, a, _, _ *testNode) {
+		options := a.buildOptions()
+		options.IsNew, options.Saved, options.RecoveredSequence = false, nil, 0
+		restored, err := Start(options)
+		cluster.require(err == nil && !restored.IsConfirmed(nil), "Start returned %v, or confirmed a directory without a boot history", err)
+	})
+}
+
 func TestCopyFromBeforeOtherNodesJoinedWaits(t *testing.T) {
 	runCluster(t, 1, 2, func(cluster *testCluster) {
 		a, b := cluster.nodes[0], cluster.nodes[1]

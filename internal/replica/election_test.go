@@ -105,3 +105,30 @@ func TestUnconfirmedDiskNeitherVotesNorAcknowledges(t *testing.T) {
 		}
 	})
 }
+
+func TestLeaderStepsDownWhenFullFollowerHasPartOfInheritedLog(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.isLost = func(message *consensus.Message) bool { return message.To != g.b.id }
+		g.a.submitRequest(g.newPut("k", "stored by b"))
+		storedIndex := g.b.GetRaftStatus().LastIndex
+		g.b.isDiskFull, g.c.isDiskFull, g.isLost = true, true, nil
+		g.isolateHost(g.a)
+		g.a.submitRequest(g.newPut("k", "stored by nobody"))
+		g.isLost, g.reportedFullNodes = nil, []keyspace.NodeID{2, 3}
+		g.a.Replica.group.StepDown()
+		g.startElection(g.a)
+		status := g.a.GetRaftStatus()
+		if status.Role != consensus.RoleLeader || status.Commit >= storedIndex {
+			t.Fatalf("got %+v, expected a leader that has not committed index %d", status, storedIndex)
+		}
+		// A long log is sent in several appends, of which b accepted the first.
+		g.a.receiveMessage(consensus.Message{Kind: consensus.MessageAppendResponse, From: g.b.id, To: g.a.id, Term: status.Term, Index: storedIndex})
+		for range 2 * maxBlockedTickCount {
+			g.a.Tick()
+			g.runUntilIdle()
+		}
+		if g.electLeader(g.b); g.b.GetApplied().Index <= storedIndex {
+			t.Fatalf("the successor applied index %d, expected more than %d", g.b.GetApplied().Index, storedIndex)
+		}
+	})
+}

@@ -32,6 +32,8 @@ type testGroup struct {
 	isLost     func(*consensus.Message) bool
 	inTransit  []consensus.Message
 	writeCount uint64
+	// reportedFullNodes are known to all replicas to have no disk space.
+	reportedFullNodes []keyspace.NodeID
 }
 
 // fakeHost is one node, whose ID equals its replica's. Its hot tier is always empty.
@@ -244,7 +246,6 @@ type hostAdapter struct{ h *fakeHost }
 func (hostAdapter) GetJitter(time.Duration) time.Duration          { return 0 }
 func (hostAdapter) IsAlive(keyspace.NodeID) bool                   { return true }
 func (hostAdapter) CanCampaign() bool                              { return true }
-func (hostAdapter) GetHeadroom(keyspace.NodeID) Headroom           { return HeadroomNormal }
 func (hostAdapter) CanUseReserve() bool                            { return true }
 func (hostAdapter) GetRequiredVoterCount() int                     { return 3 }
 func (hostAdapter) ScheduleTicks()                                 {}
@@ -262,6 +263,13 @@ func (a hostAdapter) AdmitAppend(int64) bool {
 	isAdmitted := !a.h.isDiskFull
 	a.h.isDiskFull = a.h.isDiskFull || a.h.isFullAfterAppend
 	return isAdmitted
+}
+
+func (a hostAdapter) GetHeadroom(nodeID keyspace.NodeID) Headroom {
+	if slices.Contains(a.h.group.reportedFullNodes, nodeID) {
+		return HeadroomNone
+	}
+	return HeadroomNormal
 }
 
 func (a hostAdapter) Persist(hardState consensus.HardState, _ []consensus.Entry) {

@@ -53,7 +53,8 @@ func (r *Replica) canStoreWrites(member keyspace.Replica) bool {
 func (r *Replica) tickBlockedLog(status consensus.Status) (mustStepDown bool) {
 	timer, descriptor := &r.heartbeat, &r.state.Descriptor
 	canStore := func(member keyspace.Replica) bool {
-		return member.ID == r.id || r.canStoreWrites(member) || r.group.GetProgress(member.ID).Match > status.Commit
+		// Part of the log is not enough: inherited entries commit only together with this term's first one, which follows them.
+		return member.ID == r.id || r.canStoreWrites(member) || r.group.GetProgress(member.ID).Match == status.LastIndex
 	}
 	if timer.blockedTicks++; status.Commit != timer.commitIndex || status.Commit == status.LastIndex || descriptor.HasQuorum(canStore) {
 		timer.blockedTicks = 0
