@@ -124,3 +124,14 @@ func TestFindOrdersKeysThatShareAPrefix(t *testing.T) {
 		}
 	}
 }
+
+func TestTermWithoutLeaderDoesNotOutrankLeader(t *testing.T) {
+	directory, route := New(), newRoute(2, keyspace.MinKey, "", 1)
+	for _, offered := range []kv.Route{{Term: 9}, {Term: 7, Leader: 1}, {Term: 10}} {
+		offered.Descriptor = route.Descriptor
+		directory.Update(offered)
+	}
+	if actual := directory.Find([]byte("key")); actual.Leader != 1 || actual.Term != 7 {
+		t.Errorf("the route has leader %d in term %d, expected leader 1 in term 7", actual.Leader, actual.Term)
+	}
+}

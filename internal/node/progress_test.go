@@ -88,3 +88,16 @@ func TestEvictionPassesTableFromFutureClock(t *testing.T) {
 		c.RequireContents()
 	})
 }
+
+func TestRestartRemembersThatJointConfigurationEnded(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Settings: []string{"auto_balance=false", "gc_paused=true"}}, func(c *nodetest.Cluster) {
+		// The first node alone was the old majority of the bootstrap's joint configuration, and no entry has followed that change.
+		c.Sleep(200 * time.Millisecond)
+		for _, member := range c.Nodes {
+			c.KillNode(member)
+		}
+		c.StartNode(c.Nodes[1])
+		c.StartNode(c.Nodes[2])
+		c.PutValue("value", "key")
+	})
+}
