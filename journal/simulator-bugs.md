@@ -17,14 +17,18 @@ Seeds are not given, since each belongs to one commit.
 | 11 | Checkpoints alone exceed the disk limit, in 1 of 102,400 seeds | Commits waited only for closed segments. During one slow directory sync the active segment could not be closed, and grew by a log tail for every range deletion that the follower applied. | A commit also waits for segment maintenance while the store's files exceed their bound. | `TestCommitsWaitForSlowSegmentMaintenance` |
 | 12 | A lagging follower exceeds its disk limit, in 1 of 102,400 seeds | Admission accepted a whole append if the peak was below 92% before it. An append to a lagging member holds 256 KiB, whose copies are half of a 3 MiB limit. | Committed entries are admitted one by one, and the follower stores the prefix that fits. | `TestLaggingFollowerStoresOnlyEntriesThatFit` |
 | 13 | A restored disk is trusted, in 1 of 102,400 seeds | The copy was taken after the identity record and before the first boot record, so it looked like a first boot, which needs no confirmation. | Only the process that received the node ID skips confirmation. | `TestCopyFromBeforeFirstBootRecordIsNotConfirmed` |
+| 14 | A restarted node is never confirmed, in 2 of 102,400 seeds | A truncated upload replaced a witness object between the listing and the read. Each request is retried by itself, so the read failed for ever. | A body of the wrong size holds no evidence. | `TestWitnessObjectTruncatedAfterListingHoldsNoEvidence` |
+| 15 | The system range never elects a leader, in 2 of 102,400 seeds | The followers had applied the end of the first joint configuration, but a commit index alone was not persisted. After a power loss they needed the old majority again, whose one disk had been wiped. | Applying a membership change persists the commit index. | `TestRestartRemembersThatJointConfigurationEnded` |
+| 16 | A range is never repaired, in 1 of 102,400 seeds | A candidate reported term 9 and lost it in a power loss. The range continued in term 7, but the directory kept the higher term, without a leader. | Only a route with a leader replaces the leader and term. | `TestTermWithoutLeaderDoesNotOutrankLeader` |
 
-None of these gave a wrong answer or lost an acknowledged write. Most were stalls, which only the requirement to recover after the faults exposes.
+The restored disk broke I11; the others were crashes, stalls, false errors or overruns of the disk limit. Only the requirement to recover after the faults exposes a stall.
 
 ## Mistakes in the simulator
 
 - **Disk use after a power loss.** The limit check failed on a stopped node, because the crash undid unsynced removals. Recovery frees those files again, so the check now applies to nodes that have recovered.
 - **Files of a retired node** were counted toward the limit, although I12 leaves them out.
 - **The write probe overwrote the counter key** during a bucket outage, which looked like a lost increment in 10 of 1,832 seeds. It now uses the other keys.
+- **A drain outlived its fault** when the command that ends it timed out. A draining node takes no replicas, so repair rightly waited, in 2 of 102,400 seeds. The final checks now end such drains.
 - **Overlapping bucket outages ended together**, which made them much shorter than intended.
 - **Frames in flight crossed a cut link.** A follower then always heard of a commit that it had acknowledged, which hid the window that I6 is about.
 - **A wrong guess about a hang.** I blamed a mutex that a panicking task had left locked, and stopped unwinding such a process. The hang was an endless heartbeat exchange under a planted bug.
