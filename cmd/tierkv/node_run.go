@@ -155,7 +155,7 @@ func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners,
 			}
 		}()
 	}
-	httpServer := server.NewHTTP(running.GetMetrics(), running.IsReady)
+	httpServer := server.NewHTTP(running.GetMetrics(), running.IsReady, func(output io.Writer) error { return writeStatusPage(output, running) })
 	var authenticator *auth.Authenticator
 	if listeners.hasTLS {
 		authenticator = auth.NewAuthenticator(running.GetUsers)

@@ -1,18 +1,23 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/node"
 )
 
 // maxListedCount bounds the range IDs and hot spots in the text form of status. The JSON form has all.
 const maxListedCount = 20
+
+const statusPageTimeout = 10 * time.Second
 
 type statusJSON struct {
 	ClusterID            string             `json:"cluster_id"`
@@ -54,6 +59,18 @@ func newStatusCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// writeStatusPage writes the output of `tierkv status`, as the given node sees the cluster.
+func writeStatusPage(output io.Writer, running *node.Node) error {
+	if running.GetHost() == nil {
+		return errors.New("this node has not joined a cluster; a new cluster needs `tierkv init`")
+	}
+	status, err := admin.GetStatus(running.GetRouter(), time.Now().Add(statusPageTimeout))
+	if err != nil {
+		return err
+	}
+	return printStatus(output, status)
 }
 
 func newStatusJSON(status *admin.Status) statusJSON {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -15,18 +16,25 @@ const (
 	idleTimeout       = 2 * time.Minute
 )
 
-const indexPage = `tierkv node
-
+const pathList = `
 /metrics       Prometheus metrics
 /healthz       200 while the process runs
 /readyz        200 while the node serves requests
 /debug/pprof/  Go profiles
 `
 
-// NewHTTP returns the server of a node's metrics, probes and profiles.
-func NewHTTP(metrics prometheus.Gatherer, isReady func() bool) *http.Server {
+// NewHTTP returns the server of a node's status page, metrics, probes and profiles. writeStatus writes the page as plain text.
+func NewHTTP(metrics prometheus.Gatherer, isReady func() bool, writeStatus func(io.Writer) error) *http.Server {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, indexPage) })
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
+		// The page can hold users' keys, which a browser must not interpret.
+		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		if err := writeStatus(w); err != nil {
+			fmt.Fprintf(w, "The cluster's status is unavailable: %v\n", err)
+		}
+		fmt.Fprint(w, pathList)
+	})
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -137,7 +138,7 @@ func TestHTTPEndpoints(t *testing.T) {
 		code    int
 		content string
 	}{
-		{"/", false, http.StatusOK, "/metrics"},
+		{"/", false, http.StatusOK, "unavailable: EOF\n\n/metrics"},
 		{"/metrics", false, http.StatusOK, "tierkv_test_total 1"},
 		{"/healthz", false, http.StatusOK, "ok"},
 		{"/readyz", false, http.StatusServiceUnavailable, "not ready"},
@@ -147,7 +148,7 @@ func TestHTTPEndpoints(t *testing.T) {
 		{"/missing", false, http.StatusNotFound, ""},
 	} {
 		recorder := httptest.NewRecorder()
-		NewHTTP(registry, func() bool { return test.isReady }).Handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, test.path, nil))
+		NewHTTP(registry, func() bool { return test.isReady }, func(io.Writer) error { return io.EOF }).Handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, test.path, nil))
 		if recorder.Code != test.code || !strings.Contains(recorder.Body.String(), test.content) {
 			t.Errorf("%s returned %d and %q, expected %d and %q", test.path, recorder.Code, recorder.Body, test.code, test.content)
 		}
