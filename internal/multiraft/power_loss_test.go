@@ -1,10 +1,13 @@
 package multiraft_test
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
@@ -21,7 +24,7 @@ func (c testCluster) cutPowerAtOperation(member *nodetest.Member, operationIndex
 			isCut, waitForRestart = true, c.startTask(func() error {
 				member.Disk.SetFaults(vfs.Faults{})
 				c.restartNode(member)
-				return nil
+				return checkSpansAreContiguous(member)
 			})
 			// The restart ends this task.
 			c.Sleep(time.Hour)
@@ -35,14 +38,28 @@ func (c testCluster) cutPowerAtOperation(member *nodetest.Member, operationIndex
 	return isCut
 }
 
+// checkSpansAreContiguous fails unless each key is in exactly one of the node's replicas, which is true before and after each atomic change.
+func checkSpansAreContiguous(member *nodetest.Member) error {
+	var spans []keyspace.Span
+	for _, status := range member.GetHost().ListReplicas() {
+		spans = append(spans, status.State.Descriptor.Span)
+	}
+	slices.SortFunc(spans, func(a, b keyspace.Span) int { return cmp.Compare(a.Start, b.Start) })
+	for index, span := range spans {
+		if next := spans[(index+1)%len(spans)]; span.End != next.Start {
+			return fmt.Errorf("%s recovered replicas with the spans %v", member.Address, spans)
+		}
+	}
+	return nil
+}
+
 // forEachDiskOperation repeats test, which reports whether it reached the operation, until it has covered them all.
+// All runs have one seed, so they are identical up to the power loss and no operation is skipped.
 func forEachDiskOperation(t *testing.T, options nodetest.Options, test func(c testCluster, operationIndex int) bool) {
 	const minOperationCount = 6
 	t.Parallel()
 	operationIndex := 0
 	for isReached := true; isReached && !t.Failed(); operationIndex++ {
-		// The seed decides which unsynced sectors survive.
-		options.Seed = uint64(operationIndex)
 		t.Run(fmt.Sprint(operationIndex), func(t *testing.T) {
 			runSerialCluster(t, options, func(c testCluster) { isReached = test(c, operationIndex) })
 		})
