@@ -156,7 +156,8 @@ func (c *cluster) forceSnapshotsDuringSplit() {
 	// The parent's log must grow past the split.
 	keyIndex, _ := slices.BinarySearch(c.workload.keys, string(t.command.Split.Key))
 	c.writeNewValue(c.workload.keys[max(keyIndex-1, 0)], phaseDuration)
-	c.process.Sleep(phaseDuration)
+	// The leader keeps its log for a while after the first snapshot.
+	c.process.Sleep(2 * phaseDuration)
 	areHoldersConnected = true
 	c.waitDuringFaultFor(phaseDuration, "snapshots during a split", "range", t.rangeID, "holders", holders)
 }
