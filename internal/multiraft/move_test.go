@@ -1,6 +1,7 @@
 package multiraft_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
@@ -39,6 +41,39 @@ func TestRemovedReplicasDoNotVoteForAMemberThatMissedTheMove(t *testing.T) {
 		if c.waitUntilSettled(); requestCount == 0 {
 			t.Error("the removed replica never campaigned")
 		}
+	})
+}
+
+// Voters without disk space refuse writes. In a joint configuration they would block every later entry, the upload that frees space too.
+func TestJointConfigurationWaitsUntilTheNewMajorityHasTheWholeLog(t *testing.T) {
+	runCluster(t, nodetest.Options{NodeCount: 4}, func(c testCluster) {
+		route, outgoing, incoming := c.describeRange(leftKey), c.findFollower(), c.findMember(c.listSpareNodes(leftKey)[0])
+		leader, descriptor := c.findMember(route.Leader), route.Descriptor
+		learner := keyspace.Replica{ID: descriptor.NextReplicaID, NodeID: incoming.GetNodeID(), Role: keyspace.RoleLearner}
+		addLearner := &rangestate.ChangeReplicas{ConfigVersion: descriptor.ConfigVersion, Replicas: append(slices.Clone(descriptor.Replicas), learner)}
+		_, err := leader.GetHost().Propose(leftID, &rangestate.Command{ChangeReplicas: addLearner}).Wait(c.GetDeadline())
+		c.RequireNoError(err)
+		c.Sleep(time.Second)
+		// The other two new voters fall so little behind that they still count as caught up.
+		isJoint := selectMembers(func(next *keyspace.Descriptor, _ keyspace.Replica) bool { return next.IsJoint() })
+		restore := c.AddFilter(func(message nodetest.RaftMessage) bool {
+			if carriesCommand(message, isJoint) {
+				t.Fatal("the joint configuration was proposed while the new majority lacked entries")
+			}
+			return message.RangeID == leftID && message.To != leader && message.To != outgoing
+		})
+		c.PutValue("on the old majority", leftKey)
+		if status, _ := leader.GetHost().GetReplica(leftID); len(status.LaggingNodes) != 0 {
+			t.Fatalf("nodes %v count as lagging, which would stop the move by itself", status.LaggingNodes)
+		}
+		nodeIDs := c.planMove(leftKey, outgoing.GetNodeID(), incoming.GetNodeID())
+		waitForMove := c.startTask(func() error { return c.changeReplicas(leftKey, nodeIDs) })
+		for range 10 {
+			c.Sleep(500 * time.Millisecond)
+			c.PutValue("while the move waits", rightKey)
+		}
+		restore()
+		waitForMove()
 	})
 }
 
