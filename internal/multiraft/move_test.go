@@ -48,6 +48,7 @@ func TestRemovedReplicasDoNotVoteForAMemberThatMissedTheMove(t *testing.T) {
 func TestJointConfigurationWaitsUntilTheNewMajorityHasTheWholeLog(t *testing.T) {
 	runCluster(t, nodetest.Options{NodeCount: 4}, func(c testCluster) {
 		route, outgoing, incoming := c.describeRange(leftKey), c.findFollower(), c.findMember(c.listSpareNodes(leftKey)[0])
+		nodeIDs := c.planMove(leftKey, outgoing.GetNodeID(), incoming.GetNodeID())
 		leader, descriptor := c.findMember(route.Leader), route.Descriptor
 		learner := keyspace.Replica{ID: descriptor.NextReplicaID, NodeID: incoming.GetNodeID(), Role: keyspace.RoleLearner}
 		addLearner := &rangestate.ChangeReplicas{ConfigVersion: descriptor.ConfigVersion, Replicas: append(slices.Clone(descriptor.Replicas), learner)}
@@ -66,7 +67,6 @@ func TestJointConfigurationWaitsUntilTheNewMajorityHasTheWholeLog(t *testing.T) 
 		if status, _ := leader.GetHost().GetReplica(leftID); len(status.LaggingNodes) != 0 {
 			t.Fatalf("nodes %v count as lagging, which would stop the move by itself", status.LaggingNodes)
 		}
-		nodeIDs := c.planMove(leftKey, outgoing.GetNodeID(), incoming.GetNodeID())
 		waitForMove := c.startTask(func() error { return c.changeReplicas(leftKey, nodeIDs) })
 		for range 10 {
 			c.Sleep(500 * time.Millisecond)
