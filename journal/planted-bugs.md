@@ -1,0 +1,58 @@
+# Planted bugs
+
+**Problem.** Seeds that pass show nothing unless the simulator can fail. `internal/sim/planted_test.go` holds 14 bugs as exact source replacements and builds each through
+`go run -overlay`, so none can reach a binary. Build tags or a switch in the product would not go stale, but would put the bugs in its source. A stale replacement fails the test instead.
+
+## Results
+
+Each figure is the number of consecutive seeds up to the first failure. "Before" is one run of at most 200 seeds on a7eb995, which still had the Raft library.
+"After" is three runs, from seeds 1, 100,001 and 200,001, on 201a551 with the last fault's timing corrected (see below). Each failing seed of "After" passed without its bug.
+
+| Bug | Replacement | Before | After | Typical violation |
+|---|---|---|---|---|
+| Acknowledge before sync | The append response is sent at once. | 8 | 1, 3, 5 | A replica lacks an entry that it acknowledged |
+| No WAL sync | `Sync` is skipped. ("Before" also skipped it for checkpoints.) | 1 | 1, 1, 1 | A node retires without a damaged disk |
+| Read without ReadIndex | A round starts confirmed. | 32 | 3, 10, 3 | Not linearizable |
+| No span check after a read's wait | Gets skip it. | 4 | 4, 4, 5 | Not linearizable |
+| Widen a reference at merge | Two references to one table join across a gap. | 16 | 25, 5, 9 | Not linearizable |
+| Drop a tombstone early | Every compaction drops them. | 3 | 4, 2, 1 | Not linearizable |
+| Evict a pending table | A sealed generation counts as uploaded. | 1 | 3, 1, 1 | Not linearizable |
+| Skip the GC epoch check | Any object is accepted. | 2 | 4, 2, 1 | A read or `verify` misses an object |
+| Thaw on timeout | A slow `CommitMerge` leads to `Unfreeze`. | 7 | 5, 19, 7 | Panic at the merge |
+| Commit a merge on a majority | Only a majority must be frozen. | 1 | 1, 1, 1 | Panic at the merge |
+| No deduplication | A known write applies again. | 25 | 20, 23, 18 | Not linearizable |
+| Forget a vote at split | The child starts with an empty hard state. | **survived** | 1, 1, 1 | A replica lacks its vote or term |
+| Truncate past an unsettled split | The narrower snapshot is accepted although the log holds the split. | **survived** | 2, 6, 20 | A minority holds a key (I6) |
+| Trust an old disk | Every boot history verifies. | 5, and another seed hung | 6, 2, 9 | A replica lacks a term or entry that it acknowledged |
+
+One run of all 14 took 151 to 263 s with six workers on a busy machine, including the builds.
+
+## What the survivors needed
+
+**A forgotten vote** gives a wrong answer only if a second candidate of the same term asks the same replica and both then lead. The simulator now decodes Raft frames and records
+each replica's acknowledged term, vote and last index. It compares them with the replica at each start and poll, and as soon as the replica first sends, since a leader soon
+refills what was lost. That finds the cause without the coincidence. A rolled-back replica is exempt until it sends.
+
+**The unsettled split** needs four steps in order: a bare majority commits the split, the other follower gets a snapshot, the log passes the holder, and the holder is offered a snapshot,
+all before the child has a leader. Isolating whole nodes had not produced that, because a healed link also lets the child settle. Losing the messages of one range does.
+The first version of the fault needed 2, 117 and 238 seeds. A leader keeps its log for 2 s after a snapshot, and the fault reconnected the holder after 1.5 s, so it usually
+caught up from the log. With 3 s it needs 2, 6 and 20.
+
+**The old disk** made some seeds exchange heartbeats without end, until the five-minute limit in real time. More than 20,000 frames between two polls is now a violation.
+
+The two merge bugs are caught by an assertion in the product, not by a check of the simulator. Most other rows changed by no more than the spread between runs.
+
+## Product bugs found on the way
+
+- **Two requested compactions of one range never finished.** Each step of one invalidated the other's plan, which restarted and uploaded again. One `range compact` makes two requests when
+  ranges merge during its walk. Seed 24 of the first run with the new faults stalled on it. A range now runs one requested compaction at a time.
+- **A checkpoint key without a range ID** was a plain error, which would fail every restart instead of retiring the node. `FuzzLoadCheckpoint` found it. Checksums make it unlikely.
+
+## The directed tests
+
+Twenty one-line mutations were run against the tests of [races.md](../docs/races.md) in `replica`, `multiraft` and `gc`. Two survived at first, both of which turn one checkpoint commit into two:
+
+- A snapshot that first destroys the absorbed replica was repaired by the next snapshot. The test now checks right after recovery that every key is in exactly one local replica.
+- A split that commits the child first was missed because each power-loss run had its own seed. The disk operations shifted between runs, and the sweep skipped the one that mattered.
+
+A test with a tiny log budget also passed through the log, not the snapshot that it was written for, because of the same 2 s hold. Those tests now count snapshots or check the replica's state.
