@@ -1,0 +1,85 @@
+# Checking the promises on real processes
+
+A model that had written none of the product listed the promises ([guarantees.md](../docs/guarantees.md)), built the fault test and
+ran it. It changed no product code; it reported each failure, and others fixed it.
+
+## Design
+
+| Problem | Choice | Why |
+|---|---|---|
+| Porcupine's memory is quadratic in a key's history, and a run has millions of operations | The 16 contended keys change every 2 s | The earlier keys also turn cold, which gives P4 its reads. Checking 7 million operations takes about a minute. |
+| An overwrite can hide a lost write | A fifth of the calls put a key that is never written again | |
+| A partition needs the sender of each connection, and all come from 127.0.0.1 | The proxy looks the socket up in `/proc` | Parsing the peer frame would miss gRPC, which carries snapshots, and S3. |
+| A thin client fails at once while its node is down, and thousands of unknown writes would excuse any read | gRPC calls wait for the connection | |
+
+## The checks can fail
+
+Each bug was planted with `go build -overlay`, with the edits of the simulator's planted bugs, and got one run of 55 s with three replicas.
+
+| Planted bug | Result |
+|---|---|
+| Read without ReadIndex | 6 keys not linearizable |
+| No span check after a read's wait | 31 keys |
+| Drop a tombstone early | 29 keys |
+| Evict a pending table | 641 keys; `verify` reports divergence |
+| No deduplication | 9 keys |
+| Skip the GC epoch check | Reads fail on a deleted object |
+| Trust an old disk | The restored node keeps its ID |
+| Widen a reference at merge | **Survived**, also a run of 5 minutes. Only the simulator finds it. The guess is that the operator compacts too often for a table to outlive two splits and merges. |
+| Acknowledge before sync (six machines, 300 IOPS, 8 power losses of all) | 21 keys with three replicas, 40 with five |
+| Never sync the WAL or checkpoints (six machines, 1 power loss of all) | The nodes lose their identity, and no write succeeds again |
+
+## Runs on one machine
+
+Each had a VM of 8 cores to itself or shared it with up to two others, and ran the main job at 5,000 puts/s (1,000 in the 15 s runs). Operations are those in the checked history; the main job's are extra.
+A dash means that the count was not kept.
+
+| Commit | Replicas | Planned | Faults | Operations | Result |
+|---|---|---|---|---|---|
+| before `ce69828` | 3 | 4 min | 11 | – | **Bug 3** |
+| before `ce69828` | 5 | 4 min | 43 | – | Passed |
+| after `ce69828`, fills and kills only | 3 | 2 × 3 min, 3 × 8 min | – | – | Four passed; one lost a node's port to an outgoing connection (harness problem 1) |
+| before `ce69828`, on the development machine | 3 | 15 s | 8 | 25,451 | Passed |
+| `dff0b76`, on the development machine | 3 | 15 s | 5 | – | **Bugs 1 and 2** |
+| after `ce69828` | 3 | 30 min | – | – | **Bug 4** after 4 min |
+| after `ce69828` | 5 | 30 min | 254 | 3,618,601 | **Bug 4** after 22 min |
+| `0eb179b` | 3 | 30 min | 418 | 7,058,401 | Passed |
+| `0eb179b` | 5 | 30 min | 370 | 6,052,700 | Passed |
+| `0eb179b`, seeds 2 and 3 | 3 | 2 × 12 min | – | 1,311,367; 810,567 | Passed; **bug 3** |
+| `0eb179b` | 3; 5 | 2 × 3 min | – | 379,793; 356,297 | Passed |
+| `4a4a287` | 3; 5 | 2 × 10 min | – | 792,528; 596,508 | Passed |
+| `4a4a287`, fills and kills only | 3 | 4 × 10 min | 114 fills | 2,541,033 | Passed |
+| `4a4a287` with debug logs, fills and wipes only | 3 | 8 × 6 min | about 140 fills | – | Six passed; **bug 3** twice, once unreported (harness problem 2) |
+| `201a551`, fills and wipes only | 3 | 4 × 6 min | 65 fills | 1,952,383 | Three passed; **bug 3** once |
+| `547f89b` | 3; 5 | 6 runs | – | – | Stopped after a minute: the commit lacked the fix to be tested |
+
+## Runs on separate machines
+
+Six servers of 2 cores each ran a node of a three-replica cluster and a node of a five-replica one. A seventh machine ran `s3sim` and `tierkv-check`.
+A power loss killed the processes and dropped every write that was not synced.
+
+| Commit | Length | Power losses: all, one | Other faults | Operations: 3; 5 replicas | Result |
+|---|---|---|---|---|---|
+| before `ce69828` | 150 s | 11, 8 | | 142,145; 116,656 | Passed |
+| after `ce69828` | 15 min | 23, 22; over half at 300 IOPS | 19 partitions, 11 slow disks (10 or 40 IOPS), 4 lossy networks | 835,072; 704,508 | Passed |
+| `0eb179b` | 270 s | 15, 9; all at 300 IOPS | | 114,192; 117,165 | Passed |
+
+## Bugs
+
+No run of unmodified code lost an acknowledged write or gave a wrong answer. All four bugs stopped progress.
+
+1. **A merge or move kept re-adding a node that was gone.** It chose its target nodes once and retried until its deadline, which the command line does not set.
+   If one was wiped meanwhile, the dead ID stayed a learner, and the range could not split or merge. Fixed: such a move fails, and the merge plans again.
+2. **`range tier --evict` waited a minute for a replaced node, then failed.** Fixed: it skips a node that has left.
+3. **A voter that needs a large snapshot deadlocks with the upload that would shrink it.** After a bucket outage, one range held 111 to 135 MiB that was not uploaded, with a
+   `disk_limit` of 256 MiB. A lagging voter must store the snapshot beside its old copy, and refuses it. If the range needs that voter for its majority, it cannot commit the upload either.
+   The first guess was that only a move could leave such a majority, and `5d481f9` closed that path. Debug logs then showed two more: another replica is wiped, or
+   both followers lag. `7cbfc6c` addresses the second, which ended by itself once the bucket returned. **The first is open**: it struck in 2 of 12 runs of only fills and wipes.
+   `status` now warns of it, and guarantees.md lists it. It is inside the fault model, so the test was not changed to avoid it.
+4. **A restarted node stayed unconfirmed for minutes while the bucket failed 30% of requests.** Its boot check read one witness object for each node that had ever
+   suspected it, and started again after any error, so with 14 objects about one attempt in 300 succeeded. Fixed in `8b9d48b`: each request is retried by itself.
+
+## Harness problems
+
+1. The test ports, 12,000 to 31,999, overlapped the VMs' ephemeral range, so a restarted node once found its port taken. Later runs each had a network namespace with Linux's default range.
+2. The disk-limit check accepted any number of unknown outcomes, so a run passed although a range answered nothing for three minutes. A writer now fails after two minutes without a success or `ErrDiskLimit`.
