@@ -23,3 +23,10 @@ and each flush encodes a range's records into its checkpoint.
 
 The working set is far larger than the caches, so the time is presumably misses; it was not profiled. If it matters once the Raft core is cheaper,
 the next step is an append-only list per interval with a high-water mark per client as the fast path, and a hash index built only when a write arrives out of order.
+
+## Splits after a bulk load
+
+Found by using the command line: 500,000 puts into one range, then `range split` at 2,000 keys. Each child copied every record, and records expired only when a write
+raised the horizon, which idle children never saw. Each node reached a 14 GB heap and stopped answering. A split of a range with many records now logs an empty batch first,
+and a node caps the records that its splits copy per window. The same commands then took 12 s, most of it waiting for the window, with 0.7 GB a node.
+Records of a range that turns idle and is not split still stay until its next write.

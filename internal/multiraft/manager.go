@@ -55,6 +55,7 @@ type Manager struct {
 	maxRunCount       atomic.Int64
 	spans             *spanIndex
 	rangeIDs          rangeIDPool
+	copiedRecords     copiedRecords
 	outgoingSnapshots outgoingSnapshots
 	snapshotPacer     pacer
 

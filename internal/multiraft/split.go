@@ -56,6 +56,9 @@ func (s *slot) splitRange(target nodeapi.RangeTarget, request nodeapi.SplitReque
 		return done, err
 	}
 	state, err := s.prepareBoundaryChange()
+	if err == nil {
+		err = s.admitRecordCopy()
+	}
 	if err != nil {
 		return done, err
 	}

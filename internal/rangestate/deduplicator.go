@@ -54,6 +54,9 @@ func compareRecords(a, b record) int {
 // GetHorizon returns the lowest stamp that the range accepts.
 func (d *Deduplicator) GetHorizon() kv.Stamp { return d.horizon }
 
+// EstimateCount returns about the number of records in memory, some of which may have expired.
+func (d *Deduplicator) EstimateCount() int { return len(d.open) + chunkLength*len(d.closed) }
+
 func (d *Deduplicator) raiseHorizon(horizon kv.Stamp) {
 	switch d.horizon = max(d.horizon, horizon); {
 	case d.newestStamp < d.horizon:
@@ -155,7 +158,7 @@ const newClientFlag = 0x80
 
 // AppendEncoded appends about five bytes a record. The caller's container supplies the checksum.
 func (d *Deduplicator) AppendEncoded(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(append(slices.Grow(buffer, 16+6*(len(d.open)+chunkLength*len(d.closed))), deduplicatorVersion), uint64(d.horizon))
+	buffer = binary.AppendUvarint(append(slices.Grow(buffer, 16+6*d.EstimateCount()), deduplicatorVersion), uint64(d.horizon))
 	var recent recentIDs
 	previousStamp := d.horizon
 	for current := range d.listRecords() {

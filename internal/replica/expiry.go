@@ -1,0 +1,19 @@
+package replica
+
+import (
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+)
+
+// EstimateRecordCount returns about the number of deduplication records in memory.
+func (r *Replica) EstimateRecordCount() int { return r.deduplicator.EstimateCount() }
+
+// ExpireRecords makes a leader log a batch without writes, which raises the deduplication horizon. Otherwise only the next write does.
+func (r *Replica) ExpireRecords() {
+	if r.isLeader && !r.isSuspended {
+		r.proposeBatch()
+		r.group.Propose(rangestate.BeginWriteBatch(nil, kv.NewStamp(r.host.GetTime().Add(-r.options.DeduplicationWindow))))
+		r.host.ScheduleProcessing()
+		r.host.ScheduleTicks()
+	}
+}
