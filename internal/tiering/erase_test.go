@@ -4,11 +4,14 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/multiraft"
+	"github.com/curlew-grid/tierkv/internal/node"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -63,12 +66,7 @@ func TestErasedSpanStaysErasedInEveryTier(t *testing.T) {
 		c.PutValue("new", "h/04/0/0", "h/15/1/1")
 		for _, step := range []func(){
 			func() {},
-			func() {
-				for _, member := range c.Nodes {
-					c.KillNode(member)
-					c.StartNode(member)
-				}
-			},
+			func() { restartAllNodes(c) },
 			func() { c.MergeAt("h/05/1", "h/07") },
 			func() { c.SplitAt("h/15/1") },
 			c.EvictAll,
@@ -202,4 +200,76 @@ func TestCounterIsExactThroughSplitsMergesEvictionAndFailover(t *testing.T) {
 			t.Errorf("the counter is %s after %d increments", actual, successCount)
 		}
 	})
+}
+
+// interceptedStore calls beforePut at the start of each upload.
+type interceptedStore struct {
+	objstore.Store
+	beforePut func(name string)
+}
+
+func (s interceptedStore) PutIfVersion(name string, data []byte, expected objstore.Version, deadline time.Time) error {
+	s.beforePut(name)
+	return s.Store.PutIfVersion(name, data, expected, deadline)
+}
+
+func TestRepairInFlightDoesNotRestoreErasedKeys(t *testing.T) {
+	var eraseOnce func()
+	wrapStore := func(store objstore.Store) objstore.Store {
+		return interceptedStore{store, func(name string) {
+			if erase := eraseOnce; erase != nil && strings.Contains(name, "/data/") {
+				eraseOnce = nil
+				erase()
+			}
+		}}
+	}
+	nodetest.Run(t, nodetest.Options{WrapStore: wrapStore}, func(c *nodetest.Cluster) {
+		putReadings(c, 0)
+		c.TierAll()
+		c.RequireNoError(c.Bucket.Delete([]string{c.ListDataObjects()[0].Name}, c.GetDeadline()))
+		eraseOnce = func() { c.DeleteRange(getHouseholdSpan(3)) }
+		c.WaitUntil("the object is repaired", func() bool { return len(c.FindProblems()) == 0 })
+		if eraseOnce != nil {
+			t.Fatal("no repair stored an object")
+		}
+		c.EvictAll()
+		c.RequireIntact()
+	})
+}
+
+func TestRetriedErasureSparesLaterWrites(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Tuning: node.Tuning{Raft: multiraft.Tuning{DeduplicationWindow: time.Hour}}}, func(c *nodetest.Cluster) {
+		request := kv.Request{Kind: kv.KindDeleteRange, Key: []byte("b"), End: []byte("y"), ID: kv.OperationID{Client: 1}, Stamp: kv.NewStamp(c.Now())}
+		// A router would give each attempt that was answered a new ID.
+		sendAttempt := func() bool {
+			for _, member := range c.Nodes {
+				completed := sched.NewFuture[kv.Status](c)
+				call := &kv.Call{Request: request, Completer: kv.CompleterFunc(func(call *kv.Call) { completed.Resolve(call.Response.Status, nil) })}
+				call.RangeID = keyspace.FirstUserRangeID
+				member.Submit([]*kv.Call{call})
+				if status, _ := completed.Wait(time.Time{}); status == kv.StatusOK {
+					return true
+				}
+			}
+			return false
+		}
+		for _, change := range []func(){
+			func() {},
+			func() { restartAllNodes(c) },
+			func() { c.SplitAt("m") },
+			func() { c.MergeAt("m") },
+		} {
+			change()
+			c.WaitUntil("an attempt succeeds", sendAttempt)
+			c.RequireContents()
+			c.PutValue("later", "c", "x")
+		}
+	})
+}
+
+func restartAllNodes(c *nodetest.Cluster) {
+	for _, member := range c.Nodes {
+		c.KillNode(member)
+		c.StartNode(member)
+	}
 }
