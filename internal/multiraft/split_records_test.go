@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 )
 
@@ -24,7 +23,7 @@ func TestSplitsDoNotCopyExpiredDeduplicationRecords(t *testing.T) {
 			boundaries = append(boundaries, keyspace.Key(keys[(index+1)*keyCount/(splitCount+1)]))
 		}
 		c.SplitAt(boundaries...)
-		if count := c.Nodes[0].GetHost().(*multiraft.Manager).EstimateRecordCount(); count > keyCount {
+		if count := c.Nodes[0].GetHost().(interface{ EstimateRecordCount() int }).EstimateRecordCount(); count > keyCount {
 			t.Errorf("the node has %d deduplication records after %d writes", count, keyCount)
 		}
 		c.RequireContents()
