@@ -23,13 +23,15 @@ const (
 	// answers and not speed.
 	operationTimeout = 2 * time.Minute
 	coresPerCluster  = 4
+	// minClusterCount is above one because most tests wait for timers and syncs, which would leave a small machine idle.
+	minClusterCount = 2
 )
 
 var (
 	prebuiltProgram  = flag.String("program", "", "tierkv binary to test, instead of one built from this tree")
 	programDirectory string
 	buildProgramOnce = sync.OnceValues(buildProgram)
-	clusterSlots     = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCluster))
+	clusterSlots     = make(chan struct{}, max(minClusterCount, runtime.GOMAXPROCS(0)/coresPerCluster))
 )
 
 func TestMain(m *testing.M) {
