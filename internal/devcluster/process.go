@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/curlew-grid/tierkv/internal/node"
 )
 
 const (
@@ -85,9 +87,17 @@ func (p *Process) waitForExit(command *exec.Cmd, run *processRun) {
 	isExitExpected := run.isExitExpected
 	p.mutex.Unlock()
 	if !isExitExpected {
-		p.onExit(fmt.Errorf("%s ended (%s); the end of %s is:\n%s", p.Name, command.ProcessState, p.LogPath, p.GetLogTail()))
+		p.onExit(p.describeExit(command.ProcessState))
 	}
 	close(run.exited)
+}
+
+func (p *Process) describeExit(state *os.ProcessState) error {
+	logTail := p.GetLogTail()
+	if lastLine := logTail[strings.LastIndexByte(logTail, '\n')+1:]; state.Success() && strings.Contains(lastLine, node.ErrDecommissioned.Error()) {
+		return fmt.Errorf("%s is decommissioned and has ended; delete %s before reopening the cluster", p.Name, p.DataDirectory)
+	}
+	return fmt.Errorf("%s ended (%s); the end of %s is:\n%s", p.Name, state, p.LogPath, logTail)
 }
 
 // GetPID returns the process ID, or 0 if the process is not running.
