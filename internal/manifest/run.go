@@ -28,6 +28,8 @@ type Reference struct {
 	Bytes int64 `cbor:"3,keyasint"`
 	// IsPartlyErased marks what an erasure left of a reference. Bytes cannot show how much of the table is dead, so the table is due for a rewrite.
 	IsPartlyErased bool `cbor:"4,keyasint,omitempty"`
+	// HadOverwrites marks the output of a compaction that dropped a considerable share of its entries. It only guides later compactions.
+	HadOverwrites bool `cbor:"5,keyasint,omitempty"`
 }
 
 // clipToSpan returns the part of the reference inside span, which must overlap it.

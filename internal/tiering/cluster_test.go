@@ -122,6 +122,21 @@ func TestLargeCompactionAdvancesInStepsToOneRun(t *testing.T) {
 	}
 }
 
+func TestCompactionMarksItsOutputOnlyAfterOverwrites(t *testing.T) {
+	for overwrittenCount, expected := range map[int]bool{10: false, 50: true} {
+		nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+			for _, first := range []int{0, 100 - overwrittenCount} {
+				c.PutValue("value", listKeys(first, first+100)...)
+				c.EvictAll()
+			}
+			c.CompactSpan(keyspace.UserSpan)
+			if actual := c.GetManifest().Runs[0][0].HadOverwrites; actual != expected {
+				t.Errorf("with %d of 200 entries overwritten HadOverwrites is %t, expected %t", overwrittenCount, actual, expected)
+			}
+		})
+	}
+}
+
 // Two operators can ask at once, and so can one walk over ranges that have merged. Each step would invalidate the other request's plan.
 func TestConcurrentCompactionsOfOneRangeAllFinish(t *testing.T) {
 	const requestCount = 4

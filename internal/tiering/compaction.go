@@ -66,7 +66,7 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 		for usableCount < len(runs) && (len(c.damagedAt) == 0 || !slices.ContainsFunc(runs[usableCount], isDamaged)) {
 			usableCount++
 		}
-		plan := planCompaction(state.Manifest, state.Descriptor.Span, usableCount, c.options)
+		plan := planCompaction(state, usableCount, c.options)
 		if plan.isEmpty() && len(c.isSparse) > 0 {
 			plan = planReclaim(state.Manifest, isReclaimable)
 		}
@@ -92,8 +92,10 @@ func (c *compactor) runCompactions(tasks []*task) {
 	defer packer.releaseBuffer()
 	for i, t := range tasks {
 		if t.err == nil && loadErr == nil {
-			sources[i].entries = inputs.newMergedIterator(sources[i].replaced)
+			var inputEntryCount int64
+			sources[i].entries = inputs.newMergedIterator(sources[i].replaced, &inputEntryCount)
 			t.err = packer.writeRun(t.state, sources[i], &t.command.CommitCompaction.Output)
+			markOverwrites(t.command.CommitCompaction.Output, inputEntryCount)
 		} else if t.err == nil {
 			t.err = loadErr
 		}
@@ -188,14 +190,29 @@ func (c *compactor) serveReclaimObjects(objects []manifest.ObjectID) (kv.Empty, 
 	return kv.Empty{}, nil
 }
 
-// newMergedIterator merges runs, newest first. It opens one table of each run at a time.
-func (r *inputReader) newMergedIterator(runs []manifest.Run) table.Iterator {
+// countingIterator adds one to *entryCount for each entry.
+type countingIterator struct {
+	table.Iterator
+	entryCount *int64
+}
+
+func (it countingIterator) Next() bool {
+	hasEntry := it.Iterator.Next()
+	if hasEntry {
+		*it.entryCount++
+	}
+	return hasEntry
+}
+
+// newMergedIterator merges runs, newest first, and counts their entries in *inputEntryCount. It opens one table of each run at a time.
+func (r *inputReader) newMergedIterator(runs []manifest.Run, inputEntryCount *int64) table.Iterator {
 	chunkBytes := r.options.ObjectSize / 2 / int64(max(maxInputRunCount, len(runs)))
 	iterators := make([]table.Iterator, len(runs))
 	for i, run := range runs {
-		iterators[i] = table.Concatenate(table.Forward, len(run), func(index int) (table.Iterator, error) {
+		entries := table.Concatenate(table.Forward, len(run), func(index int) (table.Iterator, error) {
 			return r.openReference(run[index], chunkBytes)
 		})
+		iterators[i] = countingIterator{entries, inputEntryCount}
 	}
 	return table.Merge(table.Forward, iterators...)
 }

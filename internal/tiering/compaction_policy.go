@@ -2,10 +2,12 @@ package tiering
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
 
 const (
@@ -13,6 +15,11 @@ const (
 	maxInputRunCount = 16
 	// maxFragmentCount is how many more references than its size needs a manifest may have. It lets two ranges merge without a rewrite.
 	maxFragmentCount = 32
+	// maxRewriteShare is the share of a range's bytes that an automatic compaction may rewrite. Its inputs stay in the bucket
+	// until they are collected, so this keeps the bucket within 1.5 times the live data (G9), with room for smaller compactions.
+	maxRewriteShare = 0.4
+	// minOverwriteShare is the share of its entries that a compaction must drop for its output to be exempt from maxRewriteShare.
+	minOverwriteShare = 0.1
 )
 
 // compactionPlan is a rewrite of adjacent runs inside a span. Its zero value is no work.
@@ -36,21 +43,54 @@ func planFullCompaction(m manifest.Manifest, span keyspace.Span) compactionPlan 
 	return newPlan(m, 0, len(m.Runs), span)
 }
 
-// planCompaction returns the automatic compaction that a manifest needs, if any. Only the newest usableCount runs can be read.
-func planCompaction(m manifest.Manifest, span keyspace.Span, usableCount int, options Options) compactionPlan {
+// planCompaction returns the automatic compaction that a range needs, if any. Only the newest usableCount runs can be read.
+func planCompaction(state *rangestate.State, usableCount int, options Options) compactionPlan {
+	m, span := state.Manifest, state.Descriptor.Span
 	if usableCount == len(m.Runs) && usableCount <= maxInputRunCount && isMostlyDeleted(m) {
 		return planFullCompaction(m, span)
 	}
 	smallBytes, isOverLimit := options.ObjectSize/8, len(m.Runs) > options.MaxRunCount
 	if usableCount >= options.FanIn || usableCount >= 2 && isOverLimit {
-		if first, end, growth := findBestWindow(m.Runs[:usableCount]); growth >= float64(options.FanIn) || isOverLimit {
+		availableBytes, maxBytes := getRewriteBudget(state, options)
+		first, end, growth := findBestWindow(m.Runs[:usableCount], availableBytes)
+		// The run limit takes precedence over the budget. Only damage leaves so few usable runs that no pair is within maxBytes.
+		for _, limitBytes := range []int64{maxBytes, math.MaxInt64} {
+			if growth == 0 && isOverLimit {
+				first, end, growth = findBestWindow(m.Runs[:usableCount], limitBytes)
+			}
+		}
+		if growth >= float64(options.FanIn) || isOverLimit {
 			return newPlan(m, first, end, findRewriteSpan(m.Runs[first:end], smallBytes))
 		}
 	}
 	if index, isFound := findFragmentedRun(m.Runs[:usableCount], smallBytes); isFound {
-		return newPlan(m, index, index+1, span)
+		// A run above maxBytes would wait for ever.
+		availableBytes, maxBytes := getRewriteBudget(state, options)
+		if runBytes := m.Runs[index].GetBytes(); runBytes <= availableBytes || runBytes > maxBytes {
+			return newPlan(m, index, index+1, span)
+		}
 	}
 	return compactionPlan{}
+}
+
+// getRewriteBudget returns how many bytes a compaction may rewrite now, and once the inputs of earlier ones have been collected.
+// The tables of the last two GC epochs stand for those inputs, so the budget survives splits, merges and leader changes.
+func getRewriteBudget(state *rangestate.State, options Options) (availableBytes, maxBytes int64) {
+	var totalBytes, recentBytes int64
+	for reference := range state.Manifest.ListReferences() {
+		if totalBytes += reference.Bytes; reference.Table.Object.GCEpoch+1 >= state.GCEpoch {
+			recentBytes += reference.Bytes
+		}
+	}
+	if totalBytes <= options.getStepBytes() {
+		return math.MaxInt64, math.MaxInt64
+	}
+	maxBytes = int64(maxRewriteShare * float64(totalBytes))
+	// The range is being loaded, or collection is paused. Waiting would only force repeated rewrites of the newest runs.
+	if 2*recentBytes > totalBytes {
+		return maxBytes, maxBytes
+	}
+	return max(options.ObjectSize, maxBytes-recentBytes), maxBytes
 }
 
 // findFragmentedRun returns the run with the most references beyond one per smallBytes, if all runs together have too many.
@@ -69,21 +109,40 @@ func findFragmentedRun(runs []manifest.Run, smallBytes int64) (index int, isFoun
 
 // findBestWindow returns the adjacent runs whose total size is the greatest multiple, growth, of the largest of them.
 // A byte is rewritten once each time its run grows by that factor, so the greatest factor means the fewest rewrites.
-func findBestWindow(runs []manifest.Run) (first, end int, growth float64) {
-	sizes := make([]int64, len(runs))
+//
+// A window may exceed maxBytes only if half of its bytes had overwrites: postponing it would keep dead entries for far longer than
+// its inputs await collection. The growth is 0 if no window qualifies.
+func findBestWindow(runs []manifest.Run, maxBytes int64) (first, end int, growth float64) {
+	sizes, exemptSizes := make([]int64, len(runs)), make([]int64, len(runs))
 	for i, run := range runs {
 		sizes[i] = max(1, run.GetBytes())
+		for j := range run {
+			if run[j].HadOverwrites {
+				exemptSizes[i] += run[j].Bytes
+			}
+		}
 	}
 	for i := range sizes {
-		total, largest := sizes[i], sizes[i]
+		total, largest, exempt := sizes[i], sizes[i], exemptSizes[i]
 		for j := i + 1; j < min(len(sizes), i+maxInputRunCount); j++ {
-			total, largest = total+sizes[j], max(largest, sizes[j])
-			if ratio := float64(total) / float64(largest); ratio > growth {
+			total, largest, exempt = total+sizes[j], max(largest, sizes[j]), exempt+exemptSizes[j]
+			if ratio := float64(total) / float64(largest); ratio > growth && (total <= maxBytes || 2*exempt >= total) {
 				first, end, growth = i, j+1, ratio
 			}
 		}
 	}
 	return first, end, growth
+}
+
+// markOverwrites sets HadOverwrites in the output of a compaction that read inputEntryCount entries.
+func markOverwrites(output manifest.Run, inputEntryCount int64) {
+	droppedCount := inputEntryCount
+	for i := range output {
+		droppedCount -= output[i].Table.Info.EntryCount
+	}
+	for i := range output {
+		output[i].HadOverwrites = float64(droppedCount) >= minOverwriteShare*float64(inputEntryCount)
+	}
 }
 
 // isMostlyDeleted reports whether tombstones are a third of the entries, which means that about half of the values are deleted.

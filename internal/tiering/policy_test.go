@@ -97,6 +97,11 @@ func newManifest(newestFirst ...int64) (m manifest.Manifest) {
 	return m
 }
 
+// newState returns a range in which the inputs of all earlier compactions have been collected.
+func newState(m manifest.Manifest) *rangestate.State {
+	return &rangestate.State{Descriptor: keyspace.Descriptor{Span: keyspace.UserSpan}, Manifest: m, GCEpoch: 10}
+}
+
 func TestCompactionPicksRunsOfSimilarSize(t *testing.T) {
 	for name, test := range map[string]struct {
 		sizes                       []int64
@@ -109,9 +114,40 @@ func TestCompactionPicksRunsOfSimilarSize(t *testing.T) {
 		"above damaged run": {sizes: []int64{10, 10, 10, 10, 10, 10, 10}, unusableCount: 2, count: 5, depth: 2},
 		"bounded fan-in":    {sizes: slices.Repeat([]int64{10}, 40), count: maxInputRunCount, depth: 40 - maxInputRunCount},
 	} {
-		plan := planCompaction(newManifest(test.sizes...), keyspace.UserSpan, len(test.sizes)-test.unusableCount, defaultOptions)
+		plan := planCompaction(newState(newManifest(test.sizes...)), len(test.sizes)-test.unusableCount, defaultOptions)
 		if len(plan.inputs.Runs) != test.count || plan.depth != test.depth {
 			t.Errorf("%s: the plan has %d runs at depth %d, expected %d at depth %d", name, len(plan.inputs.Runs), plan.depth, test.count, test.depth)
+		}
+	}
+}
+
+func TestCompactionStaysWithinItsRewriteBudget(t *testing.T) {
+	equalRuns, belowLargerRuns := slices.Repeat([]int64{100}, 5), []int64{100, 100, 100, 100, 100, 400, 1000}
+	for name, test := range map[string]struct {
+		mebibytes                    []int64
+		recentIndexes                []int
+		hadOverwrites                bool
+		unusableCount, expectedCount int
+	}{
+		"small range":             {mebibytes: slices.Repeat([]int64{50}, 5), expectedCount: 5},
+		"whole range":             {mebibytes: equalRuns},
+		"overwritten range":       {mebibytes: equalRuns, hadOverwrites: true, expectedCount: 5},
+		"over the run limit":      {mebibytes: slices.Repeat([]int64{100}, 14), expectedCount: 5},
+		"within the budget":       {mebibytes: belowLargerRuns, expectedCount: 5},
+		"budget spent":            {mebibytes: belowLargerRuns, recentIndexes: []int{5}},
+		"collection paused":       {mebibytes: belowLargerRuns, recentIndexes: []int{5, 6}, expectedCount: 5},
+		"spent, over the limit":   {mebibytes: append(slices.Repeat([]int64{100}, 13), 900), recentIndexes: []int{13}, expectedCount: 8},
+		"damaged, over the limit": {mebibytes: append([]int64{900, 900}, slices.Repeat([]int64{1}, 12)...), unusableCount: 12, expectedCount: 2},
+	} {
+		state := newState(newManifest(test.mebibytes...))
+		for reference := range state.Manifest.ListReferences() {
+			reference.Bytes, reference.HadOverwrites = reference.Bytes*mebibyte, test.hadOverwrites
+		}
+		for _, index := range test.recentIndexes {
+			state.Manifest.Runs[index][0].Table.Object.GCEpoch = state.GCEpoch - 1
+		}
+		if plan := planCompaction(state, len(test.mebibytes)-test.unusableCount, defaultOptions); len(plan.inputs.Runs) != test.expectedCount {
+			t.Errorf("%s: the plan has %d runs, expected %d", name, len(plan.inputs.Runs), test.expectedCount)
 		}
 	}
 }
@@ -119,7 +155,7 @@ func TestCompactionPicksRunsOfSimilarSize(t *testing.T) {
 func TestManyTombstonesCauseAFullCompaction(t *testing.T) {
 	m := newManifest(60, 100)
 	m.Runs[0][0].Table.TombstoneCount = 60
-	if plan := planCompaction(m, keyspace.UserSpan, 2, defaultOptions); len(plan.inputs.Runs) != 2 {
+	if plan := planCompaction(newState(m), 2, defaultOptions); len(plan.inputs.Runs) != 2 {
 		t.Fatalf("the plan is %+v, expected both runs", plan)
 	}
 }
@@ -131,7 +167,7 @@ func TestOnlyARunOfManySmallTablesIsRewrittenAlone(t *testing.T) {
 		for key := '0'; key < 'z'; key++ {
 			m.Runs[2] = append(m.Runs[2], newReference(byte(key), 0, size, keyspace.Key(key), keyspace.Key(key+1)))
 		}
-		if plan := planCompaction(m, keyspace.UserSpan, 3, defaultOptions); len(plan.inputs.Runs) != expected || plan.depth != 0 {
+		if plan := planCompaction(newState(m), 3, defaultOptions); len(plan.inputs.Runs) != expected || plan.depth != 0 {
 			t.Errorf("with tables of %d bytes the plan has %d runs at depth %d, expected %d at depth 0", size, len(plan.inputs.Runs), plan.depth, expected)
 		}
 	}

@@ -3,18 +3,21 @@ package tiering_test
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/node"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/settings"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
 var (
-	dayCount          = flag.Int("days", 12, "simulated days of TestDailySplitAndMergeStaysCheap; G9 is 365")
+	dayCount          = flag.Int("days", 12, "simulated days of TestDailySplitAndMergeStaysCheap; at least 3; G9 is 365")
+	yearSeed          = flag.Uint64("seed", 0, "seed of TestDailySplitAndMergeStaysCheap")
 	disableCompaction = flag.Bool("disable-compaction", false, "run TestDailySplitAndMergeStaysCheap without cold compaction, as a baseline")
 	uploadAge         = flag.Duration("upload-age", settings.GetDefaults().UploadAge, "upload_age of TestDailySplitAndMergeStaysCheap, before scaling")
 )
@@ -28,11 +31,14 @@ const (
 	meterCount     = 4
 	splitHour      = 17
 	mergeHour      = 23
+	// firstBoundedHour is when the range has outgrown one compaction step. A smaller range may be rewritten whole.
+	firstBoundedHour = 2 * 24
 )
 
 func newYearOptions() nodetest.Options {
 	defaults := settings.GetDefaults()
 	return nodetest.Options{
+		Seed: *yearSeed,
 		// A block of 1/1,000 of the real size would hold less than one entry.
 		Tuning: node.Tuning{Tiering: tiering.Options{
 			ObjectSize: 64 << 20 / sizeDivisor, BlockSize: 2 << 10, PollInterval: 25 * time.Millisecond, DisableCompaction: *disableCompaction,
@@ -78,13 +84,28 @@ func sumObjectBytes(c *nodetest.Cluster) (total float64) {
 	return total
 }
 
+// deleteObserver calls onDelete before each deletion, which is when the size of the bucket peaks.
+type deleteObserver struct {
+	objstore.Store
+	onDelete *func()
+}
+
+func (s deleteObserver) Delete(names []string, deadline time.Time) error {
+	(*s.onDelete)()
+	return s.Store.Delete(names, deadline)
+}
+
 // TestDailySplitAndMergeStaysCheap measures G9 on three nodes.
 func TestDailySplitAndMergeStaysCheap(t *testing.T) {
-	nodetest.Run(t, newYearOptions(), func(c *nodetest.Cluster) {
+	options, onDelete := newYearOptions(), func() {}
+	options.WrapStore = func(store objstore.Store) objstore.Store { return deleteObserver{store, &onDelete} }
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
 		start, maxRunCount := c.Now(), 0
 		bucketBytes := make([]float64, *dayCount*24)
 		var boundary keyspace.Key
 		for hour := range bucketBytes {
+			recordPeak := func() { bucketBytes[hour] = max(bucketBytes[hour], sumObjectBytes(c)) }
+			onDelete = recordPeak
 			writeHour(c, hour)
 			switch hour % 24 {
 			case splitHour:
@@ -98,8 +119,9 @@ func TestDailySplitAndMergeStaysCheap(t *testing.T) {
 					maxRunCount = max(maxRunCount, len(replica.State.Manifest.Runs))
 				}
 			}
-			bucketBytes[hour] = sumObjectBytes(c)
+			recordPeak()
 		}
+		onDelete = func() {}
 		uploadedBytes := c.SumMetric("tierkv_upload_bytes_total")
 		amplification := 1 + c.SumMetric("tierkv_cold_compaction_bytes_total")/uploadedBytes
 		final := c.GetManifest()
@@ -107,28 +129,28 @@ func TestDailySplitAndMergeStaysCheap(t *testing.T) {
 			*dayCount, c.SumMetric("tierkv_tiering_edits_total", "upload", "committed"), uploadedBytes, maxRunCount, len(final.Runs), final.CountReferences(), amplification)
 		c.EvictAll()
 		c.RequireIntact()
-		meanSpace := reportSpace(t, c, bucketBytes)
-		if maxRunCount > 16 || amplification > 6 || meanSpace > 1.5 {
+		meanSpace, worstSpace := reportSpace(t, c, bucketBytes)
+		if maxRunCount > 16 || amplification > 6 || meanSpace > 1.5 || worstSpace > 1.5 {
 			t.Errorf("expected at most 16 runs, 6 bytes per byte and a bucket of 1.5 times the live data")
 		}
 	})
 }
 
-// reportSpace compares the hourly size of the bucket, garbage included, with the live data, which grows linearly to its fully compacted size.
-// It leaves out the first twelfth of the run, and returns the mean ratio.
-func reportSpace(t *testing.T, c *nodetest.Cluster, bucketBytes []float64) float64 {
+// reportSpace compares each hour's peak size of the bucket, garbage included, with the live data, which grows linearly to its fully compacted size.
+// It returns the mean ratio after the first twelfth of the run, and the worst ratio from firstBoundedHour on.
+func reportSpace(t *testing.T, c *nodetest.Cluster, bucketBytes []float64) (mean, worst float64) {
 	c.CompactSpan(keyspace.UserSpan)
 	c.CollectGarbage()
-	liveBytes, firstHour := sumObjectBytes(c), len(bucketBytes)/12
-	var ratio, sum, worst float64
-	excessCount := 0
-	for hour := firstHour; hour < len(bucketBytes); hour++ {
-		ratio = bucketBytes[hour] / (liveBytes * float64(hour+1) / float64(len(bucketBytes)))
-		if sum, worst = sum+ratio, max(worst, ratio); ratio > 1.5 {
-			excessCount++
-		}
+	liveBytes, ratios := sumObjectBytes(c), make([]float64, len(bucketBytes))
+	for hour := range ratios {
+		ratios[hour] = bucketBytes[hour] / (liveBytes * float64(hour+1) / float64(len(ratios)))
 	}
-	mean := sum / float64(len(bucketBytes)-firstHour)
-	t.Logf("bucket per live byte: %.2f at the end, %.2f on average, %.2f at worst; above 1.5 in %d of %d hours", ratio, mean, worst, excessCount, len(bucketBytes)-firstHour)
-	return mean
+	averaged := ratios[len(ratios)/12:]
+	for _, ratio := range averaged {
+		mean += ratio / float64(len(averaged))
+	}
+	worst = slices.Max(ratios[firstBoundedHour:])
+	t.Logf("bucket per live byte: %.2f on average, %.2f at worst, in hour %d; %.2f at worst before hour %d",
+		mean, worst, slices.Index(ratios, worst), slices.Max(ratios[:firstBoundedHour]), firstBoundedHour)
+	return mean, worst
 }
