@@ -59,7 +59,7 @@ func TestDefaultLimitFitsSmallDisk(t *testing.T) {
 	}
 	outage := c.beginBucketOutage(dataShape{32 << 10, 16})
 	outage.fillToLimit(270 * mebibyte)
-	outage.restartAtLimit()
+	outage.restartAtLimit(0)
 	outage.endOutage()
 }
 

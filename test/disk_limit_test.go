@@ -75,15 +75,21 @@ func (o *bucketOutage) fillToLimit(limit int64) {
 	}
 }
 
-// restartAtLimit crashes the first node, the last one, and then all. The first two have equal disks, so they can serve without the last.
-func (o *bucketOutage) restartAtLimit() {
+// restartAtLimit crashes each node in turn, and then all. It requires service during each crash, except that of
+// the first requiredNodeCount nodes, without which no majority has space for the data.
+func (o *bucketOutage) restartAtLimit(requiredNodeCount int) {
 	o.t.Helper()
-	o.Nodes[0].Kill()
-	o.restartNodes(o.Nodes[0])
-	o.Nodes[2].Kill()
-	o.load.waitForProgress(50)
-	o.hot.checkAllKeys()
-	o.restartNodes(o.Nodes[2])
+	for nodeIndex, node := range o.Nodes {
+		node.Kill()
+		if nodeIndex < requiredNodeCount {
+			o.restartNodes(node)
+		}
+		o.load.waitForProgress(50)
+		o.hot.checkAllKeys()
+		if nodeIndex >= requiredNodeCount {
+			o.restartNodes(node)
+		}
+	}
 	o.killNodes(o.Nodes...)
 	o.restartNodes(o.Nodes...)
 	o.hot.checkAllKeys()
@@ -116,7 +122,7 @@ func TestWritesStopAtDiskLimitAndResume(t *testing.T) {
 		}
 		outage := c.beginBucketOutage(shape)
 		outage.fillToLimit(smallDiskLimit)
-		outage.restartAtLimit()
+		outage.restartAtLimit(0)
 		outage.endOutage()
 	})
 }
@@ -151,7 +157,7 @@ func checkSmallMinority(t *testing.T, shape dataShape) {
 	c := startUnevenCluster(t, 1)
 	outage := c.beginBucketOutage(shape)
 	outage.fillToLimit(4 * smallDiskLimit)
-	outage.restartAtLimit()
+	outage.restartAtLimit(2)
 	outage.endOutage()
 
 	// Without the first node, every write needs the small one.

@@ -152,12 +152,14 @@ func TestBusyRegionSpreadsOverNodes(t *testing.T) {
 	for i := 100; i < 124; i++ {
 		c.Ranges[i].Stats.Load = 2000
 	}
-	for _, operation := range c.runPlan() {
-		if operation.Kind == OperationTransfer && operation.Reason == ReasonLoad {
-			t.Fatalf("planned %+v before the imbalance had lasted for split_delay", operation)
+	for _, duration := range []time.Duration{c.Settings.SplitDelay - 1, 1} {
+		for _, operation := range c.runPlan() {
+			if operation.Kind == OperationTransfer && operation.Reason == ReasonLoad {
+				t.Fatalf("planned %+v before the imbalance had lasted for split_delay", operation)
+			}
 		}
+		c.advanceTime(duration)
 	}
-	c.Now = c.Now.Add(c.Settings.SplitDelay)
 	c.runUntilSettled()
 	c.requireBalanced("replica count", countReplica, 0.2)
 	loads := c.sumByNode(func(r *Range, _ keyspace.NodeID) float64 { return r.Stats.Load })
@@ -174,8 +176,12 @@ func TestNoisyLoadCausesNoMoves(t *testing.T) {
 		for i := range c.Ranges[1:] {
 			c.Ranges[i+1].Stats.Load = 700 + 600*random.Float64()
 		}
-		if operations := c.runPlan(); len(operations) != 0 {
-			t.Fatalf("30%% noise in a uniform load caused %+v", operations[0])
+		// Each sample lasts for split_delay, so that the delay cannot hide a threshold that is too low.
+		for range 2 {
+			if operations := c.runPlan(); len(operations) != 0 {
+				t.Fatalf("30%% noise in a uniform load caused %+v", operations[0])
+			}
+			c.advanceTime(c.Settings.SplitDelay)
 		}
 	}
 }

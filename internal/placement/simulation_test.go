@@ -162,6 +162,7 @@ func (c *testCluster) moveRange(r *Range, nodeIDs []keyspace.NodeID) {
 }
 
 // runUntilSettled applies plans until one is empty, and returns the number of copies that they made.
+// It advances the time by split_delay when leader transfers are waiting for that.
 func (c *testCluster) runUntilSettled() int {
 	c.t.Helper()
 	const maxPlanCount = 5000
@@ -169,9 +170,13 @@ func (c *testCluster) runUntilSettled() int {
 	for planCount := 0; ; planCount++ {
 		operations := c.runPlan()
 		if len(operations) == 0 {
-			return c.copyCount - initialCopyCount
+			if since := c.planner.leaderOverloadSince; since.IsZero() || c.Now.Sub(since) >= c.Settings.SplitDelay {
+				return c.copyCount - initialCopyCount
+			}
+			c.advanceTime(c.Settings.SplitDelay)
+			continue
 		}
-		if planCount == maxPlanCount {
+		if planCount >= maxPlanCount {
 			c.t.Fatalf("placement has not settled after %d plans; the last began with %+v", planCount, operations[0])
 		}
 	}
