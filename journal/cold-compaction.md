@@ -33,8 +33,49 @@ a split each evening and a merge each night, and every size divided by 1,000 exc
 | 64 MiB, 6 h (chosen) | 3,056 | 14 | 5.06 | 1.00, 1.39 |
 | The same, on later code with the fragment rule below | 3,035 | 15 | 4.97 | 1.00, 2.01 |
 
-The worst hour is presumably one in which the inputs of a large compaction await collection; it was the only one above 1.5, of 8,030.
-The bucket here holds one range. With many ranges such rewrites do not coincide.
+These rows predate the rewrite budget. They sampled the bucket once an hour and left out the first month, so their worst hours are partly luck.
+
+## The rewrite budget
+The last row misses G9. Logging the unreferenced bytes before each deletion gave the cause: in hour 2,162 of seed 0 the manifest had just become one run
+of 17.3 MB, and 17.4 MB of inputs awaited collection. Three seeds all had such a whole-range rewrite about each time the range grew fivefold.
+An hourly sample can miss it, since garbage may live for only ten minutes: seed 0 reported 1.55. The test also asserted only the mean.
+It now samples before every deletion and asserts the peak from hour 48 on.
+
+| Option | Result |
+|---|---|
+| Pause a large compaction between steps until its inputs are collected | Not built. The run count falls only at the last step, hours later, and a split, merge or leader change in that time discards the plan. |
+| Collect right after a large step | Not built. A cycle walks every range, and `gc_grace` still applies. |
+| Never choose a window above a share of the range | Chosen. It needs no state, and 14 runs always contain an adjacent pair of at most a seventh. |
+
+A throwaway simulation on run sizes, 12 seeds of one year, chose the share. Its last column is a range that overwrites 500 MiB of live data uniformly.
+
+| Share | Bytes per byte: mean, worst seed | Peak bucket per live byte | Overwrites: mean referenced bytes per live byte |
+|---|---|---|---|
+| No limit | 5.08, 5.24 | 2.00 | 3.0 |
+| 40% | 5.12, 5.52 | 1.40 | 6.3 |
+| A third | 5.42, 6.15 | 1.33 | 7.3 |
+| 25% | 5.85, 6.53 | 1.25 | 8.5 |
+| 40%, waived for runs with overwrites (chosen) | 5.12, 5.52 | 1.40 | 3.0 |
+
+The plain limit would have removed a peak of an hour by doubling the size of an overwritten range for good. A compaction that drops 10% of its entries
+therefore marks its output, and marked runs are exempt. Such a range is still far above 1.5: size-tiered compaction does not bound overwritten data that tightly.
+
+A limit on each window alone was not enough in the production code: one of 24 seeds reached 1.62 within 30 days, presumably from two compactions before one collection.
+The budget now subtracts the tables of the last two GC epochs, which the manifest already names. No seed of 24 then passed 1.47 in 15 days.
+
+| Full year, production code | Seed | Most runs | Bytes per byte | Peak bucket per live byte from hour 48 |
+|---|---|---|---|---|
+| Without the budget | 0, 1 | 14, 15 | 5.00, 5.02 | 2.05, 2.05 |
+| With it | 0 | 14 | 5.83 | 1.44 |
+| | 1 | 14 | 5.77 | 1.40 |
+| | 2 | 14 | 5.13 | 1.41 |
+| | 3 | 15 | 5.34 | 1.41 |
+| | 4 | 14 | 5.51 | 1.41 |
+| | 5 | 14 | 5.21 | 1.44 |
+| | 6 | 14 | 5.17 | 1.41 |
+
+The budget costs about 8% more uploaded bytes, and the worst seed is within 3% of the limit of 6. A range of up to 256 MiB has no budget, so that small
+ranges still compact at five runs instead of collecting fourteen. The test's range is that small for most of its first two days, and peaks at 2.07 then.
 
 ## What went wrong
 - **Steps that never reduce the run count.** A step's output first went to the oldest run that had data in the step's span. With

@@ -48,6 +48,10 @@ The router now marks such retries, and they may use half the space between the r
 first entry then. The test now demands service while the small node is down, and only recovery after the large one's restart. A leader whose earlier entries are all known to be
 committed could serve reads without that entry; this is not built.
 
+An independent review by a model agreed that the first expectation was wrong: with one large node down, only one disk can hold the data, and P1 needs two.
+It found that the replacement, which the tests of equal disks share, had stopped demanding service during the first node's crash there too.
+With equal disks the test now demands service during the crash of each node, and with a small one after the restart of each large node.
+
 ## Figures
 
 Three processes on one shared machine, ext4, incompressible values, 64 writers, bucket down and then throttled to 200 requests/s. Shares are of the limit.
