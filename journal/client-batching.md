@@ -56,3 +56,16 @@ These runs were on the loaded development machine. The first guess, that the han
 - The target of a transfer kept its own election timer, whose pre-vote could discard the votes on their way to it. It now postpones that timer.
 
 With both, the worst write of each of 24 runs took 12 to 98 ms.
+
+## RESP pipelines
+
+A connection ran whatever one 16 KiB read returned, and at most 512 commands, so a pipeline of 1,000 puts took several rounds of replication. It now waits up to 5 ms for
+the rest of an incomplete command, and only gets count toward the window. Three alternating runs each, on busy cores:
+
+| | Before | After |
+|---|---|---|
+| 1 connection, puts/s | 21,000 to 28,000 | 34,000 to 51,000 |
+| 16 connections, puts/s | 77,000 to 194,000 | 122,000 to 202,000 |
+| 8 values of 1 MiB | 275 to 384 ms | 218 to 235 ms |
+
+The two changes were not measured separately. A connection still runs one batch at a time, whereas a `Writer` never waits.
