@@ -14,13 +14,17 @@ PROFILE ?=
 DATA_DIR ?= bin
 BENCH_FLAGS ?=
 
-.PHONY: build test test-race simulate planted-bugs fuzz lint check demo bench clean
+.PHONY: build test test-large test-race simulate planted-bugs fuzz lint check demo bench clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/tierkv ./cmd/tierkv
 
 test:
 	go test -timeout 30m ./...
+
+# The one variant of -full that CI runs. It fills two 1 GiB disks.
+test-large:
+	go test -timeout 30m ./test -full -run 'TestWritesStopAtDiskLimitAndResume/small_minority/32KiB_values_in_16_ranges'
 
 # The tests under test/ run the nodes as separate processes, which the race detector does not instrument.
 test-race:
@@ -46,7 +50,7 @@ fuzz:
 		echo "$$target"; go test "$$(dirname "$$file")" -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZ_TIME) -fuzzminimizetime 20x || exit 1; \
 	done
 
-check: lint test test-race
+check: lint test test-large test-race
 
 demo: build
 	bin/tierkv demo

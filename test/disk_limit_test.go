@@ -115,16 +115,23 @@ func (o *bucketOutage) endOutage() {
 }
 
 func TestWritesStopAtDiskLimitAndResume(t *testing.T) {
-	runWithDataShapes(t, func(t *testing.T, shape dataShape) {
-		c := startCluster(t, clusterOptions{settings: []string{"disk_limit=256MiB", "auto_split=false"}})
-		for _, node := range c.Nodes {
-			c.enforceDiskLimit(node, smallDiskLimit)
-		}
-		outage := c.beginBucketOutage(shape)
-		outage.fillToLimit(smallDiskLimit)
-		outage.restartAtLimit(0)
-		outage.endOutage()
-	})
+	t.Parallel()
+	t.Run("equal disks", func(t *testing.T) { runWithDataShapes(t, checkEqualDisks) })
+	if *isFullSize {
+		t.Run("small minority", func(t *testing.T) { runWithDataShapes(t, checkSmallMinority) })
+		t.Run("small majority", func(t *testing.T) { runWithDataShapes(t, checkSmallMajority) })
+	}
+}
+
+func checkEqualDisks(t *testing.T, shape dataShape) {
+	c := startCluster(t, clusterOptions{settings: []string{"disk_limit=256MiB", "auto_split=false"}})
+	for _, node := range c.Nodes {
+		c.enforceDiskLimit(node, smallDiskLimit)
+	}
+	outage := c.beginBucketOutage(shape)
+	outage.fillToLimit(smallDiskLimit)
+	outage.restartAtLimit(0)
+	outage.endOutage()
 }
 
 // startUnevenCluster gives the last smallCount nodes a quarter of the others' disk limit.
@@ -142,14 +149,6 @@ func startUnevenCluster(t *testing.T, smallCount int) *testCluster {
 		c.enforceDiskLimit(node, smallDiskLimit)
 	}
 	return c
-}
-
-func TestSmallDisks(t *testing.T) {
-	t.Parallel()
-	t.Run("minority", func(t *testing.T) { runWithDataShapes(t, checkSmallMinority) })
-	if *isFullSize {
-		t.Run("majority", func(t *testing.T) { runWithDataShapes(t, checkSmallMajority) })
-	}
 }
 
 // checkSmallMinority requires writes to continue to the limit of the large disks.
