@@ -20,8 +20,10 @@ Seeds are not given, since each belongs to one commit.
 | 14 | A restarted node is never confirmed, in 2 of 102,400 seeds | A truncated upload replaced a witness object between the listing and the read. Each request is retried by itself, so the read failed for ever. | A body of the wrong size holds no evidence. | `TestWitnessObjectTruncatedAfterListingHoldsNoEvidence` |
 | 15 | The system range never elects a leader, in 2 of 102,400 seeds | The followers had applied the end of the first joint configuration, but a commit index alone was not persisted. After a power loss they needed the old majority again, whose one disk had been wiped. | Applying a membership change persists the commit index. | `TestRestartRemembersThatJointConfigurationEnded` |
 | 16 | A range is never repaired, in 1 of 102,400 seeds | A candidate reported term 9 and lost it in a power loss. The range continued in term 7, but the directory kept the higher term, without a leader. | Only a route with a leader replaces the leader and term. | `TestTermWithoutLeaderDoesNotOutrankLeader` |
+| 17 | A follower waits for a dead leader for ever, in 2 of 102,400 seeds | The suspicion and the leader's last message came in one batch. The message restored the leader, so the batch changed nothing and no tick followed. The other survivor had no data and could not campaign. | A suspicion always schedules a tick. | `TestLastMessageOfSuspectedLeaderDoesNotRestoreIt` |
+| 18 | A range shrinks to one replica and is lost with one disk, in 1 of 102,400 seeds | A move was planned while the new cluster had one replica, and its retry arrived when the range had three. | A change to fewer than the required voters is refused. | `TestMovePlannedForOneReplicaDoesNotShrinkTheRange` |
 
-The restored disk broke I11; the others were crashes, stalls, false errors or overruns of the disk limit. Only the requirement to recover after the faults exposes a stall.
+The restored disk broke I11, and the shrinking range endangered P1; the others were crashes, stalls, false errors or overruns of the disk limit. Only the requirement to recover after the faults exposes a stall.
 
 ## Mistakes in the simulator
 

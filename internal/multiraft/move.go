@@ -31,9 +31,13 @@ func (s *slot) changeReplicas(_ nodeapi.RangeTarget, request nodeapi.ChangeRepli
 			return kv.Route{}, err
 		}
 		descriptor := &state.Descriptor
+		voterCount := len(planLearners(descriptor, nil))
 		switch members := planLearners(descriptor, nodeIDs); {
 		case descriptor.IsJoint():
 			err = s.leaveJoint(descriptor)
+		case len(nodeIDs) < min(voterCount, s.GetRequiredVoterCount()):
+			// A move or merge that was planned while a new cluster had one replica must not take the others away again.
+			err = fmt.Errorf("nodes %v are too few for range %d, which has %d voters", nodeIDs, s.rangeID, voterCount)
 		case !slices.Equal(members, descriptor.Replicas):
 			err = s.commitMembers(descriptor, members)
 		case !descriptor.HasOnlyVoters() || len(members) != len(nodeIDs):

@@ -160,3 +160,12 @@ func TestRetryIsRecognizedByEachLaterOwnerOfItsKey(t *testing.T) {
 		}
 	})
 }
+
+func TestMovePlannedForOneReplicaDoesNotShrinkTheRange(t *testing.T) {
+	runCluster(t, nodetest.Options{NodeCount: 4}, func(c testCluster) {
+		err := c.changeReplicas(leftKey, c.listSpareNodes(leftKey)[:1])
+		if members := c.describeRange(leftKey).Descriptor.Replicas; err == nil || len(members) != 3 {
+			t.Errorf("the move returned %v and left the members %v, expected a refusal and three members", err, members)
+		}
+	})
+}

@@ -250,6 +250,8 @@ func (r *Replica) HandlePeerChange(nodeID keyspace.NodeID, hasRestarted bool) {
 	if !r.isLeader {
 		if r.leader != 0 && r.GetLeaderNode() == nodeID && (hasRestarted || !r.host.IsAlive(nodeID)) {
 			r.forgetLeader()
+			// The leader's last message may follow in this batch and restore it before Process sees a change.
+			r.host.ScheduleTicks()
 		}
 		return
 	}

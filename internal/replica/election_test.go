@@ -132,3 +132,19 @@ func TestLeaderStepsDownWhenFullFollowerHasPartOfInheritedLog(t *testing.T) {
 		}
 	})
 }
+
+func TestLastMessageOfSuspectedLeaderDoesNotRestoreIt(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.b.suspectedNode, g.b.isTicking = 1, false
+		g.b.HandlePeerChange(1, false)
+		g.b.receiveMessage(consensus.Message{Kind: consensus.MessageHeartbeat, From: g.a.id, To: g.b.id, Term: g.a.GetTerm()})
+		g.b.processEvents()
+		if g.b.isTicking {
+			g.b.Tick()
+			g.b.processEvents()
+		}
+		if leader := g.b.GetLeaderNode(); leader != 0 {
+			t.Errorf("the replica still follows the suspected node %d", leader)
+		}
+	})
+}

@@ -50,6 +50,8 @@ type fakeHost struct {
 	lookups                                  []*Latch
 	// isFullAfterAppend makes the next admitted append set isDiskFull.
 	isFullAfterAppend bool
+	isTicking         bool
+	suspectedNode     keyspace.NodeID
 }
 
 func newTestState() *rangestate.State {
@@ -244,11 +246,11 @@ func (g *testGroup) requireResponse(call *kv.Call, status kv.Status, value strin
 type hostAdapter struct{ h *fakeHost }
 
 func (hostAdapter) GetJitter(time.Duration) time.Duration          { return 0 }
-func (hostAdapter) IsAlive(keyspace.NodeID) bool                   { return true }
+func (a hostAdapter) IsAlive(nodeID keyspace.NodeID) bool          { return nodeID != a.h.suspectedNode }
 func (hostAdapter) CanCampaign() bool                              { return true }
 func (hostAdapter) CanUseReserve() bool                            { return true }
 func (hostAdapter) GetRequiredVoterCount() int                     { return 3 }
-func (hostAdapter) ScheduleTicks()                                 {}
+func (a hostAdapter) ScheduleTicks()                               { a.h.isTicking = true }
 func (hostAdapter) AddMemtableBytes(int64)                         {}
 func (hostAdapter) StartBoundaryChange(*BoundaryChange)            {}
 func (hostAdapter) NotifyChange()                                  {}
