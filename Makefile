@@ -27,8 +27,9 @@ test-large:
 	go test -timeout 30m ./test -full -run 'TestWritesStopAtDiskLimitAndResume/small_minority/32KiB_values_in_16_ranges'
 
 # The tests under test/ run the nodes as separate processes, which the race detector does not instrument.
+# Each test of internal/node is one simulation, whose tasks never run in parallel, and the detector would make it ten times slower.
 test-race:
-	go test -race -timeout 45m $$(go list ./... | grep -v '/tierkv/test$$')
+	go test -race -timeout 45m $$(go list ./... | grep -vE '/tierkv/(test|internal/node)$$')
 
 lint: $(GOLANGCI_LINT)
 	go mod tidy -diff
