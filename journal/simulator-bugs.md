@@ -25,6 +25,19 @@ Seeds are not given, since each belongs to one commit.
 
 The restored disk broke I11, and the shrinking range endangered P1; the others were crashes, stalls, false errors or overruns of the disk limit. Only the requirement to recover after the faults exposes a stall.
 
+## Long runs
+
+Each run was 102,400 fresh seeds on 32 machines of eight cores.
+
+| Commit | First seed | Failures |
+|---|---|---|
+| 5d481f9 | 1,000,000 | 15 |
+| 547f89b | 2,000,000 | 4 |
+| 4f804ea | 3,000,000 | 0 |
+
+One bug is not fixed, and failed one seed in each of the first two runs: a follower without room for a snapshot, together with a lost replica, stops the range.
+[guarantees.md](../docs/guarantees.md) lists it. The third run did not meet it, and no fault or check was changed to avoid it, so expect about one failure in 150,000 seeds.
+
 ## Mistakes in the simulator
 
 - **Disk use after a power loss.** The limit check failed on a stopped node, because the crash undid unsynced removals. Recovery frees those files again, so the check now applies to nodes that have recovered.
