@@ -30,3 +30,9 @@ Found by using the command line: 500,000 puts into one range, then `range split`
 raised the horizon, which idle children never saw. Each node reached a 14 GB heap and stopped answering. A split of a range with many records now logs an empty batch first,
 and a node caps the records that its splits copy per window. The same commands then took 12 s, most of it waiting for the window, with 0.7 GB a node.
 Records of a range that turns idle and is not split still stay until its next write.
+
+## Replaced by one sorted list
+
+In the main job the probe was 3.6% of a node's CPU, all of it one cache miss. The records are now one list in stamp order, in chunks of 64. A write with a newer stamp than
+all others is appended without reading any record; any other is placed by binary search. A high-water mark per client was not needed, and would have grown with the clients.
+See [write-path.md](write-path.md).
