@@ -26,6 +26,28 @@ Byte rates are scaled back to real size.
 Packed, no put was refused. The unpacked run does not show the 300 PUT/s that it would need: with two jobs a node it is bound by request latency,
 uploads less than half of the input, and was stopped at 90 s with its backlog growing.
 
+## The main job on real machines
+At commit e2486d7 the full dense job ran on three 4-CPU AMD EPYC virtual machines, with a fourth for `s3sim` and the generator.
+[tiering.md](../docs/tiering.md#object-requests-under-the-main-job-g6) has the commands and the main runs. Hosts were shared, processor speeds differ, and traffic went through tunnels.
+
+| Puts/s offered | Packing | Outcome | PUT/s | Background requests/s |
+|---|---|---|---|---|
+| 120,000 | on | Sustained; the window opened after 107 million puts | 0.2 | 8.0 |
+| 120,000 | on | Second job on one cluster, 720 s; up to 7 s behind near the end | 0.4 | 31.9 |
+| 150,000 | on | Second job on one cluster, 720 s; fell behind after 500 s of load and did not recover | 0.5 | 50.4 |
+| 160,000 | on | Fell behind after 530 s; 155,260 puts/s in the window, 20 s late | 0.3 | 3.1 |
+| 190,000, 220,000 | on | Fell behind after 300 s and at once; stopped | | |
+| 120,000 | off | Fell behind after 300 s; the backlog grew | 16.7 | 33.5 |
+
+Packed, an object held about 18 MiB. Unpacked, the cluster made about 24 PUT/s of 250 KB each for eight minutes before its window, and uploaded 6 MiB/s of the 8 that the job needs.
+One of its nodes was short of CPU, so that is no measure of the best unpacked rate.
+
+Wrong guesses:
+- Two minutes show whether a rate is sustained. 160,000 and 190,000 puts/s held until uploads and eviction began, and state gets then went to the bucket.
+- Compaction sweeps neighbouring ranges together. Under the skewed load, 1,733 range compactions in 720 s were spread over the whole window, and background requests were 70 per PUT,
+  against 8 in the simulation. Nearly all are GETs, for compaction and for warming.
+
 ## Open points
+- GETs for clients' reads rose from 930 to 5,070 a second during the 720 s window at 120,000 puts/s, with 4,000 reads a second and up to 14 runs a range. G6 does not count them, but they are nearly all of the requests.
 - Uploads come in waves: disk pressure starts a sweep over nearly all ranges, and some periods have no upload at all. Steady uploads would be better for latency.
 - Later compactions, of larger runs, were not reached. They add bytes, and PUTs in proportion.
