@@ -39,7 +39,7 @@ At commit e2486d7 the full dense job ran on three 4-CPU AMD EPYC virtual machine
 | 190,000, 220,000 | on | Fell behind after 300 s and at once; stopped | | |
 | 120,000 | off | Fell behind after 300 s; the backlog grew | 16.7 | 33.5 |
 
-Packed, an object held about 18 MiB. Unpacked, the cluster made about 24 PUT/s of 250 KB each for eight minutes before its window, and uploaded 6 MiB/s of the 8 that the job needs.
+Packed, a PUT carried about 22 MiB. Unpacked, the cluster made about 24 PUT/s of 250 KB each for eight minutes before its window, and uploaded 6 MiB/s of the 8 that the job needs.
 One of its nodes was short of CPU, so that is no measure of the best unpacked rate.
 
 Wrong guesses:
