@@ -51,3 +51,18 @@ A put crosses three connections with about 190 bytes each, so TLS should add abo
 A reduced job (`bench layout dense --unpinned --meters 2000000 --ranges 600 --tiered-meters 60 --duration 8s`, data on tmpfs, 12 shared cores) agrees as far as it can.
 In a profile at 150,000 puts/s, `crypto/tls` without its socket calls took 4.6% of a node's CPU, 3.1% of it in the cipher. Alternating runs at 100,000 puts/s were only noise:
 32.7, 29.0 and 19.9 µs per put without TLS, and 24.3, 19.5 and 21.3 µs with it.
+
+## TLS and RESP on an idle machine
+
+Four alternating runs of the full dense job at 200,000 puts/s (10 s windows, no uploads yet), in µs of server CPU per put: 39.2, 37.8, 38.0 and 38.2 without TLS;
+37.9, 39.3, 39.1 and 39.5 with it. The medians differ by 2.9%, half of the estimate above. The generator used 2.49 cores without TLS and 2.66 with it. The highest sustained rate was not compared.
+
+`BenchmarkIngest`, in thousands of puts/s, in the same four runs:
+
+| Callers | `Writer` | `BatchWrite` | RESP | RESP / `Writer` |
+|---|---|---|---|---|
+| 1 | 401, 379, 400, 412 | 211, 196, 205, 208 | 208, 200, 197, 194 | 52%, 53%, 49%, 47% |
+| 16 | 933, 973, 890, 966 | 1,119, 1,026, 1,057, 1,071 | 1,334, 1,208, 1,167, 1,134 | 143%, 124%, 131%, 117% |
+
+One RESP caller is at the target of one half, and under it in two runs. It is within 7% of `BatchWrite`, which also waits for each batch, so the gap is probably the caller's round trip and not the protocol.
+On 12 saturated cores the figures were 106, 51 and 62 with one caller, and 120, 174 and 172 with 16.
