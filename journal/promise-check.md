@@ -52,6 +52,12 @@ A dash means that the count was not kept.
 | `4a4a287` with debug logs, fills and wipes only | 3 | 8 × 6 min | about 140 fills | – | Six passed; **bug 3** twice, once unreported (harness problem 2) |
 | `201a551`, fills and wipes only | 3 | 4 × 6 min | 65 fills | 1,952,383 | Three passed; **bug 3** once |
 | `547f89b` | 3; 5 | 6 runs | – | – | Stopped after a minute: the commit lacked the fix to be tested |
+| `1174718` | 3 | 30 min | 594 | 6,629,477 | Passed |
+| `1174718` | 5 | 30 min | – | – | **Bug 3** after 8 min: a follower refused a 135 MB snapshot, then two nodes were isolated. It recovered when the partition healed. |
+| `e2486d7` | 3 | 30 min | 581 | 6,333,269 | Passed. The slowest `ErrDiskLimit` took 5.18 s at the client, over the documented 5 s. |
+| `e2486d7` | 5 | 30 min | 490 | 4,345,201 | Passed |
+| `7cbfc6c` | 3; 5 | 2 × 22 min | 365; 283 | 1,910,338; 1,567,049 | Passed |
+| `7cbfc6c`, fills and wipes only | 3 | 4 × 12 min | – | – | Unknown: the output was not kept |
 
 ## Runs on separate machines
 
@@ -63,6 +69,8 @@ A power loss killed the processes and dropped every write that was not synced.
 | before `ce69828` | 150 s | 11, 8 | | 142,145; 116,656 | Passed |
 | after `ce69828` | 15 min | 23, 22; over half at 300 IOPS | 19 partitions, 11 slow disks (10 or 40 IOPS), 4 lossy networks | 835,072; 704,508 | Passed |
 | `0eb179b` | 270 s | 15, 9; all at 300 IOPS | | 114,192; 117,165 | Passed |
+| `e2486d7` | 20 min | – | – | – | Unknown: the output was not kept |
+| after `e2486d7` | about 4 min | 15, 9; all at 300 IOPS | | 27,977; 30,570 | Passed |
 
 ## Bugs
 
