@@ -66,7 +66,7 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.diskLimit, "disk-limit", "", "`size` of the data directory (default: the cluster setting disk_limit)")
 	flags.IntVar(&o.node.WorkerCount, "workers", 0, "`count` of Raft workers (default: derived from the usable cores)")
 	flags.StringVar(&o.s3.Bucket, "s3-bucket", "", "`name` of the cluster's bucket (required)")
-	flags.StringVar(&o.s3.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible server (default: Amazon S3)")
+	flags.StringVar(&o.s3.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible server, or a comma-separated list that shares the bucket by name hash (default: Amazon S3)")
 	flags.StringVar(&o.s3.Region, "s3-region", "", "`region` of the bucket (default "+objstore.DefaultRegion+")")
 	flags.BoolVar(&o.s3.UsePathStyle, "s3-path-style", false, "put the bucket in the URL's path instead of its host name")
 	flags.StringVar(&o.s3.StorageClass, "s3-storage-class", "", "storage `class` of uploaded objects (default: the bucket's)")

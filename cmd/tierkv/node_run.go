@@ -133,7 +133,7 @@ func openNodeListeners(options *nodeOptions, certificates *certificate.Source) (
 
 // openObjectStore fails on a wrong bucket or credentials, but not on an outage, which must not keep a node from starting (I5).
 func openObjectStore(config objstore.S3Config, logger *slog.Logger) (objstore.Store, error) {
-	store, err := objstore.NewS3(config)
+	store, err := objstore.OpenBucket(sched.NewReal(), config)
 	if err != nil {
 		return nil, newUsageError("%w", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -47,7 +48,7 @@ var misconfigurationHints = map[string]string{
 
 // S3Config locates a bucket.
 type S3Config struct {
-	// Endpoint is the URL of an S3-compatible server, or empty for Amazon S3.
+	// Endpoint is the URL of an S3-compatible server, or empty for Amazon S3. OpenBucket also takes a comma-separated list of shards.
 	Endpoint string
 	Bucket   string
 	Region   string
@@ -62,13 +63,16 @@ type S3Config struct {
 
 // Validate returns an error that names the first missing or malformed value.
 func (c S3Config) Validate() error {
-	endpoint, err := url.Parse(c.Endpoint)
+	for text := range strings.SplitSeq(c.Endpoint, ",") {
+		endpoint, err := url.Parse(text)
+		if c.Endpoint != "" && (err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https") {
+			return fmt.Errorf("S3 endpoint %q is not an http:// or https:// URL", text)
+		}
+	}
 	storageClass := types.StorageClass(c.StorageClass)
 	switch {
 	case c.Bucket == "":
 		return errors.New("the S3 bucket name is empty")
-	case c.Endpoint != "" && (err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https"):
-		return fmt.Errorf("S3 endpoint %q is not an http:// or https:// URL", c.Endpoint)
 	case c.UseDefaultCredentials && c.AccessKey+c.SecretKey != "":
 		return errors.New("static S3 keys and the default credential chain exclude each other")
 	case !c.UseDefaultCredentials && (c.AccessKey == "" || c.SecretKey == ""):
@@ -77,6 +81,32 @@ func (c S3Config) Validate() error {
 		return fmt.Errorf("S3 storage class %q cannot be read without a restore", c.StorageClass)
 	}
 	return nil
+}
+
+// Bucket is a Store that can check its configuration.
+type Bucket interface {
+	Store
+	// CheckBucket returns an error that wraps ErrMisconfigured for a wrong setting, and any other error if the store is unavailable.
+	CheckBucket(deadline time.Time) error
+}
+
+// OpenBucket returns an S3, or a Sharded if config.Endpoint lists several URLs. It sends no request.
+func OpenBucket(scheduler sched.Scheduler, config S3Config) (Bucket, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	var shards []Store
+	for _, config.Endpoint = range strings.Split(config.Endpoint, ",") {
+		shard, err := NewS3(config)
+		if err != nil {
+			return nil, err
+		}
+		shards = append(shards, shard)
+	}
+	if len(shards) == 1 {
+		return shards[0].(*S3), nil
+	}
+	return NewSharded(scheduler, shards), nil
 }
 
 // S3 is the Store for Amazon S3 and compatible servers.

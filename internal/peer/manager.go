@@ -36,6 +36,7 @@ type Manager struct {
 	saveSignal    sched.Signal
 	publishSignal sched.Signal
 
+	raftPeerCount  prometheus.Gauge
 	suspectedCount prometheus.Gauge
 	droppedFrames  *prometheus.CounterVec
 
@@ -116,6 +117,9 @@ func newManager(options Options, saved *savedState) *Manager {
 		notifications: sched.NewQueue[func()](scheduler),
 		saveSignal:    scheduler.NewSignal(),
 		publishSignal: scheduler.NewSignal(),
+		raftPeerCount: metrics.NewGauge(prometheus.GaugeOpts{
+			Name: "tierkv_raft_peers", Help: "Nodes that share a range with this one.",
+		}),
 		suspectedCount: metrics.NewGauge(prometheus.GaugeOpts{
 			Name: "tierkv_peers_suspected", Help: "Peers that this node considers down.",
 		}),
@@ -174,11 +178,14 @@ func (m *Manager) SetPeers(ids []keyspace.NodeID) {
 	for _, peer := range m.listPeers() {
 		peer.sharesRange = false
 	}
+	peerCount := 0
 	for _, id := range ids {
 		if id != m.options.NodeID {
 			m.ensurePeer(id).sharesRange = true
+			peerCount++
 		}
 	}
+	m.raftPeerCount.Set(float64(peerCount))
 	m.hasPeerList = true
 	m.updateConfirmation()
 }
