@@ -97,7 +97,7 @@ func printStatus(output io.Writer, status *admin.Status) error {
 		{"Upload backlog:", formatSize(status.PendingBytes) + "; " + describeBacklog(status)},
 	}
 	if status.OutOfSpaceCount > 0 {
-		rows = append(rows, []any{"Warning:", fmt.Sprintf("%d ranges have a replica that is behind for lack of disk space; do not stop or replace another node", status.OutOfSpaceCount)})
+		rows = append(rows, []any{"Warning:", fmt.Sprintf("%d ranges have a replica that is behind for lack of disk space; it catches up once the bucket takes uploads", status.OutOfSpaceCount)})
 	}
 	if !status.IsSystemAvailable {
 		rows = append(rows, []any{"System range:", "no leader; joins, settings and placement wait for it, and other ranges keep serving"})

@@ -7,11 +7,11 @@ import (
 
 // EraseSpan returns list without the keys of span. The caller holds the list's tables.
 //
-// It reads one block of each overlapping table, and cuts only those that hold a key of span or cannot be read.
+// It reads one block of each overlapping table, and cuts only those that hold a key of span, cannot be read or are in the bucket (I5).
 // Erasing old keys therefore does not fragment the tables of new ones.
 func (s *Store) EraseSpan(list []Reference, span keyspace.Span) (kept []Reference) {
 	for i, reference := range list {
-		if entries := s.NewIterator(list[i:i+1], span, table.Forward); !entries.Next() && entries.GetError() == nil {
+		if entries := s.NewIterator(list[i:i+1], span, table.Forward); !reference.File.IsOverflow() && !entries.Next() && entries.GetError() == nil {
 			kept = append(kept, reference)
 			continue
 		}

@@ -67,6 +67,9 @@ func (s *Store) reclaimFile(file *hotFile) error {
 		delete(s.files, file.id)
 	}
 	s.mutex.Unlock()
+	if file.id.IsOverflow() {
+		return nil
+	}
 	if !isDead {
 		return s.punchHoles(file, gaps)
 	}

@@ -83,6 +83,9 @@ func InterleaveReferences(left, right []Reference) []Reference {
 // PickCompaction returns at least minInputCount adjacent references of one generation that have similar sizes or one table, or nil.
 // A higher minInputCount rewrites less and leaves more tables for reads to consult.
 func PickCompaction(list []Reference, minInputCount int) []Reference {
+	if index := slices.IndexFunc(list, isOverflowReference); index >= 0 {
+		list = list[:index]
+	}
 	for start := 0; start+minInputCount <= len(list); start++ {
 		var totalBytes, largestBytes int64
 		inputCount := 0

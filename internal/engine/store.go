@@ -38,6 +38,8 @@ type Options struct {
 	Scheduler sched.Scheduler
 	Metrics   prometheus.Registerer
 	Logger    *slog.Logger
+	// Overflow is required if a reference or an OverflowWriter uses it.
+	Overflow OverflowStore
 	// MetadataCacheBytes bounds the memory of table indexes and filters.
 	MetadataCacheBytes int64
 	// MaxOpenFiles bounds the file descriptors that stay open between reads.
@@ -138,7 +140,11 @@ func (s *Store) registerReferences(references []Reference) error {
 	references = slices.CompactFunc(references, func(a, b Reference) bool { return a.File == b.File && a.Offset == b.Offset })
 	for _, reference := range references {
 		file := s.files[reference.File]
-		if file == nil {
+		if reference.File.IsOverflow() {
+			// Start-up never waits for the bucket (I5).
+			file = s.newHotFile(reference.File)
+			s.files[file.id], file.size = file, reference.Info.Size
+		} else if file == nil {
 			file = s.newHotFile(reference.File)
 			s.files[file.id], s.lastFileID = file, file.id
 			if err := s.measureFile(file); err != nil {
@@ -255,6 +261,9 @@ func (s *Store) releaseTables(tables []*hotTable) {
 
 // ReadAt implements io.ReaderAt.
 func (t *hotTable) ReadAt(buffer []byte, offset int64) (int, error) {
+	if t.file.id.IsOverflow() {
+		return t.readOverflow(buffer, offset)
+	}
 	handle, err := t.store.openFiles.acquireFile(t.file)
 	if err != nil {
 		return 0, err

@@ -133,6 +133,9 @@ func (v *Version) FindMiddleKey(span keyspace.Span) (keyspace.Key, bool) {
 	var candidates []candidate
 	var totalBytes int64
 	for i, source := range v.tables {
+		if source.file.id.IsOverflow() {
+			continue
+		}
 		metadata, err := source.loadMetadata()
 		if err != nil {
 			return "", false

@@ -71,6 +71,7 @@ func Start(services *nodeapi.Services) {
 		}
 		return RangeManifest{RangeID: target.State.Descriptor.ID, Span: target.State.Descriptor.Span, Manifest: target.State.Manifest}, nil
 	})
+	nodeapi.RegisterNodeMethod(c.Methods, selectReleasedFiles, c.serveSelectReleasedFiles)
 	c.Scheduler.Go(c.runAutomaticCycles)
 }
 
@@ -197,16 +198,23 @@ func (c *collector) findGarbage(epoch keyspace.GCEpoch) (*findings, error) {
 		return nil, fmt.Errorf("nothing was deleted, because a range did not report its references: %w", err)
 	}
 	prefix := manifest.GetObjectPrefix(c.ClusterID)
+	if err := c.visitObjects(prefix, func(object objstore.ObjectInfo) { found.classifyObject(object, prefix, liveBytes) }); err != nil {
+		return nil, err
+	}
+	return found, c.findOverflowGarbage(found)
+}
+
+func (c *collector) visitObjects(prefix string, visit func(objstore.ObjectInfo)) (err error) {
 	for token := ""; ; {
 		var page []objstore.ObjectInfo
 		if page, token, err = c.Objects.List(objstore.PriorityCollection, prefix, token, c.Scheduler.Now().Add(requestTimeout)); err != nil {
-			return nil, fmt.Errorf("nothing was deleted, because listing %s failed: %w", prefix, err)
+			return fmt.Errorf("nothing was deleted, because listing %s failed: %w", prefix, err)
 		}
 		for _, object := range page {
-			found.classifyObject(object, prefix, liveBytes)
+			visit(object)
 		}
 		if token == "" {
-			return found, nil
+			return nil
 		}
 	}
 }

@@ -27,7 +27,7 @@ const (
 
 	// Above truncationPercent of peak bytes, every closed WAL segment is freed.
 	truncationPercent = 84
-	// Above throttlePercent of peak bytes, clients' writes get a retryable refusal, and above dropPercent replicated writes are dropped.
+	// Above throttlePercent of peak bytes, clients' writes get a retryable refusal. No write is admitted that would raise them above dropPercent.
 	throttlePercent = 88
 	dropPercent     = 92
 	// A snapshot may raise the peak bytes to snapshotPercent. The rest is for votes, commands and checkpoints.
@@ -72,6 +72,8 @@ type budget struct {
 	retiredBytes atomic.Int64
 	// These record shortages that the sums do not show: a write that found the disk full, and snapshots that did not fit.
 	failedWrite, refusedVoter, refusedLearner shortage
+	// A large write can lack space below every threshold: refusedWrite records each such refusal, and stalledAppend one that lasts.
+	refusedWrite, stalledAppend shortage
 	// droppingIntervalCount counts the consecutive maintenance intervals in which replicated writes had no space. Leaders must learn of a lasting shortage.
 	droppingIntervalCount atomic.Int32
 	diskState             atomic.Int32
@@ -110,7 +112,7 @@ func (w *worker) isOverCallBudget() bool {
 // isWALOverBudget reports whether the oldest segment must be freed. The budget also bounds the time and memory of recovery.
 func (m *Manager) isWALOverBudget() bool {
 	b := &m.budget
-	if peer.DiskState(b.diskState.Load()) >= peer.DiskAtLimit || b.getPeakBytes() > b.getDiskShare(truncationPercent) {
+	if peer.DiskState(b.diskState.Load()) >= peer.DiskAtLimit || b.refusedWrite.isRecent() || b.getPeakBytes() > b.getDiskShare(truncationPercent) {
 		return m.log.GetClosedBytes() > 0
 	}
 	return m.log.GetClosedBytes() > min(2*m.getMemtableBudget(), b.diskLimit.Load()/8)
@@ -178,10 +180,15 @@ func (m *Manager) reserveOptionalDisk(byteCount int64) bool {
 
 func (m *Manager) releaseDisk(byteCount int64) { m.budget.reservedBytes.Add(-byteCount) }
 
-// admitWrites counts byteCount bytes as unapplied, unless the peak use has reached percent. One batch of events can be larger than the whole disk.
+// admitWrites counts byteCount bytes as unapplied, unless the peak use has reached percent or would pass dropPercent.
+// One batch of events can be larger than the whole disk.
 func (w *worker) admitWrites(byteCount, percent int64) bool {
 	b := &w.manager.budget
-	if b.getPeakBytes()+unappliedCopyCount*w.unsharedBytes >= b.getDiskShare(percent) {
+	peakBytes := b.getPeakBytes() + unappliedCopyCount*w.unsharedBytes
+	// Without the cap, the largest value would never fit a disk of a few dozen MiB, and a range that needs that disk would stop.
+	neededBytes := min(unappliedCopyCount*byteCount, b.diskLimit.Load()/3)
+	if peakBytes >= b.getDiskShare(percent) || peakBytes+neededBytes > b.getDiskShare(dropPercent) {
+		b.refusedWrite.markNow()
 		return false
 	}
 	w.admittedBytes += byteCount
@@ -239,7 +246,7 @@ func (m *Manager) classifyDiskUse(use diskUse) peer.DiskState {
 	openWALBytes := m.log.GetAllocatedBytes() - m.log.GetClosedBytes()
 	pressureBytes := min(b.getDiskShare(pressurePercent), max(m.getBacklogLimit()-uploadSlackBytes, b.diskLimit.Load()/8))
 	switch {
-	case use.retainedBytes >= b.getDiskShare(fullPercent) || m.isOutOfSpace() || b.droppingIntervalCount.Load() >= shortageIntervalCount:
+	case use.retainedBytes >= b.getDiskShare(fullPercent) || m.isOutOfSpace() || b.stalledAppend.isRecent() || b.droppingIntervalCount.Load() >= shortageIntervalCount:
 		return peer.DiskFull
 	case use.retainedBytes >= b.getDiskShare(refusalPercent) || use.retainedBytes+openWALBytes >= b.getDiskShare(throttlePercent) || b.refusedVoter.isRecent():
 		return peer.DiskAtLimit

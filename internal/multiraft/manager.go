@@ -58,6 +58,8 @@ type Manager struct {
 	copiedRecords     copiedRecords
 	outgoingSnapshots outgoingSnapshots
 	snapshotPacer     pacer
+	overflowSignal    sched.Signal
+	overflowPermits   *sched.Semaphore
 
 	mutex sync.Mutex
 	// peerCounts gives the number of ranges that this node shares with each other node.
@@ -79,7 +81,7 @@ func (m *Manager) Start(coldReader *cold.Reader, methods *nodeapi.Registry) {
 	for _, w := range m.workers {
 		m.Scheduler.Go(w.runLoop)
 	}
-	for _, task := range []func(){m.monitorSpace, m.monitorHealth, m.runFlusher, m.runEvictor, m.runHotCompactor, m.runReplicaCollector} {
+	for _, task := range []func(){m.monitorSpace, m.monitorHealth, m.runFlusher, m.runEvictor, m.runHotCompactor, m.runReplicaCollector, m.runOverflowMover} {
 		m.Scheduler.Go(task)
 	}
 }

@@ -8,7 +8,7 @@ import (
 type metrics struct {
 	flushBytes, hotCompactionBytes, evictedBytes, snapshotBytes prometheus.Counter
 	splits, merges, mergeAborts                                 prometheus.Counter
-	installedSnapshots, absorbedReplicas                        prometheus.Counter
+	installedSnapshots, absorbedReplicas, overflowBytes         prometheus.Counter
 	removedReplicas, damagedReplicas, overloadRefusals          prometheus.Counter
 }
 
@@ -21,6 +21,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		hotCompactionBytes: newCounter("hot_compaction_bytes", "Bytes of hot tables written by compaction."),
 		evictedBytes:       newCounter("evicted_bytes", "Bytes of uploaded hot tables evicted."),
 		snapshotBytes:      newCounter("snapshot_sent_bytes", "Bytes of tables sent in snapshots."),
+		overflowBytes:      newCounter("overflow_bytes", "Bytes of hot tables stored in the bucket for lack of disk space."),
 		splits:             newCounter("splits", "Splits applied as leader."),
 		merges:             newCounter("merges", "Merges applied as leader."),
 		mergeAborts:        newCounter("merge_aborts", "Merges aborted as leader."),

@@ -87,6 +87,8 @@ func (m *Manager) monitorHealth() {
 			m.budget.failedWrite.advanceInterval()
 			m.budget.refusedVoter.advanceInterval()
 			m.budget.refusedLearner.advanceInterval()
+			m.budget.refusedWrite.advanceInterval()
+			m.budget.stalledAppend.advanceInterval()
 			// A node that only serves reads syncs nothing, so its stall would go unnoticed without a probe.
 			if sequence == m.log.GetLastSequence() && m.activeReadCount.Load() > 0 && !m.isOutOfSpace() {
 				m.log.Append(nil)

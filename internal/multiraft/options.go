@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/ballast"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/directory"
+	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -33,6 +34,7 @@ type Options struct {
 	// Ballast is FS for the WAL, which must keep writing on a full disk.
 	Ballast     *ballast.FS
 	Checkpoints *checkpoint.Store
+	Overflow    engine.OverflowStore
 	Router      *router.Router
 	Directory   *directory.Directory
 	Logger      *slog.Logger

@@ -54,7 +54,7 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	var versions []*engine.Version
 	m.engine, versions, err = engine.OpenStore(engine.Options{
 		FS: m.FS, Directory: TableDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, Logger: m.Logger,
-		MetadataCacheBytes: m.MemoryLimit / 16, BlockSize: m.Tuning.HotBlockSize,
+		MetadataCacheBytes: m.MemoryLimit / 16, BlockSize: m.Tuning.HotBlockSize, Overflow: m.Overflow,
 	}, hotLists)
 	if err != nil {
 		return nil, fmt.Errorf("open the hot tables: %w", err)
@@ -84,6 +84,7 @@ func newManager(options Options) *Manager {
 	m := &Manager{
 		Options: options, spans: newSpanIndex(), peerCounts: map[keyspace.NodeID]int{},
 		flushSignal: scheduler.NewSignal(), evictionSignal: scheduler.NewSignal(),
+		overflowSignal: scheduler.NewSignal(), overflowPermits: sched.NewSemaphore(scheduler, maxOverflowSnapshotCount),
 		rangeIDs:          rangeIDPool{mutex: sched.NewMutex(scheduler)},
 		outgoingSnapshots: outgoingSnapshots{permits: sched.NewSemaphore(scheduler, maxOutgoingSnapshotCount), sources: map[snapshotID]*snapshotSource{}},
 		replicaOptions: replica.Options{

@@ -61,7 +61,7 @@ func (s *slot) receiveSnapshot(offer *snapshotOffer) error {
 	var localBytes int64
 	err := errReplicaRemoved
 	s.run(func(r *replica.Replica) {
-		err, localBytes = r.CheckSnapshot(offer.Applied, offer.State), r.GetHot().Version.GetBytes()+r.GetMemtableBytes()
+		err, localBytes = r.CheckSnapshot(offer.Applied, offer.State), engine.SumLocalBytes(r.GetHot().Version.GetReferences())+r.GetMemtableBytes()
 	})
 	if err != nil {
 		return err
@@ -70,7 +70,9 @@ func (s *slot) receiveSnapshot(offer *snapshotOffer) error {
 		return err
 	}
 	hot, err := m.reserveSnapshot(offer, localBytes)
-	if err != nil {
+	if err != nil && offer.IsRequired {
+		return s.receiveIntoOverflow(offer, hot)
+	} else if err != nil {
 		return err
 	}
 	defer m.releaseDisk(sumTableSizes(hot.References))
@@ -81,6 +83,19 @@ func (s *slot) receiveSnapshot(offer *snapshotOffer) error {
 	if err != nil {
 		return err
 	}
+	return s.importSnapshot(offer, hot, writer)
+}
+
+// tableImporter stores a snapshot's tables on the disk or in the bucket.
+type tableImporter interface {
+	ImportTable(source engine.Reference, reader io.Reader) (engine.Reference, error)
+	Finish() error
+	Close()
+}
+
+// importSnapshot copies the tables of hot into writer, installs them and closes writer.
+func (s *slot) importSnapshot(offer *snapshotOffer, hot hotRecord, writer tableImporter) (err error) {
+	m := s.worker.manager
 	defer writer.Close()
 	m.paceSnapshot(len(offer.FirstChunk))
 	stream := &snapshotStream{manager: m, offer: offer, chunk: offer.FirstChunk}
@@ -88,7 +103,7 @@ func (s *slot) receiveSnapshot(offer *snapshotOffer) error {
 	for i, reference := range hot.References {
 		if engine.RepeatsTable(hot.References, i) {
 			imported[i] = reference
-			imported[i].File, imported[i].Offset = imported[i-1].File, imported[i-1].Offset
+			imported[i].File, imported[i].Offset, imported[i].CreatedAt = imported[i-1].File, imported[i-1].Offset, imported[i-1].CreatedAt
 		} else if imported[i], err = writer.ImportTable(reference, stream); err != nil {
 			return cmp.Or(stream.err, err)
 		}

@@ -25,6 +25,8 @@ const (
 	maxOutgoingSnapshotCount = 8
 	// snapshotIdleTimeout ends a snapshot whose receiver has stopped reading.
 	snapshotIdleTimeout = 20 * time.Second
+	// requiredIdleTimeout replaces it if the receiver may be writing a table to the bucket.
+	requiredIdleTimeout = 2 * time.Minute
 )
 
 var (
@@ -47,6 +49,8 @@ type snapshotOffer struct {
 	Hot           hotRecord          `cbor:"7,keyasint"`
 	// FirstChunk makes a small snapshot a single call.
 	FirstChunk []byte `cbor:"8,keyasint"`
+	// IsRequired is set if the range cannot commit without the receiver, so no upload will make the snapshot smaller.
+	IsRequired bool `cbor:"9,keyasint,omitempty"`
 }
 
 type snapshotResult struct {
@@ -97,14 +101,16 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 		m.outgoingSnapshots.permits.Acquire(1, time.Time{})
 		defer m.outgoingSnapshots.permits.Release(1)
 	}
+	isRequired := false
 	isNeeded := func(r *replica.Replica) bool {
 		_, isMember := r.GetState().Descriptor.FindReplica(to.ID)
-		return isMember && r.GetTerm() == term && r.GetLeaderNode() == m.NodeID && m.IsNodeAlive(to.NodeID)
+		// A leader that cannot commit steps down sooner than a large transfer ends, and committed state is valid in any term.
+		return isMember && (isRequired || r.GetTerm() == term && r.GetLeaderNode() == m.NodeID) && m.IsNodeAlive(to.NodeID)
 	}
 	var capture *replica.Capture
 	s.run(func(r *replica.Replica) {
 		if isNeeded(r) {
-			capture, s.logHoldUntil = new(r.CaptureState()), m.getDeadline(stepTimeout)
+			capture, s.logHoldUntil, isRequired = new(r.CaptureState()), m.getDeadline(stepTimeout), r.NeedsForQuorum(to)
 		}
 	})
 	if capture == nil {
@@ -116,7 +122,7 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 		return err
 	}
 	offer := snapshotOffer{
-		ID: snapshotID(m.Scheduler.Random().Uint64()), From: m.NodeID, To: to.ID,
+		ID: snapshotID(m.Scheduler.Random().Uint64()), From: m.NodeID, To: to.ID, IsRequired: isRequired,
 		Applied: capture.Checkpoint.Applied, State: capture.Checkpoint.State, Deduplication: capture.Checkpoint.Deduplication,
 		Hot: hotRecord{References: source.references, EvictedGeneration: capture.View.EvictedGeneration},
 	}
@@ -138,14 +144,18 @@ var errSnapshotAbandoned = errors.New("the leader or the members changed, or the
 
 // offerSnapshot waits for the receiver for as long as it keeps reading and isNeeded holds.
 func (m *Manager) offerSnapshot(to keyspace.NodeID, offer snapshotOffer, source *snapshotSource, isNeeded func() bool) error {
+	idleTimeout := snapshotIdleTimeout
+	if offer.IsRequired {
+		idleTimeout = requiredIdleTimeout
+	}
 	// The call's deadline allows each chunk its whole timeout; the loop below ends a transfer that stops.
-	deadline := m.getDeadline(snapshotIdleTimeout * time.Duration(1+sumTableSizes(source.references)/m.Tuning.SnapshotChunkSize))
+	deadline := m.getDeadline(idleTimeout * time.Duration(1+sumTableSizes(source.references)/m.Tuning.SnapshotChunkSize))
 	outcome := sched.NewFuture[snapshotResult](m.Scheduler)
 	m.Scheduler.Go(func() { outcome.Resolve(router.CallNode(m.Router, installSnapshotMethod, to, offer, deadline)) })
-	readCount, idleDeadline := int64(0), m.getDeadline(snapshotIdleTimeout)
+	readCount, idleDeadline := int64(0), m.getDeadline(idleTimeout)
 	for !outcome.IsResolved() {
 		if count := source.readCount.Load(); count != readCount {
-			readCount, idleDeadline = count, m.getDeadline(snapshotIdleTimeout)
+			readCount, idleDeadline = count, m.getDeadline(idleTimeout)
 		}
 		if !isNeeded() || m.Scheduler.Now().After(idleDeadline) {
 			return errSnapshotAbandoned

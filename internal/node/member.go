@@ -15,6 +15,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/overflow"
 	"github.com/curlew-grid/tierkv/internal/peer"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -29,6 +30,7 @@ type member struct {
 	*systemCache
 	identity identity
 	methods  *nodeapi.Registry
+	objects  *objstore.Client
 }
 
 // systemCache holds the newest system state that the node has seen, so that it can work and restart without the system range.
@@ -83,10 +85,12 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 	if err != nil {
 		return fmt.Errorf("measure the files of the retired node: %w", err)
 	}
+	m.objects = objstore.NewClient(environment.ObjectStore, environment.Scheduler, n.metrics, config.Tuning.Objects)
 	m.Manager, err = multiraft.Open(multiraft.Options{
 		NodeID: m.identity.NodeID, WorkerCount: config.WorkerCount, MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
 		Scheduler: environment.Scheduler, FS: environment.FS, Ballast: n.ballast, Checkpoints: n.checkpoints, Router: n.router, Directory: n.router.GetDirectory(),
 		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.fail, RetiredBytes: retiredBytes,
+		Overflow: &overflow.Store{ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Objects: m.objects, Scheduler: environment.Scheduler},
 		AllocateRangeIDs: func(count int, deadline time.Time) (keyspace.RangeID, error) {
 			return router.CallRange(n.router, control.AllocateRangeIDs, keyspace.SystemKey, count, deadline)
 		},
@@ -104,8 +108,7 @@ func (n *Node) startServices(m *member) error {
 	services := &nodeapi.Services{
 		ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Address: n.config.Address, Zone: n.config.Zone,
 		Scheduler: environment.Scheduler, FS: environment.FS, Logger: m.Logger, Metrics: n.metrics,
-		Objects: objstore.NewClient(environment.ObjectStore, environment.Scheduler, n.metrics, tuning.Objects),
-		Engine:  m.GetEngine(), Router: n.router, Directory: n.router.GetDirectory(), Methods: m.methods, Host: m,
+		Objects: m.objects, Engine: m.GetEngine(), Router: n.router, Directory: n.router.GetDirectory(), Methods: m.methods, Host: m,
 	}
 	coldReader, err := cold.Start(services, tuning.Cold)
 	if err != nil {

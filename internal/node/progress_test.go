@@ -14,15 +14,19 @@ import (
 	"github.com/curlew-grid/tierkv/internal/objstore"
 )
 
-// putRandomValues writes byteCount bytes that compress only by half.
+// drawRandomValue returns byteCount bytes that compress only by half.
+func drawRandomValue(c *nodetest.Cluster, byteCount int) string {
+	var value strings.Builder
+	for value.Len() < byteCount {
+		fmt.Fprintf(&value, "%016x", c.Random().Uint64())
+	}
+	return value.String()
+}
+
 func putRandomValues(c *nodetest.Cluster, prefix string, byteCount int) {
 	const valueSize = 16 << 10
 	for index := range byteCount / valueSize {
-		var value strings.Builder
-		for value.Len() < valueSize {
-			fmt.Fprintf(&value, "%016x", c.Random().Uint64())
-		}
-		c.PutValue(value.String(), fmt.Sprint(prefix, index))
+		c.PutValue(drawRandomValue(c, valueSize), fmt.Sprint(prefix, index))
 	}
 }
 

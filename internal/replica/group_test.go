@@ -253,6 +253,7 @@ func (hostAdapter) GetRequiredVoterCount() int                     { return 3 }
 func (a hostAdapter) ScheduleTicks()                               { a.h.isTicking = true }
 func (hostAdapter) AddMemtableBytes(int64)                         {}
 func (hostAdapter) StartBoundaryChange(*BoundaryChange)            {}
+func (hostAdapter) ReportStalledAppend(bool)                       {}
 func (hostAdapter) NotifyChange()                                  {}
 func (hostAdapter) StartDigest(_ uint64, view View)                { view.Release() }
 func (hostAdapter) StartMethod(call *kv.Call, _ *rangestate.State) { call.Response = kv.Response{} }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -14,22 +15,29 @@ const (
 	maxBlockedTickCount = 40
 	// abstentionStaggerCount is how long it then lets the other voters campaign.
 	abstentionStaggerCount = 16
+	// stalledAppendDelay is how long a follower refuses one entry before it reports that to its host.
+	stalledAppendDelay = 2 * time.Second
+
+	diskLimitMessage = "uploads must free disk space first"
 )
+
+// refusedEntry is the last entry that a follower had no space for.
+type refusedEntry struct {
+	index keyspace.LogIndex
+	since time.Time
+}
 
 // checkHeadroom admits a write if the leader and a live majority have disk space (I12). A leader that alone lacks it hands the range over.
 func (r *Replica) checkHeadroom(call *kv.Call) kv.Response {
 	descriptor := &r.state.Descriptor
-	hasHeadroom := func(member keyspace.Replica) bool {
-		return r.host.GetHeadroom(member.NodeID) == HeadroomNormal && r.host.IsAlive(member.NodeID)
-	}
-	switch hasQuorum := descriptor.HasQuorum(hasHeadroom); {
+	switch hasQuorum := descriptor.HasQuorum(r.hasHeadroom); {
 	case hasQuorum && r.host.GetHeadroom(r.options.NodeID) == HeadroomNormal:
 		return kv.Response{}
 	case hasQuorum:
 		for i := range descriptor.Replicas {
 			// The order rotates, which spreads the node's leaderships.
 			member := descriptor.Replicas[(i+int(r.rangeID%60))%len(descriptor.Replicas)]
-			if hasHeadroom(member) && r.TransferLeadership(member) {
+			if r.hasHeadroom(member) && r.TransferLeadership(member) {
 				break
 			}
 		}
@@ -40,8 +48,20 @@ func (r *Replica) checkHeadroom(call *kv.Call) kv.Response {
 	case !r.hasLiveQuorum():
 		return kv.Response{Status: kv.StatusRetry, Message: "a majority of the range's replicas is not responding"}
 	default:
-		return kv.Response{Status: kv.StatusDiskLimit, Message: "uploads must free disk space first"}
+		return kv.Response{Status: kv.StatusDiskLimit, Message: diskLimitMessage}
 	}
+}
+
+// deferWrite refuses a write during a merge or move. Full disks can prolong either by seconds, so the disk limit is reported first (P5).
+func (r *Replica) deferWrite(call *kv.Call, message string) kv.Response {
+	if !call.IsAmbiguous && !r.state.Descriptor.HasQuorum(r.hasHeadroom) && r.hasLiveQuorum() {
+		return kv.Response{Status: kv.StatusDiskLimit, Message: diskLimitMessage}
+	}
+	return kv.Response{Status: kv.StatusRetry, Message: message}
+}
+
+func (r *Replica) hasHeadroom(member keyspace.Replica) bool {
+	return r.host.GetHeadroom(member.NodeID) == HeadroomNormal && r.host.IsAlive(member.NodeID)
 }
 
 func (r *Replica) canStoreWrites(member keyspace.Replica) bool {
@@ -75,6 +95,34 @@ func (r *Replica) tickBlockedLog(status consensus.Status) (mustStepDown bool) {
 	}
 	r.election.campaignAt = r.host.GetTime().Add(abstentionStaggerCount * r.options.ElectionStagger)
 	return true
+}
+
+// NeedsForQuorum reports, on a leader, whether the other members are too few to commit the log without member.
+func (r *Replica) NeedsForQuorum(member keyspace.Replica) bool {
+	status := r.group.GetStatus()
+	return member.Role != keyspace.RoleLearner && !r.state.Descriptor.HasQuorum(func(other keyspace.Replica) bool {
+		match := r.group.GetProgress(other.ID).Match
+		canFollow := match >= status.Commit && r.canStoreWrites(other) || match == status.LastIndex && r.host.IsAlive(other.NodeID)
+		return other.ID == r.id || other.ID != member.ID && canFollow
+	})
+}
+
+// admitEntries returns the length of the prefix of entries that the node has space for (I12).
+func (r *Replica) admitEntries(entries []consensus.Entry, commitIndex keyspace.LogIndex) (admittedCount int) {
+	for i := range entries {
+		// Commands need no space: Seal and CommitUpload are what frees it.
+		entry := &entries[i]
+		if !rangestate.IsWriteBatch(entry.Data) || r.host.AdmitAppend(int64(len(entry.Data))) {
+			continue
+		}
+		if now := r.host.GetTime(); r.refused.index != entry.Index {
+			r.refused = refusedEntry{index: entry.Index, since: now}
+		} else if now.Sub(r.refused.since).Abs() >= stalledAppendDelay {
+			r.host.ReportStalledAppend(entry.Index <= commitIndex)
+		}
+		return i
+	}
+	return len(entries)
 }
 
 // GetUnappliedBytes returns the size of the write batches that are in the log but not in a memtable.

@@ -74,23 +74,6 @@ func (r *Replica) admitAppend(message *consensus.Message) bool {
 	return true
 }
 
-// admitEntries returns the length of the prefix of entries that the node has space for. Committed entries are admitted one by one, since an append
-// to a lagging member can exceed the disk's reserve (I12). The others, which the leader's call budget bounds, may need each other to commit.
-func (r *Replica) admitEntries(entries []consensus.Entry, commitIndex keyspace.LogIndex) (admittedCount int) {
-	for admittedCount < len(entries) {
-		end := len(entries)
-		if entries[admittedCount].Index <= commitIndex {
-			end = admittedCount + 1
-		}
-		// Commands need no space: Seal and CommitUpload are what frees it.
-		if byteCount := sumWriteBytes(entries[admittedCount:end]); byteCount > 0 && !r.host.AdmitAppend(byteCount) {
-			break
-		}
-		admittedCount = end
-	}
-	return admittedCount
-}
-
 // checkConfirmed reports whether the replica may take part in its group after a boot (I11).
 func (r *Replica) checkConfirmed() bool {
 	switch {

@@ -64,6 +64,7 @@ type Replica struct {
 	// strangers are senders that the descriptor does not list yet.
 	strangers []keyspace.Replica
 	held      heldAppend
+	refused   refusedEntry
 }
 
 // Scratch is memory that the replicas of one worker share.

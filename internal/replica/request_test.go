@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
@@ -48,6 +49,9 @@ func TestRequestsThatWaitAcrossAFreezeAreRefused(t *testing.T) {
 		g.requireResponse(get, kv.StatusRetry, "")
 		g.requireResponse(put, kv.StatusRetry, "")
 		g.requireResponse(g.a.submitRequest(newGet("k")), kv.StatusRetry, "")
+		// A full majority is reported at once, not after the merge.
+		g.reportedFullNodes = []keyspace.NodeID{2, 3}
+		g.requireResponse(g.a.submitRequest(g.newPut("k", "new")), kv.StatusDiskLimit, "")
 	})
 }
 

@@ -89,9 +89,9 @@ func (r *Replica) checkAdmission(call *kv.Call) kv.Response {
 	freshStamp := r.getFreshStamp()
 	switch {
 	case r.state.IsFrozen():
-		return kv.Response{Status: kv.StatusRetry, Message: frozenMessage}
+		return r.deferWrite(call, frozenMessage)
 	case r.writeHoldCount > 0:
-		return kv.Response{Status: kv.StatusRetry, Message: "the range is changing its members"}
+		return r.deferWrite(call, "the range is changing its members")
 	case voterCount < r.host.GetRequiredVoterCount():
 		return kv.Response{Status: kv.StatusRetry, Message: "the range has too few replicas to accept writes; more nodes must join"}
 	case call.Stamp < r.deduplicator.GetHorizon() || call.Stamp > freshStamp+kv.Stamp(maxStampLead.Milliseconds()):

@@ -22,6 +22,8 @@ const (
 	maxBackoff     = 250 * time.Millisecond
 	// diskLimitTimeout is how long a write waits for disk space, so that a brief peak does not reach the caller.
 	diskLimitTimeout = time.Second
+	// maxDiskLimitDelay ends that wait early for a write that other refusals have already delayed (P5).
+	maxDiskLimitDelay = 4 * time.Second
 )
 
 var errClosed = errors.New("the client is closed")
@@ -204,7 +206,8 @@ func (r *Router) handleResponse(operation *Operation, source *connection, now ti
 		if attempts.diskLimitTime.IsZero() {
 			attempts.diskLimitTime = now
 		}
-		if now.Sub(attempts.diskLimitTime) < diskLimitTimeout {
+		isOverdue := !attempts.isAmbiguous && !attempts.firstFailureTime.IsZero() && now.Sub(attempts.firstFailureTime) >= maxDiskLimitDelay
+		if now.Sub(attempts.diskLimitTime) < diskLimitTimeout && !isOverdue {
 			r.retryLater(operation, now)
 		} else {
 			operation.complete()

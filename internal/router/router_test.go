@@ -78,6 +78,18 @@ func TestRefusalNeverHidesAnUnknownOutcome(t *testing.T) {
 	}
 }
 
+func TestDiskLimitAfterOtherRefusalsArrivesWithinFiveSeconds(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.RefuseRequests(kv.StatusRetry)
+		time.AfterFunc(4200*time.Millisecond, func() { f.RefuseRequests(kv.StatusDiskLimit) })
+		startTime := time.Now()
+		response := f.router.Execute(newPut("k", "v"), startTime.Add(time.Minute))
+		if elapsed := time.Since(startTime); response.Status != kv.StatusDiskLimit || elapsed > 5*time.Second {
+			f.t.Errorf("the put ended with status %q after %s of virtual time, expected the disk limit within 5 s", response.Status, elapsed)
+		}
+	})
+}
+
 func TestExpiredStampIsReplacedOnlyWithoutAmbiguity(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.requireStatus(newGet("k"), kv.StatusNotFound)

@@ -33,6 +33,7 @@ var faults = append([]action[*cluster]{
 	{"stalled disk", (*cluster).stallDisk},
 	{"disk errors", (*cluster).failDiskOperations},
 	{"full disk", (*cluster).fillDisk},
+	{"full voter", (*cluster).requireFullVoter},
 	{"bit flips", (*cluster).flipBits},
 	{"wiped disk", (*cluster).wipeDisk},
 	{"rolled-back disk", (*cluster).rollBackDisk},

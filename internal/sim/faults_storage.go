@@ -23,14 +23,9 @@ func selectIfActive[T any](c *cluster, isActive bool, values ...T) (selected T) 
 }
 
 func (c *cluster) stopBucket() {
-	c.overrideBucket("bucket outage", func(f *objstore.Faults, isActive bool) {
-		if isActive {
-			c.outageCount++
-		} else {
-			c.outageCount--
-		}
-		f.IsDown = c.outageCount > 0
-	})
+	c.changeOutageCount(1)
+	c.waitDuringFaultFor(drawDuration(c.random, 500*time.Millisecond, 20*time.Second), "bucket outage")
+	c.changeOutageCount(-1)
 }
 
 func (c *cluster) failBucketRequests() {

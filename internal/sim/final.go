@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/overflow"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -274,7 +275,7 @@ func (c *client) collectGarbage() error {
 		}
 	})
 	slices.Sort(referenced)
-	for _, object := range c.bucket.ListObjects(manifest.GetObjectPrefix(c.clusterID)) {
+	for _, object := range slices.Concat(c.bucket.ListObjects(manifest.GetObjectPrefix(c.clusterID)), c.bucket.ListObjects(overflow.GetPrefix(c.clusterID))) {
 		stored = append(stored, object.Name)
 	}
 	if referenced = slices.Compact(referenced); err == nil && !slices.Equal(referenced, stored) {

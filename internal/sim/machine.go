@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"time"
@@ -24,6 +25,8 @@ type machine struct {
 	// node is nil unless a node has started.
 	node        *node.Node
 	clockOffset time.Duration
+	// diskLimit, if set, replaces the scenario's from the next start.
+	diskLimit int64
 	// holdCount is the number of faults that keep the node stopped.
 	holdCount int
 	// activeReplicas have sent a Raft message since the node started.
@@ -66,7 +69,7 @@ func (m *machine) runNode(process *sched.Process) error {
 	c, network := m.cluster, socket{m.host, process}
 	started, err := node.Start(
 		node.Config{
-			Address: m.address, Join: c.listAddresses(), MemoryLimit: c.scenario.MemoryLimit, DiskLimit: c.scenario.DiskLimit,
+			Address: m.address, Join: c.listAddresses(), MemoryLimit: c.scenario.MemoryLimit, DiskLimit: cmp.Or(m.diskLimit, c.scenario.DiskLimit),
 			WorkerCount: c.scenario.WorkerCount, Tuning: c.scenario.Tuning,
 		},
 		node.Environment{

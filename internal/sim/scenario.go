@@ -64,7 +64,7 @@ func drawScenario(random *rand.Rand) scenario {
 	if random.IntN(5) == 0 {
 		// Large values and little space make an outage of the bucket reach the limit within seconds.
 		s.DiskLimit, s.MaxValueSize = 3<<20, 6000
-		s.Faults = append(s.Faults, "bucket outage")
+		s.Faults = append(s.Faults, "bucket outage", drawItem(random, "bucket outage", "full voter"))
 	}
 	return s
 }

@@ -26,6 +26,8 @@ type digest struct {
 	EvictedGeneration keyspace.Generation `cbor:"4,keyasint"`
 	// ReadError is set if the replica could not read its hot tables.
 	ReadError string `cbor:"5,keyasint,omitempty"`
+	// IsBucketError is set if ReadError says nothing about those tables, because the bucket did not answer for one that overflowed.
+	IsBucketError bool `cbor:"6,keyasint,omitempty"`
 }
 
 // contentHash covers the newest write of each key of a pair.

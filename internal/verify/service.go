@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -106,7 +107,7 @@ func (s *service) handleDigestEntry(id uint64, view nodeapi.View) {
 	result, err := computeDigest(s.Engine, view)
 	s.digestSlots.Release(1)
 	if err != nil {
-		result.ReadError = err.Error()
+		result.ReadError, result.IsBucketError = err.Error(), errors.Is(err, engine.ErrOverflowUnavailable)
 		s.Host.ReportHotError(view.State.Descriptor.ID, err)
 	}
 	entry.result.Resolve(result, nil)
@@ -131,6 +132,8 @@ func (s *service) fetchDigest(nodeID keyspace.NodeID, id uint64) (digest, error)
 		switch {
 		case err != nil:
 			return digest{}, err
+		case response.Digest != nil && response.Digest.IsBucketError:
+			return digest{}, errors.New(response.Digest.ReadError)
 		case response.Digest != nil:
 			return *response.Digest, nil
 		case !response.IsApplied && s.Scheduler.Now().After(applyDeadline):

@@ -1,0 +1,185 @@
+package node_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/multiraft"
+	"github.com/curlew-grid/tierkv/internal/node"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/verify"
+)
+
+const followerDiskBytes = 8 * mebibyte
+
+// outageCluster has one user range and a bucket that is down.
+type outageCluster struct {
+	*nodetest.Cluster
+	leader, follower, third *nodetest.Member
+	// isUploadRefused makes the bucket refuse data objects, so that overflow tables stay in use.
+	isUploadRefused *bool
+}
+
+type uploadRefusingStore struct {
+	objstore.Store
+	isRefusing *bool
+}
+
+func (s uploadRefusingStore) PutIfVersion(name string, data []byte, expected objstore.Version, deadline time.Time) error {
+	if *s.isRefusing && strings.Contains(name, "/data/") {
+		return objstore.ErrMisconfigured
+	}
+	return s.Store.PutIfVersion(name, data, expected, deadline)
+}
+
+// runDuringOutage limits the follower's disk to followerDiskBytes, and the others' to otherDiskBytes.
+func runDuringOutage(t *testing.T, otherDiskBytes int64, test func(c outageCluster)) {
+	t.Helper()
+	t.Parallel()
+	isUploadRefused := new(bool)
+	options := nodetest.Options{
+		Tuning: node.Tuning{Raft: multiraft.Tuning{LogBudget: 1}}, Settings: []string{"auto_balance=false"},
+		WrapStore: func(store objstore.Store) objstore.Store { return uploadRefusingStore{store, isUploadRefused} },
+	}
+	nodetest.Run(t, options, func(cluster *nodetest.Cluster) {
+		c := outageCluster{Cluster: cluster, leader: cluster.Nodes[0], follower: cluster.Nodes[1], third: cluster.Nodes[2], isUploadRefused: isUploadRefused}
+		for i, limit := range []int64{otherDiskBytes, followerDiskBytes, otherDiskBytes} {
+			c.KillNode(c.Nodes[i])
+			enforceDiskLimit(t, c.Nodes[i], limit)
+			c.StartNode(c.Nodes[i])
+		}
+		c.RequireNoError(admin.WaitUntilReady(c.Router, len(c.Nodes), c.GetDeadline()))
+		c.transferLeadership(c.leader)
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		test(c)
+	})
+}
+
+func (c outageCluster) transferLeadership(to *nodetest.Member) {
+	_, err := router.CallRange(c.Router, nodeapi.TransferLeadership, keyspace.MinKey, nodeapi.TransferRequest{NodeID: to.GetNodeID()}, c.GetDeadline())
+	c.RequireNoError(err)
+}
+
+func (c outageCluster) countOverflowObjects() int {
+	isOther := func(object objstore.ObjectInfo) bool { return !strings.Contains(object.Name, "/overflow/") }
+	return len(slices.DeleteFunc(c.Bucket.ListObjects(""), isOther))
+}
+
+// requireRecovery ends the outage, and expects writes without the third node and then a bucket without overflow objects.
+func (c outageCluster) requireRecovery() {
+	c.Bucket.SetFaults(objstore.Faults{})
+	c.WaitUntil("a write succeeds", func() bool {
+		return c.Router.Execute(kv.Request{Kind: kv.KindDelete, Key: []byte("absent")}, c.Now().Add(time.Second)).Status == kv.StatusOK
+	})
+	c.WaitUntil("the follower has used the bucket", func() bool { return c.countOverflowObjects() > 0 })
+	c.TierAll()
+	c.WaitUntil("the overflow objects are collected", func() bool {
+		c.CollectGarbage()
+		return c.countOverflowObjects() == 0
+	})
+	c.RequireContents()
+}
+
+// overflowFollower leaves the follower with tables in the bucket, and keeps the range from uploading them.
+func (c outageCluster) overflowFollower() {
+	putRandomValues(c.Cluster, "bulk", followerDiskBytes)
+	c.KillNode(c.third)
+	*c.isUploadRefused = true
+	c.Bucket.SetFaults(objstore.Faults{})
+	c.WaitUntil("the follower has used the bucket", func() bool { return c.SumMetric("tierkv_overflow_bytes_total") > 0 })
+}
+
+func TestRangeRecoversWhenSnapshotDoesNotFitBesideOldCopy(t *testing.T) {
+	runDuringOutage(t, followerDiskBytes, func(c outageCluster) {
+		putRandomValues(c.Cluster, "old", followerDiskBytes*45/100)
+		c.KillNode(c.follower)
+		putRandomValues(c.Cluster, "new", followerDiskBytes*5/100)
+		c.Sleep(2 * time.Second)
+		c.StartNode(c.follower)
+		c.Sleep(10 * time.Second)
+		c.KillNode(c.third)
+		c.Sleep(10 * time.Second)
+		c.requireRecovery()
+	})
+}
+
+func TestRangeRecoversWhenBacklogExceedsFollowerDisk(t *testing.T) {
+	runDuringOutage(t, 8*followerDiskBytes, func(c outageCluster) {
+		putRandomValues(c.Cluster, "bulk", 2*followerDiskBytes)
+		c.KillNode(c.third)
+		c.requireRecovery()
+	})
+}
+
+// The follower has every committed entry, so no snapshot frees its disk, and the leader's longer log keeps it from being elected.
+func TestRangeRecoversWhenUncommittedWriteDoesNotFit(t *testing.T) {
+	runDuringOutage(t, 8*followerDiskBytes, func(c outageCluster) {
+		putRandomValues(c.Cluster, "bulk", followerDiskBytes/2)
+		c.Sleep(2 * time.Second)
+		c.KillNode(c.follower)
+		c.follower.DiskLimit = followerDiskBytes * 5 / 8
+		c.StartNode(c.follower)
+		c.Sleep(5 * time.Second)
+		// The third node is not suspected yet, so the leader admits the write.
+		c.PauseNode(c.third)
+		c.Router.Execute(kv.Request{Kind: kv.KindDelete, Key: []byte("absent")}, c.Now().Add(10*time.Second))
+		c.KillNode(c.third)
+		c.requireRecovery()
+	})
+}
+
+func TestLargeWriteStaysWithinFollowerDiskLimit(t *testing.T) {
+	runDuringOutage(t, 32*followerDiskBytes, func(c outageCluster) {
+		putRandomValues(c.Cluster, "bulk", followerDiskBytes*55/100)
+		c.Sleep(5 * time.Second)
+		c.PutValue(drawRandomValue(c.Cluster, followerDiskBytes*30/100), "large")
+		c.Sleep(10 * time.Second)
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.WaitUntil("all replicas match", func() bool { return len(c.FindProblems()) == 0 })
+	})
+}
+
+func TestFollowerWithOverflowTablesIsCompleteReplica(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]func(t *testing.T, c outageCluster){
+		"as leader after a restart and a collection": func(_ *testing.T, c outageCluster) {
+			c.KillNode(c.follower)
+			c.StartNode(c.follower)
+			c.StartNode(c.third)
+			c.CollectGarbage()
+			c.transferLeadership(c.follower)
+			c.Bucket.SetFaults(objstore.Faults{PartialWriteRate: 0.3})
+			c.RequireContents()
+		},
+		"in a split, erasure and merge without the bucket": func(t *testing.T, c outageCluster) {
+			c.StartNode(c.third)
+			c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+			c.SplitAt("bulk3")
+			c.DeleteRange(keyspace.NewPrefixSpan("bulk4"))
+			c.MergeAt("bulk3")
+			if problems := c.FindProblems(); len(problems) != 1 || problems[0].Kind != verify.ProblemUnchecked {
+				t.Errorf("verify found %v during the outage, expected one unchecked replica", problems)
+			}
+			c.Bucket.SetFaults(objstore.Faults{})
+			c.RequireIntact()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDuringOutage(t, 8*followerDiskBytes, func(c outageCluster) {
+				c.overflowFollower()
+				test(t, c)
+				if count := c.SumMetric("tierkv_replicas_damaged_total"); count > 0 {
+					t.Errorf("%v replicas counted as damaged, expected none", count)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,53 @@
+package overflow
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+)
+
+// An object is a series of pages, each with its own checksum. A damaged transfer is therefore repeated here, before the table's own checksums
+// would take it for a corrupt replica.
+const (
+	formatVersion = 1
+	checksumSize  = 4
+	headerSize    = checksumSize + 1
+	payloadSize   = 4096
+	pageSize      = headerSize + payloadSize
+)
+
+func countPages(tableBytes int64) int64 { return (tableBytes + payloadSize - 1) / payloadSize }
+
+func encodePages(data []byte) []byte {
+	pages := make([]byte, 0, int64(len(data))+countPages(int64(len(data)))*headerSize)
+	for payload := range slices.Chunk(data, payloadSize) {
+		pages = binary.LittleEndian.AppendUint32(pages, codec.ExtendChecksum(codec.ComputeChecksum([]byte{formatVersion}), payload))
+		pages = append(append(pages, formatVersion), payload...)
+	}
+	return pages
+}
+
+// findPages returns the extent of the object that holds length bytes from offset of the table.
+func findPages(tableSize, offset, length int64) (objectOffset, objectLength int64) {
+	objectOffset = offset / payloadSize * pageSize
+	return objectOffset, min(countPages(offset+length)*pageSize, tableSize+countPages(tableSize)*headerSize) - objectOffset
+}
+
+// decodePages fills buffer with the payload of pages, without its first skipCount bytes.
+func decodePages(buffer, pages []byte, skipCount int64) error {
+	for page := range slices.Chunk(pages, pageSize) {
+		if int64(len(page)) < headerSize+skipCount || binary.LittleEndian.Uint32(page) != codec.ComputeChecksum(page[checksumSize:]) {
+			return fmt.Errorf("%w: an overflow page of %d bytes fails its checksum", codec.ErrCorrupt, len(page))
+		}
+		if version := page[checksumSize]; version != formatVersion {
+			return fmt.Errorf("%w: an overflow page has version %d, expected %d", codec.ErrCorrupt, version, formatVersion)
+		}
+		buffer, skipCount = buffer[copy(buffer, page[headerSize+skipCount:]):], 0
+	}
+	if len(buffer) > 0 {
+		return fmt.Errorf("%w: %d bytes of overflow pages lack %d bytes of the read", codec.ErrCorrupt, len(pages), len(buffer))
+	}
+	return nil
+}
