@@ -15,7 +15,8 @@ import (
 )
 
 func newBenchCommand() *cobra.Command {
-	return newGroupCommand("bench", "Measure a cluster with the smart-meter workload", newBenchMetersCommand(), newBenchLayoutCommand(), newBenchColdCommand())
+	return newGroupCommand("bench", "Measure a cluster with the smart-meter workload",
+		newBenchMetersCommand(), newBenchPreloadCommand(), newBenchCombineCommand(), newBenchLayoutCommand(), newBenchColdCommand())
 }
 
 func newBenchMetersCommand() *cobra.Command {
@@ -30,18 +31,16 @@ Progress goes to standard error. The exit code is 1 if an answer was wrong.`,
 	}
 	flags := addClientFlags(command, noTimeout)
 	options := addJobFlags(command, 5*time.Second)
+	schedule := addScheduleFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := options.Validate(); err != nil {
 			return newUsageError("%w", err)
 		}
 		options.Progress = command.ErrOrStderr()
-		return flags.runWithRouter(command, func(current invocation) error {
-			ctx := command.Context()
-			if !current.deadline.IsZero() {
-				var cancel context.CancelFunc
-				ctx, cancel = context.WithDeadline(ctx, current.deadline)
-				defer cancel()
-			}
+		if schedule.isUsed() {
+			return schedule.runShare(command, flags, *options)
+		}
+		return runBenchClient(command, flags, func(ctx context.Context, current invocation) error {
 			report, err := bench.RunOnCluster(ctx, current.router.GetEndpoints(), current.credentials, *options)
 			return printBenchReport(command, report, err, current.isJSON)
 		})

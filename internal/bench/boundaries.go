@@ -43,19 +43,30 @@ func startBoundaryChanges(ctx context.Context, j *job, rate int) *boundaryChange
 }
 
 func (b *boundaryChanger) splitAndMerge(ctx, scheduleContext context.Context, key keyspace.Key) {
+	if b.splitAt(ctx, key) {
+		_ = sleepFor(scheduleContext, boundaryLifetime) // After stopAndWait, the merge starts at once.
+		b.mergeAt(ctx, key)
+	}
+}
+
+func (b *boundaryChanger) splitAt(ctx context.Context, key keyspace.Key) (isDone bool) {
+	return b.applyChange(ctx, "split", key, &b.splitCount, func(ctx context.Context) error { return b.job.store.SplitAt(ctx, []keyspace.Key{key}) })
+}
+
+func (b *boundaryChanger) mergeAt(ctx context.Context, key keyspace.Key) (isDone bool) {
+	return b.applyChange(ctx, "merge", key, &b.mergeCount, func(ctx context.Context) error { return b.job.store.MergeAt(ctx, key) })
+}
+
+// applyChange calls change with a timeout, and adds to count or logs the failure.
+func (b *boundaryChanger) applyChange(ctx context.Context, name string, key keyspace.Key, count *atomic.Int64, change func(context.Context) error) (isDone bool) {
 	ctx, cancel := context.WithTimeout(ctx, 2*operationTimeout)
 	defer cancel()
-	if err := b.job.store.SplitAt(ctx, []keyspace.Key{key}); err != nil {
-		b.job.failedOperations.addFailure([]byte(key), fmt.Errorf("split: %w", err))
-		return
+	if err := change(ctx); err != nil {
+		b.job.failedOperations.addFailure([]byte(key), fmt.Errorf("%s: %w", name, err))
+		return false
 	}
-	b.splitCount.Add(1)
-	_ = sleepFor(scheduleContext, boundaryLifetime) // After stopAndWait, the merge starts at once.
-	if err := b.job.store.MergeAt(ctx, key); err != nil {
-		b.job.failedOperations.addFailure([]byte(key), fmt.Errorf("merge: %w", err))
-		return
-	}
-	b.mergeCount.Add(1)
+	count.Add(1)
+	return true
 }
 
 // stopAndWait starts no more splits, and waits until the earlier ones are merged again.

@@ -42,13 +42,19 @@ type checker struct {
 	ledger *ledger
 	// tieredMeterCount meters, evenly spread, have a preloaded day.
 	tieredMeterCount uint32
+	// share selects the records that have registers.
+	share Share
+	// preloadRunID is the run that wrote version 0 of the tiered readings.
+	preloadRunID uint64
 }
 
-func newChecker(s schema, tieredMeterCount uint32) *checker {
+func newChecker(s schema, tieredMeterCount uint32, share Share) *checker {
 	return &checker{
 		schema:           s,
-		ledger:           newLedger(s.meterCount + tieredMeterCount*readingsPerDay),
+		ledger:           newLedger(share.countOwned(s.meterCount) + share.countOwned(tieredMeterCount)*readingsPerDay),
 		tieredMeterCount: tieredMeterCount,
+		share:            share,
+		preloadRunID:     s.runID,
 	}
 }
 
@@ -59,11 +65,11 @@ func (c *checker) getTieredMeter(tieredIndex uint32) uint32 {
 
 func (c *checker) getRegisterIndex(r record) uint32 {
 	if r.kind == kindState {
-		return r.meter
+		return c.share.getLocalIndex(r.meter)
 	}
 	// The inverse of getTieredMeter, which rounds down.
 	tieredIndex := (uint64(r.meter)*uint64(c.tieredMeterCount) + uint64(c.meterCount) - 1) / uint64(c.meterCount)
-	return c.meterCount + uint32(tieredIndex)*readingsPerDay + r.readingIndex
+	return c.share.countOwned(c.meterCount) + c.share.getLocalIndex(uint32(tieredIndex))*readingsPerDay + r.readingIndex
 }
 
 // pendingRead holds what was known about a key before a read of it was sent.
@@ -83,13 +89,17 @@ func (c *checker) beginRead(r record) pendingRead {
 func (c *checker) checkValue(read pendingRead, value []byte) error {
 	r := read.record
 	runID, observed, err := c.parseValue(value, r)
+	expectedRunID := c.runID
+	if r.kind == kindTiered && observed == 0 {
+		expectedRunID = c.preloadRunID
+	}
 	switch {
 	case err != nil:
 		return err
 	case runID != c.runID && r.kind == kindState && read.floor == 0:
 		return nil // This run has not overwritten the earlier run's state yet.
-	case runID != c.runID:
-		return fmt.Errorf("lost write: read returned a value of run %016x, expected run %016x", runID, c.runID)
+	case runID != expectedRunID:
+		return fmt.Errorf("lost write: read returned a value of run %016x, expected run %016x", runID, expectedRunID)
 	case r.kind == kindHistory:
 		return nil // parseValue matched the key, and the run writes it only once.
 	}

@@ -104,6 +104,11 @@ func (c *liveCluster) TierSpan(ctx context.Context, span keyspace.Span, shouldEv
 	return err
 }
 
+func (c *liveCluster) GetSystemLeader(context.Context) keyspace.NodeID {
+	route, _ := router.CallRange(c.router, nodeapi.DescribeRange, keyspace.SystemKey, kv.Empty{}, time.Now().Add(time.Second))
+	return route.Leader
+}
+
 func (c *liveCluster) GetMetrics(context.Context) ClusterMetrics {
 	metrics, deadline := ClusterMetrics{}, time.Now().Add(metricsTimeout)
 	var mutex sync.Mutex

@@ -108,11 +108,8 @@ func RunCold(ctx context.Context, options ColdOptions) (*ColdReport, error) {
 }
 
 func (j *coldJob) runPhases(ctx context.Context, report *ColdReport) (err error) {
-	if err := j.splitRanges(ctx); err != nil {
-		return fmt.Errorf("split into %d ranges: %w", j.options.RangeCount, err)
-	}
-	if err := j.preloadHistory(ctx); err != nil {
-		return fmt.Errorf("preload history: %w", err)
+	if err := j.prepareStore(ctx); err != nil {
+		return err
 	}
 	if err := j.writeHotReadings(ctx); err != nil {
 		return err
@@ -217,5 +214,5 @@ func summarizeLatencies(latencies []time.Duration) Distribution {
 	for _, latency := range latencies {
 		h.recordDuration(latency)
 	}
-	return Distribution{Count: h.TotalCount(), P50: h.getMilliseconds(50), P99: h.getMilliseconds(99), Max: h.getMilliseconds(100)}
+	return h.summarize()
 }

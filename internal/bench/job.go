@@ -46,11 +46,8 @@ func Run(ctx context.Context, store Store, options Options) (*Report, error) {
 		return nil, err
 	}
 	j := newJob(store, options.fillDefaults())
-	if err := j.splitRanges(ctx); err != nil {
-		return nil, fmt.Errorf("split into %d ranges: %w", j.options.RangeCount, err)
-	}
-	if err := j.preloadHistory(ctx); err != nil {
-		return nil, fmt.Errorf("preload history: %w", err)
+	if err := j.prepareStore(ctx); err != nil {
+		return nil, err
 	}
 	windows, err := j.measureRates(ctx)
 	if err != nil {
@@ -62,13 +59,15 @@ func Run(ctx context.Context, store Store, options Options) (*Report, error) {
 	return report, context.Cause(ctx)
 }
 
-func newJob(store Store, options Options) *job {
+func newJob(store Store, options Options) *job { return newShareJob(store, options, wholeJob) }
+
+func newShareJob(store Store, options Options, share Share) *job {
 	s := schema{meterCount: uint32(options.MeterCount), runID: rand.Uint64()}
 	return &job{
 		options:  options,
 		store:    store,
-		checker:  newChecker(s, uint32(options.TieredMeterCount)),
-		workload: newWorkload(s.meterCount, options.Seed),
+		checker:  newChecker(s, uint32(options.TieredMeterCount), share),
+		workload: newWorkload(s.meterCount, options.Seed, share),
 	}
 }
 

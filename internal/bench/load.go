@@ -53,8 +53,9 @@ type load struct {
 // generator sends an equal share of a load's reports.
 type generator struct {
 	*load
-	index       int
-	random      *rand.Rand
+	index  int
+	random *rand.Rand
+	// sentCount is the number of puts sent since the rate last changed.
 	sentCount   int64
 	unsentCount int64
 	writer      recordWriter
@@ -82,7 +83,7 @@ func (j *job) newLoad(rate int) *load {
 		sampleProbability: targetSampleSize / (float64(rate) * j.options.Duration.Seconds()),
 	}
 	for index := range min(rate/putsPerGenerator+1, runtime.GOMAXPROCS(0)) {
-		random := rand.New(rand.NewPCG(j.options.Seed+uint64(rate), uint64(index)))
+		random := rand.New(rand.NewPCG(j.options.Seed+uint64(rate), uint64(j.checker.share.Index)<<32|uint64(index)))
 		g := &generator{load: l, index: index, random: random}
 		g.writer = j.newRecordWriter(maxWritesInFlight, g.finishWrite)
 		l.generators = append(l.generators, g)
@@ -93,7 +94,7 @@ func (j *job) newLoad(rate int) *load {
 func (l *load) startGenerators(ctx context.Context) {
 	for _, g := range l.generators {
 		l.running.Go(func() {
-			g.generateReports(ctx)
+			g.unsentCount = g.generateReports(ctx, float64(l.rate), 0, l.getWindowEnd)
 			_ = g.writer.Flush(ctx) // finishWrite has logged each failure.
 		})
 	}
@@ -108,6 +109,14 @@ func (l *load) openWindow() *window {
 	w := newWindow(l.getElapsed(), l.options.Duration, len(l.generators), l.options.RangeCount)
 	l.window.Store(w)
 	return w
+}
+
+// getWindowEnd returns a time beyond any run during the warm-up.
+func (l *load) getWindowEnd() time.Duration {
+	if w := l.window.Load(); w != nil {
+		return w.end
+	}
+	return math.MaxInt64 / 2
 }
 
 func (l *load) getCompletedCount() int64 {
@@ -128,28 +137,30 @@ func (l *load) waitUntilDrained() (unsentCount int64) {
 	return unsentCount
 }
 
-func (g *generator) generateReports(ctx context.Context) {
-	putInterval := float64(time.Second) * float64(len(g.generators)) / float64(g.rate)
-	phase := putsPerReport * float64(g.index) / float64(len(g.generators))
-	for ctx.Err() == nil {
-		intendedTime := time.Duration((float64(g.sentCount) + phase) * putInterval)
+// generateReports sends this generator's part of rate puts per second from start until getEnd. It returns the number of
+// puts that were due by then and that it was too late to send.
+func (g *generator) generateReports(ctx context.Context, rate float64, start time.Duration, getEnd func() time.Duration) (unsentCount int64) {
+	putInterval := float64(time.Second) * float64(len(g.generators)) / rate
+	offset := putsPerReport * float64(g.index) / float64(len(g.generators))
+	for g.sentCount = 0; rate > 0 && ctx.Err() == nil; {
+		intendedTime := start + time.Duration((float64(g.sentCount)+offset)*putInterval)
 		lag := g.getElapsed() - intendedTime
-		w := g.window.Load()
-		switch {
-		case w != nil && intendedTime >= w.end:
-			return
-		case w != nil && intendedTime+lag > w.end+maxFinalLag:
-			g.unsentCount = int64(math.Ceil(float64(w.end-intendedTime) / putInterval))
-			return
+		switch end := getEnd(); {
+		case intendedTime >= end:
+			return 0
+		case intendedTime+lag > end+maxFinalLag:
+			return int64(math.Ceil(float64(end-intendedTime) / putInterval))
 		case lag < 0:
 			time.Sleep(min(-lag, 100*time.Millisecond))
 			continue
 		}
 		g.sendReport(ctx, intendedTime)
-		if isRead := g.sendAccompanyingOperation(ctx, intendedTime); isRead && w != nil {
-			w.recordDuration(g.index, measurementGeneratorLag, lag) // Reads are a random 7% sample of the reports.
+		isRead := g.sendAccompanyingOperation(ctx, intendedTime)
+		if w := g.window.Load(); isRead && w != nil {
+			w.recordDuration(g.index, measurementGeneratorLag, intendedTime, lag) // Reads are a random 7% sample of the reports.
 		}
 	}
+	return 0
 }
 
 func (g *generator) sendReport(ctx context.Context, intendedTime time.Duration) {
@@ -183,7 +194,8 @@ func (g *generator) sendAccompanyingOperation(ctx context.Context, intendedTime 
 }
 
 func (g *generator) pickTieredReading() record {
-	meter := g.checker.getTieredMeter(g.random.Uint32N(g.checker.tieredMeterCount))
+	share := g.checker.share
+	meter := g.checker.getTieredMeter(share.getGlobalIndex(g.random.Uint32N(share.countOwned(g.checker.tieredMeterCount))))
 	return record{kindTiered, meter, g.random.Uint32N(readingsPerDay)}
 }
 
@@ -235,7 +247,7 @@ func (g *generator) startRead(m measurement, intendedTime time.Duration, read fu
 	g.running.Go(func() {
 		read()
 		if w := g.window.Load(); w != nil {
-			w.recordDuration(g.index, m, g.getElapsed()-intendedTime)
+			w.recordDuration(g.index, m, intendedTime, g.getElapsed()-intendedTime)
 		}
 		<-g.readSlots
 	})

@@ -129,4 +129,6 @@ func (s *memoryStore) TierSpan(_ context.Context, _ keyspace.Span, shouldEvict b
 
 func (*memoryStore) GetMetrics(context.Context) ClusterMetrics { return nil }
 
+func (*memoryStore) GetSystemLeader(context.Context) keyspace.NodeID { return 0 }
+
 func (*memoryStore) WaitUntilBalanced(context.Context) error { return nil }

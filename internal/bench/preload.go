@@ -24,6 +24,16 @@ func (j *job) getRangeIndex(meter uint32) int {
 	return int(meter) * j.options.RangeCount / j.options.MeterCount
 }
 
+func (j *job) prepareStore(ctx context.Context) error {
+	if err := j.splitRanges(ctx); err != nil {
+		return fmt.Errorf("split into %d ranges: %w", j.options.RangeCount, err)
+	}
+	if err := j.preloadHistory(ctx); err != nil {
+		return fmt.Errorf("preload history: %w", err)
+	}
+	return nil
+}
+
 // splitRanges cuts the meters into Options.RangeCount equal ranges.
 func (j *job) splitRanges(ctx context.Context) error {
 	j.options.printProgress("splitting into %d ranges", j.options.RangeCount)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,13 +37,49 @@ const (
 	measurementCount
 )
 
+// distributions holds a histogram for each measurement.
+type distributions [measurementCount]histogram
+
+func newDistributions() (d distributions) {
+	for m := range d {
+		d[m] = newHistogram()
+	}
+	return d
+}
+
+// secondRecord holds the puts of one second.
+type secondRecord struct {
+	// puts, failedCount and worstStall cover the puts whose intended send time is in the second.
+	puts        histogram
+	failedCount int64
+	worstStall  time.Duration
+	// acknowledgedCount counts the acknowledgements that arrived in the second.
+	acknowledgedCount int64
+}
+
+func newSecondRecords(count int) []secondRecord {
+	seconds := make([]secondRecord, count)
+	for index := range seconds {
+		seconds[index].puts = newHistogram()
+	}
+	return seconds
+}
+
+func (s *secondRecord) addCounts(acknowledgedCount, failedCount int64, worstStall time.Duration) {
+	s.acknowledgedCount += acknowledgedCount
+	s.failedCount += failedCount
+	s.worstStall = max(s.worstStall, worstStall)
+}
+
 // window collects the measurements of one interval of load. Times are offsets from the start of the load.
 //
 // An operation's latency counts if it completes after the window opens, even after the window closes: a stall at
 // either edge is then seen. Throughput counts only the acknowledgements that arrive inside the window.
 type window struct {
 	start, end time.Duration
-	shards     []windowShard
+	// phaseStarts holds the start of each phase but the first. Most windows have one phase.
+	phaseStarts []time.Duration
+	shards      []windowShard
 	// lastAcknowledgements holds the time of the latest acknowledgement in each of the job's initial ranges.
 	lastAcknowledgements []atomic.Int64
 }
@@ -50,12 +87,10 @@ type window struct {
 // windowShard holds the measurements of one generator, so that generators do not contend.
 type windowShard struct {
 	mutex sync.Mutex
-	// putsBySecond is indexed by the intended send time.
-	putsBySecond      []histogram
-	distributions     [measurementCount]histogram
-	acknowledgedCount int64
-	worstStall        time.Duration
-	_                 [64]byte // Keeps adjacent shards on separate cache lines.
+	// seconds has a histogram only where a put was recorded.
+	seconds []secondRecord
+	phases  []distributions
+	_       [64]byte // Keeps adjacent shards on separate cache lines.
 }
 
 func newWindow(start, duration time.Duration, shardCount, rangeCount int) *window {
@@ -67,12 +102,23 @@ func newWindow(start, duration time.Duration, shardCount, rangeCount int) *windo
 	}
 	for index := range w.shards {
 		shard := &w.shards[index]
-		shard.putsBySecond = make([]histogram, (duration+time.Second-1)/time.Second)
-		for m := range shard.distributions {
-			shard.distributions[m] = newHistogram()
-		}
+		shard.seconds = make([]secondRecord, (duration+time.Second-1)/time.Second)
+		shard.phases = []distributions{newDistributions()}
 	}
 	return w
+}
+
+// addPhase gives the operations from start on their own distributions. Call it before the window is used.
+func (w *window) addPhase(start time.Duration) {
+	w.phaseStarts = append(w.phaseStarts, start)
+	for index := range w.shards {
+		w.shards[index].phases = append(w.shards[index].phases, newDistributions())
+	}
+}
+
+// getSecondIndex clamps times outside the window to its first or last second.
+func (w *window) getSecondIndex(offset time.Duration) int {
+	return int(min(max(offset, w.start)-w.start, w.end-w.start-1) / time.Second)
 }
 
 // recordPut records a put that completed at now, with or without an acknowledgement.
@@ -87,60 +133,75 @@ func (w *window) recordPut(shardIndex, rangeIndex int, intendedTime, now time.Du
 	shard := &w.shards[shardIndex]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	second := &shard.putsBySecond[min(max(intendedTime, w.start)-w.start, w.end-w.start-1)/time.Second]
-	if second.Histogram == nil {
-		*second = newHistogram()
+	second := &shard.seconds[w.getSecondIndex(intendedTime)]
+	if second.puts.Histogram == nil {
+		second.puts = newHistogram()
 	}
-	second.recordDuration(now - intendedTime)
-	shard.worstStall = max(shard.worstStall, stall)
-	if isAcknowledged && now <= w.end {
-		shard.acknowledgedCount++
+	second.puts.recordDuration(now - intendedTime)
+	second.worstStall = max(second.worstStall, stall)
+	if !isAcknowledged {
+		second.failedCount++
+	} else if now <= w.end {
+		shard.seconds[w.getSecondIndex(now)].acknowledgedCount++
 	}
 }
 
-func (w *window) recordDuration(shardIndex int, m measurement, duration time.Duration) {
+func (w *window) recordDuration(shardIndex int, m measurement, intendedTime, duration time.Duration) {
+	phaseIndex, _ := slices.BinarySearch(w.phaseStarts, intendedTime+1)
 	shard := &w.shards[shardIndex]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	shard.distributions[m].recordDuration(duration)
+	shard.phases[phaseIndex][m].recordDuration(duration)
 }
 
-// summarizeLatency merges the shards. Call it after every operation has completed.
-func (w *window) summarizeLatency() LatencyReport {
-	var report LatencyReport
-	puts := newHistogram()
-	for secondIndex := range w.shards[0].putsBySecond {
-		second := w.mergeShards(func(shard *windowShard) histogram { return shard.putsBySecond[secondIndex] })
-		puts.Merge(second.Histogram)
-		if p99 := second.getMilliseconds(99); p99 > report.WorstSecondPutP99 {
-			report.WorstSecond, report.WorstSecondPutP99 = secondIndex, p99
+// mergeSeconds sums the shards. Call it, like the other summaries, after every operation has completed.
+func (w *window) mergeSeconds() []secondRecord {
+	seconds := newSecondRecords(len(w.shards[0].seconds))
+	for shardIndex := range w.shards {
+		for index, part := range w.shards[shardIndex].seconds {
+			if part.puts.Histogram != nil {
+				seconds[index].puts.Merge(part.puts.Histogram)
+			}
+			seconds[index].addCounts(part.acknowledgedCount, part.failedCount, part.worstStall)
 		}
 	}
-	for index := range w.shards {
-		shard := &w.shards[index]
-		report.PutsPerSecond += float64(shard.acknowledgedCount) / (w.end - w.start).Seconds()
-		report.WorstRangeStall = max(report.WorstRangeStall, float64(shard.worstStall.Microseconds())/1000)
-	}
-	report.PutP50, report.PutP99 = puts.getMilliseconds(50), puts.getMilliseconds(99)
-	report.PutP999, report.PutMax = puts.getMilliseconds(99.9), puts.getMilliseconds(100)
-	report.StateGets = w.summarizeDistribution(measurementStateGet)
-	report.TieredGets = w.summarizeDistribution(measurementTieredGet)
-	report.Scans = w.summarizeDistribution(measurementScan)
-	report.GeneratorLag = w.summarizeDistribution(measurementGeneratorLag)
-	return report
+	return seconds
 }
 
-func (w *window) summarizeDistribution(m measurement) Distribution {
-	merged := w.mergeShards(func(shard *windowShard) histogram { return shard.distributions[m] })
-	return Distribution{Count: merged.TotalCount(), P50: merged.getMilliseconds(50), P99: merged.getMilliseconds(99), Max: merged.getMilliseconds(100)}
-}
-
-func (w *window) mergeShards(selectHistogram func(*windowShard) histogram) histogram {
-	merged := newHistogram()
-	for index := range w.shards {
-		if part := selectHistogram(&w.shards[index]); part.Histogram != nil {
-			merged.Merge(part.Histogram)
+func (w *window) mergeDistributions(phaseIndex int) distributions {
+	merged := newDistributions()
+	for shardIndex := range w.shards {
+		for m, part := range w.shards[shardIndex].phases[phaseIndex] {
+			merged[m].Merge(part.Histogram)
 		}
 	}
 	return merged
 }
+
+// summarizeLatency describes a window that has one phase.
+func (w *window) summarizeLatency() LatencyReport {
+	return summarizeSeconds(w.mergeSeconds(), w.end-w.start, w.mergeDistributions(0))
+}
+
+func summarizeSeconds(seconds []secondRecord, duration time.Duration, d distributions) (report LatencyReport) {
+	total := secondRecord{puts: newHistogram()}
+	for index, second := range seconds {
+		total.puts.Merge(second.puts.Histogram)
+		total.addCounts(second.acknowledgedCount, second.failedCount, second.worstStall)
+		if p99 := second.puts.getMilliseconds(99); p99 > report.WorstSecondPutP99 {
+			report.WorstSecond, report.WorstSecondPutP99 = index, p99
+		}
+	}
+	report.PutsPerSecond, report.WorstRangeStall = float64(total.acknowledgedCount)/duration.Seconds(), toMilliseconds(total.worstStall)
+	report.PutP50, report.PutP99 = total.puts.getMilliseconds(50), total.puts.getMilliseconds(99)
+	report.PutP999, report.PutMax = total.puts.getMilliseconds(99.9), total.puts.getMilliseconds(100)
+	report.StateGets, report.TieredGets = d[measurementStateGet].summarize(), d[measurementTieredGet].summarize()
+	report.Scans, report.GeneratorLag = d[measurementScan].summarize(), d[measurementGeneratorLag].summarize()
+	return report
+}
+
+func (h histogram) summarize() Distribution {
+	return Distribution{Count: h.TotalCount(), P50: h.getMilliseconds(50), P99: h.getMilliseconds(99), Max: h.getMilliseconds(100)}
+}
+
+func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }

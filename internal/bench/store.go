@@ -25,6 +25,8 @@ type Store interface {
 	TierSpan(ctx context.Context, span keyspace.Span, shouldEvict bool) error
 	// GetMetrics returns the metrics of the nodes that answer promptly.
 	GetMetrics(ctx context.Context) ClusterMetrics
+	// GetSystemLeader returns the leader of the system range, or zero if it does not answer promptly.
+	GetSystemLeader(ctx context.Context) keyspace.NodeID
 }
 
 // Writer is the part of client.Writer that the job uses.

@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	cyclePercent     = 80
-	hotWindowPercent = 19 // The remaining 1% of reports are Zipf-distributed.
-	hotRegionCount   = regionCount * 2 / 100
-	hotWindowPeriod  = time.Minute
-	zipfMeterCount   = 1000
-	zipfExponent     = 0.99
+	hotWindowFraction = 0.19
+	zipfFraction      = 0.01 // The remaining 80% of reports cycle through all meters.
+	hotRegionCount    = regionCount * 2 / 100
+	hotWindowPeriod   = time.Minute
+	zipfMeterCount    = 1000
+	zipfExponent      = 0.99
 )
 
 // permutation is a pseudo-random bijection on [0, size) that needs no table: a Feistel network over the next even
@@ -43,58 +43,78 @@ func (p permutation) getElement(index uint32) uint32 {
 	}
 }
 
-// workload chooses the meters that report and are read. It is safe for concurrent use.
+// workload chooses the meters of one share that report and are read. The shares' choices add up to the job's
+// distribution. It is safe for concurrent use.
 type workload struct {
+	share Share
+	// meterCount is the number of the share's meters. The permutations yield indexes among them.
 	meterCount uint32
 	seed       uint64
 	cycleOrder permutation
 	// cycleReportCount is the number of reports taken from cycleOrder so far.
 	cycleReportCount atomic.Uint64
 	zipfMeters       permutation
-	// zipfWeights holds the cumulative weight of each rank.
+	// zipfWeights holds the cumulative weight of each of the share's ranks.
 	zipfWeights []float64
+	// zipfFraction is the part of the share's reports that go to its ranks. It is higher in shares with the first ranks,
+	// whose cycle is slower by the difference.
+	zipfFraction float64
 }
 
-func newWorkload(meterCount uint32, seed uint64) *workload {
+func newWorkload(totalMeterCount uint32, seed uint64, share Share) *workload {
+	// Shares with one order would report adjacent meters at the same time, which the store could batch.
+	meterCount, shareSeed := share.countOwned(totalMeterCount), seed+uint64(share.Index)<<32
 	w := &workload{
+		share:      share,
 		meterCount: meterCount,
 		seed:       seed,
-		cycleOrder: newPermutation(meterCount, seed),
-		zipfMeters: newPermutation(meterCount, ^seed),
+		cycleOrder: newPermutation(meterCount, shareSeed),
+		zipfMeters: newPermutation(meterCount, ^shareSeed),
 	}
-	totalWeight := 0.0
-	for rank := range min(zipfMeterCount, meterCount) {
-		totalWeight += math.Pow(float64(rank+1), -zipfExponent)
-		w.zipfWeights = append(w.zipfWeights, totalWeight)
+	var totalWeight, shareWeight float64
+	for rank := range min(zipfMeterCount, totalMeterCount) {
+		weight := math.Pow(float64(rank+1), -zipfExponent)
+		totalWeight += weight
+		if rank%share.Count == share.Index {
+			shareWeight += weight
+			w.zipfWeights = append(w.zipfWeights, shareWeight)
+		}
 	}
+	w.zipfFraction = zipfFraction * float64(share.Count) * shareWeight / totalWeight
 	return w
 }
 
 // pickReportingMeter returns the meter of the next report, at the given time since the load started.
 func (w *workload) pickReportingMeter(random *rand.Rand, elapsed time.Duration) uint32 {
-	if percentile := random.IntN(100); percentile >= cyclePercent {
-		return w.pickBusyMeter(random, percentile, elapsed)
+	index, isBusy := w.pickBusyMeter(random, elapsed)
+	if !isBusy {
+		index = w.cycleOrder.getElement(uint32((w.cycleReportCount.Add(1) - 1) % uint64(w.meterCount)))
 	}
-	return w.cycleOrder.getElement(uint32((w.cycleReportCount.Add(1) - 1) % uint64(w.meterCount)))
+	return w.share.getGlobalIndex(index)
 }
 
 // pickQueriedMeter returns the meter of a state get. Gets follow the distribution of the reports so far: a uniform
 // choice would mostly ask for meters that have not reported yet, which checks nothing and reads nothing.
 func (w *workload) pickQueriedMeter(random *rand.Rand, elapsed time.Duration) uint32 {
-	if percentile := random.IntN(100); percentile >= cyclePercent {
-		return w.pickBusyMeter(random, percentile, elapsed)
+	index, isBusy := w.pickBusyMeter(random, elapsed)
+	if !isBusy {
+		reportedCount := min(max(w.cycleReportCount.Load(), 1), uint64(w.meterCount))
+		index = w.cycleOrder.getElement(random.Uint32N(uint32(reportedCount)))
 	}
-	reportedCount := min(max(w.cycleReportCount.Load(), 1), uint64(w.meterCount))
-	return w.cycleOrder.getElement(random.Uint32N(uint32(reportedCount)))
+	return w.share.getGlobalIndex(index)
 }
 
-func (w *workload) pickBusyMeter(random *rand.Rand, percentile int, elapsed time.Duration) uint32 {
-	if percentile >= cyclePercent+hotWindowPercent {
+// pickBusyMeter draws the index of a Zipf meter or of one in the hot window, or reports that the draw fell on the cycle.
+func (w *workload) pickBusyMeter(random *rand.Rand, elapsed time.Duration) (index uint32, isBusy bool) {
+	switch draw := random.Float64(); {
+	case draw >= w.zipfFraction+hotWindowFraction:
+		return 0, false
+	case draw < w.zipfFraction:
 		weight := random.Float64() * w.zipfWeights[len(w.zipfWeights)-1]
-		return w.zipfMeters.getElement(uint32(sort.SearchFloat64s(w.zipfWeights, weight)))
+		return w.zipfMeters.getElement(uint32(sort.SearchFloat64s(w.zipfWeights, weight))), true
 	}
 	firstRegion := mixBits(w.seed+uint64(elapsed/hotWindowPeriod)) % (regionCount - hotRegionCount + 1)
-	firstMeter := firstRegion * uint64(w.meterCount) / regionCount
+	firstIndex := firstRegion * uint64(w.meterCount) / regionCount
 	windowSize := max(1, hotRegionCount*uint64(w.meterCount)/regionCount)
-	return uint32(firstMeter + random.Uint64N(windowSize))
+	return uint32(firstIndex + random.Uint64N(windowSize)), true
 }

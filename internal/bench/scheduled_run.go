@@ -1,0 +1,225 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/client"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+)
+
+// preloadMarkerKey holds a preloadMarker from the end of a preload until a load starts to change the preloaded readings.
+const preloadMarkerKey = "m/preload"
+
+// DataSet is the size of a job.
+type DataSet struct {
+	MeterCount       int `json:"meters"`
+	RangeCount       int `json:"ranges"`
+	TieredMeterCount int `json:"tiered_meters"`
+}
+
+func (o Options) getDataSet() DataSet { return DataSet{o.MeterCount, o.RangeCount, o.TieredMeterCount} }
+
+// preloadMarker tells the load machines which values the preload wrote.
+type preloadMarker struct {
+	DataSet
+	RunID uint64 `json:"run_id"`
+}
+
+// ShareOptions configures one load machine of a scheduled run. All machines of a run differ only in Share.
+type ShareOptions struct {
+	// Options needs a Seed. Its rates and durations are not used.
+	Options
+	Share     Share
+	Schedule  Schedule
+	StartTime time.Time
+}
+
+// Validate returns an error that wraps ErrInvalidOptions and names an option out of range.
+func (o ShareOptions) Validate() error {
+	if err := errors.Join(o.Options.Validate(), o.Schedule.validate()); err != nil {
+		return err
+	}
+	switch tieredMeterCount := o.fillDefaults().TieredMeterCount; {
+	case o.Seed == 0:
+		return fmt.Errorf("%w: a scheduled run needs the same nonzero seed on every load machine", ErrInvalidOptions)
+	case int(o.Share.Count) > tieredMeterCount:
+		return fmt.Errorf("%w: %d shares exceed the %d tiered meters", ErrInvalidOptions, o.Share.Count, tieredMeterCount)
+	}
+	return o.checkStartTime()
+}
+
+func (o ShareOptions) checkStartTime() error {
+	if delay := time.Since(o.StartTime); delay > 0 {
+		return fmt.Errorf("%w: start time %s passed %v ago", ErrInvalidOptions, o.StartTime.Format(time.RFC3339), delay.Round(time.Millisecond))
+	}
+	return nil
+}
+
+// PreloadCluster is Preload on the cluster that has a node at one of the endpoints.
+func PreloadCluster(ctx context.Context, endpoints []string, credentials rpc.Credentials, options Options) error {
+	return useLiveCluster(ctx, endpoints, credentials, func(store *liveCluster) error { return Preload(ctx, store, options) })
+}
+
+// RunShareOnCluster is RunShare on the cluster that has a node at one of the endpoints.
+func RunShareOnCluster(ctx context.Context, endpoints []string, credentials rpc.Credentials, options ShareOptions) (recording *Recording, err error) {
+	err = useLiveCluster(ctx, endpoints, credentials, func(store *liveCluster) error {
+		recording, err = RunShare(ctx, store, options)
+		return err
+	})
+	return recording, err
+}
+
+// Preload splits and preloads the store for one scheduled run.
+func Preload(ctx context.Context, store Store, options Options) error {
+	if err := options.Validate(); err != nil {
+		return err
+	}
+	j := newJob(store, options.fillDefaults())
+	if err := j.prepareStore(ctx); err != nil {
+		return err
+	}
+	marker, err := json.Marshal(preloadMarker{j.options.getDataSet(), j.checker.runID})
+	if err != nil {
+		return err
+	}
+	writer := store.NewWriter(client.WriterOptions{Timeout: operationTimeout, OnResult: func(client.WriteResult) {}})
+	return cmp.Or(writer.Put(ctx, []byte(preloadMarkerKey), marker, 0), writer.Flush(ctx))
+}
+
+// readPreloadMarker makes the checker expect the values of the last Preload.
+func (j *job) readPreloadMarker(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	value, err := j.store.Get(ctx, []byte(preloadMarkerKey))
+	if errors.Is(err, client.ErrNotFound) {
+		return fmt.Errorf("%w: the cluster has no unused preload; run `tierkv bench preload` before each scheduled run", ErrInvalidOptions)
+	}
+	var marker preloadMarker
+	if err = cmp.Or(err, json.Unmarshal(value, &marker)); err != nil {
+		return fmt.Errorf("read key %q: %w", preloadMarkerKey, err)
+	}
+	if marker.DataSet != j.options.getDataSet() {
+		return fmt.Errorf("%w: the preload has %+v, and this run %+v", ErrInvalidOptions, marker.DataSet, j.options.getDataSet())
+	}
+	j.checker.preloadRunID = marker.RunID
+	return nil
+}
+
+func (j *job) deletePreloadMarker(ctx context.Context) {
+	writer := j.store.NewWriter(client.WriterOptions{Timeout: operationTimeout, OnResult: func(client.WriteResult) {}})
+	if err := cmp.Or(writer.Delete(ctx, []byte(preloadMarkerKey), 0), writer.Flush(ctx)); err != nil {
+		j.failedOperations.addFailure([]byte(preloadMarkerKey), err)
+	}
+}
+
+// RunShare applies one share of the schedule to a store that Preload has prepared, and reads a sample of the share's
+// acknowledged writes back. Wrong answers and failed operations are part of the recording.
+func RunShare(ctx context.Context, store Store, options ShareOptions) (*Recording, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	j := newShareJob(store, options.fillDefaults(), options.Share)
+	if err := j.readPreloadMarker(ctx); err != nil {
+		return nil, err
+	}
+	if err := options.checkStartTime(); err != nil {
+		return nil, err
+	}
+	run := newScheduledRun(j, options)
+	j.options.printProgress("share %v starts at %s", options.Share, options.StartTime.Format(time.TimeOnly))
+	if err := sleepFor(ctx, -run.getElapsed()); err != nil {
+		return nil, err
+	}
+	return run.recordLoad(ctx), context.Cause(ctx)
+}
+
+// scheduledRun is a load whose one window spans a schedule.
+type scheduledRun struct {
+	*load
+	schedule  Schedule
+	recording *Recording
+}
+
+func newScheduledRun(j *job, options ShareOptions) *scheduledRun {
+	peakRate, putCount := options.Schedule.getLoad()
+	l := j.newLoad(peakRate / int(options.Share.Count))
+	// The sum keeps the monotonic clock, so that a later step of the wall clock has no effect.
+	l.startTime = l.startTime.Add(options.StartTime.Sub(l.startTime))
+	l.sampleProbability = targetSampleSize * float64(options.Share.Count) / putCount
+	w := newWindow(0, options.Schedule.getDuration(), len(l.generators), j.options.RangeCount)
+	for index := range options.Schedule[1:] {
+		w.addPhase(options.Schedule.getStart(index + 1))
+	}
+	l.window.Store(w)
+	return &scheduledRun{load: l, schedule: options.Schedule, recording: &Recording{
+		Version: recordingVersion,
+		Run:     RunDescription{j.options.getDataSet(), options.Seed, options.StartTime.UnixMilli(), options.Schedule},
+		Share:   options.Share,
+		Phases:  make([]phaseRecording, len(options.Schedule)),
+	}}
+}
+
+// recordLoad applies the load, reads back, and returns the complete recording.
+func (r *scheduledRun) recordLoad(ctx context.Context) *Recording {
+	r.applyLoad(ctx)
+	r.recording.ReadBackCount = r.readSampleBack(ctx)
+	r.recording.Failures = r.summarizeFailures()
+	return r.recording
+}
+
+// applyLoad returns when every operation has completed, with the measurements in the recording.
+func (r *scheduledRun) applyLoad(ctx context.Context) {
+	unsentCounts := make([][]int64, len(r.generators))
+	for _, g := range r.generators {
+		r.running.Go(func() {
+			for index, phase := range r.schedule {
+				rate, end := float64(phase.Rate)/float64(r.checker.share.Count), r.schedule.getStart(index+1)
+				unsentCount := g.generateReports(ctx, rate, r.schedule.getStart(index), func() time.Duration { return end })
+				unsentCounts[g.index] = append(unsentCounts[g.index], unsentCount)
+			}
+			_ = g.writer.Flush(ctx) // finishWrite has logged each failure.
+		})
+	}
+	var observers sync.WaitGroup
+	if r.checker.share.isLeading() {
+		observers.Go(func() { r.deletePreloadMarker(ctx) })
+		observers.Go(func() { r.observeCluster(ctx) })
+	}
+	for index := range r.schedule {
+		r.recording.Phases[index].GeneratorCores = r.followPhase(ctx, index)
+	}
+	r.running.Wait()
+	observers.Wait()
+
+	w := r.window.Load()
+	r.recording.Seconds = exportSeconds(w.mergeSeconds())
+	for index := range r.recording.Phases {
+		phase := &r.recording.Phases[index]
+		for m, distribution := range w.mergeDistributions(index) {
+			phase.Distributions[m] = distribution.exportBuckets()
+		}
+		for _, counts := range unsentCounts {
+			phase.UnsentPutCount += counts[index]
+		}
+	}
+}
+
+// followPhase prints progress until the phase ends, and returns the cores that this process used in it.
+func (r *scheduledRun) followPhase(ctx context.Context, phaseIndex int) float64 {
+	phase, end, startCPU := r.schedule[phaseIndex], r.schedule.getStart(phaseIndex+1), getProcessCPU()
+	for start := r.getElapsed(); start < end && ctx.Err() == nil; start = r.getElapsed() {
+		startCount := r.getCompletedCount()
+		_ = sleepFor(ctx, min(progressInterval, end-start))
+		failures := r.summarizeFailures()
+		r.options.printProgress("%4.0f s: %s: %.0f of this share's %d puts/s, %d wrong answers, %d errors", r.getElapsed().Seconds(), phase.Name,
+			float64(r.getCompletedCount()-startCount)/(r.getElapsed()-start).Seconds(), phase.Rate/int(r.checker.share.Count),
+			failures.WrongAnswerCount, failures.ErrorCount)
+	}
+	return (getProcessCPU() - startCPU).Seconds() / float64(phase.Seconds)
+}
