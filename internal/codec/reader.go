@@ -9,7 +9,9 @@ var errTruncated = fmt.Errorf("%w: truncated or malformed field", ErrCorrupt)
 
 // Reader decodes hand-encoded fields. After the first failure every read returns zero, so callers check GetError once.
 type Reader struct {
-	data      []byte
+	data []byte
+	// offset advances instead of data, since a pointer store needs a write barrier during garbage collection.
+	offset    int
 	hasFailed bool
 }
 
@@ -25,23 +27,22 @@ func (r *Reader) GetError() error {
 }
 
 // GetRemaining returns the unread bytes, which are none after a failure.
-func (r *Reader) GetRemaining() []byte { return r.data }
+func (r *Reader) GetRemaining() []byte { return r.data[r.offset:] }
 
 // HasMore reports whether unread bytes remain.
-func (r *Reader) HasMore() bool { return len(r.data) > 0 }
+func (r *Reader) HasMore() bool { return r.offset < len(r.data) }
 
 // MarkCorrupt fails the Reader, for a field whose value is out of range.
-func (r *Reader) MarkCorrupt() { r.data, r.hasFailed = nil, true }
+func (r *Reader) MarkCorrupt() { r.offset, r.hasFailed = len(r.data), true }
 
 // ReadUint8 reads one byte.
 func (r *Reader) ReadUint8() uint8 {
-	if len(r.data) == 0 {
-		r.MarkCorrupt()
+	if !r.HasMore() {
+		r.hasFailed = true
 		return 0
 	}
-	value := r.data[0]
-	r.data = r.data[1:]
-	return value
+	r.offset++
+	return r.data[r.offset-1]
 }
 
 // ReadUint32 reads a little-endian integer.
@@ -62,12 +63,16 @@ func (r *Reader) ReadUint64() uint64 {
 
 // ReadUvarint reads what binary.AppendUvarint wrote.
 func (r *Reader) ReadUvarint() uint64 {
-	value, length := binary.Uvarint(r.data)
+	if offset := r.offset; offset < len(r.data) && r.data[offset] < 0x80 {
+		r.offset++
+		return uint64(r.data[offset])
+	}
+	value, length := binary.Uvarint(r.GetRemaining())
 	if length <= 0 {
 		r.MarkCorrupt()
 		return 0
 	}
-	r.data = r.data[length:]
+	r.offset += length
 	return value
 }
 
@@ -79,13 +84,13 @@ func (r *Reader) ReadVarint() int64 {
 
 // ReadFixed reads length bytes.
 func (r *Reader) ReadFixed(length uint64) []byte {
-	if length > uint64(len(r.data)) {
+	if length > uint64(len(r.data)-r.offset) {
 		r.MarkCorrupt()
 		return nil
 	}
-	value := r.data[:length:length]
-	r.data = r.data[length:]
-	return value
+	start := r.offset
+	r.offset += int(length)
+	return r.data[start:r.offset:r.offset]
 }
 
 // ReadBytes reads what AppendBytes wrote.

@@ -13,7 +13,13 @@ import (
 var cores = []struct {
 	name     string
 	newGroup func(Config) Group
-}{{"core", NewGroup}, {"etcd", newEtcdGroup}}
+}{{"core", newCore}, {"etcd", newEtcdGroup}}
+
+func newCore(config Config) Group {
+	core := new(Core)
+	core.Reset(config)
+	return core
+}
 
 func runOnAllCores(t *testing.T, test func(t *testing.T, newGroup func(Config) Group)) {
 	for _, core := range cores {

@@ -8,8 +8,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/prefetch"
 )
 
-// core implements Group. Replicating an entry allocates nothing: appends and acknowledgements are not queued, but derived from the state by TakeOutput.
-type core struct {
+// Core implements Group. Replicating an entry allocates nothing: appends and acknowledgements are not queued, but derived from the state by TakeOutput.
+// All that a healthy group touches is inside the struct, which its owner embeds and must not copy after Reset.
+type Core struct {
 	state   HardState
 	id      keyspace.ReplicaID
 	leader  keyspace.ReplicaID
@@ -32,16 +33,22 @@ type core struct {
 	election   *election
 	// replacedLog is the log as of the last output, while a conflict has replaced part of it since.
 	replacedLog []Entry
+
+	inlineMembers [5]keyspace.Replica
+	// inlineLeadership is last, so that a follower does not load it.
+	inlineLeadership leadership
 }
 
-// NewGroup returns a follower that knows no leader.
-func NewGroup(config Config) Group {
-	c := &core{id: config.ID, members: config.Members, log: entryLog{compacted: config.Applied}, state: config.HardState, applied: config.Applied.Index}
+// Reset makes c a follower that knows no leader.
+func (c *Core) Reset(config Config) {
+	*c = Core{id: config.ID, log: entryLog{compacted: config.Applied, pool: config.Pool}, state: config.HardState, applied: config.Applied.Index}
+	c.log.buffer = c.log.inlineBuffer[:0]
+	c.setMembers(config.Members)
 	for _, entry := range config.Entries {
 		if entry.Index != c.log.getLastIndex()+1 {
 			panic(fmt.Sprintf("replica %d: recovered entry %d does not follow index %d", c.id, entry.Index, c.log.getLastIndex()))
 		}
-		c.log.appendEntry(entry)
+		c.log.appendCopy(entry)
 	}
 	c.state.Commit = max(c.state.Commit, c.applied)
 	if c.state.Commit > c.log.getLastIndex() {
@@ -51,19 +58,25 @@ func NewGroup(config Config) Group {
 		c.state.Term, c.state.Vote = config.Applied.Term, 0
 	}
 	c.writtenIndex, c.written = c.log.getLastIndex(), c.state
-	return c
 }
 
-func (c *core) hasQuorum(isCounted func(keyspace.Replica) bool) bool {
+func (c *Core) setMembers(members []keyspace.Replica) {
+	c.members = append(c.inlineMembers[:0], members...)
+}
+
+// GetMembers returns the configuration as of the applied index. The slice is valid until the next MarkApplied or Reset.
+func (c *Core) GetMembers() []keyspace.Replica { return c.members }
+
+func (c *Core) hasQuorum(isCounted func(keyspace.Replica) bool) bool {
 	descriptor := keyspace.Descriptor{Replicas: c.members}
 	return descriptor.HasQuorum(isCounted)
 }
 
-func (c *core) isVoter(id keyspace.ReplicaID) bool {
+func (c *Core) isVoter(id keyspace.ReplicaID) bool {
 	return slices.ContainsFunc(c.members, func(member keyspace.Replica) bool { return member.ID == id && member.Role != keyspace.RoleLearner })
 }
 
-func (c *core) becomeFollower(term keyspace.Term, leader keyspace.ReplicaID) {
+func (c *Core) becomeFollower(term keyspace.Term, leader keyspace.ReplicaID) {
 	if term != c.state.Term {
 		c.state.Term, c.state.Vote = term, 0
 	}
@@ -72,7 +85,7 @@ func (c *core) becomeFollower(term keyspace.Term, leader keyspace.ReplicaID) {
 }
 
 // queueMessage sends message in the current term, unless it names another.
-func (c *core) queueMessage(message Message) {
+func (c *Core) queueMessage(message Message) {
 	message.From = c.id
 	if message.Term == 0 {
 		message.Term = c.state.Term
@@ -80,7 +93,7 @@ func (c *core) queueMessage(message Message) {
 	c.messages = append(c.messages, message)
 }
 
-func (c *core) isUsable(message *Message) bool {
+func (c *Core) isUsable(message *Message) bool {
 	if message.Kind < MessageAppend || message.Kind > MessageTimeoutNow || message.Term == 0 || message.To != c.id || message.From == c.id || message.From == 0 {
 		return false
 	}
@@ -97,7 +110,7 @@ func (c *core) isUsable(message *Message) bool {
 	}
 }
 
-func (c *core) Step(message *Message) {
+func (c *Core) Step(message *Message) {
 	if !c.isUsable(message) {
 		return
 	}
@@ -128,14 +141,14 @@ func (c *core) Step(message *Message) {
 }
 
 // isStrangerResponse reports a response from a replica that is not a member, whose term must not depose this one.
-func (c *core) isStrangerResponse(message *Message) bool {
+func (c *Core) isStrangerResponse(message *Message) bool {
 	isResponse := message.Kind == MessageAppendResponse || message.Kind == MessageHeartbeatResponse ||
 		message.Kind == MessagePreVoteResponse || message.Kind == MessageVoteResponse
 	return isResponse && !slices.ContainsFunc(c.members, func(member keyspace.Replica) bool { return member.ID == message.From })
 }
 
 // reconcileTerm handles a message of another term, and reports whether it is still to be processed.
-func (c *core) reconcileTerm(message *Message) bool {
+func (c *Core) reconcileTerm(message *Message) bool {
 	isVoteRequest := message.Kind == MessagePreVote || message.Kind == MessageVote && message.Context != transferFlag
 	switch {
 	case message.Term < c.state.Term:
@@ -159,7 +172,7 @@ func (c *core) reconcileTerm(message *Message) bool {
 	}
 }
 
-func (c *core) handleLeaderMessage(message *Message) {
+func (c *Core) handleLeaderMessage(message *Message) {
 	if c.role == RoleLeader {
 		return
 	}
@@ -186,47 +199,47 @@ func (c *core) handleLeaderMessage(message *Message) {
 }
 
 // appendEntries keeps the entries that the log already has, so that a delayed append cannot truncate it.
-func (c *core) appendEntries(entries []Entry) {
+func (c *Core) appendEntries(entries []Entry) {
 	for _, entry := range entries {
 		if entry.Index <= c.log.getLastIndex() && c.log.hasEntry(entry.Index, entry.Term) {
 			continue
 		}
 		if entry.Index <= c.writtenIndex {
 			if c.replacedLog == nil {
-				c.replacedLog = slices.Clone(c.log.getEntries(c.log.compacted.Index, c.writtenIndex))
+				c.replacedLog = c.log.detachEntries(c.log.getEntries(c.log.compacted.Index, c.writtenIndex))
 			}
 			c.writtenIndex = entry.Index - 1
 		}
-		c.log.appendEntry(entry)
+		c.log.appendCopy(entry)
 	}
 }
 
-func (c *core) newAcknowledgement() Message {
+func (c *Core) newAcknowledgement() Message {
 	return Message{Kind: MessageAppendResponse, From: c.id, To: c.leader, Term: c.state.Term, Index: c.acknowledgedIndex, Commit: c.state.Commit}
 }
 
 // flushAcknowledgement queues the pending acknowledgement while its addressee is still known.
-func (c *core) flushAcknowledgement() {
+func (c *Core) flushAcknowledgement() {
 	if c.acknowledgedIndex != 0 {
 		c.messages = append(c.messages, c.newAcknowledgement())
 		c.acknowledgedIndex = 0
 	}
 }
 
-func (c *core) MarkCommitted(index keyspace.LogIndex) {
+func (c *Core) MarkCommitted(index keyspace.LogIndex) {
 	if c.role != RoleLeader && index > c.state.Commit && index <= c.log.getLastIndex() {
 		c.state.Commit = index
 		c.becomeFollower(c.state.Term, c.leader)
 	}
 }
 
-func (c *core) ForgetLeader() {
+func (c *Core) ForgetLeader() {
 	if c.role == RoleFollower {
 		c.becomeFollower(c.state.Term, 0)
 	}
 }
 
-func (c *core) StepDown() {
+func (c *Core) StepDown() {
 	if c.role == RoleLeader {
 		c.becomeFollower(c.state.Term, 0)
 	}
@@ -238,7 +251,7 @@ func requiresSync(kind MessageKind) bool {
 	return kind == MessageAppendResponse || kind == MessageVoteResponse || kind == MessageVote
 }
 
-func (c *core) TakeOutput(output *Output) {
+func (c *Core) TakeOutput(output *Output) {
 	output.Messages, output.SyncedMessages = output.Messages[:0], output.SyncedMessages[:0]
 	output.Reads, output.SnapshotTargets, output.SyncToken = output.Reads[:0], output.SnapshotTargets[:0], 0
 	output.HardState, output.Entries = c.state, c.log.getEntries(c.writtenIndex, c.log.getLastIndex())
@@ -262,7 +275,7 @@ func (c *core) TakeOutput(output *Output) {
 	}
 }
 
-func (c *core) takeQueuedMessages(output *Output) {
+func (c *Core) takeQueuedMessages(output *Output) {
 	for i := range c.messages {
 		if requiresSync(c.messages[i].Kind) {
 			output.SyncedMessages = append(output.SyncedMessages, c.messages[i])
@@ -275,7 +288,7 @@ func (c *core) takeQueuedMessages(output *Output) {
 	}
 }
 
-func (c *core) MarkSynced(token uint64) {
+func (c *Core) MarkSynced(token uint64) {
 	switch {
 	case c.role == RoleLeader && token > c.leadership.baseSyncToken:
 		c.recordOwnMatch(c.leadership.inheritedIndex + keyspace.LogIndex(token-c.leadership.baseSyncToken))
@@ -284,14 +297,14 @@ func (c *core) MarkSynced(token uint64) {
 	}
 }
 
-func (c *core) GetNextCommitted() (Entry, bool) {
+func (c *Core) GetNextCommitted() (Entry, bool) {
 	if c.applied >= min(c.state.Commit, c.writtenIndex) {
 		return Entry{}, false
 	}
 	return c.log.buffer[c.log.getBufferIndex(c.applied)], true
 }
 
-func (c *core) MarkApplied(members []keyspace.Replica) {
+func (c *Core) MarkApplied(members []keyspace.Replica) {
 	if c.applied >= min(c.state.Commit, c.writtenIndex) {
 		panic(fmt.Sprintf("replica %d: entry %d is applied but not committed", c.id, c.applied+1))
 	}
@@ -299,17 +312,17 @@ func (c *core) MarkApplied(members []keyspace.Replica) {
 	if members == nil {
 		return
 	}
-	c.members = members
+	c.setMembers(members)
 	if c.role == RoleLeader {
 		c.adoptMembers()
 	}
 }
 
-func (c *core) CompactLog(index keyspace.LogIndex) { c.log.compactPrefix(min(index, c.applied)) }
+func (c *Core) CompactLog(index keyspace.LogIndex) { c.log.compactPrefix(min(index, c.applied)) }
 
-func (c *core) GetTerm(index keyspace.LogIndex) (keyspace.Term, bool) { return c.log.getTerm(index) }
+func (c *Core) GetTerm(index keyspace.LogIndex) (keyspace.Term, bool) { return c.log.getTerm(index) }
 
-func (c *core) GetPersisted(index keyspace.LogIndex) (HardState, []Entry) {
+func (c *Core) GetPersisted(index keyspace.LogIndex) (HardState, []Entry) {
 	state, entries := c.written, c.replacedLog
 	state.Commit = max(state.Commit, c.applied)
 	if entries == nil {
@@ -318,10 +331,10 @@ func (c *core) GetPersisted(index keyspace.LogIndex) (HardState, []Entry) {
 	if len(entries) > 0 && index >= entries[0].Index {
 		entries = entries[min(int(index+1-entries[0].Index), len(entries)):]
 	}
-	return state, slices.Clone(entries)
+	return state, c.log.detachEntries(entries)
 }
 
-func (c *core) GetStatus() Status {
+func (c *Core) GetStatus() Status {
 	return Status{
 		HardState: c.state, Role: c.role, Leader: c.leader,
 		CompactedIndex: c.log.compacted.Index, LastIndex: c.log.getLastIndex(), LogBytes: c.log.dataBytes,
@@ -329,17 +342,12 @@ func (c *core) GetStatus() Status {
 	}
 }
 
-func (c *core) Prefetch(depth int) {
-	switch {
-	case depth == 0:
-		prefetch.LoadValue(c)
-	case depth == 1:
-		prefetch.LoadSlice(c.members)
-		prefetch.LoadSlice(c.log.buffer[c.log.getBufferIndex(max(c.applied, c.log.compacted.Index+1)-1):])
-		if c.leadership != nil {
-			prefetch.LoadValue(c.leadership)
-		}
-	case c.applied < c.log.getLastIndex():
+// GetFollowerEnd returns the address after the fields that a follower uses.
+func (c *Core) GetFollowerEnd() prefetch.Address { return prefetch.GetAddress(&c.inlineLeadership) }
+
+// PrefetchNextEntry starts loading the data of the entry after the applied one.
+func (c *Core) PrefetchNextEntry() {
+	if c.applied < c.log.getLastIndex() {
 		prefetch.LoadSlice(c.log.buffer[c.log.getBufferIndex(c.applied)].Data)
 	}
 }

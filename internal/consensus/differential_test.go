@@ -123,7 +123,7 @@ func runSchedules(t *testing.T, newFactory func(t *testing.T) func(Config) Group
 func TestCoreAgreesWithLibraryAtEveryStep(t *testing.T) {
 	runSchedules(t, func(t *testing.T) func(Config) Group {
 		return func(config Config) Group {
-			return &shadowedGroup{Group: NewGroup(config), t: t, oracle: newEtcdGroup(config), oracleTokens: map[uint64]uint64{}}
+			return &shadowedGroup{Group: newCore(config), t: t, oracle: newEtcdGroup(config), oracleTokens: map[uint64]uint64{}}
 		}
 	})
 }

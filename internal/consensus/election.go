@@ -18,11 +18,11 @@ type election struct {
 }
 
 // canCampaign is false while a committed membership change is unapplied, because the replica would count the wrong quorum.
-func (c *core) canCampaign() bool {
+func (c *Core) canCampaign() bool {
 	return c.role != RoleLeader && c.isVoter(c.id) && !c.log.hasMembershipChange(c.applied, c.state.Commit)
 }
 
-func (c *core) Campaign() {
+func (c *Core) Campaign() {
 	if !c.canCampaign() {
 		return
 	}
@@ -35,7 +35,7 @@ func (c *core) Campaign() {
 	c.recordVote(c.id, true)
 }
 
-func (c *core) startElection(context uint64) {
+func (c *Core) startElection(context uint64) {
 	c.acknowledgedIndex = 0
 	c.becomeFollower(c.state.Term+1, 0)
 	c.role, c.election, c.state.Vote = RoleCandidate, &election{}, c.id
@@ -45,7 +45,7 @@ func (c *core) startElection(context uint64) {
 	}
 }
 
-func (c *core) listOtherVoters() (ids []keyspace.ReplicaID) {
+func (c *Core) listOtherVoters() (ids []keyspace.ReplicaID) {
 	for _, member := range c.members {
 		if member.ID != c.id && member.Role != keyspace.RoleLearner {
 			ids = append(ids, member.ID)
@@ -55,7 +55,7 @@ func (c *core) listOtherVoters() (ids []keyspace.ReplicaID) {
 }
 
 // queuePreVoteMessage adds the committed position, for learnCommit.
-func (c *core) queuePreVoteMessage(message Message) {
+func (c *Core) queuePreVoteMessage(message Message) {
 	term, _ := c.log.getTerm(c.state.Commit)
 	message.Commit, message.Context = c.state.Commit, uint64(term)
 	c.queueMessage(message)
@@ -63,7 +63,7 @@ func (c *core) queuePreVoteMessage(message Message) {
 
 // learnCommit takes the committed position in a pre-vote message, if it commits a membership change here.
 // Otherwise an election can deadlock: the replicas that know of the change are no longer voters, and refuse their votes to the shorter logs of the others.
-func (c *core) learnCommit(committed Position) {
+func (c *Core) learnCommit(committed Position) {
 	// Entries of one term come from one leader, so a matching term proves that the logs agree up to index.
 	index := min(committed.Index, c.log.getLastIndex())
 	if c.leader == 0 && index > c.state.Commit && c.log.hasEntry(index, committed.Term) && c.log.hasMembershipChange(c.state.Commit, index) {
@@ -72,7 +72,7 @@ func (c *core) learnCommit(committed Position) {
 }
 
 // handleVoteRequest answers whatever the local configuration is: a learner or a replica without data may be a voter in a newer one.
-func (c *core) handleVoteRequest(request *Message) {
+func (c *Core) handleVoteRequest(request *Message) {
 	isPreVote, last := request.Kind == MessagePreVote, c.log.getLastPosition()
 	isFree := c.state.Vote == request.From || c.state.Vote == 0 && c.leader == 0 || isPreVote && request.Term > c.state.Term
 	isUpToDate := request.LogTerm > last.Term || request.LogTerm == last.Term && request.Index >= last.Index
@@ -91,7 +91,7 @@ func (c *core) handleVoteRequest(request *Message) {
 	c.queueMessage(response)
 }
 
-func (c *core) recordVote(from keyspace.ReplicaID, isGranted bool) {
+func (c *Core) recordVote(from keyspace.ReplicaID, isGranted bool) {
 	e := c.election
 	switch {
 	case slices.Contains(e.granted, from) || slices.Contains(e.rejected, from):

@@ -247,5 +247,3 @@ func (g *etcdGroup) GetStatus() Status {
 func (g *etcdGroup) saveOutputState() {
 	g.outputState, g.outputEntries = g.state, append(g.outputEntries[:0], g.log.getEntries(g.applied, g.log.getLastIndex())...)
 }
-
-func (g *etcdGroup) Prefetch(int) {}

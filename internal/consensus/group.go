@@ -9,7 +9,7 @@ type Position struct {
 	Term  keyspace.Term     `cbor:"2,keyasint"`
 }
 
-// Entry is a log entry. Data is never modified, and is empty in the entry that a new leader appends.
+// Entry is a log entry. Data is empty in the entry that a new leader appends.
 type Entry struct {
 	Index              keyspace.LogIndex
 	Term               keyspace.Term
@@ -95,7 +95,7 @@ type ReadState struct {
 	Index keyspace.LogIndex
 }
 
-// Output is the work that a Group hands to its owner. TakeOutput reuses its slices. Entry slices inside it stay valid until the next call on the Group.
+// Output is the work that a Group hands to its owner. TakeOutput reuses its slices. Entries inside it, with their data, stay valid until the next call on the Group.
 type Output struct {
 	// If MustPersist is set, the owner writes HardState and Entries atomically, after all earlier writes; Entries replace the log from their first index on.
 	// A change of the commit index alone does not set MustPersist.
@@ -124,6 +124,8 @@ type Config struct {
 	HardState HardState
 	// Entries follow Applied without a gap, and are durable.
 	Entries []Entry
+	// Pool, if set, supplies the memory of entries' data and gets it back when they are compacted.
+	Pool *BufferPool
 }
 
 // Group is one replica's Raft state machine, with pre-vote, joint configurations, learners, leader transfer and ReadIndex.
@@ -137,9 +139,9 @@ type Config struct {
 // Snapshots bypass the core: the receiver's owner builds a new Group with the old term and vote. The owner refuses a snapshot at or below
 // the commit index, and keeps the entries after the snapshot if the log contains its position, since the replica may have acknowledged them.
 type Group interface {
-	// Step handles a message. It does not keep message or its Entries slice, only the entries' Data. It ignores a message that it cannot use.
+	// Step handles a message. It keeps no reference to message or its entries. It ignores a message that it cannot use.
 	Step(message *Message)
-	// Propose appends an entry if this replica leads and is not transferring.
+	// Propose appends an entry if this replica leads and is not transferring. The log then owns data.
 	Propose(data []byte) (Position, bool)
 	// ProposeMembership is Propose for an entry that may change the members to target in one legal step.
 	// It also fails while another such entry, or any entry of an earlier term, is unapplied.
@@ -180,10 +182,8 @@ type Group interface {
 	CompactLog(index keyspace.LogIndex)
 	// GetTerm returns the term of the entry at index, from CompactedIndex to LastIndex.
 	GetTerm(index keyspace.LogIndex) (keyspace.Term, bool)
-	// GetPersisted returns the hard state and the entries after index, at least the applied index, as of the last TakeOutput. The slice is the caller's.
+	// GetPersisted returns the hard state and the entries after index, at least the applied index, as of the last TakeOutput. The slice is the caller's, and its data stays valid.
 	GetPersisted(index keyspace.LogIndex) (HardState, []Entry)
-	// Prefetch loads the memory that the next event is likely to need. depth, from 0 to 2, counts the pointers to follow.
-	Prefetch(depth int)
 	GetStatus() Status
 	// GetProgress returns a leader's view of a member, itself included. It does not allocate.
 	GetProgress(id keyspace.ReplicaID) Progress

@@ -29,17 +29,18 @@ type leadership struct {
 
 type pendingRead struct{ round, context uint64 }
 
-func (c *core) becomeLeader() {
+func (c *Core) becomeLeader() {
 	lastIndex := c.log.getLastIndex()
 	c.role, c.leader, c.election = RoleLeader, c.id, nil
-	c.leadership = &leadership{inheritedIndex: lastIndex, membershipIndex: lastIndex, baseSyncToken: c.lastSyncToken}
+	c.inlineLeadership = leadership{inheritedIndex: lastIndex, membershipIndex: lastIndex, baseSyncToken: c.lastSyncToken}
+	c.leadership = &c.inlineLeadership
 	c.rebuildProgress(lastIndex + 1)
 	c.findProgress(c.id).match = lastIndex
 	c.appendOwnEntry(nil, false)
 }
 
 // rebuildProgress follows the members. A new member is probed at nextIndex.
-func (c *core) rebuildProgress(nextIndex keyspace.LogIndex) {
+func (c *Core) rebuildProgress(nextIndex keyspace.LogIndex) {
 	l := c.leadership
 	previous := slices.Clone(l.progress)
 	l.progress = l.inlineProgress[:0]
@@ -53,7 +54,7 @@ func (c *core) rebuildProgress(nextIndex keyspace.LogIndex) {
 }
 
 // findProgress returns nil unless this replica leads and id is a member.
-func (c *core) findProgress(id keyspace.ReplicaID) *memberProgress {
+func (c *Core) findProgress(id keyspace.ReplicaID) *memberProgress {
 	if l := c.leadership; l != nil {
 		for i := range l.progress {
 			if l.progress[i].id == id {
@@ -64,7 +65,7 @@ func (c *core) findProgress(id keyspace.ReplicaID) *memberProgress {
 	return nil
 }
 
-func (c *core) adoptMembers() {
+func (c *Core) adoptMembers() {
 	if !c.isVoter(c.id) {
 		c.becomeFollower(c.state.Term, 0)
 		return
@@ -76,22 +77,22 @@ func (c *core) adoptMembers() {
 	c.advanceCommit()
 }
 
-func (c *core) appendOwnEntry(data []byte, isMembershipChange bool) Position {
+func (c *Core) appendOwnEntry(data []byte, isMembershipChange bool) Position {
 	position := Position{Index: c.log.getLastIndex() + 1, Term: c.state.Term}
 	c.log.appendEntry(Entry{Index: position.Index, Term: position.Term, IsMembershipChange: isMembershipChange, Data: data})
 	return position
 }
 
-func (c *core) canPropose() bool { return c.role == RoleLeader && c.leadership.transferee == 0 }
+func (c *Core) canPropose() bool { return c.role == RoleLeader && c.leadership.transferee == 0 }
 
-func (c *core) Propose(data []byte) (Position, bool) {
+func (c *Core) Propose(data []byte) (Position, bool) {
 	if !c.canPropose() {
 		return Position{}, false
 	}
 	return c.appendOwnEntry(data, false), true
 }
 
-func (c *core) ProposeMembership(target []keyspace.Replica, data []byte) (Position, bool) {
+func (c *Core) ProposeMembership(target []keyspace.Replica, data []byte) (Position, bool) {
 	if !c.canPropose() || c.applied < c.leadership.membershipIndex || !isLegalStep(c.members, target) {
 		return Position{}, false
 	}
@@ -100,14 +101,14 @@ func (c *core) ProposeMembership(target []keyspace.Replica, data []byte) (Positi
 	return position, true
 }
 
-func (c *core) recordOwnMatch(index keyspace.LogIndex) {
+func (c *Core) recordOwnMatch(index keyspace.LogIndex) {
 	self := c.findProgress(c.id)
 	self.match = max(self.match, index)
 	c.advanceCommit()
 }
 
 // advanceCommit commits the highest entry of this term that a quorum has.
-func (c *core) advanceCommit() {
+func (c *Core) advanceCommit() {
 	l, previous := c.leadership, c.state.Commit
 	for i := range l.progress {
 		index := l.progress[i].match
@@ -125,7 +126,7 @@ func (c *core) advanceCommit() {
 	}
 }
 
-func (c *core) takeLeaderOutput(output *Output) {
+func (c *Core) takeLeaderOutput(output *Output) {
 	l := c.leadership
 	if len(output.Entries) > 0 {
 		c.lastSyncToken = l.baseSyncToken + uint64(c.writtenIndex-l.inheritedIndex)
@@ -149,7 +150,7 @@ func (c *core) takeLeaderOutput(output *Output) {
 	}
 }
 
-func (c *core) takeConfirmedReads(output *Output) {
+func (c *Core) takeConfirmedReads(output *Output) {
 	l := c.leadership
 	for _, read := range l.reads {
 		if !c.hasQuorum(func(member keyspace.Replica) bool {
@@ -162,7 +163,7 @@ func (c *core) takeConfirmedReads(output *Output) {
 	l.reads = slices.Delete(l.reads, 0, len(output.Reads))
 }
 
-func (c *core) RequestRead(round uint64) {
+func (c *Core) RequestRead(round uint64) {
 	if l := c.leadership; l != nil {
 		l.lastReadContext++
 		l.reads = append(l.reads, pendingRead{round: round, context: l.lastReadContext})
@@ -170,7 +171,7 @@ func (c *core) RequestRead(round uint64) {
 	}
 }
 
-func (c *core) SendHeartbeats() {
+func (c *Core) SendHeartbeats() {
 	if l := c.leadership; l != nil {
 		l.needsHeartbeats = true
 		for i := range l.progress {
@@ -179,7 +180,7 @@ func (c *core) SendHeartbeats() {
 	}
 }
 
-func (c *core) TransferLeadership(to keyspace.ReplicaID) {
+func (c *Core) TransferLeadership(to keyspace.ReplicaID) {
 	if c.role != RoleLeader || to == c.id || to == c.leadership.transferee || !c.isVoter(to) {
 		return
 	}
@@ -190,13 +191,13 @@ func (c *core) TransferLeadership(to keyspace.ReplicaID) {
 	c.continueTransfer(progress)
 }
 
-func (c *core) continueTransfer(progress *memberProgress) {
+func (c *Core) continueTransfer(progress *memberProgress) {
 	if progress.id == c.leadership.transferee && progress.match == c.log.getLastIndex() {
 		c.queueMessage(Message{Kind: MessageTimeoutNow, To: progress.id})
 	}
 }
 
-func (c *core) GetProgress(id keyspace.ReplicaID) Progress {
+func (c *Core) GetProgress(id keyspace.ReplicaID) Progress {
 	switch progress := c.findProgress(id); {
 	case progress == nil:
 		return Progress{}

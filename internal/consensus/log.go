@@ -20,6 +20,9 @@ type entryLog struct {
 	buffer    []Entry
 	offset    int
 	dataBytes int64
+	pool      *BufferPool
+	// inlineBuffer is buffer while the range's traffic is low enough.
+	inlineBuffer [4]Entry
 }
 
 func sumDataBytes(entries []Entry) (total int64) {
@@ -87,8 +90,29 @@ func (l *entryLog) appendEntry(entry Entry) {
 		l.dataBytes -= sumDataBytes(l.buffer[keptLength:])
 		l.buffer = slices.Delete(l.buffer, keptLength, len(l.buffer))
 	}
+	isGrowing := len(l.buffer) == cap(l.buffer)
 	l.buffer = append(l.buffer, entry)
+	if isGrowing {
+		clear(l.inlineBuffer[:])
+	}
 	l.dataBytes += int64(len(entry.Data))
+}
+
+// appendCopy is appendEntry for data that the log may not keep.
+func (l *entryLog) appendCopy(entry Entry) {
+	entry.Data = append(l.pool.Take(len(entry.Data)), entry.Data...)
+	l.appendEntry(entry)
+}
+
+// detachEntries returns a copy of entries that stays valid after they are compacted.
+func (l *entryLog) detachEntries(entries []Entry) []Entry {
+	entries = slices.Clone(entries)
+	for i := range entries {
+		if isReusable(entries[i].Data) {
+			entries[i].Data = slices.Clone(entries[i].Data)
+		}
+	}
+	return entries
 }
 
 // compactPrefix drops the entries up to index. It moves the rest only once they are outnumbered, so the amortized cost per entry is constant.
@@ -100,15 +124,19 @@ func (l *entryLog) compactPrefix(index keyspace.LogIndex) {
 	l.compacted = Position{Index: index, Term: dropped[len(dropped)-1].Term}
 	l.dataBytes -= sumDataBytes(dropped)
 	l.offset += len(dropped)
-	clear(dropped)
+	for i := range dropped {
+		l.pool.put(dropped[i].Data)
+		dropped[i].Data = nil
+	}
 	switch kept := l.buffer[l.offset:]; {
 	case len(kept) > l.offset:
-	case cap(l.buffer) > maxIdleLogCapacity+8*len(kept):
-		l.buffer, l.offset = slices.Clone(kept), 0
-		if len(kept) == 0 {
-			l.buffer = nil
-		}
+	case cap(l.buffer) > maxIdleLogCapacity+8*len(kept), cap(l.buffer) > len(l.inlineBuffer) && len(kept)+len(dropped) <= len(l.inlineBuffer)/2:
+		l.buffer, l.offset = append(l.inlineBuffer[:0], kept...), 0
 	default:
-		l.buffer, l.offset = slices.Delete(l.buffer, 0, l.offset), 0
+		// The dropped entries outnumber the kept ones, so the two parts do not overlap.
+		for i := range kept {
+			l.buffer[i], kept[i].Data = kept[i], nil
+		}
+		l.buffer, l.offset = l.buffer[:len(kept)], 0
 	}
 }

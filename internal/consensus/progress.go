@@ -46,7 +46,7 @@ func (p *memberProgress) startProbing(nextIndex keyspace.LogIndex, isPaused bool
 }
 
 // newAppend returns the append of the entries in (after, last].
-func (c *core) newAppend(to keyspace.ReplicaID, after, last keyspace.LogIndex) Message {
+func (c *Core) newAppend(to keyspace.ReplicaID, after, last keyspace.LogIndex) Message {
 	term, _ := c.log.getTerm(after)
 	message := Message{Kind: MessageAppend, From: c.id, To: to, Term: c.state.Term, Index: after, LogTerm: term, Commit: c.state.Commit}
 	if last > after {
@@ -56,7 +56,7 @@ func (c *core) newAppend(to keyspace.ReplicaID, after, last keyspace.LogIndex) M
 }
 
 // findAppendEnd returns the last index of an append that starts after the given index, and its size. It takes at least one entry, if there is one.
-func (c *core) findAppendEnd(after keyspace.LogIndex) (last keyspace.LogIndex, byteCount int64) {
+func (c *Core) findAppendEnd(after keyspace.LogIndex) (last keyspace.LogIndex, byteCount int64) {
 	last = after
 	for entries := c.log.getEntries(after, c.log.getLastIndex()); len(entries) > 0 && byteCount < maxAppendBytes; entries = entries[1:] {
 		last, byteCount = last+1, byteCount+getWireBytes(entries[:1])
@@ -64,7 +64,7 @@ func (c *core) findAppendEnd(after keyspace.LogIndex) (last keyspace.LogIndex, b
 	return last, byteCount
 }
 
-func (c *core) takeAppends(p *memberProgress, output *Output) {
+func (c *Core) takeAppends(p *memberProgress, output *Output) {
 	for p.mode == modeProbe && !p.isPaused || p.mode == modeStream && p.next <= c.log.getLastIndex() && p.inflightBytes < maxInflightBytes {
 		if p.next <= c.log.compacted.Index {
 			// Remembering the index lets a successful report resume from there.
@@ -84,7 +84,7 @@ func (c *core) takeAppends(p *memberProgress, output *Output) {
 	}
 }
 
-func (c *core) handleResponse(message *Message) {
+func (c *Core) handleResponse(message *Message) {
 	p := c.findProgress(message.From)
 	if p == nil {
 		return
@@ -102,7 +102,7 @@ func (c *core) handleResponse(message *Message) {
 }
 
 // resumeReplication restarts whatever a lost message may have stopped, now that the member has responded.
-func (c *core) resumeReplication(p *memberProgress) {
+func (c *Core) resumeReplication(p *memberProgress) {
 	compactedIndex, isLossSuspected := c.log.compacted.Index, p.isLossSuspected
 	p.isPaused, p.isLossSuspected = false, false
 	switch {
@@ -117,7 +117,7 @@ func (c *core) resumeReplication(p *memberProgress) {
 	}
 }
 
-func (c *core) handleRejection(p *memberProgress, rejection *Message) {
+func (c *Core) handleRejection(p *memberProgress, rejection *Message) {
 	switch {
 	case p.mode == modeStream && rejection.Index > p.match:
 		p.startProbing(p.match+1, false)
@@ -130,7 +130,7 @@ func (c *core) handleRejection(p *memberProgress, rejection *Message) {
 	}
 }
 
-func (c *core) handleAcknowledgement(p *memberProgress, index keyspace.LogIndex) {
+func (c *Core) handleAcknowledgement(p *memberProgress, index keyspace.LogIndex) {
 	if index < p.match || index == p.match && p.mode != modeProbe {
 		return
 	}
@@ -152,13 +152,13 @@ func (c *core) handleAcknowledgement(p *memberProgress, index keyspace.LogIndex)
 	c.continueTransfer(p)
 }
 
-func (c *core) ReportUnreachable(to keyspace.ReplicaID) {
+func (c *Core) ReportUnreachable(to keyspace.ReplicaID) {
 	if p := c.findProgress(to); p != nil && p.mode == modeStream {
 		p.startProbing(p.match+1, true)
 	}
 }
 
-func (c *core) ReportSnapshot(to keyspace.ReplicaID, isSuccess bool) {
+func (c *Core) ReportSnapshot(to keyspace.ReplicaID, isSuccess bool) {
 	p := c.findProgress(to)
 	if p == nil {
 		return

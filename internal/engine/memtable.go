@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
@@ -114,6 +115,12 @@ func (m *Memtable) GetSize() int64 { return m.chunkBytes + int64(m.recordCount)*
 
 // GetDataBytes returns the total length of the keys and values written, overwritten ones included.
 func (m *Memtable) GetDataBytes() int64 { return m.dataBytes }
+
+// Prefetch starts loading the memory of the next record.
+func (m *Memtable) Prefetch() {
+	const typicalRecordSize = 192
+	prefetch.LoadSpare(m.openChunk, typicalRecordSize)
+}
 
 // Put copies key and value into the memtable.
 func (m *Memtable) Put(key, value []byte) { m.appendRecord(key, value, uint32(len(value))) }

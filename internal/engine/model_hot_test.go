@@ -50,7 +50,7 @@ func (r *replica) applyEntry(data []byte) (result rangestate.Result, statuses []
 		if len(r.memtables) == 0 || r.memtables[0].GetGeneration() != r.state.OpenGeneration {
 			r.memtables = append([]*engine.Memtable{engine.NewMemtable(r.state.OpenGeneration)}, r.memtables...)
 		}
-		statuses, err = rangestate.ApplyWriteBatch(r.state, r.deduplicator, data, r.memtables[0], nil)
+		statuses, err = rangestate.ApplyWriteBatch(new(r.state.GetWriteScope()), r.deduplicator, data, r.memtables[0], nil)
 		return result, statuses, err
 	}
 	command, err := rangestate.DecodeCommand(data)

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -18,7 +17,7 @@ const maxPayloadBytes = 1 << 20
 // messageRun is consecutive envelopes of one frame that belong to one worker.
 type messageRun struct {
 	from keyspace.NodeID
-	data []byte
+	size int
 }
 
 // appendEnvelope appends the range ID, the length of the rest, the replicated index and the message.
@@ -54,40 +53,52 @@ func (m *Manager) dispatchMessages(from keyspace.NodeID, payload []byte) {
 		rangeID, _ := readEnvelopeHeader(&reader)
 		if w := m.getWorker(rangeID); w != runWorker {
 			if runWorker != nil {
-				runWorker.enqueueMessages(messageRun{from: from, data: payload[:len(payload)-len(remaining)]})
+				runWorker.enqueueMessages(from, payload[:len(payload)-len(remaining)])
 			}
 			runWorker, payload = w, remaining
 		}
 	}
 	if runWorker != nil {
-		runWorker.enqueueMessages(messageRun{from: from, data: payload})
+		runWorker.enqueueMessages(from, payload)
 	}
 }
 
-func (w *worker) deliverMessages(run messageRun) {
-	for reader := codec.NewReader(run.data); reader.HasMore(); {
-		chunk := reader
-		w.chunk = w.chunk[:0]
-		for reader.HasMore() && len(w.chunk) < chunkLength {
-			rangeID, _ := readEnvelopeHeader(&reader)
-			w.chunk = append(w.chunk, w.slots[rangeID])
+func (w *worker) deliverMessages(from keyspace.NodeID, envelopes []byte) {
+	var slots [chunkLength]*slot
+	var sizes [chunkLength]uintptr
+	for reader := codec.NewReader(envelopes); reader.HasMore(); {
+		chunk, count := reader, 0
+		for ; reader.HasMore() && count < chunkLength; count++ {
+			rangeID, body := readEnvelopeHeader(&reader)
+			if slots[count], sizes[count] = w.slots[rangeID], leaderSize; isAppend(body) {
+				sizes[count] = followerSize
+			}
 		}
-		prefetchSlots(w.chunk, replica.PrefetchDepthForEvents)
-		w.deliverChunk(run.from, chunk)
+		for i := range count {
+			prefetchSlot(slots[i], sizes[i])
+		}
+		prefetchApply(slots[:count])
+		w.deliverChunk(from, chunk, slots[:count])
 		w.processDirty()
 	}
 }
 
-// deliverChunk delivers one envelope for each element of w.chunk.
-func (w *worker) deliverChunk(from keyspace.NodeID, reader codec.Reader) {
+// isAppend reports whether the body of an envelope holds an append.
+func isAppend(body []byte) bool {
+	reader := codec.NewReader(body)
+	reader.ReadUvarint()
+	return consensus.MessageKind(reader.ReadUint8()) == consensus.MessageAppend
+}
+
+// deliverChunk delivers one envelope for each element of slots.
+func (w *worker) deliverChunk(from keyspace.NodeID, reader codec.Reader, slots []*slot) {
 	envelope, message := &w.envelope, &w.message
 	envelope.Message = message
-	for _, s := range w.chunk {
+	for _, s := range slots {
 		if err := readEnvelope(&reader, envelope); err != nil {
 			w.manager.Logger.Error("dropped a malformed message", "from", from, "error", err)
 			continue
 		}
-		detachEntries(message.Entries)
 		if s == nil || s.replica.GetID() != message.To {
 			s = w.findAddressee(envelope.RangeID, message)
 		}
@@ -96,13 +107,6 @@ func (w *worker) deliverChunk(from keyspace.NodeID, reader codec.Reader) {
 		} else if message.Kind == consensus.MessageQueryLeader {
 			w.outbox.addEnvelope(from, &replica.Envelope{RangeID: envelope.RangeID, Message: replica.NewNotLeaderMessage(message)})
 		}
-	}
-}
-
-// detachEntries copies entries out of the buffer that they were decoded from, which one idle range's last entry would otherwise keep alive.
-func detachEntries(entries []consensus.Entry) {
-	for i := range entries {
-		entries[i].Data = bytes.Clone(entries[i].Data)
 	}
 }
 

@@ -109,7 +109,7 @@ func (m *Manager) visitSlots(visit func(s *slot)) {
 		w.mutex.Unlock()
 		for chunk := range slices.Chunk(slots, chunkLength) {
 			w.runLocked(func() {
-				prefetchSlots(chunk, replica.PrefetchDepthForStatus)
+				prefetchStatus(chunk)
 				for _, s := range chunk {
 					if !s.isDestroyed {
 						visit(s)

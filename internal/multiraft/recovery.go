@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -197,7 +198,10 @@ func replayUpdate(saved *replica.Checkpoint, update logUpdate) error {
 	if firstIndex <= saved.Applied.Index || firstIndex > lastIndex+1 {
 		return fmt.Errorf("entry %d does not continue the log from %d to %d", firstIndex, saved.Applied.Index, lastIndex)
 	}
-	detachEntries(update.entries)
+	// One entry would otherwise keep its whole WAL group in memory until the replay ends.
+	for i := range update.entries {
+		update.entries[i].Data = bytes.Clone(update.entries[i].Data)
+	}
 	saved.Entries = append(saved.Entries[:firstIndex-saved.Applied.Index-1], update.entries...)
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -17,7 +16,7 @@ import (
 
 // slot is a replica with its node's bookkeeping, and is that replica's Host. The worker's mutex guards the fields that change.
 type slot struct {
-	// The fields before lease are those that every event uses.
+	// The fields up to the start of inlineReplica are those that every event uses.
 	worker      *worker
 	rangeID     keyspace.RangeID
 	replica     *replica.Replica
@@ -30,6 +29,7 @@ type slot struct {
 	lastPersistStamp               kv.Stamp
 	// unappliedBytes is the replica's share of budget.unappliedBytes.
 	unappliedBytes int64
+	inlineReplica  replica.Replica
 
 	// lease is held by the task that is changing the replica's checkpoint or hot list. A task that waits for a second lease takes them in key order,
 	// or with a deadline.
@@ -59,7 +59,8 @@ func (w *worker) addSlot(checkpoint *replica.Checkpoint, hot replica.HotTier) *s
 		worker: w, rangeID: checkpoint.RangeID, lease: sched.NewSemaphore(m.Scheduler, 1),
 		durableState: checkpoint.State, durableIndex: checkpoint.Applied.Index, lastPersistStamp: kv.NewStamp(w.now), mayNeedCompaction: true,
 	}
-	s.replica = replica.New(s, &m.replicaOptions, checkpoint, hot)
+	s.replica = &s.inlineReplica
+	s.replica.Initialize(s, &m.replicaOptions, &w.pool, checkpoint, hot)
 	w.slots[s.rangeID] = s
 	index, _ := slices.BinarySearchFunc(w.sortedSlots, s, compareSlots)
 	if index == len(w.sortedSlots) {
@@ -69,25 +70,6 @@ func (w *worker) addSlot(checkpoint *replica.Checkpoint, hot replica.HotTier) *s
 	}
 	s.NotifyChange()
 	return s
-}
-
-// prefetchSlots loads the memory of replicas that are about to be used, to the given depth. It skips nil slots.
-func prefetchSlots(slots []*slot, depthCount int) {
-	if len(slots) == 1 {
-		return
-	}
-	for _, s := range slots {
-		if s != nil {
-			prefetch.LoadFields(s, &s.lease)
-		}
-	}
-	for depth := range depthCount {
-		for _, s := range slots {
-			if s != nil {
-				s.replica.Prefetch(depth)
-			}
-		}
-	}
 }
 
 func compareSlots(a, b *slot) int { return cmp.Compare(a.rangeID, b.rangeID) }
@@ -152,7 +134,7 @@ func (s *slot) GetJitter(limit time.Duration) time.Duration {
 	return time.Duration(s.worker.manager.Scheduler.Random().Int64N(int64(limit)))
 }
 
-func (s *slot) IsAlive(nodeID keyspace.NodeID) bool { return s.worker.manager.IsNodeAlive(nodeID) }
+func (s *slot) IsAlive(nodeID keyspace.NodeID) bool { return s.worker.getNodeView(nodeID).isAlive }
 
 func (s *slot) CanCampaign() bool {
 	m := s.worker.manager
@@ -160,7 +142,7 @@ func (s *slot) CanCampaign() bool {
 }
 
 func (s *slot) GetHeadroom(nodeID keyspace.NodeID) replica.Headroom {
-	return s.worker.manager.getHeadroom(nodeID)
+	return s.worker.getNodeView(nodeID).headroom
 }
 
 func (s *slot) CanUseReserve() bool {
@@ -183,7 +165,7 @@ func (s *slot) AdmitProposal(byteCount int64) bool {
 
 func (s *slot) AdmitAppend(byteCount int64) bool {
 	m := s.worker.manager
-	return m.budget.getMemoryState() != memoryExhausted && m.getHeadroom(m.NodeID) != replica.HeadroomNone && s.worker.admitWrites(byteCount, dropPercent)
+	return m.budget.getMemoryState() != memoryExhausted && s.GetHeadroom(m.NodeID) != replica.HeadroomNone && s.worker.admitWrites(byteCount, dropPercent)
 }
 
 func (s *slot) ScheduleProcessing() {

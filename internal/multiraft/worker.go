@@ -23,9 +23,7 @@ const (
 	callOverheadBytes = 512
 	// maxKeptBufferBytes is the most capacity that a reused buffer keeps after a burst.
 	maxKeptBufferBytes = 4 << 20
-	// chunkLength is the number of events whose replicas are prefetched together. Their memory must fit in the core's own cache.
-	chunkLength     = 64
-	overloadMessage = "the node is overloaded"
+	overloadMessage    = "the node is overloaded"
 )
 
 type peerChange struct {
@@ -35,8 +33,10 @@ type peerChange struct {
 
 // inbox holds the events that wait for a worker.
 type inbox struct {
-	calls       []*kv.Call
+	calls []*kv.Call
+	// messages lists the consecutive parts of messageData.
 	messages    []messageRun
+	messageData []byte
 	peerChanges []peerChange
 }
 
@@ -64,8 +64,10 @@ type worker struct {
 	inbox      inbox
 
 	mutex sync.Mutex
-	now   time.Time
-	slots map[keyspace.RangeID]*slot
+	// now and nodeViews are read once for each hold of the mutex.
+	now       time.Time
+	nodeViews []nodeView
+	slots     map[keyspace.RangeID]*slot
 	// sortedSlots is replaced, never modified, so that a scan can release the mutex between chunks.
 	sortedSlots []*slot
 	// tombstones give the lowest replica ID that may still be created in a range.
@@ -88,7 +90,7 @@ type worker struct {
 	spareBatches []*syncBatch
 
 	scratch  replica.Scratch
-	chunk    []*slot
+	pool     consensus.BufferPool
 	message  consensus.Message
 	envelope replica.Envelope
 }
@@ -114,9 +116,11 @@ func (w *worker) enqueueCall(call *kv.Call) {
 	}
 }
 
-func (w *worker) enqueueMessages(run messageRun) {
+// enqueueMessages copies envelopes that belong to this worker.
+func (w *worker) enqueueMessages(from keyspace.NodeID, envelopes []byte) {
 	w.inboxMutex.Lock()
-	w.inbox.messages = append(w.inbox.messages, run)
+	w.inbox.messages = append(w.inbox.messages, messageRun{from: from, size: len(envelopes)})
+	w.inbox.messageData = append(w.inbox.messageData, envelopes...)
 	w.inboxMutex.Unlock()
 	w.signal.Notify()
 }
@@ -134,7 +138,7 @@ func (w *worker) enqueuePeerChange(change peerChange) {
 func (w *worker) runLocked(run func()) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.now = w.manager.Scheduler.Now()
+	w.refreshView()
 	wasTicking := len(w.ticking) > 0
 	run()
 	if len(w.dirty) > 0 || w.callBytes != w.publishedCallBytes || !wasTicking && len(w.ticking) > 0 {
@@ -150,8 +154,7 @@ func (w *worker) runLoop() {
 		w.inboxMutex.Unlock()
 		wakeAt := w.processBatch(&events)
 		clear(events.calls)
-		clear(events.messages)
-		events = inbox{calls: events.calls[:0], messages: events.messages[:0]}
+		events = inbox{calls: events.calls[:0], messages: events.messages[:0], messageData: resetBuffer(events.messageData)}
 		w.signal.Wait(wakeAt)
 	}
 }
@@ -162,15 +165,18 @@ func (w *worker) processBatch(events *inbox) time.Time {
 	m.refreshBudget()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.now, w.recordFloor = m.Scheduler.Now(), m.log.GetLastSequence()+1
+	w.refreshView()
+	w.recordFloor = m.log.GetLastSequence() + 1
 	w.releaseSyncedBatches()
 	for _, change := range events.peerChanges {
 		for _, s := range w.sortedSlots {
 			s.replica.HandlePeerChange(change.nodeID, change.hasRestarted)
 		}
 	}
+	messageData := events.messageData
 	for _, run := range events.messages {
-		w.deliverMessages(run)
+		w.deliverMessages(run.from, messageData[:run.size])
+		messageData = messageData[run.size:]
 	}
 	for calls := range slices.Chunk(events.calls, chunkLength) {
 		w.deliverCalls(calls)
@@ -202,15 +208,17 @@ func (w *worker) deliverCalls(calls []*kv.Call) {
 	for _, call := range calls {
 		prefetch.LoadValue(call)
 	}
-	w.chunk = w.chunk[:0]
-	for _, call := range calls {
+	var slots [chunkLength]*slot
+	for i, call := range calls {
+		slots[i] = w.slots[call.RangeID]
+	}
+	for i, call := range calls {
 		prefetch.LoadSlice(call.Key)
 		prefetch.LoadSlice(call.Value)
-		w.chunk = append(w.chunk, w.slots[call.RangeID])
+		prefetchSlot(slots[i], leaderSize)
 	}
-	prefetchSlots(w.chunk, replica.PrefetchDepthForEvents)
 	for i, call := range calls {
-		w.deliverCall(call, w.chunk[i])
+		w.deliverCall(call, slots[i])
 	}
 	w.processDirty()
 }
@@ -248,7 +256,7 @@ func (w *worker) tickReplicas() {
 	// A tick schedules no ticks for other replicas, so the list is filtered in place.
 	keptCount := 0
 	for chunk := range slices.Chunk(w.ticking, chunkLength) {
-		prefetchSlots(chunk, replica.PrefetchDepthForStatus)
+		prefetchStatus(chunk)
 		for _, s := range chunk {
 			if s.isTicking = s.replica.Tick(); s.isTicking {
 				w.ticking[keptCount] = s
@@ -306,11 +314,9 @@ func (w *worker) releaseSyncedBatches() {
 }
 
 func (w *worker) deliverSyncs(waiters []syncWaiter) {
-	w.chunk = w.chunk[:0]
 	for _, waiter := range waiters {
-		w.chunk = append(w.chunk, waiter.slot)
+		prefetchSlot(waiter.slot, leaderSize)
 	}
-	prefetchSlots(w.chunk, replica.PrefetchDepthForEvents)
 	for _, waiter := range waiters {
 		waiter.slot.replica.MarkSynced(waiter.token)
 	}

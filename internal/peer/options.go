@@ -91,7 +91,7 @@ type Options struct {
 	// GetHealth must not block.
 	GetHealth func() Health
 
-	// OnMessages takes ownership of a payload that a peer gave to Send. It is called concurrently and must not block.
+	// OnMessages receives a payload that a peer gave to Send, which is valid only during the call. It is called concurrently and must not block.
 	OnMessages func(from keyspace.NodeID, payload []byte)
 	// OnChange and OnRetired are called in order from one task, possibly before Start returns.
 	OnChange func(keyspace.NodeID, Event)

@@ -11,35 +11,32 @@ const cacheLineSize = 64
 const maxSliceBytes = 4 * cacheLineSize
 
 // LoadValue loads *pointer, which must not be nil.
-func LoadValue[T any](pointer *T) { touchBytes(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
+func LoadValue[T any](pointer *T) { loadBytes(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
 
-// LoadFields loads the fields of *pointer that precede the field at end.
-func LoadFields[T, Field any](pointer *T, end *Field) {
-	touchBytes(unsafe.Pointer(pointer), uintptr(unsafe.Pointer(end))-uintptr(unsafe.Pointer(pointer)))
+// Address is a position inside a struct.
+type Address struct{ pointer unsafe.Pointer }
+
+// GetAddress returns the position of a field.
+func GetAddress[Field any](field *Field) Address { return Address{unsafe.Pointer(field)} }
+
+// GetOffset returns the size of the fields of *pointer that precede end.
+func GetOffset[T any](pointer *T, end Address) uintptr {
+	return uintptr(end.pointer) - uintptr(unsafe.Pointer(pointer))
+}
+
+// LoadPrefix loads the first size bytes of *pointer.
+func LoadPrefix[T any](pointer *T, size uintptr) { loadBytes(unsafe.Pointer(pointer), size) }
+
+// LoadSpare loads the first size bytes of the unused capacity of slice, which an append is about to fill.
+func LoadSpare[T any](slice []T, size uintptr) {
+	if spare := slice[len(slice):cap(slice)]; len(spare) > 0 {
+		loadBytes(unsafe.Pointer(&spare[0]), min(uintptr(len(spare))*unsafe.Sizeof(spare[0]), size))
+	}
 }
 
 // LoadSlice loads the first elements of slice.
 func LoadSlice[T any](slice []T) {
 	if len(slice) > 0 {
-		touchBytes(unsafe.Pointer(&slice[0]), min(uintptr(len(slice))*unsafe.Sizeof(slice[0]), maxSliceBytes))
+		loadBytes(unsafe.Pointer(&slice[0]), min(uintptr(len(slice))*unsafe.Sizeof(slice[0]), maxSliceBytes))
 	}
-}
-
-// LoadString loads the first bytes of text.
-func LoadString[T ~string](text T) {
-	if len(text) > 0 {
-		touchBytes(unsafe.Pointer(unsafe.StringData(string(text))), 1)
-	}
-}
-
-// touchBytes is not inlined, so that its loads survive although nothing uses their values. For the same reason a concurrent write is harmless.
-//
-//go:noinline
-//go:norace
-//go:nosplit
-func touchBytes(start unsafe.Pointer, size uintptr) (sum byte) {
-	for offset := uintptr(0); offset < size; offset += cacheLineSize {
-		sum += *(*byte)(unsafe.Add(start, offset))
-	}
-	return sum + *(*byte)(unsafe.Add(start, size-1))
 }

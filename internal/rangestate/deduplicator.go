@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
 )
 
 const (
@@ -56,6 +57,9 @@ func (d *Deduplicator) GetHorizon() kv.Stamp { return d.horizon }
 
 // EstimateCount returns about the number of records in memory, some of which may have expired.
 func (d *Deduplicator) EstimateCount() int { return len(d.open) + chunkLength*len(d.closed) }
+
+// Prefetch starts loading the memory of the next record.
+func (d *Deduplicator) Prefetch() { prefetch.LoadSpare(d.open, 1) }
 
 func (d *Deduplicator) raiseHorizon(horizon kv.Stamp) {
 	switch d.horizon = max(d.horizon, horizon); {
@@ -119,7 +123,8 @@ func (d *Deduplicator) appendRecord(added record) {
 	if len(d.open) >= chunkLength {
 		d.closed, d.open = append(d.closed, d.open), make([]record, 0, chunkLength)
 	}
-	d.open, d.newestStamp = append(d.open, added), max(d.newestStamp, added.getStamp())
+	d.open = append(d.open, added)
+	d.newestStamp = max(d.newestStamp, added.getStamp())
 }
 
 // listRecords yields the records at or above the horizon, in order.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
@@ -32,6 +33,18 @@ type Sink interface {
 	Delete(key []byte)
 }
 
+// WriteScope is the part of a State that decides the fate of a write, in one piece of memory.
+type WriteScope struct {
+	Span       keyspace.InlineSpan
+	Generation keyspace.Generation
+	IsFrozen   bool
+}
+
+// GetWriteScope returns the scope of the writes that are applied in this state.
+func (s *State) GetWriteScope() WriteScope {
+	return WriteScope{Span: keyspace.NewInlineSpan(s.Descriptor.Span), Generation: s.OpenGeneration, IsFrozen: s.IsFrozen()}
+}
+
 // IsWriteBatch reports whether the data of a log entry is a write batch.
 func IsWriteBatch(data []byte) bool { return len(data) > 0 && data[0] == entryKindWriteBatch }
 
@@ -52,12 +65,12 @@ func AppendWrite(buffer []byte, write Write) []byte {
 	return buffer
 }
 
-func readWrite(reader *codec.Reader, write *Write) {
+func readWrite(reader *codec.Reader) (write Write) {
 	write.Kind = WriteKind(reader.ReadUint8())
 	write.ID.Client = reader.ReadUint64()
 	write.ID.Sequence = reader.ReadUvarint()
 	write.Stamp = kv.Stamp(reader.ReadVarint())
-	write.Key, write.Value = reader.ReadBytes(), nil
+	write.Key = reader.ReadBytes()
 	switch write.Kind {
 	case WritePut:
 		write.Value = reader.ReadBytes()
@@ -65,36 +78,35 @@ func readWrite(reader *codec.Reader, write *Write) {
 	default:
 		reader.MarkCorrupt()
 	}
+	return write
 }
 
 // ApplyWriteBatch applies a batch and appends each write's status to statuses. A repeated write has no effect and gets its first status (I10).
 // An error wraps codec.ErrCorrupt and leaves the batch partly applied, so the replica must not continue.
-func ApplyWriteBatch(state *State, deduplicator *Deduplicator, data []byte, sink Sink, statuses []kv.Status) ([]kv.Status, error) {
+func ApplyWriteBatch(scope *WriteScope, deduplicator *Deduplicator, data []byte, sink Sink, statuses []kv.Status) ([]kv.Status, error) {
 	reader := codec.NewReader(data)
 	if reader.ReadUint8() != entryKindWriteBatch {
 		reader.MarkCorrupt()
 	}
 	horizon := kv.Stamp(reader.ReadVarint())
 	// Each node merges its own copy of a frozen range, at whatever index that copy has reached, so not even the horizon may change.
-	isFrozen := state.IsFrozen()
-	if !isFrozen {
+	if !scope.IsFrozen {
 		deduplicator.raiseHorizon(horizon)
 	}
-	var write Write
 	for reader.HasMore() {
-		readWrite(&reader, &write)
+		write := readWrite(&reader)
 		switch {
 		case reader.GetError() != nil:
-		case !state.Descriptor.Span.Contains(write.Key):
+		case !scope.Span.Contains(write.Key):
 			statuses = append(statuses, kv.StatusWrongRange)
-		case isFrozen:
+		case scope.IsFrozen:
 			statuses = append(statuses, kv.StatusRetry)
 		default:
 			statuses = append(statuses, applyWrite(deduplicator, &write, sink))
 		}
 	}
 	if err := reader.GetError(); err != nil {
-		return statuses, fmt.Errorf("write batch of range %d: %w", state.Descriptor.ID, err)
+		return statuses, fmt.Errorf("write batch: %w", err)
 	}
 	return statuses, nil
 }

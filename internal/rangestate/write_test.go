@@ -30,7 +30,7 @@ func encodeBatch(horizon kv.Stamp, writes ...Write) []byte {
 
 func requireStatuses(t *testing.T, state *State, d *Deduplicator, sink Sink, batch []byte, expected ...kv.Status) {
 	t.Helper()
-	if actual, err := ApplyWriteBatch(state, d, batch, sink, nil); err != nil || !slices.Equal(actual, expected) {
+	if actual, err := ApplyWriteBatch(new(state.GetWriteScope()), d, batch, sink, nil); err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("got statuses %v and error %v, expected %v", actual, err, expected)
 	}
 }
@@ -135,7 +135,7 @@ func FuzzApplyWriteBatch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var d Deduplicator
 		var sink countingSink
-		first, err := ApplyWriteBatch(state, &d, data, &sink, nil)
+		first, err := ApplyWriteBatch(new(state.GetWriteScope()), &d, data, &sink, nil)
 		if err != nil {
 			if !errors.Is(err, codec.ErrCorrupt) {
 				t.Fatal(err)
@@ -150,7 +150,7 @@ func FuzzApplyWriteBatch(f *testing.F) {
 func FuzzDecodeDeduplicator(f *testing.F) {
 	var d Deduplicator
 	batch := encodeBatch(5, newWrite(WritePut, 1, 5, "b"), newWrite(WriteConditionFailed, 2, 9000, "c"))
-	if _, err := ApplyWriteBatch(newTestRange(f).State, &d, batch, new(countingSink), nil); err != nil {
+	if _, err := ApplyWriteBatch(new(newTestRange(f).State.GetWriteScope()), &d, batch, new(countingSink), nil); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(d.AppendEncoded(nil))
@@ -165,7 +165,7 @@ func FuzzDecodeDeduplicator(f *testing.F) {
 
 // BenchmarkApplyWriteBatch spreads 667,000 writes per second of stamps from 8 clients over 12,000 ranges, with a horizon 10 s behind.
 func BenchmarkApplyWriteBatch(b *testing.B) {
-	state, deduplicators := newTestRange(b).State, make([]Deduplicator, 12000)
+	scope, deduplicators := newTestRange(b).State.GetWriteScope(), make([]Deduplicator, 12000)
 	random := rand.New(rand.NewPCG(1, 2))
 	var sink countingSink
 	var batch []byte
@@ -175,7 +175,7 @@ func BenchmarkApplyWriteBatch(b *testing.B) {
 		sequence++
 		write.ID, write.Stamp = kv.OperationID{Client: (1 + sequence%8) * 0x1234567890abcdef, Sequence: sequence / 8}, kv.Stamp(sequence/667)
 		batch = AppendWrite(BeginWriteBatch(batch[:0], write.Stamp-10000), write)
-		if _, err := ApplyWriteBatch(state, &deduplicators[random.IntN(len(deduplicators))], batch, &sink, statuses); err != nil {
+		if _, err := ApplyWriteBatch(&scope, &deduplicators[random.IntN(len(deduplicators))], batch, &sink, statuses); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -18,7 +18,7 @@ func (r *Replica) applyCommitted(scratch *Scratch) {
 	for r.boundaryChange == nil && !r.isApplyPaused {
 		entry, isCommitted := r.group.GetNextCommitted()
 		// A replica stops at its own removal: a later merge would not find its other half on this node.
-		if !isCommitted || IsRemovedBy(&r.state.Descriptor, r.id, r.state) {
+		if !isCommitted || r.isRemoved {
 			return
 		}
 		position := consensus.Position{Index: entry.Index, Term: entry.Term}
@@ -40,8 +40,8 @@ func (r *Replica) markApplied(position consensus.Position, members []keyspace.Re
 }
 
 func (r *Replica) applyWrites(position consensus.Position, data []byte, scratch *Scratch) {
-	memtable := r.memtables.getMutable(r.state.OpenGeneration, r.host.GetTime())
-	statuses, err := rangestate.ApplyWriteBatch(r.state, &r.deduplicator, data, memtable.Memtable, scratch.statuses[:0])
+	memtable := r.memtables.getMutable(r.scope.Generation, r.host.GetTime())
+	statuses, err := rangestate.ApplyWriteBatch(&r.scope, &r.deduplicator, data, memtable.Memtable, scratch.statuses[:0])
 	r.requireSuccess(err)
 	scratch.statuses = statuses
 	r.unappliedBytes -= int64(len(data))
@@ -53,7 +53,7 @@ func (r *Replica) applyWrites(position consensus.Position, data []byte, scratch 
 		r.host.AddMemtableBytes(growth)
 	}
 	r.markApplied(position, nil)
-	if r.isLeader && r.writes.takeProposal(position).callCount > 0 {
+	if r.isLeader && r.takeProposal(position).callCount > 0 {
 		r.completeWrites(statuses)
 	}
 }
@@ -78,7 +78,7 @@ func (r *Replica) applyCommand(position consensus.Position, data []byte) {
 		r.host.StartBoundaryChange(r.boundaryChange)
 		return
 	case command.ChangeReplicas != nil:
-		r.state = result.State
+		r.setState(result.State)
 		r.markApplied(position, r.state.Descriptor.Replicas)
 		// Without the commit index, a restart would return to the previous members, whose majority may be gone for good.
 		hardState, _ := r.group.GetPersisted(position.Index)
@@ -87,23 +87,23 @@ func (r *Replica) applyCommand(position consensus.Position, data []byte) {
 		r.host.ScheduleTicks()
 		r.host.NotifyChange()
 	default:
-		r.state = result.State
+		r.setState(result.State)
 		r.markApplied(position, nil)
 		r.host.NotifyChange()
 		if command.ComputeDigest != nil {
 			r.host.StartDigest(command.ComputeDigest.ID, r.AcquireView())
 		}
 	}
-	if callback := r.writes.takeProposal(position).callback; callback != nil {
+	if callback := r.takeProposal(position).callback; callback != nil {
 		callback(result, err)
 	}
 }
 
 // compactReplicatedLog frees the entries that every member has. A member without disk space is left behind: only a snapshot can free its space.
 func (r *Replica) compactReplicatedLog() {
-	if r.isLeader {
+	if r.isLeader && r.replicatedIndex < r.applied.Index {
 		replicatedIndex := r.applied.Index
-		for _, member := range r.state.Descriptor.Replicas {
+		for _, member := range r.group.GetMembers() {
 			if member.ID != r.id && r.host.GetHeadroom(member.NodeID) != HeadroomNone {
 				replicatedIndex = min(replicatedIndex, r.group.GetProgress(member.ID).Match)
 			}

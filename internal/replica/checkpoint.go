@@ -102,7 +102,7 @@ func (r *Replica) FinishBoundaryChange(checkpoint *Checkpoint, hot HotTier) {
 	} else {
 		r.abandonLatches()
 	}
-	if callback := r.writes.takeProposal(checkpoint.Applied).callback; callback != nil {
+	if callback := r.takeProposal(checkpoint.Applied).callback; callback != nil {
 		callback(result, nil)
 	}
 	r.host.ScheduleProcessing()
@@ -134,7 +134,7 @@ func (r *Replica) InstallCheckpoint(checkpoint *Checkpoint, hot HotTier) {
 
 func (r *Replica) loadCheckpoint(checkpoint *Checkpoint, hot HotTier) {
 	r.loadData(checkpoint, hot)
-	config := consensus.Config{ID: r.id, Applied: checkpoint.Applied, HardState: checkpoint.HardState, Entries: checkpoint.Entries}
+	config := consensus.Config{ID: r.id, Applied: checkpoint.Applied, HardState: checkpoint.HardState, Entries: checkpoint.Entries, Pool: r.pool}
 	if config.HardState.Term < checkpoint.Applied.Term {
 		config.HardState.Term, config.HardState.Vote = checkpoint.Applied.Term, 0
 	}
@@ -142,7 +142,8 @@ func (r *Replica) loadCheckpoint(checkpoint *Checkpoint, hot HotTier) {
 		config.Members = r.state.Descriptor.Replicas
 	}
 	r.persistedIndex, r.unappliedBytes = checkpoint.Applied.Index+keyspace.LogIndex(len(checkpoint.Entries)), sumWriteBytes(checkpoint.Entries)
-	r.group = consensus.NewGroup(config)
+	r.group.Reset(config)
+	r.groupNumber++
 	r.term, r.leader, r.isLeader = config.HardState.Term, 0, false
 	// The range probably has a leader, or one is campaigning; give it time to be heard.
 	r.scheduleElection(2)
@@ -153,7 +154,8 @@ func (r *Replica) loadData(checkpoint *Checkpoint, hot HotTier) {
 	deduplicator, err := decodeDeduplicator(checkpoint.Deduplication)
 	r.requireSuccess(err)
 	r.InstallHot(hot, len(r.memtables))
-	r.state, r.applied, r.deduplicator, r.load = checkpoint.State, checkpoint.Applied, *deduplicator, loadSampler{}
+	r.setState(checkpoint.State)
+	r.applied, r.deduplicator, r.load = checkpoint.Applied, *deduplicator, loadSampler{}
 }
 
 func decodeDeduplicator(data []byte) (*rangestate.Deduplicator, error) {

@@ -48,7 +48,7 @@ func (r *Replica) applyDeleteRange(position consensus.Position, command *rangest
 		return
 	}
 	r.markApplied(position, nil)
-	if callback := r.writes.takeProposal(position).callback; callback != nil {
+	if callback := r.takeProposal(position).callback; callback != nil {
 		callback(rangestate.Result{}, (&kv.Response{Status: status}).GetError())
 	}
 }

@@ -98,7 +98,8 @@ func (g *testGroup) newHost(id keyspace.ReplicaID, state *rangestate.State) *fak
 		TransferTimeout: time.Second, DeduplicationWindow: 10 * time.Second,
 	}
 	h := &fakeHost{group: g}
-	h.Replica = New(hostAdapter{h}, options, checkpoint, g.newHotTier())
+	h.Replica = new(Replica)
+	h.Initialize(hostAdapter{h}, options, nil, checkpoint, g.newHotTier())
 	return h
 }
 

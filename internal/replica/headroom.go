@@ -29,7 +29,7 @@ type refusedEntry struct {
 
 // checkHeadroom admits a write if the leader and a live majority have disk space (I12). A leader that alone lacks it hands the range over.
 func (r *Replica) checkHeadroom(call *kv.Call) kv.Response {
-	descriptor := &r.state.Descriptor
+	descriptor := keyspace.Descriptor{Replicas: r.group.GetMembers()}
 	switch hasQuorum := descriptor.HasQuorum(r.hasHeadroom); {
 	case hasQuorum && r.host.GetHeadroom(r.options.NodeID) == HeadroomNormal:
 		return kv.Response{}

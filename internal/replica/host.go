@@ -111,6 +111,6 @@ func (v View) Release() { v.Hot.Release() }
 
 // SyncToken identifies persisted state of one consensus group, which a snapshot may have replaced by the time it is durable.
 type SyncToken struct {
-	group consensus.Group
-	value uint64
+	groupNumber uint32
+	value       uint64
 }

@@ -51,7 +51,13 @@ func (r *Replica) dropOldestMemtables(count int) {
 	for _, dropped := range r.memtables[keptCount:] {
 		r.host.AddMemtableBytes(-dropped.accountedBytes)
 	}
-	r.memtables = slices.Delete(r.memtables, keptCount, len(r.memtables))
+	if r.memtables = slices.Delete(r.memtables, keptCount, len(r.memtables)); keptCount <= len(r.inlineMemtables) {
+		// The list may have outgrown the inline array, whose stale element would keep its memtable alive.
+		clear(r.inlineMemtables[keptCount:])
+		r.memtables = append(r.inlineMemtables[:0], r.memtables...)
+	} else {
+		clear(r.inlineMemtables[:])
+	}
 }
 
 // GetMemtableBytes returns the memory of the replica's memtables.

@@ -26,7 +26,7 @@ type heldAppend struct {
 	deadline time.Time
 }
 
-// HandleMessage handles a message from another node. It does not keep envelope.
+// HandleMessage handles a message from another node. It keeps no reference to envelope or its entries.
 func (r *Replica) HandleMessage(from keyspace.NodeID, envelope *Envelope) {
 	message := envelope.Message
 	if r.isSuspended || !r.checkConfirmed() {
@@ -63,6 +63,9 @@ func (r *Replica) admitAppend(message *consensus.Message) bool {
 	if r.state == nil && message.Index == InitialPosition.Index && r.host.GetTime().Before(r.held.deadline) {
 		held := *message
 		held.Entries = slices.Clone(message.Entries)
+		for i := range held.Entries {
+			held.Entries[i].Data = slices.Clone(held.Entries[i].Data)
+		}
 		r.held.message = &held
 		return false
 	}
@@ -109,8 +112,8 @@ func (r *Replica) recordSender(sender keyspace.Replica) {
 
 // findNode returns the node of a member or recent sender, or zero.
 func (r *Replica) findNode(id keyspace.ReplicaID) keyspace.NodeID {
-	if r.state != nil {
-		if member, isMember := r.state.Descriptor.FindReplica(id); isMember {
+	for _, member := range r.group.GetMembers() {
+		if member.ID == id && r.state != nil {
 			return member.NodeID
 		}
 	}

@@ -2,45 +2,34 @@ package replica
 
 import "github.com/curlew-grid/tierkv/internal/prefetch"
 
-// Depths of Prefetch. Each follows the pointers that the previous one loaded.
-const (
-	// PrefetchDepthForStatus is enough for Tick and for reading the replica's status.
-	PrefetchDepthForStatus = 3
-	// PrefetchDepthForEvents also covers applying the next entry.
-	PrefetchDepthForEvents = 4
-)
+// GetFollowerEnd returns the address after the fields that a follower's events use.
+func (r *Replica) GetFollowerEnd() prefetch.Address { return r.group.GetFollowerEnd() }
 
-// Prefetch loads one level of the memory that an event needs. The caller runs each depth, from zero, on many replicas before the next depth.
-func (r *Replica) Prefetch(depth int) {
-	if depth == 0 {
-		prefetch.LoadFields(r, &r.writes)
-		return
+// GetLeaderEnd returns the address after the fields that a leader's events use.
+func (r *Replica) GetLeaderEnd() prefetch.Address { return prefetch.GetAddress(&r.hot) }
+
+// PrefetchState starts loading what a status report reads beyond the replica's own fields.
+func (r *Replica) PrefetchState() {
+	if r.state != nil {
+		prefetch.LoadValue(r.state)
 	}
-	if r.state == nil {
-		return
+}
+
+// PrefetchApply starts loading what applying the next entry reads beyond the replica's own fields.
+func (r *Replica) PrefetchApply() {
+	r.group.PrefetchNextEntry()
+	r.deduplicator.Prefetch()
+	if len(r.memtables) > 0 {
+		prefetch.LoadValue(r.memtables[0].Memtable)
 	}
-	r.group.Prefetch(depth - 1)
-	switch depth {
-	case 1:
-		prefetch.LoadFields(r.state, &r.state.Pending)
-		prefetch.LoadValue(&r.state.FrozenBy.LeftID)
-		prefetch.LoadSlice(r.memtables)
-		if r.isLeader {
-			prefetch.LoadFields(&r.writes, &r.heartbeat.commitLagTicks)
-		}
-	case 2:
-		if len(r.memtables) > 0 {
-			prefetch.LoadValue(r.memtables[0].Memtable)
-		}
-		if r.isLeader {
-			prefetch.LoadSlice(r.writes.proposals)
-			prefetch.LoadSlice(r.writes.calls)
-		}
-	default:
-		prefetch.LoadString(r.state.Descriptor.Span.Start)
-		prefetch.LoadString(r.state.Descriptor.Span.End)
-		if r.isLeader && len(r.writes.calls) > 0 {
-			prefetch.LoadValue(r.writes.calls[0])
-		}
+	if r.isLeader && len(r.writes.calls) > 0 {
+		prefetch.LoadValue(r.writes.calls[0])
+	}
+}
+
+// PrefetchMemtable follows PrefetchApply, and starts loading the memory that the write will fill.
+func (r *Replica) PrefetchMemtable() {
+	if len(r.memtables) > 0 {
+		r.memtables[0].Prefetch()
 	}
 }

@@ -64,18 +64,18 @@ func (r *Replica) serveReads() {
 		for _, call := range reads.rounds[0].calls {
 			r.serveRead(call)
 		}
-		reads.rounds = dropFront(reads.rounds, 1)
+		reads.rounds = dropFront(reads.rounds, 1, nil)
 	}
 }
 
 // serveRead checks the bounds again, against the very state that it reads: a split or freeze may have been applied during the wait.
 func (r *Replica) serveRead(call *kv.Call) {
 	switch {
-	case !call.IsOwnedBy(r.state.Descriptor.Span):
+	case !r.isOwnerOf(call):
 		r.host.RedirectCall(call)
 	case call.Kind == kv.KindRangeMethod:
 		r.host.StartMethod(call, r.state)
-	case r.state.IsFrozen():
+	case r.scope.IsFrozen:
 		r.refuseCall(call, kv.StatusRetry, frozenMessage)
 	case call.Kind == kv.KindScan:
 		r.host.StartRead(call, r.AcquireView())

@@ -15,12 +15,12 @@ import (
 // InitialPosition is where every range's log begins. It is above zero so that a replica without data cannot replay the log: it needs the split or a snapshot.
 var InitialPosition = consensus.Position{Index: 10, Term: 5}
 
-// Replica is the local member of one range.
+// Replica is the local member of one range. Its host embeds it and does not copy it after Initialize.
+// The fields that a write touches are contiguous and hold their small arrays inline, because each further object costs a cache and TLB miss.
 type Replica struct {
-	// The fields before writes are those that every event uses; see Prefetch.
 	host    Host
 	options *Options
-	group   consensus.Group
+	pool    *consensus.BufferPool
 	rangeID keyspace.RangeID
 	id      keyspace.ReplicaID
 
@@ -36,6 +36,10 @@ type Replica struct {
 	writeHoldCount int32
 	isDamaged      bool
 	isConfirmed    bool
+	// isRemoved is set if the applied state lacks this replica.
+	isRemoved bool
+	// groupNumber counts the times that group was reset.
+	groupNumber uint32
 	// boundaryChange pauses apply until the split, merge or erasure is durable.
 	boundaryChange *BoundaryChange
 	// takeover is a leader's MessageTimeoutNow that the replica has not acted on yet.
@@ -46,18 +50,23 @@ type Replica struct {
 	persistedIndex keyspace.LogIndex
 	unappliedBytes int64
 
-	// state is nil until a split or snapshot supplies data.
-	state        *rangestate.State
-	applied      consensus.Position
-	memtables    memtableList
-	deduplicator rangestate.Deduplicator
+	// state is nil until a split or snapshot supplies data. setState keeps scope and isRemoved in step with it.
+	state           *rangestate.State
+	scope           rangestate.WriteScope
+	applied         consensus.Position
+	deduplicator    rangestate.Deduplicator
+	memtables       memtableList
+	inlineMemtables [1]memtable
+	group           consensus.Core
 
-	// The fields from here to heartbeat are those that a leader's events use too.
-	writes    writePipeline
-	reads     readPipeline
-	latches   []*Latch
-	load      loadSampler
-	heartbeat heartbeatTimer
+	// The fields from here to heartbeat are those that only a leader's events use.
+	writes          writePipeline
+	inlineProposals [2]proposal
+	inlineCalls     [2]*kv.Call
+	reads           readPipeline
+	latches         []*Latch
+	load            loadSampler
+	heartbeat       heartbeatTimer
 
 	hot      HotTier
 	election electionTimer
@@ -73,12 +82,25 @@ type Scratch struct {
 	statuses []kv.Status
 }
 
-// New returns a replica in the state that checkpoint records. It takes over the caller's hold on hot.
-func New(host Host, options *Options, checkpoint *Checkpoint, hot HotTier) *Replica {
-	r := &Replica{host: host, options: options, rangeID: checkpoint.RangeID, id: checkpoint.ReplicaID}
+// Initialize gives a zero Replica the state that checkpoint records. It takes over the caller's hold on hot. The replicas of one thread may share pool.
+func (r *Replica) Initialize(host Host, options *Options, pool *consensus.BufferPool, checkpoint *Checkpoint, hot HotTier) {
+	r.host, r.options, r.pool, r.rangeID, r.id = host, options, pool, checkpoint.RangeID, checkpoint.ReplicaID
 	r.held.deadline = host.GetTime().Add(options.SplitWait)
 	r.loadCheckpoint(checkpoint, hot)
-	return r
+}
+
+func (r *Replica) setState(state *rangestate.State) {
+	if r.state = state; state != nil {
+		r.scope, r.isRemoved = state.GetWriteScope(), IsRemovedBy(&state.Descriptor, r.id, state)
+	}
+}
+
+// isOwnerOf reports whether the applied state's span holds the key that routes call.
+func (r *Replica) isOwnerOf(call *kv.Call) bool {
+	if call.IsReverse {
+		return call.IsOwnedBy(r.state.Descriptor.Span)
+	}
+	return r.scope.Span.Contains(call.Key)
 }
 
 // GetRangeID returns the ID of the replica's range.
@@ -121,7 +143,7 @@ func (r *Replica) GetLeaderlessDuration() time.Duration {
 // HandleCall starts a client's operation or a range method.
 func (r *Replica) HandleCall(call *kv.Call) {
 	switch {
-	case r.state == nil || !call.IsOwnedBy(r.state.Descriptor.Span):
+	case r.state == nil || !r.isOwnerOf(call):
 		r.host.RedirectCall(call)
 	case !r.isLeader || r.isSuspended:
 		r.refuseCall(call, kv.StatusNotLeader, "")
@@ -162,7 +184,7 @@ func (r *Replica) Process(scratch *Scratch) {
 
 // MarkSynced reports that the state that was persisted before AwaitSync(token) is durable.
 func (r *Replica) MarkSynced(token SyncToken) {
-	if token.group == r.group {
+	if token.groupNumber == r.groupNumber {
 		r.group.MarkSynced(token.value)
 		r.host.ScheduleProcessing()
 	}
@@ -180,7 +202,7 @@ func (r *Replica) dispatchOutput(output *consensus.Output) {
 		r.sendMessage(&output.SyncedMessages[i], true)
 	}
 	if output.SyncToken != 0 {
-		r.host.AwaitSync(SyncToken{group: r.group, value: output.SyncToken})
+		r.host.AwaitSync(SyncToken{groupNumber: r.groupNumber, value: output.SyncToken})
 	}
 	for _, read := range output.Reads {
 		r.reads.confirmRound(read)

@@ -40,10 +40,11 @@ type writePipeline struct {
 	batchCount int
 }
 
-// dropFront removes the first count items of a queue in place.
-func dropFront[T any](queue []T, count int) []T {
-	if count == len(queue) && cap(queue) > maxIdleQueueLength {
-		return nil
+// dropFront removes the first count items of a queue in place. A queue that becomes empty returns to inline, unless it is likely to outgrow that again.
+func dropFront[T any](queue []T, count int, inline []T) []T {
+	if count == len(queue) && cap(queue) != len(inline) && (count < len(inline) || cap(queue) > maxIdleQueueLength) {
+		clear(inline)
+		return inline[:0]
 	}
 	return slices.Delete(queue, 0, count)
 }
@@ -79,16 +80,15 @@ func getWriteKind(call *kv.Call) rangestate.WriteKind {
 
 // checkAdmission refuses a write before it is proposed, so that the refusal has no effect.
 func (r *Replica) checkAdmission(call *kv.Call) kv.Response {
-	descriptor := &r.state.Descriptor
 	voterCount := 0
-	for _, member := range descriptor.Replicas {
+	for _, member := range r.group.GetMembers() {
 		if member.Role == keyspace.RoleVoter || member.Role == keyspace.RoleOutgoing {
 			voterCount++
 		}
 	}
 	freshStamp := r.getFreshStamp()
 	switch {
-	case r.state.IsFrozen():
+	case r.scope.IsFrozen:
 		return r.deferWrite(call, frozenMessage)
 	case r.writeHoldCount > 0:
 		return r.deferWrite(call, "the range is changing its members")
@@ -126,7 +126,7 @@ func (r *Replica) addToBatch(call *kv.Call, kind rangestate.WriteKind) {
 	}
 	if writes.batchCount == 0 {
 		horizon := kv.NewStamp(r.host.GetTime().Add(-r.options.DeduplicationWindow))
-		writes.batch = rangestate.BeginWriteBatch(make([]byte, 0, writeOverheadBytes+len(write.Key)+len(write.Value)), horizon)
+		writes.batch = rangestate.BeginWriteBatch(r.pool.Take(writeOverheadBytes+len(write.Key)+len(write.Value)), horizon)
 	}
 	writes.batch = rangestate.AppendWrite(writes.batch, write)
 	writes.batchCount++
@@ -190,12 +190,13 @@ func (r *Replica) ProposeCommand(command *rangestate.Command, callback CommandCa
 }
 
 // takeProposal returns this leader's proposal at position, or a zero one. Proposals are abandoned when the term ends, so they apply in order.
-func (w *writePipeline) takeProposal(position consensus.Position) proposal {
-	if len(w.proposals) == 0 || w.proposals[0].position != position {
+func (r *Replica) takeProposal(position consensus.Position) proposal {
+	writes := &r.writes
+	if len(writes.proposals) == 0 || writes.proposals[0].position != position {
 		return proposal{}
 	}
-	first := w.proposals[0]
-	w.proposals = dropFront(w.proposals, 1)
+	first := writes.proposals[0]
+	writes.proposals = dropFront(writes.proposals, 1, r.inlineProposals[:])
 	return first
 }
 
@@ -210,7 +211,7 @@ func (r *Replica) completeWrites(statuses []kv.Status) {
 			r.host.CompleteCall(call, kv.Response{Status: status})
 		}
 	}
-	r.writes.calls = dropFront(r.writes.calls, len(statuses))
+	r.writes.calls = dropFront(r.writes.calls, len(statuses), r.inlineCalls[:])
 }
 
 func (r *Replica) abandonProposals() {

@@ -40,7 +40,7 @@ var plantedBugs = []struct {
 		{"replica/read.go", "readRound{id: reads.lastRound, calls: reads.queued}", "readRound{id: reads.lastRound, calls: reads.queued, index: r.applied.Index}"},
 	}},
 	{"no span check after the wait of a read", []sourceEdit{
-		{"replica/read.go", "case !call.IsOwnedBy(r.state.Descriptor.Span):", "case call.Kind != kv.KindGet && !call.IsOwnedBy(r.state.Descriptor.Span):"},
+		{"replica/read.go", "case !r.isOwnerOf(call):", "case call.Kind != kv.KindGet && !r.isOwnerOf(call):"},
 	}},
 	{"widen a reference at merge", []sourceEdit{
 		{"manifest/run.go", "last.Table != first.Table || last.Span.End != first.Span.Start", "last.Table != first.Table"},

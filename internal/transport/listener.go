@@ -116,6 +116,7 @@ func receiveFrames(reader io.Reader, receiver Receiver) error {
 	if string(buffer) != preamble {
 		return fmt.Errorf("connection preamble is %q, expected %q", buffer, preamble)
 	}
+	var frame []byte
 	for {
 		if _, err := io.ReadFull(reader, buffer[:lengthSize]); err != nil {
 			return err
@@ -124,7 +125,9 @@ func receiveFrames(reader io.Reader, receiver Receiver) error {
 		if frameSize > MaxFrameSize {
 			return fmt.Errorf("frame size %d exceeds the limit of %d bytes", frameSize, MaxFrameSize)
 		}
-		var frame []byte
+		if frame = frame[:0]; cap(frame) > maxRetainedBytes {
+			frame = nil
+		}
 		for len(frame) < frameSize {
 			offset, length := len(frame), min(frameSize-len(frame), allocationStepBytes)
 			frame = slices.Grow(frame, length)[:offset+length]

@@ -9,7 +9,7 @@ type Network interface {
 
 // Receiver takes what a Network delivers. Its methods may be called concurrently and must not block.
 type Receiver interface {
-	// HandleFrame takes ownership of frame.
+	// HandleFrame keeps no reference to frame.
 	HandleFrame(frame []byte)
 	// HandleDisconnect reports that the connection to address was refused or broke.
 	HandleDisconnect(address string)

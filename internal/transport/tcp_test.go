@@ -23,7 +23,7 @@ func newChannelReceiver() *channelReceiver {
 	return &channelReceiver{frames: make(chan []byte, 1<<14), disconnects: make(chan string, 1<<10)}
 }
 
-func (r *channelReceiver) HandleFrame(frame []byte)        { r.frames <- frame }
+func (r *channelReceiver) HandleFrame(frame []byte)        { r.frames <- bytes.Clone(frame) }
 func (r *channelReceiver) HandleDisconnect(address string) { r.disconnects <- address }
 
 func receiveValue[T any](t testing.TB, values chan T) (value T) {

@@ -1,0 +1,27 @@
+package multiraft
+
+import (
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/replica"
+)
+
+// nodeView caches a node's health, which every write consults for each member of its range.
+type nodeView struct {
+	nodeID   keyspace.NodeID
+	isAlive  bool
+	headroom replica.Headroom
+}
+
+// refreshView starts a hold of the worker's mutex.
+func (w *worker) refreshView() { w.now, w.nodeViews = w.manager.Scheduler.Now(), w.nodeViews[:0] }
+
+func (w *worker) getNodeView(nodeID keyspace.NodeID) nodeView {
+	for _, view := range w.nodeViews {
+		if view.nodeID == nodeID {
+			return view
+		}
+	}
+	view := nodeView{nodeID: nodeID, isAlive: w.manager.IsNodeAlive(nodeID), headroom: w.manager.getHeadroom(nodeID)}
+	w.nodeViews = append(w.nodeViews, view)
+	return view
+}

@@ -1,0 +1,8 @@
+package prefetch
+
+import "unsafe"
+
+// loadBytes uses the prefetch instruction, for which Go has no intrinsic. Unlike a load, it does not hold up the instructions after it.
+//
+//go:noescape
+func loadBytes(start unsafe.Pointer, size uintptr)
