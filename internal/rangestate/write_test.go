@@ -150,7 +150,7 @@ func FuzzApplyWriteBatch(f *testing.F) {
 func FuzzDecodeDeduplicator(f *testing.F) {
 	var d Deduplicator
 	batch := encodeBatch(5, newWrite(WritePut, 1, 5, "b"), newWrite(WriteConditionFailed, 2, 9000, "c"))
-	if _, err := ApplyWriteBatch(new(newTestRange(f).State.GetWriteScope()), &d, batch, new(countingSink), nil); err != nil {
+	if _, err := ApplyWriteBatch(new(newTestRange(f).GetWriteScope()), &d, batch, new(countingSink), nil); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(d.AppendEncoded(nil))
@@ -165,7 +165,7 @@ func FuzzDecodeDeduplicator(f *testing.F) {
 
 // BenchmarkApplyWriteBatch spreads 667,000 writes per second of stamps from 8 clients over 12,000 ranges, with a horizon 10 s behind.
 func BenchmarkApplyWriteBatch(b *testing.B) {
-	scope, deduplicators := newTestRange(b).State.GetWriteScope(), make([]Deduplicator, 12000)
+	scope, deduplicators := newTestRange(b).GetWriteScope(), make([]Deduplicator, 12000)
 	random := rand.New(rand.NewPCG(1, 2))
 	var sink countingSink
 	var batch []byte
