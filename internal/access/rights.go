@@ -29,6 +29,8 @@ var methodScopes = map[string]methodScope{
 	"control.describe_placement":  scopeClusterAdmin,
 	"control.get_system_state":    scopeClusterAdmin,
 	"control.hold_ranges":         scopeClusterAdmin,
+	"control.pause_balancing":     scopeClusterAdmin,
+	"control.plan_stripes":        scopeClusterAdmin,
 	"control.set_node_state":      scopeClusterAdmin,
 	"control.set_settings":        scopeClusterAdmin,
 	"control.wait_system_version": scopeClusterAdmin,

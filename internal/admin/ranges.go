@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	splitConcurrency = 256
 	// maxMergeAttemptCount bounds the attempts of a merge whose ranges someone else keeps moving apart.
 	maxMergeAttemptCount = 5
 	// mergeProbeTimeout outlasts the restart of a node.
@@ -72,35 +71,6 @@ func ValidateBoundary(key keyspace.Key) error {
 		return kv.NewError(kv.StatusInvalid, "a boundary has 1 to %d bytes and is above the smallest key %q; this one has %d bytes", kv.MaxKeySize, keyspace.MinKey, len(key))
 	}
 	return nil
-}
-
-// SplitKeys makes every key a boundary that automatic merges keep. A range splits once at a
-// time, so the keys are taken in bisection order: each round doubles the ranges that work in parallel.
-func SplitKeys(r *router.Router, keys []keyspace.Key, deadline time.Time) error {
-	for _, key := range keys {
-		if err := ValidateBoundary(key); err != nil {
-			return err
-		}
-	}
-	groups := [][]keyspace.Key{slices.Compact(slices.Sorted(slices.Values(keys)))}
-	for {
-		if groups = slices.DeleteFunc(groups, func(group []keyspace.Key) bool { return len(group) == 0 }); len(groups) == 0 {
-			return nil
-		}
-		halves := make([][]keyspace.Key, 2*len(groups))
-		err := sched.RunParallel(r.GetScheduler(), len(groups), splitConcurrency, func(i int) error {
-			group, middle := groups[i], len(groups[i])/2
-			halves[2*i], halves[2*i+1] = group[:middle], group[middle+1:]
-			if _, err := router.CallRange(r, nodeapi.SplitRange, group[middle], nodeapi.SplitRequest{IsManual: true}, deadline); err != nil {
-				return fmt.Errorf("split at %q: %w", group[middle], err)
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		groups = halves
-	}
 }
 
 // CheckMerge refuses a merge at key that would wait for a node that is down.

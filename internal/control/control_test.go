@@ -36,6 +36,9 @@ func getStatus(c *nodetest.Cluster) *admin.Status {
 
 func findSystemLeader(c *nodetest.Cluster) *nodetest.Member {
 	return c.Nodes[slices.IndexFunc(c.Nodes, func(member *nodetest.Member) bool {
+		if member.Node == nil {
+			return false
+		}
 		replica, _ := member.GetHost().GetReplica(keyspace.SystemRangeID)
 		return replica.IsLeader
 	})]

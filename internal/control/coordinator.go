@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/directory"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -18,31 +17,35 @@ import (
 const (
 	// missedReportCount is the number of report intervals without a report after which a node is down.
 	missedReportCount = 6
-	maxRoutePageSize  = 8192
 	// A plan costs time in proportion to the range count, so the pause between plans grows with it.
 	minPlanPause      = 10 * time.Millisecond
 	planPausePerRange = 5 * time.Microsecond
+	// planPauseFactor times the duration of a plan also follows it, so that planning leaves most of a core to the node's ranges.
+	planPauseFactor = 3
 	// idlePauseFactor lengthens the pause when nothing has happened.
 	idlePauseFactor = 15
 	// changeHoldTime lets a series of splits, or someone else's move, finish before balancing touches the range.
-	changeHoldTime = 2 * time.Second
+	changeHoldTime    = 2 * time.Second
+	maxBalancingPause = time.Minute
 )
 
 // coordinator is the placement state of one term of the system range.
 type coordinator struct {
 	*service
-	term keyspace.Term
-	// sharedVersion is where the directory stream starts for a node that was current under the previous coordinator.
-	sharedVersion directory.Version
+	term          keyspace.Term
 	wakeup        sched.Signal
 	transferSlots *sched.Semaphore
 
 	mutex sync.Mutex
 	// startedAt is when the coordinator began to listen for reports; no node can have been seen down for longer.
-	startedAt    time.Time
-	nodes        map[keyspace.NodeID]*nodeRecord
-	ranges       map[keyspace.RangeID]*rangeRecord
-	runningCount int
+	startedAt            time.Time
+	nodes                map[keyspace.NodeID]*nodeRecord
+	ranges               map[keyspace.RangeID]*rangeRecord
+	runningCount         int
+	balancingPausedUntil time.Time
+	// routeSources is the tree of the nodes that were up at routeSourcesAt.
+	routeSources   map[keyspace.NodeID]keyspace.NodeID
+	routeSourcesAt time.Time
 }
 
 type nodeRecord struct {
@@ -77,7 +80,7 @@ type rangeRecord struct {
 
 func newCoordinator(s *service, term keyspace.Term) *coordinator {
 	return &coordinator{
-		service: s, term: term, sharedVersion: s.reporter.getSharedVersion(),
+		service: s, term: term,
 		wakeup: s.Scheduler.NewSignal(), transferSlots: sched.NewSemaphore(s.Scheduler, maxConcurrentTransferCount),
 		startedAt: s.Scheduler.Now(), nodes: map[keyspace.NodeID]*nodeRecord{}, ranges: map[keyspace.RangeID]*rangeRecord{},
 	}
@@ -101,7 +104,10 @@ func (c *coordinator) runLoop() {
 			c.removeEvacuatedNodes(cluster)
 		}
 		pause := minPlanPause + time.Duration(len(cluster.Ranges))*planPausePerRange
-		deadline := c.Scheduler.Now().Add(pause * idlePauseFactor)
+		now := c.Scheduler.Now()
+		idlePause := pause * idlePauseFactor
+		pause = min(max(pause, planPauseFactor*now.Sub(cluster.Now)), idlePause)
+		deadline := now.Add(idlePause)
 		c.Scheduler.Sleep(pause)
 		c.wakeup.Wait(deadline)
 		c.detectPause(deadline)
@@ -138,9 +144,24 @@ func (c *coordinator) handleReport(request reportRequest) (reportResponse, error
 		}
 		c.recordReport(&request, getDownTimeout(state))
 	}
-	response := reportResponse{State: c.getStateIfNewer(request.SystemVersion)}
-	response.Routes, response.Cursor = c.listRouteChanges(request.Cursor, request.HasRecentRoutes)
-	return response, nil
+	return reportResponse{State: c.getStateIfNewer(request.SystemVersion), Term: c.term, RouteSource: c.findRouteSource(request.NodeID, state)}, nil
+}
+
+// findRouteSource returns a node's parent in the tree that distributes the directory.
+func (c *coordinator) findRouteSource(id keyspace.NodeID, state *system.State) keyspace.NodeID {
+	now := c.Scheduler.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.routeSources[id] == 0 || now.Sub(c.routeSourcesAt).Abs() > getReportInterval(state) {
+		var liveIDs []keyspace.NodeID
+		for _, node := range state.Nodes {
+			if node.HasAddress() && now.Sub(c.getSilenceStart(c.ensureNodeRecord(node.ID, now))) < getDownTimeout(state) {
+				liveIDs = append(liveIDs, node.ID)
+			}
+		}
+		c.routeSources, c.routeSourcesAt = selectRouteSources(c.NodeID, liveIDs), now
+	}
+	return cmp.Or(c.routeSources[id], c.NodeID)
 }
 
 func (c *coordinator) recordReport(request *reportRequest, downTimeout time.Duration) {
@@ -176,26 +197,6 @@ func (c *coordinator) recordReport(request *reportRequest, downTimeout time.Dura
 	}
 }
 
-// listRouteChanges returns the next page of the directory changes after cursor.
-func (c *coordinator) listRouteChanges(cursor routeCursor, hasRecentRoutes bool) ([]kv.Route, routeCursor) {
-	if cursor.Term != c.term {
-		cursor = routeCursor{Term: c.term}
-		if hasRecentRoutes {
-			cursor.Version = c.sharedVersion
-		}
-	}
-	routes, version := c.Directory.ListChanges(cursor.Version)
-	if cursor.ResumeKey == "" {
-		cursor.NextVersion = version
-	}
-	first, _ := slices.BinarySearchFunc(routes, cursor.ResumeKey, func(route kv.Route, key keyspace.Key) int { return cmp.Compare(route.Descriptor.Span.Start, key) })
-	if routes = routes[first:]; len(routes) <= maxRoutePageSize {
-		return routes, routeCursor{Term: c.term, Version: cursor.NextVersion}
-	}
-	cursor.ResumeKey = routes[maxRoutePageSize].Descriptor.Span.Start
-	return routes[:maxRoutePageSize], cursor
-}
-
 func (c *coordinator) ensureNodeRecord(id keyspace.NodeID, now time.Time) *nodeRecord {
 	if c.nodes[id] == nil {
 		c.nodes[id] = &nodeRecord{noticedAt: now}
@@ -226,6 +227,16 @@ func (c *coordinator) holdRanges(request HoldRequest) (kv.Empty, error) {
 	for _, id := range request.RangeIDs {
 		c.ensureRangeRecord(id).extendHold(heldUntil)
 	}
+	return kv.Empty{}, nil
+}
+
+func (c *coordinator) pauseBalancing(duration time.Duration) (kv.Empty, error) {
+	if duration < 0 || duration > maxBalancingPause {
+		return kv.Empty{}, kv.NewError(kv.StatusInvalid, "pause duration %s is not between 0s and %s", duration, maxBalancingPause)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.balancingPausedUntil = c.Scheduler.Now().Add(duration)
 	return kv.Empty{}, nil
 }
 

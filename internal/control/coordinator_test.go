@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 func newRoute(index int, term keyspace.Term) kv.Route {
@@ -16,41 +17,58 @@ func newRoute(index int, term keyspace.Term) kv.Route {
 	return kv.Route{Descriptor: keyspace.Descriptor{ID: keyspace.RangeID(index + 2), Span: span}, Leader: 1, Term: term}
 }
 
-func newTestCoordinator(routeCount int) *coordinator {
-	c := &coordinator{service: &service{Services: &nodeapi.Services{Directory: directory.New()}}, term: 7}
+func newTestReplicator(routeCount int) *routeReplicator {
+	r := newRouteReplicator(&service{Services: &nodeapi.Services{Directory: directory.New(), Scheduler: sched.NewSimulation(1).NewProcess("node")}})
 	for index := range routeCount {
-		c.Directory.Update(newRoute(index, 1))
+		r.Directory.Update(newRoute(index, 1))
 	}
-	return c
+	return r
 }
 
 func TestRoutePagesMissNoChange(t *testing.T) {
-	c, received := newTestCoordinator(2*maxRoutePageSize+1), directory.New()
-	var cursor routeCursor
+	r, received := newTestReplicator(2*maxRoutePageSize+1), directory.New()
+	var response routesResponse
 	for page := range 4 {
-		var routes []kv.Route
-		routes, cursor = c.listRouteChanges(cursor, false)
-		for _, route := range routes {
-			received.Update(route)
-		}
+		response, _ = r.listChanges(routesRequest{Cursor: response.Cursor})
+		received.UpdateAll(response.Routes)
 		if page == 0 {
-			c.Directory.Update(newRoute(0, 2))
+			r.Directory.Update(newRoute(0, 2))
 		}
 	}
-	if routes, _ := c.listRouteChanges(cursor, true); len(routes) != 0 || !reflect.DeepEqual(received.List(keyspace.Span{}), c.Directory.List(keyspace.Span{})) {
-		t.Fatalf("after three pages and one delta the directories differ, or %d routes remain", len(routes))
+	response, _ = r.listChanges(routesRequest{Cursor: response.Cursor, HasRecentRoutes: true})
+	if len(response.Routes) != 0 || !reflect.DeepEqual(received.List(keyspace.Span{}), r.Directory.List(keyspace.Span{})) {
+		t.Fatalf("after three pages and one delta the directories differ, or %d routes remain", len(response.Routes))
 	}
 }
 
-func TestNewCoordinatorSendsCurrentNodesOnlyRecentRoutes(t *testing.T) {
-	c := newTestCoordinator(100)
-	c.sharedVersion = c.Directory.GetVersion()
-	c.Directory.Update(newRoute(5, 2))
-	previous := routeCursor{Term: c.term - 1, Version: 1000}
-	recent, _ := c.listRouteChanges(previous, true)
-	all, _ := c.listRouteChanges(previous, false)
-	if len(recent) != 1 || len(all) != 100 {
-		t.Fatalf("a current node got %d routes and a stale one %d, expected 1 and 100", len(recent), len(all))
+func TestNewSourceSendsCurrentNodesOnlyRecentRoutes(t *testing.T) {
+	r := newTestReplicator(100)
+	r.recordCurrent(r.Scheduler.Now().Add(-2 * recentRoutesAge))
+	r.Directory.Update(newRoute(5, 2))
+	r.recordCurrent(r.Scheduler.Now())
+	previous := routeCursor{StreamID: r.streamID + 1, Version: 1000}
+	recent, _ := r.listChanges(routesRequest{Cursor: previous, HasRecentRoutes: true})
+	all, _ := r.listChanges(routesRequest{Cursor: previous})
+	if len(recent.Routes) != 1 || len(all.Routes) != 100 {
+		t.Fatalf("a current node got %d routes and a stale one %d, expected 1 and 100", len(recent.Routes), len(all.Routes))
+	}
+}
+
+func TestRouteSourcesFormShallowTree(t *testing.T) {
+	var nodeIDs []keyspace.NodeID
+	for id := range keyspace.NodeID(1000) {
+		nodeIDs = append(nodeIDs, id+1)
+	}
+	for _, root := range []keyspace.NodeID{1, 50, 1000} {
+		sources, childCounts := selectRouteSources(root, nodeIDs), map[keyspace.NodeID]int{}
+		for _, id := range nodeIDs {
+			if childCounts[sources[id]]++; childCounts[sources[id]] > 2*routeFanOut+1 {
+				t.Fatalf("root %d: node %d is the source of %d nodes", root, sources[id], childCounts[sources[id]])
+			}
+			if ancestor := sources[sources[sources[id]]]; ancestor != root {
+				t.Fatalf("root %d: the third ancestor of node %d is node %d, expected the root", root, id, ancestor)
+			}
+		}
 	}
 }
 

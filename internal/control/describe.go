@@ -10,12 +10,15 @@ import (
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
+var errUninformed = kv.NewError(kv.StatusRetry, "the new system leader is waiting for the nodes' reports")
+
 // describeCluster returns the planner's input, and whether a new coordinator has heard from every node that is up.
 func (c *coordinator) describeCluster() (*placement.Cluster, bool) {
 	state, now := c.Host.GetSystemState(), c.Scheduler.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	cluster := &placement.Cluster{Now: now, Settings: state.Settings, Nodes: make([]placement.Node, len(state.Nodes))}
+	cluster.IsBalancingPaused = now.Before(c.balancingPausedUntil)
 	isInformed, downTimeout := true, getDownTimeout(state)
 	for i, node := range state.Nodes {
 		cluster.Nodes[i] = c.describeMember(node, now, downTimeout)
@@ -77,7 +80,7 @@ func (r *rangeRecord) describeRange(route *kv.Route, now time.Time) placement.Ra
 func (c *coordinator) describePlacement(nodeIDs []keyspace.NodeID) (PlacementStatus, error) {
 	cluster, isInformed := c.describeCluster()
 	if !isInformed {
-		return PlacementStatus{}, kv.NewError(kv.StatusRetry, "the new system leader is waiting for the nodes' reports")
+		return PlacementStatus{}, errUninformed
 	}
 	status := PlacementStatus{IsComplete: cluster.IsComplete(), Nodes: placement.ComputeProgress(cluster, nodeIDs)}
 	c.mutex.Lock()
@@ -86,11 +89,29 @@ func (c *coordinator) describePlacement(nodeIDs []keyspace.NodeID) (PlacementSta
 	isChanging := slices.ContainsFunc(cluster.Ranges, func(r placement.Range) bool {
 		return r.IsBusy || r.Leader == 0 || r.Stats.IsMerging || !r.Descriptor.HasOnlyVoters()
 	})
-	if status.IsComplete && !isChanging {
+	if status.IsComplete && !isChanging && !cluster.IsBalancingPaused {
 		for i := range cluster.Ranges {
 			cluster.Ranges[i].IsHeld, cluster.Ranges[i].Stats.LaggingNodes = false, nil
 		}
 		status.IsSettled = len(new(placement.Planner).PlanOperations(cluster)) == 0
 	}
 	return status, nil
+}
+
+func (c *coordinator) planStripes(request StripeRequest) ([][]keyspace.NodeID, error) {
+	if request.RangeCount < 1 {
+		return nil, kv.NewError(kv.StatusInvalid, "range count %d is not positive", request.RangeCount)
+	}
+	cluster, isInformed := c.describeCluster()
+	if !isInformed {
+		return nil, errUninformed
+	}
+	index := slices.IndexFunc(cluster.Ranges, func(r placement.Range) bool { return r.Descriptor.Span.ContainsKey(request.First) })
+	if index >= 0 && !cluster.Ranges[index].Descriptor.Span.ContainsKey(request.Last) {
+		return nil, nil
+	}
+	if index < 0 || cluster.Ranges[index].IsBusy {
+		return nil, kv.NewError(kv.StatusRetry, "the range of key %q is changing, or has not been reported", request.First)
+	}
+	return placement.PlanStripes(cluster, cluster.Ranges[index].Descriptor.ID, request.RangeCount), nil
 }

@@ -30,6 +30,10 @@ var (
 	DescribePlacement = kv.Method[[]keyspace.NodeID, PlacementStatus]{Name: "control.describe_placement", IsReadOnly: true}
 	// HoldRanges keeps the coordinator from moving ranges for the sake of balance, until it loses leadership or the duration passes.
 	HoldRanges = kv.Method[HoldRequest, kv.Empty]{Name: "control.hold_ranges", IsReadOnly: true}
+	// PauseBalancing suspends auto_balance for a duration of at most a minute, or until the coordinator loses leadership.
+	PauseBalancing = kv.Method[time.Duration, kv.Empty]{Name: "control.pause_balancing", IsReadOnly: true}
+	// PlanStripes returns the result of placement.PlanStripes.
+	PlanStripes = kv.Method[StripeRequest, [][]keyspace.NodeID]{Name: "control.plan_stripes", IsReadOnly: true}
 
 	sendReport = kv.Method[reportRequest, reportResponse]{Name: "control.report", IsReadOnly: true}
 )
@@ -40,6 +44,8 @@ var (
 	DescribeNode = kv.Method[DescribeNodeRequest, NodeDescription]{Name: "control.describe_node", IsReadOnly: true}
 	// WaitSystemVersion returns once the node has the given version of the system state.
 	WaitSystemVersion = kv.Method[uint64, kv.Empty]{Name: "control.wait_system_version", IsReadOnly: true}
+
+	listRouteChanges = kv.Method[routesRequest, routesResponse]{Name: "control.list_route_changes", IsReadOnly: true}
 )
 
 // JoinRequest is the request of Join.
@@ -55,6 +61,14 @@ type JoinResponse struct {
 type HoldRequest struct {
 	RangeIDs []keyspace.RangeID `cbor:"1,keyasint"`
 	Duration time.Duration      `cbor:"2,keyasint"`
+}
+
+// StripeRequest is the request of PlanStripes.
+type StripeRequest struct {
+	// First and Last are the lowest and the highest new boundary. There is no plan unless one range holds both.
+	First      keyspace.Key `cbor:"1,keyasint"`
+	Last       keyspace.Key `cbor:"2,keyasint"`
+	RangeCount int          `cbor:"3,keyasint"`
 }
 
 // PlacementStatus is the response of DescribePlacement.
@@ -97,26 +111,37 @@ type reportRequest struct {
 	Address string           `cbor:"2,keyasint"`
 	Zone    string           `cbor:"3,keyasint"`
 	Load    nodeapi.NodeLoad `cbor:"4,keyasint"`
-	// Ranges holds what has changed since the last report that the coordinator of Cursor.Term acknowledged.
+	// Ranges holds what has changed since the last report that the current coordinator acknowledged.
 	Ranges        []RangeReport `cbor:"5,keyasint,omitempty"`
 	SystemVersion uint64        `cbor:"6,keyasint"`
-	Cursor        routeCursor   `cbor:"7,keyasint"`
-	// HasRecentRoutes is set if the node's directory was current within recentRoutesAge.
-	HasRecentRoutes bool `cbor:"8,keyasint"`
 }
 
 type reportResponse struct {
 	// State is nil unless it is newer than the node's.
-	State  *system.State `cbor:"1,keyasint,omitempty"`
-	Routes []kv.Route    `cbor:"2,keyasint,omitempty"`
-	Cursor routeCursor   `cbor:"3,keyasint"`
+	State *system.State `cbor:"1,keyasint,omitempty"`
+	// Term is the system range's term, which identifies the coordinator.
+	Term keyspace.Term `cbor:"2,keyasint"`
+	// RouteSource is the node from which to copy directory changes.
+	RouteSource keyspace.NodeID `cbor:"3,keyasint"`
 }
 
-// routeCursor is a node's position in the stream of a coordinator's directory changes.
+type routesRequest struct {
+	Cursor routeCursor `cbor:"1,keyasint"`
+	// HasRecentRoutes is set if the node's directory was current within recentRoutesAge.
+	HasRecentRoutes bool `cbor:"2,keyasint"`
+}
+
+type routesResponse struct {
+	Routes []kv.Route  `cbor:"1,keyasint,omitempty"`
+	Cursor routeCursor `cbor:"2,keyasint"`
+	// Age is the time since the source's own directory was current.
+	Age time.Duration `cbor:"3,keyasint"`
+}
+
+// routeCursor is a node's position in the stream of another process's directory changes.
 type routeCursor struct {
-	// Term is the system range's term, which identifies the coordinator.
-	Term    keyspace.Term     `cbor:"1,keyasint"`
-	Version directory.Version `cbor:"2,keyasint"`
+	StreamID uint64            `cbor:"1,keyasint"`
+	Version  directory.Version `cbor:"2,keyasint"`
 	// ResumeKey is set between the pages of one batch of changes. NextVersion replaces Version after the last page.
 	ResumeKey   keyspace.Key      `cbor:"3,keyasint,omitempty"`
 	NextVersion directory.Version `cbor:"4,keyasint,omitempty"`

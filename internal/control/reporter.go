@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/directory"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -25,8 +24,6 @@ const (
 	changeFraction   = 0.1
 	loadChangeAmount = 5
 	sizeChangeAmount = 16 << 10
-	// recentRoutesAge is how stale a node's directory may be for a new coordinator to send it only recent changes.
-	recentRoutesAge = 10 * time.Second
 )
 
 // getReportInterval returns the time between two reports of one node.
@@ -34,22 +31,18 @@ func getReportInterval(state *system.State) time.Duration {
 	return max(monitorInterval, time.Duration(len(state.Nodes))*time.Second/maxReportRate)
 }
 
-// reporter sends this node's changes to the coordinator, and receives directory changes and the system state.
+// reporter sends this node's changes to the coordinator, and receives the system state.
 type reporter struct {
 	*service
 	// wakeup causes a report without delay.
 	wakeup sched.Signal
 
 	// These belong to runLoop.
-	acknowledged   map[keyspace.RangeID]*acknowledgedReport
-	cursor         routeCursor
-	synchronizedAt time.Time
+	acknowledged    map[keyspace.RangeID]*acknowledgedReport
+	coordinatorTerm keyspace.Term
 
 	mutex      sync.Mutex
 	notifiedAt time.Time
-	// versionSamples holds two versions of the local directory, taken at least 2*recentRoutesAge apart, older first.
-	versionSamples [2]directory.Version
-	sampledAt      time.Time
 }
 
 type acknowledgedReport struct {
@@ -88,14 +81,14 @@ func (r *reporter) runLoop() {
 	}
 }
 
-// exchangeReport sends one report, and reports whether either side has more to send.
+// exchangeReport sends one report, and reports whether there is more to send.
 func (r *reporter) exchangeReport() (bool, error) {
 	now := r.Scheduler.Now()
 	reports, load := r.monitor.getMeasurements()
 	changes := r.listChanges(reports, now)
 	response, err := router.CallRange(r.Router, sendReport, keyspace.SystemKey, reportRequest{
 		NodeID: r.NodeID, Address: r.Address, Zone: r.Zone, Load: load, Ranges: changes,
-		SystemVersion: r.Host.GetSystemState().Version, Cursor: r.cursor, HasRecentRoutes: now.Sub(r.synchronizedAt) < recentRoutesAge,
+		SystemVersion: r.Host.GetSystemState().Version,
 	}, now.Add(reportTimeout))
 	if err != nil {
 		return false, err
@@ -103,20 +96,16 @@ func (r *reporter) exchangeReport() (bool, error) {
 	if response.State != nil {
 		r.Host.SetSystemState(response.State)
 	}
-	for _, route := range response.Routes {
-		r.Directory.Update(route)
-	}
-	isNewCoordinator := response.Cursor.Term != r.cursor.Term
+	r.routes.startCopy(response.RouteSource)
+	isNewCoordinator := response.Term != r.coordinatorTerm
+	r.coordinatorTerm = response.Term
 	if isNewCoordinator {
 		clear(r.acknowledged)
 	}
 	for _, report := range changes {
 		r.acknowledged[report.Route.Descriptor.ID] = &acknowledgedReport{RangeReport: report, sentAt: now}
 	}
-	if r.cursor = response.Cursor; r.cursor.ResumeKey == "" {
-		r.recordSynchronized(now)
-	}
-	return isNewCoordinator || len(changes) == maxReportCount || r.cursor.ResumeKey != "", nil
+	return isNewCoordinator || len(changes) == maxReportCount, nil
 }
 
 // listChanges returns the reports that the coordinator lacks, and forgets the ranges that this node no longer reports.
@@ -155,21 +144,4 @@ func hasChanged(previous, current *RangeReport) bool {
 // isSignificant also accepts a fall to almost nothing, so that an idle range is known to be idle whatever the thresholds are.
 func isSignificant(previous, current, amount float64) bool {
 	return math.Abs(current-previous) > max(amount, changeFraction*previous) || previous >= 1 && current < 1
-}
-
-func (r *reporter) recordSynchronized(now time.Time) {
-	r.synchronizedAt = now
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if now.Sub(r.sampledAt) >= 2*recentRoutesAge {
-		r.versionSamples, r.sampledAt = [2]directory.Version{r.versionSamples[1], r.Directory.GetVersion()}, now
-	}
-}
-
-// getSharedVersion returns a version of the local directory whose routes every recently synchronized node has.
-// As coordinator, this node sends them only later changes; the whole directory for every node would be gigabytes at each failover.
-func (r *reporter) getSharedVersion() directory.Version {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.versionSamples[0]
 }

@@ -1,6 +1,6 @@
 // Package control runs the placement policy. On every node, the monitor
-// measures and splits the ranges that the node leads, and the reporter
-// exchanges changes with the system leader. On the system leader, the
+// measures and splits the ranges that the node leads, the reporter sends changes
+// to the system leader, and the route replicator copies the directory. On the system leader, the
 // coordinator plans and drives repairs, moves, merges and leadership transfers.
 // None of it is on the data path, and all of its state can be rebuilt from reports.
 package control
@@ -33,6 +33,7 @@ type service struct {
 	metrics  metrics
 	monitor  *monitor
 	reporter *reporter
+	routes   *routeReplicator
 
 	mutex sync.Mutex
 	// coordinator is that of the last term in which this node led the system range.
@@ -59,10 +60,11 @@ func Start(services *nodeapi.Services) {
 			Name: "tierkv_hot_spot_ranges", Help: "Ranges led by this node that are above split_load and that no split would relieve.",
 		}),
 	}}
-	s.monitor, s.reporter = newMonitor(s), newReporter(s)
+	s.monitor, s.reporter, s.routes = newMonitor(s), newReporter(s), newRouteReplicator(s)
 	s.registerMethods()
 	s.Scheduler.Go(s.monitor.runLoop)
 	s.Scheduler.Go(s.reporter.runLoop)
+	s.Scheduler.Go(s.routes.runLoop)
 }
 
 func (s *service) registerMethods() {
@@ -89,6 +91,9 @@ func (s *service) registerMethods() {
 	registerCoordinatorMethod(s, sendReport, (*coordinator).handleReport)
 	registerCoordinatorMethod(s, DescribePlacement, (*coordinator).describePlacement)
 	registerCoordinatorMethod(s, HoldRanges, (*coordinator).holdRanges)
+	registerCoordinatorMethod(s, PauseBalancing, (*coordinator).pauseBalancing)
+	registerCoordinatorMethod(s, PlanStripes, (*coordinator).planStripes)
+	nodeapi.RegisterNodeMethod(s.Methods, listRouteChanges, s.routes.listChanges)
 	nodeapi.RegisterNodeMethod(s.Methods, DescribeNode, s.monitor.describeNode)
 	nodeapi.RegisterNodeMethod(s.Methods, WaitSystemVersion, s.waitSystemVersion)
 }

@@ -11,6 +11,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
+// minRebuildCount is the number of changed routes from which copying the entries once costs less than inserting each.
+const minRebuildCount = 32
+
 // Version counts the changes of one Directory. Versions of different directories are not comparable.
 type Version uint64
 
@@ -44,19 +47,54 @@ func New() *Directory { return &Directory{} }
 // Update offers a route and reports whether the directory changed. The higher Epoch wins an overlap, and the losers are removed whole.
 // Within one range, the descriptor with the higher Epoch and ConfigVersion and the leader of the higher Term are kept independently.
 func (d *Directory) Update(route kv.Route) bool {
-	span := route.Descriptor.Span
-	if span.IsEmpty() {
+	if !d.isUpdateNeeded(&route) {
 		return false
-	}
-	// After a leader change every queued request brings the same news, and a write lock for each would stop all routing.
-	if cached := d.Find([]byte(span.Start)); cached != nil && cached.Descriptor.ID == route.Descriptor.ID {
-		if _, isNewer := combineRoutes(cached, route); !isNewer {
-			return false
-		}
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	first, end := d.findOverlap(span)
+	return d.applyRoute(route)
+}
+
+// UpdateAll is Update for each route. If they are in key order, it moves every entry once, instead of once for each new range.
+func (d *Directory) UpdateAll(routes []kv.Route) {
+	var needed []*kv.Route
+	for i := range routes {
+		if d.isUpdateNeeded(&routes[i]) {
+			needed = append(needed, &routes[i])
+		}
+	}
+	if len(needed) < minRebuildCount {
+		for _, route := range needed {
+			d.Update(*route)
+		}
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	remaining := d.entries
+	d.entries = make([]entry, 0, len(remaining)+len(needed))
+	for _, route := range needed {
+		end := route.Descriptor.Span.End
+		count := sort.Search(len(remaining), func(i int) bool { return end != "" && remaining[i].start >= end })
+		d.entries, remaining = append(d.entries, remaining[:count]...), remaining[count:]
+		d.applyRoute(*route)
+	}
+	d.entries = append(d.entries, remaining...)
+}
+
+// isUpdateNeeded takes only the read lock. After a leader change every queued request brings the same route, and a write lock for each would stop all routing.
+func (d *Directory) isUpdateNeeded(route *kv.Route) bool {
+	if cached := d.Find([]byte(route.Descriptor.Span.Start)); cached != nil && cached.Descriptor.ID == route.Descriptor.ID {
+		if _, isNewer := combineRoutes(cached, *route); !isNewer {
+			return false
+		}
+	}
+	return !route.Descriptor.Span.IsEmpty()
+}
+
+// applyRoute requires the write lock.
+func (d *Directory) applyRoute(route kv.Route) bool {
+	first, end := d.findOverlap(route.Descriptor.Span)
 	if first < end && d.entries[first].route.Descriptor.ID == route.Descriptor.ID {
 		var isNewer bool
 		if route, isNewer = combineRoutes(d.entries[first].route, route); !isNewer {

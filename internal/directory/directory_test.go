@@ -135,3 +135,21 @@ func TestTermWithoutLeaderDoesNotOutrankLeader(t *testing.T) {
 		t.Errorf("the route has leader %d in term %d, expected leader 1 in term 7", actual.Leader, actual.Term)
 	}
 }
+
+func TestUpdateAllEqualsSingleUpdates(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		_, history := generateHistory(random)
+		random.Shuffle(len(history), func(i, j int) { history[i], history[j] = history[j], history[i] })
+		expected, actual := New(), New()
+		for batch := range slices.Chunk(history, 4*minRebuildCount) {
+			actual.UpdateAll(batch)
+			for _, route := range batch {
+				expected.Update(route)
+			}
+			if !reflect.DeepEqual(actual.List(keyspace.Span{}), expected.List(keyspace.Span{})) {
+				t.Fatalf("seed %d: routes are %+v, expected %+v", seed, actual.List(keyspace.Span{}), expected.List(keyspace.Span{}))
+			}
+		}
+	}
+}

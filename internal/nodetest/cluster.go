@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	networkDelay = 200 * time.Microsecond
+	maxJoinAddressCount = 9
 	// operationTimeout is in simulated time.
 	operationTimeout = 5 * time.Minute
 )
@@ -29,7 +29,11 @@ const (
 type Options struct {
 	Seed      uint64
 	NodeCount int
-	Tuning    node.Tuning
+	// ZoneCount, if set, puts the initial nodes in that many zones, in turn.
+	ZoneCount int
+	// LogLevel replaces slog.LevelWarn.
+	LogLevel slog.Leveler
+	Tuning   node.Tuning
 	// Settings holds NAME=VALUE assignments.
 	Settings []string
 	// WrapStore, if set, intercepts a node's object requests.
@@ -44,10 +48,12 @@ type Cluster struct {
 	Bucket *objstore.Memory
 	Nodes  []*Member
 
-	t        testing.TB
-	options  Options
-	filters  []*MessageFilter
-	expected map[string]string
+	t       testing.TB
+	options Options
+	filters []*MessageFilter
+	// membersByAddress holds the member that last started at each address.
+	membersByAddress map[string]*Member
+	expected         map[string]string
 	// deletedKeys lists keys that must not be found, unless they are in expected.
 	deletedKeys []string
 }
@@ -56,28 +62,34 @@ type Cluster struct {
 type Member struct {
 	*node.Node
 	Address string
+	Zone    string
 	Disk    *vfs.Memory
 	// DiskLimit applies from the next start, and may be below the smallest setting.
 	DiskLimit int64
 	// IsStopAllowed makes a fatal error cut the node's power and set StopError, instead of failing the test.
 	IsStopAllowed bool
 	StopError     error
-	process       *sched.Process
-	streams       []router.Stream
+	// Traffic counts over all of the node's processes.
+	Traffic Traffic
+	process *sched.Process
+	streams []router.Stream
 }
 
 // Run starts a cluster, waits until it serves requests and calls test.
 func Run(t testing.TB, options Options, test func(*Cluster)) {
 	t.Helper()
 	err := sched.NewSimulation(options.Seed).Run(func(process *sched.Process) {
-		c := &Cluster{Process: process, Bucket: objstore.NewMemory(process), t: t, options: options, expected: map[string]string{}}
+		c := &Cluster{Process: process, Bucket: objstore.NewMemory(process), t: t, options: options, expected: map[string]string{}, membersByAddress: map[string]*Member{}}
 		for index := range cmp.Or(options.NodeCount, 3) {
 			c.Nodes = append(c.Nodes, &Member{Address: fmt.Sprintf("node%d:7401", index+1), Disk: vfs.NewMemory(process)})
+			if options.ZoneCount > 0 {
+				c.Nodes[index].Zone = fmt.Sprint("zone", index%options.ZoneCount+1)
+			}
 		}
 		for _, member := range c.Nodes {
 			c.StartNode(member)
 		}
-		c.Router = router.New(router.Options{Scheduler: process, Dialer: network{cluster: c}, Endpoints: c.listAddresses()})
+		c.Router = c.NewRouter()
 		assignments, err := settings.ParseAssignments(append([]string{"auto_split=false", "auto_merge=false"}, options.Settings...))
 		c.RequireNoError(err)
 		values, err := settings.GetDefaults().ApplyAssignments(assignments)
@@ -93,7 +105,7 @@ func Run(t testing.TB, options Options, test func(*Cluster)) {
 }
 
 func (c *Cluster) listAddresses() (addresses []string) {
-	for _, member := range c.Nodes {
+	for _, member := range c.Nodes[:min(len(c.Nodes), maxJoinAddressCount)] {
 		addresses = append(addresses, member.Address)
 	}
 	return addresses
@@ -107,12 +119,12 @@ func (c *Cluster) StartNode(member *Member) {
 	if c.options.WrapStore != nil {
 		store = c.options.WrapStore(store)
 	}
-	logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("address", member.Address)
+	logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: cmp.Or[slog.Leveler](c.options.LogLevel, slog.LevelWarn)})).With("address", member.Address)
 	started, err := node.Start(
-		node.Config{Address: member.Address, Join: c.listAddresses(), DiskLimit: member.DiskLimit, WorkerCount: 2, Tuning: c.options.Tuning},
+		node.Config{Address: member.Address, Zone: member.Zone, Join: c.listAddresses(), DiskLimit: member.DiskLimit, WorkerCount: 2, Tuning: c.options.Tuning},
 		node.Environment{Scheduler: process, FS: member.Disk, Network: network{c, member}, Dialer: network{c, member}, ObjectStore: store, Logger: logger})
 	c.RequireNoError(err)
-	member.Node, member.process = started, process
+	member.Node, member.process, c.membersByAddress[member.Address] = started, process, member
 	process.Go(func() {
 		if member.StopError = started.Wait(); member.IsStopAllowed {
 			c.Go(func() { c.KillNode(member) })
@@ -121,6 +133,9 @@ func (c *Cluster) StartNode(member *Member) {
 		}
 	})
 }
+
+// GetProcess returns the scheduler of the node's last start.
+func (m *Member) GetProcess() *sched.Process { return m.process }
 
 // SetClockOffset shifts a node's clock until its next start.
 func (c *Cluster) SetClockOffset(member *Member, offset time.Duration) {
@@ -188,36 +203,4 @@ func (c *Cluster) SumMetric(name string, labelValues ...string) (total float64) 
 // ListDataObjects returns the objects that hold tables.
 func (c *Cluster) ListDataObjects() []objstore.ObjectInfo {
 	return slices.DeleteFunc(c.Bucket.ListObjects(""), func(object objstore.ObjectInfo) bool { return !strings.Contains(object.Name, "/data/") })
-}
-
-// network delivers every stream, and every frame that no filter drops, between running nodes.
-type network struct {
-	cluster *Cluster
-	sender  *Member
-}
-
-func (n network) findRunning(address string) *Member {
-	for _, member := range n.cluster.Nodes {
-		if member.Address == address && member.Node != nil {
-			return member
-		}
-	}
-	return nil
-}
-
-func (n network) Send(address string, header, payload []byte) {
-	if member := n.findRunning(address); member != nil && !n.cluster.isFrameLost(n.sender, member, header, payload) {
-		receiver, frame := member.Node, slices.Concat(header, payload)
-		member.process.GoAfter(networkDelay, func() { receiver.HandleFrame(frame) })
-	}
-}
-
-func (n network) Dial(address string) (router.Stream, error) {
-	member := n.findRunning(address)
-	if member == nil {
-		return nil, fmt.Errorf("connection to %s refused", address)
-	}
-	stream := router.DialLocal(n.cluster.Process, member.Node)
-	member.streams = append(member.streams, stream)
-	return stream, nil
 }

@@ -15,6 +15,8 @@ import (
 type Cluster struct {
 	Now      time.Time
 	Settings settings.Settings
+	// IsBalancingPaused overrides Settings.AutoBalance while a command is placing ranges.
+	IsBalancingPaused bool
 	// Nodes is sorted by ID.
 	Nodes []Node
 	// Ranges is in key order, without overlaps. It has gaps where no current route is known.
@@ -124,7 +126,7 @@ func (p *Planner) PlanOperations(cluster *Cluster) []Operation {
 	m.repairRanges()
 	m.shedLeaders()
 	p.planMerges(m)
-	if cluster.Settings.AutoBalance {
+	if cluster.Settings.AutoBalance && !cluster.IsBalancingPaused {
 		m.dissolveCopysets()
 		m.balanceReplicas(dimensionDisk)
 		m.balanceReplicas(dimensionLoad)

@@ -136,9 +136,7 @@ func (r *Router) learnCluster(response *kv.GetRoutesResponse) error {
 	if err := r.learnAddresses(response); err != nil {
 		return err
 	}
-	for _, route := range response.Routes {
-		r.directory.Update(route)
-	}
+	r.directory.UpdateAll(response.Routes)
 	return nil
 }
 

@@ -29,6 +29,7 @@ type Simulation struct {
 
 	delayProbability float64
 	maxDelay         time.Duration
+	observeStep      func(*Process)
 
 	taskCount, timerCount, stepCount uint64
 	traceHash                        uint64
@@ -88,6 +89,9 @@ func (s *Simulation) SetSchedulingDelay(probability float64, maxDelay time.Durat
 	s.delayProbability, s.maxDelay = probability, maxDelay
 }
 
+// SetStepObserver calls observe before each task switch with the process that runs next, so that a benchmark can attribute processor time.
+func (s *Simulation) SetStepObserver(observe func(*Process)) { s.observeStep = observe }
+
 // GetElapsedTime returns the simulated time since the start, which no clock offset affects.
 func (s *Simulation) GetElapsedTime() time.Duration { return s.elapsed }
 
@@ -130,6 +134,9 @@ func (s *Simulation) runRandomTask() {
 		const fnvPrime = 1099511628211
 		s.stepCount++
 		s.traceHash = ((s.traceHash^t.id)*fnvPrime ^ uint64(s.elapsed)) * fnvPrime
+		if s.observeStep != nil {
+			s.observeStep(t.process)
+		}
 		s.resumeTask(t)
 	}
 }

@@ -1,0 +1,129 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/directory"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const (
+	// routeFanOut is the number of nodes that copy the directory from one node. It gives 1,110 nodes a tree of three levels.
+	routeFanOut      = 10
+	maxRoutePageSize = 8192
+	// recentRoutesAge is how stale a node's directory may be for a new source to send it only recent changes.
+	recentRoutesAge = 15 * time.Second
+)
+
+// routeReplicator copies directory changes from the source that the coordinator names, and serves them to other nodes.
+// The sources form a tree, because sending every change to every node would cost the system leader nodes times ranges.
+type routeReplicator struct {
+	*service
+	// streamID tells this process's directory versions from those of any other.
+	streamID uint64
+	wakeup   sched.Signal
+	// cursor belongs to runLoop.
+	cursor routeCursor
+
+	mutex  sync.Mutex
+	source keyspace.NodeID
+	// currentAt is the last time at which the coordinator's directory had no route that this node now lacks.
+	currentAt time.Time
+	// versionSamples holds two versions of the local directory, taken at least 2*recentRoutesAge apart, older first.
+	// Every node that was current within recentRoutesAge has the routes up to the older one.
+	versionSamples [2]directory.Version
+	sampledAt      time.Time
+}
+
+func newRouteReplicator(s *service) *routeReplicator {
+	return &routeReplicator{service: s, streamID: s.Scheduler.Random().Uint64(), wakeup: s.Scheduler.NewSignal()}
+}
+
+// selectRouteSources arranges nodeIDs in a tree below root, and returns each node's parent.
+func selectRouteSources(root keyspace.NodeID, nodeIDs []keyspace.NodeID) map[keyspace.NodeID]keyspace.NodeID {
+	sources := make(map[keyspace.NodeID]keyspace.NodeID, len(nodeIDs))
+	for i, id := range nodeIDs {
+		if sources[id] = root; i >= routeFanOut && id != root {
+			sources[id] = nodeIDs[i/routeFanOut-1]
+		}
+	}
+	return sources
+}
+
+// startCopy requests the changes that source has.
+func (r *routeReplicator) startCopy(source keyspace.NodeID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.source = source
+	r.wakeup.Notify()
+}
+
+func (r *routeReplicator) runLoop() {
+	for {
+		r.wakeup.Wait(time.Time{})
+		if err := r.copyPage(); err != nil {
+			r.Logger.Debug("cannot copy routes", "error", err)
+		}
+	}
+}
+
+func (r *routeReplicator) copyPage() error {
+	now := r.Scheduler.Now()
+	r.mutex.Lock()
+	source, age := r.source, now.Sub(r.currentAt)
+	r.mutex.Unlock()
+	if source == r.NodeID {
+		r.recordCurrent(now)
+		return nil
+	}
+	request := routesRequest{Cursor: r.cursor, HasRecentRoutes: age < recentRoutesAge}
+	response, err := router.CallNode(r.Router, listRouteChanges, source, request, now.Add(reportTimeout))
+	if err != nil {
+		return err
+	}
+	r.Directory.UpdateAll(response.Routes)
+	if r.cursor = response.Cursor; r.cursor.ResumeKey != "" {
+		r.wakeup.Notify()
+	} else if response.Age < recentRoutesAge {
+		r.recordCurrent(now.Add(-response.Age))
+	}
+	return nil
+}
+
+func (r *routeReplicator) recordCurrent(currentAt time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.currentAt = currentAt
+	if currentAt.Sub(r.sampledAt) >= 2*recentRoutesAge {
+		r.versionSamples, r.sampledAt = [2]directory.Version{r.versionSamples[1], r.Directory.GetVersion()}, currentAt
+	}
+}
+
+// listChanges returns the next page of the directory changes after the request's cursor.
+func (r *routeReplicator) listChanges(request routesRequest) (routesResponse, error) {
+	cursor := request.Cursor
+	r.mutex.Lock()
+	age := r.Scheduler.Now().Sub(r.currentAt)
+	if cursor.StreamID != r.streamID {
+		if cursor = (routeCursor{StreamID: r.streamID}); request.HasRecentRoutes {
+			cursor.Version = r.versionSamples[0]
+		}
+	}
+	r.mutex.Unlock()
+	routes, version := r.Directory.ListChanges(cursor.Version)
+	if cursor.ResumeKey == "" {
+		cursor.NextVersion = version
+	}
+	first, _ := slices.BinarySearchFunc(routes, cursor.ResumeKey, func(route kv.Route, key keyspace.Key) int { return cmp.Compare(route.Descriptor.Span.Start, key) })
+	if routes = routes[first:]; len(routes) <= maxRoutePageSize {
+		return routesResponse{Routes: routes, Cursor: routeCursor{StreamID: r.streamID, Version: cursor.NextVersion}, Age: age}, nil
+	}
+	cursor.ResumeKey = routes[maxRoutePageSize].Descriptor.Span.Start
+	return routesResponse{Routes: routes[:maxRoutePageSize], Cursor: cursor, Age: age}, nil
+}
