@@ -22,6 +22,7 @@ var (
 	workerCount     = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of seeds that run in parallel")
 	maxFailureCount = flag.Int("max-failures", 10, "start no further seed after this many failures")
 	logLevel        = flag.String("log", "", "replay one seed and print its log from this `level` up: debug, info or warn")
+	profileName     = flag.String("profile", "", fmt.Sprint("replace the faults that each seed selects by one of ", sim.ListProfiles()))
 	printsCoverage  = flag.Bool("coverage", false, "print how often each fault, outcome and event occurred")
 )
 
@@ -29,6 +30,10 @@ func main() {
 	flag.Parse()
 	if flag.NArg() > 0 || *workerCount < 1 {
 		flag.Usage()
+		os.Exit(2)
+	}
+	if err := sim.CheckProfile(*profileName); err != nil {
+		fmt.Fprintln(os.Stderr, err)
 		os.Exit(2)
 	}
 	// Runs are small and short-lived, so collecting less often costs little memory.
@@ -46,7 +51,7 @@ func main() {
 func replaySeed() error {
 	output := bufio.NewWriter(os.Stdout)
 	defer output.Flush()
-	options := sim.Options{Seed: *firstSeed, Log: output}
+	options := sim.Options{Seed: *firstSeed, Profile: *profileName, Log: output}
 	if err := options.LogLevel.UnmarshalText([]byte(*logLevel)); err != nil {
 		return err
 	}
@@ -65,7 +70,7 @@ func runSeeds() error {
 	var runCount, failureCount int
 	var simulatedTime time.Duration
 	eventCounts, seedCounts := sim.Coverage{}, sim.Coverage{}
-	sim.RunSeeds(seeds, *workerCount, func(result sim.Result) bool {
+	sim.RunSeeds(seeds, *profileName, *workerCount, func(result sim.Result) bool {
 		runCount, simulatedTime = runCount+1, simulatedTime+result.SimulatedTime
 		for name, count := range result.Coverage {
 			eventCounts[name] += count

@@ -38,6 +38,9 @@ func (m *Manager) installSnapshot(offer snapshotOffer) (snapshotResult, error) {
 	case errors.Is(err, codec.ErrCorrupt):
 		return snapshotResult{Corruption: err.Error()}, nil
 	default:
+		if errors.Is(err, replica.ErrSplitInLog) {
+			m.Logger.Info("applying a split instead of the narrower snapshot", "range", s.rangeID)
+		}
 		// The sender makes a new offer; the router must not repeat this one.
 		return snapshotResult{}, kv.NewError(kv.StatusFailed, "%v", err)
 	}

@@ -12,10 +12,11 @@ import (
 var (
 	// ErrSnapshotUnneeded means that the replica's log already reaches the snapshot, which is success for the sender.
 	ErrSnapshotUnneeded = errors.New("the replica's log reaches the snapshot")
-	errSplitInLog       = errors.New("the replica must first apply the split in its log")
-	errBoundaryChange   = errors.New("the replica is applying a split or merge")
-	errSnapshotTooOld   = errors.New("the snapshot is older than the damaged replica")
-	errUnconfirmed      = errors.New("the node's disk is not confirmed since its restart")
+	// ErrSplitInLog means that the snapshot would discard the right half of a split, which the replica applies instead (I6).
+	ErrSplitInLog     = errors.New("the replica must first apply the split in its log")
+	errBoundaryChange = errors.New("the replica is applying a split or merge")
+	errSnapshotTooOld = errors.New("the snapshot is older than the damaged replica")
+	errUnconfirmed    = errors.New("the node's disk is not confirmed since its restart")
 )
 
 // CheckSnapshot decides whether the replica may be replaced by a committed state at position.
@@ -33,7 +34,7 @@ func (r *Replica) CheckSnapshot(position consensus.Position, state *rangestate.S
 	case state.HasUnsettledSplit() && split.Index > r.applied.Index && r.hasEntry(split):
 		// I6: this replica counts toward the majority that holds the right half, which the narrower snapshot would discard.
 		r.commitEntry(split)
-		return errSplitInLog
+		return ErrSplitInLog
 	default:
 		return nil
 	}

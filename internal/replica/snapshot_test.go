@@ -32,7 +32,7 @@ func TestLogWithAnUnsettledSplitIsAppliedInsteadOfTheNarrowerSnapshot(t *testing
 		g.requireResponse(g.a.submitRequest(g.newPut("a", "after the split")), kv.StatusOK, "")
 
 		snapshot = g.a.captureSnapshot(g.b)
-		g.b.requireSnapshotVerdict(snapshot, errSplitInLog)
+		g.b.requireSnapshotVerdict(snapshot, ErrSplitInLog)
 		g.runUntilIdle()
 		g.b.requireSnapshotVerdict(snapshot, errBoundaryChange)
 		g.b.finishSplit()

@@ -13,7 +13,7 @@ const hangTimeout = 5 * time.Minute
 var errHung = errors.New("the run hangs in real time: a task spins, or blocks on a lock that the scheduler does not know")
 
 // RunSeeds runs each seed on one of workerCount goroutines and calls report, one result at a time, until it returns false.
-func RunSeeds(seeds iter.Seq[uint64], workerCount int, report func(Result) bool) {
+func RunSeeds(seeds iter.Seq[uint64], profileName string, workerCount int, report func(Result) bool) {
 	nextSeed, stop := iter.Pull(seeds)
 	defer stop()
 	var mutex sync.Mutex
@@ -29,20 +29,20 @@ func RunSeeds(seeds iter.Seq[uint64], workerCount int, report func(Result) bool)
 	for range workerCount {
 		workers.Go(func() {
 			for seed, isTaken := takeSeed(nil); isTaken; {
-				seed, isTaken = takeSeed(new(runWithTimeout(seed)))
+				seed, isTaken = takeSeed(new(runWithTimeout(Options{Seed: seed, Profile: profileName})))
 			}
 		})
 	}
 	workers.Wait()
 }
 
-func runWithTimeout(seed uint64) Result {
+func runWithTimeout(options Options) Result {
 	finished := make(chan Result, 1)
-	go func() { finished <- Run(Options{Seed: seed}) }()
+	go func() { finished <- Run(options) }()
 	select {
 	case result := <-finished:
 		return result
 	case <-time.After(hangTimeout):
-		return Result{Seed: seed, Err: errHung}
+		return Result{Seed: options.Seed, Profile: options.Profile, Err: errHung}
 	}
 }

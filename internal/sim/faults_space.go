@@ -31,7 +31,7 @@ func (c *cluster) requireFullVoter() {
 		}
 		c.runWithFullVoter(func() {
 			c.logger.Info("fault: full voter alone")
-			if err := c.auditor.waitUntil(c.auditor.probeWrites); err != nil {
+			if err := c.auditor.waitUntilDeadline(c.auditor.getDeadline(progressTimeout/2), c.auditor.probeWrites); err != nil {
 				c.failRun("with a full voter, a minority down and the bucket back: %w", err)
 			}
 		})
@@ -49,9 +49,16 @@ func (c *cluster) runWithFullVoter(wait func()) {
 		small.holdNode(false)()
 	}
 	c.changeOutageCount(1)
-	setLimit(smallDiskBytes)
 	defer setLimit(0)
-	c.writeBacklog()
+	if drawBool(c.random) {
+		setLimit(smallDiskBytes)
+		c.writeBacklog()
+	} else {
+		// The machine is full although it has the committed entries, so only the entries in flight do not fit.
+		c.writeBacklog()
+		setLimit(smallDiskBytes)
+		c.process.Sleep(drawDuration(c.random, 100*time.Millisecond, 2*time.Second))
+	}
 	others := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m == small })
 	for _, index := range c.random.Perm(len(others))[:c.scenario.Settings.Replicas/2] {
 		defer others[index].holdNode(drawBool(c.random))()

@@ -55,7 +55,11 @@ func (c *client) runFinalChecks() error {
 }
 
 func (c *client) waitUntil(check func() error) error {
-	for deadline := c.getDeadline(progressTimeout); ; c.process.Sleep(5 * pollInterval) {
+	return c.waitUntilDeadline(c.getDeadline(progressTimeout), check)
+}
+
+func (c *client) waitUntilDeadline(deadline time.Time, check func() error) error {
+	for ; ; c.process.Sleep(5 * pollInterval) {
 		if err := check(); err == nil || c.process.Now().After(deadline) {
 			return err
 		}

@@ -71,6 +71,9 @@ var plantedBugs = []struct {
 	{"truncate past an unsettled split", []sourceEdit{
 		{"replica/snapshot.go", "case state.HasUnsettledSplit() &&", "case false &&"},
 	}},
+	{"refuse a snapshot that a majority needs", []sourceEdit{
+		{"multiraft/snapshot_receive.go", "err != nil && offer.IsRequired", "false"},
+	}},
 	{"trust an old disk", []sourceEdit{
 		{"peer/history.go", "case number == 0:", "case true:"},
 	}},

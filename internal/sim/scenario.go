@@ -57,13 +57,12 @@ func drawScenario(random *rand.Rand) scenario {
 	s.DeleteRangePercent, s.HasCounter = drawItem(random, 0, 0, 2, 8), random.IntN(3) == 0
 	s.MachineCount = s.Settings.Replicas + drawItem(random, 0, 1, 1, 2)
 	if random.IntN(4) == 0 {
-		// One fault in quick succession, with a log so short that every absence ends in a snapshot.
+		// One fault in quick succession.
 		s.Faults = []string{drawItem(random, "rotating isolation", drawItem(random, listNames(directedFaults)...), drawItem(random, listNames(faults)...))}
-		s.Tuning.Raft.LogBudget, s.Tuning.Raft.MaintenanceInterval = 1, 100*time.Millisecond
+		s.shortenLogs()
 	}
 	if random.IntN(5) == 0 {
-		// Large values and little space make an outage of the bucket reach the limit within seconds.
-		s.DiskLimit, s.MaxValueSize = 3<<20, 6000
+		s.limitDisks()
 		s.Faults = append(s.Faults, "bucket outage", drawItem(random, "bucket outage", "full voter"))
 	}
 	return s

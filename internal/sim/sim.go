@@ -14,9 +14,11 @@ import (
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
-// Options selects one run. Only Seed affects what happens in it.
+// Options selects one run. Only Seed and Profile affect what happens in it.
 type Options struct {
 	Seed uint64
+	// Profile, if set, replaces the faults that Seed selects. It must pass CheckProfile.
+	Profile string
 	// Log receives the events of the simulator and of all nodes from LogLevel up. It may be nil.
 	Log      io.Writer
 	LogLevel slog.Level
@@ -27,7 +29,8 @@ type Coverage map[string]int64
 
 // Result is the outcome of one run.
 type Result struct {
-	Seed uint64
+	Seed    uint64
+	Profile string
 	// Err describes the first violation, or is nil.
 	Err error
 	// TraceHash covers the task and time of every task switch.
@@ -38,7 +41,11 @@ type Result struct {
 
 // FormatFailure returns the violation and the command that replays it.
 func (r Result) FormatFailure() string {
-	return fmt.Sprintf("seed %d failed at %.3f s: %v\nreplay: go run ./cmd/tierkv-sim -seed %d -log info", r.Seed, r.SimulatedTime.Seconds(), r.Err, r.Seed)
+	command := fmt.Sprintf("go run ./cmd/tierkv-sim -seed %d -log info", r.Seed)
+	if r.Profile != "" {
+		command += " -profile " + r.Profile
+	}
+	return fmt.Sprintf("seed %d failed at %.3f s: %v\nreplay: %s", r.Seed, r.SimulatedTime.Seconds(), r.Err, command)
 }
 
 // cluster is the state of one run. Tasks run one at a time, so it needs no locks.
@@ -75,7 +82,7 @@ func Run(options Options) Result {
 	c.logger = newLogger(options.Log, options.LogLevel, c.simulation, c.coverage)
 	err := c.simulation.Run(func(process *sched.Process) {
 		c.process, c.random = process, process.Random()
-		c.startCluster()
+		c.startCluster(options.Profile)
 		if err := c.runPhases(); err != nil {
 			c.failRun("%w", err)
 		}
@@ -85,11 +92,15 @@ func Run(options Options) Result {
 	} else if violation != nil {
 		err = fmt.Errorf("%w\nlater: %w", violation, err)
 	}
-	return Result{Seed: options.Seed, Err: err, TraceHash: c.simulation.GetTraceHash(), SimulatedTime: c.simulation.GetElapsedTime(), Coverage: c.coverage}
+	return Result{
+		Seed: options.Seed, Profile: options.Profile, Err: err,
+		TraceHash: c.simulation.GetTraceHash(), SimulatedTime: c.simulation.GetElapsedTime(), Coverage: c.coverage,
+	}
 }
 
-func (c *cluster) startCluster() {
+func (c *cluster) startCluster(profileName string) {
 	c.scenario = drawScenario(c.random)
+	c.scenario.applyProfile(profileName)
 	c.logger.Debug("scenario", "values", fmt.Sprintf("%+v", c.scenario))
 	c.simulation.SetSchedulingDelay(c.scenario.SchedulingDelayRate, c.scenario.MaxSchedulingDelay)
 	c.workload = newWorkload(c.random, c.scenario.KeyCount)

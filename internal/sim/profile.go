@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// profile replaces the faults that a seed selects, so that most seeds reach one rare path. A seed alone stops reaching it when the code changes.
+type profile struct {
+	name   string
+	faults []string
+	// adjust, if set, changes the rest of the scenario.
+	adjust func(*scenario)
+}
+
+var profiles = []profile{
+	{name: "full-voter", faults: []string{"full voter"}, adjust: (*scenario).limitDisks},
+	{name: "bucket-outage", faults: []string{"bucket outage", "kill"}, adjust: func(s *scenario) {
+		s.limitDisks()
+		s.MaxThinkTime, s.KeyCount, s.DeleteRangePercent = 100*time.Millisecond, 200, 0
+	}},
+	{name: "merge-steps", faults: []string{"fault at a merge step"}},
+	{name: "lagging-replicas", faults: []string{"rotating isolation"}, adjust: (*scenario).shortenLogs},
+	{name: "unsettled-split", faults: []string{"snapshots during a split"}, adjust: (*scenario).shortenLogs},
+	{name: "late-upload", faults: []string{"collection before a commit", "partial objects"}},
+	{name: "old-disk", faults: []string{"rolled-back disk"}},
+	{name: "corrupt-disk", faults: []string{"bit flips"}},
+	{name: "power-loss", faults: []string{"power loss of several machines", "slow disk"}},
+}
+
+// ListProfiles returns the values of Options.Profile.
+func ListProfiles() (names []string) {
+	for _, p := range profiles {
+		names = append(names, p.name)
+	}
+	return names
+}
+
+// CheckProfile fails unless name is empty or names a profile.
+func CheckProfile(name string) error {
+	if name != "" && !slices.Contains(ListProfiles(), name) {
+		return fmt.Errorf("unknown profile %q, expected one of %v", name, ListProfiles())
+	}
+	return nil
+}
+
+func (s *scenario) applyProfile(name string) {
+	if index := slices.Index(ListProfiles(), name); index >= 0 {
+		s.Faults, s.HasBootstrapFaults = profiles[index].faults, false
+		if adjust := profiles[index].adjust; adjust != nil {
+			adjust(s)
+		}
+	}
+}
+
+// shortenLogs makes every absence of a replica end in a snapshot.
+func (s *scenario) shortenLogs() {
+	s.Tuning.Raft.LogBudget, s.Tuning.Raft.MaintenanceInterval = 1, 100*time.Millisecond
+}
+
+// limitDisks uses large values and little space, so that an outage of the bucket reaches the limit within seconds.
+func (s *scenario) limitDisks() { s.DiskLimit, s.MaxValueSize = 3<<20, 6000 }

@@ -1,0 +1,44 @@
+package sim
+
+import "testing"
+
+// maxSearchSeedCount bounds the search from a saved seed. With its profile, at least a quarter of all seeds reach each event.
+const maxSearchSeedCount = 50
+
+// regressionSeeds pairs each rare path with a seed that reached it, and with the coverage event that proves it.
+var regressionSeeds = []struct {
+	name, profile string
+	seed          uint64
+	event         string
+}{
+	{"snapshot that does not fit", "full-voter", 1, "log: stored a snapshot in the bucket for lack of disk space"},
+	{"entry that does not fit", "full-voter", 1, "log: moved a hot table to the bucket for lack of disk space"},
+	{"writes at the disk limit", "bucket-outage", 1, "client write: disk limit reached"},
+	{"aborted merge", "merge-steps", 1, "counter: merge_aborts_total"},
+	{"snapshot that absorbs a replica", "lagging-replicas", 1, "counter: replicas_absorbed_total"},
+	{"snapshot without half of a split", "unsettled-split", 1, "log: applying a split instead of the narrower snapshot"},
+	{"upload that the collector overtook", "late-upload", 1, "log: fault: collection before a commit"},
+	{"restored disk", "old-disk", 1, "log: retiring this node; it will rejoin with a new ID"},
+	{"corrupt hot table", "corrupt-disk", 1, "counter: replicas_damaged_total"},
+	{"shared power loss", "power-loss", 1, "log: fault: power loss of several machines"},
+}
+
+// A change to the code gives a seed another schedule, so the test continues with the next seeds until one reaches the event. All must pass.
+func TestRegressionSeedsReachTheirPaths(t *testing.T) {
+	for _, saved := range regressionSeeds {
+		t.Run(saved.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := saved.seed; seed < saved.seed+maxSearchSeedCount; seed++ {
+				result := Run(Options{Seed: seed, Profile: saved.profile})
+				if result.Err != nil {
+					t.Fatal(result.FormatFailure())
+				}
+				if result.Coverage[saved.event] > 0 {
+					t.Logf("seed %d reached the event", seed)
+					return
+				}
+			}
+			t.Errorf("none of %d seeds from %d with profile %q reached the event %q", maxSearchSeedCount, saved.seed, saved.profile, saved.event)
+		})
+	}
+}
