@@ -2,14 +2,28 @@ package main
 
 import (
 	"runtime/debug"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
+// heapRegion is an interval of addresses that the heap uses first. It holds no pointer, so the runtime is free to reuse them.
+type heapRegion struct{ address, byteCount uintptr }
+
 // requestHugePages asks for transparent huge pages in the first byteCount bytes of the heap. With 12,000 replicas most cache misses are also TLB misses.
 // The Go runtime has no such option, but it keeps and reuses the addresses of a freed allocation, and the advice stays with them.
-func requestHugePages(byteCount int64) {
-	// A kernel without huge pages refuses, and the node works as before.
-	_ = unix.Madvise(make([]byte, byteCount), unix.MADV_HUGEPAGE)
+func requestHugePages(byteCount int64) heapRegion {
+	region := heapRegion{uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, byteCount)))), uintptr(byteCount)}
+	region.adviseHugePages(true)
 	debug.FreeOSMemory()
+	return region
+}
+
+func (r heapRegion) adviseHugePages(isEnabled bool) {
+	advice := uintptr(unix.MADV_NOHUGEPAGE)
+	if isEnabled {
+		advice = unix.MADV_HUGEPAGE
+	}
+	// A kernel without huge pages refuses, and the node works as before.
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, r.address, r.byteCount, advice)
 }

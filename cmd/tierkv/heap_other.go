@@ -2,4 +2,8 @@
 
 package main
 
-func requestHugePages(int64) {}
+type heapRegion struct{}
+
+func requestHugePages(int64) heapRegion { return heapRegion{} }
+
+func (heapRegion) adviseHugePages(bool) {}

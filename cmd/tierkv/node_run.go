@@ -56,7 +56,7 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	if err != nil {
 		return err
 	}
-	requestHugePages(options.node.MemoryLimit)
+	go manageHeap(ctx, requestHugePages(options.node.MemoryLimit))
 	debug.SetMemoryLimit(options.node.MemoryLimit / 100 * runtimeMemoryPercent)
 	// The collector runs whenever the heap doubles, which for a small heap under load is many times a second. Untouched pages are not resident.
 	defer runtime.KeepAlive(make([]byte, options.node.MemoryLimit/ballastDivisor))

@@ -58,8 +58,8 @@ func (m *Manager) planFlushes() (batches [][]*slot) {
 	}
 	var candidates []flushCandidate
 	idleSince := kv.NewStamp(m.Scheduler.Now().Add(-m.Tuning.IdleFlushAge))
-	m.visitSlots(func(s *slot) {
-		byteCount := s.replica.GetMemtableBytes()
+	m.visitSlotFields(func(s *slot) {
+		byteCount := s.memtableBytes
 		isDue := s.oldestSequence != 0 && s.oldestSequence <= forcedSequence ||
 			byteCount > m.Tuning.MaxMemtableSize || byteCount > 0 && s.lastPersistStamp < idleSince
 		if isDue || byteCount > 0 {
@@ -96,11 +96,14 @@ func (m *Manager) truncateLogs() {
 	var excessBytes, heldBytes int64
 	// This is read before the scan, so it is below any record that the scan misses.
 	neededSequence := m.log.GetLastSequence() + 1
-	m.visitSlots(func(s *slot) {
+	m.visitSelectedSlots(func(s *slot) bool {
 		if s.oldestSequence != 0 {
 			neededSequence = min(neededSequence, s.oldestSequence)
 		}
+		return s.needsScan(scanLog)
+	}, func(s *slot) {
 		byteCount := s.replica.GetLogBytes()
+		s.setScanFlag(scanLog, byteCount > 0)
 		if s.worker.now.Before(s.logHoldUntil) && heldBytes+byteCount <= m.MemoryLimit/16 {
 			heldBytes += byteCount
 		} else if byteCount > 0 {

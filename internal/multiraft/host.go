@@ -1,10 +1,8 @@
 package multiraft
 
 import (
-	"cmp"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -13,42 +11,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
-
-// ListReplicas implements nodeapi.Host.
-func (m *Manager) ListReplicas() []nodeapi.ReplicaStatus {
-	return m.listStatuses(func(*replica.Replica) bool { return true })
-}
-
-// ListNonFollowers implements nodeapi.Host.
-func (m *Manager) ListNonFollowers() []nodeapi.ReplicaStatus {
-	return m.listStatuses(func(r *replica.Replica) bool { return !r.IsFollowing() })
-}
-
-// listStatuses sorts small keys instead of the statuses, whose range IDs are each a cache miss away.
-func (m *Manager) listStatuses(isSelected func(*replica.Replica) bool) []nodeapi.ReplicaStatus {
-	type sortKey struct {
-		rangeID keyspace.RangeID
-		index   int
-	}
-	buffer := statusBuffers.Get().(*[]nodeapi.ReplicaStatus)
-	defer statusBuffers.Put(buffer)
-	var keys []sortKey
-	m.visitSlots(func(s *slot) {
-		if isSelected(s.replica) && s.replica.GetState() != nil {
-			keys, *buffer = append(keys, sortKey{s.rangeID, len(*buffer)}), append(*buffer, s.getStatus())
-		}
-	})
-	slices.SortFunc(keys, func(a, b sortKey) int { return cmp.Compare(a.rangeID, b.rangeID) })
-	statuses := make([]nodeapi.ReplicaStatus, len(keys))
-	for i, key := range keys {
-		statuses[i] = (*buffer)[key.index]
-	}
-	clear(*buffer)
-	*buffer = (*buffer)[:0]
-	return statuses
-}
-
-var statusBuffers = sync.Pool{New: func() any { return new([]nodeapi.ReplicaStatus) }}
 
 // IsServing reports whether the node is neither shutting down nor waiting for a stalled or unconfirmed disk.
 // A rolling restart that moved on before the confirmation would stop the peer that has to give it.
@@ -71,28 +33,9 @@ func (m *Manager) runWithData(rangeID keyspace.RangeID, action func(s *slot)) (h
 
 // GetReplica implements nodeapi.Host.
 func (m *Manager) GetReplica(rangeID keyspace.RangeID) (status nodeapi.ReplicaStatus, isFound bool) {
-	isFound = m.runWithData(rangeID, func(s *slot) { status = s.getStatus() })
+	isFound = m.runWithData(rangeID, func(s *slot) { status = s.measureStatus() })
+	status.HasDiskPressure = hasDiskPressure(&status, m.listPressuredNodes())
 	return status, isFound
-}
-
-func (s *slot) getStatus() nodeapi.ReplicaStatus {
-	m, r, usage := s.worker.manager, s.replica, s.replica.GetUsage()
-	status := nodeapi.ReplicaStatus{
-		State: r.GetState(), Leader: r.GetLeaderNode(), Term: r.GetTerm(), AppliedIndex: r.GetApplied().Index, IsLeader: r.IsLeader(),
-		HotBytes: usage.HotBytes, OpenBytes: usage.OpenBytes, SealedBytes: usage.SealedBytes, OpenSince: usage.OpenSince, OperationCount: usage.OperationCount,
-	}
-	if !status.IsLeader {
-		return status
-	}
-	for _, member := range status.State.Descriptor.Replicas {
-		if !r.IsCaughtUp(member) {
-			status.LaggingNodes = append(status.LaggingNodes, member.NodeID)
-		}
-		if m.IsNodeAlive(member.NodeID) && m.getNodeHealth(member.NodeID).Disk != peer.DiskNormal {
-			status.HasDiskPressure = true
-		}
-	}
-	return status
 }
 
 // Propose implements nodeapi.Host.
@@ -178,13 +121,6 @@ func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 		DiskLimit: m.budget.diskLimit.Load(), DiskBytes: m.getAllocatedBytes(), BacklogBytes: m.budget.backlogBytes.Load(), BacklogLimit: m.getBacklogLimit(),
 		IsAtDiskLimit: health.Disk >= peer.DiskAtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving, IsUnconfirmed: !m.peers.IsConfirmed(nil),
 	}
-	m.visitSlots(func(s *slot) {
-		if s.replica.GetState() != nil {
-			load.ReplicaCount++
-		}
-		if s.replica.IsLeader() {
-			load.LeaderCount++
-		}
-	})
+	load.ReplicaCount, load.LeaderCount = m.countReplicas()
 	return load
 }

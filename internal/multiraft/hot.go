@@ -83,23 +83,16 @@ func (m *Manager) runEvictor() {
 		if byteCount := m.getEvictionTarget(m.measureDiskUse()); byteCount > 0 {
 			cutoff = max(cutoff, m.findEvictionCutoff(byteCount))
 		}
-		var backlogBytes, evictableBytes, pendingBytes, maxRunCount int64
-		evictedBytes, _ := m.evictTables(cutoff, func(r *replica.Replica) bool {
-			usage := r.GetUsage()
-			backlogBytes += usage.OpenBytes + usage.SealedBytes
-			references := r.GetHot().Version.GetReferences()
-			evictableBytes += engine.SumBytes(references[len(references)-engine.CountEvictable(references, r.GetState()):])
-			if r.IsLeader() {
-				pendingBytes += usage.SealedBytes
-			}
-			maxRunCount = max(maxRunCount, int64(len(r.GetState().Manifest.Runs)))
-			return true
-		})
-		m.budget.backlogBytes.Store(backlogBytes)
-		m.pendingBytes.Store(pendingBytes)
-		m.maxRunCount.Store(maxRunCount)
+		usage := m.measureTierUsage()
+		var evictedBytes int64
+		if usage.evictableSince <= cutoff {
+			evictedBytes, _ = m.evictTables(cutoff, func(s *slot) bool { return s.usage.evictableSince <= cutoff })
+		}
+		m.budget.backlogBytes.Store(usage.backlogBytes)
+		m.pendingBytes.Store(usage.pendingBytes)
+		m.maxRunCount.Store(usage.runCount)
 		// Tables that a full disk keeps from being evicted do not matter here, since writes are refused then anyway.
-		m.budget.evictableBytes.Store(max(evictableBytes-evictedBytes, 0))
+		m.budget.evictableBytes.Store(max(usage.evictableBytes-evictedBytes, 0))
 		// Workers signal after every batch while the disk is above the threshold, even if nothing is evictable,
 		// and freed extents leave the allocated bytes only a moment later.
 		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval / 5)
@@ -129,10 +122,10 @@ func (m *Manager) findEvictionCutoff(byteCount int64) int64 {
 }
 
 // evictTables evicts the tables up to cutoff in the replicas that have data and that isSelected accepts.
-func (m *Manager) evictTables(cutoff int64, isSelected func(r *replica.Replica) bool) (evictedBytes int64, hasReachedAll bool) {
+func (m *Manager) evictTables(cutoff int64, isSelected func(s *slot) bool) (evictedBytes int64, hasReachedAll bool) {
 	var slots, staleSlots []*slot
-	m.visitSlots(func(s *slot) {
-		if s.replica.GetState() == nil || !isSelected(s.replica) {
+	m.visitSelectedSlots(isSelected, func(s *slot) {
+		if s.replica.GetState() == nil {
 			return
 		}
 		references := s.replica.GetHot().Version.GetReferences()
@@ -158,8 +151,8 @@ func (m *Manager) evictTables(cutoff int64, isSelected func(r *replica.Replica) 
 }
 
 func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
-	isSelected := func(r *replica.Replica) bool {
-		return r.GetState() != nil && r.GetState().Descriptor.Span.Overlaps(request.Span)
+	isSelected := func(s *slot) bool {
+		return s.route.Descriptor.ID != 0 && s.route.Descriptor.Span.Overlaps(request.Span)
 	}
 	var slots []*slot
 	hasApplied := m.waitUntil(evictTimeout, func() bool {
@@ -169,7 +162,7 @@ func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
 			if index, isListed := request.AppliedIndexes[s.rangeID]; isListed && s.replica.GetApplied().Index < index {
 				hasApplied = false
 			}
-			if isSelected(s.replica) {
+			if isSelected(s) {
 				slots = append(slots, s)
 			}
 		})
@@ -219,8 +212,8 @@ func (m *Manager) runHotCompactor() {
 }
 
 func (m *Manager) planHotCompactions() (jobs []*hotCompaction, reservedBytes int64) {
-	m.visitSlots(func(s *slot) {
-		if !s.mayNeedCompaction || reservedBytes >= maxCompactionBytes || s.replica.IsDamaged() {
+	m.visitSelectedSlots(func(s *slot) bool { return s.mayNeedCompaction && reservedBytes < maxCompactionBytes }, func(s *slot) {
+		if reservedBytes >= maxCompactionBytes || s.replica.IsDamaged() {
 			return
 		}
 		version := s.replica.GetHot().Version

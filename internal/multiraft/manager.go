@@ -101,25 +101,6 @@ func (m *Manager) findSlot(rangeID keyspace.RangeID) *slot {
 	return w.slots[rangeID]
 }
 
-// visitSlots calls visit for every replica, under its worker's mutex. It releases the mutex after each chunk, so that requests do not wait for the whole scan.
-func (m *Manager) visitSlots(visit func(s *slot)) {
-	for _, w := range m.workers {
-		w.mutex.Lock()
-		slots := w.sortedSlots
-		w.mutex.Unlock()
-		for chunk := range slices.Chunk(slots, chunkLength) {
-			w.runLocked(func() {
-				prefetchStatus(chunk)
-				for _, s := range chunk {
-					if !s.isDestroyed {
-						visit(s)
-					}
-				}
-			})
-		}
-	}
-}
-
 // updatePeerSet records that a range's members changed, so that heartbeats go only to nodes that share a range.
 func (m *Manager) updatePeerSet(before, after []keyspace.Replica) {
 	m.mutex.Lock()

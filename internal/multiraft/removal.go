@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/directory"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
@@ -60,11 +61,14 @@ func (s *slot) destroy(nextID keyspace.ReplicaID) {
 
 // runReplicaCollector removes the replicas that missed their own removal or merge.
 func (m *Manager) runReplicaCollector() {
+	var directoryVersion directory.Version
 	for {
 		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval)
+		directoryVersion = m.markRerouted(directoryVersion)
 		var merged, orphans []*slot
-		m.visitSlots(func(s *slot) {
+		m.visitSelectedSlots(func(s *slot) bool { return s.needsScan(scanRemoval) }, func(s *slot) {
 			state := s.replica.GetState()
+			s.setScanFlag(scanRemoval, s.replica.GetLeaderNode() == 0)
 			if state == nil {
 				return
 			}
@@ -78,6 +82,7 @@ func (m *Manager) runReplicaCollector() {
 				s.startRemoval(s.replica.GetID() + 1)
 			case replica.IsMergedAwayBy(proof, state):
 				merged = append(merged, s)
+				s.setScanFlag(scanRemoval, true)
 			case s.isBlockingInstall || s.replica.GetLeaderlessDuration() > orphanAge:
 				s.isBlockingInstall = false
 				orphans = append(orphans, s)
@@ -90,6 +95,17 @@ func (m *Manager) runReplicaCollector() {
 		}
 		m.queryOwners(orphans)
 	}
+}
+
+// markRerouted makes the collector check the replicas whose keys got a new route after the given version. It returns the current version.
+func (m *Manager) markRerouted(since directory.Version) directory.Version {
+	routes, version := m.Directory.ListChanges(since)
+	for i := range routes {
+		for _, s := range m.spans.listOverlapping(routes[i].Descriptor.Span, nil) {
+			s.worker.runLocked(func() { s.setScanFlag(scanRemoval, true) })
+		}
+	}
+	return version
 }
 
 // isLeftDurablyPast reports whether the attempt's left range has no local replica that could apply its CommitMerge, even after a crash.

@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -17,19 +18,21 @@ import (
 // slot is a replica with its node's bookkeeping, and is that replica's Host. The worker's mutex guards the fields that change.
 type slot struct {
 	// The fields up to the start of inlineReplica are those that every event uses.
-	worker      *worker
-	rangeID     keyspace.RangeID
-	replica     *replica.Replica
-	isDirty     bool
-	isTicking   bool
-	isDestroyed bool
+	worker            *worker
+	rangeID           keyspace.RangeID
+	replica           *replica.Replica
+	isDirty           bool
+	isTicking         bool
+	isDestroyed       bool
+	pendingScans      scanFlags
+	mayNeedCompaction bool
 	// oldestSequence is at most the first WAL record that the durable checkpoint lacks, and recentSequence at most the first
 	// that the latest capture lacks. Zero means none.
 	oldestSequence, recentSequence wal.Sequence
 	lastPersistStamp               kv.Stamp
-	// unappliedBytes is the replica's share of budget.unappliedBytes.
-	unappliedBytes int64
-	inlineReplica  replica.Replica
+	// unappliedBytes and memtableBytes are the replica's shares of the budget's fields of those names.
+	unappliedBytes, memtableBytes int64
+	inlineReplica                 replica.Replica
 
 	// lease is held by the task that is changing the replica's checkpoint or hot list. A task that waits for a second lease takes them in key order,
 	// or with a deadline.
@@ -38,12 +41,15 @@ type slot struct {
 	durableState *rangestate.State
 	durableIndex keyspace.LogIndex
 
+	// status and usage are what the last scans found; see scanFlags.
+	status nodeapi.ReplicaStatus
+	usage  tierUsage
+
 	// route is what the directory and the peer set were last told.
 	route             kv.Route
 	hasDriver         bool
 	isBeingRemoved    bool
 	isBlockingInstall bool
-	mayNeedCompaction bool
 	// learnerDeadline is when the leader gives up on the learners of a membership change.
 	learnerDeadline time.Time
 	// boundaryHoldUntil keeps splits and merges from starving manifest edits (I4).
@@ -96,6 +102,7 @@ func (w *worker) ensureSlot(rangeID keyspace.RangeID, id keyspace.ReplicaID) *sl
 func (s *slot) run(action func(r *replica.Replica)) (hasRun bool) {
 	s.worker.runLocked(func() {
 		if hasRun = !s.isDestroyed; hasRun {
+			s.pendingScans = allScans
 			action(s.replica)
 		}
 	})
@@ -176,6 +183,7 @@ func (s *slot) ScheduleProcessing() {
 }
 
 func (s *slot) ScheduleTicks() {
+	s.pendingScans |= scanStatus
 	if !s.isTicking {
 		s.isTicking = true
 		s.worker.ticking = append(s.worker.ticking, s)
@@ -214,7 +222,8 @@ func (s *slot) RedirectCall(call *kv.Call) {
 func (s *slot) AddMemtableBytes(delta int64) {
 	m := s.worker.manager
 	m.budget.memtableBytes.Add(delta)
-	if delta > 0 && s.replica.GetMemtableBytes() > m.Tuning.MaxMemtableSize && !m.hasLargeMemtable.Swap(true) {
+	s.memtableBytes += delta
+	if delta > 0 && s.memtableBytes > m.Tuning.MaxMemtableSize && !m.hasLargeMemtable.Swap(true) {
 		m.flushSignal.Notify()
 	}
 }
@@ -251,6 +260,7 @@ func (s *slot) StartBoundaryChange(change *replica.BoundaryChange) {
 
 func (s *slot) NotifyChange() {
 	m, state := s.worker.manager, s.replica.GetState()
+	s.pendingScans = allScans
 	if state == nil {
 		return
 	}

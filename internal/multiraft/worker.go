@@ -197,6 +197,7 @@ func (w *worker) processDirty() {
 	for i := 0; i < len(w.dirty); i++ { //nolint:intrange // A range loop would read the length only once.
 		s := w.dirty[i]
 		s.isDirty = false
+		s.pendingScans |= scansAfterEvent
 		s.replica.Process(&w.scratch)
 		logGrowth += s.measureLogGrowth()
 	}

@@ -1,0 +1,122 @@
+package multiraft
+
+import (
+	"math"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
+)
+
+// scanFlags records which periodic scans must look at a replica. Reading a replica costs about ten cache misses, and reading its flags one,
+// so a scan skips the replicas that have not changed since its last visit (journal/failover.md).
+type scanFlags uint8
+
+const (
+	// scanStatus and scanUsage mark slot.status and slot.usage as stale.
+	scanStatus scanFlags = 1 << iota
+	scanUsage
+	// scanLog is clear only if the replica retains no log entries.
+	scanLog
+	// scanNonFollower is clear only if the replica follows another one.
+	scanNonFollower
+	// scanRemoval is clear only if the replica has a leader, and neither its state nor the directory proves it obsolete.
+	scanRemoval
+
+	// scansAfterEvent are the scans that a call, message or sync concerns, unless it changes the state or the leader.
+	scansAfterEvent = scanStatus | scanUsage | scanLog
+	allScans        = scansAfterEvent | scanNonFollower | scanRemoval
+)
+
+func (s *slot) needsScan(flag scanFlags) bool { return s.pendingScans&flag != 0 }
+
+func (s *slot) setScanFlag(flag scanFlags, isPending bool) {
+	if s.pendingScans &^= flag; isPending {
+		s.pendingScans |= flag
+	}
+}
+
+// visitSlots calls visit for every replica.
+func (m *Manager) visitSlots(visit func(s *slot)) {
+	m.visitSelectedSlots(func(*slot) bool { return true }, visit)
+}
+
+// visitSlotFields is visitSlots for a function that reads only the slot's own fields, and not its replica.
+func (m *Manager) visitSlotFields(visit func(s *slot)) {
+	m.visitSelectedSlots(func(s *slot) bool { visit(s); return false }, nil)
+}
+
+// visitSelectedSlots calls isSelected for every slot, and visit for those that it accepts. Only visit may read the replica.
+// Both run under the worker's mutex, which is released after each chunk, so that requests do not wait for the whole scan.
+func (m *Manager) visitSelectedSlots(isSelected func(s *slot) bool, visit func(s *slot)) {
+	selected := make([]*slot, 0, chunkLength)
+	for _, w := range m.workers {
+		w.mutex.Lock()
+		slots := w.sortedSlots
+		w.mutex.Unlock()
+		for chunk := range slices.Chunk(slots, chunkLength) {
+			w.runLocked(func() {
+				for _, s := range chunk {
+					prefetch.LoadValue(&s.pendingScans)
+				}
+				selected = selected[:0]
+				for _, s := range chunk {
+					if !s.isDestroyed && isSelected(s) {
+						selected = append(selected, s)
+					}
+				}
+				prefetchStatus(selected)
+				for _, s := range selected {
+					visit(s)
+				}
+			})
+		}
+	}
+}
+
+// tierUsage is what the evictor needs to know of a replica.
+type tierUsage struct {
+	// pendingBytes is the sealed part of backlogBytes on a leader, and zero elsewhere.
+	backlogBytes, pendingBytes, evictableBytes int64
+	runCount                                   int64
+	// evictableSince is the creation time of the table that would be evicted first, or math.MaxInt64 if none is evictable.
+	evictableSince int64
+}
+
+func (s *slot) refreshUsage() {
+	s.setScanFlag(scanUsage, false)
+	s.usage = tierUsage{evictableSince: math.MaxInt64}
+	state := s.replica.GetState()
+	if state == nil {
+		return
+	}
+	usage, references := s.replica.GetUsage(), s.replica.GetHot().Version.GetReferences()
+	s.usage.backlogBytes, s.usage.runCount = usage.OpenBytes+usage.SealedBytes, int64(len(state.Manifest.Runs))
+	if s.replica.IsLeader() {
+		s.usage.pendingBytes = usage.SealedBytes
+	}
+	if evictable := references[len(references)-engine.CountEvictable(references, state):]; len(evictable) > 0 {
+		s.usage.evictableBytes, s.usage.evictableSince = engine.SumBytes(evictable), evictable[len(evictable)-1].CreatedAt
+	}
+}
+
+// measureTierUsage brings every slot's usage up to date, and returns the sums of the bytes and the extremes of the other fields.
+func (m *Manager) measureTierUsage() tierUsage {
+	total := tierUsage{evictableSince: math.MaxInt64}
+	addUsage := func(usage *tierUsage) {
+		total.backlogBytes += usage.backlogBytes
+		total.pendingBytes += usage.pendingBytes
+		total.evictableBytes += usage.evictableBytes
+		total.runCount, total.evictableSince = max(total.runCount, usage.runCount), min(total.evictableSince, usage.evictableSince)
+	}
+	m.visitSelectedSlots(func(s *slot) bool {
+		if !s.needsScan(scanUsage) {
+			addUsage(&s.usage)
+		}
+		return s.needsScan(scanUsage)
+	}, func(s *slot) {
+		s.refreshUsage()
+		addUsage(&s.usage)
+	})
+	return total
+}

@@ -1,0 +1,115 @@
+package multiraft
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/peer"
+)
+
+// ListReplicas implements nodeapi.Host.
+func (m *Manager) ListReplicas() []nodeapi.ReplicaStatus { return m.listStatuses(true) }
+
+// ListNonFollowers implements nodeapi.Host.
+func (m *Manager) ListNonFollowers() []nodeapi.ReplicaStatus { return m.listStatuses(false) }
+
+var statusBuffers = sync.Pool{New: func() any { return new([]nodeapi.ReplicaStatus) }}
+
+// listStatuses sorts small keys instead of the statuses, whose range IDs are each a cache miss away.
+func (m *Manager) listStatuses(includesFollowers bool) []nodeapi.ReplicaStatus {
+	type sortKey struct {
+		rangeID keyspace.RangeID
+		index   int
+	}
+	buffer := statusBuffers.Get().(*[]nodeapi.ReplicaStatus)
+	defer statusBuffers.Put(buffer)
+	keys := make([]sortKey, 0, cap(*buffer))
+	isListed := func(s *slot) bool { return includesFollowers || s.needsScan(scanNonFollower) }
+	addStatus := func(s *slot) {
+		if isListed(s) && s.status.State != nil {
+			keys, *buffer = append(keys, sortKey{s.rangeID, len(*buffer)}), append(*buffer, s.status)
+		}
+	}
+	m.visitSelectedSlots(func(s *slot) bool {
+		if !s.needsScan(scanStatus) {
+			addStatus(s)
+		}
+		return s.needsScan(scanStatus) && isListed(s)
+	}, func(s *slot) {
+		s.status = s.measureStatus()
+		s.setScanFlag(scanStatus, false)
+		s.setScanFlag(scanNonFollower, s.status.State == nil || !s.replica.IsFollowing())
+		addStatus(s)
+	})
+	slices.SortFunc(keys, func(a, b sortKey) int { return cmp.Compare(a.rangeID, b.rangeID) })
+	statuses, pressuredNodes := make([]nodeapi.ReplicaStatus, len(keys)), m.listPressuredNodes()
+	for i, key := range keys {
+		statuses[i] = (*buffer)[key.index]
+		statuses[i].HasDiskPressure = hasDiskPressure(&statuses[i], pressuredNodes)
+	}
+	clear(*buffer)
+	*buffer = (*buffer)[:0]
+	return statuses
+}
+
+// measureStatus leaves out HasDiskPressure, which changes without an event of the replica.
+func (s *slot) measureStatus() nodeapi.ReplicaStatus {
+	r := s.replica
+	if r.GetState() == nil {
+		return nodeapi.ReplicaStatus{}
+	}
+	usage := r.GetUsage()
+	status := nodeapi.ReplicaStatus{
+		State: r.GetState(), Leader: r.GetLeaderNode(), Term: r.GetTerm(), AppliedIndex: r.GetApplied().Index, IsLeader: r.IsLeader(),
+		HotBytes: usage.HotBytes, OpenBytes: usage.OpenBytes, SealedBytes: usage.SealedBytes, OpenSince: usage.OpenSince, OperationCount: usage.OperationCount,
+	}
+	for _, member := range status.State.Descriptor.Replicas {
+		if status.IsLeader && !r.IsCaughtUp(member) {
+			status.LaggingNodes = append(status.LaggingNodes, member.NodeID)
+		}
+	}
+	return status
+}
+
+// listPressuredNodes returns the live nodes, among this one and its peers, that need uploads in order to free disk space.
+func (m *Manager) listPressuredNodes() []keyspace.NodeID {
+	m.mutex.Lock()
+	nodeIDs := slices.AppendSeq([]keyspace.NodeID{m.NodeID}, maps.Keys(m.peerCounts))
+	m.mutex.Unlock()
+	return slices.DeleteFunc(nodeIDs, func(nodeID keyspace.NodeID) bool {
+		return !m.IsNodeAlive(nodeID) || m.getNodeHealth(nodeID).Disk == peer.DiskNormal
+	})
+}
+
+func hasDiskPressure(status *nodeapi.ReplicaStatus, pressuredNodes []keyspace.NodeID) bool {
+	return status.IsLeader && len(pressuredNodes) > 0 &&
+		slices.ContainsFunc(status.State.Descriptor.Replicas, func(member keyspace.Replica) bool { return slices.Contains(pressuredNodes, member.NodeID) })
+}
+
+// countReplicas returns the number of replicas that have data, and of those that lead.
+func (m *Manager) countReplicas() (replicaCount, leaderCount int) {
+	addReplica := func(hasData, isLeader bool) {
+		if hasData {
+			replicaCount++
+		}
+		if isLeader {
+			leaderCount++
+		}
+	}
+	m.visitSelectedSlots(func(s *slot) bool {
+		switch {
+		case !s.needsScan(scanNonFollower):
+			addReplica(true, false)
+		case !s.needsScan(scanStatus):
+			addReplica(s.status.State != nil, s.status.IsLeader)
+		default:
+			return true
+		}
+		return false
+	}, func(s *slot) { addReplica(s.replica.GetState() != nil, s.replica.IsLeader()) })
+	return replicaCount, leaderCount
+}
