@@ -89,7 +89,7 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 	if f.timeout != noTimeout {
 		current.deadline = connectDeadline
 	}
-	if err := clusterRouter.WaitReachable(connectDeadline); kv.GetStatus(err) == kv.StatusUnauthenticated {
+	if err := clusterRouter.WaitReachable(connectDeadline); kv.GetStatus(err) == kv.StatusUnauthenticated || kv.GetStatus(err) == kv.StatusFailed {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("no node answers at %s: %w", strings.Join(f.getEndpoints(), ", "), err)

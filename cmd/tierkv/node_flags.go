@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
@@ -41,6 +42,7 @@ type nodeOptions struct {
 	httpAddress   string
 	tlsFiles      certificate.Files
 	isInsecure    bool
+	shutdownDelay time.Duration
 	logLevel      string
 	logFormat     string
 
@@ -74,6 +76,7 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.s3.SecretKey, "s3-secret-key", "", "static secret `key`; prefer the environment or the file, since other users can read a command line")
 	flags.BoolVar(&o.s3.UseDefaultCredentials, "s3-default-credentials", false, "use the AWS SDK's credential chain instead of static keys")
 	flags.BoolVar(&o.node.Tuning.Tiering.DisablePacking, "disable-upload-packing", false, "give each range its own objects; only for measuring what packing saves")
+	flags.DurationVar(&o.shutdownDelay, "shutdown-delay", 0, "least `duration` for which the node keeps forwarding requests after SIGTERM, while load balancers see that it is not ready")
 	flags.StringVar(&o.logLevel, "log-level", "info", "`level` of the log: debug, info, warn or error")
 	flags.StringVar(&o.logFormat, "log-format", "text", "`format` of the log: text or json")
 }
@@ -95,6 +98,8 @@ func (o *nodeOptions) resolve(flags *pflag.FlagSet) error {
 		return errors.New("--s3-bucket is required; `tierkv dev` runs a local cluster with its own object store")
 	case o.isInsecure && o.hasTLS():
 		return errors.New("--insecure contradicts --tls-ca, --tls-cert and --tls-key")
+	case o.shutdownDelay < 0:
+		return fmt.Errorf("--shutdown-delay is %s, expected 0 or more", o.shutdownDelay)
 	case o.node.WorkerCount < 0:
 		return fmt.Errorf("--workers is %d, expected 0 or more", o.node.WorkerCount)
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/server"
 	"github.com/curlew-grid/tierkv/internal/server/resp"
 	"github.com/curlew-grid/tierkv/internal/transport"
+	"github.com/curlew-grid/tierkv/internal/version"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -33,7 +34,7 @@ const (
 	bucketCheckTimeout = 3 * time.Second
 	// handoverTimeout bounds the leadership transfers of a shutdown, and drainTimeout the forwarded requests that follow them.
 	handoverTimeout = 5 * time.Second
-	drainTimeout    = 2 * time.Second
+	drainTimeout    = resp.DefaultTimeout + time.Second
 	// runtimeMemoryPercent of --memory-limit is Go's soft limit. The rest covers the executable and the overshoot of a collection cycle.
 	runtimeMemoryPercent = 90
 	// ballastDivisor sets the least allocation between two collections, as a fraction of --memory-limit.
@@ -87,9 +88,9 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	if certificates != nil {
 		registerExpiryMetric(running.GetMetrics(), certificates)
 	}
-	logger.Info("listening", "address", options.listenAddress, "resp_address", options.respAddress, "http_address", options.httpAddress, "tls", listeners.hasTLS, "version", getVersion())
+	logger.Info("listening", "address", options.listenAddress, "resp_address", options.respAddress, "http_address", options.httpAddress, "tls", listeners.hasTLS, "version", version.GetBuild().Release)
 
-	switch err := serveNode(ctx, running, listeners, logger); {
+	switch err := serveNode(ctx, running, listeners, options.shutdownDelay, logger); {
 	case errors.Is(err, node.ErrDecommissioned):
 		logger.Info("stopping", "reason", err)
 		return nil
@@ -146,7 +147,7 @@ func openObjectStore(config objstore.S3Config, logger *slog.Logger) (objstore.St
 }
 
 // serveNode returns the first failure of the node or a listener. When ctx ends, it hands over leadership, drains requests and returns nil.
-func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners, logger *slog.Logger) error {
+func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners, shutdownDelay time.Duration, logger *slog.Logger) error {
 	failures := make(chan error, 4)
 	watchTask := func(task func() error) {
 		go func() {
@@ -168,11 +169,13 @@ func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners,
 		watchTask(func() error { return httpServer.Serve(listeners.http) })
 	}
 	var drains sync.WaitGroup
+	respContext, drainRESP := context.WithCancel(context.Background())
+	defer drainRESP()
 	if listeners.resp != nil {
 		drains.Add(1)
 		watchTask(func() error {
 			defer drains.Done()
-			return resp.Serve(ctx, listeners.resp, running.GetRouter(), resp.DefaultTimeout, authenticator)
+			return resp.Serve(respContext, listeners.resp, running.GetRouter(), resp.DefaultTimeout, authenticator)
 		})
 	}
 	select {
@@ -181,7 +184,10 @@ func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners,
 	case <-ctx.Done():
 	}
 	logger.Info("handing over leadership before stopping")
+	drainTime := time.Now().Add(shutdownDelay)
 	running.HandOverLeadership(time.Now().Add(handoverTimeout))
+	time.Sleep(time.Until(drainTime))
+	drainRESP()
 	drains.Go(grpcServer.Drain)
 	drained, markDrained := context.WithTimeout(context.Background(), drainTimeout)
 	go func() {

@@ -5,10 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 func newRootCommand() *cobra.Command {
@@ -19,7 +20,7 @@ func newRootCommand() *cobra.Command {
 
 Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or input,
 3 refused or unavailable with no effect, 4 outcome unknown.`,
-		Version:       getVersion(),
+		Version:       version.GetBuild().Release,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -55,6 +56,7 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 		newDevCommand(),
 		newBenchCommand(),
 	)
+	root.AddCommand(newVersionCommand())
 	declareJSONFlag(root)
 	return root
 }
@@ -95,13 +97,6 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 	}
 	command.AddCommand(subcommands...)
 	return command
-}
-
-func getVersion() string {
-	if info, isAvailable := debug.ReadBuildInfo(); isAvailable && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }
 
 // runCommandLine runs one command, reports its error and returns the exit code.

@@ -32,6 +32,8 @@ type Status struct {
 	UnavailableRanges []keyspace.RangeID
 	// UnderReplicatedCount counts the ranges, the system range included, with fewer voters on live nodes than they should have.
 	UnderReplicatedCount int
+	// LaggingCount counts the ranges with a voter that is suspected or far behind.
+	LaggingCount int
 	// OutOfSpaceCount counts the ranges with a replica that is behind on a node at its disk limit. It may be unable to help form a majority.
 	OutOfSpaceCount int
 	// HotSpots lists the ranges that are above split_load and that no split would relieve.
@@ -80,6 +82,9 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 		}
 		if slices.ContainsFunc(info.Stats.LaggingNodes, isOutOfSpace) {
 			status.OutOfSpaceCount++
+		}
+		if info.hasLaggingVoter() {
+			status.LaggingCount++
 		}
 		if s.countLiveNodes(info.ListVoters()) < replicaCount {
 			status.UnderReplicatedCount++

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 // A record is a header and a value. The header holds, little-endian:
@@ -15,7 +16,7 @@ import (
 //
 // The flag is outside the checksum, so that a one-byte write removes a record.
 const (
-	formatVersion = 1
+	formatVersion = version.Cache
 	headerSize    = 46
 	flagOffset    = headerSize - 1
 	maxValueSize  = 1 << 30
@@ -52,13 +53,13 @@ func encodeRecord(key Key, value []byte) []byte {
 func decodeHeader(data []byte) (recordHeader, error) {
 	var header recordHeader
 	reader := codec.NewReader(data)
-	version := reader.ReadUint8()
+	foundVersion := reader.ReadUint8()
 	copy(header.key.Object[:], reader.ReadFixed(uint64(len(header.key.Object))))
 	header.key.Offset = int64(reader.ReadUint64())
 	header.valueLength, header.valueChecksum = reader.ReadUint32(), reader.ReadUint32()
 	checksum := reader.ReadUint32()
 	header.isRemoved = reader.ReadUint8() != 0
-	if reader.GetError() != nil || version != formatVersion || checksum != codec.ComputeChecksum(data[:flagOffset-4]) {
+	if reader.GetError() != nil || foundVersion != formatVersion || checksum != codec.ComputeChecksum(data[:flagOffset-4]) {
 		return header, fmt.Errorf("%w: cache record header", codec.ErrCorrupt)
 	}
 	return header, nil

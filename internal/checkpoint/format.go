@@ -4,11 +4,12 @@ import (
 	"encoding/binary"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 // A record is the version, then for each change the key, the value's length plus one (zero for a deletion) and the value.
 // The log supplies the checksum.
-const formatVersion = 1
+const formatVersion = version.Checkpoint
 
 func (c Change) estimateEncodedSize() int64 {
 	const lengthFieldsSize = 4
@@ -35,8 +36,8 @@ func encodeChanges(changes []Change) []byte {
 // decodeChanges returns changes whose values alias record.
 func decodeChanges(record []byte) ([]Change, error) {
 	reader := codec.NewReader(record)
-	if reader.ReadUint8() != formatVersion {
-		reader.MarkCorrupt()
+	if found := reader.ReadUint8(); found != formatVersion && reader.GetError() == nil {
+		return nil, version.CheckFormat("a checkpoint record", int(found), formatVersion)
 	}
 	var changes []Change
 	for reader.HasMore() {

@@ -49,7 +49,11 @@ var (
 )
 
 // JoinRequest is the request of Join.
-type JoinRequest = system.JoinNode
+type JoinRequest struct {
+	Node system.JoinNode `cbor:"1,keyasint"`
+	// PeerVersion lets the cluster refuse a node whose Raft frames it could not read.
+	PeerVersion int `cbor:"2,keyasint"`
+}
 
 // JoinResponse is the response of Join.
 type JoinResponse struct {

@@ -7,6 +7,7 @@ package control
 
 import (
 	"errors"
+	"github.com/curlew-grid/tierkv/internal/version"
 	"sync"
 	"time"
 
@@ -125,11 +126,14 @@ func (s *service) ensureCoordinator() *coordinator {
 }
 
 func (s *service) handleJoin(_ nodeapi.RangeTarget, request JoinRequest) (JoinResponse, error) {
-	state, result, err := s.proposeCommand(system.Command{JoinNode: &request})
+	if err := version.CheckFormat("the peer protocol of the joining node", request.PeerVersion, version.Peer); err != nil {
+		return JoinResponse{}, kv.NewError(kv.StatusInvalid, "%v", err)
+	}
+	state, result, err := s.proposeCommand(system.Command{JoinNode: &request.Node})
 	if err != nil {
 		return JoinResponse{}, err
 	}
-	s.Logger.Info("node joined", "member", result.NodeID, "address", request.Address, "zone", request.Zone)
+	s.Logger.Info("node joined", "member", result.NodeID, "address", request.Node.Address, "zone", request.Node.Zone)
 	return JoinResponse{NodeID: result.NodeID, State: state}, nil
 }
 
@@ -154,13 +158,13 @@ func (s *service) proposeCommand(command system.Command) (*system.State, system.
 	return result.State.System, result.System, nil
 }
 
-func (s *service) waitSystemVersion(version uint64) (kv.Empty, error) {
-	if s.Host.GetSystemState().Version < version {
+func (s *service) waitSystemVersion(minVersion uint64) (kv.Empty, error) {
+	if s.Host.GetSystemState().Version < minVersion {
 		s.reporter.wakeup.Notify()
 	}
-	for deadline := s.Scheduler.Now().Add(versionWaitTimeout); s.Host.GetSystemState().Version < version; s.Scheduler.Sleep(versionPollInterval) {
+	for deadline := s.Scheduler.Now().Add(versionWaitTimeout); s.Host.GetSystemState().Version < minVersion; s.Scheduler.Sleep(versionPollInterval) {
 		if s.Scheduler.Now().After(deadline) {
-			return kv.Empty{}, kv.NewError(kv.StatusRetry, "node %d has not received version %d of the system state", s.NodeID, version)
+			return kv.Empty{}, kv.NewError(kv.StatusRetry, "node %d has not received version %d of the system state", s.NodeID, minVersion)
 		}
 	}
 	return kv.Empty{}, nil

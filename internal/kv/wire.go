@@ -7,12 +7,13 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 // A frame is a header followed by tagged requests or responses. The header holds the format version, the CRC-32C of
 // everything after it, and the sender's clock.
 const (
-	frameVersion   = 1
+	frameVersion   = version.Client
 	checksumOffset = 1
 	stampOffset    = 5
 	// FrameHeaderSize is the size of a frame without records.
@@ -53,10 +54,10 @@ func FinishFrame(frame []byte) []byte {
 // OpenFrame verifies a frame and returns the sender's clock and a reader of its records.
 func OpenFrame(frame []byte) (Stamp, codec.Reader, error) {
 	switch {
+	case len(frame) > 0 && frame[0] != frameVersion:
+		return 0, codec.Reader{}, version.CheckFormat("the client frame", int(frame[0]), frameVersion)
 	case len(frame) < FrameHeaderSize:
 		return 0, codec.Reader{}, fmt.Errorf("%w: frame has %d bytes, expected at least %d", codec.ErrCorrupt, len(frame), FrameHeaderSize)
-	case frame[0] != frameVersion:
-		return 0, codec.Reader{}, fmt.Errorf("%w: frame has version %d, expected %d", codec.ErrCorrupt, frame[0], frameVersion)
 	case binary.LittleEndian.Uint32(frame[checksumOffset:]) != codec.ComputeChecksum(frame[stampOffset:]):
 		return 0, codec.Reader{}, fmt.Errorf("%w: frame checksum mismatch", codec.ErrCorrupt)
 	}

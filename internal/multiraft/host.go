@@ -12,11 +12,11 @@ import (
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
-// IsServing reports whether the node is neither shutting down nor waiting for a stalled or unconfirmed disk.
+// IsServing reports whether the node has caught up, and is neither shutting down nor waiting for a stalled or unconfirmed disk.
 // A rolling restart that moved on before the confirmation would stop the peer that has to give it.
 func (m *Manager) IsServing() bool {
 	health := m.getHealth()
-	return !health.IsLeaving && !health.IsDiskStalled && m.peers.IsConfirmed(nil)
+	return !health.IsLeaving && !health.IsDiskStalled && m.peers.IsConfirmed(nil) && m.isCaughtUp.Load()
 }
 
 // runWithData calls action under the worker's mutex if the node has a replica of the range with data, and reports whether it did.
@@ -120,6 +120,7 @@ func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 	load := nodeapi.NodeLoad{
 		DiskLimit: m.budget.diskLimit.Load(), DiskBytes: m.getAllocatedBytes(), BacklogBytes: m.budget.backlogBytes.Load(), BacklogLimit: m.getBacklogLimit(),
 		IsAtDiskLimit: health.Disk >= peer.DiskAtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving, IsUnconfirmed: !m.peers.IsConfirmed(nil),
+		IsCatchingUp: !m.isCaughtUp.Load(),
 	}
 	load.ReplicaCount, load.LeaderCount = m.countReplicas()
 	return load

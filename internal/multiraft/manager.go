@@ -47,6 +47,7 @@ type Manager struct {
 	flushSignal       sched.Signal
 	evictionSignal    sched.Signal
 	hasLargeMemtable  atomic.Bool
+	isCaughtUp        atomic.Bool
 	isLeaving         atomic.Bool
 	isDiskStalled     atomic.Bool
 	activeReadCount   atomic.Int64
@@ -81,7 +82,7 @@ func (m *Manager) Start(coldReader *cold.Reader, methods *nodeapi.Registry) {
 	for _, w := range m.workers {
 		m.Scheduler.Go(w.runLoop)
 	}
-	for _, task := range []func(){m.monitorSpace, m.monitorHealth, m.runFlusher, m.runEvictor, m.runHotCompactor, m.runReplicaCollector, m.runOverflowMover} {
+	for _, task := range []func(){m.monitorSpace, m.monitorHealth, m.runFlusher, m.runEvictor, m.runHotCompactor, m.runReplicaCollector, m.awaitCatchUp, m.runOverflowMover} {
 		m.Scheduler.Go(task)
 	}
 }

@@ -17,10 +17,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
-
-// formatVersion covers the node's checkpoint records and the records of its WAL.
-const formatVersion = 1
 
 // The node's own checkpoint records.
 const (
@@ -70,7 +68,9 @@ func (n *Node) requestJoin(deadline time.Time) (control.JoinResponse, error) {
 	if err != nil {
 		return control.JoinResponse{}, err
 	}
-	request := control.JoinRequest{Address: n.config.Address, Zone: n.config.Zone, Token: n.token, NextNodeID: state.NextNodeID}
+	request := control.JoinRequest{
+		Node: system.JoinNode{Address: n.config.Address, Zone: n.config.Zone, Token: n.token, NextNodeID: state.NextNodeID}, PeerVersion: version.Peer,
+	}
 	return router.CallRange(n.router, control.Join, keyspace.SystemKey, request, deadline)
 }
 
@@ -119,7 +119,7 @@ func (n *Node) becomeMember(nodeID keyspace.NodeID, state *system.State, changes
 		return nil
 	}
 	changes = append(changes,
-		checkpoint.Change{Key: identityKey, Value: codec.Marshal(identity{FormatVersion: formatVersion, ClusterID: state.ClusterID, NodeID: nodeID})},
+		checkpoint.Change{Key: identityKey, Value: codec.Marshal(identity{FormatVersion: version.DataDirectory, ClusterID: state.ClusterID, NodeID: nodeID})},
 		checkpoint.Change{Key: systemKey, Value: codec.Marshal(state)})
 	records := map[string][]byte{}
 	for _, change := range changes {

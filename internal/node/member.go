@@ -22,6 +22,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/system"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 	"github.com/curlew-grid/tierkv/internal/verify"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 // member is the part of a node that exists once it has an identity. It implements nodeapi.Host.
@@ -55,8 +56,8 @@ func (n *Node) startMember(records map[string][]byte, isNew bool) error {
 	if err := codec.Unmarshal(records[identityKey], &m.identity); err != nil {
 		return err
 	}
-	if m.identity.FormatVersion != formatVersion {
-		return fmt.Errorf("the data directory has format version %d, and this release reads version %d", m.identity.FormatVersion, formatVersion)
+	if err := version.CheckFormat("the data directory", m.identity.FormatVersion, version.DataDirectory); err != nil {
+		return err
 	}
 	state := new(system.State)
 	if err := codec.Unmarshal(records[systemKey], state); err != nil {

@@ -143,7 +143,7 @@ func (n *Node) GetUsers() (access.Users, uint64) {
 	return nil, 0
 }
 
-// IsReady reports whether the node belongs to a cluster, has a confirmed disk (I11), and is neither stalled nor shutting down.
+// IsReady reports whether the node belongs to a cluster, has a confirmed disk (I11), has caught up since its start, and is neither stalled nor shutting down.
 func (n *Node) IsReady() bool {
 	m := n.member.Load()
 	return m != nil && m.IsServing()

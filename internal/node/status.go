@@ -6,6 +6,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 // registerMethods adds the methods that a node serves with or without an identity.
@@ -26,7 +27,7 @@ func (m *member) getRoutes(request kv.GetRoutesRequest) (kv.GetRoutesResponse, e
 }
 
 func (n *Node) getStatus(kv.Empty) (nodeapi.NodeStatus, error) {
-	status := nodeapi.NodeStatus{Address: n.config.Address, Zone: n.config.Zone, Metrics: map[string]float64{}}
+	status := nodeapi.NodeStatus{Address: n.config.Address, Zone: n.config.Zone, Build: version.GetBuild(), Metrics: map[string]float64{}}
 	if m := n.member.Load(); m != nil {
 		status.ClusterID, status.NodeID, status.Load = m.identity.ClusterID, m.identity.NodeID, m.GetNodeLoad()
 	}

@@ -4,6 +4,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 // Range methods. Each returns when its change has taken effect, and succeeds at once if it already has.
@@ -82,4 +83,5 @@ type NodeStatus struct {
 	Load      NodeLoad           `cbor:"5,keyasint"`
 	// Metrics holds every counter and gauge, under keys such as `tierkv_object_requests_total{operation="get"}`.
 	Metrics map[string]float64 `cbor:"6,keyasint"`
+	Build   version.Build      `cbor:"20,keyasint"`
 }

@@ -111,4 +111,6 @@ type NodeLoad struct {
 	IsLeaving bool `cbor:"9,keyasint"`
 	// IsUnconfirmed is set from a boot until peers or the bucket have confirmed the disk (I11). Some replicas may not vote yet.
 	IsUnconfirmed bool `cbor:"10,keyasint"`
+	// IsCatchingUp is set from a boot until the node holds the writes that it missed.
+	IsCatchingUp bool `cbor:"20,keyasint,omitempty"`
 }

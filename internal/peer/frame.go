@@ -2,19 +2,24 @@ package peer
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 const (
 	// formatVersion covers frames, the saved state and the records in the bucket.
-	formatVersion = 1
+	formatVersion = version.Peer
 	// envelopeSize is the version and the checksum that start each of them.
 	envelopeSize    = 1 + 4
 	positionSize    = 4 + 8 + 8
 	frameHeaderSize = envelopeSize + 1 + len(keyspace.ClusterID{}) + 4 + 4 + positionSize
+
+	versionWarningInterval = time.Minute
 )
 
 type frameKind uint8
@@ -59,7 +64,7 @@ func openEnvelope(data []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %d bytes are too few for a version and a checksum", codec.ErrCorrupt, len(data))
 	}
 	if data[0] != formatVersion {
-		return nil, fmt.Errorf("%w: format version is %d, expected %d", codec.ErrCorrupt, data[0], formatVersion)
+		return nil, version.CheckFormat("the peer frame or record", int(data[0]), formatVersion)
 	}
 	if binary.LittleEndian.Uint32(data[1:]) != codec.ComputeChecksum(data[envelopeSize:]) {
 		return nil, fmt.Errorf("%w: checksum mismatch", codec.ErrCorrupt)
@@ -104,4 +109,16 @@ func decodeFrame(frame []byte) (header frameHeader, payload []byte, err error) {
 // IsMessageFrame reports whether a frame's header announces a payload of Manager.Send rather than a heartbeat.
 func IsMessageFrame(header []byte) bool {
 	return len(header) > envelopeSize && frameKind(header[envelopeSize]) == frameMessages
+}
+
+// classifyDecodeError returns the metric label of a frame that cannot be decoded. It logs an unsupported version once per versionWarningInterval.
+func (m *Manager) classifyDecodeError(err error) string {
+	if _, isUnsupported := errors.AsType[*version.UnsupportedError](err); !isUnsupported {
+		return "corrupt"
+	}
+	now := m.options.Scheduler.Now()
+	if next := m.nextVersionWarning.Load(); now.UnixNano() >= next && m.nextVersionWarning.CompareAndSwap(next, now.Add(versionWarningInterval).UnixNano()) {
+		m.options.Logger.Error("refusing the frames of a node that runs an incompatible release; compare `tierkv version --nodes`", "error", err)
+	}
+	return "unsupported_version"
 }

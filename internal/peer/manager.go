@@ -31,6 +31,8 @@ type Manager struct {
 	addresses   atomic.Pointer[map[keyspace.NodeID]string]
 	isConfirmed atomic.Bool
 	isRetired   atomic.Bool
+	// nextVersionWarning is in Unix nanoseconds.
+	nextVersionWarning atomic.Int64
 
 	notifications *sched.Queue[func()]
 	saveSignal    sched.Signal
@@ -275,7 +277,7 @@ func (m *Manager) dispatchFrame(frame []byte) string {
 	header, payload, err := decodeFrame(frame)
 	switch {
 	case err != nil:
-		return "corrupt"
+		return m.classifyDecodeError(err)
 	case header.clusterID != m.options.ClusterID:
 		return "wrong_cluster"
 	case header.to != m.options.NodeID || header.from == m.options.NodeID:

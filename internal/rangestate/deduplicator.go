@@ -10,10 +10,11 @@ import (
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/prefetch"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 const (
-	deduplicatorVersion = 1
+	deduplicatorVersion = version.Deduplication
 	// chunkLength bounds the records that an insertion moves.
 	chunkLength = 64
 )
@@ -180,11 +181,11 @@ func (d *Deduplicator) AppendEncoded(buffer []byte) []byte {
 	return buffer
 }
 
-// DecodeDeduplicator is the inverse of AppendEncoded. Its errors wrap codec.ErrCorrupt.
+// DecodeDeduplicator is the inverse of AppendEncoded. An error wraps codec.ErrCorrupt or is a *version.UnsupportedError.
 func DecodeDeduplicator(data []byte) (*Deduplicator, error) {
 	reader := codec.NewReader(data)
-	if version := reader.ReadUint8(); version != deduplicatorVersion {
-		return nil, fmt.Errorf("%w: deduplication records have format version %d, expected %d", codec.ErrCorrupt, version, deduplicatorVersion)
+	if found := reader.ReadUint8(); found != deduplicatorVersion && reader.GetError() == nil {
+		return nil, version.CheckFormat("the list of deduplication records", int(found), deduplicatorVersion)
 	}
 	d := &Deduplicator{horizon: kv.Stamp(reader.ReadUvarint())}
 	var recent recentIDs

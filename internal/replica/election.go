@@ -273,6 +273,11 @@ func (r *Replica) IsCaughtUp(member keyspace.Replica) bool {
 	return r.host.IsAlive(member.NodeID) && match > 0 && match+maxLagEntryCount >= r.applied.Index
 }
 
+// GetMatchIndex returns, on a leader, the last index that a member is known to have stored.
+func (r *Replica) GetMatchIndex(member keyspace.Replica) keyspace.LogIndex {
+	return r.group.GetProgress(member.ID).Match
+}
+
 // TransferLeadership starts a handover to a member that is caught up and stays a voter, and reports whether it did.
 func (r *Replica) TransferLeadership(member keyspace.Replica) bool {
 	isEligible := member.Role == keyspace.RoleVoter || member.Role == keyspace.RoleIncoming

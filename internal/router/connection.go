@@ -64,8 +64,8 @@ type connection struct {
 	hasFailed atomic.Bool
 	// failure explains why operations are not accepted. A successor inherits it without the mutex.
 	failure atomic.Pointer[string]
-	// rejection is failure if that is about the credentials of either side, and otherwise nil.
-	rejection atomic.Pointer[string]
+	// rejection is failure if that is about the credentials or the release of either side, and otherwise nil.
+	rejection atomic.Pointer[kv.Response]
 
 	// intake is open only in stateReady. Its operations follow those of queued.
 	intake intake
@@ -116,8 +116,8 @@ func (c *connection) setFailure(cause error) string {
 	response := kv.NewErrorResponse(cause)
 	failure := fmt.Sprintf("%s: %s", c.address, response.Message)
 	c.failure.Store(&failure)
-	if response.Status == kv.StatusUnauthenticated {
-		c.rejection.Store(&failure)
+	if response.Status == kv.StatusUnauthenticated || errors.Is(cause, ErrIncompatible) {
+		c.rejection.Store(&kv.Response{Status: response.Status, Message: failure})
 		c.router.hasSeenRejection.Store(true)
 	} else {
 		c.rejection.Store(nil)

@@ -37,7 +37,7 @@ func (r *Router) dispatch(operation *Operation, now time.Time) {
 		operation.abandon("no result before the deadline")
 	case !r.enqueue(operation, now):
 		if failure, isRejected := r.findRejection(); isRejected && !operation.attempts.isAmbiguous {
-			operation.Response = kv.Response{Status: kv.StatusUnauthenticated, Message: failure}
+			operation.Response = failure
 			operation.complete()
 		} else {
 			r.retryLater(operation, now)
@@ -45,15 +45,15 @@ func (r *Router) dispatch(operation *Operation, now time.Time) {
 	}
 }
 
-// findRejection returns a connection's failure to authenticate if no other connection is usable, since retries would then only hide the cause.
+// findRejection returns a connection's refusal of the credentials or the release if no other connection is usable, since retries would then only hide the cause.
 // A node keeps retrying: its callers' credentials are not at fault.
-func (r *Router) findRejection() (failure string, isRejected bool) {
+func (r *Router) findRejection() (failure kv.Response, isRejected bool) {
 	if r.options.Local != nil || !r.hasSeenRejection.Load() {
-		return "", false
+		return failure, false
 	}
 	for _, connection := range r.listConnections() {
 		if connection.isUsable() {
-			return "", false
+			return failure, false
 		}
 		if rejection := connection.rejection.Load(); rejection != nil {
 			failure, isRejected = *rejection, true

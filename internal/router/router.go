@@ -42,7 +42,7 @@ type Router struct {
 
 	addressRequestTime atomic.Int64 // Unix nanoseconds
 	hasCancellations   atomic.Bool
-	hasSeenRejection   atomic.Bool // of credentials, on any connection
+	hasSeenRejection   atomic.Bool // of credentials or the release, on any connection
 	isClosed           atomic.Bool
 
 	// mutex guards the fields below. It is never held together with a connection's mutex.

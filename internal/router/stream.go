@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"io"
 	"sync/atomic"
 	"time"
@@ -8,6 +9,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
+
+// ErrIncompatible is wrapped by the error of a stream whose node does not read this release's frames.
+var ErrIncompatible = errors.New("the node runs an incompatible release")
 
 // Stream carries frames in order and without duplicates, in both directions, until it breaks. One task sends and one task receives.
 type Stream interface {
@@ -21,7 +25,7 @@ type Stream interface {
 
 // Dialer opens streams to nodes. The node's end of a stream is served by ServeStream.
 type Dialer interface {
-	// Dial may block for a bounded time, or leave connection errors to the stream. An error with kv.StatusUnauthenticated ends a client's retries unless another node is usable.
+	// Dial may block for a bounded time, or leave connection errors to the stream. An error with kv.StatusUnauthenticated or ErrIncompatible ends a client's retries unless another node is usable.
 	Dial(address string) (Stream, error)
 }
 

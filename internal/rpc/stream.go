@@ -4,6 +4,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 const (
@@ -92,10 +94,14 @@ func describeError(err error) error {
 	if err == nil {
 		return nil
 	}
-	if status.Code(err) == codes.Unauthenticated {
-		return kv.NewError(kv.StatusUnauthenticated, "%s", status.Convert(err).Message())
+	switch message := status.Convert(err).Message(); status.Code(err) {
+	case codes.Unauthenticated:
+		return kv.NewError(kv.StatusUnauthenticated, "%s", message)
+	case codes.FailedPrecondition:
+		return fmt.Errorf("%w: it reports that %s", router.ErrIncompatible, message)
+	default:
+		return errors.New(message)
 	}
-	return errors.New(status.Convert(err).Message())
 }
 
 // NewServer returns a gRPC server on which handler serves the streams of routers.
@@ -120,7 +126,10 @@ func (s *batchService) Exchange(stream tierkvv1.Batch_ExchangeServer) error {
 	if caller, isFound := auth.FindCaller(stream.Context()); isFound {
 		handler = caller.NewHandler(handler)
 	}
-	if err := router.ServeStream(s.scheduler, serverStream{stream}, handler); !errors.Is(err, io.EOF) {
+	err := router.ServeStream(s.scheduler, serverStream{stream}, handler)
+	if _, isUnsupported := errors.AsType[*version.UnsupportedError](err); isUnsupported {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	} else if !errors.Is(err, io.EOF) {
 		return err
 	}
 	return nil

@@ -11,10 +11,11 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 const (
-	formatVersion    = 1
+	formatVersion    = version.Table
 	flagPrefixFilter = 1 << 0
 )
 
@@ -62,9 +63,9 @@ func ParseMetadata(info Info, data []byte) (*Metadata, error) {
 			codec.ErrCorrupt, len(data), checksum, info.MetadataSize, info.Checksum)
 	}
 	reader := codec.NewReader(data)
-	version, flags := reader.ReadUint8(), reader.ReadUint8()
-	if version != formatVersion {
-		return nil, fmt.Errorf("%w: table format version %d, expected %d", codec.ErrCorrupt, version, formatVersion)
+	found, flags := reader.ReadUint8(), reader.ReadUint8()
+	if found != formatVersion && reader.GetError() == nil {
+		return nil, version.CheckFormat("the table", int(found), formatVersion)
 	}
 	metadata := &Metadata{hasPrefixFilter: flags&flagPrefixFilter != 0}
 	metadata.index = reader.ReadBytes()

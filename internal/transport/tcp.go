@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// preamble starts a peer connection. Its first byte differs from that of the HTTP/2 preface, and its last is the protocol version.
+	// preamble starts a peer connection. Its first byte differs from that of the HTTP/2 preface. It is the same in every release: the frames carry the version.
 	preamble = "\x00tierkv\x01"
 	// lengthSize is the little-endian length before each frame. The frame's owner supplies the checksum.
 	lengthSize = 4

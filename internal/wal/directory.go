@@ -6,13 +6,15 @@ import (
 	"strings"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/version"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 const (
-	segmentNameFormat = "%012d.log"
-	boundsNamePrefix  = "bounds-"
-	boundsNameFormat  = boundsNamePrefix + "v1-%d-%d-%d"
+	segmentNameFormat   = "%012d.log"
+	boundsNamePrefix    = "bounds-"
+	boundsVersionFormat = boundsNamePrefix + "v%d-"
+	boundsNameFormat    = boundsVersionFormat + "%d-%d-%d"
 )
 
 // bounds says which segments form the log, so that a missing one is noticed. Any other segment file is a spare.
@@ -23,12 +25,12 @@ type bounds struct {
 }
 
 func (b bounds) formatName() string {
-	name := fmt.Sprintf(boundsNameFormat, b.first, b.last, b.firstSequence)
+	name := fmt.Sprintf(boundsNameFormat, formatVersion, b.first, b.last, b.firstSequence)
 	return fmt.Sprintf("%s-%08x", name, codec.ComputeChecksum([]byte(name)))
 }
 
 func parseBounds(name string) (b bounds, isValid bool) {
-	_, err := fmt.Sscanf(name, boundsNameFormat, &b.first, &b.last, &b.firstSequence)
+	_, err := fmt.Sscanf(name, boundsNameFormat, new(int), &b.first, &b.last, &b.firstSequence)
 	return b, err == nil && b.formatName() == name
 }
 
@@ -83,6 +85,10 @@ func (d *directory) createBounds() error {
 func (d *directory) loadBounds(names []string) error {
 	isValid := len(names) == 1
 	if isValid {
+		var found int
+		if _, err := fmt.Sscanf(names[0], boundsVersionFormat, &found); err == nil && found != formatVersion {
+			return version.CheckFormat("the log in "+d.path, found, formatVersion)
+		}
 		d.bounds, isValid = parseBounds(names[0])
 	}
 	if !isValid {

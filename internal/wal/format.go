@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/version"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 	"github.com/klauspost/compress/s2"
 )
@@ -20,7 +21,7 @@ import (
 // A power loss leaves each sector old or new, so a torn group has only intact sectors, some from the file's previous use.
 // A sector that fails its checksum is therefore damage, even in the last group.
 const (
-	formatVersion     = 1
+	formatVersion     = version.Log
 	compressedFlag    = 0x80
 	sectorHeaderSize  = 12
 	sectorPayloadSize = vfs.SectorSize - sectorHeaderSize
@@ -120,8 +121,11 @@ func (p segmentParser) readGroup(start int) (group []byte, end int, err error) {
 			return nil, 0, fmt.Errorf("%w: sector %d is damaged", codec.ErrCorrupt, end)
 		}
 		if end == start {
-			if size = binary.LittleEndian.Uint64(payload[1:]); payload[0]&^compressedFlag != formatVersion || size < groupHeaderSize {
-				return nil, 0, fmt.Errorf("%w: the group at sector %d has version %d and size %d", codec.ErrCorrupt, start, payload[0], size)
+			if err := version.CheckFormat("a group of log records", int(payload[0]&^compressedFlag), formatVersion); err != nil {
+				return nil, 0, err
+			}
+			if size = binary.LittleEndian.Uint64(payload[1:]); size < groupHeaderSize {
+				return nil, 0, fmt.Errorf("%w: the group at sector %d has size %d", codec.ErrCorrupt, start, size)
 			}
 			group = make([]byte, 0, min(size, uint64(len(p.data)))+sectorPayloadSize)
 		}

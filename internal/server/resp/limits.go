@@ -19,7 +19,7 @@ const (
 	transferTimeout = 30 * time.Second
 	// largeBufferBudget bounds the read buffers above pipelineBufferSize of all connections together.
 	largeBufferBudget = 512 << 20
-	// lingerTimeout lets a client finish sending a refused command, since closing a socket with unread input discards the reply.
+	// lingerTimeout lets a client finish sending after a refusal or a shutdown, since closing a socket with unread input discards the replies.
 	lingerTimeout = time.Second
 )
 
@@ -104,7 +104,7 @@ func (c *limitedConnection) discardInput() {
 	if halfCloser, canClose := c.Conn.(interface{ CloseWrite() error }); canClose {
 		_ = halfCloser.CloseWrite()
 	}
-	c.setReadTimeout(lingerTimeout)
+	_ = c.SetReadDeadline(time.Now().Add(lingerTimeout))
 	_, _ = io.Copy(io.Discard, c.Conn)
 }
 

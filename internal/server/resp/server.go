@@ -55,14 +55,22 @@ func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Rou
 
 func serveConnection(connection *limitedConnection, clusterRouter *router.Router, timeout time.Duration, authenticator *auth.Authenticator) {
 	defer connection.Close()
-	defer context.AfterFunc(connection.ctx, connection.interruptTransfers)()
+	isInterrupted := make(chan struct{})
+	stopInterrupt := context.AfterFunc(connection.ctx, func() {
+		connection.interruptTransfers()
+		close(isInterrupted)
+	})
 	s := newSession(connection, connection, clusterRouter, timeout)
 	if authenticator == nil {
 		s.serveCommands()
 	} else {
 		s.serveWithAuthentication(connection.Conn, authenticator)
 	}
-	if _ = connection.reserveBuffer(0); s.isClosing {
+	isShuttingDown := !stopInterrupt()
+	if isShuttingDown {
+		<-isInterrupted
+	}
+	if _ = connection.reserveBuffer(0); s.isClosing || isShuttingDown {
 		connection.discardInput()
 	}
 }
