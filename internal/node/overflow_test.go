@@ -40,13 +40,18 @@ func (s uploadRefusingStore) PutIfVersion(name string, data []byte, expected obj
 	return s.Store.PutIfVersion(name, data, expected, deadline)
 }
 
-// runDuringOutage limits the follower's disk to followerDiskBytes, and the others' to otherDiskBytes.
+// runDuringOutage limits the follower's disk to followerDiskBytes, and the others' to otherDiskBytes. Leaders keep no applied entries.
 func runDuringOutage(t *testing.T, otherDiskBytes int64, test func(c outageCluster)) {
+	t.Helper()
+	runWithLogBudget(t, otherDiskBytes, 1, test)
+}
+
+func runWithLogBudget(t *testing.T, otherDiskBytes, logBudget int64, test func(c outageCluster)) {
 	t.Helper()
 	t.Parallel()
 	isUploadRefused := new(bool)
 	options := nodetest.Options{
-		Tuning: node.Tuning{Raft: multiraft.Tuning{LogBudget: 1}}, Settings: []string{"auto_balance=false"},
+		Tuning: node.Tuning{Raft: multiraft.Tuning{LogBudget: logBudget}}, Settings: []string{"auto_balance=false"},
 		WrapStore: func(store objstore.Store) objstore.Store { return uploadRefusingStore{store, isUploadRefused} },
 	}
 	nodetest.Run(t, options, func(cluster *nodetest.Cluster) {
@@ -132,6 +137,21 @@ func TestRangeRecoversWhenUncommittedWriteDoesNotFit(t *testing.T) {
 		c.PauseNode(c.third)
 		c.Router.Execute(kv.Request{Kind: kv.KindDelete, Key: []byte("absent")}, c.Now().Add(10*time.Second))
 		c.KillNode(c.third)
+		c.requireRecovery()
+	})
+}
+
+// A new leader knows no match index of the third node. The log that it kept for that node would also serve the follower, which has no space for it.
+func TestLogKeptForDownMemberDoesNotPreventSnapshot(t *testing.T) {
+	runWithLogBudget(t, 8*followerDiskBytes, 8*followerDiskBytes, func(c outageCluster) {
+		putRandomValues(c.Cluster, "old", followerDiskBytes/2)
+		c.Sleep(2 * time.Second)
+		c.KillNode(c.follower)
+		putRandomValues(c.Cluster, "new", followerDiskBytes/8)
+		c.KillNode(c.third)
+		c.Sleep(5 * time.Second)
+		c.follower.DiskLimit = followerDiskBytes * 5 / 8
+		c.StartNode(c.follower)
 		c.requireRecovery()
 	})
 }

@@ -102,15 +102,37 @@ func (r *Replica) applyCommand(position consensus.Position, data []byte) {
 // compactReplicatedLog frees the entries that every member has. A member without disk space is left behind: only a snapshot can free its space.
 func (r *Replica) compactReplicatedLog() {
 	if r.isLeader && r.replicatedIndex < r.applied.Index {
-		replicatedIndex := r.applied.Index
-		for _, member := range r.group.GetMembers() {
-			if member.ID != r.id && r.host.GetHeadroom(member.NodeID) != HeadroomNone {
-				replicatedIndex = min(replicatedIndex, r.group.GetProgress(member.ID).Match)
-			}
-		}
-		r.replicatedIndex = max(r.replicatedIndex, replicatedIndex)
+		r.replicatedIndex = max(r.replicatedIndex, r.findReplicatedIndex())
 	}
 	r.group.CompactLog(min(r.replicatedIndex, r.applied.Index))
+}
+
+// findReplicatedIndex returns, on a leader, the last applied index that no member with disk space lacks.
+// While a live member without space is behind, members that are down do not count: the log kept for them would prevent its snapshot.
+func (r *Replica) findReplicatedIndex() keyspace.LogIndex {
+	index, isSnapshotNeeded := r.applied.Index, false
+	for _, member := range r.group.GetMembers() {
+		if member.ID == r.id {
+			continue
+		}
+		if match := r.group.GetProgress(member.ID).Match; match >= r.applied.Index {
+			continue
+		} else if r.host.GetHeadroom(member.NodeID) != HeadroomNone {
+			index = min(index, match)
+		} else if r.host.IsAlive(member.NodeID) {
+			isSnapshotNeeded = true
+		}
+	}
+	if !isSnapshotNeeded {
+		return index
+	}
+	index = r.applied.Index
+	for _, member := range r.group.GetMembers() {
+		if member.ID != r.id && r.canStoreWrites(member) {
+			index = min(index, r.group.GetProgress(member.ID).Match)
+		}
+	}
+	return index
 }
 
 // GetLogBytes estimates the memory of the retained log.
