@@ -203,3 +203,22 @@ func TestFollowerWithOverflowTablesIsCompleteReplica(t *testing.T) {
 		})
 	}
 }
+
+func TestLostOverflowObjectIsReplacedBySnapshot(t *testing.T) {
+	runDuringOutage(t, 8*followerDiskBytes, func(c outageCluster) {
+		c.overflowFollower()
+		c.StartNode(c.third)
+		c.Sleep(5 * time.Second)
+		for _, object := range c.Bucket.ListObjects("") {
+			if strings.Contains(object.Name, "/overflow/") {
+				c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+			}
+		}
+		if problems := c.FindProblems(); len(problems) != 1 || problems[0].Kind != verify.ProblemHotData {
+			t.Errorf("verify found %v, expected one replica with unreadable hot data", problems)
+		}
+		*c.isUploadRefused = false
+		c.WaitUntil("all replicas match", func() bool { return len(c.FindProblems()) == 0 })
+		c.RequireContents()
+	})
+}
