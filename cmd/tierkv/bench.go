@@ -63,6 +63,9 @@ dense is 3 nodes with 12,000 ranges; sparse is 12 nodes with 240 ranges.`,
 	command.Flags().StringVar(&layoutOptions.ParentDirectory, "data-dir", "", "parent `directory` of the cluster's temporary one (default $TMPDIR)")
 	command.Flags().StringVar(&layoutOptions.CPUProfilePath, "cpu-profile", "", "write the first node's CPU profile of the window to this `file`")
 	command.Flags().StringArrayVar(&layoutOptions.NodeArguments, "node-flag", nil, "`--flag=value` to add to each node's command; may be repeated")
+	command.Flags().StringVar((*string)(&layoutOptions.Fault.Kind), "fault", "", "fail one node 3 s into the window; `kind` is kill, pause or partition")
+	command.Flags().DurationVar(&layoutOptions.Fault.Downtime, "downtime", 10*time.Second, "time from the fault to the node's return")
+	command.Flags().DurationVar(&options.IdleDuration, "idle", 0, "after the run, send nothing for this long and report the nodes' CPU and memory use")
 	command.Flags().BoolVar(&layoutOptions.HasTLS, "tls", false, "use TLS and authentication on all connections of the nodes and the load generator")
 	command.Flags().BoolVar(&layoutOptions.IsUnpinned, "unpinned", false, "let all processes share all CPUs, on a machine with fewer than 20")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {

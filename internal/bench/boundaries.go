@@ -21,40 +21,50 @@ const (
 // boundaryChanger splits a random range at a fixed interval and merges it again later. Each pair has its own
 // goroutine, so a slow change does not lower the rate.
 type boundaryChanger struct {
-	job        *job
+	*load
 	stop       context.CancelFunc
-	running    sync.WaitGroup
+	changes    sync.WaitGroup
 	splitCount atomic.Int64
 	mergeCount atomic.Int64
 }
 
-func startBoundaryChanges(ctx context.Context, j *job, rate int) *boundaryChanger {
+func startBoundaryChanges(ctx context.Context, l *load) *boundaryChanger {
 	scheduleContext, stop := context.WithCancel(ctx)
-	b := &boundaryChanger{job: j, stop: stop}
-	b.running.Go(func() {
-		random := rand.New(rand.NewPCG(^j.options.Seed, uint64(rate)))
+	b := &boundaryChanger{load: l, stop: stop}
+	b.changes.Go(func() {
+		random := rand.New(rand.NewPCG(^l.options.Seed, uint64(l.rate)))
 		for isStopped := false; !isStopped; isStopped = sleepFor(scheduleContext, boundaryInterval) != nil {
 			// This key lies between a meter's history and its state, so it is never one of the initial boundaries.
-			key := keyspace.Key(j.checker.appendMeterPrefix(nil, random.Uint32N(j.checker.meterCount))) + "s"
-			b.running.Go(func() { b.splitAndMerge(ctx, scheduleContext, key) })
+			key := keyspace.Key(l.checker.appendMeterPrefix(nil, random.Uint32N(l.checker.meterCount))) + "s"
+			b.changes.Go(func() { b.splitAndMerge(ctx, scheduleContext, key) })
 		}
 	})
 	return b
 }
 
 func (b *boundaryChanger) splitAndMerge(ctx, scheduleContext context.Context, key keyspace.Key) {
-	if b.splitAt(ctx, key) {
+	if b.measureDelay(ctx, measurementSplitDelay, key, b.splitAt) {
 		_ = sleepFor(scheduleContext, boundaryLifetime) // After stopAndWait, the merge starts at once.
-		b.mergeAt(ctx, key)
+		b.measureDelay(ctx, measurementMergeDelay, key, b.mergeAt)
 	}
 }
 
+// measureDelay calls change and, if it started inside the window, records how long it delayed requests.
+func (b *boundaryChanger) measureDelay(ctx context.Context, m measurement, key keyspace.Key, change func(context.Context, keyspace.Key) bool) (isDone bool) {
+	startTime, w := b.getElapsed(), b.window.Load()
+	delay := b.probeBoundary(ctx, key, func() { isDone = change(ctx, key) })
+	if w != nil && startTime < w.end {
+		w.recordDuration(0, m, startTime, delay)
+	}
+	return isDone
+}
+
 func (b *boundaryChanger) splitAt(ctx context.Context, key keyspace.Key) (isDone bool) {
-	return b.applyChange(ctx, "split", key, &b.splitCount, func(ctx context.Context) error { return b.job.store.SplitAt(ctx, []keyspace.Key{key}) })
+	return b.applyChange(ctx, "split", key, &b.splitCount, func(ctx context.Context) error { return b.store.SplitAt(ctx, []keyspace.Key{key}) })
 }
 
 func (b *boundaryChanger) mergeAt(ctx context.Context, key keyspace.Key) (isDone bool) {
-	return b.applyChange(ctx, "merge", key, &b.mergeCount, func(ctx context.Context) error { return b.job.store.MergeAt(ctx, key) })
+	return b.applyChange(ctx, "merge", key, &b.mergeCount, func(ctx context.Context) error { return b.store.MergeAt(ctx, key) })
 }
 
 // applyChange calls change with a timeout, and adds to count or logs the failure.
@@ -62,7 +72,7 @@ func (b *boundaryChanger) applyChange(ctx context.Context, name string, key keys
 	ctx, cancel := context.WithTimeout(ctx, 2*operationTimeout)
 	defer cancel()
 	if err := change(ctx); err != nil {
-		b.job.failedOperations.addFailure([]byte(key), fmt.Errorf("%s: %w", name, err))
+		b.failedOperations.addFailure([]byte(key), fmt.Errorf("%s: %w", name, err))
 		return false
 	}
 	count.Add(1)
@@ -72,5 +82,5 @@ func (b *boundaryChanger) applyChange(ctx context.Context, name string, key keys
 // stopAndWait starts no more splits, and waits until the earlier ones are merged again.
 func (b *boundaryChanger) stopAndWait() {
 	b.stop()
-	b.running.Wait()
+	b.changes.Wait()
 }

@@ -55,6 +55,9 @@ func Run(ctx context.Context, store Store, options Options) (*Report, error) {
 	}
 	report := newReport(j.options, windows)
 	report.ReadBackCount = j.readSampleBack(ctx)
+	if j.options.IdleDuration > 0 {
+		report.Idle = j.measureIdle(ctx)
+	}
 	report.Failures = j.summarizeFailures()
 	return report, context.Cause(ctx)
 }
@@ -93,7 +96,7 @@ func (j *job) measureRate(ctx context.Context, rate int) (WindowReport, error) {
 	defer cancel()
 	l := j.newLoad(rate)
 	l.startGenerators(ctx)
-	boundaries := startBoundaryChanges(ctx, j, rate)
+	boundaries := startBoundaryChanges(ctx, l)
 	progressContext, stopProgress := context.WithCancel(ctx)
 	var progress sync.WaitGroup
 	progress.Go(func() { l.printProgressPeriodically(progressContext) })
@@ -110,6 +113,9 @@ func (j *job) measureRate(ctx context.Context, rate int) (WindowReport, error) {
 		return WindowReport{}, err
 	}
 	report.LatencyReport = w.summarizeLatency()
+	if j.options.faultEvents != nil {
+		report.Fault = w.mergeTimeline().summarizeFault(*j.options.faultEvents)
+	}
 	report.deriveRatios(j.options)
 	return report, nil
 }

@@ -55,6 +55,8 @@ type LayoutOptions struct {
 	IsUnpinned bool
 	// CPUProfilePath, if set, receives a CPU profile of the first node over the last window.
 	CPUProfilePath string
+	// Fault is injected into the window, unless its kind is empty.
+	Fault Fault
 }
 
 // RunLayout runs the main job on a temporary cluster in a standard layout. Unless IsUnpinned is set, it pins the
@@ -84,17 +86,27 @@ func RunLayout(ctx context.Context, layoutOptions LayoutOptions, options Options
 		}
 		options.ServerCoreCount = serverCoreCount
 	}
-	var duringWindow func(context.Context, *devcluster.Cluster) error
+	var windowTasks []func(context.Context, *devcluster.Cluster) error
+	if layoutOptions.Fault.Kind != "" {
+		if err := layoutOptions.Fault.validate(options); err != nil {
+			return nil, err
+		}
+		options.faultEvents = &FaultEvents{}
+		windowTasks = append(windowTasks, func(ctx context.Context, cluster *devcluster.Cluster) (err error) {
+			*options.faultEvents, err = injectFault(ctx, cluster, layoutOptions.Fault, options)
+			return err
+		})
+	}
 	if layoutOptions.CPUProfilePath != "" {
 		// An unwritable path must fail now, not after the warm-up.
 		if err := os.WriteFile(layoutOptions.CPUProfilePath, nil, 0o600); err != nil {
 			return nil, fmt.Errorf("%w: CPU profile: %w", ErrInvalidOptions, err)
 		}
-		duringWindow = func(ctx context.Context, cluster *devcluster.Cluster) error {
+		windowTasks = append(windowTasks, func(ctx context.Context, cluster *devcluster.Cluster) error {
 			return saveCPUProfile(ctx, cluster, options.Duration, layoutOptions.CPUProfilePath)
-		}
+		})
 	}
-	return runOnTemporaryCluster(ctx, layoutOptions.ParentDirectory, clusterOptions, options, duringWindow)
+	return runOnTemporaryCluster(ctx, layoutOptions.ParentDirectory, clusterOptions, options, windowTasks...)
 }
 
 // assignCPUs divides the CPUs that this process may use, and moves this process onto its own share.

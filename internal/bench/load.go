@@ -106,7 +106,11 @@ func (l *load) getElapsed() time.Duration {
 
 // openWindow starts measuring. The generators stop when the window ends.
 func (l *load) openWindow() *window {
-	w := newWindow(l.getElapsed(), l.options.Duration, len(l.generators), l.options.RangeCount)
+	interval := time.Second
+	if l.options.faultEvents != nil {
+		interval = faultTimelineInterval
+	}
+	w := newWindow(l.getElapsed(), l.options.Duration, interval, len(l.generators), l.options.RangeCount)
 	l.window.Store(w)
 	return w
 }

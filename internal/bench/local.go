@@ -7,6 +7,8 @@ import (
 	"os"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/curlew-grid/tierkv/internal/devcluster"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/s3sim"
@@ -16,14 +18,18 @@ import (
 // objectStoreLatency is the job's object storage.
 var objectStoreLatency = objstore.Faults{LatencyP50: 30 * time.Millisecond, LatencyP99: 150 * time.Millisecond}
 
-// runOnTemporaryCluster runs the main job on a temporary cluster. duringWindow may be nil.
+// runOnTemporaryCluster runs the main job on a temporary cluster, and windowTasks concurrently with each window.
 func runOnTemporaryCluster(
 	ctx context.Context, parentDirectory string, clusterOptions devcluster.Options, options Options,
-	duringWindow func(context.Context, *devcluster.Cluster) error,
+	windowTasks ...func(context.Context, *devcluster.Cluster) error,
 ) (report *Report, err error) {
 	err = useTemporaryCluster(ctx, parentDirectory, clusterOptions, options, func(ctx context.Context, cluster *devcluster.Cluster) error {
-		if duringWindow != nil {
-			options.DuringWindow = func(ctx context.Context) error { return duringWindow(ctx, cluster) }
+		options.DuringWindow = func(ctx context.Context) error {
+			group, ctx := errgroup.WithContext(ctx)
+			for _, task := range windowTasks {
+				group.Go(func() error { return task(ctx, cluster) })
+			}
+			return group.Wait()
 		}
 		report, err = RunOnCluster(ctx, cluster.GetEndpoints(), cluster.GetRootCredentials(), options)
 		return err

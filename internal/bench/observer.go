@@ -74,7 +74,7 @@ func getQuantile(values map[keyspace.NodeID]float64, quantile float64) float64 {
 
 // observeCluster changes boundaries and samples the nodes until the schedule ends.
 func (r *scheduledRun) observeCluster(ctx context.Context) {
-	boundaries := startBoundaryChanges(ctx, r.job, r.rate)
+	boundaries := startBoundaryChanges(ctx, r.load)
 	defer boundaries.stopAndWait()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

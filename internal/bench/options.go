@@ -51,6 +51,11 @@ type Options struct {
 	Progress io.Writer
 	// DuringWindow, if set, runs concurrently with each window, for example to take a profile or inject a fault.
 	DuringWindow func(ctx context.Context) error
+	// IdleDuration, if positive, is a period without requests after the run, at whose end the nodes are measured.
+	IdleDuration time.Duration
+
+	// faultEvents is set if DuringWindow injects a fault, and is filled by it.
+	faultEvents *FaultEvents
 }
 
 // fillDefaults returns o with its zero values replaced.
@@ -83,6 +88,7 @@ func (o Options) Validate() error {
 		checkBounds("rate step", o.RateStep, 0, maxRate),
 		checkBounds("duration", o.Duration, time.Millisecond, maxDuration),
 		checkBounds("warm-up", o.Warmup, 0, maxDuration),
+		checkBounds("idle duration", o.IdleDuration, 0, maxDuration),
 		checkBounds("meter count", o.MeterCount, 1, maxMeterCount),
 		checkBounds("range count", o.RangeCount, 0, max(o.MeterCount, 0)),
 		checkBounds("tiered meter count", o.TieredMeterCount, 0, min(max(o.MeterCount, 0), maxTieredMeterCount)),

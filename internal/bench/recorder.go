@@ -34,6 +34,8 @@ const (
 	measurementTieredGet
 	measurementScan
 	measurementGeneratorLag
+	measurementSplitDelay
+	measurementMergeDelay
 	measurementCount
 )
 
@@ -47,7 +49,7 @@ func newDistributions() (d distributions) {
 	return d
 }
 
-// secondRecord holds the puts of one second.
+// secondRecord holds the puts of one second, or of a shorter interval of a timeline.
 type secondRecord struct {
 	// puts, failedCount and worstStall cover the puts whose intended send time is in the second.
 	puts        histogram
@@ -71,12 +73,21 @@ func (s *secondRecord) addCounts(acknowledgedCount, failedCount int64, worstStal
 	s.worstStall = max(s.worstStall, worstStall)
 }
 
+func (s *secondRecord) addRecord(part *secondRecord) {
+	if part.puts.Histogram != nil {
+		s.puts.Merge(part.puts.Histogram)
+	}
+	s.addCounts(part.acknowledgedCount, part.failedCount, part.worstStall)
+}
+
 // window collects the measurements of one interval of load. Times are offsets from the start of the load.
 //
 // An operation's latency counts if it completes after the window opens, even after the window closes: a stall at
 // either edge is then seen. Throughput counts only the acknowledgements that arrive inside the window.
 type window struct {
 	start, end time.Duration
+	// interval is the time that one of a shard's records covers. It divides a second.
+	interval time.Duration
 	// phaseStarts holds the start of each phase but the first. Most windows have one phase.
 	phaseStarts []time.Duration
 	shards      []windowShard
@@ -87,22 +98,23 @@ type window struct {
 // windowShard holds the measurements of one generator, so that generators do not contend.
 type windowShard struct {
 	mutex sync.Mutex
-	// seconds has a histogram only where a put was recorded.
-	seconds []secondRecord
+	// records has a histogram only where a put was recorded.
+	records []secondRecord
 	phases  []distributions
 	_       [64]byte // Keeps adjacent shards on separate cache lines.
 }
 
-func newWindow(start, duration time.Duration, shardCount, rangeCount int) *window {
+func newWindow(start, duration, interval time.Duration, shardCount, rangeCount int) *window {
 	w := &window{
 		start:                start,
 		end:                  start + duration,
+		interval:             interval,
 		shards:               make([]windowShard, shardCount),
 		lastAcknowledgements: make([]atomic.Int64, rangeCount),
 	}
 	for index := range w.shards {
 		shard := &w.shards[index]
-		shard.seconds = make([]secondRecord, (duration+time.Second-1)/time.Second)
+		shard.records = make([]secondRecord, (duration+interval-1)/interval)
 		shard.phases = []distributions{newDistributions()}
 	}
 	return w
@@ -116,9 +128,9 @@ func (w *window) addPhase(start time.Duration) {
 	}
 }
 
-// getSecondIndex clamps times outside the window to its first or last second.
-func (w *window) getSecondIndex(offset time.Duration) int {
-	return int(min(max(offset, w.start)-w.start, w.end-w.start-1) / time.Second)
+// getRecordIndex clamps times outside the window to its first or last interval.
+func (w *window) getRecordIndex(offset time.Duration) int {
+	return int(min(max(offset, w.start)-w.start, w.end-w.start-1) / w.interval)
 }
 
 // recordPut records a put that completed at now, with or without an acknowledgement.
@@ -133,7 +145,7 @@ func (w *window) recordPut(shardIndex, rangeIndex int, intendedTime, now time.Du
 	shard := &w.shards[shardIndex]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	second := &shard.seconds[w.getSecondIndex(intendedTime)]
+	second := &shard.records[w.getRecordIndex(intendedTime)]
 	if second.puts.Histogram == nil {
 		second.puts = newHistogram()
 	}
@@ -142,7 +154,7 @@ func (w *window) recordPut(shardIndex, rangeIndex int, intendedTime, now time.Du
 	if !isAcknowledged {
 		second.failedCount++
 	} else if now <= w.end {
-		shard.seconds[w.getSecondIndex(now)].acknowledgedCount++
+		shard.records[w.getRecordIndex(now)].acknowledgedCount++
 	}
 }
 
@@ -154,19 +166,18 @@ func (w *window) recordDuration(shardIndex int, m measurement, intendedTime, dur
 	shard.phases[phaseIndex][m].recordDuration(duration)
 }
 
-// mergeSeconds sums the shards. Call it, like the other summaries, after every operation has completed.
-func (w *window) mergeSeconds() []secondRecord {
-	seconds := newSecondRecords(len(w.shards[0].seconds))
+// mergeTimeline sums the shards. Call it, like the other summaries, after every operation has completed.
+func (w *window) mergeTimeline() timeline {
+	records := newSecondRecords(len(w.shards[0].records))
 	for shardIndex := range w.shards {
-		for index, part := range w.shards[shardIndex].seconds {
-			if part.puts.Histogram != nil {
-				seconds[index].puts.Merge(part.puts.Histogram)
-			}
-			seconds[index].addCounts(part.acknowledgedCount, part.failedCount, part.worstStall)
+		for index := range records {
+			records[index].addRecord(&w.shards[shardIndex].records[index])
 		}
 	}
-	return seconds
+	return timeline{w.interval, records}
 }
+
+func (w *window) mergeSeconds() []secondRecord { return w.mergeTimeline().groupSeconds() }
 
 func (w *window) mergeDistributions(phaseIndex int) distributions {
 	merged := newDistributions()
@@ -186,8 +197,7 @@ func (w *window) summarizeLatency() LatencyReport {
 func summarizeSeconds(seconds []secondRecord, duration time.Duration, d distributions) (report LatencyReport) {
 	total := secondRecord{puts: newHistogram()}
 	for index, second := range seconds {
-		total.puts.Merge(second.puts.Histogram)
-		total.addCounts(second.acknowledgedCount, second.failedCount, second.worstStall)
+		total.addRecord(&second)
 		if p99 := second.puts.getMilliseconds(99); p99 > report.WorstSecondPutP99 {
 			report.WorstSecond, report.WorstSecondPutP99 = index, p99
 		}
@@ -196,6 +206,7 @@ func summarizeSeconds(seconds []secondRecord, duration time.Duration, d distribu
 	report.PutP50, report.PutP99 = total.puts.getMilliseconds(50), total.puts.getMilliseconds(99)
 	report.PutP999, report.PutMax = total.puts.getMilliseconds(99.9), total.puts.getMilliseconds(100)
 	report.StateGets, report.TieredGets = d[measurementStateGet].summarize(), d[measurementTieredGet].summarize()
+	report.SplitDelays, report.MergeDelays = d[measurementSplitDelay].summarize(), d[measurementMergeDelay].summarize()
 	report.Scans, report.GeneratorLag = d[measurementScan].summarize(), d[measurementGeneratorLag].summarize()
 	return report
 }

@@ -20,6 +20,8 @@ type Report struct {
 	// Windows lists every window of a run that has more than one.
 	Windows []WindowReport `json:"windows,omitempty"`
 
+	Idle *IdleReport `json:"idle,omitempty"`
+
 	Seed             uint64 `json:"seed"`
 	MeterCount       int    `json:"meters"`
 	RangeCount       int    `json:"ranges"`
@@ -67,6 +69,8 @@ type WindowReport struct {
 	ServerMicrosecondsPerPut float64 `json:"server_cpu_us_per_put"`
 	// IsSteadyState is true if upload, eviction and cold compaction all ran and the upload backlog did not grow.
 	IsSteadyState bool `json:"steady_state"`
+
+	Fault *FaultReport `json:"fault,omitempty"`
 }
 
 // LatencyReport holds what the load generator measured in a window.
@@ -84,6 +88,9 @@ type LatencyReport struct {
 	TieredGets   Distribution `json:"tiered_gets"`
 	Scans        Distribution `json:"scans"`
 	GeneratorLag Distribution `json:"generator_lag"`
+	// SplitDelays and MergeDelays hold, for each change, the longest latency of the puts next to its boundary.
+	SplitDelays Distribution `json:"split_delays"`
+	MergeDelays Distribution `json:"merge_delays"`
 }
 
 // Distribution summarizes a set of durations.
@@ -174,6 +181,8 @@ func (r *Report) String() string {
 	addLine("state gets", "%v", r.StateGets)
 	addLine("tiered gets", "%v", r.TieredGets)
 	addLine("day scans", "%v", r.Scans)
+	addLine("split delays", "%v", r.SplitDelays)
+	addLine("merge delays", "%v", r.MergeDelays)
 	addLine("background", "flush %s, hot compaction %s, upload %s, eviction %s, cold compaction %s", formatBytes(r.FlushBytes),
 		formatBytes(r.HotCompactionBytes), formatBytes(r.UploadBytes), formatBytes(r.EvictedBytes), formatBytes(r.ColdCompactionBytes))
 	addLine("backlog", "%s in the first half, %s in the second; most cold runs %d to %d",
@@ -182,6 +191,13 @@ func (r *Report) String() string {
 	addLine("servers", "%.2f cores, %.1f us of CPU per put; largest node %s resident, %s on disk", r.ServerCores, r.ServerMicrosecondsPerPut,
 		formatBytes(r.MaxResidentBytes), formatBytes(r.MaxDiskBytes))
 	addLine("generator", "%.2f cores; lag p99 %.1f ms, max %.1f ms", r.GeneratorCores, r.GeneratorLag.P99, r.GeneratorLag.Max)
+	if r.Fault != nil {
+		r.Fault.addLines(addLine)
+	}
+	if r.Idle != nil {
+		addLine("idle", "after %.0f s: median node %.1f%% of a core, busiest %.1f%%; largest %s resident",
+			r.Idle.Seconds, 100*r.Idle.MedianNodeCores, 100*r.Idle.MaxNodeCores, formatBytes(r.Idle.MaxResidentBytes))
+	}
 	addLine("read back", "%d acknowledged writes", r.ReadBackCount)
 	for _, example := range r.ErrorExamples {
 		addLine("error", "%s", example)

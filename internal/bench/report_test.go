@@ -9,7 +9,7 @@ import (
 
 func TestWindowMeasuresFromIntendedTimes(t *testing.T) {
 	const millisecond = time.Millisecond
-	w := newWindow(10*time.Second, 3*time.Second, 2, 2)
+	w := newWindow(10*time.Second, 3*time.Second, time.Second, 2, 2)
 	// Range 0 answers each put after 2 ms. Range 1 answers nothing from 11.2 s to 11.7 s.
 	for intendedTime := w.start; intendedTime < w.end; intendedTime += 10 * millisecond {
 		now := intendedTime + 2*millisecond
