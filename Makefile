@@ -14,10 +14,19 @@ PROFILE ?=
 DATA_DIR ?= bin
 BENCH_FLAGS ?=
 
-.PHONY: build test test-large test-race simulate planted-bugs fuzz lint check demo bench clean
+.PHONY: build release fixture test test-large test-race simulate planted-bugs fuzz lint check demo bench clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/tierkv ./cmd/tierkv
+
+PLATFORMS ?= linux/amd64 linux/arm64
+RELEASE_DIRECTORY ?= bin/release
+release:
+	deploy/build-archives $(RELEASE_DIRECTORY) $(PLATFORMS)
+
+# Stores a cluster of this tree as test/testdata/fixtures/NAME.zip. Every later release must open it.
+fixture:
+	go test ./test -count=1 -run '^TestWriteFixture$$' -fixture-name $(or $(NAME),$(error NAME is required, as in NAME=v0.1.0))
 
 test:
 	go test -timeout 30m ./...
