@@ -31,8 +31,9 @@ fixture:
 test:
 	go test -timeout 30m ./...
 
-# The one variant of -full that CI runs. It fills two 1 GiB disks.
+# The variants of -full that CI runs. The last fills two 1 GiB disks.
 test-large:
+	go test -timeout 30m ./test -full -run TestOtherReleaseIsRefused
 	go test -timeout 30m ./test -full -run 'TestWritesStopAtDiskLimitAndResume/small_minority/32KiB_values_in_16_ranges'
 
 # The tests under test/ run the nodes as separate processes, which the race detector does not instrument.

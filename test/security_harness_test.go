@@ -31,8 +31,14 @@ type secureCluster struct {
 func startSecureCluster(t *testing.T) *secureCluster {
 	t.Helper()
 	acquireClusterSlot(t)
+	return openSecureCluster(t, makeTestDirectory(t), 0)
+}
+
+// openSecureCluster creates or reopens the cluster in dataDirectory. A basePort of zero picks free ports.
+func openSecureCluster(t *testing.T, dataDirectory string, basePort int) *secureCluster {
+	t.Helper()
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
-		Program: getProgram(t), DataDirectory: makeTestDirectory(t), NodeCount: 3, HasTLS: true,
+		Program: getProgram(t), DataDirectory: dataDirectory, BasePort: basePort, NodeCount: 3, HasTLS: true,
 		NodeArguments: []string{"--log-level", "debug", "--s3-secret-key", confidentialValue}, OnExit: func(err error) { t.Error(err) },
 	})
 	requireNoError(t, err)

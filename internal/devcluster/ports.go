@@ -57,19 +57,28 @@ func (b portBlock) checkFree(nodeCount int) error {
 	return nil
 }
 
-// ReserveBasePort finds a free block of ports. Until the reservation is closed it listens on the block's last port,
-// which no cluster uses, so that other callers on this machine skip the block.
+// ReserveBasePort reserves any free block of ports.
 func ReserveBasePort() (basePort int, reservation io.Closer, err error) {
 	for _, blockIndex := range rand.Perm(freeBlockCount) {
-		block := portBlock(firstFreeBasePort + blockIndex*portBlockSize)
-		listener, err := net.Listen("tcp", block.getAddress(portBlockSize-1))
-		if err != nil {
-			continue
+		basePort = firstFreeBasePort + blockIndex*portBlockSize
+		if reservation, err = ReservePortBlock(basePort); err == nil {
+			return basePort, reservation, nil
 		}
-		if block.checkFree(MaxNodeCount) == nil {
-			return int(block), listener, nil
-		}
-		_ = listener.Close()
 	}
 	return 0, nil, fmt.Errorf("no free block of %d loopback ports from port %d on", portBlockSize, firstFreeBasePort)
+}
+
+// ReservePortBlock fails unless the block at basePort is free. Until the reservation is closed it listens on the block's last port,
+// which no cluster uses, so that other callers on this machine skip the block.
+func ReservePortBlock(basePort int) (reservation io.Closer, err error) {
+	block := portBlock(basePort)
+	listener, err := net.Listen("tcp", block.getAddress(portBlockSize-1))
+	if err != nil {
+		return nil, err
+	}
+	if err := block.checkFree(MaxNodeCount); err != nil {
+		_ = listener.Close()
+		return nil, err
+	}
+	return listener, nil
 }
