@@ -19,19 +19,20 @@ import (
 const progressInterval = 2 * time.Second
 
 type nodeJSON struct {
-	ID            keyspace.NodeID `json:"id"`
-	Address       string          `json:"address"`
-	Zone          string          `json:"zone"`
-	State         string          `json:"state"`
-	IsLive        bool            `json:"live"`
-	ReplicaCount  int             `json:"replicas"`
-	LeaderCount   int             `json:"leaders"`
-	DiskBytes     int64           `json:"disk_bytes"`
-	DiskLimit     int64           `json:"disk_limit"`
-	BacklogBytes  int64           `json:"backlog_bytes"`
-	BacklogLimit  int64           `json:"backlog_limit"`
-	IsAtDiskLimit bool            `json:"at_disk_limit"`
-	IsDiskStalled bool            `json:"disk_stalled"`
+	ID            keyspace.NodeID  `json:"id"`
+	Address       string           `json:"address"`
+	Zone          string           `json:"zone"`
+	State         string           `json:"state"`
+	Health        admin.NodeHealth `json:"health"`
+	IsLive        bool             `json:"live"`
+	ReplicaCount  int              `json:"replicas"`
+	LeaderCount   int              `json:"leaders"`
+	DiskBytes     int64            `json:"disk_bytes"`
+	DiskLimit     int64            `json:"disk_limit"`
+	BacklogBytes  int64            `json:"backlog_bytes"`
+	BacklogLimit  int64            `json:"backlog_limit"`
+	IsAtDiskLimit bool             `json:"at_disk_limit"`
+	IsDiskStalled bool             `json:"disk_stalled"`
 }
 
 // newNodeAdminCommands returns the subcommands of node.
@@ -71,7 +72,7 @@ func newNodesJSON(nodes []admin.NodeInfo) []nodeJSON {
 	for i, node := range nodes {
 		load := node.Load
 		result[i] = nodeJSON{
-			ID: node.ID, Address: node.Address, Zone: node.Zone, State: node.State.String(), IsLive: node.IsLive,
+			ID: node.ID, Address: node.Address, Zone: node.Zone, State: node.State.String(), Health: node.GetHealth(), IsLive: node.IsLive,
 			ReplicaCount: load.ReplicaCount, LeaderCount: load.LeaderCount, DiskBytes: load.DiskBytes, DiskLimit: load.DiskLimit,
 			BacklogBytes: load.BacklogBytes, BacklogLimit: load.BacklogLimit, IsAtDiskLimit: load.IsAtDiskLimit, IsDiskStalled: load.IsDiskStalled,
 		}
@@ -82,7 +83,7 @@ func newNodesJSON(nodes []admin.NodeInfo) []nodeJSON {
 func printNodes(output io.Writer, nodes []admin.NodeInfo) error {
 	rows := [][]any{{"ID", "ADDRESS", "ZONE", "STATE", "HEALTH", "REPLICAS", "LEADERS", "DISK", "BACKLOG"}}
 	for _, node := range nodes {
-		row, load := []any{node.ID, formatBytes(node.Address), formatBytes(cmp.Or(node.Zone, "-")), node.State, describeNodeHealth(node)}, node.Load
+		row, load := []any{node.ID, formatBytes(node.Address), formatBytes(cmp.Or(node.Zone, "-")), node.State, node.GetHealth()}, node.Load
 		if node.IsLive {
 			row = append(row, load.ReplicaCount, load.LeaderCount,
 				formatSize(load.DiskBytes)+" of "+formatSize(load.DiskLimit), formatSize(load.BacklogBytes)+" of "+formatSize(load.BacklogLimit))
@@ -92,21 +93,6 @@ func printNodes(output io.Writer, nodes []admin.NodeInfo) error {
 		rows = append(rows, row)
 	}
 	return printTable(output, rows)
-}
-
-func describeNodeHealth(node admin.NodeInfo) string {
-	switch {
-	case !node.IsLive:
-		return "down"
-	case node.Load.IsDiskStalled:
-		return "disk-stalled"
-	case node.Load.IsAtDiskLimit:
-		return "at-disk-limit"
-	case node.Load.IsLeaving:
-		return "stopping"
-	default:
-		return "up"
-	}
 }
 
 type nodeStateFunc func(*router.Router, []keyspace.NodeID, admin.ProgressFunc, time.Time) error

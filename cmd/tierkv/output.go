@@ -4,11 +4,11 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"io"
-	"strconv"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
 // printJSON writes value as one line of JSON.
@@ -26,14 +26,8 @@ func encodeJSONBytes[T ~string | ~[]byte](data T) (text *string, hexadecimal str
 	return nil, hex.EncodeToString([]byte(data))
 }
 
-// formatBytes returns data unchanged if it is printable text, and otherwise quoted with escapes, so that it cannot disturb a terminal or a column.
-func formatBytes[T ~string | ~[]byte](data T) string {
-	text := string(data)
-	if text == "" || text[0] == '"' || !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) }) {
-		return strconv.Quote(text)
-	}
-	return text
-}
+// formatBytes is keyspace.FormatText for a key or value of any type.
+func formatBytes[T ~string | ~[]byte](data T) string { return keyspace.FormatText(string(data)) }
 
 // entryJSON is the JSON form of a key and its value.
 type entryJSON struct {

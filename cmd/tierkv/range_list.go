@@ -51,13 +51,8 @@ func newRangeListCommand() *cobra.Command {
 func printRanges(output io.Writer, ranges []admin.RangeInfo, encoding *hexFlag) error {
 	rows := [][]any{{"ID", "START", "END", "LEADER", "REPLICAS", "HOT", "PENDING", "COLD", "REQUESTS/S"}}
 	for _, info := range ranges {
-		start, end, leader, stats := "(min)", "(max)", any("none"), info.Stats
-		if key := info.Descriptor.Span.Start; key != keyspace.MinKey {
-			start = encoding.formatBytes([]byte(key))
-		}
-		if key := info.Descriptor.Span.End; key != "" {
-			end = encoding.formatBytes([]byte(key))
-		}
+		start, end := formatSpanBounds(info.Descriptor.Span, encoding)
+		leader, stats := any("none"), info.Stats
 		if info.Leader != 0 {
 			leader = info.Leader
 		}
@@ -67,6 +62,17 @@ func printRanges(output io.Writer, ranges []admin.RangeInfo, encoding *hexFlag) 
 		})
 	}
 	return printTable(output, rows)
+}
+
+func formatSpanBounds(span keyspace.Span, encoding *hexFlag) (start, end string) {
+	start, end = "(min)", "(max)"
+	if span.Start != keyspace.MinKey {
+		start = encoding.formatBytes([]byte(span.Start))
+	}
+	if span.End != "" {
+		end = encoding.formatBytes([]byte(span.End))
+	}
+	return start, end
 }
 
 func newRangesJSON(ranges []admin.RangeInfo) []rangeJSON {

@@ -36,6 +36,7 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 		newNodeCommand(),
 		newInitCommand(),
 		newStatusCommand(),
+		newExplainCommand(),
 		newConfigCommand(),
 		newRangeCommand(),
 	)

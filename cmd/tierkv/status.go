@@ -1,10 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,14 +17,18 @@ import (
 	"github.com/curlew-grid/tierkv/internal/node"
 )
 
-// maxListedCount bounds the range IDs and hot spots in the text form of status. The JSON form has all.
-const maxListedCount = 20
+// These keep the text form of status on one screen. The JSON form has everything.
+const (
+	maxStatusLineCount    = 30
+	maxListedProblemCount = 6
+)
 
 const statusPageTimeout = 10 * time.Second
 
 type statusJSON struct {
 	ClusterID            string             `json:"cluster_id"`
 	Health               string             `json:"health"`
+	Problems             []admin.Problem    `json:"problems"`
 	IsSystemAvailable    bool               `json:"system_range_available"`
 	IsComplete           bool               `json:"all_ranges_reported"`
 	RangeCount           int                `json:"range_count"`
@@ -41,8 +48,8 @@ type statusJSON struct {
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Summarize the cluster's nodes, ranges and upload backlog",
-		Long:  "Summarize the cluster's nodes, ranges and upload backlog. The command asks each node directly, so it needs no quorum.",
+		Short: "Show the cluster's health, what is wrong and what to do next",
+		Long:  "Show the cluster's health, what is wrong and what to do next. The command asks each node directly, so it needs no quorum.",
 		Args:  cobra.NoArgs,
 	}
 	flags := addClientFlags(command, shortTimeout)
@@ -75,7 +82,8 @@ func writeStatusPage(output io.Writer, running *node.Node) error {
 
 func newStatusJSON(status *admin.Status) statusJSON {
 	result := statusJSON{
-		ClusterID: status.State.ClusterID.String(), Health: string(status.GetHealth()), IsSystemAvailable: status.IsSystemAvailable, IsComplete: status.IsComplete,
+		ClusterID: status.State.ClusterID.String(), Health: string(status.GetHealth()), Problems: status.ListProblems(),
+		IsSystemAvailable: status.IsSystemAvailable, IsComplete: status.IsComplete,
 		RangeCount: status.RangeCount, UnavailableRanges: append([]keyspace.RangeID{}, status.UnavailableRanges...), UnderReplicatedCount: status.UnderReplicatedCount,
 		OutOfSpaceCount: status.OutOfSpaceCount, Load: math.Round(status.Load), HotBytes: status.HotBytes, PendingBytes: status.PendingBytes, ColdBytes: status.ColdBytes,
 		HotSpots: newRangesJSON(status.HotSpots), Nodes: newNodesJSON(status.Nodes),
@@ -91,31 +99,45 @@ func printStatus(output io.Writer, status *admin.Status) error {
 		{"Cluster:", status.State.ClusterID},
 		{"Health:", status.GetHealth()},
 		{"Nodes:", fmt.Sprintf("%d of %d up", status.CountLiveNodes(), len(status.Nodes))},
-		{"Ranges:", fmt.Sprintf("%d with replicas=%d; %d under-replicated, counting the system range", status.RangeCount, status.State.Settings.Replicas, status.UnderReplicatedCount)},
+		{"Ranges:", fmt.Sprintf("%d with replicas=%d", status.RangeCount, status.State.Settings.Replicas)},
 		{"Load:", fmt.Sprintf("%.0f requests/s", status.Load)},
 		{"Data:", fmt.Sprintf("%s hot, %s cold", formatSize(status.HotBytes), formatSize(status.ColdBytes))},
 		{"Upload backlog:", formatSize(status.PendingBytes) + "; " + describeBacklog(status)},
 	}
-	if status.OutOfSpaceCount > 0 {
-		rows = append(rows, []any{"Warning:", fmt.Sprintf("%d ranges have a replica that is behind for lack of disk space; it catches up once the bucket takes uploads", status.OutOfSpaceCount)})
+	problems := status.ListProblems()
+	if len(problems) > 0 {
+		rows = append(rows, nil)
 	}
-	if !status.IsSystemAvailable {
-		rows = append(rows, []any{"System range:", "no leader; joins, settings and placement wait for it, and other ranges keep serving"})
+	for _, problem := range problems[:min(len(problems), maxListedProblemCount)] {
+		rows = append(rows, []any{strings.ToUpper(string(problem.Severity)), problem.Summary}, []any{"  Next:", problem.Action})
 	}
-	if count := len(status.UnavailableRanges); count > 0 {
-		listed := status.UnavailableRanges[:min(count, maxListedCount)]
-		rows = append(rows, []any{"Unavailable:", fmt.Sprintf("%d ranges have no leader, including %s", count, joinValues(listed, ", "))})
-	}
-	if !status.IsComplete {
-		rows = append(rows, []any{"Unavailable:", "some ranges have no replica on a node that is up"})
-	}
-	for _, info := range status.HotSpots[:min(len(status.HotSpots), maxListedCount)] {
-		rows = append(rows, []any{"Hot spot:", describeHotSpot(info)})
+	if len(problems) > maxListedProblemCount {
+		rows = append(rows, []any{"", fmt.Sprintf("%d more problems: `tierkv status --json`", len(problems)-maxListedProblemCount)})
 	}
 	if err := printTable(output, append(rows, nil)); err != nil {
 		return err
 	}
-	return printNodes(output, status.Nodes)
+	// The blank line, the table's heading and its footer take three lines.
+	return printWorstNodes(output, status.Nodes, maxStatusLineCount-len(rows)-3)
+}
+
+// printWorstNodes prints all nodes if at most maxCount exist, and otherwise those that most need attention.
+func printWorstNodes(output io.Writer, nodes []admin.NodeInfo, maxCount int) error {
+	if len(nodes) <= maxCount {
+		return printNodes(output, nodes)
+	}
+	getUrgency := func(node admin.NodeInfo) float64 {
+		if node.GetHealth().IsImpaired() {
+			return math.Inf(1)
+		}
+		return node.Load.GetBacklogShare()
+	}
+	sorted := slices.SortedStableFunc(slices.Values(nodes), func(a, b admin.NodeInfo) int { return cmp.Compare(getUrgency(b), getUrgency(a)) })
+	if err := printNodes(output, sorted[:maxCount]); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(output, "Impaired nodes come first, then the fullest backlogs. %d more: `tierkv node list`\n", len(nodes)-maxCount)
+	return err
 }
 
 func describeBacklog(status *admin.Status) string {
@@ -127,12 +149,4 @@ func describeBacklog(status *admin.Status) string {
 	default:
 		return fmt.Sprintf("if it keeps growing at this rate, node %d refuses writes in %s", nodeID, remaining)
 	}
-}
-
-func describeHotSpot(info admin.RangeInfo) string {
-	format := "range %d takes %.0f requests/s, most of them for key %s"
-	if info.Stats.HotSpot.IsMoving {
-		format = "range %d takes %.0f requests/s on keys that keep advancing, now near %s"
-	}
-	return fmt.Sprintf(format, info.Descriptor.ID, info.Stats.Load, formatBytes(info.Stats.HotSpot.Key))
 }

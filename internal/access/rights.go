@@ -20,6 +20,7 @@ var methodScopes = map[string]methodScope{
 	kv.GetRoutes.Name: scopeUsers,
 
 	"range.describe":        scopeKeyAdmin,
+	"range.explain_key":     scopeKeyAdmin,
 	"range.split":           scopeKeyAdmin,
 	"tiering.tier_range":    scopeKeyAdmin,
 	"tiering.compact_range": scopeKeyAdmin,

@@ -22,6 +22,10 @@ type Status struct {
 	// Nodes lists the members in ID order, without the decommissioned ones.
 	Nodes             []NodeInfo
 	IsSystemAvailable bool
+	// SystemVoters is nil if no replica of the system range answered.
+	SystemVoters []keyspace.NodeID
+	// Ranges lists the user ranges in key order.
+	Ranges []RangeInfo
 	// IsComplete is false if some keys have no replica on any node that answered.
 	IsComplete bool
 	// RangeCount and the sizes cover the user ranges, counting one replica of each.
@@ -47,6 +51,8 @@ type NodeInfo struct {
 	Load   nodeapi.NodeLoad
 	// BacklogGrowth is the recent change of the upload backlog, in bytes per second.
 	BacklogGrowth float64
+	// ObjectStoreFailure is the latest error while the node's requests to the bucket keep failing.
+	ObjectStoreFailure string
 }
 
 // GetStatus asks every node. It answers as long as one member does.
@@ -60,6 +66,7 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 		info := NodeInfo{Node: node}
 		if description := s.descriptions[node.ID]; description != nil {
 			info.IsLive, info.Load, info.BacklogGrowth = true, description.Load, description.BacklogGrowth
+			info.ObjectStoreFailure = description.ObjectStoreFailure
 		}
 		if node.State != system.NodeDecommissioned {
 			status.Nodes = append(status.Nodes, info)
@@ -74,6 +81,7 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 		replicaCount := s.state.Settings.Replicas
 		if info.Descriptor.ID == keyspace.SystemRangeID {
 			status.IsSystemAvailable, replicaCount = info.Leader != 0, placement.GetSystemReplicaCount(keeperCount)
+			status.SystemVoters = info.ListVoters()
 		} else {
 			status.addUserRange(info)
 		}
@@ -105,6 +113,7 @@ func (s *survey) countLiveNodes(nodeIDs []keyspace.NodeID) int {
 
 func (s *Status) addUserRange(info RangeInfo) {
 	s.RangeCount++
+	s.Ranges = append(s.Ranges, info)
 	s.HotBytes += info.Stats.HotBytes
 	s.PendingBytes += info.Stats.PendingBytes
 	s.ColdBytes += info.Stats.ColdBytes
@@ -120,7 +129,7 @@ func (s *Status) addUserRange(info RangeInfo) {
 // Health is a one-word summary of a Status.
 type Health string
 
-// A degraded cluster serves every key, but has a node down or impaired, a range short of replicas, or no system leader.
+// A degraded cluster has a leader for every key, but has a node down or impaired, a range short of replicas, or no system leader.
 const (
 	HealthOK          Health = "ok"
 	HealthDegraded    Health = "degraded"
@@ -129,7 +138,7 @@ const (
 
 // GetHealth returns HealthUnavailable if any user range has no leader.
 func (s *Status) GetHealth() Health {
-	isImpaired := func(node NodeInfo) bool { return !node.IsLive || node.Load.IsAtDiskLimit || node.Load.IsDiskStalled }
+	isImpaired := func(node NodeInfo) bool { return node.GetHealth().IsImpaired() }
 	switch {
 	case !s.IsComplete || len(s.UnavailableRanges) > 0:
 		return HealthUnavailable
@@ -137,6 +146,40 @@ func (s *Status) GetHealth() Health {
 		return HealthDegraded
 	default:
 		return HealthOK
+	}
+}
+
+// NodeHealth is a one-word summary of a NodeInfo.
+type NodeHealth string
+
+// A node has the first of these that applies.
+const (
+	NodeDown          NodeHealth = "down"
+	NodeDiskStalled   NodeHealth = "disk-stalled"
+	NodeAtDiskLimit   NodeHealth = "at-disk-limit"
+	NodeBucketFailing NodeHealth = "bucket-failing"
+	NodeStopping      NodeHealth = "stopping"
+	NodeUp            NodeHealth = "up"
+)
+
+// IsImpaired reports whether the node degrades the cluster.
+func (h NodeHealth) IsImpaired() bool { return h != NodeUp && h != NodeStopping }
+
+// GetHealth summarizes the node.
+func (n *NodeInfo) GetHealth() NodeHealth {
+	switch {
+	case !n.IsLive:
+		return NodeDown
+	case n.Load.IsDiskStalled:
+		return NodeDiskStalled
+	case n.Load.IsAtDiskLimit:
+		return NodeAtDiskLimit
+	case n.ObjectStoreFailure != "":
+		return NodeBucketFailing
+	case n.Load.IsLeaving:
+		return NodeStopping
+	default:
+		return NodeUp
 	}
 }
 

@@ -101,6 +101,8 @@ type NodeDescription struct {
 	// State is nil unless it is newer than the caller's.
 	State  *system.State `cbor:"3,keyasint,omitempty"`
 	Ranges []RangeReport `cbor:"4,keyasint,omitempty"`
+	// ObjectStoreFailure is the latest error while the node's requests to the bucket keep failing.
+	ObjectStoreFailure string `cbor:"5,keyasint,omitempty"`
 }
 
 // RangeReport comes from a range's leader. While a replica knows of no leader, it reports too, with a zero Route.Leader and only sizes in Stats.

@@ -171,7 +171,7 @@ func (m *monitor) startSplit(id keyspace.RangeID, monitored *monitoredRange, rea
 	m.splitCount++
 	m.Scheduler.Go(func() {
 		if key, isFound := findKey(); isFound {
-			if _, err := router.CallRange(m.Router, nodeapi.SplitRange, key, nodeapi.SplitRequest{}, m.Scheduler.Now().Add(splitTimeout)); err != nil {
+			if _, err := router.CallRange(m.Router, nodeapi.SplitRange, key, nodeapi.SplitRequest{Reason: reason}, m.Scheduler.Now().Add(splitTimeout)); err != nil {
 				m.Logger.Warn("automatic split failed", "range", id, "key", string(key), "reason", reason, "error", err)
 			} else {
 				m.Logger.Info("range split", "range", id, "key", string(key), "reason", reason)
@@ -197,6 +197,9 @@ func (m *monitor) getMeasurements() ([]RangeReport, nodeapi.NodeLoad) {
 // describeNode reads the replicas again, so that its answer includes the effect of every command that has returned.
 func (m *monitor) describeNode(request DescribeNodeRequest) (NodeDescription, error) {
 	description := NodeDescription{Load: m.Host.GetNodeLoad(), State: m.getStateIfNewer(request.SystemVersion)}
+	if err := m.Objects.GetRecentFailure(); err != nil {
+		description.ObjectStoreFailure = err.Error()
+	}
 	var replicas []nodeapi.ReplicaStatus
 	if request.Span != nil {
 		replicas = m.Host.ListNonFollowers()

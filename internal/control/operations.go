@@ -61,7 +61,7 @@ func (c *coordinator) runOperation(operation *placement.Operation, moveTimeout t
 	case placement.OperationMerge:
 		return c.mergeRanges(operation, moveTimeout)
 	default:
-		return c.moveRange(&operation.Range, operation.Nodes, moveTimeout)
+		return c.moveRange(&operation.Range, operation.Nodes, operation.Reason, moveTimeout)
 	}
 }
 
@@ -77,8 +77,8 @@ func (c *coordinator) transferLeadership(operation *placement.Operation) error {
 }
 
 // moveRange resumes the move in short calls, so that it can give up as soon as the plan behind it is obsolete.
-func (c *coordinator) moveRange(descriptor *keyspace.Descriptor, nodes []keyspace.NodeID, timeout time.Duration) error {
-	request := nodeapi.ChangeReplicasRequest{RangeID: descriptor.ID, Nodes: nodes}
+func (c *coordinator) moveRange(descriptor *keyspace.Descriptor, nodes []keyspace.NodeID, reason placement.Reason, timeout time.Duration) error {
+	request := nodeapi.ChangeReplicasRequest{RangeID: descriptor.ID, Nodes: nodes, Reason: string(reason)}
 	for deadline := c.Scheduler.Now().Add(timeout); ; {
 		route, err := router.CallRange(c.Router, nodeapi.ChangeReplicas, descriptor.Span.Start, request, c.Scheduler.Now().Add(moveCallTimeout))
 		if err == nil {
@@ -110,12 +110,12 @@ func (c *coordinator) canReceiveReplica(id keyspace.NodeID) bool {
 func (c *coordinator) mergeRanges(operation *placement.Operation, moveTimeout time.Duration) error {
 	for _, descriptor := range []*keyspace.Descriptor{&operation.Range, &operation.Right} {
 		if !slices.Equal(descriptor.ListNodes(), operation.Nodes) {
-			if err := c.moveRange(descriptor, operation.Nodes, moveTimeout); err != nil {
+			if err := c.moveRange(descriptor, operation.Nodes, operation.Reason, moveTimeout); err != nil {
 				return err
 			}
 		}
 	}
-	request := nodeapi.MergeRequest{Boundary: operation.Right.Span.Start}
+	request := nodeapi.MergeRequest{Boundary: operation.Right.Span.Start, Reason: string(operation.Reason)}
 	_, err := router.CallRange(c.Router, nodeapi.MergeRange, operation.Range.Span.Start, request, c.Scheduler.Now().Add(mergeTimeout))
 	return err
 }

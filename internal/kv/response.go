@@ -63,6 +63,8 @@ type Route struct {
 // Response is the result of one attempt.
 type Response struct {
 	Status Status
+	// IsCold is set if a get searched cold data. It is for the serving node's metrics, and is not sent.
+	IsCold bool
 	// Value is a get's value, a method's encoded response, or a scan's page: each entry's key and value, by codec.AppendBytes.
 	// It may alias engine memory and must not be modified.
 	Value []byte

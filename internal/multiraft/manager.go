@@ -57,6 +57,7 @@ type Manager struct {
 	spans             *spanIndex
 	rangeIDs          rangeIDPool
 	copiedRecords     copiedRecords
+	changeLog         changeLog
 	outgoingSnapshots outgoingSnapshots
 	snapshotPacer     pacer
 	overflowSignal    sched.Signal

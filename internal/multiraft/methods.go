@@ -17,9 +17,9 @@ const stepTimeout = 2 * time.Second
 
 func (m *Manager) registerMethods() {
 	registerSlotMethod(m, nodeapi.DescribeRange, (*slot).describeRange)
-	registerSlotMethod(m, nodeapi.SplitRange, (*slot).splitRange)
-	registerSlotMethod(m, nodeapi.MergeRange, (*slot).mergeRange)
-	registerSlotMethod(m, nodeapi.ChangeReplicas, (*slot).changeReplicas)
+	registerSlotMethod(m, nodeapi.SplitRange, (*slot).splitAndRecord)
+	registerSlotMethod(m, nodeapi.MergeRange, (*slot).mergeAndRecord)
+	registerSlotMethod(m, nodeapi.ChangeReplicas, (*slot).moveAndRecord)
 	registerSlotMethod(m, nodeapi.TransferLeadership, (*slot).transferLeadership)
 	registerSlotMethod(m, setFrozenMethod, (*slot).setFrozen)
 	registerSlotMethod(m, repairReplicaMethod, (*slot).repairReplica)

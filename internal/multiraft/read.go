@@ -78,13 +78,16 @@ func (m *Manager) leaveColdRead() { m.activeColdCount.Add(-1) }
 
 func (m *Manager) getValue(key []byte, view replica.View) (kv.Response, error) {
 	value, presence, err := view.Hot.Get(key)
-	if err == nil && presence == table.Absent && len(view.State.Manifest.Runs) > 0 {
+	isCold := err == nil && presence == table.Absent && len(view.State.Manifest.Runs) > 0
+	if isCold {
 		defer m.leaveColdRead()
 		if err = m.enterColdRead(); err == nil {
 			value, presence, err = m.cold.Load().Get(view.State.Manifest, key, m.getDeadline(m.Tuning.ColdReadTimeout))
 		}
 	}
-	return replica.NewGetResponse(value, presence), err
+	response := replica.NewGetResponse(value, presence)
+	response.IsCold = isCold
+	return response, err
 }
 
 // scanPage reads the part of a scan that lies in the view's range, up to one page.

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/cold"
 	"github.com/curlew-grid/tierkv/internal/control"
+	"github.com/curlew-grid/tierkv/internal/explain"
 	"github.com/curlew-grid/tierkv/internal/gc"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -20,6 +21,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/telemetry"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 	"github.com/curlew-grid/tierkv/internal/verify"
 	"github.com/curlew-grid/tierkv/internal/version"
@@ -32,6 +34,7 @@ type member struct {
 	identity identity
 	methods  *nodeapi.Registry
 	objects  *objstore.Client
+	requests *telemetry.RequestRecorder
 }
 
 // systemCache holds the newest system state that the node has seen, so that it can work and restart without the system range.
@@ -119,6 +122,8 @@ func (n *Node) startServices(m *member) error {
 	gc.Start(services)
 	verify.Start(services)
 	control.Start(services)
+	explain.Start(services, coldReader)
+	m.requests = telemetry.Start(services)
 	n.registerMethods(m.methods)
 	nodeapi.RegisterNodeMethod(m.methods, kv.GetRoutes, m.getRoutes)
 	m.Start(coldReader, m.methods)

@@ -184,6 +184,9 @@ func (n *Node) getAddress(nodeID keyspace.NodeID) string {
 // Submit implements kv.Handler.
 func (n *Node) Submit(calls []*kv.Call) {
 	m := n.member.Load()
+	if m != nil {
+		m.requests.ObserveCalls(calls)
+	}
 	for _, call := range calls {
 		if err := n.checkAddressee(m, &call.Request); err != nil {
 			call.Complete(kv.NewErrorResponse(err))

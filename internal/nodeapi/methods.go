@@ -39,6 +39,8 @@ var (
 type SplitRequest struct {
 	// IsManual protects the boundary from automatic merges, also if it already exists.
 	IsManual bool `cbor:"1,keyasint"`
+	// Reason is shown to operators. Empty means that one asked for the change.
+	Reason string `cbor:"2,keyasint,omitempty"`
 }
 
 // MergeRequest is the request of MergeRange. Both ranges must already be on the same nodes.
@@ -47,6 +49,8 @@ type MergeRequest struct {
 	Boundary keyspace.Key `cbor:"1,keyasint"`
 	// IsManual allows the removal of a manual boundary.
 	IsManual bool `cbor:"2,keyasint"`
+	// Reason is as in SplitRequest.
+	Reason string `cbor:"3,keyasint,omitempty"`
 }
 
 // ChangeReplicasRequest is the request of ChangeReplicas.
@@ -54,6 +58,8 @@ type ChangeReplicasRequest struct {
 	// RangeID makes the call fail if another range owns the routing key.
 	RangeID keyspace.RangeID  `cbor:"1,keyasint"`
 	Nodes   []keyspace.NodeID `cbor:"2,keyasint"`
+	// Reason is as in SplitRequest.
+	Reason string `cbor:"3,keyasint,omitempty"`
 }
 
 // TransferRequest is the request of TransferLeadership.

@@ -47,6 +47,8 @@ type Host interface {
 	// ListNonFollowers is ListReplicas without those that follow another replica, and costs that much less.
 	ListNonFollowers() []ReplicaStatus
 	GetReplica(rangeID keyspace.RangeID) (ReplicaStatus, bool)
+	// ListRangeChanges returns the latest changes that this process finished as leader, oldest first.
+	ListRangeChanges() []RangeChange
 	// Propose commits a command through the local leader and resolves when it is applied, or when leadership is lost. It never blocks.
 	Propose(rangeID keyspace.RangeID, command *rangestate.Command) *sched.Future[rangestate.Result]
 	// AcquireSealed returns, for each range, a state and a hot version that holds all the data of that state's pending pairs.
@@ -113,4 +115,9 @@ type NodeLoad struct {
 	IsUnconfirmed bool `cbor:"10,keyasint"`
 	// IsCatchingUp is set from a boot until the node holds the writes that it missed.
 	IsCatchingUp bool `cbor:"20,keyasint,omitempty"`
+}
+
+// GetBacklogShare returns BacklogBytes as a fraction of BacklogLimit.
+func (l *NodeLoad) GetBacklogShare() float64 {
+	return float64(l.BacklogBytes) / float64(max(l.BacklogLimit, 1))
 }

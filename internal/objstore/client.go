@@ -48,6 +48,7 @@ type Client struct {
 	options   ClientOptions
 	limiter   *limiter
 	hedging   hedgePolicy
+	activity  activity
 
 	requestCounts, byteCounts, failureCounts *prometheus.CounterVec
 	hedgeCount                               prometheus.Counter
@@ -134,6 +135,7 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 	}
 	client.requestCounts.WithLabelValues(operation.String(), c.priority.String()).Inc()
 	err := send(deadline)
+	client.activity.recordRequest(operation, client.scheduler.Now(), err)
 	client.limiter.releaseSlot(c.priority, errors.Is(err, ErrThrottled))
 	switch {
 	case err == nil:

@@ -1,0 +1,62 @@
+package objstore
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	// minFailureCount is the number of consecutive failures of one operation that tells an outage from the errors that any store has.
+	minFailureCount = 5
+	// failureExpiry ends an outage that no later request has confirmed.
+	failureExpiry = 30 * time.Second
+)
+
+// RequestCounts is indexed by Operation.
+type RequestCounts [operationCount]uint64
+
+// activity records a Client's requests for operators. Failures are kept by operation, because a store may refuse PUTs and still serve GETs.
+type activity struct {
+	mutex         sync.Mutex
+	requestCounts RequestCounts
+	failures      [operationCount]failureRun
+}
+
+type failureRun struct {
+	count     int
+	lastError error
+	lastTime  time.Time
+}
+
+func (a *activity) recordRequest(operation Operation, now time.Time, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.requestCounts[operation]++
+	if run := &a.failures[operation]; err == nil || IsDamage(err) || errors.Is(err, ErrConflict) {
+		*run = failureRun{}
+	} else {
+		*run = failureRun{count: run.count + 1, lastError: err, lastTime: now}
+	}
+}
+
+// GetRequestCounts returns the number of finished requests, retries and hedges included.
+func (c *Client) GetRequestCounts() RequestCounts {
+	c.activity.mutex.Lock()
+	defer c.activity.mutex.Unlock()
+	return c.activity.requestCounts
+}
+
+// GetRecentFailure returns the latest error of an operation whose requests keep failing, or nil.
+func (c *Client) GetRecentFailure() error {
+	now := c.scheduler.Now()
+	c.activity.mutex.Lock()
+	defer c.activity.mutex.Unlock()
+	for operation, run := range c.activity.failures {
+		if run.count >= minFailureCount && now.Sub(run.lastTime) < failureExpiry {
+			return fmt.Errorf("%s: %w", Operation(operation), run.lastError)
+		}
+	}
+	return nil
+}
