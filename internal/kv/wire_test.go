@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 var (
@@ -58,7 +59,11 @@ func TestFrameRoundTrip(t *testing.T) {
 		damaged[i] ^= 0x10
 		_, _, flipErr := OpenFrame(damaged)
 		_, _, truncationErr := OpenFrame(frame[:i])
-		if !errors.Is(flipErr, codec.ErrCorrupt) || !errors.Is(truncationErr, codec.ErrCorrupt) {
+		isFlipRefused := errors.Is(flipErr, codec.ErrCorrupt)
+		if i == 0 { // The version.
+			_, isFlipRefused = errors.AsType[*version.UnsupportedError](flipErr)
+		}
+		if !isFlipRefused || !errors.Is(truncationErr, codec.ErrCorrupt) {
 			t.Fatalf("damage at byte %d gave %v and %v", i, flipErr, truncationErr)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/version"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -262,8 +263,9 @@ func FuzzSegmentParser(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		// The second form has valid checksums, which lets the input reach the group decoder.
 		for _, segmentData := range [][]byte{data, appendSectors(nil, data, 1, 0)} {
-			if _, err := (segmentParser{data: segmentData, number: 1}).replayRecords(1, ignoreRecord); err != nil && !errors.Is(err, codec.ErrCorrupt) {
-				t.Errorf("replayRecords returned %v, expected ErrCorrupt", err)
+			_, err := (segmentParser{data: segmentData, number: 1}).replayRecords(1, ignoreRecord)
+			if _, isUnsupported := errors.AsType[*version.UnsupportedError](err); err != nil && !isUnsupported && !errors.Is(err, codec.ErrCorrupt) {
+				t.Errorf("replayRecords returned %v, expected ErrCorrupt or an UnsupportedError", err)
 			}
 		}
 	})
