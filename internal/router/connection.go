@@ -93,6 +93,7 @@ type connection struct {
 
 	tick         int
 	progressTick int // of the newest frame, or of the last check that found nothing in flight
+	activeTick   int // of the newest frame with operations
 	graceEndTick int // no stall is declared before it
 	// hasAbandonedAttempts keeps the stall detector running until the next frame, when deadlines are shorter than a stall.
 	hasAbandonedAttempts bool
@@ -258,6 +259,7 @@ func (c *connection) takeFrame() (frame []byte, sendTime time.Time) {
 
 // encodeFrame requires the mutex.
 func (c *connection) encodeFrame(now time.Time) (frame []byte) {
+	c.activeTick = c.tick
 	count, size := 0, 0
 	for ; count < min(len(c.queued), maxFrameRequestCount); count++ {
 		if count%prefetchCount == 0 {

@@ -115,7 +115,7 @@ func (r *Router) enqueueAtAnyNode(operation *Operation, now time.Time) bool {
 	r.mutex.RUnlock()
 	first := 0
 	if operation.attempts.refusedBy != nil {
-		first = int(r.scheduler.Random().Uint32() >> 1)
+		addresses, first = r.listRandomCandidates(), int(r.scheduler.Random().Uint32()>>1)
 	}
 	for i := range addresses {
 		if r.enqueueAt(addresses[(first+i)%len(addresses)], operation, now) {
@@ -163,9 +163,7 @@ func (r *Router) requestAddresses(now time.Time) {
 	if now.UnixNano()-last < int64(handshakeInterval) && now.UnixNano() >= last || !r.addressRequestTime.CompareAndSwap(last, now.UnixNano()) {
 		return
 	}
-	r.mutex.RLock()
-	addresses := r.addresses
-	r.mutex.RUnlock()
+	addresses := r.listRandomCandidates()
 	if len(addresses) == 0 {
 		return
 	}

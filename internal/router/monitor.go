@@ -38,8 +38,12 @@ func (r *Router) runMonitor() {
 			tickTime = now.Add(tickInterval)
 		}
 		if isTick || hasCancellations {
-			for _, connection := range r.listConnections() {
+			connections := r.listConnections()
+			for _, connection := range connections {
 				connection.checkTimeouts(now, isTick, hasCancellations)
+			}
+			if isTick {
+				r.maintainPool(connections)
 			}
 		}
 		if r.options.Local == nil && now.Sub(refreshTime).Abs() >= AddressRefreshInterval {

@@ -51,6 +51,8 @@ type Router struct {
 	nodeAddresses map[keyspace.NodeID]string
 	addresses     []string // the local address, the endpoints and all learned addresses; replaced, never modified
 	connections   map[string]*connection
+	// pooledAddresses has the nodes that were connected at the last tick, or is nil if they were fewer than poolSize. It is replaced, never modified.
+	pooledAddresses []string
 }
 
 // New returns a Router, which connects on demand. Its tasks end on Close or with the scheduler.
