@@ -120,8 +120,9 @@ func (m *Manager) isWALOverBudget() bool {
 
 // GetCacheLimit implements nodeapi.Host.
 func (m *Manager) GetCacheLimit() (blockBytes, metadataBytes int64) {
-	limit := m.budget.diskLimit.Load()
-	return min(m.System.GetSystemState().Settings.BlockCacheSize, limit/10), limit / 24
+	// Full caches and a backlog of pressurePercent together stay below refusalPercent.
+	limit, values := m.budget.diskLimit.Load(), &m.System.GetSystemState().Settings
+	return min(values.BlockCacheSize, limit/10), min(max(values.MetadataCacheSize, limit/24), limit/5)
 }
 
 // getOverheadBytes returns the space of the files that are neither WAL nor hot tables.

@@ -17,6 +17,8 @@ var definitions = []definition{
 		"Bytes that a node may allocate in its data directory, at least 256MiB. 0 derives the limit from the disk size."},
 	{"block_cache_size", newSizeField(func(s *Settings) *int64 { return &s.BlockCacheSize }, 0),
 		"Size of each node's on-disk cache of cold blocks."},
+	{"metadata_cache_size", newSizeField(func(s *Settings) *int64 { return &s.MetadataCacheSize }, 0),
+		"Size of each node's on-disk cache of cold indexes and filters, kept between 1/24 and 1/5 of its disk limit."},
 	{"hedge_reads", newBoolField(func(s *Settings) *bool { return &s.HedgeReads }),
 		"Sends a second GET for the slowest tenth of cold gets, which lowers their tail latency."},
 	{"warm_replicas", newBoolField(func(s *Settings) *bool { return &s.WarmReplicas }),

@@ -33,6 +33,8 @@ type Settings struct {
 	HedgeReads     bool          `cbor:"30,keyasint"`
 	WarmReplicas   bool          `cbor:"31,keyasint"`
 
+	MetadataCacheSize int64 `cbor:"32,keyasint,omitempty"`
+
 	ZoneRepairDelay time.Duration `cbor:"12,keyasint"`
 	AutoBalance     bool          `cbor:"13,keyasint"`
 	AutoSplit       bool          `cbor:"14,keyasint"`
