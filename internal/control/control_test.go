@@ -34,16 +34,6 @@ func getStatus(c *nodetest.Cluster) *admin.Status {
 	return status
 }
 
-func findSystemLeader(c *nodetest.Cluster) *nodetest.Member {
-	return c.Nodes[slices.IndexFunc(c.Nodes, func(member *nodetest.Member) bool {
-		if member.Node == nil {
-			return false
-		}
-		replica, _ := member.GetHost().GetReplica(keyspace.SystemRangeID)
-		return replica.IsLeader
-	})]
-}
-
 func addNodes(c *nodetest.Cluster, count int) {
 	for range count {
 		member := &nodetest.Member{Address: fmt.Sprintf("node%d:7401", len(c.Nodes)+1), Disk: vfs.NewMemory(c.Process)}
@@ -69,7 +59,7 @@ func readAtRate(c *nodetest.Cluster, duration time.Duration, getKey func(index i
 func TestLeadersBalanceAndEveryNodeLearnsEveryRoute(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{NodeCount: 7}, func(c *nodetest.Cluster) {
 		c.SplitAt(listKeys[keyspace.Key](69)...)
-		c.KillNode(findSystemLeader(c))
+		c.KillNode(c.FindSystemLeader())
 		for _, member := range c.Nodes {
 			if member.Node == nil {
 				c.Sleep(time.Second)
@@ -99,7 +89,7 @@ func TestDeadSystemLeaderIsRepairedOnlyAfterDelay(t *testing.T) {
 		c.SplitAt(listKeys[keyspace.Key](7)...)
 		c.PutValue("value", listKeys[string](8)...)
 		c.RequireNoError(admin.WaitUntilBalanced(c.Router, c.GetDeadline()))
-		c.KillNode(findSystemLeader(c))
+		c.KillNode(c.FindSystemLeader())
 		snapshotCount := c.SumMetric("tierkv_snapshots_installed_total")
 		if c.Sleep(29 * time.Second); c.SumMetric("tierkv_snapshots_installed_total") != snapshotCount {
 			t.Fatal("replicas were copied before repair_delay")
@@ -113,7 +103,7 @@ func TestWipedNodeIsRefilledWithoutDelay(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Settings: []string{"repair_delay=1h"}}, func(c *nodetest.Cluster) {
 		c.SplitAt(listKeys[keyspace.Key](100)...)
 		c.PutValue("value", listKeys[string](100)...)
-		wiped := findSystemLeader(c)
+		wiped := c.FindSystemLeader()
 		c.KillNode(wiped)
 		wiped.Disk = vfs.NewMemory(c.Process)
 		c.StartNode(wiped)
@@ -127,7 +117,7 @@ func TestWipedNodeIsRefilledWithoutDelay(t *testing.T) {
 
 func TestNodeReturnsAtNewAddress(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
-		moved := findSystemLeader(c)
+		moved := c.FindSystemLeader()
 		c.KillNode(moved)
 		moved.Address = "elsewhere:7401"
 		c.StartNode(moved)

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -11,9 +12,13 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/gc"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
@@ -28,65 +33,52 @@ const (
 	routePollInterval = time.Second
 )
 
-// phaseMeter attributes the simulation's processor time and traffic to nodes.
-type phaseMeter struct {
+// scaleTest is a cluster whose phases are measured.
+type scaleTest struct {
 	*nodetest.Cluster
-	t         *testing.T
-	busyTimes map[*sched.Process]time.Duration
+	t *testing.T
 }
 
-func newPhaseMeter(t *testing.T, c *nodetest.Cluster) *phaseMeter {
-	m := &phaseMeter{Cluster: c, t: t, busyTimes: map[*sched.Process]time.Duration{}}
-	var running *sched.Process
-	switchTime := time.Now()
-	c.GetSimulation().SetStepObserver(func(next *sched.Process) {
-		now := time.Now()
-		m.busyTimes[running] += now.Sub(switchTime)
-		running, switchTime = next, now
-	})
-	return m
-}
-
-// measurePhase logs the cost of run for the node that leads the system range afterwards, and for the median node.
-func (m *phaseMeter) measurePhase(name string, run func()) {
-	clear(m.busyTimes)
-	for _, member := range m.Nodes {
-		member.Traffic.SentBytes, member.Traffic.ReceivedBytes = 0, 0
-	}
-	startTime := m.Now()
+// measurePhase logs the cost of run for the node that leads the system range afterwards, and for the others.
+func (s *scaleTest) measurePhase(name string, run func()) {
+	meter, startTime := s.StartMeter(), s.Now()
 	run()
-	running := slices.DeleteFunc(slices.Clone(m.Nodes), func(member *nodetest.Member) bool { return member.Node == nil })
-	slices.SortFunc(running, func(a, b *nodetest.Member) int { return int(m.busyTimes[a.GetProcess()] - m.busyTimes[b.GetProcess()]) })
-	describe := func(member *nodetest.Member) string {
-		traffic := member.Traffic
-		return fmt.Sprintf("%.2f s CPU, %.2f MB sent, %.2f MB received, %d streams",
-			m.busyTimes[member.GetProcess()].Seconds(), float64(traffic.SentBytes)/1e6, float64(traffic.ReceivedBytes)/1e6, traffic.StreamCount)
-	}
-	m.t.Logf("%s: %.1f s\n\tsystem leader: %s\n\tmedian node:   %s\n\tsecond busiest: %s",
-		name, m.Now().Sub(startTime).Seconds(), describe(findSystemLeader(m.Cluster)), describe(running[len(running)/2]), describe(running[len(running)-2]))
+	leader := s.FindSystemLeader()
+	others := slices.DeleteFunc(slices.Clone(s.Nodes), func(member *nodetest.Member) bool { return member.Node == nil || member == leader })
+	slices.SortFunc(others, func(a, b *nodetest.Member) int { return cmp.Compare(meter.GetBusyTime(a), meter.GetBusyTime(b)) })
+	s.t.Logf("%s: %.1f s\n\tsystem leader: %s\n\tmedian other:  %s\n\tbusiest other: %s", name, s.Now().Sub(startTime).Seconds(),
+		meter.DescribeUsage(leader), meter.DescribeUsage(others[len(others)/2]), meter.DescribeUsage(others[len(others)-1]))
 }
 
-func (m *phaseMeter) waitUntilBalanced() {
-	m.RequireNoError(admin.WaitUntilBalanced(m.Router, m.GetDeadline()))
+func (s *scaleTest) waitUntilBalanced() {
+	s.RequireNoError(admin.WaitUntilBalanced(s.Router, s.GetDeadline()))
+}
+
+// waitUntilRangeCount waits until the coordinator knows count ranges and has balanced them.
+func (s *scaleTest) waitUntilRangeCount(count int) {
+	s.WaitUntil(fmt.Sprintf("there are %d ranges", count), func() bool {
+		return len(s.FindSystemLeader().GetRouter().GetDirectory().List(keyspace.UserSpan)) == count
+	})
+	s.waitUntilBalanced()
 }
 
 // waitUntilRoutesCurrent waits until every running node caches the ranges and leaders that the leaders themselves report.
-func (m *phaseMeter) waitUntilRoutesCurrent() {
-	for deadline := m.Now().Add(routeTimeout); ; {
-		m.Sleep(routePollInterval)
-		err := m.checkRoutes()
+func (s *scaleTest) waitUntilRoutesCurrent() {
+	for deadline := s.Now().Add(routeTimeout); ; {
+		s.Sleep(routePollInterval)
+		err := s.checkRoutes()
 		if err == nil {
 			return
 		}
-		if m.Now().After(deadline) {
-			m.t.Fatalf("after %s: %v", routeTimeout, err)
+		if s.Now().After(deadline) {
+			s.t.Fatalf("after %s: %v", routeTimeout, err)
 		}
 	}
 }
 
-func (m *phaseMeter) checkRoutes() error {
-	ranges, err := admin.ListRanges(m.Router, m.GetDeadline())
-	for _, member := range slices.Backward(m.Nodes) {
+func (s *scaleTest) checkRoutes() error {
+	ranges, err := admin.ListRanges(s.Router, s.GetDeadline())
+	for _, member := range slices.Backward(s.Nodes) {
 		if member.Node == nil {
 			continue
 		}
@@ -101,13 +93,13 @@ func (m *phaseMeter) checkRoutes() error {
 }
 
 // requireEvenPlacement checks the replica counts, the zones and the Raft peers.
-func (m *phaseMeter) requireEvenPlacement() {
+func (s *scaleTest) requireEvenPlacement() {
 	nodes := map[keyspace.NodeID]*nodetest.Member{}
-	for _, member := range m.Nodes {
+	for _, member := range s.Nodes {
 		nodes[member.GetNodeID()] = member
 	}
 	replicaCounts, leaderCounts, peers := map[keyspace.NodeID]int{}, map[keyspace.NodeID]int{}, map[keyspace.NodeID]map[keyspace.NodeID]bool{}
-	for _, info := range listRanges(m.Cluster) {
+	for _, info := range listRanges(s.Cluster) {
 		leaderCounts[info.Leader]++
 		zones := map[string]bool{}
 		for _, id := range info.Descriptor.ListNodes() {
@@ -120,7 +112,7 @@ func (m *phaseMeter) requireEvenPlacement() {
 			}
 		}
 		if len(zones) != 3 {
-			m.t.Fatalf("range %d is in %d zones, expected 3", info.Descriptor.ID, len(zones))
+			s.t.Fatalf("range %d is in %d zones, expected 3", info.Descriptor.ID, len(zones))
 		}
 	}
 	peerCount := 0
@@ -128,39 +120,92 @@ func (m *phaseMeter) requireEvenPlacement() {
 		peerCount = max(peerCount, len(set)-1)
 	}
 	replicas, leaders, mean := slices.Sorted(maps.Values(replicaCounts)), slices.Sorted(maps.Values(leaderCounts)), float64(3**rangeCount)/float64(*nodeCount)
-	m.t.Logf("%d to %d replicas, %d to %d leaders, at most %d peers; %.0f moves and %.0f transfers by the coordinator", replicas[0], slices.Max(replicas), leaders[0], slices.Max(leaders), peerCount,
-		m.SumMetric("tierkv_placement_operations_total", "move"), m.SumMetric("tierkv_placement_operations_total", "transfer"))
+	s.t.Logf("%d to %d replicas, %d to %d leaders, at most %d peers; %.0f moves and %.0f transfers by the coordinator", replicas[0], slices.Max(replicas), leaders[0], slices.Max(leaders), peerCount,
+		s.SumMetric("tierkv_placement_operations_total", "move"), s.SumMetric("tierkv_placement_operations_total", "transfer"))
 	if len(replicas) != *nodeCount || float64(replicas[0]) < 0.75*mean || float64(slices.Max(replicas)) > 1.25*mean || peerCount > maxRaftPeerCount {
-		m.t.Fatalf("expected replicas on all nodes, within 25%% of %.0f, and at most %d peers", mean, maxRaftPeerCount)
+		s.t.Fatalf("expected replicas on all nodes, within 25%% of %.0f, and at most %d peers", mean, maxRaftPeerCount)
 	}
 }
 
 // measureOutage cuts the power of the selected nodes, and starts them again.
-func (m *phaseMeter) measureOutage(name string, isSelected func(*nodetest.Member) bool) {
-	selected := slices.DeleteFunc(slices.Clone(m.Nodes), func(member *nodetest.Member) bool { return !isSelected(member) })
+func (s *scaleTest) measureOutage(name string, isSelected func(*nodetest.Member) bool) {
+	selected := slices.DeleteFunc(slices.Clone(s.Nodes), func(member *nodetest.Member) bool { return !isSelected(member) })
 	for _, member := range selected {
-		m.KillNode(member)
+		s.KillNode(member)
 	}
-	if len(selected) < len(m.Nodes) {
-		m.measurePhase("loss of "+name+", until all directories are current", m.waitUntilRoutesCurrent)
-		m.RequireContents()
+	if len(selected) < len(s.Nodes) {
+		s.measurePhase("loss of "+name+", until all directories are current", s.waitUntilRoutesCurrent)
+		s.RequireContents()
+		s.measurePhase("10 s more without "+name, func() { s.Sleep(10 * time.Second) })
 	}
-	m.measurePhase("restart of "+name+", until balanced", func() {
+	s.measurePhase("restart of "+name+", until balanced", func() {
+		startTime := s.Now()
 		for _, member := range selected {
-			m.StartNode(member)
+			s.StartNode(member)
 		}
-		m.RequireNoError(admin.WaitUntilReady(m.Router, len(m.Nodes), m.GetDeadline()))
-		m.t.Logf("every range has a leader and all replicas at %s", m.GetSimulation().GetElapsedTime())
-		m.waitUntilBalanced()
-		m.waitUntilRoutesCurrent()
+		s.RequireNoError(admin.WaitUntilReady(s.Router, len(s.Nodes), s.GetDeadline()))
+		s.t.Logf("every range has a leader and all replicas after %s", s.Now().Sub(startTime))
+		s.waitUntilBalanced()
+		s.waitUntilRoutesCurrent()
 	})
-	m.RequireContents()
+	s.RequireContents()
 }
 
-// TestClusterLifeCycle takes a cluster in three zones through its start and its largest outages. With -v it prints what each costs.
+// measureEveningAndNight splits the ranges of busyKeys in four and moves the new ones to other copysets, as load would, and lets them merge again.
+func (s *scaleTest) measureEveningAndNight(busyKeys []string) {
+	var parts []string
+	for _, key := range busyKeys {
+		parts = append(parts, key+"b", key+"c", key+"d")
+	}
+	s.PutValue("value", parts...)
+	ranges := listRanges(s.Cluster)
+	s.measurePhase(fmt.Sprintf("%d evening splits and moves, until balanced", len(parts)), func() {
+		s.RequireNoError(sched.RunParallel(s.Process, len(busyKeys), len(busyKeys), func(index int) error {
+			// Going from the right gives each part its final bounds before it moves.
+			for _, part := range slices.Backward(parts[3*index : 3*index+3]) {
+				key := keyspace.Key(part)
+				if _, err := router.CallRange(s.Router, nodeapi.SplitRange, key, nodeapi.SplitRequest{}, s.GetDeadline()); err != nil {
+					return err
+				}
+				route, err := router.CallRange(s.Router, nodeapi.DescribeRange, key, kv.Empty{}, s.GetDeadline())
+				if err == nil {
+					request := nodeapi.ChangeReplicasRequest{RangeID: route.Descriptor.ID, Nodes: ranges[s.Random().IntN(len(ranges))].Descriptor.ListNodes()}
+					_, err = router.CallRange(s.Router, nodeapi.ChangeReplicas, key, request, s.GetDeadline())
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		}))
+		s.waitUntilRangeCount(*rangeCount + len(parts))
+	})
+	s.measurePhase("their merges, until balanced", func() {
+		s.SetSetting("merge_delay", "1s")
+		s.SetSetting("auto_merge", "true")
+		s.waitUntilRangeCount(*rangeCount)
+	})
+	s.requireEvenPlacement()
+	s.RequireContents()
+}
+
+// measureClientStart measures a new client that loads the directory and then reads a key.
+func (s *scaleTest) measureClientStart(key string) {
+	s.measurePhase("start of a client", func() {
+		client, startTime := s.NewRouter(), time.Now()
+		defer client.Close()
+		s.RequireNoError(client.LoadRoutes(keyspace.UserSpan, s.GetDeadline()))
+		response := client.Execute(kv.Request{Kind: kv.KindGet, Key: []byte(key)}, s.GetDeadline())
+		s.RequireNoError(response.GetError())
+		elapsed, routes := time.Since(startTime), client.GetDirectory().List(keyspace.UserSpan)
+		s.t.Logf("%d routes, %.2f MB encoded, loaded with %s of CPU on both sides", len(routes), float64(len(codec.Marshal(routes)))/1e6, elapsed)
+	})
+}
+
+// TestClusterLifeCycle takes a cluster in three zones through its start, a day and its largest outages. With -v it prints what each costs.
 func TestClusterLifeCycle(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{NodeCount: *nodeCount, ZoneCount: 3, LogLevel: slog.LevelError}, func(c *nodetest.Cluster) {
-		m := newPhaseMeter(t, c)
+		s := &scaleTest{c, t}
 		t.Logf("%d nodes joined in %s", *nodeCount, c.GetSimulation().GetElapsedTime())
 		var keys []string
 		var boundaries []keyspace.Key
@@ -168,16 +213,16 @@ func TestClusterLifeCycle(t *testing.T) {
 			keys = append(keys, fmt.Sprintf("m/%04d/%08d/", index*1000 / *rangeCount, index))
 			boundaries = append(boundaries, keyspace.Key(keys[index]))
 		}
-		m.measurePhase("split", func() { c.SplitAt(boundaries[1:]...) })
-		m.measurePhase("balance", m.waitUntilBalanced)
-		m.requireEvenPlacement()
+		s.measurePhase("split", func() { c.SplitAt(boundaries[1:]...) })
+		s.measurePhase("balance", s.waitUntilBalanced)
+		s.requireEvenPlacement()
 		if moveCount := c.SumMetric("tierkv_placement_operations_total", "move", "count"); moveCount > float64(*rangeCount)/10 {
 			t.Fatalf("the coordinator made %.0f moves, expected the split to place at least 90%% of the ranges", moveCount)
 		}
 		c.PutValue("value", keys...)
-		m.waitUntilRoutesCurrent()
-		m.measurePhase("idle", func() { c.Sleep(10 * time.Second) })
-		m.measurePhase("collection cycle", func() {
+		s.waitUntilRoutesCurrent()
+		s.measurePhase("idle", func() { c.Sleep(10 * time.Second) })
+		s.measurePhase("collection cycle", func() {
 			_, err := gc.RunCollection(c.Router, 0, c.GetDeadline())
 			c.RequireNoError(err)
 		})
@@ -185,11 +230,13 @@ func TestClusterLifeCycle(t *testing.T) {
 		runtime.GC()
 		runtime.ReadMemStats(&memory)
 		t.Logf("%d MB of heap a node, simulated disks included", memory.HeapAlloc/uint64(*nodeCount)/1e6)
-		leader := findSystemLeader(c)
-		m.measureOutage("the system leader", func(member *nodetest.Member) bool { return member == leader })
-		zone := findSystemLeader(c).Zone
-		m.measureOutage("a zone", func(member *nodetest.Member) bool { return member.Zone == zone })
-		m.measureOutage("all nodes", func(*nodetest.Member) bool { return true })
-		m.requireEvenPlacement()
+		s.measureClientStart(keys[len(keys)/2])
+		s.measureEveningAndNight(keys[:len(keys)/50])
+		leader := c.FindSystemLeader()
+		s.measureOutage("the system leader", func(member *nodetest.Member) bool { return member == leader })
+		zone := c.FindSystemLeader().Zone
+		s.measureOutage("a zone", func(member *nodetest.Member) bool { return member.Zone == zone })
+		s.measureOutage("all nodes", func(*nodetest.Member) bool { return true })
+		s.requireEvenPlacement()
 	})
 }

@@ -20,9 +20,9 @@ var (
 )
 
 type advanceResponse struct {
-	Span   keyspace.Span   `cbor:"1,keyasint"`
-	Leader keyspace.NodeID `cbor:"2,keyasint"`
-	Uses   []objectUse     `cbor:"3,keyasint"`
+	Span  keyspace.Span     `cbor:"1,keyasint"`
+	Nodes []keyspace.NodeID `cbor:"2,keyasint"`
+	Uses  []objectUse       `cbor:"3,keyasint"`
 }
 
 func (r advanceResponse) GetSpan() keyspace.Span { return r.Span }

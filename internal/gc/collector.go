@@ -40,7 +40,7 @@ const (
 	// minLiveShare is the referenced share of an object below which its references are rewritten.
 	// It keeps the bucket within 1.5 times the referenced bytes (G9).
 	minLiveShare = 0.7
-	// maxReclaimCount bounds the message that lists mostly dead objects. The others wait for the next cycle.
+	// maxReclaimCount bounds the mostly dead objects that one cycle announces. The others wait for the next cycle.
 	maxReclaimCount = 1 << 16
 	reclaimTimeout  = 5 * time.Second
 )
@@ -142,7 +142,7 @@ func (c *collector) serveAdvanceEpoch(target nodeapi.RangeTarget, epoch keyspace
 	if err != nil {
 		return advanceResponse{}, err
 	}
-	response := advanceResponse{Span: result.State.Descriptor.Span, Leader: c.NodeID}
+	response := advanceResponse{Span: result.State.Descriptor.Span, Nodes: result.State.Descriptor.ListNodes()}
 	for reference := range result.State.Manifest.ListReferences() {
 		response.Uses = append(response.Uses, objectUse{Object: reference.Table.Object, Bytes: reference.Bytes, IsPartlyErased: reference.IsPartlyErased})
 	}
@@ -151,12 +151,10 @@ func (c *collector) serveAdvanceEpoch(target nodeapi.RangeTarget, epoch keyspace
 
 // findings is the result of a walk and a listing.
 type findings struct {
-	report   Report
-	garbage  []objstore.ObjectInfo
-	sparse   []sparseObject
-	isLeader map[keyspace.NodeID]bool
-	// isPartlyErased holds the objects whose referenced bytes are overestimated by an unknown amount.
-	isPartlyErased map[manifest.ObjectID]bool
+	report  Report
+	garbage []objstore.ObjectInfo
+	sparse  []sparseObject
+	uses    useIndex
 }
 
 type sparseObject struct {
@@ -182,23 +180,15 @@ func (c *collector) runCycle(epoch keyspace.GCEpoch, getGrace func() time.Durati
 }
 
 func (c *collector) findGarbage(epoch keyspace.GCEpoch) (*findings, error) {
-	found := &findings{report: Report{Epoch: epoch}, isLeader: map[keyspace.NodeID]bool{}, isPartlyErased: map[manifest.ObjectID]bool{}}
-	liveBytes := map[manifest.ObjectID]int64{}
+	found := &findings{report: Report{Epoch: epoch}}
 	options := rangewalk.Options{Span: keyspace.UserSpan, Concurrency: walkConcurrency, CallTimeout: requestTimeout}
-	err := rangewalk.CallAll(c.Router, advanceEpoch, epoch, options, func(response advanceResponse) {
-		found.isLeader[response.Leader] = true
-		for _, use := range response.Uses {
-			liveBytes[use.Object] += use.Bytes
-			if use.IsPartlyErased {
-				found.isPartlyErased[use.Object] = true
-			}
-		}
-	})
+	err := rangewalk.CallAll(c.Router, advanceEpoch, epoch, options, func(response advanceResponse) { found.uses.addRange(response.Nodes, response.Uses) })
 	if err != nil {
 		return nil, fmt.Errorf("nothing was deleted, because a range did not report its references: %w", err)
 	}
+	found.uses.sortUses()
 	prefix := manifest.GetObjectPrefix(c.ClusterID)
-	if err := c.visitObjects(prefix, func(object objstore.ObjectInfo) { found.classifyObject(object, prefix, liveBytes) }); err != nil {
+	if err := c.visitObjects(prefix, func(object objstore.ObjectInfo) { found.classifyObject(object, prefix) }); err != nil {
 		return nil, err
 	}
 	return found, c.findOverflowGarbage(found)
@@ -219,24 +209,30 @@ func (c *collector) visitObjects(prefix string, visit func(objstore.ObjectInfo))
 	}
 }
 
-func (f *findings) classifyObject(object objstore.ObjectInfo, prefix string, liveBytes map[manifest.ObjectID]int64) {
+func (f *findings) classifyObject(object objstore.ObjectInfo, prefix string) {
 	text, hasPrefix := strings.CutPrefix(object.Name, prefix)
 	id, err := manifest.ParseObjectID(text)
 	if !hasPrefix || err != nil {
 		f.report.ForeignObjects++
 		return
 	}
-	bytes, isReferenced := liveBytes[id]
+	uses := f.uses.findUses(id)
 	isFenced := f.report.Epoch > 1 && id.GCEpoch < f.report.Epoch-1
-	if isFenced && !isReferenced {
+	if isFenced && len(uses) == 0 {
 		f.garbage = append(f.garbage, object)
 		return
 	}
+	var bytes int64
+	for _, use := range uses {
+		bytes += int64(use.bytes)
+	}
+	// An erasure leaves the referenced bytes overestimated by an unknown amount.
+	isPartlyErased := slices.ContainsFunc(uses, indexedUse.isPartlyErased)
 	f.report.KeptObjects++
 	f.report.KeptBytes += object.Size
 	f.report.ReferencedBytes += bytes
 	// A young object is left alone: ordinary compaction is still releasing its tables.
-	if share := float64(bytes) / float64(max(1, object.Size)); isFenced && (share < minLiveShare || f.isPartlyErased[id]) {
+	if share := float64(bytes) / float64(max(1, object.Size)); isFenced && (share < minLiveShare || isPartlyErased) {
 		f.sparse = append(f.sparse, sparseObject{id, share})
 	}
 }
@@ -261,16 +257,17 @@ func (c *collector) deleteGarbage(found *findings) error {
 	return nil
 }
 
-// announceSparseObjects tells the leaders which objects are mostly dead, which no range can see alone. A node that misses it gets the next cycle's list.
+// announceSparseObjects tells each node which objects of its ranges are mostly dead, which no range can see alone. A node that misses it gets the next cycle's list.
 func (c *collector) announceSparseObjects(found *findings) {
 	slices.SortStableFunc(found.sparse, func(a, b sparseObject) int { return cmp.Compare(a.liveShare, b.liveShare) })
 	ids := make([]manifest.ObjectID, min(len(found.sparse), maxReclaimCount))
 	for i := range ids {
 		ids[i] = found.sparse[i].id
 	}
-	nodeIDs := slices.Sorted(maps.Keys(found.isLeader))
+	groups := found.uses.groupByNode(ids)
+	nodeIDs := slices.Sorted(maps.Keys(groups))
 	err := sched.RunParallel(c.Scheduler, len(nodeIDs), walkConcurrency, func(index int) error {
-		_, err := router.CallNode(c.Router, tiering.ReclaimObjects, nodeIDs[index], ids, c.Scheduler.Now().Add(reclaimTimeout))
+		_, err := router.CallNode(c.Router, tiering.ReclaimObjects, nodeIDs[index], groups[nodeIDs[index]], c.Scheduler.Now().Add(reclaimTimeout))
 		return err
 	})
 	if err != nil {
