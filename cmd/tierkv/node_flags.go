@@ -68,17 +68,22 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.diskLimit, "disk-limit", "", "`size` of the data directory (default: the cluster setting disk_limit)")
 	flags.IntVar(&o.node.WorkerCount, "workers", 0, "`count` of Raft workers (default: derived from the usable cores)")
 	flags.StringVar(&o.s3.Bucket, "s3-bucket", "", "`name` of the cluster's bucket (required)")
-	flags.StringVar(&o.s3.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible server, or a comma-separated list that shares the bucket by name hash (default: Amazon S3)")
-	flags.StringVar(&o.s3.Region, "s3-region", "", "`region` of the bucket (default "+objstore.DefaultRegion+")")
-	flags.BoolVar(&o.s3.UsePathStyle, "s3-path-style", false, "put the bucket in the URL's path instead of its host name")
-	flags.StringVar(&o.s3.StorageClass, "s3-storage-class", "", "storage `class` of uploaded objects (default: the bucket's)")
-	flags.StringVar(&o.s3.AccessKey, "s3-access-key", "", "static access `key`")
-	flags.StringVar(&o.s3.SecretKey, "s3-secret-key", "", "static secret `key`; prefer the environment or the file, since other users can read a command line")
-	flags.BoolVar(&o.s3.UseDefaultCredentials, "s3-default-credentials", false, "use the AWS SDK's credential chain instead of static keys")
+	addS3Flags(flags, &o.s3)
 	flags.BoolVar(&o.node.Tuning.Tiering.DisablePacking, "disable-upload-packing", false, "give each range its own objects; only for measuring what packing saves")
 	flags.DurationVar(&o.shutdownDelay, "shutdown-delay", 0, "least `duration` for which the node keeps forwarding requests after SIGTERM, while load balancers see that it is not ready")
 	flags.StringVar(&o.logLevel, "log-level", "info", "`level` of the log: debug, info, warn or error")
 	flags.StringVar(&o.logFormat, "log-format", "text", "`format` of the log: text or json")
+}
+
+// addS3Flags adds the flags of all fields but Bucket.
+func addS3Flags(flags *pflag.FlagSet, config *objstore.S3Config) {
+	flags.StringVar(&config.Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible server, or a comma-separated list that shares the bucket by name hash (default: Amazon S3)")
+	flags.StringVar(&config.Region, "s3-region", "", "`region` of the bucket (default "+objstore.DefaultRegion+")")
+	flags.BoolVar(&config.UsePathStyle, "s3-path-style", false, "put the bucket in the URL's path instead of its host name")
+	flags.StringVar(&config.StorageClass, "s3-storage-class", "", "storage `class` of uploaded objects (default: the bucket's)")
+	flags.StringVar(&config.AccessKey, "s3-access-key", "", "static access `key`")
+	flags.StringVar(&config.SecretKey, "s3-secret-key", "", "static secret `key`; prefer the environment or the file, since other users can read a command line")
+	flags.BoolVar(&config.UseDefaultCredentials, "s3-default-credentials", false, "use the AWS SDK's credential chain instead of static keys")
 }
 
 // resolve fills the flags that the command line left out from the environment and then from the file, and validates the result.

@@ -48,6 +48,8 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 	addCommands(root, "Maintaining stored data:",
 		newGCCommand(),
 		newVerifyCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 	)
 
 	addCommands(root, "Simulating object storage:", newS3simCommand())

@@ -97,6 +97,16 @@ func SetSettings(r *router.Router, assignments []settings.Assignment, deadline t
 	return state.Settings, nil
 }
 
+// SetRestore changes the record of the restore, and returns the new state once every node that is up has it.
+func SetRestore(r *router.Router, restore system.Restore, deadline time.Time) (*system.State, error) {
+	state, err := router.CallRange(r, control.SetRestore, keyspace.SystemKey, restore, deadline)
+	if err != nil {
+		return nil, fmt.Errorf("record the restore: %w", err)
+	}
+	distributeState(r, state, deadline)
+	return state, nil
+}
+
 // distributeState waits until the nodes that answer have state. The others fetch it when they return.
 func distributeState(r *router.Router, state *system.State, deadline time.Time) {
 	deadline = limitDeadline(r, deadline, nodeTimeout)

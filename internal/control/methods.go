@@ -26,6 +26,8 @@ var (
 	SetNodeState = kv.Method[system.SetNodeState, *system.State]{Name: "control.set_node_state"}
 	// ChangeUser edits a user and returns the new state.
 	ChangeUser = kv.Method[access.Change, *system.State]{Name: "control.change_user"}
+	// SetRestore begins, advances or ends a restore and returns the new state.
+	SetRestore = kv.Method[system.Restore, *system.State]{Name: "control.set_restore"}
 	// DescribePlacement returns the coordinator's remaining work, in detail for the given nodes.
 	DescribePlacement = kv.Method[[]keyspace.NodeID, PlacementStatus]{Name: "control.describe_placement", IsReadOnly: true}
 	// HoldRanges keeps the coordinator from moving ranges for the sake of balance, until it loses leadership or the duration passes.

@@ -89,6 +89,9 @@ func (s *service) registerMethods() {
 	nodeapi.RegisterRangeMethod(s.Methods, ChangeUser, func(_ nodeapi.RangeTarget, request access.Change) (*system.State, error) {
 		return s.changeState(system.Command{ChangeUser: &request})
 	})
+	nodeapi.RegisterRangeMethod(s.Methods, SetRestore, func(_ nodeapi.RangeTarget, request system.Restore) (*system.State, error) {
+		return s.changeState(system.Command{SetRestore: &request})
+	})
 	registerCoordinatorMethod(s, sendReport, (*coordinator).handleReport)
 	registerCoordinatorMethod(s, DescribePlacement, (*coordinator).describePlacement)
 	registerCoordinatorMethod(s, HoldRanges, (*coordinator).holdRanges)

@@ -55,9 +55,10 @@ func RunCollection(r *router.Router, grace time.Duration, deadline time.Time) (R
 
 // RangeManifest is the manifest of one range.
 type RangeManifest struct {
-	RangeID  keyspace.RangeID  `cbor:"1,keyasint"`
-	Span     keyspace.Span     `cbor:"2,keyasint"`
-	Manifest manifest.Manifest `cbor:"3,keyasint"`
+	RangeID          keyspace.RangeID  `cbor:"1,keyasint"`
+	Span             keyspace.Span     `cbor:"2,keyasint"`
+	Manifest         manifest.Manifest `cbor:"3,keyasint"`
+	IsManualBoundary bool              `cbor:"4,keyasint,omitempty"`
 }
 
 // GetSpan implements rangewalk.Response.

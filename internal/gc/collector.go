@@ -69,7 +69,8 @@ func Start(services *nodeapi.Services) {
 		if target.State.IsFrozen() {
 			return RangeManifest{}, kv.NewError(kv.StatusRetry, "range %d is frozen for a merge", target.State.Descriptor.ID)
 		}
-		return RangeManifest{RangeID: target.State.Descriptor.ID, Span: target.State.Descriptor.Span, Manifest: target.State.Manifest}, nil
+		descriptor := &target.State.Descriptor
+		return RangeManifest{RangeID: descriptor.ID, Span: descriptor.Span, Manifest: target.State.Manifest, IsManualBoundary: descriptor.IsManualBoundary}, nil
 	})
 	nodeapi.RegisterNodeMethod(c.Methods, selectReleasedFiles, c.serveSelectReleasedFiles)
 	c.Scheduler.Go(c.runAutomaticCycles)
@@ -91,7 +92,7 @@ func (c *collector) runAutomaticCycles() {
 			continue
 		}
 		state := replica.State.System
-		if state.Settings.GCPaused || c.Scheduler.Now().Sub(time.Unix(0, state.GCEpochIssuedAt)) < state.Settings.GCInterval {
+		if state.Settings.GCPaused || state.Restore.IsActive() || c.Scheduler.Now().Sub(time.Unix(0, state.GCEpochIssuedAt)) < state.Settings.GCInterval {
 			continue
 		}
 		epoch, err := c.issueEpoch(state.Settings.GCInterval)
@@ -114,6 +115,9 @@ func (c *collector) serveRunCollection(target nodeapi.RangeTarget, grace time.Du
 	}
 	if target.State.System.Settings.GCPaused {
 		return Report{}, errPaused
+	}
+	if err := target.State.System.Restore.CheckInactive(); err != nil {
+		return Report{}, err
 	}
 	var epoch keyspace.GCEpoch
 	for range 2 {

@@ -52,6 +52,17 @@ func Merge(left, right Manifest) Manifest {
 	return merged
 }
 
+// ReplaceSpan returns the manifest with its content inside span replaced. All of replacement must lie inside span.
+func (m Manifest) ReplaceSpan(span keyspace.Span, replacement Manifest) Manifest {
+	if span.Start != "" {
+		replacement = Merge(m.Clip(keyspace.Span{End: span.Start}), replacement)
+	}
+	if span.End != "" {
+		replacement = Merge(replacement, m.Clip(keyspace.Span{Start: span.End}))
+	}
+	return replacement
+}
+
 func (m Manifest) getRunAtDepth(depth int) Run {
 	if depth >= len(m.Runs) {
 		return nil

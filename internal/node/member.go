@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/backup"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/cold"
@@ -121,6 +122,7 @@ func (n *Node) startServices(m *member) error {
 	tiering.Start(services, coldReader, tuning.Tiering)
 	gc.Start(services)
 	verify.Start(services)
+	backup.Start(services, n.config.MemoryLimit)
 	control.Start(services)
 	explain.Start(services, coldReader)
 	m.requests = telemetry.Start(services)

@@ -213,6 +213,8 @@ func (n *Node) checkAddressee(m *member, request *kv.Request) error {
 		return kv.NewError(kv.StatusRetry, "the node at %s is in cluster %s, not %s", n.config.Address, m.identity.ClusterID, request.ClusterID)
 	case request.NodeID != 0 && request.NodeID != m.identity.NodeID:
 		return kv.NewError(kv.StatusRetry, "the node at %s is node %d, not %d", n.config.Address, m.identity.NodeID, request.NodeID)
+	case request.Kind != kv.KindRangeMethod && request.Kind != kv.KindNodeMethod && m.GetSystemState().Restore.IsActive():
+		return kv.NewError(kv.StatusRetry, "%v", m.GetSystemState().Restore.CheckInactive())
 	}
 	return nil
 }

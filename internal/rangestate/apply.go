@@ -49,6 +49,8 @@ func Apply(state *State, command *Command, index keyspace.LogIndex, term keyspac
 		err = next.applyCommitUpload(command.CommitUpload)
 	case command.CommitCompaction != nil:
 		err = next.applyCommitCompaction(command.CommitCompaction)
+	case command.LoadManifest != nil:
+		err = next.applyLoadManifest(command.LoadManifest, index)
 	case command.AdvanceGCEpoch != nil:
 		next.GCEpoch = max(next.GCEpoch, command.AdvanceGCEpoch.Epoch)
 	case command.Split != nil:

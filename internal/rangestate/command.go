@@ -34,7 +34,8 @@ type Command struct {
 	ComputeDigest     *ComputeDigest     `cbor:"15,keyasint,omitempty"`
 	System            *system.Command    `cbor:"16,keyasint,omitempty"`
 	// DeleteRange needs the Deduplicator, so ApplyDeleteRange applies it and Apply does not.
-	DeleteRange *DeleteRange `cbor:"17,keyasint,omitempty"`
+	DeleteRange  *DeleteRange  `cbor:"17,keyasint,omitempty"`
+	LoadManifest *LoadManifest `cbor:"18,keyasint,omitempty"`
 }
 
 // Seal closes Generation, which must be the open one, and makes it pending.

@@ -24,6 +24,7 @@ type Command struct {
 	SetSettings      *SetSettings      `cbor:"6,keyasint,omitempty"`
 	IssueGCEpoch     *IssueGCEpoch     `cbor:"7,keyasint,omitempty"`
 	ChangeUser       *access.Change    `cbor:"8,keyasint,omitempty"`
+	SetRestore       *Restore          `cbor:"20,keyasint,omitempty"`
 }
 
 // JoinNode adds a node, or finds the one that has joined with Token. A member at the same address becomes NodeReplaced.
@@ -64,7 +65,7 @@ type SetSettings struct {
 	Assignments []settings.Assignment `cbor:"1,keyasint"`
 }
 
-// IssueGCEpoch increments the GC epoch. It is refused if the last one was issued less than a nonzero MinInterval before IssuedAt.
+// IssueGCEpoch increments the GC epoch. It is refused during a restore, or if the last one was issued less than a nonzero MinInterval before IssuedAt.
 type IssueGCEpoch struct {
 	IssuedAt    int64         `cbor:"1,keyasint"` // Unix nanoseconds
 	MinInterval time.Duration `cbor:"2,keyasint"`
@@ -99,13 +100,15 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 		result.GCEpoch, err = next.issueGCEpoch(command.IssueGCEpoch)
 	case command.ChangeUser != nil:
 		next.Users, err = state.Users.ApplyChange(command.ChangeUser)
+	case command.SetRestore != nil:
+		err = next.setRestore(*command.SetRestore)
 	default:
 		err = errors.New("system command has no known variant")
 	}
 	if err != nil {
 		return nil, Result{}, err
 	}
-	if next.Settings != state.Settings || next.GCEpoch != state.GCEpoch || !slices.Equal(next.Nodes, state.Nodes) || command.ChangeUser != nil {
+	if next.Settings != state.Settings || next.GCEpoch != state.GCEpoch || next.Restore != state.Restore || !slices.Equal(next.Nodes, state.Nodes) || command.ChangeUser != nil {
 		next.Version++
 	}
 	return &next, result, nil
@@ -227,6 +230,9 @@ func (s *State) setSettings(assignments []settings.Assignment) error {
 }
 
 func (s *State) issueGCEpoch(command *IssueGCEpoch) (keyspace.GCEpoch, error) {
+	if err := s.Restore.CheckInactive(); err != nil {
+		return 0, err
+	}
 	if age := time.Duration(command.IssuedAt - s.GCEpochIssuedAt); command.MinInterval > 0 && age < command.MinInterval {
 		return 0, fmt.Errorf("GC epoch %d is %s old, less than the interval of %s", s.GCEpoch, age, command.MinInterval)
 	}

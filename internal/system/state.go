@@ -72,6 +72,7 @@ type State struct {
 	// GCEpochIssuedAt is in Unix nanoseconds, and zero until the first IssueGCEpoch.
 	GCEpochIssuedAt int64        `cbor:"8,keyasint"`
 	Users           access.Users `cbor:"9,keyasint,omitempty"`
+	Restore         Restore      `cbor:"20,keyasint,omitzero"`
 }
 
 // NewState returns the state of a new cluster. A zero firstNode.ID means FirstNodeID.

@@ -77,6 +77,12 @@ func TierSpan(r *router.Router, span keyspace.Span, shouldEvict bool, deadline t
 	})
 }
 
+// UploadAll is TierSpan for all keys and without eviction. It calls onUploaded, one call at a time, as each range finishes.
+func UploadAll(r *router.Router, deadline time.Time, onUploaded func()) error {
+	options := rangewalk.Options{Span: keyspace.UserSpan, Concurrency: walkConcurrency, Deadline: deadline}
+	return rangewalk.CallAll(r, tierRange, kv.Empty{}, options, func(tierResponse) { onUploaded() })
+}
+
 // evictOnNode also succeeds if the node leaves the cluster first, since its copies will never be read.
 func evictOnNode(r *router.Router, nodeID keyspace.NodeID, request nodeapi.EvictRequest, deadline time.Time) error {
 	scheduler := r.GetScheduler()

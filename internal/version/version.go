@@ -23,6 +23,7 @@ const (
 	Deduplication = 1
 	Table         = 1
 	Cache         = 1
+	Backup        = 1
 )
 
 // Format is the version of one stored or wire format.
@@ -45,7 +46,7 @@ type Build struct {
 func GetBuild() Build {
 	build := Build{Release: "(devel)", GoVersion: runtime.Version(), Formats: []Format{
 		{"client", Client}, {"peer", Peer}, {"data_directory", DataDirectory}, {"log", Log},
-		{"checkpoint", Checkpoint}, {"deduplication", Deduplication}, {"table", Table}, {"cache", Cache},
+		{"checkpoint", Checkpoint}, {"deduplication", Deduplication}, {"table", Table}, {"cache", Cache}, {"backup", Backup},
 	}}
 	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
 		build.Release = cmp.Or(info.Main.Version, build.Release)

@@ -1,0 +1,170 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-grid/tierkv/internal/backup"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+func newBackupCommand() *cobra.Command {
+	return newGroupCommand("backup", "Create, list and check backups", newBackupCreateCommand(), newBackupListCommand(), newBackupVerifyCommand())
+}
+
+type backupJSON struct {
+	ID          string    `json:"id"`
+	ClusterID   string    `json:"cluster_id"`
+	StartedAt   time.Time `json:"started_at"`
+	FinishedAt  time.Time `json:"finished_at"`
+	RangeCount  int       `json:"ranges"`
+	ObjectCount int       `json:"objects"`
+	ObjectBytes int64     `json:"bytes"`
+}
+
+func newBackupJSON(s *backup.Summary) backupJSON {
+	return backupJSON{s.ID, s.ClusterID.String(), s.StartedAt, s.FinishedAt, s.RangeCount, s.ObjectCount, s.ObjectBytes}
+}
+
+func describeBackup(s *backup.Summary) string {
+	return fmt.Sprintf("backup %s of %s (%d ranges, %d objects, %s)", s.ID, s.StartedAt.Format(time.RFC3339), s.RangeCount, s.ObjectCount, formatSize(s.ObjectBytes))
+}
+
+// printBackupReport prints the result of a backup or restore. verb is in the past tense.
+func printBackupReport(current invocation, verb string, report backup.Report) error {
+	if current.isJSON {
+		return printJSON(current.output, struct {
+			backupJSON
+			CopiedCount int   `json:"copied_objects"`
+			CopiedBytes int64 `json:"copied_bytes"`
+		}{newBackupJSON(report.Summary), report.CopiedCount, report.CopiedBytes})
+	}
+	_, err := fmt.Fprintf(current.output, "%s %s; copied %d objects (%s)\n", verb, describeBackup(report.Summary), report.CopiedCount, formatSize(report.CopiedBytes))
+	return err
+}
+
+// runCopyJob runs a backup or restore between a cluster and a location, and prints its result.
+func runCopyJob(command *cobra.Command, flags *clientFlags, location *locationFlags, verb string, run func(invocation, backup.Options) (backup.Report, error)) error {
+	options, err := location.getOptions(sched.NewReal())
+	if err != nil {
+		return err
+	}
+	return flags.runWithRouter(command, func(current invocation) error {
+		var report backup.Report
+		options.Deadline = current.deadline
+		err := runWithProgress(command, options, func(options backup.Options) (err error) {
+			report, err = run(current, options)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return printBackupReport(current, verb, report)
+	})
+}
+
+func newBackupCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "create --to URL",
+		Short: "Back up the cluster",
+		Long: `Upload the hot data of every range, then copy the manifests and the objects that the location does not have yet.
+The backup includes every write that was acknowledged before the command began. It is not one instant across keys.
+
+The data passes through this process. If it is interrupted, run it again: it keeps the objects that it has copied.`,
+		Args: cobra.NoArgs,
+	}
+	flags, location := addClientFlags(command, noTimeout), addLocationFlags(command, "to")
+	location.addConcurrencyFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return runCopyJob(command, flags, location, "created", func(current invocation, options backup.Options) (backup.Report, error) {
+			return backup.Create(current.router, options)
+		})
+	}
+	return command
+}
+
+// runWithLocation runs a job that needs no cluster. Of flags it uses only the timeout.
+func runWithLocation(command *cobra.Command, flags *clientFlags, location *locationFlags, run func(sched.Scheduler, backup.Options) error) error {
+	scheduler := sched.NewReal()
+	options, err := location.getOptions(scheduler)
+	if err != nil {
+		return err
+	}
+	if flags.timeout != noTimeout {
+		options.Deadline = time.Now().Add(flags.timeout)
+	}
+	return runWithProgress(command, options, func(options backup.Options) error { return run(scheduler, options) })
+}
+
+func newBackupListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list --to URL", Short: "List the complete backups, oldest first; needs no cluster", Args: cobra.NoArgs}
+	flags, location := addClientFlags(command, noTimeout), addLocationFlags(command, "to")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return runWithLocation(command, flags, location, func(_ sched.Scheduler, options backup.Options) error {
+			summaries, err := backup.List(options.Location)
+			if err != nil && len(summaries) == 0 {
+				return err
+			}
+			return errors.Join(err, printBackups(command.OutOrStdout(), flags.isJSON, summaries))
+		})
+	}
+	return command
+}
+
+func printBackups(output io.Writer, isJSON bool, summaries []*backup.Summary) error {
+	elements, rows := []backupJSON{}, [][]any{{"ID", "STARTED", "DURATION", "RANGES", "OBJECTS", "SIZE", "CLUSTER"}}
+	for _, s := range summaries {
+		elements = append(elements, newBackupJSON(s))
+		duration := s.FinishedAt.Sub(s.StartedAt).Round(time.Second)
+		rows = append(rows, []any{s.ID, s.StartedAt.Format(time.RFC3339), duration, s.RangeCount, s.ObjectCount, formatSize(s.ObjectBytes), s.ClusterID})
+	}
+	if isJSON {
+		return printJSON(output, elements)
+	}
+	return printTable(output, rows)
+}
+
+func newBackupVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify --to URL",
+		Short: "Read a whole backup and check its checksums; needs no cluster",
+		Long:  "Read a whole backup and check its checksums. The exit code is 1 if a file is missing or damaged, or if there is no such backup.",
+		Args:  cobra.NoArgs,
+	}
+	flags, location := addClientFlags(command, noTimeout), addLocationFlags(command, "to")
+	location.addConcurrencyFlag(command)
+	backupID := command.Flags().String("backup", "", "`ID` of the backup (default: the newest)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return runWithLocation(command, flags, location, func(scheduler sched.Scheduler, options backup.Options) error {
+			summary, damages, err := backup.Verify(scheduler, *backupID, options)
+			if err == nil {
+				err = printBackupDamages(command.OutOrStdout(), flags.isJSON, summary, damages)
+			}
+			if len(damages) > 0 {
+				return errors.Join(fmt.Errorf("%d objects failed the check; the first: %w", len(damages), damages[0]), err)
+			}
+			return err
+		})
+	}
+	return command
+}
+
+func printBackupDamages(output io.Writer, isJSON bool, summary *backup.Summary, damages []error) error {
+	problems, text := []string{}, ""
+	for _, damage := range damages {
+		problems, text = append(problems, damage.Error()), text+damage.Error()+"\n"
+	}
+	if isJSON {
+		return printJSON(output, struct {
+			IsOK bool `json:"ok"`
+			backupJSON
+			Problems []string `json:"problems"`
+		}{len(problems) == 0, newBackupJSON(summary), problems})
+	}
+	_, err := fmt.Fprintf(output, "%schecked %s: %d problems\n", text, describeBackup(summary), len(problems))
+	return err
+}

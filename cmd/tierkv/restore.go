@@ -1,0 +1,54 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-grid/tierkv/internal/backup"
+)
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore --from URL",
+		Short: "Load a backup into an empty cluster",
+		Long: `Copy a backup's objects into the bucket of an initialized, empty cluster, and load its manifests.
+The cluster refuses reads and writes until the restore is complete. If the command is interrupted, run it again to continue.
+
+The exit code is 1 if the backup is missing or damaged, and 3 if the cluster is not empty.`,
+		Args: cobra.NoArgs,
+	}
+	flags, location := addClientFlags(command, noTimeout), addLocationFlags(command, "from")
+	location.addConcurrencyFlag(command)
+	var options backup.RestoreOptions
+	command.Flags().StringVar(&options.BackupID, "backup", "", "`ID` of the backup (default: the one whose restore was interrupted, or the newest)")
+	command.Flags().BoolVar(&options.ShouldRestoreSettings, "with-settings", false, "replace the cluster's settings by the backup's")
+	command.Flags().BoolVar(&options.ShouldRestoreUsers, "with-users", false, "add the backup's users, rights and tokens, even those that were revoked later")
+	shouldAbort := command.Flags().Bool("abort", false, "end an interrupted restore and return the cluster to service")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *shouldAbort {
+			return flags.runWithRouter(command, abortRestore)
+		}
+		return runCopyJob(command, flags, location, "restored", func(current invocation, shared backup.Options) (backup.Report, error) {
+			options.Options = shared
+			return backup.Restore(current.router, options)
+		})
+	}
+	return command
+}
+
+func abortRestore(current invocation) error {
+	aborted, err := backup.AbortRestore(current.router, current.deadline)
+	switch {
+	case err != nil:
+	case current.isJSON:
+		err = printJSON(current.output, map[string]any{"aborted": aborted.IsActive(), "partly_loaded": aborted.IsLoading})
+	case aborted.IsLoading:
+		_, err = fmt.Fprintf(current.output, "aborted the restore of backup %s; the cluster may hold a part of its keys\n", formatBytes(aborted.BackupID))
+	case aborted.IsActive():
+		_, err = fmt.Fprintf(current.output, "aborted the restore of backup %s; no key was loaded\n", formatBytes(aborted.BackupID))
+	default:
+		_, err = fmt.Fprintln(current.output, "no restore is in progress")
+	}
+	return err
+}

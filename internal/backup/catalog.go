@@ -1,0 +1,166 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/access"
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/version"
+)
+
+const (
+	fileMagic    = "tierkvbk"
+	checksumSize = 4
+	// maxObjectSize bounds the memory that a corrupt size can claim. Nodes write objects of little more than 64 MiB.
+	maxObjectSize = 256 << 20
+)
+
+// Summary is the small file whose presence makes a backup complete.
+type Summary struct {
+	// ID is a sequence number within the location, and a random suffix.
+	ID        string             `cbor:"1,keyasint"`
+	ClusterID keyspace.ClusterID `cbor:"2,keyasint"`
+	// StartedAt and FinishedAt come from the clock of the client.
+	StartedAt   time.Time `cbor:"3,keyasint"`
+	FinishedAt  time.Time `cbor:"4,keyasint"`
+	RangeCount  int       `cbor:"5,keyasint"`
+	ObjectCount int       `cbor:"6,keyasint"`
+	ObjectBytes int64     `cbor:"7,keyasint"`
+	// Parts describes the files that hold the ranges, in key order.
+	Parts []partInfo `cbor:"8,keyasint"`
+	// Settings are text, which does not depend on the layout of settings.Settings.
+	Settings []settings.Assignment `cbor:"9,keyasint,omitempty"`
+	Users    access.Users          `cbor:"10,keyasint,omitempty"`
+}
+
+type partInfo struct {
+	Size int64 `cbor:"1,keyasint"`
+	// Checksum is the file's own, so that another backup's part cannot replace it.
+	Checksum uint32 `cbor:"2,keyasint"`
+}
+
+// Range is the content of a span. It is one range of the source, or a part of one whose bounds changed during the backup.
+type Range struct {
+	Span             keyspace.Span     `cbor:"1,keyasint"`
+	Manifest         manifest.Manifest `cbor:"2,keyasint"`
+	IsManualBoundary bool              `cbor:"3,keyasint,omitempty"`
+}
+
+// clipToSpan returns the part of the range inside span, which must overlap it.
+func (r Range) clipToSpan(span keyspace.Span) Range {
+	span = r.Span.Intersect(span)
+	return Range{Span: span, Manifest: r.Manifest.Clip(span), IsManualBoundary: r.IsManualBoundary && span.Start == r.Span.Start}
+}
+
+func (r Range) validateManifest() error {
+	for reference := range r.Manifest.ListReferences() {
+		t := &reference.Table
+		if t.Info.Validate() != nil || t.ObjectSize < 1 || t.ObjectSize > maxObjectSize || t.Offset < 0 || t.Offset > t.ObjectSize-t.Info.Size {
+			return fmt.Errorf("table %+v at offset %d does not fit object %s of %d bytes", t.Info, t.Offset, t.Object, t.ObjectSize)
+		}
+	}
+	return r.Manifest.Validate(r.Span)
+}
+
+// validateRanges checks that ranges divide the user keys among them, in order.
+func validateRanges(ranges []Range) error {
+	nextKey := keyspace.UserSpan.Start
+	for _, r := range ranges {
+		if nextKey == "" || r.Span.Start != nextKey || r.Span.IsEmpty() {
+			return fmt.Errorf("span %s is empty or does not start at key %q", r.Span, nextKey)
+		}
+		if err := r.validateManifest(); err != nil {
+			return fmt.Errorf("span %s: %w", r.Span, err)
+		}
+		nextKey = r.Span.End
+	}
+	if nextKey != "" {
+		return fmt.Errorf("no range holds key %q", nextKey)
+	}
+	return nil
+}
+
+func encodeFile(content any) []byte {
+	data := slices.Concat([]byte(fileMagic), []byte{version.Backup}, codec.Marshal(content))
+	return binary.LittleEndian.AppendUint32(data, codec.ComputeChecksum(data))
+}
+
+// getStoredChecksum returns the last field of a file.
+func getStoredChecksum(data []byte) uint32 {
+	return binary.LittleEndian.Uint32(data[len(data)-checksumSize:])
+}
+
+// verifyFile checks what all format versions have in common.
+func verifyFile(data []byte) error {
+	if len(data) <= len(fileMagic)+checksumSize || !bytes.HasPrefix(data, []byte(fileMagic)) {
+		return fmt.Errorf("%w: the file has %d bytes and no backup header", codec.ErrCorrupt, len(data))
+	}
+	if checksum := codec.ComputeChecksum(data[:len(data)-checksumSize]); checksum != getStoredChecksum(data) {
+		return fmt.Errorf("%w: the file has checksum %08x, expected %08x", codec.ErrCorrupt, checksum, getStoredChecksum(data))
+	}
+	return nil
+}
+
+func decodeFile(data []byte, content any) error {
+	if err := verifyFile(data); err != nil {
+		return err
+	}
+	if err := version.CheckFormat("the backup", int(data[len(fileMagic)]), version.Backup); err != nil {
+		return err
+	}
+	return codec.Unmarshal(data[len(fileMagic)+1:len(data)-checksumSize], content)
+}
+
+// object is a data object, with the tables in it that some ranges refer to.
+type object struct {
+	id   manifest.ObjectID
+	size int64
+	// key is the first key that refers to the object.
+	key    keyspace.Key
+	tables map[int64]table.Info
+}
+
+// listReferencedObjects returns each object once, in the order of the ranges.
+func listReferencedObjects(ranges []Range) (objects []*object) {
+	byID := map[manifest.ObjectID]*object{}
+	for _, r := range ranges {
+		for reference := range r.Manifest.ListReferences() {
+			t := &reference.Table
+			if byID[t.Object] == nil {
+				byID[t.Object] = &object{id: t.Object, size: t.ObjectSize, key: reference.Span.Start, tables: map[int64]table.Info{}}
+				objects = append(objects, byID[t.Object])
+			}
+			byID[t.Object].tables[t.Offset] = t.Info
+		}
+	}
+	return objects
+}
+
+func sumSizes(objects []*object) (total int64) {
+	for _, o := range objects {
+		total += o.size
+	}
+	return total
+}
+
+// verifyContent checks every checksum of the referenced tables. Its errors wrap codec.ErrCorrupt.
+func (o *object) verifyContent(data []byte) error {
+	if int64(len(data)) != o.size {
+		return fmt.Errorf("%w: the object has %d bytes, expected %d", codec.ErrCorrupt, len(data), o.size)
+	}
+	for _, offset := range slices.Sorted(maps.Keys(o.tables)) {
+		if err := table.VerifyTable(o.tables[offset], bytes.NewReader(data[min(offset, o.size):])); err != nil {
+			return fmt.Errorf("table at offset %d: %w", offset, err)
+		}
+	}
+	return nil
+}

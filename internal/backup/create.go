@@ -1,0 +1,216 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/gc"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/tiering"
+)
+
+// sourceReadCount allows for bytes that are damaged on their way from the bucket.
+const sourceReadCount = 4
+
+type creator struct {
+	job
+	router    *router.Router
+	clusterID keyspace.ClusterID
+	// storedSizes holds the objects that the location has, by name.
+	storedSizes map[string]int64
+	// damages holds the reason for each object that the cluster could not supply.
+	damages map[manifest.ObjectID]error
+}
+
+// Create adds a backup to options.Location. It includes every write that was acknowledged before the call.
+//
+// It pins nothing in the cluster. Once all ranges are uploaded, any later manifest of a span will do (I2), so a span whose object
+// the collector has deleted is copied again from its current manifest.
+func Create(r *router.Router, options Options) (Report, error) {
+	c := &creator{job: job{Options: options, scheduler: r.GetScheduler()}, router: r, damages: map[manifest.ObjectID]error{}}
+	summary, err := c.beginBackup()
+	if err != nil {
+		return Report{}, err
+	}
+	c.beginPhase("uploading ranges", 0, 0)
+	if err := tiering.UploadAll(r, c.Deadline, func() { c.recordStep(0) }); err != nil {
+		return Report{}, fmt.Errorf("upload the hot data: %w", err)
+	}
+	var ranges []Range
+	for remaining := []keyspace.Span{keyspace.UserSpan}; len(remaining) > 0; {
+		var copied []Range
+		if copied, remaining, err = c.copySpans(remaining); err != nil {
+			return Report{}, err
+		}
+		ranges = append(ranges, copied...)
+	}
+	sortRanges(ranges)
+	if err := validateRanges(ranges); err != nil {
+		return Report{}, fmt.Errorf("the cluster's manifests are invalid: %w", err)
+	}
+	objects := listReferencedObjects(ranges)
+	summary.RangeCount, summary.ObjectCount, summary.ObjectBytes, summary.FinishedAt = len(ranges), len(objects), sumSizes(objects), c.scheduler.Now().UTC()
+	c.report.Summary = summary
+	return c.report, writeCatalog(c.Location, summary, ranges)
+}
+
+func (c *creator) beginBackup() (*Summary, error) {
+	summary := &Summary{StartedAt: c.scheduler.Now().UTC()}
+	state, err := admin.GetSystemState(c.router, c.Deadline)
+	if err != nil {
+		return nil, err
+	}
+	if err := state.Restore.CheckInactive(); err != nil {
+		return nil, err
+	}
+	c.clusterID, summary.ClusterID, summary.Users = state.ClusterID, state.ClusterID, state.Users
+	for _, entry := range state.Settings.ListEntries() {
+		summary.Settings = append(summary.Settings, settings.Assignment{Name: entry.Name, Value: entry.Value})
+	}
+	if summary.ID, err = chooseID(c.Location, c.scheduler.Random().Uint32()); err != nil {
+		return nil, err
+	}
+	if c.storedSizes, err = c.Location.ListFiles(getObjectDirectory(c.clusterID)); err != nil {
+		return nil, fmt.Errorf("list the objects of earlier backups: %w", err)
+	}
+	return summary, nil
+}
+
+// copySpans reads the current manifests of spans and copies their objects. It returns the ranges that are complete, and the spans of the others.
+func (c *creator) copySpans(spans []keyspace.Span) (copied []Range, remaining []keyspace.Span, err error) {
+	current, err := c.readRanges()
+	if err != nil {
+		return nil, nil, fmt.Errorf("read the manifests: %w", err)
+	}
+	ranges := clipRanges(current, spans)
+	isNeeded := map[manifest.ObjectID]bool{}
+	for _, o := range listReferencedObjects(ranges) {
+		// No manifest that is read after a deletion names the deleted object (I8), so this one is lost.
+		if damage := c.damages[o.id]; damage != nil {
+			return nil, nil, fmt.Errorf("object %s of the cluster is damaged; `tierkv verify` may be able to repair it: %w", o.id, damage)
+		}
+		isNeeded[o.id] = c.storedSizes[o.id.String()] != o.size
+	}
+	// An object is copied once, so the tables of ranges outside spans are checked too.
+	objects := slices.DeleteFunc(listReferencedObjects(current), func(o *object) bool { return !isNeeded[o.id] })
+	if err := c.copyObjects(objects); err != nil {
+		return nil, nil, err
+	}
+	isDamaged := func(o *object) bool { return c.damages[o.id] != nil }
+	for _, r := range ranges {
+		if len(c.damages) > 0 && slices.ContainsFunc(listReferencedObjects([]Range{r}), isDamaged) {
+			remaining = append(remaining, r.Span)
+		} else {
+			copied = append(copied, r)
+		}
+	}
+	return copied, remaining, nil
+}
+
+// readRanges returns disjoint ranges, in order, that cover all user keys.
+func (c *creator) readRanges() (ranges []Range, _ error) {
+	c.beginPhase("reading manifests", 0, 0)
+	err := gc.VisitManifests(c.router, c.Deadline, func(m gc.RangeManifest) {
+		ranges = append(ranges, Range{Span: m.Span, Manifest: m.Manifest, IsManualBoundary: m.IsManualBoundary})
+		c.recordStep(0)
+	})
+	return removeOverlaps(ranges), err
+}
+
+func sortRanges(ranges []Range) {
+	slices.SortStableFunc(ranges, func(a, b Range) int { return cmp.Compare(a.Span.Start, b.Span.Start) })
+}
+
+// removeOverlaps sorts ranges, and gives each key to the first that holds it. Manifests of different times must never be mixed for one key.
+func removeOverlaps(ranges []Range) (disjoint []Range) {
+	sortRanges(ranges)
+	uncovered := keyspace.UserSpan
+	for _, r := range ranges {
+		if !r.Span.Overlaps(uncovered) {
+			continue
+		}
+		disjoint = append(disjoint, r.clipToSpan(uncovered))
+		if uncovered.Start = r.Span.End; r.Span.End == "" {
+			break
+		}
+	}
+	return disjoint
+}
+
+// clipRanges returns the parts of sorted, disjoint ranges that lie in spans.
+func clipRanges(ranges []Range, spans []keyspace.Span) (clipped []Range) {
+	for _, span := range spans {
+		index := sort.Search(len(ranges), func(i int) bool { return ranges[i].Span.End == "" || ranges[i].Span.End > span.Start })
+		for ; index < len(ranges) && ranges[index].Span.Overlaps(span); index++ {
+			clipped = append(clipped, ranges[index].clipToSpan(span))
+		}
+	}
+	return clipped
+}
+
+// copyObjects records each object in storedSizes or in damages.
+func (c *creator) copyObjects(objects []*object) error {
+	damages := make([]error, len(objects))
+	err := c.processObjects("copying objects", objects, func(index int) error {
+		o := objects[index]
+		data, err := c.fetchVerifiedObject(o)
+		if objstore.IsDamage(err) {
+			damages[index] = err
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read object %s from the cluster: %w", o.id, err)
+		}
+		name := getObjectName(c.clusterID, o)
+		if err := c.Location.WriteFile(name, data); err != nil {
+			return describeFileError(name, err)
+		}
+		c.recordCopy(o)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for index, o := range objects {
+		if damages[index] != nil {
+			c.damages[o.id] = damages[index]
+		} else {
+			c.storedSizes[o.id.String()] = o.size
+		}
+	}
+	return nil
+}
+
+func (c *creator) fetchVerifiedObject(o *object) (data []byte, err error) {
+	for range sourceReadCount {
+		if data, err = c.fetchObject(o); err != nil {
+			return nil, err
+		}
+		if err = o.verifyContent(data); err == nil {
+			break
+		}
+	}
+	return data, err
+}
+
+func (c *creator) fetchObject(o *object) ([]byte, error) {
+	data := make([]byte, 0, o.size)
+	for offset := int64(0); offset < o.size; offset += chunkSize {
+		request := readRequest{Object: o.id, Offset: offset, Length: min(chunkSize, o.size-offset)}
+		response, err := router.CallRange(c.router, readObject, o.key, request, c.Deadline)
+		if err != nil {
+			return nil, err
+		}
+		if response.Damage != "" {
+			return nil, fmt.Errorf("%w at its full size: %s", objstore.ErrNotFound, response.Damage)
+		}
+		data = append(data, response.Data...)
+	}
+	return data, nil
+}

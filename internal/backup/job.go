@@ -1,0 +1,103 @@
+package backup
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// DefaultConcurrency replaces a zero Options.Concurrency.
+const DefaultConcurrency = 8
+
+// Options holds what Create, Restore and Verify have in common.
+type Options struct {
+	Location Location
+	// Concurrency is the number of objects in transfer, each of which is held in memory.
+	Concurrency int
+	// Deadline ends the calls to the cluster. Zero means no limit.
+	Deadline time.Time
+	// OnProgress, if set, is called after each step, one call at a time.
+	OnProgress func(Progress)
+}
+
+// Progress is the state of the current phase. A total is zero if it is unknown or does not apply.
+type Progress struct {
+	// Phase names the activity and what is counted, as in "copying objects".
+	Phase                 string
+	DoneCount, TotalCount int
+	DoneBytes, TotalBytes int64
+}
+
+// Report describes a completed backup or restore.
+type Report struct {
+	*Summary
+	// CopiedCount and CopiedBytes leave out the objects that the destination already had.
+	CopiedCount int
+	CopiedBytes int64
+}
+
+// job is one call of Create, Restore or Verify.
+type job struct {
+	Options
+	scheduler sched.Scheduler
+
+	mutex    sync.Mutex
+	progress Progress
+	report   Report
+}
+
+func (j *job) beginPhase(phase string, totalCount int, totalBytes int64) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.progress = Progress{Phase: phase, TotalCount: totalCount, TotalBytes: totalBytes}
+	j.publishProgress()
+}
+
+func (j *job) recordStep(byteCount int64) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.progress.DoneCount++
+	j.progress.DoneBytes += byteCount
+	j.publishProgress()
+}
+
+func (j *job) publishProgress() {
+	if j.OnProgress != nil {
+		j.OnProgress(j.progress)
+	}
+}
+
+func (j *job) recordCopy(o *object) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.report.CopiedCount++
+	j.report.CopiedBytes += o.size
+}
+
+// processObjects runs one phase. process gets an index of objects.
+func (j *job) processObjects(phase string, objects []*object, process func(index int) error) error {
+	j.beginPhase(phase, len(objects), sumSizes(objects))
+	return j.runUntilError(len(objects), cmp.Or(j.Concurrency, DefaultConcurrency), func(index int) error {
+		err := process(index)
+		if err == nil {
+			j.recordStep(objects[index].size)
+		}
+		return err
+	})
+}
+
+// runUntilError is sched.RunParallel, except that it starts no call after one has failed.
+func (j *job) runUntilError(count, concurrency int, run func(index int) error) error {
+	var hasFailed atomic.Bool
+	return sched.RunParallel(j.scheduler, count, concurrency, func(index int) (err error) {
+		if !hasFailed.Load() {
+			if err = run(index); err != nil {
+				hasFailed.Store(true)
+			}
+		}
+		return err
+	})
+}

@@ -1,0 +1,68 @@
+package backup
+
+import (
+	"strings"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// transferTimeout bounds the reading or writing of one file in a bucket, with its retries.
+const transferTimeout = 10 * time.Minute
+
+// Location holds backups as files with slash-separated names. Its methods are thread-safe.
+type Location interface {
+	// ListFiles returns the size of each file in a directory that has no subdirectories, by base name. A missing directory is empty.
+	ListFiles(directory string) (map[string]int64, error)
+	// ReadFile returns a file that has passed verify. size is the expected size. objstore.IsDamage tells a missing or corrupt file from an outage.
+	ReadFile(name string, size int64, verify func([]byte) error) ([]byte, error)
+	// WriteFile durably creates or replaces a file.
+	WriteFile(name string, data []byte) error
+}
+
+type bucketLocation struct {
+	scheduler sched.Scheduler
+	client    *objstore.Client
+	prefix    string
+}
+
+// NewBucketLocation returns the Location under a directory of a bucket, which may be empty.
+func NewBucketLocation(scheduler sched.Scheduler, store objstore.Store, directory string) Location {
+	prefix := strings.TrimPrefix(strings.Trim(directory, "/")+"/", "/")
+	return &bucketLocation{scheduler: scheduler, client: objstore.NewClient(store, scheduler, nil, objstore.ClientOptions{}), prefix: prefix}
+}
+
+// The client has no other users, so its requests take the priority that allows the most in flight.
+const locationPriority = objstore.PriorityRead
+
+func (l *bucketLocation) ListFiles(directory string) (map[string]int64, error) {
+	prefix := l.prefix + directory + "/"
+	return collectSizes(prefix, func(token string) (page objectPage, err error) {
+		page.Objects, page.NextToken, err = l.client.List(locationPriority, prefix, token, l.scheduler.Now().Add(requestTimeout))
+		return page, err
+	})
+}
+
+func (l *bucketLocation) ReadFile(name string, size int64, verify func([]byte) error) ([]byte, error) {
+	request := objstore.ReadRequest{Priority: locationPriority, Name: l.prefix + name, Length: size, Verify: verify}
+	return l.client.Read(request, l.scheduler.Now().Add(transferTimeout))
+}
+
+func (l *bucketLocation) WriteFile(name string, data []byte) error {
+	return l.client.PutVerified(locationPriority, l.prefix+name, data, l.scheduler.Now().Add(transferTimeout))
+}
+
+// collectSizes returns the size of each object of a listing, by its name without prefix.
+func collectSizes(prefix string, listPage func(token string) (objectPage, error)) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for token := ""; ; {
+		page, err := listPage(token)
+		for _, object := range page.Objects {
+			sizes[strings.TrimPrefix(object.Name, prefix)] = object.Size
+		}
+		if token = page.NextToken; err != nil || token == "" {
+			return sizes, err
+		}
+	}
+}

@@ -1,0 +1,250 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/access"
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/rangewalk"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/tiering"
+)
+
+const rangeConcurrency = 256
+
+// ErrNotEmpty is wrapped by the error for a cluster that already holds data.
+var ErrNotEmpty = errors.New("a restore needs an empty cluster")
+
+// RestoreOptions configures Restore.
+type RestoreOptions struct {
+	Options
+	// BackupID is empty for the backup whose restore was interrupted, or else the newest.
+	BackupID string
+	// ShouldRestoreSettings replaces the cluster's settings. ShouldRestoreUsers adds the backup's users, rights and tokens to the cluster's.
+	ShouldRestoreSettings, ShouldRestoreUsers bool
+}
+
+type restorer struct {
+	job
+	*catalog
+	router *router.Router
+	// state is the system state after the last change of its Restore.
+	state *system.State
+}
+
+// Restore loads a backup into an empty cluster, or continues an interrupted restore. The cluster refuses reads and writes until it is complete.
+func Restore(r *router.Router, options RestoreOptions) (_ Report, err error) {
+	s := &restorer{job: job{Options: options.Options, scheduler: r.GetScheduler()}, router: r}
+	if err := s.beginRestore(options.BackupID); err != nil {
+		return Report{}, err
+	}
+	err = s.restoreContent(options)
+	// The cluster holds nothing of a backup that cannot be restored, so it returns to service.
+	if !s.state.Restore.IsLoading && (errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotEmpty)) {
+		return Report{}, errors.Join(err, s.setRestore("", false))
+	}
+	if err != nil {
+		return Report{}, fmt.Errorf("%w; the cluster refuses reads and writes until `tierkv restore` is run again, to continue or with --abort", err)
+	}
+	s.report.Summary = s.Summary
+	return s.report, s.setRestore("", false)
+}
+
+// AbortRestore returns a cluster to service, and returns the record of the restore that was in progress, if any.
+// If that has IsLoading set, the cluster may hold a part of the backup.
+func AbortRestore(r *router.Router, deadline time.Time) (system.Restore, error) {
+	state, err := admin.GetSystemState(r, deadline)
+	if err != nil || !state.Restore.IsActive() {
+		return system.Restore{}, err
+	}
+	_, err = admin.SetRestore(r, system.Restore{Sequence: state.Restore.Sequence + 1}, deadline)
+	return state.Restore, err
+}
+
+// beginRestore makes the checks that are quick, and then takes the cluster out of service.
+func (s *restorer) beginRestore(backupID string) (err error) {
+	if s.state, err = admin.GetSystemState(s.router, s.Deadline); err != nil {
+		return err
+	}
+	interrupted := s.state.Restore
+	if backupID = cmp.Or(backupID, interrupted.BackupID); interrupted.IsActive() && backupID != interrupted.BackupID {
+		return interrupted.CheckInactive()
+	}
+	s.beginPhase("reading the backup's manifests", 0, 0)
+	if s.catalog, err = readCatalog(s.Location, backupID); err != nil {
+		return errors.Join(err, interrupted.CheckInactive())
+	}
+	if err := s.checkObjectSizes(s.Location); err != nil {
+		return errors.Join(err, interrupted.CheckInactive())
+	}
+	if interrupted.IsActive() {
+		// The interrupted command may not have waited for all nodes to learn of the restore.
+		s.state, err = admin.SetRestore(s.router, interrupted, s.Deadline)
+		return err
+	}
+	if err = s.checkRangesEmpty(); errors.Is(err, ErrNotEmpty) {
+		err = s.dropTombstones()
+	}
+	if err != nil {
+		return err
+	}
+	return s.setRestore(s.ID, false)
+}
+
+func (s *restorer) setRestore(backupID string, isLoading bool) error {
+	state, err := admin.SetRestore(s.router, system.Restore{Sequence: s.state.Restore.Sequence + 1, BackupID: backupID, IsLoading: isLoading}, s.Deadline)
+	if err == nil {
+		s.state = state
+	}
+	return err
+}
+
+// checkRangesEmpty fails if a range holds any entry. Even a tombstone would hide a restored key.
+func (s *restorer) checkRangesEmpty() error {
+	var notEmpty error
+	options := rangewalk.Options{Span: keyspace.UserSpan, Concurrency: rangeConcurrency, Deadline: s.Deadline}
+	err := rangewalk.CallAll(s.router, measureRange, kv.Empty{}, options, func(size rangeSize) {
+		if !size.IsEmpty {
+			notEmpty = fmt.Errorf("%w, and the range %s holds data", ErrNotEmpty, size.Span)
+		}
+	})
+	return cmp.Or(err, notEmpty)
+}
+
+// dropTombstones empties the ranges of a cluster whose keys have all been deleted. Unlike a range deletion, it cannot destroy a concurrent write.
+func (s *restorer) dropTombstones() error {
+	execute := func(request kv.Request) kv.Response { return s.router.Execute(request, s.Deadline) }
+	for entry, err := range router.Scan(router.ScanOptions{Span: keyspace.UserSpan, Limit: 1}, execute) {
+		return cmp.Or(err, fmt.Errorf("%w, and this one holds key %.80q", ErrNotEmpty, entry.Key))
+	}
+	if _, err := tiering.TierSpan(s.router, keyspace.UserSpan, true, s.Deadline); err != nil {
+		return err
+	}
+	if _, err := tiering.CompactSpan(s.router, keyspace.UserSpan, s.Deadline); err != nil {
+		return err
+	}
+	return s.checkRangesEmpty()
+}
+
+// restoreContent may be repeated from its start.
+func (s *restorer) restoreContent(options RestoreOptions) error {
+	if options.ShouldRestoreSettings {
+		if _, err := admin.SetSettings(s.router, s.Settings, s.Deadline); err != nil {
+			return err
+		}
+	}
+	// Splitting comes first, so that the objects pass through many nodes.
+	if err := s.splitRanges(); err != nil {
+		return err
+	}
+	if err := s.copyObjects(); err != nil {
+		return err
+	}
+	if !s.state.Restore.IsLoading {
+		// A write may have arrived between the first check and the start of the restore.
+		if err := s.checkRangesEmpty(); err != nil {
+			return err
+		}
+		if err := s.setRestore(s.ID, true); err != nil {
+			return err
+		}
+	}
+	s.beginPhase("loading manifests", len(s.ranges), 0)
+	err := s.runUntilError(len(s.ranges), rangeConcurrency, func(index int) error { return s.loadRange(s.ranges[index]) })
+	if err != nil || !options.ShouldRestoreUsers {
+		return err
+	}
+	return s.addUsers()
+}
+
+func (s *restorer) splitRanges() error {
+	s.beginPhase(fmt.Sprintf("splitting into %d ranges", len(s.ranges)), 0, 0)
+	var keys []keyspace.Key
+	for _, r := range s.ranges[1:] {
+		keys = append(keys, r.Span.Start)
+	}
+	return admin.SplitKeys(s.router, keys, s.Deadline)
+}
+
+// getTargetID returns the ID of an object's copy. It stays the same until the restore ends, since the epoch does.
+func (s *restorer) getTargetID(source manifest.ObjectID) manifest.ObjectID {
+	return manifest.ObjectID{GCEpoch: s.state.GCEpoch, Random: source.Random}
+}
+
+func (s *restorer) copyObjects() error {
+	storedSizes, err := collectSizes(manifest.GetObjectPrefix(s.state.ClusterID), func(token string) (objectPage, error) {
+		return router.CallNode(s.router, listObjects, 0, token, s.Deadline)
+	})
+	if err != nil {
+		return fmt.Errorf("list the objects of the cluster: %w", err)
+	}
+	objects := slices.DeleteFunc(slices.Clone(s.objects), func(o *object) bool { return storedSizes[s.getTargetID(o.id).String()] == o.size })
+	return s.processObjects("copying objects", objects, func(index int) error { return s.copyObject(objects[index]) })
+}
+
+func (s *restorer) copyObject(o *object) error {
+	data, err := s.readVerifiedObject(s.Location, o)
+	if err != nil {
+		return err
+	}
+	request := writeRequest{Header: objectHeader{Restore: s.state.Restore, Object: s.getTargetID(o.id), Size: o.size, Checksum: codec.ComputeChecksum(data)}}
+	for request.Offset < o.size {
+		response, err := router.CallRange(s.router, writeObject, o.key, request, s.Deadline)
+		if err != nil {
+			return fmt.Errorf("write object %s to the cluster: %w", request.Header.Object, err)
+		}
+		request.Offset, request.Data = response.NextOffset, data[response.NextOffset:min(response.NextOffset+chunkSize, o.size)]
+	}
+	s.recordCopy(o)
+	return nil
+}
+
+// loadRange continues with the rest of the span if the cluster has more boundaries than the backup.
+func (s *restorer) loadRange(source Range) error {
+	// The clipped range has its own references.
+	rest := source.clipToSpan(source.Span)
+	for reference := range rest.Manifest.ListReferences() {
+		// No replica has hot copies from which it could rebuild the table, and generation 0 says so.
+		reference.Table.Object, reference.Table.OldestGeneration = s.getTargetID(reference.Table.Object), 0
+	}
+	for {
+		loaded, err := router.CallRange(s.router, loadManifest, rest.Span.Start, loadRequest{Restore: s.state.Restore, Range: rest}, s.Deadline)
+		if err != nil {
+			return fmt.Errorf("load the manifest of span %s: %w", rest.Span, err)
+		}
+		if loaded.End == rest.Span.End {
+			s.recordStep(0)
+			return nil
+		}
+		rest = rest.clipToSpan(keyspace.Span{Start: loaded.End})
+	}
+}
+
+func (s *restorer) addUsers() error {
+	s.beginPhase("adding users", len(s.Users), 0)
+	for _, user := range s.Users {
+		changes := []access.Change{{Name: user.Name, IsCreate: true}}
+		for _, grant := range user.Grants {
+			changes = append(changes, access.Change{Name: user.Name, Grant: &grant})
+		}
+		for _, token := range user.Tokens {
+			changes = append(changes, access.Change{Name: user.Name, AddToken: &token})
+		}
+		for _, change := range changes {
+			if _, err := admin.ChangeUser(s.router, change, s.Deadline); err != nil {
+				return err
+			}
+		}
+		s.recordStep(0)
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+// Package backup copies a cluster's data to a Location, and loads it into an empty cluster.
+//
+// Create and Restore run in the client, and move objects through the nodes: the client needs no access to the cluster's bucket,
+// and the nodes need none to the Location. Neither keeps a record of its progress. They resume by listing what is already stored.
+package backup
+
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+const (
+	// chunkSize is the most bytes of an object in one call.
+	chunkSize = 4 << 20
+	// requestTimeout bounds one request to a bucket or to the system range, with its retries.
+	requestTimeout = 2 * time.Minute
+)
+
+// readObject and writeObject do not use their range. Their routing key, which lies in the object, spreads them over the nodes that are up.
+var (
+	readObject   = kv.Method[readRequest, readResponse]{Name: "backup.read_object", IsReadOnly: true}
+	writeObject  = kv.Method[writeRequest, writeResponse]{Name: "backup.write_object"}
+	measureRange = kv.Method[kv.Empty, rangeSize]{Name: "backup.measure_range", IsReadOnly: true}
+	// loadManifest returns the span that it has loaded: the part of the request that the range owns.
+	loadManifest = kv.Method[loadRequest, keyspace.Span]{Name: "backup.load_manifest"}
+	// getRestore is routed by keyspace.SystemKey. Unlike control.GetSystemState, its cost does not grow with the cluster.
+	getRestore = kv.Method[kv.Empty, restoreStatus]{Name: "backup.get_restore", IsReadOnly: true}
+	// listObjects is a node method that takes a continuation token.
+	listObjects = kv.Method[string, objectPage]{Name: "backup.list_objects", IsReadOnly: true}
+)
+
+type readRequest struct {
+	Object manifest.ObjectID `cbor:"1,keyasint"`
+	Offset int64             `cbor:"2,keyasint"`
+	Length int64             `cbor:"3,keyasint"`
+}
+
+type readResponse struct {
+	Data []byte `cbor:"1,keyasint,omitempty"`
+	// Damage is set instead of Data if the object is missing or too short.
+	Damage string `cbor:"2,keyasint,omitempty"`
+}
+
+type rangeSize struct {
+	Span    keyspace.Span `cbor:"1,keyasint"`
+	IsEmpty bool          `cbor:"2,keyasint"`
+}
+
+func (r rangeSize) GetSpan() keyspace.Span { return r.Span }
+
+type loadRequest struct {
+	Restore system.Restore `cbor:"1,keyasint"`
+	Range   Range          `cbor:"2,keyasint"`
+}
+
+type restoreStatus struct {
+	Restore system.Restore   `cbor:"1,keyasint"`
+	GCEpoch keyspace.GCEpoch `cbor:"2,keyasint"`
+}
+
+type objectPage struct {
+	Objects   []objstore.ObjectInfo `cbor:"1,keyasint,omitempty"`
+	NextToken string                `cbor:"2,keyasint,omitempty"`
+}
+
+type service struct {
+	*nodeapi.Services
+}
+
+// Start registers the methods that Create and Restore call. memoryLimit is the node's.
+func Start(services *nodeapi.Services, memoryLimit int64) {
+	s := service{services}
+	receiver := &objectReceiver{service: s, maxBufferedBytes: memoryLimit / 16, transfers: map[manifest.ObjectID]*transfer{}}
+	nodeapi.RegisterRangeMethod(s.Methods, readObject, s.serveReadObject)
+	nodeapi.RegisterRangeMethod(s.Methods, writeObject, receiver.serveWriteObject)
+	nodeapi.RegisterRangeMethod(s.Methods, measureRange, s.serveMeasureRange)
+	nodeapi.RegisterRangeMethod(s.Methods, loadManifest, s.serveLoadManifest)
+	nodeapi.RegisterRangeMethod(s.Methods, getRestore, serveGetRestore)
+	nodeapi.RegisterNodeMethod(s.Methods, listObjects, s.serveListObjects)
+}
+
+func (s service) getDeadline() time.Time { return s.Scheduler.Now().Add(requestTimeout) }
+
+func (s service) serveReadObject(_ nodeapi.RangeTarget, request readRequest) (readResponse, error) {
+	if request.Offset < 0 || request.Length < 1 || request.Length > chunkSize {
+		return readResponse{}, kv.NewError(kv.StatusInvalid, "offset is %d and length is %d, expected 0 or more and 1 to %d", request.Offset, request.Length, chunkSize)
+	}
+	data, err := s.Objects.Get(objstore.PriorityCollection, request.Object.GetName(s.ClusterID), request.Offset, request.Length, s.getDeadline())
+	if objstore.IsDamage(err) {
+		return readResponse{Damage: err.Error()}, nil
+	}
+	return readResponse{Data: data}, err
+}
+
+func (s service) serveListObjects(token string) (page objectPage, err error) {
+	page.Objects, page.NextToken, err = s.Objects.List(objstore.PriorityCollection, manifest.GetObjectPrefix(s.ClusterID), token, s.getDeadline())
+	return page, err
+}
+
+func serveGetRestore(target nodeapi.RangeTarget, _ kv.Empty) (restoreStatus, error) {
+	if target.State.System == nil {
+		return restoreStatus{}, kv.NewError(kv.StatusInvalid, "range %d is not the system range", target.State.Descriptor.ID)
+	}
+	return restoreStatus{target.State.System.Restore, target.State.System.GCEpoch}, nil
+}
+
+// confirmRestore returns the cluster's GC epoch, and fails unless expected is the restore in progress. The node's copy of the system state may be stale.
+func (s service) confirmRestore(expected system.Restore) (keyspace.GCEpoch, error) {
+	status, err := router.CallRange(s.Router, getRestore, keyspace.SystemKey, kv.Empty{}, s.getDeadline())
+	if err == nil && (status.Restore != expected || !expected.IsActive()) {
+		err = kv.NewError(kv.StatusFailed, "another command has advanced, completed or aborted the restore of backup %q", expected.BackupID)
+	}
+	return status.GCEpoch, err
+}
+
+// getLeader returns the current status of the replica that target came from.
+func (s service) getLeader(target nodeapi.RangeTarget) (nodeapi.ReplicaStatus, error) {
+	descriptor := &target.State.Descriptor
+	replica, isFound := s.Host.GetReplica(descriptor.ID)
+	if !isFound || !replica.IsLeader || replica.State.IsFrozen() || replica.State.Descriptor.Epoch != descriptor.Epoch {
+		return replica, kv.NewError(kv.StatusRetry, "the leader or the bounds of range %d are changing", descriptor.ID)
+	}
+	return replica, nil
+}
+
+func (s service) serveMeasureRange(target nodeapi.RangeTarget, _ kv.Empty) (rangeSize, error) {
+	replica, err := s.getLeader(target)
+	if err != nil {
+		return rangeSize{}, err
+	}
+	return rangeSize{Span: replica.State.Descriptor.Span, IsEmpty: replica.HotBytes == 0 && len(replica.State.Manifest.Runs) == 0}, nil
+}
+
+// serveLoadManifest examines the range before it confirms the restore, so every entry up to PreviousIndex precedes the restore's end.
+func (s service) serveLoadManifest(target nodeapi.RangeTarget, request loadRequest) (keyspace.Span, error) {
+	if err := request.Range.validateManifest(); err != nil || !request.Restore.IsLoading || !request.Range.Span.ContainsKey(target.Key) || target.State.System != nil {
+		return keyspace.Span{}, kv.NewError(kv.StatusInvalid, "cannot load span %s at key %q in restore %+v (manifest error: %v)", request.Range.Span, target.Key, request.Restore, err)
+	}
+	replica, err := s.getLeader(target)
+	if err == nil {
+		_, err = s.confirmRestore(request.Restore)
+	}
+	if err != nil {
+		return keyspace.Span{}, err
+	}
+	descriptor := &replica.State.Descriptor
+	if replica.HotBytes > 0 {
+		return keyspace.Span{}, kv.NewError(kv.StatusFailed, "range %d %s has been written to during the restore", descriptor.ID, descriptor.Span)
+	}
+	owned := request.Range.clipToSpan(descriptor.Span)
+	load := &rangestate.LoadManifest{PreviousIndex: replica.AppliedIndex, Span: owned.Span, Manifest: owned.Manifest, IsManualBoundary: owned.IsManualBoundary}
+	_, err = s.CommitCommand(descriptor.ID, &rangestate.Command{LoadManifest: load})
+	return owned.Span, err
+}

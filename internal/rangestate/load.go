@@ -1,0 +1,35 @@
+package rangestate
+
+import (
+	"fmt"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+)
+
+// LoadManifest replaces the cold data inside Span by Manifest, which comes from a backup. It may be repeated.
+type LoadManifest struct {
+	// PreviousIndex is the log index at which the leader saw that the range has no hot data and that the restore is in progress.
+	// The command applies only as the next entry, so a delayed one cannot undo a write or a range deletion.
+	PreviousIndex keyspace.LogIndex `cbor:"1,keyasint"`
+	Span          keyspace.Span     `cbor:"2,keyasint"`
+	Manifest      manifest.Manifest `cbor:"3,keyasint"`
+	// IsManualBoundary replaces Descriptor.IsManualBoundary if the range starts where Span does.
+	IsManualBoundary bool `cbor:"4,keyasint,omitempty"`
+}
+
+func (s *State) applyLoadManifest(load *LoadManifest, index keyspace.LogIndex) error {
+	if index != load.PreviousIndex+1 {
+		return fmt.Errorf("the command has log index %d, expected %d", index, load.PreviousIndex+1)
+	}
+	for _, run := range load.Manifest.Runs {
+		if err := s.checkEdit(s.Descriptor.Epoch, load.Span, run); err != nil {
+			return err
+		}
+	}
+	s.Manifest = s.Manifest.ReplaceSpan(load.Span, load.Manifest)
+	if load.Span.Start == s.Descriptor.Span.Start {
+		s.Descriptor.IsManualBoundary = load.IsManualBoundary
+	}
+	return s.Manifest.Validate(s.Descriptor.Span)
+}

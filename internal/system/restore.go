@@ -1,0 +1,33 @@
+package system
+
+import "fmt"
+
+// Restore records a restore in progress. Meanwhile nodes refuse reads and writes, and no GC epoch is issued,
+// so objects that are named with the current epoch can neither be collected nor refused, however long the restore takes (I4, I8).
+type Restore struct {
+	// Sequence numbers the changes of this record, so that a delayed command cannot repeat one.
+	Sequence uint64 `cbor:"1,keyasint,omitempty"`
+	// BackupID is empty unless a restore is in progress.
+	BackupID string `cbor:"2,keyasint,omitempty"`
+	// IsLoading is set once the cluster has been found empty. From then on, all its data comes from the backup.
+	IsLoading bool `cbor:"3,keyasint,omitempty"`
+}
+
+// IsActive reports whether a restore has begun and has been neither completed nor aborted.
+func (r Restore) IsActive() bool { return r.BackupID != "" }
+
+// CheckInactive returns the error for an operation that a restore in progress rules out.
+func (r Restore) CheckInactive() error {
+	if r.IsActive() {
+		return fmt.Errorf("the cluster is being restored from backup %q; if `tierkv restore` has stopped, run it again or with --abort", r.BackupID)
+	}
+	return nil
+}
+
+func (s *State) setRestore(next Restore) error {
+	if next != s.Restore && next.Sequence != s.Restore.Sequence+1 {
+		return fmt.Errorf("another command has changed the restore: its sequence number is %d, expected %d", s.Restore.Sequence, next.Sequence-1)
+	}
+	s.Restore = next
+	return nil
+}
