@@ -22,7 +22,8 @@ func (s *slot) receiveIntoOverflow(offer *snapshotOffer, hot hotRecord) error {
 		return errors.New("the node has no disk space, and is storing other snapshots in the bucket")
 	}
 	defer m.overflowPermits.Release(1)
-	err := s.importSnapshot(offer, hot, m.engine.NewOverflowWriter())
+	// The snapshot rate does not apply: the tables do not reach the disk, and the range commits nothing meanwhile.
+	err := s.importSnapshot(offer, hot, m.engine.NewOverflowWriter(), func(int) {})
 	if err == nil {
 		m.Logger.Warn("stored a snapshot in the bucket for lack of disk space", "range", s.rangeID)
 		m.metrics.overflowBytes.Add(float64(sumTableSizes(hot.References)))

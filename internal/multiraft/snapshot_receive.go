@@ -86,7 +86,7 @@ func (s *slot) receiveSnapshot(offer *snapshotOffer) error {
 	if err != nil {
 		return err
 	}
-	return s.importSnapshot(offer, hot, writer)
+	return s.importSnapshot(offer, hot, writer, m.paceSnapshot)
 }
 
 // tableImporter stores a snapshot's tables on the disk or in the bucket.
@@ -96,12 +96,12 @@ type tableImporter interface {
 	Close()
 }
 
-// importSnapshot copies the tables of hot into writer, installs them and closes writer.
-func (s *slot) importSnapshot(offer *snapshotOffer, hot hotRecord, writer tableImporter) (err error) {
+// importSnapshot copies the tables of hot into writer, installs them and closes writer. It calls paceChunk with the size of each chunk.
+func (s *slot) importSnapshot(offer *snapshotOffer, hot hotRecord, writer tableImporter, paceChunk func(byteCount int)) (err error) {
 	m := s.worker.manager
 	defer writer.Close()
-	m.paceSnapshot(len(offer.FirstChunk))
-	stream := &snapshotStream{manager: m, offer: offer, chunk: offer.FirstChunk}
+	paceChunk(len(offer.FirstChunk))
+	stream := &snapshotStream{manager: m, offer: offer, chunk: offer.FirstChunk, paceChunk: paceChunk}
 	imported := make([]engine.Reference, len(hot.References))
 	for i, reference := range hot.References {
 		if engine.RepeatsTable(hot.References, i) {
@@ -220,10 +220,11 @@ func (s *slot) beginInstall(offer *snapshotOffer, hot hotRecord) (job *checkpoin
 
 // snapshotStream reads an offer's concatenated tables from its sender.
 type snapshotStream struct {
-	manager *Manager
-	offer   *snapshotOffer
-	chunk   []byte
-	offset  int64
+	manager   *Manager
+	offer     *snapshotOffer
+	chunk     []byte
+	offset    int64
+	paceChunk func(byteCount int)
 	// err keeps a failed transfer from being taken for a corrupt table.
 	err error
 }
@@ -236,7 +237,7 @@ func (t *snapshotStream) Read(buffer []byte) (int, error) {
 		if t.err == nil && len(t.chunk) == 0 {
 			t.err = io.ErrUnexpectedEOF
 		}
-		m.paceSnapshot(len(t.chunk))
+		t.paceChunk(len(t.chunk))
 	}
 	length := copy(buffer, t.chunk)
 	t.chunk, t.offset = t.chunk[length:], t.offset+int64(length)

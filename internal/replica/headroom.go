@@ -115,6 +115,10 @@ func (r *Replica) admitEntries(entries []consensus.Entry, commitIndex keyspace.L
 		if !rangestate.IsWriteBatch(entry.Data) || r.host.AdmitAppend(int64(len(entry.Data))) {
 			continue
 		}
+		// A new leader repeats entries that the log has. Refusing one would restart the delay of the entry that lacks space.
+		if r.hasEntry(consensus.Position{Index: entry.Index, Term: entry.Term}) {
+			continue
+		}
 		if now := r.host.GetTime(); r.refused.index != entry.Index {
 			r.refused = refusedEntry{index: entry.Index, since: now}
 		} else if now.Sub(r.refused.since).Abs() >= stalledAppendDelay {

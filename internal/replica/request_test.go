@@ -206,3 +206,19 @@ func TestLaggingFollowerStoresOnlyEntriesThatFit(t *testing.T) {
 		}
 	})
 }
+
+func TestFullFollowerAdmitsEntriesThatItAlreadyHas(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.a.isDiskStalled, g.b.isDiskStalled = true, true
+		g.a.submitRequest(g.newPut("k", "stored"))
+		g.runUntilIdle()
+		g.c.isDiskFull = true
+		g.a.submitRequest(g.newPut("k", "refused"))
+		g.runUntilIdle()
+		commitIndex := g.a.GetRaftStatus().Commit
+		_, entries := g.a.Replica.group.GetPersisted(commitIndex)
+		if admittedCount := g.c.admitEntries(entries, commitIndex); len(entries) != 2 || admittedCount != 1 {
+			t.Errorf("the follower admitted %d of %d entries, expected 1 of 2", admittedCount, len(entries))
+		}
+	})
+}
