@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -113,6 +112,9 @@ func OpenBucket(scheduler sched.Scheduler, config S3Config) (Bucket, error) {
 type S3 struct {
 	config S3Config
 	client *s3.Client
+	// transport sends the requests in signed.
+	transport *http.Transport
+	signed    signedRequests
 }
 
 // NewS3 returns a Store for the bucket. It sends no request.
@@ -120,6 +122,9 @@ func NewS3(config S3Config) (*S3, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
+	httpClient := awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
+		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxWindow, maxWindow
+	})
 	options := s3.Options{
 		Region:       config.Region,
 		UsePathStyle: config.UsePathStyle,
@@ -131,9 +136,7 @@ func NewS3(config S3Config) (*S3, error) {
 		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
 		// "Expect: 100-continue" would cost a round trip per upload.
 		ContinueHeaderThresholdBytes: -1,
-		HTTPClient: awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
-			transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxWindow, maxWindow
-		}),
+		HTTPClient:                   httpClient,
 	}
 	if config.Endpoint != "" {
 		options.BaseEndpoint = &config.Endpoint
@@ -146,7 +149,7 @@ func NewS3(config S3Config) (*S3, error) {
 		options.Credentials, options.Region = defaults.Credentials, defaults.Region
 	}
 	options.Region = cmp.Or(options.Region, DefaultRegion)
-	return &S3{config: config, client: s3.New(options)}, nil
+	return &S3{config: config, client: s3.New(options), transport: httpClient.GetTransport()}, nil
 }
 
 // CheckBucket makes one list request. An error that wraps ErrMisconfigured names the wrong setting;
@@ -206,6 +209,9 @@ func (s *S3) Get(name string, offset, length int64, deadline time.Time) ([]byte,
 	defer cancel()
 	input := &s3.GetObjectInput{Bucket: &s.config.Bucket, Key: &name}
 	if length > 0 {
+		if data, err := s.getExtent(ctx, name, offset, length); !errors.Is(err, errNeedsSDK) {
+			return data, err
+		}
 		input.Range = aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
 	} else if offset > 0 {
 		input.Range = aws.String(fmt.Sprintf("bytes=%d-", offset))
@@ -226,11 +232,7 @@ func (s *S3) Get(name string, offset, length int64, deadline time.Time) ([]byte,
 	case length < 0 && size > maxUnsizedBytes:
 		return nil, fmt.Errorf("object of %d bytes exceeds the limit of %d for a read without a length", size, maxUnsizedBytes)
 	}
-	data := make([]byte, size)
-	if _, err := io.ReadFull(output.Body, data); err != nil {
-		return nil, fmt.Errorf("read GET body: %w", s.classifyError(err))
-	}
-	return data, nil
+	return s.readBody(output.Body, size)
 }
 
 // GetAttributes implements Store.
@@ -317,7 +319,7 @@ func (s *S3) classifyError(err error) error {
 		class = ErrTruncated
 	case status == http.StatusPreconditionFailed || code == "ConditionalRequestConflict":
 		class = ErrConflict
-	case status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests || code == "SlowDown":
+	case isThrottlingStatus(status) || code == "SlowDown":
 		class = ErrThrottled
 	case errors.Is(err, context.DeadlineExceeded):
 		class = sched.ErrTimeout

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -159,5 +160,30 @@ func BenchmarkS3sim(b *testing.B) {
 			_, err := store.Get("object", index%1024*4096, size, getDeadline())
 			return err
 		})
+	}
+}
+
+func TestS3SignsOneRequestPerObjectAndSignsAgainAfterRefusal(t *testing.T) {
+	var invocationIDs []string
+	var refusedID string
+	store := newS3Store(t, startHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		id := request.Header.Get("Amz-Sdk-Invocation-Id")
+		if invocationIDs = append(invocationIDs, id); id == refusedID {
+			writer.WriteHeader(http.StatusForbidden)
+			return
+		}
+		http.ServeContent(writer, request, "", time.Time{}, strings.NewReader("0123456789"))
+	})))
+	for offset := range int64(5) {
+		if offset == 2 {
+			refusedID = invocationIDs[0]
+		}
+		if data, err := store.Get("object", offset, 2, getDeadline()); err != nil || string(data) != "0123456789"[offset:offset+2] {
+			t.Fatalf("read at offset %d gave %q and error %v", offset, data, err)
+		}
+	}
+	// The first signature serves two reads and is refused in the third, which the SDK repeats. The last two reads share a signature.
+	if signatureCount := len(slices.Compact(slices.Clone(invocationIDs))); len(invocationIDs) != 6 || signatureCount != 3 {
+		t.Errorf("%d requests had %d signatures, expected 6 and 3", len(invocationIDs), signatureCount)
 	}
 }
