@@ -44,7 +44,7 @@ func (s *Store) NewFileWriter() (*FileWriter, error) {
 	buffers, isPooled := s.writeBuffers.Get().(*writeBuffers)
 	if !isPooled {
 		options := table.HotOptions
-		options.BlockSize = s.options.BlockSize
+		options.BlockSize, options.Yield = s.options.BlockSize, s.options.Scheduler.NewYielder().YieldIfDue
 		buffers = &writeBuffers{output: bufio.NewWriterSize(nil, writeBufferSize), tableWriter: table.NewWriter(nil, options)}
 	}
 	buffers.output.Reset(fileAppender{s, file, vfs.NewAppender(handle)})

@@ -19,6 +19,14 @@ type Scheduler interface {
 	NewSignal() Signal
 	// Random returns a generator that all tasks may share. It is unpredictable in production.
 	Random() *rand.Rand
+	// NewYielder returns a Yielder for one task at a time.
+	NewYielder() Yielder
+}
+
+// Yielder gives a long computation a lower priority than the tasks that serve requests.
+type Yielder interface {
+	// YieldIfDue lets all runnable tasks and network events go first, if the caller has used its time slice. The caller holds no mutex.
+	YieldIfDue()
 }
 
 // Signal is an event that resets when a Wait returns true. At most one task waits on it at a time.

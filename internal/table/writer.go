@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"math/bits"
-	"runtime"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 )
@@ -27,6 +26,8 @@ type WriterOptions struct {
 	Compression Compression
 	// HasPrefixFilter adds every '/'-terminated key prefix to the filter, so that prefix scans can skip the table.
 	HasPrefixFilter bool
+	// Yield, if set, is called between blocks. Building tables is a node's main background work, and must not keep a core from requests.
+	Yield func()
 }
 
 // The options of the two tiers. A hot read pays per decompressed byte and a cold read per request, hence the block sizes.
@@ -37,9 +38,8 @@ var (
 
 // Writer builds tables one after another, reusing its buffers. It writes each block with one call of Write.
 type Writer struct {
-	bytesSinceYield int
-	output          io.Writer
-	options         WriterOptions
+	output  io.Writer
+	options WriterOptions
 
 	entries        []byte // the open block
 	blockDataBytes int
@@ -52,9 +52,6 @@ type Writer struct {
 	writtenBytes   int64
 	err            error
 }
-
-// yieldBytes takes about 100 microseconds to build and compress.
-const yieldBytes = 32 << 10
 
 // NewWriter returns a Writer of tables to output.
 func NewWriter(output io.Writer, options WriterOptions) *Writer {
@@ -138,10 +135,8 @@ func (w *Writer) finishBlock() {
 	w.index = binary.LittleEndian.AppendUint32(w.index, uint32(w.writtenBytes))
 	w.index = binary.LittleEndian.AppendUint32(w.index, uint32(len(w.indexKeys)))
 	w.index = binary.LittleEndian.AppendUint32(w.index, codec.ComputeChecksum(w.stored))
-	// Building tables is a node's main background work. Unless it yields, the Go scheduler lets it keep a core from requests for 10 ms.
-	if w.bytesSinceYield += len(w.entries); w.bytesSinceYield >= yieldBytes {
-		w.bytesSinceYield = 0
-		runtime.Gosched()
+	if w.options.Yield != nil {
+		w.options.Yield()
 	}
 	w.entries, w.blockDataBytes = w.entries[:0], 0
 }

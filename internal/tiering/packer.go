@@ -50,7 +50,7 @@ type runSource struct {
 // newPacker returns a packer for about inputBytes of input.
 func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.Counter, inputBytes int64) *packer {
 	options := table.ColdOptions
-	options.BlockSize = s.options.BlockSize
+	options.BlockSize, options.Yield = s.options.BlockSize, s.Scheduler.NewYielder().YieldIfDue
 	buffer := objectBuffers.Get().(*bytes.Buffer)
 	// Growth by doubling would take twice the memory for an object just above ObjectSize.
 	buffer.Grow(int(min(inputBytes, s.options.ObjectSize) * 9 / 8))

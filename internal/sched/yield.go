@@ -1,0 +1,83 @@
+package sched
+
+import (
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// A background task runs for minTimeSlice between yields. After a long wait it runs for a share of that wait, so that overload cannot starve it.
+	minTimeSlice     = 250 * time.Microsecond
+	maxTimeSlice     = 2 * time.Millisecond
+	timeSliceDivisor = 3
+)
+
+// NewYielder implements Scheduler.
+func (r *Real) NewYielder() Yielder { return &realYielder{} }
+
+// NewYielder implements Scheduler. Computation takes no simulated time, so there is nothing to yield.
+func (p *Process) NewYielder() Yielder { return simulatedYielder{} }
+
+type simulatedYielder struct{}
+
+func (simulatedYielder) YieldIfDue() {}
+
+type realYielder struct{ sliceEnd time.Time }
+
+func (y *realYielder) YieldIfDue() {
+	start := time.Now()
+	if start.Before(y.sliceEnd) {
+		return
+	}
+	waitForNetworkPoll()
+	now := time.Now()
+	y.sliceEnd = now.Add(min(max(now.Sub(start)/timeSliceDivisor, minTimeSlice), maxTimeSlice))
+}
+
+// wakeupPipe has finalizers that close it when the pool drops it.
+type wakeupPipe struct {
+	reader syscall.RawConn
+	writer *os.File
+}
+
+var wakeupPipes sync.Pool
+
+func acquireWakeupPipe() (*wakeupPipe, error) {
+	if pipe, isPooled := wakeupPipes.Get().(*wakeupPipe); isPooled {
+		return pipe, nil
+	}
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	connection, err := reader.SyscallConn()
+	return &wakeupPipe{reader: connection, writer: writer}, err
+}
+
+// waitForNetworkPoll parks the goroutine until the runtime next polls the network, which a processor does once it has no runnable goroutine.
+// runtime.Gosched is not enough: the runtime prefers the goroutine that yielded to a poll, so requests can stay unread for 10 ms.
+func waitForNetworkPoll() {
+	pipe, err := acquireWakeupPipe()
+	if err != nil {
+		runtime.Gosched()
+		return
+	}
+	var data [1]byte
+	hasWritten := false
+	// Returning false parks the goroutine until the poller reports the byte.
+	readErr := pipe.reader.Read(func(descriptor uintptr) bool {
+		if hasWritten {
+			_, err = syscall.Read(int(descriptor), data[:])
+			return true
+		}
+		hasWritten = true
+		_, err = pipe.writer.Write(data[:])
+		return err != nil
+	})
+	if err == nil && readErr == nil {
+		wakeupPipes.Put(pipe)
+	}
+}
