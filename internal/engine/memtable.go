@@ -102,6 +102,8 @@ type Memtable struct {
 	generation keyspace.Generation
 	// sortedRuns is shared with snapshots, which read and extend it from other tasks.
 	sortedRuns atomic.Pointer[[]sortedRun]
+	// snapshotCount counts the unreleased snapshots, less one after the owner's Release.
+	snapshotCount atomic.Int32
 }
 
 // NewMemtable returns an empty Memtable.
@@ -150,17 +152,19 @@ func (m *Memtable) appendRecord(key, value []byte, valueLength uint32) {
 	}
 }
 
-// startChunk opens a chunk that fits a whole number of records of recordSize, and at least one.
+// startChunk opens a chunk that fits at least one record of recordSize.
 func (m *Memtable) startChunk(recordSize int) {
 	if len(m.openChunk) > 0 {
 		m.closedChunks = append(m.closedChunks, m.openChunk)
 	}
-	targetSize := int(min(m.dataBytes/chunkGrowthDivisor, maxChunkSize))
-	m.openChunk = slices.Grow([]byte(nil), max(targetSize/recordSize, 1)*recordSize)
+	if m.openChunk = takePooledChunk(m.dataBytes, recordSize); m.openChunk == nil {
+		targetSize := int(min(m.dataBytes/chunkGrowthDivisor, maxChunkSize))
+		m.openChunk = slices.Grow([]byte(nil), max(targetSize/recordSize, 1)*recordSize)
+	}
 	m.chunkBytes += int64(cap(m.openChunk))
 }
 
-// Get returns the newest write of key. The value stays valid for ever, and must not be modified.
+// Get returns the newest write of key. The value belongs to the caller.
 func (m *Memtable) Get(key []byte) ([]byte, table.Presence) {
 	if m.recordCount == 0 {
 		return nil, table.Absent
@@ -174,7 +178,7 @@ func (m *Memtable) Get(key []byte) ([]byte, table.Presence) {
 	if isTombstone {
 		return nil, table.Deleted
 	}
-	return value, table.Present
+	return bytes.Clone(value), table.Present
 }
 
 func computeTag(key []byte) uint64 { return maphash.Bytes(indexSeed, key) &^ locationMask }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -143,5 +144,34 @@ func TestMemtableSizeFollowsItsData(t *testing.T) {
 		if dataBytes != int64(160*(i+1)) || size < dataBytes || size > dataBytes*8/5 || memtable.GetSize() != size {
 			t.Fatalf("after %d writes: %d data bytes, size %d, and %d after Get", i+1, dataBytes, size, memtable.GetSize())
 		}
+	}
+}
+
+func TestSnapshotKeepsChunksOfReleasedMemtable(t *testing.T) {
+	const entryCount = 5000
+	fillMemtable := func(value []byte) *Memtable {
+		memtable := NewMemtable(1)
+		for i := range entryCount {
+			memtable.Put(fmt.Appendf(nil, "%032d", i), value)
+		}
+		return memtable
+	}
+	expected := bytes.Repeat([]byte{1}, 128)
+	memtable := fillMemtable(expected)
+	snapshot, released := memtable.Snapshot(), memtable.Snapshot()
+	value, _ := memtable.Get(fmt.Appendf(nil, "%032d", entryCount/2))
+	released.Release()
+	memtable.Release()
+	fillMemtable(make([]byte, 128))
+	matchCount := 0
+	for iterator := snapshot.NewIterator(keyspace.Span{}, table.Forward); iterator.Next(); {
+		if _, value, _ := iterator.GetEntry(); bytes.Equal(value, expected) {
+			matchCount++
+		}
+	}
+	snapshot.Release()
+	fillMemtable(make([]byte, 128))
+	if matchCount != entryCount || !bytes.Equal(value, expected) {
+		t.Errorf("after the reuse of chunks, %d of %d entries are intact, and an earlier Get has the value %x", matchCount, entryCount, value)
 	}
 }

@@ -61,7 +61,8 @@ func (s *Store) reclaimDirtyFiles() bool {
 
 func (s *Store) reclaimFile(file *hotFile) error {
 	s.mutex.Lock()
-	file.isDirty = false
+	defer s.releasedBytes.Add(-file.releasedBytes)
+	file.isDirty, file.releasedBytes = false, 0
 	isDead, gaps := len(file.tables) == 0, file.listGaps()
 	if isDead {
 		delete(s.files, file.id)

@@ -3,7 +3,6 @@ package engine
 import (
 	"slices"
 	"sort"
-	"sync/atomic"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/table"
@@ -22,7 +21,7 @@ type sortedRun struct {
 // MemtableSnapshot is a memtable at one instant. It is thread-safe, also while the memtable takes writes. The zero value is empty.
 type MemtableSnapshot struct {
 	arena      arena
-	sortedRuns *atomic.Pointer[[]sortedRun]
+	memtable   *Memtable
 	generation keyspace.Generation
 }
 
@@ -31,7 +30,8 @@ func (s MemtableSnapshot) GetGeneration() keyspace.Generation { return s.generat
 
 // Snapshot returns the current contents in constant time.
 func (m *Memtable) Snapshot() MemtableSnapshot {
-	return MemtableSnapshot{arena: m.arena, sortedRuns: &m.sortedRuns, generation: m.generation}
+	m.snapshotCount.Add(1)
+	return MemtableSnapshot{arena: m.arena, memtable: m, generation: m.generation}
 }
 
 // NewIterator iterates over the newest write of each key in span. The sort is deferred to the first call of Next.
@@ -51,7 +51,7 @@ func (s MemtableSnapshot) NewIterator(span keyspace.Span, direction table.Direct
 
 // listRuns returns runs, oldest first, that cover the snapshot's records in span.
 func (s *MemtableSnapshot) listRuns(span keyspace.Span) []sortedRun {
-	shared := s.sortedRuns.Load()
+	shared := s.memtable.sortedRuns.Load()
 	var runs []sortedRun
 	var start arenaPosition
 	if shared != nil {
@@ -68,7 +68,7 @@ func (s *MemtableSnapshot) listRuns(span keyspace.Span) []sortedRun {
 	}
 	runs = append(runs, sortRecords(&s.arena, start, span))
 	if isShared {
-		s.sortedRuns.CompareAndSwap(shared, &runs)
+		s.memtable.sortedRuns.CompareAndSwap(shared, &runs)
 	}
 	return runs
 }

@@ -58,6 +58,7 @@ type Store struct {
 	allocatedBytes atomic.Int64
 	liveBytes      atomic.Int64
 	writingBytes   atomic.Int64
+	releasedBytes  atomic.Int64
 
 	mutex      sync.Mutex
 	files      map[FileID]*hotFile
@@ -76,6 +77,8 @@ type hotFile struct {
 	// Guarded by Store.mutex.
 	tables  []*hotTable // live, by offset
 	isDirty bool        // in Store.dirtyFiles, or still being written
+	// releasedBytes is the size of the tables that were released since the reclaim task last took the file.
+	releasedBytes int64
 }
 
 // hotTable is a live table. It reads as an io.ReaderAt whose offset 0 is the start of the table.
@@ -204,6 +207,9 @@ func (s *Store) GetWritingBytes() int64 { return s.writingBytes.Load() }
 // GetLiveBytes returns the total size of the tables that are held. Unlike GetAllocatedBytes, it falls at once on a release.
 func (s *Store) GetLiveBytes() int64 { return s.liveBytes.Load() }
 
+// GetReleasedBytes returns the size of the dead tables whose space the reclaim task has yet to free.
+func (s *Store) GetReleasedBytes() int64 { return s.releasedBytes.Load() }
+
 func (s *Store) setAllocatedBytes(file *hotFile, allocatedBytes int64) {
 	s.allocatedBytes.Add(allocatedBytes - file.allocatedBytes)
 	file.allocatedBytes = allocatedBytes
@@ -252,6 +258,10 @@ func (s *Store) releaseTables(tables []*hotTable) {
 		tableIndex, _ := file.searchTables(released.offset)
 		file.tables = slices.Delete(file.tables, tableIndex, tableIndex+1)
 		s.liveBytes.Add(-released.info.Size)
+		if !file.id.IsOverflow() {
+			file.releasedBytes += released.info.Size
+			s.releasedBytes.Add(released.info.Size)
+		}
 		s.metadata.removeEntry(&released.cached)
 		if !file.isDirty {
 			s.enqueueFile(file)

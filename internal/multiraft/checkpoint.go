@@ -95,7 +95,9 @@ func (m *Manager) addMemtables(writer *engine.FileWriter, jobs []*checkpointJob)
 
 // commitCheckpoints makes the jobs and further changes durable, atomically.
 func (m *Manager) commitCheckpoints(jobs []*checkpointJob, changes ...checkpoint.Change) {
+	yielder := m.Scheduler.NewYielder()
 	for _, job := range jobs {
+		yielder.YieldIfDue()
 		// If the WAL lost a sequence that a checkpoint names, it would reuse it for a record that recovery then skips.
 		m.haltOnError("sync the WAL", m.log.WaitSynced(job.sequence))
 		saved := &job.checkpoint
@@ -117,11 +119,12 @@ func (m *Manager) advanceWitnessedSequence() {
 
 // flushLeased checkpoints replicas whose leases the caller holds, and releases the leases. It fails only if the disk is full.
 func (m *Manager) flushLeased(slots []*slot) error {
-	var jobs []*checkpointJob
 	for _, s := range slots {
 		defer s.releaseLease()
-		s.run(func(*replica.Replica) { jobs = append(jobs, s.beginCheckpoint()) })
 	}
+	jobsByIndex := make([]*checkpointJob, len(slots))
+	runOnSlots(slots, func(index int, s *slot) { jobsByIndex[index] = s.beginCheckpoint() })
+	jobs := slices.DeleteFunc(slices.Clone(jobsByIndex), func(job *checkpointJob) bool { return job == nil })
 	if len(jobs) == 0 {
 		return nil
 	}
@@ -134,9 +137,10 @@ func (m *Manager) flushLeased(slots []*slot) error {
 	}
 	defer closeFile()
 	m.commitCheckpoints(jobs)
-	for _, job := range jobs {
-		job.slot.run(func(r *replica.Replica) { r.InstallHot(job.markDurable(), len(job.view.Memtables)) })
-	}
+	runOnSlots(slots, func(index int, s *slot) {
+		job := jobsByIndex[index]
+		s.replica.InstallHot(job.markDurable(), len(job.view.Memtables))
+	})
 	return nil
 }
 

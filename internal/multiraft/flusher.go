@@ -16,24 +16,22 @@ const (
 	maxFlushReplicaCount = 512
 )
 
-type flushCandidate struct {
-	slot          *slot
-	memtableBytes int64
-	// isDue is set if the replica must be flushed whatever the memory in use.
-	isDue bool
-}
-
 // runFlusher keeps memtables, retained logs and the WAL within their budgets.
 func (m *Manager) runFlusher() {
-	for {
+	var sweep flushSweep
+	for scannedAt := m.Scheduler.Now(); ; {
 		m.flushSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval))
-		m.hasLargeMemtable.Store(false)
-		batches := m.planFlushes()
-		err := sched.RunParallel(m.Scheduler, len(batches), m.getFlushConcurrency(), func(index int) error {
-			leased, _ := tryAcquireLeases(batches[index])
-			return m.flushLeased(leased)
-		})
-		m.truncateLogs()
+		// Memory alone needs many small flushes a second, which must not each scan all replicas.
+		now := m.Scheduler.Now()
+		needsScan := m.hasLargeMemtable.Swap(false) || m.isWALOverBudget() || now.Sub(scannedAt).Abs() >= m.Tuning.MaintenanceInterval
+		var err error
+		if needsScan {
+			scannedAt, err = now, m.flushCandidates(m.listDueFlushes())
+			m.truncateLogs()
+		}
+		if used, limit := m.budget.memtableBytes.Load(), m.getMemtableBudget(); used > limit && err == nil {
+			err = m.flushCandidates(sweep.takeCandidates(m, max(used-limit, min(limit/8, maxFlushBytes))))
+		}
 		if err != nil {
 			m.Scheduler.Sleep(fullDiskRetryInterval)
 		}
@@ -50,49 +48,45 @@ func (m *Manager) getFlushConcurrency() int {
 	return 1
 }
 
-// planFlushes selects the replicas that are due, and then the largest memtables until memory is an eighth below its budget.
-func (m *Manager) planFlushes() (batches [][]*slot) {
+// listDueFlushes returns the replicas that must be flushed whatever the memory in use.
+func (m *Manager) listDueFlushes() []flushCandidate {
 	var forcedSequence wal.Sequence
 	if m.isWALOverBudget() {
 		forcedSequence, _ = m.log.GetOldestSegmentEnd()
 	}
-	var candidates []flushCandidate
 	idleSince := kv.NewStamp(m.Scheduler.Now().Add(-m.Tuning.IdleFlushAge))
-	m.visitSlotFields(func(s *slot) {
-		byteCount := s.memtableBytes
-		isDue := s.oldestSequence != 0 && s.oldestSequence <= forcedSequence ||
-			byteCount > m.Tuning.MaxMemtableSize || byteCount > 0 && s.lastPersistStamp < idleSince
-		if isDue || byteCount > 0 {
-			candidates = append(candidates, flushCandidate{slot: s, memtableBytes: byteCount, isDue: isDue})
-		}
-	})
-	var excessBytes int64
-	if used, limit := m.budget.memtableBytes.Load(), m.getMemtableBudget(); used > limit {
-		excessBytes = used - limit + limit/8
-		slices.SortStableFunc(candidates, func(a, b flushCandidate) int { return cmp.Compare(b.memtableBytes, a.memtableBytes) })
-	}
+	return m.listFlushCandidates(func(s *slot) bool {
+		return s.oldestSequence != 0 && s.oldestSequence <= forcedSequence ||
+			s.memtableBytes > m.Tuning.MaxMemtableSize || s.memtableBytes > 0 && s.lastPersistStamp < idleSince
+	}, nil)
+}
+
+// flushCandidates skips the replicas whose leases are held. It fails only if the disk is full.
+func (m *Manager) flushCandidates(candidates []flushCandidate) error {
+	var batches [][]*slot
 	var batchBytes int64
 	for _, candidate := range candidates {
-		if !candidate.isDue && excessBytes <= 0 {
-			continue
-		}
 		if len(batches) == 0 || batchBytes >= maxFlushBytes || len(batches[len(batches)-1]) == maxFlushReplicaCount {
 			batches, batchBytes = append(batches, nil), 0
 		}
 		batches[len(batches)-1] = append(batches[len(batches)-1], candidate.slot)
 		batchBytes += candidate.memtableBytes
-		excessBytes -= candidate.memtableBytes
 	}
-	return batches
+	return sched.RunParallel(m.Scheduler, len(batches), m.getFlushConcurrency(), func(index int) error {
+		leased, _ := tryAcquireLeases(batches[index])
+		return m.flushLeased(leased)
+	})
+}
+
+type retainedLog struct {
+	slot      *slot
+	byteCount int64
 }
 
 // truncateLogs frees the WAL segments that checkpoints cover, and the longest retained logs if memory requires it.
 func (m *Manager) truncateLogs() {
-	type retainedLog struct {
-		slot      *slot
-		byteCount int64
-	}
-	var logs []retainedLog
+	logs := m.retainedLogs[:0]
+	defer func() { m.retainedLogs = logs[:0]; clear(logs) }()
 	var excessBytes, heldBytes int64
 	// This is read before the scan, so it is below any record that the scan misses.
 	neededSequence := m.log.GetLastSequence() + 1

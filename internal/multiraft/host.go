@@ -86,8 +86,7 @@ func (m *Manager) AcquireSealed(rangeIDs []keyspace.RangeID) ([]nodeapi.View, er
 				if s.replica.HasSealedMemtable() {
 					unflushed = append(unflushed, s)
 				} else {
-					views[i] = s.replica.AcquireView()
-					views[i].Memtables = nil
+					views[i] = s.replica.AcquireTables()
 				}
 			})
 		}

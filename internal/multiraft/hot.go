@@ -1,7 +1,7 @@
 package multiraft
 
 import (
-	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -11,7 +11,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
-	"github.com/curlew-grid/tierkv/internal/replica"
 )
 
 const (
@@ -28,24 +27,28 @@ func (m *Manager) editHotLists(slots []*slot, edit func(s *slot, record *hotReco
 		allBusy = append(allBusy, busy...)
 		var changes []checkpoint.Change
 		records := make([]*hotRecord, len(leased))
+		runOnSlots(leased, func(index int, s *slot) {
+			hot := s.replica.GetHot()
+			if record := (hotRecord{References: hot.Version.GetReferences(), EvictedGeneration: hot.EvictedGeneration}); edit(s, &record) {
+				records[index] = &record
+			}
+		})
+		yielder := m.Scheduler.NewYielder()
 		for i, s := range leased {
-			s.run(func(r *replica.Replica) {
-				record := hotRecord{References: r.GetHot().Version.GetReferences(), EvictedGeneration: r.GetHot().EvictedGeneration}
-				if edit(s, &record) {
-					records[i] = &record
-				}
-			})
 			if records[i] != nil {
+				yielder.YieldIfDue()
 				changes = append(changes, newChange(hotPrefix, s.rangeID, records[i]))
 			}
 		}
 		if changes != nil {
 			m.commitCheckpoints(nil, changes...)
 		}
-		for i, s := range leased {
-			if records[i] != nil {
-				s.run(func(r *replica.Replica) { r.InstallHot(m.newHotTier(*records[i]), 0) })
+		runOnSlots(leased, func(index int, s *slot) {
+			if records[index] != nil {
+				s.replica.InstallHot(m.newHotTier(*records[index]), 0)
 			}
+		})
+		for _, s := range leased {
 			s.releaseLease()
 		}
 	}
@@ -80,10 +83,13 @@ func (m *Manager) runEvictor() {
 	for {
 		m.evictionSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval))
 		cutoff := m.Scheduler.Now().Add(-m.System.GetSystemState().Settings.HotRetention).UnixNano()
-		if byteCount := m.getEvictionTarget(m.measureDiskUse()); byteCount > 0 {
+		usage := m.measureTierUsage()
+		// Evicted tables count as stored until the file system has freed them, which can take seconds.
+		use := m.measureDiskUse()
+		use.storedBytes -= m.engine.GetReleasedBytes()
+		if byteCount := m.getEvictionTarget(use); byteCount > 0 {
 			cutoff = max(cutoff, m.findEvictionCutoff(byteCount))
 		}
-		usage := m.measureTierUsage()
 		var evictedBytes int64
 		if usage.evictableSince <= cutoff {
 			evictedBytes, _ = m.evictTables(cutoff, func(s *slot) bool { return s.usage.evictableSince <= cutoff })
@@ -101,21 +107,20 @@ func (m *Manager) runEvictor() {
 
 // findEvictionCutoff returns the creation time up to which evictable tables hold byteCount bytes.
 func (m *Manager) findEvictionCutoff(byteCount int64) int64 {
-	type evictable struct{ createdAt, byteCount int64 }
-	var tables []evictable
-	m.visitSlots(func(s *slot) {
+	// The tables of one flush share their creation time.
+	bytesByTime := map[int64]int64{}
+	m.visitSelectedSlots(func(s *slot) bool { return s.usage.evictableSince != math.MaxInt64 }, func(s *slot) {
 		references := s.replica.GetHot().Version.GetReferences()
 		// A table goes only with all older ones, whose creation times may be later if they came from another clock.
 		createdAt := int64(math.MinInt64)
 		for _, reference := range slices.Backward(references[len(references)-countExpired(references, s.replica.GetState(), math.MaxInt64):]) {
 			createdAt = max(createdAt, reference.CreatedAt)
-			tables = append(tables, evictable{createdAt, reference.Bytes})
+			bytesByTime[createdAt] += reference.Bytes
 		}
 	})
-	slices.SortFunc(tables, func(a, b evictable) int { return cmp.Compare(a.createdAt, b.createdAt) })
-	for _, entry := range tables {
-		if byteCount -= entry.byteCount; byteCount <= 0 {
-			return entry.createdAt
+	for _, createdAt := range slices.Sorted(maps.Keys(bytesByTime)) {
+		if byteCount -= bytesByTime[createdAt]; byteCount <= 0 {
+			return createdAt
 		}
 	}
 	return math.MaxInt64

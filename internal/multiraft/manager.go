@@ -62,6 +62,8 @@ type Manager struct {
 	snapshotPacer     pacer
 	overflowSignal    sched.Signal
 	overflowPermits   *sched.Semaphore
+	// retainedLogs is scratch space of the flusher.
+	retainedLogs []retainedLog
 
 	mutex sync.Mutex
 	// peerCounts gives the number of ranges that this node shares with each other node.

@@ -76,7 +76,8 @@ type Tuning struct {
 	LogBudget       int64
 	WALSegmentSize  int64
 	MaxMemtableSize int64
-	// CompactionInputCount is the fewest hot tables that one compaction joins.
+	// CompactionInputCount is the fewest hot tables that one compaction joins. Under disk pressure a range is uploaded after
+	// about 12 flushes, so a lower count would rewrite most data on every replica shortly before its upload.
 	CompactionInputCount int
 	// HotBlockSize overrides the block size of hot tables.
 	HotBlockSize int
@@ -97,7 +98,7 @@ func (t Tuning) addDefaults() Tuning {
 	t.IdleFlushAge = cmp.Or(t.IdleFlushAge, time.Minute)
 	t.MaintenanceInterval = cmp.Or(t.MaintenanceInterval, time.Second)
 	t.MaxMemtableSize = cmp.Or(t.MaxMemtableSize, 16<<20)
-	t.CompactionInputCount = cmp.Or(t.CompactionInputCount, 8)
+	t.CompactionInputCount = cmp.Or(t.CompactionInputCount, 16)
 	t.SnapshotChunkSize = cmp.Or(t.SnapshotChunkSize, 1<<20)
 	return t
 }

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"bytes"
 	"errors"
+	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/cold"
@@ -128,8 +129,17 @@ func (m *Manager) scanPage(request *kv.Request, view replica.View) (kv.Response,
 	return response, err
 }
 
+var pageBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // readPage encodes live entries. lastKey is nil if the iterator is exhausted.
 func readPage(iterator table.Iterator, limit int) (page, lastKey []byte, err error) {
+	// A page that grew by appending would leave several times its size as garbage.
+	buffer := pageBuffers.Get().(*[]byte)
+	page = (*buffer)[:0]
+	defer func() {
+		*buffer, page = page, bytes.Clone(page)
+		pageBuffers.Put(buffer)
+	}()
 	entryCount := 0
 	for visitCount := 1; iterator.Next(); visitCount++ {
 		key, value, isTombstone := iterator.GetEntry()

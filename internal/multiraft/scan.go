@@ -120,3 +120,32 @@ func (m *Manager) measureTierUsage() tierUsage {
 	})
 	return total
 }
+
+// lockedChunkLength bounds the replicas that runOnSlots handles in one hold of a worker's mutex.
+const lockedChunkLength = 32
+
+// runOnSlots is slot.run for many replicas, in no particular order. A busy worker releases its mutex only between batches,
+// so taking it once for each replica would take a batch's time for each.
+func runOnSlots(slots []*slot, action func(index int, s *slot)) {
+	if len(slots) == 0 {
+		return
+	}
+	for _, w := range slots[0].worker.manager.workers {
+		var indexes []int
+		for index, s := range slots {
+			if s.worker == w {
+				indexes = append(indexes, index)
+			}
+		}
+		for chunk := range slices.Chunk(indexes, lockedChunkLength) {
+			w.runLocked(func() {
+				for _, index := range chunk {
+					if s := slots[index]; !s.isDestroyed {
+						s.pendingScans = allScans
+						action(index, s)
+					}
+				}
+			})
+		}
+	}
+}

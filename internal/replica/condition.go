@@ -72,7 +72,7 @@ func (r *Replica) startLookups() {
 		if value, presence := r.memtables.get(latch.key); presence != table.Absent {
 			r.FinishLookup(latch, NewGetResponse(value, presence))
 		} else {
-			r.host.StartLookup(latch, r.acquireTables())
+			r.host.StartLookup(latch, r.AcquireTables())
 		}
 	}
 }

@@ -106,8 +106,13 @@ type HotTier struct {
 	EvictedGeneration keyspace.Generation
 }
 
-// Release drops the view's hold on its hot tables.
-func (v View) Release() { v.Hot.Release() }
+// Release drops the view's hold on its hot tables and memtables.
+func (v View) Release() {
+	v.Hot.Release()
+	for i := range v.Memtables {
+		v.Memtables[i].Release()
+	}
+}
 
 // SyncToken identifies persisted state of one consensus group, which a snapshot may have replaced by the time it is durable.
 type SyncToken struct {

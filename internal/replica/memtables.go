@@ -50,6 +50,7 @@ func (r *Replica) dropOldestMemtables(count int) {
 	keptCount := len(r.memtables) - count
 	for _, dropped := range r.memtables[keptCount:] {
 		r.host.AddMemtableBytes(-dropped.accountedBytes)
+		dropped.Release()
 	}
 	if r.memtables = slices.Delete(r.memtables, keptCount, len(r.memtables)); keptCount <= len(r.inlineMemtables) {
 		// The list may have outgrown the inline array, whose stale element would keep its memtable alive.

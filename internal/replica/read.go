@@ -83,7 +83,7 @@ func (r *Replica) serveRead(call *kv.Call) {
 		if value, presence := r.memtables.get(call.Key); presence != table.Absent {
 			r.host.CompleteCall(call, NewGetResponse(value, presence))
 		} else {
-			r.host.StartRead(call, r.acquireTables())
+			r.host.StartRead(call, r.AcquireTables())
 		}
 	}
 }
@@ -108,13 +108,13 @@ func (r *Replica) abandonReads() {
 
 // AcquireView returns the applied data of a replica that has some. The caller releases it.
 func (r *Replica) AcquireView() View {
-	view := r.acquireTables()
+	view := r.AcquireTables()
 	view.Memtables = r.memtables.takeSnapshots()
 	return view
 }
 
-// acquireTables returns a view for a key that the memtables do not hold.
-func (r *Replica) acquireTables() View {
+// AcquireTables returns a view without the memtables.
+func (r *Replica) AcquireTables() View {
 	r.hot.Version.Acquire()
 	return View{State: r.state, Hot: r.hot.Version, EvictedGeneration: r.hot.EvictedGeneration}
 }

@@ -29,6 +29,9 @@ type realYielder struct{ sliceEnd time.Time }
 
 func (y *realYielder) YieldIfDue() {
 	start := time.Now()
+	if y.sliceEnd.IsZero() {
+		y.sliceEnd = start.Add(minTimeSlice)
+	}
 	if start.Before(y.sliceEnd) {
 		return
 	}

@@ -75,35 +75,48 @@ func (d *blockDecoder) readStored(reader io.ReaderAt, offset, length int64) erro
 	return ReadExtent(reader, d.stored, offset)
 }
 
-func (d *blockDecoder) decodeBlock(block Block, stored []byte) (err error) {
-	if err = block.Verify(stored); err != nil {
-		return err
+func (d *blockDecoder) loadData(block Block, stored []byte) (err error) {
+	if err = block.Verify(stored); err == nil {
+		d.data, err = decompressBlock(d.data, stored)
 	}
-	if d.data, err = decompressBlock(d.data, stored); err != nil {
+	return err
+}
+
+// readEntry returns the next entry, whose key starts with sharedLength bytes of the previous one. The valueCode of a tombstone is 0.
+func readEntry(reader *codec.Reader) (sharedLength uint64, suffix []byte, valueCode uint64, value []byte) {
+	sharedLength, suffixLength, valueCode := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	return sharedLength, reader.ReadFixed(suffixLength), valueCode, reader.ReadFixed(max(valueCode, 1) - 1)
+}
+
+func wrapParseError(block Block, err error) error {
+	if err != nil {
+		return fmt.Errorf("parse table block at offset %d: %w", block.Offset, err)
+	}
+	return nil
+}
+
+func (d *blockDecoder) decodeBlock(block Block, stored []byte) error {
+	if err := d.loadData(block, stored); err != nil {
 		return err
 	}
 	keys, entries := d.keys[:0], d.entries[:0]
 	previousStart := 0
 	reader := codec.NewReader(d.data)
 	for reader.HasMore() {
-		sharedLength, suffixLength, valueCode := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+		sharedLength, suffix, valueCode, value := readEntry(&reader)
 		keyStart := len(keys)
 		if sharedLength > uint64(keyStart-previousStart) || keyStart > maxBlockSize {
 			reader.MarkCorrupt()
 			break
 		}
 		keys = append(keys, keys[previousStart:previousStart+int(sharedLength)]...)
-		keys = append(keys, reader.ReadFixed(suffixLength)...)
-		value := reader.ReadFixed(max(valueCode, 1) - 1)
+		keys = append(keys, suffix...)
 		valueEnd := len(d.data) - len(reader.GetRemaining())
 		entries = append(entries, blockEntry{uint32(keyStart), uint32(len(keys)), uint32(valueEnd - len(value)), uint32(valueEnd), valueCode == 0})
 		previousStart = keyStart
 	}
 	d.keys, d.entries = keys, entries
-	if err = reader.GetError(); err != nil {
-		return fmt.Errorf("parse table block at offset %d: %w", block.Offset, err)
-	}
-	return nil
+	return wrapParseError(block, reader.GetError())
 }
 
 func (d *blockDecoder) getEntry(entryIndex int) (key, value []byte, isTombstone bool) {
@@ -118,19 +131,31 @@ func searchEntries[K ~string | ~[]byte](d *blockDecoder, key K) (int, bool) {
 	})
 }
 
+// findKey compares each entry's suffix only, and builds no key.
 func (d *blockDecoder) findKey(block Block, stored, key []byte) ([]byte, Presence, error) {
-	if err := d.decodeBlock(block, stored); err != nil {
+	if err := d.loadData(block, stored); err != nil {
 		return nil, Absent, err
 	}
-	entryIndex, isFound := searchEntries(d, key)
-	if !isFound {
-		return nil, Absent, nil
+	reader := codec.NewReader(d.data)
+	// matchLength is the length of the prefix that key shares with the previous entry's key, which is below it.
+	for matchLength := uint64(0); reader.HasMore(); {
+		sharedLength, suffix, valueCode, value := readEntry(&reader)
+		if sharedLength > matchLength || reader.GetError() != nil {
+			continue
+		}
+		rest := key[sharedLength:]
+		switch order := bytes.Compare(suffix, rest); {
+		case order < 0:
+			matchLength = sharedLength + uint64(CountSharedPrefix(suffix, rest))
+		case order > 0:
+			return nil, Absent, nil
+		case valueCode == 0:
+			return nil, Deleted, nil
+		default:
+			return bytes.Clone(value), Present, nil
+		}
 	}
-	_, value, isTombstone := d.getEntry(entryIndex)
-	if isTombstone {
-		return nil, Deleted, nil
-	}
-	return bytes.Clone(value), Present, nil
+	return nil, Absent, wrapParseError(block, reader.GetError())
 }
 
 // VerifyTable checks every checksum of the table that starts at offset 0 of reader.

@@ -70,7 +70,7 @@ func decompressBlock(buffer, stored []byte) (entries []byte, err error) {
 		if size, _ := s2.DecodedLen(payload); size > maxBlockSize {
 			return nil, fmt.Errorf("%w: block of %d bytes exceeds the limit of %d", codec.ErrCorrupt, size, maxBlockSize)
 		}
-		entries, err = s2.Decode(buffer, payload)
+		entries, err = s2.Decode(buffer[:cap(buffer)], payload)
 	case CompressionZstd:
 		decoder := zstdDecoders.Get().(*zstd.Decoder)
 		entries, err = decoder.DecodeAll(payload, buffer[:0])
