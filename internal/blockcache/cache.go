@@ -8,6 +8,7 @@ package blockcache
 import (
 	"fmt"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -52,6 +53,7 @@ type Cache struct {
 	limit          atomic.Int64
 	allocatedBytes atomic.Int64
 	appendedBytes  atomic.Int64
+	misses         recentMisses
 
 	writeMutex *sched.Mutex // guards segments, their size and keys, and nextNumber
 	segments   []*segment   // oldest first
@@ -138,13 +140,17 @@ func (c *Cache) Contains(key Key) bool {
 }
 
 // Get returns the value of key, which then belongs to the caller.
-func (c *Cache) Get(key Key) ([]byte, bool) {
+func (c *Cache) Get(key Key) ([]byte, bool) { return c.GetInto(key, new([]byte)) }
+
+// GetInto is Get for a value that is valid until the next use of buffer.
+func (c *Cache) GetInto(key Key, buffer *[]byte) ([]byte, bool) {
 	for {
 		found, isFound := c.findEntry(key)
 		if !isFound {
 			return nil, false
 		}
-		record := make([]byte, found.length)
+		*buffer = slices.Grow((*buffer)[:0], int(found.length))
+		record := (*buffer)[:found.length]
 		length, err := found.segment.file.ReadAt(record, found.offset)
 		if length == len(record) {
 			var value []byte
@@ -187,12 +193,17 @@ func (c *Cache) deleteEntry(key Key, holder *segment) bool {
 	return true
 }
 
+var recordBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // Put stores a copy of value, unless it exceeds a quarter of the limit.
 func (c *Cache) Put(key Key, value []byte) {
 	if len(value) > maxValueSize || int64(headerSize+len(value)) > c.limit.Load()/4 {
 		return
 	}
-	record := encodeRecord(key, value)
+	buffer := recordBuffers.Get().(*[]byte)
+	defer recordBuffers.Put(buffer)
+	record := encodeRecord(*buffer, key, value)
+	*buffer = record
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if found, isFound := c.findEntry(key); isFound && !c.isNearEviction(found) {

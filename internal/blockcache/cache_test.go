@@ -153,7 +153,7 @@ func TestConcurrentUseOnRealDisk(t *testing.T) {
 }
 
 func FuzzLoadSegment(f *testing.F) {
-	f.Add(append(encodeRecord(getTestKey(1), []byte("first")), encodeRecord(getTestKey(2), nil)...))
+	f.Add(append(encodeRecord(nil, getTestKey(1), []byte("first")), encodeRecord(nil, getTestKey(2), nil)...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		runSimulated(t, 1, func(process *sched.Process, fs *vfs.Memory) {
 			_ = fs.CreateDirectory("cache")
@@ -162,10 +162,25 @@ func FuzzLoadSegment(f *testing.F) {
 			}
 			cache := openCache(t, fs, process)
 			for _, key := range []Key{getTestKey(1), getTestKey(2)} {
-				if value, isFound := cache.Get(key); isFound && !bytes.Contains(data, encodeRecord(key, value)) {
+				if value, isFound := cache.Get(key); isFound && !bytes.Contains(data, encodeRecord(nil, key, value)) {
 					t.Errorf("key %v has value %q, which no record in the file holds", key, value)
 				}
 			}
 		})
+	})
+}
+
+func TestFullCacheStoresOnlyKeysOfferedTwice(t *testing.T) {
+	runSimulated(t, 1, func(process *sched.Process, fs *vfs.Memory) {
+		cache := openCache(t, fs, process)
+		for i := range 2000 {
+			cache.Offer(getTestKey(i), getTestValue(i))
+		}
+		if !cache.Contains(getTestKey(0)) || cache.Contains(getTestKey(1999)) {
+			t.Error("keys that were offered once displaced earlier ones")
+		}
+		if cache.Offer(getTestKey(1999), getTestValue(1999)); !checkGet(t, cache, 1999) {
+			t.Error("a key that was offered twice is not cached")
+		}
 	})
 }

@@ -40,8 +40,9 @@ type recordHeader struct {
 	isRemoved     bool
 }
 
-func encodeRecord(key Key, value []byte) []byte {
-	record := append(make([]byte, 0, headerSize+len(value)), formatVersion)
+// encodeRecord reuses the memory of buffer.
+func encodeRecord(buffer []byte, key Key, value []byte) []byte {
+	record := append(buffer[:0], formatVersion)
 	record = append(record, key.Object[:]...)
 	record = binary.LittleEndian.AppendUint64(record, uint64(key.Offset))
 	record = binary.LittleEndian.AppendUint32(record, uint32(len(value)))

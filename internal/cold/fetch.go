@@ -105,7 +105,7 @@ func (r *Reader) fetchBlocks(t *manifest.Table, metadata *table.Metadata, first,
 	return r.startFetch(getCacheKey(t, offset), request, deadline, func(data []byte) {
 		for i := first; i < end; i++ {
 			block := metadata.GetBlock(i)
-			cache.Put(getCacheKey(t, block.Offset), sliceBlock(data, offset, block))
+			cache.Offer(getCacheKey(t, block.Offset), sliceBlock(data, offset, block))
 		}
 	})
 }
@@ -116,10 +116,11 @@ func sliceBlock(data []byte, offset int64, block table.Block) []byte {
 }
 
 // readBlock returns a block's verified bytes from a cache or the bucket. key is a key of the range that reads it.
-func (r *Reader) readBlock(t *manifest.Table, metadata *table.Metadata, block table.Block, key []byte, deadline time.Time) ([]byte, error) {
+// The bytes are valid until the next use of buffer.
+func (r *Reader) readBlock(t *manifest.Table, metadata *table.Metadata, block table.Block, key []byte, buffer *[]byte, deadline time.Time) ([]byte, error) {
 	cacheKey := getCacheKey(t, block.Offset)
 	for _, cache := range [...]*blockcache.Cache{r.blockCache, r.scanCache} {
-		stored, isFound := cache.Get(cacheKey)
+		stored, isFound := cache.GetInto(cacheKey, buffer)
 		if !isFound {
 			continue
 		}

@@ -34,7 +34,7 @@ func (r *Reader) Locate(m manifest.Manifest, key []byte, deadline time.Time) ([]
 		location := Location{ObjectName: request.Name, Offset: request.Offset, Length: request.Length, IsCached: r.isBlockCached(t, block)}
 		var stored []byte
 		if location.IsCached {
-			stored, err = r.readBlock(t, metadata, block, key, deadline)
+			stored, err = r.readBlock(t, metadata, block, key, new([]byte), deadline)
 		} else {
 			stored, err = r.services.Objects.Read(request, deadline)
 		}

@@ -167,12 +167,16 @@ func (r *Reader) Get(m manifest.Manifest, key []byte, deadline time.Time) ([]byt
 	return nil, table.Absent, nil
 }
 
+var blockBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func (r *Reader) searchTable(t *manifest.Table, metadata *table.Metadata, key []byte, deadline time.Time) ([]byte, table.Presence, error) {
 	block, isFound := metadata.FindBlock(key)
 	if !isFound {
 		return nil, table.Absent, nil
 	}
-	stored, err := r.readBlock(t, metadata, block, key, deadline)
+	buffer := blockBuffers.Get().(*[]byte)
+	defer blockBuffers.Put(buffer)
+	stored, err := r.readBlock(t, metadata, block, key, buffer, deadline)
 	if err != nil {
 		return nil, table.Absent, err
 	}

@@ -94,6 +94,7 @@ type blockStream struct {
 	first, end    int // the blocks that no window has covered yet
 	windowSize    int64
 	current, next window
+	buffer        []byte // for cached blocks
 }
 
 // window is a run of adjacent blocks. One GET covers those from its first to its last uncached block.
@@ -140,7 +141,7 @@ func (s *blockStream) readBlock(block table.Block) (stored []byte, err error) {
 	}
 	reader := s.scan.reader
 	if block.Index < s.current.fetchFirst || block.Index >= s.current.fetchEnd {
-		stored, err = reader.readBlock(&s.reference.Table, s.metadata, block, s.getVisibleKey(block), s.scan.deadline)
+		stored, err = reader.readBlock(&s.reference.Table, s.metadata, block, s.getVisibleKey(block), &s.buffer, s.scan.deadline)
 	} else if stored, err = s.current.fetch.waitForBytes(s.scan.deadline); err == nil {
 		reader.metrics.blockMisses.Inc()
 		stored = sliceBlock(stored, s.metadata.GetBlock(s.current.fetchFirst).Offset, block)

@@ -43,6 +43,7 @@ type rangeWarmth struct {
 	// firstRun identifies the manifest, which is immutable, so that an unchanged range costs one comparison per round.
 	firstRun      *manifest.Run
 	metadataBytes int64
+	isLeader      bool
 	isComplete    bool
 	// attemptCount counts the consecutive rounds that left metadata missing, and selects the source.
 	attemptCount int
@@ -65,7 +66,10 @@ func (w *metadataWarmer) runRound() {
 	replicas := r.services.Host.ListReplicas()
 	w.skipCount = len(replicas) / replicasPerSkippedRound
 	replicas = slices.DeleteFunc(replicas, func(s nodeapi.ReplicaStatus) bool { return len(s.State.Manifest.Runs) == 0 })
-	share := liveMetadataShare * float64(limit) / float64(w.updateRanges(replicas, limit)+1)
+	// Reads go to leaders, so their ranges get the space first.
+	ledBytes, followedBytes := w.updateRanges(replicas, limit)
+	ledShare := liveMetadataShare * float64(limit) / float64(ledBytes+1)
+	followedShare := max(liveMetadataShare*float64(limit)-float64(ledBytes), 0) / float64(followedBytes+1)
 
 	tables, attempts := map[keyspace.NodeID][]*manifest.Table{}, map[keyspace.RangeID][]*manifest.Table{}
 	roundBytes, missingCount := int64(0), 0
@@ -76,6 +80,10 @@ func (w *metadataWarmer) runRound() {
 		warmth := w.ranges[replica.State.Descriptor.ID]
 		if warmth.isComplete {
 			continue
+		}
+		share := followedShare
+		if replica.IsLeader {
+			share = ledShare
 		}
 		missing := w.findMissingTables(replica.State.Manifest, int64(share*float64(warmth.metadataBytes)), limit)
 		if warmth.isComplete = len(missing) == 0; warmth.isComplete {
@@ -106,8 +114,8 @@ func (w *metadataWarmer) runRound() {
 	}
 }
 
-// updateRanges marks the ranges that need a check, and returns the size of all their metadata.
-func (w *metadataWarmer) updateRanges(replicas []nodeapi.ReplicaStatus, limit int64) (totalBytes int64) {
+// updateRanges marks the ranges that need a check, and returns the size of the metadata of those that the node leads and of the others.
+func (w *metadataWarmer) updateRanges(replicas []nodeapi.ReplicaStatus, limit int64) (ledBytes, followedBytes int64) {
 	// The cache evicts whatever is not hit as its log advances, so the advance triggers a check of every range.
 	position := w.reader.metadataCache.GetAppendedBytes()
 	needsRefresh := limit != w.refreshLimit || position-w.refreshPosition > limit/16
@@ -125,15 +133,19 @@ func (w *metadataWarmer) updateRanges(replicas []nodeapi.ReplicaStatus, limit in
 			warmth = &rangeWarmth{}
 		}
 		w.ranges[state.Descriptor.ID] = warmth
-		if needsRefresh || warmth.firstRun != &state.Manifest.Runs[0] {
-			*warmth = rangeWarmth{firstRun: &state.Manifest.Runs[0], attemptCount: warmth.attemptCount}
+		if needsRefresh || warmth.firstRun != &state.Manifest.Runs[0] || warmth.isLeader != replicas[i].IsLeader {
+			*warmth = rangeWarmth{firstRun: &state.Manifest.Runs[0], isLeader: replicas[i].IsLeader, attemptCount: warmth.attemptCount}
 			for reference := range state.Manifest.ListReferences() {
 				warmth.metadataBytes += blockcache.GetRecordSize(reference.Table.Info.MetadataSize)
 			}
 		}
-		totalBytes += warmth.metadataBytes
+		if warmth.isLeader {
+			ledBytes += warmth.metadataBytes
+		} else {
+			followedBytes += warmth.metadataBytes
+		}
 	}
-	return totalBytes
+	return ledBytes, followedBytes
 }
 
 // findMissingTables refreshes the cached metadata of the newest tables that fit in budget, and returns those that have none.

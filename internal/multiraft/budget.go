@@ -42,6 +42,7 @@ const (
 	unsharedShift = 14
 	// uploadSlackBytes is the room that a small disk keeps for the writes that arrive while an upload starts and runs.
 	uploadSlackBytes = 128 << 20
+	smallDiskBytes   = 512 << 20
 )
 
 type memoryState int32
@@ -122,7 +123,9 @@ func (m *Manager) isWALOverBudget() bool {
 func (m *Manager) GetCacheLimit() (blockBytes, metadataBytes int64) {
 	// Full caches and a backlog of pressurePercent together stay below refusalPercent.
 	limit, values := m.budget.diskLimit.Load(), &m.System.GetSystemState().Settings
-	return min(values.BlockCacheSize, limit/10), min(max(values.MetadataCacheSize, limit/24), limit/5)
+	// A get whose filters are not local costs a GET for each run, but a small disk needs the space as a reserve for writes.
+	minMetadataBytes := min(max((limit-smallDiskBytes)/5, limit/24), limit/8)
+	return min(values.BlockCacheSize, limit/10), min(max(values.MetadataCacheSize, minMetadataBytes), limit/5)
 }
 
 // getOverheadBytes returns the space of the files that are neither WAL nor hot tables.

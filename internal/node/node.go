@@ -56,6 +56,7 @@ type Node struct {
 // Start recovers the node in the data directory, or starts a new one that waits to join or to be initialized.
 func Start(config Config, environment Environment) (*Node, error) {
 	config.MemoryLimit = cmp.Or(config.MemoryLimit, DefaultMemoryLimit)
+	config.Tuning.Cold.MetadataMemoryBytes = cmp.Or(config.Tuning.Cold.MetadataMemoryBytes, config.MemoryLimit/12)
 	config.Tuning.Tiering.ObjectSize = cmp.Or(config.Tuning.Tiering.ObjectSize, tiering.ChooseObjectSize(config.MemoryLimit))
 	config.WorkerCount = cmp.Or(config.WorkerCount, max(runtime.GOMAXPROCS(0)/2, 1))
 	scheduler := environment.Scheduler

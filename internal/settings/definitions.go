@@ -18,7 +18,7 @@ var definitions = []definition{
 	{"block_cache_size", newSizeField(func(s *Settings) *int64 { return &s.BlockCacheSize }, 0),
 		"Size of each node's on-disk cache of cold blocks."},
 	{"metadata_cache_size", newSizeField(func(s *Settings) *int64 { return &s.MetadataCacheSize }, 0),
-		"Size of each node's on-disk cache of cold indexes and filters, kept between 1/24 and 1/5 of its disk limit."},
+		"Size of each node's on-disk cache of cold indexes and filters, at most 1/5 of its disk limit. It is at least 1/8 of a limit of 1.4 GiB or more, and 1/24 of any."},
 	{"hedge_reads", newBoolField(func(s *Settings) *bool { return &s.HedgeReads }),
 		"Sends a second GET for the slowest tenth of cold gets, which lowers their tail latency."},
 	{"warm_replicas", newBoolField(func(s *Settings) *bool { return &s.WarmReplicas }),

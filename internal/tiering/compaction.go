@@ -29,7 +29,7 @@ type compactor struct {
 	dispatcher
 
 	objectsMutex sync.Mutex
-	// isSparse holds the mostly dead objects that the last collection cycle found.
+	// isSparse holds the mostly dead objects that the last collection cycle found. It is replaced, never modified.
 	isSparse  map[manifest.ObjectID]bool
 	damagedAt map[manifest.ObjectID]time.Time
 
@@ -54,26 +54,35 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 	}
 	now := c.Scheduler.Now()
 	c.objectsMutex.Lock()
-	defer c.objectsMutex.Unlock()
 	maps.DeleteFunc(c.damagedAt, func(_ manifest.ObjectID, damagedAt time.Time) bool { return now.Sub(damagedAt) > damageRetryDelay })
-	isDamaged := func(r manifest.Reference) bool { return !c.damagedAt[r.Table.Object].IsZero() }
-	isReclaimable := func(id manifest.ObjectID) bool { return c.isSparse[id] && c.damagedAt[id].IsZero() }
+	isSparse, damagedAt := c.isSparse, maps.Clone(c.damagedAt)
+	c.objectsMutex.Unlock()
+	isDamaged := func(r manifest.Reference) bool { return !damagedAt[r.Table.Object].IsZero() }
+	isReclaimable := func(id manifest.ObjectID) bool { return isSparse[id] && damagedAt[id].IsZero() }
+	var backlogBytes int64
+	yielder := c.Scheduler.NewYielder()
 	for i := range leaders {
+		yielder.YieldIfDue()
 		state := leaders[i].State
 		runs := state.Manifest.Runs
 		// The runs above a damaged one are still compacted, so that their number stays bounded.
 		usableCount := 0
-		for usableCount < len(runs) && (len(c.damagedAt) == 0 || !slices.ContainsFunc(runs[usableCount], isDamaged)) {
+		for usableCount < len(runs) && (len(damagedAt) == 0 || !slices.ContainsFunc(runs[usableCount], isDamaged)) {
 			usableCount++
 		}
 		plan := planCompaction(state, usableCount, c.options)
-		if plan.isEmpty() && len(c.isSparse) > 0 {
+		if plan.isEmpty() && len(leaders) >= minStaggeredRangeCount && usableCount == len(runs) {
+			plan = planStaggeredCompaction(state, c.options)
+		}
+		if plan.isEmpty() && len(isSparse) > 0 {
 			plan = planReclaim(state.Manifest, isReclaimable)
 		}
 		if !plan.isEmpty() {
 			tasks = append(tasks, &task{state: state, bytes: plan.inputs.GetBytes(), plan: plan})
+			backlogBytes += plan.inputs.GetBytes()
 		}
 	}
+	c.metrics.compactionBacklogBytes.Set(float64(backlogBytes))
 	return tasks
 }
 

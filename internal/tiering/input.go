@@ -199,11 +199,13 @@ func (r *inputReader) loadSmallTables(references []manifest.Reference) error {
 		return nil
 	})
 	r.loaded = map[manifest.Table][]byte{}
+	yielder := r.Scheduler.NewYielder()
 	for index, e := range extents {
 		if contents[index] == nil {
 			continue
 		}
 		for _, t := range e.tables {
+			yielder.YieldIfDue()
 			if data := contents[index][t.Offset-e.start:][:t.Info.Size]; table.VerifyTable(t.Info, bytes.NewReader(data)) == nil {
 				r.loaded[t] = data
 			}

@@ -3,6 +3,7 @@ package tiering
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,7 +15,40 @@ import (
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
-var objectBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+// bufferPool keeps the object buffers of a busy node. A sync.Pool would lose them to garbage collections, which can be more frequent than jobs.
+type bufferPool struct {
+	mutex   sync.Mutex
+	buffers []*bytes.Buffer
+	isUsed  bool
+}
+
+func (p *bufferPool) takeBuffer() *bytes.Buffer {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isUsed = true; len(p.buffers) == 0 {
+		return new(bytes.Buffer)
+	}
+	buffer := p.buffers[0]
+	p.buffers = slices.Delete(p.buffers, 0, 1)
+	return buffer
+}
+
+func (p *bufferPool) returnBuffer(buffer *bytes.Buffer) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	buffer.Reset()
+	p.buffers = append(p.buffers, buffer)
+}
+
+// dropIfUnused frees the buffers unless one was taken since the previous call.
+func (p *bufferPool) dropIfUnused() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isUsed {
+		p.buffers = nil
+	}
+	p.isUsed = false
+}
 
 // packer writes the tables of one job into shared objects. It holds one object in memory and needs no disk, so it works at the disk limit.
 type packer struct {
@@ -51,16 +85,16 @@ type runSource struct {
 func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.Counter, inputBytes int64) *packer {
 	options := table.ColdOptions
 	options.BlockSize, options.Yield = s.options.BlockSize, s.Scheduler.NewYielder().YieldIfDue
-	buffer := objectBuffers.Get().(*bytes.Buffer)
+	buffer := s.buffers.takeBuffer()
 	// Growth by doubling would take twice the memory for an object just above ObjectSize.
-	buffer.Grow(int(min(inputBytes, s.options.ObjectSize) * 9 / 8))
+	if inputBytes > s.options.ObjectSize/8 {
+		inputBytes = s.options.ObjectSize
+	}
+	buffer.Grow(int(inputBytes * 9 / 8))
 	return &packer{service: s, priority: priority, storedBytes: storedBytes, buffer: buffer, writer: table.NewWriter(buffer, options)}
 }
 
-func (p *packer) releaseBuffer() {
-	p.buffer.Reset()
-	objectBuffers.Put(p.buffer)
-}
+func (p *packer) releaseBuffer() { p.buffers.returnBuffer(p.buffer) }
 
 // writeRun appends the source's tables to *run, which is complete after the next storeObject. An error of the source leaves the job's other runs valid.
 func (p *packer) writeRun(state *rangestate.State, source runSource, run *manifest.Run) error {
@@ -121,7 +155,9 @@ func (p *packer) storeObject() error {
 		return fmt.Errorf("store object %s of %d bytes: %w", name, len(data), err)
 	}
 	p.storedBytes.Add(float64(len(data)))
+	yielder := p.Scheduler.NewYielder()
 	for _, position := range p.unstored {
+		yielder.YieldIfDue()
 		stored := &(*position.run)[position.index].Table
 		stored.Object, stored.ObjectSize = id, int64(len(data))
 		p.reader.AdoptTable(*stored, data[stored.Offset:][:stored.Info.Size], position.replaced)

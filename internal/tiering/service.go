@@ -35,7 +35,10 @@ type Options struct {
 	DisablePacking, DisableCompaction bool
 }
 
-const defaultObjectSize = 64 << 20
+const (
+	defaultObjectSize = 64 << 20
+	bufferIdleTimeout = 15 * time.Second
+)
 
 // ChooseObjectSize returns the ObjectSize for a node's memory limit. Its automatic jobs together hold up to about six objects' worth of memory.
 func ChooseObjectSize(memoryLimit int64) int64 { return min(defaultObjectSize, memoryLimit/64) }
@@ -62,11 +65,13 @@ type service struct {
 	options Options
 	reader  *cold.Reader
 	metrics metrics
+	buffers bufferPool
 }
 
 type metrics struct {
 	uploadBytes, compactionBytes, repairBytes prometheus.Counter
 	edits                                     *prometheus.CounterVec
+	compactionBacklogBytes                    prometheus.Gauge
 }
 
 // Start registers the tiering methods and starts the upload and compaction tasks.
@@ -79,10 +84,19 @@ func Start(services *nodeapi.Services, reader *cold.Reader, options Options) {
 		uploadBytes:     newCounter("tierkv_upload_bytes_total", "Bytes of objects written by uploads."),
 		compactionBytes: newCounter("tierkv_cold_compaction_bytes_total", "Bytes of objects written by cold compactions."),
 		repairBytes:     newCounter("tierkv_cold_repair_bytes_total", "Bytes of objects rebuilt from hot copies."),
+		compactionBacklogBytes: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "tierkv_cold_compaction_backlog_bytes", Help: "Input bytes of the cold compactions that are due in the ranges that the node leads.",
+		}),
 		edits: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "tierkv_tiering_edits_total", Help: "Uploads and compaction steps of single ranges, by outcome.",
 		}, []string{"kind", "outcome"}),
 	}}
+	s.Scheduler.Go(func() {
+		for {
+			s.Scheduler.Sleep(bufferIdleTimeout)
+			s.buffers.dropIfUnused()
+		}
+	})
 	compactions := startCompactor(s)
 	uploads := startUploader(s, compactions)
 	nodeapi.RegisterRangeMethod(s.Methods, tierRange, uploads.serveTierRange)
