@@ -16,11 +16,8 @@ import (
 
 const (
 	// operationTimeout is how long the client may retry one operation before it counts as an error.
-	operationTimeout      = 60 * time.Second
-	progressInterval      = 5 * time.Second
-	backlogSampleInterval = 3 * time.Second
-	// minWarmup lets a new rate settle even if the background jobs are already running.
-	minWarmup           = 10 * time.Second
+	operationTimeout    = 60 * time.Second
+	progressInterval    = 5 * time.Second
 	readBackConcurrency = 512
 )
 
@@ -136,8 +133,8 @@ func (l *load) measureWindow(ctx context.Context, boundaries *boundaryChanger) (
 	}
 	report := WindowReport{OfferedRate: l.rate, WarmupSeconds: w.start.Seconds(), DurationSeconds: l.options.Duration.Seconds()}
 	group.Go(func() error {
-		report.FirstHalfBacklogBytes = l.measureMeanBacklog(groupContext, (w.start+w.end)/2)
-		report.SecondHalfBacklogBytes = l.measureMeanBacklog(groupContext, w.end)
+		report.FirstHalfBacklogs = l.measureMeanBacklogs(groupContext, (w.start+w.end)/2)
+		report.SecondHalfBacklogs = l.measureMeanBacklogs(groupContext, w.end)
 		return nil
 	})
 	group.Go(func() error {
@@ -152,35 +149,6 @@ func (l *load) measureWindow(ctx context.Context, boundaries *boundaryChanger) (
 	})
 	err = group.Wait()
 	return report, w, err
-}
-
-// measureMeanBacklog samples the largest upload backlog of any node until the given time, and returns the mean.
-// Uploads come in batches, so single samples say little about a trend.
-func (l *load) measureMeanBacklog(ctx context.Context, end time.Duration) int64 {
-	var totalBytes, sampleCount int64
-	for isDone := false; !isDone; {
-		totalBytes, sampleCount = totalBytes+l.store.GetMetrics(ctx).getMaximum(metricBacklogBytes), sampleCount+1
-		isDone = sleepFor(ctx, min(backlogSampleInterval, end-l.getElapsed())) != nil || l.getElapsed() >= end
-	}
-	return totalBytes / sampleCount
-}
-
-// waitForSteadyState returns the servers' metrics once upload, eviction and cold compaction have all made progress
-// under this load, or Options.Warmup has passed.
-func (l *load) waitForSteadyState(ctx context.Context) (ClusterMetrics, error) {
-	if err := sleepFor(ctx, min(minWarmup, l.options.Warmup)); err != nil {
-		return nil, err
-	}
-	// Counting starts only now, so that the preload's own background work is not mistaken for steady state.
-	initial := l.store.GetMetrics(ctx)
-	current := initial
-	for l.getElapsed() < l.options.Warmup && !summarizeServers(initial, current, time.Second).areBackgroundJobsRunning() {
-		if err := sleepFor(ctx, min(time.Second, l.options.Warmup-l.getElapsed())); err != nil {
-			return nil, err
-		}
-		current = l.store.GetMetrics(ctx)
-	}
-	return current, nil
 }
 
 func (l *load) printProgressPeriodically(ctx context.Context) {

@@ -179,8 +179,13 @@ func (g *generator) sendReport(ctx context.Context, intendedTime time.Duration) 
 func (g *generator) sendAccompanyingOperation(ctx context.Context, intendedTime time.Duration) (isRead bool) {
 	switch draw := g.random.IntN(mixReportCount); {
 	case draw < mixStateGetCount:
-		state := record{kind: kindState, meter: g.workload.pickQueriedMeter(g.random, intendedTime)}
-		g.startRead(measurementStateGet, intendedTime, func() { g.getAndCheck(ctx, state) })
+		meter, isRecent := g.workload.pickQueriedMeter(g.random, intendedTime)
+		g.startRead(measurementStateGet, intendedTime, func() {
+			g.getAndCheck(ctx, record{kind: kindState, meter: meter})
+			if w := g.window.Load(); w != nil && isRecent {
+				w.recordDuration(g.index, measurementHotGet, intendedTime, g.getElapsed()-intendedTime)
+			}
+		})
 	case draw < mixStateGetCount+mixTieredGetCount:
 		reading := g.pickTieredReading()
 		g.startRead(measurementTieredGet, intendedTime, func() { g.getAndCheck(ctx, reading) })

@@ -21,6 +21,8 @@ const (
 	metricEvictedBytes        = "tierkv_evicted_bytes_total"
 	metricColdCompactionBytes = "tierkv_cold_compaction_bytes_total"
 	metricBacklogBytes        = "tierkv_backlog_bytes"
+	metricMemtableBytes       = "tierkv_memtable_bytes"
+	metricCompactionBacklog   = "tierkv_cold_compaction_backlog_bytes"
 	metricDiskBytes           = "tierkv_disk_allocated_bytes"
 	metricMaxColdRuns         = "tierkv_cold_runs_max"
 	metricObjectRequests      = "tierkv_object_requests_total"

@@ -36,6 +36,7 @@ const (
 	measurementGeneratorLag
 	measurementSplitDelay
 	measurementMergeDelay
+	measurementHotGet
 	measurementCount
 )
 
@@ -205,6 +206,7 @@ func summarizeSeconds(seconds []secondRecord, duration time.Duration, d distribu
 	report.PutsPerSecond, report.WorstRangeStall = float64(total.acknowledgedCount)/duration.Seconds(), toMilliseconds(total.worstStall)
 	report.PutP50, report.PutP99 = total.puts.getMilliseconds(50), total.puts.getMilliseconds(99)
 	report.PutP999, report.PutMax = total.puts.getMilliseconds(99.9), total.puts.getMilliseconds(100)
+	report.HotGets = d[measurementHotGet].summarize()
 	report.StateGets, report.TieredGets = d[measurementStateGet].summarize(), d[measurementTieredGet].summarize()
 	report.SplitDelays, report.MergeDelays = d[measurementSplitDelay].summarize(), d[measurementMergeDelay].summarize()
 	report.Scans, report.GeneratorLag = d[measurementScan].summarize(), d[measurementGeneratorLag].summarize()

@@ -61,14 +61,15 @@ type WindowReport struct {
 	SplitCount     int64   `json:"splits"`
 	MergeCount     int64   `json:"merges"`
 	GeneratorCores float64 `json:"generator_cores"`
-	// These are the means, over each half of the window, of the most data that any node had not uploaded.
-	FirstHalfBacklogBytes  int64 `json:"first_half_backlog_bytes"`
-	SecondHalfBacklogBytes int64 `json:"second_half_backlog_bytes"`
+	// These are means over each half of the window.
+	FirstHalfBacklogs  Backlogs `json:"first_half_backlogs"`
+	SecondHalfBacklogs Backlogs `json:"second_half_backlogs"`
 
 	PutsPerSecondPerCore     float64 `json:"puts_per_second_per_core,omitempty"`
 	ServerMicrosecondsPerPut float64 `json:"server_cpu_us_per_put"`
-	// IsSteadyState is true if upload, eviction and cold compaction all ran and the upload backlog did not grow.
-	IsSteadyState bool `json:"steady_state"`
+	// IsSteadyState is true if upload, eviction and cold compaction all ran and no backlog grew. Otherwise UnsteadyReasons says why not.
+	IsSteadyState   bool     `json:"steady_state"`
+	UnsteadyReasons []string `json:"unsteady_reasons,omitempty"`
 
 	Fault *FaultReport `json:"fault,omitempty"`
 }
@@ -84,7 +85,9 @@ type LatencyReport struct {
 	WorstSecondPutP99 float64 `json:"worst_second_put_p99_ms"`
 	WorstRangeStall   float64 `json:"worst_range_stall_ms"`
 
-	StateGets    Distribution `json:"state_gets"`
+	StateGets Distribution `json:"state_gets"`
+	// HotGets is the part of StateGets whose meters reported among the last recentReportCount.
+	HotGets      Distribution `json:"hot_gets"`
 	TieredGets   Distribution `json:"tiered_gets"`
 	Scans        Distribution `json:"scans"`
 	GeneratorLag Distribution `json:"generator_lag"`
@@ -121,10 +124,6 @@ type ServerReport struct {
 	BackgroundRequestRate float64 `json:"object_background_requests_per_second"`
 }
 
-func (r ServerReport) areBackgroundJobsRunning() bool {
-	return r.UploadBytes > 0 && r.EvictedBytes > 0 && r.ColdCompactionBytes > 0
-}
-
 // isSustained reports whether the store acknowledged the offered load with put p99 within the limit.
 func (r WindowReport) isSustained(p99Limit float64) bool {
 	return r.PutP99 <= p99Limit && r.UnsentPutCount == 0 && r.PutsPerSecond >= 0.98*float64(r.OfferedRate)
@@ -137,9 +136,8 @@ func (r *WindowReport) deriveRatios(options Options) {
 	if r.PutsPerSecond > 0 {
 		r.ServerMicrosecondsPerPut = r.ServerCores * 1e6 / r.PutsPerSecond
 	}
-	// The halves' midpoints are half a window apart. The backlog may have grown by a tenth of what a node flushed in that time.
-	isBacklogStable := r.SecondHalfBacklogBytes-r.FirstHalfBacklogBytes <= r.FlushBytes/int64(max(r.NodeCount, 1))/2/10
-	r.IsSteadyState = r.areBackgroundJobsRunning() && isBacklogStable
+	r.UnsteadyReasons = r.listUnsteadyReasons()
+	r.IsSteadyState = len(r.UnsteadyReasons) == 0
 }
 
 func newReport(options Options, windows []WindowReport) *Report {
@@ -175,18 +173,22 @@ func (r *Report) String() string {
 		addLine("step", "%d puts/s offered, %.0f acknowledged, put p99 %.1f ms, steady state %t", w.OfferedRate, w.PutsPerSecond, w.PutP99, w.IsSteadyState)
 	}
 	addLine("window", "%.0f s after %.0f s of warm-up, %d splits, %d merges, steady state %t", r.DurationSeconds, r.WarmupSeconds, r.SplitCount, r.MergeCount, r.IsSteadyState)
+	if !r.IsSteadyState {
+		addLine("not steady", "%s", strings.Join(r.UnsteadyReasons, "; "))
+	}
 	addLine("puts", "%d/s offered, %d unsent; p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms", r.OfferedRate, r.UnsentPutCount, r.PutP50, r.PutP99, r.PutP999, r.PutMax)
 	addLine("worst", "second %d with put p99 %.1f ms; range stall %.1f ms", r.WorstSecond, r.WorstSecondPutP99, r.WorstRangeStall)
 	addLine("p99 <= 100 ms", "%.0f puts/s", r.RateAtRelaxedP99)
 	addLine("state gets", "%v", r.StateGets)
+	addLine("hot gets", "%v", r.HotGets)
 	addLine("tiered gets", "%v", r.TieredGets)
 	addLine("day scans", "%v", r.Scans)
 	addLine("split delays", "%v", r.SplitDelays)
 	addLine("merge delays", "%v", r.MergeDelays)
 	addLine("background", "flush %s, hot compaction %s, upload %s, eviction %s, cold compaction %s", formatBytes(r.FlushBytes),
 		formatBytes(r.HotCompactionBytes), formatBytes(r.UploadBytes), formatBytes(r.EvictedBytes), formatBytes(r.ColdCompactionBytes))
-	addLine("backlog", "%s in the first half, %s in the second; most cold runs %d to %d",
-		formatBytes(r.FirstHalfBacklogBytes), formatBytes(r.SecondHalfBacklogBytes), r.StartMaxColdRuns, r.EndMaxColdRuns)
+	addLine("first half", "%v; at most %d cold runs at its start", r.FirstHalfBacklogs, r.StartMaxColdRuns)
+	addLine("second half", "%v; at most %d cold runs at its end", r.SecondHalfBacklogs, r.EndMaxColdRuns)
 	addLine("object store", "%.1f PUT/s, %.1f background requests/s, %.1f GET/s for reads", r.ObjectPutRate, r.BackgroundRequestRate, r.ObjectReadRate)
 	addLine("servers", "%.2f cores, %.1f us of CPU per put; largest node %s resident, %s on disk", r.ServerCores, r.ServerMicrosecondsPerPut,
 		formatBytes(r.MaxResidentBytes), formatBytes(r.MaxDiskBytes))

@@ -46,19 +46,31 @@ func TestServerSummarySurvivesRestarts(t *testing.T) {
 }
 
 func TestSteadyStateNeedsEveryJobAndNoBacklog(t *testing.T) {
-	for _, test := range []struct {
-		servers       ServerReport
-		backlogGrowth int64
-		expected      bool
-	}{
-		{ServerReport{NodeCount: 3, FlushBytes: 600, UploadBytes: 1, EvictedBytes: 1, ColdCompactionBytes: 1}, 10, true},
-		{ServerReport{NodeCount: 3, FlushBytes: 600, UploadBytes: 1, EvictedBytes: 1, ColdCompactionBytes: 1}, 11, false},
-		{ServerReport{UploadBytes: 1, EvictedBytes: 1}, 0, false},
-		{ServerReport{UploadBytes: 1, ColdCompactionBytes: 1}, 0, false},
+	steady := WindowReport{
+		OfferedRate: 1000, DurationSeconds: 120, LatencyReport: LatencyReport{PutsPerSecond: 990},
+		ServerReport:       ServerReport{NodeCount: 3, FlushBytes: 600, UploadBytes: 200, EvictedBytes: 1, ColdCompactionBytes: 50, EndMaxColdRuns: 16},
+		SecondHalfBacklogs: Backlogs{Flush: 10, Upload: 10, Eviction: 10, ColdCompaction: 10},
+	}
+	if steady.deriveRatios(Options{}); !steady.IsSteadyState {
+		t.Fatalf("a window at every limit is not steady: %q", steady.UnsteadyReasons)
+	}
+	for index, change := range []func(r *WindowReport){
+		func(r *WindowReport) { r.DurationSeconds-- },
+		func(r *WindowReport) { r.PutsPerSecond-- },
+		func(r *WindowReport) { r.UnsentPutCount++ },
+		func(r *WindowReport) { r.EvictedBytes-- },
+		func(r *WindowReport) { r.UploadBytes = 0 },
+		func(r *WindowReport) { r.ColdCompactionBytes-- },
+		func(r *WindowReport) { r.EndMaxColdRuns++ },
+		func(r *WindowReport) { r.SecondHalfBacklogs.Flush++ },
+		func(r *WindowReport) { r.SecondHalfBacklogs.Upload++ },
+		func(r *WindowReport) { r.SecondHalfBacklogs.Eviction++ },
+		func(r *WindowReport) { r.SecondHalfBacklogs.ColdCompaction++ },
 	} {
-		report := WindowReport{ServerReport: test.servers, SecondHalfBacklogBytes: test.backlogGrowth}
-		if report.deriveRatios(Options{}); report.IsSteadyState != test.expected {
-			t.Errorf("steady state of %+v with backlog growth %d is %t, expected %t", test.servers, test.backlogGrowth, report.IsSteadyState, test.expected)
+		report := steady
+		change(&report)
+		if report.deriveRatios(Options{}); report.IsSteadyState {
+			t.Errorf("the window is steady after change %d", index)
 		}
 	}
 }

@@ -16,6 +16,8 @@ const (
 	hotWindowPeriod   = time.Minute
 	zipfMeterCount    = 1000
 	zipfExponent      = 0.99
+	// recentReportCount reports of the cycle come with 10 million puts, a quarter of what the standard layouts keep on disk.
+	recentReportCount = 4_000_000
 )
 
 // permutation is a pseudo-random bijection on [0, size) that needs no table: a Feistel network over the next even
@@ -95,13 +97,16 @@ func (w *workload) pickReportingMeter(random *rand.Rand, elapsed time.Duration) 
 
 // pickQueriedMeter returns the meter of a state get. Gets follow the distribution of the reports so far: a uniform
 // choice would mostly ask for meters that have not reported yet, which checks nothing and reads nothing.
-func (w *workload) pickQueriedMeter(random *rand.Rand, elapsed time.Duration) uint32 {
+// isRecent is set if the cycle reached the meter within the last recentReportCount reports, so that its state is in the hot tier.
+func (w *workload) pickQueriedMeter(random *rand.Rand, elapsed time.Duration) (meter uint32, isRecent bool) {
 	index, isBusy := w.pickBusyMeter(random, elapsed)
 	if !isBusy {
-		reportedCount := min(max(w.cycleReportCount.Load(), 1), uint64(w.meterCount))
-		index = w.cycleOrder.getElement(random.Uint32N(uint32(reportedCount)))
+		reportCount := max(w.cycleReportCount.Load(), 1)
+		position := random.Uint32N(uint32(min(reportCount, uint64(w.meterCount))))
+		index = w.cycleOrder.getElement(position)
+		isRecent = (reportCount-1-uint64(position))%uint64(w.meterCount) < recentReportCount/uint64(w.share.Count)
 	}
-	return w.share.getGlobalIndex(index)
+	return w.share.getGlobalIndex(index), isRecent
 }
 
 // pickBusyMeter draws the index of a Zipf meter or of one in the hot window, or reports that the draw fell on the cycle.
