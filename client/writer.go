@@ -3,10 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
 	"slices"
 	"sync"
 	"time"
-	"unsafe"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -16,8 +16,6 @@ const (
 	defaultMaxPending      = 1 << 18
 	defaultMaxPendingBytes = 128 << 20
 	defaultWriteTimeout    = 30 * time.Second
-	// maxPooledBufferSize keeps the buffers of large values out of the pool.
-	maxPooledBufferSize = 16 << 10
 )
 
 // WriterOptions configures a Writer. A field that is zero or negative has its default.
@@ -50,9 +48,10 @@ type WriteResult struct {
 type Writer struct {
 	router  *router.Router
 	options WriterOptions
+	keySeed maphash.Seed
 
 	mutex        sync.Mutex
-	inFlight     map[string]*pendingWrite // each key aliases the buffer of its value
+	writes       writeTable
 	pendingCount int
 	pendingBytes int
 	sequence     uint64
@@ -67,12 +66,14 @@ type pendingWrite struct {
 	operation router.Operation
 	writer    *Writer
 	buffer    []byte // the key, then the value
+	keyHash   uint64
 	tag       uint64
 	sequence  uint64
-	// successor is the newest write that waits for this one.
-	successor *pendingWrite
+	// predecessor is the write in flight that this one waits for, and successor the newest write that waits for this one.
+	predecessor, successor *pendingWrite
 	// superseded lists, newest first, the writes that this one overwrites before they are sent.
 	superseded *pendingWrite
+	isReleased bool
 }
 
 // flush is a Flush call that waits for the writes up to a sequence.
@@ -85,14 +86,12 @@ type flush struct {
 // wakeDivisor sets the fraction of the pending writes that must finish before a blocked caller continues.
 const wakeDivisor = 64
 
-var pendingWrites = sync.Pool{New: func() any { return new(pendingWrite) }}
-
 // NewWriter returns a Writer that shares the client's connections.
 func (c *Client) NewWriter(options WriterOptions) *Writer {
 	options.MaxPending = cmp.Or(max(options.MaxPending, 0), defaultMaxPending)
 	options.MaxPendingBytes = cmp.Or(max(options.MaxPendingBytes, 0), defaultMaxPendingBytes)
 	options.Timeout = cmp.Or(max(options.Timeout, 0), defaultWriteTimeout)
-	return &Writer{router: c.router, options: options, inFlight: map[string]*pendingWrite{}}
+	return &Writer{router: c.router, options: options, keySeed: maphash.MakeSeed()}
 }
 
 // Put starts to set the value of key, and copies both. It blocks only while the writer is at a limit, until ctx ends.
@@ -107,41 +106,37 @@ func (w *Writer) Delete(ctx context.Context, key []byte, tag uint64) error {
 }
 
 func (w *Writer) startWrite(ctx context.Context, kind kv.Kind, key, value []byte, tag uint64) error {
-	write := pendingWrites.Get().(*pendingWrite)
-	request := &write.operation.Request
-	request.Kind, request.Key, request.Value = kind, key, value
+	request := kv.Request{Kind: kind, Key: key, Value: value}
 	if err := request.Validate(); err != nil {
 		return newInvalidArgumentError(err)
 	}
-	write.buffer = append(append(slices.Grow(write.buffer[:0], len(key)+len(value)), key...), value...)
-	request.Key, request.Value = write.buffer[:len(key):len(key)], write.buffer[len(key):]
-	write.writer, write.tag, write.operation.Completer = w, tag, write
+	keyHash, size := maphash.Bytes(w.keySeed, key), len(key)+len(value)
 
 	w.mutex.Lock()
-	if err := w.waitForCapacity(ctx, len(write.buffer)); err != nil {
+	if err := w.waitForCapacity(ctx, size); err != nil {
 		w.mutex.Unlock()
 		return convertError(ctx, err)
 	}
 	w.sequence++
 	w.pendingCount++
-	w.pendingBytes += len(write.buffer)
-	write.sequence, write.operation.Deadline = w.sequence, time.Now().Add(w.options.Timeout)
-	predecessor := w.inFlight[string(key)]
-	if predecessor == nil {
-		w.inFlight[write.getKey()] = write
-	} else {
-		write.superseded, predecessor.successor = predecessor.successor, write
+	w.pendingBytes += size
+	write := w.writes.takeUnused(keyHash)
+	buffer := append(append(slices.Grow(write.buffer[:0], size), key...), value...)
+	request.Key, request.Value = buffer[:len(key):len(key)], buffer[len(key):]
+	*write = pendingWrite{
+		operation: router.Operation{Request: request, Deadline: time.Now().Add(w.options.Timeout), Completer: write},
+		writer:    w, buffer: buffer, keyHash: keyHash, tag: tag, sequence: w.sequence,
+	}
+	previous := w.writes.replaceNewest(write)
+	if previous != nil {
+		write.predecessor = cmp.Or(previous.predecessor, previous)
+		write.superseded, write.predecessor.successor = write.predecessor.successor, write
 	}
 	w.mutex.Unlock()
-	if predecessor == nil {
+	if previous == nil {
 		w.router.Submit(&write.operation)
 	}
 	return nil
-}
-
-// getKey returns the key without a copy. The result is valid until the write is released.
-func (p *pendingWrite) getKey() string {
-	return unsafe.String(&p.buffer[0], len(p.operation.Request.Key))
 }
 
 // waitForCapacity requires the mutex, which it releases while it waits.
@@ -170,7 +165,6 @@ func (w *Writer) waitForCapacity(ctx context.Context, size int) error {
 // CompleteOperation implements router.Completer.
 func (p *pendingWrite) CompleteOperation(operation *router.Operation) {
 	w, err := p.writer, convertError(context.Background(), operation.Response.GetError())
-	key := p.getKey()
 	oldest := p.reverseSuperseded()
 	for write := oldest; write != nil && w.options.OnResult != nil; write = write.superseded {
 		w.options.OnResult(WriteResult{Key: write.operation.Request.Key, Tag: write.tag, Err: err})
@@ -178,15 +172,17 @@ func (p *pendingWrite) CompleteOperation(operation *router.Operation) {
 
 	w.mutex.Lock()
 	successor := p.successor
-	delete(w.inFlight, key)
 	if successor != nil {
-		w.inFlight[successor.getKey()] = successor
+		successor.predecessor = nil
 	}
 	if w.firstErr == nil {
 		w.firstErr = err
 	}
 	for write := oldest; write != nil; {
 		write = w.releaseWrite(write)
+	}
+	if w.pendingCount == 0 {
+		w.writes.releaseExcessMemory()
 	}
 	// Waking a blocked caller for every single result would keep it and this goroutine contending for the mutex.
 	if w.released != nil && w.pendingCount <= w.wakeCount {
@@ -220,12 +216,8 @@ func (w *Writer) releaseWrite(write *pendingWrite) *pendingWrite {
 			}
 		}
 	}
-	next := write.superseded
-	if cap(write.buffer) <= maxPooledBufferSize {
-		*write = pendingWrite{buffer: write.buffer}
-		pendingWrites.Put(write)
-	}
-	return next
+	w.writes.release(write)
+	return write.superseded
 }
 
 // Flush waits until every write that was accepted before the call has had its result, and returns the first error of any write

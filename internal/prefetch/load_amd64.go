@@ -6,3 +6,8 @@ import "unsafe"
 //
 //go:noescape
 func loadBytes(start unsafe.Pointer, size uintptr)
+
+// acquireBytes also invalidates the copies in other cores' caches.
+//
+//go:noescape
+func acquireBytes(start unsafe.Pointer, size uintptr)

@@ -15,3 +15,5 @@ func loadBytes(start unsafe.Pointer, size uintptr) (sum byte) {
 	}
 	return sum + *(*byte)(unsafe.Add(start, size-1))
 }
+
+func acquireBytes(start unsafe.Pointer, size uintptr) { loadBytes(start, size) }

@@ -40,3 +40,13 @@ func LoadSlice[T any](slice []T) {
 		loadBytes(unsafe.Pointer(&slice[0]), min(uintptr(len(slice))*unsafe.Sizeof(slice[0]), maxSliceBytes))
 	}
 }
+
+// AcquireValue is LoadValue for memory that another core has used and that this one is about to modify.
+func AcquireValue[T any](pointer *T) { acquireBytes(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
+
+// AcquireSlice is AcquireValue for the first bytes of slice.
+func AcquireSlice(slice []byte) {
+	if len(slice) > 0 {
+		acquireBytes(unsafe.Pointer(&slice[0]), uintptr(min(len(slice), maxSliceBytes)))
+	}
+}

@@ -176,7 +176,7 @@ func (c *connection) drainIntake() {
 // prefetchOperations loads operations that another core wrote, or that have waited too long to be in the cache.
 func prefetchOperations(operations []*Operation) {
 	for _, operation := range operations {
-		prefetch.LoadValue(operation)
+		prefetch.AcquireValue(operation)
 	}
 }
 
@@ -312,64 +312,6 @@ func (c *connection) beginAttempt(operation *Operation, stamp kv.Stamp) {
 		operation.Request.Stamp = stamp
 	}
 	attempts.hasAcceptedStamp = false
-}
-
-func (c *connection) receiveResponses(stream Stream) error {
-	var answered []*Operation
-	for {
-		frame, err := stream.Receive()
-		if err != nil {
-			return err
-		}
-		now := c.router.scheduler.Now()
-		var handshake *kv.Response
-		answered, handshake, err = c.matchResponses(frame, answered[:0], now)
-		for chunk := range slices.Chunk(answered, prefetchCount) {
-			for _, operation := range chunk {
-				prefetch.LoadValue(operation)
-				prefetch.LoadSlice(operation.Request.Key)
-			}
-			for _, operation := range chunk {
-				c.router.handleResponse(operation, c, now)
-			}
-		}
-		clear(answered)
-		if err != nil {
-			return err
-		}
-		if handshake != nil {
-			c.finishHandshake(handshake)
-		}
-	}
-}
-
-// matchResponses stores each response of frame in its operation, which it takes out of flight and appends to answered.
-func (c *connection) matchResponses(frame []byte, answered []*Operation, now time.Time) (_ []*Operation, handshake *kv.Response, err error) {
-	stamp, reader, err := kv.OpenFrame(frame)
-	if err != nil {
-		return answered, nil, err
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	wasFull := c.inFlight.weight >= maxInFlightWeight
-	c.nodeStamp, c.nodeStampTime, c.progressTick, c.hasAbandonedAttempts = stamp, now, c.tick, false
-	for reader.HasMore() {
-		var response kv.Response
-		tag := kv.ReadResponse(&reader, &response)
-		if reader.GetError() != nil {
-			break
-		}
-		if tag == handshakeTag {
-			handshake = new(response)
-		} else if operation := c.inFlight.remove(tag); operation != nil {
-			operation.Response = response
-			answered = append(answered, operation)
-		}
-	}
-	if wasFull || len(c.queued) > 0 {
-		c.sendable.Notify()
-	}
-	return answered, handshake, reader.GetError()
 }
 
 func (c *connection) finishHandshake(response *kv.Response) {

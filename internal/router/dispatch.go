@@ -3,6 +3,8 @@ package router
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -136,25 +138,35 @@ func (r *Router) findAddress(nodeID keyspace.NodeID) string {
 			return address
 		}
 	}
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	return r.nodeAddresses[nodeID]
+	return (*r.nodeAddresses.Load())[nodeID]
 }
 
 // getConnection returns the connection to address, and replaces one that failed long enough ago. It returns nil once the router is closed.
 func (r *Router) getConnection(address string, now time.Time) *connection {
-	r.mutex.RLock()
-	current := r.connections[address]
-	r.mutex.RUnlock()
+	current := r.findConnection(address)
 	if current != nil && (!current.hasFailed.Load() || now.Sub(current.createdAt) < redialInterval) {
 		return current
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.connections[address] == current && !r.isClosed.Load() {
-		r.connections[address] = startConnection(r, address, current, now)
+	switch {
+	case r.findConnection(address) != current || r.isClosed.Load():
+	case current != nil:
+		(*r.connections.Load())[address].Store(startConnection(r, address, current, now))
+	default:
+		connections := maps.Clone(*r.connections.Load())
+		connections[address] = new(atomic.Pointer[connection])
+		connections[address].Store(startConnection(r, address, nil, now))
+		r.connections.Store(&connections)
 	}
-	return r.connections[address]
+	return r.findConnection(address)
+}
+
+func (r *Router) findConnection(address string) *connection {
+	if newest := (*r.connections.Load())[address]; newest != nil {
+		return newest.Load()
+	}
+	return nil
 }
 
 // requestAddresses asks one node for the current addresses, because a node is unknown or may have moved.

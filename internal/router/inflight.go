@@ -1,5 +1,7 @@
 package router
 
+import "github.com/curlew-grid/tierkv/internal/prefetch"
+
 const (
 	// maxInFlightWeight stops a connection from sending more requests. It admits about 16,000 small ones.
 	maxInFlightWeight = 8 << 20
@@ -41,9 +43,17 @@ func (t *inFlightTable) add(operation *Operation, tick int) (tag uint64) {
 	return tag
 }
 
+func (t *inFlightTable) prefetchSlot(tag uint64) {
+	if index := getSlotIndex(tag); int(index) < len(t.slots) {
+		prefetch.AcquireValue(&t.slots[index])
+	}
+}
+
+func getSlotIndex(tag uint64) uint32 { return uint32(tag & (1<<slotBits - 1)) }
+
 // remove returns nil for a tag that is not in the table.
 func (t *inFlightTable) remove(tag uint64) *Operation {
-	index := uint32(tag & (1<<slotBits - 1))
+	index := getSlotIndex(tag)
 	if int(index) >= len(t.slots) || t.slots[index].operation == nil || t.slots[index].tag != tag {
 		return nil
 	}

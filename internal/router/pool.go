@@ -2,6 +2,7 @@ package router
 
 import (
 	"errors"
+	"maps"
 	"time"
 )
 
@@ -41,9 +42,7 @@ func (r *Router) maintainPool(connections []*connection) {
 func (r *Router) closeIdleConnections(addresses []string, maxCount int) []string {
 	kept := addresses[:0]
 	for _, address := range addresses {
-		r.mutex.RLock()
-		c := r.connections[address]
-		r.mutex.RUnlock()
+		c := r.findConnection(address)
 		if maxCount == 0 || !c.refuseIfIdle() {
 			kept = append(kept, address)
 			continue
@@ -51,8 +50,10 @@ func (r *Router) closeIdleConnections(addresses []string, maxCount int) []string
 		maxCount--
 		// Without a predecessor, the next connection holds operations while it opens.
 		r.mutex.Lock()
-		if r.connections[address] == c {
-			delete(r.connections, address)
+		if r.findConnection(address) == c {
+			connections := maps.Clone(*r.connections.Load())
+			delete(connections, address)
+			r.connections.Store(&connections)
 		}
 		r.mutex.Unlock()
 		c.fail(errIdle)

@@ -45,22 +45,23 @@ type Router struct {
 	hasSeenRejection   atomic.Bool // of credentials or the release, on any connection
 	isClosed           atomic.Bool
 
+	// Every operation reads these two maps, so they are replaced under mutex and never modified. connections holds the newest one to each address.
+	nodeAddresses atomic.Pointer[map[keyspace.NodeID]string]
+	connections   atomic.Pointer[map[string]*atomic.Pointer[connection]]
+
 	// mutex guards the fields below. It is never held together with a connection's mutex.
-	mutex         sync.RWMutex
-	clusterID     keyspace.ClusterID
-	nodeAddresses map[keyspace.NodeID]string
-	addresses     []string // the local address, the endpoints and all learned addresses; replaced, never modified
-	connections   map[string]*connection
+	mutex     sync.RWMutex
+	clusterID keyspace.ClusterID
+	addresses []string // the local address, the endpoints and all learned addresses; replaced, never modified
 	// pooledAddresses has the nodes that were connected at the last tick, or is nil if they were fewer than poolSize. It is replaced, never modified.
 	pooledAddresses []string
 }
 
 // New returns a Router, which connects on demand. Its tasks end on Close or with the scheduler.
 func New(options Options) *Router {
-	r := &Router{
-		options: options, scheduler: options.Scheduler, directory: options.Directory, wakeup: options.Scheduler.NewSignal(),
-		nodeAddresses: map[keyspace.NodeID]string{}, connections: map[string]*connection{},
-	}
+	r := &Router{options: options, scheduler: options.Scheduler, directory: options.Directory, wakeup: options.Scheduler.NewSignal()}
+	r.nodeAddresses.Store(&map[keyspace.NodeID]string{})
+	r.connections.Store(&map[string]*atomic.Pointer[connection]{})
 	if r.directory == nil {
 		r.directory = directory.New()
 	}
@@ -124,11 +125,10 @@ func (r *Router) Close() {
 
 // listConnections returns the newest connection to each address, in a deterministic order.
 func (r *Router) listConnections() []*connection {
-	r.mutex.RLock()
-	defer r.mutex.RUnlock()
-	connections := make([]*connection, 0, len(r.connections))
-	for _, address := range slices.Sorted(maps.Keys(r.connections)) {
-		connections = append(connections, r.connections[address])
+	byAddress := *r.connections.Load()
+	connections := make([]*connection, 0, len(byAddress))
+	for _, address := range slices.Sorted(maps.Keys(byAddress)) {
+		connections = append(connections, byAddress[address].Load())
 	}
 	return connections
 }
@@ -151,20 +151,21 @@ func (r *Router) learnAddresses(response *kv.GetRoutesResponse) error {
 	if response.ClusterID != r.clusterID {
 		return fmt.Errorf("the node belongs to cluster %s, expected %s", response.ClusterID, r.clusterID)
 	}
-	hasChanged := false
+	nodeAddresses, hasChanged := maps.Clone(*r.nodeAddresses.Load()), false
 	for nodeID, address := range response.Addresses {
-		if address != "" && r.nodeAddresses[nodeID] != address {
-			r.nodeAddresses[nodeID], hasChanged = address, true
+		if address != "" && nodeAddresses[nodeID] != address {
+			nodeAddresses[nodeID], hasChanged = address, true
 		}
 	}
 	if hasChanged {
+		r.nodeAddresses.Store(&nodeAddresses)
 		r.rebuildAddresses()
 	}
 	return nil
 }
 
 func (r *Router) rebuildAddresses() {
-	candidates := slices.Concat(r.options.Endpoints, slices.Sorted(maps.Values(r.nodeAddresses)))
+	candidates := slices.Concat(r.options.Endpoints, slices.Sorted(maps.Values(*r.nodeAddresses.Load())))
 	if r.options.Local != nil {
 		candidates = slices.Insert(candidates, 0, r.options.LocalAddress)
 	}

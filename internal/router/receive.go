@@ -1,0 +1,79 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
+)
+
+// answer is one response of a frame. Its operation is nil if the attempt was abandoned.
+type answer struct {
+	tag       uint64
+	response  kv.Response
+	operation *Operation
+}
+
+func (c *connection) receiveResponses(stream Stream) error {
+	var answers []answer
+	for {
+		frame, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		stamp, reader, err := kv.OpenFrame(frame)
+		if err != nil {
+			return err
+		}
+		for answers = answers[:0]; reader.HasMore(); {
+			answers = append(answers, answer{})
+			last := &answers[len(answers)-1]
+			last.tag = kv.ReadResponse(&reader, &last.response)
+		}
+		if err := reader.GetError(); err != nil {
+			return err
+		}
+		now := c.router.scheduler.Now()
+		c.matchAnswers(answers, stamp, now)
+		for chunk := range slices.Chunk(answers, prefetchCount) {
+			c.deliverAnswers(chunk, now)
+		}
+		clear(answers)
+	}
+}
+
+// matchAnswers takes the answered operations out of flight.
+func (c *connection) matchAnswers(answers []answer, nodeStamp kv.Stamp, now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	wasFull := c.inFlight.weight >= maxInFlightWeight
+	c.nodeStamp, c.nodeStampTime, c.progressTick, c.hasAbandonedAttempts = nodeStamp, now, c.tick, false
+	for chunk := range slices.Chunk(answers, prefetchCount) {
+		for i := range chunk {
+			c.inFlight.prefetchSlot(chunk[i].tag)
+		}
+		for i := range chunk {
+			chunk[i].operation = c.inFlight.remove(chunk[i].tag)
+		}
+	}
+	if wasFull || len(c.queued) > 0 {
+		c.sendable.Notify()
+	}
+}
+
+func (c *connection) deliverAnswers(answers []answer, now time.Time) {
+	for i := range answers {
+		if operation := answers[i].operation; operation != nil {
+			prefetch.AcquireValue(operation)
+		}
+	}
+	for i := range answers {
+		if answer := &answers[i]; answer.operation != nil {
+			answer.operation.Response = answer.response
+			c.router.handleResponse(answer.operation, c, now)
+		} else if answer.tag == handshakeTag {
+			c.finishHandshake(&answer.response)
+		}
+	}
+}
