@@ -1,10 +1,12 @@
 package consensus
 
+import "slices"
+
 const (
 	bufferSizeStep  = 64
 	bufferSizeCount = 16
 	// maxFreeBytes bounds the unused buffers of each size.
-	maxFreeBytes = 256 << 10
+	maxFreeBytes = 1 << 20
 )
 
 // BufferPool reuses the memory of small entries among the groups of one thread. The last buffer that was freed is still in the CPU cache,
@@ -33,6 +35,16 @@ func (p *BufferPool) Take(size int) []byte {
 	buffer := p.free[sizeIndex][last]
 	p.free[sizeIndex] = p.free[sizeIndex][:last]
 	return buffer
+}
+
+// Grow returns buffer with room for size more bytes. If it has to move the contents, it reuses the old memory.
+func (p *BufferPool) Grow(buffer []byte, size int) []byte {
+	if total := len(buffer) + size; total <= cap(buffer) || total > bufferSizeCount*bufferSizeStep {
+		return slices.Grow(buffer, size)
+	}
+	grown := append(p.Take(len(buffer)+size), buffer...)
+	p.put(buffer)
+	return grown
 }
 
 func (p *BufferPool) put(buffer []byte) {

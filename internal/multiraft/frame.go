@@ -70,7 +70,7 @@ func (w *worker) deliverMessages(from keyspace.NodeID, envelopes []byte) {
 		chunk, count := reader, 0
 		for ; reader.HasMore() && count < chunkLength; count++ {
 			rangeID, body := readEnvelopeHeader(&reader)
-			if slots[count], sizes[count] = w.slots[rangeID], leaderSize; isAppend(body) {
+			if slots[count], sizes[count] = w.slots.guessSlot(rangeID), leaderSize; isAppend(body) {
 				sizes[count] = followerSize
 			}
 		}
@@ -78,7 +78,7 @@ func (w *worker) deliverMessages(from keyspace.NodeID, envelopes []byte) {
 			prefetchSlot(slots[i], sizes[i])
 		}
 		prefetchApply(slots[:count])
-		w.deliverChunk(from, chunk, slots[:count])
+		w.deliverChunk(from, chunk, count)
 		w.processDirty()
 	}
 }
@@ -90,19 +90,16 @@ func isAppend(body []byte) bool {
 	return consensus.MessageKind(reader.ReadUint8()) == consensus.MessageAppend
 }
 
-// deliverChunk delivers one envelope for each element of slots.
-func (w *worker) deliverChunk(from keyspace.NodeID, reader codec.Reader, slots []*slot) {
+// deliverChunk delivers the next count envelopes.
+func (w *worker) deliverChunk(from keyspace.NodeID, reader codec.Reader, count int) {
 	envelope, message := &w.envelope, &w.message
 	envelope.Message = message
-	for _, s := range slots {
+	for range count {
 		if err := readEnvelope(&reader, envelope); err != nil {
 			w.manager.Logger.Error("dropped a malformed message", "from", from, "error", err)
 			continue
 		}
-		if s == nil || s.replica.GetID() != message.To {
-			s = w.findAddressee(envelope.RangeID, message)
-		}
-		if s != nil {
+		if s := w.findAddressee(envelope.RangeID, message); s != nil {
 			s.replica.HandleMessage(from, envelope)
 		} else if message.Kind == consensus.MessageQueryLeader {
 			w.outbox.addEnvelope(from, &replica.Envelope{RangeID: envelope.RangeID, Message: replica.NewNotLeaderMessage(message)})
@@ -112,7 +109,7 @@ func (w *worker) deliverChunk(from keyspace.NodeID, reader codec.Reader, slots [
 
 // findAddressee returns the replica that a message is for. A request from a leader or candidate creates it, without data.
 func (w *worker) findAddressee(rangeID keyspace.RangeID, message *consensus.Message) *slot {
-	if s := w.slots[rangeID]; s != nil && s.replica.GetID() == message.To {
+	if s := w.slots.findSlot(rangeID); s != nil && s.replica.GetID() == message.To {
 		return s
 	}
 	switch message.Kind {

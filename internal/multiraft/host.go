@@ -23,7 +23,7 @@ func (m *Manager) IsServing() bool {
 func (m *Manager) runWithData(rangeID keyspace.RangeID, action func(s *slot)) (hasRun bool) {
 	w := m.getWorker(rangeID)
 	w.runLocked(func() {
-		s := w.slots[rangeID]
+		s := w.slots.findSlot(rangeID)
 		if hasRun = s != nil && s.replica.GetState() != nil; hasRun {
 			action(s)
 		}

@@ -102,7 +102,7 @@ func (m *Manager) findSlot(rangeID keyspace.RangeID) *slot {
 	w := m.getWorker(rangeID)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.slots[rangeID]
+	return w.slots.findSlot(rangeID)
 }
 
 // updatePeerSet records that a range's members changed, so that heartbeats go only to nodes that share a range.

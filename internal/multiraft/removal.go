@@ -53,7 +53,7 @@ func (s *slot) destroy(nextID keyspace.ReplicaID) {
 		w.manager.updatePeerSet(s.route.Descriptor.Replicas, nil)
 		s.isDestroyed = true
 		w.tombstones[s.rangeID] = nextID
-		delete(w.slots, s.rangeID)
+		w.slots.removeSlot(s)
 		index, _ := slices.BinarySearchFunc(w.sortedSlots, s, compareSlots)
 		w.sortedSlots = slices.Concat(w.sortedSlots[:index], w.sortedSlots[index+1:])
 	})

@@ -67,7 +67,7 @@ func (w *worker) addSlot(checkpoint *replica.Checkpoint, hot replica.HotTier) *s
 	}
 	s.replica = &s.inlineReplica
 	s.replica.Initialize(s, &m.replicaOptions, &w.pool, checkpoint, hot)
-	w.slots[s.rangeID] = s
+	w.slots.addSlot(s)
 	index, _ := slices.BinarySearchFunc(w.sortedSlots, s, compareSlots)
 	if index == len(w.sortedSlots) {
 		w.sortedSlots = append(w.sortedSlots, s)
@@ -83,7 +83,7 @@ func compareSlots(a, b *slot) int { return cmp.Compare(a.rangeID, b.rangeID) }
 // ensureSlot returns the replica with the given ID, creating it without data if need be. It returns nil if that replica was removed,
 // or while its predecessor on this node is being destroyed.
 func (w *worker) ensureSlot(rangeID keyspace.RangeID, id keyspace.ReplicaID) *slot {
-	s := w.slots[rangeID]
+	s := w.slots.findSlot(rangeID)
 	switch {
 	case s == nil && rangeID != 0 && id != 0 && id >= w.tombstones[rangeID]:
 		return w.addSlot(&replica.Checkpoint{RangeID: rangeID, ReplicaID: id}, replica.HotTier{Version: w.manager.engine.NewVersion(nil)})

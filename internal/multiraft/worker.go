@@ -67,7 +67,7 @@ type worker struct {
 	// now and nodeViews are read once for each hold of the mutex.
 	now       time.Time
 	nodeViews []nodeView
-	slots     map[keyspace.RangeID]*slot
+	slots     slotIndex
 	// sortedSlots is replaced, never modified, so that a scan can release the mutex between chunks.
 	sortedSlots []*slot
 	// tombstones give the lowest replica ID that may still be created in a range.
@@ -98,7 +98,7 @@ type worker struct {
 func newWorker(m *Manager) *worker {
 	return &worker{
 		manager: m, signal: m.Scheduler.NewSignal(), now: m.Scheduler.Now(), current: &syncBatch{},
-		slots: map[keyspace.RangeID]*slot{}, tombstones: map[keyspace.RangeID]keyspace.ReplicaID{},
+		slots: newSlotIndex(m.WorkerCount), tombstones: map[keyspace.RangeID]keyspace.ReplicaID{},
 	}
 }
 
@@ -207,19 +207,15 @@ func (w *worker) processDirty() {
 
 func (w *worker) deliverCalls(calls []*kv.Call) {
 	for _, call := range calls {
-		prefetch.LoadValue(call)
+		prefetch.AcquireValue(call)
 	}
-	var slots [chunkLength]*slot
-	for i, call := range calls {
-		slots[i] = w.slots[call.RangeID]
-	}
-	for i, call := range calls {
+	for _, call := range calls {
 		prefetch.LoadSlice(call.Key)
 		prefetch.LoadSlice(call.Value)
-		prefetchSlot(slots[i], leaderSize)
+		prefetchSlot(w.slots.guessSlot(call.RangeID), leaderSize)
 	}
-	for i, call := range calls {
-		w.deliverCall(call, slots[i])
+	for _, call := range calls {
+		w.deliverCall(call, w.slots.findSlot(call.RangeID))
 	}
 	w.processDirty()
 }

@@ -65,7 +65,7 @@ func (r *Replica) tickLeader() bool {
 	isStalled := r.reads.isRoundUnconfirmed(timer.readRound)
 	isCommitBehind := false
 	isBusy := status.IsTransferring || len(r.reads.rounds) > 0
-	for _, member := range r.state.Descriptor.Replicas {
+	for _, member := range r.group.GetMembers() {
 		if member.ID != r.id && r.host.IsAlive(member.NodeID) {
 			progress := r.group.GetProgress(member.ID)
 			isStalled = isStalled || progress.Match < timer.lastIndex
@@ -191,7 +191,8 @@ func (r *Replica) getElectionRank() int {
 }
 
 func (r *Replica) hasLiveQuorum() bool {
-	return r.state.Descriptor.HasQuorum(func(member keyspace.Replica) bool { return r.host.IsAlive(member.NodeID) })
+	descriptor := keyspace.Descriptor{Replicas: r.group.GetMembers()}
+	return descriptor.HasQuorum(func(member keyspace.Replica) bool { return r.host.IsAlive(member.NodeID) })
 }
 
 func (r *Replica) forgetLeader() {

@@ -120,13 +120,14 @@ func (r *Replica) addToBatch(call *kv.Call, kind rangestate.WriteKind) {
 	if kind == rangestate.WritePut {
 		write.Value = call.Value
 	}
-	if !r.host.AdmitProposal(int64(writeOverheadBytes + len(write.Key) + len(write.Value))) {
+	size := writeOverheadBytes + len(write.Key) + len(write.Value)
+	if !r.host.AdmitProposal(int64(size)) {
 		r.refuseCall(call, kv.StatusRetry, "the node is waiting for flushes and evictions to free disk space")
 		return
 	}
-	if writes.batchCount == 0 {
+	if writes.batch = r.pool.Grow(writes.batch, size); writes.batchCount == 0 {
 		horizon := kv.NewStamp(r.host.GetTime().Add(-r.options.DeduplicationWindow))
-		writes.batch = rangestate.BeginWriteBatch(r.pool.Take(writeOverheadBytes+len(write.Key)+len(write.Value)), horizon)
+		writes.batch = rangestate.BeginWriteBatch(writes.batch, horizon)
 	}
 	writes.batch = rangestate.AppendWrite(writes.batch, write)
 	writes.batchCount++
