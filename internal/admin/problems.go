@@ -153,6 +153,10 @@ func (s *Status) checkHotSpots(problems *problemList) {
 }
 
 func (s *Status) checkMaintenance(problems *problemList) {
+	if s.State.Restore.IsActive() {
+		problems.addProblem("restore_in_progress", SeverityCritical, fmt.Sprintf("Backup %.*q is being restored: all reads and writes are refused.", maxKeyLength, s.State.Restore.BackupID),
+			"If `tierkv restore` has stopped, run it again to continue, or with --abort.")
+	}
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.IsUnconfirmed }); len(nodes) > 0 {
 		problems.addProblem("disk_unconfirmed", SeverityNotice, "The disk of restarted "+formatIDs("node", nodes)+" is not confirmed yet.",
 			"Restart no other node until peers or the bucket have confirmed it.")

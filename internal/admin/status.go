@@ -136,11 +136,11 @@ const (
 	HealthUnavailable Health = "unavailable"
 )
 
-// GetHealth returns HealthUnavailable if any user range has no leader.
+// GetHealth returns HealthUnavailable if any user range has no leader, and during a restore.
 func (s *Status) GetHealth() Health {
 	isImpaired := func(node NodeInfo) bool { return node.GetHealth().IsImpaired() }
 	switch {
-	case !s.IsComplete || len(s.UnavailableRanges) > 0:
+	case !s.IsComplete || len(s.UnavailableRanges) > 0 || s.State.Restore.IsActive():
 		return HealthUnavailable
 	case !s.IsSystemAvailable || s.UnderReplicatedCount > 0 || slices.ContainsFunc(s.Nodes, isImpaired):
 		return HealthDegraded
