@@ -140,8 +140,8 @@ type routesRequest struct {
 }
 
 type routesResponse struct {
-	Routes []kv.Route  `cbor:"1,keyasint,omitempty"`
-	Cursor routeCursor `cbor:"2,keyasint"`
+	Routes kv.RouteList `cbor:"1,keyasint"`
+	Cursor routeCursor  `cbor:"2,keyasint"`
 	// Age is the time since the source's own directory was current.
 	Age time.Duration `cbor:"3,keyasint"`
 }

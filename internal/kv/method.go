@@ -24,6 +24,6 @@ type GetRoutesRequest struct {
 // GetRoutesResponse holds routes in key order, possibly with gaps.
 type GetRoutesResponse struct {
 	ClusterID keyspace.ClusterID         `cbor:"1,keyasint"`
-	Routes    []Route                    `cbor:"2,keyasint"`
+	Routes    RouteList                  `cbor:"2,keyasint"`
 	Addresses map[keyspace.NodeID]string `cbor:"3,keyasint"`
 }

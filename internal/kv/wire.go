@@ -198,7 +198,7 @@ func ReadResponse(reader *codec.Reader, response *Response) (tag uint64) {
 		response.Stamp = Stamp(reader.ReadUint64())
 	}
 	if flags&hasRoute != 0 {
-		response.Route = readRoute(reader)
+		response.Route = new(readRoute(reader))
 	}
 	if flags&hasMessage != 0 {
 		response.Message = string(reader.ReadBytes())
@@ -226,8 +226,8 @@ func appendRoute(frame []byte, route *Route) []byte {
 	return frame
 }
 
-func readRoute(reader *codec.Reader) *Route {
-	route := &Route{
+func readRoute(reader *codec.Reader) Route {
+	route := Route{
 		Leader: keyspace.NodeID(reader.ReadUvarint()),
 		Term:   keyspace.Term(reader.ReadUvarint()),
 		Descriptor: keyspace.Descriptor{
