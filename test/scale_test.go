@@ -65,6 +65,21 @@ func TestGrowthSpreadsManyRanges(t *testing.T) {
 	load.requireNoFailures()
 }
 
+// measureCatchUp times run, and the wait until no replica lags.
+func (c *testCluster) measureCatchUp(name string, run func()) {
+	measureStep(c.t, name, run)
+	measureStep(c.t, "  then, until no replica lags", func() {
+		for deadline := time.Now().Add(densityTimeout); ; time.Sleep(100 * time.Millisecond) {
+			ranges, err := admin.ListRanges(c.GetRouter(), deadline)
+			requireNoError(c.t, err)
+			if !slices.ContainsFunc(ranges, func(r admin.RangeInfo) bool { return r.Leader == 0 || len(r.Stats.LaggingNodes) > 0 }) {
+				return
+			}
+		}
+	})
+	c.t.Logf("  the running processes have installed %.0f snapshots", c.sumMetric("tierkv_snapshots_installed_total"))
+}
+
 func getDenseKey(rangeIndex, batchIndex, offset int) []byte {
 	return fmt.Appendf(nil, "dense/%02d/%03d/%03d", rangeIndex, offset, batchIndex)
 }
@@ -105,13 +120,13 @@ func (c *testCluster) requireDenseValues() {
 // TestOperationsAtReferenceDensity times operations on nodes with 60 replicas of 170 MB. It needs 60 GB in the temporary directory.
 func TestOperationsAtReferenceDensity(t *testing.T) {
 	requireFullSize(t)
-	c := startCluster(t, clusterOptions{settings: []string{"disk_limit=32GiB"}})
+	c := startCluster(t, clusterOptions{settings: []string{"disk_limit=32GiB"}, isExitAllowed: true})
 	var boundaries []keyspace.Key
 	for rangeIndex := range denseRangeCount {
 		boundaries = append(boundaries, keyspace.Key(fmt.Sprintf("dense/%02d/", rangeIndex)))
 	}
 	requireNoError(t, admin.SplitKeys(c.GetRouter(), boundaries[1:], getDeadline()))
-	measureStep(t, "load", c.loadDenseRanges)
+	c.measureCatchUp("load", c.loadDenseRanges)
 	ranges := c.listRanges()
 	t.Logf("%d ranges, the first of %d MB hot; %.0f MB on the first node", len(ranges), ranges[0].HotBytes/1e6, c.getMetrics(c.Nodes[0])["tierkv_disk_allocated_bytes"]/1e6)
 	if len(ranges) != denseRangeCount {
@@ -121,16 +136,26 @@ func TestOperationsAtReferenceDensity(t *testing.T) {
 
 	for _, node := range c.Nodes {
 		node.Kill()
-		measureStep(t, "restart after SIGKILL, until all replicas are current", func() { c.restartNodes(node) })
+		c.measureCatchUp("restart after SIGKILL", func() { c.restartNodes(node) })
 	}
 	c.killNodes(c.Nodes...)
-	measureStep(t, "restart of all nodes", func() { c.restartNodes(c.Nodes...) })
+	c.measureCatchUp("restart of all nodes", func() { c.restartNodes(c.Nodes...) })
 	// The load's own keys are in the last range.
 	for _, rangeIndex := range []int{10, 30, denseRangeCount - 1} {
 		middle := keyspace.Key(getDenseKey(rangeIndex, 0, denseBatchSize/2))
 		measureStep(t, "split", func() { requireNoError(t, admin.SplitKeys(c.GetRouter(), []keyspace.Key{middle}, getDeadline())) })
 		measureStep(t, "merge", func() { requireNoError(t, admin.MergeAt(c.GetRouter(), middle, getDeadline())) })
 	}
+	c.runCommand("config", "set", "auto_balance=false")
+	added := c.addNode()
+	for _, rangeIndex := range []int{10, 30, denseRangeCount - 1} {
+		moved := c.listRanges()[rangeIndex]
+		measureStep(t, "move", func() {
+			requireNoError(t, admin.MoveReplica(c.GetRouter(), moved.ID, moved.Leader, added.ID, getDeadline()))
+		})
+		requireNoError(t, admin.MoveReplica(c.GetRouter(), moved.ID, added.ID, moved.Leader, getDeadline()))
+	}
+	c.runCommand("node", "decommission", fmt.Sprint(added.ID))
 	c.wipeNode(c.Nodes[2])
 	measureStep(t, "replacement of a node", func() {
 		requireNoError(t, c.Nodes[2].Start())
@@ -142,15 +167,11 @@ func TestOperationsAtReferenceDensity(t *testing.T) {
 			return err
 		})
 		requireNoError(t, admin.WaitUntilBalanced(c.GetRouter(), time.Now().Add(densityTimeout)))
-		c.waitForReplicaCounts(3)
 	})
-	c.runCommand("config", "set", "auto_balance=false")
-	added := c.addNode()
-	for _, rangeIndex := range []int{10, 30, denseRangeCount - 1} {
-		moved := c.listRanges()[rangeIndex]
-		measureStep(t, "move", func() {
-			requireNoError(t, admin.MoveReplica(c.GetRouter(), moved.ID, moved.Leader, added.ID, getDeadline()))
-		})
+	for _, listed := range c.listRanges() {
+		if len(listed.Replicas) != 3 || slices.Contains(listed.Replicas, c.Nodes[2].ID) {
+			t.Fatalf("range %d is on nodes %v, expected three without the wiped node %d", listed.ID, listed.Replicas, c.Nodes[2].ID)
+		}
 	}
 	c.requireDenseValues()
 	// Writes in flight when all nodes were killed may end with an unknown outcome.

@@ -54,6 +54,18 @@ func TestNewSourceSendsCurrentNodesOnlyRecentRoutes(t *testing.T) {
 	}
 }
 
+func TestSourceThatCatchesUpBetweenPagesMakesNoNodeCurrent(t *testing.T) {
+	source, r := newTestReplicator(maxRoutePageSize+1), newTestReplicator(0)
+	for requestCount := 1; requestCount <= 3; requestCount++ {
+		response, _ := source.listChanges(routesRequest{Cursor: r.cursor})
+		r.advanceCursor(&response, r.Scheduler.Now())
+		source.recordCurrent(source.Scheduler.Now())
+		if isCurrent := !r.currentAt.IsZero(); isCurrent != (requestCount == 3) {
+			t.Fatalf("after request %d the node is current since %s, expected that only after the second batch", requestCount, r.currentAt)
+		}
+	}
+}
+
 func TestRouteSourcesFormShallowTree(t *testing.T) {
 	var nodeIDs []keyspace.NodeID
 	for id := range keyspace.NodeID(1000) {

@@ -28,8 +28,9 @@ type routeReplicator struct {
 	// streamID tells this process's directory versions from those of any other.
 	streamID uint64
 	wakeup   sched.Signal
-	// cursor belongs to runLoop.
-	cursor routeCursor
+	// These belong to runLoop. batchCurrentAt is when the source was current as of the first page of the batch in progress.
+	cursor         routeCursor
+	batchCurrentAt time.Time
 
 	mutex  sync.Mutex
 	source keyspace.NodeID
@@ -88,12 +89,20 @@ func (r *routeReplicator) copyPage() error {
 		return err
 	}
 	r.Directory.UpdateAll(response.Routes)
+	r.advanceCursor(&response, now)
+	return nil
+}
+
+// advanceCursor follows a response to a request of requestTime. What the source learns between two pages may lie in an earlier one, so only the first page's age counts.
+func (r *routeReplicator) advanceCursor(response *routesResponse, requestTime time.Time) {
+	if r.cursor.ResumeKey == "" || r.cursor.StreamID != response.Cursor.StreamID {
+		r.batchCurrentAt = requestTime.Add(-min(response.Age, recentRoutesAge))
+	}
 	if r.cursor = response.Cursor; r.cursor.ResumeKey != "" {
 		r.wakeup.Notify()
-	} else if response.Age < recentRoutesAge {
-		r.recordCurrent(now.Add(-response.Age))
+	} else if requestTime.Sub(r.batchCurrentAt) < recentRoutesAge {
+		r.recordCurrent(r.batchCurrentAt)
 	}
-	return nil
 }
 
 func (r *routeReplicator) recordCurrent(currentAt time.Time) {

@@ -82,10 +82,13 @@ func (s *scaleTest) checkRoutes() error {
 		if member.Node == nil {
 			continue
 		}
+		routes := member.GetRouter().GetDirectory().List(keyspace.UserSpan)
+		if len(routes) != len(ranges) {
+			return fmt.Errorf("node %d caches %d routes, expected %d", member.GetNodeID(), len(routes), len(ranges))
+		}
 		for i := range ranges {
-			route := member.GetRouter().GetDirectory().Find([]byte(ranges[i].Descriptor.Span.Start))
-			if route == nil || route.Leader != ranges[i].Leader || !slices.Equal(route.Descriptor.Replicas, ranges[i].Descriptor.Replicas) {
-				return fmt.Errorf("node %d caches route %+v, expected %+v", member.GetNodeID(), route, ranges[i])
+			if routes[i].Leader != ranges[i].Leader || routes[i].Descriptor.ID != ranges[i].Descriptor.ID || !slices.Equal(routes[i].Descriptor.Replicas, ranges[i].Descriptor.Replicas) {
+				return fmt.Errorf("node %d caches route %+v, expected %+v", member.GetNodeID(), routes[i], ranges[i])
 			}
 		}
 	}
