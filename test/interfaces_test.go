@@ -161,7 +161,7 @@ func checkOperationalEndpoints(t *testing.T, node *devcluster.Node) {
 	if response, err := reflection.Recv(); len(response.GetFileDescriptorResponse().GetFileDescriptorProto()) == 0 {
 		t.Errorf("reflection returned %v and %v", response, err)
 	}
-	for path, expected := range map[string]string{"/": "of 3 up", "/metrics": "\ntierkv_", "/healthz": "ok", "/readyz": "ok", "/debug/pprof/": "goroutine"} {
+	for path, expected := range map[string]string{"/": "<title>tierkv", "/status.json": `"range_count":`, "/metrics": "\ntierkv_", "/healthz": "ok", "/readyz": "ok", "/debug/pprof/": "goroutine"} {
 		response, err := http.Get("http://" + node.HTTPAddress + path)
 		requireNoError(t, err)
 		body, err := io.ReadAll(response.Body)

@@ -155,6 +155,11 @@ func (c *secureCaller) getMetadata() metadata.MD {
 
 // getHTTPStatus returns the status code of a GET, or zero if the connection fails.
 func (c *secureCaller) getHTTPStatus(path string) int {
+	status, _ := c.getHTTPResponse(path)
+	return status
+}
+
+func (c *secureCaller) getHTTPResponse(path string) (status int, body string) {
 	config, scheme := c.newTLSConfig(), "https"
 	if config == nil {
 		scheme = "http"
@@ -166,9 +171,9 @@ func (c *secureCaller) getHTTPStatus(path string) int {
 	}
 	response, err := (&http.Transport{TLSClientConfig: config, DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
-		return 0
+		return 0, ""
 	}
 	defer response.Body.Close()
-	_, _ = io.Copy(io.Discard, response.Body)
-	return response.StatusCode
+	content, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(content)
 }

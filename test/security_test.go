@@ -127,6 +127,7 @@ func TestInvalidCredentialsAreRefusedOnEachListener(t *testing.T) {
 		caller.putValue("key", confidentialValue).checkRefusal(t, test.message, test.expected)
 		caller.checkHTTPStatus("/metrics", test.httpStatus)
 		caller.checkHTTPStatus("/debug/pprof/heap", test.httpStatus)
+		caller.checkHTTPStatus("/status.json", test.httpStatus)
 		caller.checkCommandFails(3, test.message, "put", "key", confidentialValue)
 	}
 	anonymous := c.newCaller(rpc.Credentials{Files: certificate.Files{CA: authorityPath}})
@@ -169,7 +170,9 @@ func TestRightsApplyOnEachListener(t *testing.T) {
 		writer.getValue("m/1").checkRefusal(t, "get without read", noRightRefusal)
 		writer.checkCommandFails(3, "read right", "put", "m/1", "overwritten", "--if-value", confidentialValue)
 		writer.checkHTTPStatus("/metrics", http.StatusOK)
-		writer.checkHTTPStatus("/debug/pprof/heap", http.StatusForbidden)
+		for _, path := range []string{"/", "/status.json", "/debug/pprof/heap"} {
+			writer.checkHTTPStatus(path, http.StatusForbidden)
+		}
 	}
 	for _, reader := range []*secureCaller{readerByCertificate, readerByToken} {
 		reader.getValue("m/1").requireSuccess(t)
@@ -178,6 +181,7 @@ func TestRightsApplyOnEachListener(t *testing.T) {
 		reader.checkScanRights("m/")
 	}
 	c.root.checkHTTPStatus("/debug/pprof/heap", http.StatusOK)
+	c.root.checkHTTPStatus("/status.json", http.StatusOK)
 	if actual, expected := c.root.runCommand("scan"), fmt.Sprintf("m/1\t%[1]s\nother\t%[1]s\n", confidentialValue); actual != expected {
 		t.Errorf("the cluster holds %q, expected %q", actual, expected)
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -90,7 +91,8 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	}
 	logger.Info("listening", "address", options.listenAddress, "resp_address", options.respAddress, "http_address", options.httpAddress, "tls", listeners.hasTLS, "version", version.GetBuild().Release)
 
-	switch err := serveNode(ctx, running, listeners, options.shutdownDelay, logger); {
+	statusPage := newStatusPage(running, rpc.NewNodeDialer(certificates), options.node.Address)
+	switch err := serveNode(ctx, running, listeners, statusPage, options.shutdownDelay, logger); {
 	case errors.Is(err, node.ErrDecommissioned):
 		logger.Info("stopping", "reason", err)
 		return nil
@@ -147,7 +149,7 @@ func openObjectStore(config objstore.S3Config, logger *slog.Logger) (objstore.St
 }
 
 // serveNode returns the first failure of the node or a listener. When ctx ends, it hands over leadership, drains requests and returns nil.
-func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners, shutdownDelay time.Duration, logger *slog.Logger) error {
+func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners, statusPage http.Handler, shutdownDelay time.Duration, logger *slog.Logger) error {
 	failures := make(chan error, 4)
 	watchTask := func(task func() error) {
 		go func() {
@@ -156,7 +158,7 @@ func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners,
 			}
 		}()
 	}
-	httpServer := server.NewHTTP(running.GetMetrics(), running.IsReady, func(output io.Writer) error { return writeStatusPage(output, running) })
+	httpServer := server.NewHTTP(running.GetMetrics(), running.IsReady, statusPage)
 	var authenticator *auth.Authenticator
 	if listeners.hasTLS {
 		authenticator = auth.NewAuthenticator(running.GetUsers)

@@ -2,19 +2,16 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/node"
 )
 
 // These keep the text form of status on one screen. The JSON form has everything.
@@ -22,8 +19,6 @@ const (
 	maxStatusLineCount    = 30
 	maxListedProblemCount = 6
 )
-
-const statusPageTimeout = 10 * time.Second
 
 type statusJSON struct {
 	ClusterID            string             `json:"cluster_id"`
@@ -66,18 +61,6 @@ func newStatusCommand() *cobra.Command {
 		})
 	}
 	return command
-}
-
-// writeStatusPage writes the output of `tierkv status`, as the given node sees the cluster.
-func writeStatusPage(output io.Writer, running *node.Node) error {
-	if running.GetHost() == nil {
-		return errors.New("this node has not joined a cluster; a new cluster needs `tierkv init`")
-	}
-	status, err := admin.GetStatus(running.GetRouter(), time.Now().Add(statusPageTimeout))
-	if err != nil {
-		return err
-	}
-	return printStatus(output, status)
 }
 
 func newStatusJSON(status *admin.Status) statusJSON {

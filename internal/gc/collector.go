@@ -62,6 +62,9 @@ func Start(services *nodeapi.Services) {
 		deletedObjects: factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_gc_deleted_objects_total", Help: "Objects deleted by the collector."}),
 		deletedBytes:   factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_gc_deleted_bytes_total", Help: "Bytes deleted by the collector."}),
 	}
+	// A counter that first appears with the value 1 shows no increase.
+	c.cycles.WithLabelValues("completed")
+	c.cycles.WithLabelValues("failed")
 	nodeapi.RegisterRangeMethod(c.Methods, runCollection, c.serveRunCollection)
 	nodeapi.RegisterRangeMethod(c.Methods, advanceEpoch, c.serveAdvanceEpoch)
 	nodeapi.RegisterRangeMethod(c.Methods, getManifest, func(target nodeapi.RangeTarget, _ kv.Empty) (RangeManifest, error) {

@@ -176,7 +176,7 @@ func (c *Cluster) WaitUntil(description string, isDone func() bool) {
 	}
 }
 
-// SumMetric adds up a counter over the running nodes, and over the series that have all of labelValues.
+// SumMetric adds up a counter or gauge over the running nodes, and over the series that have all of labelValues.
 func (c *Cluster) SumMetric(name string, labelValues ...string) (total float64) {
 	c.t.Helper()
 	for _, member := range c.Nodes {
@@ -192,7 +192,7 @@ func (c *Cluster) SumMetric(name string, labelValues ...string) (total float64) 
 					missing = slices.DeleteFunc(missing, func(value string) bool { return value == label.GetValue() })
 				}
 				if family.GetName() == name && len(missing) == 0 {
-					total += metric.GetCounter().GetValue()
+					total += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
 				}
 			}
 		}

@@ -69,6 +69,10 @@ func NewClient(store Store, scheduler sched.Scheduler, metrics prometheus.Regist
 		failureCounts: newCounters("tierkv_object_failures_total", "Object requests that failed or moved damaged bytes.", "cause"),
 		hedgeCount:    factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_object_hedges_total", Help: "Second GETs sent for slow reads."}),
 	}
+	// A counter that first appears with the value 1 shows no increase.
+	for _, cause := range []string{"throttled", "timeout", "verification", "error"} {
+		client.failureCounts.WithLabelValues(cause)
+	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tierkv_object_window", Help: "Object requests allowed in flight; throttling lowers it."}, client.limiter.getWindow)
 	return client
 }

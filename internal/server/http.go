@@ -2,7 +2,6 @@ package server
 
 import (
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/pprof"
 	"time"
@@ -16,25 +15,10 @@ const (
 	idleTimeout       = 2 * time.Minute
 )
 
-const pathList = `
-/metrics       Prometheus metrics
-/healthz       200 while the process runs
-/readyz        200 while the node serves requests
-/debug/pprof/  Go profiles
-`
-
-// NewHTTP returns the server of a node's status page, metrics, probes and profiles. writeStatus writes the page as plain text.
-func NewHTTP(metrics prometheus.Gatherer, isReady func() bool, writeStatus func(io.Writer) error) *http.Server {
+// NewHTTP returns the server of a node's status page, metrics, probes and profiles. statusPage gets all other paths.
+func NewHTTP(metrics prometheus.Gatherer, isReady func() bool, statusPage http.Handler) *http.Server {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
-		// The page can hold users' keys, which a browser must not interpret.
-		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-		w.Header().Set("X-Content-Type-Options", "nosniff")
-		if err := writeStatus(w); err != nil {
-			fmt.Fprintf(w, "The cluster's status is unavailable: %v\n", err)
-		}
-		fmt.Fprint(w, pathList)
-	})
+	mux.Handle("GET /", statusPage)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {

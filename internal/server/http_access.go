@@ -19,7 +19,8 @@ func RestrictHTTP(server *http.Server, authenticator *auth.Authenticator, logger
 		case kv.StatusOK:
 			next.ServeHTTP(w, request)
 		case kv.StatusUnauthenticated:
-			w.Header().Set("WWW-Authenticate", "Bearer")
+			w.Header().Add("WWW-Authenticate", "Bearer")
+			w.Header().Add("WWW-Authenticate", `Basic realm="tierkv: the password is a token"`)
 			http.Error(w, err.Error(), http.StatusUnauthorized)
 		case kv.StatusDenied:
 			http.Error(w, err.Error(), http.StatusForbidden)
@@ -33,7 +34,12 @@ func authorizeHTTP(authenticator *auth.Authenticator, request *http.Request) err
 	if request.URL.Path == "/healthz" || request.URL.Path == "/readyz" {
 		return nil
 	}
-	principal, err := authenticator.NewCaller(request.TLS).WithAuthorizationHeader(request.Header.Get("Authorization")).Authenticate()
+	caller := authenticator.NewCaller(request.TLS).WithAuthorizationHeader(request.Header.Get("Authorization"))
+	// A browser can send a token only as a password. The token identifies the user, so the name is ignored.
+	if _, token, isBasic := request.BasicAuth(); isBasic {
+		caller = caller.WithToken(token)
+	}
+	principal, err := caller.Authenticate()
 	if err != nil || request.URL.Path == "/metrics" {
 		return err
 	}

@@ -132,13 +132,15 @@ func TestHealthFollowsReadiness(t *testing.T) {
 func TestHTTPEndpoints(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: "tierkv_test_total"}).Inc()
+	statusPage := http.NewServeMux()
+	statusPage.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "status page") })
 	for _, test := range []struct {
 		path    string
 		isReady bool
 		code    int
 		content string
 	}{
-		{"/", false, http.StatusOK, "unavailable: EOF\n\n/metrics"},
+		{"/", false, http.StatusOK, "status page"},
 		{"/metrics", false, http.StatusOK, "tierkv_test_total 1"},
 		{"/healthz", false, http.StatusOK, "ok"},
 		{"/readyz", false, http.StatusServiceUnavailable, "not ready"},
@@ -148,7 +150,7 @@ func TestHTTPEndpoints(t *testing.T) {
 		{"/missing", false, http.StatusNotFound, ""},
 	} {
 		recorder := httptest.NewRecorder()
-		NewHTTP(registry, func() bool { return test.isReady }, func(io.Writer) error { return io.EOF }).Handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, test.path, nil))
+		NewHTTP(registry, func() bool { return test.isReady }, statusPage).Handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, test.path, nil))
 		if recorder.Code != test.code || !strings.Contains(recorder.Body.String(), test.content) {
 			t.Errorf("%s returned %d and %q, expected %d and %q", test.path, recorder.Code, recorder.Body, test.code, test.content)
 		}

@@ -1,0 +1,22 @@
+package main
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/curlew-grid/tierkv/internal/console"
+	"github.com/curlew-grid/tierkv/internal/node"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// newStatusPage returns the status page of the node that advertises address.
+func newStatusPage(running *node.Node, dialer rpc.Dialer, address string) http.Handler {
+	return console.NewHandler(&console.ClusterSource{NewRouter: func() (*router.Router, error) {
+		if running.GetHost() == nil {
+			return nil, errors.New("this node has not joined a cluster; a new cluster needs `tierkv init`")
+		}
+		return router.New(router.Options{Scheduler: sched.NewReal(), Dialer: dialer, Endpoints: []string{address}, Local: running, LocalAddress: address}), nil
+	}})
+}

@@ -1,0 +1,126 @@
+# Alert rules for one tierkv cluster whose nodes are scraped as job "tierkv". See docs/monitoring.md.
+groups:
+  - name: tierkv-availability
+    rules:
+      - alert: TierkvRangesUnavailable
+        expr: max(tierkv_replicas_leaderless) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Some ranges have no leader, so requests for their keys fail.
+          runbook: >-
+            Run `tierkv status`, which names the ranges and the nodes that they wait for. Start those nodes on their
+            old data directories; a lost majority cannot be rebuilt. If all nodes are up, check the network between them.
+      - alert: TierkvNodeDown
+        expr: up{job="tierkv"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: >-
+            Read the end of its log and start it again. Its replicas are rebuilt elsewhere after repair_delay.
+            If the machine is gone for good, run `tierkv node decommission ID`.
+      - alert: TierkvRangesUnderReplicated
+        expr: sum(tierkv_led_ranges_under_replicated) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ranges have too few replicas that are up and caught up."
+          runbook: >-
+            Restart no other node. If the number is falling, repair is running, and a higher snapshot_rate speeds it up.
+            Otherwise `tierkv status` tells whether nodes or disk space are lacking.
+      - alert: TierkvRequestsFailing
+        expr: sum(rate(tierkv_request_failures_total[5m])) > 0.01 * sum(rate(tierkv_requests_total[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Nodes refuse or fail over 1% of attempts.
+          runbook: >-
+            Group tierkv_request_failures_total by reason. For disk_limit, see TierkvWritesRefused. For failed, run `tierkv verify`.
+            For unavailable, check the bucket, and add nodes if tierkv_overload_refusals_total is rising.
+  - name: tierkv-storage
+    rules:
+      - alert: TierkvWritesRefused
+        expr: tierkv_disk_at_limit == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is at its disk limit. A range refuses writes once a majority of its nodes is."
+          runbook: >-
+            Restore access to the bucket; writes resume by themselves as uploads free space. To gain time, raise the limit with
+            `tierkv config set disk_limit SIZE`, or remove other programs' files from the disk. Never delete files in the data directory.
+      - alert: TierkvBacklogNearLimit
+        expr: tierkv_backlog_bytes > 0.6 * tierkv_backlog_limit_bytes and predict_linear(tierkv_backlog_bytes[10m], 3600) > tierkv_backlog_limit_bytes
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "At this rate, {{ $labels.instance }} refuses writes within an hour."
+          runbook: >-
+            Uploads are failing or slower than writes. `tierkv status` shows the time left and the bucket's error.
+            If tierkv_object_failures_total shows throttling, raise the bucket's request quota. Otherwise raise disk_limit or add nodes.
+      - alert: TierkvObjectStoreFailing
+        expr: max(tierkv_object_store_failing) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Requests to the bucket keep failing, so uploads and uncached cold reads wait.
+          runbook: >-
+            `tierkv status` shows the nodes and the error. Check the endpoint, the credentials and the bucket's policy.
+            Writes continue until the disk limit, and nothing needs to be run once the bucket is back.
+      - alert: TierkvDiskStalled
+        expr: max_over_time(tierkv_disk_stalled[2m]) == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "Syncs on {{ $labels.instance }} take seconds."
+          runbook: >-
+            The node has given up its leaderships. Check the kernel log and the volume's I/O quota.
+            To replace the disk, start the same command on an empty data directory.
+      - alert: TierkvCorruptHotTable
+        expr: increase(tierkv_replicas_damaged_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found a corrupt table on its disk."
+          runbook: The replica is repaired from another one. Run `tierkv verify`, and replace the disk if this recurs.
+      - alert: TierkvGarbageCollectionFailing
+        expr: sum(increase(tierkv_gc_cycles_total{outcome="failed"}[6h])) > 0 and sum(increase(tierkv_gc_cycles_total{outcome="completed"}[6h])) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: No collection cycle has completed for six hours, so garbage accumulates in the bucket.
+          runbook: Run `tierkv gc run` to see the error. A cycle needs a leader for every range, and the right to list and delete objects.
+  - name: tierkv-performance
+    rules:
+      - alert: TierkvWritesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(tierkv_request_duration_seconds_bucket{class="write"}[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 of writes is above 100 ms.
+          runbook: >-
+            Divide the rate of tierkv_wal_sync_seconds_total by that of tierkv_wal_syncs_total to find a slow disk, and run
+            `tierkv node drain ID` for its node. If all nodes are short of CPU, add nodes.
+      - alert: TierkvColdReadsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(tierkv_request_duration_seconds_bucket{class="cold_get"}[5m]))) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 of cold gets is above 1 s.
+          runbook: >-
+            Look for throttling and timeouts in tierkv_object_failures_total. If tierkv_cold_block_misses_total is high
+            next to tierkv_cold_block_hits_total, raise block_cache_size or hot_retention.
+      - alert: TierkvHotSpot
+        expr: sum(tierkv_hot_spot_ranges) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: A range is above split_load, and no split would divide its load.
+          runbook: "`tierkv status` names the key. Cache it in the application, or change the key design so that its requests spread."
+  - name: tierkv-security
+    rules:
+      - alert: TierkvCertificateExpiring
+        expr: tierkv_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }}, or its authority, expires within 14 days."
+          runbook: Run `tierkv cert create` with --overwrite and copy the pair over the old files. No restart is needed.

@@ -1,0 +1,128 @@
+package console
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/telemetry"
+)
+
+const (
+	// minRefreshInterval bounds the load on the cluster, however many browsers watch. It is a little below the page's polling interval.
+	minRefreshInterval = 4 * time.Second
+	// maxConcurrentFetchCount bounds the memory of a first refresh, in which each node sends its whole history.
+	maxConcurrentFetchCount = 32
+	// settleTime lets every node close an interval before the page shows its sum.
+	settleTime = 500 * time.Millisecond
+	// maxChangeCount applies to each kind, so that a bulk split does not hide the moves.
+	maxChangeCount = 100
+)
+
+// snapshot is the immutable result of one refresh.
+type snapshot struct {
+	overview overviewJSON
+	ranges   []admin.RangeInfo
+}
+
+// collector refreshes on demand, so a cluster whose page nobody has open does no work for it.
+type collector struct {
+	source Source
+
+	// mutex is held during a refresh, which concurrent requests then share.
+	mutex       sync.Mutex
+	refreshedAt time.Time
+	latest      *snapshot
+	err         error
+	cursors     map[keyspace.NodeID]telemetry.ActivityRequest
+	samples     map[telemetry.IntervalIndex]*telemetry.Sample
+	changes     []nodeapi.RangeChange
+}
+
+func newCollector(source Source) *collector {
+	return &collector{source: source, cursors: map[keyspace.NodeID]telemetry.ActivityRequest{}, samples: map[telemetry.IntervalIndex]*telemetry.Sample{}}
+}
+
+func (c *collector) getSnapshot() (*snapshot, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.refreshedAt) >= minRefreshInterval {
+		c.latest, c.err = c.collectSnapshot()
+		c.refreshedAt = time.Now()
+	}
+	return c.latest, c.err
+}
+
+func (c *collector) collectSnapshot() (*snapshot, error) {
+	status, err := c.source.GetStatus()
+	if err != nil {
+		return nil, err
+	}
+	now := time.Now()
+	c.fetchActivity(status.Nodes)
+	openIndex := telemetry.FindInterval(now.Add(-settleTime))
+	maps.DeleteFunc(c.samples, func(index telemetry.IntervalIndex, _ *telemetry.Sample) bool {
+		return index < openIndex-telemetry.HistoryLength || index > openIndex+telemetry.HistoryLength
+	})
+	var history []*telemetry.Sample
+	for _, index := range slices.Sorted(maps.Keys(c.samples)) {
+		if index < openIndex {
+			history = append(history, c.samples[index])
+		}
+	}
+	c.trimChanges()
+	return &snapshot{overview: newOverviewJSON(now, status, history, c.changes), ranges: status.Ranges}, nil
+}
+
+// fetchActivity adds what is new on each live node. A node that does not answer keeps its cursor, so a later refresh fills the gap.
+func (c *collector) fetchActivity(nodes []admin.NodeInfo) {
+	var mergeMutex sync.Mutex
+	cursors := maps.Clone(c.cursors)
+	_ = sched.RunParallel(sched.NewReal(), len(nodes), maxConcurrentFetchCount, func(i int) error {
+		if !nodes[i].IsLive {
+			return nil
+		}
+		activity, err := c.source.GetActivity(nodes[i].ID, cursors[nodes[i].ID])
+		if err == nil {
+			mergeMutex.Lock()
+			defer mergeMutex.Unlock()
+			c.mergeActivity(nodes[i].ID, &activity)
+		}
+		return nil
+	})
+}
+
+func (c *collector) mergeActivity(nodeID keyspace.NodeID, activity *telemetry.Activity) {
+	cursor := c.cursors[nodeID]
+	for i := range activity.Samples {
+		sample := &activity.Samples[i]
+		if c.samples[sample.Index] == nil {
+			c.samples[sample.Index] = &telemetry.Sample{Index: sample.Index}
+		}
+		c.samples[sample.Index].AddSample(sample)
+		cursor.AfterInterval = sample.Index
+	}
+	for _, change := range activity.Changes {
+		c.changes, cursor.AfterChange = append(c.changes, change), change.Stamp
+	}
+	c.cursors[nodeID] = cursor
+}
+
+// trimChanges keeps the newest changes of each kind, newest first.
+func (c *collector) trimChanges() {
+	slices.SortStableFunc(c.changes, func(a, b nodeapi.RangeChange) int { return cmp.Compare(b.Stamp, a.Stamp) })
+	var kept []nodeapi.RangeChange
+	counts := map[nodeapi.ChangeKind]int{}
+	for _, change := range c.changes {
+		if counts[change.Kind]++; counts[change.Kind] <= maxChangeCount {
+			kept = append(kept, change)
+		}
+	}
+	c.changes = kept
+}
