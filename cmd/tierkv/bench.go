@@ -16,7 +16,7 @@ import (
 
 func newBenchCommand() *cobra.Command {
 	return newGroupCommand("bench", "Measure a cluster with the smart-meter workload",
-		newBenchMetersCommand(), newBenchPreloadCommand(), newBenchCombineCommand(), newBenchLayoutCommand(), newBenchColdCommand())
+		newBenchMetersCommand(), newBenchPreloadCommand(), newBenchCombineCommand(), newBenchLayoutCommand(), newBenchColdCommand(), newBenchShapesCommand())
 }
 
 func newBenchMetersCommand() *cobra.Command {
@@ -49,7 +49,7 @@ Progress goes to standard error. The exit code is 1 if an answer was wrong.`,
 }
 
 func newBenchLayoutCommand() *cobra.Command {
-	var layoutOptions bench.LayoutOptions
+	var fault bench.Fault
 	command := &cobra.Command{
 		Use:   "layout dense|sparse",
 		Short: "Run the smart-meter workload on a temporary cluster in a standard layout",
@@ -58,28 +58,39 @@ dense is 3 nodes with 12,000 ranges; sparse is 12 nodes with 240 ranges.`,
 		Args: cobra.ExactArgs(1),
 	}
 	options := addJobFlags(command, 20*time.Minute)
-	assignments := addSetFlag(command)
+	getLayoutOptions := addLayoutFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print the report as one line of JSON")
-	command.Flags().StringVar(&layoutOptions.ParentDirectory, "data-dir", "", "parent `directory` of the cluster's temporary one (default $TMPDIR)")
-	command.Flags().StringVar(&layoutOptions.CPUProfilePath, "cpu-profile", "", "write the first node's CPU profile of the window to this `file`")
-	command.Flags().StringArrayVar(&layoutOptions.NodeArguments, "node-flag", nil, "`--flag=value` to add to each node's command; may be repeated")
-	command.Flags().StringVar((*string)(&layoutOptions.Fault.Kind), "fault", "", "fail one node 3 s into the window; `kind` is kill, pause or partition")
-	command.Flags().DurationVar(&layoutOptions.Fault.Downtime, "downtime", 10*time.Second, "time from the fault to the node's return")
+	command.Flags().StringVar((*string)(&fault.Kind), "fault", "", "fail one node 3 s into the window; `kind` is kill, pause or partition")
+	command.Flags().DurationVar(&fault.Downtime, "downtime", 10*time.Second, "time from the fault to the node's return")
 	command.Flags().DurationVar(&options.IdleDuration, "idle", 0, "after the run, send nothing for this long and report the nodes' CPU and memory use")
-	command.Flags().BoolVar(&layoutOptions.HasTLS, "tls", false, "use TLS and authentication on all connections of the nodes and the load generator")
-	command.Flags().BoolVar(&layoutOptions.IsUnpinned, "unpinned", false, "let all processes share all CPUs, on a machine with fewer than 20")
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if layoutOptions.Settings, err = settings.ParseAssignments(*assignments); err != nil {
-			return newUsageError("--set: %w", err)
-		}
-		if layoutOptions.Program, err = os.Executable(); err != nil {
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		layoutOptions, err := getLayoutOptions()
+		if err != nil {
 			return err
 		}
-		layoutOptions.Name, options.Progress = arguments[0], command.ErrOrStderr()
+		layoutOptions.Name, layoutOptions.Fault, options.Progress = arguments[0], fault, command.ErrOrStderr()
 		report, err := bench.RunLayout(command.Context(), layoutOptions, *options)
 		return printBenchReport(command, report, err, *isJSON)
 	}
 	return command
+}
+
+// addLayoutFlags adds the flags that describe a temporary cluster, and returns a function that reads them.
+func addLayoutFlags(command *cobra.Command) func() (bench.LayoutOptions, error) {
+	var layoutOptions bench.LayoutOptions
+	assignments := addSetFlag(command)
+	command.Flags().StringVar(&layoutOptions.ParentDirectory, "data-dir", "", "parent `directory` of the cluster's temporary one (default $TMPDIR)")
+	command.Flags().StringVar(&layoutOptions.CPUProfilePath, "cpu-profile", "", "write the first node's CPU profile of the window to this `file`")
+	command.Flags().StringArrayVar(&layoutOptions.NodeArguments, "node-flag", nil, "`--flag=value` to add to each node's command; may be repeated")
+	command.Flags().BoolVar(&layoutOptions.HasTLS, "tls", false, "use TLS and authentication on all connections of the nodes and the load generator")
+	command.Flags().BoolVar(&layoutOptions.IsUnpinned, "unpinned", false, "let all processes share all CPUs, on a machine with fewer than 20")
+	return func() (_ bench.LayoutOptions, err error) {
+		if layoutOptions.Settings, err = settings.ParseAssignments(*assignments); err != nil {
+			return layoutOptions, newUsageError("--set: %w", err)
+		}
+		layoutOptions.Program, err = os.Executable()
+		return layoutOptions, err
+	}
 }
 
 func addJobFlags(command *cobra.Command, defaultWarmup time.Duration) *bench.Options {

@@ -1,4 +1,8 @@
 // Command tierkv runs the nodes of a cluster and is its command-line client.
+//
+// Listeners use plain TCP: no client asks for Multipath TCP, whose sockets also refuse the filter with which the benchmark partitions a node.
+//
+//go:debug multipathtcp=0
 package main
 
 import (

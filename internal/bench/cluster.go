@@ -26,9 +26,10 @@ const (
 // liveCluster is the Store of a running cluster. Data goes through the public client; administration has its own
 // router, and so its own connections.
 type liveCluster struct {
-	client *client.Client
-	router *router.Router
-	nodes  []system.Node
+	client       *client.Client
+	clientConfig client.Config
+	router       *router.Router
+	nodes        []system.Node
 }
 
 // RunOnCluster runs the main job on the cluster that has a node at one of the endpoints.
@@ -59,14 +60,15 @@ func useLiveCluster(ctx context.Context, endpoints []string, credentials rpc.Cre
 	if err != nil {
 		return err
 	}
-	dataClient, err := client.Connect(ctx, client.Config{
+	clientConfig := client.Config{
 		Endpoints: endpoints, CAFile: credentials.Files.CA, CertificateFile: credentials.Files.Certificate, KeyFile: credentials.Files.Key, Token: credentials.Token,
-	})
+	}
+	dataClient, err := client.Connect(ctx, clientConfig)
 	if err != nil {
 		return err
 	}
 	defer dataClient.Close()
-	return use(&liveCluster{client: dataClient, router: adminRouter, nodes: state.Nodes})
+	return use(&liveCluster{client: dataClient, clientConfig: clientConfig, router: adminRouter, nodes: state.Nodes})
 }
 
 // getDeadline returns the context's deadline, or zero. Cancelling the run closes the router instead.

@@ -72,41 +72,51 @@ func RunLayout(ctx context.Context, layoutOptions LayoutOptions, options Options
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	layoutSettings := []settings.Assignment{{Name: "disk_limit", Value: chosen.diskLimit}, {Name: "block_cache_size", Value: "128MiB"}}
-	clusterOptions := devcluster.Options{
-		Program:       layoutOptions.Program,
-		NodeCount:     chosen.nodeCount,
-		HasTLS:        layoutOptions.HasTLS,
-		Settings:      append(layoutSettings, layoutOptions.Settings...),
-		NodeArguments: append([]string{"--memory-limit", "4GiB"}, layoutOptions.NodeArguments...),
-	}
-	if !layoutOptions.IsUnpinned {
-		if err := assignCPUs(&clusterOptions); err != nil {
-			return nil, err
-		}
-		options.ServerCoreCount = serverCoreCount
-	}
-	var windowTasks []func(context.Context, *devcluster.Cluster) error
 	if layoutOptions.Fault.Kind != "" {
 		if err := layoutOptions.Fault.validate(options); err != nil {
 			return nil, err
 		}
 		options.faultEvents = &FaultEvents{}
-		windowTasks = append(windowTasks, func(ctx context.Context, cluster *devcluster.Cluster) (err error) {
-			*options.faultEvents, err = injectFault(ctx, cluster, layoutOptions.Fault, options)
+	}
+	clusterOptions, err := layoutOptions.newClusterOptions(chosen)
+	if err != nil {
+		return nil, err
+	}
+	if !layoutOptions.IsUnpinned {
+		options.ServerCoreCount = serverCoreCount
+	}
+	return runOnTemporaryCluster(ctx, layoutOptions.ParentDirectory, clusterOptions, options,
+		func(ctx context.Context, cluster *devcluster.Cluster) error {
+			return layoutOptions.saveCPUProfile(ctx, cluster, options.Duration)
+		},
+		func(ctx context.Context, cluster *devcluster.Cluster) (err error) {
+			if options.faultEvents != nil {
+				*options.faultEvents, err = injectFault(ctx, cluster, layoutOptions.Fault, options)
+			}
 			return err
 		})
-	}
-	if layoutOptions.CPUProfilePath != "" {
+}
+
+// newClusterOptions also pins the calling process, unless IsUnpinned is set.
+func (o LayoutOptions) newClusterOptions(chosen layout) (clusterOptions devcluster.Options, err error) {
+	if o.CPUProfilePath != "" {
 		// An unwritable path must fail now, not after the warm-up.
-		if err := os.WriteFile(layoutOptions.CPUProfilePath, nil, 0o600); err != nil {
-			return nil, fmt.Errorf("%w: CPU profile: %w", ErrInvalidOptions, err)
+		if err := os.WriteFile(o.CPUProfilePath, nil, 0o600); err != nil {
+			return clusterOptions, fmt.Errorf("%w: CPU profile: %w", ErrInvalidOptions, err)
 		}
-		windowTasks = append(windowTasks, func(ctx context.Context, cluster *devcluster.Cluster) error {
-			return saveCPUProfile(ctx, cluster, options.Duration, layoutOptions.CPUProfilePath)
-		})
 	}
-	return runOnTemporaryCluster(ctx, layoutOptions.ParentDirectory, clusterOptions, options, windowTasks...)
+	layoutSettings := []settings.Assignment{{Name: "disk_limit", Value: chosen.diskLimit}, {Name: "block_cache_size", Value: "128MiB"}}
+	clusterOptions = devcluster.Options{
+		Program:       o.Program,
+		NodeCount:     chosen.nodeCount,
+		HasTLS:        o.HasTLS,
+		Settings:      append(layoutSettings, o.Settings...),
+		NodeArguments: append([]string{"--memory-limit", "4GiB"}, o.NodeArguments...),
+	}
+	if !o.IsUnpinned {
+		err = assignCPUs(&clusterOptions)
+	}
+	return clusterOptions, err
 }
 
 // assignCPUs divides the CPUs that this process may use, and moves this process onto its own share.
@@ -144,7 +154,11 @@ func pinCurrentProcess(cpus []int) error {
 	return nil
 }
 
-func saveCPUProfile(ctx context.Context, cluster *devcluster.Cluster, duration time.Duration, path string) error {
+// saveCPUProfile does nothing without CPUProfilePath.
+func (o LayoutOptions) saveCPUProfile(ctx context.Context, cluster *devcluster.Cluster, duration time.Duration) error {
+	if o.CPUProfilePath == "" {
+		return nil
+	}
 	httpClient, scheme := http.DefaultClient, "http"
 	if files := cluster.GetRootCredentials().Files; files.CA != "" {
 		certificates, err := certificate.OpenClient(files)
@@ -170,5 +184,5 @@ func saveCPUProfile(ctx context.Context, cluster *devcluster.Cluster, duration t
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("GET %s: status %s: %q", url, response.Status, profile)
 	}
-	return os.WriteFile(path, profile, 0o600)
+	return os.WriteFile(o.CPUProfilePath, profile, 0o600)
 }
