@@ -86,13 +86,13 @@ func appendLogUpdate(record []byte, update logUpdate) []byte {
 	return consensus.AppendEntries(record, update.entries)
 }
 
-func readLogUpdate(reader *codec.Reader) (logUpdate, error) {
+func readLogUpdate(reader *codec.Reader, entryBuffer []consensus.Entry) (logUpdate, error) {
 	update := logUpdate{
 		rangeID: keyspace.RangeID(reader.ReadUvarint()), replicaID: keyspace.ReplicaID(reader.ReadUvarint()),
 		hardState: consensus.HardState{
 			Term: keyspace.Term(reader.ReadUvarint()), Vote: keyspace.ReplicaID(reader.ReadUvarint()), Commit: keyspace.LogIndex(reader.ReadUvarint()),
 		},
-		entries: consensus.ReadEntries(reader, nil),
+		entries: consensus.ReadEntries(reader, entryBuffer),
 	}
 	if err := reader.GetError(); err != nil {
 		return logUpdate{}, fmt.Errorf("log update of range %d: %w", update.rangeID, err)

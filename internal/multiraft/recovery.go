@@ -30,6 +30,8 @@ type recoveredReplica struct {
 type recovery struct {
 	replicas   map[keyspace.RangeID]*recoveredReplica
 	tombstones map[keyspace.RangeID]keyspace.ReplicaID
+	// entries is the buffer of the update that is being replayed.
+	entries []consensus.Entry
 }
 
 // Open recovers the node's replicas from the checkpoint records and the WAL, and connects them to their peers.
@@ -73,10 +75,14 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	for rangeID, nextID := range recovered.tombstones {
 		m.getWorker(rangeID).tombstones[rangeID] = nextID
 	}
-	for i, rangeID := range rangeIDs {
-		m.restoreReplica(recovered.replicas[rangeID], versions[i])
-	}
-	return m, nil
+	return m, sched.RunParallel(m.Scheduler, len(m.workers), len(m.workers), func(workerIndex int) error {
+		for i, rangeID := range rangeIDs {
+			if m.getWorker(rangeID) == m.workers[workerIndex] {
+				m.restoreReplica(recovered.replicas[rangeID], versions[i])
+			}
+		}
+		return nil
+	})
 }
 
 func newManager(options Options) *Manager {
@@ -110,6 +116,8 @@ func (m *Manager) restoreReplica(recovered *recoveredReplica, version *engine.Ve
 			m.spans.replaceSpans(nil, spanEntry{span: state.Descriptor.Span, slot: s})
 		}
 	})
+	// The replica has its own copy.
+	recovered.checkpoint.Entries = nil
 }
 
 func loadCheckpoints(records map[string][]byte) (*recovery, error) {
@@ -165,10 +173,11 @@ func (r *recovery) loadRecord(prefix string, rangeID keyspace.RangeID, value []b
 
 func (r *recovery) replayRecord(sequence wal.Sequence, record []byte) error {
 	for reader := codec.NewReader(record); reader.HasMore(); {
-		update, err := readLogUpdate(&reader)
+		update, err := readLogUpdate(&reader, r.entries[:0])
 		if err != nil {
 			return err
 		}
+		r.entries = update.entries
 		if update.replicaID < r.tombstones[update.rangeID] {
 			continue
 		}
@@ -198,7 +207,6 @@ func replayUpdate(saved *replica.Checkpoint, update logUpdate) error {
 	if firstIndex <= saved.Applied.Index || firstIndex > lastIndex+1 {
 		return fmt.Errorf("entry %d does not continue the log from %d to %d", firstIndex, saved.Applied.Index, lastIndex)
 	}
-	// One entry would otherwise keep its whole WAL group in memory until the replay ends.
 	for i := range update.entries {
 		update.entries[i].Data = bytes.Clone(update.entries[i].Data)
 	}

@@ -52,15 +52,14 @@ func compressGroup(buffer, group []byte) (stored []byte, isCompressed bool) {
 }
 
 // getRecords returns the records of a stored group.
-func getRecords(group []byte) ([]byte, error) {
+func (p *segmentParser) getRecords(group []byte) (_ []byte, err error) {
 	if group[0]&compressedFlag == 0 {
 		return group[groupHeaderSize:], nil
 	}
-	records, err := s2.Decode(nil, group[groupHeaderSize:])
-	if err != nil {
+	if p.records, err = s2.Decode(p.records[:cap(p.records)], group[groupHeaderSize:]); err != nil {
 		return nil, fmt.Errorf("%w: decompress a group: %w", codec.ErrCorrupt, err)
 	}
-	return records, nil
+	return p.records, nil
 }
 
 // appendSectors appends the sectors of a group that will be written at offset.
@@ -85,15 +84,17 @@ const (
 	sectorDamaged
 )
 
-// segmentParser reads the groups of one segment.
+// segmentParser reads the groups of one segment at a time.
 type segmentParser struct {
 	data   []byte
 	number segmentNumber
+	// group and records are reused, since touching fresh memory takes longer than parsing.
+	group, records []byte
 }
 
-func (p segmentParser) countSectors() int { return len(p.data) / vfs.SectorSize }
+func (p *segmentParser) countSectors() int { return len(p.data) / vfs.SectorSize }
 
-func (p segmentParser) parseSector(index int) (state sectorState, groupStart int, payload []byte) {
+func (p *segmentParser) parseSector(index int) (state sectorState, groupStart int, payload []byte) {
 	if index >= p.countSectors() {
 		return sectorUnwritten, 0, nil
 	}
@@ -110,7 +111,7 @@ func (p segmentParser) parseSector(index int) (state sectorState, groupStart int
 }
 
 // readGroup returns the group that starts at a sector, and the sector after it. group is nil if one of its sectors is unwritten.
-func (p segmentParser) readGroup(start int) (group []byte, end int, err error) {
+func (p *segmentParser) readGroup(start int) (group []byte, end int, err error) {
 	size := uint64(groupHeaderSize)
 	for end = start; uint64(len(group)) < size; end++ {
 		state, groupStart, payload := p.parseSector(end)
@@ -127,7 +128,8 @@ func (p segmentParser) readGroup(start int) (group []byte, end int, err error) {
 			if size = binary.LittleEndian.Uint64(payload[1:]); size < groupHeaderSize {
 				return nil, 0, fmt.Errorf("%w: the group at sector %d has size %d", codec.ErrCorrupt, start, size)
 			}
-			group = make([]byte, 0, min(size, uint64(len(p.data)))+sectorPayloadSize)
+			p.group = slices.Grow(p.group, int(min(size, uint64(len(p.data))))+sectorPayloadSize)
+			group = p.group
 		}
 		group = append(group, payload...)
 	}
@@ -135,7 +137,7 @@ func (p segmentParser) readGroup(start int) (group []byte, end int, err error) {
 }
 
 // verifyTail fails if the incomplete group at start was synced. A later group proves that, since it is written only after that sync.
-func (p segmentParser) verifyTail(start int) error {
+func (p *segmentParser) verifyTail(start int) error {
 	for index := start; index < p.countSectors(); index++ {
 		if state, groupStart, _ := p.parseSector(index); state == sectorWritten && groupStart != start {
 			return fmt.Errorf("%w: the group at sector %d is incomplete but is followed by one at sector %d", codec.ErrCorrupt, start, groupStart)
@@ -145,7 +147,7 @@ func (p segmentParser) verifyTail(start int) error {
 }
 
 // replayRecords calls replay for each record, which must be numbered from next, and returns the sequence after the last.
-func (p segmentParser) replayRecords(next Sequence, replay ReplayFunc) (Sequence, error) {
+func (p *segmentParser) replayRecords(next Sequence, replay ReplayFunc) (Sequence, error) {
 	for start := 0; ; {
 		group, end, err := p.readGroup(start)
 		if err != nil {
@@ -157,7 +159,7 @@ func (p segmentParser) replayRecords(next Sequence, replay ReplayFunc) (Sequence
 		if first := Sequence(binary.LittleEndian.Uint64(group[9:])); first != next {
 			return 0, fmt.Errorf("%w: the group at sector %d starts with sequence %d, expected %d", codec.ErrCorrupt, start, first, next)
 		}
-		records, err := getRecords(group)
+		records, err := p.getRecords(group)
 		if err != nil {
 			return 0, err
 		}

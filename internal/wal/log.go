@@ -26,7 +26,7 @@ const (
 // Sequence numbers the records of a log consecutively from 1, across restarts and truncations.
 type Sequence uint64
 
-// ReplayFunc receives a record, which it may keep. An error ends the replay.
+// ReplayFunc receives a record, which is valid only during the call. An error ends the replay.
 type ReplayFunc = func(sequence Sequence, record []byte) error
 
 // Options configures a Log. FS, Directory and Scheduler are required.

@@ -263,7 +263,7 @@ func FuzzSegmentParser(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		// The second form has valid checksums, which lets the input reach the group decoder.
 		for _, segmentData := range [][]byte{data, appendSectors(nil, data, 1, 0)} {
-			_, err := (segmentParser{data: segmentData, number: 1}).replayRecords(1, ignoreRecord)
+			_, err := (&segmentParser{data: segmentData, number: 1}).replayRecords(1, ignoreRecord)
 			if _, isUnsupported := errors.AsType[*version.UnsupportedError](err); err != nil && !isUnsupported && !errors.Is(err, codec.ErrCorrupt) {
 				t.Errorf("replayRecords returned %v, expected ErrCorrupt or an UnsupportedError", err)
 			}

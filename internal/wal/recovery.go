@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 )
@@ -11,9 +12,9 @@ import (
 // recoverSegments replays the log and adopts the spare files. All existing segments become closed, so a torn group is never overwritten.
 func (l *Log) recoverSegments(numbers []segmentNumber, replay ReplayFunc) error {
 	b := l.directory.bounds
-	next := b.firstSequence
+	next, parser := b.firstSequence, &segmentParser{}
 	for number := b.first; number <= b.last; number++ {
-		s, err := l.replaySegment(number, next, replay)
+		s, err := l.replaySegment(parser, number, next, replay)
 		if err != nil {
 			return err
 		}
@@ -52,7 +53,7 @@ func (l *Log) adoptSpare(number segmentNumber) error {
 }
 
 // replaySegment first syncs the file, because a killed process can leave groups that are readable but not durable.
-func (l *Log) replaySegment(number segmentNumber, first Sequence, replay ReplayFunc) (*segment, error) {
+func (l *Log) replaySegment(parser *segmentParser, number segmentNumber, first Sequence, replay ReplayFunc) (*segment, error) {
 	name := l.directory.getSegmentPath(number)
 	file, err := l.options.FS.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -68,7 +69,7 @@ func (l *Log) replaySegment(number segmentNumber, first Sequence, replay ReplayF
 	if err := file.Sync(); err != nil {
 		return nil, err
 	}
-	parser := segmentParser{data: make([]byte, s.fileSize), number: number}
+	parser.data, parser.number = slices.Grow(parser.data[:0], int(s.fileSize))[:s.fileSize], number
 	if _, err := file.ReadAt(parser.data, 0); err != nil {
 		return nil, err
 	}
@@ -87,7 +88,7 @@ func (l *Log) ReplayOldestSegment(replay ReplayFunc) error {
 	}
 	expected := *l.closed[0]
 	l.mutex.Unlock()
-	actual, err := l.replaySegment(expected.number, expected.firstSequence, replay)
+	actual, err := l.replaySegment(&segmentParser{}, expected.number, expected.firstSequence, replay)
 	if err == nil && actual.nextSequence != expected.nextSequence {
 		return fmt.Errorf("%w: segment %s ends before sequence %d, expected %d",
 			codec.ErrCorrupt, l.directory.getSegmentPath(expected.number), actual.nextSequence, expected.nextSequence)
