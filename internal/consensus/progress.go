@@ -37,7 +37,8 @@ type memberProgress struct {
 	isSnapshotPending bool
 }
 
-func getWireBytes(entries []Entry) int64 {
+// GetWireBytes estimates the size of entries in a message.
+func GetWireBytes(entries []Entry) int64 {
 	return sumDataBytes(entries) + int64(len(entries))*entryOverheadBytes
 }
 
@@ -59,7 +60,7 @@ func (c *Core) newAppend(to keyspace.ReplicaID, after, last keyspace.LogIndex) M
 func (c *Core) findAppendEnd(after keyspace.LogIndex) (last keyspace.LogIndex, byteCount int64) {
 	last = after
 	for entries := c.log.getEntries(after, c.log.getLastIndex()); len(entries) > 0 && byteCount < maxAppendBytes; entries = entries[1:] {
-		last, byteCount = last+1, byteCount+getWireBytes(entries[:1])
+		last, byteCount = last+1, byteCount+GetWireBytes(entries[:1])
 	}
 	return last, byteCount
 }
@@ -144,7 +145,7 @@ func (c *Core) handleAcknowledgement(p *memberProgress, index keyspace.LogIndex)
 	case index+1 >= p.next || p.match < compactedIndex:
 		p.next, p.inflightBytes = max(p.next, index+1), 0
 	default:
-		p.inflightBytes -= getWireBytes(c.log.getEntries(p.match, index))
+		p.inflightBytes -= GetWireBytes(c.log.getEntries(p.match, index))
 	}
 	if p.match = index; index > c.state.Commit {
 		c.advanceCommit()
@@ -155,6 +156,19 @@ func (c *Core) handleAcknowledgement(p *memberProgress, index keyspace.LogIndex)
 func (c *Core) ReportUnreachable(to keyspace.ReplicaID) {
 	if p := c.findProgress(to); p != nil && p.mode == modeStream {
 		p.startProbing(p.match+1, true)
+	}
+}
+
+// IsProbing reports whether the leader still looks for the end of the member's log, with one append at a time.
+func (c *Core) IsProbing(id keyspace.ReplicaID) bool {
+	p := c.findProgress(id)
+	return p != nil && p.mode == modeProbe
+}
+
+// ResumeProbe repeats a probe that the owner did not send.
+func (c *Core) ResumeProbe(id keyspace.ReplicaID) {
+	if p := c.findProgress(id); p != nil {
+		p.isPaused = false
 	}
 }
 

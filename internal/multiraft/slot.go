@@ -50,6 +50,7 @@ type slot struct {
 	hasDriver         bool
 	isBeingRemoved    bool
 	isBlockingInstall bool
+	hasWaitingBacklog bool
 	// learnerDeadline is when the leader gives up on the learners of a membership change.
 	learnerDeadline time.Time
 	// boundaryHoldUntil keeps splits and merges from starving manifest edits (I4).

@@ -75,6 +75,7 @@ type worker struct {
 	dirty      []*slot
 	ticking    []*slot
 	nextTickAt time.Time
+	backlog    backlogPacer
 	// callBytes is the memory of the calls that replicas hold, and publishedCallBytes the value that the budget was last told.
 	callBytes, publishedCallBytes int64
 	// admittedBytes is the writes that are not yet in a replica's count. Of these, unsharedBytes are not yet in the budget either.
@@ -183,7 +184,11 @@ func (w *worker) processBatch(events *inbox) time.Time {
 	}
 	w.tickReplicas()
 	w.processDirty()
+	w.resumeBacklogs()
 	w.submitBatch()
+	if len(w.backlog.waiting) > 0 {
+		return w.now.Add(backlogBurst)
+	}
 	if len(w.ticking) == 0 {
 		return time.Time{}
 	}

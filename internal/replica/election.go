@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/consensus"
@@ -66,7 +67,7 @@ func (r *Replica) tickLeader() bool {
 	isCommitBehind := false
 	isBusy := status.IsTransferring || len(r.reads.rounds) > 0
 	for _, member := range r.group.GetMembers() {
-		if member.ID != r.id && r.host.IsAlive(member.NodeID) {
+		if member.ID != r.id && r.host.IsAlive(member.NodeID) && !slices.Contains(r.deferredMembers, member.ID) {
 			progress := r.group.GetProgress(member.ID)
 			isStalled = isStalled || progress.Match < timer.lastIndex
 			isCommitBehind = isCommitBehind || progress.Commit < timer.commitIndex
@@ -260,6 +261,8 @@ func (r *Replica) HandlePeerChange(nodeID keyspace.NodeID, hasRestarted bool) {
 		if member.ID != r.id {
 			r.group.ReportUnreachable(member.ID)
 		}
+		// The quorum may now need a member whose backlog waits.
+		r.ResumeBacklog()
 		r.heartbeat.gap, r.heartbeat.remainingTicks = 0, 0
 		r.host.ScheduleTicks()
 	}
@@ -271,7 +274,7 @@ func (r *Replica) IsFollowing() bool { return r.leader != 0 && r.leader != r.id 
 // IsCaughtUp reports, on a leader, whether a member is alive, has data and is close to the end of the log.
 func (r *Replica) IsCaughtUp(member keyspace.Replica) bool {
 	match := r.group.GetProgress(member.ID).Match
-	return r.host.IsAlive(member.NodeID) && match > 0 && match+maxLagEntryCount >= r.applied.Index
+	return r.host.IsAlive(member.NodeID) && match > 0 && (match >= r.applied.Index || match+maxLagEntryCount >= r.applied.Index && !r.group.IsProbing(member.ID))
 }
 
 // GetMatchIndex returns, on a leader, the last index that a member is known to have stored.

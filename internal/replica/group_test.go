@@ -48,6 +48,7 @@ type fakeHost struct {
 	sent                                     []consensus.Message
 	snapshotTargets                          []keyspace.Replica
 	lookups                                  []*Latch
+	isBacklogRefused                         bool
 	// isFullAfterAppend makes the next admitted append set isDiskFull.
 	isFullAfterAppend bool
 	isTicking         bool
@@ -262,6 +263,10 @@ func (a hostAdapter) GetTime() time.Time                           { return a.h.
 func (a hostAdapter) IsConfirmed([]keyspace.NodeID) bool           { return !a.h.isUnconfirmed }
 func (a hostAdapter) AdmitProposal(int64) bool                     { return !a.h.isDiskFull }
 func (a hostAdapter) ScheduleProcessing()                          { a.h.isDirty = true }
+
+func (a hostAdapter) AdmitBacklog(_ int64, canWait bool) bool {
+	return !canWait || !a.h.isBacklogRefused
+}
 
 func (a hostAdapter) AdmitAppend(int64) bool {
 	isAdmitted := !a.h.isDiskFull

@@ -74,6 +74,8 @@ type Replica struct {
 	strangers []keyspace.Replica
 	held      heldAppend
 	refused   refusedEntry
+	// deferredMembers are those whose probe waits for ResumeBacklog.
+	deferredMembers []keyspace.ReplicaID
 }
 
 // Scratch is memory that the replicas of one worker share.
@@ -196,7 +198,9 @@ func (r *Replica) dispatchOutput(output *consensus.Output) {
 		r.countPersisted(output.Entries)
 	}
 	for i := range output.Messages {
-		r.sendMessage(&output.Messages[i], false)
+		if message := &output.Messages[i]; !isBacklogAppend(message) || r.admitBacklogAppend(message) {
+			r.sendMessage(message, false)
+		}
 	}
 	for i := range output.SyncedMessages {
 		r.sendMessage(&output.SyncedMessages[i], true)
@@ -238,6 +242,7 @@ func (r *Replica) abandonLeaderWork() {
 	r.abandonProposals()
 	r.abandonReads()
 	r.abandonLatches()
+	r.deferredMembers = nil
 }
 
 func (r *Replica) refuseCall(call *kv.Call, status kv.Status, message string) {

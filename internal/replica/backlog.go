@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+// isBacklogAppend reports whether message carries entries that were committed without its addressee.
+func isBacklogAppend(message *consensus.Message) bool {
+	return len(message.Entries) > 0 && message.Index < message.Commit
+}
+
+// admitBacklogAppend reports whether to send the append now. When a node returns, all its leaders have a backlog for it at the same moment,
+// and sending them together would stall the requests of every range (journal/failover.md). Only a probe can wait, since a stream has no gaps.
+func (r *Replica) admitBacklogAppend(message *consensus.Message) bool {
+	member, isMember := r.state.Descriptor.FindReplica(message.To)
+	canWait := isMember && r.rangeID != keyspace.SystemRangeID && r.group.IsProbing(member.ID) && !r.group.GetStatus().IsTransferring && !r.NeedsForQuorum(member)
+	isAdmitted := r.host.AdmitBacklog(consensus.GetWireBytes(message.Entries), canWait)
+	r.deferredMembers = slices.DeleteFunc(r.deferredMembers, func(id keyspace.ReplicaID) bool { return id == message.To })
+	if isAdmitted {
+		r.host.ScheduleTicks()
+	} else {
+		r.deferredMembers = append(r.deferredMembers, message.To)
+	}
+	return isAdmitted
+}
+
+// ResumeBacklog tries again to send the appends that Host.AdmitBacklog refused.
+func (r *Replica) ResumeBacklog() {
+	for _, id := range r.deferredMembers {
+		r.group.ResumeProbe(id)
+		r.host.ScheduleProcessing()
+		r.host.ScheduleTicks()
+	}
+	r.deferredMembers = nil
+}

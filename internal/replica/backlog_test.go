@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+// deferBacklog lets replica c miss a write, and return while the leader's node has no allowance for backlogs.
+func (g *testGroup) deferBacklog() {
+	g.isolateHost(g.c)
+	g.a.suspectedNode, g.a.isBacklogRefused = 3, true
+	g.a.HandlePeerChange(3, false)
+	g.requireResponse(g.a.submitRequest(g.newPut("k", "missed")), kv.StatusOK, "")
+	g.isLost, g.a.suspectedNode = nil, 0
+	g.broadcastCommit(g.a)
+	if member := g.a.state.Descriptor.Replicas[2]; g.c.GetRaftStatus().LastIndex == g.a.GetRaftStatus().LastIndex || g.a.IsCaughtUp(member) {
+		g.t.Fatal("replica 3 received its backlog, or counts as caught up, although the host refused the append")
+	}
+}
+
+func TestDeferredBacklogIsSentOnResume(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.deferBacklog()
+		g.a.isBacklogRefused = false
+		g.a.ResumeBacklog()
+		g.runUntilIdle()
+		if actual, expected := g.c.GetRaftStatus().LastIndex, g.a.GetRaftStatus().LastIndex; actual != expected {
+			t.Fatalf("replica 3 has last index %d, expected %d", actual, expected)
+		}
+	})
+}
+
+func TestBacklogThatTheQuorumNeedsIsNotDeferred(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.deferBacklog()
+		g.isolateHost(g.b)
+		g.a.suspectedNode = 2
+		g.a.HandlePeerChange(2, false)
+		g.requireResponse(g.a.submitRequest(g.newPut("k", "needs replica 3")), kv.StatusOK, "")
+	})
+}
