@@ -145,6 +145,11 @@ func (s *slot) setFrozen(target nodeapi.RangeTarget, request setFrozenRequest) (
 		if _, err := s.prepareBoundaryChange(); err != nil {
 			return done, err
 		}
+		// The range would stay frozen, serving nothing, until that member has caught up or the attempt times out.
+		isLagging := false
+		if s.run(func(*replica.Replica) { isLagging = s.hasLaggingMember() }); isLagging {
+			return done, kv.NewError(kv.StatusRetry, "a merge needs every replica, and one of range %d is behind", s.rangeID)
+		}
 		command = rangestate.Command{Freeze: &rangestate.Freeze{Attempt: request.Attempt}}
 	}
 	state, err := s.commitCommand(command)

@@ -78,8 +78,7 @@ func (s *slot) prepareBoundaryChange() (*rangestate.State, error) {
 	state, err := s.waitForLeaderState(func(r *replica.Replica) bool {
 		isHeld, isLarge = s.worker.now.Before(s.boundaryHoldUntil), r.GetMemtableBytes() > flushAheadBytes
 		// A follower that is behind at a burst of splits would need a snapshot for each child.
-		isLagging := func(member keyspace.Replica) bool { return m.IsNodeAlive(member.NodeID) && !r.IsCaughtUp(member) }
-		return !isHeld && !r.GetState().HasUnsettledSplit() && !slices.ContainsFunc(r.GetState().Descriptor.Replicas, isLagging)
+		return !isHeld && !r.GetState().HasUnsettledSplit() && !s.hasLaggingMember()
 	})
 	if err != nil {
 		return nil, err
@@ -100,6 +99,13 @@ func (s *slot) prepareBoundaryChange() (*rangestate.State, error) {
 		})
 	}
 	return state, nil
+}
+
+// hasLaggingMember reports, on a leader, whether a member on a live node is behind. It requires the worker's mutex.
+func (s *slot) hasLaggingMember() bool {
+	return slices.ContainsFunc(s.replica.GetState().Descriptor.Replicas, func(member keyspace.Replica) bool {
+		return s.worker.manager.IsNodeAlive(member.NodeID) && !s.replica.IsCaughtUp(member)
+	})
 }
 
 func (m *Manager) flushRange(rangeID keyspace.RangeID) (kv.Empty, error) {

@@ -40,3 +40,17 @@ func TestBacklogThatTheQuorumNeedsIsNotDeferred(t *testing.T) {
 		g.requireResponse(g.a.submitRequest(g.newPut("k", "needs replica 3")), kv.StatusOK, "")
 	})
 }
+
+func TestLogIsNotKeptForDownMemberThatNeedsASnapshot(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.isolateHost(g.c)
+		g.a.suspectedNode = 3
+		if g.a.submitRequest(g.newPut("k", "kept")); g.a.GetLogBytes() == 0 {
+			t.Fatal("the leader dropped an entry that replica 3 can still use")
+		}
+		g.a.CompactAppliedLog()
+		if g.a.submitRequest(g.newPut("k", "dropped")); g.a.GetLogBytes() != 0 {
+			t.Fatalf("the leader keeps %d bytes of log after a gap, expected none", g.a.GetLogBytes())
+		}
+	})
+}

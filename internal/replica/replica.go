@@ -46,6 +46,8 @@ type Replica struct {
 	takeover *consensus.Message
 	// replicatedIndex is an index that no member needs from the log any more.
 	replicatedIndex keyspace.LogIndex
+	// discardedIndex is where CompactAppliedLog last cut the log under the current leader.
+	discardedIndex keyspace.LogIndex
 	// persistedIndex ends the log that unappliedBytes counts.
 	persistedIndex keyspace.LogIndex
 	unappliedBytes int64
@@ -232,7 +234,7 @@ func (r *Replica) observeStatus() {
 	if hadLeader && r.leader == 0 {
 		r.scheduleElection(0)
 	}
-	r.heartbeat = heartbeatTimer{}
+	r.heartbeat, r.discardedIndex = heartbeatTimer{}, 0
 	r.host.ScheduleTicks()
 	r.host.NotifyChange()
 }
