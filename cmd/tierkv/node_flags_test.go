@@ -52,7 +52,7 @@ func TestInvalidNodeSettingsNameTheirCause(t *testing.T) {
 	for line, expected := range map[string]string{
 		"zoen: a": `line 6: unknown setting "zoen"`, "insecure: maybe": `setting "insecure"`, "zone: [a, b]": `setting "zone"`, "data-dir: again": "already defined",
 		"memory-limit: 1MiB": "at least 128MiB", "disk-limit: big": "--disk-limit", "address: 7401": "HOST:PORT", "address: 0.0.0.0:7401": "--listen-address",
-		"join: a": "--join", "workers: -1": "--workers", "no separator": "name: value",
+		"join: a": "--join", "workers: -1": "--workers", "batch-interval: 1s": "--batch-interval", "no separator": "name: value",
 	} {
 		if _, err := resolveNodeOptions(t, requiredNodeConfig+line); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q gave %v, expected %q", line, err, expected)

@@ -59,6 +59,10 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 		return err
 	}
 	go manageHeap(ctx, requestHugePages(options.node.MemoryLimit))
+	if runtime.GOMAXPROCS(0) == 1 {
+		// With one processor, each WAL sync stops all goroutines until the runtime's monitor notices the system call.
+		runtime.GOMAXPROCS(2)
+	}
 	debug.SetMemoryLimit(options.node.MemoryLimit / 100 * runtimeMemoryPercent)
 	// The collector runs whenever the heap doubles, which for a small heap under load is many times a second. Untouched pages are not resident.
 	defer runtime.KeepAlive(make([]byte, options.node.MemoryLimit/ballastDivisor))

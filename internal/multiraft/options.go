@@ -22,7 +22,9 @@ import (
 type Options struct {
 	NodeID      keyspace.NodeID
 	WorkerCount int
-	MemoryLimit int64
+	// BatchInterval is the least time between two batches of a worker.
+	BatchInterval time.Duration
+	MemoryLimit   int64
 	// DiskLimit overrides the cluster's setting if it is not zero.
 	DiskLimit int64
 	// RetiredBytes is the initial value for SetRetiredBytes.

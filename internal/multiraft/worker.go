@@ -153,11 +153,24 @@ func (w *worker) runLoop() {
 		w.inboxMutex.Lock()
 		events, w.inbox = w.inbox, events
 		w.inboxMutex.Unlock()
-		wakeAt := w.processBatch(&events)
+		wakeAt := w.processPacedBatch(&events)
 		clear(events.calls)
 		events = inbox{calls: events.calls[:0], messages: events.messages[:0], messageData: resetBuffer(events.messageData)}
 		w.signal.Wait(wakeAt)
 	}
+}
+
+// processPacedBatch is processBatch, followed by the rest of Options.BatchInterval.
+func (w *worker) processPacedBatch(events *inbox) time.Time {
+	scheduler, interval := w.manager.Scheduler, w.manager.BatchInterval
+	if interval == 0 {
+		return w.processBatch(events)
+	}
+	startTime := scheduler.Now()
+	wakeAt := w.processBatch(events)
+	// Abs bounds the sleep when the clock is set back.
+	scheduler.Sleep(max(0, interval-scheduler.Now().Sub(startTime).Abs()))
+	return wakeAt
 }
 
 // processBatch handles events and returns the time of the next tick, or zero if no replica needs one.

@@ -17,6 +17,9 @@ import (
 // DefaultMemoryLimit replaces a zero Config.MemoryLimit.
 const DefaultMemoryLimit = 4 << 30
 
+// MaxBatchInterval keeps the batches of an election or a leadership transfer well within their timeouts.
+const MaxBatchInterval = 20 * time.Millisecond
+
 // Config is what an operator chooses for one node.
 type Config struct {
 	// Address is where other nodes and clients reach this node.
@@ -29,7 +32,11 @@ type Config struct {
 	DiskLimit int64
 	// WorkerCount is the number of Raft workers. Zero selects one per two usable cores, which leaves cores for flushes and the network.
 	WorkerCount int
-	Tuning      Tuning
+	// BatchInterval is the least time between two batches of a Raft worker, and so bounds the rate of syncs and peer frames.
+	// It is zero by default, because it delays a write by about twice its length. Where syncs and packets saturate the CPU at a low
+	// rate, as on one-core virtual machines, 6 to 8 ms lowered put p99 by a fifth (journal/scale-out.md).
+	BatchInterval time.Duration
+	Tuning        Tuning
 }
 
 // Tuning holds the timeouts and sizes that only tests and the simulator change. A zero field selects its default.

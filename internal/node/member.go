@@ -92,7 +92,8 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 	}
 	m.objects = objstore.NewClient(environment.ObjectStore, environment.Scheduler, n.metrics, config.Tuning.Objects)
 	m.Manager, err = multiraft.Open(multiraft.Options{
-		NodeID: m.identity.NodeID, WorkerCount: config.WorkerCount, MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
+		NodeID: m.identity.NodeID, WorkerCount: config.WorkerCount, BatchInterval: config.BatchInterval,
+		MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
 		Scheduler: environment.Scheduler, FS: environment.FS, Ballast: n.ballast, Checkpoints: n.checkpoints, Router: n.router, Directory: n.router.GetDirectory(),
 		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.fail, RetiredBytes: retiredBytes,
 		Overflow: &overflow.Store{ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Objects: m.objects, Scheduler: environment.Scheduler},

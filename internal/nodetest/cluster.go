@@ -34,6 +34,8 @@ type Options struct {
 	// LogLevel replaces slog.LevelWarn.
 	LogLevel slog.Leveler
 	Tuning   node.Tuning
+	// BatchInterval is node.Config.BatchInterval.
+	BatchInterval time.Duration
 	// Settings holds NAME=VALUE assignments.
 	Settings []string
 	// WrapStore, if set, intercepts a node's object requests.
@@ -121,7 +123,7 @@ func (c *Cluster) StartNode(member *Member) {
 	}
 	logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: cmp.Or[slog.Leveler](c.options.LogLevel, slog.LevelWarn)})).With("address", member.Address)
 	started, err := node.Start(
-		node.Config{Address: member.Address, Zone: member.Zone, Join: c.listAddresses(), DiskLimit: member.DiskLimit, WorkerCount: 2, Tuning: c.options.Tuning},
+		node.Config{Address: member.Address, Zone: member.Zone, Join: c.listAddresses(), DiskLimit: member.DiskLimit, WorkerCount: 2, BatchInterval: c.options.BatchInterval, Tuning: c.options.Tuning},
 		node.Environment{Scheduler: process, FS: member.Disk, Network: network{c, member}, Dialer: network{c, member}, ObjectStore: store, Logger: logger})
 	c.RequireNoError(err)
 	member.Node, member.process, c.membersByAddress[member.Address] = started, process, member

@@ -92,7 +92,7 @@ func (l *splitListener) serveConnection(connection net.Conn) {
 	defer connection.Close()
 	if err == nil && l.isPeerAllowed(connection) {
 		// Every error ends the connection, which the sender reports.
-		_ = receiveFrames(bufio.NewReaderSize(replayed, readBufferBytes), l.receiver)
+		_ = receiveFrames(bufio.NewReaderSize(delayAcknowledgements(connection, replayed), readBufferBytes), l.receiver)
 	}
 }
 

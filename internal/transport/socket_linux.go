@@ -1,7 +1,10 @@
 package transport
 
 import (
+	"crypto/tls"
 	"errors"
+	"io"
+	"net"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -14,4 +17,32 @@ func configureSocket(_, _ string, socket syscall.RawConn) error {
 		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stallTimeout.Milliseconds()))
 	})
 	return errors.Join(err, optionErr)
+}
+
+// delayAcknowledgements returns reader, which reads from connection, with delayed TCP acknowledgements.
+// On a connection that never writes, Linux answers each read of a small frame with a packet of its own.
+func delayAcknowledgements(connection net.Conn, reader io.Reader) io.Reader {
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		connection = secured.NetConn()
+	}
+	if provider, hasSocket := connection.(syscall.Conn); hasSocket {
+		if socket, err := provider.SyscallConn(); err == nil {
+			return &delayedAckReader{Reader: reader, socket: socket}
+		}
+	}
+	return reader
+}
+
+type delayedAckReader struct {
+	io.Reader
+	socket syscall.RawConn
+}
+
+// Read sets the option each time, because the kernel resets it whenever a delayed acknowledgement times out.
+func (r *delayedAckReader) Read(buffer []byte) (int, error) {
+	// A failure costs only packets, and the read reports a closed socket.
+	_ = r.socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+	})
+	return r.Reader.Read(buffer)
 }
