@@ -36,7 +36,7 @@ var definitions = []definition{
 	{"gc_paused", newBoolField(func(s *Settings) *bool { return &s.GCPaused }),
 		"Stops the deletion of objects."},
 	{"snapshot_rate", newSizeField(func(s *Settings) *int64 { return &s.SnapshotRate }, 64<<10),
-		"Bytes per second that a node may receive as snapshots."},
+		"Bytes per second that a node may receive as snapshots, and may send as log entries to members that are behind."},
 	{"repair_delay", newDurationField(func(s *Settings) *time.Duration { return &s.RepairDelay }, time.Second),
 		"Time that a node must be down before its replicas are rebuilt on other nodes."},
 	{"zone_repair_delay", newDurationField(func(s *Settings) *time.Duration { return &s.ZoneRepairDelay }, time.Second),

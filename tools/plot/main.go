@@ -1,0 +1,138 @@
+// Command plot draws the output of `tierkv bench layout --json`. It is a module of its own, so that tierkv does not depend on a plotting library.
+//
+//	plot latency OUTPUT REPORT...   put latency against throughput, from runs with --rate-step
+//	plot failover OUTPUT REPORT...  put p99 over time, from runs with --fault
+//
+// The extension of OUTPUT, such as .svg or .png, selects the format.
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"image/color"
+	"os"
+	"strconv"
+
+	"gonum.org/v1/plot"
+	"gonum.org/v1/plot/font"
+	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/vg"
+	"gonum.org/v1/plot/vg/draw"
+)
+
+const targetP99Milliseconds = 20
+
+// palette stays distinct under the common color vision deficiencies.
+var palette = []color.Color{color.RGBA{0, 114, 178, 255}, color.RGBA{213, 94, 0, 255}, color.RGBA{0, 158, 115, 255}}
+
+// sample holds the fields that a window and a timeline point have in common.
+type sample struct {
+	Second        float64 `json:"second"`
+	PutsPerSecond float64 `json:"puts_per_second"`
+	PutP50        float64 `json:"put_p50_ms"`
+	PutP99        float64 `json:"put_p99_ms"`
+}
+
+type report struct {
+	sample
+	Windows []sample `json:"windows"`
+	Fault   *struct {
+		Kind         string   `json:"kind"`
+		FailedSecond float64  `json:"failed_second"`
+		ReturnSecond float64  `json:"return_second"`
+		Timeline     []sample `json:"timeline"`
+	} `json:"fault"`
+}
+
+func main() {
+	if err := runCommand(os.Args[1:]); err != nil {
+		fmt.Fprintln(os.Stderr, "plot:", err)
+		os.Exit(1)
+	}
+}
+
+func runCommand(arguments []string) error {
+	charts := map[string]func(*plot.Plot, []report) error{"latency": addLatencyCurves, "failover": addTimelines}
+	if len(arguments) < 3 || charts[arguments[0]] == nil {
+		return errors.New("usage: plot latency|failover OUTPUT REPORT [REPORT...]")
+	}
+	reports := make([]report, len(arguments)-2)
+	for index, path := range arguments[2:] {
+		content, err := os.ReadFile(path)
+		if err == nil {
+			err = json.Unmarshal(content, &reports[index])
+		}
+		if err != nil {
+			return fmt.Errorf("read %s: %w", path, err)
+		}
+	}
+	plot.DefaultFont = font.Font{Typeface: "Liberation", Variant: "Sans"}
+	p := plot.New()
+	p.Y.Scale, p.Y.Tick.Marker, p.Y.Min = plot.LogScale{}, plot.TickerFunc(listLatencyTicks), 1
+	p.Legend.Top = true
+	p.Add(&plotter.Grid{Horizontal: draw.LineStyle{Color: color.Gray{230}, Width: 0.5}})
+	if err := charts[arguments[0]](p, reports); err != nil {
+		return err
+	}
+	p.Legend.Add(fmt.Sprintf("p99 target, %d ms", targetP99Milliseconds), addGuide(p, plotter.XYs{{X: p.X.Min, Y: targetP99Milliseconds}, {X: p.X.Max, Y: targetP99Milliseconds}}, 5))
+	return p.Save(22*vg.Centimeter, 10*vg.Centimeter, arguments[1])
+}
+
+func listLatencyTicks(_, maximum float64) (ticks []plot.Tick) {
+	for decade := 1.0; decade <= maximum; decade *= 10 {
+		for _, value := range []float64{decade, 2 * decade, 5 * decade} {
+			ticks = append(ticks, plot.Tick{Value: value, Label: strconv.Itoa(int(value))})
+		}
+	}
+	return ticks
+}
+
+func addGuide(p *plot.Plot, points plotter.XYs, dashLength vg.Length) *plotter.Line {
+	line := &plotter.Line{XYs: points, LineStyle: draw.LineStyle{Color: color.Gray{90}, Width: 0.75, Dashes: []vg.Length{dashLength, 2}}}
+	p.Add(line)
+	return line
+}
+
+// addSeries raises latencies below 1 ms, which the logarithmic axis does not have, to that value.
+func addSeries(p *plot.Plot, samples []sample, colorIndex int, getPoint func(sample) (x, milliseconds float64)) *plotter.Line {
+	line := &plotter.Line{LineStyle: draw.LineStyle{Color: palette[colorIndex%len(palette)], Width: 1}}
+	for _, s := range samples {
+		x, milliseconds := getPoint(s)
+		line.XYs = append(line.XYs, plotter.XY{X: x, Y: max(milliseconds, 1)})
+	}
+	p.Add(line)
+	return line
+}
+
+func addLatencyCurves(p *plot.Plot, reports []report) error {
+	p.X.Label.Text, p.Y.Label.Text, p.X.Min, p.Legend.Left = "Acknowledged puts per second, in thousands", "Put latency (ms)", 0, true
+	for index, r := range reports {
+		if len(r.Windows) == 0 {
+			r.Windows = []sample{r.sample}
+		}
+		for colorIndex, name := range []string{"p50", "p99"} {
+			line := addSeries(p, r.Windows, colorIndex, func(s sample) (float64, float64) {
+				return s.PutsPerSecond / 1000, [...]float64{s.PutP50, s.PutP99}[colorIndex]
+			})
+			p.Add(&plotter.Scatter{XYs: line.XYs, GlyphStyle: draw.GlyphStyle{Color: line.Color, Radius: 2.5, Shape: draw.CircleGlyph{}}})
+			if index == 0 {
+				p.Legend.Add(name, line)
+			}
+		}
+	}
+	return nil
+}
+
+func addTimelines(p *plot.Plot, reports []report) error {
+	p.X.Label.Text, p.Y.Label.Text = "Seconds since the fault", "Put p99 per 100 ms (ms)"
+	for index, r := range reports {
+		if r.Fault == nil {
+			return fmt.Errorf("report %d is of a run without --fault", index+1)
+		}
+		p.Legend.Add(r.Fault.Kind, addSeries(p, r.Fault.Timeline, index, func(s sample) (float64, float64) { return s.Second - r.Fault.FailedSecond, s.PutP99 }))
+	}
+	downtime := reports[0].Fault.ReturnSecond - reports[0].Fault.FailedSecond
+	p.Legend.Add("the node returns", addGuide(p, plotter.XYs{{X: downtime, Y: p.Y.Min}, {X: downtime, Y: p.Y.Max}}, 1))
+	return nil
+}
