@@ -76,7 +76,12 @@ func (s *Store) compactIfNeeded(isBeforeCommit bool) error {
 // compactOldestSegment drops deletions, since no older segment can hold their keys.
 func (s *Store) compactOldestSegment() error {
 	end, _ := s.log.GetOldestSegmentEnd()
-	if err := s.log.ReplayOldestSegment(s.rewriteLiveChanges); err != nil {
+	yielder := s.scheduler.NewYielder()
+	err := s.log.ReplayOldestSegment(func(sequence wal.Sequence, record []byte) error {
+		yielder.YieldIfDue()
+		return s.rewriteLiveChanges(sequence, record)
+	})
+	if err != nil {
 		return err
 	}
 	// This also covers concurrent commits: a value that one of them replaced was not rewritten.

@@ -94,12 +94,13 @@ func (a *arena) readRecord(position *arenaPosition) (at location, key []byte) {
 // It is not thread-safe, even for concurrent calls of Get.
 type Memtable struct {
 	arena
-	dataBytes  int64
-	chunkBytes int64
-	indexed    arenaPosition
-	slots      []uint64
-	usedSlots  int
-	generation keyspace.Generation
+	dataBytes     int64
+	chunkBytes    int64
+	expectedBytes int64
+	indexed       arenaPosition
+	slots         []uint64
+	usedSlots     int
+	generation    keyspace.Generation
 	// sortedRuns is shared with snapshots, which read and extend it from other tasks.
 	sortedRuns atomic.Pointer[[]sortedRun]
 	// snapshotCount counts the unreleased snapshots, less one after the owner's Release.
@@ -108,6 +109,9 @@ type Memtable struct {
 
 // NewMemtable returns an empty Memtable.
 func NewMemtable(generation keyspace.Generation) *Memtable { return &Memtable{generation: generation} }
+
+// SetExpectedBytes lets a memtable that will probably grow to byteCount skip the smallest chunks.
+func (m *Memtable) SetExpectedBytes(byteCount int64) { m.expectedBytes = min(byteCount, maxChunkSize) }
 
 // GetGeneration returns the generation of all writes in the memtable.
 func (m *Memtable) GetGeneration() keyspace.Generation { return m.generation }
@@ -157,7 +161,7 @@ func (m *Memtable) startChunk(recordSize int) {
 	if len(m.openChunk) > 0 {
 		m.closedChunks = append(m.closedChunks, m.openChunk)
 	}
-	if m.openChunk = takePooledChunk(m.dataBytes, recordSize); m.openChunk == nil {
+	if m.openChunk = takePooledChunk(max(m.dataBytes, m.expectedBytes), recordSize); m.openChunk == nil {
 		targetSize := int(min(m.dataBytes/chunkGrowthDivisor, maxChunkSize))
 		m.openChunk = slices.Grow([]byte(nil), max(targetSize/recordSize, 1)*recordSize)
 	}

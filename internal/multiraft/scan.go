@@ -49,12 +49,13 @@ func (m *Manager) visitSlotFields(visit func(s *slot)) {
 // visitSelectedSlots calls isSelected for every slot, and visit for those that it accepts. Only visit may read the replica.
 // Both run under the worker's mutex, which is released after each chunk, so that requests do not wait for the whole scan.
 func (m *Manager) visitSelectedSlots(isSelected func(s *slot) bool, visit func(s *slot)) {
-	selected := make([]*slot, 0, chunkLength)
+	selected, yielder := make([]*slot, 0, chunkLength), m.Scheduler.NewYielder()
 	for _, w := range m.workers {
 		w.mutex.Lock()
 		slots := w.sortedSlots
 		w.mutex.Unlock()
 		for chunk := range slices.Chunk(slots, chunkLength) {
+			yielder.YieldIfDue()
 			w.runLocked(func() {
 				for _, s := range chunk {
 					prefetch.LoadValue(&s.pendingScans)

@@ -40,7 +40,7 @@ func (r *Replica) markApplied(position consensus.Position, members []keyspace.Re
 }
 
 func (r *Replica) applyWrites(position consensus.Position, data []byte, scratch *Scratch) {
-	memtable := r.memtables.getMutable(r.scope.Generation, r.host.GetTime())
+	memtable := r.memtables.getMutable(r.scope.Generation, r.host.GetTime(), r.flushedBytes)
 	statuses, err := rangestate.ApplyWriteBatch(&r.scope, &r.deduplicator, data, memtable.Memtable, scratch.statuses[:0])
 	r.requireSuccess(err)
 	scratch.statuses = statuses

@@ -21,9 +21,10 @@ type memtable struct {
 // memtableList is newest first. Each memtable holds writes of one generation, all inside the replica's span.
 type memtableList []memtable
 
-func (l *memtableList) getMutable(generation keyspace.Generation, now time.Time) *memtable {
+func (l *memtableList) getMutable(generation keyspace.Generation, now time.Time, expectedBytes int64) *memtable {
 	if len(*l) == 0 || (*l)[0].isCaptured || (*l)[0].GetGeneration() != generation {
 		*l = slices.Insert(*l, 0, memtable{Memtable: engine.NewMemtable(generation), createdAt: now})
+		(*l)[0].SetExpectedBytes(expectedBytes)
 	}
 	return &(*l)[0]
 }
@@ -50,6 +51,7 @@ func (r *Replica) dropOldestMemtables(count int) {
 	keptCount := len(r.memtables) - count
 	for _, dropped := range r.memtables[keptCount:] {
 		r.host.AddMemtableBytes(-dropped.accountedBytes)
+		r.flushedBytes = dropped.GetDataBytes()
 		dropped.Release()
 	}
 	if r.memtables = slices.Delete(r.memtables, keptCount, len(r.memtables)); keptCount <= len(r.inlineMemtables) {

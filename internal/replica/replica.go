@@ -70,8 +70,10 @@ type Replica struct {
 	load            loadSampler
 	heartbeat       heartbeatTimer
 
-	hot      HotTier
-	election electionTimer
+	hot HotTier
+	// flushedBytes is the data of the last memtable that was dropped, which the next will probably reach too.
+	flushedBytes int64
+	election     electionTimer
 	// strangers are senders that the descriptor does not list yet.
 	strangers []keyspace.Replica
 	held      heldAppend
