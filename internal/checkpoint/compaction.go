@@ -106,7 +106,7 @@ func (s *Store) rewriteLiveChanges(sequence wal.Sequence, record []byte) error {
 		}
 	}
 	if len(live) > 0 {
-		s.updateLocations(s.log.Append(encodeChanges(live)), live)
+		s.appendRecord(live)
 	}
 	return nil
 }

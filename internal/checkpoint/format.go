@@ -16,12 +16,8 @@ func (c Change) estimateEncodedSize() int64 {
 	return int64(len(c.Key) + len(c.Value) + lengthFieldsSize)
 }
 
-func encodeChanges(changes []Change) []byte {
-	size := int64(1)
-	for _, change := range changes {
-		size += change.estimateEncodedSize()
-	}
-	record := append(make([]byte, 0, size), formatVersion)
+func appendChanges(record []byte, changes []Change) []byte {
+	record = append(record, formatVersion)
 	for _, change := range changes {
 		record = codec.AppendBytes(record, change.Key)
 		if change.Value == nil {

@@ -52,6 +52,7 @@ type Store struct {
 	locations map[string]location
 	liveBytes int64
 	failure   error
+	record    []byte // scratch space
 }
 
 // Open recovers or creates a store and returns its contents. Damage to synced data is an error that wraps codec.ErrCorrupt.
@@ -92,14 +93,12 @@ func (s *Store) Commit(changes []Change) error {
 	if err := s.waitForCompaction(); err != nil {
 		return err
 	}
-	record := encodeChanges(changes)
 	s.mutex.Lock()
 	if s.failure != nil {
 		defer s.mutex.Unlock()
 		return s.failure
 	}
-	sequence := s.log.Append(record)
-	s.updateLocations(sequence, changes)
+	sequence := s.appendRecord(changes)
 	s.mutex.Unlock()
 	if err := s.log.WaitSynced(sequence); err != nil {
 		return fmt.Errorf("commit %d checkpoint changes: %w", len(changes), err)
@@ -113,6 +112,17 @@ func (s *Store) LimitSegmentSize(limit int64) { s.log.LimitSegmentSize(limit) }
 
 // GetAllocatedBytes returns the size of the store's files.
 func (s *Store) GetAllocatedBytes() int64 { return s.log.GetAllocatedBytes() }
+
+// appendRecord logs changes. The caller holds s.mutex.
+func (s *Store) appendRecord(changes []Change) wal.Sequence {
+	s.record = appendChanges(s.record[:0], changes)
+	sequence := s.log.Append(s.record)
+	if cap(s.record) > defaultSegmentSize {
+		s.record = nil
+	}
+	s.updateLocations(sequence, changes)
+	return sequence
+}
 
 func (s *Store) updateLocations(sequence wal.Sequence, changes []Change) {
 	for index, change := range changes {

@@ -187,13 +187,13 @@ func TestBitFlipIsNeverSilentRollback(t *testing.T) {
 }
 
 func FuzzDecodeChanges(f *testing.F) {
-	f.Add(encodeChanges([]Change{{Key: "set", Value: []byte("value")}, {Key: "empty", Value: []byte{}}, {Key: "deleted"}}))
+	f.Add(appendChanges(nil, []Change{{Key: "set", Value: []byte("value")}, {Key: "empty", Value: []byte{}}, {Key: "deleted"}}))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		changes, err := decodeChanges(record)
 		if err != nil {
 			return
 		}
-		if decoded, err := decodeChanges(encodeChanges(changes)); err != nil || !reflect.DeepEqual(decoded, changes) {
+		if decoded, err := decodeChanges(appendChanges(nil, changes)); err != nil || !reflect.DeepEqual(decoded, changes) {
 			t.Errorf("changes %v decoded as %v, %v", changes, decoded, err)
 		}
 	})

@@ -2,6 +2,7 @@
 package codec
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -17,7 +18,7 @@ const maxElementCount = 1 << 22
 
 var (
 	// Strings are encoded as bytes because keys need not be UTF-8.
-	encoder = requireMode(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, String: cbor.StringToByteString, Time: cbor.TimeRFC3339Nano}.EncMode())
+	encoder = requireMode(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, String: cbor.StringToByteString, Time: cbor.TimeRFC3339Nano}.UserBufferEncMode())
 	decoder = requireMode(cbor.DecOptions{
 		ByteStringToString: cbor.ByteStringToStringAllowed, FieldNameByteString: cbor.FieldNameByteStringAllowed, ByteStringToTime: cbor.ByteStringToTimeAllowed,
 		MaxArrayElements: maxElementCount, MaxMapPairs: maxElementCount,
@@ -39,6 +40,15 @@ func Marshal(value any) []byte {
 		panic(fmt.Sprintf("encode %T: %v", value, err))
 	}
 	return data
+}
+
+// MarshalInto is Marshal for a result that is part of buffer, and is valid until its Reset.
+func MarshalInto(buffer *bytes.Buffer, value any) []byte {
+	start := buffer.Len()
+	if err := encoder.MarshalToBuffer(value, buffer); err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return buffer.Bytes()[start:]
 }
 
 // Unmarshal decodes CBOR into the pointer value, which does not alias data afterwards.

@@ -2,6 +2,7 @@ package cold
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/blockcache"
@@ -32,6 +33,15 @@ type extent struct {
 type fetch struct {
 	name   string
 	result *sched.Future[[]byte]
+	// holdCount counts the readers that started or joined the fetch, and its task.
+	holdCount *atomic.Int32
+}
+
+// releaseBytes ends the caller's use of data, the fetch's result. Only if all holders call it is the memory reused.
+func (f fetch) releaseBytes(data []byte) {
+	if f.holdCount.Add(-1) == 0 {
+		objstore.RecycleBuffer(data)
+	}
 }
 
 // waitForBytes returns the verified bytes, which other readers share.
@@ -58,19 +68,22 @@ func (r *Reader) startFetch(start blockcache.Key, request objstore.ReadRequest, 
 	scheduler, key := r.services.Scheduler, extent{start, request.Length}
 	r.fetchMutex.Lock()
 	defer r.fetchMutex.Unlock()
-	if result := r.fetches[key]; result != nil {
+	if shared, isFound := r.fetches[key]; isFound {
 		r.metrics.sharedFetches.Inc()
-		return fetch{request.Name, result}
+		shared.holdCount.Add(1)
+		return shared
 	}
 	result := sched.NewFuture[[]byte](scheduler)
+	started := fetch{name: request.Name, result: result, holdCount: new(atomic.Int32)}
+	started.holdCount.Store(2)
 	if len(r.fetches) >= maxFetchCount {
 		result.Resolve(nil, errTooManyFetches)
-		return fetch{request.Name, result}
+		return started
 	}
 	if earliest := scheduler.Now().Add(minFetchTimeout); !deadline.IsZero() && deadline.Before(earliest) {
 		deadline = earliest
 	}
-	r.fetches[key] = result
+	r.fetches[key] = started
 	scheduler.Go(func() {
 		data, err := r.services.Objects.Read(request, deadline)
 		if err == nil {
@@ -80,8 +93,9 @@ func (r *Reader) startFetch(start blockcache.Key, request objstore.ReadRequest, 
 		delete(r.fetches, key)
 		r.fetchMutex.Unlock()
 		result.Resolve(data, err)
+		started.releaseBytes(data)
 	})
-	return fetch{request.Name, result}
+	return started
 }
 
 // fetchBlocks starts one GET for the blocks [first, end), and caches them.
@@ -136,7 +150,14 @@ func (r *Reader) readBlock(t *manifest.Table, metadata *table.Metadata, block ta
 		return stored, nil
 	}
 	r.metrics.blockMisses.Inc()
-	return r.fetchBlocks(t, metadata, block.Index, block.Index+1, true, deadline).waitForBytes(deadline)
+	blockFetch := r.fetchBlocks(t, metadata, block.Index, block.Index+1, true, deadline)
+	stored, err := blockFetch.waitForBytes(deadline)
+	if err != nil {
+		return nil, err
+	}
+	defer blockFetch.releaseBytes(stored)
+	*buffer = append((*buffer)[:0], stored...)
+	return *buffer, nil
 }
 
 func (r *Reader) isBlockCached(t *manifest.Table, block table.Block) bool {

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"bytes"
 	"container/list"
 	"sync"
 	"time"
@@ -74,7 +75,8 @@ func (r *Reader) fetchMetadata(t *manifest.Table, deadline time.Time) fetch {
 	request.IsHedged = r.shouldHedge(request.Length)
 	return r.startFetch(key, request, deadline, func(data []byte) {
 		r.metrics.metadataFromBucket.Inc()
-		if metadata, err := table.ParseMetadata(t.Info, data); err == nil {
+		// The buffer of a GET can be twice the size that the memory limit would count.
+		if metadata, err := table.ParseMetadata(t.Info, bytes.Clone(data)); err == nil {
 			r.parsedMetadata.addMetadata(key, metadata)
 		}
 		r.metadataCache.Put(key, data)

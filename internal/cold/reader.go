@@ -18,7 +18,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
@@ -59,7 +58,7 @@ type Reader struct {
 	hits                                 hitTracker
 
 	fetchMutex sync.Mutex
-	fetches    map[extent]*sched.Future[[]byte]
+	fetches    map[extent]fetch
 }
 
 // Start opens the caches, registers the warming methods and starts the warming tasks.
@@ -69,7 +68,7 @@ func Start(services *nodeapi.Services, options Options) (*Reader, error) {
 
 func startReader(services *nodeapi.Services, options Options, peers peerCaller) (*Reader, error) {
 	options.WarmingInterval = cmp.Or(options.WarmingInterval, time.Second)
-	r := &Reader{services: services, options: options, peers: peers, metrics: newMetrics(services.Metrics), fetches: map[extent]*sched.Future[[]byte]{}}
+	r := &Reader{services: services, options: options, peers: peers, metrics: newMetrics(services.Metrics), fetches: map[extent]fetch{}}
 	r.parsedMetadata.limit = cmp.Or(options.MetadataMemoryBytes, 64<<20)
 	var errs []error
 	openCache := func(directory string, limit int64) *blockcache.Cache {

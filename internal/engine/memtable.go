@@ -75,12 +75,25 @@ func parseRecord(record []byte) (key, value []byte, isTombstone bool) {
 	return key, record[recordHeaderSize+len(key):][:valueLength:valueLength], false
 }
 
+// prefetchRecords prepares calls of readRecord from position. Each record header's cache miss would otherwise wait for the previous one.
+func (a *arena) prefetchRecords(position arenaPosition) {
+	prefetch.LoadAll(a.getChunk(position.chunkIndex)[position.offset:])
+	a.prefetchChunkAfter(position.chunkIndex)
+}
+
+func (a *arena) prefetchChunkAfter(chunkIndex int) {
+	if chunkIndex < len(a.closedChunks) {
+		prefetch.LoadAll(a.getChunk(chunkIndex + 1))
+	}
+}
+
 // readRecord returns the record after position, which must exist, and advances position.
 func (a *arena) readRecord(position *arenaPosition) (at location, key []byte) {
 	chunk := a.getChunk(position.chunkIndex)
 	if position.offset == len(chunk) {
 		position.chunkIndex, position.offset = position.chunkIndex+1, 0
 		chunk = a.getChunk(position.chunkIndex)
+		a.prefetchChunkAfter(position.chunkIndex)
 	}
 	at = location(position.chunkIndex)<<chunkOffsetBits | location(position.offset)
 	key, value, _ := parseRecord(chunk[position.offset:])
@@ -111,7 +124,9 @@ type Memtable struct {
 func NewMemtable(generation keyspace.Generation) *Memtable { return &Memtable{generation: generation} }
 
 // SetExpectedBytes lets a memtable that will probably grow to byteCount skip the smallest chunks.
-func (m *Memtable) SetExpectedBytes(byteCount int64) { m.expectedBytes = min(byteCount, maxChunkSize) }
+func (m *Memtable) SetExpectedBytes(byteCount int64) {
+	m.expectedBytes = min(byteCount, 2*maxChunkSize)
+}
 
 // GetGeneration returns the generation of all writes in the memtable.
 func (m *Memtable) GetGeneration() keyspace.Generation { return m.generation }
@@ -159,6 +174,9 @@ func (m *Memtable) appendRecord(key, value []byte, valueLength uint32) {
 // startChunk opens a chunk that fits at least one record of recordSize.
 func (m *Memtable) startChunk(recordSize int) {
 	if len(m.openChunk) > 0 {
+		if m.closedChunks == nil && m.expectedBytes > 0 {
+			m.closedChunks = make([][]byte, 0, 1+m.expectedBytes*3/2/int64(max(cap(m.openChunk), 1<<10)))
+		}
 		m.closedChunks = append(m.closedChunks, m.openChunk)
 	}
 	if m.openChunk = takePooledChunk(max(m.dataBytes, m.expectedBytes), recordSize); m.openChunk == nil {
@@ -199,7 +217,13 @@ func (m *Memtable) findSlot(key []byte, tag uint64) *uint64 {
 
 func (m *Memtable) updateIndex() {
 	if requiredCount := (m.usedSlots+m.recordCount-m.indexed.recordCount)*4/3 + 1; requiredCount > len(m.slots) {
+		if m.slots == nil && m.dataBytes > 0 {
+			requiredCount = max(requiredCount, int(int64(m.recordCount)*m.expectedBytes/m.dataBytes))
+		}
 		m.resizeIndex(1 << bits.Len(uint(requiredCount)))
+	}
+	if m.indexed.recordCount < m.recordCount {
+		m.prefetchRecords(m.indexed)
 	}
 	for m.indexed.recordCount < m.recordCount {
 		at, key := m.readRecord(&m.indexed)

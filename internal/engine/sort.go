@@ -15,7 +15,6 @@ const (
 	digestKeyBytes = 7
 	// Below minRadixLength a pass over 256 counters costs more than an insertion sort.
 	minRadixLength = 40
-	cacheLineSize  = 64
 )
 
 type sortItem struct {
@@ -28,7 +27,6 @@ type recordSorter struct {
 	arena          *arena
 	items, scratch []sortItem
 	result         []location
-	prefetchSum    byte // keeps the compiler from removing the loads of prefetchBytes
 }
 
 var recordSorters = sync.Pool{New: func() any { return new(recordSorter) }}
@@ -37,14 +35,11 @@ var recordSorters = sync.Pool{New: func() any { return new(recordSorter) }}
 func sortRecords(records *arena, start arenaPosition, span keyspace.Span) sortedRun {
 	sorter := recordSorters.Get().(*recordSorter)
 	items := sorter.items[:0]
-	for prefetchedChunk := -1; start.recordCount < records.recordCount; {
+	records.prefetchRecords(start)
+	for start.recordCount < records.recordCount {
 		at, key := records.readRecord(&start)
 		if span.Contains(key) {
 			items = append(items, sortItem{at: at})
-		}
-		if start.chunkIndex != prefetchedChunk {
-			prefetchedChunk = start.chunkIndex
-			sorter.prefetchSum += prefetchBytes(records.getChunk(prefetchedChunk)[start.offset:])
 		}
 	}
 	sorter.arena, sorter.items, sorter.result = records, items, make([]location, 0, len(items))
@@ -56,14 +51,6 @@ func sortRecords(records *arena, start arenaPosition, span keyspace.Span) sorted
 	sorter.arena, sorter.result = nil, nil
 	recordSorters.Put(sorter)
 	return run
-}
-
-// prefetchBytes loads each cache line of data. These misses overlap, whereas each record header's miss would wait for the previous one.
-func prefetchBytes(data []byte) (sum byte) {
-	for i := 0; i < len(data); i += cacheLineSize {
-		sum += data[i]
-	}
-	return sum
 }
 
 func (s *recordSorter) getKeySuffix(item sortItem, depth int) []byte {

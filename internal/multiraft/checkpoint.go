@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -95,18 +96,19 @@ func (m *Manager) addMemtables(writer *engine.FileWriter, jobs []*checkpointJob)
 
 // commitCheckpoints makes the jobs and further changes durable, atomically.
 func (m *Manager) commitCheckpoints(jobs []*checkpointJob, changes ...checkpoint.Change) {
-	yielder := m.Scheduler.NewYielder()
+	yielder, buffer := m.Scheduler.NewYielder(), changeBuffers.Get().(*bytes.Buffer)
+	defer recycleChangeBuffer(buffer)
 	for _, job := range jobs {
 		yielder.YieldIfDue()
 		// If the WAL lost a sequence that a checkpoint names, it would reuse it for a record that recovery then skips.
 		m.haltOnError("sync the WAL", m.log.WaitSynced(job.sequence))
 		saved := &job.checkpoint
-		changes = append(changes, newRaftChange(saved, job.sequence))
+		changes = append(changes, encodeChange(buffer, raftPrefix, saved.RangeID, newRaftRecord(saved, job.sequence)))
 		if saved.State != job.previousState {
-			changes = append(changes, newChange(statePrefix, saved.RangeID, saved.State))
+			changes = append(changes, encodeChange(buffer, statePrefix, saved.RangeID, saved.State))
 		}
 		if job.hasNewHot {
-			changes = append(changes, newChange(hotPrefix, saved.RangeID, job.hot))
+			changes = append(changes, encodeChange(buffer, hotPrefix, saved.RangeID, &job.hot))
 		}
 	}
 	m.haltOnError("write checkpoints", m.Checkpoints.Commit(changes))

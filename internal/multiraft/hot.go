@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"maps"
 	"math"
 	"slices"
@@ -22,7 +23,10 @@ const (
 // editHotLists durably replaces the hot lists of the replicas whose leases are free, and returns the others.
 // edit runs under the worker's mutex and reports whether it changed the record. Tables are freed only after the commit (I2).
 func (m *Manager) editHotLists(slots []*slot, edit func(s *slot, record *hotRecord) bool) (allBusy []*slot) {
+	buffer := changeBuffers.Get().(*bytes.Buffer)
+	defer recycleChangeBuffer(buffer)
 	for chunk := range slices.Chunk(slots, maxFlushReplicaCount) {
+		buffer.Reset()
 		leased, busy := tryAcquireLeases(chunk)
 		allBusy = append(allBusy, busy...)
 		var changes []checkpoint.Change
@@ -37,7 +41,7 @@ func (m *Manager) editHotLists(slots []*slot, edit func(s *slot, record *hotReco
 		for i, s := range leased {
 			if records[i] != nil {
 				yielder.YieldIfDue()
-				changes = append(changes, newChange(hotPrefix, s.rangeID, records[i]))
+				changes = append(changes, encodeChange(buffer, hotPrefix, s.rangeID, records[i]))
 			}
 		}
 		if changes != nil {

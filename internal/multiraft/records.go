@@ -1,10 +1,12 @@
 package multiraft
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
 	"strconv"
+	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/codec"
@@ -43,18 +45,32 @@ type hotRecord struct {
 }
 
 func newChange(prefix string, rangeID keyspace.RangeID, record any) checkpoint.Change {
+	return encodeChange(new(bytes.Buffer), prefix, rangeID, record)
+}
+
+// changeBuffers hold the values of one commit.
+var changeBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func recycleChangeBuffer(buffer *bytes.Buffer) {
+	if buffer.Reset(); buffer.Cap() <= maxKeptBufferBytes {
+		changeBuffers.Put(buffer)
+	}
+}
+
+// encodeChange is newChange for a value that is part of buffer.
+func encodeChange(buffer *bytes.Buffer, prefix string, rangeID keyspace.RangeID, record any) checkpoint.Change {
 	change := checkpoint.Change{Key: prefix + strconv.FormatUint(uint64(rangeID), 10)}
 	if record != nil {
-		change.Value = codec.Marshal(record)
+		change.Value = codec.MarshalInto(buffer, record)
 	}
 	return change
 }
 
-func newRaftChange(saved *replica.Checkpoint, sequence wal.Sequence) checkpoint.Change {
-	return newChange(raftPrefix, saved.RangeID, raftRecord{
+func newRaftRecord(saved *replica.Checkpoint, sequence wal.Sequence) *raftRecord {
+	return &raftRecord{
 		ReplicaID: saved.ReplicaID, Sequence: sequence, HardState: saved.HardState, Applied: saved.Applied,
 		Entries: consensus.AppendEntries(nil, saved.Entries), Deduplication: saved.Deduplication,
-	})
+	}
 }
 
 // listRemovalChanges deletes a replica's checkpoint and forbids replica IDs below nextID.
@@ -67,7 +83,7 @@ func listRemovalChanges(rangeID keyspace.RangeID, nextID keyspace.ReplicaID) []c
 
 // ListInitialChanges returns the checkpoint records of a new range that has no data.
 func ListInitialChanges(saved *replica.Checkpoint) []checkpoint.Change {
-	return []checkpoint.Change{newRaftChange(saved, 0), newChange(statePrefix, saved.RangeID, saved.State)}
+	return []checkpoint.Change{newChange(raftPrefix, saved.RangeID, newRaftRecord(saved, 0)), newChange(statePrefix, saved.RangeID, saved.State)}
 }
 
 // logUpdate is one replica's part of a WAL record. Its entries replace the log from their first index on.

@@ -29,7 +29,7 @@ func encodeUpdate(replicaID keyspace.ReplicaID, term keyspace.Term, indexes ...k
 func newTestRecovery(t *testing.T) *recovery {
 	saved := &replica.Checkpoint{RangeID: testRangeID, ReplicaID: 2, Applied: replica.InitialPosition}
 	records := map[string][]byte{}
-	for _, change := range append(ListInitialChanges(saved), newRaftChange(saved, 5),
+	for _, change := range append(ListInitialChanges(saved), newChange(raftPrefix, testRangeID, newRaftRecord(saved, 5)),
 		newChange(statePrefix, testRangeID, rangestate.NewState(keyspace.Descriptor{ID: testRangeID})), newChange(tombstonePrefix, testRangeID, 2)) {
 		records[change.Key] = change.Value
 	}

@@ -171,7 +171,8 @@ func (m *Memory) Get(name string, offset, length int64, deadline time.Time) ([]b
 	if length < 0 {
 		length = size - offset
 	}
-	data := bytes.Clone(object.data[offset : offset+length])
+	data := takeBuffer(length)
+	copy(data, object.data[offset:])
 	switch {
 	case length == 0:
 	case decision.Outcome == OutcomeShortBody:

@@ -108,7 +108,7 @@ func isThrottlingStatus(status int) bool {
 }
 
 func (s *S3) readBody(body io.Reader, size int64) ([]byte, error) {
-	data := make([]byte, size)
+	data := takeBuffer(size)
 	if _, err := io.ReadFull(body, data); err != nil {
 		return nil, fmt.Errorf("read GET body: %w", s.classifyError(err))
 	}

@@ -41,6 +41,13 @@ func LoadSlice[T any](slice []T) {
 	}
 }
 
+// LoadAll loads every byte of data.
+func LoadAll(data []byte) {
+	if len(data) > 0 {
+		loadBytes(unsafe.Pointer(&data[0]), uintptr(len(data)))
+	}
+}
+
 // AcquireValue is LoadValue for memory that another core has used and that this one is about to modify.
 func AcquireValue[T any](pointer *T) { acquireBytes(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
 

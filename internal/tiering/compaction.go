@@ -109,6 +109,7 @@ func (c *compactor) runCompactions(tasks []*task) {
 			t.err = loadErr
 		}
 	}
+	inputs.releaseTables()
 	c.commitEdits(packer, tasks)
 	for _, t := range tasks {
 		if damage, isDamage := errors.AsType[*DamageError](t.err); isDamage {

@@ -142,6 +142,16 @@ func CheckReference(services *nodeapi.Services, reference manifest.Reference, ti
 type inputReader struct {
 	*service
 	loaded map[manifest.Table][]byte
+	// contents holds the memory of loaded.
+	contents [][]byte
+}
+
+// releaseTables ends the use of the loaded tables and their iterators.
+func (r *inputReader) releaseTables() {
+	for _, data := range r.contents {
+		objstore.RecycleBuffer(data)
+	}
+	r.loaded, r.contents = nil, nil
 }
 
 // extent is the part [start, end) of an object, which holds tables.
@@ -198,7 +208,7 @@ func (r *inputReader) loadSmallTables(references []manifest.Reference) error {
 		}
 		return nil
 	})
-	r.loaded = map[manifest.Table][]byte{}
+	r.loaded, r.contents = map[manifest.Table][]byte{}, contents
 	yielder := r.Scheduler.NewYielder()
 	for index, e := range extents {
 		if contents[index] == nil {

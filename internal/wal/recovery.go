@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 )
@@ -79,6 +80,8 @@ func (l *Log) replaySegment(parser *segmentParser, number segmentNumber, first S
 	return s, nil
 }
 
+var segmentParsers = sync.Pool{New: func() any { return new(segmentParser) }}
+
 // ReplayOldestSegment reads the records of the oldest closed segment, if there is one. It must not overlap a call of TruncateBefore.
 func (l *Log) ReplayOldestSegment(replay ReplayFunc) error {
 	l.mutex.Lock()
@@ -88,7 +91,9 @@ func (l *Log) ReplayOldestSegment(replay ReplayFunc) error {
 	}
 	expected := *l.closed[0]
 	l.mutex.Unlock()
-	actual, err := l.replaySegment(&segmentParser{}, expected.number, expected.firstSequence, replay)
+	parser := segmentParsers.Get().(*segmentParser)
+	defer segmentParsers.Put(parser)
+	actual, err := l.replaySegment(parser, expected.number, expected.firstSequence, replay)
 	if err == nil && actual.nextSequence != expected.nextSequence {
 		return fmt.Errorf("%w: segment %s ends before sequence %d, expected %d",
 			codec.ErrCorrupt, l.directory.getSegmentPath(expected.number), actual.nextSequence, expected.nextSequence)
