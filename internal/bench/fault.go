@@ -43,8 +43,8 @@ func (f Fault) validate(options Options) error {
 	switch {
 	case !slices.Contains([]FaultKind{FaultKill, FaultPause, FaultPartition}, f.Kind):
 		return fmt.Errorf("%w: fault %q is none of kill, pause and partition", ErrInvalidOptions, f.Kind)
-	case options.RateStep != 0:
-		return fmt.Errorf("%w: a fault needs a single window, but the rate step is %d", ErrInvalidOptions, options.RateStep)
+	case options.RateStep != 0 || len(options.FollowingRates) > 0:
+		return fmt.Errorf("%w: a fault needs a single window, but the rate step is %d and the following rates are %v", ErrInvalidOptions, options.RateStep, options.FollowingRates)
 	}
 	return checkBounds("downtime", f.Downtime, time.Second, options.Duration-faultDelay-time.Second)
 }

@@ -71,24 +71,29 @@ func newShareJob(store Store, options Options, share Share) *job {
 	}
 }
 
-// measureRates measures one window, or with Options.RateStep one for each rate up to the first that is too high.
-func (j *job) measureRates(ctx context.Context) ([]WindowReport, error) {
-	var windows []WindowReport
-	for rate := j.options.Rate; ; rate += j.options.RateStep {
-		report, err := j.measureRate(ctx, rate)
-		if err != nil {
-			return nil, fmt.Errorf("load at %d puts/s: %w", rate, err)
+// measureRates measures one window, or with Options.RateStep one for each rate up to the first that is too high, and then those of Options.FollowingRates.
+func (j *job) measureRates(ctx context.Context) (windows []WindowReport, err error) {
+	addWindow := func(rate int, warmup time.Duration) (isSustained bool) {
+		var report WindowReport
+		if report, err = j.measureRate(ctx, rate, warmup); err != nil {
+			err = fmt.Errorf("load at %d puts/s: %w", rate, err)
+			return false
 		}
 		windows = append(windows, report)
 		j.options.printProgress("window closed: %.0f puts/s, put p99 %.1f ms", report.PutsPerSecond, report.PutP99)
-		if j.options.RateStep == 0 || !report.isSustained(relaxedP99Limit) {
-			return windows, nil
-		}
+		return report.isSustained(relaxedP99Limit)
 	}
+	for rate := j.options.Rate; addWindow(rate, j.options.Warmup) && j.options.RateStep > 0; {
+		rate += j.options.RateStep
+	}
+	for i := 0; i < len(j.options.FollowingRates) && err == nil; i++ {
+		addWindow(j.options.FollowingRates[i], 0)
+	}
+	return windows, err
 }
 
-func (j *job) measureRate(ctx context.Context, rate int) (WindowReport, error) {
-	j.options.printProgress("warming up at %d puts/s for at most %v", rate, j.options.Warmup)
+func (j *job) measureRate(ctx context.Context, rate int, warmup time.Duration) (WindowReport, error) {
+	j.options.printProgress("warming up at %d puts/s for at most %v", rate, warmup)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := j.newLoad(rate)
@@ -98,7 +103,7 @@ func (j *job) measureRate(ctx context.Context, rate int) (WindowReport, error) {
 	var progress sync.WaitGroup
 	progress.Go(func() { l.printProgressPeriodically(progressContext) })
 
-	report, w, err := l.measureWindow(ctx, boundaries)
+	report, w, err := l.measureWindow(ctx, warmup, boundaries)
 	if err != nil {
 		cancel()
 	}
@@ -118,8 +123,8 @@ func (j *job) measureRate(ctx context.Context, rate int) (WindowReport, error) {
 }
 
 // measureWindow waits for the warm-up, opens the window and returns when it ends.
-func (l *load) measureWindow(ctx context.Context, boundaries *boundaryChanger) (WindowReport, *window, error) {
-	before, err := l.waitForSteadyState(ctx)
+func (l *load) measureWindow(ctx context.Context, warmup time.Duration, boundaries *boundaryChanger) (WindowReport, *window, error) {
+	before, err := l.waitForSteadyState(ctx, warmup)
 	if err != nil {
 		return WindowReport{}, nil, err
 	}

@@ -35,6 +35,8 @@ type Options struct {
 	// RateStep, if positive, repeats the warm-up and the window with the rate raised by this much, until put p99
 	// exceeds 100 ms.
 	RateStep int
+	// FollowingRates each get a further window, without a warm-up, for example to overload the store and then let it recover.
+	FollowingRates []int
 	// Duration is the length of the measured window.
 	Duration time.Duration
 	// Warmup is the longest time that the load runs before the window opens. It opens earlier in steady state.
@@ -83,8 +85,12 @@ func (o Options) printProgress(format string, arguments ...any) {
 
 // Validate returns an error that wraps ErrInvalidOptions and names each option out of range.
 func (o Options) Validate() error {
+	var rateErrs []error
+	for _, rate := range append([]int{o.Rate}, o.FollowingRates...) {
+		rateErrs = append(rateErrs, checkBounds("rate", rate, 1, maxRate))
+	}
 	return errors.Join(
-		checkBounds("rate", o.Rate, 1, maxRate),
+		errors.Join(rateErrs...),
 		checkBounds("rate step", o.RateStep, 0, maxRate),
 		checkBounds("duration", o.Duration, time.Millisecond, maxDuration),
 		checkBounds("warm-up", o.Warmup, 0, maxDuration),

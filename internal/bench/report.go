@@ -149,11 +149,11 @@ func newReport(options Options, windows []WindowReport) *Report {
 		TieredMeterCount: options.TieredMeterCount,
 	}
 	for _, w := range windows {
-		if w.isSustained(targetP99Limit) {
+		if w.isSustained(targetP99Limit) && (!report.isSustained(targetP99Limit) || w.OfferedRate > report.OfferedRate) {
 			report.WindowReport = w
 		}
 		if w.isSustained(relaxedP99Limit) {
-			report.RateAtRelaxedP99 = w.PutsPerSecond
+			report.RateAtRelaxedP99 = max(report.RateAtRelaxedP99, w.PutsPerSecond)
 		}
 	}
 	if len(windows) > 1 {
@@ -170,7 +170,8 @@ func (r *Report) String() string {
 	}
 	addLine("job", "%d meters, %d with tiered history, %d ranges, %d nodes, seed %d", r.MeterCount, r.TieredMeterCount, r.RangeCount, r.NodeCount, r.Seed)
 	for _, w := range r.Windows {
-		addLine("step", "%d puts/s offered, %.0f acknowledged, put p99 %.1f ms, steady state %t", w.OfferedRate, w.PutsPerSecond, w.PutP99, w.IsSteadyState)
+		addLine("step", "%d puts/s offered, %.0f acknowledged, put p50 %.1f ms, p99 %.1f ms, %.1f us of CPU per put, %s resident, steady state %t",
+			w.OfferedRate, w.PutsPerSecond, w.PutP50, w.PutP99, w.ServerMicrosecondsPerPut, formatBytes(w.MaxResidentBytes), w.IsSteadyState)
 	}
 	addLine("window", "%.0f s after %.0f s of warm-up, %d splits, %d merges, steady state %t", r.DurationSeconds, r.WarmupSeconds, r.SplitCount, r.MergeCount, r.IsSteadyState)
 	if !r.IsSteadyState {

@@ -44,19 +44,19 @@ func (l *load) measureMeanBacklogs(ctx context.Context, end time.Duration) Backl
 	return Backlogs{total.Flush / sampleCount, total.Upload / sampleCount, total.Eviction / sampleCount, total.ColdCompaction / sampleCount}
 }
 
-// waitForSteadyState returns the servers' metrics once all background jobs are running under this load, or Options.Warmup has passed.
-func (l *load) waitForSteadyState(ctx context.Context) (ClusterMetrics, error) {
-	if err := sleepFor(ctx, min(minWarmup, l.options.Warmup)); err != nil {
+// waitForSteadyState returns the servers' metrics once all background jobs are running under this load, or warmup has passed.
+func (l *load) waitForSteadyState(ctx context.Context, warmup time.Duration) (ClusterMetrics, error) {
+	if err := sleepFor(ctx, min(minWarmup, warmup)); err != nil {
 		return nil, err
 	}
 	// Counting starts only now, so that the preload's own background work is not mistaken for steady state.
 	samples := []ClusterMetrics{l.store.GetMetrics(ctx)}
 	for {
 		current := samples[len(samples)-1]
-		if l.getElapsed() >= l.options.Warmup || summarizeServers(samples[0], current, activityPeriod).areBackgroundJobsRunning() {
+		if l.getElapsed() >= warmup || summarizeServers(samples[0], current, activityPeriod).areBackgroundJobsRunning() {
 			return current, nil
 		}
-		if err := sleepFor(ctx, min(time.Second, l.options.Warmup-l.getElapsed())); err != nil {
+		if err := sleepFor(ctx, min(time.Second, warmup-l.getElapsed())); err != nil {
 			return nil, err
 		}
 		samples = append(samples[max(len(samples)-int(activityPeriod/time.Second), 0):], l.store.GetMetrics(ctx))
