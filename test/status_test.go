@@ -1,7 +1,10 @@
 package test
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -53,6 +56,11 @@ func TestStatusAndExplainAnswerWithoutQuorum(t *testing.T) {
 	if strings.Contains(output, "decommission") {
 		t.Errorf("status advises a decommission without a quorum:\n%s", output)
 	}
+	response, err := http.Get("http://" + c.Nodes[0].HTTPAddress + "/status.json")
+	requireNoError(t, err)
+	page, err := io.ReadAll(response.Body)
+	requireNoError(t, errors.Join(err, response.Body.Close()))
+	requireSubstrings(t, string(page), `"health":"unavailable"`, `"leaderless_count":1`)
 	result := c.tryCommand("explain", "a", "--timeout", "1s")
 	if result.exitCode != 3 {
 		t.Errorf("explain without a leader: %+v, expected exit code 3", result)

@@ -50,7 +50,7 @@ groups:
             Restore access to the bucket; writes resume by themselves as uploads free space. To gain time, raise the limit with
             `tierkv config set disk_limit SIZE`, or remove other programs' files from the disk. Never delete files in the data directory.
       - alert: TierkvBacklogNearLimit
-        expr: tierkv_backlog_bytes > 0.6 * tierkv_backlog_limit_bytes and predict_linear(tierkv_backlog_bytes[10m], 3600) > tierkv_backlog_limit_bytes
+        expr: tierkv_backlog_bytes > 0.7 * tierkv_backlog_limit_bytes and predict_linear(tierkv_backlog_bytes[10m], 3600) > tierkv_backlog_limit_bytes
         for: 5m
         labels: {severity: critical}
         annotations:

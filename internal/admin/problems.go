@@ -18,8 +18,8 @@ const (
 	maxKeyLength       = 40
 	maxErrorTextLength = 160
 	// A backlog is reported once it is past backlogWarningShare of its limit and will reach it within backlogWarningTime.
-	// Below that share it normally grows between uploads.
-	backlogWarningShare = 0.6
+	// Disk pressure starts uploads at about half the limit, so growth up to a little beyond that is normal.
+	backlogWarningShare = 0.7
 	backlogWarningTime  = 15 * time.Minute
 )
 

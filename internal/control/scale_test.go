@@ -20,6 +20,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/telemetry"
 )
 
 var (
@@ -192,6 +193,19 @@ func (s *scaleTest) measureEveningAndNight(busyKeys []string) {
 	s.RequireContents()
 }
 
+// measureStatusPage makes the calls of one refresh of a status page that is already open.
+func (s *scaleTest) measureStatusPage() {
+	s.measurePhase("refresh of the status page", func() {
+		status, err := admin.GetStatus(s.Router, s.GetDeadline())
+		s.RequireNoError(err)
+		request := telemetry.ActivityRequest{AfterInterval: telemetry.FindInterval(s.Now()) - 2, AfterChange: kv.NewStamp(s.Now())}
+		s.RequireNoError(sched.RunParallel(s.Process, len(status.Nodes), len(status.Nodes), func(index int) error {
+			_, err := router.CallNode(s.Router, telemetry.GetActivity, status.Nodes[index].ID, request, s.GetDeadline())
+			return err
+		}))
+	})
+}
+
 // measureClientStart measures a new client that loads the directory and then reads a key.
 func (s *scaleTest) measureClientStart(key string) {
 	s.measurePhase("start of a client", func() {
@@ -225,6 +239,7 @@ func TestClusterLifeCycle(t *testing.T) {
 		c.PutValue("value", keys...)
 		s.waitUntilRoutesCurrent()
 		s.measurePhase("idle", func() { c.Sleep(10 * time.Second) })
+		s.measureStatusPage()
 		s.measurePhase("collection cycle", func() {
 			_, err := gc.RunCollection(c.Router, 0, c.GetDeadline())
 			c.RequireNoError(err)

@@ -75,7 +75,7 @@ export function renderChart(chart, status) {
     // A series that is always zero would only cover the axis.
     for (const segment of history.some(series.getValue) ? listSegments(status, series) : []) {
       const path = `M${segment.map(({ time, value }) => `${getX(time)},${getY(value)}`).join("L")}h0`;
-      svg.append(createShape("path", { class: `line ${series.className}`, d: path }));
+      svg.append(createShape("path", { class: `line ${series.className} ${segment.length === 1 ? "dot" : ""}`, d: path }));
       if (series === chart.series[0]) svg.append(createShape("path", { class: `area ${series.className}`, d: `${path}V${bottom}H${getX(segment[0].time)}Z` }));
     }
   }

@@ -18,7 +18,7 @@ const charts = [
     { label: "hot get", className: "hot", getValue: (point) => point.request_rates.hot_get },
     { label: "cold get", className: "cold", getValue: (point) => point.request_rates.cold_get },
     { label: "scan", className: "scan", getValue: (point) => point.request_rates.scan },
-    { label: "failed", className: "critical", getValue: (point) => point.failure_rate },
+    { label: "refused", className: "critical", getValue: (point) => point.failure_rate },
   ] },
   { id: "hot-chart", formatValue: formatLatency, series: [
     { label: "write p99", className: "write", getValue: (point) => point.p99.write },

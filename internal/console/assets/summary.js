@@ -17,7 +17,7 @@ export function renderHealth(label, color) {
 function describeRefusal(status) {
   if (status.refusing_node === 0) return "not growing";
   const seconds = status.seconds_until_writes_refused;
-  return seconds === 0 ? `node ${status.refusing_node} refuses writes` : `writes refused in ${formatDuration(seconds)} at this growth`;
+  return seconds === 0 ? `node ${status.refusing_node} refuses writes` : `at this rate, full in ${formatDuration(seconds)}`;
 }
 
 /** @param {string} title @param {string} value @param {string} note @param {string} [color] @returns {HTMLElement} */
