@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"syscall"
@@ -9,6 +10,18 @@ import (
 )
 
 const (
+	// runtimeMemoryPercent of --memory-limit is Go's soft limit. The rest covers the executable and the overshoot of a collection cycle.
+	runtimeMemoryPercent = 90
+	// gcPercent lets the heap grow to five times its live size, within the soft limit. With 12,000 replicas a cycle slows requests for 250 ms,
+	// so p99 depends on cycles being more than 25 s apart (journal/write-path.md).
+	gcPercent = 400
+	// ballastDivisor sets the least live size, as a fraction of --memory-limit. A smaller heap under load would be collected many times a second.
+	ballastDivisor = 128
+
+	// A busy node maps populateLeadBytes beyond its heap in advance. In a virtual machine the first touch of a huge page can stall a worker for 10 ms.
+	populateInterval  = 100 * time.Millisecond
+	populateLeadBytes = 128 << 20
+
 	heapCheckInterval = 5 * time.Second
 	// A node is idle while it uses less than one core divided by idleCPUDivisor.
 	idleCPUDivisor = 8
@@ -16,22 +29,46 @@ const (
 	maxIdleGarbageBytes = 192 << 20
 )
 
+// startHeapManager sets the garbage collector's limits, and manages the heap's pages until ctx ends.
+func startHeapManager(ctx context.Context, memoryLimit int64) {
+	softLimit := memoryLimit / 100 * runtimeMemoryPercent
+	ballast := make([]byte, memoryLimit/ballastDivisor) // It is never touched, so its pages are not resident.
+	region := requestHugePages(softLimit)
+	debug.SetMemoryLimit(softLimit)
+	debug.SetGCPercent(gcPercent)
+	go func() {
+		manageHeap(ctx, region)
+		runtime.KeepAlive(ballast)
+	}()
+}
+
 // manageHeap gives a busy node huge pages, and makes an idle one return its garbage to the system, until ctx ends.
 // Left alone, the runtime keeps a multiple of the live heap, and the kernel fills every partly used huge page.
 func manageHeap(ctx context.Context, region heapRegion) {
-	ticker := time.NewTicker(heapCheckInterval)
-	defer ticker.Stop()
-	for previousCPU, wasIdle := getProcessCPU(), false; ; previousCPU = getProcessCPU() {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
+	var populatedBytes int64
+	for wasIdle := false; ctx.Err() == nil; {
+		startCPU := getProcessCPU()
+		for range heapCheckInterval / populateInterval {
+			previousCPU := getProcessCPU()
+			time.Sleep(populateInterval)
+			if getProcessCPU()-previousCPU < populateInterval/2 {
+				continue
+			}
+			heap := measureHeap()
+			if end := min(heap.mappedBytes+populateLeadBytes, heap.goalBytes); end > populatedBytes {
+				region.adviseHugePages(true)
+				region.populatePages(populatedBytes, end)
+				populatedBytes = end
+			}
 		}
-		isIdle := getProcessCPU()-previousCPU < heapCheckInterval/idleCPUDivisor
+		isIdle := getProcessCPU()-startCPU < heapCheckInterval/idleCPUDivisor
 		// The first idle interval returns whatever the load left, since the live size is then out of date.
-		if isIdle && (!wasIdle || measureGarbageBytes() > maxIdleGarbageBytes) {
+		if heap := measureHeap(); isIdle && (!wasIdle || heap.mappedBytes-heap.liveBytes > maxIdleGarbageBytes) {
 			region.adviseHugePages(false)
+			// The runtime returns only pages that it has used.
+			runtime.KeepAlive(make([]byte, max(populatedBytes-heap.mappedBytes, 0)))
 			debug.FreeOSMemory()
+			populatedBytes = 0
 		} else if !isIdle && wasIdle {
 			region.adviseHugePages(true)
 		}
@@ -39,11 +76,15 @@ func manageHeap(ctx context.Context, region heapRegion) {
 	}
 }
 
-// measureGarbageBytes returns the resident heap that the last collection did not find live.
-func measureGarbageBytes() int64 {
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/heap/live:bytes"}}
+type heapSizes struct{ mappedBytes, liveBytes, goalBytes int64 }
+
+func measureHeap() heapSizes {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
+	}
 	metrics.Read(samples)
-	return int64(samples[0].Value.Uint64() + samples[1].Value.Uint64() - samples[2].Value.Uint64())
+	getBytes := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
+	return heapSizes{mappedBytes: getBytes(0) + getBytes(1), liveBytes: getBytes(2), goalBytes: getBytes(3)}
 }
 
 func getProcessCPU() time.Duration {

@@ -27,3 +27,12 @@ func (r heapRegion) adviseHugePages(isEnabled bool) {
 	// A kernel without huge pages refuses, and the node works as before.
 	_, _, _ = unix.Syscall(unix.SYS_MADVISE, r.address, r.byteCount, advice)
 }
+
+// populatePages maps the pages between two offsets without changing their contents. Kernels before 5.14 refuse, and map them on first use.
+func (r heapRegion) populatePages(start, end int64) {
+	// Each call holds the address space's lock, for which the runtime's own mapping calls would wait.
+	const stepBytes = 2 << 20
+	for offset := uintptr(start) &^ (stepBytes - 1); offset+stepBytes <= min(uintptr(end), r.byteCount); offset += stepBytes {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, r.address+offset, stepBytes, unix.MADV_POPULATE_WRITE)
+	}
+}

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"syscall"
 	"time"
@@ -36,10 +35,6 @@ const (
 	// handoverTimeout bounds the leadership transfers of a shutdown, and drainTimeout the forwarded requests that follow them.
 	handoverTimeout = 5 * time.Second
 	drainTimeout    = resp.DefaultTimeout + time.Second
-	// runtimeMemoryPercent of --memory-limit is Go's soft limit. The rest covers the executable and the overshoot of a collection cycle.
-	runtimeMemoryPercent = 90
-	// ballastDivisor sets the least allocation between two collections, as a fraction of --memory-limit.
-	ballastDivisor = 32
 )
 
 // nodeListeners holds a node's sockets; resp and http are nil when turned off.
@@ -58,14 +53,11 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	if err != nil {
 		return err
 	}
-	go manageHeap(ctx, requestHugePages(options.node.MemoryLimit))
+	startHeapManager(ctx, options.node.MemoryLimit)
 	if runtime.GOMAXPROCS(0) == 1 {
 		// With one processor, each WAL sync stops all goroutines until the runtime's monitor notices the system call.
 		runtime.GOMAXPROCS(2)
 	}
-	debug.SetMemoryLimit(options.node.MemoryLimit / 100 * runtimeMemoryPercent)
-	// The collector runs whenever the heap doubles, which for a small heap under load is many times a second. Untouched pages are not resident.
-	defer runtime.KeepAlive(make([]byte, options.node.MemoryLimit/ballastDivisor))
 	disk, err := vfs.OpenOS(options.dataDirectory)
 	if err != nil {
 		return fmt.Errorf("--data-dir: %w", err)

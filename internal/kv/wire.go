@@ -37,12 +37,9 @@ const (
 	allResponseFlags = 1<<iota - 1
 )
 
-// BeginFrame returns a frame with room for capacity bytes of records.
-func BeginFrame(stamp Stamp, capacity int) []byte {
-	frame := make([]byte, FrameHeaderSize, FrameHeaderSize+capacity)
-	frame[0] = frameVersion
-	binary.LittleEndian.PutUint64(frame[stampOffset:], uint64(stamp))
-	return frame
+// BeginFrame returns a frame without records, in the memory of buffer.
+func BeginFrame(buffer []byte, stamp Stamp) []byte {
+	return binary.LittleEndian.AppendUint64(append(buffer[:0], frameVersion, 0, 0, 0, 0), uint64(stamp))
 }
 
 // FinishFrame sets the checksum of a frame that holds all its records.

@@ -31,7 +31,7 @@ var (
 )
 
 func TestFrameRoundTrip(t *testing.T) {
-	frame := BeginFrame(42, 0)
+	frame := BeginFrame(nil, 42)
 	for i := range sampleRequests {
 		frame = AppendRequest(frame, uint64(i), &sampleRequests[i])
 	}

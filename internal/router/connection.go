@@ -213,7 +213,7 @@ func (c *connection) sendRequests() error {
 		frame, sendTime := c.takeFrame()
 		if frame == nil {
 			c.sendable.Wait(sendTime)
-		} else if err := stream.Send(kv.FinishFrame(frame)); err != nil {
+		} else if err := frame.sendAndRelease(stream); err != nil {
 			return err
 		}
 	}
@@ -229,13 +229,15 @@ func (c *connection) dial() (Stream, error) {
 
 // takeFrame moves queued operations into flight and encodes them. Without a frame, it returns when to try again, or zero.
 // It encodes under the mutex because a submitter may reuse an operation's slices as soon as another task completes it.
-func (c *connection) takeFrame() (frame []byte, sendTime time.Time) {
+func (c *connection) takeFrame() (frame *frameBuffer, sendTime time.Time) {
 	now := c.router.scheduler.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isHandshakeQueued {
 		c.isHandshakeQueued, c.isHandshakeInFlight = false, true
-		return kv.AppendRequest(kv.BeginFrame(kv.NewStamp(now), handshakeRequest.EstimateSize()), handshakeTag, &handshakeRequest), now
+		frame = beginFrame(now, handshakeRequest.EstimateSize())
+		frame.data = kv.AppendRequest(frame.data, handshakeTag, &handshakeRequest)
+		return frame, now
 	}
 	c.drainIntake()
 	if c.state == stateConnecting || c.inFlight.weight >= maxInFlightWeight {
@@ -258,7 +260,7 @@ func (c *connection) takeFrame() (frame []byte, sendTime time.Time) {
 }
 
 // encodeFrame requires the mutex.
-func (c *connection) encodeFrame(now time.Time) (frame []byte) {
+func (c *connection) encodeFrame(now time.Time) *frameBuffer {
 	c.activeTick = c.tick
 	count, size := 0, 0
 	for ; count < min(len(c.queued), maxFrameRequestCount); count++ {
@@ -271,7 +273,7 @@ func (c *connection) encodeFrame(now time.Time) (frame []byte) {
 		}
 		size += requestSize
 	}
-	frame = kv.BeginFrame(kv.NewStamp(now), size)
+	frame := beginFrame(now, size)
 	stamp := c.nodeStamp + kv.Stamp(now.Sub(c.nodeStampTime).Milliseconds())
 	for chunk := range slices.Chunk(c.queued[:count], prefetchCount) {
 		for _, operation := range chunk {
@@ -280,7 +282,7 @@ func (c *connection) encodeFrame(now time.Time) (frame []byte) {
 		}
 		for _, operation := range chunk {
 			c.beginAttempt(operation, stamp)
-			frame = kv.AppendRequest(frame, c.inFlight.add(operation, c.tick), &operation.Request)
+			frame.data = kv.AppendRequest(frame.data, c.inFlight.add(operation, c.tick), &operation.Request)
 		}
 	}
 	if len(c.queued) > 2*count {

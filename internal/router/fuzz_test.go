@@ -28,16 +28,16 @@ func FuzzServeStream(f *testing.F) {
 	put := newPut("k", "v")
 	f.Add(kv.AppendRequest(nil, 7, &put), true)
 	f.Add(kv.AppendRequest(nil, 8, &kv.Request{Kind: kv.KindScan, Key: []byte("a"), End: []byte("b"), Limit: 3}), true)
-	f.Add(kv.FinishFrame(kv.BeginFrame(0, 0)), false)
+	f.Add(kv.FinishFrame(kv.BeginFrame(nil, 0)), false)
 	f.Fuzz(func(t *testing.T, frame []byte, needsHeader bool) {
 		if needsHeader {
-			frame = kv.FinishFrame(append(kv.BeginFrame(0, 0), frame...))
+			frame = kv.FinishFrame(append(kv.BeginFrame(nil, 0), frame...))
 		}
 		runWithFixture(t, func(f *fixture) {
 			stream := DialLocal(f.scheduler, f.GetHandler(1))
 			defer stream.Close()
 			// The session must answer this request, unless the frame before it has ended the stream.
-			for _, sent := range [][]byte{frame, kv.FinishFrame(kv.AppendRequest(kv.BeginFrame(0, 0), 9, &put))} {
+			for _, sent := range [][]byte{frame, kv.FinishFrame(kv.AppendRequest(kv.BeginFrame(nil, 0), 9, &put))} {
 				if stream.Send(sent) != nil {
 					return
 				}

@@ -370,14 +370,14 @@ func TestSessionRefusesBadInput(t *testing.T) {
 			return stream.Receive()
 		}
 		emptyKey := newPut("", "v")
-		frame, err := exchange(kv.FinishFrame(kv.AppendRequest(kv.BeginFrame(0, 0), 7, &emptyKey)))
+		frame, err := exchange(kv.FinishFrame(kv.AppendRequest(kv.BeginFrame(nil, 0), 7, &emptyKey)))
 		_, reader, _ := kv.OpenFrame(frame)
 		var response kv.Response
 		if tag := kv.ReadResponse(&reader, &response); err != nil || tag != 7 || response.Status != kv.StatusInvalid {
 			f.t.Errorf("an empty key got tag %d, %+v and %v", tag, response, err)
 		}
 		valid := newPut("k", "v")
-		if _, err := exchange(kv.FinishFrame(append(kv.AppendRequest(kv.BeginFrame(0, 0), 8, &valid), 0xff))); err == nil {
+		if _, err := exchange(kv.FinishFrame(append(kv.AppendRequest(kv.BeginFrame(nil, 0), 8, &valid), 0xff))); err == nil {
 			f.t.Error("the stream survived a malformed frame")
 		}
 	})

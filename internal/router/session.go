@@ -3,11 +3,13 @@ package router
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
@@ -18,6 +20,10 @@ const (
 	maxFrameRequestCount = 4096
 	// callOverhead is the memory that a request occupies besides its own bytes.
 	callOverhead = 256
+	// inlineWriteSize is the size of key and value up to which a write allocates nothing.
+	inlineWriteSize = 256
+	// prefetchDistance is how many calls ahead the sender loads what the workers have written.
+	prefetchDistance = 8
 	// sessionCapacity bounds the weight of a session's unanswered requests. A router stays well below it.
 	sessionCapacity = 96 << 20
 	// admissionTimeout ends a session whose requests neither complete nor are read by the sender.
@@ -46,6 +52,8 @@ type sessionCall struct {
 	kv.Call
 	session *session
 	weight  int64
+	// buffer holds the key and value of a small unconditional write.
+	buffer [inlineWriteSize]byte
 }
 
 var sessionCalls = sync.Pool{New: func() any { return new(sessionCall) }}
@@ -58,6 +66,22 @@ func (c *sessionCall) CompleteCall(*kv.Call) {
 	s.mutex.Unlock()
 	if needsSender {
 		s.sendable.Notify()
+	}
+}
+
+// detachFromFrame copies the request's bytes. Only an unconditional write uses the call's own memory:
+// the others start lookups, which may read the key after the call has completed.
+func (c *sessionCall) detachFromFrame() {
+	size := len(c.Key) + len(c.Value) + len(c.Expected) + len(c.End)
+	buffer := c.buffer[:0]
+	if isPlainWrite := (c.Kind == kv.KindPut || c.Kind == kv.KindDelete) && c.Condition == kv.ConditionNone; !isPlainWrite || size > cap(buffer) {
+		buffer = make([]byte, 0, size)
+	}
+	for _, field := range [...]*[]byte{&c.Key, &c.Value, &c.Expected, &c.End} {
+		if *field != nil {
+			buffer = append(buffer, *field...)
+			*field, buffer = slices.Clip(buffer), buffer[len(buffer):]
+		}
 	}
 }
 
@@ -113,6 +137,7 @@ func (s *session) admitFrame(frame []byte, calls []*kv.Call) ([]*kv.Call, error)
 		}
 		call := sessionCalls.Get().(*sessionCall)
 		call.Tag = kv.ReadRequest(&reader, &call.Request)
+		call.detachFromFrame()
 		call.Completer, call.session, call.weight = call, s, getWeight(&call.Request)
 		weight += call.weight
 		calls = append(calls, &call.Call)
@@ -197,6 +222,9 @@ func (s *session) waitForResponses(spare []*sessionCall) (calls []*sessionCall, 
 // measureResponses returns how many of calls fit in one frame, and their size.
 func measureResponses(calls []*sessionCall) (count, size int) {
 	for index, call := range calls {
+		if ahead := index + prefetchDistance; ahead < len(calls) {
+			prefetch.AcquireValue(&calls[ahead].Call)
+		}
 		if valueSize := len(call.Response.Value); valueSize > kv.MaxMethodSize {
 			call.Response = kv.Response{Status: kv.StatusFailed, Message: fmt.Sprintf("response has %d bytes, the limit is %d", valueSize, kv.MaxMethodSize)}
 		}
@@ -210,14 +238,14 @@ func measureResponses(calls []*sessionCall) (count, size int) {
 }
 
 func (s *session) sendFrame(calls []*sessionCall, size int) error {
-	frame := kv.BeginFrame(kv.NewStamp(s.scheduler.Now()), size)
+	frame := beginFrame(s.scheduler.Now(), size)
 	var weight int64
 	for _, call := range calls {
-		frame = kv.AppendResponse(frame, call.Tag, &call.Response)
+		frame.data = kv.AppendResponse(frame.data, call.Tag, &call.Response)
 		weight += call.weight
-		*call = sessionCall{}
+		call.Call, call.session = kv.Call{}, nil
 		sessionCalls.Put(call)
 	}
 	defer s.capacity.Release(weight)
-	return s.stream.Send(kv.FinishFrame(frame))
+	return frame.sendAndRelease(s.stream)
 }

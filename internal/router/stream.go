@@ -1,8 +1,11 @@
 package router
 
 import (
+	"bytes"
 	"errors"
 	"io"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,9 +18,9 @@ var ErrIncompatible = errors.New("the node runs an incompatible release")
 
 // Stream carries frames in order and without duplicates, in both directions, until it breaks. One task sends and one task receives.
 type Stream interface {
-	// Send takes ownership of frame. It may block.
+	// Send keeps no reference to frame. It may block.
 	Send(frame []byte) error
-	// Receive blocks until a frame arrives, which the caller then owns.
+	// Receive blocks until a frame arrives, which the caller then owns. ServeStream uses a frame only until its next call, so the node's end may reuse it.
 	Receive() ([]byte, error)
 	// Close makes current and later calls of Send and Receive fail. It never blocks and may be called repeatedly.
 	Close()
@@ -27,6 +30,26 @@ type Stream interface {
 type Dialer interface {
 	// Dial may block for a bounded time, or leave connection errors to the stream. An error with kv.StatusUnauthenticated or ErrIncompatible ends a client's retries unless another node is usable.
 	Dial(address string) (Stream, error)
+}
+
+// frameBuffer is the memory of one outgoing frame. They are pooled, since most of a node's 10,000 streams may be idle.
+type frameBuffer struct{ data []byte }
+
+var frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}
+
+// beginFrame returns a frame with room for size bytes of records.
+func beginFrame(now time.Time, size int) *frameBuffer {
+	frame := frameBuffers.Get().(*frameBuffer)
+	frame.data = slices.Grow(kv.BeginFrame(frame.data, kv.NewStamp(now)), size)
+	return frame
+}
+
+// sendAndRelease finishes the frame, which the caller must not use again.
+func (f *frameBuffer) sendAndRelease(stream Stream) error {
+	if cap(f.data) <= 2*targetFrameSize {
+		defer frameBuffers.Put(f)
+	}
+	return stream.Send(kv.FinishFrame(f.data))
 }
 
 // DialLocal returns an in-memory stream that handler serves on a new task.
@@ -51,7 +74,7 @@ func (p *pipeEnd) Send(frame []byte) error {
 	if p.isClosed.Load() {
 		return io.ErrClosedPipe
 	}
-	p.outbound.Push(frame)
+	p.outbound.Push(bytes.Clone(frame))
 	return nil
 }
 

@@ -11,6 +11,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
@@ -107,6 +109,7 @@ func describeError(err error) error {
 // NewServer returns a gRPC server on which handler serves the streams of routers.
 func NewServer(scheduler sched.Scheduler, handler kv.Handler, options ...grpc.ServerOption) *grpc.Server {
 	server := grpc.NewServer(append([]grpc.ServerOption{
+		grpc.ForceServerCodecV2(frameCodec{encoding.GetCodecV2(proto.Name)}),
 		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize),
 		grpc.ReadBufferSize(socketBufferSize), grpc.WriteBufferSize(socketBufferSize),
 		grpc.MaxRecvMsgSize(maxMessageSize), grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, MaxConnectionIdle: idleTimeout}),
@@ -126,7 +129,7 @@ func (s *batchService) Exchange(stream tierkvv1.Batch_ExchangeServer) error {
 	if caller, isFound := auth.FindCaller(stream.Context()); isFound {
 		handler = caller.NewHandler(handler)
 	}
-	err := router.ServeStream(s.scheduler, serverStream{stream}, handler)
+	err := router.ServeStream(s.scheduler, &serverStream{stream: stream}, handler)
 	if _, isUnsupported := errors.AsType[*version.UnsupportedError](err); isUnsupported {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	} else if !errors.Is(err, io.EOF) {
@@ -135,14 +138,18 @@ func (s *batchService) Exchange(stream tierkvv1.Batch_ExchangeServer) error {
 	return nil
 }
 
-type serverStream struct{ stream tierkvv1.Batch_ExchangeServer }
+type serverStream struct {
+	stream   tierkvv1.Batch_ExchangeServer
+	received borrowedFrame
+}
 
-func (s serverStream) Send(frame []byte) error { return s.stream.Send(&tierkvv1.Frame{Data: frame}) }
+func (s *serverStream) Send(frame []byte) error { return s.stream.Send(&tierkvv1.Frame{Data: frame}) }
 
-func (s serverStream) Receive() ([]byte, error) {
-	frame, err := s.stream.Recv()
-	return frame.GetData(), err
+func (s *serverStream) Receive() ([]byte, error) {
+	s.received.release()
+	err := s.stream.RecvMsg(&s.received)
+	return s.received.data, err
 }
 
 // Close has nothing to do: gRPC ends the stream when Exchange returns, and fails both directions when one breaks.
-func (serverStream) Close() {}
+func (*serverStream) Close() {}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -68,7 +69,7 @@ func (e *streamEnd) Send(frame []byte) error {
 	if e.isClosed {
 		return errConnectionClosed
 	}
-	e.transmitFrame(frame)
+	e.transmitFrame(bytes.Clone(frame))
 	return nil
 }
 

@@ -1,0 +1,46 @@
+package rpc
+
+import (
+	"fmt"
+
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// frameDataField is the number of the only field of tierkvv1.Frame.
+const frameDataField = 1
+
+// borrowedFrame is a tierkvv1.Frame whose data stays in gRPC's pooled buffer. The copy that protobuf makes was a quarter of a busy node's garbage.
+type borrowedFrame struct {
+	data   []byte
+	buffer mem.Buffer
+}
+
+func (f *borrowedFrame) release() {
+	if f.buffer != nil {
+		f.buffer.Free()
+	}
+	*f = borrowedFrame{}
+}
+
+// frameCodec is the protobuf codec, extended to a *borrowedFrame.
+type frameCodec struct{ encoding.CodecV2 }
+
+// Unmarshal implements encoding.CodecV2.
+func (c frameCodec) Unmarshal(data mem.BufferSlice, message any) error {
+	frame, isFrame := message.(*borrowedFrame)
+	if !isFrame {
+		return c.CodecV2.Unmarshal(data, message)
+	}
+	frame.buffer = data.MaterializeToBuffer(mem.DefaultBufferPool())
+	encoded := frame.buffer.ReadOnlyData()
+	number, wireType, tagSize := protowire.ConsumeTag(encoded)
+	if number == frameDataField && wireType == protowire.BytesType {
+		if value, size := protowire.ConsumeBytes(encoded[tagSize:]); tagSize+size == len(encoded) {
+			frame.data = value
+			return nil
+		}
+	}
+	return fmt.Errorf("a message of %d bytes is not a Frame with only the field data", len(encoded))
+}
