@@ -230,3 +230,21 @@ func TestKilledBackupAndRestoreResume(t *testing.T) {
 		t.Errorf("the cluster holds %v in %d ranges, expected %v in %d", restored, rangeCount, contents, second.RangeCount)
 	}
 }
+
+func TestBackupAndRestoreNeedClusterAdmin(t *testing.T) {
+	c, url := startSecureCluster(t), "file://"+t.TempDir()
+	administrator, _ := c.createUser("administrator", "admin", "m/")
+	c.root.runCommand("user", "grant", "administrator", "admin", "--all-keys")
+	tenant, _ := c.createUser("tenant", "admin", "m/")
+	c.waitUntilUsersAgree()
+	administrator.runCommand("put", "m/1", "value")
+	administrator.runCommand("backup", "create", "--to", url)
+	administrator.runCommand("delete", "m/1")
+	for _, arguments := range [][]string{{"backup", "create", "--to", url}, {"restore", "--from", url}, {"restore", "--abort"}} {
+		tenant.tryCommand(arguments...).requireFailure(t, 3, "lacks the admin right on all keys")
+	}
+	administrator.runCommand("restore", "--from", url, "--with-users", "--with-settings")
+	if output := tenant.runCommand("get", "m/1"); output != "value\n" {
+		t.Errorf("the restored value is %q, expected %q", output, "value\n")
+	}
+}

@@ -22,6 +22,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/system"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
@@ -374,6 +375,27 @@ func TestRestoreRefusesClusterWithData(t *testing.T) {
 			c.EvictAll()
 		}
 	})
+}
+
+func TestWriteThatRacesWithRestoreIsKept(t *testing.T) {
+	location, _ := prepareBackup(t)
+	for isLoading, expected := range map[bool]string{false: "needs an empty cluster", true: "written to during the restore"} {
+		nodetest.Run(t, targetOptions, func(c *nodetest.Cluster) {
+			summaries, err := backup.List(location)
+			c.RequireNoError(err)
+			if c.PutValue("kept", "z"); !isLoading {
+				c.EvictAll()
+			}
+			_, err = admin.SetRestore(c.Router, system.Restore{Sequence: 1, BackupID: summaries[0].ID, IsLoading: isLoading}, c.GetDeadline())
+			c.RequireNoError(err)
+			_, err = restoreBackup(c, backup.Options{Location: location})
+			requireError(t, err, nil, expected)
+			aborted, err := backup.AbortRestore(c.Router, c.GetDeadline())
+			if c.RequireNoError(err); aborted.IsActive() != isLoading || string(c.GetKey("z").Value) != "kept" {
+				t.Errorf("the aborted restore is %+v and z=%q, expected one only if it was loading, and the value kept", aborted, c.GetKey("z").Value)
+			}
+		})
+	}
 }
 
 func listFiles(t *testing.T, location backup.DirectoryLocation, pattern string) []string {
