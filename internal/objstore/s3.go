@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -112,9 +113,10 @@ func OpenBucket(scheduler sched.Scheduler, config S3Config) (Bucket, error) {
 type S3 struct {
 	config S3Config
 	client *s3.Client
-	// transport sends the requests in signed.
-	transport *http.Transport
-	signed    signedRequests
+	// transport supplies the settings of connections, which carry the requests in signed.
+	transport   *http.Transport
+	signed      signedRequests
+	connections connectionPool
 }
 
 // NewS3 returns a Store for the bucket. It sends no request.
@@ -205,13 +207,15 @@ func (s *S3) Get(name string, offset, length int64, deadline time.Time) ([]byte,
 		_, err := s.GetAttributes(name, deadline)
 		return nil, err
 	}
+	if length > 0 {
+		if data, err := s.getExtent(name, offset, length, deadline); !errors.Is(err, errNeedsSDK) {
+			return data, err
+		}
+	}
 	ctx, cancel := newRequestContext(deadline)
 	defer cancel()
 	input := &s3.GetObjectInput{Bucket: &s.config.Bucket, Key: &name}
 	if length > 0 {
-		if data, err := s.getExtent(ctx, name, offset, length); !errors.Is(err, errNeedsSDK) {
-			return data, err
-		}
 		input.Range = aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
 	} else if offset > 0 {
 		input.Range = aws.String(fmt.Sprintf("bytes=%d-", offset))
@@ -321,7 +325,7 @@ func (s *S3) classifyError(err error) error {
 		class = ErrConflict
 	case isThrottlingStatus(status) || code == "SlowDown":
 		class = ErrThrottled
-	case errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded):
 		class = sched.ErrTimeout
 	default:
 		return err

@@ -1,12 +1,13 @@
 package objstore
 
 import (
-	"context"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
+	"net/url"
+	"os"
 	"sync"
 	"time"
 
@@ -28,24 +29,31 @@ var (
 	errNeedsSDK = errors.New("the request must be repeated through the SDK")
 )
 
+// signedRequest is a GET of a whole object.
+type signedRequest struct {
+	target *url.URL
+	// head is the request line and headers without the final empty line. It is nil if the request must go through a proxy.
+	head []byte
+}
+
 // signedRequests holds a signed GET for each object that was read recently.
 type signedRequests struct {
 	mutex     sync.Mutex
-	requests  map[string]*http.Request
+	requests  map[string]*signedRequest
 	expiresAt time.Time
 }
 
-func (c *signedRequests) findRequest(name string) *http.Request {
+func (c *signedRequests) findRequest(name string) *signedRequest {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now := time.Now(); now.After(c.expiresAt) || len(c.requests) >= maxSignatureCount {
-		c.requests, c.expiresAt = map[string]*http.Request{}, now.Add(signatureLifetime)
+		c.requests, c.expiresAt = map[string]*signedRequest{}, now.Add(signatureLifetime)
 	}
 	return c.requests[name]
 }
 
 // setRequest forgets the object's request if request is nil.
-func (c *signedRequests) setRequest(name string, request *http.Request) {
+func (c *signedRequests) setRequest(name string, request *signedRequest) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.requests[name] = request
@@ -60,46 +68,94 @@ func (c *requestCapture) Do(request *http.Request) (*http.Response, error) {
 	return nil, errRequestCaptured
 }
 
-func (s *S3) getSignedRequest(ctx context.Context, name string) (*http.Request, error) {
+func (s *S3) getSignedRequest(name string, deadline time.Time) (*signedRequest, error) {
 	if request := s.signed.findRequest(name); request != nil {
 		return request, nil
 	}
+	ctx, cancel := newRequestContext(deadline)
+	defer cancel()
 	var capture requestCapture
 	_, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.config.Bucket, Key: &name}, func(options *s3.Options) { options.HTTPClient = &capture })
 	if capture.request == nil {
 		return nil, s.classifyError(err)
 	}
-	s.signed.setRequest(name, capture.request)
-	return capture.request, nil
+	request := &signedRequest{target: capture.request.URL}
+	var head bytes.Buffer
+	if proxy, err := s.transport.Proxy(capture.request); proxy == nil && err == nil && capture.request.Write(&head) == nil {
+		request.head = bytes.TrimSuffix(head.Bytes(), []byte("\r\n"))
+	}
+	s.signed.setRequest(name, request)
+	return request, nil
 }
 
 // getExtent reads length bytes, which must be positive, without the SDK.
-func (s *S3) getExtent(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	signed, err := s.getSignedRequest(ctx, name)
+func (s *S3) getExtent(name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	if deadline.IsZero() {
+		deadline = time.Now().Add(defaultCallTimeout)
+	}
+	request, err := s.getSignedRequest(name, deadline)
 	if err != nil {
 		return nil, err
 	}
-	request := signed.WithContext(ctx)
-	request.Header = signed.Header.Clone()
-	request.Header["Range"] = []string{"bytes=" + strconv.FormatInt(offset, 10) + "-" + strconv.FormatInt(offset+length-1, 10)}
-	response, err := s.transport.RoundTrip(request)
-	if err != nil {
-		return nil, fmt.Errorf("GET from %s: %w", request.URL.Host, s.classifyError(err))
+	if request.head == nil {
+		return nil, errNeedsSDK
 	}
-	defer response.Body.Close()
+	connection, response, err := s.sendRequest(request, offset, length, deadline) //nolint:bodyclose // Closing the body would read the rest of it; the connection is closed instead.
+	if err != nil {
+		return nil, fmt.Errorf("GET from %s: %w", request.target.Host, s.classifyError(err))
+	}
+	data, err := s.readResponse(response, length)
+	if err == nil && !response.Close {
+		s.connections.returnConnection(connection)
+	} else {
+		_ = connection.Close() // the response has been read or is not needed
+	}
+	if errors.Is(err, errNeedsSDK) {
+		s.signed.setRequest(name, nil)
+	}
+	return data, err
+}
+
+// sendRequest returns a response whose body is still to be read from the connection.
+func (s *S3) sendRequest(request *signedRequest, offset, length int64, deadline time.Time) (_ *httpConnection, response *http.Response, err error) {
+	for connection := s.connections.takeIdle(); ; connection = nil {
+		isReused := connection != nil
+		if !isReused {
+			if connection, err = dialConnection(s.transport, request.target, deadline); err != nil {
+				return nil, nil, err
+			}
+		}
+		connection.request = fmt.Appendf(append(connection.request[:0], request.head...), "Range: bytes=%d-%d\r\n\r\n", offset, offset+length-1)
+		if err = connection.SetDeadline(deadline); err == nil {
+			_, err = connection.Write(connection.request)
+		}
+		if err == nil {
+			if response, err = http.ReadResponse(connection.reader, nil); err == nil {
+				return connection, response, nil
+			}
+		}
+		_ = connection.Close() // it has failed already
+		// The server may have closed the connection while it was idle.
+		if !isReused || errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil, nil, err
+		}
+	}
+}
+
+func (s *S3) readResponse(response *http.Response, length int64) ([]byte, error) {
 	switch status := response.StatusCode; {
 	case status == http.StatusPartialContent && response.ContentLength == length && response.Header["Content-Range"] != nil:
 		return s.readBody(response.Body, length)
 	case status >= http.StatusInternalServerError || status == http.StatusTooManyRequests:
-		// Repeating these would double the load on a store that is in trouble. Reading the body keeps the connection.
+		// Repeating these through the SDK would double the load on a store that is in trouble.
 		const maxMessageBytes = 1024
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxMessageBytes))
-		if err = fmt.Errorf("GET from %s: status %d: %q", request.URL.Host, status, message); isThrottlingStatus(status) {
+		err := fmt.Errorf("GET response has status %d: %q", status, message)
+		if isThrottlingStatus(status) {
 			err = fmt.Errorf("%w (%w)", ErrThrottled, err)
 		}
 		return nil, err
 	}
-	s.signed.setRequest(name, nil)
 	return nil, errNeedsSDK
 }
 

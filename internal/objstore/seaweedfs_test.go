@@ -23,6 +23,13 @@ func TestSeaweedFSKeepsContract(t *testing.T) {
 	config := startSeaweedFS(t)
 	runContract(t, newS3Store(t, config))
 	runBucketCheckContract(t, config)
+	store := newS3Store(t, config)
+	requireNoError(t, store.Put("extents", []byte("0123456789"), getDeadline()))
+	for offset := range int64(3) {
+		if data, err := store.GetWithoutSDK("extents", offset, 2); err != nil || string(data) != "0123456789"[offset:offset+2] {
+			t.Errorf("read at offset %d with a reused signature gave %q and error %v", offset, data, err)
+		}
+	}
 	config.SecretKey = "wrong"
 	requireMisconfigured(t, config, "the secret key is wrong")
 }
