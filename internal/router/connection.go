@@ -23,6 +23,8 @@ const (
 	maxStallCount = 5
 	// connectTicks bounds the dial and the handshake.
 	connectTicks = int(5 * time.Second / tickInterval)
+	// recoveryTicks is how long a stalled stream is kept. After a longer partition, a new connection is sooner than TCP's next retransmission.
+	recoveryTicks = int(2 * time.Second / tickInterval)
 	// attemptTicks bounds one attempt of a data request on a node that still sends heartbeats. It is well inside the deduplication window.
 	attemptTicks = int(4 * time.Second / tickInterval)
 	// prefetchCount is the number of operations whose memory is loaded together.
@@ -46,7 +48,7 @@ type connectionState uint8
 
 const (
 	stateConnecting connectionState = iota // the first attempt for this address: accepts all operations, and holds them
-	stateSuspected                         // connecting after a failure, or slowly: accepts none
+	stateSuspected                         // stalled, or connecting after a failure or slowly: accepts none
 	stateUnverified                        // the node answers, but not as a member of the router's cluster: accepts addressed operations
 	stateReady                             // accepts all
 	stateFailed                            // accepts none, permanently
@@ -95,6 +97,8 @@ type connection struct {
 	progressTick int // of the newest frame, or of the last check that found nothing in flight
 	activeTick   int // of the newest frame with operations
 	graceEndTick int // no stall is declared before it
+	// handshakeDeadlineTick ends a silent connection that is opening or suspected.
+	handshakeDeadlineTick int
 	// hasAbandonedAttempts keeps the stall detector running until the next frame, when deadlines are shorter than a stall.
 	hasAbandonedAttempts bool
 }
@@ -102,7 +106,7 @@ type connection struct {
 func startConnection(r *Router, address string, previous *connection, now time.Time) *connection {
 	c := &connection{
 		router: r, address: address, createdAt: now, isLocal: r.options.Local != nil && address == r.options.LocalAddress,
-		sendable: r.scheduler.NewSignal(), clientID: r.scheduler.Random().Uint64(), isHandshakeQueued: true, handshakeTime: now,
+		sendable: r.scheduler.NewSignal(), clientID: r.scheduler.Random().Uint64(), isHandshakeQueued: true, handshakeTime: now, handshakeDeadlineTick: connectTicks,
 	}
 	if previous != nil {
 		c.state = stateSuspected
@@ -367,22 +371,41 @@ func (c *connection) checkTimeouts(now time.Time, isTick, hasCancellations bool)
 		c.progressTick = c.tick
 	}
 	isSilent := !c.isLocal && c.tick-c.progressTick >= stallTicks && c.tick >= c.graceEndTick
-	if isSilent && c.state == stateConnecting {
-		c.setFailure(errStalled)
-		c.state = stateSuspected
+	var stalled, expired []*Operation
+	if isSilent && c.state != stateSuspected && c.state != stateFailed {
+		stalled = c.suspectNode(isOpening)
 	}
-	var expired []*Operation
 	if hasCancellations || c.state == stateSuspected || c.tick >= c.firstTimeoutTick || !c.firstDeadline.IsZero() && !now.Before(c.firstDeadline) {
 		expired = c.takeExpired(now)
 	}
-	isStalled := isSilent && (!isOpening || c.tick >= connectTicks)
+	hasTimedOut := isSilent && c.tick >= c.handshakeDeadlineTick
 	c.mutex.Unlock()
-	if isStalled {
+	if hasTimedOut {
 		c.fail(errStalled)
+	}
+	if len(stalled) > 0 {
+		c.redispatch(stalled, *c.failure.Load())
 	}
 	if len(expired) > 0 {
 		c.redispatch(expired, c.address+": no response")
 	}
+}
+
+// suspectNode requires the mutex. It returns the operations in flight, to be retried elsewhere, but keeps the stream and tests it with a handshake.
+// If thousands of clients reconnected to a node that is merely slow, that work would keep it slow.
+func (c *connection) suspectNode(isOpening bool) []*Operation {
+	c.setFailure(errStalled)
+	c.state = stateSuspected
+	c.drainIntake()
+	if !isOpening {
+		c.isHandshakeQueued, c.handshakeDeadlineTick = !c.isHandshakeInFlight, c.tick+recoveryTicks
+		c.sendable.Notify()
+	}
+	operations := c.inFlight.abandonAttempts(func(slot) bool { return true })
+	for _, operation := range operations {
+		operation.attempts.stallCount = min(operation.attempts.stallCount+1, maxStallCount)
+	}
+	return operations
 }
 
 // takeExpired requires the mutex. It also finds when the next operation can expire.
@@ -424,11 +447,6 @@ func (c *connection) fail(cause error) {
 	c.hasFailed.Store(true)
 	c.drainIntake()
 	operations := c.inFlight.abandonAttempts(func(slot) bool { return true })
-	if errors.Is(cause, errStalled) {
-		for _, operation := range operations {
-			operation.attempts.stallCount = min(operation.attempts.stallCount+1, maxStallCount)
-		}
-	}
 	operations = append(operations, c.queued...)
 	c.queued, c.inFlight = nil, inFlightTable{}
 	c.mutex.Unlock()

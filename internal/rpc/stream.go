@@ -30,6 +30,8 @@ const (
 	windowSize = 8 << 20
 	// socketBufferSize lets one system call move a whole typical frame.
 	socketBufferSize = 256 << 10
+	// TLSReadBufferSize is one TLS record, which is the most that a read returns. Each TLS connection keeps its buffer.
+	TLSReadBufferSize = 16 << 10
 	// maxMessageSize admits the largest frame with its protobuf field header.
 	maxMessageSize = kv.MaxFrameSize + 16
 	// keepaliveInterval is the idle time after which a server checks that the client still exists.
@@ -46,10 +48,14 @@ type Dialer struct {
 
 // Dial implements router.Dialer. It connects on first use, so that Close can interrupt the attempt.
 func (d Dialer) Dial(address string) (router.Stream, error) {
+	readBufferSize := socketBufferSize
+	if d.certificates != nil {
+		readBufferSize = TLSReadBufferSize
+	}
 	connection, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(d.newTransportCredentials()), grpc.WithNoProxy(), grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize),
-		grpc.WithReadBufferSize(socketBufferSize), grpc.WithWriteBufferSize(socketBufferSize),
+		grpc.WithReadBufferSize(readBufferSize), grpc.WithWriteBufferSize(socketBufferSize),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize)))
 	if err != nil {
 		return nil, err
