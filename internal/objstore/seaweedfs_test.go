@@ -24,9 +24,9 @@ func TestSeaweedFSKeepsContract(t *testing.T) {
 	runContract(t, newS3Store(t, config))
 	runBucketCheckContract(t, config)
 	store := newS3Store(t, config)
-	requireNoError(t, store.Put("extents", []byte("0123456789"), getDeadline()))
+	requireNoError(t, store.Put("signed", []byte("0123456789"), getDeadline()))
 	for offset := range int64(3) {
-		if data, err := store.GetWithoutSDK("extents", offset, 2); err != nil || string(data) != "0123456789"[offset:offset+2] {
+		if data, err := store.GetWithoutSDK("signed", offset, 2); err != nil || string(data) != "0123456789"[offset:offset+2] {
 			t.Errorf("read at offset %d with a reused signature gave %q and error %v", offset, data, err)
 		}
 	}
