@@ -21,10 +21,12 @@ type uploader struct {
 	dispatcher
 	policy    uploadPolicy
 	compactor *compactor
+	// encoding is held by the job that builds tables. Two at once would leave a node with four cores none for the network.
+	encoding *sched.Mutex
 }
 
 func startUploader(s *service, c *compactor) *uploader {
-	u := &uploader{policy: uploadPolicy{options: s.options}, compactor: c}
+	u := &uploader{policy: uploadPolicy{options: s.options}, compactor: c, encoding: sched.NewMutex(s.Scheduler)}
 	u.dispatcher = dispatcher{service: s, kind: "upload", pollInterval: s.options.PollInterval, runJob: u.runUploads}
 	u.findDueTasks = func(leaders []nodeapi.ReplicaStatus) []*task {
 		return u.policy.findDueUploads(leaders, s.Host.GetSystemState().Settings, s.Scheduler.Now())
@@ -48,6 +50,7 @@ func (u *uploader) runUploads(tasks []*task) {
 	}
 	packer := u.newPacker(objstore.PriorityUpload, u.metrics.uploadBytes, inputBytes)
 	defer packer.releaseBuffer()
+	u.encoding.Lock()
 	for _, t := range tasks {
 		if view, isFound := viewByRange[t.getRangeID()]; isFound {
 			t.command, t.err = u.writeUpload(packer, view)
@@ -56,6 +59,7 @@ func (u *uploader) runUploads(tasks []*task) {
 			t.err = kv.NewError(kv.StatusRetry, "the sealed data of range %d is not available (flush error: %v)", t.getRangeID(), acquireErr)
 		}
 	}
+	u.encoding.Unlock()
 	u.commitEdits(packer, tasks)
 	// Frequent uploads would add several more runs before the compactor's next poll.
 	if slices.ContainsFunc(views, func(view nodeapi.View) bool { return len(view.State.Manifest.Runs) >= u.options.MaxRunCount }) {
