@@ -28,10 +28,10 @@ import (
 const (
 	// windowSize is the HTTP/2 flow control window. A fixed window also turns off the ping that gRPC would send after each burst to estimate one.
 	windowSize = 8 << 20
-	// socketBufferSize lets one system call move a whole typical frame.
-	socketBufferSize = 256 << 10
-	// TLSReadBufferSize is one TLS record, which is the most that a read returns. Each TLS connection keeps its buffer.
-	TLSReadBufferSize = 16 << 10
+	// writeBufferSize lets one system call move a whole typical frame.
+	writeBufferSize = 256 << 10
+	// readBufferSize is smaller because a connection keeps its read buffer, and a node may have 16,384 connections.
+	readBufferSize = 32 << 10
 	// maxMessageSize admits the largest frame with its protobuf field header.
 	maxMessageSize = kv.MaxFrameSize + 16
 	// keepaliveInterval is the idle time after which a server checks that the client still exists.
@@ -48,14 +48,10 @@ type Dialer struct {
 
 // Dial implements router.Dialer. It connects on first use, so that Close can interrupt the attempt.
 func (d Dialer) Dial(address string) (router.Stream, error) {
-	readBufferSize := socketBufferSize
-	if d.certificates != nil {
-		readBufferSize = TLSReadBufferSize
-	}
 	connection, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(d.newTransportCredentials()), grpc.WithNoProxy(), grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(windowSize), grpc.WithStaticConnWindowSize(windowSize),
-		grpc.WithReadBufferSize(readBufferSize), grpc.WithWriteBufferSize(socketBufferSize),
+		grpc.WithReadBufferSize(readBufferSize), grpc.WithWriteBufferSize(writeBufferSize),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageSize)))
 	if err != nil {
 		return nil, err
@@ -117,7 +113,7 @@ func NewServer(scheduler sched.Scheduler, handler kv.Handler, options ...grpc.Se
 	server := grpc.NewServer(append([]grpc.ServerOption{
 		grpc.ForceServerCodecV2(frameCodec{encoding.GetCodecV2(proto.Name)}),
 		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize),
-		grpc.ReadBufferSize(socketBufferSize), grpc.WriteBufferSize(socketBufferSize),
+		grpc.ReadBufferSize(readBufferSize), grpc.WriteBufferSize(writeBufferSize),
 		grpc.MaxRecvMsgSize(maxMessageSize), grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, MaxConnectionIdle: idleTimeout}),
 	}, options...)...)
 	tierkvv1.RegisterBatchServer(server, &batchService{scheduler: scheduler, handler: handler})

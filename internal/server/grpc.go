@@ -71,7 +71,7 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 		grpc.MaxConcurrentStreams(maxConcurrentCalls), grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(transferTimeout),
 	}
 	if authenticator != nil {
-		options = append(append(options, listAccessOptions()...), grpc.ReadBufferSize(rpc.TLSReadBufferSize))
+		options = append(options, listAccessOptions()...)
 	}
 	server.Server = rpc.NewServer(node.GetRouter().GetScheduler(), node, options...)
 	tierkvv1.RegisterKVServer(server, &kvService{router: node.GetRouter()})

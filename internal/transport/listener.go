@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -12,7 +11,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -79,8 +77,9 @@ func (l *splitListener) acceptConnections() {
 
 func (l *splitListener) serveConnection(connection net.Conn) {
 	stopClosing := context.AfterFunc(l.context, func() { connection.Close() })
-	firstByte, replayed, err := peekFirstByte(connection)
-	if err == nil && firstByte != preamble[0] {
+	firstByte, err := readFirstByte(connection)
+	replayed := &prefixedConnection{Conn: connection, prefix: firstByte}
+	if err == nil && firstByte[0] != preamble[0] {
 		stopClosing()
 		select {
 		case l.accepted <- replayed:
@@ -97,37 +96,15 @@ func (l *splitListener) serveConnection(connection net.Conn) {
 	}
 }
 
-// peekFirstByte also returns a connection that still yields that byte. For plain TCP it is connection itself,
-// since only then does gRPC give up the read buffer between reads. With a wrapper, 10,000 clients would hold 2.5 GB.
-func peekFirstByte(connection net.Conn) (firstByte byte, replayed net.Conn, err error) {
+func readFirstByte(connection net.Conn) ([]byte, error) {
 	if err := connection.SetDeadline(time.Now().Add(firstByteTimeout)); err != nil {
-		return 0, nil, err
+		return nil, err
 	}
-	prefix := make([]byte, 1)
-	if plain, isPlain := connection.(*net.TCPConn); isPlain {
-		replayed, err = plain, peekSocket(plain, prefix)
-	} else {
-		replayed = &prefixedConnection{Conn: connection, prefix: prefix}
-		_, err = io.ReadFull(connection, prefix)
+	firstByte := make([]byte, 1)
+	if _, err := io.ReadFull(connection, firstByte); err != nil {
+		return nil, err
 	}
-	return prefix[0], replayed, errors.Join(err, connection.SetDeadline(time.Time{}))
-}
-
-func peekSocket(connection *net.TCPConn, buffer []byte) error {
-	socket, err := connection.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var length int
-	var peekErr error
-	err = socket.Read(func(descriptor uintptr) (isDone bool) {
-		length, _, peekErr = syscall.Recvfrom(int(descriptor), buffer, syscall.MSG_PEEK)
-		return !errors.Is(peekErr, syscall.EAGAIN)
-	})
-	if err = cmp.Or(err, peekErr); err == nil && length == 0 {
-		return io.EOF
-	}
-	return err
+	return firstByte, connection.SetDeadline(time.Time{})
 }
 
 // receiveFrames decodes a peer connection from its start until it fails.
