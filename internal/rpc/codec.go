@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -26,6 +27,9 @@ func (f *borrowedFrame) release() {
 
 // frameCodec is the protobuf codec, extended to a *borrowedFrame.
 type frameCodec struct{ encoding.CodecV2 }
+
+// NewCodec returns the codec that a server of NewServer needs. One that replaces it must wrap it.
+func NewCodec() encoding.CodecV2 { return frameCodec{encoding.GetCodecV2(proto.Name)} }
 
 // Unmarshal implements encoding.CodecV2.
 func (c frameCodec) Unmarshal(data mem.BufferSlice, message any) error {

@@ -11,8 +11,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
@@ -111,7 +109,7 @@ func describeError(err error) error {
 // NewServer returns a gRPC server on which handler serves the streams of routers.
 func NewServer(scheduler sched.Scheduler, handler kv.Handler, options ...grpc.ServerOption) *grpc.Server {
 	server := grpc.NewServer(append([]grpc.ServerOption{
-		grpc.ForceServerCodecV2(frameCodec{encoding.GetCodecV2(proto.Name)}),
+		grpc.ForceServerCodecV2(NewCodec()),
 		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize),
 		grpc.ReadBufferSize(readBufferSize), grpc.WriteBufferSize(writeBufferSize),
 		grpc.MaxRecvMsgSize(maxMessageSize), grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, MaxConnectionIdle: idleTimeout}),

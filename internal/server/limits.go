@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc/encoding"
-	protocodec "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -17,6 +16,7 @@ import (
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rpc"
 )
 
 const (
@@ -84,7 +84,7 @@ func stopRequestTimer(ctx context.Context) {
 // An empty item takes two bytes on the wire and fifty times that in memory.
 type batchCodec struct{ encoding.CodecV2 }
 
-func newBatchCodec() batchCodec { return batchCodec{encoding.GetCodecV2(protocodec.Name)} }
+func newBatchCodec() batchCodec { return batchCodec{rpc.NewCodec()} }
 
 func (c batchCodec) Unmarshal(data mem.BufferSlice, message any) error {
 	switch message.(type) {
