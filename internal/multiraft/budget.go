@@ -75,6 +75,8 @@ type budget struct {
 	failedWrite, refusedVoter, refusedLearner shortage
 	// A large write can lack space below every threshold: refusedWrite records each such refusal, and stalledAppend one that lasts.
 	refusedWrite, stalledAppend shortage
+	// refusedBytes is the space that the last refused write needed.
+	refusedBytes atomic.Int64
 	// droppingIntervalCount counts the consecutive maintenance intervals in which replicated writes had no space. Leaders must learn of a lasting shortage.
 	droppingIntervalCount atomic.Int32
 	diskState             atomic.Int32
@@ -192,6 +194,7 @@ func (w *worker) admitWrites(byteCount, percent int64) bool {
 	// Without the cap, the largest value would never fit a disk of a few dozen MiB, and a range that needs that disk would stop.
 	neededBytes := min(unappliedCopyCount*byteCount, b.diskLimit.Load()/3)
 	if peakBytes >= b.getDiskShare(percent) || peakBytes+neededBytes > b.getDiskShare(dropPercent) {
+		b.refusedBytes.Store(neededBytes)
 		b.refusedWrite.markNow()
 		return false
 	}
@@ -247,7 +250,7 @@ func (m *Manager) refreshBudget() {
 func (m *Manager) classifyDiskUse(use diskUse) peer.DiskState {
 	b := &m.budget
 	// The WAL's open and spare segments matter only after the limit has fallen, when they could keep writes throttled for good.
-	openWALBytes := m.log.GetAllocatedBytes() - m.log.GetClosedBytes()
+	openWALBytes := m.getOpenWALBytes()
 	pressureBytes := min(b.getDiskShare(pressurePercent), max(m.getBacklogLimit()-uploadSlackBytes, b.diskLimit.Load()/8))
 	switch {
 	case use.retainedBytes >= b.getDiskShare(fullPercent) || m.isOutOfSpace() || b.stalledAppend.isRecent() || b.droppingIntervalCount.Load() >= shortageIntervalCount:
@@ -261,12 +264,19 @@ func (m *Manager) classifyDiskUse(use diskUse) peer.DiskState {
 	}
 }
 
+// getOpenWALBytes returns the part of the WAL that no flush frees.
+func (m *Manager) getOpenWALBytes() int64 { return m.log.GetAllocatedBytes() - m.log.GetClosedBytes() }
+
 func (m *Manager) isOutOfSpace() bool { return m.budget.failedWrite.isRecent() || m.Ballast.IsInUse() }
 
 // getEvictionTarget returns how many bytes of uploaded tables the disk needs evicted.
 func (m *Manager) getEvictionTarget(use diskUse) (byteCount int64) {
 	if use.storedBytes > m.budget.getDiskShare(evictionPercent) {
 		byteCount = use.storedBytes - m.budget.getDiskShare(evictionTargetPercent)
+	}
+	if m.budget.refusedWrite.isRecent() {
+		// On a small disk, a write can lack space while the stored bytes are below the threshold.
+		byteCount = max(byteCount, use.storedBytes+m.getOpenWALBytes()+m.budget.refusedBytes.Load()-m.budget.getDiskShare(truncationPercent))
 	}
 	if m.isOutOfSpace() {
 		// A quota does not show in the free space, so the limit may not have fallen.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -164,6 +165,19 @@ func TestLargeWriteStaysWithinFollowerDiskLimit(t *testing.T) {
 		c.Sleep(10 * time.Second)
 		c.Bucket.SetFaults(objstore.Faults{})
 		c.WaitUntil("all replicas match", func() bool { return len(c.FindProblems()) == 0 })
+	})
+}
+
+func TestUploadedTablesAreEvictedForLargeWrite(t *testing.T) {
+	runDuringOutage(t, 32*followerDiskBytes, func(c outageCluster) {
+		c.Bucket.SetFaults(objstore.Faults{})
+		for round := range 8 {
+			putRandomValues(c.Cluster, fmt.Sprint("bulk", round, "/"), followerDiskBytes/8)
+			c.TierAll()
+		}
+		c.KillNode(c.third)
+		c.PutValue(drawRandomValue(c.Cluster, followerDiskBytes/8), "large")
+		c.RequireContents()
 	})
 }
 
