@@ -1,14 +1,11 @@
 package control
 
 import (
-	"cmp"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/directory"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
@@ -125,12 +122,11 @@ func (r *routeReplicator) listChanges(request routesRequest) (routesResponse, er
 		}
 	}
 	r.mutex.Unlock()
-	routes, version := r.Directory.ListChanges(cursor.Version)
+	routes, version := r.Directory.ListChanges(cursor.Version, cursor.ResumeKey, maxRoutePageSize+1)
 	if cursor.ResumeKey == "" {
 		cursor.NextVersion = version
 	}
-	first, _ := slices.BinarySearchFunc(routes, cursor.ResumeKey, func(route kv.Route, key keyspace.Key) int { return cmp.Compare(route.Descriptor.Span.Start, key) })
-	if routes = routes[first:]; len(routes) <= maxRoutePageSize {
+	if len(routes) <= maxRoutePageSize {
 		return routesResponse{Routes: routes, Cursor: routeCursor{StreamID: r.streamID, Version: cursor.NextVersion}, Age: age}, nil
 	}
 	cursor.ResumeKey = routes[maxRoutePageSize].Descriptor.Span.Start

@@ -59,7 +59,10 @@ func (d *Directory) Update(route kv.Route) bool {
 func (d *Directory) UpdateAll(routes []kv.Route) {
 	var needed []*kv.Route
 	for i := range routes {
-		if d.isUpdateNeeded(&routes[i]) {
+		// A new leader or member moves no entry.
+		if cached := d.Find([]byte(routes[i].Descriptor.Span.Start)); cached != nil && cached.Descriptor.Span == routes[i].Descriptor.Span {
+			d.Update(routes[i])
+		} else if !routes[i].Descriptor.Span.IsEmpty() {
 			needed = append(needed, &routes[i])
 		}
 	}
@@ -208,18 +211,18 @@ func (d *Directory) List(span keyspace.Span) []kv.Route {
 	return routes
 }
 
-// ListChanges returns, in key order, the routes that changed after version since, and the current version. Zero selects all routes.
-// Removals are implied: Update removes the routes that a change overlaps.
-func (d *Directory) ListChanges(since Version) ([]kv.Route, Version) {
+// ListChanges returns, in key order, up to maxCount routes that start at or after first and changed after version since, and the current version.
+// Zero selects all routes. Removals are implied: Update removes the routes that a change overlaps.
+func (d *Directory) ListChanges(since Version, first keyspace.Key, maxCount int) ([]kv.Route, Version) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	if since == d.version {
 		return nil, since
 	}
-	var routes []kv.Route
-	for _, entry := range d.entries {
-		if entry.version > since {
-			routes = append(routes, *entry.route)
+	routes := make([]kv.Route, 0, min(Version(min(maxCount, len(d.entries))), d.version-since))
+	for i := sort.Search(len(d.entries), func(i int) bool { return d.entries[i].start >= first }); i < len(d.entries) && len(routes) < maxCount; i++ {
+		if d.entries[i].version > since {
+			routes = append(routes, *d.entries[i].route)
 		}
 	}
 	return routes, d.version

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -55,7 +56,7 @@ func TestUpdatesConvergeInAnyOrder(t *testing.T) {
 			source.Update(route)
 			if random.IntN(20) == 0 || i == len(history)-1 {
 				var changes []kv.Route
-				changes, version = source.ListChanges(version)
+				changes, version = source.ListChanges(version, "", math.MaxInt)
 				for _, change := range changes {
 					follower.Update(change)
 				}

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -99,7 +100,7 @@ func (m *Manager) runReplicaCollector() {
 
 // markRerouted makes the collector check the replicas whose keys got a new route after the given version. It returns the current version.
 func (m *Manager) markRerouted(since directory.Version) directory.Version {
-	routes, version := m.Directory.ListChanges(since)
+	routes, version := m.Directory.ListChanges(since, "", math.MaxInt)
 	for i := range routes {
 		for _, s := range m.spans.listOverlapping(routes[i].Descriptor.Span, nil) {
 			s.worker.runLocked(func() { s.setScanFlag(scanRemoval, true) })
