@@ -1,0 +1,52 @@
+# The control plane at 600 nodes and 400 TB
+
+## Problem
+
+Three nodes hide every cost that grows with the node count or the cold data. The targets were a system leader under one core at 600 nodes, about 30 Raft
+peers a node, and nothing on a node that grows with the cluster except the directory.
+
+## Method
+
+`TestClusterLifeCycle` runs production nodes in simulated time and charges the real running time of each task to its node. It omits system calls, TLS and
+concurrent garbage collection, so it is a lower bound; it ran on busy machines, which errs the other way. `TestCollectionOfLargeManifests` commits
+references to objects that exist only in a listing. [docs/capacity.md](../docs/capacity.md) has the current figures.
+
+## Changes, each by itself
+
+| Bottleneck | Change | Before | After |
+|---|---|---|---|
+| A new cluster had to move 12,000 ranges off three nodes | A bulk split stripes segments over planned copysets along a binomial tree | 35,820 copies in 65 plans (planner model) | 2 moves by the coordinator; 15 s in all |
+| The system leader sent each route change to each node | A tree with a fan-out of 10 | 600 copies of each change | At most 21 |
+| Retries and address requests dialed random nodes, and no connection closed | Prefer 16 open connections; a node closes idle ones above that | Median node 24 streams, then 85 after 13 s without a zone; 408 on one | 35, then 31, and 18 after 10 s more |
+| Lists of routes were CBOR | The binary encoding that redirects already used | 37 ms and 1.01 MB for 12,000 | 12 ms and 0.67 MB |
+| Each page of changes copied all changes, and 32 new leaders copied the whole directory | Page inside the directory; update equal spans in place | 14% and 19% of a profile at 100,000 ranges | Not timed by itself |
+| The collector kept a map entry for each object | Sorted shards of 16 bytes a reference | 337 MB | 112 MB |
+| Every node was sent every mostly dead object | Only those that its ranges reference | Up to 65,536 IDs to each of 600 nodes | Each ID to its three holders |
+| The metadata cache was 1/24 of the disk | `metadata_cache_size` | 1.8 TB of disk for a reference node's 46 GB | 380 GB |
+
+## A bug that only 600 nodes showed
+
+After a zone restarted, one node lacked a route for good. A directory of over 8,192 routes is copied in pages, and the child took the source's age from the last page.
+A source that caught up between two pages therefore made the child look current. The tree was changing as 200 nodes came up, and the child's next source sent it only recent changes.
+Routes are hints, so the cost was a redirect. The age of the first page now counts.
+
+## Options not taken
+
+- **A metadata cache that follows the demand**, in steps of 1/24 of the disk. It was written and dropped before it landed: the default had just been raised to 1/8 with led ranges first,
+  and a cache that grows by itself shortens the bucket outage that a disk survives without the operator's knowledge.
+- **Partitioned filters**, so that a miss fetches kilobytes and not 1.5 MB. It would still be a GET for each run, and requests are what costs.
+- **A collection in 16 passes by name prefix**, for constant memory. It needs 16 walks for each cycle. At 112 MB for 400 TB it is not yet worth it.
+- **Shared route objects between simulated nodes**, to fit 1,000 nodes and 100,000 ranges in less memory. The test would no longer run the production path.
+
+## Wrong guesses
+
+- **A merge that took 100 s at the reference density was freezing its right range again and again.** The log showed an abort every 2 s. But a freeze already waits for lagging replicas. The bulk load before it had left one
+  follower dozens of snapshots behind, and `WaitUntilReady` does not look at lag. With a wait for it, the merge took 37 ms.
+- **Range ID allocation broadcast the system state.** It does not. The 35 MB in the merge phase come from the test's two changes of settings.
+- **Splitting 2% of the ranges in ten would make balancing separate the parts.** It moves other ranges, which are adjacent to their targets' own. The test now moves the parts itself.
+
+## What still grows
+
+- Every node has the list of nodes, about 50 bytes each, and a record of every node with which it has ever shared a range.
+- The system leader has a connection from every node, and the collector's index.
+- A change of a setting or a member sends the whole list of nodes to each, which is quadratic: 17 MB at 600 nodes.
