@@ -49,6 +49,8 @@ type Client struct {
 	limiter   *limiter
 	hedging   hedgePolicy
 	activity  activity
+	// Each priority has its own breaker, so that a store that refuses only uploads delays no read.
+	breakers [priorityCount]breaker
 
 	requestCounts, byteCounts, failureCounts *prometheus.CounterVec
 	hedgeCount                               prometheus.Counter
@@ -132,13 +134,18 @@ func (c call) sendRequest(operation Operation, size int64, send func(deadline ti
 
 // sendAdmitted is sendRequest for a caller that holds a limiter slot, which it releases.
 func (c call) sendAdmitted(operation Operation, size int64, send func(deadline time.Time) error) error {
-	client := c.client
+	client, breaker := c.client, &c.client.breakers[c.priority]
+	if err := breaker.admitRequest(client.scheduler.Now()); err != nil {
+		client.limiter.releaseSlot(c.priority, false)
+		return err
+	}
 	deadline := client.scheduler.Now().Add(c.timeout + time.Duration(size)*(time.Second/minBytesPerSecond))
 	if deadline.After(c.deadline) {
 		deadline = c.deadline
 	}
 	client.requestCounts.WithLabelValues(operation.String(), c.priority.String()).Inc()
 	err := send(deadline)
+	breaker.recordResult(err)
 	client.activity.recordRequest(operation, client.scheduler.Now(), err)
 	client.limiter.releaseSlot(c.priority, errors.Is(err, ErrThrottled))
 	switch {

@@ -196,3 +196,32 @@ func TestHedgingLowersTailWithinRequestBudget(t *testing.T) {
 		t.Errorf("with a uniformly slow store: %.3f GETs per read, expected at most 1.15", requests)
 	}
 }
+
+func TestOutageLimitsRequestsAndEndsPromptly(t *testing.T) {
+	runSimulated(t, func(f clientFixture) {
+		const readerCount, outageDuration = 1000, 20 * time.Second
+		counter := &getCounter{Store: f.store}
+		f.client = objstore.NewClient(counter, f, nil, objstore.ClientOptions{})
+		f.store.SetFaults(objstore.Faults{IsDown: true})
+		f.Go(func() {
+			f.Sleep(outageDuration)
+			if counter.getCount > readerCount {
+				t.Errorf("%d readers sent %d GETs during the outage, expected at most %d", readerCount, counter.getCount, readerCount)
+			}
+			f.store.SetFaults(objstore.Faults{})
+		})
+		requireNoError(t, sched.RunParallel(f, readerCount, readerCount, func(int) error {
+			return f.getObject(objstore.PriorityRead, outageDuration+5*time.Second)
+		}))
+	})
+}
+
+type getCounter struct {
+	objstore.Store
+	getCount int
+}
+
+func (s *getCounter) Get(name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	s.getCount++
+	return s.Store.Get(name, offset, length, deadline)
+}
