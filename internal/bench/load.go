@@ -32,6 +32,8 @@ const (
 	maxFinalLag = 2 * time.Second
 	// targetSampleSize leaves a wide margin above the 100,000 writes that the job must read back.
 	targetSampleSize = 120_000
+	// minShareSampleSize raises that total in a run with many shares.
+	minShareSampleSize = 20_000
 )
 
 // load is open-loop traffic at one rate. Every operation has an intended send time that does not depend on any

@@ -151,7 +151,7 @@ func newScheduledRun(j *job, options ShareOptions) *scheduledRun {
 	l := j.newLoad(peakRate / int(options.Share.Count))
 	// The sum keeps the monotonic clock, so that a later step of the wall clock has no effect.
 	l.startTime = l.startTime.Add(options.StartTime.Sub(l.startTime))
-	l.sampleProbability = targetSampleSize * float64(options.Share.Count) / putCount
+	l.sampleProbability = float64(max(targetSampleSize, minShareSampleSize*options.Share.Count)) / putCount
 	w := newWindow(0, options.Schedule.getDuration(), time.Second, len(l.generators), j.options.RangeCount)
 	for index := range options.Schedule[1:] {
 		w.addPhase(options.Schedule.getStart(index + 1))
