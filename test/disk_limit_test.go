@@ -123,8 +123,14 @@ func TestWritesStopAtDiskLimitAndResume(t *testing.T) {
 	}
 }
 
+func startDiskLimitCluster(t *testing.T, diskLimit string) *testCluster {
+	t.Helper()
+	acquireSlots(t, diskFillSlots, 1)
+	return startAdditionalCluster(t, clusterOptions{settings: []string{"disk_limit=" + diskLimit, "auto_split=false"}})
+}
+
 func checkEqualDisks(t *testing.T, shape dataShape) {
-	c := startCluster(t, clusterOptions{settings: []string{"disk_limit=256MiB", "auto_split=false"}})
+	c := startDiskLimitCluster(t, "256MiB")
 	for _, node := range c.Nodes {
 		c.enforceDiskLimit(node, smallDiskLimit)
 	}
@@ -137,7 +143,7 @@ func checkEqualDisks(t *testing.T, shape dataShape) {
 // startUnevenCluster gives the last smallCount nodes a quarter of the others' disk limit.
 func startUnevenCluster(t *testing.T, smallCount int) *testCluster {
 	t.Helper()
-	c := startCluster(t, clusterOptions{settings: []string{"disk_limit=1GiB", "auto_split=false"}})
+	c := startDiskLimitCluster(t, "1GiB")
 	for nodeIndex, node := range c.Nodes {
 		if nodeIndex < len(c.Nodes)-smallCount {
 			c.enforceDiskLimit(node, 4*smallDiskLimit)
@@ -174,7 +180,10 @@ func checkSmallMajority(t *testing.T, shape dataShape) {
 }
 
 func TestRetiredFilesCountAgainstDiskLimit(t *testing.T) {
-	c := startCluster(t, clusterOptions{settings: []string{"disk_limit=256MiB", "auto_split=false"}})
+	if !*isFullSize {
+		t.Skip("needs -full, because it writes 416 MiB to three disks; `make test-large` runs it")
+	}
+	c := startDiskLimitCluster(t, "256MiB")
 	damaged, data := c.Nodes[2], c.newBulkData("hot/", 32<<10)
 	c.enforceDiskLimit(damaged, smallDiskLimit)
 	data.splitInto(8)

@@ -35,7 +35,9 @@ var faultSettings = []string{
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	c := startCluster(t, clusterOptions{
+	// This test has time limits, so on a small machine it shares the cores with at most one other cluster.
+	acquireSlots(t, clusterSlots, minClusterCount)
+	c := startAdditionalCluster(t, clusterOptions{
 		nodeCount: *faultReplicaCount + 2, settings: append(faultSettings, fmt.Sprint("replicas=", *faultReplicaCount)), nodeArguments: []string{"--log-level", "debug"},
 	})
 	injector := newFaultInjector(c, *faultReplicaCount, *faultSeed, *faultPattern)

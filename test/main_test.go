@@ -16,6 +16,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -23,15 +25,19 @@ const (
 	// answers and not speed.
 	operationTimeout = 2 * time.Minute
 	coresPerCluster  = 4
-	// minClusterCount is above one because most tests wait for timers and syncs, which would leave a small machine idle.
-	minClusterCount = 2
+	// minClusterCount is above the cores of a small machine because most tests wait for timers and syncs.
+	minClusterCount = 3
+	// maxParallelTestCount replaces the default of -parallel, the core count, so that only the slots limit the tests.
+	maxParallelTestCount = "1000"
 )
 
 var (
 	prebuiltProgram  = flag.String("program", "", "tierkv binary to test, instead of one built from this tree")
 	programDirectory string
 	buildProgramOnce = sync.OnceValues(buildProgram)
-	clusterSlots     = make(chan struct{}, max(minClusterCount, runtime.GOMAXPROCS(0)/coresPerCluster))
+	clusterSlots     = semaphore.NewWeighted(int64(max(minClusterCount, runtime.GOMAXPROCS(0)/coresPerCluster)))
+	// diskFillSlots is a separate queue for the longest tests, which would otherwise start last and run alone.
+	diskFillSlots = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/(2*coresPerCluster))))
 )
 
 func TestMain(m *testing.M) {
@@ -40,6 +46,10 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(programDirectory)
+	// m.Run parses the command line, which takes precedence.
+	if err := flag.Set("test.parallel", maxParallelTestCount); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 
@@ -78,9 +88,13 @@ func getProgram(t *testing.T) string {
 // acquireClusterSlot makes the test parallel, and blocks until the machine has cores for one more cluster.
 // startCluster calls it; a test that starts processes in another way calls it itself, once.
 func acquireClusterSlot(t *testing.T) {
+	acquireSlots(t, clusterSlots, 1)
+}
+
+func acquireSlots(t *testing.T, slots *semaphore.Weighted, slotCount int64) {
 	t.Parallel()
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
+	requireNoError(t, slots.Acquire(t.Context(), slotCount))
+	t.Cleanup(func() { slots.Release(slotCount) })
 }
 
 // makeTestDirectory returns a directory that is removed after the test. If the test failed, its logs stay.

@@ -3,7 +3,9 @@ package peer
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
@@ -31,6 +33,18 @@ func TestDamagedAndMisaddressedFramesAreDiscarded(t *testing.T) {
 		a.HandleFrame(encodeFrame(header, []byte("other cluster")))
 		a.HandleFrame(valid)
 		cluster.require(slices.Equal(a.payloads, []string{"payload"}) && len(c.payloads) == 0, "delivered %q and %q", a.payloads, c.payloads)
+	})
+}
+
+func TestFramesOfOtherReleaseAreDiscardedAndLoggedOnce(t *testing.T) {
+	runThreeNodes(t, func(cluster *testCluster, a, b, _ *testNode) {
+		var log strings.Builder
+		a.options.Logger = slog.New(slog.NewTextHandler(&log, nil))
+		frame := encodeFrame(frameHeader{kind: frameMessages, clusterID: a.options.ClusterID, from: b.id, to: a.id, position: b.getPosition()}, []byte("payload"))
+		frame[0] = 99
+		a.HandleFrame(frame)
+		a.HandleFrame(frame)
+		cluster.require(len(a.payloads) == 0 && strings.Count(log.String(), "has format version 99") == 1, "delivered %q and logged %q", a.payloads, log.String())
 	})
 }
 
