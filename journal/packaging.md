@@ -19,6 +19,12 @@ The test builds real binaries with `go build -overlay`, one for each changed con
 no majority until it has caught up. Waiting for no lag at all does not end under load, since some range always has an append in flight.
 The node asks each leader once for its applied indexes and is ready when it has reached those.
 
+## Draining gRPC
+
+`Drain` waited until no unary call had run for 50 ms, because `GracefulStop` never returns while a router's stream is open. The rolling restart test passed alone,
+and failed in the whole suite on two cores: a starved client sent a call before it had read the `GOAWAY`, and the process ended under it.
+`Drain` now ends the streams and waits for `GracefulStop`, which waits for each client's acknowledgement. A test with a 500 ms read delay fails on the old code.
+
 ## The fixture
 
 A zip file of a killed three-node cluster with its expected contents inside, 176 KB. The expected values are stored and not recomputed, so that a change

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -35,8 +34,8 @@ const (
 	maxConcurrentCalls = 4096
 	// healthInterval is how often the health service samples the node's readiness.
 	healthInterval = 100 * time.Millisecond
-	// drainInterval is the time that a call which was sent before the GOAWAY has to arrive, and the last response to leave.
-	drainInterval = 25 * time.Millisecond
+	// streamDrainDelay lets the requests in flight on a stream finish, which saves their retries.
+	streamDrainDelay = 50 * time.Millisecond
 	// refusedWriteCode is not UNAVAILABLE, with which gRPC itself reports a broken connection, and which so cannot promise that a write had no effect.
 	refusedWriteCode = codes.Aborted
 )
@@ -51,13 +50,13 @@ type Node interface {
 // GRPC is a node's gRPC server.
 type GRPC struct {
 	*grpc.Server
-	activeCallCount atomic.Int64
+	streamsEnded chan struct{}
 }
 
 // NewGRPC returns a server with the Batch, KV, health and reflection services. When ctx ends, the health service reports NOT_SERVING.
 // With an authenticator, it serves a TLS listener and authenticates and authorizes every call; nil gives every caller all rights.
 func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) *GRPC {
-	server := &GRPC{}
+	server := &GRPC{streamsEnded: make(chan struct{})}
 	admitCall := func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
 		if authenticator != nil {
 			if ctx, err = authenticateCall(ctx, info, authenticator); err != nil {
@@ -67,8 +66,8 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 		return startRequestTimer(ctx, info), nil
 	}
 	options := []grpc.ServerOption{
-		grpc.InTapHandle(admitCall), grpc.UnaryInterceptor(server.countCall), grpc.ForceServerCodecV2(newBatchCodec()),
-		grpc.MaxConcurrentStreams(maxConcurrentCalls), grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(transferTimeout),
+		grpc.InTapHandle(admitCall), grpc.UnaryInterceptor(handleReceivedCall), grpc.StreamInterceptor(server.serveStreamUntilDrained),
+		grpc.ForceServerCodecV2(newBatchCodec()), grpc.MaxConcurrentStreams(maxConcurrentCalls), grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(transferTimeout),
 	}
 	if authenticator != nil {
 		options = append(options, listAccessOptions()...)
@@ -95,23 +94,28 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 	return server
 }
 
-func (s *GRPC) countCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+func handleReceivedCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	stopRequestTimer(ctx)
-	s.activeCallCount.Add(1)
-	defer s.activeCallCount.Add(-1)
 	return handle(ctx, request)
 }
 
-// Drain closes the listener, tells clients to connect elsewhere and waits for the unary calls in progress.
-// Unlike GracefulStop, it does not wait for the streams of routers, which stay open but retry elsewhere when the process ends.
-func (s *GRPC) Drain() {
-	go s.GracefulStop()
-	for idleCount := 0; idleCount < 2; idleCount++ {
-		time.Sleep(drainInterval)
-		if s.activeCallCount.Load() > 0 {
-			idleCount = -1
-		}
+// serveStreamUntilDrained returns early during a drain, which ends the stream and so fails its handler's next receive.
+func (s *GRPC) serveStreamUntilDrained(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	result := make(chan error, 1)
+	go func() { result <- handle(service, stream) }()
+	select {
+	case err := <-result:
+		return err
+	case <-s.streamsEnded:
+		return status.Error(codes.Unavailable, "the node is stopping")
 	}
+}
+
+// Drain closes the listener, tells clients to connect elsewhere, and returns once each has acknowledged that and has its responses.
+// It ends the streams of routers, which retry elsewhere. It may be called once.
+func (s *GRPC) Drain() {
+	time.AfterFunc(streamDrainDelay, func() { close(s.streamsEnded) })
+	s.GracefulStop()
 }
 
 func updateHealth(healthServer *health.Server, node Node) {

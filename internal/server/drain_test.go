@@ -1,0 +1,60 @@
+package server
+
+import (
+	"context"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/test/bufconn"
+
+	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// delayedConnection delivers what it reads after readDelay.
+type delayedConnection struct {
+	net.Conn
+	readDelay time.Duration
+}
+
+func (c delayedConnection) Read(buffer []byte) (int, error) {
+	defer time.Sleep(c.readDelay)
+	return c.Conn.Read(buffer)
+}
+
+func TestDrainAnswersCallSentBeforeClientSawGoaway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readDelay = 500 * time.Millisecond
+		node, listener := &modelNode{router: router.New(router.Options{Scheduler: sched.NewReal()})}, bufconn.Listen(1<<20)
+		defer node.router.Close()
+		server := NewGRPC(t.Context(), node, nil)
+		go func() { _ = server.Serve(listener) }()
+		connection, err := grpc.NewClient("passthrough:///memory", grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+				connection, err := listener.DialContext(ctx)
+				return delayedConnection{connection, readDelay}, err
+			}))
+		requireCode(t, err, codes.OK)
+		defer time.Sleep(time.Minute) // The bubble must outlive the delayed reads.
+		defer connection.Close()
+		// A router never ends its stream, which must not keep Drain from returning.
+		_, err = tierkvv1.NewBatchClient(connection).Exchange(t.Context())
+		requireCode(t, err, codes.OK)
+
+		results := make(chan error, 1)
+		time.AfterFunc(readDelay/2, func() {
+			_, err := tierkvv1.NewKVClient(connection).Put(t.Context(), &tierkvv1.PutRequest{})
+			results <- err
+		})
+		server.Drain()
+		server.Stop()
+		// Only the server refuses an empty key.
+		requireCode(t, <-results, codes.InvalidArgument)
+	})
+}
