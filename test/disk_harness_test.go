@@ -25,9 +25,11 @@ import (
 )
 
 const (
-	mebibyte             = 1 << 20
-	bulkConcurrency      = 64
-	diskSamplingInterval = 2 * time.Millisecond
+	mebibyte        = 1 << 20
+	bulkConcurrency = 64
+	// Sampling at fullDiskSamplingInterval takes a fifth of a test's CPU, so only -full does it. CI runs both.
+	diskSamplingInterval     = 20 * time.Millisecond
+	fullDiskSamplingInterval = 2 * time.Millisecond
 	// stableRefusalDuration is how long every write must be refused before a disk counts as full: a flush or a WAL truncation can end a shorter refusal.
 	stableRefusalDuration = 2 * time.Second
 )
@@ -166,8 +168,12 @@ func measureDirectory(directory string) (byteCount int64) {
 func (c *testCluster) enforceDiskLimit(node *devcluster.Node, limit int64) {
 	var peakBytes atomic.Int64
 	var sampler sync.WaitGroup
+	interval := diskSamplingInterval
+	if *isFullSize {
+		interval = fullDiskSamplingInterval
+	}
 	sampler.Go(func() {
-		for ; c.t.Context().Err() == nil; time.Sleep(diskSamplingInterval) {
+		for ; c.t.Context().Err() == nil; time.Sleep(interval) {
 			peakBytes.Store(max(peakBytes.Load(), measureDirectory(node.DataDirectory)))
 		}
 	})

@@ -32,8 +32,10 @@ type diskLoad struct {
 	outcomes                         []kv.Status
 	statusCounts                     map[kv.Status]int
 	lastSuccessTime, lastRefusalTime time.Time
-	isStopping                       bool
-	stopped                          *sched.Future[struct{}]
+	// readDelay separates a put from its get, and so sets the rate.
+	readDelay  time.Duration
+	isStopping bool
+	stopped    *sched.Future[struct{}]
 }
 
 // runWithLoad runs test on three nodes that lead two ranges each. prepare may change a node's disk and limit while it is down.
@@ -49,7 +51,7 @@ func runWithLoad(t *testing.T, prepare func(nodeIndex int, member *nodetest.Memb
 		for index := 1; index < rangeCount; index++ {
 			c.SplitAt(keyspace.Key(fmt.Sprint(index)))
 		}
-		l := &diskLoad{Cluster: c, t: t, statusCounts: map[kv.Status]int{}}
+		l := &diskLoad{Cluster: c, t: t, statusCounts: map[kv.Status]int{}, readDelay: 20 * time.Millisecond}
 		for _, member := range c.Nodes {
 			c.WaitUntil("every node leads a user range", func() bool { return member.GetHost().GetNodeLoad().LeaderCount >= 2 })
 		}
@@ -107,7 +109,7 @@ func (l *diskLoad) putNextKey() error {
 		return nil
 	}
 	l.lastSuccessTime = l.Now()
-	l.Sleep(20 * time.Millisecond)
+	l.Sleep(l.readDelay)
 	if response := l.Router.Execute(kv.Request{Kind: kv.KindGet, Key: getKey(keyIndex)}, l.Now().Add(callTimeout)); response.Status != kv.StatusRetry {
 		return checkRead(keyIndex, kv.StatusOK, response)
 	}

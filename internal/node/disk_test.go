@@ -34,6 +34,9 @@ func TestStalledDiskGivesUpLeadership(t *testing.T) {
 		}
 		l.waitForWrites(4 * mebibyte)
 		stalled.Disk.SetFaults(vfs.Faults{})
+		// The node gets no leaders for 30 s. After its catch-up under the full load, a lighter load keeps that wait cheap.
+		l.waitForWrites(16 * mebibyte)
+		l.readDelay *= 10
 		l.WaitUntil("the node leads again", func() bool { return stalled.GetHost().GetNodeLoad().LeaderCount > 0 })
 		l.requireNoFailure()
 	})
