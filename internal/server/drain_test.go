@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/test/bufconn"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
@@ -47,14 +48,14 @@ func TestDrainAnswersCallSentBeforeClientSawGoaway(t *testing.T) {
 		_, err = tierkvv1.NewBatchClient(connection).Exchange(t.Context())
 		requireCode(t, err, codes.OK)
 
+		// A call of the KV service would leave a channel of this bubble in a pool that other tests use.
 		results := make(chan error, 1)
 		time.AfterFunc(readDelay/2, func() {
-			_, err := tierkvv1.NewKVClient(connection).Put(t.Context(), &tierkvv1.PutRequest{})
+			_, err := grpc_health_v1.NewHealthClient(connection).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{})
 			results <- err
 		})
 		server.Drain()
 		server.Stop()
-		// Only the server refuses an empty key.
-		requireCode(t, <-results, codes.InvalidArgument)
+		requireCode(t, <-results, codes.OK)
 	})
 }
