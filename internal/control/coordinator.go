@@ -107,7 +107,7 @@ func (c *coordinator) runLoop() {
 		now := c.Scheduler.Now()
 		idlePause := pause * idlePauseFactor
 		pause = min(max(pause, planPauseFactor*now.Sub(cluster.Now)), idlePause)
-		deadline := now.Add(idlePause)
+		deadline := now.Add(idlePause + time.Duration(c.Host.CountSkippableScans())*monitorInterval)
 		c.Scheduler.Sleep(pause)
 		c.wakeup.Wait(deadline)
 		c.detectPause(deadline)

@@ -52,12 +52,24 @@ func newMonitor(s *service) *monitor {
 }
 
 func (m *monitor) runLoop() {
+	var idle nodeapi.ScanPacer
 	for {
-		m.inspectReplicas()
+		if idle.ShouldSkip(m.Host) {
+			m.refreshLoad()
+		} else {
+			m.inspectReplicas()
+		}
 		m.reporter.notifyMeasured()
 		reports, _ := m.getMeasurements()
 		m.Scheduler.Sleep(min(max(monitorInterval, time.Duration(len(reports))*intervalPerRange), 2*monitorInterval))
 	}
+}
+
+func (m *monitor) refreshLoad() {
+	load := m.Host.GetNodeLoad()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.load = load
 }
 
 func (m *monitor) inspectReplicas() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/wal"
@@ -19,8 +20,11 @@ const (
 // runFlusher keeps memtables, retained logs and the WAL within their budgets.
 func (m *Manager) runFlusher() {
 	var sweep flushSweep
+	var idle nodeapi.ScanPacer
 	for scannedAt := m.Scheduler.Now(); ; {
-		m.flushSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval))
+		if !m.flushSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval)) && idle.ShouldSkip(m) {
+			continue
+		}
 		// Memory alone needs many small flushes a second, which must not each scan all replicas.
 		now := m.Scheduler.Now()
 		needsScan := m.hasLargeMemtable.Swap(false) || m.isWALOverBudget() || now.Sub(scannedAt).Abs() >= m.Tuning.MaintenanceInterval

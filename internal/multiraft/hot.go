@@ -84,8 +84,11 @@ func countExpired(references []engine.Reference, state *rangestate.State, cutoff
 
 // runEvictor evicts uploaded tables by age and by disk use, and measures the backlog.
 func (m *Manager) runEvictor() {
+	var idle nodeapi.ScanPacer
 	for {
-		m.evictionSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval))
+		if !m.evictionSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval)) && idle.ShouldSkip(m) {
+			continue
+		}
 		cutoff := m.Scheduler.Now().Add(-m.System.GetSystemState().Settings.HotRetention).UnixNano()
 		usage := m.measureTierUsage()
 		// Evicted tables count as stored until the file system has freed them, which can take seconds.
@@ -207,7 +210,11 @@ type hotCompaction struct {
 }
 
 func (m *Manager) runHotCompactor() {
+	var idle nodeapi.ScanPacer
 	for {
+		for idle.ShouldSkip(m) {
+			m.Scheduler.Sleep(m.Tuning.MaintenanceInterval)
+		}
 		jobs, reservedBytes := m.planHotCompactions()
 		hasFailed := len(jobs) > 0 && m.checkTableWrite("compact hot tables", m.compactHotTables(jobs)) != nil
 		for _, job := range jobs {

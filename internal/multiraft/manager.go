@@ -43,25 +43,27 @@ type Manager struct {
 	methods        *nodeapi.Registry
 	handleDigest   func(id uint64, view nodeapi.View)
 
-	budget            budget
-	flushSignal       sched.Signal
-	evictionSignal    sched.Signal
-	hasLargeMemtable  atomic.Bool
-	isCaughtUp        atomic.Bool
-	isLeaving         atomic.Bool
-	isDiskStalled     atomic.Bool
-	activeReadCount   atomic.Int64
-	activeColdCount   atomic.Int64
-	pendingBytes      atomic.Int64
-	maxRunCount       atomic.Int64
-	spans             *spanIndex
-	rangeIDs          rangeIDPool
-	copiedRecords     copiedRecords
-	changeLog         changeLog
-	outgoingSnapshots outgoingSnapshots
-	snapshotPacer     pacer
-	overflowSignal    sched.Signal
-	overflowPermits   *sched.Semaphore
+	budget           budget
+	flushSignal      sched.Signal
+	evictionSignal   sched.Signal
+	hasLargeMemtable atomic.Bool
+	isCaughtUp       atomic.Bool
+	isLeaving        atomic.Bool
+	isDiskStalled    atomic.Bool
+	// replicaCount and leaderCount are the last result of countReplicas.
+	replicaCount, leaderCount atomic.Int64
+	activeReadCount           atomic.Int64
+	activeColdCount           atomic.Int64
+	pendingBytes              atomic.Int64
+	maxRunCount               atomic.Int64
+	spans                     *spanIndex
+	rangeIDs                  rangeIDPool
+	copiedRecords             copiedRecords
+	changeLog                 changeLog
+	outgoingSnapshots         outgoingSnapshots
+	snapshotPacer             pacer
+	overflowSignal            sched.Signal
+	overflowPermits           *sched.Semaphore
 	// retainedLogs is scratch space of the flusher.
 	retainedLogs []retainedLog
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/directory"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -63,8 +64,12 @@ func (s *slot) destroy(nextID keyspace.ReplicaID) {
 // runReplicaCollector removes the replicas that missed their own removal or merge.
 func (m *Manager) runReplicaCollector() {
 	var directoryVersion directory.Version
+	var idle nodeapi.ScanPacer
 	for {
 		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval)
+		if idle.ShouldSkip(m) {
+			continue
+		}
 		directoryVersion = m.markRerouted(directoryVersion)
 		var merged, orphans []*slot
 		m.visitSelectedSlots(func(s *slot) bool { return s.needsScan(scanRemoval) }, func(s *slot) {

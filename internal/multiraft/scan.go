@@ -143,6 +143,7 @@ func runOnSlots(slots []*slot, action func(index int, s *slot)) {
 				for _, index := range chunk {
 					if s := slots[index]; !s.isDestroyed {
 						s.pendingScans = allScans
+						s.recordEvent()
 						action(index, s)
 					}
 				}

@@ -104,6 +104,7 @@ func (s *slot) run(action func(r *replica.Replica)) (hasRun bool) {
 	s.worker.runLocked(func() {
 		if hasRun = !s.isDestroyed; hasRun {
 			s.pendingScans = allScans
+			s.recordEvent()
 			action(s.replica)
 		}
 	})
@@ -262,6 +263,7 @@ func (s *slot) StartBoundaryChange(change *replica.BoundaryChange) {
 func (s *slot) NotifyChange() {
 	m, state := s.worker.manager, s.replica.GetState()
 	s.pendingScans = allScans
+	s.worker.recordActivity()
 	if state == nil {
 		return
 	}

@@ -92,6 +92,9 @@ func hasDiskPressure(status *nodeapi.ReplicaStatus, pressuredNodes []keyspace.No
 
 // countReplicas returns the number of replicas that have data, and of those that lead.
 func (m *Manager) countReplicas() (replicaCount, leaderCount int) {
+	if m.CountSkippableScans() > 0 {
+		return int(m.replicaCount.Load()), int(m.leaderCount.Load())
+	}
 	addReplica := func(hasData, isLeader bool) {
 		if hasData {
 			replicaCount++
@@ -111,5 +114,7 @@ func (m *Manager) countReplicas() (replicaCount, leaderCount int) {
 		}
 		return false
 	}, func(s *slot) { addReplica(s.replica.GetState() != nil, s.replica.IsLeader()) })
+	m.replicaCount.Store(int64(replicaCount))
+	m.leaderCount.Store(int64(leaderCount))
 	return replicaCount, leaderCount
 }

@@ -59,6 +59,8 @@ type worker struct {
 	signal  sched.Signal
 	// awaitsSync lets the WAL skip workers that have nothing to release.
 	awaitsSync atomic.Bool
+	// lastActivity is the kv.Stamp of the last event that can give a periodic scan work.
+	lastActivity atomic.Int64
 
 	inboxMutex sync.Mutex
 	inbox      inbox
@@ -183,6 +185,7 @@ func (w *worker) processBatch(events *inbox) time.Time {
 	w.recordFloor = m.log.GetLastSequence() + 1
 	w.releaseSyncedBatches()
 	for _, change := range events.peerChanges {
+		w.recordActivity()
 		for _, s := range w.sortedSlots {
 			s.replica.HandlePeerChange(change.nodeID, change.hasRestarted)
 		}
@@ -216,6 +219,7 @@ func (w *worker) processDirty() {
 		s := w.dirty[i]
 		s.isDirty = false
 		s.pendingScans |= scansAfterEvent
+		s.recordEvent()
 		s.replica.Process(&w.scratch)
 		logGrowth += s.measureLogGrowth()
 	}

@@ -46,6 +46,9 @@ type Host interface {
 	ListReplicas() []ReplicaStatus
 	// ListNonFollowers is ListReplicas without those that follow another replica, and costs that much less.
 	ListNonFollowers() []ReplicaStatus
+	// CountSkippableScans returns how many rounds in a row a periodic scan may leave out. It is zero unless the node has many replicas,
+	// and none has had an event for a while. Only time can then make work due.
+	CountSkippableScans() int
 	GetReplica(rangeID keyspace.RangeID) (ReplicaStatus, bool)
 	// ListRangeChanges returns the latest changes that this process finished as leader, oldest first.
 	ListRangeChanges() []RangeChange

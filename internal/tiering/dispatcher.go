@@ -65,9 +65,12 @@ func (d *dispatcher) startDispatching(concurrency int64) {
 	d.wakeup, d.isBusy, d.retryAt = d.Scheduler.NewSignal(), map[keyspace.RangeID]bool{}, map[keyspace.RangeID]time.Time{}
 	slots := sched.NewSemaphore(d.Scheduler, concurrency)
 	d.Scheduler.Go(func() {
+		var idle nodeapi.ScanPacer
 		for isBacklogged := false; ; {
 			if !isBacklogged && d.wakeup.Wait(d.Scheduler.Now().Add(d.pollInterval)) {
 				d.Scheduler.Sleep(gatherDelay)
+			} else if !isBacklogged && idle.ShouldSkip(d.Host) {
+				continue
 			}
 			slots.Acquire(1, time.Time{})
 			var tasks []*task

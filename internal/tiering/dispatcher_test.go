@@ -15,6 +15,7 @@ import (
 // emptyHost is a host without replicas.
 type emptyHost struct{ nodeapi.Host }
 
+func (emptyHost) CountSkippableScans() int                  { return 0 }
 func (emptyHost) ListNonFollowers() []nodeapi.ReplicaStatus { return nil }
 
 func TestBacklogOfJobsWithoutEditsIsNotBusyLoop(t *testing.T) {

@@ -1,0 +1,41 @@
+package multiraft
+
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+const (
+	// idleDelay lets every scan see the effects of the last event, and every measured load fall, before scans become rare.
+	idleDelay = 15 * time.Second
+	// Scans of a few replicas cost little, so they keep their intervals.
+	replicasPerSkippedScan = 1000
+	maxSkippedScanCount    = 9
+)
+
+// recordActivity requires the mutex. The test avoids an atomic store for each event.
+func (w *worker) recordActivity() {
+	if stamp := int64(kv.NewStamp(w.now)); w.lastActivity.Load() != stamp {
+		w.lastActivity.Store(stamp)
+	}
+}
+
+// recordEvent leaves out the system range, which serves every node's reports even in an idle cluster.
+func (s *slot) recordEvent() {
+	if s.rangeID != keyspace.SystemRangeID {
+		s.worker.recordActivity()
+	}
+}
+
+// CountSkippableScans implements nodeapi.Host.
+func (m *Manager) CountSkippableScans() int {
+	now := int64(kv.NewStamp(m.Scheduler.Now()))
+	for _, w := range m.workers {
+		if now-w.lastActivity.Load() < idleDelay.Milliseconds() {
+			return 0
+		}
+	}
+	return min(int(m.replicaCount.Load())/replicasPerSkippedScan, maxSkippedScanCount)
+}
