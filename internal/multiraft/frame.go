@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -139,7 +140,12 @@ func (o *outbox) addEnvelope(to keyspace.NodeID, envelope *replica.Envelope) {
 		o.payloads = slices.Grow(o.payloads, 1)[:index+1]
 		o.payloads[index].to = to
 	}
-	o.payloads[index].data = appendEnvelope(o.payloads[index].data, envelope)
+	o.payloads[index].data = appendEnvelope(growForEntries(o.payloads[index].data, envelope.Message.Entries), envelope)
+}
+
+// growForEntries makes room for the encoding of entries, and of the fields around them unless those are unusually long.
+func growForEntries(buffer []byte, entries []consensus.Entry) []byte {
+	return bytepool.Grow(buffer, int(consensus.GetWireBytes(entries)))
 }
 
 func (o *outbox) isEmpty() bool { return len(o.payloads) == 0 }
@@ -148,9 +154,7 @@ func (o *outbox) sendAll(peers *peer.Manager) {
 	for i := range o.payloads {
 		payload := &o.payloads[i]
 		peers.Send(payload.to, payload.data)
-		if payload.data = payload.data[:0]; cap(payload.data) >= maxPayloadBytes {
-			payload.data = nil
-		}
+		payload.data = bytepool.Reset(payload.data)
 	}
 	o.payloads = o.payloads[:0]
 }

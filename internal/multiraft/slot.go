@@ -194,7 +194,7 @@ func (s *slot) ScheduleTicks() {
 
 func (s *slot) Persist(hardState consensus.HardState, entries []consensus.Entry) {
 	w := s.worker
-	w.record = appendLogUpdate(w.record, logUpdate{rangeID: s.rangeID, replicaID: s.replica.GetID(), hardState: hardState, entries: entries})
+	w.record = appendLogUpdate(growForEntries(w.record, entries), logUpdate{rangeID: s.rangeID, replicaID: s.replica.GetID(), hardState: hardState, entries: entries})
 	s.oldestSequence, s.recentSequence = cmp.Or(s.oldestSequence, w.recordFloor), cmp.Or(s.recentSequence, w.recordFloor)
 	s.lastPersistStamp = kv.NewStamp(w.now)
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -123,7 +124,7 @@ func (w *worker) enqueueCall(call *kv.Call) {
 func (w *worker) enqueueMessages(from keyspace.NodeID, envelopes []byte) {
 	w.inboxMutex.Lock()
 	w.inbox.messages = append(w.inbox.messages, messageRun{from: from, size: len(envelopes)})
-	w.inbox.messageData = append(w.inbox.messageData, envelopes...)
+	w.inbox.messageData = append(bytepool.Grow(w.inbox.messageData, len(envelopes)), envelopes...)
 	w.inboxMutex.Unlock()
 	w.signal.Notify()
 }
@@ -157,7 +158,7 @@ func (w *worker) runLoop() {
 		w.inboxMutex.Unlock()
 		wakeAt := w.processPacedBatch(&events)
 		clear(events.calls)
-		events = inbox{calls: events.calls[:0], messages: events.messages[:0], messageData: resetBuffer(events.messageData)}
+		events = inbox{calls: events.calls[:0], messages: events.messages[:0], messageData: bytepool.Reset(events.messageData)}
 		w.signal.Wait(wakeAt)
 	}
 }
@@ -295,7 +296,7 @@ func (w *worker) submitBatch() {
 	}
 	if len(w.record) > 0 {
 		w.lastSequence = m.log.Append(w.record)
-		w.record = resetBuffer(w.record)
+		w.record = bytepool.Reset(w.record)
 	}
 	w.outbox.sendAll(m.peers)
 	if !hasWaiters {
@@ -348,11 +349,4 @@ func (m *Manager) notifySynced(wal.Sequence) {
 			w.signal.Notify()
 		}
 	}
-}
-
-func resetBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxKeptBufferBytes {
-		return nil
-	}
-	return buffer[:0]
 }

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
@@ -40,16 +40,16 @@ var frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}
 // beginFrame returns a frame with room for size bytes of records.
 func beginFrame(now time.Time, size int) *frameBuffer {
 	frame := frameBuffers.Get().(*frameBuffer)
-	frame.data = slices.Grow(kv.BeginFrame(frame.data, kv.NewStamp(now)), size)
+	frame.data = bytepool.Grow(kv.BeginFrame(frame.data, kv.NewStamp(now)), size)
 	return frame
 }
 
 // sendAndRelease finishes the frame, which the caller must not use again.
 func (f *frameBuffer) sendAndRelease(stream Stream) error {
-	if cap(f.data) <= 2*targetFrameSize {
-		defer frameBuffers.Put(f)
-	}
-	return stream.Send(kv.FinishFrame(f.data))
+	err := stream.Send(kv.FinishFrame(f.data))
+	f.data = bytepool.Reset(f.data)
+	frameBuffers.Put(f)
+	return err
 }
 
 // DialLocal returns an in-memory stream that handler serves on a new task.

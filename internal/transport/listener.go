@@ -9,9 +9,10 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 )
 
 const (
@@ -125,17 +126,15 @@ func receiveFrames(reader io.Reader, receiver Receiver) error {
 		if frameSize > MaxFrameSize {
 			return fmt.Errorf("frame size %d exceeds the limit of %d bytes", frameSize, MaxFrameSize)
 		}
-		if frame = frame[:0]; cap(frame) > maxRetainedBytes {
-			frame = nil
-		}
 		for len(frame) < frameSize {
 			offset, length := len(frame), min(frameSize-len(frame), allocationStepBytes)
-			frame = slices.Grow(frame, length)[:offset+length]
+			frame = bytepool.Grow(frame, length)[:offset+length]
 			if _, err := io.ReadFull(reader, frame[offset:]); err != nil {
 				return err
 			}
 		}
 		receiver.HandleFrame(frame)
+		frame = bytepool.Reset(frame)
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 )
 
 const (
@@ -22,8 +24,6 @@ const (
 	MaxFrameSize = 64 << 20
 	// maxQueueBytes bounds what waits for one address. One frame may exceed it.
 	maxQueueBytes = 32 << 20
-	// maxRetainedBytes bounds each of the two buffers that an address keeps between writes.
-	maxRetainedBytes = 1 << 20
 
 	dialTimeout = time.Second
 	redialDelay = 50 * time.Millisecond
@@ -119,7 +119,7 @@ func (t *TCP) queueFrame(queue *sendQueue, header, payload []byte) {
 		t.droppedFrames.Inc()
 		return
 	}
-	queue.buffer = append(append(binary.LittleEndian.AppendUint32(queue.buffer, uint32(frameSize)), header...), payload...)
+	queue.buffer = append(append(binary.LittleEndian.AppendUint32(bytepool.Grow(queue.buffer, lengthSize+frameSize), uint32(frameSize)), header...), payload...)
 	if wasEmpty {
 		select {
 		case queue.isReady <- struct{}{}:
@@ -130,13 +130,11 @@ func (t *TCP) queueFrame(queue *sendQueue, header, payload []byte) {
 
 // takeFrames returns the queued bytes and makes spare the new buffer.
 func (q *sendQueue) takeFrames(spare []byte) []byte {
-	if cap(spare) > maxRetainedBytes {
-		spare = nil
-	}
+	spare = bytepool.Reset(spare)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	frames := q.buffer
-	q.buffer = spare[:0]
+	q.buffer = spare
 	return frames
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/version"
 	"github.com/curlew-grid/tierkv/internal/vfs"
@@ -44,7 +45,7 @@ func compressGroup(buffer, group []byte) (stored []byte, isCompressed bool) {
 	if len(records) < vfs.BlockSize {
 		return buffer, false
 	}
-	buffer = slices.Grow(append(buffer[:0], group[:groupHeaderSize]...), s2.MaxEncodedLen(len(records)))
+	buffer = bytepool.Grow(append(buffer[:0], group[:groupHeaderSize]...), s2.MaxEncodedLen(len(records)))
 	buffer = buffer[:groupHeaderSize+len(s2.Encode(buffer[groupHeaderSize:cap(buffer)], records))]
 	buffer[0] |= compressedFlag
 	binary.LittleEndian.PutUint64(buffer[1:], uint64(len(buffer)))
@@ -64,6 +65,7 @@ func (p *segmentParser) getRecords(group []byte) (_ []byte, err error) {
 
 // appendSectors appends the sectors of a group that will be written at offset.
 func appendSectors(buffer, group []byte, number segmentNumber, offset int64) []byte {
+	buffer = bytepool.Grow(buffer, (len(group)/sectorPayloadSize+1)*vfs.SectorSize)
 	var sector [vfs.SectorSize]byte
 	binary.LittleEndian.PutUint32(sector[4:], uint32(number))
 	binary.LittleEndian.PutUint32(sector[8:], uint32(offset/vfs.SectorSize))

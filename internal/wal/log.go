@@ -4,6 +4,7 @@ package wal
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/vfs"
@@ -134,7 +136,7 @@ func (l *Log) registerMetrics() {
 func (l *Log) Append(record []byte) Sequence {
 	l.mutex.Lock()
 	previousSize := len(l.group)
-	l.group = codec.AppendBytes(l.group, record)
+	l.group = codec.AppendBytes(bytepool.Grow(l.group, binary.MaxVarintLen64+len(record)), record)
 	l.unsyncedBytes.Add(int64(len(l.group) - previousSize))
 	l.lastSequence++
 	sequence := l.lastSequence

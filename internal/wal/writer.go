@@ -3,11 +3,9 @@ package wal
 import (
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
-
-// maxRetainedBufferSize keeps one burst from holding on to its memory.
-const maxRetainedBufferSize = 8 << 20
 
 // writer is the state of the task that writes and syncs groups.
 type writer struct {
@@ -84,9 +82,7 @@ func (w *writer) publishGroup(last Sequence) {
 	}
 	l.syncCount.Inc()
 	l.writtenBytes.Add(float64(len(w.sectors)))
-	if len(w.group) > maxRetainedBufferSize {
-		w.group, w.compressed, w.sectors = make([]byte, groupHeaderSize), nil, nil
-	}
+	w.group, w.compressed, w.sectors = append(bytepool.Reset(w.group), make([]byte, groupHeaderSize)...), bytepool.Reset(w.compressed), bytepool.Reset(w.sectors)
 }
 
 // rotateIfFull never waits for a directory sync: until the next segment is prepared, the active one keeps growing.
