@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -135,6 +136,31 @@ func convertOperations(operations []*Operation) (converted []porcupine.Operation
 	return converted
 }
 
+// dropOverwrittenPuts omits each put that nobody read and whose interval contains that of an unconditional write.
+// Any legal order of the rest stays legal with such a put just before that write. The search is exponential in the number of concurrent puts.
+func dropOverwrittenPuts(operations []porcupine.Operation) (kept []porcupine.Operation) {
+	isObserved := map[ValueID]bool{ValueAbsent: true}
+	for _, operation := range operations {
+		o := operation.Input.(*Operation)
+		isObserved[o.Expected] = true
+		if !o.IsWrite {
+			isObserved[o.Value] = true
+		}
+	}
+	earliestReturn := int64(math.MaxInt64)
+	for _, operation := range slices.SortedFunc(slices.Values(operations), func(a, b porcupine.Operation) int { return cmp.Compare(b.Call, a.Call) }) {
+		if o := operation.Input.(*Operation); o.IsWrite && o.Status == kv.StatusOK && o.Condition == kv.ConditionNone {
+			if earliestReturn <= operation.Return && !isObserved[o.Value] {
+				continue
+			}
+			earliestReturn = min(earliestReturn, operation.Return)
+		}
+		kept = append(kept, operation)
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
 // History holds the finished operations of each key.
 type History map[string][]*Operation
 
@@ -142,7 +168,8 @@ type History map[string][]*Operation
 func (h History) CheckLinearizability() error {
 	for _, key := range slices.Sorted(maps.Keys(h)) {
 		converted := convertOperations(h[key])
-		if !porcupine.CheckOperations(registerModel, converted) {
+		// An omitted put can be the only explanation of a condition's outcome, so only the whole history proves a violation.
+		if !porcupine.CheckOperations(registerModel, dropOverwrittenPuts(converted)) && !porcupine.CheckOperations(registerModel, converted) {
 			return fmt.Errorf("the history of key %q is not linearizable; value 0 is no value\n%s", key, describeViolation(h[key], converted))
 		}
 	}
