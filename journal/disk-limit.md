@@ -72,6 +72,6 @@ About one disk fill in 40 left a range without a working leader for good. No ans
   holds writes until a majority of the new voters has the whole log. But the next two failures showed no joint configuration, so it was not their cause.
 - **An inherited log.** The rule that makes a blocked leader step down counted a full follower as able to store the log if it had any entry past the commit index.
   Inherited entries commit only with the term's first entry, so part of the log is no use. Found by reading; the directed test fails without the fix.
-- **Not fixed: a full follower, and then a lost disk.** The follower needs room for its old copy and the snapshot side by side, and the upload that would shrink the snapshot
+- **A full follower, and then a lost disk.** The follower needs room for its old copy and the snapshot side by side, and the upload that would shrink the snapshot
   needs its vote. It takes one range with a backlog of about 40% of the limit. Dropping the old copy first would break I6. Sending only the missing writes would solve it.
-  For now `status` warns, and a larger `disk_limit` is the way out.
+  [Overflow objects](overflow-objects.md) solved it instead.

@@ -82,8 +82,9 @@ No run of unmodified code lost an acknowledged write or gave a wrong answer. All
 3. **A voter that needs a large snapshot deadlocks with the upload that would shrink it.** After a bucket outage, one range held 111 to 135 MiB that was not uploaded, with a
    `disk_limit` of 256 MiB. A lagging voter must store the snapshot beside its old copy, and refuses it. If the range needs that voter for its majority, it cannot commit the upload either.
    The first guess was that only a move could leave such a majority, and `5d481f9` closed that path. Debug logs then showed two more: another replica is wiped, or
-   both followers lag. `7cbfc6c` addresses the second, which ended by itself once the bucket returned. **The first is open**: it struck in 2 of 12 runs of only fills and wipes.
-   `status` now warns of it, and guarantees.md lists it. It is inside the fault model, so the test was not changed to avoid it.
+   both followers lag. `7cbfc6c` addresses the second, which ended by itself once the bucket returned. The first stayed open at that time: it struck in 2 of 12 runs of only fills and wipes.
+   `status` warned of it, and guarantees.md listed it. It is inside the fault model, so the test was not changed to avoid it.
+   [Overflow objects](overflow-objects.md) fixed it later.
 4. **A restarted node stayed unconfirmed for minutes while the bucket failed 30% of requests.** Its boot check read one witness object for each node that had ever
    suspected it, and started again after any error, so with 14 objects about one attempt in 300 succeeded. Fixed in `8b9d48b`: each request is retried by itself.
 

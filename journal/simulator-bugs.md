@@ -35,8 +35,8 @@ Each run was 102,400 fresh seeds on 32 machines of eight cores.
 | 547f89b | 2,000,000 | 4 |
 | 4f804ea | 3,000,000 | 0 |
 
-One bug is not fixed, and failed one seed in each of the first two runs: a follower without room for a snapshot, together with a lost replica, stops the range.
-[guarantees.md](../docs/guarantees.md) lists it. The third run did not meet it, and no fault or check was changed to avoid it, so expect about one failure in 150,000 seeds.
+One bug failed a seed in each of the first two runs and was still open in the third, which did not meet it: a follower without room for a snapshot, together with a lost replica, stopped the range.
+[Overflow objects](overflow-objects.md) fixed it; that page lists the four further bugs that the simulator found in the fix.
 
 ## Mistakes in the simulator
 
@@ -46,6 +46,8 @@ One bug is not fixed, and failed one seed in each of the first two runs: a follo
 - **A drain outlived its fault** when the command that ends it timed out. A draining node takes no replicas, so repair rightly waited, in 2 of 102,400 seeds. The final checks now end such drains.
 - **Overlapping bucket outages ended together**, which made them much shorter than intended.
 - **Frames in flight crossed a cut link.** A follower then always heard of a commit that it had acknowledged, which hid the window that I6 is about.
+- **A search without end.** Overlapping `full voter` faults left 27 concurrent puts of one key, and porcupine filled 16 GB. The three seeds that were reported as hung had only shared its machine.
+  The check now first omits each unread put that encloses another write, and uses the whole history only if that fails. The seed passes with an unchanged trace.
 - **A wrong guess about a hang.** I blamed a mutex that a panicking task had left locked, and stopped unwinding such a process. The hang was an endless heartbeat exchange under a planted bug.
 
 ## Unknown outcomes in the history

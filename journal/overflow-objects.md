@@ -1,0 +1,52 @@
+# Overflow objects
+
+**Problem.** After a bucket outage a follower can be too full to store the leader's entries, or a snapshot beside its old copy. An upload would free it, but if a second replica is down,
+the upload cannot commit without that follower. The range then stopped until the other replica returned. This was bug 3 of the [promise check](promise-check.md): it struck in 2 of 12 process runs
+of only fills and wipes, and in 2 of 204,800 simulator seeds.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Drop the old copy before the snapshot | The follower may be one of the majority that holds a write (I6). |
+| Send only the missing writes | Does not help a follower whose disk is smaller than the backlog. |
+| Commit the upload without the follower | Not Raft. |
+| Keep room for a second copy of the largest range | Halves the outage that a disk survives, and fails after the limit is lowered. |
+| **The follower stores hot tables in the bucket** | Chosen. The upload needs the bucket anyway, the replica stays complete, and the protocol is unchanged. It costs a second kind of object for the collector. |
+
+Only the last was built. The others were rejected by reasoning.
+
+## The first version was not enough
+
+It passed its directed tests and four process runs of 12 minutes. The simulator's `full-voter` profile, which builds the situation in nearly every seed, then failed 11 of 518 seeds.
+
+| # | Failures | Cause | Fix | Test |
+|---|---|---|---|---|
+| 1 | 11 of 518; five were replayed | A new leader has match index 0 for the member that is down, so it kept its log, sent entries instead of a snapshot, and the follower refused them. The directed tests had a log budget of one byte, which hid this. | While a full member is behind, the log is not kept for members that are down. | `TestLogKeptForDownMemberDoesNotPreventSnapshot` |
+| 2 | 2 of at least 450 | The blocked leader steps down every 2 s, and after each election it resent entries that the follower had. Refusing those restarted the follower's own delay of 2 s, so it never moved a table. | An entry that is in the log needs no space. | `TestFullFollowerAdmitsEntriesThatItAlreadyHas` |
+| 3 | 1 of the same | Ten halves of splits shared their tables, and each snapshot copied 1.7 MB at a `snapshot_rate` of 256 KiB/s. It was slow, not stuck. | A snapshot into the bucket is not paced. | The seed |
+| 4 | 1 of about 2,800 | Everything was uploaded, but the tables stayed just below the eviction threshold, and the WAL left no room for a write. The directed test shows it without any outage: a value of an eighth of the limit. | A refused write evicts as much as it needs. | `TestUploadedTablesAreEvictedForLargeWrite` |
+
+For 3, I first exempted every snapshot that the leader marks as required. That mark is also set just after an election, before the healthy follower has answered, so a returning node could have lost its pacing.
+
+A snapshot still copies whole tables, also where a split has left only part of one visible.
+
+## Process runs
+
+Each had a VM of four cores, and the main job at 5,000 puts/s. "Overflow events" counts the log lines of snapshots and tables stored in the bucket, sampled every 20 s.
+
+| Code | Replicas | Length | Fills | Wipes | Isolations | Overflow events | Operations | Slowest `ErrDiskLimit` | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| `7233659` | 3 | 12 min | 32 | 32 | | 52 | 742,402 | 1.9 s | Passed |
+| `7233659` | 3 | 12 min | 43 | 42 | | 17 | 1,089,093 | 3.0 s | Passed |
+| `7233659` | 3 | 12 min | 28 | 28 | | 32 | 644,421 | 2.7 s | Passed |
+| `7233659` | 5 | 12 min | 25 | 25 | | 22 | 572,010 | 3.8 s | Passed |
+| With fixes 1 to 3 | 5 | 9 min | 11 | 12 | 12 | 14 | 394,250 | 1.5 s | Passed |
+
+## Seeds of the profile
+
+| Code | Seeds | Snapshots into the bucket (seeds) | Tables moved (seeds) | Failures |
+|---|---|---|---|---|
+| `7233659` | 518 | 3,779 (448) | 915 (102) | 11 |
+| With fixes 1 to 3, two machines | 2,227 | 18,141 (2,010) | 3,034 (376) | 0 |
+| The same, a third machine | about 620 | – | – | Bug 4, and a [search without end](simulator-bugs.md#mistakes-in-the-simulator) in the checker |
