@@ -25,6 +25,8 @@ const (
 	// nodeTimeout is how long a node may take to answer before a command treats it as down.
 	nodeTimeout  = 2 * time.Second
 	pollInterval = 100 * time.Millisecond
+	// placementPausePerRange slows the polling of a large cluster, since each answer costs the system leader a pass over all ranges.
+	placementPausePerRange = 20 * time.Microsecond
 )
 
 // Initialize creates a cluster on the node at address. The other nodes then join by themselves; see WaitUntilReady.
@@ -64,6 +66,7 @@ func WaitUntilBalanced(r *router.Router, deadline time.Time) error {
 		status, err := router.CallRange(r, control.DescribePlacement, keyspace.SystemKey, nil, deadline)
 		if err == nil && !status.IsSettled {
 			err = fmt.Errorf("placement has not settled; %d operations are running", status.RunningCount)
+			r.GetScheduler().Sleep(time.Duration(status.RangeCount) * placementPausePerRange)
 		}
 		return err
 	})

@@ -180,11 +180,9 @@ func (c *coordinator) recordReport(request *reportRequest, downTimeout time.Dura
 	if request.Load.IsDiskStalled || request.Load.IsAtDiskLimit {
 		node.diskImpairedAt = now
 	}
+	c.recordRoutes(request.Ranges)
 	for i := range request.Ranges {
 		route, stats := &request.Ranges[i].Route, request.Ranges[i].Stats
-		if c.Directory.Update(*route) {
-			c.wakeup.Notify()
-		}
 		record := c.ensureRangeRecord(route.Descriptor.ID)
 		if route.Leader == 0 || route.Term < record.statsTerm {
 			continue
@@ -194,6 +192,19 @@ func (c *coordinator) recordReport(request *reportRequest, downTimeout time.Dura
 			stats.Load, stats.HasLoad = record.stats.Load, record.stats.HasLoad
 		}
 		record.stats, record.statsEpoch, record.statsTerm = stats, route.Descriptor.Epoch, route.Term
+	}
+}
+
+// recordRoutes updates the directory in one pass. Inserting each new range by itself would make a bulk split quadratic.
+func (c *coordinator) recordRoutes(reports []RangeReport) {
+	routes := make([]kv.Route, len(reports))
+	for i := range reports {
+		routes[i] = reports[i].Route
+	}
+	slices.SortStableFunc(routes, func(a, b kv.Route) int { return cmp.Compare(a.Descriptor.Span.Start, b.Descriptor.Span.Start) })
+	version := c.Directory.GetVersion()
+	if c.Directory.UpdateAll(routes); c.Directory.GetVersion() != version {
+		c.wakeup.Notify()
 	}
 }
 

@@ -82,7 +82,7 @@ func (c *coordinator) describePlacement(nodeIDs []keyspace.NodeID) (PlacementSta
 	if !isInformed {
 		return PlacementStatus{}, errUninformed
 	}
-	status := PlacementStatus{IsComplete: cluster.IsComplete(), Nodes: placement.ComputeProgress(cluster, nodeIDs)}
+	status := PlacementStatus{IsComplete: cluster.IsComplete(), Nodes: placement.ComputeProgress(cluster, nodeIDs), RangeCount: len(cluster.Ranges)}
 	c.mutex.Lock()
 	status.RunningCount = c.runningCount
 	c.mutex.Unlock()

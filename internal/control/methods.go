@@ -85,6 +85,7 @@ type PlacementStatus struct {
 	IsSettled    bool                 `cbor:"2,keyasint"`
 	RunningCount int                  `cbor:"3,keyasint"`
 	Nodes        []placement.Progress `cbor:"4,keyasint"`
+	RangeCount   int                  `cbor:"5,keyasint"`
 }
 
 // DescribeNodeRequest is the request of DescribeNode.
