@@ -1,0 +1,47 @@
+# Monitoring without loading the cluster
+
+## Problem
+
+An operator needs request rates and latencies, a map of the key space and the reasons for range changes, in a cluster of up to 600 nodes and 12,000 ranges.
+The write path has a budget of 18 µs of CPU per replicated write, the system leader is the one node whose work grows with the cluster, and the tools matter most when there is no quorum.
+
+## Request latency
+
+Timing a call takes two clock reads, a wrapper around its completer and two atomic additions. Timing every call was rejected without being built.
+A node times about 8,192 calls of each kind in 5 s, and gives each the weight of its sampling period.
+
+- `BenchmarkObserveCalls` gives 8.4 ns a call in batches of 64, the calls' own completion included.
+- Against the load generator's 150,000 puts/s, the weighted histograms gave 150,113 to 150,295 in eight windows.
+- The price is that a rare failure can be missed at a high rate. The alert on failures is a ratio for that reason.
+
+## Where the page gets its data
+
+| Option | Verdict |
+|---|---|
+| Add the samples to the nodes' reports, and read them from the system leader | Not built. It costs the leader whether or not anyone watches, and the page would fail with the quorum. |
+| The serving node asks every node, on demand | Chosen. Each node keeps its own history, and the serving node fetches only what is new. |
+| The browser asks every node | Not built. It needs a route and credentials to 600 addresses. |
+
+The survey has its own router, which closes after a minute without a viewer. On the node's router, a response with thousands of ranges would share a stream with forwarded writes.
+Ranges are grouped into 200 columns on the server, and keys are cut to 64 characters, since 12,000 keys of 4 KiB would be 48 MB a refresh.
+
+Three nodes on 12 cores, 12,000 ranges, 150,000 puts/s, in alternating 15 s windows of one run:
+
+| Pair | CPU-seconds, closed | Open | Write p99, closed | Open |
+|---|---|---|---|---|
+| 1 | 134.5 | 129.3 | 13.6 ms | 14.9 ms |
+| 2 | 131.9 | 131.1 | 14.5 ms | 15.9 ms |
+| 3 | 136.3 | 134.0 | 9.9 ms | 9.6 ms |
+| 4 | 131.3 | 133.0 | 11.8 ms | 14.0 ms |
+
+The CPU cost is below the noise. The p99 was 1.3 to 2.2 ms higher in three of four pairs, which is less than the spread between windows and may still be real.
+
+## What the screenshots showed
+
+- With a linear scale, one hot spot of 9,400 requests/s flattened the load of 12,000 other ranges to a line. Its bar is now clipped at 1.5 times the highest mean.
+- A healthy cluster said "writes refused in 7 min", because a backlog always grows between uploads. The tile now says "at this rate". The first threshold for a warning, 60% of the limit,
+  was close to the 53% at which disk pressure starts uploads, and became 70%.
+- The latency of an isolated interval was a line of zero length, and nearly invisible. It is now a dot.
+- In a very narrow window, the key map's columns had negative widths. The browser test caught it, because it fails on any console error.
+
+A planted bug that inserts strings as HTML fails the browser test.
