@@ -6,6 +6,7 @@ import (
 )
 
 type metrics struct {
+	droppedMessageBytes                                         prometheus.Counter
 	flushBytes, hotCompactionBytes, evictedBytes, snapshotBytes prometheus.Counter
 	splits, merges, mergeAborts                                 prometheus.Counter
 	installedSnapshots, absorbedReplicas, overflowBytes         prometheus.Counter
@@ -17,19 +18,20 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: "tierkv_" + name + "_total", Help: help})
 	}
 	return &metrics{
-		flushBytes:         newCounter("flush_bytes", "Bytes of hot tables written from memtables."),
-		hotCompactionBytes: newCounter("hot_compaction_bytes", "Bytes of hot tables written by compaction."),
-		evictedBytes:       newCounter("evicted_bytes", "Bytes of uploaded hot tables evicted."),
-		snapshotBytes:      newCounter("snapshot_sent_bytes", "Bytes of tables sent in snapshots."),
-		overflowBytes:      newCounter("overflow_bytes", "Bytes of hot tables stored in the bucket for lack of disk space."),
-		splits:             newCounter("splits", "Splits applied as leader."),
-		merges:             newCounter("merges", "Merges applied as leader."),
-		mergeAborts:        newCounter("merge_aborts", "Merges aborted as leader."),
-		installedSnapshots: newCounter("snapshots_installed", "Snapshots installed."),
-		absorbedReplicas:   newCounter("replicas_absorbed", "Merged replicas destroyed by a snapshot."),
-		removedReplicas:    newCounter("replicas_removed", "Replicas destroyed after leaving their range."),
-		damagedReplicas:    newCounter("replicas_damaged", "Replicas in which a corrupt hot table was found."),
-		overloadRefusals:   newCounter("overload_refusals", "Writes refused for lack of memory."),
+		flushBytes:          newCounter("flush_bytes", "Bytes of hot tables written from memtables."),
+		hotCompactionBytes:  newCounter("hot_compaction_bytes", "Bytes of hot tables written by compaction."),
+		evictedBytes:        newCounter("evicted_bytes", "Bytes of uploaded hot tables evicted."),
+		snapshotBytes:       newCounter("snapshot_sent_bytes", "Bytes of tables sent in snapshots."),
+		overflowBytes:       newCounter("overflow_bytes", "Bytes of hot tables stored in the bucket for lack of disk space."),
+		splits:              newCounter("splits", "Splits applied as leader."),
+		merges:              newCounter("merges", "Merges applied as leader."),
+		mergeAborts:         newCounter("merge_aborts", "Merges aborted as leader."),
+		installedSnapshots:  newCounter("snapshots_installed", "Snapshots installed."),
+		absorbedReplicas:    newCounter("replicas_absorbed", "Merged replicas destroyed by a snapshot."),
+		removedReplicas:     newCounter("replicas_removed", "Replicas destroyed after leaving their range."),
+		damagedReplicas:     newCounter("replicas_damaged", "Replicas in which a corrupt hot table was found."),
+		droppedMessageBytes: newCounter("overload_dropped_bytes", "Bytes of Raft messages dropped because a worker's inbox was full."),
+		overloadRefusals:    newCounter("overload_refusals", "Writes refused for lack of memory."),
 	}
 }
 

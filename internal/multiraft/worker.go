@@ -120,11 +120,17 @@ func (w *worker) enqueueCall(call *kv.Call) {
 	}
 }
 
-// enqueueMessages copies envelopes that belong to this worker.
+// enqueueMessages copies envelopes that belong to this worker, unless its inbox is full.
 func (w *worker) enqueueMessages(from keyspace.NodeID, envelopes []byte) {
+	m := w.manager
 	w.inboxMutex.Lock()
-	w.inbox.messages = append(w.inbox.messages, messageRun{from: from, size: len(envelopes)})
-	w.inbox.messageData = append(bytepool.Grow(w.inbox.messageData, len(envelopes)), envelopes...)
+	// Leaders need only a majority, so nothing else limits what reaches a node that is slower than the others. They send dropped entries again.
+	if int64(len(w.inbox.messageData))*int64(len(m.workers)) > m.MemoryLimit/32 {
+		m.metrics.droppedMessageBytes.Add(float64(len(envelopes)))
+	} else {
+		w.inbox.messages = append(w.inbox.messages, messageRun{from: from, size: len(envelopes)})
+		w.inbox.messageData = append(bytepool.Grow(w.inbox.messageData, len(envelopes)), envelopes...)
+	}
 	w.inboxMutex.Unlock()
 	w.signal.Notify()
 }

@@ -1,0 +1,20 @@
+package multiraft
+
+import (
+	"testing"
+
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+func TestInboxOfASlowWorkerStaysWithinItsMemoryShare(t *testing.T) {
+	const memoryLimit, frameBytes = 32 << 20, 64 << 10
+	m := &Manager{Options: Options{MemoryLimit: memoryLimit, Scheduler: sched.NewReal()}, metrics: newMetrics(nil)}
+	m.workers = []*worker{newWorker(m), newWorker(m)}
+	for range 100 {
+		m.workers[0].enqueueMessages(2, make([]byte, frameBytes))
+	}
+	queued := &m.workers[0].inbox
+	if size := len(queued.messageData); size != memoryLimit/64+frameBytes || size != len(queued.messages)*frameBytes {
+		t.Errorf("the inbox holds %d bytes in %d runs, expected one frame more than %d bytes", size, len(queued.messages), memoryLimit/64)
+	}
+}
