@@ -44,11 +44,18 @@ func (c *Core) Reset(config Config) {
 	*c = Core{id: config.ID, log: entryLog{compacted: config.Applied, pool: config.Pool}, state: config.HardState, applied: config.Applied.Index}
 	c.log.buffer = c.log.inlineBuffer[:0]
 	c.setMembers(config.Members)
+	if config.OwnsEntries && len(config.Entries) > len(c.log.inlineBuffer) {
+		c.log.buffer = config.Entries[:0]
+	}
 	for _, entry := range config.Entries {
 		if entry.Index != c.log.getLastIndex()+1 {
 			panic(fmt.Sprintf("replica %d: recovered entry %d does not follow index %d", c.id, entry.Index, c.log.getLastIndex()))
 		}
-		c.log.appendCopy(entry)
+		if config.OwnsEntries {
+			c.log.appendEntry(entry)
+		} else {
+			c.log.appendCopy(entry)
+		}
 	}
 	c.state.Commit = max(c.state.Commit, c.applied)
 	if c.state.Commit > c.log.getLastIndex() {

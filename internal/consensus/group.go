@@ -124,6 +124,8 @@ type Config struct {
 	HardState HardState
 	// Entries follow Applied without a gap, and are durable.
 	Entries []Entry
+	// OwnsEntries makes the group take over the memory of Entries instead of copying it, which after a restart is hundreds of megabytes in all.
+	OwnsEntries bool
 	// Pool, if set, supplies the memory of entries' data and gets it back when they are compacted.
 	Pool *BufferPool
 }

@@ -32,6 +32,12 @@ type recovery struct {
 	tombstones map[keyspace.RangeID]keyspace.ReplicaID
 	// entries is the buffer of the update that is being replayed.
 	entries []consensus.Entry
+	// replayRecord skips the updates of other shards' ranges.
+	shardIndex, shardCount uint64
+}
+
+func (r *recovery) ownsRange(rangeID keyspace.RangeID) bool {
+	return uint64(rangeID)%r.shardCount == r.shardIndex
 }
 
 // Open recovers the node's replicas from the checkpoint records and the WAL, and connects them to their peers.
@@ -42,10 +48,14 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	if err != nil {
 		return nil, err
 	}
+	replay := newParallelReplay(m.Scheduler, recovered, len(m.workers))
 	m.log, err = wal.Open(wal.Options{
 		FS: m.Ballast, Directory: WALDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, MaxSpareCount: 2, OnSynced: m.notifySynced, OnFailure: m.OnFailure,
 		SegmentSize: m.Tuning.WALSegmentSize,
-	}, recovered.replayRecord)
+	}, replay.addRecord)
+	if err == nil {
+		err = replay.finishReplay(recovered)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open the WAL: %w", err)
 	}
@@ -108,6 +118,7 @@ func newManager(options Options) *Manager {
 
 func (m *Manager) restoreReplica(recovered *recoveredReplica, version *engine.Version) {
 	w := m.getWorker(recovered.checkpoint.RangeID)
+	recovered.checkpoint.IsDisposable = true
 	w.runLocked(func() {
 		w.lastSequence = m.log.GetLastSequence()
 		s := w.addSlot(&recovered.checkpoint, replica.HotTier{Version: version, EvictedGeneration: recovered.hot.EvictedGeneration})
@@ -116,12 +127,10 @@ func (m *Manager) restoreReplica(recovered *recoveredReplica, version *engine.Ve
 			m.spans.replaceSpans(nil, spanEntry{span: state.Descriptor.Span, slot: s})
 		}
 	})
-	// The replica has its own copy.
-	recovered.checkpoint.Entries = nil
 }
 
 func loadCheckpoints(records map[string][]byte) (*recovery, error) {
-	r := &recovery{replicas: map[keyspace.RangeID]*recoveredReplica{}, tombstones: map[keyspace.RangeID]keyspace.ReplicaID{}}
+	r := &recovery{replicas: map[keyspace.RangeID]*recoveredReplica{}, tombstones: map[keyspace.RangeID]keyspace.ReplicaID{}, shardCount: 1}
 	for _, key := range slices.Sorted(maps.Keys(records)) {
 		name, number, isRangeRecord := strings.Cut(key, "/")
 		if !isRangeRecord {
@@ -178,7 +187,7 @@ func (r *recovery) replayRecord(sequence wal.Sequence, record []byte) error {
 			return err
 		}
 		r.entries = update.entries
-		if update.replicaID < r.tombstones[update.rangeID] {
+		if !r.ownsRange(update.rangeID) || update.replicaID < r.tombstones[update.rangeID] {
 			continue
 		}
 		// A replica without data can have voted before its first checkpoint.

@@ -18,6 +18,8 @@ type Checkpoint struct {
 	Deduplication []byte
 	// Entries follow Applied.
 	Entries []consensus.Entry
+	// IsDisposable lets a replica take over the memory of Entries.
+	IsDisposable bool
 }
 
 // Capture is a checkpoint in progress. It becomes valid once the view's memtables are in hot tables.
@@ -134,7 +136,7 @@ func (r *Replica) InstallCheckpoint(checkpoint *Checkpoint, hot HotTier) {
 
 func (r *Replica) loadCheckpoint(checkpoint *Checkpoint, hot HotTier) {
 	r.loadData(checkpoint, hot)
-	config := consensus.Config{ID: r.id, Applied: checkpoint.Applied, HardState: checkpoint.HardState, Entries: checkpoint.Entries, Pool: r.pool}
+	config := consensus.Config{ID: r.id, Applied: checkpoint.Applied, HardState: checkpoint.HardState, Entries: checkpoint.Entries, OwnsEntries: checkpoint.IsDisposable, Pool: r.pool}
 	if config.HardState.Term < checkpoint.Applied.Term {
 		config.HardState.Term, config.HardState.Vote = checkpoint.Applied.Term, 0
 	}
