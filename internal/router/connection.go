@@ -249,7 +249,7 @@ func (c *connection) takeFrame() (frame *frameBuffer, sendTime time.Time) {
 	}
 	wakeCount := 1
 	if len(c.queued) > 0 {
-		sendTime, wakeCount = c.pacer.getSendTime(len(c.queued), c.inFlight.getCount(), now), 0
+		sendTime, wakeCount = c.pacer.getSendTime(len(c.queued), c.inFlight.getCount(), c.inFlight.writeCount, now), 0
 		if now.Before(sendTime) {
 			wakeCount = c.pacer.targetCount - len(c.queued)
 		}

@@ -18,6 +18,7 @@ type inFlightTable struct {
 	freeIndexes []uint32
 	sequence    uint64
 	weight      int64
+	writeCount  int
 }
 
 type slot struct {
@@ -25,6 +26,7 @@ type slot struct {
 	tag       uint64
 	sentTick  int
 	weight    int64
+	isWrite   bool
 }
 
 func (t *inFlightTable) getCount() int { return len(t.slots) - len(t.freeIndexes) }
@@ -38,8 +40,11 @@ func (t *inFlightTable) add(operation *Operation, tick int) (tag uint64) {
 	}
 	t.sequence++
 	tag = t.sequence<<slotBits | uint64(index)
-	t.slots[index] = slot{operation: operation, tag: tag, sentTick: tick, weight: getWeight(&operation.Request)}
+	t.slots[index] = slot{operation: operation, tag: tag, sentTick: tick, weight: getWeight(&operation.Request), isWrite: operation.Request.Kind.IsWrite()}
 	t.weight += t.slots[index].weight
+	if t.slots[index].isWrite {
+		t.writeCount++
+	}
 	return tag
 }
 
@@ -59,6 +64,9 @@ func (t *inFlightTable) remove(tag uint64) *Operation {
 	}
 	operation := t.slots[index].operation
 	t.weight -= t.slots[index].weight
+	if t.slots[index].isWrite {
+		t.writeCount--
+	}
 	t.slots[index] = slot{}
 	t.freeIndexes = append(t.freeIndexes, index)
 	return operation

@@ -7,6 +7,9 @@ const (
 	batchDivisor = 8
 	// maxBatchDelay bounds that wait when the outstanding requests are slow ones.
 	maxBatchDelay = 500 * time.Microsecond
+	// maxWriteBatchDelay replaces it when outstanding writes alone justify the wait. Unlike reads from the bucket, many writes are slow
+	// only on a busy node, which larger frames relieve. With many clients, no stream fills a frame within maxBatchDelay (journal/scale-out.md).
+	maxWriteBatchDelay = 16 * time.Millisecond
 )
 
 // pacer decides when a sender has enough records for a frame, which costs as much CPU as dozens of records (journal/client-batching.md).
@@ -14,20 +17,23 @@ const (
 // The zero value is a batch that the sender has not seen yet.
 type pacer struct {
 	targetCount int
-	sendTime    time.Time
+	startTime   time.Time
 }
 
 // needsSender reports whether to wake the sender, now that the batch has grown to count records.
 func (p *pacer) needsSender(count int) bool { return count == 1 || count == p.targetCount }
 
-// getSendTime returns when to send a batch of count records.
-func (p *pacer) getSendTime(count, outstandingCount int, now time.Time) time.Time {
+// getSendTime returns when to send a batch of count records. outstandingCount includes writeCount.
+func (p *pacer) getSendTime(count, outstandingCount, writeCount int, now time.Time) time.Time {
 	p.targetCount = outstandingCount / batchDivisor
 	if count >= p.targetCount {
 		return now
 	}
-	if p.sendTime.IsZero() {
-		p.sendTime = now.Add(maxBatchDelay)
+	if p.startTime.IsZero() {
+		p.startTime = now
 	}
-	return p.sendTime
+	if count < writeCount/batchDivisor {
+		return p.startTime.Add(maxWriteBatchDelay)
+	}
+	return p.startTime.Add(maxBatchDelay)
 }

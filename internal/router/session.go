@@ -199,7 +199,7 @@ func (s *session) waitForResponses(spare []*sessionCall) (calls []*sessionCall, 
 		s.mutex.Lock()
 		deadline := heartbeatTime
 		if len(s.completed) > 0 {
-			deadline = s.pacer.getSendTime(len(s.completed), s.unansweredCount, now)
+			deadline = s.pacer.getSendTime(len(s.completed), s.unansweredCount, 0, now)
 		}
 		isOpen = !s.isClosed
 		if isDue := !now.Before(deadline); !isOpen || isDue && s.unansweredCount > 0 {
