@@ -15,6 +15,10 @@ const (
 	maxEchoAgeTimeouts = 10
 	// trafficTimeouts is how long heartbeats continue after a frame to a node that shares no range, in suspicion timeouts.
 	trafficTimeouts = 4
+	// A peer that answers again within maxExtendedTimeouts suspicion timeouts was slow, not down. For extensionTimeouts it is allowed twice that
+	// silence, because the elections that follow wrong suspicions add to an overload (journal/scale-out.md).
+	maxExtendedTimeouts = 6
+	extensionTimeouts   = 60
 )
 
 // liveness is the failure detector's state for one peer. Ticks are this node's unless stated otherwise.
@@ -32,6 +36,8 @@ type liveness struct {
 	isRestarting bool
 	// receivedTick is the peer's own last tick.
 	receivedTick int64
+	// extendedTimeoutTicks replaces the suspicion timeout until extendedUntilTick.
+	extendedTimeoutTicks, extendedUntilTick int64
 }
 
 type outgoingHeartbeat struct {
@@ -143,6 +149,7 @@ func (m *Manager) recordHeartbeat(peer *peerState, message *heartbeat) {
 	}
 	if message.Witnessed.Boot == m.boot {
 		if message.EchoedTick > peer.echoedTick && m.tick-message.EchoedTick <= maxEchoAgeTimeouts*m.timeoutTicks {
+			m.extendTimeout(peer)
 			peer.echoedTick, peer.progressTick, peer.isRestarting = message.EchoedTick, m.tick, false
 			peer.isDisconnected = peer.isDisconnected && message.EchoedTick <= peer.disconnectTick
 		}
@@ -152,6 +159,22 @@ func (m *Manager) recordHeartbeat(peer *peerState, message *heartbeat) {
 		}
 	}
 	m.updateSuspicion(peer)
+}
+
+// extendTimeout learns from the silence that an echo has just ended. It requires mutex.
+func (m *Manager) extendTimeout(peer *peerState) {
+	silentTicks, maxTicks := m.tick-peer.progressTick, maxExtendedTimeouts*m.timeoutTicks
+	if peer.isMonitored && peer.echoedTick > 0 && !peer.isDisconnected && !peer.isRestarting && silentTicks >= m.timeoutTicks && silentTicks <= maxTicks {
+		peer.extendedTimeoutTicks = max(m.getTimeoutTicks(peer), min(2*silentTicks, maxTicks))
+		peer.extendedUntilTick = m.tick + extensionTimeouts*m.timeoutTicks
+	}
+}
+
+func (m *Manager) getTimeoutTicks(peer *peerState) int64 {
+	if m.tick < peer.extendedUntilTick {
+		return peer.extendedTimeoutTicks
+	}
+	return m.timeoutTicks
 }
 
 // HandleDisconnect implements transport.Receiver.
@@ -176,7 +199,7 @@ func (m *Manager) getSuspicionReason(peer *peerState) string {
 		return "the connection failed"
 	case peer.isRestarting:
 		return "it restarted"
-	case m.tick-peer.progressTick >= m.timeoutTicks:
+	case m.tick-peer.progressTick >= m.getTimeoutTicks(peer):
 		return "heartbeats are not echoed"
 	case health != nil && health.IsDiskStalled:
 		return "its disk is stalled"

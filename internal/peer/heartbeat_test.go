@@ -96,3 +96,21 @@ func TestHeartbeatsRunOnlyWhileNeeded(t *testing.T) {
 		cluster.require(cluster.frameCount == 0, "nodes without peers sent %d frames", cluster.frameCount)
 	})
 }
+
+func TestWrongSuspicionExtendsTimeoutTemporarily(t *testing.T) {
+	runThreeNodes(t, func(cluster *testCluster, a, b, _ *testNode) {
+		isSuspectedAfterPause := func(duration time.Duration) bool {
+			a.events = nil
+			b.process.Pause()
+			cluster.process.Sleep(duration)
+			b.process.Resume()
+			cluster.process.Sleep(time.Second)
+			return a.hasEvent(b.id, Suspected)
+		}
+		cluster.require(isSuspectedAfterPause(time.Second), "the first pause caused no suspicion")
+		cluster.require(!isSuspectedAfterPause(time.Second), "a second pause of the same length caused suspicion")
+		cluster.require(isSuspectedAfterPause((maxExtendedTimeouts+1)*DefaultSuspicionTimeout), "a pause beyond the longest timeout caused no suspicion")
+		cluster.process.Sleep(extensionTimeouts * DefaultSuspicionTimeout)
+		cluster.require(isSuspectedAfterPause(time.Second), "the extension did not expire")
+	})
+}
