@@ -16,9 +16,11 @@ import (
 
 const (
 	// operationTimeout is how long the client may retry one operation before it counts as an error.
-	operationTimeout    = 60 * time.Second
-	progressInterval    = 5 * time.Second
-	readBackConcurrency = 512
+	operationTimeout = 60 * time.Second
+	progressInterval = 5 * time.Second
+	// The shares of a run divide readBackConcurrency, down to minReadBackConcurrency each.
+	readBackConcurrency    = 512
+	minReadBackConcurrency = 128
 )
 
 // job is the state of one run.
@@ -184,7 +186,7 @@ func (j *job) readSampleBack(ctx context.Context) int64 {
 
 	var answeredCount atomic.Int64
 	var group errgroup.Group
-	group.SetLimit(readBackConcurrency)
+	group.SetLimit(max(readBackConcurrency/int(j.checker.share.Count), minReadBackConcurrency))
 	for _, r := range sample {
 		group.Go(func() error {
 			if ctx.Err() == nil && j.getAndCheck(ctx, r) {
