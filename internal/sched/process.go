@@ -48,6 +48,13 @@ func (p *Process) Sleep(duration time.Duration) {
 // NewSignal implements Scheduler.
 func (p *Process) NewSignal() Signal { return &simulatedSignal{process: p} }
 
+// NewYielder implements Scheduler. Computation takes no simulated time, so there is nothing to yield.
+func (p *Process) NewYielder() Yielder { return simulatedYielder{} }
+
+type simulatedYielder struct{}
+
+func (simulatedYielder) YieldIfDue() {}
+
 // GetSimulation returns the simulation that runs the process.
 func (p *Process) GetSimulation() *Simulation { return p.simulation }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // adapterPaths matches the files of simulated packages that talk to the operating system and never run in a simulation.
-var adapterPaths = regexp.MustCompile(`^\.\./(transport/|objstore/s3|sched/real\.go|vfs/os|sim/batch\.go)|_test\.go$`)
+var adapterPaths = regexp.MustCompile(`^\.\./(transport/|objstore/s3|sched/real|vfs/os|sim/batch\.go)|_test\.go$`)
 
 var (
 	bannedImports   = []string{"crypto/rand", "math/rand", "net/http", "os", "golang.org/x/sync/errgroup", "golang.org/x/sync/singleflight"}

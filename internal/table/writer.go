@@ -67,6 +67,9 @@ func (w *Writer) Reset(output io.Writer) {
 	}
 }
 
+// SetCompression changes the codec of the blocks that follow.
+func (w *Writer) SetCompression(compression Compression) { w.options.Compression = compression }
+
 // GetEntryCount returns the number of entries in the open table.
 func (w *Writer) GetEntryCount() int64 { return w.entryCount }
 

@@ -18,13 +18,6 @@ const (
 // NewYielder implements Scheduler.
 func (r *Real) NewYielder() Yielder { return &realYielder{} }
 
-// NewYielder implements Scheduler. Computation takes no simulated time, so there is nothing to yield.
-func (p *Process) NewYielder() Yielder { return simulatedYielder{} }
-
-type simulatedYielder struct{}
-
-func (simulatedYielder) YieldIfDue() {}
-
 type realYielder struct{ sliceEnd time.Time }
 
 func (y *realYielder) YieldIfDue() {
