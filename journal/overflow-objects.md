@@ -26,6 +26,7 @@ It passed its directed tests and four process runs of 12 minutes. The simulator'
 | 2 | 2 of at least 450 | The blocked leader steps down every 2 s, and after each election it resent entries that the follower had. Refusing those restarted the follower's own delay of 2 s, so it never moved a table. | An entry that is in the log needs no space. | `TestFullFollowerAdmitsEntriesThatItAlreadyHas` |
 | 3 | 1 of the same | Ten halves of splits shared their tables, and each snapshot copied 1.7 MB at a `snapshot_rate` of 256 KiB/s. It was slow, not stuck. | A snapshot into the bucket is not paced. | The seed |
 | 4 | 1 of about 2,800 | Everything was uploaded, but the tables stayed just below the eviction threshold, and the WAL left no room for a write. The directed test shows it without any outage: a value of an eighth of the limit. | A refused write evicts as much as it needs. | `TestUploadedTablesAreEvictedForLargeWrite` |
+| 5 | 1 of about 4,200 without the profile | The fix of 4 counted unapplied writes once, and admission six times. Inherited entries stay unapplied until the refused one commits. | Eviction uses the measure that admission does. | The seed |
 
 For 3, I first exempted every snapshot that the leader marks as required. That mark is also set just after an election, before the healthy follower has answered, so a returning node could have lost its pacing.
 

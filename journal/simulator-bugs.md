@@ -36,7 +36,7 @@ Each run was 102,400 fresh seeds on 32 machines of eight cores.
 | 4f804ea | 3,000,000 | 0 |
 
 One bug failed a seed in each of the first two runs and was still open in the third, which did not meet it: a follower without room for a snapshot, together with a lost replica, stopped the range.
-[Overflow objects](overflow-objects.md) fixed it; that page lists the four further bugs that the simulator found in the fix.
+[Overflow objects](overflow-objects.md) fixed it; that page lists the further bugs that the simulator found in the fix.
 
 ## Mistakes in the simulator
 

@@ -250,7 +250,7 @@ func (m *Manager) refreshBudget() {
 func (m *Manager) classifyDiskUse(use diskUse) peer.DiskState {
 	b := &m.budget
 	// The WAL's open and spare segments matter only after the limit has fallen, when they could keep writes throttled for good.
-	openWALBytes := m.getOpenWALBytes()
+	openWALBytes := m.log.GetAllocatedBytes() - m.log.GetClosedBytes()
 	pressureBytes := min(b.getDiskShare(pressurePercent), max(m.getBacklogLimit()-uploadSlackBytes, b.diskLimit.Load()/8))
 	switch {
 	case use.retainedBytes >= b.getDiskShare(fullPercent) || m.isOutOfSpace() || b.stalledAppend.isRecent() || b.droppingIntervalCount.Load() >= shortageIntervalCount:
@@ -264,9 +264,6 @@ func (m *Manager) classifyDiskUse(use diskUse) peer.DiskState {
 	}
 }
 
-// getOpenWALBytes returns the part of the WAL that no flush frees.
-func (m *Manager) getOpenWALBytes() int64 { return m.log.GetAllocatedBytes() - m.log.GetClosedBytes() }
-
 func (m *Manager) isOutOfSpace() bool { return m.budget.failedWrite.isRecent() || m.Ballast.IsInUse() }
 
 // getEvictionTarget returns how many bytes of uploaded tables the disk needs evicted.
@@ -276,7 +273,9 @@ func (m *Manager) getEvictionTarget(use diskUse) (byteCount int64) {
 	}
 	if m.budget.refusedWrite.isRecent() {
 		// On a small disk, a write can lack space while the stored bytes are below the threshold.
-		byteCount = max(byteCount, use.storedBytes+m.getOpenWALBytes()+m.budget.refusedBytes.Load()-m.budget.getDiskShare(truncationPercent))
+		// Unapplied writes count, since they may commit only together with the refused one.
+		lastingBytes := use.peakBytes - m.log.GetClosedBytes() - m.budget.reservedBytes.Load()
+		byteCount = max(byteCount, lastingBytes+m.budget.refusedBytes.Load()-m.budget.getDiskShare(truncationPercent))
 	}
 	if m.isOutOfSpace() {
 		// A quota does not show in the free space, so the limit may not have fallen.
