@@ -13,8 +13,8 @@ import (
 	"testing"
 )
 
-// adapterPaths matches the files of simulated packages that talk to the operating system and never run in a simulation.
-var adapterPaths = regexp.MustCompile(`^\.\./(transport/|objstore/s3|sched/real|vfs/os|sim/batch\.go)|_test\.go$`)
+// adapterPaths matches the files of simulated packages that adapt the operating system or Prometheus, and that no simulated task runs.
+var adapterPaths = regexp.MustCompile(`^\.\./(transport/|backup/directory\.go|telemetry/collector\.go|objstore/s3|sched/real|vfs/os|sim/batch\.go)|_test\.go$`)
 
 var (
 	bannedImports   = []string{"crypto/rand", "math/rand", "net/http", "os", "golang.org/x/sync/errgroup", "golang.org/x/sync/singleflight"}
