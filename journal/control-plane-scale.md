@@ -20,6 +20,7 @@ references to objects that exist only in a listing. [docs/capacity.md](../docs/c
 | Retries and address requests dialed random nodes, and no connection closed | Prefer 16 open connections; a node closes idle ones above that | Median node 24 streams, then 85 after 13 s without a zone; 408 on one | 35, then 31, and 18 after 10 s more |
 | Lists of routes were CBOR | The binary encoding that redirects already used | 37 ms and 1.01 MB for 12,000 | 12 ms and 0.67 MB |
 | Each page of changes copied all changes, and 32 new leaders copied the whole directory | Page inside the directory; update equal spans in place | 14% and 19% of a profile at 100,000 ranges | Not timed by itself |
+| The coordinator inserted each reported range by itself, and `WaitUntilBalanced` made it describe all ranges ten times a second | One pass for each report; a pause of 20 µs per range between polls | 2.5 s of CPU in the split phase at 600 nodes, 1.5 s in the balance phase | 1.3 s and 0.8 s, with the previous row; the first run shared its machine |
 | The collector kept a map entry for each object | Sorted shards of 16 bytes a reference | 337 MB | 112 MB |
 | Every node was sent every mostly dead object | Only those that its ranges reference | Up to 65,536 IDs to each of 600 nodes | Each ID to its three holders |
 | The metadata cache was 1/24 of the disk | `metadata_cache_size` | 1.8 TB of disk for a reference node's 46 GB | 380 GB |
