@@ -72,11 +72,12 @@ func (f *scheduleFlags) runShare(command *cobra.Command, flags *clientFlags, job
 	defer file.Close()
 	return runBenchClient(command, flags, func(ctx context.Context, current invocation) error {
 		recording, err := bench.RunShareOnCluster(ctx, current.router.GetEndpoints(), current.credentials, options)
-		if err != nil {
+		if recording == nil {
 			return printBenchReport(command, nil, err, current.isJSON)
 		}
+		// An interrupted run is saved too, since it may be costly to repeat. Its report shows what is missing.
 		saveErr := errors.Join(bench.WriteRecording(file, recording), file.Close())
-		return cmp.Or(printBenchReport(command, bench.SummarizeRecordings(recording), nil, current.isJSON), saveErr)
+		return cmp.Or(printBenchReport(command, bench.SummarizeRecordings(recording), nil, current.isJSON), err, saveErr)
 	})
 }
 
