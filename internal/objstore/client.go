@@ -147,7 +147,8 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 	err := send(deadline)
 	breaker.recordResult(err)
 	client.activity.recordRequest(operation, client.scheduler.Now(), err)
-	client.limiter.releaseSlot(c.priority, errors.Is(err, ErrThrottled))
+	// An overloaded store may time out instead of throttling, and each timeout then costs it a new connection.
+	client.limiter.releaseSlot(c.priority, errors.Is(err, ErrThrottled) || errors.Is(err, sched.ErrTimeout) && deadline.Before(c.deadline))
 	switch {
 	case err == nil:
 		client.byteCounts.WithLabelValues(operation.String(), c.priority.String()).Add(float64(size))
