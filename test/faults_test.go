@@ -35,24 +35,37 @@ var faultSettings = []string{
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	startFaultCluster(t).checkUnderFaults(nil)
+}
+
+func startFaultCluster(t *testing.T) *testCluster {
 	// This test has time limits, so on a small machine it shares the cores with at most one other cluster.
 	acquireSlots(t, clusterSlots, minClusterCount)
-	c := startAdditionalCluster(t, clusterOptions{
+	return startAdditionalCluster(t, clusterOptions{
 		nodeCount: *faultReplicaCount + 2, settings: append(faultSettings, fmt.Sprint("replicas=", *faultReplicaCount)), nodeArguments: []string{"--log-level", "debug"},
 	})
+}
+
+// checkUnderFaults runs the checker and the faults. If backups is not nil, it takes backups meanwhile and checks some of them.
+func (c *testCluster) checkUnderFaults(backups *backupSeries) {
+	t := c.t
 	injector := newFaultInjector(c, *faultReplicaCount, *faultSeed, *faultPattern)
 	directory := filepath.Dir(c.GetDescriptionPath())
 	progress, err := os.Create(filepath.Join(directory, "checker.log"))
 	requireNoError(t, err)
 	defer progress.Close()
 
-	report, err := checker.Run(t.Context(), checker.Options{
+	options := checker.Options{
 		Endpoints: c.GetEndpoints(), Duration: *faultDuration, MeterRate: *faultMeterRate, Seed: *faultSeed,
 		Progress: progress, HistoryPath: filepath.Join(directory, "history.gz"),
 		InjectFaults: func(ctx context.Context, workload *checker.Workload) error {
 			return injector.injectFaults(ctx, workload, *faultDuration, progress)
 		},
-	})
+	}
+	if backups != nil {
+		backups.addToRun(&options)
+	}
+	report, err := checker.Run(t.Context(), options)
 	summary, _ := json.Marshal(map[string]any{"faults": injector.counts, "report": report}) // Both are plain data.
 	t.Logf("%s", summary)
 	if err != nil {

@@ -35,6 +35,8 @@ type Options struct {
 	Seed uint64
 	// InjectFaults, if set, runs while the workload does, and the workload outlasts it. It must repair its faults before it returns.
 	InjectFaults func(ctx context.Context, workload *Workload) error
+	// RecordBackups, if set, runs on the caller's goroutine after the last call, and before the history is checked.
+	RecordBackups func(workload *Workload)
 	// Progress receives a line for each phase and each few seconds of load.
 	Progress io.Writer
 	// HistoryPath, if set, names a gzip file that receives every recorded operation, whether or not the checks pass.
@@ -74,6 +76,9 @@ func Run(ctx context.Context, options Options) (Report, error) {
 	report, err := r.runLoad(ctx)
 	if err == nil {
 		err = r.readFinalState(ctx)
+	}
+	if err == nil && options.RecordBackups != nil {
+		options.RecordBackups(workload)
 	}
 	r.printProgress("checking the history")
 	err = errors.Join(err, workload.checkHistory())
@@ -115,7 +120,7 @@ func (r *run) runWorkload(ctx context.Context) error {
 	r.printProgress("recording under %s; history times count from %s", r.workload.prefix, r.workload.startTime.Format(time.StampMicro))
 	window, cancel := context.WithTimeout(ctx, r.Duration)
 	defer cancel()
-	defer startTasks(ctx, slices.Concat(r.workload.listTasks(), r.operator.listTasks(), r.workload.listOperationTasks()), r.Seed)()
+	defer startTasks(ctx, slices.Concat(r.workload.listTasks(), r.operator.listTasks(), r.workload.listOperationTasks(), r.workload.listWriterTasks()), r.Seed)()
 	if r.InjectFaults != nil {
 		if err := r.InjectFaults(ctx, r.workload); err != nil {
 			return err

@@ -65,8 +65,10 @@ func (r *recorder) allocateValueID() history.ValueID {
 	return history.ValueID(r.valueCount.Add(1))
 }
 
-func (r *recorder) getInstant() history.Instant {
-	elapsed := time.Since(r.startTime)
+func (r *recorder) getInstant() history.Instant { return r.convertTime(time.Now()) }
+
+func (r *recorder) convertTime(t time.Time) history.Instant {
+	elapsed := t.Sub(r.startTime)
 	return history.Instant{Order: int64(elapsed), Elapsed: elapsed}
 }
 

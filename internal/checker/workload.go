@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,16 +35,19 @@ const (
 // callTimeouts mixes calls that expire during a fault with calls that outlast it, and the 10 s deduplication record.
 var callTimeouts = []time.Duration{50 * time.Millisecond, 300 * time.Millisecond, time.Second, time.Second, 3 * time.Second, 15 * time.Second}
 
-// Workload is the recorded traffic. It has three kinds of keys:
+// Workload is the recorded traffic. It has four kinds of keys:
 //
 //   - Registers get puts, deletes, conditional writes, gets and scans from all clients at once (P2, P3). Earlier
 //     registers get a few, which reach tiered data (P4).
 //   - Unique keys are written once, so no later write can hide the loss of one (P1), or the effect of a refused one.
+//   - Burst keys get overlapping writes from one client.Writer, and must end with the last one.
 //   - Bulk keys fill the disks (P5).
 type Workload struct {
 	*recorder
 	stores []namedStore
 	prefix keyspace.Key
+	// omittedValueEnds maps each history.ValueID that recordBurst omitted to the history.Instant at which its burst had ended.
+	omittedValueEnds sync.Map
 }
 
 func newWorkload(stores []namedStore, prefix keyspace.Key) *Workload {

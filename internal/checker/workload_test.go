@@ -2,14 +2,17 @@ package checker
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/curlew-grid/tierkv/client"
+	"github.com/curlew-grid/tierkv/internal/history"
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
@@ -117,5 +120,47 @@ func TestChecksDetectEachDefect(t *testing.T) {
 				t.Errorf("checkHistory returned %.500v, expected an error that contains %q", err, expectedMessage)
 			}
 		})
+	}
+}
+
+func newFakeStore() namedStore {
+	return namedStore{&defectiveStore{values: map[string][]byte{}, previous: map[string][]byte{}}, "fake"}
+}
+
+func TestBurstMustEndWithItsLastAcknowledgedWrite(t *testing.T) {
+	statuses := []kv.Status{kv.StatusOK, kv.StatusUnknown, kv.StatusOK, kv.StatusRetry}
+	for storedIndex, isLegal := range []bool{false, true, true, false} {
+		s := newFakeStore()
+		w := newWorkload([]namedStore{s}, "check/")
+		var writes []burstWrite
+		for _, status := range statuses {
+			writes = append(writes, burstWrite{"key", history.Operation{IsWrite: true, Start: w.getInstant(), Value: w.allocateValueID(), Status: status}, 1})
+		}
+		s.store.(*defectiveStore).values["key"] = encodeValue(writes[storedIndex].operation.Value)
+		time.Sleep(time.Millisecond) // Calls with equal timestamps would count as concurrent.
+		w.recordBurst(t.Context(), s, writes)
+		if err := w.checkHistory(); (err == nil) != isLegal {
+			t.Errorf("with the value of write %d, checkHistory returned %v, expected a legal history: %t", storedIndex, err, isLegal)
+		}
+	}
+}
+
+func TestBackupMustHoldAValueFromItsInterval(t *testing.T) {
+	const key = "check/key"
+	// The backup overlaps only the write of value 3.
+	for copiedValue, isLegal := range []bool{false, false, true, true, false} {
+		source, copied := newFakeStore(), newFakeStore()
+		w := newWorkload([]namedStore{source}, "check/")
+		var instants []history.Instant
+		for range 4 {
+			_ = w.writeKey(t.Context(), source, key, history.Operation{Value: w.allocateValueID()}) // The store has no defect.
+			time.Sleep(time.Millisecond)
+			instants = append(instants, w.getInstant())
+			time.Sleep(time.Millisecond)
+		}
+		copied.store.(*defectiveStore).values[key] = encodeValue(history.ValueID(copiedValue))
+		if err := errors.Join(w.recordCopy(t.Context(), copied, instants[1], instants[2]), w.checkHistory()); (err == nil) != isLegal {
+			t.Errorf("with value %d in the backup, the check returned %v, expected a legal history: %t", copiedValue, err, isLegal)
+		}
 	}
 }
