@@ -24,7 +24,7 @@ const (
 
 const (
 	// putsPerGenerator is the rate that one goroutine sustains with ample idle time.
-	putsPerGenerator = 150_000
+	putsPerGenerator = 75_000
 	// A generator blocks, and its lag grows, at this many writes of its own or this many reads of all generators.
 	maxWritesInFlight = 1 << 17
 	maxReadsInFlight  = 50_000

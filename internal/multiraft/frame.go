@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/peer"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/replica"
 )
 
@@ -67,9 +68,12 @@ func (m *Manager) dispatchMessages(from keyspace.NodeID, payload []byte) {
 func (w *worker) deliverMessages(from keyspace.NodeID, envelopes []byte) {
 	var slots [chunkLength]*slot
 	var sizes [chunkLength]uintptr
+	lookahead := prefetch.NewLookahead(envelopes)
 	for reader := codec.NewReader(envelopes); reader.HasMore(); {
 		chunk, count := reader, 0
 		for ; reader.HasMore() && count < chunkLength; count++ {
+			// Another core wrote the envelopes, and each header depends on the one before.
+			lookahead.Advance(reader.GetRemaining())
 			rangeID, body := readEnvelopeHeader(&reader)
 			if slots[count], sizes[count] = w.slots.guessSlot(rangeID), leaderSize; isAppend(body) {
 				sizes[count] = followerSize

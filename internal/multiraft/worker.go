@@ -18,28 +18,12 @@ import (
 )
 
 const (
-	// maxQueuedCallCount bounds a worker's inbox; further calls are refused.
-	maxQueuedCallCount = 1 << 16
 	// callOverheadBytes estimates the memory of a call in progress beyond its key and value.
 	callOverheadBytes = 512
 	// maxKeptBufferBytes is the most capacity that a reused buffer keeps after a burst.
 	maxKeptBufferBytes = 4 << 20
 	overloadMessage    = "the node is overloaded"
 )
-
-type peerChange struct {
-	nodeID       keyspace.NodeID
-	hasRestarted bool
-}
-
-// inbox holds the events that wait for a worker.
-type inbox struct {
-	calls []*kv.Call
-	// messages lists the consecutive parts of messageData.
-	messages    []messageRun
-	messageData []byte
-	peerChanges []peerChange
-}
 
 // syncWaiter is a replica that waits for its part of a WAL record.
 type syncWaiter struct {
@@ -106,44 +90,6 @@ func newWorker(m *Manager) *worker {
 	}
 }
 
-func (w *worker) enqueueCall(call *kv.Call) {
-	w.inboxMutex.Lock()
-	queuedCount := len(w.inbox.calls)
-	if queuedCount < maxQueuedCallCount {
-		w.inbox.calls = append(w.inbox.calls, call)
-	}
-	w.inboxMutex.Unlock()
-	if queuedCount == 0 {
-		w.signal.Notify()
-	} else if queuedCount >= maxQueuedCallCount {
-		call.Complete(kv.Response{Status: kv.StatusRetry, Message: overloadMessage})
-	}
-}
-
-// enqueueMessages copies envelopes that belong to this worker, unless its inbox is full.
-func (w *worker) enqueueMessages(from keyspace.NodeID, envelopes []byte) {
-	m := w.manager
-	w.inboxMutex.Lock()
-	// Leaders need only a majority, so nothing else limits what reaches a node that is slower than the others. They send dropped entries again.
-	if int64(len(w.inbox.messageData))*int64(len(m.workers)) > m.MemoryLimit/32 {
-		m.metrics.droppedMessageBytes.Add(float64(len(envelopes)))
-	} else {
-		w.inbox.messages = append(w.inbox.messages, messageRun{from: from, size: len(envelopes)})
-		w.inbox.messageData = append(bytepool.Grow(w.inbox.messageData, len(envelopes)), envelopes...)
-	}
-	w.inboxMutex.Unlock()
-	w.signal.Notify()
-}
-
-func (w *worker) enqueuePeerChange(change peerChange) {
-	w.inboxMutex.Lock()
-	if !slices.Contains(w.inbox.peerChanges, change) {
-		w.inbox.peerChanges = append(w.inbox.peerChanges, change)
-	}
-	w.inboxMutex.Unlock()
-	w.signal.Notify()
-}
-
 // runLocked lets another task use the worker's replicas. The worker then processes whatever run caused.
 func (w *worker) runLocked(run func()) {
 	w.mutex.Lock()
@@ -162,28 +108,30 @@ func (w *worker) runLoop() {
 		w.inboxMutex.Lock()
 		events, w.inbox = w.inbox, events
 		w.inboxMutex.Unlock()
-		wakeAt := w.processPacedBatch(&events)
+		wakeAt := w.processEvents(events)
 		clear(events.calls)
 		events = inbox{calls: events.calls[:0], messages: events.messages[:0], messageData: bytepool.Reset(events.messageData)}
 		w.signal.Wait(wakeAt)
 	}
 }
 
-// processPacedBatch is processBatch, followed by the rest of Options.BatchInterval.
-func (w *worker) processPacedBatch(events *inbox) time.Time {
+// processEvents runs one or more batches, and then waits for the rest of Options.BatchInterval. It returns the result of the last batch.
+func (w *worker) processEvents(events inbox) (wakeAt time.Time) {
 	scheduler, interval := w.manager.Scheduler, w.manager.BatchInterval
-	if interval == 0 {
-		return w.processBatch(events)
-	}
 	startTime := scheduler.Now()
-	wakeAt := w.processBatch(events)
-	// Abs bounds the sleep when the clock is set back.
-	scheduler.Sleep(max(0, interval-scheduler.Now().Sub(startTime).Abs()))
+	for wakeAt = w.processBatch(events.takeBatch()); !events.isEmpty(); wakeAt = w.processBatch(events.takeBatch()) {
+		// The WAL writer and the senders that the batch woke are queued behind this task.
+		scheduler.Yield()
+	}
+	if interval > 0 {
+		// Abs bounds the sleep when the clock is set back.
+		scheduler.Sleep(max(0, interval-scheduler.Now().Sub(startTime).Abs()))
+	}
 	return wakeAt
 }
 
 // processBatch handles events and returns the time of the next tick, or zero if no replica needs one.
-func (w *worker) processBatch(events *inbox) time.Time {
+func (w *worker) processBatch(events inbox) time.Time {
 	m := w.manager
 	m.refreshBudget()
 	w.mutex.Lock()

@@ -57,3 +57,21 @@ func AcquireSlice(slice []byte) {
 		acquireBytes(unsafe.Pointer(&slice[0]), uintptr(min(len(slice), maxSliceBytes)))
 	}
 }
+
+// Lookahead loads a buffer ahead of a parser that reads it from the start.
+type Lookahead struct{ unloaded []byte }
+
+// NewLookahead returns the Lookahead of data.
+func NewLookahead(data []byte) Lookahead { return Lookahead{data} }
+
+// Advance takes the suffix of the buffer that the parser has yet to read.
+func (l *Lookahead) Advance(unread []byte) {
+	const stepBytes = 1 << 10
+	if len(unread)-len(l.unloaded) >= stepBytes || len(l.unloaded) == 0 || len(unread) == 0 {
+		return
+	}
+	l.unloaded = unread[len(unread)-min(len(l.unloaded), len(unread)):]
+	size := min(len(l.unloaded), stepBytes)
+	loadBytes(unsafe.Pointer(&l.unloaded[0]), uintptr(size))
+	l.unloaded = l.unloaded[size:]
+}

@@ -131,7 +131,8 @@ func (s *session) admitFrame(frame []byte, calls []*kv.Call) ([]*kv.Call, error)
 		return nil, err
 	}
 	var weight int64
-	for reader.HasMore() {
+	for lookahead := prefetch.NewLookahead(frame); reader.HasMore(); {
+		lookahead.Advance(reader.GetRemaining())
 		if len(calls) == maxFrameRequestCount {
 			return nil, fmt.Errorf("%w: frame has more than %d requests", codec.ErrCorrupt, maxFrameRequestCount)
 		}

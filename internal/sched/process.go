@@ -45,6 +45,9 @@ func (p *Process) Sleep(duration time.Duration) {
 	t.blockUntilWoken()
 }
 
+// Yield implements Scheduler.
+func (p *Process) Yield() { p.Sleep(0) }
+
 // NewSignal implements Scheduler.
 func (p *Process) NewSignal() Signal { return &simulatedSignal{process: p} }
 

@@ -43,6 +43,9 @@ func (r *Real) Random() *rand.Rand { return r.random }
 // Sleep implements Scheduler.
 func (r *Real) Sleep(duration time.Duration) { r.NewSignal().Wait(time.Now().Add(duration)) }
 
+// Yield implements Scheduler.
+func (r *Real) Yield() { runtime.Gosched() }
+
 // NewSignal implements Scheduler.
 func (r *Real) NewSignal() Signal {
 	return &realSignal{isSet: make(chan struct{}, 1), stopped: r.stopped}

@@ -15,6 +15,8 @@ type Scheduler interface {
 	Now() time.Time
 	// Sleep blocks the calling task.
 	Sleep(duration time.Duration)
+	// Yield lets the other runnable tasks run first.
+	Yield()
 	// NewSignal returns a signal that is not set.
 	NewSignal() Signal
 	// Random returns a generator that all tasks may share. It is unpredictable in production.
