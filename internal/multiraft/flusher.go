@@ -6,7 +6,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/wal"
 )
@@ -115,8 +114,9 @@ func (m *Manager) truncateLogs() {
 	}
 	// Sacrificing the longest logs lets the most ranges still catch up without a snapshot.
 	slices.SortStableFunc(logs, func(a, b retainedLog) int { return cmp.Compare(b.byteCount, a.byteCount) })
+	var slots []*slot
 	for i := 0; i < len(logs) && excessBytes > 0; i++ {
-		logs[i].slot.run((*replica.Replica).CompactAppliedLog)
-		excessBytes -= logs[i].byteCount
+		slots, excessBytes = append(slots, logs[i].slot), excessBytes-logs[i].byteCount
 	}
+	runOnSlots(slots, func(_ int, s *slot) { s.replica.CompactAppliedLog() })
 }

@@ -110,7 +110,7 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 	var capture *replica.Capture
 	s.run(func(r *replica.Replica) {
 		if isNeeded(r) {
-			capture, s.logHoldUntil, isRequired = new(r.CaptureState()), m.getDeadline(stepTimeout), r.NeedsForQuorum(to)
+			capture, s.logHoldUntil, isRequired = new(r.CaptureSnapshot()), m.getDeadline(stepTimeout), r.NeedsForQuorum(to)
 		}
 	})
 	if capture == nil {

@@ -109,14 +109,14 @@ func (r *Replica) compactReplicatedLog() {
 
 // findReplicatedIndex returns, on a leader, the last applied index that no member with disk space lacks.
 // While a live member without space is behind, members that are down do not count: the log kept for them would prevent its snapshot.
-// Neither does a member that is down and lacks discarded entries, since it needs a snapshot whatever is kept.
+// A member that lacks discarded entries does not count until its snapshot is captured, since it cannot use earlier ones.
 func (r *Replica) findReplicatedIndex() keyspace.LogIndex {
 	index, isSnapshotNeeded := r.applied.Index, false
 	for _, member := range r.group.GetMembers() {
 		if member.ID == r.id {
 			continue
 		}
-		if match := r.group.GetProgress(member.ID).Match; match >= r.applied.Index || match < r.discardedIndex && !r.host.IsAlive(member.NodeID) {
+		if match := r.group.GetProgress(member.ID).Match; match >= r.applied.Index || match < r.discardedIndex {
 			continue
 		} else if r.host.GetHeadroom(member.NodeID) != HeadroomNone {
 			index = min(index, match)

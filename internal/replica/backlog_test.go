@@ -41,7 +41,7 @@ func TestBacklogThatTheQuorumNeedsIsNotDeferred(t *testing.T) {
 	})
 }
 
-func TestLogIsNotKeptForDownMemberThatNeedsASnapshot(t *testing.T) {
+func TestLogIsKeptOnlyFromTheSnapshotThatAMemberNeeds(t *testing.T) {
 	runLedGroup(t, func(g *testGroup) {
 		g.isolateHost(g.c)
 		g.a.suspectedNode = 3
@@ -51,6 +51,10 @@ func TestLogIsNotKeptForDownMemberThatNeedsASnapshot(t *testing.T) {
 		g.a.CompactAppliedLog()
 		if g.a.submitRequest(g.newPut("k", "dropped")); g.a.GetLogBytes() != 0 {
 			t.Fatalf("the leader keeps %d bytes of log after a gap, expected none", g.a.GetLogBytes())
+		}
+		g.a.CaptureSnapshot().View.Release()
+		if g.a.submitRequest(g.newPut("k", "follows the snapshot")); g.a.GetLogBytes() == 0 {
+			t.Fatal("the leader dropped an entry that follows the snapshot")
 		}
 	})
 }

@@ -45,6 +45,12 @@ func (r *Replica) BeginCheckpoint() Capture {
 	return r.CaptureState()
 }
 
+// CaptureSnapshot is CaptureState for a member that will need the log from the captured index on.
+func (r *Replica) CaptureSnapshot() Capture {
+	r.discardedIndex = 0
+	return r.CaptureState()
+}
+
 // CaptureState is BeginCheckpoint for a snapshot: the memtables stay open.
 func (r *Replica) CaptureState() Capture {
 	hardState, entries := r.group.GetPersisted(r.applied.Index)
