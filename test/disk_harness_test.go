@@ -27,9 +27,9 @@ import (
 const (
 	mebibyte        = 1 << 20
 	bulkConcurrency = 64
-	// Sampling at fullDiskSamplingInterval takes a fifth of a test's CPU, so only -full does it. CI runs both.
-	diskSamplingInterval     = 20 * time.Millisecond
-	fullDiskSamplingInterval = 2 * time.Millisecond
+	// Sampling at diskSamplingInterval takes a fifth of a test's CPU. A directory below half its limit cannot reach it within slowSamplingInterval.
+	diskSamplingInterval = 2 * time.Millisecond
+	slowSamplingInterval = 20 * time.Millisecond
 	// stableRefusalDuration is how long every write must be refused before a disk counts as full: a flush or a WAL truncation can end a shorter refusal.
 	stableRefusalDuration = 2 * time.Second
 )
@@ -168,13 +168,14 @@ func measureDirectory(directory string) (byteCount int64) {
 func (c *testCluster) enforceDiskLimit(node *devcluster.Node, limit int64) {
 	var peakBytes atomic.Int64
 	var sampler sync.WaitGroup
-	interval := diskSamplingInterval
-	if *isFullSize {
-		interval = fullDiskSamplingInterval
-	}
 	sampler.Go(func() {
-		for ; c.t.Context().Err() == nil; time.Sleep(interval) {
-			peakBytes.Store(max(peakBytes.Load(), measureDirectory(node.DataDirectory)))
+		for c.t.Context().Err() == nil {
+			byteCount, interval := measureDirectory(node.DataDirectory), diskSamplingInterval
+			if byteCount < limit/2 {
+				interval = slowSamplingInterval
+			}
+			peakBytes.Store(max(peakBytes.Load(), byteCount))
+			time.Sleep(interval)
 		}
 	})
 	c.t.Cleanup(func() {

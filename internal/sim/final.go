@@ -36,7 +36,7 @@ func (c *client) runFinalChecks() error {
 		{"read-back", c.readAllKeys},
 		{"counter", c.checkCounter},
 		{"replica comparison", c.compareReplicas},
-		{"writes", func() error { return c.waitUntil(c.probeWrites) }},
+		{"writes", func() error { return c.waitUntil(func() error { return c.probeKeys(c.workload.keys) }) }},
 		{"power loss of all machines", c.cyclePower},
 		{"verification", func() error { return c.waitUntil(c.verifyCluster) }},
 		{"tiering", c.tierAllKeys},
@@ -226,10 +226,15 @@ func (c *client) compareReplica(m *machine, rangeID keyspace.RangeID) error {
 	return nil
 }
 
-// probeWrites puts one key in every range. It leaves the counter alone, since it also runs while clients increment that.
+// probeWrites is probeKeys for the time during which clients increment the counter, so it leaves that key out.
 func (c *client) probeWrites() error {
+	return c.probeKeys(slices.DeleteFunc(slices.Clone(c.workload.keys), func(key string) bool { return key == counterKey }))
+}
+
+// probeKeys puts one of the sorted keys in each range that holds any.
+func (c *client) probeKeys(keys []string) error {
 	const timeout = 30 * time.Second
-	for remaining := slices.DeleteFunc(slices.Clone(c.workload.keys), func(key string) bool { return key == counterKey }); len(remaining) > 0; {
+	for remaining := keys; len(remaining) > 0; {
 		key := remaining[0]
 		if response := c.writeKey(key, history.Operation{Value: c.workload.addValue(c.random, c.scenario.MaxValueSize)}, timeout); response.Status != kv.StatusOK {
 			return fmt.Errorf("put of key %q: %w", key, response.GetError())

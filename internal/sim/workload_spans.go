@@ -9,7 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
-// counterKey follows all other keys, and changes only by compare-and-swap.
+// counterKey follows all other keys, and changes only by compare-and-swap until the final checks.
 const counterKey = "n/counter"
 
 // drawErasedSpan favours small spans, which cut references in two and leave data around them to check.
