@@ -71,7 +71,7 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	if certificates != nil {
 		newTLSConfig = certificates.NewClientConfig
 	}
-	network := transport.NewTLS(&relay, newTLSConfig)
+	network := transport.NewTCP(&relay, newTLSConfig)
 	listeners.node = transport.SplitListener(listeners.node, &relay, certificate.HasNodeCertificate)
 	running, err := node.Start(options.node, node.Environment{
 		Scheduler: sched.NewReal(), FS: disk, Network: network, Dialer: rpc.NewNodeDialer(certificates), ObjectStore: store, Logger: logger,

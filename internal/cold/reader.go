@@ -32,12 +32,11 @@ type Options struct {
 	MetadataMemoryBytes int64
 }
 
-// ReadError reports that the keys of Span could not be read from Object. objstore.IsDamage tells a missing or corrupt object from an outage.
+// ReadError reports that the keys of Span could not be read. objstore.IsDamage tells a missing or corrupt object from an outage.
 // A missing object is normal if the manifest has changed since the read began.
 type ReadError struct {
-	Object manifest.ObjectID
-	Span   keyspace.Span
-	Err    error
+	Span keyspace.Span
+	Err  error
 }
 
 // Error implements error.
@@ -183,7 +182,7 @@ func (r *Reader) searchTable(t *manifest.Table, metadata *table.Metadata, key []
 }
 
 func newReadError(reference *manifest.Reference, err error) error {
-	return &ReadError{Object: reference.Table.Object, Span: reference.Span, Err: err}
+	return &ReadError{Span: reference.Span, Err: err}
 }
 
 // getCacheKey returns the key of the bytes at offset in the table. It does not name a range, so splits and merges keep the cache.

@@ -15,23 +15,19 @@ type Version struct {
 	store          *Store
 	references     []Reference
 	tables         []*hotTable
-	bytes          int64
 	referenceCount atomic.Int32
 }
 
 // NewVersion returns a Version with one reference count, and takes ownership of newestFirst.
 // Each table must be held by another Version or by an open FileWriter. It never blocks.
 func (s *Store) NewVersion(newestFirst []Reference) *Version {
-	version := &Version{store: s, references: slices.Clip(newestFirst), tables: s.findTables(newestFirst, 1), bytes: SumBytes(newestFirst)}
+	version := &Version{store: s, references: slices.Clip(newestFirst), tables: s.findTables(newestFirst, 1)}
 	version.referenceCount.Store(1)
 	return version
 }
 
 // GetReferences returns the references, newest first. The caller must not modify them.
 func (v *Version) GetReferences() []Reference { return v.references }
-
-// GetBytes returns the total of the references' Bytes.
-func (v *Version) GetBytes() int64 { return v.bytes }
 
 // Acquire adds a reference count and returns v. It never blocks.
 func (v *Version) Acquire() *Version {

@@ -136,9 +136,6 @@ func (c *Cluster) StartNode(member *Member) {
 	})
 }
 
-// GetProcess returns the scheduler of the node's last start.
-func (m *Member) GetProcess() *sched.Process { return m.process }
-
 // SetClockOffset shifts a node's clock until its next start.
 func (c *Cluster) SetClockOffset(member *Member, offset time.Duration) {
 	member.process.SetClockOffset(offset)

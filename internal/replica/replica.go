@@ -109,9 +109,6 @@ func (r *Replica) isOwnerOf(call *kv.Call) bool {
 	return r.scope.Span.Contains(call.Key)
 }
 
-// GetRangeID returns the ID of the replica's range.
-func (r *Replica) GetRangeID() keyspace.RangeID { return r.rangeID }
-
 // GetID returns the replica's ID within its range.
 func (r *Replica) GetID() keyspace.ReplicaID { return r.id }
 

@@ -95,9 +95,6 @@ func (s *Simulation) SetStepObserver(observe func(*Process)) { s.observeStep = o
 // GetElapsedTime returns the simulated time since the start, which no clock offset affects.
 func (s *Simulation) GetElapsedTime() time.Duration { return s.elapsed }
 
-// GetStepCount returns the number of task switches so far.
-func (s *Simulation) GetStepCount() uint64 { return s.stepCount }
-
 // GetTraceHash returns a digest of the task and time of every task switch so far.
 func (s *Simulation) GetTraceHash() uint64 { return s.traceHash }
 

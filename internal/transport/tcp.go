@@ -58,10 +58,8 @@ type sendQueue struct {
 }
 
 // NewTCP returns a Network that reports failed connections to receiver.
-func NewTCP(receiver Receiver) *TCP { return NewTLS(receiver, nil) }
-
-// NewTLS is NewTCP with mutual TLS, unless newTLSConfig is nil. It calls newTLSConfig for each connection.
-func NewTLS(receiver Receiver, newTLSConfig func() *tls.Config) *TCP {
+// It uses mutual TLS unless newTLSConfig is nil, and calls newTLSConfig for each connection.
+func NewTCP(receiver Receiver, newTLSConfig func() *tls.Config) *TCP {
 	t := &TCP{
 		receiver: receiver, newTLSConfig: newTLSConfig, queues: map[string]*sendQueue{},
 		sentBytes: prometheus.NewCounter(prometheus.CounterOpts{Name: "tierkv_transport_sent_bytes_total", Help: "Bytes written to peer connections."}),

@@ -48,7 +48,7 @@ func openListener(t testing.TB) net.Listener {
 // startPair returns a Network and a listener that share one receiver.
 func startPair(t testing.TB) (*TCP, net.Listener, *channelReceiver) {
 	receiver, relay := newChannelReceiver(), &Relay{}
-	network, listener := NewTCP(relay), SplitListener(openListener(t), relay, nil)
+	network, listener := NewTCP(relay, nil), SplitListener(openListener(t), relay, nil)
 	relay.SetReceiver(receiver)
 	t.Cleanup(func() {
 		network.Close()
@@ -93,7 +93,7 @@ func TestLargeFrameArrivesAndOversizedFrameIsDropped(t *testing.T) {
 }
 
 func TestQueueIsBounded(t *testing.T) {
-	network, queue, payload := NewTCP(newChannelReceiver()), &sendQueue{}, make([]byte, 1<<20)
+	network, queue, payload := NewTCP(newChannelReceiver(), nil), &sendQueue{}, make([]byte, 1<<20)
 	defer network.Close()
 	for range 2 * maxQueueBytes / len(payload) {
 		network.queueFrame(queue, nil, payload)
@@ -105,7 +105,7 @@ func TestQueueIsBounded(t *testing.T) {
 
 func TestClosedConnectionIsReportedWithoutWriteAndReopened(t *testing.T) {
 	listener, receiver := openListener(t), newChannelReceiver()
-	network, address := NewTCP(receiver), listener.Addr().String()
+	network, address := NewTCP(receiver, nil), listener.Addr().String()
 	defer network.Close()
 	for range 2 {
 		network.Send(address, []byte("a"), []byte("b"))

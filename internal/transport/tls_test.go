@@ -38,7 +38,7 @@ func TestOnlyNodeCertificatesDeliverFrames(t *testing.T) {
 				newConfig = source.NewClientConfig
 			}
 			receiver := newChannelReceiver()
-			listener, network := SplitListener(tls.NewListener(openListener(t), serverSource.NewServerConfig("h2")), receiver, certificate.HasNodeCertificate), NewTLS(receiver, newConfig)
+			listener, network := SplitListener(tls.NewListener(openListener(t), serverSource.NewServerConfig("h2")), receiver, certificate.HasNodeCertificate), NewTCP(receiver, newConfig)
 			defer listener.Close()
 			defer network.Close()
 			network.Send(listener.Addr().String(), nil, []byte("frame"))
