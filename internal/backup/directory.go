@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 // temporaryDirectory holds files until they are complete. A process that is killed leaves some there.
@@ -59,7 +60,7 @@ func (l DirectoryLocation) ReadFile(name string, size int64, verify func([]byte)
 // WriteFile implements Location.
 func (l DirectoryLocation) WriteFile(name string, data []byte) error {
 	path := l.getPath(name)
-	if err := errors.Join(createDirectory(l.getPath(temporaryDirectory)), createDirectory(filepath.Dir(path))); err != nil {
+	if err := errors.Join(vfs.CreateOSDirectories(l.getPath(temporaryDirectory)), vfs.CreateOSDirectories(filepath.Dir(path))); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(l.getPath(temporaryDirectory), "")
@@ -73,27 +74,5 @@ func (l DirectoryLocation) WriteFile(name string, data []byte) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return syncDirectory(filepath.Dir(path))
-}
-
-// createDirectory durably creates a directory and its parents.
-func createDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := createDirectory(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return syncDirectory(filepath.Dir(path))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return vfs.SyncOSDirectory(filepath.Dir(path))
 }

@@ -49,7 +49,7 @@ func openBucket(dataDirectory, name string) (*bucket, error) {
 	if err := errors.Join(os.RemoveAll(b.stagingDirectory), os.MkdirAll(b.stagingDirectory, 0o750), os.MkdirAll(b.directory, 0o750)); err != nil {
 		return nil, err
 	}
-	return b, errors.Join(syncDirectory(filepath.Dir(b.directory)), syncDirectory(dataDirectory))
+	return b, errors.Join(vfs.SyncOSDirectory(filepath.Dir(b.directory)), vfs.SyncOSDirectory(dataDirectory))
 }
 
 // escapeName maps an object name to one path element that is never "." or "..".
@@ -125,7 +125,7 @@ func (b *bucket) publishObject(name string, staged *stagedObject, condition putC
 	if err := b.renameIfMatching(name, staged.file.Name(), condition); err != nil {
 		return "", err
 	}
-	return getETag(info), syncDirectory(b.directory)
+	return getETag(info), vfs.SyncOSDirectory(b.directory)
 }
 
 func (b *bucket) renameIfMatching(name, stagedPath string, condition putCondition) error {
@@ -153,7 +153,7 @@ func (b *bucket) deleteObjects(names []string) error {
 			return err
 		}
 	}
-	return syncDirectory(b.directory)
+	return vfs.SyncOSDirectory(b.directory)
 }
 
 type listedObject struct {
@@ -187,12 +187,4 @@ func (b *bucket) listObjects(prefix, startAfter string, limit int) ([]listedObje
 		}
 	}
 	return objects, nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

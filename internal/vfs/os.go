@@ -23,7 +23,7 @@ func OpenOS(directory string) (*OS, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := createDirectories(root); err != nil {
+	if err := CreateOSDirectories(root); err != nil {
 		return nil, err
 	}
 	lock, err := os.OpenFile(root, os.O_RDONLY|unix.O_DIRECTORY, 0)
@@ -71,7 +71,7 @@ func (o *OS) Rename(oldName, newName string) error {
 }
 
 // CreateDirectory implements FS.
-func (o *OS) CreateDirectory(name string) error { return createDirectories(o.getPath(name)) }
+func (o *OS) CreateDirectory(name string) error { return CreateOSDirectories(o.getPath(name)) }
 
 // ListDirectory implements FS.
 func (o *OS) ListDirectory(name string) ([]string, error) {
@@ -84,7 +84,7 @@ func (o *OS) ListDirectory(name string) ([]string, error) {
 }
 
 // SyncDirectory implements FS.
-func (o *OS) SyncDirectory(name string) error { return syncDirectory(o.getPath(name)) }
+func (o *OS) SyncDirectory(name string) error { return SyncOSDirectory(o.getPath(name)) }
 
 // GetSpace implements FS.
 func (o *OS) GetSpace() (totalBytes, freeBytes int64, err error) {
@@ -96,22 +96,23 @@ func (o *OS) GetSpace() (totalBytes, freeBytes int64, err error) {
 	return int64(status.Blocks * blockBytes), int64(status.Bavail * blockBytes), nil
 }
 
-// createDirectories creates path and its missing parents, and syncs the entry of each one that it creates.
-func createDirectories(path string) error {
+// CreateOSDirectories creates path and its missing parents, and syncs the entry of each one that it creates.
+func CreateOSDirectories(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(path)
-	if err := createDirectories(parent); err != nil {
+	if err := CreateOSDirectories(parent); err != nil {
 		return err
 	}
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return classifyError(err)
 	}
-	return syncDirectory(parent)
+	return SyncOSDirectory(parent)
 }
 
-func syncDirectory(path string) error {
+// SyncOSDirectory makes the entries of the directory at path durable.
+func SyncOSDirectory(path string) error {
 	directory, err := os.Open(path)
 	if err != nil {
 		return err
