@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/access"
 	"github.com/curlew-grid/tierkv/internal/certificate"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/system"
 )
 
 // tokenPrefix makes a leaked token recognizable to secret scanners.
@@ -20,7 +21,7 @@ const tokenPrefix = "tkv_"
 func NewToken() string { return tokenPrefix + rand.Text() }
 
 // UserSource returns a node's cached users and their version, which is zero until the node is in a cluster. It must not block.
-type UserSource func() (users access.Users, version uint64)
+type UserSource func() (users access.Users, version system.Version)
 
 // Authenticator finds callers among the users that a node has cached. It is thread-safe.
 type Authenticator struct {
@@ -30,7 +31,7 @@ type Authenticator struct {
 
 type versionedIndex struct {
 	*access.Index
-	version uint64
+	version system.Version
 }
 
 // NewAuthenticator returns an Authenticator that follows every change of getUsers.

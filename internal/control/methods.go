@@ -45,7 +45,7 @@ var (
 	// DescribeNode returns a node's load and the ranges that it leads.
 	DescribeNode = kv.Method[DescribeNodeRequest, NodeDescription]{Name: "control.describe_node", IsReadOnly: true}
 	// WaitSystemVersion returns once the node has the given version of the system state.
-	WaitSystemVersion = kv.Method[uint64, kv.Empty]{Name: "control.wait_system_version", IsReadOnly: true}
+	WaitSystemVersion = kv.Method[system.Version, kv.Empty]{Name: "control.wait_system_version", IsReadOnly: true}
 
 	listRouteChanges = kv.Method[routesRequest, routesResponse]{Name: "control.list_route_changes", IsReadOnly: true}
 )
@@ -93,7 +93,7 @@ type DescribeNodeRequest struct {
 	// Span, if set, asks for the ranges that overlap it.
 	Span *keyspace.Span `cbor:"1,keyasint,omitempty"`
 	// SystemVersion is the version of the system state that the caller has.
-	SystemVersion uint64 `cbor:"2,keyasint"`
+	SystemVersion system.Version `cbor:"2,keyasint"`
 }
 
 // NodeDescription is the response of DescribeNode.
@@ -121,8 +121,8 @@ type reportRequest struct {
 	Zone    string           `cbor:"3,keyasint"`
 	Load    nodeapi.NodeLoad `cbor:"4,keyasint"`
 	// Ranges holds what has changed since the last report that the current coordinator acknowledged.
-	Ranges        []RangeReport `cbor:"5,keyasint,omitempty"`
-	SystemVersion uint64        `cbor:"6,keyasint"`
+	Ranges        []RangeReport  `cbor:"5,keyasint,omitempty"`
+	SystemVersion system.Version `cbor:"6,keyasint"`
 }
 
 type reportResponse struct {

@@ -7,9 +7,10 @@ package control
 
 import (
 	"errors"
-	"github.com/curlew-grid/tierkv/internal/version"
 	"sync"
 	"time"
+
+	"github.com/curlew-grid/tierkv/internal/version"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -161,7 +162,7 @@ func (s *service) proposeCommand(command system.Command) (*system.State, system.
 	return result.State.System, result.System, nil
 }
 
-func (s *service) waitSystemVersion(minVersion uint64) (kv.Empty, error) {
+func (s *service) waitSystemVersion(minVersion system.Version) (kv.Empty, error) {
 	if s.Host.GetSystemState().Version < minVersion {
 		s.reporter.wakeup.Notify()
 	}
@@ -174,7 +175,7 @@ func (s *service) waitSystemVersion(minVersion uint64) (kv.Empty, error) {
 }
 
 // getStateIfNewer returns the node's system state, or nil if it is not newer than version.
-func (s *service) getStateIfNewer(version uint64) *system.State {
+func (s *service) getStateIfNewer(version system.Version) *system.State {
 	if state := s.Host.GetSystemState(); state.Version > version {
 		return state
 	}

@@ -97,7 +97,7 @@ func (m *Manager) AcquireSealed(rangeIDs []keyspace.RangeID) ([]nodeapi.View, er
 }
 
 // SetDigestHandler implements nodeapi.Host. It must be called before Start.
-func (m *Manager) SetDigestHandler(handle func(id uint64, view nodeapi.View)) {
+func (m *Manager) SetDigestHandler(handle func(id rangestate.DigestID, view nodeapi.View)) {
 	m.handleDigest = handle
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/peer"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/wal"
@@ -41,7 +42,7 @@ type Manager struct {
 	peers          *peer.Manager
 	cold           atomic.Pointer[cold.Reader]
 	methods        *nodeapi.Registry
-	handleDigest   func(id uint64, view nodeapi.View)
+	handleDigest   func(id rangestate.DigestID, view nodeapi.View)
 
 	budget           budget
 	flushSignal      sched.Signal

@@ -246,7 +246,7 @@ func (s *slot) StartMethod(call *kv.Call, state *rangestate.State) {
 	s.worker.manager.Scheduler.Go(func() { s.runMethod(call, state) })
 }
 
-func (s *slot) StartDigest(id uint64, view replica.View) {
+func (s *slot) StartDigest(id rangestate.DigestID, view replica.View) {
 	m := s.worker.manager
 	m.Scheduler.Go(func() { m.handleDigest(id, view) })
 }

@@ -136,7 +136,7 @@ func (n *Node) GetNodeID() keyspace.NodeID {
 }
 
 // GetUsers returns the users in the node's copy of the system state, and its version, which is zero until the node has joined a cluster.
-func (n *Node) GetUsers() (access.Users, uint64) {
+func (n *Node) GetUsers() (access.Users, system.Version) {
 	if m := n.member.Load(); m != nil {
 		state := m.GetSystemState()
 		return state.Users, state.Version

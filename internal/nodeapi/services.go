@@ -59,7 +59,7 @@ type Host interface {
 	// On a full disk it returns the views that need no flush, and an error.
 	AcquireSealed(rangeIDs []keyspace.RangeID) ([]View, error)
 	// SetDigestHandler names the function that each replica calls, on a new task, when it applies ComputeDigest. The handler releases the view.
-	SetDigestHandler(handle func(id uint64, view View))
+	SetDigestHandler(handle func(id rangestate.DigestID, view View))
 	// SampleKeys returns up to 32 keys, with repeats, drawn uniformly from the leader's operations since the previous call.
 	SampleKeys(rangeID keyspace.RangeID) []keyspace.Key
 	// AcquireView returns a replica's current data, without a ReadIndex. The caller releases it.

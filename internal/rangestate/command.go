@@ -124,9 +124,12 @@ type ChangeReplicas struct {
 	Replicas      []keyspace.Replica     `cbor:"2,keyasint"`
 }
 
+// DigestID is a random number that names one comparison of replicas.
+type DigestID uint64
+
 // ComputeDigest changes nothing. It marks the log index at which replicas are compared.
 type ComputeDigest struct {
-	ID uint64 `cbor:"1,keyasint"`
+	ID DigestID `cbor:"1,keyasint"`
 }
 
 // EncodeCommand returns the data of the command's log entry.

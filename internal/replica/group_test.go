@@ -257,7 +257,7 @@ func (hostAdapter) AddMemtableBytes(int64)                         {}
 func (hostAdapter) StartBoundaryChange(*BoundaryChange)            {}
 func (hostAdapter) ReportStalledAppend(bool)                       {}
 func (hostAdapter) NotifyChange()                                  {}
-func (hostAdapter) StartDigest(_ uint64, view View)                { view.Release() }
+func (hostAdapter) StartDigest(_ rangestate.DigestID, view View)   { view.Release() }
 func (hostAdapter) StartMethod(call *kv.Call, _ *rangestate.State) { call.Response = kv.Response{} }
 func (a hostAdapter) GetTime() time.Time                           { return a.h.group.now }
 func (a hostAdapter) IsConfirmed([]keyspace.NodeID) bool           { return !a.h.isUnconfirmed }

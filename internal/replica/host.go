@@ -60,7 +60,7 @@ type Host interface {
 	// StartMethod runs a range method.
 	StartMethod(call *kv.Call, state *rangestate.State)
 	// StartDigest handles a ComputeDigest entry, and releases view.
-	StartDigest(id uint64, view View)
+	StartDigest(id rangestate.DigestID, view View)
 	// StartSnapshot sends a snapshot and calls ReportSnapshot.
 	StartSnapshot(to keyspace.Replica)
 	// StartBoundaryChange makes a split, merge or erasure durable and calls FinishBoundaryChange.

@@ -58,11 +58,14 @@ type Node struct {
 	State   NodeState       `cbor:"5,keyasint,omitempty"`
 }
 
+// Version orders the copies of a State.
+type Version uint64
+
 // State is immutable: Apply returns a modified copy.
 type State struct {
 	ClusterID keyspace.ClusterID `cbor:"1,keyasint"`
 	// Version counts the changes that nodes must learn. Allocating range IDs is not one, so splits do not broadcast the state.
-	Version uint64 `cbor:"2,keyasint"`
+	Version Version `cbor:"2,keyasint"`
 	// Nodes is sorted by ID.
 	Nodes       []Node            `cbor:"3,keyasint"`
 	NextNodeID  keyspace.NodeID   `cbor:"4,keyasint"`

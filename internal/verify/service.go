@@ -35,7 +35,7 @@ const (
 	objectTimeout       = 30 * time.Second
 )
 
-var getDigest = kv.Method[uint64, digestResponse]{Name: "verify.get_digest", IsReadOnly: true}
+var getDigest = kv.Method[rangestate.DigestID, digestResponse]{Name: "verify.get_digest", IsReadOnly: true}
 
 type digestResponse struct {
 	// IsApplied is set once the replica has applied the entry, and Digest once it has finished.
@@ -44,7 +44,7 @@ type digestResponse struct {
 }
 
 type digestEntry struct {
-	id        uint64
+	id        rangestate.DigestID
 	result    *sched.Future[digest]
 	isApplied bool
 	// userCount counts the computation and the calls that wait for it.
@@ -59,7 +59,7 @@ type service struct {
 	lastOutage atomic.Pointer[kv.Error]
 
 	mutex   sync.Mutex
-	digests map[uint64]*digestEntry
+	digests map[rangestate.DigestID]*digestEntry
 	// creationOrder lists the digests for expiry.
 	creationOrder []*digestEntry
 }
@@ -67,7 +67,7 @@ type service struct {
 // Start registers the verification methods and the digest handler.
 func Start(services *nodeapi.Services) {
 	s := &service{
-		Services: services, digests: map[uint64]*digestEntry{},
+		Services: services, digests: map[rangestate.DigestID]*digestEntry{},
 		digestSlots: sched.NewSemaphore(services.Scheduler, digestConcurrency), checkSlots: sched.NewSemaphore(services.Scheduler, checkConcurrency),
 	}
 	s.Host.SetDigestHandler(s.handleDigestEntry)
@@ -76,7 +76,7 @@ func Start(services *nodeapi.Services) {
 }
 
 // acquireEntry returns the entry of a digest, which the computation or a waiting call creates, whichever is first.
-func (s *service) acquireEntry(id uint64, isApplied bool) *digestEntry {
+func (s *service) acquireEntry(id rangestate.DigestID, isApplied bool) *digestEntry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(s.creationOrder) > 0 && s.creationOrder[0].userCount == 0 && s.Scheduler.Now().Sub(s.creationOrder[0].lastUsed) > digestLifetime {
@@ -100,7 +100,7 @@ func (s *service) releaseEntry(entry *digestEntry) (isApplied bool) {
 	return entry.isApplied
 }
 
-func (s *service) handleDigestEntry(id uint64, view nodeapi.View) {
+func (s *service) handleDigestEntry(id rangestate.DigestID, view nodeapi.View) {
 	defer view.Release()
 	entry := s.acquireEntry(id, true)
 	s.digestSlots.Acquire(1, time.Time{})
@@ -114,7 +114,7 @@ func (s *service) handleDigestEntry(id uint64, view nodeapi.View) {
 	s.releaseEntry(entry)
 }
 
-func (s *service) serveGetDigest(id uint64) (response digestResponse, _ error) {
+func (s *service) serveGetDigest(id rangestate.DigestID) (response digestResponse, _ error) {
 	entry := s.acquireEntry(id, false)
 	if result, err := entry.result.Wait(s.Scheduler.Now().Add(digestWait)); err == nil {
 		response.Digest = &result
@@ -123,7 +123,7 @@ func (s *service) serveGetDigest(id uint64) (response digestResponse, _ error) {
 	return response, nil
 }
 
-func (s *service) fetchDigest(nodeID keyspace.NodeID, id uint64) (digest, error) {
+func (s *service) fetchDigest(nodeID keyspace.NodeID, id rangestate.DigestID) (digest, error) {
 	for applyDeadline := s.Scheduler.Now().Add(applyTimeout); ; {
 		if nodeID != s.NodeID && !s.Host.IsNodeAlive(nodeID) {
 			return digest{}, errors.New("the node is down")
@@ -173,7 +173,7 @@ func (s *service) serveCheckRange(target nodeapi.RangeTarget, _ kv.Empty) (repor
 
 // compareReplicas returns the state at the entry at which it compared the voters.
 func (s *service) compareReplicas(rangeID keyspace.RangeID) (state *rangestate.State, problems []Problem, err error) {
-	id := s.Scheduler.Random().Uint64()
+	id := rangestate.DigestID(s.Scheduler.Random().Uint64())
 	result, err := s.CommitCommand(rangeID, &rangestate.Command{ComputeDigest: &rangestate.ComputeDigest{ID: id}})
 	if err != nil {
 		return nil, nil, err
