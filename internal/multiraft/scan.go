@@ -1,10 +1,8 @@
 package multiraft
 
 import (
-	"math"
 	"slices"
 
-	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/prefetch"
 )
 
@@ -73,53 +71,6 @@ func (m *Manager) visitSelectedSlots(isSelected func(s *slot) bool, visit func(s
 			})
 		}
 	}
-}
-
-// tierUsage is what the evictor needs to know of a replica.
-type tierUsage struct {
-	// pendingBytes is the sealed part of backlogBytes on a leader, and zero elsewhere.
-	backlogBytes, pendingBytes, evictableBytes int64
-	runCount                                   int64
-	// evictableSince is the creation time of the table that would be evicted first, or math.MaxInt64 if none is evictable.
-	evictableSince int64
-}
-
-func (s *slot) refreshUsage() {
-	s.setScanFlag(scanUsage, false)
-	s.usage = tierUsage{evictableSince: math.MaxInt64}
-	state := s.replica.GetState()
-	if state == nil {
-		return
-	}
-	usage, references := s.replica.GetUsage(), s.replica.GetHot().Version.GetReferences()
-	s.usage.backlogBytes, s.usage.runCount = usage.OpenBytes+usage.SealedBytes, int64(len(state.Manifest.Runs))
-	if s.replica.IsLeader() {
-		s.usage.pendingBytes = usage.SealedBytes
-	}
-	if evictable := references[len(references)-engine.CountEvictable(references, state):]; len(evictable) > 0 {
-		s.usage.evictableBytes, s.usage.evictableSince = engine.SumBytes(evictable), evictable[len(evictable)-1].CreatedAt
-	}
-}
-
-// measureTierUsage brings every slot's usage up to date, and returns the sums of the bytes and the extremes of the other fields.
-func (m *Manager) measureTierUsage() tierUsage {
-	total := tierUsage{evictableSince: math.MaxInt64}
-	addUsage := func(usage *tierUsage) {
-		total.backlogBytes += usage.backlogBytes
-		total.pendingBytes += usage.pendingBytes
-		total.evictableBytes += usage.evictableBytes
-		total.runCount, total.evictableSince = max(total.runCount, usage.runCount), min(total.evictableSince, usage.evictableSince)
-	}
-	m.visitSelectedSlots(func(s *slot) bool {
-		if !s.needsScan(scanUsage) {
-			addUsage(&s.usage)
-		}
-		return s.needsScan(scanUsage)
-	}, func(s *slot) {
-		s.refreshUsage()
-		addUsage(&s.usage)
-	})
-	return total
 }
 
 // lockedChunkLength bounds the replicas that runOnSlots handles in one hold of a worker's mutex.

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -33,18 +32,6 @@ const DefaultRegion = "us-east-1"
 
 // maxUnsizedBytes bounds a read whose length the caller does not know.
 const maxUnsizedBytes = 1 << 30
-
-// misconfigurationHints maps S3 error codes to the setting that the operator should check.
-var misconfigurationHints = map[string]string{
-	"NoSuchBucket":                 "the bucket does not exist",
-	"InvalidBucketName":            "the bucket name is invalid",
-	"InvalidAccessKeyId":           "the access key is unknown",
-	"SignatureDoesNotMatch":        "the secret key is wrong",
-	"AccessDenied":                 "the credentials are wrong or lack a permission",
-	"PermanentRedirect":            "the bucket is in another region",
-	"AuthorizationHeaderMalformed": "the region is wrong",
-	"InvalidStorageClass":          "the storage class is not supported",
-}
 
 // S3Config locates a bucket.
 type S3Config struct {
@@ -298,45 +285,6 @@ func (s *S3) Delete(names []string, deadline time.Time) error {
 			&smithy.GenericAPIError{Code: aws.ToString(first.Code), Message: aws.ToString(first.Message)})
 	}
 	return s.classifyError(err)
-}
-
-// classifyError wraps an SDK error with this package's sentinel for it. A 403 never becomes ErrNotFound,
-// although S3 answers it for a missing object when the caller may not list the bucket.
-func (s *S3) classifyError(err error) error {
-	if err == nil {
-		return nil
-	}
-	code, status := "", 0
-	if apiError, ok := errors.AsType[smithy.APIError](err); ok {
-		code = apiError.ErrorCode()
-	}
-	if responseError, ok := errors.AsType[*awshttp.ResponseError](err); ok {
-		status = responseError.HTTPStatusCode()
-	}
-	var class error
-	switch hint := misconfigurationHints[code]; {
-	case hint != "":
-		class = fmt.Errorf("%w: bucket %q at %s: %s", ErrMisconfigured, s.config.Bucket, cmp.Or(s.config.Endpoint, "Amazon S3"), hint)
-	case code == "NoSuchKey" || code == "NotFound" && isHeadError(err):
-		return ErrNotFound
-	case status == http.StatusRequestedRangeNotSatisfiable:
-		class = ErrTruncated
-	case status == http.StatusPreconditionFailed || code == "ConditionalRequestConflict":
-		class = ErrConflict
-	case isThrottlingStatus(status) || code == "SlowDown":
-		class = ErrThrottled
-	case errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded):
-		class = sched.ErrTimeout
-	default:
-		return err
-	}
-	return fmt.Errorf("%w (%w)", class, err)
-}
-
-// isHeadError tells the bodiless 404 of a HEAD from the 404 of a proxy or of a server that is not S3.
-func isHeadError(err error) bool {
-	operationError, ok := errors.AsType[*smithy.OperationError](err)
-	return ok && operationError.OperationName == "HeadObject"
 }
 
 func newRequestContext(deadline time.Time) (context.Context, context.CancelFunc) {

@@ -159,10 +159,6 @@ func (s *S3) readResponse(response *http.Response, length int64) ([]byte, error)
 	return nil, errNeedsSDK
 }
 
-func isThrottlingStatus(status int) bool {
-	return status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests
-}
-
 func (s *S3) readBody(body io.Reader, size int64) ([]byte, error) {
 	data := takeBuffer(size)
 	if _, err := io.ReadFull(body, data); err != nil {

@@ -1,0 +1,58 @@
+package backup
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+// object is a data object, with the tables in it that some ranges refer to.
+type object struct {
+	id   manifest.ObjectID
+	size int64
+	// key is the first key that refers to the object.
+	key    keyspace.Key
+	tables map[int64]table.Info
+}
+
+// listReferencedObjects returns each object once, in the order of the ranges.
+func listReferencedObjects(ranges []Range) (objects []*object) {
+	byID := map[manifest.ObjectID]*object{}
+	for _, r := range ranges {
+		for reference := range r.Manifest.ListReferences() {
+			t := &reference.Table
+			if byID[t.Object] == nil {
+				byID[t.Object] = &object{id: t.Object, size: t.ObjectSize, key: reference.Span.Start, tables: map[int64]table.Info{}}
+				objects = append(objects, byID[t.Object])
+			}
+			byID[t.Object].tables[t.Offset] = t.Info
+		}
+	}
+	return objects
+}
+
+func sumSizes(objects []*object) (total int64) {
+	for _, o := range objects {
+		total += o.size
+	}
+	return total
+}
+
+// verifyContent checks every checksum of the referenced tables. Its errors wrap codec.ErrCorrupt.
+func (o *object) verifyContent(data []byte) error {
+	if int64(len(data)) != o.size {
+		return fmt.Errorf("%w: the object has %d bytes, expected %d", codec.ErrCorrupt, len(data), o.size)
+	}
+	for _, offset := range slices.Sorted(maps.Keys(o.tables)) {
+		if err := table.VerifyTable(o.tables[offset], bytes.NewReader(data[min(offset, o.size):])); err != nil {
+			return fmt.Errorf("table at offset %d: %w", offset, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,193 @@
+package multiraft
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+)
+
+const evictTimeout = 5 * time.Second
+
+// countExpired returns how many of the oldest references state allows to be evicted and were created at or before cutoff.
+func countExpired(references []engine.Reference, state *rangestate.State, cutoff int64) int {
+	if len(references) == 0 || references[len(references)-1].CreatedAt > cutoff {
+		return 0
+	}
+	count, evictableCount := 0, engine.CountEvictable(references, state)
+	for count < evictableCount && references[len(references)-1-count].CreatedAt <= cutoff {
+		count++
+	}
+	return count
+}
+
+// runEvictor evicts uploaded tables by age and by disk use, and measures the backlog.
+func (m *Manager) runEvictor() {
+	var idle nodeapi.ScanPacer
+	for {
+		if !m.evictionSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval)) && idle.ShouldSkip(m) {
+			continue
+		}
+		cutoff := m.Scheduler.Now().Add(-m.System.GetSystemState().Settings.HotRetention).UnixNano()
+		usage := m.measureTierUsage()
+		// Evicted tables count as stored until the file system has freed them, which can take seconds.
+		use := m.measureDiskUse()
+		use.storedBytes -= m.engine.GetReleasedBytes()
+		if byteCount := m.getEvictionTarget(use); byteCount > 0 {
+			cutoff = max(cutoff, m.findEvictionCutoff(byteCount))
+		}
+		var evictedBytes int64
+		if usage.evictableSince <= cutoff {
+			evictedBytes, _ = m.evictTables(cutoff, func(s *slot) bool { return s.usage.evictableSince <= cutoff })
+		}
+		m.budget.backlogBytes.Store(usage.backlogBytes)
+		m.pendingBytes.Store(usage.pendingBytes)
+		m.maxRunCount.Store(usage.runCount)
+		// Tables that a full disk keeps from being evicted do not matter here, since writes are refused then anyway.
+		m.budget.evictableBytes.Store(max(usage.evictableBytes-evictedBytes, 0))
+		// Workers signal after every batch while the disk is above the threshold, even if nothing is evictable,
+		// and freed extents leave the allocated bytes only a moment later.
+		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval / 5)
+	}
+}
+
+// findEvictionCutoff returns the creation time up to which evictable tables hold byteCount bytes.
+func (m *Manager) findEvictionCutoff(byteCount int64) int64 {
+	// The tables of one flush share their creation time.
+	bytesByTime := map[int64]int64{}
+	m.visitSelectedSlots(func(s *slot) bool { return s.usage.evictableSince != math.MaxInt64 }, func(s *slot) {
+		references := s.replica.GetHot().Version.GetReferences()
+		// A table goes only with all older ones, whose creation times may be later if they came from another clock.
+		createdAt := int64(math.MinInt64)
+		for _, reference := range slices.Backward(references[len(references)-countExpired(references, s.replica.GetState(), math.MaxInt64):]) {
+			createdAt = max(createdAt, reference.CreatedAt)
+			bytesByTime[createdAt] += reference.Bytes
+		}
+	})
+	for _, createdAt := range slices.Sorted(maps.Keys(bytesByTime)) {
+		if byteCount -= bytesByTime[createdAt]; byteCount <= 0 {
+			return createdAt
+		}
+	}
+	return math.MaxInt64
+}
+
+// evictTables evicts the tables up to cutoff in the replicas that have data and that isSelected accepts.
+func (m *Manager) evictTables(cutoff int64, isSelected func(s *slot) bool) (evictedBytes int64, hasReachedAll bool) {
+	var slots, staleSlots []*slot
+	m.visitSelectedSlots(isSelected, func(s *slot) {
+		if s.replica.GetState() == nil {
+			return
+		}
+		references := s.replica.GetHot().Version.GetReferences()
+		if count := countExpired(references, s.replica.GetState(), cutoff); count > 0 {
+			slots = append(slots, s)
+			// Only the durable state counts (I2), so an upload that no checkpoint records yet needs one first.
+			if countExpired(references, s.durableState, cutoff) < count {
+				staleSlots = append(staleSlots, s)
+			}
+		}
+	})
+	hasReachedAll = true
+	for chunk := range slices.Chunk(staleSlots, maxFlushReplicaCount) {
+		hasReachedAll = m.tryFlush(chunk) && hasReachedAll
+	}
+	busy := m.editHotLists(slots, func(s *slot, record *hotRecord) bool {
+		count := countExpired(record.References, s.durableState, cutoff)
+		evictedBytes += record.dropOldest(count)
+		return count > 0
+	})
+	m.metrics.evictedBytes.Add(float64(evictedBytes))
+	return evictedBytes, hasReachedAll && len(busy) == 0
+}
+
+func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
+	isSelected := func(s *slot) bool {
+		return s.route.Descriptor.ID != 0 && s.route.Descriptor.Span.Overlaps(request.Span)
+	}
+	var slots []*slot
+	hasApplied := m.waitUntil(evictTimeout, func() bool {
+		hasApplied := true
+		slots = slots[:0]
+		m.visitSlots(func(s *slot) {
+			if index, isListed := request.AppliedIndexes[s.rangeID]; isListed && s.replica.GetApplied().Index < index {
+				hasApplied = false
+			}
+			if isSelected(s) {
+				slots = append(slots, s)
+			}
+		})
+		return hasApplied
+	})
+	if !hasApplied {
+		return kv.Empty{}, kv.NewError(kv.StatusRetry, "node %d has not applied the uploads of %s", m.NodeID, request.Span)
+	}
+	if err := m.flushReplicas(slots...); err != nil {
+		return kv.Empty{}, err
+	}
+	isEvicted := func() bool {
+		_, hasReachedAll := m.evictTables(math.MaxInt64, isSelected)
+		return hasReachedAll
+	}
+	if !m.waitUntil(evictTimeout, isEvicted) {
+		return kv.Empty{}, kv.NewError(kv.StatusRetry, "replicas of %s on node %d are busy", request.Span, m.NodeID)
+	}
+	for _, s := range slots {
+		if state := s.getState(); state != nil {
+			m.cold.Load().DropCachedBlocks(state.Manifest)
+		}
+	}
+	return kv.Empty{}, nil
+}
+
+// tierUsage is what the evictor needs to know of a replica.
+type tierUsage struct {
+	// pendingBytes is the sealed part of backlogBytes on a leader, and zero elsewhere.
+	backlogBytes, pendingBytes, evictableBytes int64
+	runCount                                   int64
+	// evictableSince is the creation time of the table that would be evicted first, or math.MaxInt64 if none is evictable.
+	evictableSince int64
+}
+
+func (s *slot) refreshUsage() {
+	s.setScanFlag(scanUsage, false)
+	s.usage = tierUsage{evictableSince: math.MaxInt64}
+	state := s.replica.GetState()
+	if state == nil {
+		return
+	}
+	usage, references := s.replica.GetUsage(), s.replica.GetHot().Version.GetReferences()
+	s.usage.backlogBytes, s.usage.runCount = usage.OpenBytes+usage.SealedBytes, int64(len(state.Manifest.Runs))
+	if s.replica.IsLeader() {
+		s.usage.pendingBytes = usage.SealedBytes
+	}
+	if evictable := references[len(references)-engine.CountEvictable(references, state):]; len(evictable) > 0 {
+		s.usage.evictableBytes, s.usage.evictableSince = engine.SumBytes(evictable), evictable[len(evictable)-1].CreatedAt
+	}
+}
+
+// measureTierUsage brings every slot's usage up to date, and returns the sums of the bytes and the extremes of the other fields.
+func (m *Manager) measureTierUsage() tierUsage {
+	total := tierUsage{evictableSince: math.MaxInt64}
+	addUsage := func(usage *tierUsage) {
+		total.backlogBytes += usage.backlogBytes
+		total.pendingBytes += usage.pendingBytes
+		total.evictableBytes += usage.evictableBytes
+		total.runCount, total.evictableSince = max(total.runCount, usage.runCount), min(total.evictableSince, usage.evictableSince)
+	}
+	m.visitSelectedSlots(func(s *slot) bool {
+		if !s.needsScan(scanUsage) {
+			addUsage(&s.usage)
+		}
+		return s.needsScan(scanUsage)
+	}, func(s *slot) {
+		s.refreshUsage()
+		addUsage(&s.usage)
+	})
+	return total
+}

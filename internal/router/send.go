@@ -1,0 +1,126 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
+)
+
+func (c *connection) sendRequests() error {
+	stream, err := c.dial()
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	c.mutex.Lock()
+	c.stream = stream
+	c.mutex.Unlock()
+	c.router.scheduler.Go(func() { c.fail(c.receiveResponses(stream)) })
+	for !c.hasFailed.Load() {
+		frame, sendTime := c.takeFrame()
+		if frame == nil {
+			c.sendable.Wait(sendTime)
+		} else if err := frame.sendAndRelease(stream); err != nil {
+			return err
+		}
+	}
+	return errClosed
+}
+
+func (c *connection) dial() (Stream, error) {
+	if c.isLocal {
+		return DialLocal(c.router.scheduler, c.router.options.Local), nil
+	}
+	return c.router.options.Dialer.Dial(c.address)
+}
+
+// takeFrame moves queued operations into flight and encodes them. Without a frame, it returns when to try again, or zero.
+// It encodes under the mutex because a submitter may reuse an operation's slices as soon as another task completes it.
+func (c *connection) takeFrame() (frame *frameBuffer, sendTime time.Time) {
+	now := c.router.scheduler.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isHandshakeQueued {
+		c.isHandshakeQueued, c.isHandshakeInFlight = false, true
+		frame = beginFrame(now, handshakeRequest.EstimateSize())
+		frame.data = kv.AppendRequest(frame.data, handshakeTag, &handshakeRequest)
+		return frame, now
+	}
+	c.drainIntake()
+	if c.state == stateConnecting || c.inFlight.weight >= maxInFlightWeight {
+		return nil, time.Time{}
+	}
+	wakeCount := 1
+	if len(c.queued) > 0 {
+		sendTime, wakeCount = c.pacer.getSendTime(len(c.queued), c.inFlight.getCount(), c.inFlight.writeCount, now), 0
+		if now.Before(sendTime) {
+			wakeCount = c.pacer.targetCount - len(c.queued)
+		}
+	}
+	if wakeCount > 0 {
+		if c.intake.requestWakeup(wakeCount) {
+			c.sendable.Notify()
+		}
+		return nil, sendTime
+	}
+	return c.encodeFrame(now), now
+}
+
+// encodeFrame requires the mutex.
+func (c *connection) encodeFrame(now time.Time) *frameBuffer {
+	c.activeTick = c.tick
+	count, size := 0, 0
+	for ; count < min(len(c.queued), maxFrameRequestCount); count++ {
+		if count%prefetchCount == 0 {
+			prefetchOperations(c.queued[count:min(count+prefetchCount, len(c.queued))])
+		}
+		requestSize := c.queued[count].Request.EstimateSize()
+		if count > 0 && size+requestSize > targetFrameSize {
+			break
+		}
+		size += requestSize
+	}
+	frame := beginFrame(now, size)
+	stamp := c.nodeStamp + kv.Stamp(now.Sub(c.nodeStampTime).Milliseconds())
+	for chunk := range slices.Chunk(c.queued[:count], prefetchCount) {
+		for _, operation := range chunk {
+			prefetch.LoadSlice(operation.Request.Key)
+			prefetch.LoadSlice(operation.Request.Value)
+		}
+		for _, operation := range chunk {
+			c.beginAttempt(operation, stamp)
+			frame.data = kv.AppendRequest(frame.data, c.inFlight.add(operation, c.tick), &operation.Request)
+		}
+	}
+	if len(c.queued) > 2*count {
+		clear(c.queued[:count])
+		c.queued = c.queued[count:]
+	} else {
+		c.queued = slices.Delete(c.queued, 0, count)
+	}
+	if len(c.queued) == 0 {
+		c.pacer = pacer{}
+	}
+	return frame
+}
+
+// beginAttempt gives a write a new ID and stamp while no earlier attempt can have taken effect,
+// so that the whole deduplication window is left when one first goes unanswered.
+func (c *connection) beginAttempt(operation *Operation, stamp kv.Stamp) {
+	attempts := &operation.attempts
+	if attempts.stallCount > 0 {
+		c.graceEndTick = max(c.graceEndTick, c.tick+stallTicks<<attempts.stallCount)
+	}
+	operation.Request.IsAmbiguous = attempts.isAmbiguous
+	if !operation.Request.Kind.IsWrite() || attempts.isAmbiguous {
+		return
+	}
+	c.sequence++
+	operation.Request.ID = kv.OperationID{Client: c.clientID, Sequence: c.sequence}
+	if !attempts.hasAcceptedStamp {
+		operation.Request.Stamp = stamp
+	}
+	attempts.hasAcceptedStamp = false
+}
