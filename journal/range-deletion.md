@@ -58,3 +58,9 @@ Each was run against the directed tests and up to 100 simulator seeds.
 | A retry erases again | fail | none of 100 |
 
 The last needs a read and a write of one key between two attempts, which random clients rarely manage. `TestRetriedErasureSparesLaterWrites` was added for it.
+
+## Followers that fall behind
+
+The fault test with `-race` nodes on an overloaded machine left a split's child without a leader for 2.5 minutes. Both followers of the parent were that far behind in apply:
+each deletion needs a checkpoint, a checkpoint holds all unapplied entries, and acknowledgements do not wait for apply. The followers wrote 700 MB of checkpoints and the leader 150 MB.
+A follower that is applying a deletion now accepts only four more, which holds the leader back. A limit on the time spent behind would not bound the entries that arrive during one long pause.

@@ -7,6 +7,25 @@ import (
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
 
+// maxQueuedErasureCount bounds the range deletions that a follower accepts while it applies one. Each costs a checkpoint that holds all unapplied entries,
+// so a follower that acknowledged them faster than it applies them would fall ever further behind, and delay the next split or election by minutes.
+const maxQueuedErasureCount = 4
+
+// admitErasure reports whether a follower accepts entry, which is a command. The leader sends a refused one again.
+func (r *Replica) admitErasure(entry *consensus.Entry) bool {
+	if r.boundaryChange == nil || r.boundaryChange.Erasure == nil || r.hasEntry(consensus.Position{Index: entry.Index, Term: entry.Term}) {
+		return true
+	}
+	if command, err := rangestate.DecodeCommand(entry.Data); err != nil || command.DeleteRange == nil {
+		return true
+	}
+	if r.queuedErasureCount == maxQueuedErasureCount {
+		return false
+	}
+	r.queuedErasureCount++
+	return true
+}
+
 // proposeDeleteRange logs an admitted call of kind kv.KindDeleteRange.
 func (r *Replica) proposeDeleteRange(call *kv.Call) {
 	command := &rangestate.DeleteRange{
@@ -41,6 +60,7 @@ func (r *Replica) restartLatches(span keyspace.Span) {
 
 // applyDeleteRange pauses apply until the host has flushed the memtables and clipped the hot references, which needs only the local disk (I5).
 func (r *Replica) applyDeleteRange(position consensus.Position, command *rangestate.DeleteRange) {
+	r.queuedErasureCount = max(r.queuedErasureCount-1, 0)
 	status, next := rangestate.ApplyDeleteRange(r.state, &r.deduplicator, command)
 	if next != nil {
 		r.boundaryChange = &BoundaryChange{Position: position, Result: rangestate.Result{State: next}, Erasure: command}

@@ -112,7 +112,11 @@ func (r *Replica) admitEntries(entries []consensus.Entry, commitIndex keyspace.L
 	for i := range entries {
 		// Commands need no space: Seal and CommitUpload are what frees it.
 		entry := &entries[i]
-		if !rangestate.IsWriteBatch(entry.Data) || r.host.AdmitAppend(int64(len(entry.Data))) {
+		isCommand := !rangestate.IsWriteBatch(entry.Data)
+		if isCommand && !r.admitErasure(entry) {
+			return i
+		}
+		if isCommand || r.host.AdmitAppend(int64(len(entry.Data))) {
 			continue
 		}
 		// A new leader repeats entries that the log has. Refusing one would restart the delay of the entry that lacks space.

@@ -78,6 +78,8 @@ type Replica struct {
 	strangers []keyspace.Replica
 	held      heldAppend
 	refused   refusedEntry
+	// queuedErasureCount estimates the range deletions behind the one that is being applied.
+	queuedErasureCount int
 	// deferredMembers are those whose probe waits for ResumeBacklog.
 	deferredMembers []keyspace.ReplicaID
 }
