@@ -51,3 +51,12 @@ Routes are hints, so the cost was a redirect. The age of the first page now coun
 - Every node has the list of nodes, about 50 bytes each, and a record of every node with which it has ever shared a range.
 - The system leader has a connection from every node, and the collector's index.
 - A change of a setting or a member sends the whole list of nodes to each, which is quadratic: 17 MB at 600 nodes.
+
+## What 96 real machines showed
+
+After a power loss of all nodes under load, the new coordinator made about 750 moves in 25 s, and one node reached 74 Raft peers. The simulation had missed it because it has no client load.
+Ranges came back at different times, so the load looked uneven, and each move for load caused another for the replica count. Leader transfers already waited for `split_delay`; moves did not.
+The planner also counted a running move as finished, although its old and new members are one group until then.
+
+A node now sheds replicas only after 30 s of overload without a break, and an optional move waits if it would take a node over 30 peers. Donors with twice the mean replica count are exempt,
+or three nodes could fill only nine copysets at a time. Merges have the same bound.

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
 const (
@@ -13,6 +15,10 @@ const (
 	receiverSampleSize = 4
 	// maxCandidateCount bounds the candidates whose ranges are searched for one move.
 	maxCandidateCount = 16
+	// overloadDelayFactor times split_delay is how long a node must be overloaded before its replicas move.
+	overloadDelayFactor = 3
+	// A donor with over urgentReplicaFactor times the mean replica count ignores maxPeerCount, which would slow the growth of a small cluster severalfold.
+	urgentReplicaFactor = 2
 )
 
 // moveCandidate is a way to relieve a donor: some range of source goes to target.
@@ -37,10 +43,26 @@ const (
 	preferenceForbidden
 )
 
+// markLastingOverloads selects the donors of moves for load. After a restart or at the start of a burst, ranges report their new
+// loads at different times, and copying replicas for that apparent imbalance would only add to the load.
+func (p *Planner) markLastingOverloads(m *model) {
+	previous := p.overloadSince
+	p.overloadSince = map[keyspace.NodeID]time.Time{}
+	for _, n := range m.nodes {
+		if n.usage[dimensionLoad] > m.scales[dimensionLoad].limit {
+			p.overloadSince[n.ID] = cmp.Or(previous[n.ID], m.Now)
+			n.hasLastingOverload = m.Now.Sub(p.overloadSince[n.ID]) >= overloadDelayFactor*m.Settings.SplitDelay
+		}
+	}
+}
+
 // balanceReplicas moves ranges away from the most utilized nodes. Each move lowers the sum of the squared
 // utilizations by more than a margin, so with steady input the moves come to an end.
 func (m *model) balanceReplicas(d dimension) {
 	isDonor := func(n *nodeModel) bool {
+		if d == dimensionLoad && !n.hasLastingOverload {
+			return false
+		}
 		utilization := n.getUtilization(d)
 		return n.IsLive && !n.mustEvacuate && utilization > m.scales[d].limit && utilization > math.Min(m.scales[d].mean, n.zone.meanUtilization[d])
 	}
@@ -53,6 +75,9 @@ func (m *model) balanceReplicas(d dimension) {
 // offloadNode plans one move away from donor, and reports whether it found one.
 func (m *model) offloadNode(donor *nodeModel, d dimension) bool {
 	candidates := m.listCandidates(donor, d)
+	if donor.usage[dimensionReplicas] <= urgentReplicaFactor*m.scales[dimensionReplicas].mean {
+		candidates = slices.DeleteFunc(candidates, func(c moveCandidate) bool { return !hasRoomForMovePeers(c.source.members, c.target) })
+	}
 	slices.SortStableFunc(candidates, func(a, b moveCandidate) int {
 		return cmp.Or(cmp.Compare(a.preference, b.preference), cmp.Compare(b.score, a.score))
 	})

@@ -176,8 +176,8 @@ func TestNoisyLoadCausesNoMoves(t *testing.T) {
 		for i := range c.Ranges[1:] {
 			c.Ranges[i+1].Stats.Load = 700 + 600*random.Float64()
 		}
-		// Each sample lasts for split_delay, so that the delay cannot hide a threshold that is too low.
-		for range 2 {
+		// Each sample outlasts the delays, so that they cannot hide a threshold that is too low.
+		for range overloadDelayFactor + 1 {
 			if operations := c.runPlan(); len(operations) != 0 {
 				t.Fatalf("30%% noise in a uniform load caused %+v", operations[0])
 			}
@@ -260,5 +260,43 @@ func BenchmarkPlanOperations(b *testing.B) {
 				c.planner.PlanOperations(&c.Cluster)
 			}
 		})
+	}
+}
+
+func TestBriefOverloadMovesNothingAndLastingOneKeepsPeersBounded(t *testing.T) {
+	c := newTestCluster(t, 96, 3, 1920, 3)
+	c.runUntilSettled()
+	setSkewedLoad := func(load float64) {
+		for i := 1; i < len(c.Ranges); i++ {
+			if c.Ranges[i].Stats.Load = 0; c.Ranges[i].Descriptor.ListNodes()[0] <= 6 {
+				c.Ranges[i].Stats.Load = load
+			}
+		}
+	}
+	isMove := func(operation Operation) bool { return operation.Kind == OperationMove }
+	delay := overloadDelayFactor * c.Settings.SplitDelay
+	for _, load := range []float64{1000, 1000, 0, 1000, 1000} {
+		if setSkewedLoad(load); slices.ContainsFunc(c.runPlan(), isMove) {
+			t.Fatalf("replicas moved for an overload that had lasted less than %s", delay)
+		}
+		c.advanceTime(delay * 2 / 3)
+	}
+	groups := map[keyspace.RangeID][]keyspace.NodeID{}
+	for _, r := range c.Ranges[1:] {
+		groups[r.Descriptor.ID] = r.Descriptor.ListNodes()
+	}
+	moves := slices.DeleteFunc(c.runPlan(), func(operation Operation) bool { return !isMove(operation) })
+	for _, move := range moves {
+		groups[move.Range.ID] = append(groups[move.Range.ID], move.Nodes...)
+	}
+	peers, peerCount := map[keyspace.NodeID][]keyspace.NodeID{}, 0
+	for _, group := range groups {
+		for _, id := range group {
+			peers[id] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(peers[id], group))))
+			peerCount = max(peerCount, len(peers[id])-1)
+		}
+	}
+	if len(moves) == 0 || peerCount > maxPeerCount {
+		t.Fatalf("%d moves give a node %d peers, expected some moves and at most %d peers", len(moves), peerCount, maxPeerCount)
 	}
 }

@@ -118,6 +118,8 @@ type Planner struct {
 	mergeableSince map[keyspace.RangeID]time.Time
 	// leaderOverloadSince is when some node began to lead too much of the load, or zero if none does.
 	leaderOverloadSince time.Time
+	// overloadSince holds when the replicas of each overloaded node began to take too much of the load.
+	overloadSince map[keyspace.NodeID]time.Time
 }
 
 // PlanOperations returns the operations to start now, at most one per range.
@@ -129,6 +131,7 @@ func (p *Planner) PlanOperations(cluster *Cluster) []Operation {
 	if cluster.Settings.AutoBalance && !cluster.IsBalancingPaused {
 		m.dissolveCopysets()
 		m.balanceReplicas(dimensionDisk)
+		p.markLastingOverloads(m)
 		m.balanceReplicas(dimensionLoad)
 		m.balanceReplicas(dimensionReplicas)
 		p.balanceLeaderLoad(m)

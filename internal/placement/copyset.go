@@ -14,6 +14,8 @@ const (
 	// A node with fewer than minCopysetCount copysets may push its partners over maxScatter by scatterExcess, so that a new node is never shut out.
 	minCopysetCount = 2
 	scatterExcess   = 4
+	// maxPeerCount bounds a node's peers during optional moves, in which the old and the new members form one Raft group.
+	maxPeerCount = 30
 	// copysetsPerNode is the number of copysets over which a node's replicas should spread, so that several nodes share its failover and repair.
 	copysetsPerNode = 4
 )
@@ -164,6 +166,30 @@ func (s nodeSet) predictScatter() int {
 	return scatter
 }
 
+func recordMovePeers(source, target nodeSet) {
+	members := slices.Concat(source, target)
+	for _, n := range members {
+		for _, other := range members {
+			if other != n && !n.movePeers.containsNode(other) {
+				n.movePeers = append(n.movePeers, other)
+			}
+		}
+	}
+}
+
+// hasRoomForMovePeers reports whether a move from source to target keeps every node within maxPeerCount. A node may always take part in one move.
+func hasRoomForMovePeers(source, target nodeSet) bool {
+	hasNoRoom := func(n *nodeModel) bool {
+		if len(n.movePeers) == 0 || len(n.peers)+len(n.movePeers)+len(source)+len(target) <= maxPeerCount {
+			return false
+		}
+		isAdded := func(other *nodeModel) bool { return n.isNewPeer(other) && !n.movePeers.containsNode(other) }
+		addedCount := source.countNodes(isAdded) + target.subtractSet(source).countNodes(isAdded)
+		return addedCount > 0 && len(n.peers)+n.movePeers.countNodes(n.isNewPeer)+addedCount > maxPeerCount
+	}
+	return !slices.ContainsFunc(source, hasNoRoom) && !slices.ContainsFunc(target, hasNoRoom)
+}
+
 // getCopysetShare returns the number of ranges above which a copyset should not grow if a new one can be formed.
 func (m *model) getCopysetShare() float64 { return m.scales[dimensionReplicas].mean / copysetsPerNode }
 
@@ -206,7 +232,7 @@ func (m *model) dissolveCopyset(source *copyset) {
 		for _, n := range source.members {
 			for _, set := range n.copysets {
 				// Moving only into sets that are at least as large keeps two sets from exchanging their ranges.
-				if !set.isStable || set.rangeCount < source.rangeCount || !m.canReplaceCopyset(source.members, set.members) {
+				if !set.isStable || set.rangeCount < source.rangeCount || !m.canReplaceCopyset(source.members, set.members) || !hasRoomForMovePeers(source.members, set.members) {
 					continue
 				}
 				if cost := set.members.subtractSet(source.members).sumUtilization(dimensionReplicas); best == nil || cost < bestCost {

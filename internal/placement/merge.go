@@ -57,7 +57,7 @@ func (m *model) planMerge(left, right *rangeModel) bool {
 		moved, target = left, right.copyset.members
 	}
 	if left.copyset != right.copyset {
-		if !m.canSendCopy(moved.leader) || !m.canReceiveCopies(target.subtractSet(moved.copyset.members)) {
+		if !m.canSendCopy(moved.leader) || !m.canReceiveCopies(target.subtractSet(moved.copyset.members)) || !hasRoomForMovePeers(moved.copyset.members, target) {
 			return false
 		}
 		m.relocateRange(moved, target)

@@ -52,12 +52,15 @@ type nodeModel struct {
 	// mustEvacuate is set if the node's replicas must be rebuilt elsewhere.
 	mustEvacuate bool
 	// isReceiver caches CanReceive.
-	isReceiver         bool
-	wasDiskImpaired    bool
-	laggingCount       int
-	usage              [dimensionCount]float64
-	copysets           []*copyset
-	peers              nodeSet
+	isReceiver      bool
+	wasDiskImpaired bool
+	laggingCount    int
+	usage           [dimensionCount]float64
+	copysets        []*copyset
+	peers           nodeSet
+	// movePeers holds the nodes that share a range with this one during running and planned moves.
+	movePeers          nodeSet
+	hasLastingOverload bool
 	incoming, outgoing copyTraffic
 }
 
@@ -156,6 +159,7 @@ func (m *model) addRange(index int) {
 			target = append(target, m.getNode(id))
 		}
 		r.addCopyTraffic(target.subtractSet(members))
+		recordMovePeers(members, target)
 		members = target
 	}
 	members.sortByID()
@@ -228,6 +232,7 @@ func (m *model) canRebalance(r *rangeModel) bool {
 // relocateRange records in the model that r is moving to target.
 func (m *model) relocateRange(r *rangeModel, target nodeSet) {
 	r.addCopyTraffic(target.subtractSet(r.copyset.members))
+	recordMovePeers(r.copyset.members, target)
 	r.isBusy = true
 	m.detachRange(r)
 	m.attachRange(r, target)

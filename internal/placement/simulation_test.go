@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -162,7 +163,7 @@ func (c *testCluster) moveRange(r *Range, nodeIDs []keyspace.NodeID) {
 }
 
 // runUntilSettled applies plans until one is empty, and returns the number of copies that they made.
-// It advances the time by split_delay when leader transfers are waiting for that.
+// It advances the time by split_delay when transfers or moves for load are waiting for that.
 func (c *testCluster) runUntilSettled() int {
 	c.t.Helper()
 	const maxPlanCount = 5000
@@ -170,7 +171,10 @@ func (c *testCluster) runUntilSettled() int {
 	for planCount := 0; ; planCount++ {
 		operations := c.runPlan()
 		if len(operations) == 0 {
-			if since := c.planner.leaderOverloadSince; since.IsZero() || c.Now.Sub(since) >= c.Settings.SplitDelay {
+			isMoveWaiting := slices.ContainsFunc(slices.Collect(maps.Values(c.planner.overloadSince)), func(since time.Time) bool {
+				return c.Now.Sub(since) < overloadDelayFactor*c.Settings.SplitDelay
+			})
+			if since := c.planner.leaderOverloadSince; !isMoveWaiting && (since.IsZero() || c.Now.Sub(since) >= c.Settings.SplitDelay) {
 				return c.copyCount - initialCopyCount
 			}
 			c.advanceTime(c.Settings.SplitDelay)
