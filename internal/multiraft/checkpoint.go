@@ -27,6 +27,8 @@ type checkpointJob struct {
 	hot           hotRecord
 	hasNewHot     bool
 	previousState *rangestate.State
+	// preparedHot, if set, is the result of markDurable, created in advance so that the worker need not wait for it.
+	preparedHot replica.HotTier
 }
 
 // beginCheckpoint captures the replica under its worker's mutex. Between two batches, everything that it persisted is at or before the worker's last sequence.
@@ -48,6 +50,10 @@ func (j *checkpointJob) markDurable() replica.HotTier {
 	s := j.slot
 	s.durableState, s.durableIndex, s.oldestSequence = j.checkpoint.State, j.checkpoint.Applied.Index, s.recentSequence
 	s.mayNeedCompaction = s.mayNeedCompaction || j.hasNewHot
+	if hot := j.preparedHot; hot.Version != nil {
+		j.preparedHot.Version = nil
+		return hot
+	}
 	return s.worker.manager.newHotTier(j.hot)
 }
 
@@ -139,6 +145,10 @@ func (m *Manager) flushLeased(slots []*slot) error {
 	}
 	defer closeFile()
 	m.commitCheckpoints(jobs)
+	for _, job := range jobs {
+		job.preparedHot = m.newHotTier(job.hot)
+		defer func() { releaseVersions(job.preparedHot.Version) }()
+	}
 	runOnSlots(slots, func(index int, s *slot) {
 		job := jobsByIndex[index]
 		s.replica.InstallHot(job.markDurable(), len(job.view.Memtables))

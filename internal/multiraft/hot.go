@@ -6,6 +6,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/replica"
 )
 
 // editHotLists durably replaces the hot lists of the replicas whose leases are free, and returns the others.
@@ -18,11 +19,12 @@ func (m *Manager) editHotLists(slots []*slot, edit func(s *slot, record *hotReco
 		leased, busy := tryAcquireLeases(chunk)
 		allBusy = append(allBusy, busy...)
 		var changes []checkpoint.Change
-		records := make([]*hotRecord, len(leased))
+		records, previous := make([]*hotRecord, len(leased)), make([]*engine.Version, len(leased))
 		runOnSlots(leased, func(index int, s *slot) {
 			hot := s.replica.GetHot()
 			if record := (hotRecord{References: hot.Version.GetReferences(), EvictedGeneration: hot.EvictedGeneration}); edit(s, &record) {
-				records[index] = &record
+				// Creating and releasing a Version costs cache misses for each table, so both happen outside the worker's mutex.
+				records[index], previous[index] = &record, hot.Version.Acquire()
 			}
 		})
 		yielder := m.Scheduler.NewYielder()
@@ -35,16 +37,33 @@ func (m *Manager) editHotLists(slots []*slot, edit func(s *slot, record *hotReco
 		if changes != nil {
 			m.commitCheckpoints(nil, changes...)
 		}
+		installed := make([]replica.HotTier, len(leased))
+		for i, record := range records {
+			if record != nil {
+				yielder.YieldIfDue()
+				installed[i] = m.newHotTier(*record)
+			}
+		}
 		runOnSlots(leased, func(index int, s *slot) {
 			if records[index] != nil {
-				s.replica.InstallHot(m.newHotTier(*records[index]), 0)
+				s.replica.InstallHot(installed[index], 0)
+				installed[index].Version = nil
 			}
 		})
-		for _, s := range leased {
+		for i, s := range leased {
 			s.releaseLease()
+			releaseVersions(previous[i], installed[i].Version)
 		}
 	}
 	return allBusy
+}
+
+func releaseVersions(versions ...*engine.Version) {
+	for _, version := range versions {
+		if version != nil {
+			version.Release()
+		}
+	}
 }
 
 // dropOldest removes count references from the end of the list and returns their bytes.
