@@ -10,8 +10,8 @@ const (
 	backlogSampleInterval = 3 * time.Second
 	// minWarmup lets a new rate settle even if the background jobs are already running.
 	minWarmup = 10 * time.Second
-	// The warm-up ends when the last activityPeriod had all background jobs running.
-	activityPeriod    = 20 * time.Second
+	// The warm-up ends when the last activityPeriod had all background jobs running, and eviction began before it.
+	activityPeriod    = 60 * time.Second
 	minSteadyDuration = 120 * time.Second
 	// Cold compaction counts as running only if it writes at least a byte for each compactionDivisor bytes uploaded.
 	compactionDivisor = 4
@@ -50,10 +50,12 @@ func (l *load) waitForSteadyState(ctx context.Context, warmup time.Duration) (Cl
 		return nil, err
 	}
 	// Counting starts only now, so that the preload's own background work is not mistaken for steady state.
-	samples := []ClusterMetrics{l.store.GetMetrics(ctx)}
+	initial := l.store.GetMetrics(ctx)
+	samples := []ClusterMetrics{initial}
 	for {
 		current := samples[len(samples)-1]
-		if l.getElapsed() >= warmup || summarizeServers(samples[0], current, activityPeriod).areBackgroundJobsRunning() {
+		hasFullPeriod := samples[0].getIncrease(initial, metricEvictedBytes) > 0
+		if l.getElapsed() >= warmup || hasFullPeriod && summarizeServers(samples[0], current, activityPeriod).areBackgroundJobsRunning() {
 			return current, nil
 		}
 		if err := sleepFor(ctx, min(time.Second, warmup-l.getElapsed())); err != nil {
