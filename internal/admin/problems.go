@@ -64,10 +64,11 @@ func (s *Status) ListProblems() []Problem {
 
 func (s *Status) checkQuorums(problems *problemList) {
 	downNodes := s.selectNodes(isDown)
+	nonVotingNodes := s.selectNodes(func(node *NodeInfo) bool { return !node.IsLive || node.Load.IsUnconfirmed || node.Load.IsDiskStalled })
 	var blockingNodes []keyspace.NodeID
 	for _, info := range s.Ranges {
 		if info.Leader == 0 {
-			blockingNodes = append(blockingNodes, info.ListVoters()...)
+			blockingNodes = append(blockingNodes, listBlockingNodes(nonVotingNodes, info.ListVoters())...)
 		}
 	}
 	if len(s.UnavailableRanges) > 0 {
@@ -83,14 +84,27 @@ func (s *Status) checkQuorums(problems *problemList) {
 			voters = downNodes
 		}
 		problems.addProblem("system_range_unavailable", SeverityWarning, "System range: no leader. Joins, settings and repairs wait; other ranges do not depend on it.",
-			getQuorumAction(downNodes, voters))
+			getQuorumAction(downNodes, listBlockingNodes(nonVotingNodes, voters)))
 	}
 }
 
-func getQuorumAction(downNodes, voters []keyspace.NodeID) string {
-	missing := slices.DeleteFunc(slices.Clone(downNodes), func(id keyspace.NodeID) bool { return !slices.Contains(voters, id) })
+// listBlockingNodes returns the voters that cannot vote now, unless the others are a majority and so can elect a leader.
+func listBlockingNodes(nonVotingNodes, voters []keyspace.NodeID) []keyspace.NodeID {
+	if blocking := intersectNodes(voters, nonVotingNodes); 2*len(blocking) >= len(voters) {
+		return blocking
+	}
+	return nil
+}
+
+// intersectNodes keeps the order of nodes.
+func intersectNodes(nodes, selected []keyspace.NodeID) []keyspace.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(id keyspace.NodeID) bool { return !slices.Contains(selected, id) })
+}
+
+func getQuorumAction(downNodes, blockingNodes []keyspace.NodeID) string {
+	missing := intersectNodes(downNodes, blockingNodes)
 	if len(missing) == 0 {
-		return "Check the network between the nodes, and their logs: every replica's node answers this command."
+		return "Wait a few seconds for an election. If this lasts, check the nodes' logs and the network between them."
 	}
 	return "Start " + formatIDs("node", missing) + " on the same --data-dir. A lost majority cannot be rebuilt."
 }
