@@ -79,6 +79,7 @@ The data passes through this process. If it is interrupted, run it again: it kee
 	}
 	flags, location := addClientFlags(command, noTimeout), addLocationFlags(command, "to")
 	location.addConcurrencyFlag(command)
+	location.canCreateDirectory = true
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return runCopyJob(command, flags, location, "created", func(current invocation, options backup.Options) (backup.Report, error) {
 			return backup.Create(current.router, options)

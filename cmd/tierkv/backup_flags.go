@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -25,10 +26,11 @@ const (
 
 // locationFlags name a backup location and say how to reach it.
 type locationFlags struct {
-	flagName, url string
-	concurrency   int
-	s3            objstore.S3Config
-	s3Flags       *pflag.FlagSet
+	flagName, url      string
+	concurrency        int
+	s3                 objstore.S3Config
+	s3Flags            *pflag.FlagSet
+	canCreateDirectory bool
 }
 
 // addLocationFlags adds flagName, which takes the URL, and the flags of a bucket.
@@ -49,6 +51,9 @@ func (f *locationFlags) getOptions(scheduler sched.Scheduler) (backup.Options, e
 	if f.concurrency < 1 || f.concurrency > maxBackupConcurrency {
 		return backup.Options{}, newUsageError("--concurrency is %d, expected 1 to %d", f.concurrency, maxBackupConcurrency)
 	}
+	if f.url == "" {
+		return backup.Options{}, newUsageError("--%s is missing, expected s3://BUCKET/PREFIX or file:///DIRECTORY", f.flagName)
+	}
 	location, err := f.openLocation(scheduler)
 	if err != nil {
 		return backup.Options{}, newUsageError("--%s: %w", f.flagName, err)
@@ -64,6 +69,10 @@ func (f *locationFlags) openLocation(scheduler sched.Scheduler) (backup.Location
 	case parsed.User != nil || parsed.RawQuery != "" || parsed.Fragment != "":
 		return nil, errors.New("the URL takes no credentials, query or fragment; use the --s3 flags, and write ? and # in a name as %3F and %23")
 	case parsed.Scheme == "file" && parsed.Host == "" && filepath.IsAbs(parsed.Path):
+		// A mistyped path or an unmounted disk must not look like a location without backups.
+		if _, err := os.Stat(parsed.Path); err != nil && !f.canCreateDirectory {
+			return nil, err
+		}
 		return backup.DirectoryLocation(parsed.Path), nil
 	case parsed.Scheme != "s3":
 		return nil, fmt.Errorf("the URL is %q, expected s3://BUCKET/PREFIX or file:///DIRECTORY with an absolute path", f.url)

@@ -11,14 +11,15 @@ func TestBackupRejectsBadLocations(t *testing.T) {
 		t.Setenv(name, "")
 	}
 	for argument, expected := range map[string]string{
-		"--to=":                       "expected s3://BUCKET/PREFIX",
-		"--to=/backups":               "expected s3://BUCKET/PREFIX",
-		"--to=file://relative/path":   "absolute path",
-		"--to=file:///backups#1":      "%23",
-		"--to=s3://key:secret@bucket": "takes no credentials",
-		"--to=s3:///prefix":           "bucket name is empty",
-		"--to=s3://bucket/prefix":     "needs both an access key and a secret key",
-		"--concurrency=0":             "--concurrency is 0",
+		"--to=":                                  "expected s3://BUCKET/PREFIX",
+		"--to=/backups":                          "expected s3://BUCKET/PREFIX",
+		"--to=file://relative/path":              "absolute path",
+		"--to=file:///backups#1":                 "%23",
+		"--to=s3://key:secret@bucket":            "takes no credentials",
+		"--to=s3:///prefix":                      "bucket name is empty",
+		"--to=s3://bucket/prefix":                "needs both an access key and a secret key",
+		"--to=file://" + t.TempDir() + "/absent": "no such file or directory",
+		"--concurrency=0":                        "--concurrency is 0",
 	} {
 		var errorOutput strings.Builder
 		exitCode := runCommandLine(t.Context(), []string{"backup", "verify", argument}, nil, io.Discard, &errorOutput)

@@ -49,8 +49,11 @@ func parseWriteLine(line []byte) (request kv.Request, err error) {
 	var write writeJSON
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&write); err != nil {
-		return request, err
+	err = decoder.Decode(&write)
+	if mismatch, isMismatch := errors.AsType[*json.UnmarshalTypeError](err); isMismatch && mismatch.Field != "" {
+		return request, fmt.Errorf("%q is a JSON %s, expected a %s", mismatch.Field, mismatch.Value, mismatch.Type)
+	} else if err != nil {
+		return request, fmt.Errorf(`expected a JSON object such as {"key": "a", "value": "1"}: %w`, err)
 	}
 	if len(bytes.TrimSpace(line[decoder.InputOffset():])) > 0 {
 		return request, errors.New("text follows the JSON object")

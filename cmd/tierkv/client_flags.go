@@ -70,6 +70,10 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 	if f.timeout < 0 {
 		return newUsageError("--timeout is %s, expected 0 or more", f.timeout)
 	}
+	// The default would send a script's `--endpoints "$UNSET"` to another cluster.
+	if command.Flags().Changed("endpoints") && f.endpoints == "" {
+		return newUsageError("--endpoints is empty, expected at least one HOST:PORT")
+	}
 	credentials, err := f.credentials.getCredentials()
 	if err != nil {
 		return err
@@ -94,5 +98,9 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 	} else if err != nil {
 		return fmt.Errorf("no node answers at %s: %w", strings.Join(f.getEndpoints(), ", "), err)
 	}
-	return run(current)
+	err = run(current)
+	if kv.GetStatus(err) == kv.StatusRetry && command.Name() != "status" && command.Context().Err() == nil {
+		return fmt.Errorf("%w\nRun 'tierkv status' for the cause", err)
+	}
+	return err
 }

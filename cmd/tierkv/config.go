@@ -22,9 +22,10 @@ func newConfigCommand() *cobra.Command {
 
 func newConfigGetCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "get [NAME]",
-		Short: "Print one setting's value, or all settings",
-		Args:  cobra.MaximumNArgs(1),
+		Use:               "get [NAME]",
+		Short:             "Print one setting's value, or all settings",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: completeSettingName,
 	}
 	flags := addClientFlags(command, shortTimeout)
 	command.RunE = func(command *cobra.Command, names []string) error {
@@ -56,7 +57,8 @@ func newConfigSetCommand() *cobra.Command {
 		Long:  "Change settings, all or none. The command returns when every node that is up has them. 'tierkv config --help' lists the settings.",
 		Example: `  tierkv config set replicas 5
   tierkv config set auto_split=false auto_merge=false`,
-		Args: cobra.MinimumNArgs(1),
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: completeSettingName,
 	}
 	flags := addClientFlags(command, shortTimeout)
 	command.RunE = func(command *cobra.Command, arguments []string) error {

@@ -76,10 +76,10 @@ func TestDataCommands(t *testing.T) {
 func TestUsageErrorsNameTheirCause(t *testing.T) {
 	startModelCluster(t)
 	for commandLine, expected := range map[string]string{
-		"nope": "unknown command", "get": "accepts 1 arg", "get a --nope": "unknown flag", "get ": "key has 0 bytes", "get --hex z": "not hexadecimal",
+		"nope": "unknown command", "get": "expected: tierkv get KEY", "get a --nope": "unknown flag", "get ": "key has 0 bytes", "get --hex z": "not hexadecimal",
 		"get a --timeout -1s": "--timeout", "get a --endpoints 127.0.0.1": "HOST:PORT", "put a": "VALUE or --file", "put a 1 --file -": "VALUE or --file",
 		"put a --file -": "more than 4194304 bytes", "put a 1 --if-absent --if-present": "if-absent", "scan --prefix a --start b": "prefix",
-		"scan --start b --end a": "above", "scan --limit -1": "--limit",
+		"scan --start b --end a": "above", "scan --limit -1": "--limit", "scan m/": "got 1 argument, expected: tierkv scan", "put a 1 --endpoints=": "--endpoints is empty",
 	} {
 		if _, message := requireExitCode(t, t.Context(), commandLine, strings.Repeat("v", kv.MaxValueSize+1), exitUsage); !strings.Contains(message, expected) {
 			t.Errorf("tierkv %s reported %q, expected %q", commandLine, message, expected)
@@ -93,7 +93,9 @@ func TestExitCodeTellsWhetherAWriteHadEffect(t *testing.T) {
 	cluster.RefuseRequests(kv.StatusDiskLimit)
 	requireExitCode(t, t.Context(), "put a 1", "", exitUnavailable)
 	cluster.SetInterceptor(func(keyspace.NodeID, *kv.Call, func() kv.Response) {})
-	requireExitCode(t, t.Context(), "get a --timeout 50ms", "", exitUnavailable)
+	if _, message := requireExitCode(t, t.Context(), "get a --timeout 50ms", "", exitUnavailable); !strings.Contains(message, "no node answers") && !strings.Contains(message, "tierkv status") {
+		t.Errorf("a get without a result reported %q, expected a reference to the status command", message)
+	}
 
 	ctx, interrupt := context.WithCancel(t.Context())
 	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) {
@@ -102,4 +104,10 @@ func TestExitCodeTellsWhetherAWriteHadEffect(t *testing.T) {
 		}
 	})
 	requireExitCode(t, ctx, "put a 1", "", exitOutcomeUnknown)
+}
+
+func TestCompletionListsSettingNames(t *testing.T) {
+	if output, _ := requireExitCode(t, t.Context(), "__completeNoDesc config set gc_", "", exitSuccess); !strings.HasPrefix(output, "gc_interval\ngc_grace\ngc_paused\n:") {
+		t.Errorf("the completions of gc_ are %q", output)
+	}
 }

@@ -102,12 +102,16 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 // openNodeListeners returns TLS listeners unless certificates is nil.
 func openNodeListeners(options *nodeOptions, certificates *certificate.Source) (listeners nodeListeners, _ error) {
 	listeners.hasTLS = certificates != nil
+	listenFlagName := "--listen-address"
+	if options.listenAddress == options.node.Address {
+		listenFlagName = "--address"
+	}
 	for _, current := range []struct {
 		flagName, address string
 		listener          *net.Listener
 		protocols         []string // ALPN
 	}{
-		{"--address", options.listenAddress, &listeners.node, []string{"h2"}},
+		{listenFlagName, options.listenAddress, &listeners.node, []string{"h2"}},
 		{"--resp-address", options.respAddress, &listeners.resp, nil},
 		{"--http-address", options.httpAddress, &listeners.http, []string{"http/1.1"}},
 	} {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -61,6 +62,7 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 	)
 	root.AddCommand(newVersionCommand())
 	declareJSONFlag(root)
+	describeArgumentErrors(root)
 	return root
 }
 
@@ -71,6 +73,21 @@ func declareJSONFlag(command *cobra.Command) {
 	}
 	for _, subcommand := range command.Commands() {
 		declareJSONFlag(subcommand)
+	}
+}
+
+// describeArgumentErrors replaces Cobra's errors, which name no argument and call an extra one an unknown command, by the command's usage line.
+func describeArgumentErrors(command *cobra.Command) {
+	if validate := command.Args; validate != nil && !command.HasSubCommands() {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if validate(command, arguments) != nil {
+				return fmt.Errorf("got %s, expected: %s", english.Plural(len(arguments), "argument", ""), command.UseLine())
+			}
+			return nil
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		describeArgumentErrors(subcommand)
 	}
 }
 

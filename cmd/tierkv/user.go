@@ -50,6 +50,9 @@ func newUserCreateCommand() *cobra.Command {
 			case isFound:
 				return newCheckError("user %q already exists", arguments[0])
 			}
+			if current.credentials.Files.CA == "" {
+				command.PrintErrln("Warning: this cluster has no TLS, so it enforces no rights and anyone who can connect has full access.")
+			}
 			return changeUser(current, access.Change{Name: arguments[0], IsCreate: true})
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -41,9 +42,9 @@ func getVerifyError(report verify.Report, checkErr error) error {
 	faults := slices.DeleteFunc(slices.Clone(report.Problems), func(p verify.Problem) bool { return !p.IsFault() })
 	switch {
 	case len(faults) > 0 && checkErr != nil:
-		return newCheckError("verify found %d problems and did not finish: %w", len(faults), checkErr)
+		return newCheckError("verify found %s and did not finish: %w", english.Plural(len(faults), "problem", ""), checkErr)
 	case len(faults) > 0:
-		return newCheckError("verify found %d problems; the first is %s", len(faults), faults[0])
+		return newCheckError("verify found %s; the first is %s", english.Plural(len(faults), "problem", ""), faults[0])
 	case checkErr != nil:
 		return fmt.Errorf("verify did not finish: %w", checkErr)
 	case len(report.Problems) > 0:
@@ -83,7 +84,7 @@ func printVerifyReport(current invocation, report verify.Report, isComplete bool
 			return err
 		}
 	}
-	_, err := fmt.Fprintf(current.output, "checked %d ranges and %d table references (%s): %d problems\n",
-		report.RangeCount, report.ReferenceCount, formatSize(report.ColdBytes), len(report.Problems))
+	_, err := fmt.Fprintf(current.output, "checked %s and %s (%s): %s\n", english.Plural(report.RangeCount, "range", ""),
+		english.Plural(report.ReferenceCount, "table reference", ""), formatSize(report.ColdBytes), english.Plural(len(report.Problems), "problem", ""))
 	return err
 }

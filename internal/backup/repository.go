@@ -115,7 +115,7 @@ func readCatalog(location Location, id string) (*catalog, error) {
 		return nil, err
 	}
 	if len(ids) == 0 {
-		return nil, fmt.Errorf("the location has %w; an interrupted `tierkv backup create` must be run again", ErrNoBackup)
+		return nil, fmt.Errorf("the location has %w; check its URL, or run an interrupted `tierkv backup create` again", ErrNoBackup)
 	}
 	id = cmp.Or(id, ids[len(ids)-1])
 	if !slices.Contains(ids, id) {

@@ -60,10 +60,12 @@ func (c S3Config) Validate() error {
 	switch {
 	case c.Bucket == "":
 		return errors.New("the S3 bucket name is empty")
+	case strings.Contains(c.Bucket, "://"):
+		return fmt.Errorf("the S3 bucket is %q, expected a name instead of a URL", c.Bucket)
 	case c.UseDefaultCredentials && c.AccessKey+c.SecretKey != "":
 		return errors.New("static S3 keys and the default credential chain exclude each other")
 	case !c.UseDefaultCredentials && (c.AccessKey == "" || c.SecretKey == ""):
-		return errors.New("S3 needs both an access key and a secret key, or the default credential chain")
+		return errors.New("S3 needs both an access key and a secret key, or the default credential chain: set --s3-access-key and --s3-secret-key, or --s3-default-credentials")
 	case slices.Contains([]types.StorageClass{types.StorageClassGlacier, types.StorageClassDeepArchive}, storageClass):
 		return fmt.Errorf("S3 storage class %q cannot be read without a restore", c.StorageClass)
 	}
