@@ -97,7 +97,7 @@ func (c *compactor) runCompactions(tasks []*task) {
 	}
 	inputs := &inputReader{service: c.service}
 	loadErr := inputs.loadSmallTables(references)
-	packer := c.newPacker(objstore.PriorityCompaction, c.metrics.compactionBytes, manifest.Run(references).GetBytes())
+	packer := c.newPacker(objstore.PriorityCompaction, c.metrics.compactionBytes, manifest.Run(references).GetBytes(), tasks)
 	defer packer.releaseBuffer()
 	for i, t := range tasks {
 		if t.err == nil && loadErr == nil {

@@ -28,6 +28,8 @@ type task struct {
 	needsSeal bool
 	// plan is what remains of a compaction.
 	plan compactionPlan
+	// busySince is when the dispatcher last had neither a job nor a due task.
+	busySince time.Time
 	// done is nil unless a caller waits for the task.
 	done *sched.Future[kv.Empty]
 
@@ -66,6 +68,7 @@ func (d *dispatcher) startDispatching(concurrency int64) {
 	slots := sched.NewSemaphore(d.Scheduler, concurrency)
 	d.Scheduler.Go(func() {
 		var idle nodeapi.ScanPacer
+		var busySince time.Time
 		for isBacklogged := false; ; {
 			if !isBacklogged && d.wakeup.Wait(d.Scheduler.Now().Add(d.pollInterval)) {
 				d.Scheduler.Sleep(gatherDelay)
@@ -75,8 +78,16 @@ func (d *dispatcher) startDispatching(concurrency int64) {
 			slots.Acquire(1, time.Time{})
 			var tasks []*task
 			if tasks, isBacklogged = d.takeBatch(); len(tasks) == 0 {
-				slots.Release(1)
+				if slots.Release(1); d.isIdle() {
+					busySince = time.Time{}
+				}
 				continue
+			}
+			if busySince.IsZero() {
+				busySince = d.Scheduler.Now()
+			}
+			for _, t := range tasks {
+				t.busySince = busySince
 			}
 			d.Scheduler.Go(func() {
 				d.runJob(tasks)
@@ -90,6 +101,12 @@ func (d *dispatcher) startDispatching(concurrency int64) {
 			})
 		}
 	})
+}
+
+func (d *dispatcher) isIdle() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return len(d.isBusy) == 0
 }
 
 // executeTask queues a task and waits for it. The error is for a method's caller: a refusal or a change of leader makes it retry.

@@ -81,10 +81,10 @@ type runSource struct {
 	replaced []manifest.Run
 }
 
-// newPacker returns a packer for about inputBytes of input.
-func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.Counter, inputBytes int64) *packer {
+// newPacker returns a packer for about inputBytes of input. tasks is nil for a repair.
+func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.Counter, inputBytes int64, tasks []*task) *packer {
 	options := table.ColdOptions
-	options.BlockSize, options.Yield = s.options.BlockSize, s.Scheduler.NewYielder().YieldIfDue
+	options.BlockSize, options.Yield = s.options.BlockSize, s.newJobPacer(tasks).pauseIfDue
 	buffer := s.buffers.takeBuffer()
 	// Growth by doubling would take twice the memory for an object just above ObjectSize.
 	if inputBytes > s.options.ObjectSize/8 {

@@ -89,7 +89,7 @@ func (s *service) serveRebuildReference(request rebuildRequest) (*rangestate.Com
 		return nil, err
 	}
 	source.entries = view.Hot.NewIterator(damaged.Span, table.Forward)
-	packer := s.newPacker(objstore.PriorityUpload, s.metrics.repairBytes, damaged.Bytes)
+	packer := s.newPacker(objstore.PriorityUpload, s.metrics.repairBytes, damaged.Bytes, nil)
 	defer packer.releaseBuffer()
 	if err := packer.writeRun(state, source, &edit.Output); err != nil {
 		return nil, err

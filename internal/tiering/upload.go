@@ -48,7 +48,7 @@ func (u *uploader) runUploads(tasks []*task) {
 	for _, view := range views {
 		viewByRange[view.State.Descriptor.ID] = view
 	}
-	packer := u.newPacker(objstore.PriorityUpload, u.metrics.uploadBytes, inputBytes)
+	packer := u.newPacker(objstore.PriorityUpload, u.metrics.uploadBytes, inputBytes, tasks)
 	defer packer.releaseBuffer()
 	u.encoding.Lock()
 	for _, t := range tasks {
