@@ -69,3 +69,11 @@ the rest of an incomplete command, and only gets count toward the window. Three 
 | 8 values of 1 MiB | 275 to 384 ms | 218 to 235 ms |
 
 The two changes were not measured separately. A connection still runs one batch at a time, whereas a `Writer` never waits.
+
+## The Writer's table of keys
+
+A `Writer` orders the writes of one key through a table of the keys in flight. As a Go map it cost 0.9 µs to insert and 1.0 µs to delete, both cache misses and both under the mutex
+that the submitter shares with the receiving goroutines. With 130,000 writes pending the job stayed at about 350,000 puts/s, with neither side's CPUs saturated.
+
+Now only submitters touch the table: a finished write is marked, and leaves the table when its memory is reused. With lock-free address lookups and prefetched responses,
+the client's share of the generator fell from about 5.5 to 3.6 µs per put, in one run each. Taking the mutex once per frame of responses was not tried; locks are still 14% of the generator's CPU.

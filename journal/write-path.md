@@ -39,7 +39,7 @@ replicas. At 300 ns each that alone is 18 µs, which is what the profile showed 
   and four reached p99 104 ms at 433,000. Dropped.
 - **A hash set for deduplication** ([deduplication.md](deduplication.md)) cost a miss per write and replica. Appending in stamp order reads nothing in the usual case.
 
-## Where the CPU is now
+## Where the CPU was after these changes
 
 One node at 250,000 puts/s, 31 µs per put on all three, before uploads start:
 
@@ -55,9 +55,50 @@ One node at 250,000 puts/s, 31 µs per put on all three, before uploads start:
 
 At 150,000 puts/s a put costs 48 µs, since batches are smaller. The servers use only 8 to 9 of 12 cores at saturation, and each node's two workers are 60% to 80% busy.
 
-## Not tried
+## Second pass
 
+All figures here are single 10 s windows of the dense job before uploads start, with 12 other CPUs of the machine saturated by builds and tests.
+One binary gave p99 37 ms at 400,000 puts/s and, half an hour later, its successor could not sustain that rate. So the rows show where time went, not ratios.
+
+### Budget per put and node
+
+The target allows 6 µs on each node, and about 4.5 µs if a quarter of the time is to stay free for bursts.
+
+| Part | At 300,000 puts/s, before | At 340,000, after the first row below | Budget |
+|---|---|---|---|
+| Workers | 3.75 µs, of which 1.55 prefetching | 2.2, of which 0.3 | 1.5 |
+| WAL | 0.87 | 0.92 | 0.5 |
+| Peer transport | 0.9 | 0.66 | 0.4 |
+| Client streams | 0.9 | 0.5 | 0.3 |
+| Flush and hot compaction | 0.7 | 0.9 | 0.5 |
+| Reads | 0.31 | 0.3 | 0.3 |
+| Scheduler, scans, garbage collection | 0.8 and more | 0.8 | 0.3 |
+| Uploads, cold compaction, cold reads | not running | not running; uploads alone are 1.2 in steady state | 0.7 |
+
+No single part is most of the gap. A cache miss costs 300 to 900 ns here, and waking a thread about 65 µs; nearly every row is made of those.
+
+### Changes
+
+| Change | Evidence |
+|---|---|
+| One allocation for a replica's slot, Raft core, members and span; `PREFETCHT0` instead of loads; pooled entry buffers | Prefetching fell from 4.04 s to 1.0 s of a 10 s profile. CPU per put stayed at 28 µs in that run, because a larger heap added page faults; it was 20 µs at 365,000 puts/s without the larger heap. |
+| The `Writer`'s own table of keys, and routing without a lock ([client-batching.md](client-batching.md#the-writers-table-of-keys)) | At 400,000 puts/s offered: 341,000 and 366,000 before, 398,000 after. |
+| An array in front of the slot map; batches that grow through the pool; reused deduplication chunks | The map was 0.22 µs per put, and batch growth 48 of 207 MB/s of garbage. With pooled memtable chunks, garbage fell to 87 MB/s and p99 at 400,000 puts/s from 737 to 37 ms. Not separated. |
+| Request frames stay in gRPC's buffers, and outgoing frames are pooled | Garbage at 333,000 puts/s: 33 MB/s, with the later changes of others. |
+| `GOGC` 400, and pages mapped ahead of the heap | A cycle marks for 220 to 680 ms. During it the WAL writer was runnable but not running 45% to 85% of the time. Cycles went from one in 4 s to none in an 8 s trace. Mapping costs 15% of a core while the heap grows. |
+| Batches of about a millisecond | Under overload, 25.2 µs per put and 39 MB/s of garbage against 27.7 µs and 85 MB/s. Throughput was the generator's in both. |
+
+### Wrong guesses and failures
+
+- **"The servers are the limit."** Again it was the client: the nodes used 6.9 of 12 cores.
+- **More processors than cores**, so that the WAL writer always finds one. `GOMAXPROCS` 5 and 7 on 4 cores did not sustain 400,000 puts/s directly after 4 had. A later pair showed no difference. Dropped.
+- **Memtable chunks that double up to 4 KiB**, for fewer objects to mark. A small memtable then took 1.75 times its data. Dropped.
+- **The frame codec** passed its unit tests and broke every real cluster for five minutes of history, because `internal/server` installs its own codec. It also voided a six-run comparison of worker counts.
+
+### Not tried
+
+- Three workers on four cores, on a quiet machine. Two are 50% busy each at 333,000 puts/s and 75% at saturation.
 - Followers that apply in groups of entries, and so touch only their log per append.
 - Skipping the second acknowledgement's and the sync's visit to the replica when they commit nothing.
-- Ticks and periodic scans that visit only replicas with something to do. They also keep an idle node at 13.5% of a core, against a target of 5%.
-- Three workers on four cores; pacing the WAL and the frames at moderate load; one allocation for a replica's slot, core and state.
+- One worker round per WAL sync. It would halve the system calls, and add about a millisecond to p50.
+- Profile-guided optimization, which would compile every dependency a second time for the tests.
