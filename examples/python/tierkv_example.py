@@ -1,8 +1,12 @@
 """Uses tierkv from Python through gRPC. README.md in this directory shows how to generate the two imported modules."""
 
+from __future__ import annotations
+
 import argparse
 import concurrent.futures
 import pathlib
+from collections.abc import Iterator, Mapping
+from typing import Any
 
 import grpc
 
@@ -21,11 +25,11 @@ class Client:
     After any other grpc.RpcError its outcome is unknown.
     """
 
-    def __init__(self, channel, token=None):
+    def __init__(self, channel: grpc.Channel, token: str | None = None) -> None:
         self._service = tierkv_pb2_grpc.KVStub(channel)
-        self._options = {"timeout": TIMEOUT_SECONDS, "metadata": [("authorization", f"Bearer {token}")] if token else []}
+        self._options: dict[str, Any] = {"timeout": TIMEOUT_SECONDS, "metadata": [("authorization", f"Bearer {token}")] if token else []}
 
-    def get_value(self, key):
+    def get_value(self, key: bytes) -> bytes | None:
         """Returns the value of key, or None."""
         try:
             return self._service.Get(pb.GetRequest(key=key), **self._options).value
@@ -34,7 +38,7 @@ class Client:
                 return None
             raise
 
-    def swap_value(self, key, expected, value):
+    def swap_value(self, key: bytes, expected: bytes | None, value: bytes) -> bool:
         """Sets key to value if it has the expected value, where None means no value. Returns whether it did."""
         condition = pb.Condition(exists=False) if expected is None else pb.Condition(equals=expected)
         try:
@@ -45,13 +49,13 @@ class Client:
             raise
         return True
 
-    def put_values(self, values):
+    def put_values(self, values: Mapping[bytes, bytes]) -> dict[bytes, pb.Result]:
         """Writes a dict of at most 10,000 keys, not atomically. Returns the pb.Result of each key that failed."""
         writes = [pb.Write(put=pb.PutRequest(key=key, value=value)) for key, value in values.items()]
         results = self._service.BatchWrite(pb.BatchWriteRequest(writes=writes), **self._options).results
         return {key: result for key, result in zip(values, results) if result.code != 0}
 
-    def scan_prefix(self, prefix, reverse=False):
+    def scan_prefix(self, prefix: bytes, reverse: bool = False) -> Iterator[tuple[bytes, bytes]]:
         """Yields (key, value) pairs, and fetches one page at a time."""
         request = pb.ScanRequest(prefix=prefix, reverse=reverse)
         while True:
@@ -64,12 +68,12 @@ class Client:
             else:
                 request.start = page.resume_key
 
-    def delete_prefix(self, prefix):
+    def delete_prefix(self, prefix: bytes) -> None:
         """Removes all keys that start with prefix."""
         self._service.DeleteRange(pb.DeleteRangeRequest(prefix=prefix), **self._options)
 
 
-def increment_counter(client, key):
+def increment_counter(client: Client, key: bytes) -> None:
     """Adds one to a decimal counter, whatever other clients do meanwhile."""
     while True:
         current = client.get_value(key)
@@ -77,7 +81,7 @@ def increment_counter(client, key):
             return
 
 
-def run_example(client):
+def run_example(client: Client) -> None:
     """Writes, reads and removes keys under example/."""
     for day in range(3):
         readings = {b"example/meter/%d/%04d" % (day, index): b"%d" % index for index in range(5000)}
@@ -88,13 +92,13 @@ def run_example(client):
 
     with concurrent.futures.ThreadPoolExecutor(max_workers=8) as pool:
         list(pool.map(lambda _: increment_counter(client, b"example/counter"), range(100)))
-    print("counter:", client.get_value(b"example/counter").decode())
+    print("counter:", int(client.get_value(b"example/counter") or 0))
 
     client.delete_prefix(b"example/")
     print("remaining:", sum(1 for _ in client.scan_prefix(b"example/")))
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=run_example.__doc__)
     parser.add_argument("address", help="HOST:PORT of any node")
     parser.add_argument("--tls-ca", type=pathlib.Path, help="certificate of the cluster's authority; turns on TLS")
