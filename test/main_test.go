@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 const (
@@ -119,12 +121,7 @@ func makeTestDirectory(t *testing.T) string {
 	return directory
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testcheck.RequireNoError
 
 // getDeadline returns the deadline for an operation that starts now.
 func getDeadline() time.Time {

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 const testHost = "node.test"
@@ -22,12 +24,7 @@ var (
 	expiredTime = time.Now().Add(-time.Minute)
 )
 
-func requireNoError(t *testing.T, errs ...error) {
-	t.Helper()
-	if err := errors.Join(errs...); err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testcheck.RequireNoError
 
 func requireErrorText(t *testing.T, err error, expected string) {
 	t.Helper()

@@ -12,17 +12,13 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 const testSegmentSize = 4096
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testcheck.RequireNoError
 
 func openStore(disk vfs.FS, scheduler sched.Scheduler) (*Store, map[string][]byte, error) {
 	return Open(Options{FS: disk, Directory: "checkpoint", Scheduler: scheduler, SegmentSize: testSegmentSize})

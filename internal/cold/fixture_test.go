@@ -23,6 +23,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/settings"
 	"github.com/curlew-grid/tierkv/internal/system"
 	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -46,12 +47,7 @@ type testNode struct {
 	fs      *vfs.Memory
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testcheck.RequireNoError
 
 func runCluster(t *testing.T, seed uint64, test func(c *testCluster)) {
 	t.Helper()

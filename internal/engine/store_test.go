@@ -16,15 +16,11 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testcheck.RequireNoError
 
 // runWithStore runs test in a simulation, with an empty Store on a memory disk.
 func runWithStore(t *testing.T, test func(store *Store, disk *vfs.Memory)) {

@@ -16,6 +16,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/s3sim"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 const (
@@ -25,12 +26,7 @@ const (
 
 func getDeadline() time.Time { return time.Now().Add(time.Minute) }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testcheck.RequireNoError
 
 func requireErrorIs(t testing.TB, err, expected error) {
 	t.Helper()

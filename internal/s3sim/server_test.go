@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 // The S3 contract is tested in package objstore, through the AWS SDK. These tests cover what is particular to this server.
@@ -26,12 +27,7 @@ type testServer struct {
 	stop     func()
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testcheck.RequireNoError
 
 func startServer(t *testing.T, directory string) testServer {
 	server, err := NewServer(Options{Directory: directory})

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 // createMeterEntries returns sorted history keys with 128-byte values, half of each random.
@@ -33,24 +34,19 @@ func benchmarkTable(b *testing.B, options WriterOptions, entryCount int) {
 	keys, values := createMeterEntries(entryCount)
 	var output bytes.Buffer
 	writer := NewWriter(&output, options)
-	requireNoError := func(b *testing.B, err error) {
-		if err != nil {
-			b.Fatal(err)
-		}
-	}
 	writeTable := func(b *testing.B) Info {
 		output.Reset()
 		for i, key := range keys {
 			writer.Add(key, values[i], false)
 		}
 		info, err := writer.Finish()
-		requireNoError(b, err)
+		testcheck.RequireNoError(b, err)
 		return info
 	}
 	info := writeTable(b)
 	reader := bytes.NewReader(bytes.Clone(output.Bytes()))
 	metadata, err := ReadMetadata(info, reader)
-	requireNoError(b, err)
+	testcheck.RequireNoError(b, err)
 
 	b.Run("write", func(b *testing.B) {
 		for b.Loop() {
@@ -63,7 +59,7 @@ func benchmarkTable(b *testing.B, options WriterOptions, entryCount int) {
 	b.Run("open", func(b *testing.B) {
 		for b.Loop() {
 			_, err := ReadMetadata(info, reader)
-			requireNoError(b, err)
+			testcheck.RequireNoError(b, err)
 		}
 	})
 	b.Run("get", func(b *testing.B) {
@@ -71,7 +67,7 @@ func benchmarkTable(b *testing.B, options WriterOptions, entryCount int) {
 			key := keys[i*7919%entryCount]
 			block, _ := metadata.FindBlock(key)
 			_, _, err := block.ReadAndGet(reader, key)
-			requireNoError(b, err)
+			testcheck.RequireNoError(b, err)
 		}
 	})
 	b.Run("scan", func(b *testing.B) {
@@ -80,7 +76,7 @@ func benchmarkTable(b *testing.B, options WriterOptions, entryCount int) {
 			for iterator.Next() {
 				iterator.GetEntry()
 			}
-			requireNoError(b, iterator.GetError())
+			testcheck.RequireNoError(b, iterator.GetError())
 		}
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*entryCount), "ns/entry")
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -58,12 +59,7 @@ func computeTestDigest(t *testing.T, process *sched.Process, evicted keyspace.Ge
 	return result
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testcheck.RequireNoError
 
 func TestDigestsDependOnWritesAndNotOnTables(t *testing.T) {
 	open, pending, uploaded := source{3, false, "a=1 b"}, source{2, true, "c=2"}, source{1, true, "d=3 e=4"}

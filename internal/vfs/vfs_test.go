@@ -12,15 +12,11 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testcheck.RequireNoError
 
 func createFile(t *testing.T, disk vfs.FS, name string, data []byte) vfs.File {
 	t.Helper()

@@ -12,18 +12,14 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/curlew-grid/tierkv/internal/version"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 const testSegmentSize = 4096
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testcheck.RequireNoError
 
 func newOptions(disk vfs.FS, scheduler sched.Scheduler) Options {
 	return Options{FS: disk, Directory: "wal", Scheduler: scheduler, SegmentSize: testSegmentSize}
