@@ -57,7 +57,7 @@ A throwaway simulation on run sizes, 12 seeds of one year, chose the share. Its 
 | 25% | 5.85, 6.53 | 1.25 | 8.5 |
 | 40%, waived for runs with overwrites (chosen) | 5.12, 5.52 | 1.40 | 3.0 |
 
-The plain limit would have removed a peak of an hour by doubling the size of an overwritten range for good. A compaction that drops 10% of its entries
+The plain limit would have removed a peak of an hour by doubling the size of an overwritten range permanently. A compaction that drops 10% of its entries
 therefore marks its output, and marked runs are exempt. Such a range is still far above 1.5: size-tiered compaction does not bound overwritten data that tightly.
 
 A limit on each window alone was not enough in the production code: one of 24 seeds reached 1.62 within 30 days, presumably from two compactions before one collection.

@@ -27,7 +27,7 @@ references to objects that exist only in a listing. [docs/capacity.md](../docs/c
 
 ## A bug that only 600 nodes showed
 
-After a zone restarted, one node lacked a route for good. A directory of over 8,192 routes is copied in pages, and the child took the source's age from the last page.
+After a zone restarted, one node lacked a route permanently. A directory of over 8,192 routes is copied in pages, and the child took the source's age from the last page.
 A source that caught up between two pages therefore made the child look current. The tree was changing as 200 nodes came up, and the child's next source sent it only recent changes.
 Routes are hints, so the cost was a redirect. The age of the first page now counts.
 

@@ -66,7 +66,7 @@ Three processes on one shared machine, ext4, incompressible values, 64 writers, 
 
 ## Deadlocks that the fault harness found
 
-About one disk fill in 40 left a range without a working leader for good. No answer was wrong.
+About one disk fill in 40 left a range without a working leader permanently. No answer was wrong.
 
 - **First diagnosis: a move.** New voters could enter a joint configuration while they lacked writes that they had no space for. That is a real hole, and entering now
   holds writes until a majority of the new voters has the whole log. But the next two failures showed no joint configuration, so it was not their cause.

@@ -2,7 +2,7 @@
 
 ## Problem
 After a split two ranges share an object, and packing makes hundreds share one. References move between ranges and nodes at any time,
-and an upload may be between its PUT and its commit. Deleting one live object loses data for good.
+and an upload may be between its PUT and its commit. Deleting one live object loses data permanently.
 
 ## Options
 - **Reference counts** need an update outside the range's log at every split, merge and compaction. One lost update deletes live data, and orphans of crashed uploads need a sweep anyway.

@@ -27,7 +27,7 @@ One 160-byte entry on three replicas, in turn on 12,000 ranges, with message enc
 | Appends that only carry a commit index are sent | 31.2, 37.7, 36.9 | 177 |
 | They are dropped (chosen) | 40.2, 32.6, 31.4 | 144 |
 
-The time difference is within this machine's noise. Dropping them is kept for the messages: four per entry instead of eight.
+The time difference is within the variation between runs. Dropping them is kept for the messages: four per entry instead of eight.
 An idle group holds about 2,150 bytes (`TestIdleGroupIsSmall`), or 25 MiB for 12,000. At over 30 µs per entry the library alone
 exceeds the 18 µs per write that G1 allows.
 

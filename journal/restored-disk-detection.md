@@ -11,7 +11,7 @@ A node that only crashed must never be retired. The rejected options below faile
 | Keep only the last N boots | N restarts discard the evidence |
 | One overwritten boot object per node | A failed PUT may land late and hide a newer boot, and an acknowledged one may be truncated |
 
-**Decision.** The disk keeps every boot's ID and the sequence that it recovered, which fixes for good where the previous boot ended.
+**Decision.** The disk keeps every boot's ID and the sequence that it recovered, which fixes permanently where the previous boot ended.
 A witness moves its record to a new boot only when that boot reports having found exactly the current record in its history.
 From then on the witness discards frames of earlier boots. Without that, a delayed acknowledgement could count after the node had been
 confirmed without it. The same exchange makes a confirmation fresh, because it names the new boot's random ID.

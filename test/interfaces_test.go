@@ -276,9 +276,9 @@ func TestForwardedPipelinesSurviveEveryKindOfStop(t *testing.T) {
 
 func TestErrorsWithoutQuorumMatchWhatHappened(t *testing.T) {
 	cluster := startCluster(t, clusterOptions{})
-	survivor := cluster.findLeader("k")
-	others := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *devcluster.Node) bool { return node == survivor })
-	apis := listNetworkAPIs(t, cluster.client, survivor)
+	remainingNode := cluster.findLeader("k")
+	others := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *devcluster.Node) bool { return node == remainingNode })
+	apis := listNetworkAPIs(t, cluster.client, remainingNode)
 	requireNoError(t, cluster.client.Put(newOperationContext(t), []byte("k"), nil))
 	cluster.killNodes(others...)
 	var calls sync.WaitGroup

@@ -61,7 +61,7 @@ func TestFiveReplicasSurviveTwoNodesAndAZone(t *testing.T) {
 	}
 	c.runCommand("config", "set", "replicas", "5")
 
-	for _, selectVictims := range []func() []*devcluster.Node{
+	for _, selectFailedNodes := range []func() []*devcluster.Node{
 		func() []*devcluster.Node {
 			systemLeader := c.findLeader(string(keyspace.SystemKey))
 			otherZone := zones[(slices.Index(c.Nodes, systemLeader)+1)%3]
@@ -71,13 +71,13 @@ func TestFiveReplicasSurviveTwoNodesAndAZone(t *testing.T) {
 	} {
 		c.waitUntilBalanced()
 		c.waitForFiveReplicas(zones, 2)
-		victims, startTime := selectVictims(), time.Now()
-		c.killNodes(victims...)
+		failedNodes, startTime := selectFailedNodes(), time.Now()
+		c.killNodes(failedNodes...)
 		load.waitForProgress(500)
 		c.waitForFiveReplicas(zones, 3)
-		t.Logf("replication was restored %s after nodes %v died", time.Since(startTime), formatNodeIDs(victims))
+		t.Logf("replication was restored %s after nodes %v were killed", time.Since(startTime), formatNodeIDs(failedNodes))
 		load.waitForProgress(500)
-		c.restartNodes(victims...)
+		c.restartNodes(failedNodes...)
 	}
 	c.waitForFiveReplicas(zones, 2)
 	load.requireNoFailures()
@@ -90,13 +90,13 @@ func TestRangesServeAndFailOverWithoutSystemRange(t *testing.T) {
 	// Without balancing, all user ranges stay on three nodes. The other three hold at least two of the five system replicas.
 	ranges := c.listAllRanges()
 	userNodes := ranges[1].ListVoters()
-	var survivors, victims []*devcluster.Node
+	var remainingNodes, failedNodes []*devcluster.Node
 	for _, node := range c.Nodes {
 		if slices.Contains(userNodes, node.ID) {
-			survivors = append(survivors, node)
+			remainingNodes = append(remainingNodes, node)
 			continue
 		}
-		victims = append(victims, node)
+		failedNodes = append(failedNodes, node)
 		if systemNodes := ranges[0].ListVoters(); !slices.Contains(systemNodes, node.ID) {
 			c.runCommand("range", "move", fmt.Sprint(keyspace.SystemRangeID), "--from", fmt.Sprint(userNodes[0]), "--to", fmt.Sprint(node.ID))
 		}
@@ -104,7 +104,7 @@ func TestRangesServeAndFailOverWithoutSystemRange(t *testing.T) {
 	load := c.startLoad(loadOptions{})
 	load.waitForProgress(500)
 
-	c.killNodes(victims...)
+	c.killNodes(failedNodes...)
 	load.waitForProgress(500)
 	if result := c.tryCommand("config", "get", "replicas", "--timeout", "1s"); result.exitCode != 3 {
 		t.Fatalf("config get without the system range: %+v, expected exit code 3", result)
@@ -112,8 +112,8 @@ func TestRangesServeAndFailOverWithoutSystemRange(t *testing.T) {
 	if status := c.runCommand("status"); !strings.Contains(status, "System range:") || !strings.Contains(status, "3 of 6 up") || !strings.Contains(status, "degraded") {
 		t.Fatalf("status does not report the outage:\n%s", status)
 	}
-	// Each survivor fails and restarts in turn, so every range fails over and every node boots without the system range.
-	for _, node := range survivors {
+	// Each remaining node fails and restarts in turn, so every range fails over and every node boots without the system range.
+	for _, node := range remainingNodes {
 		node.Kill()
 		load.waitForProgress(500)
 		requireNoError(t, node.Start())
@@ -129,7 +129,7 @@ func TestRangesServeAndFailOverWithoutSystemRange(t *testing.T) {
 		t.Fatalf("the system range recovered early: %+v", result)
 	}
 
-	c.restartNodes(victims...)
+	c.restartNodes(failedNodes...)
 	c.runCommand("config", "set", "auto_balance=true")
 	c.waitForReplicaCounts(6)
 	load.requireNoFailures()

@@ -19,7 +19,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           runbook: >-
             Read the end of its log and start it again. Its replicas are rebuilt elsewhere after repair_delay.
-            If the machine is gone for good, run `tierkv node decommission ID`.
+            If the machine is permanently lost, run `tierkv node decommission ID`.
       - alert: TierkvRangesUnderReplicated
         expr: sum(tierkv_led_ranges_under_replicated) > 0
         for: 15m

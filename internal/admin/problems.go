@@ -139,7 +139,7 @@ func (s *Status) checkRedundancy(problems *problemList) {
 	if hasQuorums := s.IsComplete && s.IsSystemAvailable && len(s.UnavailableRanges) == 0; len(downNodes) > 0 {
 		action := "Start the process, or check the network. `tierkv node list` has the addresses."
 		if hasQuorums {
-			action = "Start the process. If the machine is gone for good, run `tierkv node decommission " + formatArguments(downNodes) + "`."
+			action = "Start the process. If the machine is permanently lost, run `tierkv node decommission " + formatArguments(downNodes) + "`."
 		}
 		problems.addProblem("nodes_down", SeverityWarning, "No answer from "+formatIDs("node", downNodes)+".", action)
 	}

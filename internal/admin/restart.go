@@ -51,7 +51,7 @@ func (s *Status) findRestartObstacle() error {
 func describeUnreadyNode(node *NodeInfo) string {
 	switch {
 	case !node.IsLive:
-		return "is down; start it, or decommission it if it is gone for good"
+		return "is down; start it, or decommission it if it is permanently lost"
 	case node.Load.IsLeaving:
 		return "is stopping"
 	case node.Load.IsDiskStalled:

@@ -13,7 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
-// transferIdleTimeout frees the buffer of a client that has gone.
+// transferIdleTimeout frees the buffer of a client that has disconnected.
 const transferIdleTimeout = 10 * time.Second
 
 // objectHeader describes an object that a restore sends.

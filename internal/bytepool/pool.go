@@ -1,4 +1,4 @@
-// Package bytepool shares the large sizes of reused buffers. A buffer that kept its peak size would hold a burst's memory for good,
+// Package bytepool shares the large sizes of reused buffers. A buffer that kept its peak size would hold a burst's memory indefinitely,
 // and one that was dropped instead would be allocated again for every large value, at each step of the write path.
 package bytepool
 

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// minFetchTimeout keeps a shared GET alive after the reader that started it has given up.
+	// minFetchTimeout keeps a shared GET alive after the reader that started it has timed out.
 	minFetchTimeout = 5 * time.Second
 	// maxFetchCount bounds the fetches that pile up while the bucket is down.
 	maxFetchCount = 8192

@@ -76,7 +76,7 @@ func (c *coordinator) transferLeadership(operation *placement.Operation) error {
 	return err
 }
 
-// moveRange resumes the move in short calls, so that it can give up as soon as the plan behind it is obsolete.
+// moveRange resumes the move in short calls, so that it can abort as soon as the plan behind it is obsolete.
 func (c *coordinator) moveRange(descriptor *keyspace.Descriptor, nodes []keyspace.NodeID, reason placement.Reason, timeout time.Duration) error {
 	request := nodeapi.ChangeReplicasRequest{RangeID: descriptor.ID, Nodes: nodes, Reason: string(reason)}
 	for deadline := c.Scheduler.Now().Add(timeout); ; {

@@ -249,7 +249,7 @@ func (m *Manager) refreshBudget() {
 
 func (m *Manager) classifyDiskUse(use diskUse) peer.DiskState {
 	b := &m.budget
-	// The WAL's open and spare segments matter only after the limit has fallen, when they could keep writes throttled for good.
+	// The WAL's open and spare segments matter only after the limit has fallen, when they could keep writes throttled indefinitely.
 	openWALBytes := m.log.GetAllocatedBytes() - m.log.GetClosedBytes()
 	pressureBytes := min(b.getDiskShare(pressurePercent), max(m.getBacklogLimit()-uploadSlackBytes, b.diskLimit.Load()/8))
 	switch {

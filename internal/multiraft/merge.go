@@ -159,7 +159,7 @@ func (s *slot) setFrozen(target nodeapi.RangeTarget, request setFrozenRequest) (
 	case request.IsFrozen && state.FrozenBy == request.Attempt:
 		return done, nil
 	default:
-		// The versions that the attempt expects are gone for good, so a retry cannot help.
+		// The versions that the attempt expects are permanently obsolete, so a retry cannot help.
 		return done, kv.NewError(kv.StatusFailed, "%v", err)
 	}
 }

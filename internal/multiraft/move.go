@@ -52,7 +52,7 @@ func (s *slot) changeReplicas(_ nodeapi.RangeTarget, request nodeapi.ChangeRepli
 }
 
 // checkNewMembers keeps the learners of a request for another LearnerTimeout, unless one of their nodes has left the cluster or stays down.
-// The request then fails for good, because its retries would keep the range from splitting, merging and being repaired.
+// The request then fails permanently, because its retries would keep the range from splitting, merging and being repaired.
 func (s *slot) checkNewMembers(descriptor *keyspace.Descriptor, nodeIDs []keyspace.NodeID) (err error) {
 	m := s.worker.manager
 	cluster := m.System.GetSystemState()

@@ -51,7 +51,7 @@ type slot struct {
 	isBeingRemoved    bool
 	isBlockingInstall bool
 	hasWaitingBacklog bool
-	// learnerDeadline is when the leader gives up on the learners of a membership change.
+	// learnerDeadline is when the leader stops waiting for the learners of a membership change.
 	learnerDeadline time.Time
 	// boundaryHoldUntil keeps splits and merges from starving manifest edits (I4).
 	boundaryHoldUntil time.Time

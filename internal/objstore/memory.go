@@ -107,7 +107,7 @@ func (m *Memory) putObject(put memoryPut, deadline time.Time) error {
 	m.applyLatePuts()
 	switch {
 	case errors.Is(err, sched.ErrTimeout) && getOutcomeError(decision.Outcome) == nil:
-		// The server finishes a request that its client gave up on.
+		// The server finishes a request that timed out at its client.
 		put.landingTime = startTime.Add(decision.Latency)
 		m.latePuts = append(m.latePuts, put)
 	case err != nil:

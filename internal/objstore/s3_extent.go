@@ -147,7 +147,7 @@ func (s *S3) readResponse(response *http.Response, length int64) ([]byte, error)
 	case status == http.StatusPartialContent && response.ContentLength == length && response.Header["Content-Range"] != nil:
 		return s.readBody(response.Body, length)
 	case status >= http.StatusInternalServerError || status == http.StatusTooManyRequests:
-		// Repeating these through the SDK would double the load on a store that is in trouble.
+		// Repeating these through the SDK would double the load on a store that is overloaded or failing.
 		const maxMessageBytes = 1024
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxMessageBytes))
 		err := fmt.Errorf("GET response has status %d: %q", status, message)

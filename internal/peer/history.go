@@ -28,7 +28,7 @@ type historyEntry struct {
 
 // bootHistory lists every boot of a data directory, the running one last.
 //
-// Comparing WAL sequences alone would trust a restored copy once it has written enough. The history instead fixes for good where each boot ended.
+// Comparing WAL sequences alone would trust a restored copy once it has written enough. The history instead fixes permanently where each boot ended.
 // It is never trimmed, because a copy that restarts often enough would otherwise drop the evidence against it.
 type bootHistory []historyEntry
 

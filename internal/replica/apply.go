@@ -80,7 +80,7 @@ func (r *Replica) applyCommand(position consensus.Position, data []byte) {
 	case command.ChangeReplicas != nil:
 		r.setState(result.State)
 		r.markApplied(position, r.state.Descriptor.Replicas)
-		// Without the commit index, a restart would return to the previous members, whose majority may be gone for good.
+		// Without the commit index, a restart would return to the previous members, whose majority may be permanently lost.
 		hardState, _ := r.group.GetPersisted(position.Index)
 		r.host.Persist(hardState, nil)
 		r.host.ScheduleProcessing()

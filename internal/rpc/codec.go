@@ -12,7 +12,7 @@ import (
 // frameDataField is the number of the only field of tierkvv1.Frame.
 const frameDataField = 1
 
-// borrowedFrame is a tierkvv1.Frame whose data stays in gRPC's pooled buffer. The copy that protobuf makes was a quarter of a busy node's garbage.
+// borrowedFrame is a tierkvv1.Frame whose data stays in gRPC's pooled buffer. The copy that protobuf makes would be a quarter of a busy node's garbage.
 type borrowedFrame struct {
 	data   []byte
 	buffer mem.Buffer

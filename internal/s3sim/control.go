@@ -54,7 +54,7 @@ func (s *Server) serveControl(writer http.ResponseWriter, request *http.Request)
 			return
 		}
 		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(stats) // fails only when the client has gone
+		_ = json.NewEncoder(writer).Encode(stats) // fails only when the client has disconnected
 	default:
 		http.NotFound(writer, request)
 	}

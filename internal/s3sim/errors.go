@@ -42,7 +42,7 @@ func writeError(writer http.ResponseWriter, err error) {
 func writeXML(writer http.ResponseWriter, status int, document any) {
 	writer.Header().Set("Content-Type", "application/xml")
 	writer.WriteHeader(status)
-	// A write fails only when the client has gone.
+	// A write fails only when the client has disconnected.
 	_, _ = fmt.Fprint(writer, xml.Header)
 	_ = xml.NewEncoder(writer).Encode(document)
 }

@@ -111,7 +111,7 @@ func (s *State) IsRemoved(id keyspace.NodeID) bool {
 	return !isFound && id < s.NextNodeID
 }
 
-// IsDecommissioned reports whether an operator has taken the node out of the cluster for good.
+// IsDecommissioned reports whether an operator has permanently removed the node from the cluster.
 func (s *State) IsDecommissioned(id keyspace.NodeID) bool {
 	node, isFound := s.FindNode(id)
 	return isFound && node.State == NodeDecommissioned
