@@ -5,8 +5,9 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"syscall"
 	"time"
+
+	"github.com/curlew-grid/tierkv/internal/cputime"
 )
 
 const (
@@ -47,11 +48,11 @@ func startHeapManager(ctx context.Context, memoryLimit int64) {
 func manageHeap(ctx context.Context, region heapRegion) {
 	var populatedBytes int64
 	for wasIdle := false; ctx.Err() == nil; {
-		startCPU := getProcessCPU()
+		startCPU := cputime.GetTotal()
 		for range heapCheckInterval / populateInterval {
-			previousCPU := getProcessCPU()
+			previousCPU := cputime.GetTotal()
 			time.Sleep(populateInterval)
-			if getProcessCPU()-previousCPU < populateInterval/2 {
+			if cputime.GetTotal()-previousCPU < populateInterval/2 {
 				continue
 			}
 			heap := measureHeap()
@@ -61,7 +62,7 @@ func manageHeap(ctx context.Context, region heapRegion) {
 				populatedBytes = end
 			}
 		}
-		isIdle := getProcessCPU()-startCPU < heapCheckInterval/idleCPUDivisor
+		isIdle := cputime.GetTotal()-startCPU < heapCheckInterval/idleCPUDivisor
 		// The first idle interval returns whatever the load left, since the live size is then out of date.
 		if heap := measureHeap(); isIdle && (!wasIdle || heap.mappedBytes-heap.liveBytes > maxIdleGarbageBytes) {
 			region.adviseHugePages(false)
@@ -85,10 +86,4 @@ func measureHeap() heapSizes {
 	metrics.Read(samples)
 	getBytes := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
 	return heapSizes{mappedBytes: getBytes(0) + getBytes(1), liveBytes: getBytes(2), goalBytes: getBytes(3)}
-}
-
-func getProcessCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

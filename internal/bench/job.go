@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-grid/tierkv/internal/cputime"
 )
 
 const (
@@ -132,7 +134,7 @@ func (l *load) measureWindow(ctx context.Context, warmup time.Duration, boundari
 	}
 	w := l.openWindow()
 	l.options.printProgress("measuring for %v", l.options.Duration)
-	startCPU, startSplits, startMerges := getProcessCPU(), boundaries.splitCount.Load(), boundaries.mergeCount.Load()
+	startCPU, startSplits, startMerges := cputime.GetTotal(), boundaries.splitCount.Load(), boundaries.mergeCount.Load()
 
 	group, groupContext := errgroup.WithContext(ctx)
 	if l.options.DuringWindow != nil {
@@ -148,7 +150,7 @@ func (l *load) measureWindow(ctx context.Context, warmup time.Duration, boundari
 		if err := sleepFor(groupContext, w.end-l.getElapsed()); err != nil {
 			return err
 		}
-		report.GeneratorCores = (getProcessCPU() - startCPU).Seconds() / report.DurationSeconds
+		report.GeneratorCores = (cputime.GetTotal() - startCPU).Seconds() / report.DurationSeconds
 		report.SplitCount = boundaries.splitCount.Load() - startSplits
 		report.MergeCount = boundaries.mergeCount.Load() - startMerges
 		report.ServerReport = summarizeServers(before, l.store.GetMetrics(groupContext), l.options.Duration)

@@ -3,7 +3,6 @@ package bench
 import (
 	"fmt"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -110,13 +109,6 @@ func summarizeServers(before, after ClusterMetrics, duration time.Duration) Serv
 		ObjectReadRate:        readRate,
 		BackgroundRequestRate: getRate(metricObjectRequests) - readRate,
 	}
-}
-
-// getProcessCPU returns the user and system time of this process, which is the load generator.
-func getProcessCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func formatBytes(byteCount int64) string {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/client"
+	"github.com/curlew-grid/tierkv/internal/cputime"
 	"github.com/curlew-grid/tierkv/internal/rpc"
 )
 
@@ -212,7 +213,7 @@ func (r *scheduledRun) applyLoad(ctx context.Context) {
 
 // followPhase prints progress until the phase ends, and returns the cores that this process used in it.
 func (r *scheduledRun) followPhase(ctx context.Context, phaseIndex int) float64 {
-	phase, end, startCPU := r.schedule[phaseIndex], r.schedule.getStart(phaseIndex+1), getProcessCPU()
+	phase, end, startCPU := r.schedule[phaseIndex], r.schedule.getStart(phaseIndex+1), cputime.GetTotal()
 	for start := r.getElapsed(); start < end && ctx.Err() == nil; start = r.getElapsed() {
 		startCount := r.getCompletedCount()
 		_ = sleepFor(ctx, min(progressInterval, end-start))
@@ -221,5 +222,5 @@ func (r *scheduledRun) followPhase(ctx context.Context, phaseIndex int) float64 
 			float64(r.getCompletedCount()-startCount)/(r.getElapsed()-start).Seconds(), phase.Rate/int(r.checker.share.Count),
 			failures.WrongAnswerCount, failures.ErrorCount)
 	}
-	return (getProcessCPU() - startCPU).Seconds() / float64(phase.Seconds)
+	return (cputime.GetTotal() - startCPU).Seconds() / float64(phase.Seconds)
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-grid/tierkv/client"
+	"github.com/curlew-grid/tierkv/internal/cputime"
 	"github.com/curlew-grid/tierkv/internal/devcluster"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
@@ -147,9 +148,9 @@ func (r *shapeRun) measureShape(ctx context.Context, duration time.Duration, dur
 		tasks.Go(func() { callers[index].sendCalls(ctx) })
 	}
 	_ = sleepFor(ctx, time.Until(r.startTime))
-	before, startCPU := r.store.GetMetrics(ctx), getProcessCPU()
+	before, startCPU := r.store.GetMetrics(ctx), cputime.GetTotal()
 	err = errors.Join(duringWindow(ctx), sleepFor(ctx, time.Until(r.endTime)))
-	report := ShapeReport{Name: r.name, GeneratorCores: (getProcessCPU() - startCPU).Seconds() / duration.Seconds()}
+	report := ShapeReport{Name: r.name, GeneratorCores: (cputime.GetTotal() - startCPU).Seconds() / duration.Seconds()}
 	report.Servers = summarizeServers(before, r.store.GetMetrics(ctx), duration)
 	tasks.Wait()
 	for index := range callers {
