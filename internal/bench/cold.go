@@ -214,5 +214,5 @@ func summarizeLatencies(latencies []time.Duration) Distribution {
 	for _, latency := range latencies {
 		h.recordDuration(latency)
 	}
-	return h.summarize()
+	return h.summarizeDistribution()
 }

@@ -206,14 +206,14 @@ func summarizeSeconds(seconds []secondRecord, duration time.Duration, d distribu
 	report.PutsPerSecond, report.WorstRangeStall = float64(total.acknowledgedCount)/duration.Seconds(), toMilliseconds(total.worstStall)
 	report.PutP50, report.PutP99 = total.puts.getMilliseconds(50), total.puts.getMilliseconds(99)
 	report.PutP999, report.PutMax = total.puts.getMilliseconds(99.9), total.puts.getMilliseconds(100)
-	report.HotGets = d[measurementHotGet].summarize()
-	report.StateGets, report.TieredGets = d[measurementStateGet].summarize(), d[measurementTieredGet].summarize()
-	report.SplitDelays, report.MergeDelays = d[measurementSplitDelay].summarize(), d[measurementMergeDelay].summarize()
-	report.Scans, report.GeneratorLag = d[measurementScan].summarize(), d[measurementGeneratorLag].summarize()
+	report.HotGets = d[measurementHotGet].summarizeDistribution()
+	report.StateGets, report.TieredGets = d[measurementStateGet].summarizeDistribution(), d[measurementTieredGet].summarizeDistribution()
+	report.SplitDelays, report.MergeDelays = d[measurementSplitDelay].summarizeDistribution(), d[measurementMergeDelay].summarizeDistribution()
+	report.Scans, report.GeneratorLag = d[measurementScan].summarizeDistribution(), d[measurementGeneratorLag].summarizeDistribution()
 	return report
 }
 
-func (h histogram) summarize() Distribution {
+func (h histogram) summarizeDistribution() Distribution {
 	return Distribution{Count: h.TotalCount(), P50: h.getMilliseconds(50), P99: h.getMilliseconds(99), Max: h.getMilliseconds(100)}
 }
 

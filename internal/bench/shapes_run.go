@@ -159,7 +159,7 @@ func (r *shapeRun) measureShape(ctx context.Context, duration time.Duration, dur
 		}
 	}
 	tasks.Wait()
-	report.Latency = r.latencies.summarize()
+	report.Latency = r.latencies.summarizeDistribution()
 	report.CallsPerSecond = float64(report.Latency.Count) / duration.Seconds()
 	report.ValueBytesPerSecond = report.CallsPerSecond * float64(r.valueSize*max(r.scanLength, 1))
 	return report, err
