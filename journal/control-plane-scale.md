@@ -58,5 +58,6 @@ After a power loss of all nodes under load, the new coordinator made about 750 m
 Ranges came back at different times, so the load looked uneven, and each move for load caused another for the replica count. Leader transfers already waited for `split_delay`; moves did not.
 The planner also counted a running move as finished, although its old and new members are one group until then.
 
-A node now sheds replicas only after 30 s of overload without a break, and an optional move waits if it would take a node over 30 peers. Donors with twice the mean replica count are exempt,
-or three nodes could fill only nine copysets at a time. Merges have the same bound.
+A node now sheds replicas only after 30 s of overload without a break, and an optional move waits if it would take a node over 30 peers. In a planner test with a skewed load on 96 nodes, one plan gave a node 87 peers without that bound.
+Donors above 1.25 times the mean replica count are exempt, or three nodes could fill only nine copysets at a time. The first threshold, 2, left one of 600 nodes with five replicas stuck at 121 against a mean of 100: the scatter
+limit can still strand a node a little above the others. Merges have the same bound.

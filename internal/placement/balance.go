@@ -18,7 +18,7 @@ const (
 	// overloadDelayFactor times split_delay is how long a node must be overloaded before its replicas move.
 	overloadDelayFactor = 3
 	// A donor with over urgentReplicaFactor times the mean replica count ignores maxPeerCount, which would slow the growth of a small cluster severalfold.
-	urgentReplicaFactor = 2
+	urgentReplicaFactor = 1.25
 )
 
 // moveCandidate is a way to relieve a donor: some range of source goes to target.
