@@ -30,6 +30,9 @@ It passed its directed tests and four process runs of 12 minutes. The simulator'
 
 For 3, I first exempted every snapshot that the leader marks as required. That mark is also set just after an election, before the healthy follower has answered, so a returning node could have lost its pacing.
 
+Bugs 2 and 5 both needed a blocked leader to step down and win again, which turns its log into inherited entries that commit only all together.
+It steps down so that a shorter log can win, which is impossible when every majority includes its own vote. It now stays in that case (`TestBlockedLeaderStaysWhenNoSuccessorCanBeElected`).
+
 A snapshot still copies whole tables, also where a split has left only part of one visible.
 
 ## Process runs

@@ -133,6 +133,22 @@ func TestLeaderStepsDownWhenFullFollowerHasPartOfInheritedLog(t *testing.T) {
 	})
 }
 
+func TestBlockedLeaderStaysWhenNoSuccessorCanBeElected(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.isolateHost(g.c)
+		g.a.suspectedNode, g.b.isDiskFull = 3, true
+		g.a.submitRequest(g.newPut("k", "stored by nobody"))
+		g.reportedFullNodes = []keyspace.NodeID{2}
+		for range 2 * maxBlockedTickCount {
+			g.a.Tick()
+			g.runUntilIdle()
+			if !g.a.IsLeader() {
+				t.Fatal("the leader stepped down, although the only other live voter needs its vote")
+			}
+		}
+	})
+}
+
 func TestLastMessageOfSuspectedLeaderDoesNotRestoreIt(t *testing.T) {
 	runLedGroup(t, func(g *testGroup) {
 		g.b.suspectedNode, g.b.isTicking = 1, false

@@ -87,8 +87,10 @@ func (r *Replica) tickBlockedLog(status consensus.Status) (mustStepDown bool) {
 		match := r.group.GetProgress(member.ID).Match
 		return member.ID != r.id && member.Role != keyspace.RoleLearner && r.host.IsAlive(member.NodeID) && (match == 0 || match >= status.Commit)
 	}
-	if !slices.ContainsFunc(descriptor.Replicas, mayTakeOver) {
-		// Every other voter lacks committed entries. Staying keeps reads available, but the waiting calls must not keep the node's call budget.
+	isOtherAlive := func(member keyspace.Replica) bool { return member.ID != r.id && r.host.IsAlive(member.NodeID) }
+	if !slices.ContainsFunc(descriptor.Replicas, mayTakeOver) || !descriptor.HasQuorum(isOtherAlive) {
+		// Every other voter lacks committed entries, or needs this one's vote, which a shorter log does not get.
+		// Staying keeps reads available and lets the entries commit one by one, but the waiting calls must not keep the node's call budget.
 		r.abandonProposals()
 		r.abandonLatches()
 		return false
