@@ -330,10 +330,10 @@ func TestInterruptedRestoreBlocksClientsAndCollection(t *testing.T) {
 				t.Errorf("the restore copies %d objects, expected all but 3", progress.TotalCount)
 			}
 			if progress.Phase == "loading manifests" && progress.DoneCount == 1 {
-				c.Go(interruptible.Close)
+				interruptible.Close()
 			}
 		}}})
-		requireError(t, err, nil, "")
+		requireError(t, err, nil, "load the manifest")
 		c.MergeAt("k0200", "k0400")
 		c.SplitAt("k0300")
 		c.CompactSpan(keyspace.UserSpan)

@@ -37,7 +37,8 @@ var (
 	// PlanStripes returns the result of placement.PlanStripes.
 	PlanStripes = kv.Method[StripeRequest, [][]keyspace.NodeID]{Name: "control.plan_stripes", IsReadOnly: true}
 
-	sendReport = kv.Method[reportRequest, reportResponse]{Name: "control.report", IsReadOnly: true}
+	setBucketLabel = kv.Method[system.Token, *system.State]{Name: "control.set_bucket_label"}
+	sendReport     = kv.Method[reportRequest, reportResponse]{Name: "control.report", IsReadOnly: true}
 )
 
 // Node methods. They need no quorum.

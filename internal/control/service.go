@@ -67,6 +67,7 @@ func Start(services *nodeapi.Services) {
 	s.Scheduler.Go(s.monitor.runLoop)
 	s.Scheduler.Go(s.reporter.runLoop)
 	s.Scheduler.Go(s.routes.runLoop)
+	s.Scheduler.Go(s.confirmBucket)
 }
 
 func (s *service) registerMethods() {
@@ -92,6 +93,9 @@ func (s *service) registerMethods() {
 	})
 	nodeapi.RegisterRangeMethod(s.Methods, SetRestore, func(_ nodeapi.RangeTarget, request system.Restore) (*system.State, error) {
 		return s.changeState(system.Command{SetRestore: &request})
+	})
+	nodeapi.RegisterRangeMethod(s.Methods, setBucketLabel, func(_ nodeapi.RangeTarget, label system.Token) (*system.State, error) {
+		return s.changeState(system.Command{SetBucketLabel: &label})
 	})
 	registerCoordinatorMethod(s, sendReport, (*coordinator).handleReport)
 	registerCoordinatorMethod(s, DescribePlacement, (*coordinator).describePlacement)

@@ -90,7 +90,9 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 	if err != nil {
 		return fmt.Errorf("measure the files of the retired node: %w", err)
 	}
-	m.objects = objstore.NewClient(environment.ObjectStore, environment.Scheduler, n.metrics, config.Tuning.Objects)
+	objectOptions := config.Tuning.Objects
+	objectOptions.GetLabelName = func() string { return m.GetSystemState().GetBucketLabelName() }
+	m.objects = objstore.NewClient(environment.ObjectStore, environment.Scheduler, n.metrics, objectOptions)
 	m.Manager, err = multiraft.Open(multiraft.Options{
 		NodeID: m.identity.NodeID, WorkerCount: config.WorkerCount, BatchInterval: config.BatchInterval,
 		MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,

@@ -48,8 +48,11 @@ func (c *Client) GetRequestCounts() RequestCounts {
 	return c.activity.requestCounts
 }
 
-// GetRecentFailure returns the latest error of an operation whose requests keep failing, or nil.
+// GetRecentFailure returns the latest error of an operation whose requests keep failing or of CheckLabel, or nil.
 func (c *Client) GetRecentFailure() error {
+	if err := c.label.getMismatch(); err != nil {
+		return err
+	}
 	now := c.scheduler.Now()
 	c.activity.mutex.Lock()
 	defer c.activity.mutex.Unlock()

@@ -38,6 +38,8 @@ type ClientOptions struct {
 	AttemptTimeout time.Duration
 	// MaxBackoff bounds the wait between attempts. The default is 2 s.
 	MaxBackoff time.Duration
+	// GetLabelName, if set, returns the name of an object that the store must have before it receives data, or "" if there is none yet.
+	GetLabelName func() string
 }
 
 // Client is a node's only path for data requests. Each method retries with jittered backoff until its deadline, which if zero is two minutes away.
@@ -49,6 +51,7 @@ type Client struct {
 	limiter   *limiter
 	hedging   hedgePolicy
 	activity  activity
+	label     labelState
 	// Each priority has its own breaker, so that a store that refuses only uploads delays no read.
 	breakers [priorityCount]breaker
 
@@ -166,6 +169,9 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 // Every put is conditional on the version last seen, so an abandoned attempt that lands late cannot overwrite the verified object.
 func (c *Client) PutVerified(priority Priority, name string, data []byte, deadline time.Time) error {
 	call, version, needsPut := c.beginCall(priority, deadline), VersionAbsent, true
+	if err := c.CheckLabel(priority, call.deadline); err != nil {
+		return fmt.Errorf("put object %q: %w", name, err)
+	}
 	err := call.retryAttempt(func() error {
 		if needsPut {
 			err := call.sendRequest(OperationPut, int64(len(data)), func(deadline time.Time) error {

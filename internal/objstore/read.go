@@ -1,6 +1,8 @@
 package objstore
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math/bits"
 	"sync/atomic"
@@ -66,6 +68,10 @@ func (c *Client) Read(request ReadRequest, deadline time.Time) (data []byte, err
 			}
 		}
 	})
+	if errors.Is(err, ErrNotFound) {
+		// An object that is absent from a wrong bucket is not damaged.
+		err = cmp.Or(c.CheckLabel(request.Priority, call.deadline), err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read object %q at offset %d, length %d: %w", request.Name, request.Offset, request.Length, err)
 	}

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,6 +26,8 @@ type Command struct {
 	IssueGCEpoch     *IssueGCEpoch     `cbor:"7,keyasint,omitempty"`
 	ChangeUser       *access.Change    `cbor:"8,keyasint,omitempty"`
 	SetRestore       *Restore          `cbor:"20,keyasint,omitempty"`
+	// SetBucketLabel has no effect once the cluster has a label.
+	SetBucketLabel *Token `cbor:"21,keyasint,omitempty"`
 }
 
 // JoinNode adds a node, or finds the one that has joined with Token. A member at the same address becomes NodeReplaced.
@@ -102,13 +105,16 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 		next.Users, err = state.Users.ApplyChange(command.ChangeUser)
 	case command.SetRestore != nil:
 		err = next.setRestore(*command.SetRestore)
+	case command.SetBucketLabel != nil:
+		next.BucketLabel = cmp.Or(state.BucketLabel, *command.SetBucketLabel)
 	default:
 		err = errors.New("system command has no known variant")
 	}
 	if err != nil {
 		return nil, Result{}, err
 	}
-	if next.Settings != state.Settings || next.GCEpoch != state.GCEpoch || next.Restore != state.Restore || !slices.Equal(next.Nodes, state.Nodes) || command.ChangeUser != nil {
+	if next.Settings != state.Settings || next.GCEpoch != state.GCEpoch || next.Restore != state.Restore || next.BucketLabel != state.BucketLabel ||
+		!slices.Equal(next.Nodes, state.Nodes) || command.ChangeUser != nil {
 		next.Version++
 	}
 	return &next, result, nil

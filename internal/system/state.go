@@ -16,7 +16,7 @@ import (
 // FirstNodeID is the ID of the node that initializes a cluster.
 const FirstNodeID keyspace.NodeID = 1
 
-// Token is chosen at random, by a process before it joins. It makes a retried join idempotent.
+// Token is chosen at random. That of a process makes its retried join idempotent.
 type Token [16]byte
 
 // NodeState is the membership state of a node. It is independent of whether the node is up.
@@ -76,6 +76,8 @@ type State struct {
 	GCEpochIssuedAt int64        `cbor:"8,keyasint"`
 	Users           access.Users `cbor:"9,keyasint,omitempty"`
 	Restore         Restore      `cbor:"20,keyasint,omitzero"`
+	// BucketLabel is explained at GetBucketLabelName.
+	BucketLabel Token `cbor:"21,keyasint,omitzero"`
 }
 
 // NewState returns the state of a new cluster. A zero firstNode.ID means FirstNodeID.
