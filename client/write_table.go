@@ -113,8 +113,8 @@ func (t *writeTable) removeWrite(write *pendingWrite) {
 	t.usedCount--
 }
 
-// release makes a write that has had its result available for reuse.
-func (t *writeTable) release(write *pendingWrite) {
+// releaseWrite makes a write that has had its result available for reuse.
+func (t *writeTable) releaseWrite(write *pendingWrite) {
 	write.isReleased, write.operation.Response = true, kv.Response{}
 	if cap(write.buffer) > maxReusedBufferSize {
 		write.buffer, write.operation.Request = nil, kv.Request{}

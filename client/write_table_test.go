@@ -19,7 +19,7 @@ func TestWriteTableAgreesWithAMap(t *testing.T) {
 			if pending = slices.Delete(pending, index, index+1); newest[write.buffer[0]] == write {
 				delete(newest, write.buffer[0])
 			}
-			table.release(write)
+			table.releaseWrite(write)
 			continue
 		}
 		key := byte(random.Uint32())

@@ -216,7 +216,7 @@ func (w *Writer) releaseWrite(write *pendingWrite) *pendingWrite {
 			}
 		}
 	}
-	w.writes.release(write)
+	w.writes.releaseWrite(write)
 	return write.superseded
 }
 

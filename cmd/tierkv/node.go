@@ -17,7 +17,7 @@ A flag that is left out is read from the environment (--data-dir from TIERKV_DAT
 	var options nodeOptions
 	options.addFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if err := options.resolve(command.Flags()); err != nil {
+		if err := options.resolveValues(command.Flags()); err != nil {
 			return newUsageError("%w", err)
 		}
 		logger, err := newLogger(command.ErrOrStderr(), options.logLevel, options.logFormat)

@@ -87,8 +87,8 @@ func addS3Flags(flags *pflag.FlagSet, config *objstore.S3Config) {
 	flags.BoolVar(&config.UseDefaultCredentials, "s3-default-credentials", false, "use the AWS SDK's credential chain instead of static keys")
 }
 
-// resolve fills the flags that the command line left out from the environment and then from the file, and validates the result.
-func (o *nodeOptions) resolve(flags *pflag.FlagSet) error {
+// resolveValues fills the flags that the command line left out from the environment and then from the file, and validates the result.
+func (o *nodeOptions) resolveValues(flags *pflag.FlagSet) error {
 	if err := applyEnvironment(flags); err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func resolveNodeOptions(t *testing.T, config string, arguments ...string) (*node
 	if err := flags.Parse(append(arguments, "--config", path)); err != nil {
 		t.Fatal(err)
 	}
-	return options, options.resolve(flags)
+	return options, options.resolveValues(flags)
 }
 
 func TestNodeFlagsOverrideEnvironmentWhichOverridesFile(t *testing.T) {

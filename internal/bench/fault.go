@@ -39,7 +39,7 @@ type Fault struct {
 	Downtime time.Duration
 }
 
-func (f Fault) validate(options Options) error {
+func (f Fault) validateForRun(options Options) error {
 	switch {
 	case !slices.Contains([]FaultKind{FaultKill, FaultPause, FaultPartition}, f.Kind):
 		return fmt.Errorf("%w: fault %q is none of kill, pause and partition", ErrInvalidOptions, f.Kind)

@@ -73,7 +73,7 @@ func RunLayout(ctx context.Context, layoutOptions LayoutOptions, options Options
 		return nil, err
 	}
 	if layoutOptions.Fault.Kind != "" {
-		if err := layoutOptions.Fault.validate(options); err != nil {
+		if err := layoutOptions.Fault.validateForRun(options); err != nil {
 			return nil, err
 		}
 		options.faultEvents = &FaultEvents{}

@@ -106,7 +106,7 @@ func parseRecording(data []byte) (*Recording, error) {
 		return nil, fmt.Errorf("recording has version %d, expected %d", r.Version, recordingVersion)
 	}
 	_, shareErr := ParseShare(r.Share.String())
-	if err := errors.Join(shareErr, r.Run.Schedule.validate()); err != nil {
+	if err := errors.Join(shareErr, r.Run.Schedule.validatePhases()); err != nil {
 		return nil, err
 	}
 	if len(r.Phases) != len(r.Run.Schedule) || time.Duration(len(r.Seconds))*time.Second != r.Run.Schedule.getDuration() {

@@ -42,10 +42,10 @@ func ParseSchedule(text string) (schedule Schedule, _ error) {
 		}
 		schedule = append(schedule, Phase{Name: fields[0], Rate: rate, Seconds: int(duration / time.Second)})
 	}
-	return schedule, schedule.validate()
+	return schedule, schedule.validatePhases()
 }
 
-func (s Schedule) validate() error {
+func (s Schedule) validatePhases() error {
 	for _, phase := range s {
 		err := errors.Join(checkBounds("rate", phase.Rate, 0, maxRate), checkBounds("seconds", phase.Seconds, 1, int(maxScheduleDuration/time.Second)))
 		if err != nil {

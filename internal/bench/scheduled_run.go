@@ -22,7 +22,7 @@ type ShareOptions struct {
 
 // Validate returns an error that wraps ErrInvalidOptions and names an option out of range.
 func (o ShareOptions) Validate() error {
-	if err := errors.Join(o.Options.Validate(), o.Schedule.validate()); err != nil {
+	if err := errors.Join(o.Options.Validate(), o.Schedule.validatePhases()); err != nil {
 		return err
 	}
 	switch tieredMeterCount := o.fillDefaults().TieredMeterCount; {

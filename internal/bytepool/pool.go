@@ -19,10 +19,10 @@ func Grow(buffer []byte, size int) []byte {
 	if size <= cap(buffer)-len(buffer) {
 		return buffer
 	}
-	return reallocate(buffer, size)
+	return reallocateBuffer(buffer, size)
 }
 
-func reallocate(buffer []byte, size int) []byte {
+func reallocateBuffer(buffer []byte, size int) []byte {
 	total := len(buffer) + size
 	if total <= maxOwnedBytes/2 {
 		return slices.Grow(buffer, size)

@@ -125,7 +125,7 @@ func (l *entryLog) compactPrefix(index keyspace.LogIndex) {
 	l.dataBytes -= sumDataBytes(dropped)
 	l.offset += len(dropped)
 	for i := range dropped {
-		l.pool.put(dropped[i].Data)
+		l.pool.recycleBuffer(dropped[i].Data)
 		dropped[i].Data = nil
 	}
 	switch kept := l.buffer[l.offset:]; {

@@ -43,11 +43,11 @@ func (p *BufferPool) Grow(buffer []byte, size int) []byte {
 		return slices.Grow(buffer, size)
 	}
 	grown := append(p.Take(len(buffer)+size), buffer...)
-	p.put(buffer)
+	p.recycleBuffer(buffer)
 	return grown
 }
 
-func (p *BufferPool) put(buffer []byte) {
+func (p *BufferPool) recycleBuffer(buffer []byte) {
 	if p == nil || !isReusable(buffer) {
 		return
 	}

@@ -21,7 +21,7 @@ type openFile struct {
 	holdCount atomic.Int32
 }
 
-func (f *openFile) release() {
+func (f *openFile) releaseReference() {
 	if f.holdCount.Add(-1) == 0 {
 		_ = f.Close() // no data is written through this descriptor
 	}
@@ -57,7 +57,7 @@ func (c *fileCache) acquireFile(file *hotFile) (*openFile, error) {
 	entry := &openFile{File: handle, id: file.id}
 	entry.holdCount.Store(2)
 	if displaced := c.insertEntry(entry); displaced != nil {
-		displaced.release()
+		displaced.releaseReference()
 	}
 	return entry, nil
 }
@@ -88,7 +88,7 @@ func (c *fileCache) removeFile(id FileID) {
 	entry := c.detachEntry(id)
 	c.mutex.Unlock()
 	if entry != nil {
-		entry.release()
+		entry.releaseReference()
 	}
 }
 

@@ -107,7 +107,7 @@ func (s *Store) punchHoles(file *hotFile, gaps []extent) error {
 	if err != nil {
 		return err
 	}
-	defer handle.release()
+	defer handle.releaseReference()
 	allocatedBytes, holes := roundUpToPage(file.size), file.holes
 	for _, gap := range gaps {
 		for len(holes) > 0 && holes[0].start < gap.start {

@@ -170,7 +170,7 @@ func (s *Store) measureFile(file *hotFile) error {
 	if err != nil {
 		return err
 	}
-	defer handle.release()
+	defer handle.releaseReference()
 	file.size, err = handle.GetSize()
 	s.setAllocatedBytes(file, roundUpToPage(file.size))
 	return err
@@ -278,7 +278,7 @@ func (t *hotTable) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	defer handle.release()
+	defer handle.releaseReference()
 	return handle.ReadAt(buffer, t.offset+offset)
 }
 

@@ -138,5 +138,5 @@ func (m *Manager) applyMerge(left *checkpointJob, change *replica.BoundaryChange
 			m.metrics.merges.Inc()
 		}
 	})
-	rightSlot.destroy(mergedTombstone)
+	rightSlot.destroyReplica(mergedTombstone)
 }

@@ -40,14 +40,14 @@ func (s *slot) startRemoval(nextID keyspace.ReplicaID) {
 		if isPresent {
 			m.commitCheckpoints(nil, listRemovalChanges(s.rangeID, nextID)...)
 			m.spans.replaceSpans(removed)
-			s.destroy(nextID)
+			s.destroyReplica(nextID)
 			m.metrics.removedReplicas.Inc()
 		}
 	})
 }
 
-// destroy forgets a replica whose tombstone is durable. The caller holds its lease.
-func (s *slot) destroy(nextID keyspace.ReplicaID) {
+// destroyReplica forgets a replica whose tombstone is durable. The caller holds its lease.
+func (s *slot) destroyReplica(nextID keyspace.ReplicaID) {
 	w := s.worker
 	s.run(func(r *replica.Replica) {
 		r.Destroy()

@@ -196,7 +196,7 @@ func (s *slot) commitSnapshot(offer *snapshotOffer, hot hotRecord) error {
 	m.spans.replaceSpans(removedKeys, spanEntry{span: span, slot: s})
 	s.run(func(r *replica.Replica) { r.InstallCheckpoint(&job.checkpoint, job.markDurable()) })
 	for _, other := range absorbed {
-		other.destroy(mergedTombstone)
+		other.destroyReplica(mergedTombstone)
 		m.metrics.absorbedReplicas.Inc()
 	}
 	m.metrics.installedSnapshots.Inc()

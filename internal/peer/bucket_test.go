@@ -15,6 +15,6 @@ func TestWitnessObjectTruncatedAfterListingHoldsNoEvidence(t *testing.T) {
 		if err == nil {
 			err = a.verifyRecord(listed, prefix)
 		}
-		cluster.require(err == nil, "verifyRecord returned %v, which every retry would repeat", err)
+		cluster.requireTrue(err == nil, "verifyRecord returned %v, which every retry would repeat", err)
 	})
 }

@@ -109,7 +109,7 @@ func (c *testCluster) killNodes(nodes ...*testNode) {
 	}
 }
 
-func (c *testCluster) require(condition bool, format string, arguments ...any) {
+func (c *testCluster) requireTrue(condition bool, format string, arguments ...any) {
 	c.t.Helper()
 	if !condition {
 		c.t.Fatalf(format, arguments...)
@@ -119,20 +119,20 @@ func (c *testCluster) require(condition bool, format string, arguments ...any) {
 func (c *testCluster) requireConfirmed(nodes ...*testNode) {
 	c.t.Helper()
 	for _, node := range nodes {
-		c.require(node.IsConfirmed(c.listNodeIDs()), "node %d is not confirmed; retirement reason: %v", node.id, node.retiredReason)
+		c.requireTrue(node.IsConfirmed(c.listNodeIDs()), "node %d is not confirmed; retirement reason: %v", node.id, node.retiredReason)
 	}
 }
 
 func (c *testCluster) requireUnconfirmed(node *testNode) {
 	c.t.Helper()
-	c.require(!node.IsConfirmed(c.listNodeIDs()) && !node.IsConfirmed(nil), "node %d is confirmed", node.id)
-	c.require(node.retiredReason == nil, "node %d is retired without proof: %v", node.id, node.retiredReason)
+	c.requireTrue(!node.IsConfirmed(c.listNodeIDs()) && !node.IsConfirmed(nil), "node %d is confirmed", node.id)
+	c.requireTrue(node.retiredReason == nil, "node %d is retired without proof: %v", node.id, node.retiredReason)
 }
 
 func (c *testCluster) requireRetired(node *testNode) {
 	c.t.Helper()
-	c.require(errors.Is(node.retiredReason, ErrRolledBack), "node %d has retirement reason %v", node.id, node.retiredReason)
-	c.require(!node.IsConfirmed(c.listNodeIDs()) && !node.hasEvent(node.id, Confirmed), "retired node %d was confirmed", node.id)
+	c.requireTrue(errors.Is(node.retiredReason, ErrRolledBack), "node %d has retirement reason %v", node.id, node.retiredReason)
+	c.requireTrue(!node.IsConfirmed(c.listNodeIDs()) && !node.hasEvent(node.id, Confirmed), "retired node %d was confirmed", node.id)
 }
 
 func (n *testNode) isRunning() bool { return n.process != nil && !n.process.IsKilled() }
@@ -147,7 +147,7 @@ func (n *testNode) startProcess() {
 	n.events, n.payloads, n.retiredReason = nil, nil, nil
 	n.process.Go(func() {
 		manager, err := Start(n.buildOptions())
-		c.require(err == nil, "start node %d: %v", n.id, err)
+		c.requireTrue(err == nil, "start node %d: %v", n.id, err)
 		addresses := map[keyspace.NodeID]string{}
 		for _, id := range c.listNodeIDs() {
 			addresses[id] = fmt.Sprint("node", id)

@@ -32,7 +32,7 @@ func TestDamagedAndMisaddressedFramesAreDiscarded(t *testing.T) {
 		header.clusterID = keyspace.ClusterID{2}
 		a.HandleFrame(encodeFrame(header, []byte("other cluster")))
 		a.HandleFrame(valid)
-		cluster.require(slices.Equal(a.payloads, []string{"payload"}) && len(c.payloads) == 0, "delivered %q and %q", a.payloads, c.payloads)
+		cluster.requireTrue(slices.Equal(a.payloads, []string{"payload"}) && len(c.payloads) == 0, "delivered %q and %q", a.payloads, c.payloads)
 	})
 }
 
@@ -44,7 +44,7 @@ func TestFramesOfOtherReleaseAreDiscardedAndLoggedOnce(t *testing.T) {
 		frame[0] = 99
 		a.HandleFrame(frame)
 		a.HandleFrame(frame)
-		cluster.require(len(a.payloads) == 0 && strings.Count(log.String(), "has format version 99") == 1, "delivered %q and logged %q", a.payloads, log.String())
+		cluster.requireTrue(len(a.payloads) == 0 && strings.Count(log.String(), "has format version 99") == 1, "delivered %q and logged %q", a.payloads, log.String())
 	})
 }
 
@@ -54,7 +54,7 @@ func TestDamagedSavedStateIsCorrupt(t *testing.T) {
 		options.Saved = slices.Clone(options.Saved)
 		options.Saved[len(options.Saved)-1] ^= 1
 		_, err := Start(options)
-		cluster.require(errors.Is(err, codec.ErrCorrupt), "Start returned %v", err)
+		cluster.requireTrue(errors.Is(err, codec.ErrCorrupt), "Start returned %v", err)
 	})
 }
 

@@ -13,12 +13,12 @@ func TestPausedNodeIsSuspectedAndSuspectsNobody(t *testing.T) {
 		a.events, b.events = nil, nil
 		b.process.Pause()
 		cluster.process.Sleep(DefaultSuspicionTimeout + time.Millisecond)
-		cluster.require(!a.IsAlive(b.id), "a paused node is alive after the timeout")
+		cluster.requireTrue(!a.IsAlive(b.id), "a paused node is alive after the timeout")
 		cluster.process.Sleep(time.Minute)
 		b.process.Resume()
 		cluster.process.Sleep(settleTime)
-		cluster.require(slices.Equal(a.events, []testEvent{{b.id, Suspected}, {b.id, Alive}}), "the observer has events %v", a.events)
-		cluster.require(len(b.events) == 0, "the paused node has events %v", b.events)
+		cluster.requireTrue(slices.Equal(a.events, []testEvent{{b.id, Suspected}, {b.id, Alive}}), "the observer has events %v", a.events)
+		cluster.requireTrue(len(b.events) == 0, "the paused node has events %v", b.events)
 	})
 }
 
@@ -26,8 +26,8 @@ func TestOneWayPartitionIsSuspectedOnBothSides(t *testing.T) {
 	runThreeNodes(t, func(cluster *testCluster, a, b, c *testNode) {
 		cluster.blockedLinks[link{a.id, b.id}] = true
 		cluster.process.Sleep(2 * DefaultSuspicionTimeout)
-		cluster.require(!a.IsAlive(b.id) && !b.IsAlive(a.id), "one side of the partition considers the other alive")
-		cluster.require(c.IsAlive(a.id) && c.IsAlive(b.id), "the third node suspects a peer")
+		cluster.requireTrue(!a.IsAlive(b.id) && !b.IsAlive(a.id), "one side of the partition considers the other alive")
+		cluster.requireTrue(c.IsAlive(a.id) && c.IsAlive(b.id), "the third node suspects a peer")
 	})
 }
 
@@ -35,7 +35,7 @@ func TestSlowLinkStaysAlive(t *testing.T) {
 	runThreeNodes(t, func(cluster *testCluster, a, b, _ *testNode) {
 		a.events, cluster.maxDelay = nil, 150*time.Millisecond
 		cluster.process.Sleep(time.Minute)
-		cluster.require(!a.hasEvent(b.id, Suspected), "a delay of up to %v caused suspicion", cluster.maxDelay)
+		cluster.requireTrue(!a.hasEvent(b.id, Suspected), "a delay of up to %v caused suspicion", cluster.maxDelay)
 	})
 }
 
@@ -44,9 +44,9 @@ func TestDisconnectSuspectsAtOnceAndRestartIsReported(t *testing.T) {
 		a.events = nil
 		cluster.killNodes(b)
 		a.HandleDisconnect(b.address)
-		cluster.require(!a.IsAlive(b.id), "a disconnected node is alive")
+		cluster.requireTrue(!a.IsAlive(b.id), "a disconnected node is alive")
 		cluster.startNodes(b)
-		cluster.require(slices.Equal(a.events, []testEvent{{b.id, Suspected}, {b.id, Restarted}, {b.id, Alive}}), "events are %v", a.events)
+		cluster.requireTrue(slices.Equal(a.events, []testEvent{{b.id, Suspected}, {b.id, Restarted}, {b.id, Alive}}), "events are %v", a.events)
 	})
 }
 
@@ -55,8 +55,8 @@ func TestHealthTravelsAndStalledDiskIsSuspected(t *testing.T) {
 		for _, health := range []Health{{Disk: DiskAtLimit, IsLeaving: true}, {IsDiskStalled: true}, {}} {
 			b.health = health
 			cluster.process.Sleep(2 * DefaultHeartbeatInterval)
-			cluster.require(a.GetHealth(b.id) == health, "health is %+v, expected %+v", a.GetHealth(b.id), health)
-			cluster.require(a.IsAlive(b.id) != health.IsDiskStalled, "IsAlive is %t with health %+v", a.IsAlive(b.id), health)
+			cluster.requireTrue(a.GetHealth(b.id) == health, "health is %+v, expected %+v", a.GetHealth(b.id), health)
+			cluster.requireTrue(a.IsAlive(b.id) != health.IsDiskStalled, "IsAlive is %t with health %+v", a.IsAlive(b.id), health)
 		}
 	})
 }
@@ -67,7 +67,7 @@ func TestNodeReturnsAtNewAddress(t *testing.T) {
 		cluster.killNodes(b)
 		b.address = "second"
 		cluster.startNodes(b)
-		cluster.require(a.GetAddress(b.id) == b.address && a.IsAlive(b.id), "the address is %q", a.GetAddress(b.id))
+		cluster.requireTrue(a.GetAddress(b.id) == b.address && a.IsAlive(b.id), "the address is %q", a.GetAddress(b.id))
 
 		// Each of the two now has an outdated address for the other from SetAddresses.
 		cluster.killNodes(a)
@@ -82,18 +82,18 @@ func TestHeartbeatsRunOnlyWhileNeeded(t *testing.T) {
 		b.SetPeers(nil)
 		c.SetPeers(nil)
 		cluster.process.Sleep(settleTime)
-		cluster.require(a.IsAlive(b.id), "a node does not answer heartbeats from outside its peer list")
+		cluster.requireTrue(a.IsAlive(b.id), "a node does not answer heartbeats from outside its peer list")
 
 		a.SetPeers(nil)
 		cluster.killNodes(b)
 		cluster.startNodes(b)
 		b.SetPeers([]keyspace.NodeID{})
 		b.acknowledgeWrite(c)
-		cluster.require(len(c.payloads) == 1, "%d payloads arrived from a former peer", len(c.payloads))
+		cluster.requireTrue(len(c.payloads) == 1, "%d payloads arrived from a former peer", len(c.payloads))
 		cluster.process.Sleep(settleTime)
 		cluster.frameCount = 0
 		cluster.process.Sleep(settleTime)
-		cluster.require(cluster.frameCount == 0, "nodes without peers sent %d frames", cluster.frameCount)
+		cluster.requireTrue(cluster.frameCount == 0, "nodes without peers sent %d frames", cluster.frameCount)
 	})
 }
 
@@ -107,10 +107,10 @@ func TestWrongSuspicionExtendsTimeoutTemporarily(t *testing.T) {
 			cluster.process.Sleep(time.Second)
 			return a.hasEvent(b.id, Suspected)
 		}
-		cluster.require(isSuspectedAfterPause(time.Second), "the first pause caused no suspicion")
-		cluster.require(!isSuspectedAfterPause(time.Second), "a second pause of the same length caused suspicion")
-		cluster.require(isSuspectedAfterPause((maxExtendedTimeouts+1)*DefaultSuspicionTimeout), "a pause beyond the longest timeout caused no suspicion")
+		cluster.requireTrue(isSuspectedAfterPause(time.Second), "the first pause caused no suspicion")
+		cluster.requireTrue(!isSuspectedAfterPause(time.Second), "a second pause of the same length caused suspicion")
+		cluster.requireTrue(isSuspectedAfterPause((maxExtendedTimeouts+1)*DefaultSuspicionTimeout), "a pause beyond the longest timeout caused no suspicion")
 		cluster.process.Sleep(extensionTimeouts * DefaultSuspicionTimeout)
-		cluster.require(isSuspectedAfterPause(time.Second), "the extension did not expire")
+		cluster.requireTrue(isSuspectedAfterPause(time.Second), "the extension did not expire")
 	})
 }

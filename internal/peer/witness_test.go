@@ -108,7 +108,7 @@ func TestRestoredCopyCannotOverwriteWitnessRecord(t *testing.T) {
 		cluster.blockedLinks[link{a.id, b.id}] = true
 		cluster.startNodes(b)
 		b.acknowledgeWrite(a)
-		cluster.require(len(a.payloads) == 0 && !a.IsAlive(b.id), "the witness accepts a boot that has not verified its record")
+		cluster.requireTrue(len(a.payloads) == 0 && !a.IsAlive(b.id), "the witness accepts a boot that has not verified its record")
 		clear(cluster.blockedLinks)
 		cluster.process.Sleep(settleTime)
 		cluster.requireRetired(b)
@@ -149,8 +149,8 @@ func TestDelayedAcknowledgementOfEarlierBootIsDiscarded(t *testing.T) {
 		for _, frame := range cluster.heldFrames {
 			a.HandleFrame(frame)
 		}
-		cluster.require(len(cluster.heldFrames) > 0 && len(a.payloads) == 0, "%d of %d delayed frames were delivered", len(a.payloads), len(cluster.heldFrames))
-		cluster.require(a.IsAlive(b.id), "a delayed frame caused suspicion")
+		cluster.requireTrue(len(cluster.heldFrames) > 0 && len(a.payloads) == 0, "%d of %d delayed frames were delivered", len(a.payloads), len(cluster.heldFrames))
+		cluster.requireTrue(a.IsAlive(b.id), "a delayed frame caused suspicion")
 	})
 }
 
@@ -171,7 +171,7 @@ func TestCopyFromBeforeFirstBootRecordIsNotConfirmed(t *testing.T) {
 		options := a.buildOptions()
 		options.IsNew, options.Saved, options.RecoveredSequence = false, nil, 0
 		restored, err := Start(options)
-		cluster.require(err == nil && !restored.IsConfirmed(nil), "Start returned %v, or confirmed a directory without a boot history", err)
+		cluster.requireTrue(err == nil && !restored.IsConfirmed(nil), "Start returned %v, or confirmed a directory without a boot history", err)
 	})
 }
 
@@ -188,7 +188,7 @@ func TestCopyFromBeforeOtherNodesJoinedWaits(t *testing.T) {
 		a.disk = diskCopy
 		cluster.setBucketDown(true)
 		cluster.startNodes(a)
-		cluster.require(!a.IsConfirmed([]keyspace.NodeID{a.id}), "a sole voter confirmed itself")
+		cluster.requireTrue(!a.IsConfirmed([]keyspace.NodeID{a.id}), "a sole voter confirmed itself")
 		cluster.setBucketDown(false)
 		cluster.process.Sleep(settleTime)
 		cluster.requireRetired(a)
@@ -215,9 +215,9 @@ func TestConfirmingVotersMeetEveryMajority(t *testing.T) {
 			{[]keyspace.NodeID{1, 2, 3, 4, 5}, true},
 			{[]keyspace.NodeID{1, 2, 3, 5, 6}, false},
 		} {
-			cluster.require(node.IsConfirmed(test.voters) == test.expected, "IsConfirmed(%v) is not %t", test.voters, test.expected)
+			cluster.requireTrue(node.IsConfirmed(test.voters) == test.expected, "IsConfirmed(%v) is not %t", test.voters, test.expected)
 		}
-		cluster.require(node.hasEvent(2, Confirmed), "no Confirmed event in %v", node.events)
+		cluster.requireTrue(node.hasEvent(2, Confirmed), "no Confirmed event in %v", node.events)
 	})
 }
 
@@ -262,13 +262,13 @@ func TestHealthyNodesAreNeverRetired(t *testing.T) {
 			runCluster(t, seed, 3+int(seed%3), func(cluster *testCluster) {
 				runRandomFaults(cluster, cluster.nodes, func() {
 					for _, node := range cluster.nodes {
-						cluster.require(node.retiredReason == nil, "node %d is retired: %v", node.id, node.retiredReason)
+						cluster.requireTrue(node.retiredReason == nil, "node %d is retired: %v", node.id, node.retiredReason)
 					}
 				})
 				cluster.requireConfirmed(cluster.nodes...)
 				for _, node := range cluster.nodes {
 					for _, id := range cluster.listNodeIDs() {
-						cluster.require(node.IsAlive(id), "node %d still suspects node %d", node.id, id)
+						cluster.requireTrue(node.IsAlive(id), "node %d still suspects node %d", node.id, id)
 					}
 				}
 			})
@@ -287,7 +287,7 @@ func TestCopyFromEarlierBootIsNeverConfirmed(t *testing.T) {
 				b.Manager = nil
 				// In odd seeds the only witness stays down until the end.
 				runRandomFaults(cluster, cluster.nodes[seed%2:], func() {
-					cluster.require(b.Manager == nil || !b.IsConfirmed(cluster.listNodeIDs()), "the restored copy is confirmed")
+					cluster.requireTrue(b.Manager == nil || !b.IsConfirmed(cluster.listNodeIDs()), "the restored copy is confirmed")
 				})
 				cluster.requireRetired(b)
 				cluster.setBucketDown(false)

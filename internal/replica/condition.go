@@ -69,7 +69,7 @@ func (r *Replica) startLookups() {
 			continue
 		}
 		latch.isLookingUp = true
-		if value, presence := r.memtables.get(latch.key); presence != table.Absent {
+		if value, presence := r.memtables.getValue(latch.key); presence != table.Absent {
 			r.FinishLookup(latch, NewGetResponse(value, presence))
 		} else {
 			r.host.StartLookup(latch, r.AcquireTables())

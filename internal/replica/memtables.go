@@ -29,7 +29,7 @@ func (l *memtableList) getMutable(generation keyspace.Generation, now time.Time,
 	return &(*l)[0]
 }
 
-func (l memtableList) get(key []byte) ([]byte, table.Presence) {
+func (l memtableList) getValue(key []byte) ([]byte, table.Presence) {
 	for i := range l {
 		if value, presence := l[i].Get(key); presence != table.Absent {
 			return value, presence

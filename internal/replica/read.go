@@ -80,7 +80,7 @@ func (r *Replica) serveRead(call *kv.Call) {
 	case call.Kind == kv.KindScan:
 		r.host.StartRead(call, r.AcquireView())
 	default:
-		if value, presence := r.memtables.get(call.Key); presence != table.Absent {
+		if value, presence := r.memtables.getValue(call.Key); presence != table.Absent {
 			r.host.CompleteCall(call, NewGetResponse(value, presence))
 		} else {
 			r.host.StartRead(call, r.AcquireTables())

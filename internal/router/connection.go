@@ -113,7 +113,7 @@ func startConnection(r *Router, address string, previous *connection, now time.T
 		c.failure.Store(previous.failure.Load())
 		c.rejection.Store(previous.rejection.Load())
 	}
-	r.scheduler.Go(func() { c.fail(c.sendRequests()) })
+	r.scheduler.Go(func() { c.closeWithError(c.sendRequests()) })
 	return c
 }
 
@@ -139,9 +139,9 @@ func (c *connection) isUsable() bool {
 	return c.state == stateReady || c.state == stateConnecting
 }
 
-// enqueue takes the operation, or records why it cannot.
-func (c *connection) enqueue(operation *Operation, now time.Time) bool {
-	if isAdded, needsSender := c.intake.add(operation); isAdded {
+// enqueueOperation takes the operation, or records why it cannot.
+func (c *connection) enqueueOperation(operation *Operation, now time.Time) bool {
+	if isAdded, needsSender := c.intake.addOperation(operation); isAdded {
 		if needsSender {
 			c.sendable.Notify()
 		}
@@ -165,7 +165,7 @@ func (c *connection) enqueue(operation *Operation, now time.Time) bool {
 
 // drainIntake requires the mutex. It also makes the intake follow the state.
 func (c *connection) drainIntake() {
-	added := c.intake.exchange(c.spareIntake, c.state == stateReady)
+	added := c.intake.exchangeBuffer(c.spareIntake, c.state == stateReady)
 	for chunk := range slices.Chunk(added, prefetchCount) {
 		prefetchOperations(chunk)
 		for _, operation := range chunk {
@@ -215,7 +215,7 @@ func (c *connection) finishHandshake(response *kv.Response) {
 	c.mutex.Unlock()
 	c.sendable.Notify()
 	if len(refused) > 0 {
-		c.redispatch(refused, *c.failure.Load())
+		c.redispatchOperations(refused, *c.failure.Load())
 	}
 }
 
@@ -231,8 +231,8 @@ func (c *connection) takeQueued(isSelected func(*Operation) bool) (selected []*O
 	return selected
 }
 
-// fail closes the connection and retries its operations elsewhere. Only the first cause counts.
-func (c *connection) fail(cause error) {
+// closeWithError closes the connection and retries its operations elsewhere. Only the first cause counts.
+func (c *connection) closeWithError(cause error) {
 	c.mutex.Lock()
 	if c.state == stateFailed {
 		c.mutex.Unlock()
@@ -248,7 +248,7 @@ func (c *connection) fail(cause error) {
 	c.mutex.Unlock()
 	c.closeStream()
 	c.sendable.Notify()
-	c.redispatch(operations, failure)
+	c.redispatchOperations(operations, failure)
 }
 
 func (c *connection) closeStream() {
@@ -260,7 +260,7 @@ func (c *connection) closeStream() {
 	}
 }
 
-func (c *connection) redispatch(operations []*Operation, failure string) {
+func (c *connection) redispatchOperations(operations []*Operation, failure string) {
 	now := c.router.scheduler.Now()
 	for _, operation := range operations {
 		// A node's refusal explains a timeout better than the attempt that the deadline interrupted. A redirect that was followed does not.
@@ -271,6 +271,6 @@ func (c *connection) redispatch(operations []*Operation, failure string) {
 			operation.recordFailure(failure)
 		}
 		operation.attempts.refusedBy = c
-		c.router.dispatch(operation, now)
+		c.router.dispatchOperation(operation, now)
 	}
 }

@@ -30,14 +30,14 @@ const (
 
 var errClosed = errors.New("the client is closed")
 
-// dispatch starts the next attempt of an operation.
-func (r *Router) dispatch(operation *Operation, now time.Time) {
+// dispatchOperation starts the next attempt of an operation.
+func (r *Router) dispatchOperation(operation *Operation, now time.Time) {
 	switch {
 	case r.isClosed.Load():
 		operation.abandon(errClosed.Error())
 	case operation.isExpired(now):
 		operation.abandon("no result before the deadline")
-	case !r.enqueue(operation, now):
+	case !r.enqueueOperation(operation, now):
 		if failure, isRejected := r.findRejection(); isRejected && !operation.attempts.isAmbiguous {
 			operation.Response = failure
 			operation.complete()
@@ -64,8 +64,8 @@ func (r *Router) findRejection() (failure kv.Response, isRejected bool) {
 	return failure, isRejected
 }
 
-// enqueue passes the operation to the best connection that accepts it.
-func (r *Router) enqueue(operation *Operation, now time.Time) bool {
+// enqueueOperation passes the operation to the best connection that accepts it.
+func (r *Router) enqueueOperation(operation *Operation, now time.Time) bool {
 	request := &operation.Request
 	switch {
 	case operation.address != "":
@@ -129,7 +129,7 @@ func (r *Router) enqueueAtAnyNode(operation *Operation, now time.Time) bool {
 
 func (r *Router) enqueueAt(address string, operation *Operation, now time.Time) bool {
 	connection := r.getConnection(address, now)
-	return connection != nil && connection.enqueue(operation, now)
+	return connection != nil && connection.enqueueOperation(operation, now)
 }
 
 func (r *Router) findAddress(nodeID keyspace.NodeID) string {
@@ -271,7 +271,7 @@ func (r *Router) retryNow(operation *Operation, now time.Time) {
 		return
 	}
 	operation.attempts.redirectCount++
-	r.dispatch(operation, now)
+	r.dispatchOperation(operation, now)
 }
 
 func (r *Router) retryLater(operation *Operation, now time.Time) {
@@ -284,7 +284,7 @@ func (r *Router) retryLater(operation *Operation, now time.Time) {
 	if !operation.Deadline.IsZero() && operation.Deadline.Before(dueTime) {
 		dueTime = operation.Deadline
 	}
-	switch isFirst, isAccepted := r.retries.push(operation, dueTime); {
+	switch isFirst, isAccepted := r.retries.pushRetry(operation, dueTime); {
 	case !isAccepted:
 		operation.abandon(errClosed.Error())
 	case isFirst:

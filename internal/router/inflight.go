@@ -31,7 +31,7 @@ type slot struct {
 
 func (t *inFlightTable) getCount() int { return len(t.slots) - len(t.freeIndexes) }
 
-func (t *inFlightTable) add(operation *Operation, tick int) (tag uint64) {
+func (t *inFlightTable) addOperation(operation *Operation, tick int) (tag uint64) {
 	index := len(t.slots)
 	if lastIndex := len(t.freeIndexes) - 1; lastIndex >= 0 {
 		index, t.freeIndexes = int(t.freeIndexes[lastIndex]), t.freeIndexes[:lastIndex]
@@ -56,8 +56,8 @@ func (t *inFlightTable) prefetchSlot(tag uint64) {
 
 func getSlotIndex(tag uint64) uint32 { return uint32(tag & (1<<slotBits - 1)) }
 
-// remove returns nil for a tag that is not in the table.
-func (t *inFlightTable) remove(tag uint64) *Operation {
+// removeOperation returns nil for a tag that is not in the table.
+func (t *inFlightTable) removeOperation(tag uint64) *Operation {
 	index := getSlotIndex(tag)
 	if int(index) >= len(t.slots) || t.slots[index].operation == nil || t.slots[index].tag != tag {
 		return nil
@@ -81,7 +81,7 @@ func (t *inFlightTable) abandonAttempts(isSelected func(slot) bool) []*Operation
 	for _, slot := range t.slots {
 		if slot.operation != nil && isSelected(slot) {
 			slot.operation.markAmbiguous()
-			operations = append(operations, t.remove(slot.tag))
+			operations = append(operations, t.removeOperation(slot.tag))
 		}
 	}
 	return operations

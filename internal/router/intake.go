@@ -11,8 +11,8 @@ type intake struct {
 	wakeCount int
 }
 
-// add reports whether the intake is open, and whether to wake the sender.
-func (i *intake) add(operation *Operation) (isAdded, needsSender bool) {
+// addOperation reports whether the intake is open, and whether to wake the sender.
+func (i *intake) addOperation(operation *Operation) (isAdded, needsSender bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.isOpen {
@@ -21,8 +21,8 @@ func (i *intake) add(operation *Operation) (isAdded, needsSender bool) {
 	return i.isOpen, len(i.operations) == i.wakeCount
 }
 
-// exchange returns the added operations and keeps spare. It also opens or closes the intake.
-func (i *intake) exchange(spare []*Operation, isOpen bool) []*Operation {
+// exchangeBuffer returns the added operations and keeps spare. It also opens or closes the intake.
+func (i *intake) exchangeBuffer(spare []*Operation, isOpen bool) []*Operation {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	operations := i.operations

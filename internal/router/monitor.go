@@ -50,7 +50,7 @@ func (r *Router) runMonitor() {
 		}
 		dueOperations = r.retries.takeDue(dueOperations[:0], now, hasCancellations)
 		for _, operation := range dueOperations {
-			r.dispatch(operation, now)
+			r.dispatchOperation(operation, now)
 		}
 		clear(dueOperations)
 		if hasCancellations || len(dueOperations) > 0 {

@@ -56,7 +56,7 @@ func (r *Router) closeIdleConnections(addresses []string, maxCount int) []string
 			r.connections.Store(&connections)
 		}
 		r.mutex.Unlock()
-		c.fail(errIdle)
+		c.closeWithError(errIdle)
 	}
 	return kept
 }

@@ -54,7 +54,7 @@ func (c *connection) matchAnswers(answers []answer, nodeStamp kv.Stamp, now time
 			c.inFlight.prefetchSlot(chunk[i].tag)
 		}
 		for i := range chunk {
-			chunk[i].operation = c.inFlight.remove(chunk[i].tag)
+			chunk[i].operation = c.inFlight.removeOperation(chunk[i].tag)
 		}
 	}
 	if wasFull || len(c.queued) > 0 {

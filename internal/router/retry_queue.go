@@ -19,8 +19,8 @@ type retry struct {
 	dueTime   time.Time
 }
 
-// push reports whether the operation is now the first that is due, and whether the queue is open.
-func (q *retryQueue) push(operation *Operation, dueTime time.Time) (isFirst, isAccepted bool) {
+// pushRetry reports whether the operation is now the first that is due, and whether the queue is open.
+func (q *retryQueue) pushRetry(operation *Operation, dueTime time.Time) (isFirst, isAccepted bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed {
@@ -59,7 +59,7 @@ func (q *retryQueue) takeDue(operations []*Operation, now time.Time, includesCan
 	return operations
 }
 
-func (q *retryQueue) close() []*Operation {
+func (q *retryQueue) closeAndDrain() []*Operation {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	operations := make([]*Operation, len(q.retries))

@@ -97,7 +97,7 @@ func (r *Router) Submit(operations ...*Operation) {
 			operation.complete()
 			continue
 		}
-		r.dispatch(operation, now)
+		r.dispatchOperation(operation, now)
 	}
 }
 
@@ -116,9 +116,9 @@ func (r *Router) Close() {
 	r.mutex.Unlock()
 	r.wakeup.Notify()
 	for _, connection := range r.listConnections() {
-		connection.fail(errClosed)
+		connection.closeWithError(errClosed)
 	}
-	for _, operation := range r.retries.close() {
+	for _, operation := range r.retries.closeAndDrain() {
 		operation.abandon(errClosed.Error())
 	}
 }

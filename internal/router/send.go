@@ -9,7 +9,7 @@ import (
 )
 
 func (c *connection) sendRequests() error {
-	stream, err := c.dial()
+	stream, err := c.dialNode()
 	if err != nil {
 		return err
 	}
@@ -17,7 +17,7 @@ func (c *connection) sendRequests() error {
 	c.mutex.Lock()
 	c.stream = stream
 	c.mutex.Unlock()
-	c.router.scheduler.Go(func() { c.fail(c.receiveResponses(stream)) })
+	c.router.scheduler.Go(func() { c.closeWithError(c.receiveResponses(stream)) })
 	for !c.hasFailed.Load() {
 		frame, sendTime := c.takeFrame()
 		if frame == nil {
@@ -29,7 +29,7 @@ func (c *connection) sendRequests() error {
 	return errClosed
 }
 
-func (c *connection) dial() (Stream, error) {
+func (c *connection) dialNode() (Stream, error) {
 	if c.isLocal {
 		return DialLocal(c.router.scheduler, c.router.options.Local), nil
 	}
@@ -91,7 +91,7 @@ func (c *connection) encodeFrame(now time.Time) *frameBuffer {
 		}
 		for _, operation := range chunk {
 			c.beginAttempt(operation, stamp)
-			frame.data = kv.AppendRequest(frame.data, c.inFlight.add(operation, c.tick), &operation.Request)
+			frame.data = kv.AppendRequest(frame.data, c.inFlight.addOperation(operation, c.tick), &operation.Request)
 		}
 	}
 	if len(c.queued) > 2*count {

@@ -37,13 +37,13 @@ func (c *connection) checkTimeouts(now time.Time, isTick, hasCancellations bool)
 	hasTimedOut := isSilent && c.tick >= c.handshakeDeadlineTick
 	c.mutex.Unlock()
 	if hasTimedOut {
-		c.fail(errStalled)
+		c.closeWithError(errStalled)
 	}
 	if len(stalled) > 0 {
-		c.redispatch(stalled, *c.failure.Load())
+		c.redispatchOperations(stalled, *c.failure.Load())
 	}
 	if len(expired) > 0 {
-		c.redispatch(expired, c.address+": no response")
+		c.redispatchOperations(expired, c.address+": no response")
 	}
 }
 

@@ -33,14 +33,14 @@ func (b Block) Verify(stored []byte) error {
 // Get verifies stored, the block's bytes, and looks up key in it. The value belongs to the caller.
 func (b Block) Get(stored, key []byte) ([]byte, Presence, error) {
 	decoder := blockDecoders.Get().(*blockDecoder)
-	defer decoder.release()
+	defer decoder.returnToPool()
 	return decoder.findKey(b, stored, key)
 }
 
 // ReadAndGet is Get on the bytes that it reads from the table that starts at offset 0 of reader.
 func (b Block) ReadAndGet(reader io.ReaderAt, key []byte) ([]byte, Presence, error) {
 	decoder := blockDecoders.Get().(*blockDecoder)
-	defer decoder.release()
+	defer decoder.returnToPool()
 	if err := decoder.readStored(reader, b.Offset, b.Length); err != nil {
 		return nil, Absent, err
 	}
@@ -63,7 +63,7 @@ type blockDecoder struct {
 
 var blockDecoders = sync.Pool{New: func() any { return new(blockDecoder) }}
 
-func (d *blockDecoder) release() {
+func (d *blockDecoder) returnToPool() {
 	if max(cap(d.stored), cap(d.data), cap(d.keys)) <= maxPooledSize {
 		d.stored, d.entries = d.stored[:0], d.entries[:0]
 		blockDecoders.Put(d)
@@ -165,7 +165,7 @@ func VerifyTable(info Info, reader io.ReaderAt) error {
 		return err
 	}
 	decoder := blockDecoders.Get().(*blockDecoder)
-	defer decoder.release()
+	defer decoder.returnToPool()
 	source := readAhead{reader: reader, metadata: metadata}
 	for first, end := 0, metadata.GetBlockCount(); first < end; first++ {
 		stored, err := source.readBlock(decoder, first, end, Forward)

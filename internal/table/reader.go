@@ -63,7 +63,7 @@ func (it *tableIterator) Next() bool {
 	for it.firstEntry >= it.endEntry {
 		if it.err != nil || it.firstBlock >= it.endBlock {
 			if it.decoder != nil {
-				it.decoder.release()
+				it.decoder.returnToPool()
 				it.decoder = nil
 			}
 			return false

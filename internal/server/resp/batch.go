@@ -127,8 +127,8 @@ func (b *batch) runWindow(steps []*step, getCount int, deadline time.Time, isRep
 
 func isFailure(status kv.Status) bool { return status > kv.StatusConditionFailed }
 
-// reset drops the steps and their references to requests and responses.
-func (b *batch) reset() {
+// clearSteps drops the steps and their references to requests and responses.
+func (b *batch) clearSteps() {
 	for _, step := range b.steps {
 		step.operation.Request, step.operation.Response = kv.Request{}, kv.Response{}
 	}

@@ -98,7 +98,7 @@ func (s *session) writeReplies() error {
 		s.writeReply(reply, steps[:reply.stepCount])
 		steps = steps[reply.stepCount:]
 	}
-	s.batch.reset()
+	s.batch.clearSteps()
 	clear(s.replies)
 	s.replies = s.replies[:0]
 	return s.writer.Flush()
@@ -107,29 +107,29 @@ func (s *session) writeReplies() error {
 func (s *session) writeReply(reply reply, steps []*step) {
 	buffer := s.writer.AvailableBuffer()
 	if message := describeFailure(steps); message != "" {
-		s.write(redcon.AppendError(buffer, message))
+		s.writeBytes(redcon.AppendError(buffer, message))
 		return
 	}
 	switch reply.kind {
 	case replyLiteral:
-		s.write(reply.literal)
+		s.writeBytes(reply.literal)
 	case replyValues:
-		s.write(redcon.AppendArray(buffer, len(steps)))
+		s.writeBytes(redcon.AppendArray(buffer, len(steps)))
 		fallthrough
 	case replyValue:
 		for _, step := range steps {
 			s.writeValue(&step.operation.Response, reply.isRESP3)
 		}
 	case replyLength:
-		s.write(redcon.AppendInt(buffer, int64(len(steps[0].operation.Response.Value))))
+		s.writeBytes(redcon.AppendInt(buffer, int64(len(steps[0].operation.Response.Value))))
 	case replyOK:
 		if countSuccesses(steps) == 0 {
-			s.write(appendNull(buffer, reply.isRESP3))
+			s.writeBytes(appendNull(buffer, reply.isRESP3))
 		} else {
-			s.write(redcon.AppendOK(buffer))
+			s.writeBytes(redcon.AppendOK(buffer))
 		}
 	case replyCount:
-		s.write(redcon.AppendInt(buffer, int64(countSuccesses(steps))))
+		s.writeBytes(redcon.AppendInt(buffer, int64(countSuccesses(steps))))
 	}
 }
 
@@ -137,16 +137,16 @@ func (s *session) writeReply(reply reply, steps []*step) {
 func (s *session) writeValue(response *kv.Response, isRESP3 bool) {
 	buffer := s.writer.AvailableBuffer()
 	if response.Status == kv.StatusNotFound {
-		s.write(appendNull(buffer, isRESP3))
+		s.writeBytes(appendNull(buffer, isRESP3))
 		return
 	}
-	s.write(append(strconv.AppendInt(append(buffer, '$'), int64(len(response.Value)), 10), "\r\n"...))
-	s.write(response.Value)
-	s.write(append(s.writer.AvailableBuffer(), "\r\n"...))
+	s.writeBytes(append(strconv.AppendInt(append(buffer, '$'), int64(len(response.Value)), 10), "\r\n"...))
+	s.writeBytes(response.Value)
+	s.writeBytes(append(s.writer.AvailableBuffer(), "\r\n"...))
 }
 
-// write leaves errors to Flush, since a bufio.Writer keeps its first one.
-func (s *session) write(data []byte) { _, _ = s.writer.Write(data) }
+// writeBytes leaves errors to Flush, since a bufio.Writer keeps its first one.
+func (s *session) writeBytes(data []byte) { _, _ = s.writer.Write(data) }
 
 func appendNull(buffer []byte, isRESP3 bool) []byte {
 	if isRESP3 {
