@@ -14,18 +14,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/objstore"
 )
 
-func listRanges(c *nodetest.Cluster) []admin.RangeInfo {
-	ranges, err := admin.ListRanges(c.Router, c.GetDeadline())
-	c.RequireNoError(err)
-	return ranges
-}
-
-func getStatus(c *nodetest.Cluster) *admin.Status {
-	status, err := admin.GetStatus(c.Router, c.GetDeadline())
-	c.RequireNoError(err)
-	return status
-}
-
 // killNode kills a node by ID. Nodes join in any order, so the index says nothing about it.
 func killNode(c *nodetest.Cluster, id keyspace.NodeID) *nodetest.Member {
 	node, _ := c.Nodes[slices.IndexFunc(c.Nodes, func(m *nodetest.Member) bool { return m.Node != nil })].GetHost().GetSystemState().FindNode(id)
@@ -55,7 +43,7 @@ func TestSplitAndMergeAtUnusualKeys(t *testing.T) {
 		c.SplitAt(slices.Concat(keys, keys)...)
 		for _, index := range []int{5, 3, 0, 2, 1, 1, 0} {
 			var boundaries []keyspace.Key
-			for _, info := range listRanges(c)[1:] {
+			for _, info := range c.ListRanges()[1:] {
 				boundaries = append(boundaries, info.Descriptor.Span.Start)
 			}
 			if !slices.Equal(boundaries, keys) {
@@ -66,7 +54,7 @@ func TestSplitAndMergeAtUnusualKeys(t *testing.T) {
 		}
 		requireError(t, admin.MergeAt(c.Router, "a", c.GetDeadline()), kv.StatusInvalid, "not a boundary")
 		requireError(t, admin.SplitKeys(c.Router, []keyspace.Key{"c", ""}, c.GetDeadline()), kv.StatusInvalid, "0 bytes")
-		if count := len(listRanges(c)); count != 1 {
+		if count := len(c.ListRanges()); count != 1 {
 			t.Fatalf("%d ranges, expected 1", count)
 		}
 	})
@@ -77,11 +65,11 @@ func TestMovedRangeStaysAndMergeMovesItBack(t *testing.T) {
 		c.SplitAt("m")
 		c.PutValue("value", "a", "z")
 		c.RequireNoError(admin.WaitUntilBalanced(c.Router, c.GetDeadline()))
-		right := listRanges(c)[1]
+		right := c.ListRanges()[1]
 		from, to := right.Leader, findOutsider(right.ListVoters())
 		c.RequireNoError(admin.MoveReplica(c.Router, right.Descriptor.ID, from, to, c.GetDeadline()))
 		c.Sleep(time.Minute)
-		if nodeIDs := listRanges(c)[1].Descriptor.ListNodes(); slices.Contains(nodeIDs, from) || !slices.Contains(nodeIDs, to) {
+		if nodeIDs := c.ListRanges()[1].Descriptor.ListNodes(); slices.Contains(nodeIDs, from) || !slices.Contains(nodeIDs, to) {
 			t.Fatalf("after a move from %d to %d the range is on %v", from, to, nodeIDs)
 		}
 		c.MergeAt("m")
@@ -92,7 +80,7 @@ func TestMovedRangeStaysAndMergeMovesItBack(t *testing.T) {
 func TestImpossibleRequestsAreRefused(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{NodeCount: 4, Settings: []string{"auto_balance=false"}}, func(c *nodetest.Cluster) {
 		c.SplitAt("m")
-		r, deadline, info := c.Router, c.GetDeadline(), listRanges(c)[0]
+		r, deadline, info := c.Router, c.GetDeadline(), c.ListRanges()[0]
 		id, members, outsider := info.Descriptor.ID, info.ListVoters(), findOutsider(info.ListVoters())
 		requireError(t, admin.MoveReplica(r, 99, members[0], outsider, deadline), kv.StatusInvalid, "range 99")
 		requireError(t, admin.MoveReplica(r, id, outsider, members[0], deadline), kv.StatusInvalid, "has no replica")
@@ -112,24 +100,24 @@ func TestDrainEmptiesLeadershipUntilUndrain(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		c.SplitAt("b", "c", "d", "e", "f")
 		c.RequireNoError(admin.DrainNodes(c.Router, []keyspace.NodeID{1}, nil, c.GetDeadline()))
-		if load := getStatus(c).Nodes[0].Load; load.LeaderCount != 0 || load.ReplicaCount != 7 {
+		if load := c.GetStatus().Nodes[0].Load; load.LeaderCount != 0 || load.ReplicaCount != 7 {
 			t.Fatalf("the drained node has %d leaders and %d replicas, expected 0 and 7", load.LeaderCount, load.ReplicaCount)
 		}
 		c.RequireNoError(admin.UndrainNodes(c.Router, []keyspace.NodeID{1}, c.GetDeadline()))
-		c.WaitUntil("the node leads again", func() bool { return getStatus(c).Nodes[0].Load.LeaderCount == 2 })
+		c.WaitUntil("the node leads again", func() bool { return c.GetStatus().Nodes[0].Load.LeaderCount == 2 })
 	})
 }
 
 func TestStuckDecommissionNamesRangesAndFinishesLater(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{NodeCount: 4, Settings: []string{"auto_balance=false"}}, func(c *nodetest.Cluster) {
-		members := listRanges(c)[0].ListVoters()
+		members := c.ListRanges()[0].ListVoters()
 		spare := killNode(c, findOutsider(members))
 		c.Sleep(5 * time.Second)
 		err := admin.DecommissionNodes(c.Router, members[2:], nil, c.Now().Add(10*time.Second))
 		requireError(t, err, kv.StatusUnknown, "ranges [1 2]: no node can take the replica")
 		c.StartNode(spare)
 		c.RequireNoError(admin.DecommissionNodes(c.Router, members[2:], nil, c.GetDeadline()))
-		if status := getStatus(c); len(status.Nodes) != 3 || status.GetHealth() != admin.HealthOK {
+		if status := c.GetStatus(); len(status.Nodes) != 3 || status.GetHealth() != admin.HealthOK {
 			t.Fatalf("status = %+v, expected three healthy nodes", status)
 		}
 	})
@@ -142,11 +130,11 @@ func TestStatusAndListingNeedNoQuorum(t *testing.T) {
 		killNode(c, 1)
 		killNode(c, 2)
 		c.Sleep(2 * time.Second)
-		status := getStatus(c)
+		status := c.GetStatus()
 		if status.GetHealth() != admin.HealthUnavailable || status.IsSystemAvailable || status.CountLiveNodes() != 1 || len(status.UnavailableRanges) != 2 {
 			t.Fatalf("status = %+v, expected one live node and no leader", status)
 		}
-		if ranges := listRanges(c); len(ranges) != 2 || ranges[0].Leader != 0 {
+		if ranges := c.ListRanges(); len(ranges) != 2 || ranges[0].Leader != 0 {
 			t.Fatalf("ranges = %+v, expected two without a leader", ranges)
 		}
 	})
@@ -154,7 +142,7 @@ func TestStatusAndListingNeedNoQuorum(t *testing.T) {
 
 func TestStatusExtrapolatesBacklogDuringOutage(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Settings: []string{"disk_limit=256MiB"}}, func(c *nodetest.Cluster) {
-		if _, nodeID := getStatus(c).EstimateTimeUntilRefusal(); nodeID != 0 {
+		if _, nodeID := c.GetStatus().EstimateTimeUntilRefusal(); nodeID != 0 {
 			t.Fatalf("the backlog of idle node %d is growing", nodeID)
 		}
 		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
@@ -163,7 +151,7 @@ func TestStatusExtrapolatesBacklogDuringOutage(t *testing.T) {
 			c.PutValue(strings.Repeat("v", bytesPerSecond), fmt.Sprint("key", second))
 			c.Sleep(time.Second)
 		}
-		status := getStatus(c)
+		status := c.GetStatus()
 		remaining, _ := status.EstimateTimeUntilRefusal()
 		expected := time.Duration(status.Nodes[0].Load.BacklogLimit/bytesPerSecond) * time.Second
 		if status.PendingBytes < 40*bytesPerSecond || remaining < expected/2 || remaining > 2*expected {

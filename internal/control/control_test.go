@@ -22,18 +22,6 @@ func listKeys[Key ~string](count int) (keys []Key) {
 	return keys
 }
 
-func listRanges(c *nodetest.Cluster) []admin.RangeInfo {
-	ranges, err := admin.ListRanges(c.Router, c.GetDeadline())
-	c.RequireNoError(err)
-	return ranges
-}
-
-func getStatus(c *nodetest.Cluster) *admin.Status {
-	status, err := admin.GetStatus(c.Router, c.GetDeadline())
-	c.RequireNoError(err)
-	return status
-}
-
 func addNodes(c *nodetest.Cluster, count int) {
 	for range count {
 		member := &nodetest.Member{Address: fmt.Sprintf("node%d:7401", len(c.Nodes)+1), Disk: vfs.NewMemory(c.Process)}
@@ -68,12 +56,12 @@ func TestLeadersBalanceAndEveryNodeLearnsEveryRoute(t *testing.T) {
 		}
 		c.RequireNoError(admin.WaitUntilBalanced(c.Router, c.GetDeadline()))
 		c.Sleep(3 * time.Second)
-		for _, node := range getStatus(c).Nodes {
+		for _, node := range c.GetStatus().Nodes {
 			if load := node.Load; load.LeaderCount < 8 || load.LeaderCount > 12 || load.ReplicaCount < 26 || load.ReplicaCount > 35 {
 				t.Errorf("node %d has %d leaders and %d replicas, expected about 10 and 30", node.ID, load.LeaderCount, load.ReplicaCount)
 			}
 		}
-		ranges := listRanges(c)
+		ranges := c.ListRanges()
 		for _, member := range c.Nodes {
 			if !slices.EqualFunc(member.GetRouter().GetDirectory().List(keyspace.UserSpan), ranges, func(route kv.Route, info admin.RangeInfo) bool {
 				return route.Leader == info.Leader && slices.Equal(route.Descriptor.Replicas, info.Descriptor.Replicas)
@@ -94,7 +82,7 @@ func TestDeadSystemLeaderIsRepairedOnlyAfterDelay(t *testing.T) {
 		if c.Sleep(29 * time.Second); c.SumMetric("tierkv_snapshots_installed_total") != snapshotCount {
 			t.Fatal("replicas were copied before repair_delay")
 		}
-		c.WaitUntil("all ranges are replicated", func() bool { return getStatus(c).UnderReplicatedCount == 0 })
+		c.WaitUntil("all ranges are replicated", func() bool { return c.GetStatus().UnderReplicatedCount == 0 })
 		c.RequireIntact()
 	})
 }
@@ -108,7 +96,7 @@ func TestWipedNodeIsRefilledWithoutDelay(t *testing.T) {
 		wiped.Disk = vfs.NewMemory(c.Process)
 		c.StartNode(wiped)
 		c.WaitUntil("the old node is removed", func() bool {
-			status := getStatus(c)
+			status := c.GetStatus()
 			return len(status.Nodes) == 3 && status.Nodes[2].ID == 4 && status.GetHealth() == admin.HealthOK
 		})
 		c.RequireIntact()
@@ -122,7 +110,7 @@ func TestNodeReturnsAtNewAddress(t *testing.T) {
 		moved.Address = "elsewhere:7401"
 		c.StartNode(moved)
 		c.WaitUntil("the new address is recorded", func() bool {
-			status := getStatus(c)
+			status := c.GetStatus()
 			return len(status.Nodes) == 3 && status.Nodes[0].Address == moved.Address && status.GetHealth() == admin.HealthOK
 		})
 	})
@@ -163,7 +151,7 @@ func TestReplicaCountChangesOnLiveCluster(t *testing.T) {
 			c.SetSetting("replicas", fmt.Sprint(replicaCount))
 			c.PutValue(fmt.Sprint(replicaCount), listKeys[string](10)...)
 			c.WaitUntil("every range has the new replica count", func() bool {
-				return !slices.ContainsFunc(listRanges(c), func(info admin.RangeInfo) bool { return len(info.Descriptor.Replicas) != replicaCount })
+				return !slices.ContainsFunc(c.ListRanges(), func(info admin.RangeInfo) bool { return len(info.Descriptor.Replicas) != replicaCount })
 			})
 			c.RequireNoError(admin.WaitUntilBalanced(c.Router, c.GetDeadline()))
 			c.RequireIntact()
@@ -189,7 +177,7 @@ func TestLargeRangeSplitsAndDoesNotMergeAgain(t *testing.T) {
 				c.SetSetting("auto_split", "true")
 				c.SetSetting("auto_merge", "true")
 				c.Sleep(20 * time.Second)
-				ranges := listRanges(c)
+				ranges := c.ListRanges()
 				isLarge := func(info admin.RangeInfo) bool { return info.Stats.HotBytes+info.Stats.ColdBytes > 256<<10 }
 				if mergeCount := c.SumMetric("tierkv_merges_total"); len(ranges) > 12 || slices.ContainsFunc(ranges, isLarge) || mergeCount > 0 {
 					t.Fatalf("after %.0f merges the ranges are %+v, expected no merge and at most 12 ranges of at most 256 KiB", mergeCount, ranges)
@@ -207,7 +195,7 @@ func TestIndivisibleLoadIsNamedAndNotSplit(t *testing.T) {
 	} {
 		nodetest.Run(t, nodetest.Options{Settings: []string{"auto_split=true", "split_load=50", "split_delay=2s"}}, func(c *nodetest.Cluster) {
 			readAtRate(c, 30*time.Second, getKey)
-			status := getStatus(c)
+			status := c.GetStatus()
 			if status.RangeCount != 1 || len(status.HotSpots) != 1 {
 				t.Fatalf("%s keys: %d ranges and %d hot spots, expected one of each", prefix, status.RangeCount, len(status.HotSpots))
 			}
@@ -227,10 +215,10 @@ func TestSplitsFollowLoadWithoutFlapping(t *testing.T) {
 		for day := range 3 {
 			initialMergeCount := c.SumMetric("tierkv_merges_total")
 			readAtRate(c, 30*time.Second, drawKey)
-			if count, mergeCount := len(listRanges(c)), c.SumMetric("tierkv_merges_total")-initialMergeCount; count < 6 || count > 10 || mergeCount > 0 {
+			if count, mergeCount := len(c.ListRanges()), c.SumMetric("tierkv_merges_total")-initialMergeCount; count < 6 || count > 10 || mergeCount > 0 {
 				t.Fatalf("day %d: %d ranges and %.0f merges under steady load, expected 6 to 10 and none", day, count, mergeCount)
 			}
-			c.WaitUntil("only the manual boundaries remain", func() bool { return len(listRanges(c)) == 3 })
+			c.WaitUntil("only the manual boundaries remain", func() bool { return len(c.ListRanges()) == 3 })
 		}
 	})
 }

@@ -103,7 +103,7 @@ func (s *scaleTest) requireEvenPlacement() {
 		nodes[member.GetNodeID()] = member
 	}
 	replicaCounts, leaderCounts, peers := map[keyspace.NodeID]int{}, map[keyspace.NodeID]int{}, map[keyspace.NodeID]map[keyspace.NodeID]bool{}
-	for _, info := range listRanges(s.Cluster) {
+	for _, info := range s.ListRanges() {
 		leaderCounts[info.Leader]++
 		zones := map[string]bool{}
 		for _, id := range info.Descriptor.ListNodes() {
@@ -162,7 +162,7 @@ func (s *scaleTest) measureEveningAndNight(busyKeys []string) {
 		parts = append(parts, key+"b", key+"c", key+"d")
 	}
 	s.PutValue("value", parts...)
-	ranges := listRanges(s.Cluster)
+	ranges := s.ListRanges()
 	s.measurePhase(fmt.Sprintf("%d evening splits and moves, until balanced", len(parts)), func() {
 		s.RequireNoError(sched.RunParallel(s.Process, len(busyKeys), len(busyKeys), func(index int) error {
 			// Going from the right gives each part its final bounds before it moves.

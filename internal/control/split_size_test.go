@@ -21,12 +21,12 @@ func TestReferenceRangeStaysWholeUntilItOutgrowsSplitColdSize(t *testing.T) {
 			c.PutValue(string(value), fmt.Sprint("key", index))
 		}
 		c.Sleep(time.Minute)
-		if ranges := listRanges(c); len(ranges) != 1 || ranges[0].Stats.HotBytes < hotBytes || ranges[0].Stats.ColdBytes < 0.99*coldBytes {
+		if ranges := c.ListRanges(); len(ranges) != 1 || ranges[0].Stats.HotBytes < hotBytes || ranges[0].Stats.ColdBytes < 0.99*coldBytes {
 			t.Fatalf("the ranges are %+v, expected one of %.0f hot and %.0f cold bytes", ranges, hotBytes, coldBytes)
 		}
 		c.SetSetting("split_cold_size", "30GB")
-		c.WaitUntil("the range splits", func() bool { return len(listRanges(c)) == 2 })
-		if share := float64(listRanges(c)[0].Stats.ColdBytes) / coldBytes; share < 0.45 || share > 0.55 {
+		c.WaitUntil("the range splits", func() bool { return len(c.ListRanges()) == 2 })
+		if share := float64(c.ListRanges()[0].Stats.ColdBytes) / coldBytes; share < 0.45 || share > 0.55 {
 			t.Fatalf("the left range has %.2f of the cold bytes, expected about half", share)
 		}
 	})

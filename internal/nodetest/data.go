@@ -127,6 +127,22 @@ func (c *Cluster) CollectGarbage() gc.Report {
 	return report
 }
 
+// ListRanges returns the user ranges in key order.
+func (c *Cluster) ListRanges() []admin.RangeInfo {
+	c.t.Helper()
+	ranges, err := admin.ListRanges(c.Router, c.GetDeadline())
+	c.RequireNoError(err)
+	return ranges
+}
+
+// GetStatus surveys the nodes.
+func (c *Cluster) GetStatus() *admin.Status {
+	c.t.Helper()
+	status, err := admin.GetStatus(c.Router, c.GetDeadline())
+	c.RequireNoError(err)
+	return status
+}
+
 // GetManifest returns the manifests of all user ranges, merged into one.
 func (c *Cluster) GetManifest() (merged manifest.Manifest) {
 	c.t.Helper()

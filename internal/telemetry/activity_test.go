@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -82,8 +81,7 @@ func TestChangesAndGaugesFollowPlacement(t *testing.T) {
 		c.SetSetting("auto_merge", "true")
 		requireChange("merge merge")
 
-		ranges, err := admin.ListRanges(c.Router, c.GetDeadline())
-		c.RequireNoError(err)
+		ranges := c.ListRanges()
 		killNode := func(id keyspace.NodeID) {
 			c.KillNode(c.Nodes[slices.IndexFunc(c.Nodes, func(m *nodetest.Member) bool { return m.Node != nil && m.GetNodeID() == id })])
 		}

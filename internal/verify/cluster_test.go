@@ -92,8 +92,7 @@ func TestReplicaFromASnapshotWithoutUploadedTablesDoesNotRepair(t *testing.T) {
 		c.PutValue("value", "a", "z")
 		c.EvictAll()
 		name, _ := damageOnlyObject(c, "missing")
-		ranges, err := admin.ListRanges(c.Router, c.GetDeadline())
-		c.RequireNoError(err)
+		ranges := c.ListRanges()
 		nodeIDs, target := ranges[0].Descriptor.ListNodes(), keyspace.NodeID(1)
 		for slices.Contains(nodeIDs, target) {
 			target++
