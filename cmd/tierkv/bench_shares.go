@@ -84,12 +84,8 @@ func (f *scheduleFlags) runShare(command *cobra.Command, flags *clientFlags, job
 // runBenchClient calls run with a context that ends at the command's --timeout.
 func runBenchClient(command *cobra.Command, flags *clientFlags, run func(context.Context, invocation) error) error {
 	return flags.runWithRouter(command, func(current invocation) error {
-		ctx := command.Context()
-		if !current.deadline.IsZero() {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithDeadline(ctx, current.deadline)
-			defer cancel()
-		}
+		ctx, cancel := newDeadlineContext(command, current.deadline)
+		defer cancel()
 		return run(ctx, current)
 	})
 }

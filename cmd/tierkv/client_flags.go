@@ -104,3 +104,11 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 	}
 	return err
 }
+
+// newDeadlineContext returns the command's context, limited by deadline unless that is zero.
+func newDeadlineContext(command *cobra.Command, deadline time.Time) (context.Context, context.CancelFunc) {
+	if deadline.IsZero() {
+		return context.WithCancel(command.Context())
+	}
+	return context.WithDeadline(command.Context(), deadline)
+}

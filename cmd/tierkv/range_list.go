@@ -29,22 +29,16 @@ type rangeJSON struct {
 func newRangeListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the user ranges in key order", Args: cobra.NoArgs}
 	flags, bounds := addClientFlags(command, shortTimeout), addSpanFlags(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		span, err := bounds.getSpan()
+	bounds.setRunFunction(command, flags, func(current invocation, span keyspace.Span) error {
+		ranges, err := admin.ListSpanRanges(current.router, span, current.deadline)
 		if err != nil {
 			return err
 		}
-		return flags.runWithRouter(command, func(current invocation) error {
-			ranges, err := admin.ListSpanRanges(current.router, span, current.deadline)
-			if err != nil {
-				return err
-			}
-			if current.isJSON {
-				return printJSON(current.output, newRangesJSON(ranges))
-			}
-			return printRanges(current.output, ranges, bounds.encoding)
-		})
-	}
+		if current.isJSON {
+			return printJSON(current.output, newRangesJSON(ranges))
+		}
+		return printRanges(current.output, ranges, bounds.encoding)
+	})
 	return command
 }
 

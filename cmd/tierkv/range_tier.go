@@ -41,21 +41,15 @@ By default all ranges are selected. The old objects remain until garbage collect
 // setSpanOperation makes command run an operation on the ranges of a span, and print how many there were.
 func setSpanOperation(command *cobra.Command, pastTense string, run func(invocation, keyspace.Span) (rangeCount int, err error)) {
 	flags, bounds := addClientFlags(command, noTimeout), addSpanFlags(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		span, err := bounds.getSpan()
+	bounds.setRunFunction(command, flags, func(current invocation, span keyspace.Span) error {
+		rangeCount, err := run(current, span)
 		if err != nil {
-			return err
+			return fmt.Errorf("range %s: %w", command.Name(), err)
 		}
-		return flags.runWithRouter(command, func(current invocation) error {
-			rangeCount, err := run(current, span)
-			if err != nil {
-				return fmt.Errorf("range %s: %w", command.Name(), err)
-			}
-			if current.isJSON {
-				return printJSON(current.output, map[string]int{"ranges": rangeCount})
-			}
-			_, err = fmt.Fprintf(current.output, "%s %s\n", pastTense, english.Plural(rangeCount, "range", ""))
-			return err
-		})
-	}
+		if current.isJSON {
+			return printJSON(current.output, map[string]int{"ranges": rangeCount})
+		}
+		_, err = fmt.Fprintf(current.output, "%s %s\n", pastTense, english.Plural(rangeCount, "range", ""))
+		return err
+	})
 }

@@ -31,6 +31,17 @@ func (f *spanFlags) getSpan() (keyspace.Span, error) {
 	return router.NewScanSpan(nil, start, end)
 }
 
+// setRunFunction makes command parse the span, connect to the cluster and call run.
+func (f *spanFlags) setRunFunction(command *cobra.Command, flags *clientFlags, run func(invocation, keyspace.Span) error) {
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		span, err := f.getSpan()
+		if err != nil {
+			return err
+		}
+		return flags.runWithRouter(command, func(current invocation) error { return run(current, span) })
+	}
+}
+
 // spanJSON is the JSON form of a span. An empty end means no upper bound.
 type spanJSON struct {
 	Start    *string `json:"start,omitempty"`

@@ -22,19 +22,13 @@ The exit code is 1 if anything was wrong, even if it has been repaired, and 3 if
 		Args: cobra.NoArgs,
 	}
 	flags, bounds := addClientFlags(command, noTimeout), addSpanFlags(command)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		span, err := bounds.getSpan()
-		if err != nil {
+	bounds.setRunFunction(command, flags, func(current invocation, span keyspace.Span) error {
+		report, checkErr := verify.CheckSpan(current.router, span, current.deadline)
+		if err := printVerifyReport(current, report, checkErr == nil); err != nil {
 			return err
 		}
-		return flags.runWithRouter(command, func(current invocation) error {
-			report, checkErr := verify.CheckSpan(current.router, span, current.deadline)
-			if err := printVerifyReport(current, report, checkErr == nil); err != nil {
-				return err
-			}
-			return getVerifyError(report, checkErr)
-		})
-	}
+		return getVerifyError(report, checkErr)
+	})
 	return command
 }
 
