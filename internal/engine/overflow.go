@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
@@ -66,12 +67,26 @@ func (s *Store) HoldsFile(id FileID) bool {
 type OverflowWriter struct {
 	store  *Store
 	tables []*hotTable
+	// queued holds the tables that are not stored yet.
+	queued      []queuedTable
+	queuedBytes int
 }
 
-// NewOverflowWriter returns a writer. The caller imports tables, adopts the references into Versions and calls Close.
+type queuedTable struct {
+	id   FileID
+	data []byte
+}
+
+// An OverflowWriter stores its queue, in parallel, once that has this many tables or bytes.
+const (
+	maxQueuedTableCount = 32
+	maxQueuedTableBytes = 8 << 20
+)
+
+// NewOverflowWriter returns a writer. The caller imports tables, calls Finish, adopts the references into Versions and calls Close.
 func (s *Store) NewOverflowWriter() *OverflowWriter { return &OverflowWriter{store: s} }
 
-// ImportTable is FileWriter.ImportTable, except that the table is durable at once. It holds the table in memory meanwhile.
+// ImportTable is FileWriter.ImportTable, except that it holds the table in memory until it is stored.
 // The reference has no creation time, so that it is evicted as soon as it is uploaded.
 func (w *OverflowWriter) ImportTable(source Reference, reader io.Reader) (Reference, error) {
 	if err := source.Info.Validate(); err != nil {
@@ -89,24 +104,38 @@ func (w *OverflowWriter) ImportTable(source Reference, reader io.Reader) (Refere
 	s.mutex.Lock()
 	s.files[file.id] = file
 	s.mutex.Unlock()
-	defer s.closeFile(file)
-	if err := s.options.Overflow.PutTable(file.id, buffer.Bytes()); err != nil {
-		return Reference{}, fmt.Errorf("%w: %s", ErrOverflowUnavailable, err.Error())
-	}
 	w.tables = append(w.tables, s.registerTable(file, 0, source.Info, 1))
+	s.closeFile(file)
+	w.queued, w.queuedBytes = append(w.queued, queuedTable{file.id, buffer.Bytes()}), w.queuedBytes+buffer.Len()
 	source.File, source.Offset, source.CreatedAt = file.id, 0, 0
+	if len(w.queued) == maxQueuedTableCount || w.queuedBytes >= maxQueuedTableBytes {
+		return source, w.Finish()
+	}
 	return source, nil
 }
 
-// CopyTable is ImportTable for a table of this store, which the caller holds.
+// CopyTable is ImportTable and Finish for a table of this store, which the caller holds.
 func (w *OverflowWriter) CopyTable(source Reference) (Reference, error) {
 	held := w.store.findTables([]Reference{source}, 0)[0]
 	copied, err := w.ImportTable(source, io.NewSectionReader(held, 0, source.Info.Size))
+	if err == nil {
+		err = w.Finish()
+	}
 	return copied, held.wrapError(err)
 }
 
-// Finish has nothing left to do. It lets an OverflowWriter replace a FileWriter.
-func (w *OverflowWriter) Finish() error { return nil }
+// Finish makes all tables imported so far durable. After an error, the caller must adopt none of them.
+func (w *OverflowWriter) Finish() error {
+	options, queued := &w.store.options, w.queued
+	w.queued, w.queuedBytes = nil, 0
+	err := sched.RunParallel(options.Scheduler, len(queued), len(queued), func(index int) error {
+		return options.Overflow.PutTable(queued[index].id, queued[index].data)
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %s", ErrOverflowUnavailable, err.Error())
+	}
+	return nil
+}
 
 // Close drops the writer's hold on its tables.
 func (w *OverflowWriter) Close() {

@@ -111,8 +111,11 @@ func (s *slot) importSnapshot(offer *snapshotOffer, hot hotRecord, writer tableI
 			return cmp.Or(stream.err, err)
 		}
 	}
-	if err := m.checkTableWrite("store a snapshot", writer.Finish()); err != nil {
+	// A failure of the bucket must not halt the node, as one of its disk does.
+	if err := writer.Finish(); errors.Is(err, engine.ErrOverflowUnavailable) {
 		return err
+	} else if err != nil {
+		return m.checkTableWrite("store a snapshot", err)
 	}
 	hot.References = imported
 	return s.commitSnapshot(offer, hot)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,9 @@ const (
 	snapshotIdleTimeout = 20 * time.Second
 	// requiredIdleTimeout replaces it if the receiver may be writing a table to the bucket.
 	requiredIdleTimeout = 2 * time.Minute
+	// Each read of an overflow table is a request to the bucket, so a chunk takes many at once.
+	minOverflowChunkSize    = 256 << 10
+	overflowReadConcurrency = 32
 )
 
 var (
@@ -230,22 +234,30 @@ func (m *Manager) readSnapshot(request snapshotChunkRequest) ([]byte, error) {
 }
 
 func (m *Manager) readChunk(source *snapshotSource, offset int64) ([]byte, error) {
-	chunk := make([]byte, min(m.Tuning.SnapshotChunkSize, max(sumTableSizes(source.references)-offset, 0)))
+	chunkSize, concurrency := m.Tuning.SnapshotChunkSize, 1
+	if slices.ContainsFunc(source.references, func(reference engine.Reference) bool { return reference.File.IsOverflow() }) {
+		chunkSize, concurrency = max(chunkSize, minOverflowChunkSize), overflowReadConcurrency
+	}
+	chunk := make([]byte, min(chunkSize, max(sumTableSizes(source.references)-offset, 0)))
 	remaining := chunk
+	var reads []func() error
 	for i, reference := range source.references {
 		if engine.RepeatsTable(source.references, i) {
 			continue
 		}
 		if length := min(reference.Info.Size-offset, int64(len(remaining))); length > 0 {
-			if i < len(source.memoryTables) {
-				copy(remaining[:length], source.memoryTables[i][offset:])
-			} else if err := m.engine.ReadTable(reference, remaining[:length], offset); err != nil {
-				m.ReportHotError(source.rangeID, err)
-				return nil, err
+			if part, partOffset := remaining[:length], offset; i < len(source.memoryTables) {
+				copy(part, source.memoryTables[i][partOffset:])
+			} else {
+				reads = append(reads, func() error { return m.engine.ReadTable(reference, part, partOffset) })
 			}
 			remaining = remaining[length:]
 		}
 		offset = max(offset-reference.Info.Size, 0)
+	}
+	if err := sched.RunParallel(m.Scheduler, len(reads), concurrency, func(index int) error { return reads[index]() }); err != nil {
+		m.ReportHotError(source.rangeID, err)
+		return nil, err
 	}
 	m.metrics.snapshotBytes.Add(float64(len(chunk)))
 	return chunk, nil

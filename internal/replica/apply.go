@@ -109,6 +109,7 @@ func (r *Replica) compactReplicatedLog() {
 
 // findReplicatedIndex returns, on a leader, the last applied index that no member with disk space lacks.
 // While a live member without space is behind, members that are down do not count: the log kept for them would prevent its snapshot.
+// If the range cannot commit without that member, no other counts.
 // A member that lacks discarded entries does not count until its snapshot is captured, since it cannot use earlier ones.
 func (r *Replica) findReplicatedIndex() keyspace.LogIndex {
 	index, isSnapshotNeeded := r.applied.Index, false
@@ -121,6 +122,9 @@ func (r *Replica) findReplicatedIndex() keyspace.LogIndex {
 		} else if r.host.GetHeadroom(member.NodeID) != HeadroomNone {
 			index = min(index, match)
 		} else if r.host.IsAlive(member.NodeID) {
+			if r.NeedsForQuorum(member) {
+				return r.applied.Index
+			}
 			isSnapshotNeeded = true
 		}
 	}

@@ -122,7 +122,7 @@ func (r *Replica) admitEntries(entries []consensus.Entry, commitIndex keyspace.L
 			continue
 		}
 		// A new leader repeats entries that the log has. Refusing one would restart the delay of the entry that lacks space.
-		if r.hasEntry(consensus.Position{Index: entry.Index, Term: entry.Term}) {
+		if entry.Index <= r.applied.Index || r.hasEntry(consensus.Position{Index: entry.Index, Term: entry.Term}) {
 			continue
 		}
 		if now := r.host.GetTime(); r.refused.index != entry.Index {
