@@ -27,7 +27,7 @@ It passed its directed tests and four process runs of 12 minutes. The simulator'
 | 3 | 1 of the same | Ten halves of splits shared their tables, and each snapshot copied 1.7 MB at a `snapshot_rate` of 256 KiB/s. It was slow, not stuck. | A snapshot into the bucket is not paced. | The seed |
 | 4 | 1 of about 2,800 | Everything was uploaded, but the tables stayed just below the eviction threshold, and the WAL left no room for a write. The directed test shows it without any outage: a value of an eighth of the limit. | A refused write evicts as much as it needs. | `TestUploadedTablesAreEvictedForLargeWrite` |
 | 5 | 1 of about 4,200 without the profile | The fix of 4 counted unapplied writes once, and admission six times. Inherited entries stay unapplied until the refused one commits. | Eviction uses the measure that admission does. | The seed |
-| 6 | A regression seed | The fix of 2 missed entries that the follower had applied and compacted. A learner also kept the log, as the dead member had in 1. | Applied entries need no space. If a majority needs the full member, the log is kept for nobody. | The seed |
+| 6 | A regression seed, and 2 of 152 later | The fix of 2 missed entries that the follower had applied and compacted. A learner also kept the log, as the dead member had in 1. | Applied entries need no space. If a majority needs the full member, the log is kept for nobody. | `TestFullFollowerAdmitsEntriesThatItHasCompacted`; the seeds |
 | 7 | 1 of about 360 | The sender's own tables were overflow objects, and each chunk of 2 KiB cost a GET, so a snapshot took 28 s. I first blamed the receiver's serial PUTs; making those parallel saved little. | Such a chunk has at least 256 KiB, and reads its tables in parallel. | The seed |
 
 For 3, I first exempted every snapshot that the leader marks as required. That mark is also set just after an election, before the healthy follower has answered, so a returning node could have lost its pacing.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -219,6 +220,26 @@ func TestFullFollowerAdmitsEntriesThatItAlreadyHas(t *testing.T) {
 		_, entries := g.a.Replica.group.GetPersisted(commitIndex)
 		if admittedCount := g.c.admitEntries(entries, commitIndex); len(entries) != 2 || admittedCount != 1 {
 			t.Errorf("the follower admitted %d of %d entries, expected 1 of 2", admittedCount, len(entries))
+		}
+	})
+}
+
+func TestFullFollowerAdmitsEntriesThatItHasCompacted(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.a.isDiskStalled, g.b.isDiskStalled = true, true
+		g.a.submitRequest(g.newPut("k", "value"))
+		g.runUntilIdle()
+		_, entries := g.a.Replica.group.GetPersisted(g.a.GetRaftStatus().Commit)
+		entries = slices.Clone(entries)
+		entries[0].Data = slices.Clone(entries[0].Data)
+		g.a.isDiskStalled, g.b.isDiskStalled = false, false
+		g.runUntilIdle()
+		g.requireResponse(g.a.submitRequest(g.newPut("k", "later")), kv.StatusOK, "")
+		g.broadcastCommit(g.a)
+		g.c.CompactAppliedLog()
+		g.c.isDiskFull = true
+		if admittedCount := g.c.admitEntries(entries, g.a.GetRaftStatus().Commit); admittedCount != 1 {
+			t.Errorf("the follower admitted %d entries that it had applied, expected 1", admittedCount)
 		}
 	})
 }
