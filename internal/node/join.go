@@ -52,7 +52,7 @@ func (n *Node) joinCluster() {
 		response, err := n.requestJoin(n.getDeadline(joinTimeout))
 		if err == nil {
 			if err := n.becomeMember(response.NodeID, response.State, nil); err != nil {
-				n.fail(err)
+				n.reportFailure(err)
 			}
 			return
 		}
@@ -74,8 +74,8 @@ func (n *Node) requestJoin(deadline time.Time) (control.JoinResponse, error) {
 	return router.CallRange(n.router, control.Join, keyspace.SystemKey, request, deadline)
 }
 
-// initialize creates a cluster whose two ranges have their only replica here. Placement adds replicas as nodes join.
-func (n *Node) initialize(request nodeapi.InitializeRequest) (kv.Empty, error) {
+// initializeCluster creates a cluster whose two ranges have their only replica here. Placement adds replicas as nodes join.
+func (n *Node) initializeCluster(request nodeapi.InitializeRequest) (kv.Empty, error) {
 	if request.ClusterID == (keyspace.ClusterID{}) || request.Settings.Replicas == 0 {
 		return kv.Empty{}, kv.NewError(kv.StatusInvalid, "the request lacks a cluster ID or settings")
 	}
@@ -130,7 +130,7 @@ func (n *Node) becomeMember(nodeID keyspace.NodeID, state *system.State, changes
 		err = n.startMember(records, true)
 	}
 	if err != nil {
-		n.fail(err)
+		n.reportFailure(err)
 	}
 	return err
 }

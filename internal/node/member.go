@@ -97,7 +97,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 		NodeID: m.identity.NodeID, WorkerCount: config.WorkerCount, BatchInterval: config.BatchInterval,
 		MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
 		Scheduler: environment.Scheduler, FS: environment.FS, Ballast: n.ballast, Checkpoints: n.checkpoints, Router: n.router, Directory: n.router.GetDirectory(),
-		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.fail, RetiredBytes: retiredBytes,
+		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.reportFailure, RetiredBytes: retiredBytes,
 		Overflow: &overflow.Store{ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Objects: m.objects, Scheduler: environment.Scheduler},
 		AllocateRangeIDs: func(count int, deadline time.Time) (keyspace.RangeID, error) {
 			return router.CallRange(n.router, control.AllocateRangeIDs, keyspace.SystemKey, count, deadline)
@@ -106,7 +106,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 		Scheduler: environment.Scheduler, Network: environment.Network, ObjectStore: environment.ObjectStore, Logger: logger, Metrics: n.metrics,
 		ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Address: config.Address, JoinAddresses: config.Join,
 		HeartbeatInterval: config.Tuning.HeartbeatInterval, SuspicionTimeout: config.Tuning.SuspicionTimeout,
-		IsNew: isNew, Saved: records[peersKey], Save: func(value []byte) error { return n.saveRecord(peersKey, value) }, OnRetired: n.retire,
+		IsNew: isNew, Saved: records[peersKey], Save: func(value []byte) error { return n.saveRecord(peersKey, value) }, OnRetired: n.retireIdentity,
 	})
 	return err
 }
@@ -138,7 +138,7 @@ func (n *Node) startServices(m *member) error {
 func (n *Node) saveRecord(key string, value []byte) error {
 	err := n.checkpoints.Commit([]checkpoint.Change{{Key: key, Value: value}})
 	if err != nil {
-		n.fail(fmt.Errorf("write the %s record: %w", key, err))
+		n.reportFailure(fmt.Errorf("write the %s record: %w", key, err))
 	}
 	return err
 }
@@ -158,9 +158,9 @@ func (n *Node) followSystemState(m *member, saved *system.State) {
 				// A client that knows only this node must first learn of the others.
 				n.environment.Scheduler.Sleep(2 * router.AddressRefreshInterval)
 			}
-			n.fail(ErrDecommissioned)
+			n.reportFailure(ErrDecommissioned)
 		} else if state.IsRemoved(m.identity.NodeID) {
-			n.retire(fmt.Errorf("the cluster has replaced node %d", m.identity.NodeID))
+			n.retireIdentity(fmt.Errorf("the cluster has replaced node %d", m.identity.NodeID))
 		}
 		m.changed.Wait(time.Time{})
 	}

@@ -73,7 +73,7 @@ func Start(config Config, environment Environment) (*Node, error) {
 		Local: n, LocalAddress: config.Address, GetAddress: n.getAddress,
 	})
 	if err := n.openDataDirectory(); errors.Is(err, codec.ErrCorrupt) {
-		n.retire(err)
+		n.retireIdentity(err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -111,7 +111,7 @@ func (n *Node) Wait() error {
 	return err
 }
 
-func (n *Node) fail(err error) { n.failure.Resolve(struct{}{}, err) }
+func (n *Node) reportFailure(err error) { n.failure.Resolve(struct{}{}, err) }
 
 // GetRouter returns the router that forwards requests from this node.
 func (n *Node) GetRouter() *router.Router { return n.router }

@@ -27,8 +27,8 @@ const (
 // durableDirectories hold what a retired node keeps.
 var durableDirectories = []string{checkpointDirectory, multiraft.WALDirectory, multiraft.TableDirectory}
 
-// retire durably forbids the data directory its node ID (I11) and stops the node.
-func (n *Node) retire(reason error) {
+// retireIdentity durably forbids the data directory its node ID (I11) and stops the node.
+func (n *Node) retireIdentity(reason error) {
 	if n.failure.IsResolved() {
 		return
 	}
@@ -37,10 +37,10 @@ func (n *Node) retire(reason error) {
 	n.joinMutex.Lock()
 	defer n.joinMutex.Unlock()
 	if err := vfs.ReplaceFile(n.ballast, retirementMarker, []byte(name)); err != nil {
-		n.fail(fmt.Errorf("record the node's retirement (%w): %w", reason, err))
+		n.reportFailure(fmt.Errorf("record the node's retirement (%w): %w", reason, err))
 		return
 	}
-	n.fail(fmt.Errorf("%w: %w", ErrRetired, reason))
+	n.reportFailure(fmt.Errorf("%w: %w", ErrRetired, reason))
 }
 
 // setAsideRetiredFiles empties the data directory of a retired node. The marker goes last, so a crash only repeats the work.
