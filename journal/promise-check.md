@@ -11,6 +11,8 @@ ran it. It changed no product code; it reported each failure, and others fixed i
 | An overwrite can hide a lost write | A fifth of the calls put a key that is never written again | |
 | A partition needs the sender of each connection, and all come from 127.0.0.1 | The proxy looks the socket up in `/proc` | Parsing the peer frame would miss gRPC, which carries snapshots, and S3. |
 | A thin client fails at once while its node is down, and thousands of unknown writes would excuse any read | gRPC calls wait for the connection | |
+| A `Writer`'s writes of one key overlap, so the history accepts any order | Only the last acknowledged write of a burst is recorded | A read of an earlier one is then a value that nobody wrote. |
+| Backups force uploads, which would change the fault test's workload | A second test runs the same faults with backups | |
 
 ## The checks can fail
 
@@ -74,7 +76,7 @@ A power loss killed the processes and dropped every write that was not synced.
 
 ## Bugs
 
-No run of unmodified code lost an acknowledged write or gave a wrong answer. All four bugs stopped progress.
+No run of unmodified code lost an acknowledged write or gave a wrong answer. All these bugs stopped progress.
 
 1. **A merge or move kept re-adding a node that was gone.** It chose its target nodes once and retried until its deadline, which the command line does not set.
    If one was wiped meanwhile, the dead ID stayed a learner, and the range could not split or merge. Fixed: such a move fails, and the merge plans again.
@@ -87,8 +89,40 @@ No run of unmodified code lost an acknowledged write or gave a wrong answer. All
    [Overflow objects](overflow-objects.md) fixed it later.
 4. **A restarted node stayed unconfirmed for minutes while the bucket failed 30% of requests.** Its boot check read one witness object for each node that had ever
    suspected it, and started again after any error, so with 14 objects about one attempt in 300 succeeded. Fixed in `8b9d48b`: each request is retried by itself.
+5. **Followers acknowledged range deletions faster than they applied them.** Each deletion costs a checkpoint that holds all unapplied entries, so the lag fed itself.
+   With nodes built by `-race` on an overloaded machine, both followers of a range wrote 700 MB of checkpoints to the leader's 150 MB, and the child of its next split had no leader
+   for over two minutes. In simulated time, 10 s of deletions with followers' syncs of up to 20 ms delayed a failover by 6.6 s, and 60 s by over 30 s.
+   Fixed in `7339dd3`: a follower queues at most four. `TestFailoverIsQuickAfterRangeDeletionsOnSlowFollowers` fails before it and passes after.
 
 ## Harness problems
 
 1. The test ports, 12,000 to 31,999, overlapped the VMs' ephemeral range, so a restarted node once found its port taken. Later runs each had a network namespace with Linux's default range.
 2. The disk-limit check accepted any number of unknown outcomes, so a run passed although a range answered nothing for three minutes. A writer now fails after two minutes without a success or `ErrDiskLimit`.
+3. The first run of the backup test reported 10 keys as not linearizable. The five that were inspected were a `Writer`'s keys, which a backup had read in the middle of a burst,
+   and whose intermediate writes the history omits. Such a read is now skipped, only if the backup began before the burst ended.
+4. On a machine with a load average near 100, one partition made nodes outside it suspect each other for 40 s. The guess is the proxy, which reads a table of 5,000 sockets for each connection.
+
+## Review of changes to the fault tests
+
+A second model, which had written none of the product and none of these changes, read each one.
+
+| Change | Verdict |
+|---|---|
+| `9dd0a10`: service is required after each node's crash at the disk limit | Stricter |
+| `98ddb29`, `9e41ef6`: range deletions, a counter and a bound on frames in the simulator | Stricter |
+| `f8bfd19`, and later edits of planted bugs | As strict: the same bugs at their new lines, and one more |
+| `510e3a3`, `3d19b2f`: clocks and goroutines are banned only in files that the simulator runs | As strict. It checks determinism, not a promise. |
+| `69d3eea` | A comment |
+| `7471904`: a longer wait in the fault "snapshots during a split" | As strict. It lengthens a fault and no timeout. |
+| `547f89b`: drains are ended before recovery is checked | As strict. A drain that the test could not undo is still a fault, and the timeout is the same. |
+| `c6f6f1e`: the write probe leaves out the counter | **Weaker**: a range with only that key got no final write. Restored in `ae56779`. |
+| `bb1e830`, `7233659`: the fault "full voter", profiles, overflow objects in the final comparison with the bucket | Stricter. A regression seed's search fails at the first seed that fails. |
+| `d75bfe0`: overwritten puts are left out of a first linearizability check | As strict. An omitted put can always go just before the write that its interval contains, so no violation passes. |
+| `e6b12da`: the simulated stream copies each frame | As strict, and needed since senders reuse frames. It cannot show a receiver that keeps a borrowed frame; runs with `-race` nodes can. |
+| `nodetest`: traffic counts, zones, at most nine join addresses | As strict |
+| `9cf2a3d`: the fault test takes three cluster slots | As strict: the same limits, faults and seed |
+| `e3a675d`: directories are sampled every 20 ms instead of 2 ms; the test of retired files needs `-full` | **Weaker** sampling. Restored in `ae56779` for directories above half their limit. CI still runs the moved test. |
+| `e068b0e`: the interrupted restore is interrupted synchronously | Stricter: it also names the step that must fail |
+
+It also read the code that reuses memory (memtable chunks, Raft entries, frames, GET bodies, checkpoint buffers, the `Writer`'s table), the parallel WAL replay,
+the skipped scans and the bucket label, and found no wrong answer.
