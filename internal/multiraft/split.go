@@ -16,8 +16,6 @@ import (
 const (
 	// rangeIDBlockSize lets a node split for a while without the system range.
 	rangeIDBlockSize = 64
-	// flushAheadBytes is the memtable size from which a flush at the split or freeze would delay requests noticeably.
-	flushAheadBytes = 1 << 20
 )
 
 // flushRangeMethod checkpoints a node's replica of a range.
@@ -72,11 +70,12 @@ func (s *slot) splitRange(target nodeapi.RangeTarget, request nodeapi.SplitReque
 }
 
 // prepareBoundaryChange waits for a good moment to split, merge or freeze, and flushes ahead so that little is left to flush while requests wait.
+// That also outwaits a background flush that holds the lease, and keeps the replicas out of the next ones.
 func (s *slot) prepareBoundaryChange() (*rangestate.State, error) {
 	m := s.worker.manager
-	var isHeld, isLarge bool
+	var isHeld, hasMemtable bool
 	state, err := s.waitForLeaderState(func(r *replica.Replica) bool {
-		isHeld, isLarge = s.worker.now.Before(s.boundaryHoldUntil), r.GetMemtableBytes() > flushAheadBytes
+		isHeld, hasMemtable = s.worker.now.Before(s.boundaryHoldUntil), r.GetMemtableBytes() > 0
 		// A follower that is behind at a burst of splits would need a snapshot for each child.
 		return !isHeld && !r.GetState().HasUnsettledSplit() && !s.hasLaggingMember()
 	})
@@ -90,7 +89,7 @@ func (s *slot) prepareBoundaryChange() (*rangestate.State, error) {
 		// The change would pause apply, and with it reads, until its flush finds space.
 		return nil, kv.NewError(kv.StatusDiskLimit, "the disk of node %d, which leads range %d, is full", m.NodeID, s.rangeID)
 	}
-	if isLarge {
+	if hasMemtable {
 		nodeIDs := slices.DeleteFunc(state.Descriptor.ListNodes(), func(nodeID keyspace.NodeID) bool { return !m.IsNodeAlive(nodeID) })
 		// A failure only makes the flush at apply larger.
 		_ = sched.RunParallel(m.Scheduler, len(nodeIDs), len(nodeIDs), func(index int) error {
