@@ -13,15 +13,19 @@ func isBacklogAppend(message *consensus.Message) bool {
 }
 
 // admitBacklogAppend reports whether to send the append now. When a node returns, all its leaders have a backlog for it at the same moment,
-// and sending them together would stall the requests of every range (journal/failover.md). Only a probe can wait, since a stream has no gaps.
+// and sending them together would stall the requests of every range (journal/failover.md).
+// A stream that the host has admitted continues. One that it has not follows the late acknowledgement of a paused node, and becomes a probe again.
 func (r *Replica) admitBacklogAppend(message *consensus.Message) bool {
 	member, isMember := r.state.Descriptor.FindReplica(message.To)
-	canWait := isMember && r.rangeID != keyspace.SystemRangeID && r.group.IsProbing(member.ID) && !r.group.GetStatus().IsTransferring && !r.NeedsForQuorum(member)
+	canWait := isMember && r.rangeID != keyspace.SystemRangeID && (r.group.IsProbing(member.ID) || !r.hasSentBacklog) &&
+		!r.group.GetStatus().IsTransferring && !r.NeedsForQuorum(member)
 	isAdmitted := r.host.AdmitBacklog(consensus.GetWireBytes(message.Entries), canWait)
 	r.deferredMembers = slices.DeleteFunc(r.deferredMembers, func(id keyspace.ReplicaID) bool { return id == message.To })
 	if isAdmitted {
+		r.hasSentBacklog = true
 		r.host.ScheduleTicks()
 	} else {
+		r.group.ReportUnreachable(message.To)
 		r.deferredMembers = append(r.deferredMembers, message.To)
 	}
 	return isAdmitted

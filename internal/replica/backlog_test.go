@@ -58,3 +58,15 @@ func TestLogIsKeptOnlyFromTheSnapshotThatAMemberNeeds(t *testing.T) {
 		}
 	})
 }
+
+func TestLateAcknowledgementDoesNotReleaseTheBacklog(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.c.isDiskStalled = true
+		g.a.submitRequest(g.newPut("k", "acknowledged late"))
+		g.deferBacklog()
+		g.c.isDiskStalled = false
+		if g.runUntilIdle(); g.c.GetRaftStatus().LastIndex == g.a.GetRaftStatus().LastIndex {
+			t.Fatal("replica 3 received its backlog although the host refused it")
+		}
+	})
+}

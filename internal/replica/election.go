@@ -174,21 +174,11 @@ func (r *Replica) postponeElection() {
 	r.election.campaignAt = r.host.GetTime().Add(backoff + r.host.GetJitter(backoff))
 }
 
-// getElectionRank orders the live voters. The order rotates with the range ID, which spreads a failed node's leaderships evenly.
 func (r *Replica) getElectionRank() int {
 	if r.state == nil {
 		return 0
 	}
-	liveCount, index := 0, 0
-	for _, member := range r.state.Descriptor.Replicas {
-		if member.ID == r.id {
-			index = liveCount
-		} else if member.Role == keyspace.RoleLearner || !r.host.IsAlive(member.NodeID) {
-			continue
-		}
-		liveCount++
-	}
-	return (index + int(r.rangeID%60)) % max(liveCount, 1)
+	return r.state.Descriptor.GetElectionRank(r.id, r.host.IsAlive)
 }
 
 func (r *Replica) hasLiveQuorum() bool {
@@ -263,6 +253,7 @@ func (r *Replica) HandlePeerChange(nodeID keyspace.NodeID, hasRestarted bool) {
 		}
 		// The quorum may now need a member whose backlog waits.
 		r.ResumeBacklog()
+		r.hasSentBacklog = false
 		r.heartbeat.gap, r.heartbeat.remainingTicks = 0, 0
 		r.host.ScheduleTicks()
 	}

@@ -82,6 +82,8 @@ type Replica struct {
 	queuedErasureCount int
 	// deferredMembers are those whose probe waits for ResumeBacklog.
 	deferredMembers []keyspace.ReplicaID
+	// hasSentBacklog is set once the host admits a backlog, until a peer or the leader changes.
+	hasSentBacklog bool
 }
 
 // Scratch is memory that the replicas of one worker share.
@@ -245,7 +247,7 @@ func (r *Replica) abandonLeaderWork() {
 	r.abandonProposals()
 	r.abandonReads()
 	r.abandonLatches()
-	r.deferredMembers = nil
+	r.deferredMembers, r.hasSentBacklog = nil, false
 }
 
 func (r *Replica) refuseCall(call *kv.Call, status kv.Status, message string) {

@@ -85,6 +85,12 @@ func (r *Router) enqueueOperation(operation *Operation, now time.Time) bool {
 		return true
 	}
 	operation.attempts.rotation++
+	// After a stall, a hundred thousand operations are sent before any answer names a new leader.
+	if operation.attempts.rotation == 1 && route.Leader != 0 {
+		if successor := route.Descriptor.PredictSuccessor(route.Leader); successor != 0 && r.enqueueAtNode(successor, operation, now) {
+			return true
+		}
+	}
 	if rotation := int(operation.attempts.rotation); rotation%anyNodePeriod != 0 {
 		replicas := route.Descriptor.Replicas
 		for i := range replicas {
