@@ -62,6 +62,9 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	if err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
+	if err := node.ClaimDirectory(disk); err != nil {
+		return fmt.Errorf("--data-dir %s: %w", options.dataDirectory, err)
+	}
 	store, err := openObjectStore(options.s3, logger)
 	if err != nil {
 		return err

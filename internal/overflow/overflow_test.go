@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 const testFileID engine.FileID = 1<<63 | 0xabc
@@ -72,8 +73,8 @@ func FuzzDecodePages(f *testing.F) {
 	f.Add(encodePages([]byte("table")), uint16(4), uint16(1))
 	f.Add(encodePages(make([]byte, payloadSize+1)), uint16(2), uint16(payloadSize-1))
 	f.Fuzz(func(t *testing.T, pages []byte, length, skipCount uint16) {
-		if err := decodePages(make([]byte, length), pages, int64(skipCount%payloadSize)); err != nil && !errors.Is(err, codec.ErrCorrupt) {
-			t.Errorf("error %v does not wrap ErrCorrupt", err)
+		if err := decodePages(make([]byte, length), pages, int64(skipCount%payloadSize)); err != nil && !errors.Is(err, codec.ErrCorrupt) && !errors.As(err, new(*version.UnsupportedError)) {
+			t.Errorf("error %v is neither corruption nor an unknown version", err)
 		}
 	})
 }

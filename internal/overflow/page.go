@@ -6,12 +6,13 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 // An object is a series of pages, each with its own checksum. A damaged transfer is therefore repeated here, before the table's own checksums
 // would take it for a corrupt replica.
 const (
-	formatVersion = 1
+	formatVersion = version.Overflow
 	checksumSize  = 4
 	headerSize    = checksumSize + 1
 	payloadSize   = 4096
@@ -41,8 +42,8 @@ func decodePages(buffer, pages []byte, skipCount int64) error {
 		if int64(len(page)) < headerSize+skipCount || binary.LittleEndian.Uint32(page) != codec.ComputeChecksum(page[checksumSize:]) {
 			return fmt.Errorf("%w: an overflow page of %d bytes fails its checksum", codec.ErrCorrupt, len(page))
 		}
-		if version := page[checksumSize]; version != formatVersion {
-			return fmt.Errorf("%w: an overflow page has version %d, expected %d", codec.ErrCorrupt, version, formatVersion)
+		if err := version.CheckFormat("an overflow page", int(page[checksumSize]), formatVersion); err != nil {
+			return err
 		}
 		buffer, skipCount = buffer[copy(buffer, page[headerSize+skipCount:]):], 0
 	}

@@ -24,6 +24,7 @@ const (
 	Table         = 1
 	Cache         = 1
 	Backup        = 1
+	Overflow      = 1
 )
 
 // Format is the version of one stored or wire format.
@@ -46,7 +47,7 @@ type Build struct {
 func GetBuild() Build {
 	build := Build{Release: "(devel)", GoVersion: runtime.Version(), Formats: []Format{
 		{"client", Client}, {"peer", Peer}, {"data_directory", DataDirectory}, {"log", Log},
-		{"checkpoint", Checkpoint}, {"deduplication", Deduplication}, {"table", Table}, {"cache", Cache}, {"backup", Backup},
+		{"checkpoint", Checkpoint}, {"deduplication", Deduplication}, {"table", Table}, {"cache", Cache}, {"backup", Backup}, {"overflow", Overflow},
 	}}
 	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
 		build.Release = cmp.Or(info.Main.Version, build.Release)

@@ -1,0 +1,25 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+// claimMarker is an empty file that marks a data directory as a node's.
+const claimMarker = "TIERKV"
+
+// ClaimDirectory marks a data directory before its first use. It refuses one in which a node would move or delete somebody else's files.
+func ClaimDirectory(disk vfs.FS) error {
+	names, err := disk.ListDirectory(".")
+	if err != nil || slices.Contains(names, claimMarker) {
+		return err
+	}
+	for _, name := range slices.Concat(durableDirectories, []string{cacheDirectory, retiredDirectory, retirementMarker}) {
+		if slices.Contains(names, name) {
+			return fmt.Errorf("it has the entry %q, which a node would overwrite, and lacks the file %s that marks a node's data; choose an empty directory", name, claimMarker)
+		}
+	}
+	return vfs.ReplaceFile(disk, claimMarker, nil)
+}
