@@ -3,7 +3,6 @@ package bench
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -92,8 +91,8 @@ type window struct {
 	// phaseStarts holds the start of each phase but the first. Most windows have one phase.
 	phaseStarts []time.Duration
 	shards      []windowShard
-	// lastAcknowledgements holds the time of the latest acknowledgement in each of the job's initial ranges.
-	lastAcknowledgements []atomic.Int64
+	// stalls has an element for each of the job's initial ranges.
+	stalls []stallTracker
 }
 
 // windowShard holds the measurements of one generator, so that generators do not contend.
@@ -107,11 +106,11 @@ type windowShard struct {
 
 func newWindow(start, duration, interval time.Duration, shardCount, rangeCount int) *window {
 	w := &window{
-		start:                start,
-		end:                  start + duration,
-		interval:             interval,
-		shards:               make([]windowShard, shardCount),
-		lastAcknowledgements: make([]atomic.Int64, rangeCount),
+		start:    start,
+		end:      start + duration,
+		interval: interval,
+		shards:   make([]windowShard, shardCount),
+		stalls:   make([]stallTracker, rangeCount),
 	}
 	for index := range w.shards {
 		shard := &w.shards[index]
@@ -136,13 +135,7 @@ func (w *window) getRecordIndex(offset time.Duration) int {
 
 // recordPut records a put that completed at now, with or without an acknowledgement.
 func (w *window) recordPut(shardIndex, rangeIndex int, intendedTime, now time.Duration, isAcknowledged bool) {
-	// The range stalled for as long as this put was waiting and no other put to the range was acknowledged.
-	lastAcknowledgement := &w.lastAcknowledgements[rangeIndex]
-	stall := now - max(intendedTime, time.Duration(lastAcknowledgement.Load()))
-	if isAcknowledged {
-		lastAcknowledgement.Store(int64(now))
-	}
-
+	stall := w.stalls[rangeIndex].finishPut(intendedTime, now, isAcknowledged)
 	shard := &w.shards[shardIndex]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
