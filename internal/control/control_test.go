@@ -222,3 +222,23 @@ func TestSplitsFollowLoadWithoutFlapping(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownAddressesAreSentAgainOnlyAfterAChange(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{NodeCount: 4}, func(c *nodetest.Cluster) {
+		getRoutes := func(knownAddresses uint64) kv.GetRoutesResponse {
+			response, err := router.CallAddress(c.Router, kv.GetRoutes, c.Nodes[0].Address, kv.GetRoutesRequest{KnownAddresses: knownAddresses}, c.GetDeadline())
+			c.RequireNoError(err)
+			return response
+		}
+		c.WaitUntil("the node knows all addresses", func() bool { return len(getRoutes(0).Addresses) == 4 })
+		digest := getRoutes(0).AddressDigest
+		if addresses := getRoutes(digest).Addresses; addresses != nil {
+			t.Fatalf("a caller with the current digest received %v", addresses)
+		}
+		moved, id := c.Nodes[3], c.Nodes[3].GetNodeID()
+		c.KillNode(moved)
+		moved.Address = "moved:7401"
+		c.StartNode(moved)
+		c.WaitUntil("the new address is sent", func() bool { return getRoutes(digest).Addresses[id] == moved.Address })
+	})
+}

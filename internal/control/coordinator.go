@@ -25,7 +25,9 @@ const (
 	// idlePauseFactor lengthens the pause when nothing has happened.
 	idlePauseFactor = 15
 	// changeHoldTime lets a series of splits, or someone else's move, finish before balancing touches the range.
-	changeHoldTime    = 2 * time.Second
+	changeHoldTime = 2 * time.Second
+	// maxStateRate bounds the responses per second that carry the system state, which changes with every join. Other nodes get it with their routes.
+	maxStateRate      = 32
 	maxBalancingPause = time.Minute
 )
 
@@ -44,8 +46,10 @@ type coordinator struct {
 	runningCount         int
 	balancingPausedUntil time.Time
 	// routeSources is the tree of the nodes that were up at routeSourcesAt.
-	routeSources   map[keyspace.NodeID]keyspace.NodeID
-	routeSourcesAt time.Time
+	routeSources       map[keyspace.NodeID]keyspace.NodeID
+	routeSourcesAt     time.Time
+	stateWindowStart   time.Time
+	stateResponseCount int
 }
 
 type nodeRecord struct {
@@ -144,7 +148,23 @@ func (c *coordinator) handleReport(request reportRequest) (reportResponse, error
 		}
 		c.recordReport(&request, getDownTimeout(state))
 	}
-	return reportResponse{State: c.getStateIfNewer(request.SystemVersion), Term: c.term, RouteSource: c.findRouteSource(request.NodeID, state)}, nil
+	response := reportResponse{Term: c.term, RouteSource: c.findRouteSource(request.NodeID, state)}
+	if newer := c.getStateIfNewer(request.SystemVersion); newer != nil && (request.IsStateAwaited || c.admitStateResponse()) {
+		response.State = newer
+	}
+	return response, nil
+}
+
+// admitStateResponse applies maxStateRate to each second.
+func (c *coordinator) admitStateResponse() bool {
+	now := c.Scheduler.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now.Sub(c.stateWindowStart).Abs() >= time.Second {
+		c.stateWindowStart, c.stateResponseCount = now, 0
+	}
+	c.stateResponseCount++
+	return c.stateResponseCount <= maxStateRate
 }
 
 // findRouteSource returns a node's parent in the tree that distributes the directory.

@@ -124,10 +124,12 @@ type reportRequest struct {
 	// Ranges holds what has changed since the last report that the current coordinator acknowledged.
 	Ranges        []RangeReport  `cbor:"5,keyasint,omitempty"`
 	SystemVersion system.Version `cbor:"6,keyasint"`
+	// IsStateAwaited exempts the response from maxStateRate.
+	IsStateAwaited bool `cbor:"9,keyasint,omitempty"`
 }
 
 type reportResponse struct {
-	// State is nil unless it is newer than the node's.
+	// State is nil unless it is newer than the node's, and within maxStateRate.
 	State *system.State `cbor:"1,keyasint,omitempty"`
 	// Term is the system range's term, which identifies the coordinator.
 	Term keyspace.Term `cbor:"2,keyasint"`
@@ -138,7 +140,8 @@ type reportResponse struct {
 type routesRequest struct {
 	Cursor routeCursor `cbor:"1,keyasint"`
 	// HasRecentRoutes is set if the node's directory was current within recentRoutesAge.
-	HasRecentRoutes bool `cbor:"2,keyasint"`
+	HasRecentRoutes bool           `cbor:"2,keyasint"`
+	SystemVersion   system.Version `cbor:"3,keyasint"`
 }
 
 type routesResponse struct {
@@ -146,6 +149,8 @@ type routesResponse struct {
 	Cursor routeCursor  `cbor:"2,keyasint"`
 	// Age is the time since the source's own directory was current.
 	Age time.Duration `cbor:"3,keyasint"`
+	// State is nil unless it is newer than the node's.
+	State *system.State `cbor:"4,keyasint,omitempty"`
 }
 
 // routeCursor is a node's position in the stream of another process's directory changes.

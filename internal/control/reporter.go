@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -14,7 +15,7 @@ import (
 
 const (
 	// maxReportRate bounds the reports per second that the system leader receives from a large cluster.
-	maxReportRate = 500
+	maxReportRate = 250
 	reportTimeout = 5 * time.Second
 	// maxReportCount bounds the ranges of one report.
 	maxReportCount = 4096
@@ -36,6 +37,8 @@ type reporter struct {
 	*service
 	// wakeup causes a report without delay.
 	wakeup sched.Signal
+	// isStateAwaited is set while a command waits for this node to have a new system state.
+	isStateAwaited atomic.Bool
 
 	// These belong to runLoop.
 	acknowledged    map[keyspace.RangeID]*acknowledgedReport
@@ -88,7 +91,7 @@ func (r *reporter) exchangeReport() (bool, error) {
 	changes := r.listChanges(reports, now)
 	response, err := router.CallRange(r.Router, sendReport, keyspace.SystemKey, reportRequest{
 		NodeID: r.NodeID, Address: r.Address, Zone: r.Zone, Load: load, Ranges: changes,
-		SystemVersion: r.Host.GetSystemState().Version,
+		SystemVersion: r.Host.GetSystemState().Version, IsStateAwaited: r.isStateAwaited.Swap(false),
 	}, now.Add(reportTimeout))
 	if err != nil {
 		return false, err

@@ -15,7 +15,7 @@ const (
 	routeFanOut      = 10
 	maxRoutePageSize = 8192
 	// recentRoutesAge is how stale a node's directory may be for a new source to send it only recent changes.
-	recentRoutesAge = 15 * time.Second
+	recentRoutesAge = 30 * time.Second
 )
 
 // routeReplicator copies directory changes from the source that the coordinator names, and serves them to other nodes.
@@ -80,10 +80,13 @@ func (r *routeReplicator) copyPage() error {
 		r.recordCurrent(now)
 		return nil
 	}
-	request := routesRequest{Cursor: r.cursor, HasRecentRoutes: age < recentRoutesAge}
+	request := routesRequest{Cursor: r.cursor, HasRecentRoutes: age < recentRoutesAge, SystemVersion: r.Host.GetSystemState().Version}
 	response, err := router.CallNode(r.Router, listRouteChanges, source, request, now.Add(reportTimeout))
 	if err != nil {
 		return err
+	}
+	if response.State != nil {
+		r.Host.SetSystemState(response.State)
 	}
 	r.Directory.UpdateAll(response.Routes)
 	r.advanceCursor(&response, now)
@@ -109,6 +112,13 @@ func (r *routeReplicator) recordCurrent(currentAt time.Time) {
 	if currentAt.Sub(r.sampledAt) >= 2*recentRoutesAge {
 		r.versionSamples, r.sampledAt = [2]directory.Version{r.versionSamples[1], r.Directory.GetVersion()}, currentAt
 	}
+}
+
+// serveChanges adds the system state to the result of listChanges.
+func (r *routeReplicator) serveChanges(request routesRequest) (routesResponse, error) {
+	response, err := r.listChanges(request)
+	response.State = r.getStateIfNewer(request.SystemVersion)
+	return response, err
 }
 
 // listChanges returns the next page of the directory changes after the request's cursor.

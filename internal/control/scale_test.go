@@ -30,7 +30,7 @@ var (
 
 const (
 	maxRaftPeerCount  = 30
-	routeTimeout      = 30 * time.Second
+	routeTimeout      = 90 * time.Second
 	routePollInterval = time.Second
 )
 

@@ -7,6 +7,7 @@ package control
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -102,7 +103,7 @@ func (s *service) registerMethods() {
 	registerCoordinatorMethod(s, HoldRanges, (*coordinator).holdRanges)
 	registerCoordinatorMethod(s, PauseBalancing, (*coordinator).pauseBalancing)
 	registerCoordinatorMethod(s, PlanStripes, (*coordinator).planStripes)
-	nodeapi.RegisterNodeMethod(s.Methods, listRouteChanges, s.routes.listChanges)
+	nodeapi.RegisterNodeMethod(s.Methods, listRouteChanges, s.routes.serveChanges)
 	nodeapi.RegisterNodeMethod(s.Methods, DescribeNode, s.monitor.describeNode)
 	nodeapi.RegisterNodeMethod(s.Methods, WaitSystemVersion, s.waitSystemVersion)
 }
@@ -133,9 +134,15 @@ func (s *service) ensureCoordinator() *coordinator {
 	return s.coordinator
 }
 
-func (s *service) handleJoin(_ nodeapi.RangeTarget, request JoinRequest) (JoinResponse, error) {
+func (s *service) handleJoin(target nodeapi.RangeTarget, request JoinRequest) (JoinResponse, error) {
 	if err := version.CheckFormat("the peer protocol of the joining node", request.PeerVersion, version.Peer); err != nil {
 		return JoinResponse{}, kv.NewError(kv.StatusInvalid, "%v", err)
+	}
+	// A repeated request needs no proposal.
+	if state := target.State.System; state != nil {
+		if index := slices.IndexFunc(state.Nodes, func(node system.Node) bool { return node.Token == request.Node.Token }); index >= 0 {
+			return JoinResponse{NodeID: state.Nodes[index].ID, State: state}, nil
+		}
 	}
 	state, result, err := s.proposeCommand(system.Command{JoinNode: &request.Node})
 	if err != nil {
@@ -168,6 +175,7 @@ func (s *service) proposeCommand(command system.Command) (*system.State, system.
 
 func (s *service) waitSystemVersion(minVersion system.Version) (kv.Empty, error) {
 	if s.Host.GetSystemState().Version < minVersion {
+		s.reporter.isStateAwaited.Store(true)
 		s.reporter.wakeup.Notify()
 	}
 	for deadline := s.Scheduler.Now().Add(versionWaitTimeout); s.Host.GetSystemState().Version < minVersion; s.Scheduler.Sleep(versionPollInterval) {

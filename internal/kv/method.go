@@ -19,11 +19,15 @@ var GetRoutes = Method[GetRoutesRequest, GetRoutesResponse]{Name: "node.get_rout
 // GetRoutesRequest selects the routes that overlap Span. An empty span selects none.
 type GetRoutesRequest struct {
 	Span keyspace.Span `cbor:"1,keyasint"`
+	// KnownAddresses is the AddressDigest of the last addresses that the caller received, or zero.
+	KnownAddresses uint64 `cbor:"2,keyasint,omitempty"`
 }
 
 // GetRoutesResponse holds routes in key order, possibly with gaps.
 type GetRoutesResponse struct {
-	ClusterID keyspace.ClusterID         `cbor:"1,keyasint"`
-	Routes    RouteList                  `cbor:"2,keyasint"`
-	Addresses map[keyspace.NodeID]string `cbor:"3,keyasint"`
+	ClusterID keyspace.ClusterID `cbor:"1,keyasint"`
+	Routes    RouteList          `cbor:"2,keyasint"`
+	// Addresses is nil if AddressDigest equals KnownAddresses. Encoding them for each of 600 reconnecting nodes would keep a slow node slow.
+	Addresses     map[keyspace.NodeID]string `cbor:"3,keyasint"`
+	AddressDigest uint64                     `cbor:"4,keyasint,omitempty"`
 }

@@ -28,7 +28,8 @@ const (
 )
 
 const (
-	joinTimeout = 2 * time.Second
+	// joinTimeout doubles with each attempt, so that hundreds of joining nodes do not repeat requests that are only queued.
+	joinTimeout, maxJoinDoublingCount = 2 * time.Second, 3
 	// probeTimeout is how long Initialize waits for a join address to say whether it is in a cluster.
 	probeTimeout = time.Second
 )
@@ -46,10 +47,10 @@ func (n *Node) getDeadline(timeout time.Duration) time.Time {
 
 // joinCluster asks the join addresses for a node ID until one answers or the node is initialized.
 func (n *Node) joinCluster() {
-	const attemptsPerLogLine = 5
+	const attemptsPerLogLine = 3
 	n.environment.Logger.Info("waiting to join a cluster or to be initialized", "join", n.config.Join)
 	for attempt := 1; len(n.config.Join) > 0 && n.member.Load() == nil; attempt++ {
-		response, err := n.requestJoin(n.getDeadline(joinTimeout))
+		response, err := n.requestJoin(n.getDeadline(joinTimeout << min(attempt-1, maxJoinDoublingCount)))
 		if err == nil {
 			if err := n.becomeMember(response.NodeID, response.State, nil); err != nil {
 				n.reportFailure(err)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/version"
@@ -17,13 +19,18 @@ func (n *Node) registerMethods(methods *nodeapi.Registry) {
 
 func (m *member) getRoutes(request kv.GetRoutesRequest) (kv.GetRoutesResponse, error) {
 	addresses := m.GetSystemState().GetAddresses()
+	var digest uint64
 	for nodeID := range addresses {
 		// A node's heartbeats give its new address before the system range records it.
 		if address := m.GetPeers().GetAddress(nodeID); address != "" {
 			addresses[nodeID] = address
 		}
+		digest += xxh3.HashStringSeed(addresses[nodeID], uint64(nodeID))
 	}
-	return kv.GetRoutesResponse{ClusterID: m.identity.ClusterID, Routes: m.Directory.List(request.Span), Addresses: addresses}, nil
+	if digest == request.KnownAddresses {
+		addresses = nil
+	}
+	return kv.GetRoutesResponse{ClusterID: m.identity.ClusterID, Routes: m.Directory.List(request.Span), Addresses: addresses, AddressDigest: digest}, nil
 }
 
 func (n *Node) getStatus(kv.Empty) (nodeapi.NodeStatus, error) {

@@ -64,7 +64,7 @@ func callMethod[Request, Response any](r *Router, method kv.Method[Request, Resp
 
 // WaitReachable blocks until any known node answers, even one that has not joined a cluster.
 func (r *Router) WaitReachable(deadline time.Time) error {
-	operation := &Operation{Request: handshakeRequest, Deadline: deadline, isReadOnly: true, isProbe: true}
+	operation := &Operation{Request: newHandshakeRequest(0), Deadline: deadline, isReadOnly: true, isProbe: true}
 	r.executeOperation(operation)
 	return operation.Response.GetError()
 }

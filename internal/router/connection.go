@@ -33,14 +33,13 @@ const (
 	handshakeInterval = 50 * time.Millisecond
 )
 
-var (
-	errStalled = errors.New("the node does not respond")
-	// handshakeRequest asks for the node's cluster and the addresses of its members. The span is empty, so it selects no routes.
-	handshakeRequest = kv.Request{
-		Kind: kv.KindNodeMethod, Method: kv.GetRoutes.Name,
-		Value: codec.Marshal(kv.GetRoutesRequest{Span: keyspace.Span{Start: keyspace.MinKey, End: keyspace.MinKey}}),
-	}
-)
+var errStalled = errors.New("the node does not respond")
+
+// newHandshakeRequest asks for the node's cluster and the addresses of its members. The span is empty, so it selects no routes.
+func newHandshakeRequest(knownAddresses uint64) kv.Request {
+	selection := kv.GetRoutesRequest{Span: keyspace.Span{Start: keyspace.MinKey, End: keyspace.MinKey}, KnownAddresses: knownAddresses}
+	return kv.Request{Kind: kv.KindNodeMethod, Method: kv.GetRoutes.Name, Value: codec.Marshal(selection)}
+}
 
 // connectionState decides which operations a connection accepts. None is sent before the handshake has an answer,
 // so a connection that never opens leaves no write with an unknown outcome.

@@ -40,7 +40,8 @@ type Router struct {
 	retries   retryQueue
 	wakeup    sched.Signal // of the monitor task
 
-	addressRequestTime atomic.Int64 // Unix nanoseconds
+	addressRequestTime atomic.Int64  // Unix nanoseconds
+	addressDigest      atomic.Uint64 // of the addresses that were learned last
 	hasCancellations   atomic.Bool
 	hasSeenRejection   atomic.Bool // of credentials or the release, on any connection
 	isClosed           atomic.Bool
@@ -151,6 +152,10 @@ func (r *Router) learnAddresses(response *kv.GetRoutesResponse) error {
 	if response.ClusterID != r.clusterID {
 		return fmt.Errorf("the node belongs to cluster %s, expected %s", response.ClusterID, r.clusterID)
 	}
+	if response.Addresses == nil {
+		return nil
+	}
+	r.addressDigest.Store(response.AddressDigest)
 	nodeAddresses, hasChanged := maps.Clone(*r.nodeAddresses.Load()), false
 	for nodeID, address := range response.Addresses {
 		if address != "" && nodeAddresses[nodeID] != address {

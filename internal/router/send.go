@@ -44,6 +44,7 @@ func (c *connection) takeFrame() (frame *frameBuffer, sendTime time.Time) {
 	defer c.mutex.Unlock()
 	if c.isHandshakeQueued {
 		c.isHandshakeQueued, c.isHandshakeInFlight = false, true
+		handshakeRequest := newHandshakeRequest(c.router.addressDigest.Load())
 		frame = beginFrame(now, handshakeRequest.EstimateSize())
 		frame.data = kv.AppendRequest(frame.data, handshakeTag, &handshakeRequest)
 		return frame, now
