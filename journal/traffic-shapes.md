@@ -28,4 +28,4 @@ gain: `growslice` fell from 33% to 13% of the samples. The rest is the first tou
 ## Not cliffs
 
 - One caller costs about 3 ms of CPU per put over three nodes. The profile has only system calls and wake-ups, which are slow in this virtual machine.
-- One range, one key and ascending keys run within 12% of the uniform shape, since a range's concurrent writes share one log entry.
+- One range, one key and ascending keys run at 63% to 104% of the uniform rate in two runs, since a range's concurrent writes share one log entry.

@@ -206,7 +206,7 @@ func (c *shapeCaller) sendCalls(ctx context.Context) {
 		time.Sleep(time.Until(callTime))
 		key, err := c.sendCall(ctx)
 		c.logFailure(key, err)
-		if now := time.Now(); err == nil && now.After(c.startTime) {
+		if now := time.Now(); err == nil && !callTime.Before(c.startTime) {
 			c.mutex.Lock()
 			c.latencies.recordDuration(now.Sub(callTime))
 			c.mutex.Unlock()
