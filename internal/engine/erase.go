@@ -22,6 +22,19 @@ func (s *Store) EraseSpan(list []Reference, span keyspace.Span) (kept []Referenc
 	return kept
 }
 
+// ListEmptyReferences returns the clipped references to local tables that have no entry in their spans. The caller holds the list's tables.
+func (s *Store) ListEmptyReferences(list []Reference) (empty []Reference) {
+	for i, reference := range list {
+		if reference.Bytes == reference.Info.Size || reference.File.IsOverflow() {
+			continue
+		}
+		if entries := s.NewIterator(list[i:i+1], reference.Span, table.Forward); !entries.Next() && entries.GetError() == nil {
+			empty = append(empty, reference)
+		}
+	}
+	return empty
+}
+
 // RepeatsTable reports whether list[index] names the same table as the reference before it, as the parts that an erasure leaves do.
 func RepeatsTable(list []Reference, index int) bool {
 	return index > 0 && list[index].File == list[index-1].File && list[index].Offset == list[index-1].Offset && list[index].Info == list[index-1].Info

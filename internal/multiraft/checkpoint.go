@@ -50,6 +50,7 @@ func (j *checkpointJob) markDurable() replica.HotTier {
 	s := j.slot
 	s.durableState, s.durableIndex, s.oldestSequence = j.checkpoint.State, j.checkpoint.Applied.Index, s.recentSequence
 	s.mayNeedCompaction = s.mayNeedCompaction || j.hasNewHot
+	s.mayHaveEmptyReferences = s.mayHaveEmptyReferences || j.hasNewHot
 	if hot := j.preparedHot; hot.Version != nil {
 		j.preparedHot.Version = nil
 		return hot

@@ -22,6 +22,7 @@ func (m *Manager) runHotCompactor() {
 		for idle.ShouldSkip(m) {
 			m.Scheduler.Sleep(m.Tuning.MaintenanceInterval)
 		}
+		m.dropEmptyReferences()
 		jobs, reservedBytes := m.planHotCompactions()
 		hasFailed := len(jobs) > 0 && m.checkTableWrite("compact hot tables", m.compactHotTables(jobs)) != nil
 		for _, job := range jobs {

@@ -16,6 +16,8 @@ const (
 	diskSharePercent = 90
 	maxBallastBytes  = 32 << 20
 	minSegmentBytes  = 256 << 10
+	// minRefillBytes is the least limit beside retired files. The logs' open and spare segments would fill a smaller one.
+	minRefillBytes = 4 * minSegmentBytes
 	// shortageIntervalCount is the number of maintenance intervals for which a shortage counts. The work that met it is retried sooner.
 	shortageIntervalCount = 3
 )
@@ -57,7 +59,7 @@ func (m *Manager) refreshDiskLimit() (ballastBytes int64, err error) {
 	limit := configured
 	if retiredBytes := m.budget.retiredBytes.Load(); retiredBytes > 0 {
 		// The reserve of a small remainder would not cover one large write. Retired files are deleted only after the refill, so some room always stays.
-		limit = max(configured-retiredBytes-configured/16, configured/8)
+		limit = max(configured-retiredBytes-configured/16, configured/8, min(configured, minRefillBytes))
 	}
 	limit = min(limit, (m.getAllocatedBytes()+freeBytes)/100*diskSharePercent)
 	m.budget.diskLimit.Store(limit)

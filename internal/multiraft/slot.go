@@ -18,14 +18,14 @@ import (
 // slot is a replica with its node's bookkeeping, and is that replica's Host. The worker's mutex guards the fields that change.
 type slot struct {
 	// The fields up to the start of inlineReplica are those that every event uses.
-	worker            *worker
-	rangeID           keyspace.RangeID
-	replica           *replica.Replica
-	isDirty           bool
-	isTicking         bool
-	isDestroyed       bool
-	pendingScans      scanFlags
-	mayNeedCompaction bool
+	worker                                    *worker
+	rangeID                                   keyspace.RangeID
+	replica                                   *replica.Replica
+	isDirty                                   bool
+	isTicking                                 bool
+	isDestroyed                               bool
+	pendingScans                              scanFlags
+	mayNeedCompaction, mayHaveEmptyReferences bool
 	// oldestSequence is at most the first WAL record that the durable checkpoint lacks, and recentSequence at most the first
 	// that the latest capture lacks. Zero means none.
 	oldestSequence, recentSequence wal.Sequence
@@ -64,7 +64,7 @@ func (w *worker) addSlot(checkpoint *replica.Checkpoint, hot replica.HotTier) *s
 	m := w.manager
 	s := &slot{
 		worker: w, rangeID: checkpoint.RangeID, lease: sched.NewSemaphore(m.Scheduler, 1),
-		durableState: checkpoint.State, durableIndex: checkpoint.Applied.Index, lastPersistStamp: kv.NewStamp(w.now), mayNeedCompaction: true,
+		durableState: checkpoint.State, durableIndex: checkpoint.Applied.Index, lastPersistStamp: kv.NewStamp(w.now), mayNeedCompaction: true, mayHaveEmptyReferences: true,
 	}
 	s.replica = &s.inlineReplica
 	s.replica.Initialize(s, &m.replicaOptions, &w.pool, checkpoint, hot)

@@ -181,6 +181,24 @@ func TestUploadedTablesAreEvictedForLargeWrite(t *testing.T) {
 	})
 }
 
+// The left half of the split refers to every table, although it has no key in any, and the follower has no space to compact them.
+func TestEmptyReferencesDoNotKeepDiskFull(t *testing.T) {
+	runDuringOutage(t, 8*followerDiskBytes, func(c outageCluster) {
+		putRandomValues(c.Cluster, "bulk", followerDiskBytes/2)
+		c.Sleep(2 * time.Second)
+		c.KillNode(c.follower)
+		c.follower.DiskLimit = followerDiskBytes * 5 / 8
+		c.StartNode(c.follower)
+		c.Sleep(5 * time.Second)
+		c.SplitAt("b")
+		c.DeleteRange(keyspace.NewPrefixSpan("bulk"))
+		c.Sleep(5 * time.Second)
+		c.KillNode(c.third)
+		c.Sleep(2 * time.Second)
+		c.PutValue("value", "key")
+	})
+}
+
 func TestFollowerWithOverflowTablesIsCompleteReplica(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]func(t *testing.T, c outageCluster){
