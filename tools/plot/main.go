@@ -70,11 +70,12 @@ func runCommand(arguments []string) error {
 	plot.DefaultFont = font.Font{Typeface: "Liberation", Variant: "Sans"}
 	p := plot.New()
 	p.Y.Scale, p.Y.Tick.Marker, p.Y.Min = plot.LogScale{}, plot.TickerFunc(listLatencyTicks), 1
-	p.Legend.Top = true
+	p.Legend.Top, p.Legend.TextStyle.Font.Size, p.Legend.Padding = true, 10, 2
 	p.Add(&plotter.Grid{Horizontal: draw.LineStyle{Color: color.Gray{230}, Width: 0.5}})
 	if err := charts[arguments[0]](p, reports); err != nil {
 		return err
 	}
+	p.Y.Max *= 2
 	p.Legend.Add(fmt.Sprintf("p99 target, %d ms", targetP99Milliseconds), addGuide(p, plotter.XYs{{X: p.X.Min, Y: targetP99Milliseconds}, {X: p.X.Max, Y: targetP99Milliseconds}}, 5))
 	return p.Save(22*vg.Centimeter, 10*vg.Centimeter, arguments[1])
 }
@@ -82,8 +83,18 @@ func runCommand(arguments []string) error {
 func listLatencyTicks(_, maximum float64) (ticks []plot.Tick) {
 	for decade := 1.0; decade <= maximum; decade *= 10 {
 		for _, value := range []float64{decade, 2 * decade, 5 * decade} {
-			ticks = append(ticks, plot.Tick{Value: value, Label: strconv.Itoa(int(value))})
+			if value <= maximum {
+				ticks = append(ticks, plot.Tick{Value: value, Label: strconv.Itoa(int(value))})
+			}
 		}
+	}
+	return ticks
+}
+
+func listSecondTicks(_, maximum float64) (ticks []plot.Tick) {
+	step := 5 * (int(maximum)/60 + 1)
+	for second := 0; float64(second) <= maximum; second += step {
+		ticks = append(ticks, plot.Tick{Value: float64(second), Label: strconv.Itoa(second)})
 	}
 	return ticks
 }
@@ -125,7 +136,8 @@ func addLatencyCurves(p *plot.Plot, reports []report) error {
 }
 
 func addTimelines(p *plot.Plot, reports []report) error {
-	p.X.Label.Text, p.Y.Label.Text = "Seconds since the fault", "Put p99 per 100 ms (ms)"
+	p.X.Label.Text, p.Y.Label.Text = "Seconds since the fault", "Put p99 of each 100 ms (ms)"
+	p.X.Tick.Marker = plot.TickerFunc(listSecondTicks)
 	for index, r := range reports {
 		if r.Fault == nil {
 			return fmt.Errorf("report %d is of a run without --fault", index+1)
