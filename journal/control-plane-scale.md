@@ -50,7 +50,8 @@ Routes are hints, so the cost was a redirect. The age of the first page now coun
 
 - Every node has the list of nodes, about 50 bytes each, and a record of every node with which it has ever shared a range.
 - The system leader has a connection from every node, and the collector's index.
-- A change of a setting or a member sends the whole list of nodes to each, which is quadratic: 17 MB at 600 nodes.
+- A change of a setting makes the system leader send the whole list of nodes to each, which is quadratic: 17 MB at 600 nodes.
+- The leader's CPU passes one core during bulk changes at 100,000 ranges. Each plan copies and indexes every range; an incremental model is the next step.
 
 ## What 96 real machines showed
 
@@ -61,3 +62,22 @@ The planner also counted a running move as finished, although its old and new me
 A node now sheds replicas only after 30 s of overload without a break, and an optional move waits if it would take a node over 30 peers. In a planner test with a skewed load on 96 nodes, one plan gave a node 87 peers without that bound.
 Donors above 1.25 times the mean replica count are exempt, or three nodes could fill only nine copysets at a time. The first threshold, 2, left one of 600 nodes with five replicas stuck at 121 against a mean of 100: the scatter
 limit can still strand a node a little above the others. Merges have the same bound.
+
+## What 600 real machines showed
+
+The simulation gave the system leader at most 31% of a core, and on a one-core machine it collapsed. The process got only 0.3 cores there, and the simulation has no feedback:
+a slow leader causes no timeouts in it. Three loops fed the overload.
+
+| Loop | Change |
+|---|---|
+| Each join changed the system state, so all 500 responses a second carried the list of nodes | 32 such responses a second, and 250 reports; the route tree carries the state too |
+| Joins timed out after 2 s and were proposed again: 7,000 proposals for 600 nodes | The timeout doubles to 16 s, and a known token needs no proposal |
+| A leader that was 500 ms late made 600 routers reconnect, and each handshake encoded a sorted map of 600 addresses | The handshake carries a digest of the addresses that the caller has |
+
+They were measured only together. With the system range on one-core machines and 595 processes on six others, all joined in 5 s with 621 proposals. That setup has fewer tunnel peers than 600 machines, and no run of the old code was made on it.
+The price is slower control: at 600 nodes a node counts as down after 14 s instead of 7, simulated bulk splits take 22 s instead of 10, and directories follow a failover in 24 s instead of 12. Failover itself does not use reports.
+
+## The run that did not fit
+
+1,000 nodes with 100,000 ranges hold 100 million routes in one process. Two attempts were abandoned for the fixes that a profile and a smaller run suggested. The third finished the splits after 25 minutes, with 57 GB, and was stopped
+when the machine ran short of memory. The two dimensions were then run separately.
