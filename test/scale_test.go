@@ -117,7 +117,7 @@ func (c *testCluster) requireDenseValues() {
 	})
 }
 
-// TestOperationsAtReferenceDensity times operations on nodes with 60 replicas of 170 MB. It needs 60 GB in the temporary directory.
+// TestOperationsAtReferenceDensity times operations on nodes with 60 replicas of 170 MB. It needs 45 GB in the temporary directory.
 func TestOperationsAtReferenceDensity(t *testing.T) {
 	requireFullSize(t)
 	c := startCluster(t, clusterOptions{settings: []string{"disk_limit=32GiB"}, isExitAllowed: true})
