@@ -29,11 +29,17 @@ It passed its directed tests and four process runs of 12 minutes. The simulator'
 | 5 | 1 of about 4,200 without the profile | The fix of 4 counted unapplied writes once, and admission six times. Inherited entries stay unapplied until the refused one commits. | Eviction uses the measure that admission does. | The seed |
 | 6 | A regression seed, and 2 of 152 later | The fix of 2 missed entries that the follower had applied and compacted. A learner also kept the log, as the dead member had in 1. | Applied entries need no space. If a majority needs the full member, the log is kept for nobody. | `TestFullFollowerAdmitsEntriesThatItHasCompacted`; the seeds |
 | 7 | 1 of about 360 | The sender's own tables were overflow objects, and each chunk of 2 KiB cost a GET, so a snapshot took 28 s. I first blamed the receiver's serial PUTs; making those parallel saved little. | Such a chunk has at least 256 KiB, and reads its tables in parallel. | The seed |
+| 8 | 1 of 23,869 without the profile | Beside a retired node's files, a node got an eighth of a 768 KiB limit, which its logs alone exceeded. Those files stay until every range is repaired. | It gets at least the first MiB. | The seed |
+| 9 | 1 of the same | A split had left the follower references to tables without a key in its half. They counted as backlog, but the leader had none and never sealed, and the follower had no space to compact them. | A node without headroom drops such references. | `TestEmptyReferencesDoNotKeepDiskFull` |
 
 For 3, I first exempted every snapshot that the leader marks as required. That mark is also set just after an election, before the healthy follower has answered, so a returning node could have lost its pacing.
 
 Bugs 2 and 5 both needed a blocked leader to step down and win again, which turns its log into inherited entries that commit only all together.
 It steps down so that a shorter log can win, which is impossible when every majority includes its own vote. It now stays in that case (`TestBlockedLeaderStaysWhenNoSuccessorCanBeElected`).
+
+All nine were stalls; none gave a wrong answer. A seed that passes after a fix is weak evidence, since the fix can change its schedule. The [long run](simulator-bugs.md#long-runs) is the evidence for those without a directed test.
+
+Not solved, and found by reasoning only: entries that a new leader inherits commit all together, and count six times on the follower. A follower with under about a tenth of the leader's limit may have no space for them even when empty.
 
 A snapshot still copies whole tables, also where a split has left only part of one visible.
 

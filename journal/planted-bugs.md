@@ -27,6 +27,16 @@ Each figure is the number of consecutive seeds up to the first failure. "Before"
 
 One run of all 14 took 151 to 263 s with six workers on a busy machine, including the builds.
 
+### Later runs
+
+A fifteenth bug makes a full follower refuse the snapshot that a majority needs. These runs began at seed 1, with the bugs in the order of the table and the new one last.
+
+| Commit | Seeds up to the first failure |
+|---|---|
+| 76b6728 | 2, 1, 3, 1, 5, 3, 1, 3, 9, 1, 16, 1, 36, 1, 65 |
+| a0bb7d7 | 1, 1, 1, 1, 7, 3, 1, 3, 9, 1, 10, 1, 36, 1, 107 |
+| 79fb0e9 | 1, 1, 1, 1, 7, 3, 1, 3, 9, 1, 10, 1, 23, 1, 107 |
+
 ## What the survivors needed
 
 **A forgotten vote** gives a wrong answer only if a second candidate of the same term asks the same replica and both then lead. The simulator now decodes Raft frames and records

@@ -27,13 +27,15 @@ The restored disk broke I11, and the shrinking range endangered P1; the others w
 
 ## Long runs
 
-Each run was 102,400 fresh seeds on 32 machines of eight cores.
+The first three runs were 102,400 fresh seeds on 32 machines of eight cores, and the last two used 24 such machines.
 
 | Commit | First seed | Failures |
 |---|---|---|
 | 5d481f9 | 1,000,000 | 15 |
 | 547f89b | 2,000,000 | 4 |
 | 4f804ea | 3,000,000 | 0 |
+| a0bb7d7 | Blocks from 105,302,000 | 2 in 23,869, then stopped |
+| 79fb0e9 | Blocks from 207,702,000 | 0 in 103,609 |
 
 One bug failed a seed in each of the first two runs and was still open in the third, which did not meet it: a follower without room for a snapshot, together with a lost replica, stopped the range.
 [Overflow objects](overflow-objects.md) fixed it; that page lists the further bugs that the simulator found in the fix.
