@@ -257,6 +257,17 @@ func TestCollectionDuringBackup(t *testing.T) {
 	requireRestorable(t, location, contents)
 }
 
+func TestBadTransfersAreNotReportedAsDamage(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Seed: 1}, func(c *nodetest.Cluster) {
+		putRandomValues(c, 1<<20, listKeys(0, 13))
+		c.EvictAll()
+		c.Bucket.SetFaults(objstore.Faults{PartialWriteRate: 0.7})
+		for range 4 {
+			createBackup(c, backup.Options{Location: backup.DirectoryLocation(t.TempDir())})
+		}
+	})
+}
+
 func TestBackupRefusesDamagedSourceObject(t *testing.T) {
 	for _, isMissing := range []bool{true, false} {
 		nodetest.Run(t, sourceOptions, func(c *nodetest.Cluster) {

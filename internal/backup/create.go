@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -16,8 +17,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
-// sourceReadCount allows for bytes that are damaged on their way from the bucket.
-const sourceReadCount = 4
+// confirmationCount is how often each chunk must be read the same again before its object, and not the transfer, counts as damaged.
+const confirmationCount = 3
 
 type creator struct {
 	job
@@ -187,30 +188,36 @@ func (c *creator) copyObjects(objects []*object) error {
 	return nil
 }
 
-func (c *creator) fetchVerifiedObject(o *object) (data []byte, err error) {
-	for range sourceReadCount {
-		if data, err = c.fetchObject(o); err != nil {
-			return nil, err
+// fetchVerifiedObject repairs bad transfers chunk by chunk, since every read of a large object may have one somewhere.
+func (c *creator) fetchVerifiedObject(o *object) ([]byte, error) {
+	data := make([]byte, o.size)
+	for round := 0; ; round++ {
+		for offset := int64(0); offset < o.size; offset += chunkSize {
+			chunk := data[offset:min(offset+chunkSize, o.size)]
+			for isSettled := false; !isSettled; {
+				fetched, err := c.fetchChunk(o, offset, int64(len(chunk)))
+				if err != nil {
+					return nil, err
+				}
+				isSettled = round == 0 || bytes.Equal(chunk, fetched)
+				copy(chunk, fetched)
+			}
 		}
-		if err = o.verifyContent(data); err == nil {
-			break
+		if err := o.verifyContent(data); err == nil || round == confirmationCount {
+			return data, err
 		}
 	}
-	return data, err
 }
 
-func (c *creator) fetchObject(o *object) ([]byte, error) {
-	data := make([]byte, 0, o.size)
-	for offset := int64(0); offset < o.size; offset += chunkSize {
-		request := readRequest{Object: o.id, Offset: offset, Length: min(chunkSize, o.size-offset)}
-		response, err := router.CallRange(c.router, readObject, o.key, request, c.Deadline)
-		if err != nil {
-			return nil, err
-		}
-		if response.Damage != "" {
-			return nil, fmt.Errorf("%w at its full size: %s", objstore.ErrNotFound, response.Damage)
-		}
-		data = append(data, response.Data...)
+func (c *creator) fetchChunk(o *object, offset, length int64) ([]byte, error) {
+	response, err := router.CallRange(c.router, readObject, o.key, readRequest{Object: o.id, Offset: offset, Length: length}, c.Deadline)
+	switch {
+	case err != nil:
+		return nil, err
+	case response.Damage != "":
+		return nil, fmt.Errorf("%w at its full size: %s", objstore.ErrNotFound, response.Damage)
+	case int64(len(response.Data)) != length:
+		return nil, fmt.Errorf("a node returned %d bytes at offset %d, expected %d", len(response.Data), offset, length)
 	}
-	return data, nil
+	return response.Data, nil
 }
