@@ -44,12 +44,12 @@ The guess had been that compaction was the cost. It was the reads: once eviction
 |---|---|
 | One signed request per object, with only the range changing | The SDK's 7.3 s and 0.9 GB per 30,000 GETs became 2.2 s per 36,000. |
 | GETs on the caller's goroutine, without `http.Transport` | Removes its reader and writer goroutines, which took 2.9 s per 36,000 GETs, system calls included. `S3.Get` is then about 100 µs in all, against 140. |
-| A full block cache admits a block on its second miss | `Put` fell from 2.5 s to 0.8 s, and its 0.7 GB of garbage to none. |
-| A get stops at its key and builds no others | `findKey` fell from 1.6 s to 1.0 s, for more gets. |
+| A full block cache admits a block on its second miss | `Put` fell from 8% of a core to 3%, at a higher GET rate. |
+| A get stops at its key and builds no others | `findKey` fell from 5.3% of a core to 4.0%. |
 | Flush in the order of uploads, in steps of 8 MiB | No search of all replicas per flush (0.4 s, 0.26 GB). Files die whole: freeing 1.5 GB by punching had taken about 30 s, and disk use now follows eviction within one 5 s sample. |
 | Eviction subtracts space that is still being freed | The first eviction had dropped everything that was uploaded, 1.5 GB a node, instead of 0.25. |
 | Hot compaction from 16 tables, not 8 | A range is uploaded after about 12 flushes. Rewritten bytes fell from 31% of those flushed to none. Not measured: what the extra tables cost a scan. |
-| Memtable chunks are reused | 230 bytes of garbage per put became 27, and 1 to 2 after sizing the first chunk by the previous flush. |
+| Memtable chunks are reused | 187 bytes of garbage per put became 34, and 7 after sizing the first chunk by the previous flush. |
 | Reused buffers for GETs, checkpoints and objects | They had been 45 MB/s. With the foreground's changes and a higher heap goal, collections went from one in 3 s to one in 15 to 20 s. |
 | Yield until the next network poll | `runtime.Gosched` resumes the same goroutine before the runtime polls, and tables under 32 KiB never yielded. Afterwards a trace showed long delays during collections, and not during uploads. Not measured alone. |
 | S2 for uploads below 32 MiB | Alternating, 550,000 puts/s: uploads took 3.3, 6.2 and 6.6 s of a node's 20 s before, and 3.3, 2.0 and 2.1 after; the windows held different numbers of uploads. Put p99 at 400,000 was 48, 44 and 36 ms before, and 27, 56 and 20.5 after, where the 56 had the busiest host. It costs a tenth more bytes until compaction. |
