@@ -28,7 +28,7 @@ uploads less than half of the input, and was stopped at 90 s with its backlog gr
 
 ## The main job on real machines
 At commit e2486d7 the full dense job ran on three 4-CPU AMD EPYC virtual machines, with a fourth for `s3sim` and the generator.
-[tiering.md](../docs/tiering.md#object-requests-under-the-main-job-g6) has the commands and the main runs. Hosts were shared, processor speeds differ, and traffic went through tunnels.
+The runs predate [steady-state.md](steady-state.md). Hosts were shared, processor speeds differ, and traffic went through tunnels.
 
 | Puts/s offered | Packing | Outcome | PUT/s | Background requests/s |
 |---|---|---|---|---|

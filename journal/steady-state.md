@@ -71,6 +71,19 @@ Together, the first seven and the yield took the job from falling 4.7 million pu
 The old one accepted a window with 929 MiB of uploads and 13 MiB of compaction, and another whose puts were 12 s late. [benchmark.md](../docs/benchmark.md#steady-state) has the new one.
 It still accepts a young cluster, whose compaction writes a quarter to a half of its uploads. A year-old range writes four times its uploads ([cold-compaction.md](cold-compaction.md)), which no run here reached.
 
+## The long run
+[tiering.md](../docs/tiering.md#object-requests-under-the-main-job-g6) has 21 minutes at 400,000 puts/s. GETs for reads stayed flat, and the nodes downloaded the metadata of 6 tables in all.
+Put p99 rose from 80 ms to between 120 and 457 ms as compaction grew. The cause was not profiled; the nodes logged 15 warnings, and those that were read were missed heartbeats.
+
+An overload run on a host that was three times slower than usual did not recover: 313,000 puts/s at 800,000 offered, and then 281,000 at 350,000. It preceded the S2 uploads,
+and 350,000 was that host's limit before the overload too, at p99 477 ms.
+
+## What got worse
+- **G9's peak.** Seeds above 1.5 within five days, of 96: 1 and 0 on two commits before this work, 2 after the staggering, 8 at the end. S2 uploads are not the cause, since 24 seeds gave the same peaks without them,
+  and the staggering does not apply to that test's two ranges. Every such peak follows a split, whose halves are probably small enough to have no rewrite budget. Why it became more frequent was not found.
+  Starting the budget at 128 MiB would be the first thing to try.
+- **G8's p99** was 2.37 times its earlier level in the worst second of one `bench cold` run at a load average of 40 on 12 CPUs, against a limit of 2. Its request counts held: 1.10 GETs per get, 3.00 per scan, 1.14 times the GET rate.
+
 ## Open points
 - Marking takes 300 ms because about a million live objects are each a cache miss. Manifests, hot tables, deduplication chunks and memtable chunks each have about a tenth.
 - The WAL keeps two spare segments. When one late range has pinned several, the surplus is deleted and later created again, and syncs then take 10 to 30 ms.
