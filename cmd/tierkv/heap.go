@@ -26,6 +26,8 @@ const (
 	heapCheckInterval = 5 * time.Second
 	// A node is idle while it uses less than one core divided by idleCPUDivisor.
 	idleCPUDivisor = 8
+	// flushedIdleCount intervals after its last write, a node has flushed its memtables.
+	flushedIdleCount = 15
 	// maxIdleGarbageBytes is the most memory beyond its live heap that an idle node keeps.
 	maxIdleGarbageBytes = 192 << 20
 )
@@ -47,7 +49,7 @@ func startHeapManager(ctx context.Context, memoryLimit int64) {
 // Left alone, the runtime keeps a multiple of the live heap, and the kernel fills every partly used huge page.
 func manageHeap(ctx context.Context, region heapRegion) {
 	var populatedBytes int64
-	for wasIdle := false; ctx.Err() == nil; {
+	for idleCount := 0; ctx.Err() == nil; {
 		startCPU := cputime.GetTotal()
 		for range heapCheckInterval / populateInterval {
 			previousCPU := cputime.GetTotal()
@@ -63,17 +65,20 @@ func manageHeap(ctx context.Context, region heapRegion) {
 			}
 		}
 		isIdle := cputime.GetTotal()-startCPU < heapCheckInterval/idleCPUDivisor
-		// The first idle interval returns whatever the load left, since the live size is then out of date.
-		if heap := measureHeap(); isIdle && (!wasIdle || heap.mappedBytes-heap.liveBytes > maxIdleGarbageBytes) {
+		// The live size is out of date when the load has just ended, and again after the memtables' flush.
+		if heap := measureHeap(); isIdle && (idleCount == 0 || idleCount == flushedIdleCount || heap.mappedBytes-heap.liveBytes > maxIdleGarbageBytes) {
 			region.adviseHugePages(false)
+			runtime.GC() // A sync.Pool keeps its contents for one cycle.
 			// The runtime returns only pages that it has used.
 			runtime.KeepAlive(make([]byte, max(populatedBytes-heap.mappedBytes, 0)))
 			debug.FreeOSMemory()
 			populatedBytes = 0
-		} else if !isIdle && wasIdle {
+		} else if !isIdle && idleCount > 0 {
 			region.adviseHugePages(true)
 		}
-		wasIdle = isIdle
+		if idleCount++; !isIdle {
+			idleCount = 0
+		}
 	}
 }
 
