@@ -54,6 +54,7 @@ Each had a VM of four cores, and the main job at 5,000 puts/s. "Overflow events"
 | `7233659` | 3 | 12 min | 28 | 28 | | 32 | 644,421 | 2.7 s | Passed |
 | `7233659` | 5 | 12 min | 25 | 25 | | 22 | 572,010 | 3.8 s | Passed |
 | With fixes 1 to 3 | 5 | 9 min | 11 | 12 | 12 | 14 | 394,250 | 1.5 s | Passed |
+| `b3a129d`, on the development machine at 1,000 puts/s | 3 | 4 min | 22 | 22 | | – | 937,236 | 1.3 s | Passed |
 
 ## Seeds of the profile
 
@@ -62,3 +63,4 @@ Each had a VM of four cores, and the main job at 5,000 puts/s. "Overflow events"
 | `7233659` | 518 | 3,779 (448) | 915 (102) | 11 |
 | With fixes 1 to 3, two machines | 2,227 | 18,141 (2,010) | 3,034 (376) | 0 |
 | The same, a third machine | about 620 | – | – | Bug 4, and a [search without end](simulator-bugs.md#mistakes-in-the-simulator) in the checker |
+| `79fb0e9`, all fixes | 485 | 4,348 (447) | 774 (91) | 0 |
