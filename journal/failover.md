@@ -69,3 +69,9 @@ Half of what is left is wake-ups for heartbeats and timers. An idle node also re
 The flush before a change ran only for memtables above 1 MiB. It now runs for any, because it also outwaits a background flush that holds the replica's lease.
 The comparison run was overloaded by its neighbors, so this change has no figure by itself. A change still costs a table sync, a directory sync and a
 checkpoint sync in sequence, twice for a merge. Splitting the memtable in memory would remove the first two.
+
+## Final runs
+
+The 18 fault runs used a0bb7d7; the last five or six, at 150,000 puts/s, had the idle fix of aa48620. The shapes used 7469351.
+After a load, an idle node at first kept 770 and 823 MiB: 217 MB of memtable chunks sat in a `sync.Pool`, which survives one collection. Two collections leave 490 MiB.
+The third partition run at 333,000 puts/s already had p99 91 ms before its fault, and its queue did not drain in the window. It is reported with the others.
