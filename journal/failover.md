@@ -75,3 +75,6 @@ checkpoint sync in sequence, twice for a merge. Splitting the memtable in memory
 The 18 fault runs used a0bb7d7; the last five or six, at 150,000 puts/s, had the idle fix of aa48620. The shapes used 7469351.
 After a load, an idle node at first kept 770 and 823 MiB: 217 MB of memtable chunks sat in a `sync.Pool`, which survives one collection. Two collections leave 490 MiB.
 The third partition run at 333,000 puts/s already had p99 91 ms before its fault, and its queue did not drain in the window. It is reported with the others.
+After 75 s at 150,000 puts/s, pinned, an idle node kept 671 MiB and used 6.4% of a core, so G10's idle limits are missed. That run was not profiled. A range drops its
+deduplication records only at its next write, which is the first suspect for the memory. The process's own CPU counter also reads 1 to 3 points above a profile.
+The `bursts` shape printed 55,000 calls/s, because it counted one burst of the warm-up; the count is fixed, and the table gives the offered rate.
