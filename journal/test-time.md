@@ -20,3 +20,5 @@ The first guess was that waits dominate. They do in the short tests, but with fo
 | No transparent huge pages (rejected) | Zeroing them was 9% of the profile, but four tests took 24 s of CPU without them and 21 s with |
 
 What is left: the disk limit test (78 s of CPU before the sampler change), the fault test (33 s), the simulator's seeds (29 s) and the five-replica test (27 s).
+
+The final suite passed on two CPUs of that machine in 10 min 13 s with an empty build cache, of which `test/` took 267 s. Temporary files were in memory, and the other CPUs were partly busy.

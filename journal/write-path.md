@@ -102,3 +102,9 @@ No single part is most of the gap. A cache miss costs 300 to 900 ns here, and wa
 - Skipping the second acknowledgement's and the sync's visit to the replica when they commit nothing.
 - One worker round per WAL sync. It would halve the system calls, and add about a millisecond to p50.
 - Profile-guided optimization, which would compile every dependency a second time for the tests.
+
+## Result
+
+On a quiet machine and in steady state, three runs in turn with the baseline: 333,000 puts/s at p99 17.5, 13.6 and 13.8 ms, and 400,000 at 24.1, 25.9 and 26.4 ms, for 21.8 µs per put.
+Between 250,000 and 400,000 puts/s the servers went from 7.9 to 8.7 cores, so batching absorbs most added load, and latency ends the curve before CPU does.
+The worst seconds, at 110 to 160 ms, are probably collection cycles; these runs were not traced. Before this pass, 10 s windows without uploads had reached 150,000, 275,000 and 275,000.
