@@ -61,6 +61,20 @@ A dash means that the count was not kept.
 | `7cbfc6c` | 3; 5 | 2 × 22 min | 365; 283 | 1,910,338; 1,567,049 | Passed |
 | `7cbfc6c`, fills and wipes only | 3 | 4 × 12 min | – | – | Unknown: the output was not kept |
 
+From here on, "Faults" leaves out the degraded bucket that accompanies half of them, and runs from `81acd39` on include the `Writer`'s bursts. The slowest `ErrDiskLimit` took 2.1 s.
+
+| Commit | Replicas | Planned | Faults | Operations | Result |
+|---|---|---|---|---|---|
+| `e61a826`, nodes and clients with `-race`, 1,000 puts/s on the overloaded development machine | 3 | 3 min | 11 | 49,397 | **Bug 5**; no data race |
+| `81acd39`, nodes with `-race`, likewise | 3 | 3 min | 11 | 90,309 | Passed; no data race |
+| `e61a826` with backups, likewise without `-race` | 3 | 2 × 55 s | 6; 20 | –; 75,314 | Harness problem 3; passed after its fix |
+| `a0bb7d7` | 3 | 30 min | 364 | 7,263,459 | Passed; at least 15 uses of overflow objects |
+| `a0bb7d7` | 5 | 30 min | 310 | 4,274,084 | Passed; at least 30 |
+| `79fb0e9` | 3 | 25 min | 294 | 3,787,674 | Passed; at least 15 |
+| `e40633a` | 5 | 21 min | 235 | 3,766,793 | Passed; at least 4 |
+| `a0bb7d7` with backups | 3 | 8 min | 98 | 3,071,856 | **Bug 6**. 190 backups finished, and the five that were restored were correct. |
+| `cb9125f` with backups | 3 | 8 min | 46 | 507,097 | **Bugs 7 and 8**; it ended after 6 min, so no backup was restored |
+
 ## Runs on separate machines
 
 Six servers of 2 cores each ran a node of a three-replica cluster and a node of a five-replica one. A seventh machine ran `s3sim` and `tierkv-check`.
@@ -73,10 +87,12 @@ A power loss killed the processes and dropped every write that was not synced.
 | `0eb179b` | 270 s | 15, 9; all at 300 IOPS | | 114,192; 117,165 | Passed |
 | `e2486d7` | 20 min | – | – | – | Unknown: the output was not kept |
 | after `e2486d7` | about 4 min | 15, 9; all at 300 IOPS | | 27,977; 30,570 | Passed |
+| `a0bb7d7` | 20 min | 26, 19; 32 at 300 IOPS | 13 partitions, 9 slow disks (20 IOPS), 4 lossy networks | 818,995; 793,926 | Passed; no node lost its ID |
+| `c7fe3a1` | 5 min | 8, 4; all at 300 IOPS | 2 partitions | 74,656; 62,035 | Passed; no node lost its ID |
 
 ## Bugs
 
-No run of unmodified code lost an acknowledged write or gave a wrong answer. All these bugs stopped progress.
+No run of unmodified code lost an acknowledged write or gave a wrong answer. Bugs 6 and 8 were wrong error reports, and the others stopped progress.
 
 1. **A merge or move kept re-adding a node that was gone.** It chose its target nodes once and retried until its deadline, which the command line does not set.
    If one was wiped meanwhile, the dead ID stayed a learner, and the range could not split or merge. Fixed: such a move fails, and the merge plans again.
@@ -93,6 +109,12 @@ No run of unmodified code lost an acknowledged write or gave a wrong answer. All
    With nodes built by `-race` on an overloaded machine, both followers of a range wrote 700 MB of checkpoints to the leader's 150 MB, and the child of its next split had no leader
    for over two minutes. In simulated time, 10 s of deletions with followers' syncs of up to 20 ms delayed a failover by 6.6 s, and 60 s by over 30 s.
    Fixed in `7339dd3`: a follower queues at most four. `TestFailoverIsQuickAfterRangeDeletionsOnSlowFollowers` fails before it and passes after.
+6. **A backup reported intact objects as damaged**, in 3 of 193 commands, while the bucket corrupted the bodies of GETs. It gave up after four bad reads of an object, even if each was bad
+   elsewhere. Fixed in `cb9125f`: a chunk is read until two reads agree.
+7. **Open: storing a snapshot in a throttled bucket can take minutes.** After a fill, a voter refused a snapshot of 150 MB, and the third voter was then killed with the bucket limited to
+   20 requests a second, which cold reads also used. Each hot table costs a PUT and a HEAD, and the transfer was still running at the limit of two minutes. The range served again once the killed node returned.
+   Packing tables into fewer objects would probably shorten it. It is inside the fault model, so the test was not changed.
+8. **`backup create` exited with 4 when its timeout passed during the upload**, where backup.md says 3. It was open at `cb9125f`.
 
 ## Harness problems
 
@@ -123,6 +145,7 @@ A second model, which had written none of the product and none of these changes,
 | `9cf2a3d`: the fault test takes three cluster slots | As strict: the same limits, faults and seed |
 | `e3a675d`: directories are sampled every 20 ms instead of 2 ms; the test of retired files needs `-full` | **Weaker** sampling. Restored in `ae56779` for directories above half their limit. CI still runs the moved test. |
 | `e068b0e`: the interrupted restore is interrupted synchronously | Stricter: it also names the step that must fail |
+| `7469351`: the benchmark's stall counts a wait that a newer put's acknowledgement ended | Stricter |
 
 It also read the code that reuses memory (memtable chunks, Raft entries, frames, GET bodies, checkpoint buffers, the `Writer`'s table), the parallel WAL replay,
 the skipped scans and the bucket label, and found no wrong answer.
