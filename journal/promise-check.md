@@ -114,7 +114,7 @@ No run of unmodified code lost an acknowledged write or gave a wrong answer. Bug
 7. **Open: storing a snapshot in a throttled bucket can take minutes.** After a fill, a voter refused a snapshot of 150 MB, and the third voter was then killed with the bucket limited to
    20 requests a second, which cold reads also used. Each hot table costs a PUT and a HEAD, and the transfer was still running at the limit of two minutes. The range served again once the killed node returned.
    Packing tables into fewer objects would probably shorten it. It is inside the fault model, so the test was not changed.
-8. **`backup create` exited with 4 when its timeout passed during the upload**, where backup.md says 3. It was open at `cb9125f`.
+8. **`backup create` exited with 4 when its timeout passed during the upload**, where backup.md says 3. It is fixed in the command, with a test.
 
 ## Harness problems
 

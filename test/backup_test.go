@@ -248,3 +248,14 @@ func TestBackupAndRestoreNeedClusterAdmin(t *testing.T) {
 		t.Errorf("the restored value is %q, expected %q", output, "value\n")
 	}
 }
+
+func TestBackupThatTimesOutDuringItsUploadIsUnavailable(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	c.runCommand("put", "key", "old")
+	c.runCommand("range", "tier")
+	c.setObjectStoreFaults(objstore.Faults{LatencyP50: 5 * time.Second})
+	c.runCommand("put", "key", "new")
+	if result := c.tryCommand("backup", "create", "--to", "file://"+t.TempDir(), "--timeout", "2s"); result.exitCode != 3 {
+		t.Errorf("exit code %d, expected 3\n%s", result.exitCode, result.errorOutput)
+	}
+}

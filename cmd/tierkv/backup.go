@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-grid/tierkv/internal/backup"
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
@@ -82,7 +83,12 @@ The data passes through this process. If it is interrupted, run it again: it kee
 	location.canCreateDirectory = true
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return runCopyJob(command, flags, location, "created", func(current invocation, options backup.Options) (backup.Report, error) {
-			return backup.Create(current.router, options)
+			report, err := backup.Create(current.router, options)
+			// An unanswered upload leaves no doubt about the outcome: there is no new backup.
+			if kv.GetStatus(err) == kv.StatusUnknown {
+				err = &exitError{err, exitUnavailable}
+			}
+			return report, err
 		})
 	}
 	return command
