@@ -78,3 +78,9 @@ The third partition run at 333,000 puts/s already had p99 91 ms before its fault
 After 75 s at 150,000 puts/s, pinned, an idle node kept 671 MiB and used 6.4% of a core, so G10's idle limits are missed. That run was not profiled. A range drops its
 deduplication records only at its next write, which is the first suspect for the memory. The process's own CPU counter also reads 1 to 3 points above a profile.
 The `bursts` shape printed 55,000 calls/s, because it counted one burst of the warm-up; the count is fixed, and the table gives the offered rate.
+
+## In steady state
+
+All the work above used windows before uploads start. One later `kill` run in steady state, at 333,000 puts/s on a busy machine, failed over in 482 ms, but the node's return was far worse than in any earlier run:
+11.1 s until it served, 49 s until it had caught up, and a put p99 of 8.3 s. It is not profiled. The node was absent for 19 s, and the guess is that this exceeded the retained logs, so that many ranges needed snapshots.
+The report still said `steady state true`, because the queue was gone when the window ended.
