@@ -90,3 +90,6 @@ and 350,000 was that host's limit before the overload too, at p99 477 ms.
 - Pressure uploads still come in bursts of about three objects a node, since the backlog is measured once a second.
 - A checkpoint encodes the range's deduplication records under the worker's mutex, 17 µs each.
 - Filters outgrow the metadata cache after an estimated 500 million puts of the dense job. Partitioned filters would bound the cost of that.
+
+## The sparse layout
+Two runs at 333,000 puts/s, both in steady state and at 35 µs per put, which is 11.5 of 12 cores: p99 75 ms with `disk_limit=512MiB` on a busy machine, and 42.5 ms with the layout's own limit on a quieter one. Neither was profiled.
