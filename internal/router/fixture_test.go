@@ -85,7 +85,10 @@ func (s *faultyStream) Receive() ([]byte, error) {
 		isPaused, byteDelay := s.fixture.isPaused[s.address], s.fixture.byteDelay
 		s.fixture.mutex.Unlock()
 		if !isPaused {
-			s.fixture.scheduler.Sleep(byteDelay * time.Duration(len(frame)))
+			// Concurrent timers that are already due crash the race detector inside a synctest bubble (Go 1.26).
+			if byteDelay > 0 {
+				s.fixture.scheduler.Sleep(byteDelay * time.Duration(len(frame)))
+			}
 			return frame, err
 		}
 		s.fixture.scheduler.Sleep(10 * time.Millisecond)
