@@ -42,9 +42,35 @@ That limit exists because outstanding cold reads say nothing about load. Outstan
 which places the busy ranges. The docs report the third, since it is the code that was kept.
 
 In the collapse, single nodes logged up to 300 suspicions in two minutes, nearly all withdrawn. A wrongly suspected peer now gets a longer timeout for 30 s (f578c35). Its gain was not measured by itself.
-It does not cure the overload: a node that is 4 s behind gets every request again, and stays saturated until the callers give up. A retry budget per stream, or dropping requests whose attempt has expired, was not tried.
+It does not cure the overload: a node that was 4 s behind got every request again, and stayed saturated until the callers gave up. See the next section.
 
 Three runs on 6 nodes ended at 15,000 puts/s per node without reaching a limit, which would have given G12 as 50% or more. Three more, from 12,500 to 25,000, found the limit.
+
+## Retry amplification
+
+`TestBackloggedNodeGetsEachRequestOnce` reproduces that collapse in simulated time. A node serves 100 requests a second in order. It gets 8,000 puts with a deadline of a minute,
+at twice its capacity until it has a backlog, and then at 80% of it.
+
+| Backlog | Attempts, failed puts with a fixed 4 s | With the adaptive timeout |
+|---|---|---|
+| 3 s | 8,000, 0 | 8,000, 0 |
+| 6 s, 20 s | 202,541, 7,206 | 8,000, 0 |
+
+The attempts include the followers' redirects. Only the last option was built; the others were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| Keep abandoned attempts in the in-flight weight | Acts only at 16,000 requests, which sparse streams never reach, and still discards the answers. One stuck range would block the stream after its failover. |
+| Restart the 4 s whenever an older request is answered | One slow cold read nearly doubles a failover. A client with one request at a time has no older request. |
+| Double the timeout with each attempt | Sends everything twice, and a write's third attempt falls outside the deduplication window. |
+| The slowest recent answer plus 2 s, and at least 4 s | Chosen. |
+
+Answers are measured only while an attempt is 2 s old or has timed out, so a healthy stream pays one branch per frame, and a search of its table every 2 s instead of 4.
+One attempt that timed out is remembered, since its late answer is all that a sequential client learns. Methods and the statuses of the node's own timeouts do not count.
+
+The cost: a request that a backlogged node never answers is retried later, after 7 s at a backlog of 5 s. From a backlog of 8 s, that is outside the deduplication window, so such a write can end as unknown.
+A crash, pause or partition is still detected by silence. The change has not run on real machines. Two other sources of wasted work remain:
+a node still serves requests whose callers have given up, and 500 ms of silence still resends everything in flight.
 
 ## Rehearsal on 24 nodes: a retry storm against the bucket
 

@@ -25,7 +25,7 @@ const (
 	connectTicks = int(5 * time.Second / tickInterval)
 	// recoveryTicks is how long a stalled stream is kept. After a longer partition, a new connection is sooner than TCP's next retransmission.
 	recoveryTicks = int(2 * time.Second / tickInterval)
-	// attemptTicks bounds one attempt of a data request on a node that still sends heartbeats. It is well inside the deduplication window.
+	// attemptTicks bounds one attempt of a data request on a node that sends heartbeats and has no backlog. It is well inside the deduplication window.
 	attemptTicks = int(4 * time.Second / tickInterval)
 	// prefetchCount is the number of operations whose memory is loaded together.
 	prefetchCount = 32
@@ -87,10 +87,11 @@ type connection struct {
 	nodeStamp     kv.Stamp // the node's clock in its newest frame
 	nodeStampTime time.Time
 
-	// No operation's deadline is before firstDeadline, which is zero if none has one, and no attempt times out before firstTimeoutTick.
+	// No operation's deadline is before firstDeadline, which is zero if none has one, and no attempt times out or becomes the first slow one before firstTimeoutTick.
 	// Searching a long queue on every tick would hold the mutex for most of the time, just when the node is behind.
 	firstDeadline    time.Time
 	firstTimeoutTick int
+	latencies        latencyTracker
 
 	tick         int
 	progressTick int // of the newest frame, or of the last check that found nothing in flight

@@ -56,19 +56,28 @@ func (t *inFlightTable) prefetchSlot(tag uint64) {
 
 func getSlotIndex(tag uint64) uint32 { return uint32(tag & (1<<slotBits - 1)) }
 
-// removeOperation returns nil for a tag that is not in the table.
-func (t *inFlightTable) removeOperation(tag uint64) *Operation {
+// findSlot returns nil for a tag that is not in the table.
+func (t *inFlightTable) findSlot(tag uint64) *slot {
 	index := getSlotIndex(tag)
 	if int(index) >= len(t.slots) || t.slots[index].operation == nil || t.slots[index].tag != tag {
 		return nil
 	}
-	operation := t.slots[index].operation
-	t.weight -= t.slots[index].weight
-	if t.slots[index].isWrite {
+	return &t.slots[index]
+}
+
+// removeOperation returns nil for a tag that is not in the table.
+func (t *inFlightTable) removeOperation(tag uint64) *Operation {
+	s := t.findSlot(tag)
+	if s == nil {
+		return nil
+	}
+	operation := s.operation
+	t.weight -= s.weight
+	if s.isWrite {
 		t.writeCount--
 	}
-	t.slots[index] = slot{}
-	t.freeIndexes = append(t.freeIndexes, index)
+	*s = slot{}
+	t.freeIndexes = append(t.freeIndexes, getSlotIndex(tag))
 	return operation
 }
 

@@ -49,6 +49,9 @@ func (c *connection) matchAnswers(answers []answer, nodeStamp kv.Stamp, now time
 	defer c.mutex.Unlock()
 	wasFull := c.inFlight.weight >= maxInFlightWeight
 	c.nodeStamp, c.nodeStampTime, c.progressTick, c.hasAbandonedAttempts = nodeStamp, now, c.tick, false
+	if c.latencies.isMeasuring {
+		c.latencies.measureAnswers(answers, &c.inFlight, c.tick)
+	}
 	for chunk := range slices.Chunk(answers, prefetchCount) {
 		for i := range chunk {
 			c.inFlight.prefetchSlot(chunk[i].tag)

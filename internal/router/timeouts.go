@@ -74,16 +74,19 @@ func (c *connection) takeExpired(now time.Time) []*Operation {
 		c.recordDeadline(operation)
 		return false
 	}
+	oldestSentTick := c.tick
 	expired := c.inFlight.abandonAttempts(func(s slot) bool {
 		if !s.operation.isMethod() {
-			timeoutTick := s.sentTick + attemptTicks<<s.operation.attempts.stallCount
+			timeoutTick := c.latencies.getTimeoutTick(s)
 			if c.tick >= timeoutTick {
+				c.latencies.recordTimeout(s)
 				return true
 			}
-			c.firstTimeoutTick = min(c.firstTimeoutTick, timeoutTick)
+			c.firstTimeoutTick, oldestSentTick = min(c.firstTimeoutTick, timeoutTick), min(oldestSentTick, s.sentTick)
 		}
 		return isExpired(s.operation)
 	})
+	c.firstTimeoutTick = min(c.firstTimeoutTick, c.latencies.updateMeasuring(oldestSentTick, c.tick))
 	if len(expired) > 0 {
 		c.hasAbandonedAttempts = true
 		c.sendable.Notify()
