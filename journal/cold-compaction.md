@@ -74,8 +74,23 @@ The budget now subtracts the tables of the last two GC epochs, which the manifes
 | | 5 | 14 | 5.21 | 1.44 |
 | | 6 | 14 | 5.17 | 1.41 |
 
-The budget costs about 8% more uploaded bytes, and the worst seed is within 3% of the limit of 6. A range of up to 256 MiB has no budget, so that small
-ranges still compact at five runs instead of collecting fourteen. The test's range is that small for most of its first two days, and peaks at 2.07 then.
+The budget costs about 8% more uploaded bytes, and the worst seed is within 3% of the limit of 6. A range of up to 256 MiB had no budget, so that small
+ranges would still compact at five runs instead of collecting fourteen. The test's range is that small for most of its first two days, and peaked at 2.07 then.
+
+## The exemption for small ranges
+Later, 8 of 96 seeds passed 1.5 on the third or fourth day. A log of the plans showed one sequence in all eight. A split left a half of 158 to 233 MB (unscaled), which was exempt and was rewritten whole.
+That left every object that it had shared half referenced, so the other half reclaimed them all, which no budget limits, and often compacted the result again.
+
+| Exempt up to | Seeds above 1.5 in five days | Worst peak from hour 48 | Bytes per byte, mean |
+|---|---|---|---|
+| 256 MiB | 8 of 96 | 1.69 | 2.06 |
+| 128 MiB | 1 of 384 | 1.51 | 1.86 |
+| 64 MiB, which is also the budget's minimum (chosen) | 0 of 384 | 1.44 | 1.86 |
+| The same, with staggering forced on | 0 of 96 | 1.46 | 1.93 |
+
+The last row matters because staggered compactions still ignore the budget up to 256 MiB, and the test has too few ranges to get them.
+[tiering.md](../docs/tiering.md#measured-cost) has six full years. The cost is that a range of 64 to 256 MiB may now collect 14 runs, as larger ones do; its effect on reads was not measured.
+A budget for reclaims was not tried. Why the sequence had become more frequent is still unknown.
 
 ## What went wrong
 - **Steps that never reduce the run count.** A step's output first went to the oldest run that had data in the step's span. With

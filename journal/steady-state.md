@@ -81,7 +81,7 @@ and 350,000 was that host's limit before the overload too, at p99 477 ms.
 ## What got worse
 - **G9's peak.** Seeds above 1.5 within five days, of 96: 1 and 0 on two commits before this work, 2 after the staggering, 8 at the end. S2 uploads are not the cause, since 24 seeds gave the same peaks without them,
   and the staggering does not apply to that test's two ranges. Every such peak follows a split, whose halves are probably small enough to have no rewrite budget. Why it became more frequent was not found.
-  Starting the budget at 128 MiB would be the first thing to try.
+  Since fixed by starting the budget at 64 MiB; see [cold-compaction.md](cold-compaction.md#the-exemption-for-small-ranges).
 - **G8's p99** was 2.37 times its earlier level in the worst second of one `bench cold` run at a load average of 40 on 12 CPUs, against a limit of 2. Its request counts held: 1.10 GETs per get, 3.00 per scan, 1.14 times the GET rate.
 
 ## Open points

@@ -110,7 +110,8 @@ func getRewriteBudget(state *rangestate.State, options Options) (availableBytes,
 			recentBytes += reference.Bytes
 		}
 	}
-	if totalBytes <= options.getStepBytes() {
+	// A larger exemption would let half of a split range be rewritten whole, which makes the other half reclaim the objects that they share.
+	if totalBytes <= options.ObjectSize {
 		return math.MaxInt64, math.MaxInt64
 	}
 	maxBytes = int64(maxRewriteShare * float64(totalBytes))

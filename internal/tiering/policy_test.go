@@ -130,7 +130,8 @@ func TestCompactionStaysWithinItsRewriteBudget(t *testing.T) {
 		hadOverwrites                bool
 		unusableCount, expectedCount int
 	}{
-		"small range":             {mebibytes: slices.Repeat([]int64{50}, 5), expectedCount: 5},
+		"small range":             {mebibytes: slices.Repeat([]int64{12}, 5), expectedCount: 5},
+		"above one object":        {mebibytes: slices.Repeat([]int64{13}, 5)},
 		"whole range":             {mebibytes: equalRuns},
 		"overwritten range":       {mebibytes: equalRuns, hadOverwrites: true, expectedCount: 5},
 		"over the run limit":      {mebibytes: slices.Repeat([]int64{100}, 14), expectedCount: 5},

@@ -31,7 +31,7 @@ const (
 	meterCount     = 4
 	splitHour      = 17
 	mergeHour      = 23
-	// firstBoundedHour is when the range has outgrown one compaction step. A smaller range may be rewritten whole.
+	// firstBoundedHour is when the range is several objects large. A smaller one may be mostly rewritten at once.
 	firstBoundedHour = 2 * 24
 )
 
