@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -18,11 +20,14 @@ const overflowBit FileID = 1 << 63
 // ErrOverflowUnavailable is wrapped by the error of a request to the OverflowStore that says nothing about the stored table.
 var ErrOverflowUnavailable = errors.New("the bucket is unavailable for an overflow table")
 
-// OverflowStore durably holds tables that have no space on the disk, one in each file. Whoever deletes them asks Store.HoldsFile first.
+// OverflowStore durably holds files of tables that have no space on the disk. Whoever deletes them asks Store.HoldsFile first.
 type OverflowStore interface {
-	PutTable(id FileID, data []byte) error
-	// ReadTable fills buffer from offset. Its error wraps codec.ErrCorrupt only if the stored table is missing or damaged.
-	ReadTable(id FileID, tableSize int64, buffer []byte, offset int64) error
+	// GetTargetFileSize returns the size at which a file takes no further table.
+	GetTargetFileSize() int64
+	PutFile(id FileID, data []byte) error
+	// ReadFile fills buffer from offset. Its error wraps codec.ErrCorrupt only if the stored file is missing or damaged.
+	// A read with isBackground set has a lower priority and a longer timeout.
+	ReadFile(id FileID, buffer []byte, offset int64, isBackground bool) error
 }
 
 // IsOverflow reports whether the file is in the OverflowStore, and so takes no disk space.
@@ -63,28 +68,26 @@ func (s *Store) HoldsFile(id FileID) bool {
 	return s.files[id] != nil
 }
 
-// OverflowWriter copies tables into the OverflowStore. It is not thread-safe.
+// maxOverflowPutCount bounds the files that one OverflowWriter stores at a time, and so its memory.
+const maxOverflowPutCount = 4
+
+// OverflowWriter packs tables into files of the OverflowStore. It is not thread-safe.
+// A throttled bucket delays each request by seconds whatever its size, so files are large and are stored in parallel.
 type OverflowWriter struct {
 	store  *Store
 	tables []*hotTable
-	// queued holds the tables that are not stored yet.
-	queued      []queuedTable
-	queuedBytes int
-}
+	// file takes the next table, and data is its content so far. Both are nil between files.
+	file *hotFile
+	data *bytes.Buffer
 
-type queuedTable struct {
-	id   FileID
-	data []byte
+	putPermits *sched.Semaphore
+	putError   atomic.Pointer[error]
 }
-
-// An OverflowWriter stores its queue, in parallel, once that has this many tables or bytes.
-const (
-	maxQueuedTableCount = 32
-	maxQueuedTableBytes = 8 << 20
-)
 
 // NewOverflowWriter returns a writer. The caller imports tables, calls Finish, adopts the references into Versions and calls Close.
-func (s *Store) NewOverflowWriter() *OverflowWriter { return &OverflowWriter{store: s} }
+func (s *Store) NewOverflowWriter() *OverflowWriter {
+	return &OverflowWriter{store: s, putPermits: sched.NewSemaphore(s.options.Scheduler, maxOverflowPutCount)}
+}
 
 // ImportTable is FileWriter.ImportTable, except that it holds the table in memory until it is stored.
 // The reference has no creation time, so that it is evicted as soon as it is uploaded.
@@ -92,59 +95,88 @@ func (w *OverflowWriter) ImportTable(source Reference, reader io.Reader) (Refere
 	if err := source.Info.Validate(); err != nil {
 		return Reference{}, err
 	}
-	var buffer bytes.Buffer
-	if length, err := io.CopyN(&buffer, reader, source.Info.Size); err != nil {
+	s := w.store
+	if w.file == nil {
+		w.file, w.data = s.newHotFile(overflowBit|FileID(s.options.Scheduler.Random().Uint64())), new(bytes.Buffer)
+		s.mutex.Lock()
+		s.files[w.file.id] = w.file
+		s.mutex.Unlock()
+	}
+	source.File, source.Offset, source.CreatedAt = w.file.id, int64(w.data.Len()), 0
+	if length, err := io.CopyN(w.data, reader, source.Info.Size); err != nil {
 		return Reference{}, fmt.Errorf("import stopped after %d of %d bytes: %w", length, source.Info.Size, err)
 	}
-	if err := table.VerifyTable(source.Info, bytes.NewReader(buffer.Bytes())); err != nil {
+	if err := table.VerifyTable(source.Info, bytes.NewReader(w.data.Bytes()[source.Offset:])); err != nil {
 		return Reference{}, err
 	}
-	s := w.store
-	file := s.newHotFile(overflowBit | FileID(s.options.Scheduler.Random().Uint64()))
-	s.mutex.Lock()
-	s.files[file.id] = file
-	s.mutex.Unlock()
-	w.tables = append(w.tables, s.registerTable(file, 0, source.Info, 1))
-	s.closeFile(file)
-	w.queued, w.queuedBytes = append(w.queued, queuedTable{file.id, buffer.Bytes()}), w.queuedBytes+buffer.Len()
-	source.File, source.Offset, source.CreatedAt = file.id, 0, 0
-	if len(w.queued) == maxQueuedTableCount || w.queuedBytes >= maxQueuedTableBytes {
-		return source, w.Finish()
+	w.tables = append(w.tables, s.registerTable(w.file, source.Offset, source.Info, 1))
+	if int64(w.data.Len()) >= s.options.Overflow.GetTargetFileSize() {
+		w.startPut()
 	}
-	return source, nil
+	return source, w.getPutError()
 }
 
-// CopyTable is ImportTable and Finish for a table of this store, which the caller holds.
+// CopyTable is ImportTable for a table of this store, which the caller holds.
 func (w *OverflowWriter) CopyTable(source Reference) (Reference, error) {
 	held := w.store.findTables([]Reference{source}, 0)[0]
 	copied, err := w.ImportTable(source, io.NewSectionReader(held, 0, source.Info.Size))
-	if err == nil {
-		err = w.Finish()
-	}
 	return copied, held.wrapError(err)
 }
 
-// Finish makes all tables imported so far durable. After an error, the caller must adopt none of them.
-func (w *OverflowWriter) Finish() error {
-	options, queued := &w.store.options, w.queued
-	w.queued, w.queuedBytes = nil, 0
-	err := sched.RunParallel(options.Scheduler, len(queued), len(queued), func(index int) error {
-		return options.Overflow.PutTable(queued[index].id, queued[index].data)
+// startPut waits for a permit, and then stores the current file on another task.
+func (w *OverflowWriter) startPut() {
+	options, id, data := &w.store.options, w.file.id, w.data.Bytes()
+	w.store.closeFile(w.file)
+	w.file, w.data = nil, nil
+	w.putPermits.Acquire(1, time.Time{})
+	options.Scheduler.Go(func() {
+		defer w.putPermits.Release(1)
+		// PutFile encodes a copy, and the closure must not keep the original in memory during the retries.
+		content := data
+		data = nil
+		if err := options.Overflow.PutFile(id, content); err != nil {
+			w.putError.CompareAndSwap(nil, &err)
+		}
 	})
-	if err != nil {
-		return fmt.Errorf("%w: %s", ErrOverflowUnavailable, err.Error())
+}
+
+func (w *OverflowWriter) waitForPuts() {
+	w.putPermits.Acquire(maxOverflowPutCount, time.Time{})
+	w.putPermits.Release(maxOverflowPutCount)
+}
+
+func (w *OverflowWriter) getPutError() error {
+	if err := w.putError.Load(); err != nil {
+		return fmt.Errorf("%w: %s", ErrOverflowUnavailable, (*err).Error())
 	}
 	return nil
 }
 
-// Close drops the writer's hold on its tables.
+// Finish makes all tables imported so far durable. After an error, the caller must adopt none of them.
+func (w *OverflowWriter) Finish() error {
+	if w.file != nil {
+		w.startPut()
+	}
+	w.waitForPuts()
+	return w.getPutError()
+}
+
+// Close drops the writer's hold on its tables. It first waits for the puts in progress, so that repeated attempts do not accumulate memory.
 func (w *OverflowWriter) Close() {
+	w.waitForPuts()
 	w.store.releaseTables(w.tables)
-	w.tables = nil
+	if w.file != nil {
+		w.store.closeFile(w.file)
+	}
+	w.tables, w.file, w.data = nil, nil, nil
 }
 
 func (t *hotTable) readOverflow(buffer []byte, offset int64) (int, error) {
-	switch err := t.store.options.Overflow.ReadTable(t.file.id, t.info.Size, buffer, offset); {
+	return t.store.readOverflowFile(t.file.id, buffer, t.offset+offset, false)
+}
+
+func (s *Store) readOverflowFile(id FileID, buffer []byte, offset int64, isBackground bool) (int, error) {
+	switch err := s.options.Overflow.ReadFile(id, buffer, offset, isBackground); {
 	case err == nil:
 		return len(buffer), nil
 	case errors.Is(err, codec.ErrCorrupt):

@@ -145,8 +145,8 @@ func (s *Store) registerReferences(references []Reference) error {
 		file := s.files[reference.File]
 		if reference.File.IsOverflow() {
 			// Start-up never waits for the bucket (I5).
-			file = s.newHotFile(reference.File)
-			s.files[file.id], file.size = file, reference.Info.Size
+			file = cmp.Or(file, s.newHotFile(reference.File))
+			s.files[file.id], file.size = file, reference.Offset+reference.Info.Size
 		} else if file == nil {
 			file = s.newHotFile(reference.File)
 			s.files[file.id], s.lastFileID = file, file.id

@@ -77,6 +77,9 @@ func (v *Version) NewIterator(span keyspace.Span, direction table.Direction) tab
 
 // NewIterator is Version.NewIterator for some references, newest first, whose tables the caller holds.
 func (s *Store) NewIterator(references []Reference, span keyspace.Span, direction table.Direction) table.Iterator {
+	if slices.ContainsFunc(references, isOverflowReference) {
+		return s.mergeBufferedTables(references, span, direction)
+	}
 	return mergeTables(references, s.findTables(references, 0), span, direction)
 }
 

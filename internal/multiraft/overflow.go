@@ -3,9 +3,11 @@ package multiraft
 import (
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replica"
 )
 
@@ -15,6 +17,9 @@ import (
 // maxOverflowSnapshotCount bounds the tables in memory, and the senders' permits that an outage of the bucket can occupy.
 const maxOverflowSnapshotCount = 2
 
+// overflowMovePercent is the share of the disk limit that one move frees: the space for a leader's entries in flight, which is 6/64.
+const overflowMovePercent = 10
+
 // receiveIntoOverflow installs the tables of hot without storing them on the disk.
 func (s *slot) receiveIntoOverflow(offer *snapshotOffer, hot hotRecord) error {
 	m := s.worker.manager
@@ -22,10 +27,12 @@ func (s *slot) receiveIntoOverflow(offer *snapshotOffer, hot hotRecord) error {
 		return errors.New("the node has no disk space, and is storing other snapshots in the bucket")
 	}
 	defer m.overflowPermits.Release(1)
+	startTime := m.Scheduler.Now()
 	// The snapshot rate does not apply: the tables do not reach the disk, and the range commits nothing meanwhile.
 	err := s.importSnapshot(offer, hot, m.engine.NewOverflowWriter(), func(int) {})
 	if err == nil {
-		m.Logger.Warn("stored a snapshot in the bucket for lack of disk space", "range", s.rangeID)
+		m.Logger.Warn("stored a snapshot in the bucket for lack of disk space", "range", s.rangeID,
+			"references", len(hot.References), "bytes", sumTableSizes(hot.References), "duration", m.Scheduler.Now().Sub(startTime))
 		m.metrics.overflowBytes.Add(float64(sumTableSizes(hot.References)))
 	}
 	return err
@@ -46,65 +53,115 @@ func (s *slot) ReportStalledAppend(isCommitted bool) {
 	}
 }
 
-// runOverflowMover moves one table to the bucket for each report that a leader cannot commit for lack of space on this node.
+// runOverflowMover moves one batch of tables to the bucket for each report that a leader cannot commit for lack of space on this node.
 func (m *Manager) runOverflowMover() {
 	for {
 		m.overflowSignal.Wait(time.Time{})
-		if err := m.moveTableToOverflow(); err != nil {
-			m.Logger.Warn("cannot move a hot table to the bucket", "error", err)
+		if err := m.moveTablesToOverflow(); err != nil {
+			m.Logger.Warn("cannot move hot tables to the bucket", "error", err)
 			m.Scheduler.Sleep(m.Tuning.MaintenanceInterval)
+		} else {
+			// A report from before the move freed its space is obsolete. The leader repeats an entry that still does not fit.
+			m.overflowSignal.Wait(m.Scheduler.Now())
 		}
 	}
 }
 
-// moveTableToOverflow takes the largest table on the disk that is not evictable.
-func (m *Manager) moveTableToOverflow() error {
-	var source engine.Reference
-	var owner *slot
-	var version *engine.Version
+// tablePosition identifies a table within the node.
+type tablePosition struct {
+	file   engine.FileID
+	offset int64
+}
+
+func getTablePosition(reference engine.Reference) tablePosition {
+	return tablePosition{reference.File, reference.Offset}
+}
+
+// tableMove is a local table that is to be moved to the bucket. version holds it.
+type tableMove struct {
+	source  engine.Reference
+	rangeID keyspace.RangeID
+	version *engine.Version
+}
+
+// selectTableMoves returns the largest tables on the disk that are not evictable, as many as it takes to reach targetBytes.
+// The caller releases their versions.
+func (m *Manager) selectTableMoves(targetBytes int64) (moves []tableMove) {
+	var selectedBytes int64
+	wasSelected := map[tablePosition]bool{}
 	m.visitSlots(func(s *slot) {
 		if s.replica.GetState() == nil || s.replica.IsDamaged() {
 			return
 		}
-		references := s.replica.GetHot().Version.GetReferences()
+		version := s.replica.GetHot().Version
+		references := version.GetReferences()
 		for _, reference := range references[:len(references)-engine.CountEvictable(references, s.replica.GetState())] {
-			if !reference.File.IsOverflow() && reference.Info.Size > source.Info.Size {
-				if version != nil {
-					version.Release()
-				}
-				source, owner, version = reference, s, s.replica.GetHot().Version.Acquire()
+			index := sort.Search(len(moves), func(i int) bool { return moves[i].source.Info.Size < reference.Info.Size })
+			if reference.File.IsOverflow() || index == len(moves) && selectedBytes >= targetBytes || wasSelected[getTablePosition(reference)] {
+				continue
+			}
+			wasSelected[getTablePosition(reference)] = true
+			moves, selectedBytes = slices.Insert(moves, index, tableMove{reference, s.rangeID, version.Acquire()}), selectedBytes+reference.Info.Size
+			for last := moves[len(moves)-1]; selectedBytes-last.source.Info.Size >= targetBytes; last = moves[len(moves)-1] {
+				last.version.Release()
+				moves, selectedBytes = moves[:len(moves)-1], selectedBytes-last.source.Info.Size
 			}
 		}
 	})
-	if version == nil {
+	return moves
+}
+
+// moveTablesToOverflow stores one object. It is a small share of the disk, since reads of each moved table then need the bucket.
+func (m *Manager) moveTablesToOverflow() error {
+	moves := m.selectTableMoves(min(1+m.budget.getDiskShare(overflowMovePercent), m.Overflow.GetTargetFileSize()))
+	if len(moves) == 0 {
 		return nil
 	}
-	defer version.Release()
+	for _, move := range moves {
+		defer move.version.Release()
+	}
 	writer := m.engine.NewOverflowWriter()
 	defer writer.Close()
-	copied, err := writer.CopyTable(source)
-	if err != nil {
-		m.ReportHotError(owner.rangeID, err)
+	copies := map[tablePosition]engine.Reference{}
+	for _, move := range moves {
+		copied, err := writer.CopyTable(move.source)
+		if err != nil {
+			m.ReportHotError(move.rangeID, err)
+			return err
+		}
+		copies[getTablePosition(move.source)] = copied
+	}
+	if err := writer.Finish(); err != nil {
 		return err
 	}
-	m.relocateTable(source, copied)
-	m.Logger.Warn("moved a hot table to the bucket for lack of disk space", "range", owner.rangeID, "bytes", source.Info.Size)
-	m.metrics.overflowBytes.Add(float64(source.Info.Size))
+	m.relocateTables(copies)
+	for _, move := range moves {
+		m.Logger.Warn("moved a hot table to the bucket for lack of disk space", "range", move.rangeID, "bytes", move.source.Info.Size)
+		m.metrics.overflowBytes.Add(float64(move.source.Info.Size))
+	}
 	return nil
 }
 
-// relocateTable switches all replicas that share the table of source to its copy, since the space is free only after the last one.
-func (m *Manager) relocateTable(source, copied engine.Reference) {
+// relocateTables switches all replicas that share a table to its copy, since the space is free only after the last one.
+func (m *Manager) relocateTables(copies map[tablePosition]engine.Reference) {
+	hasCopy := func(reference engine.Reference) bool {
+		_, isFound := copies[getTablePosition(reference)]
+		return isFound
+	}
 	var slots []*slot
 	m.visitSlots(func(s *slot) {
-		if slices.ContainsFunc(s.replica.GetHot().Version.GetReferences(), source.HasSameTable) {
+		if slices.ContainsFunc(s.replica.GetHot().Version.GetReferences(), hasCopy) {
 			slots = append(slots, s)
 		}
 	})
 	m.waitUntil(stepTimeout, func() bool {
-		slots = m.editHotLists(slots, func(_ *slot, record *hotRecord) (isFound bool) {
-			record.References, isFound = engine.RelocateTable(record.References, source, copied)
-			return isFound
+		slots = m.editHotLists(slots, func(_ *slot, record *hotRecord) (isChanged bool) {
+			for i := range record.References {
+				if source := record.References[i]; hasCopy(source) {
+					record.References, isChanged = engine.RelocateTable(record.References, source, copies[getTablePosition(source)])
+				}
+			}
+			return isChanged
 		})
 		return len(slots) == 0
 	})

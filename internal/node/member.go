@@ -98,7 +98,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 		MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
 		Scheduler: environment.Scheduler, FS: environment.FS, Ballast: n.ballast, Checkpoints: n.checkpoints, Router: n.router, Directory: n.router.GetDirectory(),
 		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.reportFailure, RetiredBytes: retiredBytes,
-		Overflow: &overflow.Store{ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Objects: m.objects, Scheduler: environment.Scheduler},
+		Overflow: &overflow.Store{ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Objects: m.objects, Scheduler: environment.Scheduler, MemoryLimit: config.MemoryLimit},
 		AllocateRangeIDs: func(count int, deadline time.Time) (keyspace.RangeID, error) {
 			return router.CallRange(n.router, control.AllocateRangeIDs, keyspace.SystemKey, count, deadline)
 		},

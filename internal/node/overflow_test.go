@@ -49,10 +49,15 @@ func runDuringOutage(t *testing.T, otherDiskBytes int64, test func(c outageClust
 
 func runWithLogBudget(t *testing.T, otherDiskBytes, logBudget int64, test func(c outageCluster)) {
 	t.Helper()
+	runWithRaftTuning(t, otherDiskBytes, multiraft.Tuning{LogBudget: logBudget}, test)
+}
+
+func runWithRaftTuning(t *testing.T, otherDiskBytes int64, tuning multiraft.Tuning, test func(c outageCluster)) {
+	t.Helper()
 	t.Parallel()
 	isUploadRefused := new(bool)
 	options := nodetest.Options{
-		Tuning: node.Tuning{Raft: multiraft.Tuning{LogBudget: logBudget}}, Settings: []string{"auto_balance=false"},
+		Tuning: node.Tuning{Raft: tuning}, Settings: []string{"auto_balance=false"},
 		WrapStore: func(store objstore.Store) objstore.Store { return uploadRefusingStore{store, isUploadRefused} },
 	}
 	nodetest.Run(t, options, func(cluster *nodetest.Cluster) {

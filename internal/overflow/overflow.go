@@ -1,4 +1,4 @@
-// Package overflow keeps hot tables in the bucket for a node whose disk has no space for them. Each table is one object that belongs to one node.
+// Package overflow keeps hot tables in the bucket for a node whose disk has no space for them. Each object holds one or more tables of one node.
 package overflow
 
 import (
@@ -16,6 +16,9 @@ import (
 const (
 	readTimeout = 10 * time.Second
 	nameFormat  = "%d-%x"
+
+	minTargetFileSize = 1 << 20
+	maxTargetFileSize = 32 << 20
 )
 
 // GetPrefix returns the prefix of the names of a cluster's overflow objects.
@@ -33,23 +36,33 @@ func ParseName(clusterID keyspace.ClusterID, name string) (nodeID keyspace.NodeI
 
 // Store implements engine.OverflowStore for one node.
 type Store struct {
-	ClusterID keyspace.ClusterID
-	NodeID    keyspace.NodeID
-	Objects   *objstore.Client
-	Scheduler sched.Scheduler
+	ClusterID   keyspace.ClusterID
+	NodeID      keyspace.NodeID
+	Objects     *objstore.Client
+	Scheduler   sched.Scheduler
+	MemoryLimit int64
 }
 
-// PutTable implements engine.OverflowStore.
-func (s *Store) PutTable(id engine.FileID, data []byte) error {
+// GetTargetFileSize implements engine.OverflowStore.
+func (s *Store) GetTargetFileSize() int64 {
+	return min(max(s.MemoryLimit/128, minTargetFileSize), maxTargetFileSize)
+}
+
+// PutFile implements engine.OverflowStore.
+func (s *Store) PutFile(id engine.FileID, data []byte) error {
 	return s.Objects.PutVerified(objstore.PriorityUpload, formatName(s.ClusterID, s.NodeID, id), encodePages(data), time.Time{})
 }
 
-// ReadTable implements engine.OverflowStore.
-func (s *Store) ReadTable(id engine.FileID, tableSize int64, buffer []byte, offset int64) error {
+// ReadFile implements engine.OverflowStore.
+func (s *Store) ReadFile(id engine.FileID, buffer []byte, offset int64, isBackground bool) error {
 	request := objstore.ReadRequest{Priority: objstore.PriorityRead, Name: formatName(s.ClusterID, s.NodeID, id)}
-	request.Offset, request.Length = findPages(tableSize, offset, int64(len(buffer)))
+	deadline := s.Scheduler.Now().Add(readTimeout)
+	if isBackground {
+		request.Priority, deadline = objstore.PriorityUpload, time.Time{}
+	}
+	request.Offset, request.Length = findPages(offset, int64(len(buffer)))
 	request.Verify = func(pages []byte) error { return decodePages(buffer, pages, offset%payloadSize) }
-	_, err := s.Objects.Read(request, s.Scheduler.Now().Add(readTimeout))
+	_, err := s.Objects.Read(request, deadline)
 	if objstore.IsDamage(err) {
 		return fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
 	}

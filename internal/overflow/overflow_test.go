@@ -36,13 +36,13 @@ func TestReadsMatchTableDespiteDamagedTransfers(t *testing.T) {
 			for i := range data {
 				data[i] = byte(random.Uint32())
 			}
-			if err := store.PutTable(id, data); err != nil {
+			if err := store.PutFile(id, data); err != nil {
 				t.Fatal(err)
 			}
 			for range 100 {
 				offset := random.IntN(size)
 				buffer := make([]byte, 1+random.IntN(size-offset))
-				if err := store.ReadTable(id, int64(size), buffer, int64(offset)); err != nil || !bytes.Equal(buffer, data[offset:][:len(buffer)]) {
+				if err := store.ReadFile(id, buffer, int64(offset), offset%2 == 0); err != nil || !bytes.Equal(buffer, data[offset:][:len(buffer)]) {
 					t.Fatalf("the read of %d bytes at offset %d of %d gave wrong bytes or error %v", len(buffer), offset, size, err)
 				}
 			}
@@ -53,7 +53,7 @@ func TestReadsMatchTableDespiteDamagedTransfers(t *testing.T) {
 func TestOnlyStoredDamageIsCorruption(t *testing.T) {
 	runWithStore(t, func(store *Store, bucket *objstore.Memory) {
 		requireError := func(situation string, isCorrupt bool) {
-			if err := store.ReadTable(testFileID, 5, make([]byte, 5), 0); err == nil || errors.Is(err, codec.ErrCorrupt) != isCorrupt {
+			if err := store.ReadFile(testFileID, make([]byte, 5), 0, false); err == nil || errors.Is(err, codec.ErrCorrupt) != isCorrupt {
 				t.Errorf("%s gave error %v, expected corruption: %t", situation, err, isCorrupt)
 			}
 		}

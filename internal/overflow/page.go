@@ -19,21 +19,23 @@ const (
 	pageSize      = headerSize + payloadSize
 )
 
-func countPages(tableBytes int64) int64 { return (tableBytes + payloadSize - 1) / payloadSize }
+func countPages(byteCount int64) int64 { return (byteCount + payloadSize - 1) / payloadSize }
 
+// encodePages pads the last page with zeros, so that a reader need not know the size of the file.
 func encodePages(data []byte) []byte {
-	pages := make([]byte, 0, int64(len(data))+countPages(int64(len(data)))*headerSize)
-	for payload := range slices.Chunk(data, payloadSize) {
-		pages = binary.LittleEndian.AppendUint32(pages, codec.ExtendChecksum(codec.ComputeChecksum([]byte{formatVersion}), payload))
-		pages = append(append(pages, formatVersion), payload...)
+	pages := make([]byte, countPages(int64(len(data)))*pageSize)
+	for page := range slices.Chunk(pages, pageSize) {
+		page[checksumSize] = formatVersion
+		data = data[copy(page[headerSize:], data):]
+		binary.LittleEndian.PutUint32(page, codec.ComputeChecksum(page[checksumSize:]))
 	}
 	return pages
 }
 
-// findPages returns the extent of the object that holds length bytes from offset of the table.
-func findPages(tableSize, offset, length int64) (objectOffset, objectLength int64) {
+// findPages returns the extent of the object that holds length bytes from offset of the file.
+func findPages(offset, length int64) (objectOffset, objectLength int64) {
 	objectOffset = offset / payloadSize * pageSize
-	return objectOffset, min(countPages(offset+length)*pageSize, tableSize+countPages(tableSize)*headerSize) - objectOffset
+	return objectOffset, countPages(offset+length)*pageSize - objectOffset
 }
 
 // decodePages fills buffer with the payload of pages, without its first skipCount bytes.
