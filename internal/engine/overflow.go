@@ -40,10 +40,14 @@ func SumLocalBytes(list []Reference) int64 {
 	return SumBytes(slices.DeleteFunc(slices.Clone(list), isOverflowReference))
 }
 
-// HasSameTable reports whether two references of one Store name the same table.
-func (r Reference) HasSameTable(other Reference) bool {
-	return r.File == other.File && r.Offset == other.Offset
+// TablePosition identifies a table within one Store.
+type TablePosition struct {
+	File   FileID
+	Offset int64
 }
+
+// GetTablePosition returns a value that is equal for all references to one table.
+func (r Reference) GetTablePosition() TablePosition { return TablePosition{r.File, r.Offset} }
 
 // RelocateTable returns list with the references to the table of source pointing at its overflow copy, or false if there are none.
 // They and all older references lose their creation time, so that each is evicted as soon as it is uploaded.
@@ -51,7 +55,7 @@ func RelocateTable(list []Reference, source, copied Reference) ([]Reference, boo
 	relocated, isFound := slices.Clone(list), false
 	for i := range relocated {
 		reference := &relocated[i]
-		if reference.HasSameTable(source) {
+		if reference.GetTablePosition() == source.GetTablePosition() {
 			reference.File, reference.Offset, isFound = copied.File, copied.Offset, true
 		}
 		if isFound {

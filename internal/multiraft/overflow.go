@@ -67,16 +67,6 @@ func (m *Manager) runOverflowMover() {
 	}
 }
 
-// tablePosition identifies a table within the node.
-type tablePosition struct {
-	file   engine.FileID
-	offset int64
-}
-
-func getTablePosition(reference engine.Reference) tablePosition {
-	return tablePosition{reference.File, reference.Offset}
-}
-
 // tableMove is a local table that is to be moved to the bucket. version holds it.
 type tableMove struct {
 	source  engine.Reference
@@ -88,7 +78,7 @@ type tableMove struct {
 // The caller releases their versions.
 func (m *Manager) selectTableMoves(targetBytes int64) (moves []tableMove) {
 	var selectedBytes int64
-	wasSelected := map[tablePosition]bool{}
+	wasSelected := map[engine.TablePosition]bool{}
 	m.visitSlots(func(s *slot) {
 		if s.replica.GetState() == nil || s.replica.IsDamaged() {
 			return
@@ -97,10 +87,10 @@ func (m *Manager) selectTableMoves(targetBytes int64) (moves []tableMove) {
 		references := version.GetReferences()
 		for _, reference := range references[:len(references)-engine.CountEvictable(references, s.replica.GetState())] {
 			index := sort.Search(len(moves), func(i int) bool { return moves[i].source.Info.Size < reference.Info.Size })
-			if reference.File.IsOverflow() || index == len(moves) && selectedBytes >= targetBytes || wasSelected[getTablePosition(reference)] {
+			if reference.File.IsOverflow() || index == len(moves) && selectedBytes >= targetBytes || wasSelected[reference.GetTablePosition()] {
 				continue
 			}
-			wasSelected[getTablePosition(reference)] = true
+			wasSelected[reference.GetTablePosition()] = true
 			moves, selectedBytes = slices.Insert(moves, index, tableMove{reference, s.rangeID, version.Acquire()}), selectedBytes+reference.Info.Size
 			for last := moves[len(moves)-1]; selectedBytes-last.source.Info.Size >= targetBytes; last = moves[len(moves)-1] {
 				last.version.Release()
@@ -122,14 +112,14 @@ func (m *Manager) moveTablesToOverflow() error {
 	}
 	writer := m.engine.NewOverflowWriter()
 	defer writer.Close()
-	copies := map[tablePosition]engine.Reference{}
+	copies := map[engine.TablePosition]engine.Reference{}
 	for _, move := range moves {
 		copied, err := writer.CopyTable(move.source)
 		if err != nil {
 			m.ReportHotError(move.rangeID, err)
 			return err
 		}
-		copies[getTablePosition(move.source)] = copied
+		copies[move.source.GetTablePosition()] = copied
 	}
 	if err := writer.Finish(); err != nil {
 		return err
@@ -143,9 +133,9 @@ func (m *Manager) moveTablesToOverflow() error {
 }
 
 // relocateTables switches all replicas that share a table to its copy, since the space is free only after the last one.
-func (m *Manager) relocateTables(copies map[tablePosition]engine.Reference) {
+func (m *Manager) relocateTables(copies map[engine.TablePosition]engine.Reference) {
 	hasCopy := func(reference engine.Reference) bool {
-		_, isFound := copies[getTablePosition(reference)]
+		_, isFound := copies[reference.GetTablePosition()]
 		return isFound
 	}
 	var slots []*slot
@@ -158,7 +148,7 @@ func (m *Manager) relocateTables(copies map[tablePosition]engine.Reference) {
 		slots = m.editHotLists(slots, func(_ *slot, record *hotRecord) (isChanged bool) {
 			for i := range record.References {
 				if source := record.References[i]; hasCopy(source) {
-					record.References, isChanged = engine.RelocateTable(record.References, source, copies[getTablePosition(source)])
+					record.References, isChanged = engine.RelocateTable(record.References, source, copies[source.GetTablePosition()])
 				}
 			}
 			return isChanged

@@ -259,3 +259,24 @@ func TestLostOverflowObjectIsReplacedBySnapshot(t *testing.T) {
 		c.RequireContents()
 	})
 }
+
+// Each range deletion cuts every reference to an overflow table in two.
+func TestVerifyReadsFragmentedOverflowTableOnce(t *testing.T) {
+	runDuringOutage(t, 8*followerDiskBytes, func(c outageCluster) {
+		c.overflowFollower()
+		c.StartNode(c.third)
+		countVerifyGets := func() int64 {
+			initialCount := c.Bucket.GetRequestCounts().Get
+			c.RequireIntact()
+			return c.Bucket.GetRequestCounts().Get - initialCount
+		}
+		c.DeleteRange(keyspace.NewPrefixSpan("absent/"))
+		expectedCount := countVerifyGets()
+		for index := range 20 {
+			c.DeleteRange(keyspace.NewPrefixSpan(keyspace.Key(fmt.Sprint("absent", index, "/"))))
+		}
+		if count := countVerifyGets(); count > 2*expectedCount {
+			t.Errorf("verify sent %d GETs after the range deletions, expected about %d as before them", count, expectedCount)
+		}
+	})
+}

@@ -42,9 +42,14 @@ func computeDigest(store *engine.Store, view nodeapi.View) (digest, error) {
 	state := view.State
 	result := digest{StateHash: xxh3.Hash(codec.Marshal(state)), EvictedGeneration: view.EvictedGeneration}
 	hasData := map[keyspace.Generation]bool{}
+	// Range deletions can leave hundreds of references to one overflow table.
+	isVerified := map[engine.TablePosition]bool{}
 	for _, reference := range view.Hot.GetReferences() {
-		if err := store.VerifyTable(reference); err != nil {
-			return digest{}, err
+		if position := reference.GetTablePosition(); !isVerified[position] {
+			if err := store.VerifyTable(reference); err != nil {
+				return digest{}, err
+			}
+			isVerified[position] = true
 		}
 		hasData[reference.Generation] = true
 	}
