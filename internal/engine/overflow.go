@@ -35,6 +35,9 @@ func (id FileID) IsOverflow() bool { return id&overflowBit != 0 }
 
 func isOverflowReference(reference Reference) bool { return reference.File.IsOverflow() }
 
+// HasOverflowTable reports whether reading list needs the OverflowStore.
+func HasOverflowTable(list []Reference) bool { return slices.ContainsFunc(list, isOverflowReference) }
+
 // SumLocalBytes is SumBytes without the overflow tables.
 func SumLocalBytes(list []Reference) int64 {
 	return SumBytes(slices.DeleteFunc(slices.Clone(list), isOverflowReference))

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -89,6 +90,24 @@ func TestPackedOverflowTablesAreReadAfterRestart(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSequentialReaderReadsEachOverflowFileOnce(t *testing.T) {
+	runWithStore(t, func(store *Store, _ *vfs.Memory) {
+		bucket := addOverflowStore(store, 256<<10)
+		references, _, err := copyTables(t, store.NewOverflowWriter())
+		requireNoError(t, err)
+		references = slices.Insert(references, 2, writeFile(t, store, createEntries(100, 1))[0].GetReferences()...)
+		reader := store.NewSequentialReader(references)
+		for _, reference := range references {
+			data, middle := make([]byte, reference.Info.Size), reference.Info.Size/2
+			requireNoError(t, errors.Join(reader.ReadTable(reference, data[:middle], 0), reader.ReadTable(reference, data[middle:], middle)))
+			requireNoError(t, table.VerifyTable(reference.Info, bytes.NewReader(data)))
+		}
+		if bucket.readCount != len(bucket.files) {
+			t.Errorf("%d reads, expected one for each of %d files", bucket.readCount, len(bucket.files))
+		}
+	})
 }
 
 func TestOverflowFileIsHeldUntilItsLastTableIsReleased(t *testing.T) {

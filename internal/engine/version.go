@@ -77,7 +77,7 @@ func (v *Version) NewIterator(span keyspace.Span, direction table.Direction) tab
 
 // NewIterator is Version.NewIterator for some references, newest first, whose tables the caller holds.
 func (s *Store) NewIterator(references []Reference, span keyspace.Span, direction table.Direction) table.Iterator {
-	if slices.ContainsFunc(references, isOverflowReference) {
+	if HasOverflowTable(references) {
 		return s.mergeBufferedTables(references, span, direction)
 	}
 	return mergeTables(references, s.findTables(references, 0), span, direction)

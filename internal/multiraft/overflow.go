@@ -38,6 +38,19 @@ func (s *slot) receiveIntoOverflow(offer *snapshotOffer, hot hotRecord) error {
 	return err
 }
 
+// waitsForBucket reports whether the sender reads whole overflow objects for the offer. A snapshot that is not required fails instead
+// if the bucket is slow, which frees the sender's permit, since an upload will replace those tables.
+func (o *snapshotOffer) waitsForBucket() bool {
+	return o.IsRequired && engine.HasOverflowTable(o.Hot.References)
+}
+
+func (o *snapshotOffer) getChunkTimeout() time.Duration {
+	if o.waitsForBucket() {
+		return requiredIdleTimeout / 2
+	}
+	return snapshotIdleTimeout / 4
+}
+
 // ReportStalledAppend implements replica.Host.
 func (s *slot) ReportStalledAppend(isCommitted bool) {
 	m := s.worker.manager

@@ -236,7 +236,7 @@ func (t *snapshotStream) Read(buffer []byte) (int, error) {
 	m := t.manager
 	if len(t.chunk) == 0 && t.err == nil {
 		request := snapshotChunkRequest{ID: t.offer.ID, Offset: t.offset}
-		t.chunk, t.err = router.CallNode(m.Router, readSnapshotMethod, t.offer.From, request, m.getDeadline(snapshotIdleTimeout/4))
+		t.chunk, t.err = router.CallNode(m.Router, readSnapshotMethod, t.offer.From, request, m.getDeadline(t.offer.getChunkTimeout()))
 		if t.err == nil && len(t.chunk) == 0 {
 			t.err = io.ErrUnexpectedEOF
 		}

@@ -80,6 +80,8 @@ type snapshotSource struct {
 	memoryTables [][]byte
 	version      *engine.Version
 	readCount    atomic.Int64
+	// sequentialReader is set if the offer waits for the bucket.
+	sequentialReader *engine.SequentialReader
 }
 
 // runSnapshot sends the snapshot that the Raft core asked for in term.
@@ -130,8 +132,10 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 		Applied: capture.Checkpoint.Applied, State: capture.Checkpoint.State, Deduplication: capture.Checkpoint.Deduplication,
 		Hot: hotRecord{References: source.references, EvictedGeneration: capture.View.EvictedGeneration},
 	}
-	// A receiver that is short of space refuses most offers, and their chunks would bypass the snapshot rate.
-	if m.getNodeHealth(to.NodeID).Disk == peer.DiskNormal {
+	if offer.waitsForBucket() {
+		source.sequentialReader = m.engine.NewSequentialReader(source.references)
+	} else if m.getNodeHealth(to.NodeID).Disk == peer.DiskNormal {
+		// A receiver that is short of space refuses most offers, and their chunks would bypass the snapshot rate.
 		if offer.FirstChunk, err = m.readChunk(source, 0); err != nil {
 			return err
 		}
@@ -238,6 +242,10 @@ func (m *Manager) readChunk(source *snapshotSource, offset int64) ([]byte, error
 	if slices.ContainsFunc(source.references, func(reference engine.Reference) bool { return reference.File.IsOverflow() }) {
 		chunkSize, concurrency = max(chunkSize, minOverflowChunkSize), overflowReadConcurrency
 	}
+	readTable := m.engine.ReadTable
+	if source.sequentialReader != nil {
+		readTable, concurrency = source.sequentialReader.ReadTable, 1
+	}
 	chunk := make([]byte, min(chunkSize, max(sumTableSizes(source.references)-offset, 0)))
 	remaining := chunk
 	var reads []func() error
@@ -249,7 +257,7 @@ func (m *Manager) readChunk(source *snapshotSource, offset int64) ([]byte, error
 			if part, partOffset := remaining[:length], offset; i < len(source.memoryTables) {
 				copy(part, source.memoryTables[i][partOffset:])
 			} else {
-				reads = append(reads, func() error { return m.engine.ReadTable(reference, part, partOffset) })
+				reads = append(reads, func() error { return readTable(reference, part, partOffset) })
 			}
 			remaining = remaining[length:]
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -89,5 +90,20 @@ func TestLeaderUploadsOverflowTablesFromThrottledBucket(t *testing.T) {
 			t.Errorf("expected the upload within %v", throttledRecoveryTimeout)
 		}
 		c.requireRecovery()
+	})
+}
+
+func TestLeaderSendsOverflowTablesFromThrottledBucket(t *testing.T) {
+	runWithSmallTables(t, func(c outageCluster) {
+		c.overflowFollower()
+		c.Sleep(30 * time.Second)
+		c.transferLeadership(c.follower)
+		// The third node misses this entry, and the log is truncated.
+		c.DeleteRange(keyspace.NewPrefixSpan("absent"))
+		c.Sleep(30 * time.Second)
+		c.KillNode(c.leader)
+		c.StartNode(c.third)
+		*c.isUploadRefused = false
+		c.requireThrottledRecovery(t)
 	})
 }

@@ -1,7 +1,10 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
@@ -35,12 +38,11 @@ func assignWindows(iterators []*overflowIterator, budgetBytes int64) {
 		source := iterator.source
 		window := windows[source.file.id]
 		if window == nil {
-			window = &overflowWindow{bounds: extent{source.offset, source.offset}}
+			window = &overflowWindow{}
 			windows[source.file.id] = window
 		}
 		extentBytes -= window.size
-		window.bounds = extent{min(window.bounds.start, source.offset), max(window.bounds.end, source.offset+source.info.Size)}
-		window.size = window.bounds.end - window.bounds.start
+		window.includeTable(source.offset, source.info.Size)
 		iterator.window, tableBytes, extentBytes = window, tableBytes+source.info.Size, extentBytes+window.size
 	}
 	if extentBytes <= budgetBytes {
@@ -62,6 +64,29 @@ type overflowWindow struct {
 	data   []byte
 }
 
+// includeTable widens the window, so that one request also reads the table of size bytes at offset of the file.
+func (w *overflowWindow) includeTable(offset, size int64) {
+	if w.size == 0 {
+		w.bounds.start = offset
+	}
+	w.bounds = extent{min(w.bounds.start, offset), max(w.bounds.end, offset+size)}
+	w.size = w.bounds.end - w.bounds.start
+}
+
+// readTable is source.ReadAt for a table within the window's bounds.
+func (w *overflowWindow) readTable(source *hotTable, buffer []byte, offset int64) (int, error) {
+	start, length := source.offset+offset, int64(len(buffer))
+	if start < w.offset || start+length > w.offset+int64(len(w.data)) {
+		data := make([]byte, max(w.size, length))
+		w.offset, w.data = min(start, w.bounds.end-int64(len(data))), nil
+		if _, err := source.store.readOverflowFile(source.file.id, data, w.offset, true); err != nil {
+			return 0, err
+		}
+		w.data = data
+	}
+	return copy(buffer, w.data[start-w.offset:]), nil
+}
+
 // overflowIterator is a hotIterator that reads its table, metadata included, through window.
 type overflowIterator struct {
 	hotIterator
@@ -80,14 +105,42 @@ func (it *overflowIterator) Next() bool {
 
 // ReadAt implements io.ReaderAt for the table.
 func (it *overflowIterator) ReadAt(buffer []byte, offset int64) (int, error) {
-	window, start, length := it.window, it.source.offset+offset, int64(len(buffer))
-	if start < window.offset || start+length > window.offset+int64(len(window.data)) {
-		data := make([]byte, max(window.size, length))
-		window.offset, window.data = min(start, window.bounds.end-int64(len(data))), nil
-		if _, err := it.source.store.readOverflowFile(it.source.file.id, data, window.offset, true); err != nil {
-			return 0, err
-		}
-		window.data = data
+	return it.window.readTable(it.source, buffer, offset)
+}
+
+// SequentialReader reads the tables of a list in its order, with one request for the overflow tables that follow each other in one file.
+type SequentialReader struct {
+	store *Store
+	mutex *sched.Mutex
+	// references holds the list's overflow references.
+	references []Reference
+	file       FileID
+	window     overflowWindow
+}
+
+// NewSequentialReader returns a thread-safe reader for list, whose tables the caller holds.
+func (s *Store) NewSequentialReader(list []Reference) *SequentialReader {
+	isLocal := func(reference Reference) bool { return !reference.File.IsOverflow() }
+	return &SequentialReader{store: s, mutex: sched.NewMutex(s.options.Scheduler), references: slices.DeleteFunc(slices.Clone(list), isLocal)}
+}
+
+// ReadTable is Store.ReadTable for a reference of the list.
+func (r *SequentialReader) ReadTable(reference Reference, buffer []byte, offset int64) error {
+	if !reference.File.IsOverflow() {
+		return r.store.ReadTable(reference, buffer, offset)
 	}
-	return copy(buffer, window.data[start-window.offset:]), nil
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if bounds := r.window.bounds; reference.File != r.file || reference.Offset < bounds.start || reference.Offset >= bounds.end {
+		r.file, r.window = reference.File, overflowWindow{}
+		for _, next := range r.references[slices.Index(r.references, reference):] {
+			if next.File != r.file {
+				break
+			}
+			r.window.includeTable(next.Offset, next.Info.Size)
+		}
+	}
+	source := r.store.findTables([]Reference{reference}, 0)[0]
+	_, err := r.window.readTable(source, buffer, offset)
+	return source.wrapError(err)
 }
