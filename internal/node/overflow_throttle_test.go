@@ -26,20 +26,21 @@ func runWithSmallTables(t *testing.T, test func(c outageCluster)) {
 // throttleBucket admits 20 requests a second and sends about 80, as cold reads do, so that three of four attempts are refused.
 func (c outageCluster) throttleBucket() {
 	c.Bucket.SetFaults(objstore.Faults{Throttle: 20})
+	sendRequest := func() { _, _ = c.Bucket.GetAttributes("absent", c.GetDeadline()) }
 	c.Go(func() {
-		for requestCount := 0; ; requestCount++ {
-			_, _ = c.Bucket.GetAttributes("absent", c.GetDeadline())
-			// The first requests use up the initial burst.
-			if requestCount >= 20 {
-				c.Sleep(time.Duration(c.Random().Int64N(int64(25 * time.Millisecond))))
-			}
+		for {
+			sendRequest()
+			c.Sleep(time.Duration(c.Random().Int64N(int64(25 * time.Millisecond))))
 		}
 	})
+	// These use up the initial burst.
+	for range 20 {
+		sendRequest()
+	}
 }
 
-// requireThrottledRecovery ends the outage with a throttled bucket, and expects a write within throttledRecoveryTimeout.
+// requireThrottledRecovery expects a write within throttledRecoveryTimeout.
 func (c outageCluster) requireThrottledRecovery(t *testing.T) {
-	c.throttleBucket()
 	startTime := c.Now()
 	c.WaitUntil("a write succeeds", func() bool {
 		return c.Router.Execute(kv.Request{Kind: kv.KindDelete, Key: []byte("absent")}, c.Now().Add(time.Second)).Status == kv.StatusOK
@@ -56,6 +57,7 @@ func TestSnapshotOfManyTablesIsStoredInThrottledBucket(t *testing.T) {
 	runWithSmallTables(t, func(c outageCluster) {
 		putRandomValues(c.Cluster, "bulk", 2*followerDiskBytes)
 		c.KillNode(c.third)
+		c.throttleBucket()
 		c.requireThrottledRecovery(t)
 	})
 }
@@ -72,6 +74,7 @@ func TestManyTablesAreMovedToThrottledBucket(t *testing.T) {
 		large := kv.Request{Kind: kv.KindPut, Key: []byte("absent"), Value: []byte(drawRandomValue(c.Cluster, followerDiskBytes/10))}
 		c.Router.Execute(large, c.Now().Add(10*time.Second))
 		c.KillNode(c.third)
+		c.throttleBucket()
 		c.requireThrottledRecovery(t)
 	})
 }
@@ -102,6 +105,7 @@ func TestLeaderSendsOverflowTablesFromThrottledBucket(t *testing.T) {
 		c.DeleteRange(keyspace.NewPrefixSpan("absent"))
 		c.Sleep(30 * time.Second)
 		c.KillNode(c.leader)
+		c.throttleBucket()
 		c.StartNode(c.third)
 		*c.isUploadRefused = false
 		c.requireThrottledRecovery(t)
