@@ -27,6 +27,14 @@ func (s *slot) receiveIntoOverflow(offer *snapshotOffer, hot hotRecord) error {
 		return errors.New("the node has no disk space, and is storing other snapshots in the bucket")
 	}
 	defer m.overflowPermits.Release(1)
+	// No further offer renews the refusal while this one waits for the bucket, and the leader must keep refusing writes that it cannot commit.
+	finished := m.Scheduler.NewSignal()
+	defer finished.Notify()
+	m.Scheduler.Go(func() {
+		for !finished.Wait(m.getDeadline(m.Tuning.MaintenanceInterval)) {
+			m.budget.refusedVoter.markNow()
+		}
+	})
 	startTime := m.Scheduler.Now()
 	// The snapshot rate does not apply: the tables do not reach the disk, and the range commits nothing meanwhile.
 	err := s.importSnapshot(offer, hot, m.engine.NewOverflowWriter(), func(int) {})

@@ -280,3 +280,24 @@ func TestVerifyReadsFragmentedOverflowTableOnce(t *testing.T) {
 		}
 	})
 }
+
+// The follower has headroom by its own disk use. The write in flight exceeds the leader's call budget, which refuses others as overloaded.
+func TestWritesGetDiskLimitWhileSnapshotWaitsForBucket(t *testing.T) {
+	runDuringOutage(t, 8*followerDiskBytes, func(c outageCluster) {
+		putRandomValues(c.Cluster, "old", followerDiskBytes/8)
+		c.KillNode(c.follower)
+		putRandomValues(c.Cluster, "new", followerDiskBytes)
+		c.Sleep(2 * time.Second)
+		c.StartNode(c.follower)
+		c.Sleep(10 * time.Second)
+		c.PauseNode(c.third)
+		large := kv.Request{Kind: kv.KindPut, Key: []byte("absent"), Value: []byte(drawRandomValue(c.Cluster, followerDiskBytes/7))}
+		c.Router.Execute(large, c.Now().Add(time.Second))
+		c.KillNode(c.third)
+		c.Sleep(30 * time.Second)
+		if response := c.Router.Execute(kv.Request{Kind: kv.KindDelete, Key: []byte("absent")}, c.Now().Add(20*time.Second)); response.Status != kv.StatusDiskLimit {
+			t.Errorf("the write ended with %v, expected the disk limit", response.GetError())
+		}
+		c.requireRecovery()
+	})
+}

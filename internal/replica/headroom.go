@@ -73,8 +73,10 @@ func (r *Replica) canStoreWrites(member keyspace.Replica) bool {
 func (r *Replica) tickBlockedLog(status consensus.Status) (mustStepDown bool) {
 	timer, descriptor := &r.heartbeat, &r.state.Descriptor
 	canStore := func(member keyspace.Replica) bool {
+		match := r.group.GetProgress(member.ID).Match
+		lacksSnapshotSpace := match < status.CompactedIndex && !r.hasHeadroom(member)
 		// Part of the log is not enough: inherited entries commit only together with this term's first one, which follows them.
-		return member.ID == r.id || r.canStoreWrites(member) || r.group.GetProgress(member.ID).Match == status.LastIndex
+		return member.ID == r.id || r.canStoreWrites(member) && !lacksSnapshotSpace || match == status.LastIndex
 	}
 	if timer.blockedTicks++; status.Commit != timer.commitIndex || status.Commit == status.LastIndex || descriptor.HasQuorum(canStore) {
 		timer.blockedTicks = 0
