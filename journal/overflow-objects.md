@@ -64,3 +64,46 @@ Each had a VM of four cores, and the main job at 5,000 puts/s. "Overflow events"
 | With fixes 1 to 3, two machines | 2,227 | 18,141 (2,010) | 3,034 (376) | 0 |
 | The same, a third machine | about 620 | – | – | Bug 4, and a [search without end](simulator-bugs.md#mistakes-in-the-simulator) in the checker |
 | `79fb0e9`, all fixes | 485 | 4,348 (447) | 774 (91) | 0 |
+
+## A throttled bucket
+
+**Problem.** Bug 7 of the [promise check](promise-check.md). To reproduce it, an uncommitted variant of the fault test filled the disks, killed a node, limited the bucket to 20 requests a second,
+and timed the next successful writes. It had 8 shared cores, tmpfs and 5,000 puts/s.
+
+The guess was one PUT and one HEAD per table. But a snapshot of 155 MB had only 84 references, which is 8 s at that rate, and it took 88 s. Other requests take most of the bucket's rate, so a put needed
+6.2 attempts and 3.4 s on average, whatever its size: 368 bytes took 5.9 s. The writer waited for the slowest table of each 8 MiB. **The cost is the number of requests in series.**
+
+Four paths had such a series. The times are simulated, from `internal/node/overflow_throttle_test.go`, where three of four attempts are refused.
+
+| Path | Change | Before | With packing only | After | After, with random seeds |
+|---|---|---|---|---|---|
+| Storing a snapshot | Objects of 32 MiB, four at a time | Over 300 s | 17 s | 17 s | 5 to 29 s (12 seeds) |
+| Moving local tables | A tenth of the disk limit in one object | 82 s | 17 s | 17 s | 20 to 56 s (8) |
+| Uploading overflow tables | One GET per object instead of per 256 KiB, with a timeout of 2 min instead of 10 s | Failed | Failed | 46 s | 4 to 46 s (12) |
+| Sending them in a required snapshot | One GET per object instead of per chunk and table; a chunk may take 1 min instead of 5 s | Over 300 s | Over 300 s | 38 s | 10 to 50 s (5) |
+
+Packing alone was not enough, because a node with overflow tables can lead. A first move size of 3% of the disk limit needed up to six moves in series, and up to 92 s.
+
+| Code in the variant of the fault test, one run each | Seconds until writes succeeded | Snapshots stored in the bucket |
+|---|---|---|
+| Before | 0.2, and three times over 120 | 91 to 191 MB in 38 to 94 s |
+| Packing and the upload's reads, with moves of 3% | 0.7, 0.8, 2.8, 8.1, 9.4, 9.6, 14, 28, 29, 35 | 0.4 to 83 MB in 1.4 to 32 s |
+
+The snapshots differ, so the last column is no exact comparison. The second run failed only because no backup finished, with the bucket nearly always down or throttled.
+
+**Cost.** A snapshot holds up to five objects in memory instead of 8 MiB, and an upload or digest up to 256 MiB of overflow tables. An object stays until its last table is released.
+The last page is now padded, since a reference does not give the size of its object.
+
+**Not solved.** One object of 0.4 MB still took 24 s: nothing gives a request that a range waits for precedence over other nodes' requests. A node stores two snapshots at a time,
+each in its own objects, so the stall should grow with the number of ranges that need one. That was not measured.
+
+## Two more stalls
+
+Both are older than the packing.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| After the first run above, `verify` did not finish, and a node without backlog stayed at its disk limit. It had read 26 GB in 105,000 GETs. | Each range deletion cuts every overflow reference, and a digest verified the whole table for each part. The 21 digests that waited held evicted tables on the disk. | A digest verifies each table once. | `TestVerifyReadsFragmentedOverflowTableOnce` |
+| During an outage, a node refused writes as overloaded for two minutes (bug 9). | A follower's refusal of a snapshot expired while its PUT waited, and the leader counted on any follower that was not full. It kept writes that could not commit, and they took the node's call budget. | The follower renews its refusal. The leader does not count on a member that needs a snapshot and has no headroom. The first change alone did not pass the test. | `TestWritesGetDiskLimitWhileSnapshotWaitsForBucket` |
+
+The second cause was inferred from logs and goroutine dumps; the directed test then gave the same error. At `3e4d62a`, 300 simulator seeds and 150 of `full-voter` passed.

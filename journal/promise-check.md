@@ -74,6 +74,9 @@ From here on, "Faults" leaves out the degraded bucket that accompanies half of t
 | `e40633a` | 5 | 21 min | 235 | 3,766,793 | Passed; at least 4 |
 | `a0bb7d7` with backups | 3 | 8 min | 98 | 3,071,856 | **Bug 6**. 190 backups finished, and the five that were restored were correct. |
 | `cb9125f` with backups | 3 | 8 min | 46 | 507,097 | **Bugs 7 and 8**; it ended after 6 min, so no backup was restored |
+| The changes of `87edbfd` and `fe7b6cf` with backups, on 8 shared cores and tmpfs | 3 | 8 min | 77 | 1,377,421 | Passed; 108 backups finished |
+| Likewise, with that of `c96747c` | 3 | 8 min | 56 | 497,772 | **Bug 9** |
+| `3e4d62a`, likewise | 3 | 8 min | 95 | 2,506,514 | Passed; 160 backups finished, and 8 snapshots were stored in the bucket, the slowest in 7.2 s |
 
 ## Runs on separate machines
 
@@ -111,10 +114,11 @@ No run of unmodified code lost an acknowledged write or gave a wrong answer. Bug
    Fixed in `7339dd3`: a follower queues at most four. `TestFailoverIsQuickAfterRangeDeletionsOnSlowFollowers` fails before it and passes after.
 6. **A backup reported intact objects as damaged**, in 3 of 193 commands, while the bucket corrupted the bodies of GETs. It gave up after four bad reads of an object, even if each was bad
    elsewhere. Fixed in `cb9125f`: a chunk is read until two reads agree.
-7. **Open: storing a snapshot in a throttled bucket can take minutes.** After a fill, a voter refused a snapshot of 150 MB, and the third voter was then killed with the bucket limited to
-   20 requests a second, which cold reads also used. Each hot table costs a PUT and a HEAD, and the transfer was still running at the limit of two minutes. The range served again once the killed node returned.
-   Packing tables into fewer objects would probably shorten it. It is inside the fault model, so the test was not changed.
+7. **Storing a snapshot in a throttled bucket took minutes.** After a fill, a voter refused a snapshot of 150 MB, and the third voter was then killed with the bucket limited to
+   20 requests a second, which cold reads also used. Each hot table cost a PUT and a HEAD, and the transfer was still running at the limit of two minutes. The range served again once the killed node returned.
+   It is inside the fault model, so the test was not changed. Fixed by [fewer, larger requests](overflow-objects.md#a-throttled-bucket).
 8. **`backup create` exited with 4 when its timeout passed during the upload**, where backup.md says 3. It is fixed in the command, with a test.
+9. **A node refused all writes as overloaded while a snapshot waited for the bucket**, where `ErrDiskLimit` is promised. [Fixed](overflow-objects.md#two-more-stalls) in `3e4d62a`.
 
 ## Harness problems
 
