@@ -116,6 +116,9 @@ func (c *testCluster) sendMessages(messages []Message) {
 func (c *testCluster) takeOutput(r *testReplica) {
 	var output Output
 	r.group.TakeOutput(&output)
+	for _, packed := range output.PackedAppends {
+		c.sendMessages([]Message{*r.group.(*Core).UnpackAppend(packed, &output)})
+	}
 	c.sendMessages(output.Messages)
 	if output.MustPersist || len(output.SyncedMessages) > 0 || output.SyncToken != 0 {
 		output.Entries = slices.Clone(output.Entries)

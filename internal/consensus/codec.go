@@ -76,16 +76,27 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(entries[0].Index))
 	for i := range entries {
-		entry := &entries[i]
-		lengthAndFlag := uint64(len(entry.Data)) << 1
-		if entry.IsMembershipChange {
-			lengthAndFlag |= 1
-		}
-		buffer = binary.AppendUvarint(buffer, uint64(entry.Term))
-		buffer = binary.AppendUvarint(buffer, lengthAndFlag)
-		buffer = append(buffer, entry.Data...)
+		buffer = appendEntryData(binary.AppendUvarint(buffer, uint64(entries[i].Term)), &entries[i])
 	}
 	return buffer
+}
+
+// appendEntryData appends all of an entry but its position.
+func appendEntryData(buffer []byte, entry *Entry) []byte {
+	lengthAndFlag := uint64(len(entry.Data)) << 1
+	if entry.IsMembershipChange {
+		lengthAndFlag |= 1
+	}
+	return append(binary.AppendUvarint(buffer, lengthAndFlag), entry.Data...)
+}
+
+func readEntryData(reader *codec.Reader, position Position) Entry {
+	lengthAndFlag := reader.ReadUvarint()
+	entry := Entry{Index: position.Index, Term: position.Term, IsMembershipChange: lengthAndFlag&1 != 0}
+	if length := lengthAndFlag >> 1; length > 0 {
+		entry.Data = reader.ReadFixed(length)
+	}
+	return entry
 }
 
 // ReadEntries decodes what AppendEntries wrote and appends it to entries. Their Data aliases the reader's input.
@@ -101,13 +112,8 @@ func ReadEntries(reader *codec.Reader, entries []Entry) []Entry {
 		return entries
 	}
 	for offset := range entryCount {
-		term := keyspace.Term(reader.ReadUvarint())
-		lengthAndFlag := reader.ReadUvarint()
-		entry := Entry{Index: keyspace.LogIndex(firstIndex + offset), Term: term, IsMembershipChange: lengthAndFlag&1 != 0}
-		if length := lengthAndFlag >> 1; length > 0 {
-			entry.Data = reader.ReadFixed(length)
-		}
-		entries = append(entries, entry)
+		position := Position{Index: keyspace.LogIndex(firstIndex + offset), Term: keyspace.Term(reader.ReadUvarint())}
+		entries = append(entries, readEntryData(reader, position))
 	}
 	return entries
 }

@@ -259,7 +259,7 @@ func requiresSync(kind MessageKind) bool {
 }
 
 func (c *Core) TakeOutput(output *Output) {
-	output.Messages, output.SyncedMessages = output.Messages[:0], output.SyncedMessages[:0]
+	output.PackedAppends, output.Messages, output.SyncedMessages = output.PackedAppends[:0], output.Messages[:0], output.SyncedMessages[:0]
 	output.Reads, output.SnapshotTargets, output.SyncToken = output.Reads[:0], output.SnapshotTargets[:0], 0
 	output.HardState, output.Entries = c.state, c.log.getEntries(c.writtenIndex, c.log.getLastIndex())
 	output.MustPersist = len(output.Entries) > 0 || c.state.Term != c.written.Term || c.state.Vote != c.written.Vote
@@ -325,7 +325,18 @@ func (c *Core) MarkApplied(members []keyspace.Replica) {
 	}
 }
 
-func (c *Core) CompactLog(index keyspace.LogIndex) { c.log.compactPrefix(min(index, c.applied)) }
+func (c *Core) CompactLog(index keyspace.LogIndex) {
+	if c.log.packed != nil {
+		c.log.packed = c.log.packed.dropBlocks(index)
+	}
+	c.log.compactPrefix(min(index, c.applied))
+}
+
+// GetLogMemoryBytes estimates the memory of the retained log.
+func (c *Core) GetLogMemoryBytes() int64 {
+	// The array of entries and their buffers have unused capacity.
+	return c.log.dataBytes + int64(c.log.getLastIndex()-c.log.compacted.Index)*2*entryOverheadBytes + c.log.packed.getMemoryBytes()
+}
 
 func (c *Core) GetTerm(index keyspace.LogIndex) (keyspace.Term, bool) { return c.log.getTerm(index) }
 
@@ -344,7 +355,7 @@ func (c *Core) GetPersisted(index keyspace.LogIndex) (HardState, []Entry) {
 func (c *Core) GetStatus() Status {
 	return Status{
 		HardState: c.state, Role: c.role, Leader: c.leader,
-		CompactedIndex: c.log.compacted.Index, LastIndex: c.log.getLastIndex(), LogBytes: c.log.dataBytes,
+		LastIndex:      c.log.getLastIndex(),
 		IsTransferring: c.leadership != nil && c.leadership.transferee != 0,
 	}
 }

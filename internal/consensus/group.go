@@ -72,13 +72,9 @@ const (
 // Status is a Group's state. Reading it is cheap and does not allocate.
 type Status struct {
 	HardState
-	Role   Role
-	Leader keyspace.ReplicaID
-	// CompactedIndex is the last index that is no longer in the log.
-	CompactedIndex keyspace.LogIndex
-	LastIndex      keyspace.LogIndex
-	// LogBytes is the total size of the retained entries' data.
-	LogBytes int64
+	Role      Role
+	Leader    keyspace.ReplicaID
+	LastIndex keyspace.LogIndex
 	// IsTransferring is set while a leader is handing over, and refuses proposals.
 	IsTransferring bool
 }
@@ -102,8 +98,9 @@ type Output struct {
 	MustPersist bool
 	HardState   HardState
 	Entries     []Entry
-	// Messages may be sent at once.
-	Messages []Message
+	// PackedAppends and then Messages may be sent at once.
+	PackedAppends []PackedAppend
+	Messages      []Message
 	// SyncedMessages may be sent only when the write of this Output and of all earlier ones is synced. They carry no entries.
 	SyncedMessages []Message
 	// SyncToken, if not zero, goes to MarkSynced at that same moment. Tokens increase.
@@ -111,6 +108,10 @@ type Output struct {
 	Reads     []ReadState
 	// SnapshotTargets need entries that are compacted. Each is named once, and again only after ReportSnapshot or a new term.
 	SnapshotTargets []keyspace.ReplicaID
+
+	// unpacked is the last result of UnpackAppend, and unpackedData the memory of its entries.
+	unpacked     Message
+	unpackedData []byte
 }
 
 // Config is a Group's recovered state.
@@ -180,9 +181,9 @@ type Group interface {
 	// MarkApplied acknowledges that entry. members is the new configuration if the entry changed it, else nil. A leader that is no longer a voter steps down.
 	MarkApplied(members []keyspace.Replica)
 
-	// CompactLog drops the entries up to index, at most the applied index. A lower index than before does nothing.
+	// CompactLog drops the entries up to index, at most the applied index, except for part of a packed block. A lower index than before does nothing.
 	CompactLog(index keyspace.LogIndex)
-	// GetTerm returns the term of the entry at index, from CompactedIndex to LastIndex.
+	// GetTerm returns the term of the entry at index, from the last compacted one to LastIndex.
 	GetTerm(index keyspace.LogIndex) (keyspace.Term, bool)
 	// GetPersisted returns the hard state and the entries after index, at least the applied index, as of the last TakeOutput. The slice is the caller's, and its data stays valid.
 	GetPersisted(index keyspace.LogIndex) (HardState, []Entry)

@@ -205,7 +205,9 @@ func TestGetPersistedExcludesEntriesAfterLastOutput(t *testing.T) {
 		c.takeOutput(r)
 		_, entries = r.group.GetPersisted(r.applied.Index)
 		requireEqual(t, "data after TakeOutput", string(entries[0].Data), "newer")
-		requireEqual(t, "LogBytes", r.group.GetStatus().LogBytes, int64(len("newer")))
+		if core, isCore := r.group.(*Core); isCore {
+			requireEqual(t, "the log's data bytes", core.log.dataBytes, int64(len("newer")))
+		}
 	})
 }
 

@@ -119,7 +119,7 @@ func (c *Core) advanceCommit() {
 	if previous < l.membershipIndex && l.membershipIndex <= c.state.Commit && l.membershipIndex > l.inheritedIndex {
 		// Applying the change may end this leadership before the next output.
 		for i := range l.progress {
-			if progress := &l.progress[i]; progress.id != c.id && progress.mode == modeStream && progress.next > c.log.compacted.Index {
+			if progress := &l.progress[i]; progress.id != c.id && progress.mode == modeStream && progress.next > c.log.getStart().Index {
 				c.queueMessage(c.newAppend(progress.id, progress.next-1, progress.next-1))
 			}
 		}

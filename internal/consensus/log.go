@@ -15,7 +15,9 @@ const (
 
 // entryLog is the retained part of a replica's log. It reuses its array, so a slice that it returns is valid only until the next change.
 type entryLog struct {
+	// compacted precedes buffer. packed, if set, holds entries up to it.
 	compacted Position
+	packed    *packedLog
 	// buffer holds the entries from offset on.
 	buffer    []Entry
 	offset    int
@@ -44,17 +46,29 @@ func (l *entryLog) getLastPosition() Position {
 	return Position{Index: last.Index, Term: last.Term}
 }
 
+// getStart returns the position before the first retained entry, packed or not.
+func (l *entryLog) getStart() Position {
+	if l.packed != nil {
+		return l.packed.start
+	}
+	return l.compacted
+}
+
 // getBufferIndex returns where the entry after index is.
 func (l *entryLog) getBufferIndex(index keyspace.LogIndex) int {
 	return l.offset + int(index-l.compacted.Index)
 }
 
 func (l *entryLog) getTerm(index keyspace.LogIndex) (keyspace.Term, bool) {
-	switch {
-	case index < l.compacted.Index || index > l.getLastIndex():
+	switch start := l.getStart(); {
+	case index < start.Index || index > l.getLastIndex():
 		return 0, false
 	case index == l.compacted.Index:
 		return l.compacted.Term, true
+	case index == start.Index:
+		return start.Term, true
+	case index < l.compacted.Index:
+		return l.packed.blocks[l.packed.findBlock(index)].last.Term, true
 	}
 	return l.buffer[l.getBufferIndex(index-1)].Term, true
 }
@@ -75,9 +89,19 @@ func (l *entryLog) findPossibleMatch(index keyspace.LogIndex, term keyspace.Term
 	return 0, 0
 }
 
-// getEntries returns the entries with an index in (after, last].
+// getEntries returns the entries with an index in (after, last], none of which may be packed.
 func (l *entryLog) getEntries(after, last keyspace.LogIndex) []Entry {
 	return slices.Clip(l.buffer[l.getBufferIndex(after):l.getBufferIndex(last)])
+}
+
+// sumWireBytes is GetWireBytes for the entries in (after, last]. A packed block counts as a whole, with its last entry.
+func (l *entryLog) sumWireBytes(after, last keyspace.LogIndex) (byteCount int64) {
+	if after < l.compacted.Index {
+		for _, block := range l.packed.blocks[l.packed.findBlock(after+1):l.packed.findBlock(last+1)] {
+			byteCount += block.wireBytes
+		}
+	}
+	return byteCount + GetWireBytes(l.getEntries(max(after, l.compacted.Index), max(last, l.compacted.Index)))
 }
 
 func (l *entryLog) hasMembershipChange(after, last keyspace.LogIndex) bool {
@@ -115,7 +139,7 @@ func (l *entryLog) detachEntries(entries []Entry) []Entry {
 	return entries
 }
 
-// compactPrefix drops the entries up to index. It moves the rest only once they are outnumbered, so the amortized cost per entry is constant.
+// compactPrefix drops the entries up to index from buffer. It moves the rest only once they are outnumbered, so the amortized cost per entry is constant.
 func (l *entryLog) compactPrefix(index keyspace.LogIndex) {
 	if index <= l.compacted.Index {
 		return

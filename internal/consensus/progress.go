@@ -56,27 +56,32 @@ func (c *Core) newAppend(to keyspace.ReplicaID, after, last keyspace.LogIndex) M
 	return message
 }
 
-// findAppendEnd returns the last index of an append that starts after the given index, and its size. It takes at least one entry, if there is one.
-func (c *Core) findAppendEnd(after keyspace.LogIndex) (last keyspace.LogIndex, byteCount int64) {
+// takeAppend outputs one append that starts after the given index, and returns its last index and size. It takes at least one entry, if there is one.
+func (c *Core) takeAppend(to keyspace.ReplicaID, after keyspace.LogIndex, output *Output) (last keyspace.LogIndex, byteCount int64) {
+	if after < c.log.compacted.Index {
+		block := &c.log.packed.blocks[c.log.packed.findBlock(after+1)]
+		output.PackedAppends = append(output.PackedAppends, PackedAppend{To: to, WireBytes: block.wireBytes, after: after})
+		return block.last.Index, block.wireBytes
+	}
 	last = after
 	for entries := c.log.getEntries(after, c.log.getLastIndex()); len(entries) > 0 && byteCount < maxAppendBytes; entries = entries[1:] {
 		last, byteCount = last+1, byteCount+GetWireBytes(entries[:1])
 	}
+	output.Messages = append(output.Messages, c.newAppend(to, after, last))
 	return last, byteCount
 }
 
 func (c *Core) takeAppends(p *memberProgress, output *Output) {
 	for p.mode == modeProbe && !p.isPaused || p.mode == modeStream && p.next <= c.log.getLastIndex() && p.inflightBytes < maxInflightBytes {
-		if p.next <= c.log.compacted.Index {
+		if start := c.log.getStart(); p.next <= start.Index {
 			// Remembering the index lets a successful report resume from there.
-			p.mode, p.next = modeSnapshot, c.log.compacted.Index+1
+			p.mode, p.next = modeSnapshot, start.Index+1
 			if !p.isSnapshotPending {
 				p.isSnapshotPending, output.SnapshotTargets = true, append(output.SnapshotTargets, p.id)
 			}
 			return
 		}
-		last, byteCount := c.findAppendEnd(p.next - 1)
-		output.Messages = append(output.Messages, c.newAppend(p.id, p.next-1, last))
+		last, byteCount := c.takeAppend(p.id, p.next-1, output)
 		if p.mode == modeProbe {
 			p.isPaused = true
 		} else {
@@ -104,7 +109,7 @@ func (c *Core) handleResponse(message *Message) {
 
 // resumeReplication restarts whatever a lost message may have stopped, now that the member has responded.
 func (c *Core) resumeReplication(p *memberProgress) {
-	compactedIndex, isLossSuspected := c.log.compacted.Index, p.isLossSuspected
+	compactedIndex, isLossSuspected := c.log.getStart().Index, p.isLossSuspected
 	p.isPaused, p.isLossSuspected = false, false
 	switch {
 	case p.match < compactedIndex && p.commit >= compactedIndex && p.mode != modeStream:
@@ -135,7 +140,7 @@ func (c *Core) handleAcknowledgement(p *memberProgress, index keyspace.LogIndex)
 	if index < p.match || index == p.match && p.mode != modeProbe {
 		return
 	}
-	compactedIndex := c.log.compacted.Index
+	compactedIndex := c.log.getStart().Index
 	switch {
 	case p.mode != modeStream && index >= compactedIndex:
 		p.mode, p.next, p.inflightBytes = modeStream, index+1, 0
@@ -145,7 +150,7 @@ func (c *Core) handleAcknowledgement(p *memberProgress, index keyspace.LogIndex)
 	case index+1 >= p.next || p.match < compactedIndex:
 		p.next, p.inflightBytes = max(p.next, index+1), 0
 	default:
-		p.inflightBytes -= GetWireBytes(c.log.getEntries(p.match, index))
+		p.inflightBytes = max(p.inflightBytes-c.log.sumWireBytes(p.match, index), 0)
 	}
 	if p.match = index; index > c.state.Commit {
 		c.advanceCommit()

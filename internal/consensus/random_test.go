@@ -58,6 +58,11 @@ func (s *randomSchedule) listActions() []weightedAction {
 		{pickWeight(10), s.markCommitted},
 		{pickWeight(15), s.writeCheckpoint},
 		{pickWeight(15), func(r *testReplica) { r.group.CompactLog(r.applied.Index - keyspace.LogIndex(s.random.IntN(3))) }},
+		{pickWeight(30), func(r *testReplica) {
+			if core, isCore := r.group.(*Core); isCore {
+				core.PackLog()
+			}
+		}},
 		{30, func(*testReplica) {
 			if outcome := s.random.IntN(4); len(s.snapshots) > 0 {
 				s.finishSnapshot(s.random.IntN(len(s.snapshots)), outcome > 0, outcome > 1)

@@ -81,9 +81,14 @@ func (m *Manager) flushCandidates(candidates []flushCandidate) error {
 	})
 }
 
+// followerLogWeight makes a follower's log, which only a second failure would need, go before a leader's that is up to so many times longer.
+const followerLogWeight = 16
+
 type retainedLog struct {
 	slot      *slot
 	byteCount int64
+	// The logs with the highest priority are cut first.
+	priority int64
 }
 
 // truncateLogs frees the WAL segments that checkpoints cover, and the longest retained logs if memory requires it.
@@ -104,7 +109,11 @@ func (m *Manager) truncateLogs() {
 		if s.worker.now.Before(s.logHoldUntil) && heldBytes+byteCount <= m.MemoryLimit/16 {
 			heldBytes += byteCount
 		} else if byteCount > 0 {
-			logs = append(logs, retainedLog{slot: s, byteCount: byteCount})
+			log := retainedLog{slot: s, byteCount: byteCount, priority: byteCount}
+			if s.replica.IsFollowing() {
+				log.priority *= followerLogWeight
+			}
+			logs = append(logs, log)
 			excessBytes += byteCount
 		}
 	})
@@ -113,7 +122,7 @@ func (m *Manager) truncateLogs() {
 		return
 	}
 	// Sacrificing the longest logs lets the most ranges still catch up without a snapshot.
-	slices.SortStableFunc(logs, func(a, b retainedLog) int { return cmp.Compare(b.byteCount, a.byteCount) })
+	slices.SortStableFunc(logs, func(a, b retainedLog) int { return cmp.Compare(b.priority, a.priority) })
 	var slots []*slot
 	for i := 0; i < len(logs) && excessBytes > 0; i++ {
 		slots, excessBytes = append(slots, logs[i].slot), excessBytes-logs[i].byteCount

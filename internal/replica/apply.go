@@ -11,9 +11,6 @@ import (
 // accountingDivisor sets the growth at which a memtable is reported again, since the sum is shared by all workers.
 const accountingDivisor = 32
 
-// logEntryOverheadBytes estimates the memory of a retained entry beyond its data.
-const logEntryOverheadBytes = 96
-
 func (r *Replica) applyCommitted(scratch *Scratch) {
 	for r.boundaryChange == nil && !r.isApplyPaused {
 		entry, isCommitted := r.group.GetNextCommitted()
@@ -97,57 +94,4 @@ func (r *Replica) applyCommand(position consensus.Position, data []byte) {
 	if callback := r.takeProposal(position).callback; callback != nil {
 		callback(result, err)
 	}
-}
-
-// compactReplicatedLog frees the entries that every member has. A member without disk space is left behind: only a snapshot can free its space.
-func (r *Replica) compactReplicatedLog() {
-	if r.isLeader && r.replicatedIndex < r.applied.Index {
-		r.replicatedIndex = max(r.replicatedIndex, r.findReplicatedIndex())
-	}
-	r.group.CompactLog(min(r.replicatedIndex, r.applied.Index))
-}
-
-// findReplicatedIndex returns, on a leader, the last applied index that no member with disk space lacks.
-// While a live member without space is behind, members that are down do not count: the log kept for them would prevent its snapshot.
-// If the range cannot commit without that member, no other counts.
-// A member that lacks discarded entries does not count until its snapshot is captured, since it cannot use earlier ones.
-func (r *Replica) findReplicatedIndex() keyspace.LogIndex {
-	index, isSnapshotNeeded := r.applied.Index, false
-	for _, member := range r.group.GetMembers() {
-		if member.ID == r.id {
-			continue
-		}
-		if match := r.group.GetProgress(member.ID).Match; match >= r.applied.Index || match < r.discardedIndex {
-			continue
-		} else if r.host.GetHeadroom(member.NodeID) != HeadroomNone {
-			index = min(index, match)
-		} else if r.host.IsAlive(member.NodeID) {
-			if r.NeedsForQuorum(member) {
-				return r.applied.Index
-			}
-			isSnapshotNeeded = true
-		}
-	}
-	if !isSnapshotNeeded {
-		return index
-	}
-	index = r.applied.Index
-	for _, member := range r.group.GetMembers() {
-		if member.ID != r.id && r.canStoreWrites(member) {
-			index = min(index, r.group.GetProgress(member.ID).Match)
-		}
-	}
-	return index
-}
-
-// GetLogBytes estimates the memory of the retained log.
-func (r *Replica) GetLogBytes() int64 {
-	status := r.group.GetStatus()
-	return status.LogBytes + int64(status.LastIndex-status.CompactedIndex)*logEntryOverheadBytes
-}
-
-// CompactAppliedLog frees all applied entries. Members that lack some will need a snapshot.
-func (r *Replica) CompactAppliedLog() {
-	r.discardedIndex = r.applied.Index
-	r.group.CompactLog(r.applied.Index)
 }

@@ -15,18 +15,18 @@ func isBacklogAppend(message *consensus.Message) bool {
 // admitBacklogAppend reports whether to send the append now. When a node returns, all its leaders have a backlog for it at the same moment,
 // and sending them together would stall the requests of every range (journal/failover.md).
 // A stream that the host has admitted continues. One that it has not follows the late acknowledgement of a paused node, and becomes a probe again.
-func (r *Replica) admitBacklogAppend(message *consensus.Message) bool {
-	member, isMember := r.state.Descriptor.FindReplica(message.To)
+func (r *Replica) admitBacklogAppend(to keyspace.ReplicaID, byteCount int64) bool {
+	member, isMember := r.state.Descriptor.FindReplica(to)
 	canWait := isMember && r.rangeID != keyspace.SystemRangeID && (r.group.IsProbing(member.ID) || !r.hasSentBacklog) &&
 		!r.group.GetStatus().IsTransferring && !r.NeedsForQuorum(member)
-	isAdmitted := r.host.AdmitBacklog(consensus.GetWireBytes(message.Entries), canWait)
-	r.deferredMembers = slices.DeleteFunc(r.deferredMembers, func(id keyspace.ReplicaID) bool { return id == message.To })
+	isAdmitted := r.host.AdmitBacklog(byteCount, canWait)
+	r.deferredMembers = slices.DeleteFunc(r.deferredMembers, func(id keyspace.ReplicaID) bool { return id == to })
 	if isAdmitted {
 		r.hasSentBacklog = true
 		r.host.ScheduleTicks()
 	} else {
-		r.group.ReportUnreachable(message.To)
-		r.deferredMembers = append(r.deferredMembers, message.To)
+		r.group.ReportUnreachable(to)
+		r.deferredMembers = append(r.deferredMembers, to)
 	}
 	return isAdmitted
 }

@@ -78,6 +78,7 @@ type Replica struct {
 	strangers []keyspace.Replica
 	held      heldAppend
 	refused   refusedEntry
+	stall     replicationStall
 	// queuedErasureCount estimates the range deletions behind the one that is being applied.
 	queuedErasureCount int
 	// deferredMembers are those whose probe waits for ResumeBacklog.
@@ -202,8 +203,13 @@ func (r *Replica) dispatchOutput(output *consensus.Output) {
 		r.host.Persist(output.HardState, output.Entries)
 		r.countPersisted(output.Entries)
 	}
+	for _, packed := range output.PackedAppends {
+		if r.admitBacklogAppend(packed.To, packed.WireBytes) {
+			r.sendMessage(r.group.UnpackAppend(packed, output), false)
+		}
+	}
 	for i := range output.Messages {
-		if message := &output.Messages[i]; !isBacklogAppend(message) || r.admitBacklogAppend(message) {
+		if message := &output.Messages[i]; !isBacklogAppend(message) || r.admitBacklogAppend(message.To, consensus.GetWireBytes(message.Entries)) {
 			r.sendMessage(message, false)
 		}
 	}
