@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/cputime"
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 	// A node is idle while it uses less than one core divided by idleCPUDivisor.
 	idleCPUDivisor = 8
 	// flushedIdleCount intervals after its last write, a node has flushed its memtables.
-	flushedIdleCount = 15
+	flushedIdleCount = 17
 	// maxIdleGarbageBytes is the most memory beyond its live heap that an idle node keeps.
 	maxIdleGarbageBytes = 192 << 20
 )
@@ -53,7 +54,7 @@ func manageHeap(ctx context.Context, region heapRegion) {
 		startCPU := cputime.GetTotal()
 		for range heapCheckInterval / populateInterval {
 			previousCPU := cputime.GetTotal()
-			time.Sleep(populateInterval)
+			time.Sleep(time.Until(sched.AlignTick(time.Now(), populateInterval)))
 			if cputime.GetTotal()-previousCPU < populateInterval/2 {
 				continue
 			}
@@ -68,10 +69,7 @@ func manageHeap(ctx context.Context, region heapRegion) {
 		// The live size is out of date when the load has just ended, and again after the memtables' flush.
 		if heap := measureHeap(); isIdle && (idleCount == 0 || idleCount == flushedIdleCount || heap.mappedBytes-heap.liveBytes > maxIdleGarbageBytes) {
 			region.adviseHugePages(false)
-			runtime.GC() // A sync.Pool keeps its contents for one cycle.
-			// The runtime returns only pages that it has used.
-			runtime.KeepAlive(make([]byte, max(populatedBytes-heap.mappedBytes, 0)))
-			debug.FreeOSMemory()
+			returnFreePages(populatedBytes)
 			populatedBytes = 0
 		} else if !isIdle && idleCount > 0 {
 			region.adviseHugePages(true)
@@ -79,6 +77,21 @@ func manageHeap(ctx context.Context, region heapRegion) {
 		if idleCount++; !isIdle {
 			idleCount = 0
 		}
+	}
+}
+
+// returnFreePages returns garbage, and the free pages among the heap's first populatedBytes, to the system.
+func returnFreePages(populatedBytes int64) {
+	runtime.GC() // A sync.Pool keeps its contents for one cycle.
+	debug.FreeOSMemory()
+	// The runtime returns only pages that it has used. It allocates the lowest free ones first, and does not touch those that it thinks are new.
+	const pieceBytes = 64 << 10
+	pieces := make([][]byte, max(populatedBytes-measureHeap().mappedBytes/2, 0)/pieceBytes)
+	for i := range pieces {
+		pieces[i] = make([]byte, pieceBytes)
+	}
+	if runtime.KeepAlive(pieces); len(pieces) > 0 {
+		debug.FreeOSMemory()
 	}
 }
 

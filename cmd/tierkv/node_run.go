@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -54,10 +53,6 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 		return err
 	}
 	startHeapManager(ctx, options.node.MemoryLimit)
-	if runtime.GOMAXPROCS(0) == 1 {
-		// With one processor, each WAL sync stops all goroutines until the runtime's monitor notices the system call.
-		runtime.GOMAXPROCS(2)
-	}
 	disk, err := vfs.OpenOS(options.dataDirectory)
 	if err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
@@ -77,7 +72,7 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	network := transport.NewTCP(&relay, newTLSConfig)
 	listeners.node = transport.SplitListener(listeners.node, &relay, certificate.HasNodeCertificate)
 	running, err := node.Start(options.node, node.Environment{
-		Scheduler: sched.NewReal(), FS: disk, Network: network, Dialer: rpc.NewNodeDialer(certificates), ObjectStore: store, Logger: logger,
+		Scheduler: sched.NewPermanent(), FS: disk, Network: network, Dialer: rpc.NewNodeDialer(certificates), ObjectStore: store, Logger: logger,
 	})
 	if err != nil {
 		return fmt.Errorf("start the node in %s: %w", options.dataDirectory, err)

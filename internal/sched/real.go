@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,7 +14,12 @@ type Real struct {
 	stopOnce sync.Once
 	tasks    sync.WaitGroup
 	random   *rand.Rand
+	// handover, if set, passes a task to one of idleCount goroutines.
+	handover  chan func()
+	idleCount atomic.Int32
 }
+
+const maxIdleGoroutineCount = 64
 
 // runtimeSource is the runtime's generator, which is thread-safe and seeded by the operating system.
 type runtimeSource struct{}
@@ -25,6 +31,14 @@ func NewReal() *Real {
 	return &Real{stopped: make(chan struct{}), random: rand.New(runtimeSource{})}
 }
 
+// NewPermanent is NewReal for a scheduler that ends only with its process, and must not be stopped. Its waits share no lock.
+// It reuses goroutines, because growing a new stack costs about as much as a read from a hot table.
+func NewPermanent() Scheduler {
+	r := NewReal()
+	r.stopped, r.handover = nil, make(chan func())
+	return r
+}
+
 // Stop ends all tasks and waits for them. A goroutine that is not a task must not block on the scheduler during or after Stop, since it would be ended too.
 func (r *Real) Stop() {
 	r.stopOnce.Do(func() { close(r.stopped) })
@@ -32,7 +46,27 @@ func (r *Real) Stop() {
 }
 
 // Go implements Scheduler.
-func (r *Real) Go(task func()) { r.tasks.Go(task) }
+func (r *Real) Go(task func()) {
+	if r.handover == nil {
+		r.tasks.Go(task)
+		return
+	}
+	select {
+	case r.handover <- task:
+	default:
+		go r.runTasks(task)
+	}
+}
+
+func (r *Real) runTasks(task func()) {
+	for task != nil {
+		task()
+		if task = nil; r.idleCount.Add(1) <= maxIdleGoroutineCount {
+			task = <-r.handover
+		}
+		r.idleCount.Add(-1)
+	}
+}
 
 // Now implements Scheduler.
 func (r *Real) Now() time.Time { return time.Now() }

@@ -38,3 +38,16 @@ type Signal interface {
 	// Wait blocks until the signal is set or deadline passes, and reports whether it was set. A zero deadline never passes.
 	Wait(deadline time.Time) bool
 }
+
+// AlignTick returns the multiple of interval that is nearest to interval from now. Periodic tasks that use it share their wake-ups,
+// which are most of the CPU time of an idle node.
+func AlignTick(now time.Time, interval time.Duration) time.Time {
+	// Adding the difference keeps the monotonic clock reading.
+	return now.Add(now.Add(interval).Round(interval).Sub(now))
+}
+
+// SleepUntilTick sleeps until AlignTick.
+func SleepUntilTick(scheduler Scheduler, interval time.Duration) {
+	now := scheduler.Now()
+	scheduler.Sleep(AlignTick(now, interval).Sub(now))
+}

@@ -118,7 +118,7 @@ func SyncOSDirectory(path string) error {
 		return err
 	}
 	defer directory.Close()
-	return classifyError(directory.Sync())
+	return osFile{directory}.syncMetadata()
 }
 
 // classifyError makes the error of a full disk or an exhausted quota wrap ErrNoSpace.

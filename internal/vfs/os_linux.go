@@ -8,11 +8,21 @@ import (
 )
 
 // Sync uses fdatasync, which skips the file system's journal when a write changed neither size nor allocation.
-func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
+func (f osFile) Sync() error { return f.waitForDisk("fdatasync", unix.SYS_FDATASYNC, 0, 0, 0) }
+
+func (f osFile) syncMetadata() error { return f.waitForDisk("fsync", unix.SYS_FSYNC, 0, 0, 0) }
 
 func (f osFile) WriteBack(offset, length int64) error {
-	return f.callWithDescriptor("sync_file_range", func(descriptor int) error {
-		return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	return f.waitForDisk("sync_file_range", unix.SYS_SYNC_FILE_RANGE, offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+}
+
+// waitForDisk makes a blocking system call with the descriptor and three further arguments.
+func (f osFile) waitForDisk(operation string, number uintptr, first, second, third int64) error {
+	return f.callWithDescriptor(operation, func(descriptor int) error {
+		if errno := callBlocking(number, uintptr(descriptor), uintptr(first), uintptr(second), uintptr(third)); errno != 0 {
+			return errno
+		}
+		return nil
 	})
 }
 
@@ -21,9 +31,7 @@ func (f osFile) PunchHole(offset, length int64) error {
 	if first >= end {
 		return nil
 	}
-	return f.callWithDescriptor("fallocate", func(descriptor int) error {
-		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, first*BlockSize, (end-first)*BlockSize)
-	})
+	return f.waitForDisk("fallocate", unix.SYS_FALLOCATE, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, first*BlockSize, (end-first)*BlockSize)
 }
 
 func (f osFile) Allocate(size int64) error {

@@ -8,3 +8,5 @@ func (f osFile) PunchHole(_, _ int64) error { return nil }
 func (f osFile) Allocate(size int64) error { return f.appendZeros(size) }
 
 func (f osFile) WriteBack(_, _ int64) error { return nil }
+
+func (f osFile) syncMetadata() error { return classifyError(f.File.Sync()) }
