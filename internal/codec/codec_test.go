@@ -31,3 +31,20 @@ func FuzzReader(f *testing.F) {
 		}
 	})
 }
+
+func FuzzReadUvarint(f *testing.F) {
+	for bitCount := range 65 {
+		encoded := binary.AppendUvarint(nil, 0xd1b54a32d192ed03>>(64-bitCount))
+		f.Add(encoded)
+		f.Add(append(encoded, bytes.Repeat([]byte{0xff}, 8)...))
+	}
+	f.Add(bytes.Repeat([]byte{0x80}, 12))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		expected, length := binary.Uvarint(data)
+		reader := NewReader(data)
+		actual := reader.ReadUvarint()
+		if actual != expected || (reader.GetError() == nil) != (length > 0) || length > 0 && len(reader.GetRemaining()) != len(data)-length {
+			t.Fatalf("read %d and left %d bytes, expected %d with length %d", actual, len(reader.GetRemaining()), expected, length)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package codec
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 )
 
 var errTruncated = fmt.Errorf("%w: truncated or malformed field", ErrCorrupt)
@@ -66,6 +67,22 @@ func (r *Reader) ReadUvarint() uint64 {
 	if offset := r.offset; offset < len(r.data) && r.data[offset] < 0x80 {
 		r.offset++
 		return uint64(r.data[offset])
+	}
+	return r.readLongUvarint()
+}
+
+func (r *Reader) readLongUvarint() uint64 {
+	// Up to eight bytes are decoded without a branch on their number, which is hard to predict.
+	const continuationBits = 0x8080808080808080
+	if remaining := r.GetRemaining(); len(remaining) >= 8 {
+		word := binary.LittleEndian.Uint64(remaining)
+		if endBits := ^word & continuationBits; endBits != 0 {
+			r.offset += bits.TrailingZeros64(endBits)/8 + 1
+			word &= (endBits ^ (endBits - 1)) &^ continuationBits
+			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		}
 	}
 	value, length := binary.Uvarint(r.GetRemaining())
 	if length <= 0 {
