@@ -3,16 +3,17 @@
 package bytepool
 
 import (
-	"math/bits"
 	"slices"
-	"sync"
 )
 
-// maxOwnedBytes is the most capacity that stays with a buffer's owner between uses.
-const maxOwnedBytes = 1 << 20
+const (
+	// maxOwnedBytes is the most capacity that stays with a buffer's owner between uses.
+	maxOwnedBytes = 1 << 20
+	// minPooledBytes is far below that, since a buffer that its owner has given up grows through all the sizes again.
+	minPooledBytes = 4 << 10
+)
 
-// pools holds, at index n, buffers with a capacity of at least 1<<n bytes. The garbage collector empties it.
-var pools [bits.UintSize]sync.Pool
+var buffers Sized[byte]
 
 // Grow is slices.Grow for a buffer to which the caller has the only reference.
 func Grow(buffer []byte, size int) []byte {
@@ -24,16 +25,13 @@ func Grow(buffer []byte, size int) []byte {
 
 func reallocateBuffer(buffer []byte, size int) []byte {
 	total := len(buffer) + size
-	if total <= maxOwnedBytes/2 {
+	if total < minPooledBytes {
 		return slices.Grow(buffer, size)
 	}
-	sizeClass := bits.Len(uint(total - 1))
-	grown, isPooled := pools[sizeClass].Get().(*[]byte)
-	if !isPooled {
-		grown = new(make([]byte, 0, 1<<sizeClass))
+	if cap(buffer) >= minPooledBytes {
+		defer buffers.Recycle(buffer)
 	}
-	defer Reset(buffer)
-	return append(*grown, buffer...)
+	return append(buffers.Take(total), buffer...)
 }
 
 // Reset returns an empty buffer for the next use. The caller must have no other reference to buffer.
@@ -41,6 +39,6 @@ func Reset(buffer []byte) []byte {
 	if cap(buffer) <= maxOwnedBytes {
 		return buffer[:0]
 	}
-	pools[bits.Len(uint(cap(buffer)))-1].Put(new(buffer[:0]))
+	buffers.Recycle(buffer)
 	return nil
 }

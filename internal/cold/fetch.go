@@ -149,7 +149,7 @@ func (r *Reader) readBlock(t *manifest.Table, metadata *table.Metadata, block ta
 		}
 		return stored, nil
 	}
-	r.metrics.blockMisses.Inc()
+	r.recordMiss()
 	blockFetch := r.fetchBlocks(t, metadata, block.Index, block.Index+1, true, deadline)
 	stored, err := blockFetch.waitForBytes(deadline)
 	if err != nil {
@@ -158,6 +158,11 @@ func (r *Reader) readBlock(t *manifest.Table, metadata *table.Metadata, block ta
 	defer blockFetch.releaseBytes(stored)
 	*buffer = append((*buffer)[:0], stored...)
 	return *buffer, nil
+}
+
+func (r *Reader) recordMiss() {
+	r.metrics.blockMisses.Inc()
+	r.hits.missCount.Add(1)
 }
 
 func (r *Reader) isBlockCached(t *manifest.Table, block table.Block) bool {

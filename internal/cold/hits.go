@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/google/btree"
 
@@ -34,8 +35,11 @@ type recentKey struct {
 	block blockcache.Key
 }
 
-// hitTracker records cache hits. A block that is read only once is never a hit, so uniform traffic causes no copies. The zero value is ready.
+// hitTracker records cache hits. The zero value is ready.
 type hitTracker struct {
+	// missCount counts the misses of the round.
+	missCount atomic.Int64
+
 	hitMutex sync.Mutex
 	hits     map[blockcache.Key]blockHit
 

@@ -68,7 +68,8 @@ func (s *runScan) openNextReference() {
 	stream := &blockStream{scan: s, reference: reference, metadata: metadata, span: reference.Span.Intersect(s.span), windowSize: initialWindowSize}
 	stream.first, stream.end = metadata.FindBlocks(stream.span)
 	stream.current = stream.requestWindow()
-	s.next = table.NewIterator(metadata, stream.readBlock, stream.span, s.direction)
+	stream.Iterator = table.NewIterator(metadata, stream.readBlock, stream.span, s.direction)
+	s.next = stream
 }
 
 // takeIterator returns the iterators in scan order. A scan that has passed its first reference is long, so from then on it stays one ahead.
@@ -84,8 +85,9 @@ func (s *runScan) takeIterator(int) (table.Iterator, error) {
 	return iterator, err
 }
 
-// blockStream supplies the blocks of one reference to its iterator, reading one window ahead.
+// blockStream is the iterator of one reference. It reads one window of blocks ahead.
 type blockStream struct {
+	table.Iterator
 	scan      *runScan
 	reference *manifest.Reference
 	metadata  *table.Metadata
@@ -94,7 +96,26 @@ type blockStream struct {
 	first, end    int // the blocks that no window has covered yet
 	windowSize    int64
 	current, next window
-	buffer        []byte // for cached blocks
+	buffer        *[]byte // for cached blocks
+}
+
+// Next implements table.Iterator. After the last entry it lets other reads reuse the stream's memory.
+func (s *blockStream) Next() bool {
+	if s.Iterator.Next() {
+		return true
+	}
+	if s.advanceWindow(); s.buffer != nil {
+		blockBuffers.Put(s.buffer)
+		s.buffer = nil
+	}
+	return false
+}
+
+func (s *blockStream) advanceWindow() {
+	if s.current.data != nil {
+		s.current.fetch.releaseBytes(s.current.data)
+	}
+	s.current, s.next = s.next, window{}
 }
 
 // window is a run of adjacent blocks. One GET covers those from its first to its last uncached block.
@@ -102,6 +123,7 @@ type window struct {
 	blockCount, readCount int
 	fetchFirst, fetchEnd  int
 	fetch                 fetch
+	data                  []byte // the result of fetch, once a block of it was read
 }
 
 // requestWindow takes the next blocks in scan order and starts their GET. It never blocks.
@@ -133,7 +155,7 @@ func (s *blockStream) requestWindow() window {
 // readBlock is a table.BlockSource.
 func (s *blockStream) readBlock(block table.Block) (stored []byte, err error) {
 	if s.current.readCount == s.current.blockCount {
-		s.current, s.next = s.next, window{}
+		s.advanceWindow()
 	}
 	s.current.readCount++
 	if s.next.blockCount == 0 && s.current.readCount > s.current.blockCount/2 {
@@ -141,10 +163,13 @@ func (s *blockStream) readBlock(block table.Block) (stored []byte, err error) {
 	}
 	reader := s.scan.reader
 	if block.Index < s.current.fetchFirst || block.Index >= s.current.fetchEnd {
-		stored, err = reader.readBlock(&s.reference.Table, s.metadata, block, s.getVisibleKey(block), &s.buffer, s.scan.deadline)
-	} else if stored, err = s.current.fetch.waitForBytes(s.scan.deadline); err == nil {
-		reader.metrics.blockMisses.Inc()
-		stored = sliceBlock(stored, s.metadata.GetBlock(s.current.fetchFirst).Offset, block)
+		if s.buffer == nil {
+			s.buffer = blockBuffers.Get().(*[]byte)
+		}
+		stored, err = reader.readBlock(&s.reference.Table, s.metadata, block, s.getVisibleKey(block), s.buffer, s.scan.deadline)
+	} else if s.current.data, err = s.current.fetch.waitForBytes(s.scan.deadline); err == nil {
+		reader.recordMiss()
+		stored = sliceBlock(s.current.data, s.metadata.GetBlock(s.current.fetchFirst).Offset, block)
 	}
 	if err != nil {
 		return nil, newReadError(s.reference, err)

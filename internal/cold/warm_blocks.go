@@ -17,13 +17,19 @@ const (
 	announcementDivisor  = 8
 	maxAnnouncementBytes = 16 << 20
 	peerConcurrency      = 8
+	// With more than maxMissesPerHit, the hits are chance, and losing all of them would raise the GET rate by less than a quarter.
+	maxMissesPerHit = 4
 )
 
 // announceHits tells the other replicas of each range which of its blocks were hit since the last round.
 // Announcements only add to a cache, so a new and cold leader cannot erase what its followers hold.
 func (r *Reader) announceHits() {
 	hits, services := r.hits.takeHits(), r.services
-	if !services.Host.GetSystemState().Settings.WarmReplicas {
+	var hitCount int64
+	for _, hit := range hits {
+		hitCount += int64(hit.count)
+	}
+	if r.hits.missCount.Swap(0) > maxMissesPerHit*hitCount || !services.Host.GetSystemState().Settings.WarmReplicas {
 		return
 	}
 	blocks := map[keyspace.NodeID][]cachedExtent{}

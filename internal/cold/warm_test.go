@@ -52,6 +52,16 @@ func TestFollowersHoldBlocksThatLeaderHit(t *testing.T) {
 	})
 }
 
+func TestHitsAmongManyMissesAreNotCopied(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		history, key := c.addHistory(), getReadingKey(0, 0)
+		c.readPopularKeys(1, history)
+		c.requireValue(1, key, history[key])
+		c.Sleep(2 * time.Second)
+		c.requireCost(1, 1, func() { c.requireValue(2, key, history[key]) })
+	})
+}
+
 func TestWarmingCanBeTurnedOff(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		c.system.Settings.WarmReplicas = false

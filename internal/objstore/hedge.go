@@ -56,7 +56,9 @@ func (h *hedgePolicy) recordLatency(latency time.Duration) {
 	h.latencies[h.sampleCount%latencySampleCount] = latency
 	h.sampleCount++
 	if h.sampleCount%hedgeUpdateInterval == 0 {
-		sorted := slices.Sorted(slices.Values(h.latencies[:min(h.sampleCount, latencySampleCount)]))
+		latencies := h.latencies
+		sorted := latencies[:min(h.sampleCount, latencySampleCount)]
+		slices.Sort(sorted)
 		h.delay = max(minHedgeDelay, sorted[len(sorted)*hedgePercentile/100])
 	}
 }

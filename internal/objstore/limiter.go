@@ -56,12 +56,12 @@ func newLimiter(scheduler sched.Scheduler) *limiter {
 
 // acquireSlot reports false if deadline passes before the request is admitted.
 func (l *limiter) acquireSlot(priority Priority, deadline time.Time) bool {
-	waiter := l.scheduler.NewSignal()
 	l.mutex.Lock()
 	if l.takeSlot(priority) {
 		l.mutex.Unlock()
 		return true
 	}
+	waiter := l.scheduler.NewSignal()
 	l.waiters[priority] = append(l.waiters[priority], waiter)
 	l.mutex.Unlock()
 	if waiter.Wait(deadline) {

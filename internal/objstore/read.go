@@ -95,6 +95,7 @@ func (c call) getExtentHedged(request ReadRequest) ([]byte, error) {
 	}
 	result := sched.NewFuture[[]byte](client.scheduler)
 	var activeCount atomic.Int32
+	var hasResult atomic.Bool
 	sendGet := func() {
 		var data []byte
 		startTime := client.scheduler.Now()
@@ -105,8 +106,10 @@ func (c call) getExtentHedged(request ReadRequest) ([]byte, error) {
 		if err == nil {
 			client.hedging.recordLatency(client.scheduler.Now().Sub(startTime))
 		}
-		if activeCount.Add(-1) == 0 || err == nil {
+		if (activeCount.Add(-1) == 0 || err == nil) && !hasResult.Swap(true) {
 			result.Resolve(data, err)
+		} else {
+			RecycleBuffer(data)
 		}
 	}
 	activeCount.Add(1)

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/prefetch"
@@ -33,9 +34,9 @@ type Deduplicator struct {
 	// open follows closed. A chunk is empty only if all are.
 	open   []record
 	closed [][]record
-	// spare is the memory of the last expired chunk.
-	spare []record
 }
+
+var chunkPool bytepool.Sized[record]
 
 // record holds no pointer, so the garbage collector does not scan chunks.
 type record struct {
@@ -67,13 +68,13 @@ func (d *Deduplicator) Prefetch() { prefetch.LoadSpare(d.open, 1) }
 func (d *Deduplicator) raiseHorizon(horizon kv.Stamp) {
 	switch d.horizon = max(d.horizon, horizon); {
 	case d.newestStamp < d.horizon:
-		d.open, d.closed, d.spare = d.open[:0], nil, nil
+		d.open, d.closed = nil, nil
 	case d.expiryStamp < d.horizon && len(d.closed) > 0:
 		for len(d.closed) > 0 {
 			if d.expiryStamp = d.closed[0][len(d.closed[0])-1].getStamp(); d.expiryStamp >= d.horizon {
 				break
 			}
-			d.spare = d.closed[0][:0]
+			chunkPool.Recycle(d.closed[0])
 			d.closed[0], d.closed = nil, d.closed[1:]
 		}
 	}
@@ -125,7 +126,7 @@ func (d *Deduplicator) FindOutcome(id kv.OperationID, stamp kv.Stamp) (status kv
 
 func (d *Deduplicator) appendRecord(added record) {
 	if len(d.open) >= chunkLength {
-		d.closed, d.open, d.spare = append(d.closed, d.open), slices.Grow(d.spare, chunkLength), nil
+		d.closed, d.open = append(d.closed, d.open), chunkPool.Take(chunkLength)
 	}
 	d.open = append(d.open, added)
 	d.newestStamp = max(d.newestStamp, added.getStamp())

@@ -1,0 +1,29 @@
+package bytepool
+
+import (
+	"math/bits"
+	"sync"
+	"unsafe"
+)
+
+// Sized reuses slices by powers of two. The garbage collector empties it. The zero value is ready, and its methods are thread-safe.
+type Sized[T any] struct {
+	// classes holds, at index n, the first elements of slices with a capacity of at least 1<<n. A slice in an interface would need an allocation.
+	classes [bits.UintSize]sync.Pool
+}
+
+// Take returns an empty slice with room for a positive count of elements, which have arbitrary values.
+func (p *Sized[T]) Take(count int) []T {
+	class := bits.Len(uint(count - 1))
+	if first, isPooled := p.classes[class].Get().(*T); isPooled {
+		return unsafe.Slice(first, 1<<class)[:0]
+	}
+	return make([]T, 0, 1<<class)
+}
+
+// Recycle takes a slice to whose memory nothing else refers. Calling it is optional.
+func (p *Sized[T]) Recycle(slice []T) {
+	if cap(slice) > 0 {
+		p.classes[bits.Len(uint(cap(slice)))-1].Put(unsafe.SliceData(slice))
+	}
+}
