@@ -74,7 +74,7 @@ type Log struct {
 
 	syncedSequence                atomic.Uint64
 	allocatedBytes, unsyncedBytes atomic.Int64
-	segmentSize                   atomic.Int64
+	segmentSize, recyclingLimit   atomic.Int64
 
 	mutex         sync.Mutex
 	group         []byte // the next group: room for its header, then records
@@ -149,6 +149,14 @@ func (l *Log) Append(record []byte) Sequence {
 
 // LimitSegmentSize makes segments close at the smaller of limit and Options.SegmentSize from now on.
 func (l *Log) LimitSegmentSize(limit int64) { l.segmentSize.Store(min(limit, l.options.SegmentSize)) }
+
+// SetRecyclingLimit lets the log keep more than MaxSpareCount spares while all its files together take at most byteCount.
+// Truncation comes in bursts, and a segment that is removed then and created again later syncs several times more slowly.
+func (l *Log) SetRecyclingLimit(byteCount int64) {
+	if l.recyclingLimit.Swap(byteCount) > byteCount {
+		l.maintenanceSignal.Notify()
+	}
+}
 
 // GetSegmentSize returns the size at which a segment is closed.
 func (l *Log) GetSegmentSize() int64 { return l.segmentSize.Load() }
@@ -238,7 +246,7 @@ func (l *Log) GetClosedBytes() (total int64) {
 	return total
 }
 
-// GetAllocatedBytes returns the size of all segment files. A fully truncated log keeps up to MaxSpareCount+2 of them.
+// GetAllocatedBytes returns the size of all segment files. A fully truncated log keeps MaxSpareCount+2 of them, or its recycling limit.
 func (l *Log) GetAllocatedBytes() int64 { return l.allocatedBytes.Load() }
 
 // GetUnsyncedBytes returns the size of the records that are not durable yet.

@@ -293,3 +293,40 @@ func BenchmarkGroupCommit(b *testing.B) {
 		})
 	}
 }
+
+func TestGroupOfSeveralCompressedBlocksIsRecovered(t *testing.T) {
+	requireNoError(t, sched.NewSimulation(1).Run(func(p *sched.Process) {
+		for _, size := range []int{compressionBlockBytes - 2, compressionBlockBytes - 1, 40 * compressionBlockBytes} {
+			var record []byte
+			for len(record) < size {
+				record = append(record, bytes.Repeat(newRecord(p.Random()), 3)...)
+			}
+			group := codec.AppendBytes(make([]byte, groupHeaderSize), record[:size])
+			stored, isCompressed := compressGroup(nil, group)
+			records, err := new(segmentParser).getRecords(stored)
+			if requireNoError(t, err); !isCompressed || !bytes.Equal(records, group[groupHeaderSize:]) {
+				t.Errorf("a record of %d bytes was changed or not compressed (compressed: %t)", size, isCompressed)
+			}
+		}
+	}))
+}
+
+func TestSparesFollowTheRecyclingLimit(t *testing.T) {
+	const limit = 30 * testSegmentSize
+	requireNoError(t, sched.NewSimulation(1).Run(func(p *sched.Process) {
+		log, err := Open(newOptions(vfs.NewMemory(p), p), ignoreRecord)
+		requireNoError(t, err)
+		log.SetRecyclingLimit(limit)
+		for range 500 {
+			requireNoError(t, log.WaitSynced(log.Append(newRecord(p.Random()))))
+		}
+		log.TruncateBefore(log.GetLastSequence() + 1)
+		if p.Sleep(time.Second); log.GetAllocatedBytes() > limit || log.GetAllocatedBytes() < limit-2*testSegmentSize {
+			t.Errorf("the log keeps %d bytes, expected just below %d", log.GetAllocatedBytes(), limit)
+		}
+		log.SetRecyclingLimit(0)
+		if p.Sleep(time.Second); log.GetAllocatedBytes() > limit/2 {
+			t.Errorf("the log keeps %d bytes without a recycling limit", log.GetAllocatedBytes())
+		}
+	}))
+}

@@ -48,15 +48,14 @@ func (l *Log) addSegment() (*segment, error) {
 }
 
 func (l *Log) dropSegments(segments []*segment) error {
-	if len(segments) == 0 {
-		return nil
+	if len(segments) > 0 {
+		newest := segments[len(segments)-1]
+		narrowed := bounds{first: newest.number + 1, last: l.directory.bounds.last, firstSequence: newest.nextSequence}
+		if err := l.directory.setBounds(narrowed); err != nil {
+			return err
+		}
 	}
-	newest := segments[len(segments)-1]
-	narrowed := bounds{first: newest.number + 1, last: l.directory.bounds.last, firstSequence: newest.nextSequence}
-	if err := l.directory.setBounds(narrowed); err != nil {
-		return err
-	}
-	// The earlier spares are checked again, since the segment size may have changed.
+	// The earlier spares are checked again, since the limits may have changed.
 	segments, l.spares = append(l.spares, segments...), nil
 	for _, s := range segments {
 		if err := l.recycleSegment(s); err != nil {
@@ -68,7 +67,8 @@ func (l *Log) dropSegments(segments []*segment) error {
 
 // recycleSegment keeps the file of a segment outside the bounds as a spare, or removes it if it is too short to help or oversized.
 func (l *Log) recycleSegment(s *segment) error {
-	if size := l.GetSegmentSize(); len(l.spares) < l.options.MaxSpareCount && s.fileSize >= size/2 && s.fileSize <= size+size/2 {
+	hasRoom := len(l.spares) < l.options.MaxSpareCount || l.GetAllocatedBytes() <= l.recyclingLimit.Load()
+	if size := l.GetSegmentSize(); hasRoom && s.fileSize >= size/2 && s.fileSize <= size+size/2 {
 		l.spares = append(l.spares, s)
 		return nil
 	}
