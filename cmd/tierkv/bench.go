@@ -49,7 +49,8 @@ Progress goes to standard error. The exit code is 1 if an answer was wrong.`,
 }
 
 func newBenchLayoutCommand() *cobra.Command {
-	var fault bench.Fault
+	var faults bench.Faults
+	var faultKinds []string
 	command := &cobra.Command{
 		Use:   "layout dense|sparse",
 		Short: "Run the smart-meter workload on a temporary cluster in a standard layout",
@@ -60,15 +61,19 @@ dense is 3 nodes with 12,000 ranges; sparse is 12 nodes with 240 ranges.`,
 	options := addJobFlags(command, 20*time.Minute)
 	getLayoutOptions := addLayoutFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print the report as one line of JSON")
-	command.Flags().StringVar((*string)(&fault.Kind), "fault", "", "fail one node 3 s into the window; `kind` is kill, pause or partition")
-	command.Flags().DurationVar(&fault.Downtime, "downtime", 10*time.Second, "time from the fault to the node's return")
+	command.Flags().StringSliceVar(&faultKinds, "fault", nil, "fail one node 3 s into each of the last windows, with these comma-separated `kinds`: kill, pause or partition")
+	command.Flags().DurationVar(&faults.WindowDuration, "fault-duration", 0, "shorter length of the windows with a fault")
+	command.Flags().DurationVar(&faults.Downtime, "downtime", 10*time.Second, "time from the fault to the node's return")
 	command.Flags().DurationVar(&options.IdleDuration, "idle", 0, "after the run, send nothing for this long and report the nodes' CPU and memory use")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		layoutOptions, err := getLayoutOptions()
 		if err != nil {
 			return err
 		}
-		layoutOptions.Name, layoutOptions.Fault, options.Progress = arguments[0], fault, command.ErrOrStderr()
+		for _, kind := range faultKinds {
+			faults.Kinds = append(faults.Kinds, bench.FaultKind(kind))
+		}
+		layoutOptions.Name, layoutOptions.Faults, options.Progress = arguments[0], faults, command.ErrOrStderr()
 		report, err := bench.RunLayout(command.Context(), layoutOptions, *options)
 		return printBenchReport(command, report, err, *isJSON)
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -33,20 +34,39 @@ const (
 	FaultPartition FaultKind = "partition"
 )
 
-// Fault makes one node fail faultDelay into the window, and return Downtime later.
-type Fault struct {
-	Kind     FaultKind
+// Faults makes one node fail faultDelay into each of a run's last windows, and return Downtime later.
+type Faults struct {
+	// Kinds has an element for each of those windows.
+	Kinds    []FaultKind
 	Downtime time.Duration
+	// WindowDuration, unless zero, replaces Options.Duration for them.
+	WindowDuration time.Duration
 }
 
-func (f Fault) validateForRun(options Options) error {
-	switch {
-	case !slices.Contains([]FaultKind{FaultKill, FaultPause, FaultPartition}, f.Kind):
-		return fmt.Errorf("%w: fault %q is none of kill, pause and partition", ErrInvalidOptions, f.Kind)
-	case options.RateStep != 0 || len(options.FollowingRates) > 0:
-		return fmt.Errorf("%w: a fault needs a single window, but the rate step is %d and the following rates are %v", ErrInvalidOptions, options.RateStep, options.FollowingRates)
+func (f Faults) validateForRun(options Options) error {
+	for _, kind := range f.Kinds {
+		if !slices.Contains([]FaultKind{FaultKill, FaultPause, FaultPartition}, kind) {
+			return fmt.Errorf("%w: fault %q is none of kill, pause and partition", ErrInvalidOptions, kind)
+		}
 	}
-	return checkBounds("downtime", f.Downtime, time.Second, options.Duration-faultDelay-time.Second)
+	switch windowCount := 1 + len(options.FollowingRates); {
+	case len(f.Kinds) == 0:
+		return nil
+	case options.RateStep != 0:
+		return fmt.Errorf("%w: faults need a fixed number of windows, but the rate step is %d", ErrInvalidOptions, options.RateStep)
+	case len(f.Kinds) > windowCount:
+		return fmt.Errorf("%w: %d faults need a window each, but the rates give %d", ErrInvalidOptions, len(f.Kinds), windowCount)
+	}
+	return cmp.Or(checkBounds("fault duration", f.WindowDuration, time.Second, options.Duration),
+		checkBounds("downtime", f.Downtime, time.Second, f.WindowDuration-faultDelay-time.Second))
+}
+
+// findFault returns the fault of the window with the given index, or the empty kind.
+func (o Options) findFault(windowIndex int) FaultKind {
+	if index := windowIndex - (1 + len(o.FollowingRates) - len(o.faults.Kinds)); index >= 0 && index < len(o.faults.Kinds) {
+		return o.faults.Kinds[index]
+	}
+	return ""
 }
 
 // FaultEvents holds the times of a fault, in seconds from the window's start. An event that the window did not reach is zero.
@@ -63,10 +83,10 @@ type FaultEvents struct {
 }
 
 // injectFault fails the last node, so that the first can be profiled, and follows its return until the window ends.
-func injectFault(ctx context.Context, cluster *devcluster.Cluster, fault Fault, options Options) (events FaultEvents, err error) {
+func injectFault(ctx context.Context, cluster *devcluster.Cluster, kind FaultKind, options Options) (events FaultEvents, err error) {
 	startTime, node := time.Now(), cluster.Nodes[len(cluster.Nodes)-1]
 	getSecond := func() float64 { return time.Since(startTime).Round(time.Millisecond).Seconds() }
-	endTime := startTime.Add(options.Duration)
+	endTime := startTime.Add(options.faults.WindowDuration)
 	status, err := cluster.GetNodeStatus(node, endTime)
 	if err != nil {
 		return events, err
@@ -74,10 +94,10 @@ func injectFault(ctx context.Context, cluster *devcluster.Cluster, fault Fault, 
 	if err := sleepFor(ctx, time.Until(startTime.Add(faultDelay))); err != nil {
 		return events, err
 	}
-	events = FaultEvents{Kind: fault.Kind, LeaderCount: status.Load.LeaderCount, FailedSecond: getSecond()}
-	options.printProgress("fault: %s %s for %v", fault.Kind, node.Name, fault.Downtime)
-	if err := applyFault(ctx, cluster, node, fault); err != nil {
-		return events, fmt.Errorf("%s %s: %w", fault.Kind, node.Name, err)
+	events = FaultEvents{Kind: kind, LeaderCount: status.Load.LeaderCount, FailedSecond: getSecond()}
+	options.printProgress("fault: %s %s for %v", kind, node.Name, options.faults.Downtime)
+	if err := applyFault(ctx, cluster, node, kind, options.faults.Downtime); err != nil {
+		return events, fmt.Errorf("%s %s: %w", kind, node.Name, err)
 	}
 	events.ReturnSecond = getSecond()
 
@@ -108,10 +128,10 @@ func injectFault(ctx context.Context, cluster *devcluster.Cluster, fault Fault, 
 }
 
 // applyFault returns when the fault has ended.
-func applyFault(ctx context.Context, cluster *devcluster.Cluster, node *devcluster.Node, fault Fault) error {
-	ctx, cancel := context.WithTimeout(ctx, fault.Downtime)
+func applyFault(ctx context.Context, cluster *devcluster.Cluster, node *devcluster.Node, kind FaultKind, downtime time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, downtime)
 	defer cancel()
-	switch fault.Kind {
+	switch kind {
 	case FaultKill:
 		node.Kill()
 		<-ctx.Done()

@@ -79,7 +79,7 @@ func newShareJob(store Store, options Options, share Share) *job {
 func (j *job) measureRates(ctx context.Context) (windows []WindowReport, err error) {
 	addWindow := func(rate int, warmup time.Duration) (isSustained bool) {
 		var report WindowReport
-		if report, err = j.measureRate(ctx, rate, warmup); err != nil {
+		if report, err = j.measureRate(ctx, rate, warmup, j.options.findFault(len(windows))); err != nil {
 			err = fmt.Errorf("load at %d puts/s: %w", rate, err)
 			return false
 		}
@@ -96,11 +96,12 @@ func (j *job) measureRates(ctx context.Context) (windows []WindowReport, err err
 	return windows, err
 }
 
-func (j *job) measureRate(ctx context.Context, rate int, warmup time.Duration) (WindowReport, error) {
+func (j *job) measureRate(ctx context.Context, rate int, warmup time.Duration, fault FaultKind) (WindowReport, error) {
 	j.options.printProgress("warming up at %d puts/s for at most %v", rate, warmup)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := j.newLoad(rate)
+	l.fault = fault
 	l.startGenerators(ctx)
 	boundaries := startBoundaryChanges(ctx, l)
 	progressContext, stopProgress := context.WithCancel(ctx)
@@ -119,8 +120,8 @@ func (j *job) measureRate(ctx context.Context, rate int, warmup time.Duration) (
 		return WindowReport{}, err
 	}
 	report.LatencyReport = w.summarizeLatency()
-	if j.options.faultEvents != nil {
-		report.Fault = w.mergeTimeline().summarizeFault(*j.options.faultEvents)
+	if report.Fault != nil {
+		report.Fault = w.mergeTimeline().summarizeFault(report.Fault.FaultEvents)
 	}
 	report.deriveRatios(j.options)
 	return report, nil
@@ -133,14 +134,22 @@ func (l *load) measureWindow(ctx context.Context, warmup time.Duration, boundari
 		return WindowReport{}, nil, err
 	}
 	w := l.openWindow()
-	l.options.printProgress("measuring for %v", l.options.Duration)
+	duration := w.end - w.start
+	l.options.printProgress("measuring for %v", duration)
 	startCPU, startSplits, startMerges := cputime.GetTotal(), boundaries.splitCount.Load(), boundaries.mergeCount.Load()
 
 	group, groupContext := errgroup.WithContext(ctx)
 	if l.options.DuringWindow != nil {
 		group.Go(func() error { return l.options.DuringWindow(groupContext) })
 	}
-	report := WindowReport{OfferedRate: l.rate, WarmupSeconds: w.start.Seconds(), DurationSeconds: l.options.Duration.Seconds()}
+	report := WindowReport{OfferedRate: l.rate, WarmupSeconds: w.start.Seconds(), DurationSeconds: duration.Seconds()}
+	if l.fault != "" {
+		report.Fault = new(FaultReport)
+		group.Go(func() (err error) {
+			report.Fault.FaultEvents, err = l.options.injectFault(groupContext, l.fault)
+			return err
+		})
+	}
 	group.Go(func() error {
 		report.FirstHalfBacklogs = l.measureMeanBacklogs(groupContext, (w.start+w.end)/2)
 		report.SecondHalfBacklogs = l.measureMeanBacklogs(groupContext, w.end)
@@ -153,7 +162,7 @@ func (l *load) measureWindow(ctx context.Context, warmup time.Duration, boundari
 		report.GeneratorCores = (cputime.GetTotal() - startCPU).Seconds() / report.DurationSeconds
 		report.SplitCount = boundaries.splitCount.Load() - startSplits
 		report.MergeCount = boundaries.mergeCount.Load() - startMerges
-		report.ServerReport = summarizeServers(before, l.store.GetMetrics(groupContext), l.options.Duration)
+		report.ServerReport = summarizeServers(before, l.store.GetMetrics(groupContext), duration)
 		return nil
 	})
 	err = group.Wait()

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -55,8 +56,7 @@ type LayoutOptions struct {
 	IsUnpinned bool
 	// CPUProfilePath, if set, receives a CPU profile of the first node over the last window.
 	CPUProfilePath string
-	// Fault is injected into the window, unless its kind is empty.
-	Fault Fault
+	Faults         Faults
 }
 
 // RunLayout runs the main job on a temporary cluster in a standard layout. Unless IsUnpinned is set, it pins the
@@ -72,11 +72,10 @@ func RunLayout(ctx context.Context, layoutOptions LayoutOptions, options Options
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	if layoutOptions.Fault.Kind != "" {
-		if err := layoutOptions.Fault.validateForRun(options); err != nil {
-			return nil, err
-		}
-		options.faultEvents = &FaultEvents{}
+	options.faults = layoutOptions.Faults
+	options.faults.WindowDuration = cmp.Or(options.faults.WindowDuration, options.Duration)
+	if err := options.faults.validateForRun(options); err != nil {
+		return nil, err
 	}
 	clusterOptions, err := layoutOptions.newClusterOptions(chosen)
 	if err != nil {
@@ -88,12 +87,6 @@ func RunLayout(ctx context.Context, layoutOptions LayoutOptions, options Options
 	return runOnTemporaryCluster(ctx, layoutOptions.ParentDirectory, clusterOptions, options,
 		func(ctx context.Context, cluster *devcluster.Cluster) error {
 			return layoutOptions.saveCPUProfile(ctx, cluster, options.Duration)
-		},
-		func(ctx context.Context, cluster *devcluster.Cluster) (err error) {
-			if options.faultEvents != nil {
-				*options.faultEvents, err = injectFault(ctx, cluster, layoutOptions.Fault, options)
-			}
-			return err
 		})
 }
 

@@ -41,6 +41,7 @@ const (
 type load struct {
 	*job
 	rate       int
+	fault      FaultKind // empty if the window has none
 	startTime  time.Time
 	generators []*generator
 	readSlots  chan struct{}
@@ -108,11 +109,11 @@ func (l *load) getElapsed() time.Duration {
 
 // openWindow starts measuring. The generators stop when the window ends.
 func (l *load) openWindow() *window {
-	interval := time.Second
-	if l.options.faultEvents != nil {
-		interval = faultTimelineInterval
+	duration, interval := l.options.Duration, time.Second
+	if l.fault != "" {
+		duration, interval = l.options.faults.WindowDuration, faultTimelineInterval
 	}
-	w := newWindow(l.getElapsed(), l.options.Duration, interval, len(l.generators), l.options.RangeCount)
+	w := newWindow(l.getElapsed(), duration, interval, len(l.generators), l.options.RangeCount)
 	l.window.Store(w)
 	return w
 }

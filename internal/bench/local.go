@@ -7,8 +7,6 @@ import (
 	"os"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/curlew-grid/tierkv/internal/devcluster"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/s3sim"
@@ -18,18 +16,15 @@ import (
 // objectStoreLatency is the job's object storage.
 var objectStoreLatency = objstore.Faults{LatencyP50: 30 * time.Millisecond, LatencyP99: 150 * time.Millisecond}
 
-// runOnTemporaryCluster runs the main job on a temporary cluster, and windowTasks concurrently with each window.
+// runOnTemporaryCluster runs the main job on a temporary cluster, and windowTask concurrently with each window.
 func runOnTemporaryCluster(
 	ctx context.Context, parentDirectory string, clusterOptions devcluster.Options, options Options,
-	windowTasks ...func(context.Context, *devcluster.Cluster) error,
+	windowTask func(context.Context, *devcluster.Cluster) error,
 ) (report *Report, err error) {
 	err = useTemporaryCluster(ctx, parentDirectory, clusterOptions, options, func(ctx context.Context, cluster *devcluster.Cluster) error {
-		options.DuringWindow = func(ctx context.Context) error {
-			group, ctx := errgroup.WithContext(ctx)
-			for _, task := range windowTasks {
-				group.Go(func() error { return task(ctx, cluster) })
-			}
-			return group.Wait()
+		options.DuringWindow = func(ctx context.Context) error { return windowTask(ctx, cluster) }
+		options.injectFault = func(ctx context.Context, kind FaultKind) (FaultEvents, error) {
+			return injectFault(ctx, cluster, kind, options)
 		}
 		report, err = RunOnCluster(ctx, cluster.GetEndpoints(), cluster.GetRootCredentials(), options)
 		return err

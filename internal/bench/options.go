@@ -51,13 +51,14 @@ type Options struct {
 	ServerCoreCount int
 	// Progress receives a line for each phase and for each few seconds of load. It may be nil.
 	Progress io.Writer
-	// DuringWindow, if set, runs concurrently with each window, for example to take a profile or inject a fault.
+	// DuringWindow, if set, runs concurrently with each window, for example to take a profile.
 	DuringWindow func(ctx context.Context) error
 	// IdleDuration, if positive, is a period without requests after the run, at whose end the nodes are measured.
 	IdleDuration time.Duration
 
-	// faultEvents is set if DuringWindow injects a fault, and is filled by it.
-	faultEvents *FaultEvents
+	// faults fail a node in each of the last windows, by calls of injectFault.
+	faults      Faults
+	injectFault func(ctx context.Context, kind FaultKind) (FaultEvents, error)
 }
 
 // fillDefaults returns o with its zero values replaced.

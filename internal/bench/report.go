@@ -172,6 +172,9 @@ func (r *Report) String() string {
 	for _, w := range r.Windows {
 		addLine("step", "%d puts/s offered, %.0f acknowledged, put p50 %.1f ms, p99 %.1f ms, %.1f us of CPU per put, %s resident, steady state %t",
 			w.OfferedRate, w.PutsPerSecond, w.PutP50, w.PutP99, w.ServerMicrosecondsPerPut, formatBytes(w.MaxResidentBytes), w.IsSteadyState)
+		if w.Fault != nil {
+			w.Fault.addLines(addLine)
+		}
 	}
 	addLine("window", "%.0f s after %.0f s of warm-up, %d splits, %d merges, steady state %t", r.DurationSeconds, r.WarmupSeconds, r.SplitCount, r.MergeCount, r.IsSteadyState)
 	if !r.IsSteadyState {
@@ -194,7 +197,7 @@ func (r *Report) String() string {
 	addLine("servers", "%.2f cores, %.1f us of CPU per put; largest node %s resident, %s on disk", r.ServerCores, r.ServerMicrosecondsPerPut,
 		formatBytes(r.MaxResidentBytes), formatBytes(r.MaxDiskBytes))
 	addLine("generator", "%.2f cores; lag p99 %.1f ms, max %.1f ms", r.GeneratorCores, r.GeneratorLag.P99, r.GeneratorLag.Max)
-	if r.Fault != nil {
+	if r.Fault != nil && r.Windows == nil {
 		r.Fault.addLines(addLine)
 	}
 	if r.Idle != nil {
