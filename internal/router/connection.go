@@ -166,13 +166,25 @@ func (c *connection) enqueueOperation(operation *Operation, now time.Time) bool 
 // drainIntake requires the mutex. It also makes the intake follow the state.
 func (c *connection) drainIntake() {
 	added := c.intake.exchangeBuffer(c.spareIntake, c.state == stateReady)
+	var ambiguous []*Operation
 	for chunk := range slices.Chunk(added, prefetchCount) {
 		prefetchOperations(chunk)
 		for _, operation := range chunk {
-			c.recordDeadline(operation)
+			if c.recordDeadline(operation); operation.attempts.isAmbiguous {
+				ambiguous = append(ambiguous, operation)
+			} else {
+				c.queued = append(c.queued, operation)
+			}
 		}
 	}
-	c.queued = append(c.queued, added...)
+	if len(ambiguous) > 0 {
+		// Behind a long queue, their deduplication window would end and leave their outcomes unknown.
+		index := 0
+		for index < len(c.queued) && c.queued[index].attempts.isAmbiguous {
+			index++
+		}
+		c.queued = slices.Insert(c.queued, index, ambiguous...)
+	}
 	clear(added)
 	c.spareIntake = added[:0]
 }

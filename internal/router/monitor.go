@@ -3,6 +3,8 @@ package router
 import (
 	"slices"
 	"time"
+
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 const (
@@ -30,10 +32,10 @@ func (r *Router) runMonitor() {
 	for !r.isClosed.Load() {
 		now := r.scheduler.Now()
 		// The second condition detects a clock that was set back.
-		isTick := !now.Before(tickTime) || tickTime.Sub(now) > tickInterval
+		isTick := !now.Before(tickTime) || tickTime.Sub(now) > 2*tickInterval
 		hasCancellations := r.hasCancellations.Swap(false)
 		if isTick {
-			tickTime = now.Add(tickInterval)
+			tickTime = sched.AlignTick(now, tickInterval)
 		}
 		if isTick || hasCancellations {
 			connections := r.listConnections()

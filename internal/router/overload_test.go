@@ -163,3 +163,30 @@ func TestUnansweredAttemptTimesOutAmongAnsweredOnes(t *testing.T) {
 		})
 	}
 }
+
+func TestRetryOfUnansweredWriteOvertakesTheQueue(t *testing.T) {
+	const putCount, valueSize = 400, 1 << 20
+	runSimulated(t, func(f *simulatedFixture) {
+		f.requireStatus(newGet("k"), kv.StatusNotFound)
+		f.SetInterceptor(func(nodeID keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+			switch {
+			case nodeID != 1:
+				call.Complete(serve())
+			case string(call.Key) == "first" && !call.IsAmbiguous:
+				f.runAfter(time.Second, func() { call.Complete(kv.Response{Status: kv.StatusUnknown}) })
+			default:
+				f.runAfter(time.Second, func() { call.Complete(kv.Response{}) })
+			}
+		})
+		// About eight of these fit in flight, so the last waits for 50 s.
+		request := kv.Request{Kind: kv.KindPut, Key: []byte("queued"), Value: make([]byte, valueSize)}
+		f.runAfter(time.Second/2, func() {
+			for range putCount {
+				f.router.Submit(&Operation{Request: request, Completer: CompleterFunc(func(*Operation) {})})
+			}
+		})
+		if duration := f.requireStatus(newPut("first", "v"), kv.StatusOK); duration > 4*time.Second {
+			f.t.Errorf("the write took %s, expected at most 4 s", duration)
+		}
+	})
+}

@@ -3,7 +3,6 @@ package router
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -46,43 +45,6 @@ type session struct {
 	pacer           pacer
 	isSenderIdle    bool // the sender waits without a deadline
 	isClosed        bool
-}
-
-type sessionCall struct {
-	kv.Call
-	session *session
-	weight  int64
-	// buffer holds the key and value of a small unconditional write.
-	buffer [inlineWriteSize]byte
-}
-
-var sessionCalls = sync.Pool{New: func() any { return new(sessionCall) }}
-
-func (c *sessionCall) CompleteCall(*kv.Call) {
-	s := c.session
-	s.mutex.Lock()
-	s.completed = append(s.completed, c)
-	needsSender := s.pacer.needsSender(len(s.completed))
-	s.mutex.Unlock()
-	if needsSender {
-		s.sendable.Notify()
-	}
-}
-
-// detachFromFrame copies the request's bytes. Only an unconditional write uses the call's own memory:
-// the others start lookups, which may read the key after the call has completed.
-func (c *sessionCall) detachFromFrame() {
-	size := len(c.Key) + len(c.Value) + len(c.Expected) + len(c.End)
-	buffer := c.buffer[:0]
-	if isPlainWrite := (c.Kind == kv.KindPut || c.Kind == kv.KindDelete) && c.Condition == kv.ConditionNone; !isPlainWrite || size > cap(buffer) {
-		buffer = make([]byte, 0, size)
-	}
-	for _, field := range [...]*[]byte{&c.Key, &c.Value, &c.Expected, &c.End} {
-		if *field != nil {
-			buffer = append(buffer, *field...)
-			*field, buffer = slices.Clip(buffer), buffer[len(buffer):]
-		}
-	}
 }
 
 func getWeight(request *kv.Request) int64 { return int64(request.EstimateSize() + callOverhead) }
@@ -131,12 +93,14 @@ func (s *session) admitFrame(frame []byte, calls []*kv.Call) ([]*kv.Call, error)
 		return nil, err
 	}
 	var weight int64
+	var supply callSupply
+	defer supply.returnUnused()
 	for lookahead := prefetch.NewLookahead(frame); reader.HasMore(); {
 		lookahead.Advance(reader.GetRemaining())
 		if len(calls) == maxFrameRequestCount {
 			return nil, fmt.Errorf("%w: frame has more than %d requests", codec.ErrCorrupt, maxFrameRequestCount)
 		}
-		call := sessionCalls.Get().(*sessionCall)
+		call := supply.takeCall(len(reader.GetRemaining()))
 		call.Tag = kv.ReadRequest(&reader, &call.Request)
 		call.detachFromFrame()
 		call.Completer, call.session, call.weight = call, s, getWeight(&call.Request)
