@@ -128,7 +128,7 @@ func BenchmarkSort(b *testing.B) {
 		b.Run(fmt.Sprint(recordCount), func(b *testing.B) {
 			memtables := newMeterWorkload().createMemtables(1200000/recordCount, recordCount)
 			for i := 0; b.Loop(); i++ {
-				sortRecords(&memtables[i%len(memtables)].arena, arenaPosition{}, keyspace.Span{})
+				sortRecords(&memtables[i%len(memtables)].arena, arenaPosition{}, keyspace.Span{}, func() {})
 			}
 			reportPerRecord(b, recordCount)
 		})

@@ -3,6 +3,8 @@ package engine
 import (
 	"sync"
 	"unsafe"
+
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 )
 
 // minRecordsPerChunk bounds the space that is lost at the end of a pooled chunk.
@@ -16,6 +18,11 @@ var chunkPools = [...]struct {
 	// free holds the address of each chunk's first byte, since a slice in an interface would need an allocation.
 	free sync.Pool
 }{{size: maxChunkSize, minDataBytes: 256 << 10}, {size: 4 << 10, minDataBytes: 12 << 10}, {size: 1 << 10, minDataBytes: 3 << 10}}
+
+var (
+	indexPool    bytepool.Sized[uint64]
+	locationPool bytepool.Sized[location]
+)
 
 // takePooledChunk returns an empty chunk for a memtable of dataBytes, or nil if a pooled one would waste too much.
 func takePooledChunk(dataBytes int64, recordSize int) []byte {
@@ -46,6 +53,7 @@ func (m *Memtable) Release() {
 			recycleChunk(chunk)
 		}
 		recycleChunk(m.openChunk)
+		indexPool.Recycle(m.slots)
 	case count < -1:
 		panic("Release of a released Memtable")
 	}

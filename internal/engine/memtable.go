@@ -237,7 +237,8 @@ func (m *Memtable) updateIndex() {
 }
 
 func (m *Memtable) resizeIndex(slotCount int) {
-	slots, mask := make([]uint64, slotCount), uint64(slotCount-1)
+	slots, mask := indexPool.Take(slotCount)[:slotCount], uint64(slotCount-1)
+	clear(slots)
 	for _, slot := range m.slots {
 		if slot == 0 {
 			continue
@@ -248,5 +249,6 @@ func (m *Memtable) resizeIndex(slotCount int) {
 		}
 		slots[i&mask] = slot
 	}
+	indexPool.Recycle(m.slots)
 	m.slots = slots
 }

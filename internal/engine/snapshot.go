@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
@@ -12,10 +13,13 @@ import (
 // Without that, every page of a scan would sort the whole of a large memtable.
 const minSortedRunLength = 4096
 
+const prefetchDistance = 4
+
 // sortedRun orders the records between the previous run's end and its own.
 type sortedRun struct {
 	locations []location
 	end       arenaPosition
+	isShared  bool
 }
 
 // MemtableSnapshot is a memtable at one instant. It is thread-safe, also while the memtable takes writes. The zero value is empty.
@@ -38,19 +42,30 @@ func (m *Memtable) Snapshot() MemtableSnapshot {
 func (s MemtableSnapshot) NewIterator(span keyspace.Span, direction table.Direction) table.Iterator {
 	return table.Concatenate(direction, min(s.arena.recordCount, 1), func(int) (table.Iterator, error) {
 		var newestFirst []table.Iterator
-		for _, run := range slices.Backward(s.listRuns(span)) {
+		for _, run := range slices.Backward(s.listRuns(span, func() {})) {
 			locations := run.locations[s.searchRun(run, span.Start):]
 			if span.End != "" {
 				locations = locations[:s.searchRun(sortedRun{locations: locations}, span.End)]
 			}
-			newestFirst = append(newestFirst, &runIterator{arena: &s.arena, locations: locations, direction: direction})
+			iterator := &runIterator{arena: &s.arena, locations: locations, direction: direction}
+			if !run.isShared {
+				iterator.owned = run.locations
+			}
+			newestFirst = append(newestFirst, iterator)
 		}
 		return table.Merge(direction, newestFirst...), nil
 	})
 }
 
+// SortInSteps does the sorting of later iterators in advance, and calls yield between steps of about a millisecond at most.
+func (s MemtableSnapshot) SortInSteps(yield func()) {
+	if s.arena.recordCount >= minSortedRunLength {
+		s.listRuns(keyspace.Span{}, yield)
+	}
+}
+
 // listRuns returns runs, oldest first, that cover the snapshot's records in span.
-func (s *MemtableSnapshot) listRuns(span keyspace.Span) []sortedRun {
+func (s *MemtableSnapshot) listRuns(span keyspace.Span, yield func()) []sortedRun {
 	shared := s.memtable.sortedRuns.Load()
 	var runs []sortedRun
 	var start arenaPosition
@@ -66,8 +81,9 @@ func (s *MemtableSnapshot) listRuns(span keyspace.Span) []sortedRun {
 	if isShared {
 		span = keyspace.Span{}
 	}
-	runs = append(runs, sortRecords(&s.arena, start, span))
+	runs = append(runs, sortRecords(&s.arena, start, span, yield))
 	if isShared {
+		runs[len(runs)-1].isShared = true
 		s.memtable.sortedRuns.CompareAndSwap(shared, &runs)
 	}
 	return runs
@@ -82,6 +98,7 @@ func (s *MemtableSnapshot) searchRun(run sortedRun, key keyspace.Key) int {
 type runIterator struct {
 	arena     *arena
 	locations []location // not yet visited
+	owned     []location // recycled after the last entry
 	direction table.Direction
 	current   location
 }
@@ -90,11 +107,17 @@ func (it *runIterator) Next() bool {
 	last := len(it.locations) - 1
 	switch {
 	case last < 0:
+		locationPool.Recycle(it.owned)
+		it.owned = nil
 		return false
 	case it.direction == table.Reverse:
 		it.current, it.locations = it.locations[last], it.locations[:last]
 	default:
 		it.current, it.locations = it.locations[0], it.locations[1:]
+		// In key order, the records are scattered over the arena.
+		if last > prefetchDistance {
+			prefetch.LoadSlice(it.arena.getRecord(it.locations[prefetchDistance]))
+		}
 	}
 	return true
 }

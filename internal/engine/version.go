@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
@@ -50,6 +51,7 @@ func (v *Version) Release() {
 // Get returns the newest entry of key. It reads from disk. The value belongs to the caller.
 func (v *Version) Get(key []byte) ([]byte, table.Presence, error) {
 	hash := table.HashKey(key)
+	v.prefetchFilters(hash)
 	for i, candidate := range v.tables {
 		if !v.references[i].Span.Contains(key) {
 			continue
@@ -68,6 +70,19 @@ func (v *Version) Get(key []byte) ([]byte, table.Presence, error) {
 		}
 	}
 	return nil, table.Absent, nil
+}
+
+// prefetchFilters lets the cache misses of all tables overlap.
+func (v *Version) prefetchFilters(hash table.KeyHash) {
+	for i, candidate := range v.tables {
+		prefetch.LoadValue(&v.references[i].Span)
+		prefetch.LoadValue(&candidate.cached)
+	}
+	for _, candidate := range v.tables {
+		if metadata := candidate.cached.metadata.Load(); metadata != nil {
+			metadata.PrefetchFilter(hash)
+		}
+	}
 }
 
 // NewIterator iterates over the newest entry of each key in span. The caller holds v until it is done with the iterator.

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
 // maxPooledSize keeps the buffers of rare large blocks out of the pool.
@@ -124,11 +126,9 @@ func (d *blockDecoder) getEntry(entryIndex int) (key, value []byte, isTombstone 
 	return d.keys[entry.keyStart:entry.keyEnd:entry.keyEnd], d.data[entry.valueStart:entry.valueEnd:entry.valueEnd], entry.isTombstone
 }
 
-// searchEntries returns the index of the first entry whose key is at least key, and whether the keys are equal.
-func searchEntries[K ~string | ~[]byte](d *blockDecoder, key K) (int, bool) {
-	return slices.BinarySearchFunc(d.entries, key, func(entry blockEntry, key K) int {
-		return bytes.Compare(d.keys[entry.keyStart:entry.keyEnd], []byte(key))
-	})
+// searchEntries returns the index of the first entry whose key is at least key.
+func (d *blockDecoder) searchEntries(key keyspace.Key) int {
+	return sort.Search(len(d.entries), func(i int) bool { return string(d.keys[d.entries[i].keyStart:d.entries[i].keyEnd]) >= string(key) })
 }
 
 // findKey compares each entry's suffix only, and builds no key.

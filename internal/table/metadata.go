@@ -11,6 +11,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/version"
 )
 
@@ -149,6 +150,12 @@ func (m *Metadata) MayContain(key []byte) bool { return m.MayContainHash(HashKey
 
 // MayContainHash is MayContain for a hashed key.
 func (m *Metadata) MayContainHash(hash KeyHash) bool { return queryFilter(m.filter, hash) }
+
+// PrefetchFilter starts loading what MayContainHash reads.
+func (m *Metadata) PrefetchFilter(hash KeyHash) {
+	line, _ := selectLine(m.filter, hash)
+	prefetch.LoadValue(line)
+}
 
 // MayContainPrefix returns false only if no key of the table starts with prefix. It tests prefix up to its last '/'.
 func (m *Metadata) MayContainPrefix(prefix []byte) bool {

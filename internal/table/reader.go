@@ -92,10 +92,10 @@ func (it *tableIterator) loadBlock() (err error) {
 	if err = it.decoder.decodeBlock(block, stored); err != nil {
 		return err
 	}
-	it.firstEntry, _ = searchEntries(it.decoder, it.span.Start)
+	it.firstEntry = it.decoder.searchEntries(it.span.Start)
 	it.endEntry = len(it.decoder.entries)
 	if it.span.End != "" {
-		it.endEntry, _ = searchEntries(it.decoder, it.span.End)
+		it.endEntry = it.decoder.searchEntries(it.span.End)
 	}
 	return nil
 }

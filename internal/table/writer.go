@@ -67,8 +67,10 @@ func (w *Writer) Reset(output io.Writer) {
 	}
 }
 
-// SetCompression changes the codec of the blocks that follow.
-func (w *Writer) SetCompression(compression Compression) { w.options.Compression = compression }
+// SetBlockFormat changes the size and codec of the blocks that follow.
+func (w *Writer) SetBlockFormat(blockSize int, compression Compression) {
+	w.options.BlockSize, w.options.Compression = min(blockSize, maxEntrySize), compression
+}
 
 // GetEntryCount returns the number of entries in the open table.
 func (w *Writer) GetEntryCount() int64 { return w.entryCount }

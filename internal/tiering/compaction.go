@@ -101,6 +101,12 @@ func (c *compactor) runCompactions(tasks []*task) {
 	defer packer.releaseBuffer()
 	for i, t := range tasks {
 		if t.err == nil && loadErr == nil {
+			runBytes := manifest.Manifest{Runs: sources[i].replaced}.GetBytes()
+			// A compaction that an operator asked for may be the run's last.
+			if t.done != nil {
+				runBytes = math.MaxInt64
+			}
+			packer.chooseBlockFormat(runBytes)
 			var inputEntryCount int64
 			sources[i].entries = inputs.newMergedIterator(sources[i].replaced, &inputEntryCount)
 			t.err = packer.writeRun(t.state, sources[i], &t.command.CommitCompaction.Output)

@@ -94,6 +94,16 @@ func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.C
 	return &packer{service: s, priority: priority, storedBytes: storedBytes, buffer: buffer, writer: table.NewWriter(buffer, options)}
 }
 
+// chooseBlockFormat prepares for a run of about runBytes. Compaction will rewrite a small one, so it may take a tenth more space
+// for a third of the CPU, in writing it and in each get.
+func (p *packer) chooseBlockFormat(runBytes int64) {
+	if runBytes < p.options.ObjectSize/2 {
+		p.writer.SetBlockFormat(p.options.BlockSize/4, table.CompressionFast)
+	} else {
+		p.writer.SetBlockFormat(p.options.BlockSize, table.ColdOptions.Compression)
+	}
+}
+
 func (p *packer) releaseBuffer() { p.buffers.returnBuffer(p.buffer) }
 
 // writeRun appends the source's tables to *run, which is complete after the next storeObject. An error of the source leaves the job's other runs valid.

@@ -53,7 +53,7 @@ func (u *uploader) runUploads(tasks []*task) {
 	u.encoding.Lock()
 	for _, t := range tasks {
 		if view, isFound := viewByRange[t.getRangeID()]; isFound {
-			packer.writer.SetCompression(u.chooseCompression(t.bytes))
+			packer.chooseBlockFormat(t.bytes)
 			t.command, t.err = u.writeUpload(packer, view)
 			view.Release()
 		} else {
@@ -66,14 +66,6 @@ func (u *uploader) runUploads(tasks []*task) {
 	if slices.ContainsFunc(views, func(view nodeapi.View) bool { return len(view.State.Manifest.Runs) >= u.options.MaxRunCount }) {
 		u.compactor.wakeup.Notify()
 	}
-}
-
-// chooseCompression saves two thirds of the CPU of a small upload. Compaction will rewrite its run, so the tenth more space is temporary.
-func (u *uploader) chooseCompression(inputBytes int64) table.Compression {
-	if inputBytes < u.options.ObjectSize/2 {
-		return table.CompressionFast
-	}
-	return table.ColdOptions.Compression
 }
 
 // sealGenerations ignores failures: the upload then covers what was sealed before, and the range stays due.
