@@ -117,7 +117,7 @@ func (c *testCluster) takeOutput(r *testReplica) {
 	var output Output
 	r.group.TakeOutput(&output)
 	for _, packed := range output.PackedAppends {
-		c.sendMessages([]Message{*r.group.(*Core).UnpackAppend(packed, &output)})
+		c.sendMessages([]Message{*r.group.(*Core).UnpackAppend(packed, new(UnpackingScratch))})
 	}
 	c.sendMessages(output.Messages)
 	if output.MustPersist || len(output.SyncedMessages) > 0 || output.SyncToken != 0 {

@@ -355,7 +355,7 @@ func (c *Core) GetPersisted(index keyspace.LogIndex) (HardState, []Entry) {
 func (c *Core) GetStatus() Status {
 	return Status{
 		HardState: c.state, Role: c.role, Leader: c.leader,
-		LastIndex:      c.log.getLastIndex(),
+		CompactedIndex: c.log.getStart().Index, LastIndex: c.log.getLastIndex(),
 		IsTransferring: c.leadership != nil && c.leadership.transferee != 0,
 	}
 }

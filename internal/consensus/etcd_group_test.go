@@ -239,7 +239,7 @@ func (g *etcdGroup) GetPersisted(index keyspace.LogIndex) (HardState, []Entry) {
 func (g *etcdGroup) GetStatus() Status {
 	return Status{
 		HardState: g.state, Role: g.role, Leader: g.leader,
-		LastIndex:      g.log.getLastIndex(),
+		CompactedIndex: g.log.compacted.Index, LastIndex: g.log.getLastIndex(),
 		IsTransferring: g.leadership != nil && g.leadership.isTransferring,
 	}
 }

@@ -72,9 +72,11 @@ const (
 // Status is a Group's state. Reading it is cheap and does not allocate.
 type Status struct {
 	HardState
-	Role      Role
-	Leader    keyspace.ReplicaID
-	LastIndex keyspace.LogIndex
+	Role   Role
+	Leader keyspace.ReplicaID
+	// CompactedIndex is the last index that is no longer in the log.
+	CompactedIndex keyspace.LogIndex
+	LastIndex      keyspace.LogIndex
 	// IsTransferring is set while a leader is handing over, and refuses proposals.
 	IsTransferring bool
 }
@@ -108,10 +110,6 @@ type Output struct {
 	Reads     []ReadState
 	// SnapshotTargets need entries that are compacted. Each is named once, and again only after ReportSnapshot or a new term.
 	SnapshotTargets []keyspace.ReplicaID
-
-	// unpacked is the last result of UnpackAppend, and unpackedData the memory of its entries.
-	unpacked     Message
-	unpackedData []byte
 }
 
 // Config is a Group's recovered state.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
@@ -10,7 +11,7 @@ const (
 	// entryOverheadBytes is the size of an Entry without its data.
 	entryOverheadBytes = 48
 	// maxIdleLogCapacity is the most entries that a nearly empty log keeps room for.
-	maxIdleLogCapacity = 16
+	maxIdleLogCapacity = 8
 )
 
 // entryLog is the retained part of a replica's log. It reuses its array, so a slice that it returns is valid only until the next change.
@@ -26,6 +27,8 @@ type entryLog struct {
 	// inlineBuffer is buffer while the range's traffic is low enough.
 	inlineBuffer [4]Entry
 }
+
+var entryArrays bytepool.Sized[Entry]
 
 func sumDataBytes(entries []Entry) (total int64) {
 	for i := range entries {
@@ -114,12 +117,21 @@ func (l *entryLog) appendEntry(entry Entry) {
 		l.dataBytes -= sumDataBytes(l.buffer[keptLength:])
 		l.buffer = slices.Delete(l.buffer, keptLength, len(l.buffer))
 	}
-	isGrowing := len(l.buffer) == cap(l.buffer)
-	l.buffer = append(l.buffer, entry)
-	if isGrowing {
-		clear(l.inlineBuffer[:])
+	if len(l.buffer) == cap(l.buffer) {
+		l.replaceBuffer(append(entryArrays.Take(len(l.buffer)+1), l.buffer...))
 	}
+	l.buffer = l.buffer[:len(l.buffer)+1]
+	// Copying the struct would read it back from the stack in wider words than it was written, which waits for all earlier stores.
+	added := &l.buffer[len(l.buffer)-1]
+	added.Index, added.Term, added.IsMembershipChange, added.Data = entry.Index, entry.Term, entry.IsMembershipChange, entry.Data
 	l.dataBytes += int64(len(entry.Data))
+}
+
+func (l *entryLog) replaceBuffer(buffer []Entry) {
+	if clear(l.buffer); cap(l.buffer) > len(l.inlineBuffer) {
+		entryArrays.Recycle(l.buffer)
+	}
+	l.buffer = buffer
 }
 
 // appendCopy is appendEntry for data that the log may not keep.
@@ -155,7 +167,8 @@ func (l *entryLog) compactPrefix(index keyspace.LogIndex) {
 	switch kept := l.buffer[l.offset:]; {
 	case len(kept) > l.offset:
 	case cap(l.buffer) > maxIdleLogCapacity+8*len(kept), cap(l.buffer) > len(l.inlineBuffer) && len(kept)+len(dropped) <= len(l.inlineBuffer)/2:
-		l.buffer, l.offset = append(l.inlineBuffer[:0], kept...), 0
+		l.replaceBuffer(append(l.inlineBuffer[:0], kept...))
+		l.offset = 0
 	default:
 		// The dropped entries outnumber the kept ones, so the two parts do not overlap.
 		for i := range kept {

@@ -40,7 +40,15 @@ type PackedAppend struct {
 	To keyspace.ReplicaID
 	// WireBytes estimates its size in a message.
 	WireBytes int64
-	after     keyspace.LogIndex
+	// The append holds the entries after the given index in the blocks [firstBlock, endBlock).
+	after                keyspace.LogIndex
+	firstBlock, endBlock int
+}
+
+// UnpackingScratch is the memory of one unpacked append.
+type UnpackingScratch struct {
+	message Message
+	data    []byte
 }
 
 var compressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -101,30 +109,40 @@ func (c *Core) PackLog() {
 	l.compactPrefix(c.applied)
 }
 
-// UnpackAppend returns the message of one of output's PackedAppends. It is valid until the next call with that output.
-func (c *Core) UnpackAppend(packed PackedAppend, output *Output) *Message {
-	p := c.log.packed
-	blockIndex, index := p.findBlock(packed.after+1), p.start.Index
-	if blockIndex > 0 {
-		index = p.blocks[blockIndex-1].last.Index
+// newAppend returns an append of whole blocks that starts after the given index.
+func (p *packedLog) newAppend(to keyspace.ReplicaID, after keyspace.LogIndex) PackedAppend {
+	packed := PackedAppend{To: to, after: after, firstBlock: p.findBlock(after + 1)}
+	for packed.endBlock = packed.firstBlock; packed.endBlock < len(p.blocks) && packed.WireBytes < maxAppendBytes; packed.endBlock++ {
+		packed.WireBytes += p.blocks[packed.endBlock].wireBytes
 	}
-	block := p.blocks[blockIndex]
-	if blockIndex < len(p.blocks)-1 {
-		buffer := bytepool.Reset(output.unpackedData)
-		var err error
-		if block.data, err = s2.Decode(buffer[:cap(buffer)], block.data); err != nil {
-			panic(fmt.Sprintf("replica %d: decompress the entries up to index %d: %v", c.id, block.last.Index, err))
+	return packed
+}
+
+// UnpackAppend returns the message of one of the last output's PackedAppends. It is valid until the next use of the core or of scratch.
+func (c *Core) UnpackAppend(packed PackedAppend, scratch *UnpackingScratch) *Message {
+	blocks, index := c.log.packed.blocks, c.log.packed.start.Index
+	if packed.firstBlock > 0 {
+		index = blocks[packed.firstBlock-1].last.Index
+	}
+	scratch.data = bytepool.Grow(bytepool.Reset(scratch.data), int(packed.WireBytes))
+	entries, buffer := scratch.message.Entries[:0], scratch.data[:packed.WireBytes]
+	for blockIndex := packed.firstBlock; blockIndex < packed.endBlock; blockIndex++ {
+		block := blocks[blockIndex]
+		if blockIndex < len(blocks)-1 {
+			var err error
+			if block.data, err = s2.Decode(buffer, block.data); err != nil {
+				panic(fmt.Sprintf("replica %d: decompress the entries up to index %d: %v", c.id, block.last.Index, err))
+			}
+			buffer = buffer[len(block.data):]
 		}
-		output.unpackedData = block.data
-	}
-	entries := output.unpacked.Entries[:0]
-	for reader := codec.NewReader(block.data); reader.HasMore(); {
-		index++
-		if entry := readEntryData(&reader, Position{Index: index, Term: block.last.Term}); index > packed.after {
-			entries = append(entries, entry)
+		for reader := codec.NewReader(block.data); reader.HasMore(); {
+			index++
+			if entry := readEntryData(&reader, Position{Index: index, Term: block.last.Term}); index > packed.after {
+				entries = append(entries, entry)
+			}
 		}
 	}
-	output.unpacked = c.newAppend(packed.To, packed.after, packed.after)
-	output.unpacked.Entries = entries
-	return &output.unpacked
+	scratch.message = c.newAppend(packed.To, packed.after, packed.after)
+	scratch.message.Entries = entries
+	return &scratch.message
 }

@@ -59,9 +59,9 @@ func (c *Core) newAppend(to keyspace.ReplicaID, after, last keyspace.LogIndex) M
 // takeAppend outputs one append that starts after the given index, and returns its last index and size. It takes at least one entry, if there is one.
 func (c *Core) takeAppend(to keyspace.ReplicaID, after keyspace.LogIndex, output *Output) (last keyspace.LogIndex, byteCount int64) {
 	if after < c.log.compacted.Index {
-		block := &c.log.packed.blocks[c.log.packed.findBlock(after+1)]
-		output.PackedAppends = append(output.PackedAppends, PackedAppend{To: to, WireBytes: block.wireBytes, after: after})
-		return block.last.Index, block.wireBytes
+		packed := c.log.packed.newAppend(to, after)
+		output.PackedAppends = append(output.PackedAppends, packed)
+		return c.log.packed.blocks[packed.endBlock-1].last.Index, packed.WireBytes
 	}
 	last = after
 	for entries := c.log.getEntries(after, c.log.getLastIndex()); len(entries) > 0 && byteCount < maxAppendBytes; entries = entries[1:] {

@@ -132,6 +132,6 @@ func (c *Call) Complete(response Response) {
 
 // Handler serves calls. A node serves them from its own replicas and never forwards; forwarding is a router's job.
 type Handler interface {
-	// Submit never blocks and does not keep the slice. It may complete calls before it returns.
+	// Submit never blocks, and may overwrite the slice but does not keep it. It may complete calls before it returns.
 	Submit(calls []*Call)
 }

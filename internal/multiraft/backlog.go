@@ -2,6 +2,8 @@ package multiraft
 
 import (
 	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
 const (
@@ -9,6 +11,8 @@ const (
 	backlogBurst = 5 * time.Millisecond
 	// maxBacklogDebt bounds the wait that appends which could not be deferred impose on the others.
 	maxBacklogDebt = time.Second
+	// busyRateDivisor lowers the rate of a worker that is behind with its requests.
+	busyRateDivisor = 4
 )
 
 // backlogPacer spreads a worker's appends to members that are behind over time, so that the node sends them at snapshot_rate.
@@ -25,8 +29,12 @@ func (w *worker) hasBacklogAllowance() bool {
 	return delay < backlogBurst || delay > maxBacklogDebt
 }
 
-func (s *slot) AdmitBacklog(byteCount int64, canWait bool) bool {
+func (s *slot) AdmitBacklog(to keyspace.NodeID, byteCount int64, canWait bool) bool {
 	w, m := s.worker, s.worker.manager
+	if canWait && s.IsAlive(to) && m.getNodeHealth(to).IsBacklogged && w.hasBacklogAllowance() {
+		// The receiver would drop what its inbox has no room for, and all of that would be sent again.
+		w.backlog.freeAt = w.now.Add(2 * backlogBurst)
+	}
 	if canWait && !w.hasBacklogAllowance() {
 		if !s.hasWaitingBacklog {
 			s.hasWaitingBacklog, w.backlog.waiting = true, append(w.backlog.waiting, s)
@@ -36,6 +44,9 @@ func (s *slot) AdmitBacklog(byteCount int64, canWait bool) bool {
 	delay := w.backlog.freeAt.Sub(w.now)
 	if delay < 0 || delay > maxBacklogDebt {
 		delay = 0
+	}
+	if w.isBehind {
+		byteCount *= busyRateDivisor
 	}
 	delay += time.Duration(byteCount * int64(len(m.workers)) * int64(time.Second) / m.System.GetSystemState().Settings.SnapshotRate)
 	w.backlog.freeAt = w.now.Add(min(delay, maxBacklogDebt))

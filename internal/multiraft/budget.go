@@ -112,14 +112,16 @@ func (w *worker) isOverCallBudget() bool {
 	return w.callBytes > m.MemoryLimit/16/int64(len(m.workers)) || m.budget.callBytes.Load()+w.callBytes-w.publishedCallBytes > m.budget.diskLimit.Load()/64
 }
 
-// isWALOverBudget reports whether the oldest segment must be freed. The budget also bounds the time and memory of recovery.
-func (m *Manager) isWALOverBudget() bool {
+// getWALBudget returns the size of closed segments above which the oldest must be freed. It also bounds the time and memory of recovery.
+func (m *Manager) getWALBudget() int64 {
 	b := &m.budget
 	if peer.DiskState(b.diskState.Load()) >= peer.DiskAtLimit || b.refusedWrite.isRecent() || b.getPeakBytes() > b.getDiskShare(truncationPercent) {
-		return m.log.GetClosedBytes() > 0
+		return 0
 	}
-	return m.log.GetClosedBytes() > min(2*m.getMemtableBudget(), b.diskLimit.Load()/8)
+	return min(2*m.getMemtableBudget(), b.diskLimit.Load()/8)
 }
+
+func (m *Manager) isWALOverBudget() bool { return m.log.GetClosedBytes() > m.getWALBudget() }
 
 // GetCacheLimit implements nodeapi.Host.
 func (m *Manager) GetCacheLimit() (blockBytes, metadataBytes int64) {
@@ -208,14 +210,14 @@ func (w *worker) admitWrites(byteCount, percent int64) bool {
 }
 
 // settleAdmissions replaces the bytes that were admitted since the last call by the growth of the replicas' unapplied logs.
-func (w *worker) settleAdmissions(growth int64) {
-	if delta := growth - (w.admittedBytes - w.unsharedBytes); delta != 0 {
+func (w *worker) settleAdmissions() {
+	if delta := w.logGrowth - (w.admittedBytes - w.unsharedBytes); delta != 0 {
 		w.manager.budget.unappliedBytes.Add(delta)
 	}
 	if delta := w.callBytes - w.publishedCallBytes; delta != 0 {
 		w.manager.budget.callBytes.Add(delta)
 	}
-	w.admittedBytes, w.unsharedBytes, w.publishedCallBytes = 0, 0, w.callBytes
+	w.logGrowth, w.admittedBytes, w.unsharedBytes, w.publishedCallBytes = 0, 0, 0, w.callBytes
 }
 
 // measureLogGrowth returns the change of the replica's unapplied bytes since the last call.
@@ -285,7 +287,7 @@ func (m *Manager) getEvictionTarget(use diskUse) (byteCount int64) {
 }
 
 func (m *Manager) getHealth() peer.Health {
-	return peer.Health{IsDiskStalled: m.isDiskStalled.Load(), Disk: peer.DiskState(m.budget.diskState.Load()), IsLeaving: m.isLeaving.Load()}
+	return peer.Health{IsDiskStalled: m.isDiskStalled.Load(), Disk: peer.DiskState(m.budget.diskState.Load()), IsLeaving: m.isLeaving.Load(), IsBacklogged: m.isBacklogged()}
 }
 
 func (m *Manager) getNodeHealth(nodeID keyspace.NodeID) peer.Health {

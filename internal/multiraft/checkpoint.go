@@ -80,10 +80,11 @@ func (m *Manager) writeMemtables(jobs []*checkpointJob) (closeFile func(), err e
 }
 
 func (m *Manager) addMemtables(writer *engine.FileWriter, jobs []*checkpointJob) error {
-	createdAt := m.Scheduler.Now().UnixNano()
+	createdAt, yielder := m.Scheduler.Now().UnixNano(), m.Scheduler.NewYielder()
 	for _, job := range jobs {
 		var references []engine.Reference
 		for _, memtable := range job.view.Memtables {
+			memtable.SortInSteps(yielder.YieldIfDue)
 			span := job.view.State.Descriptor.Span
 			reference, isEmpty, err := writer.AddTable(memtable.NewIterator(span, table.Forward), memtable.GetGeneration(), span, createdAt)
 			if err != nil {

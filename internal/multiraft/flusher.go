@@ -1,9 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -31,6 +28,7 @@ func (m *Manager) runFlusher() {
 		if needsScan {
 			scannedAt, err = now, m.flushCandidates(m.listDueFlushes())
 			m.truncateLogs()
+			m.expireIdleRecords()
 		}
 		if used, limit := m.budget.memtableBytes.Load(), m.getMemtableBudget(); used > limit && err == nil {
 			err = m.flushCandidates(sweep.takeCandidates(m, max(used-limit, min(limit/8, maxFlushBytes))))
@@ -79,53 +77,4 @@ func (m *Manager) flushCandidates(candidates []flushCandidate) error {
 		leased, _ := tryAcquireLeases(batches[index])
 		return m.flushLeased(leased)
 	})
-}
-
-// followerLogWeight makes a follower's log, which only a second failure would need, go before a leader's that is up to so many times longer.
-const followerLogWeight = 16
-
-type retainedLog struct {
-	slot      *slot
-	byteCount int64
-	// The logs with the highest priority are cut first.
-	priority int64
-}
-
-// truncateLogs frees the WAL segments that checkpoints cover, and the longest retained logs if memory requires it.
-func (m *Manager) truncateLogs() {
-	logs := m.retainedLogs[:0]
-	defer func() { m.retainedLogs = logs[:0]; clear(logs) }()
-	var excessBytes, heldBytes int64
-	// This is read before the scan, so it is below any record that the scan misses.
-	neededSequence := m.log.GetLastSequence() + 1
-	m.visitSelectedSlots(func(s *slot) bool {
-		if s.oldestSequence != 0 {
-			neededSequence = min(neededSequence, s.oldestSequence)
-		}
-		return s.needsScan(scanLog)
-	}, func(s *slot) {
-		byteCount := s.replica.GetLogBytes()
-		s.setScanFlag(scanLog, byteCount > 0)
-		if s.worker.now.Before(s.logHoldUntil) && heldBytes+byteCount <= m.MemoryLimit/16 {
-			heldBytes += byteCount
-		} else if byteCount > 0 {
-			log := retainedLog{slot: s, byteCount: byteCount, priority: byteCount}
-			if s.replica.IsFollowing() {
-				log.priority *= followerLogWeight
-			}
-			logs = append(logs, log)
-			excessBytes += byteCount
-		}
-	})
-	m.log.TruncateBefore(neededSequence)
-	if excessBytes -= cmp.Or(m.Tuning.LogBudget, m.MemoryLimit/8); excessBytes <= 0 {
-		return
-	}
-	// Sacrificing the longest logs lets the most ranges still catch up without a snapshot.
-	slices.SortStableFunc(logs, func(a, b retainedLog) int { return cmp.Compare(b.priority, a.priority) })
-	var slots []*slot
-	for i := 0; i < len(logs) && excessBytes > 0; i++ {
-		slots, excessBytes = append(slots, logs[i].slot), excessBytes-logs[i].byteCount
-	}
-	runOnSlots(slots, func(_ int, s *slot) { s.replica.CompactAppliedLog() })
 }

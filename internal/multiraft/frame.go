@@ -66,26 +66,20 @@ func (m *Manager) dispatchMessages(from keyspace.NodeID, payload []byte) {
 }
 
 func (w *worker) deliverMessages(from keyspace.NodeID, envelopes []byte) {
-	var slots [chunkLength]*slot
-	var sizes [chunkLength]uintptr
-	lookahead := prefetch.NewLookahead(envelopes)
+	targets, lookahead := w.targets, prefetch.NewLookahead(envelopes)
 	for reader := codec.NewReader(envelopes); reader.HasMore(); {
-		chunk, count := reader, 0
-		for ; reader.HasMore() && count < chunkLength; count++ {
-			// Another core wrote the envelopes, and each header depends on the one before.
-			lookahead.Advance(reader.GetRemaining())
-			rangeID, body := readEnvelopeHeader(&reader)
-			if slots[count], sizes[count] = w.slots.guessSlot(rangeID), leaderSize; isAppend(body) {
-				sizes[count] = followerSize
-			}
+		// Another core wrote the envelopes, and each header depends on the one before.
+		lookahead.Advance(reader.GetRemaining())
+		rangeID, body := readEnvelopeHeader(&reader)
+		size := leaderSize
+		if isAppend(body) {
+			size = followerSize
 		}
-		for i := range count {
-			prefetchSlot(slots[i], sizes[i])
-		}
-		prefetchApply(slots[:count])
-		w.deliverChunk(from, chunk, count)
-		w.processDirty()
+		targets = append(targets, eventTarget{rangeID: rangeID, size: size})
 	}
+	w.guessSlots(targets)
+	reader := codec.NewReader(envelopes)
+	w.deliverEvents(targets, func(int) { w.deliverMessage(from, &reader) })
 }
 
 // isAppend reports whether the body of an envelope holds an append.
@@ -95,20 +89,16 @@ func isAppend(body []byte) bool {
 	return consensus.MessageKind(reader.ReadUint8()) == consensus.MessageAppend
 }
 
-// deliverChunk delivers the next count envelopes.
-func (w *worker) deliverChunk(from keyspace.NodeID, reader codec.Reader, count int) {
+// deliverMessage delivers the next envelope.
+func (w *worker) deliverMessage(from keyspace.NodeID, reader *codec.Reader) {
 	envelope, message := &w.envelope, &w.message
 	envelope.Message = message
-	for range count {
-		if err := readEnvelope(&reader, envelope); err != nil {
-			w.manager.Logger.Error("dropped a malformed message", "from", from, "error", err)
-			continue
-		}
-		if s := w.findAddressee(envelope.RangeID, message); s != nil {
-			s.replica.HandleMessage(from, envelope)
-		} else if message.Kind == consensus.MessageQueryLeader {
-			w.outbox.addEnvelope(from, &replica.Envelope{RangeID: envelope.RangeID, Message: replica.NewNotLeaderMessage(message)})
-		}
+	if err := readEnvelope(reader, envelope); err != nil {
+		w.manager.Logger.Error("dropped a malformed message", "from", from, "error", err)
+	} else if s := w.findAddressee(envelope.RangeID, message); s != nil {
+		s.replica.HandleMessage(from, envelope)
+	} else if message.Kind == consensus.MessageQueryLeader {
+		w.outbox.addEnvelope(from, &replica.Envelope{RangeID: envelope.RangeID, Message: replica.NewNotLeaderMessage(message)})
 	}
 }
 

@@ -39,3 +39,12 @@ func (m *Manager) CountSkippableScans() int {
 	}
 	return min(int(m.replicaCount.Load())/replicasPerSkippedScan, maxSkippedScanCount)
 }
+
+// expireIdleRecords frees the deduplication records of the ranges whose writes have stopped.
+func (m *Manager) expireIdleRecords() {
+	idleSince := kv.NewStamp(m.Scheduler.Now().Add(-m.Tuning.DeduplicationWindow - m.Tuning.MaintenanceInterval))
+	m.visitSelectedSlots(func(s *slot) bool { return s.mayHoldRecords && s.lastPersistStamp < idleSince }, func(s *slot) {
+		s.mayHoldRecords = false
+		s.replica.ExpireIdleRecords()
+	})
+}

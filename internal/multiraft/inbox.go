@@ -21,9 +21,15 @@ type peerChange struct {
 	hasRestarted bool
 }
 
+// queuedCall repeats the call's range ID, so that the worker can load the replica and the call at the same time.
+type queuedCall struct {
+	call    *kv.Call
+	rangeID keyspace.RangeID
+}
+
 // inbox holds the events that wait for a worker.
 type inbox struct {
-	calls []*kv.Call
+	calls []queuedCall
 	// messages lists the consecutive parts of messageData.
 	messages    []messageRun
 	messageData []byte
@@ -43,18 +49,34 @@ func (i *inbox) takeBatch() inbox {
 	return batch
 }
 
-func (w *worker) enqueueCall(call *kv.Call) {
+// SubmitCalls starts valid calls of any kind but node methods, and overwrites the slice. It never blocks.
+func (m *Manager) SubmitCalls(calls []*kv.Call) {
+	for len(calls) > 0 {
+		calls = m.getWorker(calls[0].RangeID).enqueueCalls(calls)
+	}
+}
+
+// enqueueCalls takes the calls that belong to this worker, and returns the others.
+func (w *worker) enqueueCalls(calls []*kv.Call) []*kv.Call {
+	var refused []*kv.Call
+	others := calls[:0]
 	w.inboxMutex.Lock()
-	queuedCount := len(w.inbox.calls)
-	if queuedCount < maxQueuedCallCount {
-		w.inbox.calls = append(w.inbox.calls, call)
+	for _, call := range calls {
+		switch {
+		case w.manager.getWorker(call.RangeID) != w:
+			others = append(others, call)
+		case len(w.inbox.calls) < maxQueuedCallCount:
+			w.inbox.calls = append(w.inbox.calls, queuedCall{call: call, rangeID: call.RangeID})
+		default:
+			refused = append(refused, call)
+		}
 	}
 	w.inboxMutex.Unlock()
-	if queuedCount == 0 {
-		w.signal.Notify()
-	} else if queuedCount >= maxQueuedCallCount {
+	w.signal.Notify()
+	for _, call := range refused {
 		call.Complete(kv.Response{Status: kv.StatusRetry, Message: overloadMessage})
 	}
+	return others
 }
 
 // enqueueMessages copies envelopes that belong to this worker, unless its inbox is full.
@@ -62,9 +84,10 @@ func (w *worker) enqueueMessages(from keyspace.NodeID, envelopes []byte) {
 	m := w.manager
 	w.inboxMutex.Lock()
 	// Leaders need only a majority, so nothing else limits what reaches a node that is slower than the others. They send dropped entries again.
-	if int64(len(w.inbox.messageData))*int64(len(m.workers)) > m.MemoryLimit/32 {
+	if int64(len(w.inbox.messageData)) > m.getInboxLimit() {
 		m.metrics.droppedMessageBytes.Add(float64(len(envelopes)))
 	} else {
+		w.queuedMessageBytes.Add(int64(len(envelopes)))
 		w.inbox.messages = append(w.inbox.messages, messageRun{from: from, size: len(envelopes)})
 		w.inbox.messageData = append(bytepool.Grow(w.inbox.messageData, len(envelopes)), envelopes...)
 	}
@@ -80,3 +103,10 @@ func (w *worker) enqueuePeerChange(change peerChange) {
 	w.inboxMutex.Unlock()
 	w.signal.Notify()
 }
+
+// isBacklogged reports whether a worker's messages fill a quarter of its inbox.
+func (m *Manager) isBacklogged() bool {
+	return slices.ContainsFunc(m.workers, func(w *worker) bool { return w.queuedMessageBytes.Load() > m.getInboxLimit()/4 })
+}
+
+func (m *Manager) getInboxLimit() int64 { return m.MemoryLimit / 32 / int64(len(m.workers)) }

@@ -13,6 +13,9 @@ func TestInboxOfASlowWorkerStaysWithinItsMemoryShare(t *testing.T) {
 	for range 100 {
 		m.workers[0].enqueueMessages(2, make([]byte, frameBytes))
 	}
+	if !m.getHealth().IsBacklogged {
+		t.Error("the node does not report its full inbox")
+	}
 	queued := &m.workers[0].inbox
 	if size := len(queued.messageData); size != memoryLimit/64+frameBytes || size != len(queued.messages)*frameBytes {
 		t.Errorf("the inbox holds %d bytes in %d runs, expected one frame more than %d bytes", size, len(queued.messages), memoryLimit/64)

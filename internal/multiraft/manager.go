@@ -16,7 +16,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/cold"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/peer"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
@@ -65,8 +64,7 @@ type Manager struct {
 	snapshotPacer             pacer
 	overflowSignal            sched.Signal
 	overflowPermits           *sched.Semaphore
-	// retainedLogs is scratch space of the flusher.
-	retainedLogs []retainedLog
+	retainedLogs              retainedLogs
 
 	mutex sync.Mutex
 	// peerCounts gives the number of ranges that this node shares with each other node.
@@ -92,9 +90,6 @@ func (m *Manager) Start(coldReader *cold.Reader, methods *nodeapi.Registry) {
 		m.Scheduler.Go(task)
 	}
 }
-
-// SubmitCall starts a valid call of any kind but a node method. It never blocks.
-func (m *Manager) SubmitCall(call *kv.Call) { m.getWorker(call.RangeID).enqueueCall(call) }
 
 func (m *Manager) getWorker(rangeID keyspace.RangeID) *worker {
 	return m.workers[uint64(rangeID)%uint64(len(m.workers))]

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/peer"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -64,6 +65,7 @@ func (m *Manager) refreshDiskLimit() (ballastBytes int64, err error) {
 	limit = min(limit, (m.getAllocatedBytes()+freeBytes)/100*diskSharePercent)
 	m.budget.diskLimit.Store(limit)
 	m.log.LimitSegmentSize(max(limit/128, minSegmentBytes))
+	m.log.SetRecyclingLimit(m.getWALBudget())
 	m.Checkpoints.LimitSegmentSize(max(limit/256, minSegmentBytes))
 	return min(min(configured, totalBytes)/32, maxBallastBytes) / vfs.BlockSize * vfs.BlockSize, nil
 }
@@ -76,7 +78,7 @@ func (m *Manager) monitorSpace() {
 		if err := m.Ballast.Resize(ballastBytes); err != nil {
 			m.Logger.Debug("cannot resize the ballast file", "error", err)
 		}
-		m.Scheduler.Sleep(2 * m.Tuning.TickInterval)
+		sched.SleepUntilTick(m.Scheduler, 2*m.Tuning.TickInterval)
 	}
 }
 
@@ -109,6 +111,6 @@ func (m *Manager) monitorHealth() {
 			m.Logger.Warn("disk stall state changed", "is_stalled", isStalled)
 			m.handlePeerEvent(m.NodeID, peer.Suspected)
 		}
-		m.Scheduler.Sleep(interval)
+		sched.SleepUntilTick(m.Scheduler, interval)
 	}
 }

@@ -85,6 +85,8 @@ type Tuning struct {
 	HotBlockSize int
 	// SnapshotChunkSize is the most table data in one snapshot message.
 	SnapshotChunkSize int64
+	// CachedReplicaCount is the number of replicas that fit in the cache of a worker's core.
+	CachedReplicaCount int
 }
 
 func (t Tuning) addDefaults() Tuning {
@@ -102,5 +104,6 @@ func (t Tuning) addDefaults() Tuning {
 	t.MaxMemtableSize = cmp.Or(t.MaxMemtableSize, 16<<20)
 	t.CompactionInputCount = cmp.Or(t.CompactionInputCount, 16)
 	t.SnapshotChunkSize = cmp.Or(t.SnapshotChunkSize, 1<<20)
+	t.CachedReplicaCount = cmp.Or(t.CachedReplicaCount, 256)
 	return t
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/wal"
 )
 
@@ -38,6 +39,14 @@ func newTestRecovery(t *testing.T) *recovery {
 		t.Fatal(err)
 	}
 	return recovered
+}
+
+func (r *recovery) replayRecord(sequence wal.Sequence, record []byte) error {
+	replay := newParallelReplay(sched.NewReal(), r, 2)
+	if err := replay.addRecord(sequence, record); err != nil {
+		return err
+	}
+	return replay.finishReplay()
 }
 
 func TestReplaySkipsSupersededRecordsAndReplacesConflicts(t *testing.T) {

@@ -1,8 +1,6 @@
 package multiraft
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,7 +19,8 @@ import (
 
 // recoveredReplica is a checkpoint onto which the WAL is being replayed.
 type recoveredReplica struct {
-	checkpoint replica.Checkpoint
+	// checkpoint is a separate object, since other tasks write it while the WAL is parsed.
+	checkpoint *replica.Checkpoint
 	hot        hotRecord
 	// sequence is the last WAL record that the stored checkpoint includes; oldestSequence is the first that was replayed onto it.
 	sequence, oldestSequence wal.Sequence
@@ -30,14 +29,6 @@ type recoveredReplica struct {
 type recovery struct {
 	replicas   map[keyspace.RangeID]*recoveredReplica
 	tombstones map[keyspace.RangeID]keyspace.ReplicaID
-	// entries is the buffer of the update that is being replayed.
-	entries []consensus.Entry
-	// replayRecord skips the updates of other shards' ranges.
-	shardIndex, shardCount uint64
-}
-
-func (r *recovery) ownsRange(rangeID keyspace.RangeID) bool {
-	return uint64(rangeID)%r.shardCount == r.shardIndex
 }
 
 // Open recovers the node's replicas from the checkpoint records and the WAL, and connects them to their peers.
@@ -54,7 +45,7 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 		SegmentSize: m.Tuning.WALSegmentSize,
 	}, replay.addRecord)
 	if err == nil {
-		err = replay.finishReplay(recovered)
+		err = replay.finishReplay()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open the WAL: %w", err)
@@ -121,7 +112,7 @@ func (m *Manager) restoreReplica(recovered *recoveredReplica, version *engine.Ve
 	recovered.checkpoint.IsDisposable = true
 	w.runLocked(func() {
 		w.lastSequence = m.log.GetLastSequence()
-		s := w.addSlot(&recovered.checkpoint, replica.HotTier{Version: version, EvictedGeneration: recovered.hot.EvictedGeneration})
+		s := w.addSlot(recovered.checkpoint, replica.HotTier{Version: version, EvictedGeneration: recovered.hot.EvictedGeneration})
 		s.oldestSequence, s.recentSequence = recovered.oldestSequence, recovered.oldestSequence
 		if state := recovered.checkpoint.State; state != nil {
 			m.spans.replaceSpans(nil, spanEntry{span: state.Descriptor.Span, slot: s})
@@ -130,7 +121,7 @@ func (m *Manager) restoreReplica(recovered *recoveredReplica, version *engine.Ve
 }
 
 func loadCheckpoints(records map[string][]byte) (*recovery, error) {
-	r := &recovery{replicas: map[keyspace.RangeID]*recoveredReplica{}, tombstones: map[keyspace.RangeID]keyspace.ReplicaID{}, shardCount: 1}
+	r := &recovery{replicas: map[keyspace.RangeID]*recoveredReplica{}, tombstones: map[keyspace.RangeID]keyspace.ReplicaID{}}
 	for _, key := range slices.Sorted(maps.Keys(records)) {
 		name, number, isRangeRecord := strings.Cut(key, "/")
 		if !isRangeRecord {
@@ -149,7 +140,7 @@ func loadCheckpoints(records map[string][]byte) (*recovery, error) {
 
 func (r *recovery) ensureReplica(rangeID keyspace.RangeID) *recoveredReplica {
 	if r.replicas[rangeID] == nil {
-		r.replicas[rangeID] = &recoveredReplica{checkpoint: replica.Checkpoint{RangeID: rangeID}}
+		r.replicas[rangeID] = &recoveredReplica{checkpoint: &replica.Checkpoint{RangeID: rangeID}}
 	}
 	return r.replicas[rangeID]
 }
@@ -171,54 +162,11 @@ func (r *recovery) loadRecord(prefix string, rangeID keyspace.RangeID, value []b
 			return err
 		}
 		recovered, reader := r.ensureReplica(rangeID), codec.NewReader(record.Entries)
-		saved := &recovered.checkpoint
+		saved := recovered.checkpoint
 		recovered.sequence, saved.Entries = record.Sequence, consensus.ReadEntries(&reader, nil)
 		saved.ReplicaID, saved.HardState, saved.Applied, saved.Deduplication = record.ReplicaID, record.HardState, record.Applied, record.Deduplication
 		return reader.GetError()
 	default:
 		return fmt.Errorf("%w: unknown record type", codec.ErrCorrupt)
 	}
-}
-
-func (r *recovery) replayRecord(sequence wal.Sequence, record []byte) error {
-	for reader := codec.NewReader(record); reader.HasMore(); {
-		update, err := readLogUpdate(&reader, r.entries[:0])
-		if err != nil {
-			return err
-		}
-		r.entries = update.entries
-		if !r.ownsRange(update.rangeID) || update.replicaID < r.tombstones[update.rangeID] {
-			continue
-		}
-		// A replica without data can have voted before its first checkpoint.
-		recovered := r.ensureReplica(update.rangeID)
-		recovered.checkpoint.ReplicaID = cmp.Or(recovered.checkpoint.ReplicaID, update.replicaID)
-		if sequence <= recovered.sequence {
-			continue
-		}
-		if err := replayUpdate(&recovered.checkpoint, update); err != nil {
-			return fmt.Errorf("%w: WAL record %d, range %d: %w", codec.ErrCorrupt, sequence, update.rangeID, err)
-		}
-		recovered.oldestSequence = cmp.Or(recovered.oldestSequence, sequence)
-	}
-	return nil
-}
-
-func replayUpdate(saved *replica.Checkpoint, update logUpdate) error {
-	if update.replicaID != saved.ReplicaID {
-		return fmt.Errorf("the update is for replica %d, the checkpoint for replica %d", update.replicaID, saved.ReplicaID)
-	}
-	saved.HardState = update.hardState
-	if len(update.entries) == 0 {
-		return nil
-	}
-	firstIndex, lastIndex := update.entries[0].Index, saved.Applied.Index+keyspace.LogIndex(len(saved.Entries))
-	if firstIndex <= saved.Applied.Index || firstIndex > lastIndex+1 {
-		return fmt.Errorf("entry %d does not continue the log from %d to %d", firstIndex, saved.Applied.Index, lastIndex)
-	}
-	for i := range update.entries {
-		update.entries[i].Data = bytes.Clone(update.entries[i].Data)
-	}
-	saved.Entries = append(saved.Entries[:firstIndex-saved.Applied.Index-1], update.entries...)
-	return nil
 }

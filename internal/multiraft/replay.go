@@ -1,70 +1,144 @@
 package multiraft
 
 import (
-	"maps"
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
 
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/wal"
 )
 
-// replayBatchBytes is how much of the WAL the shards replay between two synchronizations.
+// replayBatchBytes is how much of the WAL is parsed between two synchronizations.
 const replayBatchBytes = 4 << 20
 
-// parallelReplay replays the WAL with one task for each shard of the ranges. Every shard parses every record, which costs little
-// next to the cache misses and page faults of storing its own ranges' entries.
-type parallelReplay struct {
-	scheduler sched.Scheduler
-	shards    []*recovery
-	// data holds the records that are not replayed yet. The one with sequence firstSequence+i ends at ends[i].
-	data          []byte
-	ends          []int
-	firstSequence wal.Sequence
+// replayedUpdate is a log update that its replica's checkpoint lacks.
+type replayedUpdate struct {
+	logUpdate
+	sequence wal.Sequence
+	target   *replica.Checkpoint
 }
 
-// newParallelReplay distributes the replicas of whole over shardCount shards.
-func newParallelReplay(scheduler sched.Scheduler, whole *recovery, shardCount int) *parallelReplay {
-	p := &parallelReplay{scheduler: scheduler}
-	for index := range shardCount {
-		shard := &recovery{replicas: maps.Clone(whole.replicas), tombstones: whole.tombstones, shardIndex: uint64(index), shardCount: uint64(shardCount)}
-		maps.DeleteFunc(shard.replicas, func(rangeID keyspace.RangeID, _ *recoveredReplica) bool { return !shard.ownsRange(rangeID) })
-		p.shards = append(p.shards, shard)
-	}
+// replayBatch holds consecutive WAL records, and the updates in them for each shard of the ranges.
+type replayBatch struct {
+	data    []byte
+	entries []consensus.Entry
+	shards  [][]replayedUpdate
+}
+
+// parallelReplay parses one batch of the WAL while a task for each shard stores the entries of the previous one, which costs mostly page faults.
+type parallelReplay struct {
+	*recovery
+	scheduler      sched.Scheduler
+	parsed, stored replayBatch
+	// storing is the result of storing that batch, or nil.
+	storing *sched.Future[struct{}]
+}
+
+func newParallelReplay(scheduler sched.Scheduler, target *recovery, shardCount int) *parallelReplay {
+	p := &parallelReplay{recovery: target, scheduler: scheduler}
+	p.parsed.shards, p.stored.shards = make([][]replayedUpdate, shardCount), make([][]replayedUpdate, shardCount)
 	return p
 }
 
 // addRecord is a wal.ReplayFunc.
 func (p *parallelReplay) addRecord(sequence wal.Sequence, record []byte) error {
-	if len(p.ends) == 0 {
-		p.firstSequence = sequence
-	}
-	p.data = append(p.data, record...)
-	if p.ends = append(p.ends, len(p.data)); len(p.data) < replayBatchBytes {
-		return nil
-	}
-	return p.replayBatch()
-}
-
-func (p *parallelReplay) replayBatch() error {
-	data, ends := p.data, p.ends
-	p.data, p.ends = data[:0], ends[:0]
-	return sched.RunParallel(p.scheduler, len(p.shards), len(p.shards), func(shardIndex int) error {
-		start := 0
-		for index, end := range ends {
-			if err := p.shards[shardIndex].replayRecord(p.firstSequence+wal.Sequence(index), data[start:end]); err != nil {
-				return err
-			}
-			start = end
+	batch := &p.parsed
+	batch.data = append(batch.data, record...)
+	for reader := codec.NewReader(batch.data[len(batch.data)-len(record):]); reader.HasMore(); {
+		update, err := readLogUpdate(&reader, batch.entries)
+		if err != nil {
+			return err
 		}
+		target, keptCount := p.findTarget(&update, sequence), len(batch.entries)
+		if batch.entries = update.entries; target == nil {
+			batch.entries = batch.entries[:keptCount]
+			continue
+		}
+		update.entries = slices.Clip(update.entries[keptCount:])
+		shard := &batch.shards[uint64(update.rangeID)%uint64(len(batch.shards))]
+		*shard = append(*shard, replayedUpdate{logUpdate: update, sequence: sequence, target: target})
+	}
+	if len(batch.data) < replayBatchBytes {
 		return nil
-	})
+	}
+	return p.startStoring()
 }
 
-// finishReplay replays the last records, and adds the replicas that only the WAL names to whole.
-func (p *parallelReplay) finishReplay(whole *recovery) error {
-	err := p.replayBatch()
-	for _, shard := range p.shards {
-		maps.Copy(whole.replicas, shard.replicas)
+// findTarget returns the checkpoint that lacks the update, or nil.
+func (r *recovery) findTarget(update *logUpdate, sequence wal.Sequence) *replica.Checkpoint {
+	recovered := r.replicas[update.rangeID]
+	if recovered != nil && sequence <= recovered.sequence || update.replicaID < r.tombstones[update.rangeID] {
+		return nil
+	}
+	if recovered == nil {
+		// A replica without data can have voted before its first checkpoint.
+		recovered = r.ensureReplica(update.rangeID)
+	}
+	recovered.oldestSequence = cmp.Or(recovered.oldestSequence, sequence)
+	return recovered.checkpoint
+}
+
+func (p *parallelReplay) waitUntilStored() (err error) {
+	if p.storing != nil {
+		_, err = p.storing.Wait(time.Time{})
 	}
 	return err
+}
+
+func (p *parallelReplay) startStoring() error {
+	if err := p.waitUntilStored(); err != nil {
+		return err
+	}
+	p.stored, p.parsed = p.parsed, replayBatch{data: p.stored.data[:0], entries: p.stored.entries[:0], shards: p.stored.shards}
+	for i := range p.parsed.shards {
+		p.parsed.shards[i] = p.parsed.shards[i][:0]
+	}
+	shards, storing := p.stored.shards, sched.NewFuture[struct{}](p.scheduler)
+	p.storing = storing
+	p.scheduler.Go(func() {
+		storing.Resolve(struct{}{}, sched.RunParallel(p.scheduler, len(shards), len(shards), func(shardIndex int) error {
+			for i := range shards[shardIndex] {
+				update := &shards[shardIndex][i]
+				if err := replayUpdate(update.target, &update.logUpdate); err != nil {
+					return fmt.Errorf("%w: WAL record %d, range %d: %w", codec.ErrCorrupt, update.sequence, update.rangeID, err)
+				}
+			}
+			return nil
+		}))
+	})
+	return nil
+}
+
+// finishReplay stores the last records.
+func (p *parallelReplay) finishReplay() error {
+	if err := p.startStoring(); err != nil {
+		return err
+	}
+	return p.waitUntilStored()
+}
+
+func replayUpdate(saved *replica.Checkpoint, update *logUpdate) error {
+	if saved.ReplicaID = cmp.Or(saved.ReplicaID, update.replicaID); update.replicaID != saved.ReplicaID {
+		return fmt.Errorf("the update is for replica %d, the checkpoint for replica %d", update.replicaID, saved.ReplicaID)
+	}
+	saved.HardState = update.hardState
+	if len(update.entries) == 0 {
+		return nil
+	}
+	firstIndex, lastIndex := update.entries[0].Index, saved.Applied.Index+keyspace.LogIndex(len(saved.Entries))
+	if firstIndex <= saved.Applied.Index || firstIndex > lastIndex+1 {
+		return fmt.Errorf("entry %d does not continue the log from %d to %d", firstIndex, saved.Applied.Index, lastIndex)
+	}
+	for i := range update.entries {
+		update.entries[i].Data = bytes.Clone(update.entries[i].Data)
+	}
+	saved.Entries = append(saved.Entries[:firstIndex-saved.Applied.Index-1], update.entries...)
+	return nil
 }

@@ -24,8 +24,10 @@ type slot struct {
 	isDirty                                   bool
 	isTicking                                 bool
 	isDestroyed                               bool
+	skippableTickCount                        uint8
 	pendingScans                              scanFlags
 	mayNeedCompaction, mayHaveEmptyReferences bool
+	mayHoldRecords                            bool
 	// oldestSequence is at most the first WAL record that the durable checkpoint lacks, and recentSequence at most the first
 	// that the latest capture lacks. Zero means none.
 	oldestSequence, recentSequence wal.Sequence
@@ -184,14 +186,6 @@ func (s *slot) ScheduleProcessing() {
 	}
 }
 
-func (s *slot) ScheduleTicks() {
-	s.pendingScans |= scanStatus
-	if !s.isTicking {
-		s.isTicking = true
-		s.worker.ticking = append(s.worker.ticking, s)
-	}
-}
-
 func (s *slot) Persist(hardState consensus.HardState, entries []consensus.Entry) {
 	w := s.worker
 	w.record = appendLogUpdate(growForEntries(w.record, entries), logUpdate{rangeID: s.rangeID, replicaID: s.replica.GetID(), hardState: hardState, entries: entries})
@@ -211,11 +205,6 @@ func (s *slot) Send(to keyspace.NodeID, envelope replica.Envelope, afterSync boo
 	}
 }
 
-func (s *slot) CompleteCall(call *kv.Call, response kv.Response) {
-	s.worker.callBytes -= getCallBytes(call)
-	call.Complete(response)
-}
-
 func (s *slot) RedirectCall(call *kv.Call) {
 	s.worker.callBytes -= getCallBytes(call)
 	s.worker.manager.redirectCall(call, s.replica.GetRoute())
@@ -225,6 +214,7 @@ func (s *slot) AddMemtableBytes(delta int64) {
 	m := s.worker.manager
 	m.budget.memtableBytes.Add(delta)
 	s.memtableBytes += delta
+	s.mayHoldRecords = s.mayHoldRecords || delta > 0
 	if delta > 0 && s.memtableBytes > m.Tuning.MaxMemtableSize && !m.hasLargeMemtable.Swap(true) {
 		m.flushSignal.Notify()
 	}

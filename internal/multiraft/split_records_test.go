@@ -29,3 +29,17 @@ func TestSplitsDoNotCopyExpiredDeduplicationRecords(t *testing.T) {
 		c.RequireContents()
 	})
 }
+
+func TestIdleRangeFreesItsDeduplicationRecords(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		for index := range 200 {
+			c.PutValue("", fmt.Sprint(index))
+		}
+		c.Sleep(15 * time.Second)
+		for _, member := range c.Nodes {
+			if count := member.GetHost().(interface{ EstimateRecordCount() int }).EstimateRecordCount(); count != 0 {
+				t.Errorf("%s has %d deduplication records, expected none", member.Address, count)
+			}
+		}
+	})
+}

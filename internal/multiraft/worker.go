@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,19 +10,13 @@ import (
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/wal"
 )
 
-const (
-	// callOverheadBytes estimates the memory of a call in progress beyond its key and value.
-	callOverheadBytes = 512
-	// maxKeptBufferBytes is the most capacity that a reused buffer keeps after a burst.
-	maxKeptBufferBytes = 4 << 20
-	overloadMessage    = "the node is overloaded"
-)
+// maxKeptBufferBytes is the most capacity that a reused buffer keeps after a burst.
+const maxKeptBufferBytes = 4 << 20
 
 // syncWaiter is a replica that waits for its part of a WAL record.
 type syncWaiter struct {
@@ -47,6 +40,9 @@ type worker struct {
 	// lastActivity is the kv.Stamp of the last event that can give a periodic scan work.
 	lastActivity atomic.Int64
 
+	// queuedMessageBytes counts messages from their arrival until they are handled.
+	queuedMessageBytes atomic.Int64
+
 	inboxMutex sync.Mutex
 	inbox      inbox
 
@@ -63,10 +59,16 @@ type worker struct {
 	ticking    []*slot
 	nextTickAt time.Time
 	backlog    backlogPacer
+	// isBehind is set while the events that the worker last took from its inbox need several batches. Only its own task uses it.
+	isBehind bool
 	// callBytes is the memory of the calls that replicas hold, and publishedCallBytes the value that the budget was last told.
 	callBytes, publishedCallBytes int64
 	// admittedBytes is the writes that are not yet in a replica's count. Of these, unsharedBytes are not yet in the budget either.
 	admittedBytes, unsharedBytes int64
+	// logGrowth is the change of the replicas' unapplied bytes that the budget does not know yet.
+	logGrowth int64
+	// completed holds the calls that have a response, until their Completers are told.
+	completed []*kv.Call
 
 	// record is the next WAL record. Its sequence will be at least recordFloor.
 	record       []byte
@@ -78,6 +80,7 @@ type worker struct {
 	spareBatches []*syncBatch
 
 	scratch  replica.Scratch
+	targets  []eventTarget
 	pool     consensus.BufferPool
 	message  consensus.Message
 	envelope replica.Envelope
@@ -97,6 +100,7 @@ func (w *worker) runLocked(run func()) {
 	w.refreshView()
 	wasTicking := len(w.ticking) > 0
 	run()
+	w.notifyCompleters()
 	if len(w.dirty) > 0 || w.callBytes != w.publishedCallBytes || !wasTicking && len(w.ticking) > 0 {
 		w.signal.Notify()
 	}
@@ -108,7 +112,9 @@ func (w *worker) runLoop() {
 		w.inboxMutex.Lock()
 		events, w.inbox = w.inbox, events
 		w.inboxMutex.Unlock()
+		w.isBehind = len(events.calls) > 2*maxBatchCallCount
 		wakeAt := w.processEvents(events)
+		w.queuedMessageBytes.Add(-int64(len(events.messageData)))
 		clear(events.calls)
 		events = inbox{calls: events.calls[:0], messages: events.messages[:0], messageData: bytepool.Reset(events.messageData)}
 		w.signal.Wait(wakeAt)
@@ -150,12 +156,10 @@ func (w *worker) processBatch(events inbox) time.Time {
 		w.deliverMessages(run.from, messageData[:run.size])
 		messageData = messageData[run.size:]
 	}
-	for calls := range slices.Chunk(events.calls, chunkLength) {
-		w.deliverCalls(calls)
-	}
+	w.deliverCalls(events.calls)
 	w.tickReplicas()
-	w.processDirty()
 	w.resumeBacklogs()
+	w.finishEvents()
 	w.submitBatch()
 	if len(w.backlog.waiting) > 0 {
 		return w.now.Add(backlogBurst)
@@ -166,79 +170,34 @@ func (w *worker) processBatch(events inbox) time.Time {
 	return w.nextTickAt
 }
 
-// processDirty processes the replicas that events have touched, while their memory is still in the cache.
+// processDirty processes the replicas that events have touched.
 func (w *worker) processDirty() {
-	var logGrowth int64
 	// Processing may schedule more processing, so the list can grow during the loop.
 	for i := 0; i < len(w.dirty); i++ { //nolint:intrange // A range loop would read the length only once.
 		s := w.dirty[i]
 		s.isDirty = false
 		s.pendingScans |= scansAfterEvent
 		s.recordEvent()
-		s.replica.Process(&w.scratch)
-		logGrowth += s.measureLogGrowth()
+		if s.replica.Process(&w.scratch); s.replica.IsBusyAndSettled() {
+			s.skippableTickCount = settledSkipCount
+		}
+		w.logGrowth += s.measureLogGrowth()
 	}
 	w.dirty = w.dirty[:0]
-	w.settleAdmissions(logGrowth)
 }
 
-func (w *worker) deliverCalls(calls []*kv.Call) {
-	for _, call := range calls {
-		prefetch.AcquireValue(call)
+// processUncached is processDirty for a worker whose replicas would leave the cache before finishEvents. On any other, waiting lets more events share the work.
+func (w *worker) processUncached() {
+	if len(w.sortedSlots) > w.manager.Tuning.CachedReplicaCount {
+		w.processDirty()
 	}
-	for _, call := range calls {
-		prefetch.LoadSlice(call.Key)
-		prefetch.LoadSlice(call.Value)
-		prefetchSlot(w.slots.guessSlot(call.RangeID), leaderSize)
-	}
-	for _, call := range calls {
-		w.deliverCall(call, w.slots.findSlot(call.RangeID))
-	}
+}
+
+// finishEvents follows each series of events.
+func (w *worker) finishEvents() {
 	w.processDirty()
-}
-
-func getCallBytes(call *kv.Call) int64 {
-	return int64(callOverheadBytes + len(call.Key) + len(call.Value))
-}
-
-func (w *worker) deliverCall(call *kv.Call, s *slot) {
-	m := w.manager
-	switch {
-	case s == nil:
-		m.redirectCall(call, nil)
-	case call.Kind.IsWrite() && (m.budget.getMemoryState() != memoryNormal || w.isOverCallBudget()):
-		m.metrics.overloadRefusals.Inc()
-		call.Complete(kv.Response{Status: kv.StatusRetry, Message: overloadMessage})
-	default:
-		w.callBytes += getCallBytes(call)
-		s.replica.HandleCall(call)
-	}
-}
-
-// redirectCall refuses a misrouted call with the best hint: the owner's route, else the route of the range that the sender expected.
-func (m *Manager) redirectCall(call *kv.Call, expected *kv.Route) {
-	call.Complete(kv.Response{Status: kv.StatusWrongRange, Route: cmp.Or(m.Directory.FindForRequest(&call.Request), expected)})
-}
-
-func (w *worker) tickReplicas() {
-	interval := w.manager.Tuning.TickInterval
-	// The second test recovers from a clock that jumped back.
-	if w.now.Before(w.nextTickAt) && w.nextTickAt.Sub(w.now) <= interval {
-		return
-	}
-	w.nextTickAt = w.now.Add(interval)
-	// A tick schedules no ticks for other replicas, so the list is filtered in place.
-	keptCount := 0
-	for chunk := range slices.Chunk(w.ticking, chunkLength) {
-		prefetchStatus(chunk)
-		for _, s := range chunk {
-			if s.isTicking = s.replica.Tick(); s.isTicking {
-				w.ticking[keptCount] = s
-				keptCount++
-			}
-		}
-	}
-	w.ticking = slices.Delete(w.ticking, keptCount, len(w.ticking))
+	w.settleAdmissions()
+	w.notifyCompleters()
 }
 
 // submitBatch starts the batch's WAL write and sends its appends, so that the leader's sync runs in parallel with replication.
@@ -275,9 +234,7 @@ func (w *worker) releaseSyncedBatches() {
 		batch := w.unsynced[0]
 		w.unsynced = slices.Delete(w.unsynced, 0, 1)
 		batch.outbox.sendAll(w.manager.peers)
-		for waiters := range slices.Chunk(batch.waiters, chunkLength) {
-			w.deliverSyncs(waiters)
-		}
+		w.deliverSyncs(batch.waiters)
 		clear(batch.waiters)
 		batch.waiters = batch.waiters[:0]
 		if len(w.spareBatches) < maxSpareCount {
@@ -288,13 +245,11 @@ func (w *worker) releaseSyncedBatches() {
 }
 
 func (w *worker) deliverSyncs(waiters []syncWaiter) {
+	targets := w.targets
 	for _, waiter := range waiters {
-		prefetchSlot(waiter.slot, leaderSize)
+		targets = append(targets, eventTarget{slot: waiter.slot, size: leaderSize})
 	}
-	for _, waiter := range waiters {
-		waiter.slot.replica.MarkSynced(waiter.token)
-	}
-	w.processDirty()
+	w.deliverEvents(targets, func(index int) { waiters[index].slot.replica.MarkSynced(waiters[index].token) })
 }
 
 func (m *Manager) notifySynced(wal.Sequence) {

@@ -30,7 +30,7 @@ type Config struct {
 	MemoryLimit int64
 	// DiskLimit overrides the cluster's setting if it is not zero.
 	DiskLimit int64
-	// WorkerCount is the number of Raft workers. Zero selects one per two usable cores, which leaves cores for flushes and the network.
+	// WorkerCount is the number of Raft workers. Zero selects three per four usable cores, which leaves cores for flushes and the network.
 	WorkerCount int
 	// BatchInterval is the least time between two batches of a Raft worker, and so bounds the rate of syncs and peer frames.
 	// It is zero by default, because it delays a write by about twice its length. Where syncs and packets saturate the CPU at a low

@@ -58,7 +58,7 @@ func Start(config Config, environment Environment) (*Node, error) {
 	config.MemoryLimit = cmp.Or(config.MemoryLimit, DefaultMemoryLimit)
 	config.Tuning.Cold.MetadataMemoryBytes = cmp.Or(config.Tuning.Cold.MetadataMemoryBytes, config.MemoryLimit/12)
 	config.Tuning.Tiering.ObjectSize = cmp.Or(config.Tuning.Tiering.ObjectSize, tiering.ChooseObjectSize(config.MemoryLimit))
-	config.WorkerCount = cmp.Or(config.WorkerCount, max(runtime.GOMAXPROCS(0)/2, 1))
+	config.WorkerCount = cmp.Or(config.WorkerCount, max(runtime.GOMAXPROCS(0)*3/4, 1))
 	scheduler := environment.Scheduler
 	n := &Node{
 		config: config, environment: environment, metrics: prometheus.NewRegistry(),
@@ -188,11 +188,12 @@ func (n *Node) Submit(calls []*kv.Call) {
 	if m != nil {
 		m.requests.ObserveCalls(calls)
 	}
+	rangeCalls := calls[:0]
 	for _, call := range calls {
 		if err := n.checkAddressee(m, &call.Request); err != nil {
 			call.Complete(kv.NewErrorResponse(err))
 		} else if call.Kind != kv.KindNodeMethod {
-			m.SubmitCall(call)
+			rangeCalls = append(rangeCalls, call)
 		} else {
 			methods := n.startupMethods
 			if m != nil {
@@ -200,6 +201,9 @@ func (n *Node) Submit(calls []*kv.Call) {
 			}
 			n.environment.Scheduler.Go(func() { call.Complete(multiraft.RunMethod(methods, call, nodeapi.RangeTarget{})) })
 		}
+	}
+	if len(rangeCalls) > 0 {
+		m.SubmitCalls(rangeCalls)
 	}
 }
 

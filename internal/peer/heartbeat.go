@@ -6,6 +6,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 const (
@@ -49,7 +50,7 @@ type outgoingHeartbeat struct {
 func (m *Manager) runHeartbeats() {
 	for !m.isRetired.Load() {
 		m.sendHeartbeats(m.advanceTick()...)
-		m.options.Scheduler.Sleep(m.options.HeartbeatInterval)
+		sched.SleepUntilTick(m.options.Scheduler, m.options.HeartbeatInterval)
 	}
 }
 

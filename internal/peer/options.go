@@ -42,6 +42,8 @@ type Health struct {
 	Disk          DiskState `cbor:"2,keyasint,omitempty"`
 	// IsLeaving is set while the node hands over its leaderships.
 	IsLeaving bool `cbor:"3,keyasint,omitempty"`
+	// IsBacklogged asks leaders to hold back the entries that can wait.
+	IsBacklogged bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Event is a change in what is known about a node.

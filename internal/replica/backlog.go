@@ -19,7 +19,7 @@ func (r *Replica) admitBacklogAppend(to keyspace.ReplicaID, byteCount int64) boo
 	member, isMember := r.state.Descriptor.FindReplica(to)
 	canWait := isMember && r.rangeID != keyspace.SystemRangeID && (r.group.IsProbing(member.ID) || !r.hasSentBacklog) &&
 		!r.group.GetStatus().IsTransferring && !r.NeedsForQuorum(member)
-	isAdmitted := r.host.AdmitBacklog(byteCount, canWait)
+	isAdmitted := r.host.AdmitBacklog(member.NodeID, byteCount, canWait)
 	r.deferredMembers = slices.DeleteFunc(r.deferredMembers, func(id keyspace.ReplicaID) bool { return id == to })
 	if isAdmitted {
 		r.hasSentBacklog = true

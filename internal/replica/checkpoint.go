@@ -72,7 +72,7 @@ func (r *Replica) InstallHot(hot HotTier, flushedCount int) {
 	if r.hot.Version != nil {
 		r.hot.Version.Release()
 	}
-	r.hot = hot
+	r.hot, r.tableUsage = hot, Usage{}
 }
 
 // GetBoundaryChange returns the change at which apply is paused, or nil.

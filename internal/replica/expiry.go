@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
@@ -15,5 +18,15 @@ func (r *Replica) ExpireRecords() {
 		r.group.Propose(rangestate.BeginWriteBatch(nil, kv.NewStamp(r.host.GetTime().Add(-r.options.DeduplicationWindow))))
 		r.host.ScheduleProcessing()
 		r.host.ScheduleTicks()
+	}
+}
+
+// ExpireIdleRecords frees the records of a range that has had no write for a whole deduplication window.
+func (r *Replica) ExpireIdleRecords() {
+	const minRecordCount = 64
+	// A member without disk space would refuse the entry, and with it the commands that follow.
+	lacksHeadroom := func(member keyspace.Replica) bool { return !r.hasHeadroom(member) }
+	if r.EstimateRecordCount() > minRecordCount && !slices.ContainsFunc(r.group.GetMembers(), lacksHeadroom) {
+		r.ExpireRecords()
 	}
 }

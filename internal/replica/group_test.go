@@ -264,7 +264,7 @@ func (a hostAdapter) IsConfirmed([]keyspace.NodeID) bool           { return !a.h
 func (a hostAdapter) AdmitProposal(int64) bool                     { return !a.h.isDiskFull }
 func (a hostAdapter) ScheduleProcessing()                          { a.h.isDirty = true }
 
-func (a hostAdapter) AdmitBacklog(_ int64, canWait bool) bool {
+func (a hostAdapter) AdmitBacklog(_ keyspace.NodeID, _ int64, canWait bool) bool {
 	return !canWait || !a.h.isBacklogRefused
 }
 

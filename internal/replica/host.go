@@ -32,7 +32,7 @@ type Host interface {
 	AdmitProposal(byteCount int64) bool
 	AdmitAppend(byteCount int64) bool
 	// AdmitBacklog counts byteCount bytes of committed entries for a member that is behind. If canWait is set it may refuse them, and then calls ResumeBacklog later.
-	AdmitBacklog(byteCount int64, canWait bool) bool
+	AdmitBacklog(to keyspace.NodeID, byteCount int64, canWait bool) bool
 	// ReportStalledAppend reports an entry that AdmitAppend keeps refusing. Unless it is committed, the range cannot commit without this replica.
 	ReportStalledAppend(isCommitted bool)
 

@@ -51,7 +51,7 @@ func (r *Replica) dropOldestMemtables(count int) {
 	keptCount := len(r.memtables) - count
 	for _, dropped := range r.memtables[keptCount:] {
 		r.host.AddMemtableBytes(-dropped.accountedBytes)
-		r.flushedBytes = dropped.GetDataBytes()
+		r.flushedBytes = max(dropped.GetDataBytes(), r.flushedBytes/2)
 		dropped.Release()
 	}
 	if r.memtables = slices.Delete(r.memtables, keptCount, len(r.memtables)); keptCount <= len(r.inlineMemtables) {

@@ -23,7 +23,7 @@ func (r *Replica) PrefetchApply() {
 		prefetch.LoadValue(r.memtables[0].Memtable)
 	}
 	if r.isLeader && len(r.writes.calls) > 0 {
-		prefetch.LoadValue(r.writes.calls[0])
+		prefetch.AcquireValue(r.writes.calls[0])
 	}
 }
 

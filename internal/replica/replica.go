@@ -48,6 +48,8 @@ type Replica struct {
 	replicatedIndex keyspace.LogIndex
 	// discardedIndex is where CompactAppliedLog last cut the log under the current leader.
 	discardedIndex keyspace.LogIndex
+	// firstPackedIndex is the first entry that a member lacked when the log was last packed.
+	firstPackedIndex keyspace.LogIndex
 	// persistedIndex ends the log that unappliedBytes counts.
 	persistedIndex keyspace.LogIndex
 	unappliedBytes int64
@@ -71,14 +73,15 @@ type Replica struct {
 	heartbeat       heartbeatTimer
 
 	hot HotTier
-	// flushedBytes is the data of the last memtable that was dropped, which the next will probably reach too.
+	// tableUsage caches the part of GetUsage that hot and state determine. It is zero after either has changed.
+	tableUsage Usage
+	// flushedBytes is the data of recent memtables, which the next will probably reach too.
 	flushedBytes int64
 	election     electionTimer
 	// strangers are senders that the descriptor does not list yet.
 	strangers []keyspace.Replica
 	held      heldAppend
 	refused   refusedEntry
-	stall     replicationStall
 	// queuedErasureCount estimates the range deletions behind the one that is being applied.
 	queuedErasureCount int
 	// deferredMembers are those whose probe waits for ResumeBacklog.
@@ -89,8 +92,9 @@ type Replica struct {
 
 // Scratch is memory that the replicas of one worker share.
 type Scratch struct {
-	output   consensus.Output
-	statuses []kv.Status
+	output    consensus.Output
+	unpacking consensus.UnpackingScratch
+	statuses  []kv.Status
 }
 
 // Initialize gives a zero Replica the state that checkpoint records. It takes over the caller's hold on hot. The replicas of one thread may share pool.
@@ -101,7 +105,7 @@ func (r *Replica) Initialize(host Host, options *Options, pool *consensus.Buffer
 }
 
 func (r *Replica) setState(state *rangestate.State) {
-	if r.state = state; state != nil {
+	if r.state, r.tableUsage = state, (Usage{}); state != nil {
 		r.scope, r.isRemoved = state.GetWriteScope(), IsRemovedBy(&state.Descriptor, r.id, state)
 	}
 }
@@ -179,7 +183,7 @@ func (r *Replica) Process(scratch *Scratch) {
 	}
 	r.group.TakeOutput(&scratch.output)
 	r.observeStatus()
-	r.dispatchOutput(&scratch.output)
+	r.dispatchOutput(scratch)
 	r.applyCommitted(scratch)
 	if r.isLeader {
 		r.serveReads()
@@ -198,14 +202,15 @@ func (r *Replica) MarkSynced(token SyncToken) {
 	}
 }
 
-func (r *Replica) dispatchOutput(output *consensus.Output) {
+func (r *Replica) dispatchOutput(scratch *Scratch) {
+	output := &scratch.output
 	if output.MustPersist {
 		r.host.Persist(output.HardState, output.Entries)
 		r.countPersisted(output.Entries)
 	}
 	for _, packed := range output.PackedAppends {
 		if r.admitBacklogAppend(packed.To, packed.WireBytes) {
-			r.sendMessage(r.group.UnpackAppend(packed, output), false)
+			r.sendMessage(r.group.UnpackAppend(packed, &scratch.unpacking), false)
 		}
 	}
 	for i := range output.Messages {

@@ -1,23 +1,16 @@
 package replica
 
 import (
-	"time"
+	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
-// The log is packed once a member lacks minPackedEntryCount applied entries and has acknowledged none for packDelay.
-// One that is only slow thus costs no compression.
-const (
-	minPackedEntryCount = 3
-	packDelay           = 100 * time.Millisecond
-)
+// minPackedEntryCount spares the ranges with few writes the memory of a packed log's open block.
+const minPackedEntryCount = 3
 
-// replicationStall records since when the log could not be compacted beyond index.
-type replicationStall struct {
-	index keyspace.LogIndex
-	since time.Time
-}
+// recentEntryCount is what a follower keeps for the other members while one of them lacks entries that it has discarded.
+const recentEntryCount = 8
 
 // compactReplicatedLog frees the entries that every member has. A member without disk space is left behind: only a snapshot can free its space.
 func (r *Replica) compactReplicatedLog() {
@@ -25,11 +18,17 @@ func (r *Replica) compactReplicatedLog() {
 		r.replicatedIndex = max(r.replicatedIndex, r.findReplicatedIndex())
 	}
 	index := min(r.replicatedIndex, r.applied.Index)
-	switch r.group.CompactLog(index); {
-	case r.applied.Index-index < minPackedEntryCount:
-	case r.stall.index != index || r.stall.since.IsZero():
-		r.stall = replicationStall{index: index, since: r.host.GetTime()}
-	case r.host.GetTime().Sub(r.stall.since).Abs() >= packDelay:
+	if index < r.discardedIndex && !r.isLeader {
+		r.group.CompactLog(r.applied.Index - recentEntryCount)
+		return
+	}
+	if r.group.CompactLog(index); r.applied.Index-index < minPackedEntryCount {
+		return
+	}
+	// Packing starts when a member is down, and lasts until that member has begun to catch up.
+	isDown := func(member keyspace.Replica) bool { return !r.host.IsAlive(member.NodeID) }
+	if r.firstPackedIndex == index+1 || r.leader != 0 && slices.ContainsFunc(r.group.GetMembers(), isDown) {
+		r.firstPackedIndex = index + 1
 		r.group.PackLog()
 	}
 }

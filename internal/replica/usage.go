@@ -52,24 +52,31 @@ type Usage struct {
 
 // GetUsage measures a replica that has data.
 func (r *Replica) GetUsage() Usage {
-	usage := Usage{OperationCount: r.load.operationCount}
-	addSource := func(generation keyspace.Generation, span keyspace.Span, byteCount int64, createdAt time.Time) {
-		usage.HotBytes += byteCount
-		isPending := func(pair rangestate.Pair) bool { return pair.Generation == generation && pair.Span.Overlaps(span) }
-		if generation == r.state.OpenGeneration && byteCount > 0 {
-			usage.OpenBytes += byteCount
-			usage.OpenSince = createdAt
-		} else if slices.ContainsFunc(r.state.Pending, isPending) {
-			usage.SealedBytes += byteCount
+	if r.tableUsage.HotBytes == 0 {
+		references := r.hot.Version.GetReferences()
+		for i := range references {
+			reference := &references[i]
+			r.tableUsage.addSource(r.state, reference.Generation, reference.Span, reference.Bytes, time.Unix(0, reference.CreatedAt))
 		}
 	}
+	usage := r.tableUsage
+	usage.OperationCount = r.load.operationCount
 	for _, memtable := range r.memtables {
-		addSource(memtable.GetGeneration(), r.state.Descriptor.Span, memtable.GetDataBytes(), memtable.createdAt)
+		usage.addSource(r.state, memtable.GetGeneration(), r.state.Descriptor.Span, memtable.GetDataBytes(), memtable.createdAt)
 	}
-	references := r.hot.Version.GetReferences()
-	for i := range references {
-		reference := &references[i]
-		addSource(reference.Generation, reference.Span, reference.Bytes, time.Unix(0, reference.CreatedAt))
+	if r.tableUsage.OpenBytes > 0 {
+		usage.OpenSince = r.tableUsage.OpenSince
 	}
 	return usage
+}
+
+// addSource adds a table or memtable. Of those in the open generation, the last one gives OpenSince.
+func (u *Usage) addSource(state *rangestate.State, generation keyspace.Generation, span keyspace.Span, byteCount int64, createdAt time.Time) {
+	u.HotBytes += byteCount
+	isPending := func(pair rangestate.Pair) bool { return pair.Generation == generation && pair.Span.Overlaps(span) }
+	if generation == state.OpenGeneration && byteCount > 0 {
+		u.OpenBytes, u.OpenSince = u.OpenBytes+byteCount, createdAt
+	} else if slices.ContainsFunc(state.Pending, isPending) {
+		u.SealedBytes += byteCount
+	}
 }

@@ -101,6 +101,7 @@ func drawTuning(random *rand.Rand) node.Tuning {
 			CompactionInputCount: drawItem(random, 2, 4),
 			HotBlockSize:         drawItem(random, 128, 0),
 			SnapshotChunkSize:    drawItem[int64](random, 2<<10, 0),
+			CachedReplicaCount:   drawItem(random, 1, 0),
 		},
 		Cold: cold.Options{WarmingInterval: drawItem(random, 0, 300*time.Millisecond)},
 		Tiering: tiering.Options{
