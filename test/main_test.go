@@ -73,7 +73,8 @@ func buildProgram() (string, error) {
 		return "", err
 	}
 	program := filepath.Join(programDirectory, "tierkv")
-	if output, err := exec.Command("go", "build", "-o", program, "../cmd/tierkv").CombinedOutput(); err != nil {
+	// Profile-guided optimization would compile every dependency a second time.
+	if output, err := exec.Command("go", "build", "-pgo=off", "-o", program, "../cmd/tierkv").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build tierkv: %w\n%s", err, output)
 	}
 	return program, nil

@@ -56,7 +56,7 @@ func buildOtherRelease(t *testing.T, constantName string) string {
 	requireNoError(t, err)
 	requireNoError(t, os.WriteFile(changedPath, changed, 0o600))
 	requireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	if output, err := exec.Command("go", "build", "-overlay", overlayPath, "-o", program, "../cmd/tierkv").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-pgo=off", "-overlay", overlayPath, "-o", program, "../cmd/tierkv").CombinedOutput(); err != nil {
 		t.Fatalf("build tierkv: %v\n%s", err, output)
 	}
 	return program
