@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
@@ -32,7 +33,12 @@ func getPage(t *testing.T, handler http.Handler, query string) (page pageJSON, s
 	return page, len(body)
 }
 
+// With the real clock, an interval could end between the answers of two nodes.
 func TestLargeClusterIsCollectedOnceAndIncrementally(t *testing.T) {
+	synctest.Test(t, checkLargeClusterCollection)
+}
+
+func checkLargeClusterCollection(t *testing.T) {
 	const nodeCount, rangeCount, maxResponseSize = 600, 12000, 320 << 10
 	source := &admintest.Source{Status: admintest.NewStatus(nodeCount, rangeCount)}
 	c := newCollector(source)
