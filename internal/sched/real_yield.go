@@ -11,7 +11,7 @@ import (
 const (
 	// A background task runs for minTimeSlice between yields. After a long wait it runs for a share of that wait, so that overload cannot starve it.
 	minTimeSlice     = 250 * time.Microsecond
-	maxTimeSlice     = 2 * time.Millisecond
+	maxTimeSlice     = 8 * time.Millisecond
 	timeSliceDivisor = 3
 )
 

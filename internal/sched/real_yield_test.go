@@ -13,6 +13,7 @@ import (
 
 // With runtime.Gosched in place of the Yielder, a round trip takes the 10 ms after which the runtime polls by itself.
 func TestYielderLetsNetworkEventsPassOnOneProcessor(t *testing.T) {
+	const maxLatency = 4 * time.Millisecond
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	reader, writer, err := os.Pipe()
 	if err != nil {
@@ -41,7 +42,7 @@ func TestYielderLetsNetworkEventsPassOnOneProcessor(t *testing.T) {
 	isDone.Store(true)
 	background.Wait()
 	slices.Sort(latencies)
-	if quartile := latencies[len(latencies)/4]; quartile > 2*maxTimeSlice {
-		t.Errorf("three quarters of the round trips took at least %v, expected at most %v", quartile, 2*maxTimeSlice)
+	if quartile := latencies[len(latencies)/4]; quartile > maxLatency {
+		t.Errorf("three quarters of the round trips took at least %v, expected at most %v", quartile, maxLatency)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
@@ -13,6 +14,8 @@ const (
 	pacedSlice       = 500 * time.Microsecond
 	pacedPause       = 2 * pacedSlice
 	maxPacedDuration = 8 * time.Second
+	// From urgentBacklogPercent of the backlog at which writes are refused, an upload no longer lets requests go first.
+	urgentBacklogPercent = 80
 )
 
 // jobPacer slows the computation of one job until pacedUntil.
@@ -22,12 +25,16 @@ type jobPacer struct {
 	sliceEnd, pacedUntil time.Time
 }
 
-func (s *service) newJobPacer(tasks []*task) *jobPacer {
+// newYieldFunc returns what a job calls between blocks, or nil.
+func (s *service) newYieldFunc(priority objstore.Priority, tasks []*task) func() {
+	if load := s.Host.GetNodeLoad(); priority == objstore.PriorityUpload && 100*load.BacklogBytes > urgentBacklogPercent*load.BacklogLimit {
+		return nil
+	}
 	pacer := &jobPacer{scheduler: s.Scheduler, yielder: s.Scheduler.NewYielder()}
 	if len(tasks) > 0 && !slices.ContainsFunc(tasks, func(t *task) bool { return t.done != nil }) {
 		pacer.pacedUntil = tasks[0].busySince.Add(maxPacedDuration)
 	}
-	return pacer
+	return pacer.pauseIfDue
 }
 
 func (p *jobPacer) pauseIfDue() {

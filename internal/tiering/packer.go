@@ -84,7 +84,7 @@ type runSource struct {
 // newPacker returns a packer for about inputBytes of input. tasks is nil for a repair.
 func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.Counter, inputBytes int64, tasks []*task) *packer {
 	options := table.ColdOptions
-	options.BlockSize, options.Yield = s.options.BlockSize, s.newJobPacer(tasks).pauseIfDue
+	options.BlockSize, options.Yield = s.options.BlockSize, s.newYieldFunc(priority, tasks)
 	buffer := s.buffers.takeBuffer()
 	// Growth by doubling would take twice the memory for an object just above ObjectSize.
 	if inputBytes > s.options.ObjectSize/8 {
