@@ -84,3 +84,19 @@ The `bursts` shape printed 55,000 calls/s, because it counted one burst of the w
 All the work above used windows before uploads start. One later `kill` run in steady state, at 333,000 puts/s on a busy machine, failed over in 482 ms, but the node's return was far worse than in any earlier run:
 11.1 s until it served, 49 s until it had caught up, and a put p99 of 8.3 s. It is not profiled. The node was absent for 19 s, and the guess is that this exceeded the retained logs, so that many ranges needed snapshots.
 The report still said `steady state true`, because the queue was gone when the window ended.
+
+The guess was right, and there was more. A second run (p99 2.4 s, caught up after 52 s) installed about 5,700 snapshots. A retained entry took 290 bytes on leader and follower alike, so the budget lasted 5 s.
+The next rows are single runs on a machine so busy that two nodes were near saturation before the third returned.
+
+| Change | Result |
+|---|---|
+| Entries for a member that is down are packed into S2 blocks of 4 KiB | 16 snapshots, but put p99 4.5 s. A probe was now one block, so the pacer admitted all ranges at once, and their streams were not paced. The receiver could not keep up, and a leader sent about three times the missing bytes. |
+| A probe holds up to 256 KiB again; the receiver reports a filling inbox in its heartbeats; a busy sender uses a quarter of the rate; followers get a quarter of the budget | 1 snapshot, nothing dropped, put p99 0.6 s, caught up after 37 s |
+| The same on a quiet machine, with `disk_limit=3GiB` | Put p99 19 ms from the return on, caught up after 23 s |
+| The WAL is parsed once, while other cores store the previous batch | Parsing fell from 5.0 s of CPU to under 2. On the quiet machine the node served again after 2.6 s. On the busy one it took about 7 s, nearly half of its CPU time in first touches of memory. |
+
+Packing at first began when a member had acknowledged nothing for 100 ms. That fired during every garbage collection and restart, when CPU is scarcest, so it now requires a member that is down.
+Rejected without building: snapshots of only the newer tables, which would cost four syncs per range and new rules for I2; and restoring a whole archived log into the core, which one busy range would make a gigabyte.
+
+The idle node's 671 MiB had two causes. Deduplication records stayed until the next write, and about 250 MB of pages that were mapped in advance lay in holes that the runtime believed it had returned.
+Its CPU time was nearly all wake-ups, so periodic tasks now wake at the same instants. With the first fix alone an idle node had 648 MiB and 7.7% of a core; with all three, 355 MiB and 5.2%, both on the busy machine.

@@ -108,3 +108,63 @@ No single part is most of the gap. A cache miss costs 300 to 900 ns here, and wa
 On a quiet machine and in steady state, three runs in turn with the baseline: 333,000 puts/s at p99 17.5, 13.6 and 13.8 ms, and 400,000 at 24.1, 25.9 and 26.4 ms, for 21.8 µs per put.
 Between 250,000 and 400,000 puts/s the servers went from 7.9 to 8.7 cores, so batching absorbs most added load, and latency ends the curve before CPU does.
 The worst seconds, at 110 to 160 ms, are probably collection cycles; these runs were not traced. Before this pass, 10 s windows without uploads had reached 150,000, 275,000 and 275,000.
+
+## Third pass
+
+This pass used `perf`, which also sees the kernel, and runtime traces. The development machine lost 13% to 26% of its CPU time to its host for much of the time, and a dependent load took
+220 to 390 ns. Its figures are nanoseconds per put on one node, from single profiles at different loads, and only show where time went. Comparisons ran on a machine that did nothing else.
+
+### What the profile showed
+
+At saturation (560,000 puts/s before uploads, about 400,000 with them) a node used 3.2 of its 4 cores. One of its two workers ran 87% of the time and the other 64%.
+
+| Part | ns per put and node | Part | ns |
+|---|---|---|---|
+| Workers | 2,400 to 2,600 | Client streams | 440 |
+| Reads, with GETs | 900 to 1,200 | Cold compaction or upload, while it runs | 300 |
+| Flush | 640 to 720 | Peer transport | 220 |
+| WAL | 560 to 650 | The runtime's monitor thread | 190 to 450 |
+
+Half of the workers' time was still waiting for memory. Marking took 400 to 530 ms, and 100 MB/s of garbage made that 3% of the time, so it alone decided p99.
+
+### Changes
+
+| Change | By itself |
+|---|---|
+| Prefetching as a pipeline, two events per level, instead of 32 loads and then 32 events; syncs prefetch the entry that they commit; completions in batches | Workers 2,100 at 420,000 puts/s. No gain under overload (3,000), where replicas leave the cache between the events of one put. |
+| Sessions load pooled calls ahead, and submit them in batches | Receiving from clients 280 to 350 before, 150 to 210 after |
+| `entersyscallblock` around syncs | Monitor thread 450 at 333,000 puts/s before, 75 at 420,000 after. It stays at 150 to 290 under overload, and at 5% to 8% of a one-core node, whose every wake-up from idle restarts its fast polling. |
+| Three workers on four cores | Put p99 at 500,000 puts/s with 2, 3 and 4 workers: 52, 29 and 24 ms. At 600,000: 172, 69 and 76. At 333,000: 11.3, 13.8 and 13.6. One run each. |
+| One pool by powers of two for WAL buffers, hedged GETs, scans, memtable indexes, sort results, deduplication chunks and entry arrays; no copies of blocks at a hit ratio below 20% | Garbage 103 MB/s before, about 45 after; cycles 12 s apart before, 30 to 43 s after. A buffer that had been given up grew again from nothing, and the loser of each hedged GET was never recycled. |
+| WAL segments are kept for reuse up to the WAL's budget | Kernel time of the WAL writer was 635 while it appended, 191 of it for new pages. Not compared in steady state. |
+| S2 on 16 KB parts of a WAL group | 1,700 MB/s against 1,160 in a microbenchmark, for 3% more bytes. MinLZ's fastest level gave 850 to 1,300, and LZ4 490 to 640. |
+| S2 and 8 KiB blocks for small cold runs, compactions included | Cold compaction 250 to 320 before, about 80 after, in windows that compacted different amounts |
+| Sorts of large memtables prefetch and yield | In the sparse layout, `appendSorted` fell from 1,100 to 190 to 270 ns per put of that node |
+| One processor on a one-core node | Sparse put p50 7.3 ms against 9.4 and 10.9; p99 40 against 55 and 40. One run each, with other differences. |
+| Reused goroutines, cached table usage, skipped ticks, prefetched filters, varints without a loop | Each was 50 to 130 in a profile. Not measured alone. |
+
+Alternating on the quiet machine, with `disk_limit=3GiB`, 25 s windows and 3, 4 and 2 workers on both sides, before this pass and after its first six rows with a compiler profile:
+
+| Puts/s | Put p99 before, ms | After |
+|---|---|---|
+| 333,000 | 18.7, 18.0, 21.9 | 13.8, 13.6, 11.3 |
+| 500,000 | 111, 57, 84 | 29, 24, 52 |
+| 600,000 | 762, 10,813, 510 | 69, 76, 172 |
+
+With all rows, two such runs had p99 21 and 30 ms at 500,000. The first then sustained 667,000 at p99 127 ms and 15.7 µs per put. The second, whose host was busier, reached 455,000,
+and refused 268,060 writes at its disk limit: a background task got 2 ms per yield, and a yield took 20 to 40 ms, so uploads fell behind. The slice now grows to 8 ms, and urgent uploads do not yield.
+In the sparse layout with 512 MiB disks, the later rows took p99 at 333,000 from 16.8 to 14.3 ms, in one run each.
+
+### Wrong guesses and dropped ideas
+
+- **Discards after evictions stall the WAL.** Removing 480 MB at once raised the slowest syncs only from 5 to 9 ms, and pacing the removals to 8.
+- **Followers that apply in bulk.** By the profile it would save about 5% of a node, for a second path through the Raft core. Not built.
+- **A default batch interval for nodes with many peers.** A sparse node runs 6,000 to 9,000 rounds a second. 1.5 ms saved 8% of its CPU, but would slow closed-loop callers. It stays a flag.
+- **Skipping the ticks of every settled leader** changed the timing of two directed tests so that their preconditions no longer held. Only leaders with frequent writes skip.
+- **Reusing goroutines in every scheduler** leaked them wherever a scheduler is never stopped. A review found that; only the node's scheduler reuses them.
+- **Restarting each experiment from a copy of a warm cluster** saved the warm-up, but a restart reshuffles leaders, so files no longer die whole, and the bucket's files left the page cache.
+  In one such run GETs timed out, and their retries (50,000 a second and node) held puts at 100,000 a second, partly because the generator allows only 50,000 reads in flight. That is not fixed.
+
+### Still not tried
+
+Fewer live objects (about a million), or memtables outside the Go heap; a smaller slot than 25 cache lines; one goroutine instead of three for a cold get; responses that return a scan's page to a pool.

@@ -1,6 +1,6 @@
 // Command plot draws the output of `tierkv bench layout --json`. It is a module of its own, so that tierkv does not depend on a plotting library.
 //
-//	plot latency OUTPUT REPORT...   put latency against throughput, from runs with --rate-step
+//	plot latency OUTPUT REPORT...   put latency against throughput, from runs with --rate-step or --then-rates
 //	plot failover OUTPUT REPORT...  put p99 over time, from runs with --fault
 //
 // The extension of OUTPUT, such as .svg or .png, selects the format.
@@ -36,13 +36,20 @@ type sample struct {
 
 type report struct {
 	sample
-	Windows []sample `json:"windows"`
+	Windows []report `json:"windows"`
 	Fault   *struct {
 		Kind         string   `json:"kind"`
 		FailedSecond float64  `json:"failed_second"`
 		ReturnSecond float64  `json:"return_second"`
 		Timeline     []sample `json:"timeline"`
 	} `json:"fault"`
+}
+
+func (r report) listWindows() []report {
+	if len(r.Windows) == 0 {
+		return []report{r}
+	}
+	return r.Windows
 }
 
 func main() {
@@ -119,11 +126,14 @@ func addSeries(p *plot.Plot, samples []sample, colorIndex int, getPoint func(sam
 func addLatencyCurves(p *plot.Plot, reports []report) error {
 	p.X.Label.Text, p.Y.Label.Text, p.X.Min, p.Legend.Left = "Acknowledged puts per second, in thousands", "Put latency (ms)", 0, true
 	for index, r := range reports {
-		if len(r.Windows) == 0 {
-			r.Windows = []sample{r.sample}
+		var samples []sample
+		for _, window := range r.listWindows() {
+			if window.Fault == nil {
+				samples = append(samples, window.sample)
+			}
 		}
 		for colorIndex, name := range []string{"p50", "p99"} {
-			line := addSeries(p, r.Windows, colorIndex, func(s sample) (float64, float64) {
+			line := addSeries(p, samples, colorIndex, func(s sample) (float64, float64) {
 				return s.PutsPerSecond / 1000, [...]float64{s.PutP50, s.PutP99}[colorIndex]
 			})
 			p.Add(&plotter.Scatter{XYs: line.XYs, GlyphStyle: draw.GlyphStyle{Color: line.Color, Radius: 2.5, Shape: draw.CircleGlyph{}}})
@@ -136,15 +146,21 @@ func addLatencyCurves(p *plot.Plot, reports []report) error {
 }
 
 func addTimelines(p *plot.Plot, reports []report) error {
-	p.X.Label.Text, p.Y.Label.Text = "Seconds since the fault", "Put p99 of each 100 ms (ms)"
+	p.X.Label.Text, p.Y.Label.Text = "Seconds since the fault", "Put p99 over 100 ms (ms)"
 	p.X.Tick.Marker = plot.TickerFunc(listSecondTicks)
-	for index, r := range reports {
-		if r.Fault == nil {
-			return fmt.Errorf("report %d is of a run without --fault", index+1)
+	var downtime float64
+	seriesCount := 0
+	for _, r := range reports {
+		for _, window := range r.listWindows() {
+			if fault := window.Fault; fault != nil {
+				p.Legend.Add(fault.Kind, addSeries(p, fault.Timeline, seriesCount, func(s sample) (float64, float64) { return s.Second - fault.FailedSecond, s.PutP99 }))
+				seriesCount, downtime = seriesCount+1, fault.ReturnSecond-fault.FailedSecond
+			}
 		}
-		p.Legend.Add(r.Fault.Kind, addSeries(p, r.Fault.Timeline, index, func(s sample) (float64, float64) { return s.Second - r.Fault.FailedSecond, s.PutP99 }))
 	}
-	downtime := reports[0].Fault.ReturnSecond - reports[0].Fault.FailedSecond
+	if seriesCount == 0 {
+		return errors.New("no report is of a run with --fault")
+	}
 	p.Legend.Add("the node returns", addGuide(p, plotter.XYs{{X: downtime, Y: p.Y.Min}, {X: downtime, Y: p.Y.Max}}, 1))
 	return nil
 }
