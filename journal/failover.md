@@ -85,7 +85,7 @@ All the work above used windows before uploads start. One later `kill` run in st
 11.1 s until it served, 49 s until it had caught up, and a put p99 of 8.3 s. It is not profiled. The node was absent for 19 s, and the guess is that this exceeded the retained logs, so that many ranges needed snapshots.
 The report still said `steady state true`, because the queue was gone when the window ended.
 
-The guess was right, and there was more. A second run (p99 2.4 s, caught up after 52 s) installed about 5,700 snapshots. A retained entry took 290 bytes on leader and follower alike, so the budget lasted 5 s.
+The guess was right, and there was more. A second run (p99 2.4 s, caught up after 52 s) installed about 5,600 snapshots. A retained entry took 290 bytes on leader and follower alike, so the budget lasted 5 s.
 The next rows are single runs on a machine so busy that two nodes were near saturation before the third returned.
 
 | Change | Result |
