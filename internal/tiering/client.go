@@ -26,7 +26,7 @@ const (
 
 var (
 	tierRange    = kv.Method[kv.Empty, tierResponse]{Name: "tiering.tier_range"}
-	compactRange = kv.Method[kv.Empty, compactResponse]{Name: "tiering.compact_range"}
+	compactRange = kv.Method[compactRequest, compactResponse]{Name: "tiering.compact_range"}
 	// ReclaimObjects is the node method that names the mostly dead objects. The node's leaders rewrite their references to them.
 	// Each call replaces the previous list.
 	ReclaimObjects = kv.Method[[]manifest.ObjectID, kv.Empty]{Name: "tiering.reclaim_objects"}
@@ -41,6 +41,11 @@ type tierResponse struct {
 }
 
 func (r tierResponse) GetSpan() keyspace.Span { return r.Span }
+
+type compactRequest struct {
+	// WalkID is random, and shared by the calls of one CompactSpan. Zero means none.
+	WalkID uint64 `cbor:"1,keyasint"`
+}
 
 type compactResponse struct {
 	Span keyspace.Span `cbor:"1,keyasint"`
@@ -104,6 +109,7 @@ func evictOnNode(r *router.Router, nodeID keyspace.NodeID, request nodeapi.Evict
 func CompactSpan(r *router.Router, span keyspace.Span, deadline time.Time) (int, error) {
 	isCompacted := map[keyspace.Key]bool{}
 	options := rangewalk.Options{Span: span, Concurrency: walkConcurrency, Deadline: deadline}
-	err := rangewalk.CallAll(r, compactRange, kv.Empty{}, options, func(response compactResponse) { isCompacted[response.Span.Start] = true })
+	request := compactRequest{WalkID: r.GetScheduler().Random().Uint64()}
+	err := rangewalk.CallAll(r, compactRange, request, options, func(response compactResponse) { isCompacted[response.Span.Start] = true })
 	return len(isCompacted), err
 }

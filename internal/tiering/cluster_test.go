@@ -159,6 +159,34 @@ func TestConcurrentCompactionsOfOneRangeAllFinish(t *testing.T) {
 }
 
 // After the merge one hot table spans both sides, but only the right side's part is pending. Uploading all of it would put an old value on top.
+// The call for each former range is retried on the merged one.
+func TestCompactionRewritesMergedRangesOnce(t *testing.T) {
+	const rangeCount, keysPerRange = 12, 50
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		keys := listKeys(0, rangeCount*keysPerRange)
+		var boundaries []keyspace.Key
+		for index := keysPerRange; index < len(keys); index += keysPerRange {
+			boundaries = append(boundaries, keyspace.Key(keys[index]))
+		}
+		c.SplitAt(boundaries...)
+		c.PutKeys(keys, newValueSource(c.Random()))
+		c.EvictAll()
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: 2 * time.Second, LatencyP99: 2 * time.Second})
+		c.Go(func() {
+			c.Sleep(100 * time.Millisecond)
+			c.MergeAt(boundaries...)
+		})
+		c.CompactSpan(keyspace.UserSpan)
+		editCount, runCount := c.SumMetric("tierkv_tiering_edits_total", "compaction", "committed"), len(c.GetManifest().Runs)
+		// Two compactions of other spans finish before the last merge.
+		if finalCount := len(c.ListRanges()); editCount > 3 || runCount != 1 || finalCount != 1 {
+			t.Errorf("%v compactions left %d runs in %d ranges, expected at most 3, 1 and 1", editCount, runCount, finalCount)
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.RequireContents()
+	})
+}
+
 func TestUploadAfterAMergeTakesOnlyThePendingPart(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Settings: []string{"auto_balance=false"}}, func(c *nodetest.Cluster) {
 		c.PutValue("old", "a", "z")

@@ -35,6 +35,13 @@ type compactor struct {
 
 	// requestedRanges holds the ID of each range with a compactRange call in progress.
 	requestedRanges sync.Map
+	// finishedRequests maps a range's ID to its last finishedRequest.
+	finishedRequests sync.Map
+}
+
+type finishedRequest struct {
+	walkID uint64
+	span   keyspace.Span
 }
 
 func startCompactor(s *service) *compactor {
@@ -181,7 +188,7 @@ func (c *compactor) handleDamage(t *task, damage *DamageError) {
 	}
 }
 
-func (c *compactor) serveCompactRange(target nodeapi.RangeTarget, _ kv.Empty) (compactResponse, error) {
+func (c *compactor) serveCompactRange(target nodeapi.RangeTarget, request compactRequest) (compactResponse, error) {
 	state := target.State
 	// The steps of two plans for one range would invalidate each other for ever.
 	if _, isRequested := c.requestedRanges.LoadOrStore(state.Descriptor.ID, true); isRequested {
@@ -189,8 +196,16 @@ func (c *compactor) serveCompactRange(target nodeapi.RangeTarget, _ kv.Empty) (c
 	}
 	defer c.requestedRanges.Delete(state.Descriptor.ID)
 	response := compactResponse{Span: state.Descriptor.Span}
+	// If ranges merge during a walk, the call for each of them arrives at the merged range.
+	finished := finishedRequest{walkID: request.WalkID, span: response.Span}
+	if previous, _ := c.finishedRequests.Load(state.Descriptor.ID); previous == finished && request.WalkID != 0 {
+		return response, nil
+	}
 	if plan := planFullCompaction(state.Manifest, state.Descriptor.Span); !plan.isEmpty() {
-		return response, c.executeTask(&task{state: state, bytes: plan.inputs.GetBytes(), plan: plan})
+		if err := c.executeTask(&task{state: state, bytes: plan.inputs.GetBytes(), plan: plan}); err != nil {
+			return response, err
+		}
+		c.finishedRequests.Store(state.Descriptor.ID, finished)
 	}
 	return response, nil
 }
