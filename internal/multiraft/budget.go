@@ -59,7 +59,7 @@ const (
 type budget struct {
 	diskLimit     atomic.Int64
 	memtableBytes atomic.Int64
-	// unappliedBytes is the writes between admission and apply.
+	// unappliedBytes is the entries between admission and apply.
 	unappliedBytes atomic.Int64
 	// callBytes sums the workers' calls in progress as of their last batches.
 	callBytes atomic.Int64

@@ -28,6 +28,9 @@ func (r *Replica) applyCommitted(scratch *Scratch) {
 		default:
 			r.applyCommand(position, entry.Data)
 		}
+		if r.boundaryChange == nil {
+			r.unappliedBytes -= int64(len(entry.Data))
+		}
 	}
 }
 
@@ -41,7 +44,6 @@ func (r *Replica) applyWrites(position consensus.Position, data []byte, scratch 
 	statuses, err := rangestate.ApplyWriteBatch(&r.scope, &r.deduplicator, data, memtable.Memtable, scratch.statuses[:0])
 	r.requireSuccess(err)
 	scratch.statuses = statuses
-	r.unappliedBytes -= int64(len(data))
 	if memtable.GetDataBytes() == 0 {
 		// A batch without effect leaves no memtable: a merge relies on a frozen replica staying flushed.
 		r.memtables = slices.Delete(r.memtables, 0, 1)

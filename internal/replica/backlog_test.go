@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
 
 // deferBacklog lets replica c miss a write, and return while the leader's node has no allowance for backlogs.
@@ -67,6 +68,21 @@ func TestLateAcknowledgementDoesNotReleaseTheBacklog(t *testing.T) {
 		g.c.isDiskStalled = false
 		if g.runUntilIdle(); g.c.GetRaftStatus().LastIndex == g.a.GetRaftStatus().LastIndex {
 			t.Fatal("replica 3 received its backlog although the host refused it")
+		}
+	})
+}
+
+// Each split or erasure writes the unapplied entries into a checkpoint again, so a backlog of commands takes as much disk space as one of writes.
+func TestUnappliedCommandCountsAgainstTheDiskLimit(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		command := &rangestate.Command{Seal: &rangestate.Seal{Generation: g.a.state.OpenGeneration}}
+		g.a.ProposeCommand(command, func(rangestate.Result, error) {})
+		g.runUntilIdle()
+		if actual, expected := g.b.GetUnappliedBytes(), int64(len(rangestate.EncodeCommand(command))); actual != expected {
+			t.Fatalf("the follower counts %d unapplied bytes, expected %d", actual, expected)
+		}
+		if g.broadcastCommit(g.a); g.a.GetUnappliedBytes() != 0 || g.b.GetUnappliedBytes() != 0 {
+			t.Fatalf("the leader and the follower count %d and %d bytes after apply", g.a.GetUnappliedBytes(), g.b.GetUnappliedBytes())
 		}
 	})
 }

@@ -104,6 +104,8 @@ func (r *Replica) FinishBoundaryChange(checkpoint *Checkpoint, hot HotTier) {
 	result.State = checkpoint.State
 	r.boundaryChange = nil
 	r.loadData(checkpoint, hot)
+	entry, _ := r.group.GetNextCommitted()
+	r.unappliedBytes -= int64(len(entry.Data))
 	r.group.MarkApplied(nil)
 	if isErasure {
 		r.load = load
@@ -149,7 +151,7 @@ func (r *Replica) loadCheckpoint(checkpoint *Checkpoint, hot HotTier) {
 	if r.state != nil {
 		config.Members = r.state.Descriptor.Replicas
 	}
-	r.persistedIndex, r.unappliedBytes = checkpoint.Applied.Index+keyspace.LogIndex(len(checkpoint.Entries)), sumWriteBytes(checkpoint.Entries)
+	r.persistedIndex, r.unappliedBytes = checkpoint.Applied.Index+keyspace.LogIndex(len(checkpoint.Entries)), sumDataBytes(checkpoint.Entries)
 	r.group.Reset(config)
 	r.groupNumber++
 	r.term, r.leader, r.isLeader = config.HardState.Term, 0, false

@@ -114,13 +114,13 @@ func (r *Replica) NeedsForQuorum(member keyspace.Replica) bool {
 // admitEntries returns the length of the prefix of entries that the node has space for (I12).
 func (r *Replica) admitEntries(entries []consensus.Entry, commitIndex keyspace.LogIndex) (admittedCount int) {
 	for i := range entries {
-		// Commands need no space: Seal and CommitUpload are what frees it.
+		// Commands use space, but never wait for it: Seal and CommitUpload are what frees it.
 		entry := &entries[i]
 		isCommand := !rangestate.IsWriteBatch(entry.Data)
 		if isCommand && !r.admitErasure(entry) {
 			return i
 		}
-		if isCommand || r.host.AdmitAppend(int64(len(entry.Data))) {
+		if r.host.AdmitAppend(int64(len(entry.Data))) || isCommand {
 			continue
 		}
 		// A new leader repeats entries that the log has. Refusing one would restart the delay of the entry that lacks space.
@@ -137,14 +137,12 @@ func (r *Replica) admitEntries(entries []consensus.Entry, commitIndex keyspace.L
 	return len(entries)
 }
 
-// GetUnappliedBytes returns the size of the write batches that are in the log but not in a memtable.
+// GetUnappliedBytes returns the size of the entries that are in the log but not applied.
 func (r *Replica) GetUnappliedBytes() int64 { return r.unappliedBytes }
 
-func sumWriteBytes(entries []consensus.Entry) (byteCount int64) {
+func sumDataBytes(entries []consensus.Entry) (byteCount int64) {
 	for i := range entries {
-		if rangestate.IsWriteBatch(entries[i].Data) {
-			byteCount += int64(len(entries[i].Data))
-		}
+		byteCount += int64(len(entries[i].Data))
 	}
 	return byteCount
 }
@@ -155,10 +153,10 @@ func (r *Replica) countPersisted(entries []consensus.Entry) {
 		return
 	}
 	if entries[0].Index > r.persistedIndex {
-		r.unappliedBytes += sumWriteBytes(entries)
+		r.unappliedBytes += sumDataBytes(entries)
 	} else {
 		_, unapplied := r.group.GetPersisted(r.applied.Index)
-		r.unappliedBytes = sumWriteBytes(unapplied)
+		r.unappliedBytes = sumDataBytes(unapplied)
 	}
 	r.persistedIndex = entries[len(entries)-1].Index
 }
