@@ -2,6 +2,7 @@ package main
 
 import (
 	"runtime/debug"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,7 +14,12 @@ type heapRegion struct{ address, byteCount uintptr }
 // requestHugePages asks for transparent huge pages in the first byteCount bytes of the heap. With 12,000 replicas most cache misses are also TLB misses.
 // The Go runtime has no such option, but it keeps and reuses the addresses of a freed allocation, and the advice stays with them.
 func requestHugePages(byteCount int64) heapRegion {
-	region := heapRegion{uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, byteCount)))), uintptr(byteCount)}
+	// Grow does not zero the memory. If any page of it was used before, make would write all of it, which takes many seconds.
+	var allocation strings.Builder
+	allocation.Grow(int(byteCount))
+	allocation.WriteByte(0)
+	region := heapRegion{uintptr(unsafe.Pointer(unsafe.StringData(allocation.String()))), uintptr(byteCount)}
+	allocation.Reset()
 	region.adviseHugePages(true)
 	debug.FreeOSMemory()
 	return region
