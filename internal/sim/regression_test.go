@@ -12,8 +12,8 @@ var regressionSeeds = []struct {
 	event         string
 }{
 	{"snapshot that does not fit", "full-voter", 1, "log: stored a snapshot in the bucket for lack of disk space"},
-	{"entry that does not fit", "full-voter", 1, "log: moved a hot table to the bucket for lack of disk space"},
-	{"writes at the disk limit", "bucket-outage", 1, "client write: disk limit reached"},
+	{"entry that does not fit", "full-voter", 5, "log: moved a hot table to the bucket for lack of disk space"},
+	{"writes at the disk limit", "bucket-outage", 5, "client write: disk limit reached"},
 	{"aborted merge", "merge-steps", 1, "counter: merge_aborts_total"},
 	{"snapshot that absorbs a replica", "lagging-replicas", 1, "counter: replicas_absorbed_total"},
 	{"snapshot without half of a split", "unsettled-split", 1, "log: applying a split instead of the narrower snapshot"},
