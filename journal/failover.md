@@ -100,3 +100,9 @@ Rejected without building: snapshots of only the newer tables, which would cost 
 
 The idle node's 671 MiB had two causes. Deduplication records stayed until the next write, and about 250 MB of pages that were mapped in advance lay in holes that the runtime believed it had returned.
 Its CPU time was nearly all wake-ups, so periodic tasks now wake at the same instants. With the first fix alone an idle node had 648 MiB and 7.7% of a core; with all three, 355 MiB and 5.2%, both on the busy machine.
+
+## A full voter whose limit falls
+
+Simulator seed 576410542160 fails at 7c1749f, and passes on later commits only because its trace differs. Two of five replicas are down, and a third restarts with a quarter of its disk limit, 768 KiB.
+It holds 62 KB of unapplied entries, each of which reserves six copies, and 330 KB of files, mostly checkpoints. It refuses the next entries, two ranges commit nothing more, and writes fail with the disk limit error
+until the check ends a minute later. Nothing is lost. This is not fixed: it needs a smaller reserve per entry, which needs checkpoints that do not repeat the log's tail.

@@ -155,6 +155,9 @@ With all rows, two such runs had p99 21 and 30 ms at 500,000. The first then sus
 and refused 268,060 writes at its disk limit: a background task got 2 ms per yield, and a yield took 20 to 40 ms, so uploads fell behind. The slice now grows to 8 ms, and urgent uploads do not yield.
 In the sparse layout with 512 MiB disks, the later rows took p99 at 333,000 from 16.8 to 14.3 ms, in one run each.
 
+The final runs, of 7c1749f with default settings, held 500,000 puts/s in steady state at p99 18.3, 17.8 and 18.8 ms, on 9.1 of the 12 cores. Before this pass, d91d79a held 333,000 at 13.6 to 17.5 ms,
+and 400,000 at 24 to 26 ms and 21.9 µs per put. CPU per put at 333,000 did not fall (25.5 µs against 25.2), because spare CPU goes into smaller batches. Rates between 500,000 and 667,000 were not run in steady state.
+
 ### Wrong guesses and dropped ideas
 
 - **Discards after evictions stall the WAL.** Removing 480 MB at once raised the slowest syncs only from 5 to 9 ms, and pacing the removals to 8.
