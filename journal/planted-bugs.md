@@ -36,6 +36,8 @@ A fifteenth bug makes a full follower refuse the snapshot that a majority needs.
 | 76b6728 | 2, 1, 3, 1, 5, 3, 1, 3, 9, 1, 16, 1, 36, 1, 65 |
 | a0bb7d7 | 1, 1, 1, 1, 7, 3, 1, 3, 9, 1, 10, 1, 36, 1, 107 |
 | 79fb0e9 | 1, 1, 1, 1, 7, 3, 1, 3, 9, 1, 10, 1, 23, 1, 107 |
+| 98e55e4, 7c1749f | 1, 1, 2, 3, 14, 2, 1, 5, 6, 1, 19, 1, 16, 22, 11 |
+| 102d15e | 1, 1, 2, 1, 21, 2, 1, 5, 9, 1, 3, 1, 29, 22, 4 |
 
 ## What the survivors needed
 

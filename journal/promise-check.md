@@ -2,6 +2,7 @@
 
 A model that had written none of the product listed the promises ([guarantees.md](../docs/guarantees.md)), built the fault test and
 ran it. It changed no product code; it reported each failure, and others fixed it.
+Another such model repeated the check from `98e55e4` on. It wrote the fixes of bugs 10 and 12, so its check of those two is not independent.
 
 ## Design
 
@@ -77,6 +78,15 @@ From here on, "Faults" leaves out the degraded bucket that accompanies half of t
 | The changes of `87edbfd` and `fe7b6cf` with backups, on 8 shared cores and tmpfs | 3 | 8 min | 77 | 1,377,421 | Passed; 108 backups finished |
 | Likewise, with that of `c96747c` | 3 | 8 min | 56 | 497,772 | **Bug 9** |
 | `3e4d62a`, likewise | 3 | 8 min | 95 | 2,506,514 | Passed; 160 backups finished, and 8 snapshots were stored in the bucket, the slowest in 7.2 s |
+| `98e55e4` | 3; 5 | 2 × 6 min | 74; 57 | 1,222,009; 1,180,288 | Passed |
+| `98e55e4` with backups | 3 | 6 min | 69 | 2,060,777 | Passed; 134 backups finished |
+| `98e55e4`, nodes and clients with `-race`, 1,000 puts/s on the overloaded development machine | 3 | 3 min | 11 | 87,991 | Passed; no data race |
+| `7c1749f` | 3 | 30 min | 386 | 6,450,711 | Passed |
+| `7c1749f` | 5 | 30 min | 315 | 4,581,576 | Passed |
+| `7c1749f` with backups | 3 | 8 min | 98 | 2,355,529 | Passed; 168 backups finished |
+| `f599165` | 3; 5 | 2 × 5 min | 75; 54 | 1,356,956; 927,974 | Passed |
+
+From `98e55e4` on, all but the run with `-race` used the profile-guided binary of `make build`. The budget did not allow the long runs or the backup test again after the fixes of bugs 10 to 12.
 
 ## Runs on separate machines
 
@@ -92,10 +102,28 @@ A power loss killed the processes and dropped every write that was not synced.
 | after `e2486d7` | about 4 min | 15, 9; all at 300 IOPS | | 27,977; 30,570 | Passed |
 | `a0bb7d7` | 20 min | 26, 19; 32 at 300 IOPS | 13 partitions, 9 slow disks (20 IOPS), 4 lossy networks | 818,995; 793,926 | Passed; no node lost its ID |
 | `c7fe3a1` | 5 min | 8, 4; all at 300 IOPS | 2 partitions | 74,656; 62,035 | Passed; no node lost its ID |
+| `98e55e4` | 5 min | 7, 7; all at 300 IOPS | 4 partitions | 114,051; 95,523 | Passed |
+| `7c1749f` | 13 min | 22, 13; 21 at 300 IOPS | 15 partitions, 5 slow disks (20 IOPS), 2 lossy networks | 450,706; 417,705 | Passed; no node lost its ID. The logs showed **bug 12**. |
+| `f599165` | 270 s | 7, 7; all at 300 IOPS | 4 partitions | 65,019; 53,635 | Passed; no node lost its ID, and all 110 starts finished |
+
+The last three had the fault test's settings, but a `disk_limit` of 2 GiB. The checks allow errors during faults. In the last two runs the main job got 5,006 and 3 with three replicas,
+and 1 and 3,432 with five. The guess is timeouts behind the capped disks; they were not analyzed.
+
+## Runs of the simulator
+
+| Commit | First seed | Seeds | Result |
+|---|---|---|---|
+| `98e55e4` | 390,000,000; 391,000,000 | 846; 6,378 | Passed |
+| `98e55e4`, built with `-cover` | 39,200,000 | 1,492 | Passed. They ran every statement of the packed log but one panic, and all of `tickBlockedLog`, `recycleSegment` and `deliverEvents`. |
+| `7c1749f` | 400,000,000 | 108,448 | **Bug 10** (seed 400,800,538) and **bug 11** (seed 400,606,933) |
+| `7c1749f` with the change of `1b34637` | 410,000,000 | 2,494 | Passed |
+| `102d15e` | 420,000,000 | 12,899 | Passed |
+
+Each bug struck once in 108,448 seeds, so the later seeds are too few to show that it is gone. The replays and the directed tests are the evidence for that.
 
 ## Bugs
 
-No run of unmodified code lost an acknowledged write or gave a wrong answer. Bugs 6 and 8 were wrong error reports, and the others stopped progress.
+No run of unmodified code lost an acknowledged write or gave a wrong answer. Bugs 6 and 8 were wrong error reports, bug 11 exceeded the disk limit, and the others stopped or delayed progress.
 
 1. **A merge or move kept re-adding a node that was gone.** It chose its target nodes once and retried until its deadline, which the command line does not set.
    If one was wiped meanwhile, the dead ID stayed a learner, and the range could not split or merge. Fixed: such a move fails, and the merge plans again.
@@ -119,6 +147,16 @@ No run of unmodified code lost an acknowledged write or gave a wrong answer. Bug
    It is inside the fault model, so the test was not changed. Fixed by [fewer, larger requests](overflow-objects.md#a-throttled-bucket).
 8. **`backup create` exited with 4 when its timeout passed during the upload**, where backup.md says 3. It is fixed in the command, with a test.
 9. **A node refused all writes as overloaded while a snapshot waited for the bucket**, where `ErrDiskLimit` is promised. [Fixed](overflow-objects.md#two-more-stalls) in `3e4d62a`.
+10. **`range compact` rewrote a merged range once for each range that it had absorbed.** The command sends one call per range, and those that a merge refused were all retried on the merged range.
+    Each rewrite took about 12 s, and two minutes did not suffice. Fixed in `1b34637`: the calls share an ID, and a leader skips a span that it has compacted for that ID.
+    With the ID taken from the clock, which keeps the seed's trace, the step ends after 23 s. `TestCompactionRewritesMergedRangesOnce` has 12 rewrites before the fix and 3 after.
+    Its first bound, 2, was a wrong guess: the three are of different spans.
+11. **A node allocated 3,182,592 bytes with a limit of 3,145,728** while it caught up after 8 s of disk errors. Each split or erasure writes the unapplied log into a checkpoint again,
+    and the commands in that log were not counted. Fixed in `102d15e`. Its author replayed the seed with the fix enabled from that node's last start, and it passed.
+12. **Some starts wrote 90% of `--memory-limit`.** Of 302 starts on separate machines, three took 16 to 31 s, and six had not finished by the next power loss. No check failed; the counts of `node started` differed between two nodes of one machine.
+    The first guess was a lost wake-up caused by the new way of calling `fdatasync`, since a 3 s deadline had fired 15 s after the launch. A loop of restarts instead showed a running thread and up to 2.7 GiB resident.
+    `requestHugePages` allocates the whole heap once, and the runtime sometimes zeroed it. Fixed in `8ea8af2` by an allocation that is never zeroed.
+    On a VM, 9 of 138 starts exceeded 2 GiB before the fix. After it, the largest of 539 had 159 MiB, and the slowest took 0.29 s. No test in the repository covers it.
 
 ## Harness problems
 
@@ -151,5 +189,18 @@ A second model, which had written none of the product and none of these changes,
 | `e068b0e`: the interrupted restore is interrupted synchronously | Stricter: it also names the step that must fail |
 | `7469351`: the benchmark's stall counts a wait that a newer put's acknowledgement ended | Stricter |
 
-It also read the code that reuses memory (memtable chunks, Raft entries, frames, GET bodies, checkpoint buffers, the `Writer`'s table), the parallel WAL replay,
+The model of the repeated check read every change to a test from `3df07d4` to `f599165`. None touches the fault test's faults, limits or checks, or the simulator's.
+
+| Change | Verdict |
+|---|---|
+| The simulator draws `CachedReplicaCount` | Stricter: half of the seeds use the workers' other event order, which otherwise needs over 256 replicas a worker |
+| The random Raft schedules pack logs; the inbox test checks the backlog report | Stricter |
+| The log's size is checked only for `Core` | As strict for the product. The status field is gone, so the reference implementation lost that one assertion. |
+| `21d70c7`: the small range of the rewrite budget has 60 MiB instead of 250 | As strict: it follows the new threshold, and a case just above it was added |
+| `7112a23`: no sleeps of zero; `37439bc`: a fixed clock for the status page | As strict |
+| `7c1749f`: the yielder's bound is a constant | As strict: still 4 ms, although the time slice grew |
+| `98e55e4`: process tests build with `-pgo=off` | The same checks, but **no longer on the binary that ships**, unless `-program` names it |
+| `f599165`: two regression searches start at seed 5 | As strict for their events. Seeds 1 to 4 of both profiles pass, so it hides no failure. |
+
+The second model also read the code that reuses memory (memtable chunks, Raft entries, frames, GET bodies, checkpoint buffers, the `Writer`'s table), the parallel WAL replay,
 the skipped scans and the bucket label, and found no wrong answer.
