@@ -158,6 +158,10 @@ In the sparse layout with 512 MiB disks, the later rows took p99 at 333,000 from
 The final runs, of 7c1749f with default settings, held 500,000 puts/s in steady state at p99 18.3, 17.8 and 18.8 ms, on 9.1 of the 12 cores. Before this pass, d91d79a held 333,000 at 13.6 to 17.5 ms,
 and 400,000 at 24 to 26 ms and 21.9 µs per put. CPU per put at 333,000 did not fall (25.5 µs against 25.2), because spare CPU goes into smaller batches. Rates between 500,000 and 667,000 were not run in steady state.
 
+At f599165, one run held 667,000 at p99 146 ms on 10.3 cores, and one sparse run 333,000 at 15.9 ms (42.5 before this pass, on a busy machine). After the run at 667,000 an idle node kept 1,236 MiB, which is not profiled.
+An overload run on the busy machine (3 GiB disks; 300,000, 650,000, 1,300,000 and 300,000 offered) acknowledged 300,000, 355,000, 328,000 and 289,000 puts/s. Its p99 was already 162 ms in the first window,
+2.8 s in the last, and 114 puts were refused at the disk limit.
+
 ### Wrong guesses and dropped ideas
 
 - **Discards after evictions stall the WAL.** Removing 480 MB at once raised the slowest syncs only from 5 to 9 ms, and pacing the removals to 8.
