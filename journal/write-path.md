@@ -161,6 +161,7 @@ and 400,000 at 24 to 26 ms and 21.9 µs per put. CPU per put at 333,000 did not 
 At f599165, one run held 667,000 at p99 146 ms on 10.3 cores, and one sparse run 333,000 at 15.9 ms (42.5 before this pass, on a busy machine). After the run at 667,000 an idle node kept 1,236 MiB, which is not profiled.
 An overload run on the busy machine (3 GiB disks; 300,000, 650,000, 1,300,000 and 300,000 offered) acknowledged 300,000, 355,000, 328,000 and 289,000 puts/s. Its p99 was already 162 ms in the first window,
 2.8 s in the last, and 114 puts were refused at the disk limit.
+The same run on a machine of its own had 190,006 errors, so urgent uploads did not end the refusals. Before this pass, 1,000,000 offered gave 490,000 puts/s, 98% of that run's peak, and no error. The cause is not profiled.
 
 ### Wrong guesses and dropped ideas
 
