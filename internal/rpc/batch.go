@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 )
 
 // ExecuteBatch is Execute for requests that run concurrently. It returns their responses in order.
+// A key is read once however often it is repeated, since a later get could otherwise return an older value.
 func ExecuteBatch(ctx context.Context, r *router.Router, requests []kv.Request, deadline time.Time) []kv.Response {
 	responses := make([]kv.Response, len(requests))
 	if ctx.Err() != nil {
@@ -20,10 +22,13 @@ func ExecuteBatch(ctx context.Context, r *router.Router, requests []kv.Request, 
 	}
 	var inFlight sync.WaitGroup
 	completer := router.CompleterFunc(func(*router.Operation) { inFlight.Done() })
-	operations, submitted := make([]router.Operation, len(requests)), make([]*router.Operation, len(requests))
+	operations, submitted := make([]router.Operation, len(requests)), make([]*router.Operation, 0, len(requests))
+	sourceIndexes := findSourceIndexes(requests)
 	for i := range operations {
-		operation := &operations[i]
-		operation.Request, operation.Deadline, operation.Completer, submitted[i] = requests[i], deadline, completer, operation
+		if operation := &operations[i]; sourceIndexes[i] == i {
+			operation.Request, operation.Deadline, operation.Completer = requests[i], deadline, completer
+			submitted = append(submitted, operation)
+		}
 	}
 	inFlight.Add(len(submitted))
 	r.Submit(submitted...)
@@ -33,10 +38,28 @@ func ExecuteBatch(ctx context.Context, r *router.Router, requests []kv.Request, 
 		}
 	})()
 	inFlight.Wait()
-	for i := range operations {
-		responses[i] = operations[i].Response
+	for i, sourceIndex := range sourceIndexes {
+		if responses[i] = operations[sourceIndex].Response; sourceIndex != i {
+			responses[i].Value = bytes.Clone(responses[i].Value)
+		}
 	}
 	return responses
+}
+
+// findSourceIndexes returns for each get the index of the first get of its key, and for each other request its own.
+func findSourceIndexes(requests []kv.Request) []int {
+	indexes, indexByKey := make([]int, len(requests)), map[string]int{}
+	for i := range requests {
+		if indexes[i] = i; requests[i].Kind != kv.KindGet {
+			continue
+		}
+		if firstIndex, isRepeated := indexByKey[string(requests[i].Key)]; isRepeated {
+			indexes[i] = firstIndex
+		} else {
+			indexByKey[string(requests[i].Key)] = i
+		}
+	}
+	return indexes
 }
 
 const (

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"hash/maphash"
@@ -23,16 +24,13 @@ const (
 // step is one operation of a batch.
 type step struct {
 	operation router.Operation
-	// round orders the steps: those of one round run concurrently, and no two of them write one key, or read and write it.
+	// round orders the steps: those of one round run concurrently, and no two of their operations have one key.
 	round int
 	// isValueNeeded is not set for a get that only tests for presence.
 	isValueNeeded bool
-}
-
-// keyHistory is the last round that uses a key, and whether it writes the key.
-type keyHistory struct {
-	round   int
-	isWrite bool
+	// source is an earlier get of the key whose response this get shares. Run concurrently, the later one could return
+	// the older value. Sharing is linearizable because every command of a batch arrives before any of them runs.
+	source *step
 }
 
 // batch collects and runs the operations of pipelined commands.
@@ -42,8 +40,8 @@ type batch struct {
 	window   rpc.Window
 	getCount int
 	steps    []*step // in command order; the steps beyond its length are reused
-	// histories is indexed by the hash of a key. A collision only orders two independent steps.
-	histories map[uint64]keyHistory
+	// lastSteps has the last step without a source for each hash of a key. A collision only orders independent steps.
+	lastSteps map[uint64]*step
 	seed      maphash.Seed
 	ordered   []*step
 	submitted []*router.Operation
@@ -51,7 +49,7 @@ type batch struct {
 }
 
 func newBatch(clusterRouter *router.Router, timeout time.Duration) *batch {
-	return &batch{router: clusterRouter, timeout: timeout, window: rpc.NewWindow(), histories: map[uint64]keyHistory{}, seed: maphash.MakeSeed()}
+	return &batch{router: clusterRouter, timeout: timeout, window: rpc.NewWindow(), lastSteps: map[uint64]*step{}, seed: maphash.MakeSeed()}
 }
 
 // CompleteOperation implements router.Completer.
@@ -60,13 +58,7 @@ func (b *batch) CompleteOperation(*router.Operation) { b.inFlight.Done() }
 func (b *batch) isFull() bool { return b.getCount >= int(b.window) || len(b.steps) >= maxBatchLength }
 
 func (b *batch) addStep(request kv.Request, isValueNeeded bool) {
-	hash, isWrite := maphash.Bytes(b.seed, request.Key), request.Kind.IsWrite()
-	history, isUsed := b.histories[hash]
-	if isUsed && (isWrite || history.isWrite) {
-		history.round++
-	}
-	b.histories[hash] = keyHistory{round: history.round, isWrite: isWrite}
-	if !isWrite {
+	if request.Kind == kv.KindGet {
 		b.getCount++
 	}
 	index := len(b.steps)
@@ -74,7 +66,20 @@ func (b *batch) addStep(request kv.Request, isValueNeeded bool) {
 	if b.steps[index] == nil {
 		b.steps[index] = new(step)
 	}
-	*b.steps[index] = step{operation: router.Operation{Request: request, Completer: b}, round: history.round, isValueNeeded: isValueNeeded}
+	added, hash := b.steps[index], maphash.Bytes(b.seed, request.Key)
+	*added = step{operation: router.Operation{Request: request, Completer: b}, isValueNeeded: isValueNeeded}
+	if last := b.lastSteps[hash]; last != nil && isSameGet(&last.operation.Request, &request) {
+		added.round, added.source = last.round, last
+		last.isValueNeeded = last.isValueNeeded || isValueNeeded
+		return
+	} else if last != nil {
+		added.round = last.round + 1
+	}
+	b.lastSteps[hash] = added
+}
+
+func isSameGet(x, y *kv.Request) bool {
+	return x.Kind == kv.KindGet && y.Kind == kv.KindGet && bytes.Equal(x.Key, y.Key)
 }
 
 // runSteps gives every step its response.
@@ -104,10 +109,11 @@ func (b *batch) runWindow(steps []*step, getCount int, deadline time.Time, isRep
 	for _, step := range steps {
 		if step.isValueNeeded && isReplyFull {
 			step.operation.Response = kv.Response{Status: kv.StatusInvalid, Message: fmt.Sprintf("the replies have more than %d bytes", maxReplySize)}
-			continue
+			step.source = nil
+		} else if step.source == nil {
+			step.operation.Deadline = deadline
+			b.submitted = append(b.submitted, &step.operation)
 		}
-		step.operation.Deadline = deadline
-		b.submitted = append(b.submitted, &step.operation)
 	}
 	b.inFlight.Add(len(b.submitted))
 	b.router.Submit(b.submitted...)
@@ -115,6 +121,9 @@ func (b *batch) runWindow(steps []*step, getCount int, deadline time.Time, isRep
 	largestSize := 0
 	for _, step := range steps {
 		response := &step.operation.Response
+		if step.source != nil {
+			*response = step.source.operation.Response
+		}
 		largestSize, hasFailed = max(largestSize, len(response.Value)), hasFailed || isFailure(response.Status)
 		if !step.isValueNeeded {
 			response.Value = nil
@@ -133,8 +142,8 @@ func (b *batch) clearSteps() {
 		step.operation.Request, step.operation.Response = kv.Request{}, kv.Response{}
 	}
 	if len(b.steps) > 2*maxBatchLength {
-		b.steps, b.ordered, b.histories = nil, nil, map[uint64]keyHistory{}
+		b.steps, b.ordered, b.lastSteps = nil, nil, map[uint64]*step{}
 	}
 	b.steps, b.getCount = b.steps[:0], 0
-	clear(b.histories)
+	clear(b.lastSteps)
 }

@@ -184,3 +184,17 @@ func FuzzSession(f *testing.F) {
 		}
 	})
 }
+
+func TestReadsOfOneKeyDoNotGoBackInTime(t *testing.T) {
+	for script, pattern := range map[string]string{
+		"GET a;GET a;MGET a a;STRLEN a": `^(\$3 new ){2}\*2 (\$3 new ){2}:3$`,
+		"EXISTS a;GET a;EXISTS a a":     `^:1 \$3 new :2$`,
+	} {
+		cluster := rpctest.StartCluster(t)
+		cluster.ReorderConcurrentGets("new")
+		actual := runSession(cluster.NewRouter(t), strings.NewReader(encodeScript(script)), time.Minute)
+		if !regexp.MustCompile(pattern).MatchString(actual) {
+			t.Errorf("%s\nreplied  %s\nexpected %s", script, actual, pattern)
+		}
+	}
+}
