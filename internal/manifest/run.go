@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -30,6 +31,14 @@ type Reference struct {
 	IsPartlyErased bool `cbor:"4,keyasint,omitempty"`
 	// HadOverwrites marks the output of a compaction that dropped a considerable share of its entries. It only guides later compactions.
 	HadOverwrites bool `cbor:"5,keyasint,omitempty"`
+	// OldestEpoch is the least GetOldestEpoch of the references that this one replaced, if any.
+	OldestEpoch keyspace.GCEpoch `cbor:"20,keyasint,omitempty"`
+}
+
+// GetOldestEpoch returns the GC epoch in which the table's oldest write entered the bucket.
+func (r *Reference) GetOldestEpoch() keyspace.GCEpoch {
+	// A restored reference has the OldestEpoch of another cluster.
+	return min(cmp.Or(r.OldestEpoch, r.Table.Object.GCEpoch), r.Table.Object.GCEpoch)
 }
 
 // clipToSpan returns the part of the reference inside span, which must overlap it.

@@ -53,6 +53,7 @@ func Apply(state *State, command *Command, index keyspace.LogIndex, term keyspac
 		err = next.applyLoadManifest(command.LoadManifest, index)
 	case command.AdvanceGCEpoch != nil:
 		next.GCEpoch = max(next.GCEpoch, command.AdvanceGCEpoch.Epoch)
+		next.Purges = state.advancePurges(command.AdvanceGCEpoch)
 	case command.Split != nil:
 		result.State, result.Child, err = state.applySplit(command.Split, UnsettledSplit{index, term})
 	case command.SettleSplit != nil:

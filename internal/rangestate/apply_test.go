@@ -170,9 +170,9 @@ func TestCollectedEpochsAreFenced(t *testing.T) {
 	r := newTestRange(t)
 	r.uploadTable(1)
 	r.sealGeneration()
-	r.requireAccepted(Command{AdvanceGCEpoch: &AdvanceGCEpoch{5}})
+	r.requireAccepted(Command{AdvanceGCEpoch: &AdvanceGCEpoch{Epoch: 5}})
 	// A deposed collector's older epoch must not reopen the fence.
-	r.requireAccepted(Command{AdvanceGCEpoch: &AdvanceGCEpoch{2}})
+	r.requireAccepted(Command{AdvanceGCEpoch: &AdvanceGCEpoch{Epoch: 2}})
 	r.requireRefused(r.planUpload(2, 3), ErrRefused)
 	r.requireRefused(r.planCompaction(3, r.Manifest.Runs...), ErrRefused)
 	r.requireAccepted(r.planUpload(2, 4))
@@ -183,7 +183,7 @@ func TestSplitClipsBothHalves(t *testing.T) {
 	r := newTestRange(t)
 	r.uploadTable(1)
 	r.sealGeneration()
-	r.requireAccepted(Command{AdvanceGCEpoch: &AdvanceGCEpoch{3}})
+	r.requireAccepted(Command{AdvanceGCEpoch: &AdvanceGCEpoch{Epoch: 3}})
 	for _, key := range []keyspace.Key{"A", "a", "z"} {
 		r.requireRefused(r.planSplit(key), ErrRefused)
 	}
@@ -211,7 +211,7 @@ func TestMergeTakesTheLargerCounters(t *testing.T) {
 		}
 		ahead.mergeWith(ahead.splitAt(key))
 		ahead.uploadTable(1)
-		ahead.requireAccepted(Command{AdvanceGCEpoch: &AdvanceGCEpoch{7}})
+		ahead.requireAccepted(Command{AdvanceGCEpoch: &AdvanceGCEpoch{Epoch: 7}})
 		before, leftOpen, rightOpen := ahead.State, left.getOpenPair(), right.getOpenPair()
 		left.mergeWith(right)
 		if left.Descriptor.Epoch != before.Descriptor.Epoch+1 || left.OpenGeneration != before.OpenGeneration+1 || left.GCEpoch != 7 || left.HasMerge() {

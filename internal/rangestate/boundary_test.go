@@ -39,7 +39,7 @@ func TestFrozenRangeAcceptsOnlyItsOwnUnfreeze(t *testing.T) {
 	second := left.prepareMerge(right)
 	right.requireAccepted(Command{Freeze: &Freeze{second}})
 	for _, command := range []Command{
-		{Unfreeze: &Unfreeze{first}}, {Freeze: &Freeze{second}}, {Seal: &Seal{1}}, {AdvanceGCEpoch: &AdvanceGCEpoch{1}}, right.planSplit("t"),
+		{Unfreeze: &Unfreeze{first}}, {Freeze: &Freeze{second}}, {Seal: &Seal{1}}, {AdvanceGCEpoch: &AdvanceGCEpoch{Epoch: 1}}, right.planSplit("t"),
 	} {
 		right.requireRefused(command, ErrFrozen)
 	}

@@ -65,6 +65,8 @@ type CommitCompaction struct {
 // AdvanceGCEpoch raises the range's GCEpoch. Afterwards the range refuses new objects with an epoch below Epoch-1.
 type AdvanceGCEpoch struct {
 	Epoch keyspace.GCEpoch `cbor:"1,keyasint"`
+	// PurgedEpoch is the epoch up to which all purges are complete.
+	PurgedEpoch keyspace.GCEpoch `cbor:"2,keyasint,omitempty"`
 }
 
 // Split gives the keys from Key onwards to the new range ChildID.

@@ -22,6 +22,8 @@ type DeleteRange struct {
 	ID      kv.OperationID `cbor:"3,keyasint"`
 	Stamp   kv.Stamp       `cbor:"4,keyasint"`
 	Horizon kv.Stamp       `cbor:"5,keyasint"`
+	// ShouldPurge adds Span to State.Purges. Only entries of release 1 lack it.
+	ShouldPurge bool `cbor:"20,keyasint,omitempty"`
 }
 
 // ErasureLog holds the spans that were erased while sealed data awaited upload. An upload that had read that data is clipped at its commit.
@@ -55,6 +57,9 @@ func ApplyDeleteRange(state *State, deduplicator *Deduplicator, command *DeleteR
 	}
 	next := *state
 	next.Manifest = state.Manifest.Erase(command.Span)
+	if command.ShouldPurge {
+		next.Purges = state.Purges.AddSpan(command.Span)
+	}
 	if slices.ContainsFunc(state.Pending, func(pair Pair) bool { return pair.Span.Overlaps(command.Span) }) {
 		kept := state.Erasures.Recent[max(0, len(state.Erasures.Recent)+1-MaxRecentErasureCount):]
 		next.Erasures = ErasureLog{Count: state.Erasures.Count + 1, Recent: append(slices.Clip(kept), command.Span)}

@@ -58,6 +58,8 @@ type State struct {
 	System *system.State `cbor:"9,keyasint,omitempty"`
 	// Erasures matters only to uploads of the current epoch.
 	Erasures ErasureLog `cbor:"10,keyasint,omitzero"`
+	// Purges lists the erased spans until the collector has found their bytes gone from the bucket.
+	Purges PurgeList `cbor:"20,keyasint,omitempty"`
 }
 
 // NewState returns the state of a range that has no data. Generations start at 1, so that zero can mean none.
@@ -101,7 +103,7 @@ func (s *State) Validate() error {
 // clipToSpan returns a copy of the state that covers only span.
 func (s *State) clipToSpan(span keyspace.Span) *State {
 	clipped := *s
-	clipped.Erasures = ErasureLog{}
+	clipped.Erasures, clipped.Purges = ErasureLog{}, s.Purges.clipToSpan(span)
 	clipped.Descriptor.Span, clipped.Manifest, clipped.Pending = span, s.Manifest.Clip(span), nil
 	for _, pair := range s.Pending {
 		if pair.Span.Overlaps(span) {
@@ -125,6 +127,7 @@ func Merge(left, right *State) *State {
 	merged.GCEpoch = max(left.GCEpoch, right.GCEpoch)
 	merged.Pending = coalescePairs(slices.Concat(left.Pending, right.Pending, []Pair{left.getOpenPair(), right.getOpenPair()}))
 	merged.Manifest = manifest.Merge(left.Manifest, right.Manifest)
+	merged.Purges = mergePurges(left.Purges, right.Purges)
 	merged.Merge, merged.Erasures = MergeState{}, ErasureLog{}
 	return &merged
 }

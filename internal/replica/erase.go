@@ -29,7 +29,7 @@ func (r *Replica) admitErasure(entry *consensus.Entry) bool {
 // proposeDeleteRange logs an admitted call of kind kv.KindDeleteRange.
 func (r *Replica) proposeDeleteRange(call *kv.Call) {
 	command := &rangestate.DeleteRange{
-		Span: call.GetSpan(), Epoch: call.Epoch, ID: call.ID, Stamp: call.Stamp,
+		Span: call.GetSpan(), Epoch: call.Epoch, ID: call.ID, Stamp: call.Stamp, ShouldPurge: true,
 		Horizon: kv.NewStamp(r.host.GetTime().Add(-r.options.DeduplicationWindow)),
 	}
 	r.ProposeCommand(&rangestate.Command{DeleteRange: command}, func(_ rangestate.Result, err error) {

@@ -35,6 +35,10 @@ var definitions = []definition{
 		"Time between finding an unreferenced object and deleting it."},
 	{"gc_paused", newBoolField(func(s *Settings) *bool { return &s.GCPaused }),
 		"Stops the deletion of objects."},
+	{"purge_age", field{
+		parse:  newDurationField(func(s *Settings) *time.Duration { return &s.PurgeAge }, time.Second).parse,
+		format: func(s *Settings) string { return s.GetPurgeAge().String() },
+	}, "Time within which deleted and overwritten values leave the bucket. A range that is written to rewrites its cold data about that often."},
 	{"snapshot_rate", newSizeField(func(s *Settings) *int64 { return &s.SnapshotRate }, 64<<10),
 		"Bytes per second that a node may receive as snapshots, and may send as log entries to members that are behind."},
 	{"repair_delay", newDurationField(func(s *Settings) *time.Duration { return &s.RepairDelay }, time.Second),

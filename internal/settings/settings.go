@@ -4,6 +4,7 @@
 package settings
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -15,6 +16,8 @@ var ErrInvalid = errors.New("invalid setting")
 
 // MinDiskLimit is the smallest disk limit, in bytes, that an operator may set.
 const MinDiskLimit = 256 << 20
+
+const defaultPurgeAge = 180 * 24 * time.Hour
 
 // Settings holds every cluster-wide setting. Sizes are bytes and rates are per
 // second. The definitions table documents each field.
@@ -34,6 +37,8 @@ type Settings struct {
 	WarmReplicas   bool          `cbor:"31,keyasint"`
 
 	MetadataCacheSize int64 `cbor:"32,keyasint,omitempty"`
+	// PurgeAge is zero in a cluster that release 1 created: use GetPurgeAge.
+	PurgeAge time.Duration `cbor:"40,keyasint,omitempty"`
 
 	ZoneRepairDelay time.Duration `cbor:"12,keyasint"`
 	AutoBalance     bool          `cbor:"13,keyasint"`
@@ -58,6 +63,7 @@ func GetDefaults() Settings {
 		UploadAge:       6 * time.Hour,
 		GCInterval:      time.Hour,
 		GCGrace:         10 * time.Minute,
+		PurgeAge:        defaultPurgeAge,
 		SnapshotRate:    64 << 20,
 		RepairDelay:     5 * time.Minute,
 		ZoneRepairDelay: 30 * time.Minute,
@@ -71,6 +77,9 @@ func GetDefaults() Settings {
 		MergeDelay:      10 * time.Minute,
 	}
 }
+
+// GetPurgeAge returns the setting purge_age.
+func (s Settings) GetPurgeAge() time.Duration { return cmp.Or(s.PurgeAge, defaultPurgeAge) }
 
 // Assignment gives one setting a value in text form.
 type Assignment struct {

@@ -28,6 +28,8 @@ type Command struct {
 	SetRestore       *Restore          `cbor:"20,keyasint,omitempty"`
 	// SetBucketLabel has no effect once the cluster has a label.
 	SetBucketLabel *Token `cbor:"21,keyasint,omitempty"`
+
+	SetBucketFindings *BucketFindings `cbor:"40,keyasint,omitempty"`
 }
 
 // JoinNode adds a node, or finds the one that has joined with Token. A member at the same address becomes NodeReplaced.
@@ -107,6 +109,8 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 		err = next.setRestore(*command.SetRestore)
 	case command.SetBucketLabel != nil:
 		next.BucketLabel = cmp.Or(state.BucketLabel, *command.SetBucketLabel)
+	case command.SetBucketFindings != nil:
+		next.BucketFindings, next.Version = *command.SetBucketFindings, state.Version+1
 	default:
 		err = errors.New("system command has no known variant")
 	}

@@ -78,6 +78,8 @@ type State struct {
 	Restore         Restore      `cbor:"20,keyasint,omitzero"`
 	// BucketLabel is explained at GetBucketLabelName.
 	BucketLabel Token `cbor:"21,keyasint,omitzero"`
+	// BucketFindings is replicated so that a restart or failover does not hide a loss until the next cycle.
+	BucketFindings BucketFindings `cbor:"40,keyasint,omitzero"`
 }
 
 // NewState returns the state of a new cluster. A zero firstNode.ID means FirstNodeID.

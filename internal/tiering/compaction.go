@@ -67,6 +67,7 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 	isDamaged := func(r manifest.Reference) bool { return !damagedAt[r.Table.Object].IsZero() }
 	isReclaimable := func(id manifest.ObjectID) bool { return isSparse[id] && damagedAt[id].IsZero() }
 	var backlogBytes int64
+	schedule := NewPurgeSchedule(c.Host.GetSystemState().Settings)
 	yielder := c.Scheduler.NewYielder()
 	for i := range leaders {
 		yielder.YieldIfDue()
@@ -80,6 +81,9 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 		plan := planCompaction(state, usableCount, c.options)
 		if plan.isEmpty() && len(leaders) >= minStaggeredRangeCount && usableCount == len(runs) {
 			plan = planStaggeredCompaction(state, c.options)
+		}
+		if plan.isEmpty() {
+			plan = planPurge(state, usableCount, schedule, c.options)
 		}
 		if plan.isEmpty() && len(isSparse) > 0 {
 			plan = planReclaim(state.Manifest, isReclaimable)

@@ -149,6 +149,7 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 func (p *packer) finishTable(reference manifest.Reference, lastKey []byte, position unstoredTable) {
 	reference.Table.Info, p.err = p.writer.Finish()
 	reference.Span.End, reference.Bytes = keyspace.Key(lastKey)+"\x00", reference.Table.Info.Size
+	reference.OldestEpoch = findOldestEpoch(position.replaced)
 	*position.run = append(*position.run, reference)
 	p.unstored = append(p.unstored, position)
 }

@@ -1,0 +1,77 @@
+package tiering
+
+import (
+	"math"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/settings"
+)
+
+// PurgeSchedule divides purge_age among the steps that remove a deleted or overwritten value from the bucket.
+// Ages count collection cycles, so that no clock error starts or delays a rewrite.
+type PurgeSchedule struct {
+	// A write is compacted with all older runs from startAge on if the rewrite budget allows it, and at forceAge anyway.
+	startAge, forceAge keyspace.GCEpoch
+	// ObjectAge is the age from which an object with any unreferenced part is rewritten.
+	ObjectAge keyspace.GCEpoch
+}
+
+// NewPurgeSchedule leaves a sixteenth of purge_age for the rewrites themselves.
+func NewPurgeSchedule(values settings.Settings) PurgeSchedule {
+	cycleCount := keyspace.GCEpoch(values.GetPurgeAge() / values.GCInterval)
+	return PurgeSchedule{startAge: cycleCount * 13 / 16, forceAge: cycleCount * 14 / 16, ObjectAge: cycleCount / 16}
+}
+
+// planPurge compacts the newest usableCount runs where a write that is due under schedule may hide an older value.
+func planPurge(state *rangestate.State, usableCount int, schedule PurgeSchedule, options Options) compactionPlan {
+	runs := state.Manifest.Runs[:usableCount]
+	span, oldestEpoch := findHiddenSpan(runs, state.GCEpoch-min(state.GCEpoch, schedule.startAge))
+	if oldestEpoch == math.MaxUint64 {
+		return compactionPlan{}
+	}
+	// Few large steps cut few tables, each of which would be rewritten twice.
+	availableBytes, maxBytes := getRewriteBudget(state, options)
+	if availableBytes < maxBytes/4*3 && oldestEpoch+schedule.forceAge > state.GCEpoch {
+		return compactionPlan{}
+	}
+	step, _ := newPlan(state.Manifest, 0, usableCount, span).takeStep(maxBytes / 2)
+	return step
+}
+
+// findHiddenSpan encloses the references that hold a write from before cutoff and overlap an older run, and those that
+// they overlap. It also returns the epoch of the oldest such write, or math.MaxUint64 if there is none.
+func findHiddenSpan(runs []manifest.Run, cutoff keyspace.GCEpoch) (span keyspace.Span, oldestEpoch keyspace.GCEpoch) {
+	oldestEpoch = math.MaxUint64
+	for index := 0; index+1 < len(runs) && cutoff > 0; index++ {
+		for i := range runs[index] {
+			newer := &runs[index][i]
+			if newer.GetOldestEpoch() >= cutoff {
+				continue
+			}
+			for _, run := range runs[index+1:] {
+				hidden := run.SelectOverlapping(newer.Span)
+				if len(hidden) == 0 {
+					continue
+				}
+				if oldestEpoch == math.MaxUint64 {
+					span = newer.Span
+				}
+				span = span.Enclose(newer.Span).Enclose(hidden[0].Span).Enclose(hidden[len(hidden)-1].Span)
+				oldestEpoch = min(oldestEpoch, newer.GetOldestEpoch())
+			}
+		}
+	}
+	return span, oldestEpoch
+}
+
+// findOldestEpoch returns Reference.OldestEpoch for a table that replaces runs, and zero if there are none.
+func findOldestEpoch(runs []manifest.Run) (oldestEpoch keyspace.GCEpoch) {
+	for reference := range (manifest.Manifest{Runs: runs}).ListReferences() {
+		if epoch := reference.GetOldestEpoch(); oldestEpoch == 0 || epoch < oldestEpoch {
+			oldestEpoch = epoch
+		}
+	}
+	return oldestEpoch
+}
