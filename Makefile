@@ -14,7 +14,7 @@ PROFILE ?=
 DATA_DIR ?= bin
 BENCH_FLAGS ?=
 
-.PHONY: build release fixture test test-large test-race simulate planted-bugs fuzz lint check demo bench clean
+.PHONY: build release fixture test test-large test-race simulate planted-bugs fuzz lint check demo bench bench-aged clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/tierkv ./cmd/tierkv
@@ -74,6 +74,13 @@ bench: build
 		$(if $(PROFILE),--cpu-profile $(PROFILE)) \
 		$(if $(DATA_DIR),--data-dir $(DATA_DIR)) \
 		$(addprefix --set ,$(SET)) $(BENCH_FLAGS)
+
+# The main job on an old cluster. The short collection intervals keep the bucket within 80 GB.
+AGE ?= 600000000
+bench-aged: RATE = 500000
+bench-aged: override SET := gc_interval=1m gc_grace=10s $(SET)
+bench-aged: override BENCH_FLAGS += --age $(AGE)
+bench-aged: bench
 
 clean:
 	rm -rf bin

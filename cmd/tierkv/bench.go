@@ -103,6 +103,8 @@ func addJobFlags(command *cobra.Command, defaultWarmup time.Duration) *bench.Opt
 	flags.IntVar(&options.Rate, "rate", 50_000, "offered load in `puts` per second")
 	flags.IntSliceVar(&options.FollowingRates, "then-rates", nil, "measure a further window without a warm-up at each of these comma-separated `rates`")
 	flags.IntVar(&options.RateStep, "rate-step", 0, "repeat the window with the rate raised by this many `puts` per second, until put p99 exceeds 100 ms")
+	flags.IntVar(&options.Age, "age", 0, "measure consecutive windows instead of a warm-up, and count only those after this many `puts`")
+	flags.IntVar(&options.WindowCount, "windows", 1, "`number` of consecutive windows at --rate, of which the worst counts")
 	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "length of the measured window")
 	flags.DurationVar(&options.Warmup, "warmup", defaultWarmup, "longest wait under load for upload, eviction and cold compaction to run")
 	addDataSetFlags(command, options)

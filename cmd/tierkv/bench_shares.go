@@ -27,7 +27,7 @@ func addScheduleFlags(command *cobra.Command) *scheduleFlags {
 	flags.StringVar(&f.share, "share", "1/1", "with --schedule: this machine sends share `I/N` of the load")
 	flags.StringVar(&f.startTime, "start-time", "", "with --schedule: the RFC 3339 `time` at which all machines start (default for one machine: at once)")
 	flags.StringVar(&f.recordingPath, "recording", "", "with --schedule: write the measurements to this `file`, for 'bench combine'")
-	for _, name := range []string{"rate", "rate-step", "duration", "warmup"} {
+	for _, name := range []string{"rate", "rate-step", "duration", "warmup", "age", "windows"} {
 		command.MarkFlagsMutuallyExclusive("schedule", name)
 	}
 	return f

@@ -49,7 +49,7 @@ func (f Faults) validateForRun(options Options) error {
 			return fmt.Errorf("%w: fault %q is none of kill, pause and partition", ErrInvalidOptions, kind)
 		}
 	}
-	switch windowCount := 1 + len(options.FollowingRates); {
+	switch windowCount := options.countFirstWindows() + len(options.FollowingRates); {
 	case len(f.Kinds) == 0:
 		return nil
 	case options.RateStep != 0:
@@ -63,7 +63,7 @@ func (f Faults) validateForRun(options Options) error {
 
 // findFault returns the fault of the window with the given index, or the empty kind.
 func (o Options) findFault(windowIndex int) FaultKind {
-	if index := windowIndex - (1 + len(o.FollowingRates) - len(o.faults.Kinds)); index >= 0 && index < len(o.faults.Kinds) {
+	if index := windowIndex - (o.countFirstWindows() + len(o.FollowingRates) - len(o.faults.Kinds)); index >= 0 && index < len(o.faults.Kinds) {
 		return o.faults.Kinds[index]
 	}
 	return ""

@@ -32,6 +32,9 @@ type job struct {
 	checker  *checker
 	workload *workload
 
+	// earlierPutCount counts the puts of the loads that have ended.
+	earlierPutCount int64
+
 	wrongAnswers     failureLog
 	failedOperations failureLog
 
@@ -75,65 +78,74 @@ func newShareJob(store Store, options Options, share Share) *job {
 	}
 }
 
-// measureRates measures one window, or with Options.RateStep one for each rate up to the first that is too high, and then those of Options.FollowingRates.
+// measureRates measures the windows at Options.Rate, then with Options.RateStep one for each rate up to the first that
+// is too high, and then those of Options.FollowingRates.
 func (j *job) measureRates(ctx context.Context) (windows []WindowReport, err error) {
-	addWindow := func(rate int, warmup time.Duration) (isSustained bool) {
-		var report WindowReport
-		if report, err = j.measureRate(ctx, rate, warmup, j.options.findFault(len(windows))); err != nil {
+	addWindows := func(rate int, warmup time.Duration, windowCount int) (isSustained bool) {
+		var reports []WindowReport
+		if reports, err = j.measureRate(ctx, rate, warmup, len(windows), windowCount); err != nil {
 			err = fmt.Errorf("load at %d puts/s: %w", rate, err)
 			return false
 		}
-		windows = append(windows, report)
-		j.options.printProgress("window closed: %.0f puts/s, put p99 %.1f ms", report.PutsPerSecond, report.PutP99)
-		return report.isSustained(relaxedP99Limit)
+		windows = append(windows, reports...)
+		return windows[len(windows)-1].isSustained(relaxedP99Limit)
 	}
-	for rate := j.options.Rate; addWindow(rate, j.options.Warmup) && j.options.RateStep > 0; {
-		rate += j.options.RateStep
+	rate, windowCount := j.options.Rate, j.options.countFirstWindows()
+	for addWindows(rate, j.options.Warmup, windowCount) && j.options.RateStep > 0 {
+		rate, windowCount = rate+j.options.RateStep, 1
 	}
 	for i := 0; i < len(j.options.FollowingRates) && err == nil; i++ {
-		addWindow(j.options.FollowingRates[i], 0)
+		addWindows(j.options.FollowingRates[i], 0, 1)
 	}
 	return windows, err
 }
 
-func (j *job) measureRate(ctx context.Context, rate int, warmup time.Duration, fault FaultKind) (WindowReport, error) {
+// measureRate measures consecutive windows of one load. A pause between them would let the store work off its backlogs.
+func (j *job) measureRate(ctx context.Context, rate int, warmup time.Duration, firstIndex, windowCount int) ([]WindowReport, error) {
 	j.options.printProgress("warming up at %d puts/s for at most %v", rate, warmup)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := j.newLoad(rate)
-	l.fault = fault
 	l.startGenerators(ctx)
 	boundaries := startBoundaryChanges(ctx, l)
 	progressContext, stopProgress := context.WithCancel(ctx)
 	var progress sync.WaitGroup
 	progress.Go(func() { l.printProgressPeriodically(progressContext) })
+	finishLoad := func() (unsentCount int64) {
+		stopProgress()
+		progress.Wait()
+		defer boundaries.stopAndWait()
+		return l.waitUntilDrained()
+	}
 
-	report, w, err := l.measureWindow(ctx, warmup, boundaries)
+	var reports []WindowReport
+	metrics, err := l.waitForSteadyState(ctx, warmup)
+	for err == nil && len(reports) < windowCount {
+		w := l.openWindow(j.options.findFault(firstIndex+len(reports)), len(reports) == windowCount-1)
+		var report WindowReport
+		if report, metrics, err = l.measureWindow(ctx, w, metrics, boundaries); err != nil {
+			break
+		}
+		if w.isLast {
+			report.UnsentPutCount = finishLoad()
+		}
+		report.addLatencies(w)
+		report.deriveRatios(j.options)
+		j.options.printProgress("window closed: %s", report.formatSummary())
+		reports = append(reports, report)
+	}
 	if err != nil {
 		cancel()
+		finishLoad()
 	}
-	stopProgress()
-	progress.Wait()
-	report.UnsentPutCount = l.waitUntilDrained()
-	boundaries.stopAndWait()
-	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
-		return WindowReport{}, err
-	}
-	report.LatencyReport = w.summarizeLatency()
-	if report.Fault != nil {
-		report.Fault = w.mergeTimeline().summarizeFault(report.Fault.FaultEvents)
-	}
-	report.deriveRatios(j.options)
-	return report, nil
+	j.earlierPutCount += l.getCompletedCount()
+	return reports, cmp.Or(err, context.Cause(ctx))
 }
 
-// measureWindow waits for the warm-up, opens the window and returns when it ends.
-func (l *load) measureWindow(ctx context.Context, warmup time.Duration, boundaries *boundaryChanger) (WindowReport, *window, error) {
-	before, err := l.waitForSteadyState(ctx, warmup)
-	if err != nil {
-		return WindowReport{}, nil, err
-	}
-	w := l.openWindow()
+// measureWindow returns when w ends. before and after are the servers' metrics at its bounds.
+func (l *load) measureWindow(
+	ctx context.Context, w *window, before ClusterMetrics, boundaries *boundaryChanger,
+) (report WindowReport, after ClusterMetrics, err error) {
 	duration := w.end - w.start
 	l.options.printProgress("measuring for %v", duration)
 	startCPU, startSplits, startMerges := cputime.GetTotal(), boundaries.splitCount.Load(), boundaries.mergeCount.Load()
@@ -142,11 +154,14 @@ func (l *load) measureWindow(ctx context.Context, warmup time.Duration, boundari
 	if l.options.DuringWindow != nil {
 		group.Go(func() error { return l.options.DuringWindow(groupContext) })
 	}
-	report := WindowReport{OfferedRate: l.rate, WarmupSeconds: w.start.Seconds(), DurationSeconds: duration.Seconds()}
-	if l.fault != "" {
+	report = WindowReport{
+		OfferedRate: l.rate, WarmupSeconds: w.start.Seconds(), DurationSeconds: duration.Seconds(),
+		Age: l.earlierPutCount + l.getCompletedCount(),
+	}
+	if w.fault != "" {
 		report.Fault = new(FaultReport)
 		group.Go(func() (err error) {
-			report.Fault.FaultEvents, err = l.options.injectFault(groupContext, l.fault)
+			report.Fault.FaultEvents, err = l.options.injectFault(groupContext, w.fault)
 			return err
 		})
 	}
@@ -162,11 +177,12 @@ func (l *load) measureWindow(ctx context.Context, warmup time.Duration, boundari
 		report.GeneratorCores = (cputime.GetTotal() - startCPU).Seconds() / report.DurationSeconds
 		report.SplitCount = boundaries.splitCount.Load() - startSplits
 		report.MergeCount = boundaries.mergeCount.Load() - startMerges
-		report.ServerReport = summarizeServers(before, l.store.GetMetrics(groupContext), duration)
+		after = l.store.GetMetrics(groupContext)
+		report.ServerReport = summarizeServers(before, after, duration)
 		return nil
 	})
 	err = group.Wait()
-	return report, w, err
+	return report, after, err
 }
 
 func (l *load) printProgressPeriodically(ctx context.Context) {

@@ -174,6 +174,24 @@ func TestRunFollowsTheJob(t *testing.T) {
 	}
 }
 
+func TestAgedRunReportsEveryWindowAndCountsTheWorstAgedOne(t *testing.T) {
+	options := testOptions
+	options.Age, options.WindowCount = 500, 2
+	report, err := Run(t.Context(), newMemoryStore(storeDefects{}), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(report.Windows) != 5 || report.WrongAnswerCount != 0 || report.Windows[4].Age <= report.Windows[0].Age {
+		t.Fatalf("expected three aging windows of 200 puts, two aged ones and no wrong answer:\n%v", report)
+	}
+	for index, p99 := range []float64{1, 50, 1, 9, 3} {
+		report.Windows[index].PutP99 = p99
+	}
+	if result := newReport(options, report.Windows); result.PutP99 != 9 {
+		t.Errorf("the result has put p99 %v ms, expected 9", result.PutP99)
+	}
+}
+
 func TestRunStopsOnFailure(t *testing.T) {
 	refusingStore := newMemoryStore(storeDefects{interceptWrite: func(string, []byte) (bool, error) { return false, client.ErrDiskLimit }})
 	if _, err := Run(t.Context(), refusingStore, testOptions); !errors.Is(err, client.ErrDiskLimit) {
@@ -211,7 +229,7 @@ func BenchmarkReport(b *testing.B) {
 	options := Options{Rate: 1_000_000, Duration: 2 * time.Minute, MeterCount: DefaultMeterCount}.fillDefaults()
 	l := newJob(discardingStore{}, options).newLoad(options.Rate)
 	clear(l.checker.ledger.registers) // Page faults happen once, early in the warm-up.
-	l.openWindow()
+	l.openWindow("", true)
 	for b.Loop() {
 		l.generators[0].sendReport(b.Context(), 0)
 	}

@@ -41,7 +41,6 @@ const (
 type load struct {
 	*job
 	rate       int
-	fault      FaultKind // empty if the window has none
 	startTime  time.Time
 	generators []*generator
 	readSlots  chan struct{}
@@ -107,20 +106,21 @@ func (l *load) getElapsed() time.Duration {
 	return time.Since(l.startTime)
 }
 
-// openWindow starts measuring. The generators stop when the window ends.
-func (l *load) openWindow() *window {
+// openWindow starts measuring. The generators stop when the last window ends.
+func (l *load) openWindow(fault FaultKind, isLast bool) *window {
 	duration, interval := l.options.Duration, time.Second
-	if l.fault != "" {
+	if fault != "" {
 		duration, interval = l.options.faults.WindowDuration, faultTimelineInterval
 	}
 	w := newWindow(l.getElapsed(), duration, interval, len(l.generators), l.options.RangeCount)
+	w.fault, w.isLast = fault, isLast
 	l.window.Store(w)
 	return w
 }
 
-// getWindowEnd returns a time beyond any run during the warm-up.
+// getWindowEnd returns a time beyond any run until the last window opens.
 func (l *load) getWindowEnd() time.Duration {
-	if w := l.window.Load(); w != nil {
+	if w := l.window.Load(); w != nil && w.isLast {
 		return w.end
 	}
 	return math.MaxInt64 / 2

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -21,6 +22,7 @@ const (
 	minScaledCount = 4
 	// maxTieredMeterCount keeps the ledger's register index within 32 bits, and its memory within 10 GB.
 	maxTieredMeterCount = 1_000_000
+	maxWindowCount      = 10_000
 	maxRate             = 100_000_000
 	maxDuration         = 24 * time.Hour
 )
@@ -37,6 +39,10 @@ type Options struct {
 	RateStep int
 	// FollowingRates each get a further window, without a warm-up, for example to overload the store and then let it recover.
 	FollowingRates []int
+	// Age is the number of puts after which a window counts for the result. Consecutive windows at Rate lead up to it.
+	Age int
+	// WindowCount is the number of consecutive windows at Rate from Age on. Zero means one.
+	WindowCount int
 	// Duration is the length of the measured window.
 	Duration time.Duration
 	// Warmup is the longest time that the load runs before the window opens. It opens earlier in steady state.
@@ -72,11 +78,22 @@ func (o Options) fillDefaults() Options {
 	if o.TieredMeterCount == 0 {
 		o.TieredMeterCount = scaleCount(defaultTieredMeterCount)
 	}
+	if o.Age > 0 {
+		o.Warmup = 0 // The aging windows take its place.
+	}
 	for o.Seed == 0 {
 		o.Seed = uint64(rand.Uint32()) // Small enough for JSON readers that use floating point.
 	}
 	return o
 }
+
+// countAgingWindows returns the number of windows that offer Age puts.
+func (o Options) countAgingWindows() int {
+	return int(math.Ceil(float64(o.Age) / max(float64(o.Rate)*o.Duration.Seconds(), 1)))
+}
+
+// countFirstWindows returns the number of consecutive windows at Rate.
+func (o Options) countFirstWindows() int { return o.countAgingWindows() + max(o.WindowCount, 1) }
 
 func (o Options) printProgress(format string, arguments ...any) {
 	if o.Progress != nil {
@@ -93,6 +110,8 @@ func (o Options) Validate() error {
 	return errors.Join(
 		errors.Join(rateErrs...),
 		checkBounds("rate step", o.RateStep, 0, maxRate),
+		checkBounds("age", o.Age, 0, max(o.Rate, 0)*int(min(maxDuration, maxWindowCount*o.Duration).Seconds())),
+		checkBounds("window count", o.WindowCount, 0, maxWindowCount),
 		checkBounds("duration", o.Duration, time.Millisecond, maxDuration),
 		checkBounds("warm-up", o.Warmup, 0, maxDuration),
 		checkBounds("idle duration", o.IdleDuration, 0, maxDuration),

@@ -86,6 +86,9 @@ func (s *secondRecord) addRecord(part *secondRecord) {
 // either edge is then seen. Throughput counts only the acknowledgements that arrive inside the window.
 type window struct {
 	start, end time.Duration
+	fault      FaultKind // empty if the window has none
+	// isLast is set unless the load continues into another window, which then takes the late operations.
+	isLast bool
 	// interval is the time that one of a shard's records covers. It divides a second.
 	interval time.Duration
 	// phaseStarts holds the start of each phase but the first. Most windows have one phase.
@@ -160,12 +163,15 @@ func (w *window) recordDuration(shardIndex int, m measurement, intendedTime, dur
 	shard.phases[phaseIndex][m].recordDuration(duration)
 }
 
-// mergeTimeline sums the shards. Call it, like the other summaries, after every operation has completed.
+// mergeTimeline sums the shards. Call it, like the other summaries, after the window has ended.
 func (w *window) mergeTimeline() timeline {
 	records := newSecondRecords(len(w.shards[0].records))
 	for shardIndex := range w.shards {
+		shard := &w.shards[shardIndex]
 		for index := range records {
-			records[index].addRecord(&w.shards[shardIndex].records[index])
+			shard.mutex.Lock()
+			records[index].addRecord(&shard.records[index])
+			shard.mutex.Unlock()
 		}
 	}
 	return timeline{w.interval, records}
@@ -176,9 +182,12 @@ func (w *window) mergeSeconds() []secondRecord { return w.mergeTimeline().groupS
 func (w *window) mergeDistributions(phaseIndex int) distributions {
 	merged := newDistributions()
 	for shardIndex := range w.shards {
-		for m, part := range w.shards[shardIndex].phases[phaseIndex] {
+		shard := &w.shards[shardIndex]
+		shard.mutex.Lock()
+		for m, part := range shard.phases[phaseIndex] {
 			merged[m].Merge(part.Histogram)
 		}
+		shard.mutex.Unlock()
 	}
 	return merged
 }

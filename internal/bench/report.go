@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -14,6 +16,7 @@ const (
 // Report is the result of a run. All latencies are in milliseconds.
 type Report struct {
 	// WindowReport is the fastest window that held put p99 within 20 ms, or else the first one.
+	// With Options.Age, only the windows after that many puts count. Consecutive windows count as their worst one.
 	WindowReport
 	// RateAtRelaxedP99 is the highest rate of a window that held put p99 within 100 ms, or zero if none did.
 	RateAtRelaxedP99 float64 `json:"puts_per_second_at_p99_100ms"`
@@ -54,6 +57,8 @@ type WindowReport struct {
 	OfferedRate     int     `json:"offered_puts_per_second"`
 	WarmupSeconds   float64 `json:"warmup_seconds"`
 	DurationSeconds float64 `json:"duration_seconds"`
+	// Age is the number of the run's puts that completed before the window.
+	Age int64 `json:"age_puts"`
 	LatencyReport
 	ServerReport
 	// UnsentPutCount counts the puts that were due in the window, but that an overloaded run never sent.
@@ -129,6 +134,20 @@ func (r WindowReport) isSustained(p99Limit float64) bool {
 	return r.PutP99 <= p99Limit && r.UnsentPutCount == 0 && r.PutsPerSecond >= 0.98*float64(r.OfferedRate)
 }
 
+func (r *WindowReport) addLatencies(w *window) {
+	r.LatencyReport = w.summarizeLatency()
+	if r.Fault != nil {
+		r.Fault = w.mergeTimeline().summarizeFault(r.Fault.FaultEvents)
+	}
+}
+
+func (r WindowReport) formatSummary() string {
+	return fmt.Sprintf("after %.0f million puts: %d puts/s offered, %.0f acknowledged, put p50 %.1f ms, p99 %.1f ms, "+
+		"%.1f us of CPU per put, %.0f GET/s, %s resident, steady state %t",
+		float64(r.Age)/1e6, r.OfferedRate, r.PutsPerSecond, r.PutP50, r.PutP99,
+		r.ServerMicrosecondsPerPut, r.ObjectReadRate, formatBytes(r.MaxResidentBytes), r.IsSteadyState)
+}
+
 func (r *WindowReport) deriveRatios(options Options) {
 	if options.ServerCoreCount > 0 {
 		r.PutsPerSecondPerCore = r.PutsPerSecond / float64(options.ServerCoreCount)
@@ -141,14 +160,18 @@ func (r *WindowReport) deriveRatios(options Options) {
 }
 
 func newReport(options Options, windows []WindowReport) *Report {
+	firstCount := options.countFirstWindows()
+	worst := slices.MaxFunc(windows[options.countAgingWindows():firstCount], func(a, b WindowReport) int {
+		return cmp.Compare(a.PutP99, b.PutP99)
+	})
 	report := &Report{
-		WindowReport:     windows[0],
+		WindowReport:     worst,
 		Seed:             options.Seed,
 		MeterCount:       options.MeterCount,
 		RangeCount:       options.RangeCount,
 		TieredMeterCount: options.TieredMeterCount,
 	}
-	for _, w := range windows {
+	for _, w := range append([]WindowReport{worst}, windows[firstCount:]...) {
 		if w.isSustained(targetP99Limit) && (!report.isSustained(targetP99Limit) || w.OfferedRate > report.OfferedRate) {
 			report.WindowReport = w
 		}
@@ -170,8 +193,7 @@ func (r *Report) String() string {
 	}
 	addLine("job", "%d meters, %d with tiered history, %d ranges, %d nodes, seed %d", r.MeterCount, r.TieredMeterCount, r.RangeCount, r.NodeCount, r.Seed)
 	for _, w := range r.Windows {
-		addLine("step", "%d puts/s offered, %.0f acknowledged, put p50 %.1f ms, p99 %.1f ms, %.1f us of CPU per put, %s resident, steady state %t",
-			w.OfferedRate, w.PutsPerSecond, w.PutP50, w.PutP99, w.ServerMicrosecondsPerPut, formatBytes(w.MaxResidentBytes), w.IsSteadyState)
+		addLine("step", "%s", w.formatSummary())
 		if w.Fault != nil {
 			w.Fault.addLines(addLine)
 		}
