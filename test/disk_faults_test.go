@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	retirementLogLine = "retiring this node"
+	retirementLogLine = "must not use its node ID again"
 	// witnessDelay lets a node record a failed peer's position in the bucket. Without it, losing both nodes is the documented second failure.
 	witnessDelay = time.Second
 	// probeDuration outlasts the second for which a restarted node waits for objections, and an election after it.

@@ -15,7 +15,7 @@ import (
 func newStatusPage(running *node.Node, dialer rpc.Dialer, address string) http.Handler {
 	return console.NewHandler(&console.ClusterSource{NewRouter: func() (*router.Router, error) {
 		if running.GetHost() == nil {
-			return nil, errors.New("this node has not joined a cluster; a new cluster needs `tierkv init`")
+			return nil, errors.New(running.DescribeWait())
 		}
 		return router.New(router.Options{Scheduler: sched.NewReal(), Dialer: dialer, Endpoints: []string{address}, Local: running, LocalAddress: address}), nil
 	}})

@@ -42,6 +42,17 @@ type Status struct {
 	OutOfSpaceCount int
 	// HotSpots lists the ranges that are above split_load and that no split would relieve.
 	HotSpots []RangeInfo
+
+	// systemRange is nil if none of its replicas answered.
+	systemRange *RangeInfo
+}
+
+// ListAllRanges returns the system range and the user ranges, and false if no replica of some range answered.
+func (s *Status) ListAllRanges() ([]RangeInfo, bool) {
+	if s.systemRange == nil {
+		return s.Ranges, false
+	}
+	return append([]RangeInfo{*s.systemRange}, s.Ranges...), s.IsComplete
 }
 
 // NodeInfo describes one member. Only Node is set unless it is live.
@@ -81,7 +92,7 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 		replicaCount := s.state.Settings.Replicas
 		if info.Descriptor.ID == keyspace.SystemRangeID {
 			status.IsSystemAvailable, replicaCount = info.Leader != 0, placement.GetSystemReplicaCount(keeperCount)
-			status.SystemVoters = info.ListVoters()
+			status.SystemVoters, status.systemRange = info.ListVoters(), &info
 		} else {
 			status.addUserRange(info)
 		}

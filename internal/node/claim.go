@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/retirement"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -16,7 +17,7 @@ func ClaimDirectory(disk vfs.FS) error {
 	if err != nil || slices.Contains(names, claimMarker) {
 		return err
 	}
-	for _, name := range slices.Concat(durableDirectories, []string{cacheDirectory, retiredDirectory, retirementMarker}) {
+	for _, name := range slices.Concat(durableDirectories, []string{cacheDirectory}, retirement.EntryNames) {
 		if slices.Contains(names, name) {
 			return fmt.Errorf("it has the entry %q, which a node would overwrite, and lacks the file %s that marks a node's data; choose an empty directory", name, claimMarker)
 		}

@@ -63,6 +63,9 @@ func (n *Node) startMember(records map[string][]byte, isNew bool) error {
 	if err := version.CheckFormat("the data directory", m.identity.FormatVersion, version.DataDirectory); err != nil {
 		return err
 	}
+	if err := n.recordOwner(m.identity); err != nil {
+		return err
+	}
 	state := new(system.State)
 	if err := codec.Unmarshal(records[systemKey], state); err != nil {
 		return err

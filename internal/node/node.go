@@ -21,6 +21,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/retirement"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -28,7 +29,8 @@ import (
 )
 
 var (
-	// ErrRetired means that the data directory must not act under its node ID again. The next Start sets its files aside and joins as a new node.
+	// ErrRetired means that the data directory must not act under its node ID again.
+	// After the next Start it joins as a new node, once its cluster works without its files.
 	ErrRetired = errors.New("the node is retired")
 	// ErrDecommissioned means that an operator removed the node from its cluster.
 	ErrDecommissioned = errors.New("the node is decommissioned")
@@ -51,6 +53,8 @@ type Node struct {
 	// startupMethods are served until member is set.
 	startupMethods *nodeapi.Registry
 	member         atomic.Pointer[member]
+	// retirementNotice is set if the directory has the files of a retired node. It replaces the advice to run init.
+	retirementNotice atomic.Pointer[string]
 }
 
 // Start recovers the node in the data directory, or starts a new one that waits to join or to be initialized.
@@ -84,9 +88,19 @@ func (n *Node) openDataDirectory() (err error) {
 	if n.ballast, err = ballast.Open(n.environment.FS, n.environment.Scheduler, n.environment.Logger); err != nil {
 		return err
 	}
-	if err := n.setAsideRetiredFiles(); err != nil {
-		return fmt.Errorf("set aside the files of the retired node: %w", err)
+	pending, err := retirement.FindPending(n.ballast)
+	if err != nil {
+		return fmt.Errorf("read the record of a retirement: %w", err)
 	}
+	if pending != nil {
+		n.resumeRetirement(pending)
+		return nil
+	}
+	return n.openStores()
+}
+
+// openStores recovers the node, or makes it join a cluster.
+func (n *Node) openStores() error {
 	checkpoints, records, err := checkpoint.Open(checkpoint.Options{
 		FS: n.ballast, Directory: checkpointDirectory, Scheduler: n.environment.Scheduler, Metrics: n.metrics,
 		SegmentSize: n.config.Tuning.CheckpointSegmentSize,
@@ -99,6 +113,9 @@ func (n *Node) openDataDirectory() (err error) {
 		return n.startMember(records, false)
 	}
 	if err := n.checkNoReplicaFiles(); err != nil {
+		return err
+	}
+	if err := n.protectRetiredFiles(); err != nil {
 		return err
 	}
 	n.environment.Scheduler.Go(n.joinCluster)
@@ -212,7 +229,10 @@ func (n *Node) checkAddressee(m *member, request *kv.Request) error {
 	switch {
 	case m == nil:
 		if _, isServed := n.startupMethods.FindHandler(request.Kind, request.Method); !isServed || request.NodeID != 0 {
-			return kv.NewError(kv.StatusRetry, "the node at %s is not in a cluster yet; a new cluster needs `tierkv init`", n.config.Address)
+			return kv.NewError(kv.StatusRetry, "%s", n.DescribeWait())
+		}
+		if request.Method != nodeapi.GetNodeStatus.Name && n.retirementNotice.Load() != nil {
+			return kv.NewError(kv.StatusFailed, "%s", n.DescribeWait())
 		}
 	case request.ClusterID != keyspace.ClusterID{} && request.ClusterID != m.identity.ClusterID:
 		return kv.NewError(kv.StatusRetry, "the node at %s is in cluster %s, not %s", n.config.Address, m.identity.ClusterID, request.ClusterID)

@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"path"
 	"slices"
 	"time"
@@ -11,60 +10,113 @@ import (
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/multiraft"
+	"github.com/curlew-grid/tierkv/internal/retirement"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 const (
 	checkpointDirectory = "checkpoints"
 	cacheDirectory      = "cache"
-	// retirementMarker holds the name of the directory into which the node's files must move.
-	retirementMarker = "RETIRED"
-	retiredDirectory = "retired"
-	// retiredCheckInterval is the time between checks whether retired files are still needed.
-	retiredCheckInterval = 10 * time.Second
+	// The pause between two surveys of the cluster doubles within these bounds, since each one calls every node.
+	minSurveyInterval, maxSurveyInterval = 250 * time.Millisecond, 8 * time.Second
+	surveyTimeout                        = 5 * time.Second
+
+	retirementAdvice = "Start the other nodes of its cluster and list them in --join; it then rejoins by itself. " +
+		"If you have a newer or intact copy of its data directory, start it on that. " +
+		"If the majority is lost, see \"A retired node\" in docs/failure-detection.md"
 )
 
 // durableDirectories hold what a retired node keeps.
 var durableDirectories = []string{checkpointDirectory, multiraft.WALDirectory, multiraft.TableDirectory}
+
+// DescribeWait says why a node that is not a member of a cluster serves nothing, and what to do.
+func (n *Node) DescribeWait() string {
+	notice := n.retirementNotice.Load()
+	if notice == nil {
+		notice = new("is not in a cluster yet; a new cluster needs `tierkv init`")
+	}
+	return fmt.Sprintf("the node at %s %s", n.config.Address, *notice)
+}
+
+func (n *Node) recordOwner(id identity) error {
+	return retirement.RecordOwner(n.ballast, retirement.Owner{ClusterID: id.ClusterID, NodeID: id.NodeID})
+}
 
 // retireIdentity durably forbids the data directory its node ID (I11) and stops the node.
 func (n *Node) retireIdentity(reason error) {
 	if n.failure.IsResolved() {
 		return
 	}
-	n.environment.Logger.Error("retiring this node; it will rejoin with a new ID", "reason", reason)
+	n.environment.Logger.Error("this data directory must not use its node ID again", "reason", reason)
 	name := fmt.Sprintf("%s-%x", n.environment.Scheduler.Now().UTC().Format("20060102T150405Z"), n.token[:4])
 	n.joinMutex.Lock()
 	defer n.joinMutex.Unlock()
-	if err := vfs.ReplaceFile(n.ballast, retirementMarker, []byte(name)); err != nil {
+	if err := retirement.BeginRetirement(n.ballast, name, reason); err != nil {
 		n.reportFailure(fmt.Errorf("record the node's retirement (%w): %w", reason, err))
 		return
 	}
 	n.reportFailure(fmt.Errorf("%w: %w", ErrRetired, reason))
 }
 
-// setAsideRetiredFiles empties the data directory of a retired node. The marker goes last, so a crash only repeats the work.
-func (n *Node) setAsideRetiredFiles() error {
-	disk := n.ballast
-	name, err := vfs.ReadFile(disk, retirementMarker)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
+// pollStatus surveys the cluster until isDone accepts a result.
+func (n *Node) pollStatus(isDone func(*admin.Status, error) bool) {
+	interval := minSurveyInterval
+	for !isDone(admin.GetStatus(n.router, n.getDeadline(surveyTimeout))) {
+		n.environment.Scheduler.Sleep(interval)
+		interval = min(2*interval, maxSurveyInterval)
 	}
-	destination := path.Join(retiredDirectory, path.Base(string(name)))
-	if err := disk.CreateDirectory(destination); err != nil {
-		return err
+}
+
+// resumeRetirement leaves the files untouched while they may be the last copy of a range (I15), and then rejoins.
+func (n *Node) resumeRetirement(pending *retirement.Pending) {
+	setNotice := func(obstacle error) (hasChanged bool) {
+		notice := fmt.Sprintf("has stopped serving and keeps its files (%s), because %v. %s",
+			pending.Reason, obstacle, retirementAdvice)
+		previous := n.retirementNotice.Swap(&notice)
+		return previous == nil || *previous != notice
 	}
-	for _, directory := range durableDirectories {
-		if err := disk.Rename(directory, path.Join(destination, directory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+	setNotice(errors.New("its cluster has not answered yet"))
+	if pending.Owner != (retirement.Owner{}) {
+		n.router.SetClusterID(pending.Owner.ClusterID)
+	}
+	n.environment.Scheduler.Go(func() {
+		n.pollStatus(func(status *admin.Status, err error) bool {
+			if err == nil {
+				err = pending.CheckMajorities(status)
+			} else {
+				err = errors.New("no node of its cluster answers")
+			}
+			if err != nil && setNotice(err) {
+				n.environment.Logger.Error(n.DescribeWait())
+			}
+			return err == nil
+		})
+		if err := n.finishRetirement(pending); err != nil {
+			n.reportFailure(err)
 		}
+	})
+}
+
+func (n *Node) finishRetirement(pending *retirement.Pending) error {
+	n.environment.Logger.Warn("retiring this node; it will rejoin with a new ID", "reason", pending.Reason)
+	err := n.ballast.RemoveAll(cacheDirectory)
+	if err == nil {
+		err = pending.SetAsideFiles(n.ballast, durableDirectories)
 	}
-	if err := errors.Join(disk.RemoveAll(cacheDirectory), disk.SyncDirectory(destination), disk.SyncDirectory(".")); err != nil {
-		return err
+	if err != nil {
+		return fmt.Errorf("set aside the files of the retired node: %w", err)
 	}
-	return errors.Join(disk.Remove(retirementMarker), disk.SyncDirectory("."))
+	return n.openStores()
+}
+
+// protectRetiredFiles keeps a directory that has retired files and no identity out of a new cluster.
+func (n *Node) protectRetiredFiles() error {
+	archives, err := retirement.ListArchives(n.environment.FS)
+	if len(archives) > 0 {
+		n.retirementNotice.Store(new("was retired and waits to rejoin its cluster; start the nodes in --join. " +
+			"The directory retired/ may hold the last copy of some data"))
+	}
+	return err
 }
 
 // checkNoReplicaFiles fails if a directory without an identity has a WAL, which is created only after the identity is durable.
@@ -76,41 +128,49 @@ func (n *Node) checkNoReplicaFiles() error {
 	return err
 }
 
-func (n *Node) measureRetiredFiles() (total int64, err error) {
-	names, err := n.environment.FS.ListDirectory(retiredDirectory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
-	}
-	for _, name := range names {
+func (n *Node) measureRetiredFiles() (total int64, _ error) {
+	archives, err := retirement.ListArchives(n.environment.FS)
+	for _, archive := range archives {
 		for _, directory := range durableDirectories {
-			byteCount, err := vfs.MeasureFiles(n.environment.FS, path.Join(retiredDirectory, name, directory))
+			byteCount, err := vfs.MeasureFiles(n.environment.FS, path.Join(archive.Directory, directory))
 			if err != nil {
 				return 0, err
 			}
 			total += byteCount
 		}
 	}
-	return total, nil
+	return total, err
 }
 
-// deleteRetiredFiles deletes what earlier nodes left in this directory, once no range needs a node that was replaced.
+// deleteRetiredFiles deletes what earlier nodes of this cluster left here, once it is fully replicated (I15).
 func (n *Node) deleteRetiredFiles(m *member) {
-	disk := n.environment.FS
-	if names, err := disk.ListDirectory("."); err != nil || !slices.Contains(names, retiredDirectory) {
-		return
+	for err := n.deleteArchives(m); err != nil; err = n.deleteArchives(m) {
+		m.Logger.Warn("cannot delete the files of the retired node; retrying", "error", err)
+		n.environment.Scheduler.Sleep(maxSurveyInterval)
 	}
-	for !n.areAllRangesRepaired() {
-		n.environment.Scheduler.Sleep(retiredCheckInterval)
-	}
-	if err := disk.RemoveAll(retiredDirectory); err != nil {
-		m.Logger.Warn("cannot delete the files of the retired node", "error", err)
-		return
-	}
-	m.SetRetiredBytes(0)
 }
 
-// areAllRangesRepaired reports whether every range has a leader and all its replicas on nodes that answer, which a retired node ID never does.
-func (n *Node) areAllRangesRepaired() bool {
-	status, err := admin.GetStatus(n.router, n.getDeadline(retiredCheckInterval))
-	return err == nil && status.IsComplete && status.IsSystemAvailable && len(status.UnavailableRanges) == 0 && status.UnderReplicatedCount == 0
+func (n *Node) deleteArchives(m *member) error {
+	archives, err := retirement.ListArchives(n.environment.FS)
+	if err != nil {
+		return err
+	}
+	for _, archive := range archives {
+		if archive.Owner.ClusterID != m.identity.ClusterID {
+			m.Logger.Warn("keeping retired files of another or an unknown cluster, which count against the disk "+
+				"limit; delete them once they are not needed", "directory", archive.Directory)
+			continue
+		}
+		n.pollStatus(func(status *admin.Status, err error) bool {
+			return err == nil && retirement.IsFullyReplicated(status)
+		})
+		if err := archive.DeleteFiles(n.environment.FS, durableDirectories); err != nil {
+			return err
+		}
+	}
+	byteCount, err := n.measureRetiredFiles()
+	if err == nil {
+		m.SetRetiredBytes(byteCount)
+	}
+	return err
 }

@@ -151,8 +151,11 @@ func (c *Cluster) KillNode(member *Member) {
 	member.Disk.Crash()
 }
 
-// PauseNode stops a node's tasks until it is killed, so that its calls go unanswered.
+// PauseNode stops a node's tasks until it is killed or resumed, so that its calls go unanswered.
 func (c *Cluster) PauseNode(member *Member) { member.process.Pause() }
+
+// ResumeNode ends a pause.
+func (c *Cluster) ResumeNode(member *Member) { member.process.Resume() }
 
 // GetDeadline returns a deadline that only a stuck operation reaches.
 func (c *Cluster) GetDeadline() time.Time { return c.Now().Add(operationTimeout) }

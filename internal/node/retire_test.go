@@ -1,0 +1,101 @@
+package node_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/node"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/retirement"
+	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+func hasFiles(member *nodetest.Member, prefix string) bool {
+	return slices.ContainsFunc(member.Disk.ListFiles(), func(file vfs.FileInfo) bool {
+		return strings.HasPrefix(file.Name, prefix)
+	})
+}
+
+// restartWithoutCheckpoints starts a stopped node without its checkpoints, and again once it has noticed the loss.
+func restartWithoutCheckpoints(c *nodetest.Cluster, member *nodetest.Member) {
+	c.RequireNoError(member.Disk.RemoveAll("checkpoints"))
+	member.IsStopAllowed = true
+	c.StartNode(member)
+	restartAfterRetirement(c, member)
+}
+
+func restartAfterRetirement(c *nodetest.Cluster, member *nodetest.Member) {
+	c.WaitUntil("the node ID is retired", func() bool {
+		return member.Node == nil && errors.Is(member.StopError, node.ErrRetired)
+	})
+	c.StartNode(member)
+}
+
+func TestRetirementWaitsForMajority(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.PutValue("value", "key")
+		damaged, absent := c.Nodes[0], c.Nodes[1]
+		c.KillNode(damaged)
+		c.PauseNode(absent)
+		restartWithoutCheckpoints(c, damaged)
+		c.Sleep(time.Minute)
+		if !hasFiles(damaged, "wal/") || !strings.Contains(damaged.DescribeWait(), "keeps its files") {
+			t.Fatalf("the node has files %v and reports %q", damaged.Disk.ListFiles(), damaged.DescribeWait())
+		}
+		c.ResumeNode(absent)
+		c.WaitUntil("the node has rejoined and deleted its old files", func() bool {
+			return damaged.GetNodeID() == 4 && !hasFiles(damaged, "retired/")
+		})
+		c.RequireIntact()
+	})
+}
+
+func TestRetiredNodeRefusesInit(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{NodeCount: 1, Settings: []string{"replicas=1"}}, func(c *nodetest.Cluster) {
+		member := c.Nodes[0]
+		c.KillNode(member)
+		restartWithoutCheckpoints(c, member)
+		requireRefusal := func(keptPrefix string) {
+			t.Helper()
+			_, err := admin.Initialize(c.NewRouter(), member.Address, settings.GetDefaults(), c.GetDeadline())
+			c.Sleep(time.Minute)
+			if err == nil || strings.Contains(member.DescribeWait(), "init") || !hasFiles(member, keptPrefix) {
+				t.Fatalf("init returned %v; the node reports %q and has files %v",
+					err, member.DescribeWait(), member.Disk.ListFiles())
+			}
+		}
+		requireRefusal("wal/")
+
+		// The previous release set the files aside at once.
+		c.KillNode(member)
+		pending, err := retirement.FindPending(member.Disk)
+		c.RequireNoError(err)
+		c.RequireNoError(pending.SetAsideFiles(member.Disk, []string{"checkpoints", "wal", "tables"}))
+		c.StartNode(member)
+		requireRefusal("retired/")
+	})
+}
+
+func TestRetiredFilesOfAnotherClusterAreKept(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		member := c.Nodes[0]
+		c.KillNode(member)
+		c.RequireNoError(retirement.RecordOwner(member.Disk, retirement.Owner{ClusterID: keyspace.ClusterID{1}, NodeID: 1}))
+		c.RequireNoError(retirement.BeginRetirement(member.Disk, "other", node.ErrRetired))
+		pending, err := retirement.FindPending(member.Disk)
+		c.RequireNoError(err)
+		c.RequireNoError(pending.SetAsideFiles(member.Disk, []string{"checkpoints", "wal", "tables"}))
+		c.StartNode(member)
+		c.RequireNoError(admin.WaitUntilReady(c.Router, 3, c.GetDeadline()))
+		c.Sleep(time.Minute)
+		if !hasFiles(member, "retired/other/wal/") {
+			t.Errorf("the node has only the files %v", member.Disk.ListFiles())
+		}
+	})
+}
