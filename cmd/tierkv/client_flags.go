@@ -100,7 +100,11 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 	}
 	err = run(current)
 	if kv.GetStatus(err) == kv.StatusRetry && command.Name() != "status" && command.Context().Err() == nil {
-		return fmt.Errorf("%w\nRun 'tierkv status' for the cause", err)
+		err = fmt.Errorf("%w\nRun 'tierkv status' for the cause", err)
+	}
+	// Code 3 promises that nothing changed. A backup only causes uploads, which change no key, range or setting.
+	if getExitCode(err) == exitUnavailable && clusterRouter.MayHaveEffect() && command.Parent().Name() != "backup" {
+		return &exitError{fmt.Errorf("%w\nAll or part of the command may have taken effect", err), exitOutcomeUnknown}
 	}
 	return err
 }

@@ -21,8 +21,8 @@ CHANNEL_OPTIONS = [("grpc.max_receive_message_length", 36 << 20)]
 class Client:
     """A thin client. The node routes and retries each call.
 
-    A write that fails with INVALID_ARGUMENT, FAILED_PRECONDITION, RESOURCE_EXHAUSTED or ABORTED had no effect.
-    After any other grpc.RpcError its outcome is unknown.
+    A write that fails with INVALID_ARGUMENT, FAILED_PRECONDITION or ABORTED had no effect.
+    After any other grpc.RpcError its outcome is unknown, unless the status has the detail NO_EFFECT (docs/api.md).
     """
 
     def __init__(self, channel: grpc.Channel, token: str | None = None) -> None:

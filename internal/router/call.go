@@ -24,7 +24,14 @@ func (r *Router) executeOperation(operation *Operation) {
 		r.Cancel(operation)
 		completed.Wait(time.Time{})
 	}
+	isChange := operation.Request.Kind.IsWrite() || operation.isMethod() && !operation.isReadOnly
+	if operation.attempts.isAmbiguous || isChange && operation.Response.Status == kv.StatusOK {
+		r.mayHaveEffect.Store(true)
+	}
 }
+
+// MayHaveEffect reports whether any Execute or method call so far has changed the cluster, or may have.
+func (r *Router) MayHaveEffect() bool { return r.mayHaveEffect.Load() }
 
 // CallRange runs a range method on the leader of the range that owns key. Like the other calls, it retries transient failures
 // until deadline, and its errors wrap a *kv.Error: after a timeout, StatusRetry if no attempt had an effect, else StatusUnknown.

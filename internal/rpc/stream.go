@@ -113,6 +113,8 @@ func NewServer(scheduler sched.Scheduler, handler kv.Handler, options ...grpc.Se
 		grpc.StaticStreamWindowSize(windowSize), grpc.StaticConnWindowSize(windowSize),
 		grpc.ReadBufferSize(readBufferSize), grpc.WriteBufferSize(writeBufferSize),
 		grpc.MaxRecvMsgSize(maxMessageSize), grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, MaxConnectionIdle: idleTimeout}),
+		// By default a server drops a client that pings more often than every 5 minutes, with its calls in progress.
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Nanosecond, PermitWithoutStream: true}),
 	}, options...)...)
 	tierkvv1.RegisterBatchServer(server, &batchService{scheduler: scheduler, handler: handler})
 	return server

@@ -49,7 +49,7 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 	admitCall := func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
 		if authenticator != nil {
 			if ctx, err = authenticateCall(ctx, info, authenticator); err != nil {
-				return nil, err
+				return nil, markNoEffect(err)
 			}
 		}
 		return startRequestTimer(ctx, info), nil
@@ -85,7 +85,8 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 
 func handleReceivedCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	stopRequestTimer(ctx)
-	return handle(ctx, request)
+	response, err := handle(ctx, request)
+	return response, markNoEffect(err)
 }
 
 // serveStreamUntilDrained returns early during a drain, which ends the stream and so fails its handler's next receive.

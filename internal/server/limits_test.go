@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"io"
 	"net"
@@ -12,28 +11,16 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/test/bufconn"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
-	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 func TestCallWithoutMessageIsCancelled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node, listener := &modelNode{router: router.New(router.Options{Scheduler: sched.NewReal()})}, bufconn.Listen(1<<20)
-		defer node.router.Close()
-		server := NewGRPC(t.Context(), node, nil)
-		go func() { _ = server.Serve(listener) }()
-		defer server.Stop()
-		connection, err := grpc.NewClient("passthrough:///memory", grpc.WithTransportCredentials(insecure.NewCredentials()),
-			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
-		requireCode(t, err, codes.OK)
-		defer connection.Close()
+		connection := startServerWithoutCluster(t)
 		startTime := time.Now()
 		stream, err := connection.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, tierkvv1.KV_Put_FullMethodName)
 		requireCode(t, err, codes.OK)

@@ -35,8 +35,9 @@ const (
 // KV reads and writes keys. Any node accepts any call, and forwards and retries it until the call's deadline,
 // or for 30 seconds if it has none.
 //
-// A write that fails with INVALID_ARGUMENT, FAILED_PRECONDITION, RESOURCE_EXHAUSTED (disk limit) or ABORTED
-// (unavailable) had no effect. After any other code its outcome is unknown.
+// A failed write had no effect if its status has a google.rpc.ErrorInfo with the domain "tierkv" and the reason
+// "NO_EFFECT", or a code that no gRPC library produces: INVALID_ARGUMENT, FAILED_PRECONDITION or ABORTED (unavailable).
+// Otherwise its outcome is unknown. RESOURCE_EXHAUSTED means the disk limit only together with that detail.
 type KVClient interface {
 	// Get fails with NOT_FOUND if the key has no value.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
@@ -139,8 +140,9 @@ func (c *kVClient) DeleteRange(ctx context.Context, in *DeleteRangeRequest, opts
 // KV reads and writes keys. Any node accepts any call, and forwards and retries it until the call's deadline,
 // or for 30 seconds if it has none.
 //
-// A write that fails with INVALID_ARGUMENT, FAILED_PRECONDITION, RESOURCE_EXHAUSTED (disk limit) or ABORTED
-// (unavailable) had no effect. After any other code its outcome is unknown.
+// A failed write had no effect if its status has a google.rpc.ErrorInfo with the domain "tierkv" and the reason
+// "NO_EFFECT", or a code that no gRPC library produces: INVALID_ARGUMENT, FAILED_PRECONDITION or ABORTED (unavailable).
+// Otherwise its outcome is unknown. RESOURCE_EXHAUSTED means the disk limit only together with that detail.
 type KVServer interface {
 	// Get fails with NOT_FOUND if the key has no value.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
