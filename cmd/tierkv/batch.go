@@ -117,9 +117,10 @@ func (b *batchRun) addInput(arguments []string, input io.Reader) error {
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(make([]byte, 64<<10), maxLineSize)
 	for number := 1; len(arguments) == 0 && scanner.Scan(); number++ {
-		line := scanner.Bytes()
-		if number == 1 {
-			line = bytes.TrimPrefix(line, []byte("\ufeff"))
+		// Concatenated files have a byte-order mark on later lines too.
+		line := bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff"))
+		if number == 1 && (bytes.HasPrefix(line, []byte("\xff\xfe")) || bytes.HasPrefix(line, []byte("\xfe\xff"))) {
+			return newUsageError("the input starts with the byte-order mark of UTF-16, expected UTF-8")
 		}
 		if len(bytes.TrimSpace(line)) == 0 {
 			continue

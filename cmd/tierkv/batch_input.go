@@ -1,27 +1,29 @@
 package main
 
 import (
-	"bytes"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"unicode/utf8"
+	"maps"
+	"slices"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
 // writeJSON is one input line of `batch write`.
 type writeJSON struct {
-	Key        *string `json:"key"`
-	KeyHex     *string `json:"key_hex"`
-	Value      *string `json:"value"`
-	ValueHex   *string `json:"value_hex"`
-	IsDelete   bool    `json:"delete"`
-	IfAbsent   bool    `json:"if_absent"`
-	IfPresent  bool    `json:"if_present"`
-	IfValue    *string `json:"if_value"`
-	IfValueHex *string `json:"if_value_hex"`
+	Key, KeyHex, Value, ValueHex, IfValue, IfValueHex *string
+	IsDelete, IfAbsent, IfPresent                     bool
+}
+
+// indexFields returns a pointer to each field by its JSON name.
+func (w *writeJSON) indexFields() map[string]any {
+	return map[string]any{
+		"key": &w.Key, "key_hex": &w.KeyHex, "value": &w.Value, "value_hex": &w.ValueHex, "delete": &w.IsDelete,
+		"if_value": &w.IfValue, "if_value_hex": &w.IfValueHex, "if_absent": &w.IfAbsent, "if_present": &w.IfPresent,
+	}
 }
 
 // decodeJSONBytes is the inverse of encodeJSONBytes. It returns nil only if neither field is set.
@@ -41,22 +43,44 @@ func decodeJSONBytes(name string, text, hexadecimal *string) ([]byte, error) {
 	return data, nil
 }
 
-func parseWriteLine(line []byte) (request kv.Request, err error) {
-	// encoding/json would replace the invalid bytes, and so store other data.
-	if !utf8.Valid(line) {
-		return request, errors.New("the line is not UTF-8; use key_hex or value_hex for binary data")
+// decodeWriteJSON refuses what encoding/json would read as another write: null, repeated fields, names in another
+// case, invalid UTF-8 and unpaired surrogates.
+func decodeWriteJSON(line []byte) (write writeJSON, _ error) {
+	var fields map[string]any
+	if err := json.Unmarshal(line, &fields); err != nil {
+		const expected = `one JSON object such as {"key": "a", "value": "1"}, with binary data in key_hex or value_hex`
+		return write, fmt.Errorf("expected %s: %w", expected, err)
 	}
-	var write writeJSON
-	decoder := json.NewDecoder(bytes.NewReader(line))
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(&write)
-	if mismatch, isMismatch := errors.AsType[*json.UnmarshalTypeError](err); isMismatch && mismatch.Field != "" {
-		return request, fmt.Errorf("%q is a JSON %s, expected a %s", mismatch.Field, mismatch.Value, mismatch.Type)
-	} else if err != nil {
-		return request, fmt.Errorf(`expected a JSON object such as {"key": "a", "value": "1"}: %w`, err)
+	targets := write.indexFields()
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		switch target := targets[name].(type) {
+		case **string:
+			text, isString := fields[name].(string)
+			if !isString {
+				return write, fmt.Errorf("%q is %s, expected a string", name, formatJSON(fields[name]))
+			}
+			*target = &text
+		case *bool:
+			var isBoolean bool
+			if *target, isBoolean = fields[name].(bool); !isBoolean {
+				return write, fmt.Errorf("%q is %s, expected true or false", name, formatJSON(fields[name]))
+			}
+		default:
+			return write, fmt.Errorf("unknown field %.80q", name)
+		}
 	}
-	if len(bytes.TrimSpace(line[decoder.InputOffset():])) > 0 {
-		return request, errors.New("text follows the JSON object")
+	return write, nil
+}
+
+func formatJSON(value any) string {
+	encoded, _ := json.Marshal(value) // A decoded value can be encoded.
+	return fmt.Sprintf("%.40s", encoded)
+}
+
+func parseWriteLine(line []byte) (request kv.Request, _ error) {
+	write, err := decodeWriteJSON(line)
+	if err != nil {
+		return request, err
 	}
 	var keyErr, valueErr, expectedErr error
 	request.Key, keyErr = decodeJSONBytes("key", write.Key, write.KeyHex)

@@ -21,7 +21,11 @@ func TestBatchAndDeleteRangeCommands(t *testing.T) {
 			exitCheckFailed, `{"key":"a","status":"condition_failed"}` + "\n" + `{"key":"j","status":"ok"}` + "\n"},
 		{"batch get a b", "", exitCheckFailed, "a\tok\t2\nb\tnot found\n"},
 		{"batch get --hex --json", "ff\r\n6a\r\n", exitSuccess, `{"key_hex":"ff","value":"","status":"ok"}` + "\n" + `{"key":"j","value":"\u0000","status":"ok"}` + "\n"},
+		{"batch get", "\xff\xfea\x00\n\x00", exitUsage, ""},
+		{"batch get", "\ufeffa\r\n\ufeffa\r\n", exitSuccess, "a\tok\t2\na\tok\t2\n"},
 		{"delete-range", "", exitUsage, ""},
+		{"delete-range --prefix= --end z", "", exitUsage, ""},
+		{"delete-range --prefix a --end=", "", exitUsage, ""},
 		{"delete-range --start a", "", exitUsage, ""},
 		{"delete-range --start= --end z", "", exitUsage, ""},
 		{"delete-range --start z --end a", "", exitUsage, ""},
@@ -40,6 +44,11 @@ var invalidWriteLines = []string{
 	`{"key":"a"}`, `{"value":"1"}`, `{"key":"a","value":"1","delete":true}`, `{"key":"a","value":"1","if_absent":true,"if_present":true}`,
 	`{"key":"a","value":"1","if_equal":"0"}`, `{"key":"a","value":"1"}}`, `{"key":"a","key_hex":"61","value":""}`, `{"key_hex":"6","value":""}`,
 	"{\"key\":\"a\",\"value\":\"\xff\"}", `{"key":"a","value":1}`, "a\t1",
+	`{"key":"a","value":"1","if_value":null}`, `{"key":"a","value":"1","if_absent":null}`, `null`,
+	`{"key":"a","delete":true,"if_value_hex":null}`, `{"key":"a","value":null,"delete":true}`,
+	`{"key":"s/\udc80","value":""}`, `{"key":"a","value":"\ud800x"}`, `{"key":"a","key":"c","value":""}`,
+	`{"key":"a","KEY":"c","value":""}`, `{"key":"a","value":"1","if_absent":true,"if_absent":false}`,
+	`{"key":"a","value":"1"} {"key":"c","value":"1"}`,
 }
 
 func TestInvalidLinesAreReportedAndSkipped(t *testing.T) {

@@ -33,8 +33,11 @@ The deletion is atomic within each range. After exit code 4, repeat the command 
 		if err := errors.Join(prefixErr, startErr, endErr); err != nil {
 			return err
 		}
-		if command.Flags().Changed("start") && len(startKey) == 0 {
-			return newUsageError("--start is empty; leave it out to delete from the first key")
+		// An unset shell variable must not widen the span.
+		for _, name := range []string{"prefix", "start", "end"} {
+			if flag := command.Flag(name); flag.Changed && flag.Value.String() == "" {
+				return newUsageError("--%s is empty; give it a key or leave it out", name)
+			}
 		}
 		span, err := router.NewDeleteSpan(prefixKey, startKey, endKey)
 		if err != nil {

@@ -4,16 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
-	"go.yaml.in/yaml/v3"
 
 	"github.com/curlew-grid/tierkv/internal/certificate"
 	"github.com/curlew-grid/tierkv/internal/node"
@@ -144,36 +141,6 @@ func listUnknownVariables(flags *pflag.FlagSet) (names []string) {
 		}
 	}
 	return names
-}
-
-func applyConfigFile(flags *pflag.FlagSet, path string) error {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	var values map[string]yaml.Node
-	if err := yaml.Unmarshal(data, &values); err != nil {
-		return fmt.Errorf("expected lines of the form `name: value`: %w", err)
-	}
-	for _, name := range slices.Sorted(maps.Keys(values)) {
-		value, flag := values[name], flags.Lookup(strings.ReplaceAll(name, "_", "-"))
-		if flag == nil || flag.Name == "config" || flag.Name == "help" {
-			return fmt.Errorf("line %d: unknown setting %q", value.Line, name)
-		}
-		items := []string{""}
-		if value.Kind == yaml.SequenceNode && flag.Name == "join" {
-			err = value.Decode(&items)
-		} else {
-			err = value.Decode(&items[0])
-		}
-		if err == nil && !flag.Changed {
-			err = flags.Set(flag.Name, strings.Join(items, ","))
-		}
-		if err != nil {
-			return fmt.Errorf("line %d: setting %q: %w", value.Line, name, err)
-		}
-	}
-	return nil
 }
 
 func (o *nodeOptions) resolveLimits() (err error) {

@@ -64,6 +64,8 @@ var scripts = map[string]string{
 	"POST / HTTP/1.1;SET a 1":                                                          `-ERR unknown command "POST"`,
 	"PING;*1;$-2;PING":                                                                 `\+PONG -ERR protocol error: invalid bulk length`,
 	"*1;$9223372036854775807;PING":                                                     `-ERR protocol error: invalid bulk length`,
+	`ECHO "a\tb\\x";ECHO a\x;SET a "\x41";GET a`:                                       `\$5 a\tb\\x \$3 a\\x -ERR protocol error: [^-]+escape[^-]+`,
+	`SET a 'C:\new';GET a`:                                                             `-ERR protocol error: [^-]+escape[^-]+`,
 	"*x;PING":                                                                          `-ERR Protocol error: invalid multibulk length`,
 }
 
