@@ -132,7 +132,7 @@ func TestChangesAreIdempotentAndLeaveTheirInputIntact(t *testing.T) {
 			t.Errorf("version %d changed from %s to %v", index, descriptions[index], earlier)
 		}
 	}
-	if expected := "[{b [{x write}] []}]"; fmt.Sprint(users) != expected {
+	if expected := "[{b [{x write}] [] 0}]"; fmt.Sprint(users) != expected {
 		t.Errorf("users are %v, expected %s", users, expected)
 	}
 }

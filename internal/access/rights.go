@@ -95,6 +95,7 @@ func (s keySet) containsSpan(start, end []byte) bool {
 type Principal struct {
 	name                             string
 	isNode                           bool
+	revokedUntil                     IssueTime
 	readable, writable, administered keySet
 }
 
@@ -107,13 +108,18 @@ var (
 // NewPrincipal compiles a user's grants.
 func NewPrincipal(user User) *Principal {
 	return &Principal{
-		name:     user.Name,
+		name: user.Name, revokedUntil: user.RevokedUntil,
 		readable: newKeySet(user.Grants, RightRead|RightAdmin), writable: newKeySet(user.Grants, RightWrite|RightAdmin), administered: newKeySet(user.Grants, RightAdmin),
 	}
 }
 
 // GetName returns the user's name, or "" for a node.
 func (p *Principal) GetName() string { return p.name }
+
+// IsCertificateRevoked reports whether a certificate with the user's name belongs to a deleted user of that name.
+func (p *Principal) IsCertificateRevoked(issueTime IssueTime) bool {
+	return p.revokedUntil != 0 && issueTime <= p.revokedUntil
+}
 
 // Authorize returns a kv.StatusDenied error unless the principal may send request. A kind or method without a rule is denied to all users.
 func (p *Principal) Authorize(request *kv.Request) error {

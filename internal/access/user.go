@@ -93,6 +93,8 @@ type User struct {
 	Name   string      `cbor:"1,keyasint"`
 	Grants []Grant     `cbor:"2,keyasint,omitempty"` // sorted by prefix
 	Tokens []TokenHash `cbor:"3,keyasint,omitempty"`
+	// RevokedUntil excludes the certificates of earlier users of this name.
+	RevokedUntil IssueTime `cbor:"4,keyasint,omitempty"`
 }
 
 // Users is an immutable list that is sorted by name.
@@ -110,7 +112,7 @@ func (u Users) findIndex(name string) (int, bool) {
 	return slices.BinarySearchFunc(u, name, func(user User, name string) int { return cmp.Compare(user.Name, name) })
 }
 
-// Change is one idempotent edit of the user Name. Exactly one other field is set.
+// Change is one idempotent edit of the user Name. Exactly one of the fields from IsCreate to RemoveToken is set.
 type Change struct {
 	Name        string     `cbor:"1,keyasint"`
 	IsCreate    bool       `cbor:"2,keyasint,omitempty"`
@@ -119,6 +121,8 @@ type Change struct {
 	Revoke      *Grant     `cbor:"5,keyasint,omitempty"`
 	AddToken    *TokenHash `cbor:"6,keyasint,omitempty"`
 	RemoveToken *TokenHash `cbor:"7,keyasint,omitempty"`
+	// RevokedUntil, with IsCreate or IsDelete, invalidates the name's certificates that were issued up to that time.
+	RevokedUntil IssueTime `cbor:"8,keyasint,omitempty"`
 }
 
 // ApplyChange returns a copy of the list with the change.
@@ -136,7 +140,7 @@ func (u Users) ApplyChange(change *Change) (Users, error) {
 	case change.IsCreate && len(users) >= MaxUserCount:
 		return nil, fmt.Errorf("the cluster already has the maximum of %d users", MaxUserCount)
 	case change.IsCreate:
-		return slices.Insert(users, index, User{Name: change.Name}), nil
+		return slices.Insert(users, index, User{Name: change.Name, RevokedUntil: change.RevokedUntil}), nil
 	case change.IsDelete:
 		return slices.Delete(users, index, index+1), nil
 	case !isFound:

@@ -52,6 +52,7 @@ type Caller struct {
 	authenticator *Authenticator
 	isNode        bool
 	userName      string
+	issueTime     access.IssueTime // of the certificate
 	tokenHash     *access.TokenHash
 }
 
@@ -60,6 +61,7 @@ func (a *Authenticator) NewCaller(state *tls.ConnectionState) *Caller {
 	caller := &Caller{authenticator: a, isNode: certificate.HasNodeCertificate(state)}
 	if leaf := certificate.GetVerifiedLeaf(state); leaf != nil {
 		caller.userName = leaf.Subject.CommonName
+		caller.issueTime = access.IssueTime(certificate.GetIssueTime(leaf).UnixNano())
 	}
 	return caller
 }
@@ -97,6 +99,9 @@ func (c *Caller) Authenticate() (*access.Principal, error) {
 		principal = index.FindByName(c.userName)
 	}
 	switch {
+	case principal != nil && c.tokenHash == nil && principal.IsCertificateRevoked(c.issueTime):
+		return nil, kv.NewError(kv.StatusUnauthenticated,
+			"the client certificate was issued before user %q was deleted; create a new one", c.userName)
 	case principal != nil:
 		return principal, nil
 	case index.version == 0:

@@ -232,7 +232,7 @@ func (s *restorer) loadRange(source Range) error {
 func (s *restorer) addUsers() error {
 	s.beginPhase("adding users", len(s.Users), 0)
 	for _, user := range s.Users {
-		changes := []access.Change{{Name: user.Name, IsCreate: true}}
+		changes := []access.Change{{Name: user.Name, IsCreate: true, RevokedUntil: user.RevokedUntil}}
 		for _, grant := range user.Grants {
 			changes = append(changes, access.Change{Name: user.Name, Grant: &grant})
 		}

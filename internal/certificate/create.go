@@ -32,6 +32,15 @@ func IsNode(leaf *x509.Certificate) bool {
 	return slices.Contains(leaf.Subject.OrganizationalUnit, NodeUnit)
 }
 
+// GetIssueTime returns the time that CreateUser put in the subject, since it backdates the certificate.
+// For any other certificate it returns the start of its validity.
+func GetIssueTime(leaf *x509.Certificate) time.Time {
+	if issueTime, err := time.Parse(time.RFC3339Nano, leaf.Subject.SerialNumber); err == nil {
+		return issueTime
+	}
+	return leaf.NotBefore
+}
+
 // GetVerifiedLeaf returns the certificate that the other side proved and that chains to a trusted authority, or nil. state may be nil.
 func GetVerifiedLeaf(state *tls.ConnectionState) *x509.Certificate {
 	if state == nil || len(state.VerifiedChains) == 0 {
@@ -92,8 +101,9 @@ func (d Directory) CreateNode(name string, hosts []string, expiryTime time.Time)
 
 // CreateUser writes or replaces the certificate of a user. No server can use it.
 func (d Directory) CreateUser(name string, expiryTime time.Time) error {
+	issueTime := time.Now().UTC().Format(time.RFC3339Nano)
 	return d.createLeaf(d.GetUserFiles(name), &x509.Certificate{
-		Subject: pkix.Name{CommonName: name}, NotAfter: expiryTime,
+		Subject: pkix.Name{CommonName: name, SerialNumber: issueTime}, NotAfter: expiryTime,
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	})
 }

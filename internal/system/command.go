@@ -104,7 +104,9 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 	case command.IssueGCEpoch != nil:
 		result.GCEpoch, err = next.issueGCEpoch(command.IssueGCEpoch)
 	case command.ChangeUser != nil:
-		next.Users, err = state.Users.ApplyChange(command.ChangeUser)
+		var change *access.Change
+		next.Revocations, change = state.Revocations.ApplyChange(*command.ChangeUser)
+		next.Users, err = state.Users.ApplyChange(change)
 	case command.SetRestore != nil:
 		err = next.setRestore(*command.SetRestore)
 	case command.SetBucketLabel != nil:

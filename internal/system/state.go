@@ -73,9 +73,10 @@ type State struct {
 	Settings    settings.Settings `cbor:"6,keyasint"`
 	GCEpoch     keyspace.GCEpoch  `cbor:"7,keyasint"`
 	// GCEpochIssuedAt is in Unix nanoseconds, and zero until the first IssueGCEpoch.
-	GCEpochIssuedAt int64        `cbor:"8,keyasint"`
-	Users           access.Users `cbor:"9,keyasint,omitempty"`
-	Restore         Restore      `cbor:"20,keyasint,omitzero"`
+	GCEpochIssuedAt int64              `cbor:"8,keyasint"`
+	Users           access.Users       `cbor:"9,keyasint,omitempty"`
+	Restore         Restore            `cbor:"20,keyasint,omitzero"`
+	Revocations     access.Revocations `cbor:"61,keyasint,omitempty"`
 	// BucketLabel is explained at GetBucketLabelName.
 	BucketLabel Token `cbor:"21,keyasint,omitzero"`
 	// BucketFindings is replicated so that a restart or failover does not hide a loss until the next cycle.
