@@ -21,6 +21,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/peer"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/statesync"
 	"github.com/curlew-grid/tierkv/internal/system"
 	"github.com/curlew-grid/tierkv/internal/telemetry"
 	"github.com/curlew-grid/tierkv/internal/tiering"
@@ -36,6 +37,8 @@ type member struct {
 	methods  *nodeapi.Registry
 	objects  *objstore.Client
 	requests *telemetry.RequestRecorder
+
+	stateSync *statesync.Service
 }
 
 // systemCache holds the newest system state that the node has seen, so that it can work and restart without the system range.
@@ -130,6 +133,7 @@ func (n *Node) startServices(m *member) error {
 	verify.Start(services)
 	backup.Start(services, n.config.MemoryLimit)
 	control.Start(services)
+	m.stateSync = statesync.Start(services)
 	explain.Start(services, coldReader)
 	m.requests = telemetry.Start(services)
 	n.registerMethods(m.methods)
