@@ -91,6 +91,7 @@ func (m *Manager) recordBoot() bool {
 			return false
 		}
 	}
+	m.waitUntilOwner()
 	return m.retryBucketOperation("record this boot in the bucket", func() error {
 		return store.Put(prefix+fmt.Sprintf(bootNameFormat, m.boot.Number, m.boot.ID), []byte{formatVersion}, m.getBucketDeadline())
 	})

@@ -30,10 +30,12 @@ type liveness struct {
 	// progressTick is when echoedTick last advanced, or monitoring began.
 	progressTick int64
 	echoedTick   int64
+	// lastEchoTick is when echoedTick last advanced.
+	lastEchoTick int64
 	// isDisconnected holds until the peer echoes a tick after disconnectTick.
 	isDisconnected bool
 	disconnectTick int64
-	// isRestarting is set while frames arrive from a boot that is not adopted yet.
+	// isRestarting is set while heartbeats arrive from a boot that is not adopted yet.
 	isRestarting bool
 	// receivedTick is the peer's own last tick.
 	receivedTick int64
@@ -86,7 +88,7 @@ func (m *Manager) needsHeartbeats(peer *peerState) bool {
 func (m *Manager) listAddresses(peer *peerState) []string {
 	addresses := []string{m.GetAddress(peer.id)}
 	if peer.isSuspected.Load() || peer.advertisedAddress.Load() == nil {
-		candidates := []string{(*m.addresses.Load())[peer.id], peer.savedAddress}
+		candidates := []string{m.getSystemAddress(peer.id), peer.savedAddress}
 		if peer.advertisedAddress.Load() == nil {
 			candidates = append(candidates, m.options.JoinAddresses...)
 		}
@@ -128,6 +130,9 @@ func (m *Manager) handleHeartbeat(header frameHeader, message *heartbeat) {
 	isAdopted := m.recordPosition(peer, header.position, message.Verified)
 	if isAdopted {
 		m.recordHeartbeat(peer, message)
+	} else if header.position.Boot.Number > peer.witnessed.Boot.Number {
+		peer.isRestarting = true
+		m.updateSuspicion(peer)
 	}
 	reply := m.buildHeartbeat(peer, message.Address)
 	m.mutex.Unlock()
@@ -152,6 +157,7 @@ func (m *Manager) recordHeartbeat(peer *peerState, message *heartbeat) {
 		if message.EchoedTick > peer.echoedTick && m.tick-message.EchoedTick <= maxEchoAgeTimeouts*m.timeoutTicks {
 			m.extendTimeout(peer)
 			peer.echoedTick, peer.progressTick, peer.isRestarting = message.EchoedTick, m.tick, false
+			peer.lastEchoTick = m.tick
 			peer.isDisconnected = peer.isDisconnected && message.EchoedTick <= peer.disconnectTick
 		}
 		if message.IsWitnessSaved && !peer.hasConfirmed.Swap(true) && !m.isConfirmed.Load() {

@@ -133,7 +133,8 @@ func newManager(options Options, saved *savedState) *Manager {
 	m.addresses.Store(new(map[keyspace.NodeID]string))
 	table := &peerTable{byID: map[keyspace.NodeID]*peerState{}}
 	for _, record := range saved.Peers {
-		peer := &peerState{id: record.ID, savedAddress: record.Address, sharedRangeBeforeBoot: record.SharesRange, sharesRange: record.SharesRange}
+		peer := &peerState{id: record.ID, sharedRangeBeforeBoot: record.SharesRange, sharesRange: record.SharesRange}
+		peer.savedAddress = m.filterAddress(record.ID, record.Address)
 		peer.witnessed, peer.savedBoot = record.Witnessed, record.Witnessed.Boot
 		table.byID[peer.id], table.sorted = peer, append(table.sorted, peer)
 	}
@@ -212,12 +213,12 @@ func (m *Manager) GetAddress(id keyspace.NodeID) string {
 	}
 	peer := m.findPeer(id)
 	if peer == nil {
-		return (*m.addresses.Load())[id]
+		return m.getSystemAddress(id)
 	}
 	if address := peer.advertisedAddress.Load(); address != nil {
 		return *address
 	}
-	return cmp.Or((*m.addresses.Load())[id], peer.savedAddress)
+	return cmp.Or(m.getSystemAddress(id), peer.savedAddress)
 }
 
 // IsAlive reports whether a node is not suspected. This node, and any node that is not sent heartbeats, counts as alive.
@@ -288,6 +289,9 @@ func (m *Manager) dispatchFrame(frame []byte) string {
 		var message heartbeat
 		if codec.Unmarshal(payload, &message) != nil {
 			return "corrupt"
+		}
+		if m.isFromCopy(header, &message) {
+			return "copy"
 		}
 		m.handleHeartbeat(header, &message)
 		return ""

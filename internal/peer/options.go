@@ -75,6 +75,10 @@ type Options struct {
 	Address   string
 	// JoinAddresses are also tried for a peer that has not been heard since this boot, so that nodes that all changed address find each other.
 	JoinAddresses []string
+	// IsFormerAddress, if set, excludes a recorded address until the peer advertises it. It must not block.
+	IsFormerAddress func(keyspace.NodeID, string) bool
+	// IsOwner, if set, delays records in the bucket until it returns true (I14). It must not block.
+	IsOwner func() bool
 
 	HeartbeatInterval time.Duration
 	SuspicionTimeout  time.Duration

@@ -35,11 +35,7 @@ func (m *Manager) recordPosition(peer *peerState, current, verified position) bo
 	case current.Boot == previous.Boot:
 		peer.witnessed.Sequence = max(previous.Sequence, current.Sequence)
 		return true
-	case current.Boot.Number <= previous.Boot.Number:
-		return false
-	case verified != previous:
-		peer.isRestarting = true
-		m.updateSuspicion(peer)
+	case current.Boot.Number <= previous.Boot.Number || verified != previous:
 		return false
 	}
 	peer.witnessed, peer.receivedTick, peer.isRestarting = current, 0, false

@@ -1,0 +1,50 @@
+package peer
+
+import "github.com/curlew-grid/tierkv/internal/keyspace"
+
+// IsResponding reports whether a node is echoing heartbeats. Unlike IsAlive, it is false for one that is not sent any.
+func (m *Manager) IsResponding(id keyspace.NodeID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	peer := m.findPeer(id)
+	return peer != nil && m.isEchoing(peer)
+}
+
+// isEchoing requires mutex.
+func (m *Manager) isEchoing(peer *peerState) bool {
+	return peer.echoedTick > 0 && !peer.isDisconnected && m.tick-peer.lastEchoTick < m.getTimeoutTicks(peer)
+}
+
+// isFromCopy reports whether a heartbeat comes from a second process with a peer's ID, which must have no effect (I14).
+// That is an unadopted boot at another address, if the adopted one still responds,
+// or if it knows another history of this node although this node is confirmed.
+func (m *Manager) isFromCopy(header frameHeader, message *heartbeat) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	peer := m.findPeer(header.from)
+	if peer != nil && header.position.Boot == peer.witnessed.Boot || message.Address == m.GetAddress(header.from) {
+		return false
+	}
+	return peer != nil && m.isEchoing(peer) ||
+		m.isConfirmed.Load() && m.history.verifyPosition(message.Witnessed, "") != nil
+}
+
+// filterAddress returns address, or the empty string if Options.IsFormerAddress excludes it.
+func (m *Manager) filterAddress(id keyspace.NodeID, address string) string {
+	if m.options.IsFormerAddress != nil && m.options.IsFormerAddress(id, address) {
+		return ""
+	}
+	return address
+}
+
+// getSystemAddress returns the usable address from SetAddresses, or the empty string.
+func (m *Manager) getSystemAddress(id keyspace.NodeID) string {
+	return m.filterAddress(id, (*m.addresses.Load())[id])
+}
+
+// waitUntilOwner keeps the records of a copy out of the bucket, where they would be evidence against its original.
+func (m *Manager) waitUntilOwner() {
+	for m.options.IsOwner != nil && !m.options.IsOwner() {
+		m.options.Scheduler.Sleep(m.options.HeartbeatInterval)
+	}
+}
