@@ -22,6 +22,7 @@ type activity struct {
 	mutex         sync.Mutex
 	requestCounts RequestCounts
 	failures      [operationCount]failureRun
+	probeFailure  error
 }
 
 type failureRun struct {
@@ -30,10 +31,14 @@ type failureRun struct {
 	lastTime  time.Time
 }
 
-func (a *activity) recordRequest(operation Operation, now time.Time, err error) {
+func (a *activity) recordRequest(operation Operation, priority Priority, now time.Time, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.requestCounts[operation]++
+	// A small probe that succeeds must not hide uploads that fail.
+	if priority == PriorityProbe {
+		return
+	}
 	if run := &a.failures[operation]; err == nil || IsDamage(err) || errors.Is(err, ErrConflict) {
 		*run = failureRun{}
 	} else {
@@ -48,7 +53,7 @@ func (c *Client) GetRequestCounts() RequestCounts {
 	return c.activity.requestCounts
 }
 
-// GetRecentFailure returns the latest error of an operation whose requests keep failing or of CheckLabel, or nil.
+// GetRecentFailure returns the latest error of an operation whose requests keep failing, of CheckLabel or of the probe, or nil.
 func (c *Client) GetRecentFailure() error {
 	if err := c.label.getMismatch(); err != nil {
 		return err
@@ -61,5 +66,5 @@ func (c *Client) GetRecentFailure() error {
 			return fmt.Errorf("%s: %w", Operation(operation), run.lastError)
 		}
 	}
-	return nil
+	return c.activity.probeFailure
 }

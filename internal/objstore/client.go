@@ -40,6 +40,8 @@ type ClientOptions struct {
 	MaxBackoff time.Duration
 	// GetLabelName, if set, returns the name of an object that the store must have before it receives data, or "" if there is none yet.
 	GetLabelName func() string
+	// AuthorizeDelete, if set, must succeed before each batch of deletions (I14).
+	AuthorizeDelete func(deadline time.Time) error
 }
 
 // Client is a node's only path for data requests. Each method retries with jittered backoff until its deadline, which if zero is two minutes away.
@@ -149,7 +151,7 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 	client.requestCounts.WithLabelValues(operation.String(), c.priority.String()).Inc()
 	err := send(deadline)
 	breaker.recordResult(err)
-	client.activity.recordRequest(operation, client.scheduler.Now(), err)
+	client.activity.recordRequest(operation, c.priority, client.scheduler.Now(), err)
 	// An overloaded store may time out instead of throttling, and each timeout then costs it a new connection.
 	client.limiter.releaseSlot(c.priority, errors.Is(err, ErrThrottled) || errors.Is(err, sched.ErrTimeout) && deadline.Before(c.deadline))
 	switch {
@@ -249,6 +251,11 @@ func (c *Client) List(priority Priority, prefix, token string, deadline time.Tim
 func (c *Client) Delete(priority Priority, names []string, deadline time.Time) error {
 	call := c.beginCall(priority, deadline)
 	for batch := range slices.Chunk(names, MaxDeleteCount) {
+		if c.options.AuthorizeDelete != nil {
+			if err := c.options.AuthorizeDelete(call.deadline); err != nil {
+				return err
+			}
+		}
 		err := call.retryAttempt(func() error {
 			return call.sendRequest(OperationDelete, 0, func(deadline time.Time) error { return c.store.Delete(batch, deadline) })
 		})

@@ -18,12 +18,14 @@ const (
 	PriorityCompaction
 	PriorityWarming
 	PriorityCollection
+	// PriorityProbe is for the ownership token, whose writer reports its failures with SetProbeFailure.
+	PriorityProbe
 	priorityCount
 )
 
 // String returns the name that metrics use.
 func (p Priority) String() string {
-	return [...]string{"read", "upload", "compaction", "warming", "collection"}[p]
+	return [...]string{"read", "upload", "compaction", "warming", "collection", "probe"}[p]
 }
 
 const (
@@ -36,7 +38,7 @@ const (
 )
 
 // classLimits bounds the requests in flight per priority, so that a background burst cannot fill the window.
-var classLimits = [priorityCount]int{maxWindow, 8, 16, 16, 4}
+var classLimits = [priorityCount]int{maxWindow, 8, 16, 16, 4, 1}
 
 // limiter admits requests in priority order into a window that halves when the store throttles and grows while it does not.
 // A class with nothing in flight is always admitted, so reads cannot starve the uploads that free the disk.

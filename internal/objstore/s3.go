@@ -160,7 +160,8 @@ func (s *S3) Put(name string, data []byte, deadline time.Time) error {
 
 // PutIfVersion implements Store.
 func (s *S3) PutIfVersion(name string, data []byte, expected Version, deadline time.Time) error {
-	input := &s3.PutObjectInput{Key: &name, IfMatch: aws.String(string(expected))}
+	// Amazon S3 takes an ETag with or without its quotes, and Ceph only without.
+	input := &s3.PutObjectInput{Key: &name, IfMatch: aws.String(strings.Trim(string(expected), `"`))}
 	if expected == VersionAbsent {
 		input.IfMatch, input.IfNoneMatch = nil, aws.String("*")
 	}

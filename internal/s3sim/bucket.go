@@ -72,6 +72,9 @@ func getETag(info fs.FileInfo) string {
 	return fmt.Sprintf(`"%x-%x-%x"`, info.Sys().(*syscall.Stat_t).Ino, info.ModTime().UnixNano(), info.Size())
 }
 
+// isSameETag ignores quotes, as Amazon S3 does.
+func isSameETag(a, b string) bool { return strings.Trim(a, `"`) == strings.Trim(b, `"`) }
+
 // copyWithChecksum copies source to destination and returns the CRC-32C as S3 headers carry it.
 func copyWithChecksum(destination io.Writer, source io.Reader) (size int64, checksum string, err error) {
 	buffer := copyBuffers.Get().(*[copyBufferSize]byte)
@@ -136,7 +139,7 @@ func (b *bucket) renameIfMatching(name, stagedPath string, condition putConditio
 	switch {
 	case err != nil && (condition.expectedETag != "" || !errors.Is(err, fs.ErrNotExist)):
 		return err
-	case err == nil && (condition.mustBeAbsent || condition.expectedETag != "" && condition.expectedETag != getETag(current)):
+	case err == nil && (condition.mustBeAbsent || condition.expectedETag != "" && !isSameETag(condition.expectedETag, getETag(current))):
 		return errPreconditionFailed
 	}
 	return os.Rename(stagedPath, b.getPath(name))
