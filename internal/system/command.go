@@ -28,6 +28,9 @@ type Command struct {
 	SetRestore       *Restore          `cbor:"20,keyasint,omitempty"`
 	// SetBucketLabel has no effect once the cluster has a label.
 	SetBucketLabel *Token `cbor:"21,keyasint,omitempty"`
+	// IssueOwnerToken issues the next token, with this OwnerToken.Writer. Only the leader needs it, so Version stays.
+	IssueOwnerToken *Token `cbor:"30,keyasint,omitempty"`
+	SetForked       *bool  `cbor:"31,keyasint,omitzero"`
 
 	SetBucketFindings *BucketFindings `cbor:"40,keyasint,omitempty"`
 }
@@ -111,6 +114,10 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 		err = next.setRestore(*command.SetRestore)
 	case command.SetBucketLabel != nil:
 		next.BucketLabel = cmp.Or(state.BucketLabel, *command.SetBucketLabel)
+	case command.IssueOwnerToken != nil:
+		next.Ownership.issueToken(*command.IssueOwnerToken)
+	case command.SetForked != nil:
+		next.Ownership.IsForked, next.Version = *command.SetForked, state.Version+1
 	case command.SetBucketFindings != nil:
 		next.BucketFindings, next.Version = *command.SetBucketFindings, state.Version+1
 	default:

@@ -79,6 +79,8 @@ type State struct {
 	Revocations     access.Revocations `cbor:"61,keyasint,omitempty"`
 	// BucketLabel is explained at GetBucketLabelName.
 	BucketLabel Token `cbor:"21,keyasint,omitzero"`
+	// Ownership has current tokens only in a replica of the system range.
+	Ownership Ownership `cbor:"30,keyasint,omitzero"`
 	// BucketFindings is replicated so that a restart or failover does not hide a loss until the next cycle.
 	BucketFindings BucketFindings `cbor:"40,keyasint,omitzero"`
 }
