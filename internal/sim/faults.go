@@ -32,6 +32,8 @@ var faults = append([]action[*cluster]{
 	{"slow disk", (*cluster).slowDisk},
 	{"stalled disk", (*cluster).stallDisk},
 	{"disk errors", (*cluster).failDiskOperations},
+	{"failed syncs", (*cluster).failSyncs},
+	{"full thin volume", (*cluster).fillThinVolume},
 	{"full disk", (*cluster).fillDisk},
 	{"full voter", (*cluster).requireFullVoter},
 	{"bit flips", (*cluster).flipBits},

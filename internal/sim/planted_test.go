@@ -36,6 +36,9 @@ var plantedBugs = []struct {
 		// The checkpoint store uses the same package, and keeps its syncs.
 		{"wal/writer.go", "return w.file.Sync()", `if w.log.options.Directory == "wal" { return nil }; return w.file.Sync()`},
 	}},
+	{"trust the page cache after a failed sync", []sourceEdit{
+		{"wal/recovery.go", "file.ReadSynced(parser.data)", "func() error { _, err := file.ReadAt(parser.data, 0); return err }()"},
+	}},
 	{"read without ReadIndex", []sourceEdit{
 		{"replica/read.go", "readRound{id: reads.lastRound, calls: reads.queued}", "readRound{id: reads.lastRound, calls: reads.queued, index: r.applied.Index}"},
 	}},

@@ -27,6 +27,7 @@ var profiles = []profile{
 	{name: "old-disk", faults: []string{"rolled-back disk"}},
 	{name: "corrupt-disk", faults: []string{"bit flips"}},
 	{name: "power-loss", faults: []string{"power loss of several machines", "slow disk"}},
+	{name: "failed-sync", faults: []string{"failed syncs", "full thin volume"}},
 }
 
 // ListProfiles returns the values of Options.Profile.

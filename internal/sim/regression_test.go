@@ -21,6 +21,7 @@ var regressionSeeds = []struct {
 	{"restored disk", "old-disk", 1, "log: retiring this node; it will rejoin with a new ID"},
 	{"corrupt hot table", "corrupt-disk", 1, "counter: replicas_damaged_total"},
 	{"shared power loss", "power-loss", 1, "log: fault: power loss of several machines"},
+	{"pages that never reached the medium", "failed-sync", 1, "log: fault: power loss after full thin volume"},
 }
 
 // A change to the code gives a seed another schedule, so the test continues with the next seeds until one reaches the event. All must pass.

@@ -53,6 +53,14 @@ func ReplaceFile(fileSystem FS, name string, data []byte) error {
 	return fileSystem.SyncDirectory(path.Dir(name))
 }
 
+// syncParents makes the path to name durable. An earlier process may have created it and failed to sync it.
+func syncParents(fileSystem FS, name string) (err error) {
+	for name = path.Clean(name); name != path.Dir(name) && err == nil; name = path.Dir(name) {
+		err = fileSystem.SyncDirectory(path.Dir(name))
+	}
+	return err
+}
+
 // MeasureFiles returns the disk space of the files in a directory that has no subdirectories. A missing directory takes none.
 func MeasureFiles(fileSystem FS, directory string) (total int64, err error) {
 	names, err := fileSystem.ListDirectory(directory)

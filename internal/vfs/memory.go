@@ -36,6 +36,9 @@ type Memory struct {
 type inode struct {
 	entries, syncedEntries map[string]*inode
 	current, synced        content
+	// unreportedError is a failure of write-back that the next sync returns.
+	unreportedError    error
+	hasFailedWriteBack bool
 }
 
 // directoryEntry is a name in a directory.
@@ -212,12 +215,11 @@ func (m *Memory) Rename(oldName, newName string) error {
 
 // CreateDirectory implements FS.
 func (m *Memory) CreateDirectory(name string) error {
-	return m.runOperation(OperationCreate, name, func() error {
+	err := m.runOperation(OperationCreate, name, func() error {
 		directory := m.root
 		for _, part := range splitPath(name) {
 			if directory.entries[part] == nil {
 				m.updateDirectory(directoryUpdate{target: newDirectory(), to: directoryEntry{directory, part}})
-				m.syncEntries(directory)
 			}
 			if directory = directory.entries[part]; directory.entries == nil {
 				return fs.ErrExist
@@ -225,6 +227,10 @@ func (m *Memory) CreateDirectory(name string) error {
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return syncParents(m, name)
 }
 
 // ListDirectory implements FS.
@@ -243,6 +249,10 @@ func (m *Memory) ListDirectory(name string) (names []string, err error) {
 func (m *Memory) SyncDirectory(name string) error {
 	return m.runOperation(OperationSync, name, func() error {
 		directory, err := m.findDirectory(name)
+		if err == nil {
+			// The file system's journal keeps the updates, so they stay visible and unsynced.
+			err = m.drawWriteBackError()
+		}
 		if err == nil {
 			m.syncEntries(directory)
 		}

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// ErrInjected is wrapped by the errors that Faults.ErrorRate causes.
+// ErrInjected is wrapped by the errors that Faults.ErrorRate and Faults.WriteBackErrorRate cause.
 var ErrInjected = errors.New("injected I/O error")
 
 // Operation classifies the calls of a Memory.
@@ -36,6 +36,9 @@ type Faults struct {
 	IsStalled bool
 	// ErrorRate is the probability that an operation fails with ErrInjected and has no effect.
 	ErrorRate float64
+	// WriteBackErrorRate is the probability that a sync fails, or the kernel's own write-back after one write in four.
+	// The file's dirty pages then stay readable for a while, but reach the medium only if they are written again.
+	WriteBackErrorRate float64
 	// BeforeOperation may block or call the disk. An error from it fails the operation, which then has no effect.
 	BeforeOperation func(operation Operation, name string) error
 }
@@ -144,6 +147,7 @@ func (c inodeCopies) copyInode(original *inode) *inode {
 	node := &inode{
 		entries: maps.Clone(original.entries), syncedEntries: maps.Clone(original.syncedEntries),
 		current: original.current.takeSnapshot(), synced: original.synced.takeSnapshot(),
+		unreportedError: original.unreportedError, hasFailedWriteBack: original.hasFailedWriteBack,
 	}
 	c[original] = node
 	for _, entries := range []map[string]*inode{node.entries, node.syncedEntries} {
@@ -189,6 +193,8 @@ func (m *Memory) dropDirectoryUpdates(random *rand.Rand) {
 }
 
 func (n *inode) tearContent(random *rand.Rand) {
+	n.evictPages(&n.current, random, 1)
+	n.unreportedError, n.hasFailedWriteBack = nil, false
 	survivalRate := pickSurvivalRate(random)
 	size := n.synced.size
 	if random.Float64() < survivalRate {

@@ -10,6 +10,8 @@ import (
 type block struct {
 	data     *[BlockSize]byte // nil in a hole
 	isFrozen bool
+	// isOnlyCached marks a frozen page whose write-back failed. A write replaces it with a dirty one.
+	isOnlyCached bool
 }
 
 // content is one version of a file. The bytes of the last block past size are zero.
@@ -88,14 +90,24 @@ func (f *memoryFile) runOperation(operation Operation, run func(current *content
 	})
 }
 
-func (f *memoryFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
+func (f *memoryFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return f.readVersion(&f.inode.current, buffer, offset)
+}
+
+func (f *memoryFile) ReadSynced(buffer []byte) error {
+	_, err := f.readVersion(&f.inode.synced, buffer, 0)
+	return err
+}
+
+func (f *memoryFile) readVersion(version *content, buffer []byte, offset int64) (count int, err error) {
 	err = f.runOperation(OperationRead, func(current *content) error {
 		if offset < 0 {
 			return fs.ErrInvalid
 		}
-		for length := int(min(int64(len(buffer)), current.size-offset)); count < length; {
+		f.inode.evictPages(current, f.disk.scheduler.Random(), readEvictionRate)
+		for length := int(min(int64(len(buffer)), version.size-offset)); count < length; {
 			position := offset + int64(count)
-			count += copy(buffer[count:length], current.getBlock(position / BlockSize)[position%BlockSize:])
+			count += copy(buffer[count:length], version.getBlock(position / BlockSize)[position%BlockSize:])
 		}
 		return nil
 	})
@@ -125,16 +137,16 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 			current.setSize(max(current.size, position+length))
 			count += copy(current.getWritableBlock(position / BlockSize)[position%BlockSize:], data[count:])
 		}
+		if f.disk.faults.WriteBackErrorRate > 0 && f.disk.scheduler.Random().IntN(4) == 0 {
+			f.disk.injectWriteBackError(f.inode)
+		}
 		return nil
 	})
 	return count, err
 }
 
 func (f *memoryFile) Sync() error {
-	return f.runOperation(OperationSync, func(current *content) error {
-		f.inode.synced = current.takeSnapshot()
-		return nil
-	})
+	return f.runOperation(OperationSync, func(*content) error { return f.disk.syncFile(f.inode) })
 }
 
 func (f *memoryFile) GetSize() (size int64, err error) {
@@ -195,5 +207,10 @@ func (f *memoryFile) Close() error {
 	return nil
 }
 
-// WriteBack promises no durability, so it has no effect here.
-func (f *memoryFile) WriteBack(_, _ int64) error { return nil }
+// WriteBack promises no durability, so it can only fail here. The next Sync does not report that failure again.
+func (f *memoryFile) WriteBack(_, _ int64) error {
+	f.disk.mutex.Lock()
+	defer f.disk.mutex.Unlock()
+	f.disk.injectWriteBackError(f.inode)
+	return f.inode.takeWriteBackError()
+}

@@ -71,7 +71,12 @@ func (o *OS) Rename(oldName, newName string) error {
 }
 
 // CreateDirectory implements FS.
-func (o *OS) CreateDirectory(name string) error { return CreateOSDirectories(o.getPath(name)) }
+func (o *OS) CreateDirectory(name string) error {
+	if err := os.MkdirAll(o.getPath(name), 0o700); err != nil {
+		return classifyError(err)
+	}
+	return syncParents(o, name)
+}
 
 // ListDirectory implements FS.
 func (o *OS) ListDirectory(name string) ([]string, error) {

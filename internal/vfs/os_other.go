@@ -10,3 +10,9 @@ func (f osFile) Allocate(size int64) error { return f.appendZeros(size) }
 func (f osFile) WriteBack(_, _ int64) error { return nil }
 
 func (f osFile) syncMetadata() error { return classifyError(f.File.Sync()) }
+
+// ReadSynced reads through the cache, since only Linux is known to keep a page as clean after its write-back failed.
+func (f osFile) ReadSynced(buffer []byte) error {
+	_, err := f.ReadAt(buffer, 0)
+	return err
+}

@@ -21,7 +21,7 @@ type FS interface {
 	RemoveAll(name string) error
 	// Rename atomically moves a file or directory, replacing a file at newName.
 	Rename(oldName, newName string) error
-	// CreateDirectory durably creates a directory and its parents.
+	// CreateDirectory creates a directory and its parents, and makes them durable even if they exist.
 	CreateDirectory(name string) error
 	// ListDirectory returns the sorted base names in a directory; "." is the root.
 	ListDirectory(name string) ([]string, error)
@@ -35,8 +35,12 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// Sync makes the file's data and size durable.
+	// Sync makes the file's data and size durable. After a failure of Sync or WriteBack, also in an earlier process,
+	// ReadAt may return data that is not durable and that no later Sync will write.
 	Sync() error
+	// ReadSynced fills buffer with the start of the file as the disk holds it, bypassing the page cache.
+	// It must follow a Sync, and must not overlap other calls.
+	ReadSynced(buffer []byte) error
 	// WriteBack sends an extent to the disk and waits, without making it durable. A large file that is written back piece by piece
 	// never puts a long queue in front of the WAL's syncs.
 	WriteBack(offset, length int64) error

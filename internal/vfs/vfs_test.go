@@ -63,6 +63,10 @@ func TestFileOperations(t *testing.T) {
 		clear(data[9000:])
 		requireNoError(t, file.Sync())
 		requireContents(t, disk, "file", data)
+		synced := make([]byte, len(data))
+		if requireNoError(t, file.ReadSynced(synced)); !bytes.Equal(synced, data) {
+			t.Error("ReadSynced returned other data than ReadAt")
+		}
 		createFile(t, disk, "file", nil)
 		requireContents(t, disk, "file", nil)
 	})
@@ -172,4 +176,50 @@ func TestMemoryFaults(t *testing.T) {
 			t.Errorf("a stalled sync returned %v after %v", err, p.GetSimulation().GetElapsedTime())
 		}
 	}))
+}
+
+func TestPagesOfFailedSyncAreDurableOnlyIfWrittenAgain(t *testing.T) {
+	data := bytes.Repeat([]byte{1}, 2*vfs.BlockSize)
+	onlyCachedCount := 0
+	for seed := range uint64(40) {
+		disk := vfs.NewMemory(sched.NewSimulation(seed).NewProcess("disk"))
+		file := createFile(t, disk, "file", data)
+		disk.SetFaults(vfs.Faults{WriteBackErrorRate: 1})
+		if err := file.Sync(); !errors.Is(err, vfs.ErrInjected) {
+			t.Fatalf("Sync returned %v, expected ErrInjected", err)
+		}
+		disk.SetFaults(vfs.Faults{})
+		synced := make([]byte, len(data))
+		cached, err := vfs.ReadFile(disk, "file")
+		requireNoError(t, errors.Join(err, file.Sync(), disk.SyncDirectory("."), file.ReadSynced(synced)))
+		if bytes.Equal(cached, data) && !bytes.Equal(synced, data) {
+			onlyCachedCount++
+		}
+		crashed := disk.Clone()
+		crashed.Crash()
+		requireContents(t, crashed, "file", synced)
+
+		_, err = file.WriteAt(data, 0)
+		requireNoError(t, errors.Join(err, file.Sync()))
+		disk.Crash()
+		requireContents(t, disk, "file", data)
+	}
+	if onlyCachedCount == 0 {
+		t.Error("no seed left data that was readable but not durable")
+	}
+}
+
+func TestCreateDirectorySyncsExistingDirectories(t *testing.T) {
+	for seed := range uint64(20) {
+		disk := vfs.NewMemory(sched.NewSimulation(seed).NewProcess("disk"))
+		disk.SetFaults(vfs.Faults{WriteBackErrorRate: 1})
+		if err := disk.CreateDirectory("a/b"); !errors.Is(err, vfs.ErrInjected) {
+			t.Fatalf("CreateDirectory returned %v, expected ErrInjected", err)
+		}
+		disk.SetFaults(vfs.Faults{})
+		requireNoError(t, disk.CreateDirectory("a/b"))
+		disk.Crash()
+		_, err := disk.ListDirectory("a/b")
+		requireNoError(t, err)
+	}
 }

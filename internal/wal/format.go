@@ -103,6 +103,8 @@ const (
 type segmentParser struct {
 	data   []byte
 	number segmentNumber
+	// replayedBytes is the end of the last complete group that replayRecords found.
+	replayedBytes int64
 	// group and records are reused, since touching fresh memory takes longer than parsing.
 	group, records []byte
 }
@@ -169,6 +171,7 @@ func (p *segmentParser) replayRecords(next Sequence, replay ReplayFunc) (Sequenc
 			return 0, err
 		}
 		if group == nil {
+			p.replayedBytes = int64(start) * vfs.SectorSize
 			return next, p.verifyTail(start)
 		}
 		if first := Sequence(binary.LittleEndian.Uint64(group[9:])); first != next {

@@ -62,6 +62,9 @@ func (m *crashModel) runProcess(t *testing.T, disk vfs.FS, process *sched.Proces
 		}
 		return nil
 	})
+	if errors.Is(err, vfs.ErrInjected) {
+		return
+	}
 	requireNoError(t, err)
 	last := log.GetLastSequence()
 	if first := last + 1 - replayedCount; last < m.synced || first > max(m.minimum, 1) {
@@ -91,6 +94,29 @@ func TestSyncedRecordsSurviveKillsAndPowerLosses(t *testing.T) {
 				p.Sleep(time.Duration(p.Random().IntN(30000)) * time.Microsecond)
 				process.Kill()
 				if p.Random().IntN(3) > 0 {
+					disk.Crash()
+				}
+			}
+			if model.synced < 50 {
+				t.Errorf("seed %d synced only %d records", seed, model.synced)
+			}
+		}))
+	}
+}
+
+// Most restarts keep the page cache, and with it the group whose sync failed.
+func TestSyncedRecordsSurviveFailedSyncs(t *testing.T) {
+	for seed := range uint64(40) {
+		requireNoError(t, sched.NewSimulation(seed).Run(func(p *sched.Process) {
+			disk, model := vfs.NewMemory(p), &crashModel{}
+			for range 40 {
+				errorRate := []float64{0, 0.03}[p.Random().IntN(2)]
+				disk.SetFaults(vfs.Faults{SyncLatency: time.Millisecond, WriteBackErrorRate: errorRate})
+				process := p.GetSimulation().NewProcess("writer")
+				process.Go(func() { model.runProcess(t, disk, process) })
+				p.Sleep(time.Duration(p.Random().IntN(30000)) * time.Microsecond)
+				process.Kill()
+				if p.Random().IntN(4) == 0 {
 					disk.Crash()
 				}
 			}

@@ -15,7 +15,8 @@ func (l *Log) recoverSegments(numbers []segmentNumber, replay ReplayFunc) error 
 	b := l.directory.bounds
 	next, parser := b.firstSequence, &segmentParser{}
 	for number := b.first; number <= b.last; number++ {
-		s, err := l.replaySegment(parser, number, next, replay)
+		// The last segment is the active one or its prepared successor.
+		s, err := l.replaySegment(parser, number, next, number+1 >= b.last, replay)
 		if err != nil {
 			return err
 		}
@@ -53,8 +54,12 @@ func (l *Log) adoptSpare(number segmentNumber) error {
 	return l.recycleSegment(&segment{number: number, fileSize: size})
 }
 
-// replaySegment first syncs the file, because a killed process can leave groups that are readable but not durable.
-func (l *Log) replaySegment(parser *segmentParser, number segmentNumber, first Sequence, replay ReplayFunc) (*segment, error) {
+// replaySegment reads the records of one segment. One that may have been active when a process ended can end in a group
+// that is readable but not durable: a sync writes it after a kill, but not after a failed sync. Such a segment is read
+// from the disk itself, and truncated after its last group, so that no later read or write meets the stale pages.
+func (l *Log) replaySegment(
+	parser *segmentParser, number segmentNumber, first Sequence, mayBeUnsynced bool, replay ReplayFunc,
+) (*segment, error) {
 	name := l.directory.getSegmentPath(number)
 	file, err := l.options.FS.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -67,17 +72,23 @@ func (l *Log) replaySegment(parser *segmentParser, number segmentNumber, first S
 	if s.fileSize, err = file.GetSize(); err != nil {
 		return nil, err
 	}
-	if err := file.Sync(); err != nil {
-		return nil, err
-	}
 	parser.data, parser.number = slices.Grow(parser.data[:0], int(s.fileSize))[:s.fileSize], number
-	if _, err := file.ReadAt(parser.data, 0); err != nil {
+	if !mayBeUnsynced {
+		_, err = file.ReadAt(parser.data, 0)
+	} else if err = file.Sync(); err == nil {
+		err = file.ReadSynced(parser.data)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if s.nextSequence, err = parser.replayRecords(first, replay); err != nil {
 		return nil, fmt.Errorf("segment %s: %w", name, err)
 	}
-	return s, nil
+	if mayBeUnsynced {
+		s.fileSize = parser.replayedBytes
+		err = errors.Join(file.Truncate(s.fileSize), file.Sync())
+	}
+	return s, err
 }
 
 var segmentParsers = sync.Pool{New: func() any { return new(segmentParser) }}
@@ -93,7 +104,7 @@ func (l *Log) ReplayOldestSegment(replay ReplayFunc) error {
 	l.mutex.Unlock()
 	parser := segmentParsers.Get().(*segmentParser)
 	defer segmentParsers.Put(parser)
-	actual, err := l.replaySegment(parser, expected.number, expected.firstSequence, replay)
+	actual, err := l.replaySegment(parser, expected.number, expected.firstSequence, false, replay)
 	if err == nil && actual.nextSequence != expected.nextSequence {
 		return fmt.Errorf("%w: segment %s ends before sequence %d, expected %d",
 			codec.ErrCorrupt, l.directory.getSegmentPath(expected.number), actual.nextSequence, expected.nextSequence)
