@@ -72,7 +72,7 @@ func newBackupCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create --to URL",
 		Short: "Back up the cluster",
-		Long: `Upload the hot data of every range, then copy the manifests and the objects that the location does not have yet.
+		Long: `Upload the hot data of every range, then copy the manifests and the objects of which the location has no intact copy.
 The backup includes every write that was acknowledged before the command began. It is not one instant across keys.
 
 The data passes through this process. If it is interrupted, run it again: it keeps the objects that it has copied.`,
@@ -81,8 +81,11 @@ The data passes through this process. If it is interrupted, run it again: it kee
 	flags, location := addClientFlags(command, noTimeout), addLocationFlags(command, "to")
 	location.addConcurrencyFlag(command)
 	location.canCreateDirectory = true
+	shouldTrust := command.Flags().Bool("trust-stored-objects", false,
+		"reuse the objects of earlier backups without reading them, even if they are damaged")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return runCopyJob(command, flags, location, "created", func(current invocation, options backup.Options) (backup.Report, error) {
+			options.ShouldTrustStoredObjects = *shouldTrust
 			report, err := backup.Create(current.router, options)
 			// An unanswered upload leaves no doubt about the outcome: there is no new backup.
 			if kv.GetStatus(err) == kv.StatusUnknown {
@@ -144,7 +147,7 @@ func newBackupVerifyCommand() *cobra.Command {
 	}
 	flags, location := addClientFlags(command, noTimeout), addLocationFlags(command, "to")
 	location.addConcurrencyFlag(command)
-	backupID := command.Flags().String("backup", "", "`ID` of the backup (default: the newest)")
+	backupID := command.Flags().String("backup", "", "`ID` of the backup, or of a cluster for its newest (default: the newest)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return runWithLocation(command, flags, location, func(scheduler sched.Scheduler, options backup.Options) error {
 			summary, damages, err := backup.Verify(scheduler, *backupID, options)

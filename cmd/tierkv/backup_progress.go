@@ -65,7 +65,7 @@ func classifyBackupError(err error) error {
 	switch {
 	case errors.Is(err, backup.ErrDamaged) || errors.Is(err, backup.ErrNoBackup) || objstore.IsDamage(err):
 		return &exitError{err, exitCheckFailed}
-	case errors.Is(err, objstore.ErrMisconfigured):
+	case errors.Is(err, objstore.ErrMisconfigured) || errors.Is(err, backup.ErrAmbiguous):
 		return &exitError{err, exitUsage}
 	}
 	return err

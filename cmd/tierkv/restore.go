@@ -21,7 +21,7 @@ The exit code is 1 if the backup is missing or damaged, and 3 if the cluster is 
 	flags, location := addClientFlags(command, noTimeout), addLocationFlags(command, "from")
 	location.addConcurrencyFlag(command)
 	var options backup.RestoreOptions
-	command.Flags().StringVar(&options.BackupID, "backup", "", "`ID` of the backup (default: the one whose restore was interrupted, or the newest)")
+	command.Flags().StringVar(&options.BackupID, "backup", "", "`ID` of the backup, or of a cluster for its newest (default: the one whose restore was interrupted, or the newest)")
 	command.Flags().BoolVar(&options.ShouldRestoreSettings, "with-settings", false, "replace the cluster's settings by the backup's")
 	command.Flags().BoolVar(&options.ShouldRestoreUsers, "with-users", false, "add the backup's users, rights and tokens, even those that were revoked later")
 	shouldAbort := command.Flags().Bool("abort", false, "end an interrupted restore and return the cluster to service")

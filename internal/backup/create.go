@@ -22,10 +22,12 @@ const confirmationCount = 3
 
 type creator struct {
 	job
-	router    *router.Router
-	clusterID keyspace.ClusterID
-	// storedSizes holds the objects that the location has, by name.
+	router  *router.Router
+	summary *Summary
+	// storedSizes holds the objects that the location had at the start, by name.
 	storedSizes map[string]int64
+	// isIntact holds the objects whose copy in the location this backup has written or checked.
+	isIntact map[manifest.ObjectID]bool
 	// damages holds the reason for each object that the cluster could not supply.
 	damages map[manifest.ObjectID]error
 }
@@ -36,6 +38,7 @@ type creator struct {
 // the collector has deleted is copied again from its current manifest.
 func Create(r *router.Router, options Options) (Report, error) {
 	c := &creator{job: job{Options: options, scheduler: r.GetScheduler()}, router: r, damages: map[manifest.ObjectID]error{}}
+	c.isIntact = map[manifest.ObjectID]bool{}
 	summary, err := c.beginBackup()
 	if err != nil {
 		return Report{}, err
@@ -71,14 +74,14 @@ func (c *creator) beginBackup() (*Summary, error) {
 	if err := state.Restore.CheckInactive(); err != nil {
 		return nil, err
 	}
-	c.clusterID, summary.ClusterID, summary.Users = state.ClusterID, state.ClusterID, state.Users
+	c.summary, summary.ClusterID, summary.Users = summary, state.ClusterID, state.Users
 	for _, entry := range state.Settings.ListEntries() {
 		summary.Settings = append(summary.Settings, settings.Assignment{Name: entry.Name, Value: entry.Value})
 	}
 	if summary.ID, err = chooseID(c.Location, c.scheduler.Random().Uint32()); err != nil {
 		return nil, err
 	}
-	if c.storedSizes, err = c.Location.ListFiles(getObjectDirectory(c.clusterID)); err != nil {
+	if c.storedSizes, err = c.Location.ListFiles(getObjectDirectory(c.summary.ClusterID)); err != nil {
 		return nil, fmt.Errorf("list the objects of earlier backups: %w", err)
 	}
 	return summary, nil
@@ -97,10 +100,13 @@ func (c *creator) copySpans(spans []keyspace.Span) (copied []Range, remaining []
 		if damage := c.damages[o.id]; damage != nil {
 			return nil, nil, fmt.Errorf("object %s of the cluster is damaged; `tierkv verify` may be able to repair it: %w", o.id, damage)
 		}
-		isNeeded[o.id] = c.storedSizes[o.id.String()] != o.size
+		isNeeded[o.id] = !c.isIntact[o.id]
 	}
 	// An object is copied once, so the tables of ranges outside spans are checked too.
 	objects := slices.DeleteFunc(listReferencedObjects(current), func(o *object) bool { return !isNeeded[o.id] })
+	if objects, err = c.selectMissingObjects(objects); err != nil {
+		return nil, nil, err
+	}
 	if err := c.copyObjects(objects); err != nil {
 		return nil, nil, err
 	}
@@ -156,7 +162,23 @@ func clipRanges(ranges []Range, spans []keyspace.Span) (clipped []Range) {
 	return clipped
 }
 
-// copyObjects records each object in storedSizes or in damages.
+// selectMissingObjects returns the objects of which the location has no intact copy, and records the others in isIntact.
+func (c *creator) selectMissingObjects(objects []*object) ([]*object, error) {
+	stored := slices.DeleteFunc(slices.Clone(objects), func(o *object) bool { return c.storedSizes[o.id.String()] != o.size })
+	damages := make([]error, len(stored))
+	if !c.ShouldTrustStoredObjects {
+		var err error
+		if damages, err = c.checkObjects(c.summary, stored); err != nil {
+			return nil, err
+		}
+	}
+	for index, o := range stored {
+		c.isIntact[o.id] = damages[index] == nil
+	}
+	return slices.DeleteFunc(objects, func(o *object) bool { return c.isIntact[o.id] }), nil
+}
+
+// copyObjects records each object in isIntact or in damages.
 func (c *creator) copyObjects(objects []*object) error {
 	damages := make([]error, len(objects))
 	err := c.processObjects("copying objects", objects, func(index int) error {
@@ -168,7 +190,7 @@ func (c *creator) copyObjects(objects []*object) error {
 		} else if err != nil {
 			return fmt.Errorf("read object %s from the cluster: %w", o.id, err)
 		}
-		name := getObjectName(c.clusterID, o)
+		name := getObjectName(c.summary.ClusterID, o)
 		if err := c.Location.WriteFile(name, data); err != nil {
 			return describeFileError(name, err)
 		}
@@ -182,7 +204,7 @@ func (c *creator) copyObjects(objects []*object) error {
 		if damages[index] != nil {
 			c.damages[o.id] = damages[index]
 		} else {
-			c.storedSizes[o.id.String()] = o.size
+			c.isIntact[o.id] = true
 		}
 	}
 	return nil

@@ -19,6 +19,9 @@ type Options struct {
 	Concurrency int
 	// Deadline ends the calls to the cluster. Zero means no limit.
 	Deadline time.Time
+	// ShouldTrustStoredObjects makes Create accept an object of an earlier backup by its name and size. That saves reading
+	// the whole backup, but passes damage on, so it suits only locations that Verify checks (journal/last-copies.md).
+	ShouldTrustStoredObjects bool
 	// OnProgress, if set, is called after each step, one call at a time.
 	OnProgress func(Progress)
 }

@@ -1,13 +1,14 @@
 package backup
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -23,6 +24,8 @@ const (
 var (
 	// ErrNoBackup is wrapped by the error for a location without a complete backup, or without the requested one.
 	ErrNoBackup = errors.New("no complete backup")
+	// ErrAmbiguous is wrapped by the error for a location with backups of several clusters, if none was selected.
+	ErrAmbiguous = errors.New("the location holds backups of several clusters")
 	// ErrDamaged is wrapped by the error for a file of a backup that is missing, truncated or corrupt.
 	ErrDamaged = errors.New("the backup is damaged")
 
@@ -108,8 +111,9 @@ type catalog struct {
 	objects []*object
 }
 
-// readCatalog reads the newest backup if id is empty. It never substitutes an older one for one that is damaged.
-func readCatalog(location Location, id string) (*catalog, error) {
+// selectBackup reads the summary that selector names: a backup ID, a cluster ID for that cluster's newest backup, or
+// nothing if the location serves one cluster. It never substitutes an older backup for one that is damaged.
+func selectBackup(location Location, selector string) (*Summary, error) {
 	ids, sizes, err := listIDs(location)
 	if err != nil {
 		return nil, err
@@ -117,17 +121,42 @@ func readCatalog(location Location, id string) (*catalog, error) {
 	if len(ids) == 0 {
 		return nil, fmt.Errorf("the location has %w; check its URL, or run an interrupted `tierkv backup create` again", ErrNoBackup)
 	}
-	id = cmp.Or(id, ids[len(ids)-1])
-	if !slices.Contains(ids, id) {
-		return nil, fmt.Errorf("the location has %w with ID %q; its newest is %s", ErrNoBackup, id, ids[len(ids)-1])
+	if slices.Contains(ids, selector) {
+		return readSummary(location, selector, sizes[selector])
 	}
+	var newest []*Summary
+	var choices []string
+	for _, id := range slices.Backward(ids) {
+		summary, err := readSummary(location, id, sizes[id])
+		if err != nil {
+			return nil, fmt.Errorf("%w; select another backup with --backup", err)
+		}
+		if summary.ClusterID.String() == selector {
+			return summary, nil
+		}
+		if !slices.ContainsFunc(newest, func(other *Summary) bool { return other.ClusterID == summary.ClusterID }) {
+			newest = append(newest, summary)
+			choices = append(choices, fmt.Sprintf("%s (newest: %s of %s)", summary.ClusterID, id, summary.StartedAt.Format(time.RFC3339)))
+		}
+	}
+	switch {
+	case selector != "":
+		return nil, fmt.Errorf("the location has %w with ID %q; its newest is %s", ErrNoBackup, selector, ids[len(ids)-1])
+	case len(newest) > 1:
+		return nil, fmt.Errorf("%w: %s; give --backup the ID of a cluster or a backup", ErrAmbiguous, strings.Join(choices, ", "))
+	}
+	return newest[0], nil
+}
+
+// readCatalog reads the backup that selectBackup selects.
+func readCatalog(location Location, selector string) (_ *catalog, err error) {
 	c := new(catalog)
-	if c.Summary, err = readSummary(location, id, sizes[id]); err != nil {
+	if c.Summary, err = selectBackup(location, selector); err != nil {
 		return nil, err
 	}
 	for index, part := range c.Parts {
 		var ranges []Range
-		if err := readCatalogFile(location, getPartName(id, index), part.Size, part.verifyContent, &ranges); err != nil {
+		if err := readCatalogFile(location, getPartName(c.ID, index), part.Size, part.verifyContent, &ranges); err != nil {
 			return nil, err
 		}
 		c.ranges = append(c.ranges, ranges...)
@@ -178,8 +207,8 @@ func (c *catalog) checkObjectSizes(location Location) error {
 	return nil
 }
 
-func (c *catalog) readVerifiedObject(location Location, o *object) ([]byte, error) {
-	name := getObjectName(c.ClusterID, o)
+func (s *Summary) readVerifiedObject(location Location, o *object) ([]byte, error) {
+	name := getObjectName(s.ClusterID, o)
 	data, err := location.ReadFile(name, o.size, o.verifyContent)
 	return data, describeFileError(name, err)
 }

@@ -14,13 +14,18 @@ func Verify(scheduler sched.Scheduler, id string, options Options) (_ *Summary, 
 		return nil, nil, err
 	}
 	j := &job{Options: options, scheduler: scheduler}
-	damages = make([]error, len(c.objects))
-	err = j.processObjects("checking objects", c.objects, func(index int) error {
-		_, err := c.readVerifiedObject(options.Location, c.objects[index])
+	damages, err = j.checkObjects(c.Summary, c.objects)
+	return c.Summary, slices.DeleteFunc(damages, func(damage error) bool { return damage == nil }), err
+}
+
+// checkObjects reads objects of a backup from the location, and returns the damage of each, or nil, at its index.
+func (j *job) checkObjects(summary *Summary, objects []*object) ([]error, error) {
+	damages := make([]error, len(objects))
+	return damages, j.processObjects("checking objects", objects, func(index int) error {
+		_, err := summary.readVerifiedObject(j.Location, objects[index])
 		if errors.Is(err, ErrDamaged) {
 			damages[index], err = err, nil
 		}
 		return err
 	})
-	return c.Summary, slices.DeleteFunc(damages, func(damage error) bool { return damage == nil }), err
 }
