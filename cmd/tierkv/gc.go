@@ -34,15 +34,27 @@ If any range cannot be reached, nothing is deleted.`,
 			if err != nil {
 				return fmt.Errorf("gc run: %w", err)
 			}
-			if current.isJSON {
-				return printJSON(current.output, report)
+			if err := printGCReport(current, report); err != nil || report.LostObjects == 0 {
+				return err
 			}
-			_, err = fmt.Fprintf(current.output, "deleted %d objects (%s); kept %d objects (%s, of which about %s is referenced)\n",
-				report.DeletedObjects, formatSize(report.DeletedBytes), report.KeptObjects, formatSize(report.KeptBytes), formatSize(report.ReferencedBytes))
-			return err
+			return &exitError{fmt.Errorf("%d referenced objects are missing or truncated, and no replica could rebuild them; the first is %s",
+				report.LostObjects, report.FirstLostObject), exitCheckFailed}
 		})
 	}
 	return command
+}
+
+func printGCReport(current invocation, report gc.Report) error {
+	if current.isJSON {
+		return printJSON(current.output, report)
+	}
+	text := fmt.Sprintf("deleted %d objects (%s); kept %d objects (%s, of which about %s is referenced)", report.DeletedObjects,
+		formatSize(report.DeletedBytes), report.KeptObjects, formatSize(report.KeptBytes), formatSize(report.ReferencedBytes))
+	if report.RepairedObjects > 0 {
+		text += fmt.Sprintf("; rebuilt %d missing objects", report.RepairedObjects)
+	}
+	_, err := fmt.Fprintln(current.output, text)
+	return err
 }
 
 type holderJSON struct {

@@ -54,6 +54,7 @@ func (s *Status) ListProblems() []Problem {
 	problems := problemList{}
 	s.checkQuorums(&problems)
 	s.checkStorage(&problems)
+	s.checkBucket(&problems)
 	s.checkRedundancy(&problems)
 	s.checkHotSpots(&problems)
 	s.checkMaintenance(&problems)

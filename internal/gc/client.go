@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/router"
 )
@@ -15,14 +16,15 @@ import (
 var (
 	// runCollection takes the grace period, and is routed by keyspace.SystemKey.
 	runCollection = kv.Method[time.Duration, Report]{Name: "gc.run_collection"}
-	advanceEpoch  = kv.Method[keyspace.GCEpoch, advanceResponse]{Name: "gc.advance_epoch"}
+	advanceEpoch  = kv.Method[rangestate.AdvanceGCEpoch, advanceResponse]{Name: "gc.advance_epoch"}
 	getManifest   = kv.Method[kv.Empty, RangeManifest]{Name: "gc.get_manifest", IsReadOnly: true}
 )
 
 type advanceResponse struct {
-	Span  keyspace.Span     `cbor:"1,keyasint"`
-	Nodes []keyspace.NodeID `cbor:"2,keyasint"`
-	Uses  []objectUse       `cbor:"3,keyasint"`
+	Span   keyspace.Span        `cbor:"1,keyasint"`
+	Nodes  []keyspace.NodeID    `cbor:"2,keyasint"`
+	Uses   []objectUse          `cbor:"3,keyasint"`
+	Purges rangestate.PurgeList `cbor:"4,keyasint,omitempty"`
 }
 
 func (r advanceResponse) GetSpan() keyspace.Span { return r.Span }
@@ -32,6 +34,9 @@ type objectUse struct {
 	Object         manifest.ObjectID `cbor:"1,keyasint"`
 	Bytes          int64             `cbor:"2,keyasint"`
 	IsPartlyErased bool              `cbor:"3,keyasint,omitempty"`
+	ObjectSize     int64             `cbor:"4,keyasint"`
+	// IsPartial is set unless the reference makes all of the object visible.
+	IsPartial bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Report describes a completed collection.
@@ -46,6 +51,10 @@ type Report struct {
 	ReferencedBytes int64 `cbor:"6,keyasint" json:"referenced_bytes"`
 	// ForeignObjects lie under the cluster's data prefix but are not named like data objects. They are never deleted.
 	ForeignObjects int `cbor:"7,keyasint" json:"foreign_objects"`
+	// RepairedObjects and LostObjects were referenced, but missing or truncated. The former were rebuilt from hot copies.
+	RepairedObjects int    `cbor:"8,keyasint" json:"repaired_objects"`
+	LostObjects     int    `cbor:"9,keyasint" json:"lost_objects"`
+	FirstLostObject string `cbor:"10,keyasint" json:"first_lost_object,omitempty"`
 }
 
 // RunCollection deletes all that is garbage now, after waiting for grace. Uploads in progress are refused and repeated. A zero deadline never passes.

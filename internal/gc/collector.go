@@ -1,4 +1,4 @@
-// Package gc deletes the objects that no range references.
+// Package gc deletes the objects that no range references, and has those rebuilt that are referenced but missing.
 //
 // There are no reference counts. A cycle takes a new epoch E and raises every range's GCEpoch to E, walking the key space.
 // From that entry on, the range refuses new objects with an epoch below E-1, and it reports what it references at that entry.
@@ -27,7 +27,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
-	"github.com/curlew-grid/tierkv/internal/settings"
 	"github.com/curlew-grid/tierkv/internal/system"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 )
@@ -36,7 +35,8 @@ const (
 	pollInterval    = time.Second
 	walkConcurrency = 64
 	// requestTimeout bounds one call to a range, or one request to the bucket, with its retries.
-	requestTimeout = time.Minute
+	requestTimeout      = time.Minute
+	manifestWalkTimeout = 10 * time.Minute
 	// minLiveShare is the referenced share of an object below which its references are rewritten.
 	// It keeps the bucket within 1.5 times the referenced bytes (G9).
 	minLiveShare = 0.7
@@ -65,6 +65,9 @@ func Start(services *nodeapi.Services) {
 	// A counter that first appears with the value 1 shows no increase.
 	c.cycles.WithLabelValues("completed")
 	c.cycles.WithLabelValues("failed")
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tierkv_gc_lost_objects", Help: "Referenced objects that are missing and were not rebuilt."},
+		func() float64 { return float64(c.Host.GetSystemState().BucketFindings.LostObjectCount) })
+	nodeapi.RegisterRangeMethod(c.Methods, repairObjects, c.serveRepairObjects)
 	nodeapi.RegisterRangeMethod(c.Methods, runCollection, c.serveRunCollection)
 	nodeapi.RegisterRangeMethod(c.Methods, advanceEpoch, c.serveAdvanceEpoch)
 	nodeapi.RegisterRangeMethod(c.Methods, getManifest, func(target nodeapi.RangeTarget, _ kv.Empty) (RangeManifest, error) {
@@ -79,36 +82,61 @@ func Start(services *nodeapi.Services) {
 	c.Scheduler.Go(c.runAutomaticCycles)
 }
 
-// getSettings prefers the local replica of the system range, which learns of a pause before the node's cached copy does.
-func (c *collector) getSettings() settings.Settings {
+// getSystemState prefers the local replica of the system range, which learns of a pause before the node's cached copy does.
+func (c *collector) getSystemState() *system.State {
 	if replica, isFound := c.Host.GetReplica(keyspace.SystemRangeID); isFound {
-		return replica.State.System.Settings
+		return replica.State.System
 	}
-	return c.Host.GetSystemState().Settings
+	return c.Host.GetSystemState()
 }
 
 func (c *collector) runAutomaticCycles() {
-	for {
+	var purges purger
+	for lastCheck := c.Scheduler.Now(); ; {
 		c.Scheduler.Sleep(pollInterval)
 		replica, isFound := c.Host.GetReplica(keyspace.SystemRangeID)
-		if !isFound || !replica.IsLeader {
+		if !isFound || !replica.IsLeader || replica.State.System.Restore.IsActive() {
 			continue
 		}
-		state := replica.State.System
-		if state.Settings.GCPaused || state.Restore.IsActive() || c.Scheduler.Now().Sub(time.Unix(0, state.GCEpochIssuedAt)) < state.Settings.GCInterval {
-			continue
+		var err error
+		switch state, now := replica.State.System, c.Scheduler.Now(); {
+		case !state.Settings.GCPaused:
+			lastCheck, err = now, c.runCycleIfDue(state, &purges)
+		case now.Sub(lastCheck).Abs() >= state.Settings.GCInterval:
+			// Eviction continues during a pause, so missing objects are still repaired. Epoch 0 fences nothing.
+			lastCheck = now
+			_, err = c.inspectBucket(rangestate.AdvanceGCEpoch{})
 		}
-		epoch, err := c.issueEpoch(state.Settings.GCInterval)
 		if err != nil {
-			continue
+			c.Logger.Warn("garbage collection cycle failed", "error", err)
 		}
-		found, err := c.runCycle(epoch, func() time.Duration { return c.getSettings().GCGrace })
-		if err != nil {
-			c.Logger.Warn("garbage collection cycle failed", "epoch", epoch, "error", err)
-			continue
-		}
-		c.announceSparseObjects(found)
 	}
+}
+
+func (c *collector) runCycleIfDue(state *system.State, purges *purger) error {
+	age, minInterval := c.Scheduler.Now().Sub(time.Unix(0, state.GCEpochIssuedAt)), state.Settings.GCInterval
+	if age.Abs() < minInterval {
+		return nil
+	}
+	// The last epoch was issued in the future, so that clock or this one is wrong.
+	if age < 0 {
+		minInterval = 0
+	}
+	epoch, err := c.issueEpoch(minInterval)
+	if err != nil {
+		return err
+	}
+	advance := rangestate.AdvanceGCEpoch{Epoch: epoch, PurgedEpoch: purges.purgedEpoch}
+	found, err := c.runCycle(advance, func() time.Duration { return c.getSystemState().Settings.GCGrace })
+	if err != nil {
+		return err
+	}
+	visitManifests := func(visit func(RangeManifest)) error {
+		return VisitManifests(c.Router, c.Scheduler.Now().Add(manifestWalkTimeout), visit)
+	}
+	purged, err := purges.selectObjects(found, tiering.NewPurgeSchedule(state.Settings).ObjectAge, visitManifests)
+	c.announceRewrites(found, purged)
+	return err
 }
 
 // serveRunCollection issues two epochs, which puts every existing object below E-1, so one walk is enough.
@@ -129,7 +157,7 @@ func (c *collector) serveRunCollection(target nodeapi.RangeTarget, grace time.Du
 			return Report{}, err
 		}
 	}
-	found, err := c.runCycle(epoch, func() time.Duration { return grace })
+	found, err := c.runCycle(rangestate.AdvanceGCEpoch{Epoch: epoch}, func() time.Duration { return grace })
 	if err != nil {
 		// The status of the cause would make the caller repeat the cycle without end.
 		return Report{}, kv.NewError(kv.StatusFailed, "%v", err)
@@ -144,16 +172,15 @@ func (c *collector) issueEpoch(minInterval time.Duration) (keyspace.GCEpoch, err
 }
 
 // serveAdvanceEpoch answers from the state at the AdvanceGCEpoch entry. An earlier state could miss a commit that the fence still let through.
-func (c *collector) serveAdvanceEpoch(target nodeapi.RangeTarget, epoch keyspace.GCEpoch) (advanceResponse, error) {
-	result, err := c.CommitCommand(target.State.Descriptor.ID, &rangestate.Command{AdvanceGCEpoch: &rangestate.AdvanceGCEpoch{Epoch: epoch}})
+func (c *collector) serveAdvanceEpoch(target nodeapi.RangeTarget, advance rangestate.AdvanceGCEpoch) (advanceResponse, error) {
+	result, err := c.CommitCommand(target.State.Descriptor.ID, &rangestate.Command{AdvanceGCEpoch: &advance})
 	if err != nil {
 		return advanceResponse{}, err
 	}
-	response := advanceResponse{Span: result.State.Descriptor.Span, Nodes: result.State.Descriptor.ListNodes()}
-	for reference := range result.State.Manifest.ListReferences() {
-		response.Uses = append(response.Uses, objectUse{Object: reference.Table.Object, Bytes: reference.Bytes, IsPartlyErased: reference.IsPartlyErased})
-	}
-	return response, nil
+	state := result.State
+	return advanceResponse{
+		Span: state.Descriptor.Span, Nodes: state.Descriptor.ListNodes(), Uses: listObjectUses(state.Manifest), Purges: state.Purges,
+	}, nil
 }
 
 // findings is the result of a walk and a listing.
@@ -161,7 +188,10 @@ type findings struct {
 	report  Report
 	garbage []objstore.ObjectInfo
 	sparse  []sparseObject
-	uses    useIndex
+	// shared lists the fenced objects that may have an unreferenced part.
+	shared []manifest.ObjectID
+	uses   useIndex
+	purges purgeIndex
 }
 
 type sparseObject struct {
@@ -169,8 +199,8 @@ type sparseObject struct {
 	liveShare float64
 }
 
-func (c *collector) runCycle(epoch keyspace.GCEpoch, getGrace func() time.Duration) (*findings, error) {
-	found, err := c.findGarbage(epoch)
+func (c *collector) runCycle(advance rangestate.AdvanceGCEpoch, getGrace func() time.Duration) (*findings, error) {
+	found, err := c.inspectBucket(advance)
 	if err == nil && len(found.garbage) > 0 {
 		// The wait only spares a slow reader its retry on the current manifest.
 		for start := c.Scheduler.Now(); c.Scheduler.Now().Sub(start) < getGrace(); {
@@ -186,10 +216,14 @@ func (c *collector) runCycle(epoch keyspace.GCEpoch, getGrace func() time.Durati
 	return found, nil
 }
 
-func (c *collector) findGarbage(epoch keyspace.GCEpoch) (*findings, error) {
-	found := &findings{report: Report{Epoch: epoch}}
+// inspectBucket compares the manifests with a listing. It finds the garbage, and repairs what is missing.
+func (c *collector) inspectBucket(advance rangestate.AdvanceGCEpoch) (*findings, error) {
+	found := &findings{report: Report{Epoch: advance.Epoch}, purges: purgeIndex{}}
 	options := rangewalk.Options{Span: keyspace.UserSpan, Concurrency: walkConcurrency, CallTimeout: requestTimeout}
-	err := rangewalk.CallAll(c.Router, advanceEpoch, epoch, options, func(response advanceResponse) { found.uses.addRange(response.Nodes, response.Uses) })
+	err := rangewalk.CallAll(c.Router, advanceEpoch, advance, options, func(response advanceResponse) {
+		found.uses.addRange(holder{response.Span, response.Nodes}, response.Uses)
+		found.purges.addPurges(response.Purges)
+	})
 	if err != nil {
 		return nil, fmt.Errorf("nothing was deleted, because a range did not report its references: %w", err)
 	}
@@ -198,7 +232,10 @@ func (c *collector) findGarbage(epoch keyspace.GCEpoch) (*findings, error) {
 	if err := c.visitObjects(prefix, func(object objstore.ObjectInfo) { found.classifyObject(object, prefix) }); err != nil {
 		return nil, err
 	}
-	return found, c.findOverflowGarbage(found)
+	if err := c.repairMissingObjects(found); err != nil {
+		return nil, fmt.Errorf("nothing was deleted, because the repair of missing objects did not finish: %w", err)
+	}
+	return found, errors.Join(c.publishFindings(found.report), c.findOverflowGarbage(found))
 }
 
 func (c *collector) visitObjects(prefix string, visit func(objstore.ObjectInfo)) (err error) {
@@ -230,11 +267,15 @@ func (f *findings) classifyObject(object objstore.ObjectInfo, prefix string) {
 		return
 	}
 	var bytes int64
-	for _, use := range uses {
-		bytes += int64(use.bytes)
-	}
 	// An erasure leaves the referenced bytes overestimated by an unknown amount.
-	isPartlyErased := slices.ContainsFunc(uses, indexedUse.isPartlyErased)
+	isPartlyErased, isPartial := false, false
+	for i, use := range uses {
+		uses[i].isStored = object.Size >= int64(use.objectSize)
+		bytes, isPartlyErased, isPartial = bytes+int64(use.bytes), isPartlyErased || use.isPartlyErased, isPartial || use.isPartial
+	}
+	if isFenced && (isPartial || isPartlyErased) {
+		f.shared = append(f.shared, id)
+	}
 	f.report.KeptObjects++
 	f.report.KeptBytes += object.Size
 	f.report.ReferencedBytes += bytes
@@ -246,7 +287,7 @@ func (f *findings) classifyObject(object objstore.ObjectInfo, prefix string) {
 
 func (c *collector) deleteGarbage(found *findings) error {
 	for batch := range slices.Chunk(found.garbage, objstore.MaxDeleteCount) {
-		if c.getSettings().GCPaused {
+		if c.getSystemState().Settings.GCPaused {
 			return errPaused
 		}
 		names, bytes := make([]string, len(batch)), int64(0)
@@ -264,14 +305,14 @@ func (c *collector) deleteGarbage(found *findings) error {
 	return nil
 }
 
-// announceSparseObjects tells each node which objects of its ranges are mostly dead, which no range can see alone. A node that misses it gets the next cycle's list.
-func (c *collector) announceSparseObjects(found *findings) {
+// announceRewrites tells each node which objects of its ranges are in ids or mostly dead, which no range can see alone.
+// A node that misses it gets the next cycle's list.
+func (c *collector) announceRewrites(found *findings, ids []manifest.ObjectID) {
 	slices.SortStableFunc(found.sparse, func(a, b sparseObject) int { return cmp.Compare(a.liveShare, b.liveShare) })
-	ids := make([]manifest.ObjectID, min(len(found.sparse), maxReclaimCount))
-	for i := range ids {
-		ids[i] = found.sparse[i].id
+	for _, object := range found.sparse {
+		ids = append(ids, object.id)
 	}
-	groups := found.uses.groupByNode(ids)
+	groups := found.uses.groupByNode(ids[:min(len(ids), maxReclaimCount)])
 	nodeIDs := slices.Sorted(maps.Keys(groups))
 	err := sched.RunParallel(c.Scheduler, len(nodeIDs), walkConcurrency, func(index int) error {
 		_, err := router.CallNode(c.Router, tiering.ReclaimObjects, nodeIDs[index], groups[nodeIDs[index]], c.Scheduler.Now().Add(reclaimTimeout))

@@ -11,45 +11,59 @@ import (
 
 const useShardBits = 8
 
-// useIndex holds the references that a walk found, in 16 bytes each: 400 TB has six million.
+// useIndex holds the references that a walk found, in 24 bytes each: 400 TB has six million.
 // It identifies an object by a 64-bit fingerprint. A collision can only keep garbage, never delete a referenced object.
 type useIndex struct {
 	// Sharding by the fingerprint's high bits keeps each reallocation and each sort small.
 	shards [1 << useShardBits][]indexedUse
-	// holders has the nodes of each range that answered.
-	holders [][]keyspace.NodeID
+	// holders has each range that answered.
+	holders []holder
 }
+
+type holder struct {
+	span    keyspace.Span
+	nodeIDs []keyspace.NodeID
+}
+
+type fingerprint uint64
 
 type indexedUse struct {
-	fingerprint uint64
-	// bytes cannot overflow, since a table is smaller than 4 GiB.
-	bytes uint32
-	// holderAndFlag is twice the index into holders, plus one if the reference is partly erased.
-	holderAndFlag uint32
+	fingerprint fingerprint
+	// bytes and objectSize cannot overflow, since an object is smaller than 4 GiB.
+	bytes, objectSize         uint32
+	holderIndex               uint32
+	isPartlyErased, isPartial bool
+	// isStored is set once the listing has shown the object with objectSize.
+	isStored bool
 }
 
-func (u indexedUse) getHolderIndex() uint32 { return u.holderAndFlag >> 1 }
-func (u indexedUse) isPartlyErased() bool   { return u.holderAndFlag&1 != 0 }
-
-func getFingerprint(id manifest.ObjectID) uint64 {
-	return binary.BigEndian.Uint64(id.Random[:8]) ^ binary.BigEndian.Uint64(id.Random[8:]) ^ uint64(id.GCEpoch)
+func getFingerprint(id manifest.ObjectID) fingerprint {
+	return fingerprint(binary.BigEndian.Uint64(id.Random[:8]) ^ binary.BigEndian.Uint64(id.Random[8:]) ^ uint64(id.GCEpoch))
 }
 
-func (x *useIndex) getShard(fingerprint uint64) *[]indexedUse {
-	return &x.shards[fingerprint>>(64-useShardBits)]
+func (x *useIndex) getShard(f fingerprint) *[]indexedUse { return &x.shards[f>>(64-useShardBits)] }
+
+func listObjectUses(m manifest.Manifest) (uses []objectUse) {
+	for reference := range m.ListReferences() {
+		uses = append(uses, objectUse{
+			Object: reference.Table.Object, ObjectSize: reference.Table.ObjectSize, Bytes: reference.Bytes,
+			IsPartlyErased: reference.IsPartlyErased, IsPartial: reference.Bytes < reference.Table.ObjectSize,
+		})
+	}
+	return uses
 }
 
-// addRange records the references of one range, which has replicas on nodeIDs.
-func (x *useIndex) addRange(nodeIDs []keyspace.NodeID, uses []objectUse) {
+// addRange records the references of one range.
+func (x *useIndex) addRange(added holder, uses []objectUse) {
 	for _, use := range uses {
-		indexed := indexedUse{fingerprint: getFingerprint(use.Object), bytes: uint32(use.Bytes), holderAndFlag: uint32(2 * len(x.holders))}
-		if use.IsPartlyErased {
-			indexed.holderAndFlag++
+		indexed := indexedUse{
+			fingerprint: getFingerprint(use.Object), bytes: uint32(use.Bytes), objectSize: uint32(use.ObjectSize),
+			holderIndex: uint32(len(x.holders)), isPartlyErased: use.IsPartlyErased, isPartial: use.IsPartial,
 		}
 		shard := x.getShard(indexed.fingerprint)
 		*shard = append(*shard, indexed)
 	}
-	x.holders = append(x.holders, nodeIDs)
+	x.holders = append(x.holders, added)
 }
 
 // sortUses must be called between the last addRange and the first findUses.
@@ -61,11 +75,11 @@ func (x *useIndex) sortUses() {
 
 // findUses returns the references to an object.
 func (x *useIndex) findUses(id manifest.ObjectID) []indexedUse {
-	fingerprint := getFingerprint(id)
-	shard := *x.getShard(fingerprint)
-	first, _ := slices.BinarySearchFunc(shard, fingerprint, func(use indexedUse, target uint64) int { return cmp.Compare(use.fingerprint, target) })
+	target := getFingerprint(id)
+	shard := *x.getShard(target)
+	first, _ := slices.BinarySearchFunc(shard, target, func(use indexedUse, target fingerprint) int { return cmp.Compare(use.fingerprint, target) })
 	end := first
-	for end < len(shard) && shard[end].fingerprint == fingerprint {
+	for end < len(shard) && shard[end].fingerprint == target {
 		end++
 	}
 	return shard[first:end]
@@ -74,14 +88,14 @@ func (x *useIndex) findUses(id manifest.ObjectID) []indexedUse {
 // groupByNode returns, for every node that holds a range, those of ids that its ranges reference.
 func (x *useIndex) groupByNode(ids []manifest.ObjectID) map[keyspace.NodeID][]manifest.ObjectID {
 	groups := map[keyspace.NodeID][]manifest.ObjectID{}
-	for _, nodeIDs := range x.holders {
-		for _, nodeID := range nodeIDs {
+	for _, current := range x.holders {
+		for _, nodeID := range current.nodeIDs {
 			groups[nodeID] = nil
 		}
 	}
 	for _, id := range ids {
 		for _, use := range x.findUses(id) {
-			for _, nodeID := range x.holders[use.getHolderIndex()] {
+			for _, nodeID := range x.holders[use.holderIndex].nodeIDs {
 				if group := groups[nodeID]; len(group) == 0 || group[len(group)-1] != id {
 					groups[nodeID] = append(group, id)
 				}
@@ -89,4 +103,23 @@ func (x *useIndex) groupByNode(ids []manifest.ObjectID) map[keyspace.NodeID][]ma
 		}
 	}
 	return groups
+}
+
+// missingObjects names the objects of one range that are missing or truncated.
+type missingObjects struct {
+	span         keyspace.Span
+	fingerprints []fingerprint
+}
+
+// listMissing returns the uses without isStored, by range.
+func (x *useIndex) listMissing() []missingObjects {
+	missing := make([]missingObjects, len(x.holders))
+	for _, shard := range x.shards {
+		for _, use := range shard {
+			if entry := &missing[use.holderIndex]; !use.isStored {
+				entry.span, entry.fingerprints = x.holders[use.holderIndex].span, append(entry.fingerprints, use.fingerprint)
+			}
+		}
+	}
+	return slices.DeleteFunc(missing, func(entry missingObjects) bool { return len(entry.fingerprints) == 0 })
 }

@@ -1,6 +1,7 @@
 package tiering
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,18 +27,24 @@ type rebuildRequest struct {
 	Reference manifest.Reference `cbor:"2,keyasint"`
 }
 
+// ReadCurrentState commits an entry that changes nothing, and returns the state at it.
+func ReadCurrentState(services *nodeapi.Services, rangeID keyspace.RangeID) (*rangestate.State, error) {
+	result, err := services.CommitCommand(rangeID, &rangestate.Command{AdvanceGCEpoch: &rangestate.AdvanceGCEpoch{}})
+	return result.State, err
+}
+
 // FindCurrentReferences returns what the range still references of an unreadable reference, which was in state.
-// It commits an entry to find out, because a stale manifest names objects that the collector has rightly deleted.
+// A stale manifest names objects that the collector has rightly deleted.
 func FindCurrentReferences(services *nodeapi.Services, state *rangestate.State, reference manifest.Reference) ([]manifest.Reference, error) {
-	result, err := services.CommitCommand(state.Descriptor.ID, &rangestate.Command{AdvanceGCEpoch: &rangestate.AdvanceGCEpoch{}})
+	currentState, err := ReadCurrentState(services, state.Descriptor.ID)
 	if err != nil {
 		return nil, err
 	}
-	if result.State.Descriptor.Epoch != state.Descriptor.Epoch {
+	if currentState.Descriptor.Epoch != state.Descriptor.Epoch {
 		return nil, kv.NewError(kv.StatusRetry, "the bounds of range %d have changed", state.Descriptor.ID)
 	}
 	var current []manifest.Reference
-	for candidate := range result.State.Manifest.Clip(reference.Span).ListReferences() {
+	for candidate := range currentState.Manifest.Clip(reference.Span).ListReferences() {
 		if candidate.Table == reference.Table {
 			current = append(current, *candidate)
 		}
@@ -64,15 +71,61 @@ func RepairReference(services *nodeapi.Services, state *rangestate.State, refere
 	return errors.Join(failures...)
 }
 
-// serveRebuildReference writes all of the replica's hot data in the reference's span, not only the generations of the damaged table.
-// A newer entry does no harm there. Leaving one out could: it may be a tombstone that an upload dropped because no run held its key then.
-func (s *service) serveRebuildReference(request rebuildRequest) (*rangestate.CommitCompaction, error) {
-	views, err := s.Host.AcquireSealed([]keyspace.RangeID{request.RangeID})
-	if err != nil || len(views) == 0 {
-		return nil, fmt.Errorf("no hot data of range %d is available (flush error: %v)", request.RangeID, err) //nolint:errorlint // A wrapped status would make the caller retry.
+// rebuilder packs the tables that it rebuilds, since thousands of ranges can share one lost object.
+type rebuilder struct{ dispatcher }
+
+func startRebuilder(s *service) *rebuilder {
+	r := new(rebuilder)
+	r.dispatcher = dispatcher{
+		service: s, kind: "repair", pollInterval: time.Hour, runJob: r.runRebuilds,
+		findDueTasks: func([]nodeapi.ReplicaStatus) []*task { return nil },
 	}
-	view, damaged := views[0], request.Reference
-	defer view.Release()
+	r.startDispatching(1)
+	return r
+}
+
+func (r *rebuilder) serveRebuildReference(request rebuildRequest) (*rangestate.CommitCompaction, error) {
+	replica, isFound := r.Host.GetReplica(request.RangeID)
+	if !isFound {
+		return nil, fmt.Errorf("the node has no data of range %d", request.RangeID)
+	}
+	t := &task{state: replica.State, bytes: request.Reference.Bytes}
+	t.plan.inputs.Runs = []manifest.Run{{request.Reference}}
+	if err := r.executeTask(t); err != nil {
+		// A wrapped status would make the caller retry, instead of asking the next replica.
+		return nil, errors.New(err.Error())
+	}
+	return t.command.CommitCompaction, nil
+}
+
+// runRebuilds stores the replacement of each task's one input reference. The ranges' leaders propose the edits.
+func (r *rebuilder) runRebuilds(tasks []*task) {
+	rangeIDs, inputBytes := make([]keyspace.RangeID, len(tasks)), int64(0)
+	for i, t := range tasks {
+		rangeIDs[i], inputBytes = t.getRangeID(), inputBytes+t.bytes
+	}
+	views, acquireErr := r.Host.AcquireSealed(rangeIDs)
+	packer := r.newPacker(objstore.PriorityUpload, r.metrics.repairBytes, inputBytes, tasks)
+	defer packer.releaseBuffer()
+	for _, t := range tasks {
+		index := slices.IndexFunc(views, func(view nodeapi.View) bool { return view.State.Descriptor.ID == t.getRangeID() })
+		if index < 0 {
+			t.err = errors.Join(fmt.Errorf("no hot data of range %d is available", t.getRangeID()), acquireErr)
+			continue
+		}
+		t.command = new(rangestate.Command)
+		t.command.CommitCompaction, t.err = writeReplacement(packer, views[index], t.plan.inputs.Runs[0][0])
+		views[index].Release()
+	}
+	storeErr := packer.storeObject()
+	for _, t := range tasks {
+		t.err = cmp.Or(t.err, storeErr)
+	}
+}
+
+// writeReplacement writes all of the replica's hot data in the reference's span, not only the generations of the damaged table.
+// A newer entry does no harm there. Leaving one out could: it may be a tombstone that an upload dropped because no run held its key then.
+func writeReplacement(packer *packer, view nodeapi.View, damaged manifest.Reference) (*rangestate.CommitCompaction, error) {
 	if view.EvictedGeneration >= damaged.Table.OldestGeneration {
 		return nil, errors.New("the hot copies have been evicted")
 	}
@@ -89,10 +142,5 @@ func (s *service) serveRebuildReference(request rebuildRequest) (*rangestate.Com
 		return nil, err
 	}
 	source.entries = view.Hot.NewIterator(damaged.Span, table.Forward)
-	packer := s.newPacker(objstore.PriorityUpload, s.metrics.repairBytes, damaged.Bytes, nil)
-	defer packer.releaseBuffer()
-	if err := packer.writeRun(state, source, &edit.Output); err != nil {
-		return nil, err
-	}
-	return edit, packer.storeObject()
+	return edit, packer.writeRun(state, source, &edit.Output)
 }

@@ -102,7 +102,7 @@ func Start(services *nodeapi.Services, reader *cold.Reader, options Options) {
 	nodeapi.RegisterRangeMethod(s.Methods, tierRange, uploads.serveTierRange)
 	nodeapi.RegisterRangeMethod(s.Methods, compactRange, compactions.serveCompactRange)
 	nodeapi.RegisterNodeMethod(s.Methods, ReclaimObjects, compactions.serveReclaimObjects)
-	nodeapi.RegisterNodeMethod(s.Methods, rebuildReference, s.serveRebuildReference)
+	nodeapi.RegisterNodeMethod(s.Methods, rebuildReference, startRebuilder(s).serveRebuildReference)
 }
 
 func (s *service) getTransferDeadline() time.Time {

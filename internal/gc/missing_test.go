@@ -1,0 +1,69 @@
+package gc_test
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+)
+
+func TestCycleRebuildsMissingObjectFromHotCopies(t *testing.T) {
+	const sharingRangeCount = 100
+	for _, test := range []struct{ isTruncated, isPaused bool }{{}, {isTruncated: true}, {isPaused: true}} {
+		settings := []string{"gc_interval=2s", fmt.Sprint("gc_paused=", test.isPaused)}
+		nodetest.Run(t, nodetest.Options{Settings: settings, LogLevel: slog.LevelError}, func(c *nodetest.Cluster) {
+			var keys []string
+			for index := range sharingRangeCount {
+				keys = append(keys, fmt.Sprint("k", index))
+				c.SplitAt(keyspace.Key(keys[index]))
+			}
+			c.PutValue("value", keys...)
+			c.TierAll()
+			for _, object := range c.ListDataObjects() {
+				c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+				if test.isTruncated {
+					c.RequireNoError(c.Bucket.Put(object.Name, []byte("short"), c.GetDeadline()))
+				}
+			}
+			c.WaitUntil(fmt.Sprintf("all references of case %+v are rebuilt", test), func() bool {
+				return c.SumMetric("tierkv_tiering_edits_total", "repair", "committed") >= sharingRangeCount
+			})
+			if objectCount := len(c.ListDataObjects()); objectCount > sharingRangeCount/5 {
+				t.Errorf("the repair of %d ranges left %d objects", sharingRangeCount, objectCount)
+			}
+			c.EvictAll()
+			c.RequireIntact()
+		})
+	}
+}
+
+func TestLostObjectIsReportedUntilItReturns(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.PutValue("value", "key")
+		c.EvictAll()
+		object := c.ListDataObjects()[0]
+		data, err := c.Bucket.Get(object.Name, 0, object.Size, c.GetDeadline())
+		c.RequireNoError(err)
+		c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+		if report := c.CollectGarbage(); report.LostObjects != 1 || report.FirstLostObject != object.Name {
+			t.Fatalf("the report is %+v, expected the lost object %s", report, object.Name)
+		}
+		leader := c.FindSystemLeader()
+		c.KillNode(leader)
+		c.StartNode(leader)
+		for _, expectedCount := range []float64{1, 0} {
+			c.WaitUntil(fmt.Sprintf("status and all nodes report %v lost objects", expectedCount), func() bool {
+				isLoss := func(problem admin.Problem) bool { return problem.Code == "objects_lost" }
+				return slices.ContainsFunc(c.GetStatus().ListProblems(), isLoss) == (expectedCount > 0) &&
+					c.SumMetric("tierkv_gc_lost_objects") == expectedCount*float64(len(c.Nodes))
+			})
+			c.RequireNoError(c.Bucket.Put(object.Name, data, c.GetDeadline()))
+			c.CollectGarbage()
+		}
+		c.RequireIntact()
+	})
+}
