@@ -82,6 +82,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found a corrupt table on its disk."
           runbook: The replica is repaired from another one. Run `tierkv verify`, and replace the disk if this recurs.
+      - alert: TierkvObjectsLost
+        expr: max(tierkv_gc_lost_objects) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} referenced objects are missing from the bucket, so reads of their keys fail."
+          runbook: Run `tierkv verify` to list them. Copy them from a backup or an object version, and check the bucket's lifecycle rules.
       - alert: TierkvGarbageCollectionFailing
         expr: sum(increase(tierkv_gc_cycles_total{outcome="failed"}[6h])) > 0 and sum(increase(tierkv_gc_cycles_total{outcome="completed"}[6h])) == 0
         for: 1h

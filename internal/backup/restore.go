@@ -27,7 +27,7 @@ var ErrNotEmpty = errors.New("a restore needs an empty cluster")
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
 	Options
-	// BackupID is empty for the backup whose restore was interrupted, or else the newest.
+	// BackupID is empty for the backup whose restore was interrupted, or else the newest. A cluster ID selects its newest.
 	BackupID string
 	// ShouldRestoreSettings replaces the cluster's settings. ShouldRestoreUsers adds the backup's users, rights and tokens to the cluster's.
 	ShouldRestoreSettings, ShouldRestoreUsers bool
@@ -76,12 +76,12 @@ func (s *restorer) beginRestore(backupID string) (err error) {
 		return err
 	}
 	interrupted := s.state.Restore
-	if backupID = cmp.Or(backupID, interrupted.BackupID); interrupted.IsActive() && backupID != interrupted.BackupID {
-		return interrupted.CheckInactive()
-	}
 	s.beginPhase("reading the backup's manifests", 0, 0)
-	if s.catalog, err = readCatalog(s.Location, backupID); err != nil {
+	if s.catalog, err = readCatalog(s.Location, cmp.Or(backupID, interrupted.BackupID)); err != nil {
 		return errors.Join(err, interrupted.CheckInactive())
+	}
+	if interrupted.IsActive() && s.ID != interrupted.BackupID {
+		return interrupted.CheckInactive()
 	}
 	if err := s.checkObjectSizes(s.Location); err != nil {
 		return errors.Join(err, interrupted.CheckInactive())

@@ -14,7 +14,7 @@ import (
 var fuzzedMethods = strings.Fields(`
 	cold.announce_blocks cold.copy_cached control.allocate_range_ids control.change_user control.describe_node control.describe_placement
 	control.get_system_state control.hold_ranges control.join control.report control.set_bucket_label control.set_settings control.wait_system_version
-	gc.advance_epoch gc.get_manifest gc.run_collection gc.select_released_files node.await_frozen node.evict_span node.flush_range node.get_routes node.get_status
+	gc.advance_epoch gc.get_manifest gc.repair_objects gc.run_collection gc.select_released_files node.await_frozen node.evict_span node.flush_range node.get_routes node.get_status
 	node.initialize node.install_snapshot node.read_snapshot range.change_replicas range.describe range.merge range.repair_replica range.set_frozen
 	range.split range.transfer_leadership tiering.compact_range tiering.rebuild_reference tiering.reclaim_objects tiering.tier_range
 	verify.check_range verify.get_digest
