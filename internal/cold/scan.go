@@ -3,6 +3,7 @@ package cold
 import (
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -23,6 +24,7 @@ func (r *Reader) NewIterator(m manifest.Manifest, span keyspace.Span, direction 
 		for _, run := range m.Runs {
 			if references := run.SelectOverlapping(span); len(references) > 0 {
 				scan := &runScan{reader: r, references: references, span: span, direction: direction, deadline: deadline}
+				scan.deletions = m.Deletions
 				scans = append(scans, scan)
 				r.prefetchMetadata(&scan.getNextReference().Table, deadline)
 			}
@@ -40,6 +42,7 @@ func (r *Reader) NewIterator(m manifest.Manifest, span keyspace.Span, direction 
 type runScan struct {
 	reader     *Reader
 	references manifest.Run
+	deletions  deletion.Map
 	span       keyspace.Span
 	direction  table.Direction
 	deadline   time.Time
@@ -60,16 +63,23 @@ func (s *runScan) getNextReference() *manifest.Reference {
 func (s *runScan) openNextReference() {
 	reference := s.getNextReference()
 	s.openedCount++
-	metadata, err := s.reader.GetMetadata(reference.Table, objstore.PriorityRead, s.deadline)
-	if err != nil {
-		s.nextErr = newReadError(reference, err)
-		return
+	var metadata *table.Metadata
+	openTable := func(span keyspace.Span) table.Iterator {
+		if metadata == nil {
+			var err error
+			if metadata, err = s.reader.GetMetadata(reference.Table, objstore.PriorityRead, s.deadline); err != nil {
+				s.nextErr = newReadError(reference, err)
+				return nil
+			}
+		}
+		stream := &blockStream{scan: s, reference: reference, metadata: metadata, span: span, windowSize: initialWindowSize}
+		stream.first, stream.end = metadata.FindBlocks(span)
+		stream.current = stream.requestWindow()
+		stream.Iterator = table.NewIterator(metadata, stream.readBlock, span, s.direction)
+		return stream
 	}
-	stream := &blockStream{scan: s, reference: reference, metadata: metadata, span: reference.Span.Intersect(s.span), windowSize: initialWindowSize}
-	stream.first, stream.end = metadata.FindBlocks(stream.span)
-	stream.current = stream.requestWindow()
-	stream.Iterator = table.NewIterator(metadata, stream.readBlock, stream.span, s.direction)
-	s.next = stream
+	span := reference.Span.Intersect(s.span)
+	s.next = s.deletions.NewIterator(span, reference.Table.LastDeletion, s.direction, openTable)
 }
 
 // takeIterator returns the iterators in scan order. A scan that has passed its first reference is long, so from then on it stays one ahead.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/table"
@@ -114,6 +115,8 @@ type Memtable struct {
 	slots         []uint64
 	usedSlots     int
 	generation    keyspace.Generation
+	// deletions numbers each range deletion with the location that follows all earlier records.
+	deletions deletion.Map
 	// sortedRuns is shared with snapshots, which read and extend it from other tasks.
 	sortedRuns atomic.Pointer[[]sortedRun]
 	// snapshotCount counts the unreleased snapshots, less one after the owner's Release.
@@ -148,6 +151,14 @@ func (m *Memtable) Put(key, value []byte) { m.appendRecord(key, value, uint32(le
 
 // Delete records a tombstone for key.
 func (m *Memtable) Delete(key []byte) { m.appendRecord(key, nil, tombstoneLength) }
+
+// DeleteSpan hides the records so far that have a key in span, tombstones included.
+func (m *Memtable) DeleteSpan(span keyspace.Span) {
+	if m.recordCount > 0 {
+		end := len(m.closedChunks)<<chunkOffsetBits + min(len(m.openChunk), maxChunkSize)
+		m.deletions = m.deletions.AddNumbered(span, deletion.Number(end))
+	}
+}
 
 func (m *Memtable) appendRecord(key, value []byte, valueLength uint32) {
 	if len(key) > math.MaxUint16 {
@@ -193,7 +204,7 @@ func (m *Memtable) Get(key []byte) ([]byte, table.Presence) {
 	}
 	m.updateIndex()
 	slot := *m.findSlot(key, computeTag(key))
-	if slot == 0 {
+	if slot == 0 || m.deletions.Find(key) > deletion.Number(slot&locationMask-1) {
 		return nil, table.Absent
 	}
 	_, value, isTombstone := parseRecord(m.getRecord(location(slot&locationMask - 1)))

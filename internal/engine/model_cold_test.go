@@ -32,16 +32,19 @@ func (m *model) getColdValue(cold manifest.Manifest, key []byte) ([]byte, table.
 	return nil, table.Absent, nil
 }
 
-func (m *model) newColdIterator(runs []manifest.Run, span keyspace.Span, direction table.Direction) table.Iterator {
+func (m *model) newColdIterator(cold manifest.Manifest, span keyspace.Span, direction table.Direction) table.Iterator {
 	var iterators []table.Iterator
-	for _, run := range runs {
+	for _, run := range cold.Runs {
 		clipped := run.Clip(span)
 		iterators = append(iterators, table.Concatenate(direction, len(clipped), func(i int) (table.Iterator, error) {
 			metadata, reader, err := m.openColdTable(clipped[i].Table)
 			if err != nil {
 				return nil, err
 			}
-			return table.NewReadAheadIterator(metadata, reader, clipped[i].Span, direction), nil
+			openTable := func(part keyspace.Span) table.Iterator {
+				return table.NewReadAheadIterator(metadata, reader, part, direction)
+			}
+			return cold.Deletions.NewIterator(clipped[i].Span, clipped[i].Table.LastDeletion, direction, openTable), nil
 		}))
 	}
 	return table.Merge(direction, iterators...)
@@ -55,6 +58,7 @@ func (m *model) writeRun(input table.Iterator, older manifest.Manifest) (run man
 	options.BlockSize = 1 + m.random.IntN(200)
 	writer := table.NewWriter(&object, options)
 	next := manifest.Reference{Table: manifest.Table{Object: manifest.NewObjectID(0, m.random)}}
+	next.Table.LastDeletion = older.Deletions.GetLast()
 	finishTable := func() {
 		info, err := writer.Finish()
 		m.requireNoError(err)
@@ -86,14 +90,15 @@ func (m *model) writeRun(input table.Iterator, older manifest.Manifest) (run man
 
 // prepareUpload requires that the memtables of pairs are flushed.
 func (m *model) prepareUpload(r *replica, pairs []rangestate.Pair) *rangestate.Command {
-	input := m.store.NewIterator(engine.SelectPending(r.hot.GetReferences(), pairs), keyspace.Span{}, table.Forward)
+	input := m.store.NewIterator(engine.SelectPending(r.hot.GetReferences(), pairs), r.deletions, keyspace.Span{}, table.Forward)
 	return &rangestate.Command{CommitUpload: &rangestate.CommitUpload{Epoch: r.state.Descriptor.Epoch, Pairs: pairs, Run: m.writeRun(input, r.state.Manifest)}}
 }
 
 func (m *model) prepareColdCompaction(r *replica, span keyspace.Span, inputs []manifest.Run) *rangestate.Command {
 	older, err := r.state.Manifest.GetOlderRuns(span, inputs)
 	m.requireNoError(err)
-	output := m.writeRun(m.newColdIterator(inputs, span, table.Forward), older)
+	source := manifest.Manifest{Runs: inputs, Deletions: older.Deletions}
+	output := m.writeRun(m.newColdIterator(source, span, table.Forward), older)
 	return &rangestate.Command{CommitCompaction: &rangestate.CommitCompaction{Epoch: r.state.Descriptor.Epoch, Span: span, Inputs: inputs, Output: output}}
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -23,6 +24,7 @@ type checkpoint struct {
 	State        *rangestate.State
 	Deduplicator []byte
 	References   []engine.Reference
+	Deletions    deletion.Map
 }
 
 // replica's hot version always equals durable.References. Its log holds the entries after durable.Index.
@@ -32,7 +34,9 @@ type replica struct {
 	deduplicator *rangestate.Deduplicator
 	memtables    []*engine.Memtable // newest first
 	hot          *engine.Version
-	durable      checkpoint
+	// deletions is durable.Deletions and those applied since.
+	deletions deletion.Map
+	durable   checkpoint
 }
 
 func (m *model) findReplica(id keyspace.RangeID) *replica {
@@ -56,6 +60,16 @@ func (r *replica) applyEntry(data []byte) (result rangestate.Result, statuses []
 	command, err := rangestate.DecodeCommand(data)
 	if err != nil {
 		return result, nil, err
+	}
+	if deleteRange := command.DeleteRange; deleteRange != nil {
+		status, next := rangestate.ApplyDeleteRange(r.state, r.deduplicator, deleteRange)
+		if next != nil {
+			r.state, r.deletions = next, r.deletions.Add(deleteRange.Span)
+			for _, memtable := range r.memtables {
+				memtable.DeleteSpan(deleteRange.Span)
+			}
+		}
+		return result, []kv.Status{status}, nil
 	}
 	result, err = rangestate.Apply(r.state, command, r.appliedIndex, 1)
 	r.state = result.State
@@ -113,6 +127,23 @@ func (m *model) applyWrites() error {
 	return nil
 }
 
+// deleteSpan mostly deletes a few keys, so that the tables around them stay.
+func (m *model) deleteSpan() error {
+	r, span := m.pickReplica(), keyspace.NewPrefixSpan(keyspace.Key(pickElement(m.random, m.keys)))
+	if m.random.IntN(4) == 0 {
+		span = m.pickSpan()
+	}
+	if span = span.Intersect(r.state.Descriptor.Span); span.IsEmpty() || r.state.IsFrozen() {
+		return nil
+	}
+	id := kv.OperationID{Client: 2, Sequence: uint64(m.step)}
+	maps.DeleteFunc(m.expected, func(key, _ string) bool { return span.ContainsKey(keyspace.Key(key)) })
+	m.eventCounts["range deletion"]++
+	command := &rangestate.DeleteRange{Span: span, ID: id, IsNumbered: true}
+	_, err := m.applyCommand(r, &rangestate.Command{DeleteRange: command})
+	return err
+}
+
 // generateValue returns an empty or unique value. A few are incompressible and span pages, so that holes get punched.
 func (m *model) generateValue() []byte {
 	value := fmt.Appendf(nil, "v%d%s", len(m.history), strings.Repeat(".", m.random.IntN(30)))
@@ -130,7 +161,9 @@ func (m *model) generateValue() []byte {
 // saveReferences makes a new hot list durable, and only then releases the old one.
 func (m *model) saveReferences(r *replica, references []engine.Reference) {
 	previous := r.hot
-	r.hot, r.durable.References = m.store.NewVersion(references), references
+	r.deletions = engine.PruneDeletions(r.deletions, references)
+	r.durable.References, r.durable.Deletions = references, engine.PruneDeletions(r.durable.Deletions, references)
+	r.hot = m.store.NewVersion(references)
 	m.checkpoints[r.state.Descriptor.ID] = codec.Marshal(r.durable)
 	previous.Release()
 }
@@ -138,6 +171,7 @@ func (m *model) saveReferences(r *replica, references []engine.Reference) {
 // saveCheckpoint advances the checkpoint to the applied index. references must hold the memtables' data.
 func (m *model) saveCheckpoint(r *replica, references []engine.Reference) {
 	r.memtables, r.durable = nil, checkpoint{Index: r.appliedIndex, State: r.state, Deduplicator: r.deduplicator.AppendEncoded(nil)}
+	r.durable.Deletions = r.deletions
 	delete(m.logs, r.state.Descriptor.ID)
 	m.saveReferences(r, references)
 }
@@ -162,6 +196,7 @@ func (m *model) flushReplicas(replicas ...*replica) error {
 				return err
 			}
 			if !isEmpty {
+				reference.LastDeletion = r.deletions.GetLast()
 				flushed[i] = append(flushed[i], reference)
 				m.eventCounts["flush"]++
 			}
@@ -198,21 +233,21 @@ func (m *model) startHotCompaction() error {
 	if inputs == nil {
 		return nil
 	}
-	id, pinned := r.state.Descriptor.ID, r.hot.Acquire()
+	id, pinned, deletions := r.state.Descriptor.ID, r.hot.Acquire(), r.durable.Deletions
 	m.jobs = append(m.jobs, func() error {
 		defer pinned.Release()
-		return m.compactHotTables(m.findReplica(id), inputs)
+		return m.compactHotTables(m.findReplica(id), inputs, deletions)
 	})
 	return nil
 }
 
-func (m *model) compactHotTables(r *replica, inputs []engine.Reference) error {
+func (m *model) compactHotTables(r *replica, inputs []engine.Reference, deletions deletion.Map) error {
 	writer, err := m.store.NewFileWriter()
 	if err != nil {
 		return err
 	}
 	defer writer.Close()
-	output, _, err := writer.CompactTables(inputs)
+	output, _, err := writer.CompactTables(inputs, deletions)
 	if err = errors.Join(err, writer.Finish()); err != nil || r == nil {
 		return err
 	}
@@ -286,7 +321,8 @@ func (m *model) splitRange() error {
 	child := &replica{state: result.Child, deduplicator: &rangestate.Deduplicator{}, hot: r.hot.Acquire()}
 	child.deduplicator.Merge(r.deduplicator)
 	m.replicas = slices.Insert(m.replicas, slices.Index(m.replicas, r)+1, child)
-	for _, half := range []*replica{r, child} {
+	for _, half := range []*replica{child, r} {
+		half.deletions = r.deletions.Clip(half.state.Descriptor.Span)
 		m.saveCheckpoint(half, engine.ClipReferences(half.hot.GetReferences(), half.state.Descriptor.Span))
 	}
 	m.eventCounts["split"]++
@@ -342,6 +378,7 @@ func (m *model) commitMerge(left, right *replica) error {
 	}
 	visibleBefore := m.listVisibleKeys(left, right)
 	left.state = rangestate.Merge(left.state, right.state)
+	left.deletions = deletion.Concatenate(left.deletions, right.deletions)
 	left.deduplicator.Merge(right.deduplicator)
 	m.saveCheckpoint(left, engine.InterleaveReferences(left.hot.GetReferences(), right.hot.GetReferences()))
 	delete(m.checkpoints, right.state.Descriptor.ID)
@@ -410,7 +447,7 @@ func (m *model) crashNode() error {
 		r := new(replica)
 		err := codec.Unmarshal(m.checkpoints[id], &r.durable)
 		m.requireNoError(err)
-		r.appliedIndex, r.state = r.durable.Index, r.durable.State
+		r.appliedIndex, r.state, r.deletions = r.durable.Index, r.durable.State, r.durable.Deletions
 		r.deduplicator, err = rangestate.DecodeDeduplicator(r.durable.Deduplicator)
 		m.requireNoError(err)
 		for _, data := range m.logs[id] {

@@ -67,7 +67,7 @@ var actions = []action{
 	{15, (*model).applyWrites}, {5, (*model).flushSomeReplicas}, {7, (*model).sealGeneration}, {7, (*model).startUpload},
 	{5, (*model).startHotCompaction}, {8, (*model).startColdCompaction}, {4, (*model).evictTables}, {6, (*model).splitRange},
 	{8, (*model).advanceSomeMerge}, {1, (*model).reinstallSnapshot}, {1, (*model).startSlowReader}, {30, (*model).completeJob},
-	{1, (*model).injectFault},
+	{1, (*model).injectFault}, {3, (*model).deleteSpan},
 }
 
 // TestStorageMatchesMap checks P4: through any sequence of the actions, gets and scans return what a plain map would.
@@ -84,7 +84,7 @@ func TestStorageMatchesMap(t *testing.T) {
 	t.Log(eventCounts)
 	for _, event := range []string{
 		"flush", "hot compaction", "stale hot compaction", "upload", "stale upload", "cold compaction", "stale cold compaction", "dropped tombstone",
-		"eviction", "split", "merge", "aborted merge", "snapshot", "retried write", "crash", "disk failure",
+		"eviction", "split", "merge", "aborted merge", "snapshot", "retried write", "crash", "disk failure", "range deletion",
 	} {
 		if eventCounts[event] == 0 && *seedCount >= 10 && !t.Failed() {
 			t.Errorf("no seed reached the event %q", event)
@@ -190,7 +190,7 @@ type view struct {
 func (m *model) createView(r *replica) view {
 	references := r.hot.GetReferences()
 	references = references[:len(references)-m.random.IntN(2)*engine.CountEvictable(references, r.durable.State)]
-	result := view{state: r.state, memtables: r.memtables, hot: m.store.NewVersion(references)}
+	result := view{state: r.state, memtables: r.memtables, hot: m.store.NewVersion(references).AttachDeletions(r.deletions)}
 	for _, memtable := range r.memtables {
 		result.snapshots = append(result.snapshots, memtable.Snapshot())
 	}
@@ -250,7 +250,7 @@ func (m *model) checkScans(v view, span keyspace.Span, expected map[string]strin
 		for _, snapshot := range v.snapshots {
 			sources = append(sources, snapshot.NewIterator(span, direction))
 		}
-		merged := table.Merge(direction, append(sources, v.hot.NewIterator(span, direction), m.newColdIterator(v.state.Manifest.Runs, span, direction))...)
+		merged := table.Merge(direction, append(sources, v.hot.NewIterator(span, direction), m.newColdIterator(v.state.Manifest, span, direction))...)
 		var pairs []string
 		for merged.Next() {
 			if key, value, isTombstone := merged.GetEntry(); !isTombstone {
@@ -285,6 +285,10 @@ func (m *model) checkFullyTiered() error {
 		m.requireNoError(errors.Join(err, m.flushReplicas(r)))
 		m.evictOldest(r, engine.CountEvictable(r.hot.GetReferences(), r.durable.State))
 		m.requireNoError(m.checkView(m.createView(r), m.expected))
+		_, err = m.applyCommand(r, &rangestate.Command{AdvanceGCEpoch: &rangestate.AdvanceGCEpoch{}})
+		if spanCount := r.deletions.CountSpans() + r.state.Manifest.Deletions.CountSpans(); spanCount > 0 || err != nil {
+			return errors.Join(err, fmt.Errorf("%d deleted spans remain after full tiering", spanCount))
+		}
 		for reference := range r.state.Manifest.ListReferences() {
 			entryCount += reference.Table.Info.EntryCount
 		}

@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
@@ -13,18 +14,24 @@ const bufferedOverflowFileCount = 8
 
 // mergeBufferedTables is mergeTables for background work that reads all entries. It reads overflow tables with few, large requests,
 // where the read-ahead of a local table would take hundreds in series.
-func (s *Store) mergeBufferedTables(references []Reference, span keyspace.Span, direction table.Direction) table.Iterator {
+func (s *Store) mergeBufferedTables(
+	references []Reference, deletions deletion.Map, span keyspace.Span, direction table.Direction,
+) table.Iterator {
 	var iterators []table.Iterator
 	var buffered []*overflowIterator
 	for i, source := range s.findTables(references, 0) {
-		switch clipped := span.Intersect(references[i].Span); {
+		var entries table.Iterator
+		clipped := span.Intersect(references[i].Span)
+		switch {
 		case clipped.IsEmpty():
+			continue
 		case source.file.id.IsOverflow():
 			iterator := &overflowIterator{hotIterator: hotIterator{source: source, span: clipped, direction: direction}}
-			iterators, buffered = append(iterators, iterator), append(buffered, iterator)
+			entries, buffered = iterator, append(buffered, iterator)
 		default:
-			iterators = append(iterators, &hotIterator{source: source, span: clipped, direction: direction})
+			entries = &hotIterator{source: source, span: clipped, direction: direction}
 		}
+		iterators = append(iterators, deletions.Filter(entries, clipped, references[i].LastDeletion, direction))
 	}
 	assignWindows(buffered, bufferedOverflowFileCount*s.options.Overflow.GetTargetFileSize())
 	return table.Merge(direction, iterators...)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
@@ -78,14 +79,14 @@ func TestPackedOverflowTablesAreReadAfterRestart(t *testing.T) {
 			requireNoError(t, err)
 			for _, direction := range []table.Direction{table.Forward, table.Reverse} {
 				bucket.readCount = 0
-				requireNoError(t, compareIterator(restarted.NewIterator(references, keyspace.Span{}, direction), expected, keyspace.Span{}, direction))
+				requireNoError(t, compareIterator(restarted.NewIterator(references, deletion.Map{}, keyspace.Span{}, direction), expected, keyspace.Span{}, direction))
 				if SumBytes(references) <= bufferedOverflowFileCount*targetFileSize && bucket.readCount != len(bucket.files) {
 					t.Errorf("target size %d: %d reads, expected one for each of %d files", targetFileSize, bucket.readCount, len(bucket.files))
 				}
 			}
 			requireNoError(t, compareVersion(versions[0], expected))
 			clear(bucket.files)
-			if entries := restarted.NewIterator(references, keyspace.Span{}, table.Forward); entries.Next() || !errors.Is(entries.GetError(), codec.ErrCorrupt) {
+			if entries := restarted.NewIterator(references, deletion.Map{}, keyspace.Span{}, table.Forward); entries.Next() || !errors.Is(entries.GetError(), codec.ErrCorrupt) {
 				t.Errorf("target size %d: missing files gave error %v, expected corruption", targetFileSize, entries.GetError())
 			}
 		})

@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
@@ -29,6 +30,8 @@ type Reference struct {
 	Bytes int64 `cbor:"6,keyasint"`
 	// CreatedAt is the time of the table's newest data, in Unix nanoseconds.
 	CreatedAt int64 `cbor:"7,keyasint"`
+	// LastDeletion is the last range deletion of the hot tier before the table was written. Later ones hide its keys.
+	LastDeletion deletion.Number `cbor:"15,keyasint,omitempty"`
 }
 
 // SumBytes returns the total of the references' Bytes.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/table"
@@ -27,6 +28,7 @@ type MemtableSnapshot struct {
 	arena      arena
 	memtable   *Memtable
 	generation keyspace.Generation
+	deletions  deletion.Map
 }
 
 // GetGeneration returns the generation of all writes in the snapshot.
@@ -35,7 +37,7 @@ func (s MemtableSnapshot) GetGeneration() keyspace.Generation { return s.generat
 // Snapshot returns the current contents in constant time.
 func (m *Memtable) Snapshot() MemtableSnapshot {
 	m.snapshotCount.Add(1)
-	return MemtableSnapshot{arena: m.arena, memtable: m, generation: m.generation}
+	return MemtableSnapshot{arena: m.arena, memtable: m, generation: m.generation, deletions: m.deletions}
 }
 
 // NewIterator iterates over the newest write of each key in span. The sort is deferred to the first call of Next.
@@ -51,7 +53,11 @@ func (s MemtableSnapshot) NewIterator(span keyspace.Span, direction table.Direct
 			if !run.isShared {
 				iterator.owned = run.locations
 			}
-			newestFirst = append(newestFirst, iterator)
+			if s.deletions.OverlapsSpan(span, 0) {
+				newestFirst = append(newestFirst, visibleRecordIterator{iterator, s.deletions})
+			} else {
+				newestFirst = append(newestFirst, iterator)
+			}
 		}
 		return table.Merge(direction, newestFirst...), nil
 	})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/table"
@@ -13,9 +14,12 @@ import (
 // Version is an immutable list of references that keeps their tables on disk. It is thread-safe.
 // The Version of a replica's durable checkpoint must be held until a later checkpoint is durable (I2).
 type Version struct {
-	store          *Store
-	references     []Reference
-	tables         []*hotTable
+	store      *Store
+	references []Reference
+	tables     []*hotTable
+	deletions  deletion.Map
+	// original is the result of NewVersion. It has the reference count, which the results of AttachDeletions share.
+	original       *Version
 	referenceCount atomic.Int32
 }
 
@@ -23,16 +27,28 @@ type Version struct {
 // Each table must be held by another Version or by an open FileWriter. It never blocks.
 func (s *Store) NewVersion(newestFirst []Reference) *Version {
 	version := &Version{store: s, references: slices.Clip(newestFirst), tables: s.findTables(newestFirst, 1)}
+	version.original = version
 	version.referenceCount.Store(1)
 	return version
 }
+
+// AttachDeletions returns a Version of the same tables whose reads respect deletions. A hold on either holds both.
+func (v *Version) AttachDeletions(deletions deletion.Map) *Version {
+	if deletions == v.deletions {
+		return v
+	}
+	return &Version{store: v.store, references: v.references, tables: v.tables, deletions: deletions, original: v.original}
+}
+
+// GetDeletions returns the range deletions that hide keys of the tables.
+func (v *Version) GetDeletions() deletion.Map { return v.deletions }
 
 // GetReferences returns the references, newest first. The caller must not modify them.
 func (v *Version) GetReferences() []Reference { return v.references }
 
 // Acquire adds a reference count and returns v. It never blocks.
 func (v *Version) Acquire() *Version {
-	if v.referenceCount.Add(1) <= 1 {
+	if v.original.referenceCount.Add(1) <= 1 {
 		panic("Acquire of a released Version")
 	}
 	return v
@@ -40,7 +56,7 @@ func (v *Version) Acquire() *Version {
 
 // Release drops a reference count. After the last, tables that nothing else holds are freed in the background. It never blocks.
 func (v *Version) Release() {
-	switch count := v.referenceCount.Add(-1); {
+	switch count := v.original.referenceCount.Add(-1); {
 	case count == 0:
 		v.store.releaseTables(v.tables)
 	case count < 0:
@@ -50,10 +66,10 @@ func (v *Version) Release() {
 
 // Get returns the newest entry of key. It reads from disk. The value belongs to the caller.
 func (v *Version) Get(key []byte) ([]byte, table.Presence, error) {
-	hash := table.HashKey(key)
+	hash, lastDeletion := table.HashKey(key), v.deletions.Find(key)
 	v.prefetchFilters(hash)
 	for i, candidate := range v.tables {
-		if !v.references[i].Span.Contains(key) {
+		if reference := &v.references[i]; !reference.Span.Contains(key) || reference.LastDeletion < lastDeletion {
 			continue
 		}
 		metadata, err := candidate.loadMetadata()
@@ -87,22 +103,29 @@ func (v *Version) prefetchFilters(hash table.KeyHash) {
 
 // NewIterator iterates over the newest entry of each key in span. The caller holds v until it is done with the iterator.
 func (v *Version) NewIterator(span keyspace.Span, direction table.Direction) table.Iterator {
-	return mergeTables(v.references, v.tables, span, direction)
+	return mergeTables(v.references, v.tables, v.deletions, span, direction)
 }
 
 // NewIterator is Version.NewIterator for some references, newest first, whose tables the caller holds.
-func (s *Store) NewIterator(references []Reference, span keyspace.Span, direction table.Direction) table.Iterator {
+func (s *Store) NewIterator(
+	references []Reference, deletions deletion.Map, span keyspace.Span, direction table.Direction,
+) table.Iterator {
 	if HasOverflowTable(references) {
-		return s.mergeBufferedTables(references, span, direction)
+		return s.mergeBufferedTables(references, deletions, span, direction)
 	}
-	return mergeTables(references, s.findTables(references, 0), span, direction)
+	return mergeTables(references, s.findTables(references, 0), deletions, span, direction)
 }
 
-func mergeTables(references []Reference, tables []*hotTable, span keyspace.Span, direction table.Direction) table.Iterator {
+func mergeTables(
+	references []Reference, tables []*hotTable, deletions deletion.Map, span keyspace.Span, direction table.Direction,
+) table.Iterator {
 	iterators := make([]table.Iterator, 0, len(tables))
 	for i, source := range tables {
 		if clipped := span.Intersect(references[i].Span); !clipped.IsEmpty() {
-			iterators = append(iterators, &hotIterator{source: source, span: clipped, direction: direction})
+			openTable := func(part keyspace.Span) table.Iterator {
+				return &hotIterator{source: source, span: part, direction: direction}
+			}
+			iterators = append(iterators, deletions.NewIterator(clipped, references[i].LastDeletion, direction, openTable))
 		}
 	}
 	return table.Merge(direction, iterators...)

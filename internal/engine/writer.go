@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/table"
 	"github.com/curlew-grid/tierkv/internal/vfs"
@@ -100,7 +101,7 @@ func (w *FileWriter) AddTable(iterator table.Iterator, generation keyspace.Gener
 
 // CompactTables merges adjacent references of one generation, whose tables the caller holds, into one table.
 // It keeps tombstones, because older tables and the cold tier may hold their keys (I3).
-func (w *FileWriter) CompactTables(inputs []Reference) (reference Reference, isEmpty bool, err error) {
+func (w *FileWriter) CompactTables(inputs []Reference, deletions deletion.Map) (_ Reference, isEmpty bool, _ error) {
 	generation, span, createdAt := inputs[0].Generation, inputs[0].Span, inputs[0].CreatedAt
 	for _, input := range inputs[1:] {
 		if input.Generation != generation {
@@ -108,7 +109,12 @@ func (w *FileWriter) CompactTables(inputs []Reference) (reference Reference, isE
 		}
 		span, createdAt = span.Enclose(input.Span), max(createdAt, input.CreatedAt)
 	}
-	return w.AddTable(w.store.NewIterator(inputs, span, table.Forward), generation, span, createdAt)
+	entries := w.store.NewIterator(inputs, deletions, span, table.Forward)
+	output, isEmpty, err := w.AddTable(entries, generation, span, createdAt)
+	if !isEmpty {
+		output.LastDeletion = deletions.GetLast()
+	}
+	return output, isEmpty, err
 }
 
 // ImportTable copies the source.Info.Size stored bytes of another node's table from reader, and verifies their checksums.

@@ -8,28 +8,21 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
 // Manifest lists runs, newest first. For each key, the first run that has an entry decides. No run is empty.
 type Manifest struct {
 	Runs []Run `cbor:"1,keyasint,omitempty"`
+	// Deletions hides keys of the tables that were written before each range deletion.
+	Deletions deletion.Map `cbor:"15,keyasint,omitzero"`
 }
 
 // Clip returns the part of the manifest inside span.
 func (m Manifest) Clip(span keyspace.Span) Manifest {
 	runs, _ := m.projectRuns(span)
-	return Manifest{Runs: runs}
-}
-
-// Erase returns the manifest without the keys of span. No tombstone is needed, since every run loses them (I3).
-func (m Manifest) Erase(span keyspace.Span) (erased Manifest) {
-	for _, run := range m.Runs {
-		if kept := run.Erase(span); len(kept) > 0 {
-			erased.Runs = append(erased.Runs, kept)
-		}
-	}
-	return erased
+	return Manifest{Runs: runs, Deletions: m.Deletions.Clip(span)}
 }
 
 // projectRuns returns the runs that overlap span, clipped to it, and their indexes in m.Runs.
@@ -45,7 +38,7 @@ func (m Manifest) projectRuns(span keyspace.Span) (runs []Run, indexes []int) {
 // Merge returns the manifest of two adjacent ranges. It pairs runs by their depth from the oldest, so the result has no more runs than the deeper side.
 func Merge(left, right Manifest) Manifest {
 	runCount := max(len(left.Runs), len(right.Runs))
-	var merged Manifest
+	merged := Manifest{Deletions: deletion.Concatenate(left.Deletions, right.Deletions)}
 	for depth := runCount - 1; depth >= 0; depth-- {
 		merged.Runs = append(merged.Runs, concatenateRuns(left.getRunAtDepth(depth), right.getRunAtDepth(depth)))
 	}
@@ -75,7 +68,8 @@ func (m Manifest) AddRun(run Run) Manifest {
 	if len(run) == 0 {
 		return m
 	}
-	return Manifest{Runs: append([]Run{run}, m.Runs...)}
+	m.Runs = append([]Run{run}, m.Runs...)
+	return m
 }
 
 // ReplaceRuns returns the manifest with inputs replaced by output inside span. Inputs must be adjacent runs of m.Clip(span), newest first.
@@ -96,7 +90,8 @@ func (m Manifest) ReplaceRuns(span keyspace.Span, inputs []Run, output Run, dept
 	nextOlderIndex := append(indexes, len(runs))[end]
 	target := min(max(len(runs)-1-depth, indexes[end-1]), nextOlderIndex-1)
 	runs[target] = runs[target].replaceSpan(span, output)
-	return Manifest{Runs: slices.DeleteFunc(runs, func(run Run) bool { return len(run) == 0 })}, nil
+	m.Runs = slices.DeleteFunc(runs, func(run Run) bool { return len(run) == 0 })
+	return m, nil
 }
 
 // GetOlderRuns returns the runs of m.Clip(span) that are older than inputs. It fails where ReplaceRuns would.
@@ -106,7 +101,7 @@ func (m Manifest) GetOlderRuns(span keyspace.Span, inputs []Run) (Manifest, erro
 	if err != nil {
 		return Manifest{}, fmt.Errorf("in span %s: %w", span, err)
 	}
-	return Manifest{Runs: projected[first+len(inputs):]}, nil
+	return Manifest{Runs: projected[first+len(inputs):], Deletions: m.Deletions}, nil
 }
 
 // findAdjacentRuns returns the index at which inputs occur in runs.
@@ -121,11 +116,13 @@ func findAdjacentRuns(runs, inputs []Run) (int, error) {
 	return first, nil
 }
 
-// FindReferences yields the references whose spans contain key, newest first.
+// FindReferences yields the references that can supply key, newest first.
 func (m Manifest) FindReferences(key []byte) iter.Seq[*Reference] {
 	return func(yield func(*Reference) bool) {
+		lastDeletion := m.Deletions.Find(key)
 		for _, run := range m.Runs {
-			if reference := run.Find(key); reference != nil && !yield(reference) {
+			reference := run.Find(key)
+			if reference != nil && reference.Table.LastDeletion >= lastDeletion && !yield(reference) {
 				return
 			}
 		}
@@ -178,7 +175,7 @@ func (m Manifest) Validate(span keyspace.Span) error {
 			return fmt.Errorf("run %d: %w", index, err)
 		}
 	}
-	return nil
+	return m.validateDeletions(span)
 }
 
 // Validate checks that the references are sorted, disjoint and inside span.

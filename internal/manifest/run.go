@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
@@ -19,6 +20,8 @@ type Table struct {
 	OldestGeneration keyspace.Generation `cbor:"5,keyasint,omitempty"`
 	// TombstoneCount is the part of Info.EntryCount that deletes keys.
 	TombstoneCount int64 `cbor:"6,keyasint,omitempty"`
+	// LastDeletion is the last of Manifest.Deletions before the table was written. Later ones hide its keys.
+	LastDeletion deletion.Number `cbor:"15,keyasint,omitempty"`
 }
 
 // Reference makes the entries of a table visible inside Span. A key that leaves Span never returns to it (I1).
@@ -27,7 +30,7 @@ type Reference struct {
 	Span  keyspace.Span `cbor:"2,keyasint"`
 	// Bytes estimates the share of the table inside Span. A cut halves it and a join adds it, so the total is conserved.
 	Bytes int64 `cbor:"3,keyasint"`
-	// IsPartlyErased marks what an erasure left of a reference. Bytes cannot show how much of the table is dead, so the table is due for a rewrite.
+	// IsPartlyErased marks what CutSpan left of a reference.
 	IsPartlyErased bool `cbor:"4,keyasint,omitempty"`
 	// HadOverwrites marks the output of a compaction that dropped a considerable share of its entries. It only guides later compactions.
 	HadOverwrites bool `cbor:"5,keyasint,omitempty"`
@@ -106,8 +109,8 @@ func (r Run) replaceSpan(span keyspace.Span, replacement Run) Run {
 	return slices.Concat(before, replacement, after)
 }
 
-// Erase returns the run without the keys of span.
-func (r Run) Erase(span keyspace.Span) Run {
+// CutSpan returns the run with span cut out of its references.
+func (r Run) CutSpan(span keyspace.Span) Run {
 	if len(r.SelectOverlapping(span)) == 0 {
 		return r
 	}

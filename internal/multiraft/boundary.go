@@ -3,13 +3,14 @@ package multiraft
 import (
 	"fmt"
 
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
 )
 
-// applyBoundaryChange makes a committed split, merge or erasure durable on this node. Only this replica's apply waits for it.
+// applyBoundaryChange makes a committed split or merge durable on this node. Only this replica's apply waits for it.
 func (s *slot) applyBoundaryChange(change *replica.BoundaryChange) {
 	for s.tryBoundaryChange(change) != nil {
 		s.worker.manager.Scheduler.Sleep(fullDiskRetryInterval)
@@ -36,24 +37,12 @@ func (s *slot) tryBoundaryChange(change *replica.BoundaryChange) error {
 		return err
 	}
 	defer closeFile()
-	switch {
-	case change.Erasure != nil:
-		m.applyErasure(job, change)
-	case change.Result.NeedsRight:
+	if change.Result.NeedsRight {
 		m.applyMerge(job, change)
-	default:
+	} else {
 		m.applySplit(job, change)
 	}
 	return nil
-}
-
-// applyErasure removes a span from the hot list and the manifest in one checkpoint, so that neither tier can outlive the other (I2).
-// A hot compaction that read the erased keys finds its inputs changed, and is discarded.
-func (m *Manager) applyErasure(job *checkpointJob, change *replica.BoundaryChange) {
-	m.haltOnError("record an erasure", job.checkpoint.AdvancePastErasure(change))
-	job.setReferences(m.engine.EraseSpan(job.hot.References, change.Erasure.Span))
-	m.commitCheckpoints([]*checkpointJob{job})
-	job.slot.run(func(r *replica.Replica) { r.FinishBoundaryChange(&job.checkpoint, job.markDurable()) })
 }
 
 func (m *Manager) applySplit(parent *checkpointJob, change *replica.BoundaryChange) {
@@ -66,11 +55,13 @@ func (m *Manager) applySplit(parent *checkpointJob, change *replica.BoundaryChan
 		defer child.view.Release()
 		child.checkpoint.State, child.checkpoint.Applied, child.checkpoint.Deduplication = childState, replica.InitialPosition, parent.checkpoint.Deduplication
 		child.setReferences(engine.ClipReferences(parent.hot.References, childState.Descriptor.Span))
+		child.hot.Deletions = parent.hot.Deletions.Clip(childState.Descriptor.Span)
 		child.hot.EvictedGeneration = parent.hot.EvictedGeneration
 		jobs, entries = append(jobs, child), append(entries, spanEntry{span: childState.Descriptor.Span, slot: child.slot})
 	}
 	parent.checkpoint.AdvancePast(change, parentState)
 	parent.setReferences(engine.ClipReferences(parent.hot.References, parentState.Descriptor.Span))
+	parent.hot.Deletions = parent.hot.Deletions.Clip(parentState.Descriptor.Span)
 	m.commitCheckpoints(jobs)
 	m.spans.replaceSpans(nil, entries...)
 
@@ -129,6 +120,7 @@ func (m *Manager) applyMerge(left *checkpointJob, change *replica.BoundaryChange
 	left.checkpoint.AdvancePast(change, merged)
 	m.haltOnError("merge deduplication records", left.checkpoint.MergeDeduplication(&right.checkpoint))
 	left.setReferences(engine.InterleaveReferences(left.hot.References, right.hot.References))
+	left.hot.Deletions = deletion.Concatenate(left.hot.Deletions, right.hot.Deletions)
 	left.hot.EvictedGeneration = max(left.hot.EvictedGeneration, right.hot.EvictedGeneration)
 	m.commitCheckpoints([]*checkpointJob{left}, listRemovalChanges(attempt.RightID, mergedTombstone)...)
 	m.spans.replaceSpans([]keyspace.Key{right.checkpoint.State.Descriptor.Span.Start}, spanEntry{span: merged.Descriptor.Span, slot: left.slot})

@@ -37,7 +37,7 @@ func (s *slot) beginCheckpoint() *checkpointJob {
 	s.recentSequence = 0
 	return &checkpointJob{
 		slot: s, checkpoint: capture.Checkpoint, view: capture.View, sequence: s.worker.lastSequence, previousState: s.durableState,
-		hot: hotRecord{References: capture.View.Hot.GetReferences(), EvictedGeneration: capture.View.EvictedGeneration},
+		hot: newHotRecord(capture.View.Hot, capture.View.EvictedGeneration), hasNewHot: s.replica.HasUnsavedDeletions(),
 	}
 }
 
@@ -59,7 +59,8 @@ func (j *checkpointJob) markDurable() replica.HotTier {
 }
 
 func (m *Manager) newHotTier(record hotRecord) replica.HotTier {
-	return replica.HotTier{Version: m.engine.NewVersion(record.References), EvictedGeneration: record.EvictedGeneration}
+	version := m.engine.NewVersion(record.References).AttachDeletions(record.Deletions)
+	return replica.HotTier{Version: version, EvictedGeneration: record.EvictedGeneration}
 }
 
 // writeMemtables writes the jobs' memtables into one synced file and adds the tables to the jobs' hot lists.
@@ -91,6 +92,7 @@ func (m *Manager) addMemtables(writer *engine.FileWriter, jobs []*checkpointJob)
 				return err
 			}
 			if !isEmpty {
+				reference.LastDeletion = job.hot.Deletions.GetLast()
 				references = append(references, reference)
 				m.metrics.flushBytes.Add(float64(reference.Bytes))
 			}
@@ -116,6 +118,7 @@ func (m *Manager) commitCheckpoints(jobs []*checkpointJob, changes ...checkpoint
 			changes = append(changes, encodeChange(buffer, statePrefix, saved.RangeID, saved.State))
 		}
 		if job.hasNewHot {
+			job.hot.pruneDeletions()
 			changes = append(changes, encodeChange(buffer, hotPrefix, saved.RangeID, &job.hot))
 		}
 	}

@@ -7,19 +7,23 @@ import (
 	"github.com/curlew-grid/tierkv/internal/peer"
 )
 
-// dropEmptyReferences removes, on a node without headroom, the references in which a split or erasure has left no key.
+// dropEmptyReferences removes, on a node without headroom, the references in which a split or range deletion has left no key.
 // They count as backlog and keep their tables, and a leader that has none of its own never seals their generation.
 func (m *Manager) dropEmptyReferences() {
 	if peer.DiskState(m.budget.diskState.Load()) < peer.DiskAtLimit {
 		return
 	}
-	var candidates, slots []*slot
+	var candidates, unsaved, slots []*slot
 	versions, emptyLists := map[*slot]*engine.Version{}, map[*slot][]engine.Reference{}
 	m.visitSelectedSlots(func(s *slot) bool { return s.mayHaveEmptyReferences }, func(s *slot) {
-		candidates, versions[s], s.mayHaveEmptyReferences = append(candidates, s), s.replica.GetHot().Version.Acquire(), false
+		candidates, versions[s] = append(candidates, s), s.replica.GetDurableHot().Version.Acquire()
+		if s.mayHaveEmptyReferences = s.replica.HasUnsavedDeletions(); s.mayHaveEmptyReferences {
+			unsaved = append(unsaved, s)
+		}
 	})
+	m.saveDeletions(unsaved)
 	for _, s := range candidates {
-		if emptyLists[s] = m.engine.ListEmptyReferences(versions[s].GetReferences()); emptyLists[s] != nil {
+		if emptyLists[s] = versions[s].ListEmptyReferences(); emptyLists[s] != nil {
 			slots = append(slots, s)
 		}
 		defer versions[s].Release()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replica"
 )
 
@@ -21,8 +22,8 @@ func (m *Manager) editHotLists(slots []*slot, edit func(s *slot, record *hotReco
 		var changes []checkpoint.Change
 		records, previous := make([]*hotRecord, len(leased)), make([]*engine.Version, len(leased))
 		runOnSlots(leased, func(index int, s *slot) {
-			hot := s.replica.GetHot()
-			if record := (hotRecord{References: hot.Version.GetReferences(), EvictedGeneration: hot.EvictedGeneration}); edit(s, &record) {
+			hot := s.replica.GetDurableHot()
+			if record := newHotRecord(hot.Version, hot.EvictedGeneration); edit(s, &record) {
 				// Creating and releasing a Version costs cache misses for each table, so both happen outside the worker's mutex.
 				records[index], previous[index] = &record, hot.Version.Acquire()
 			}
@@ -31,6 +32,7 @@ func (m *Manager) editHotLists(slots []*slot, edit func(s *slot, record *hotReco
 		for i, s := range leased {
 			if records[i] != nil {
 				yielder.YieldIfDue()
+				records[i].pruneDeletions()
 				changes = append(changes, encodeChange(buffer, hotPrefix, s.rangeID, records[i]))
 			}
 		}
@@ -65,6 +67,12 @@ func releaseVersions(versions ...*engine.Version) {
 		}
 	}
 }
+
+func newHotRecord(version *engine.Version, evicted keyspace.Generation) hotRecord {
+	return hotRecord{References: version.GetReferences(), Deletions: version.GetDeletions(), EvictedGeneration: evicted}
+}
+
+func (r *hotRecord) pruneDeletions() { r.Deletions = engine.PruneDeletions(r.Deletions, r.References) }
 
 // dropOldest removes count references from the end of the list and returns their bytes.
 func (r *hotRecord) dropOldest(count int) (byteCount int64) {

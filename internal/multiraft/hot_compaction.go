@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 )
@@ -36,22 +38,38 @@ func (m *Manager) runHotCompactor() {
 }
 
 func (m *Manager) planHotCompactions() (jobs []*hotCompaction, reservedBytes int64) {
+	var unsaved []*slot
 	m.visitSelectedSlots(func(s *slot) bool { return s.mayNeedCompaction && reservedBytes < maxCompactionBytes }, func(s *slot) {
 		if reservedBytes >= maxCompactionBytes || s.replica.IsDamaged() {
 			return
 		}
-		version := s.replica.GetHot().Version
-		inputs := engine.PickCompaction(version.GetReferences(), m.Tuning.CompactionInputCount)
-		if s.mayNeedCompaction = inputs != nil; inputs == nil {
-			return
+		version := s.replica.GetDurableHot().Version
+		inputLists := version.PickCompactions(m.Tuning.CompactionInputCount)
+		s.mayNeedCompaction = inputLists != nil
+		if inputLists == nil && s.replica.HasUnsavedDeletions() &&
+			s.replica.GetHot().Version.PickCompactions(m.Tuning.CompactionInputCount) != nil {
+			unsaved, s.mayNeedCompaction = append(unsaved, s), true
 		}
-		if byteCount := sumTableSizes(inputs); m.reserveOptionalDisk(byteCount) {
-			version.Acquire()
-			jobs = append(jobs, &hotCompaction{slot: s, version: version, inputs: inputs})
+		for _, inputs := range inputLists {
+			byteCount := sumTableSizes(inputs)
+			if len(inputs) == 1 && inputs[0].IsDeletedBy(version.GetDeletions()) {
+				byteCount = 0
+			} else if reservedBytes >= maxCompactionBytes || !m.reserveOptionalDisk(byteCount) {
+				continue
+			}
+			jobs = append(jobs, &hotCompaction{slot: s, version: version.Acquire(), inputs: inputs})
 			reservedBytes += byteCount
 		}
 	})
+	m.saveDeletions(unsaved)
 	return jobs, reservedBytes
+}
+
+// saveDeletions checkpoints the replicas that are not busy, so that their tables may be rewritten without deleted keys.
+func (m *Manager) saveDeletions(slots []*slot) {
+	for chunk := range slices.Chunk(slots, maxFlushReplicaCount) {
+		m.tryFlush(chunk)
+	}
 }
 
 func (m *Manager) compactHotTables(jobs []*hotCompaction) error {
@@ -60,10 +78,13 @@ func (m *Manager) compactHotTables(jobs []*hotCompaction) error {
 		return err
 	}
 	defer writer.Close()
-	slots, jobsBySlot := make([]*slot, len(jobs)), map[*slot]*hotCompaction{}
-	for i, job := range jobs {
-		slots[i], jobsBySlot[job.slot] = job.slot, job
-		if job.output, _, err = writer.CompactTables(job.inputs); isTableDamage(err) {
+	var slots []*slot
+	jobsBySlot := map[*slot][]*hotCompaction{}
+	for _, job := range jobs {
+		if jobsBySlot[job.slot] = append(jobsBySlot[job.slot], job); len(jobsBySlot[job.slot]) == 1 {
+			slots = append(slots, job.slot)
+		}
+		if job.output, _, err = writer.CompactTables(job.inputs, job.version.GetDeletions()); isTableDamage(err) {
 			m.ReportHotError(job.slot.rangeID, err)
 			return nil
 		} else if err != nil {
@@ -74,9 +95,12 @@ func (m *Manager) compactHotTables(jobs []*hotCompaction) error {
 	if err := writer.Finish(); err != nil {
 		return err
 	}
-	m.editHotLists(slots, func(s *slot, record *hotRecord) (isReplaced bool) {
-		record.References, isReplaced = engine.ReplaceReferences(record.References, jobsBySlot[s].inputs, jobsBySlot[s].output)
-		return isReplaced
+	m.editHotLists(slots, func(s *slot, record *hotRecord) (isChanged bool) {
+		for _, job := range jobsBySlot[s] {
+			references, isReplaced := engine.ReplaceReferences(record.References, job.inputs, job.output)
+			record.References, isChanged = references, isChanged || isReplaced
+		}
+		return isChanged
 	})
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replica"
@@ -42,6 +43,8 @@ type raftRecord struct {
 type hotRecord struct {
 	References        []engine.Reference  `cbor:"1,keyasint,omitempty"`
 	EvictedGeneration keyspace.Generation `cbor:"2,keyasint,omitempty"`
+	// Deletions is numbered by this replica, independently of the manifest's.
+	Deletions deletion.Map `cbor:"15,keyasint,omitzero"`
 }
 
 func newChange(prefix string, rangeID keyspace.RangeID, record any) checkpoint.Change {

@@ -112,6 +112,7 @@ func (m *Manager) restoreReplica(recovered *recoveredReplica, version *engine.Ve
 	recovered.checkpoint.IsDisposable = true
 	w.runLocked(func() {
 		w.lastSequence = m.log.GetLastSequence()
+		version = version.AttachDeletions(recovered.hot.Deletions)
 		s := w.addSlot(recovered.checkpoint, replica.HotTier{Version: version, EvictedGeneration: recovered.hot.EvictedGeneration})
 		s.oldestSequence, s.recentSequence = recovered.oldestSequence, recovered.oldestSequence
 		if state := recovered.checkpoint.State; state != nil {

@@ -260,6 +260,9 @@ func (s *slot) NotifyChange() {
 	if state.System != nil {
 		m.System.SetSystemState(state.System)
 	}
+	if s.replica.HasUnsavedDeletions() {
+		s.mayNeedCompaction, s.mayHaveEmptyReferences = true, true
+	}
 	s.publishRoute(state)
 	if !s.hasDriver && s.replica.IsLeader() && hasUnfinishedChange(state) {
 		s.hasDriver, s.learnerDeadline = true, s.worker.now.Add(m.Tuning.LearnerTimeout)

@@ -132,6 +132,7 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 		Applied: capture.Checkpoint.Applied, State: capture.Checkpoint.State, Deduplication: capture.Checkpoint.Deduplication,
 		Hot: hotRecord{References: source.references, EvictedGeneration: capture.View.EvictedGeneration},
 	}
+	offer.Hot.Deletions = capture.View.Hot.GetDeletions()
 	if offer.waitsForBucket() {
 		source.sequentialReader = m.engine.NewSequentialReader(source.references)
 	} else if m.getNodeHealth(to.NodeID).Disk == peer.DiskNormal {
@@ -199,6 +200,7 @@ func (m *Manager) newSnapshotSource(view replica.View) (*snapshotSource, error) 
 			// The offset only tells tables with equal contents apart, which would otherwise pass for parts of one table.
 			Offset: int64(len(source.references)),
 			Info:   info, Generation: memtable.GetGeneration(), Span: span, Bytes: info.Size, CreatedAt: m.Scheduler.Now().UnixNano(),
+			LastDeletion: view.Hot.GetDeletions().GetLast(),
 		})
 	}
 	source.references = append(source.references, view.Hot.GetReferences()...)

@@ -54,6 +54,7 @@ func Apply(state *State, command *Command, index keyspace.LogIndex, term keyspac
 	case command.AdvanceGCEpoch != nil:
 		next.GCEpoch = max(next.GCEpoch, command.AdvanceGCEpoch.Epoch)
 		next.Purges = state.advancePurges(command.AdvanceGCEpoch)
+		next.pruneDeletions()
 	case command.Split != nil:
 		result.State, result.Child, err = state.applySplit(command.Split, UnsettledSplit{index, term})
 	case command.SettleSplit != nil:
@@ -114,7 +115,7 @@ func (s *State) applyCommitUpload(upload *CommitUpload) error {
 	}
 	// Every other upload in progress includes these pairs and will be refused, so none needs the spans.
 	s.Pending, s.Erasures.Recent = append([]Pair(nil), s.Pending[count:]...), nil
-	s.Manifest = s.Manifest.AddRun(run)
+	s.Manifest = s.Manifest.AddRun(run).PruneDeletions()
 	return nil
 }
 
@@ -123,6 +124,7 @@ func (s *State) applyCommitCompaction(compaction *CommitCompaction) (err error) 
 		return err
 	}
 	s.Manifest, err = s.Manifest.ReplaceRuns(compaction.Span, compaction.Inputs, compaction.Output, compaction.Depth)
+	s.pruneDeletions()
 	return err
 }
 

@@ -9,12 +9,12 @@ import (
 	"github.com/curlew-grid/tierkv/internal/manifest"
 )
 
-// MaxRecentErasureCount is how many erasures may overlap one upload before that upload must start again.
+// MaxRecentErasureCount bounds ErasureLog.Recent.
 const MaxRecentErasureCount = 256
 
-// DeleteRange erases Span from both tiers. Like a write, it is deduplicated by ID and Stamp, and it raises the horizon.
+// DeleteRange deletes Span from both tiers. Like a write, it is deduplicated by ID and Stamp, and it raises the horizon.
 //
-// Its condition is that the range owns all of Span and, unless Epoch is zero, has that epoch. A range never erases only the part
+// Its condition is that the range owns all of Span and, unless Epoch is zero, has that epoch. A range never deletes only the part
 // that it owns: a retry that meets the record after a split or merge could not tell which part that was.
 type DeleteRange struct {
 	Span    keyspace.Span  `cbor:"1,keyasint"`
@@ -22,21 +22,22 @@ type DeleteRange struct {
 	ID      kv.OperationID `cbor:"3,keyasint"`
 	Stamp   kv.Stamp       `cbor:"4,keyasint"`
 	Horizon kv.Stamp       `cbor:"5,keyasint"`
+	// IsNumbered adds Span to the manifest's Deletions. Entries of format version 1 lack it, and cut the references.
+	IsNumbered bool `cbor:"15,keyasint,omitempty"`
 	// ShouldPurge adds Span to State.Purges. Only entries of release 1 lack it.
 	ShouldPurge bool `cbor:"20,keyasint,omitempty"`
 }
 
-// ErasureLog holds the spans that were erased while sealed data awaited upload. An upload that had read that data is clipped at its commit.
+// ErasureLog holds the spans that entries of format version 1 deleted while sealed data awaited upload. An upload that
+// had read that data is cut at its commit.
 type ErasureLog struct {
-	// Count numbers the erasures. Recent holds the spans of the last ones, oldest first.
+	// Count numbers the range deletions. Recent holds the spans of the last ones, oldest first.
 	Count  uint64          `cbor:"1,keyasint,omitempty"`
 	Recent []keyspace.Span `cbor:"2,keyasint,omitempty"`
 }
 
-// ApplyDeleteRange returns the command's status, and the next state if keys must be erased.
-//
-// In that case it leaves deduplicator as it is, and the caller calls RecordErasure for the checkpoint that also erases the hot tier.
-// A checkpoint with the record but without the erasure would make the replay skip the command.
+// ApplyDeleteRange returns the command's status, and the next state if the caller must delete
+// the span from the memtables and hot tables too.
 func ApplyDeleteRange(state *State, deduplicator *Deduplicator, command *DeleteRange) (kv.Status, *State) {
 	descriptor := &state.Descriptor
 	switch recorded, isRetry := deduplicator.FindOutcome(command.ID, command.Stamp); {
@@ -55,33 +56,38 @@ func ApplyDeleteRange(state *State, deduplicator *Deduplicator, command *DeleteR
 		deduplicator.raiseHorizon(command.Horizon)
 		return kv.StatusConditionFailed, nil
 	}
+	deduplicator.recordWrite(command.Stamp, command.ID, false)
+	deduplicator.raiseHorizon(command.Horizon)
 	next := *state
-	next.Manifest = state.Manifest.Erase(command.Span)
 	if command.ShouldPurge {
 		next.Purges = state.Purges.AddSpan(command.Span)
 	}
-	if slices.ContainsFunc(state.Pending, func(pair Pair) bool { return pair.Span.Overlaps(command.Span) }) {
+	hasPendingData := slices.ContainsFunc(state.Pending, func(pair Pair) bool { return pair.Span.Overlaps(command.Span) })
+	if command.IsNumbered {
+		next.Manifest = state.Manifest.DeleteSpan(command.Span, hasPendingData)
+	} else if next.Manifest = state.Manifest.CutSpan(command.Span); hasPendingData {
 		kept := state.Erasures.Recent[max(0, len(state.Erasures.Recent)+1-MaxRecentErasureCount):]
 		next.Erasures = ErasureLog{Count: state.Erasures.Count + 1, Recent: append(slices.Clip(kept), command.Span)}
 	}
 	return kv.StatusOK, &next
 }
 
-// RecordErasure stores the outcome of a command for which ApplyDeleteRange returned a state.
-func (d *Deduplicator) RecordErasure(command *DeleteRange) {
-	d.recordWrite(command.Stamp, command.ID, false)
-	d.raiseHorizon(command.Horizon)
+// pruneDeletions leaves the range deletions to the next CommitUpload if an upload may be in progress.
+func (s *State) pruneDeletions() {
+	if len(s.Pending) == 0 {
+		s.Manifest = s.Manifest.PruneDeletions()
+	}
 }
 
-// clipRun erases from run the spans that were erased after the first seenCount.
-// The run's generations were sealed before those erasures, so it holds no write that follows one.
+// clipRun cuts from run the spans that were deleted after the first seenCount.
+// The run's generations were sealed before those range deletions, so it holds no write that follows one.
 func (l ErasureLog) clipRun(run manifest.Run, seenCount uint64) (manifest.Run, error) {
 	missedCount := l.Count - seenCount
 	if missedCount > uint64(len(l.Recent)) {
-		return nil, fmt.Errorf("the upload precedes %d erasures, of which %d are known", missedCount, len(l.Recent))
+		return nil, fmt.Errorf("the upload precedes %d range deletions, of which %d are known", missedCount, len(l.Recent))
 	}
 	for _, span := range l.Recent[len(l.Recent)-int(missedCount):] {
-		run = run.Erase(span)
+		run = run.CutSpan(span)
 	}
 	return run, nil
 }

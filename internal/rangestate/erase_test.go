@@ -9,7 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
-// deleteRange applies command as a replica does, and reports whether it erased.
+// deleteRange applies command as a replica does, and reports whether it deleted keys.
 func (r *testRange) deleteRange(deduplicator *Deduplicator, command DeleteRange, expected kv.Status) bool {
 	r.t.Helper()
 	status, next := ApplyDeleteRange(r.State, deduplicator, &command)
@@ -17,15 +17,12 @@ func (r *testRange) deleteRange(deduplicator *Deduplicator, command DeleteRange,
 		r.t.Fatalf("%+v has status %q, expected %q", command, status, expected)
 	}
 	if next != nil {
-		if _, isRecorded := deduplicator.FindOutcome(command.ID, command.Stamp); isRecorded {
-			r.t.Fatal("the erasure is recorded before its checkpoint")
-		}
-		deduplicator.RecordErasure(&command)
 		r.State = next
 	}
 	return next != nil
 }
 
+// newDeleteRange returns a command of format version 1.
 func newDeleteRange(sequence uint64, start, end keyspace.Key) DeleteRange {
 	return DeleteRange{Span: newSpan(start, end), ID: kv.OperationID{Sequence: sequence}, Stamp: 100, Horizon: 50}
 }
@@ -37,7 +34,7 @@ func TestDeleteRangeKeepsItsFirstOutcomeWhenBoundsChange(t *testing.T) {
 	whole := r.State
 	r.requireAccepted(Command{Split: &Split{Epoch: 1, Key: "m", ChildID: 9}})
 	if r.deleteRange(deduplicator, applied, kv.StatusOK) {
-		t.Error("a retry erased again")
+		t.Error("a retry deleted keys again")
 	}
 	r.deleteRange(deduplicator, refused, kv.StatusConditionFailed)
 	r.deleteRange(deduplicator, newDeleteRange(3, "m", "x"), kv.StatusWrongRange)
@@ -51,7 +48,7 @@ func TestDeleteRangeKeepsItsFirstOutcomeWhenBoundsChange(t *testing.T) {
 	r.deleteRange(deduplicator, newDeleteRange(6, "c", "d"), kv.StatusRetry)
 }
 
-func TestUploadIsClippedOnlyByLaterErasures(t *testing.T) {
+func TestUploadIsCutOnlyByLaterVersion1Deletions(t *testing.T) {
 	r, deduplicator := newTestRange(t), &Deduplicator{}
 	r.requireAccepted(Command{Seal: &Seal{Generation: 1}})
 	r.deleteRange(deduplicator, newDeleteRange(1, "b", "c"), kv.StatusOK)
@@ -69,7 +66,7 @@ func TestUploadIsClippedOnlyByLaterErasures(t *testing.T) {
 	}
 }
 
-func TestUploadIsRefusedOnceAnErasureIsForgotten(t *testing.T) {
+func TestUploadIsRefusedOnceAVersion1DeletionIsForgotten(t *testing.T) {
 	for _, erasureCount := range []uint64{MaxRecentErasureCount, MaxRecentErasureCount + 1} {
 		r, deduplicator := newTestRange(t), &Deduplicator{}
 		r.requireAccepted(Command{Seal: &Seal{Generation: 1}})

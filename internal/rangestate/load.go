@@ -27,6 +27,10 @@ func (s *State) applyLoadManifest(load *LoadManifest, index keyspace.LogIndex) e
 			return err
 		}
 	}
+	if s.Manifest.Deletions.OverlapsSpan(load.Span, 0) {
+		// The pending pairs hold only deleted keys, and an upload of them in progress needs the deletions replaced here.
+		s.Pending = nil
+	}
 	s.Manifest = s.Manifest.ReplaceSpan(load.Span, load.Manifest)
 	if load.Span.Start == s.Descriptor.Span.Start {
 		s.Descriptor.IsManualBoundary = load.IsManualBoundary

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
@@ -28,12 +29,10 @@ type Capture struct {
 	View       View
 }
 
-// BoundaryChange is a committed split, merge or erasure at which apply is paused. Each changes the spans of the hot references.
+// BoundaryChange is a committed split or merge at which apply is paused.
 type BoundaryChange struct {
 	Position consensus.Position
 	Result   rangestate.Result
-	// Erasure is set if the range keeps its bounds and loses the keys of a span.
-	Erasure *rangestate.DeleteRange
 }
 
 // BeginCheckpoint captures the applied state. The caller runs one checkpoint of a replica at a time, and releases the view.
@@ -68,7 +67,17 @@ func (r *Replica) GetHot() HotTier { return r.hot }
 
 // InstallHot switches to a durable hot list, which includes the oldest flushedCount memtables. It takes over the caller's hold on hot.
 func (r *Replica) InstallHot(hot HotTier, flushedCount int) {
-	r.dropOldestMemtables(flushedCount)
+	applied := r.hot.Version.GetDeletions()
+	if r.replaceHot(hot, flushedCount); applied.GetLast() > r.durableDeletions.GetLast() {
+		// These range deletions were applied while the list was being written.
+		r.hot.Version = hot.Version.AttachDeletions(engine.PruneDeletions(applied, hot.Version.GetReferences()))
+	}
+}
+
+func (r *Replica) replaceHot(hot HotTier, flushedCount int) {
+	if r.dropOldestMemtables(flushedCount); hot.Version != nil {
+		r.durableDeletions = hot.Version.GetDeletions()
+	}
 	if r.hot.Version != nil {
 		r.hot.Version.Release()
 	}
@@ -100,18 +109,14 @@ func (c *Checkpoint) MergeDeduplication(right *Checkpoint) error {
 
 // FinishBoundaryChange resumes apply from the durable checkpoint of a BoundaryChange. It takes over the caller's hold on hot.
 func (r *Replica) FinishBoundaryChange(checkpoint *Checkpoint, hot HotTier) {
-	result, isErasure, load := r.boundaryChange.Result, r.boundaryChange.Erasure != nil, r.load
+	result := r.boundaryChange.Result
 	result.State = checkpoint.State
 	r.boundaryChange = nil
 	r.loadData(checkpoint, hot)
 	entry, _ := r.group.GetNextCommitted()
 	r.unappliedBytes -= int64(len(entry.Data))
 	r.group.MarkApplied(nil)
-	if isErasure {
-		r.load = load
-	} else {
-		r.abandonLatches()
-	}
+	r.abandonLatches()
 	if callback := r.takeProposal(checkpoint.Applied).callback; callback != nil {
 		callback(result, nil)
 	}
@@ -163,7 +168,7 @@ func (r *Replica) loadCheckpoint(checkpoint *Checkpoint, hot HotTier) {
 func (r *Replica) loadData(checkpoint *Checkpoint, hot HotTier) {
 	deduplicator, err := decodeDeduplicator(checkpoint.Deduplication)
 	r.requireSuccess(err)
-	r.InstallHot(hot, len(r.memtables))
+	r.replaceHot(hot, len(r.memtables))
 	r.setState(checkpoint.State)
 	r.applied, r.deduplicator, r.load = checkpoint.Applied, *deduplicator, loadSampler{}
 }
@@ -184,6 +189,6 @@ func (r *Replica) Suspend() {
 // Destroy frees the memory and tables of a replica whose tombstone is durable.
 func (r *Replica) Destroy() {
 	r.Suspend()
-	r.InstallHot(HotTier{}, len(r.memtables))
+	r.replaceHot(HotTier{}, len(r.memtables))
 	r.state, r.boundaryChange, r.unappliedBytes = nil, nil, 0
 }

@@ -7,29 +7,10 @@ import (
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
 
-// maxQueuedErasureCount bounds the range deletions that a follower accepts while it applies one. Each costs a checkpoint that holds all unapplied entries,
-// so a follower that acknowledged them faster than it applies them would fall ever further behind, and delay the next split or election by minutes.
-const maxQueuedErasureCount = 4
-
-// admitErasure reports whether a follower accepts entry, which is a command. The leader sends a refused one again.
-func (r *Replica) admitErasure(entry *consensus.Entry) bool {
-	if r.boundaryChange == nil || r.boundaryChange.Erasure == nil || r.hasEntry(consensus.Position{Index: entry.Index, Term: entry.Term}) {
-		return true
-	}
-	if command, err := rangestate.DecodeCommand(entry.Data); err != nil || command.DeleteRange == nil {
-		return true
-	}
-	if r.queuedErasureCount == maxQueuedErasureCount {
-		return false
-	}
-	r.queuedErasureCount++
-	return true
-}
-
 // proposeDeleteRange logs an admitted call of kind kv.KindDeleteRange.
 func (r *Replica) proposeDeleteRange(call *kv.Call) {
 	command := &rangestate.DeleteRange{
-		Span: call.GetSpan(), Epoch: call.Epoch, ID: call.ID, Stamp: call.Stamp, ShouldPurge: true,
+		Span: call.GetSpan(), Epoch: call.Epoch, ID: call.ID, Stamp: call.Stamp, IsNumbered: true, ShouldPurge: true,
 		Horizon: kv.NewStamp(r.host.GetTime().Add(-r.options.DeduplicationWindow)),
 	}
 	r.ProposeCommand(&rangestate.Command{DeleteRange: command}, func(_ rangestate.Result, err error) {
@@ -47,7 +28,7 @@ func (r *Replica) proposeDeleteRange(call *kv.Call) {
 }
 
 // restartLatches makes the conditional writes in span read their keys again, after the end of the log. Their outcomes will follow
-// the erasure in the log, so they must not rest on a value from before it. A lookup in progress names the old latch and is ignored.
+// the range deletion in the log, so they must not rest on a value from before it. A lookup in progress names the old latch and is ignored.
 func (r *Replica) restartLatches(span keyspace.Span) {
 	for i, latch := range r.latches {
 		if span.Contains(latch.key) {
@@ -58,29 +39,42 @@ func (r *Replica) restartLatches(span keyspace.Span) {
 	}
 }
 
-// applyDeleteRange pauses apply until the host has flushed the memtables and clipped the hot references, which needs only the local disk (I5).
+// applyDeleteRange changes only memory. Like a write, it is replayed from the log until a checkpoint includes it.
 func (r *Replica) applyDeleteRange(position consensus.Position, command *rangestate.DeleteRange) {
-	r.queuedErasureCount = max(r.queuedErasureCount-1, 0)
 	status, next := rangestate.ApplyDeleteRange(r.state, &r.deduplicator, command)
-	if next != nil {
-		r.boundaryChange = &BoundaryChange{Position: position, Result: rangestate.Result{State: next}, Erasure: command}
-		r.host.StartBoundaryChange(r.boundaryChange)
-		return
-	}
 	r.markApplied(position, nil)
+	if next != nil {
+		r.setState(next)
+		r.deleteLocalSpan(command.Span)
+		r.host.NotifyChange()
+	}
 	if callback := r.takeProposal(position).callback; callback != nil {
 		callback(rangestate.Result{}, (&kv.Response{Status: status}).GetError())
 	}
 }
 
-// AdvancePastErasure turns a capture that was taken at the pause into the checkpoint after the erasure.
-func (c *Checkpoint) AdvancePastErasure(change *BoundaryChange) error {
-	deduplicator, err := decodeDeduplicator(c.Deduplication)
-	if err != nil {
-		return err
+func (r *Replica) deleteLocalSpan(span keyspace.Span) {
+	for i := range r.memtables {
+		memtable := &r.memtables[i]
+		if memtable.DeleteSpan(span); span == r.state.Descriptor.Span {
+			memtable.deletedBytes = memtable.GetDataBytes()
+		}
 	}
-	deduplicator.RecordErasure(change.Erasure)
-	c.Deduplication = deduplicator.AppendEncoded(nil)
-	c.AdvancePast(change, change.Result.State)
-	return nil
+	// A flush in progress may be turning a memtable into a table.
+	if version := r.hot.Version; len(version.GetReferences())+len(r.memtables) > 0 {
+		r.hot.Version = version.AttachDeletions(version.GetDeletions().Add(span))
+	}
+}
+
+// HasUnsavedDeletions reports whether the hot tables have range deletions that no checkpoint includes.
+func (r *Replica) HasUnsavedDeletions() bool {
+	return r.hot.Version.GetDeletions().GetLast() > r.durableDeletions.GetLast()
+}
+
+// GetDurableHot is GetHot as of the last checkpoint. An edit of the stored list starts from it, so that the list never
+// reflects a log entry that the rest of the checkpoint lacks.
+func (r *Replica) GetDurableHot() HotTier {
+	hot := r.hot
+	hot.Version = hot.Version.AttachDeletions(r.durableDeletions)
+	return hot
 }

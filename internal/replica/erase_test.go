@@ -6,42 +6,21 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
-// finishErasure completes the range deletion that the host is applying, and reports whether there was one.
-func (h *fakeHost) finishErasure() bool {
-	change := h.GetBoundaryChange()
-	if change == nil {
-		return false
-	}
-	capture := h.BeginCheckpoint()
-	defer capture.View.Release()
-	if err := capture.Checkpoint.AdvancePastErasure(change); err != nil {
-		h.group.t.Fatal(err)
-	}
-	h.FinishBoundaryChange(&capture.Checkpoint, h.group.newHotTier())
-	h.group.runUntilIdle()
-	return true
-}
-
-func TestSlowFollowersHoldBackRangeDeletions(t *testing.T) {
-	const deletionCount = 20
+func TestRangeDeletionsApplyWithoutACheckpoint(t *testing.T) {
 	runLedGroup(t, func(g *testGroup) {
-		var last *kv.Call
-		for range deletionCount {
+		for range 20 {
+			g.a.submitRequest(g.newPut("a", "value"))
+			g.requireResponse(g.a.submitRequest(newGet("a")), kv.StatusOK, "value")
 			request := g.newPut("a", "")
-			request.Kind, request.Value, request.End, request.Epoch = kv.KindDeleteRange, nil, []byte("b"), g.a.GetState().Descriptor.Epoch
-			last = g.a.submitRequest(request)
-			g.a.finishErasure()
+			request.Kind, request.Value, request.End = kv.KindDeleteRange, nil, []byte("b")
+			g.requireResponse(g.a.submitRequest(request), kv.StatusOK, "")
+			g.requireResponse(g.a.submitRequest(newGet("a")), kv.StatusNotFound, "")
 		}
-		// The follower learns of the first commit with the second deletion, which it has accepted by then.
-		if lag, limit := int(g.a.GetApplied().Index-g.b.GetApplied().Index), maxQueuedErasureCount+2; lag > limit {
-			t.Fatalf("the leader applied %d entries more than its followers, expected at most %d", lag, limit)
-		}
-		for range 2 * deletionCount {
-			g.broadcastCommit(g.a)
-			for _, host := range g.listHosts() {
-				host.finishErasure()
+		g.broadcastCommit(g.a)
+		for _, host := range g.listHosts() {
+			if host.GetApplied() != g.a.GetApplied() || !host.HasUnsavedDeletions() {
+				t.Errorf("replica %d is at %v, expected %v with unsaved deletions", host.id, host.GetApplied(), g.a.GetApplied())
 			}
 		}
-		g.requireResponse(last, kv.StatusOK, "")
 	})
 }

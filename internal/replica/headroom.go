@@ -117,9 +117,6 @@ func (r *Replica) admitEntries(entries []consensus.Entry, commitIndex keyspace.L
 		// Commands use space, but never wait for it: Seal and CommitUpload are what frees it.
 		entry := &entries[i]
 		isCommand := !rangestate.IsWriteBatch(entry.Data)
-		if isCommand && !r.admitErasure(entry) {
-			return i
-		}
 		if r.host.AdmitAppend(int64(len(entry.Data))) || isCommand {
 			continue
 		}

@@ -63,7 +63,7 @@ type Host interface {
 	StartDigest(id rangestate.DigestID, view View)
 	// StartSnapshot sends a snapshot and calls ReportSnapshot.
 	StartSnapshot(to keyspace.Replica)
-	// StartBoundaryChange makes a split, merge or erasure durable and calls FinishBoundaryChange.
+	// StartBoundaryChange makes a split or merge durable and calls FinishBoundaryChange.
 	StartBoundaryChange(change *BoundaryChange)
 	// NotifyChange reports a new state or leader.
 	NotifyChange()

@@ -16,6 +16,8 @@ type memtable struct {
 	accountedBytes int64
 	// isCaptured is set once a checkpoint is flushing the memtable, which then takes no more writes.
 	isCaptured bool
+	// deletedBytes is the data that the memtable had at the last deletion of the whole range.
+	deletedBytes int64
 }
 
 // memtableList is newest first. Each memtable holds writes of one generation, all inside the replica's span.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
@@ -40,7 +41,7 @@ type Replica struct {
 	isRemoved bool
 	// groupNumber counts the times that group was reset.
 	groupNumber uint32
-	// boundaryChange pauses apply until the split, merge or erasure is durable.
+	// boundaryChange pauses apply until the split or merge is durable.
 	boundaryChange *BoundaryChange
 	// takeover is a leader's MessageTimeoutNow that the replica has not acted on yet.
 	takeover *consensus.Message
@@ -73,6 +74,8 @@ type Replica struct {
 	heartbeat       heartbeatTimer
 
 	hot HotTier
+	// durableDeletions are the range deletions of the stored hot list. hot.Version also has those applied since.
+	durableDeletions deletion.Map
 	// tableUsage caches the part of GetUsage that hot and state determine. It is zero after either has changed.
 	tableUsage Usage
 	// flushedBytes is the data of recent memtables, which the next will probably reach too.
@@ -82,8 +85,6 @@ type Replica struct {
 	strangers []keyspace.Replica
 	held      heldAppend
 	refused   refusedEntry
-	// queuedErasureCount estimates the range deletions behind the one that is being applied.
-	queuedErasureCount int
 	// deferredMembers are those whose probe waits for ResumeBacklog.
 	deferredMembers []keyspace.ReplicaID
 	// hasSentBacklog is set once the host admits a backlog, until a peer or the leader changes.

@@ -56,13 +56,17 @@ func (r *Replica) GetUsage() Usage {
 		references := r.hot.Version.GetReferences()
 		for i := range references {
 			reference := &references[i]
+			if reference.IsDeletedBy(r.hot.Version.GetDeletions()) {
+				continue
+			}
 			r.tableUsage.addSource(r.state, reference.Generation, reference.Span, reference.Bytes, time.Unix(0, reference.CreatedAt))
 		}
 	}
 	usage := r.tableUsage
 	usage.OperationCount = r.load.operationCount
 	for _, memtable := range r.memtables {
-		usage.addSource(r.state, memtable.GetGeneration(), r.state.Descriptor.Span, memtable.GetDataBytes(), memtable.createdAt)
+		byteCount := memtable.GetDataBytes() - memtable.deletedBytes
+		usage.addSource(r.state, memtable.GetGeneration(), r.state.Descriptor.Span, byteCount, memtable.createdAt)
 	}
 	if r.tableUsage.OpenBytes > 0 {
 		usage.OpenSince = r.tableUsage.OpenSince

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/history"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 // counterKey follows all other keys, and changes only by compare-and-swap until the final checks.
@@ -30,6 +32,21 @@ func (c *client) deleteSpan(span keyspace.Span, timeout time.Duration) {
 			c.recordOperation(key, o)
 		}
 	}
+	if c.process.Random().IntN(8) == 0 {
+		c.deleteUnusedSpans(span.Start, timeout)
+	}
+}
+
+// deleteUnusedSpans deletes enough spans without a key that their range rewrites its tables and prunes its deletions.
+func (c *client) deleteUnusedSpans(prefix keyspace.Key, timeout time.Duration) {
+	const spanCount = 70
+	c.coverage["bursts of range deletions"]++
+	_ = sched.RunParallel(c.process, spanCount, spanCount, func(index int) error {
+		span := keyspace.NewPrefixSpan(keyspace.Key(fmt.Sprintf("%s\x01unused/%02d/", prefix, index)))
+		request := kv.Request{Kind: kv.KindDeleteRange, Key: []byte(span.Start), End: []byte(span.End)}
+		c.executeRequest("delete unused range", request, timeout)
+		return nil
+	})
 }
 
 func (c *client) incrementCounter() {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -119,7 +120,7 @@ func (c *compactor) runCompactions(tasks []*task) {
 			}
 			packer.chooseBlockFormat(runBytes)
 			var inputEntryCount int64
-			sources[i].entries = inputs.newMergedIterator(sources[i].replaced, &inputEntryCount)
+			sources[i].entries = inputs.newMergedIterator(sources[i].replaced, t.state.Manifest.Deletions, &inputEntryCount)
 			t.err = packer.writeRun(t.state, sources[i], &t.command.CommitCompaction.Output)
 			markOverwrites(t.command.CommitCompaction.Output, inputEntryCount)
 		} else if t.err == nil {
@@ -239,13 +240,36 @@ func (it countingIterator) Next() bool {
 	return hasEntry
 }
 
+// joinFragments replaces adjacent references to one table by one that encloses them, so that the table is read once.
+// gaps holds the keys between them, which are not visible.
+func joinFragments(run manifest.Run) (joined manifest.Run, gaps deletion.Map) {
+	if len(run) == 1 {
+		return run, gaps
+	}
+	for _, reference := range run {
+		if last := len(joined) - 1; last >= 0 && joined[last].Table == reference.Table {
+			gaps = gaps.Add(keyspace.Span{Start: joined[last].Span.End, End: reference.Span.Start})
+			joined[last].Span.End = reference.Span.End
+		} else {
+			joined = append(joined, reference)
+		}
+	}
+	return joined, gaps
+}
+
 // newMergedIterator merges runs, newest first, and counts their entries in *inputEntryCount. It opens one table of each run at a time.
-func (r *inputReader) newMergedIterator(runs []manifest.Run, inputEntryCount *int64) table.Iterator {
+func (r *inputReader) newMergedIterator(
+	runs []manifest.Run, deletions deletion.Map, inputEntryCount *int64,
+) table.Iterator {
 	chunkBytes := r.options.ObjectSize / 2 / int64(max(maxInputRunCount, len(runs)))
 	iterators := make([]table.Iterator, len(runs))
 	for i, run := range runs {
-		entries := table.Concatenate(table.Forward, len(run), func(index int) (table.Iterator, error) {
-			return r.openReference(run[index], chunkBytes)
+		joined, gaps := joinFragments(run)
+		entries := table.Concatenate(table.Forward, len(joined), func(index int) (table.Iterator, error) {
+			reference := joined[index]
+			entries, err := r.openReference(reference, chunkBytes)
+			entries = gaps.Filter(entries, reference.Span, 0, table.Forward)
+			return deletions.Filter(entries, reference.Span, reference.Table.LastDeletion, table.Forward), err
 		})
 		iterators[i] = countingIterator{entries, inputEntryCount}
 	}

@@ -48,7 +48,7 @@ func planFullCompaction(m manifest.Manifest, span keyspace.Span) compactionPlan 
 // planCompaction returns the automatic compaction that a range needs, if any. Only the newest usableCount runs can be read.
 func planCompaction(state *rangestate.State, usableCount int, options Options) compactionPlan {
 	m, span := state.Manifest, state.Descriptor.Span
-	if usableCount == len(m.Runs) && usableCount <= maxInputRunCount && isMostlyDeleted(m) {
+	if usableCount == len(m.Runs) && usableCount <= maxInputRunCount && (isMostlyDeleted(m) || hasManyRangeDeletions(m)) {
 		return planFullCompaction(m, span)
 	}
 	smallBytes, isOverLimit := options.ObjectSize/8, len(m.Runs) > options.MaxRunCount
@@ -185,6 +185,11 @@ func isMostlyDeleted(m manifest.Manifest) bool {
 	return tombstoneCount > 0 && 3*tombstoneCount >= entryCount
 }
 
+// hasManyRangeDeletions counts only those that a rewrite would make needless. The others wait for an upload.
+func hasManyRangeDeletions(m manifest.Manifest) bool {
+	return m.Deletions.IsRewriteDue(0) && m.PruneDeletions().Deletions.IsRewriteDue(m.GetBytes())
+}
+
 // findRewriteSpan returns the span in which runs must be rewritten to become one. At both ends it leaves out
 // the tables of the oldest run that no newer run overlaps, unless they are smaller than smallBytes.
 func findRewriteSpan(runs []manifest.Run, smallBytes int64) keyspace.Span {
@@ -206,7 +211,7 @@ func planReclaim(m manifest.Manifest, isSparse func(manifest.ObjectID) bool) com
 	for index, run := range m.Runs {
 		for i := range run {
 			if isSparse(run[i].Table.Object) {
-				// The parts that erasures left of a table become one table again.
+				// The parts that cuts left of a table become one table again.
 				span := run[i].Span
 				for j := i + 1; j < len(run) && run[j].Table == run[i].Table; j++ {
 					span.End = run[j].Span.End

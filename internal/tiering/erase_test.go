@@ -15,6 +15,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/table"
 )
 
 const householdCount = 20
@@ -139,10 +140,13 @@ func TestErasedBytesLeaveTheBucketWithoutAnOperator(t *testing.T) {
 	})
 }
 
-func TestSnapshotSendsFragmentedTableOnce(t *testing.T) {
+func TestSnapshotCarriesRangeDeletions(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{NodeCount: 4, Settings: []string{"repair_delay=1s", "zone_repair_delay=1s"}}, func(c *nodetest.Cluster) {
 		putReadings(c, 0)
+		c.TierAll()
+		putReadings(c, 1)
 		c.DeleteRange(getHouseholdSpan(3))
+		c.PutValue("new", "h/03/0/1")
 		c.DeleteRange(getHouseholdSpan(7))
 		var holders []*nodetest.Member
 		for _, member := range c.Nodes {
@@ -159,8 +163,12 @@ func TestSnapshotSendsFragmentedTableOnce(t *testing.T) {
 		})
 		view, _ := holders[0].GetHost().AcquireView(keyspace.FirstUserRangeID)
 		defer view.Release()
-		if references := view.Hot.GetReferences(); len(references) != 3 || references[0].Offset != references[2].Offset {
-			t.Errorf("the new replica has the references %+v, expected three parts of one table", references)
+		for key, expected := range map[string]table.Presence{
+			"h/03/0/0": table.Absent, "h/07/1/0": table.Absent, "h/03/0/1": table.Present, "h/04/0/0": table.Present,
+		} {
+			if _, presence, err := view.Hot.Get([]byte(key)); presence != expected || err != nil {
+				t.Errorf("the new replica has %q with presence %d and error %v, expected %d", key, presence, err, expected)
+			}
 		}
 		c.RequireContents()
 	})

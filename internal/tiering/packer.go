@@ -73,6 +73,7 @@ type unstoredTable struct {
 
 // runSource is the input of one new run.
 type runSource struct {
+	// entries respects exactly the range deletions of the state that is passed to writeRun.
 	entries table.Iterator
 	// older holds the runs below the new one. A tombstone is kept only if they can hold its key (I3).
 	older            manifest.Manifest
@@ -121,6 +122,7 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 				Table: manifest.Table{Offset: int64(p.buffer.Len()), OldestGeneration: source.oldestGeneration},
 				Span:  keyspace.Span{Start: keyspace.Key(key)},
 			}
+			open.Table.LastDeletion = state.Manifest.Deletions.GetLast()
 		}
 		if isTombstone {
 			open.Table.TombstoneCount++

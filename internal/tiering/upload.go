@@ -90,7 +90,8 @@ func (u *uploader) writeUpload(packer *packer, view nodeapi.View) (*rangestate.C
 		return nil, nil
 	}
 	upload := &rangestate.CommitUpload{Epoch: state.Descriptor.Epoch, Pairs: state.Pending, ErasureCount: state.Erasures.Count}
-	entries := u.Engine.NewIterator(engine.SelectPending(view.Hot.GetReferences(), state.Pending), state.Descriptor.Span, table.Forward)
+	references := engine.SelectPending(view.Hot.GetReferences(), state.Pending)
+	entries := u.Engine.NewIterator(references, view.Hot.GetDeletions(), state.Descriptor.Span, table.Forward)
 	err := packer.writeRun(state, runSource{entries: entries, older: state.Manifest, oldestGeneration: state.Pending[0].Generation}, &upload.Run)
 	if readErr := entries.GetError(); readErr != nil {
 		u.Host.ReportHotError(state.Descriptor.ID, readErr)

@@ -87,7 +87,8 @@ func hashContent(store *engine.Store, view nodeapi.View, pair rangestate.Pair) (
 			sources = append(sources, memtable.NewIterator(pair.Span, table.Forward))
 		}
 	}
-	sources = append(sources, store.NewIterator(engine.SelectPending(view.Hot.GetReferences(), []rangestate.Pair{pair}), pair.Span, table.Forward))
+	references := engine.SelectPending(view.Hot.GetReferences(), []rangestate.Pair{pair})
+	sources = append(sources, store.NewIterator(references, view.Hot.GetDeletions(), pair.Span, table.Forward))
 	result := contentHash{Pair: pair}
 	entries := table.Merge(table.Forward, sources...)
 	for entries.Next() {
