@@ -27,21 +27,25 @@ const (
 	// disabledAddress turns a listener off.
 	disabledAddress = "off"
 	minMemoryLimit  = 128 << 20
+	// defaultUserCacheTimeout bounds both the delay of a revocation and the outage of the system range that no user notices.
+	defaultUserCacheTimeout = 5 * time.Minute
+	minUserCacheTimeout     = 5 * time.Second
 )
 
 // nodeOptions is the configuration of `tierkv node`.
 type nodeOptions struct {
-	node          node.Config
-	s3            objstore.S3Config
-	dataDirectory string
-	listenAddress string
-	respAddress   string
-	httpAddress   string
-	tlsFiles      certificate.Files
-	isInsecure    bool
-	shutdownDelay time.Duration
-	logLevel      string
-	logFormat     string
+	node             node.Config
+	s3               objstore.S3Config
+	dataDirectory    string
+	listenAddress    string
+	respAddress      string
+	httpAddress      string
+	tlsFiles         certificate.Files
+	isInsecure       bool
+	shutdownDelay    time.Duration
+	userCacheTimeout time.Duration
+	logLevel         string
+	logFormat        string
 
 	// resolve parses these into the fields above.
 	configPath, join, memoryLimit, diskLimit string
@@ -58,10 +62,13 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.tlsFiles.CA, "tls-ca", "", "PEM `file` of the cluster's certificate authorities; turns on TLS and authentication on all listeners")
 	flags.StringVar(&o.tlsFiles.Certificate, "tls-cert", "", "PEM `file` of this node's certificate")
 	flags.StringVar(&o.tlsFiles.Key, "tls-key", "", "PEM `file` of this node's private key")
+	flags.DurationVar(&o.userCacheTimeout, "user-cache-timeout", defaultUserCacheTimeout,
+		"longest `duration` for which users are served without confirmation by the system range; 0 means no limit")
 	flags.BoolVar(&o.isInsecure, "insecure", false, "allow listeners outside loopback without TLS and authentication")
 	flags.StringVar(&o.join, "join", "", "comma-separated `addresses` of nodes of the cluster; may include this node")
 	flags.StringVar(&o.node.Zone, "zone", "", "`name` of the failure domain; a range's replicas go to distinct zones")
-	flags.StringVar(&o.memoryLimit, "memory-limit", settings.FormatSize(node.DefaultMemoryLimit), "`size` of the process's memory")
+	flags.StringVar(&o.memoryLimit, "memory-limit", settings.FormatSize(node.DefaultMemoryLimit),
+		"`size` of the process's memory; lowered to 90% of the machine's or the cgroup's")
 	flags.StringVar(&o.diskLimit, "disk-limit", "", "`size` of the data directory (default: the cluster setting disk_limit)")
 	flags.IntVar(&o.node.WorkerCount, "workers", 0, "`count` of Raft workers (default: derived from the usable cores)")
 	flags.DurationVar(&o.node.BatchInterval, "batch-interval", 0, "least `duration` between two batches of a Raft worker; trades latency for fewer syncs and packets")
@@ -101,6 +108,8 @@ func (o *nodeOptions) resolveValues(flags *pflag.FlagSet) error {
 		return errors.New("--s3-bucket is required; `tierkv dev` runs a local cluster with its own object store")
 	case o.isInsecure && o.hasTLS():
 		return errors.New("--insecure contradicts --tls-ca, --tls-cert and --tls-key")
+	case o.userCacheTimeout != 0 && o.userCacheTimeout < minUserCacheTimeout:
+		return fmt.Errorf("--user-cache-timeout is %s, expected 0 or at least %s", o.userCacheTimeout, minUserCacheTimeout)
 	case o.shutdownDelay < 0:
 		return fmt.Errorf("--shutdown-delay is %s, expected 0 or more", o.shutdownDelay)
 	case o.node.BatchInterval < 0 || o.node.BatchInterval > node.MaxBatchInterval:

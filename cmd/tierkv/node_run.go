@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/curlew-grid/tierkv/internal/auth"
@@ -44,6 +45,7 @@ type nodeListeners struct {
 
 // runNode serves until ctx ends or the node fails. It releases nothing: the node is crash-only, and the process ends next.
 func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) error {
+	ignoreHangups(logger)
 	certificates, err := openNodeCertificates(options, logger)
 	if err != nil {
 		return err
@@ -52,17 +54,20 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	if err != nil {
 		return err
 	}
+	if options.node.MemoryLimit, err = fitMemoryLimit(options.node.MemoryLimit, measureMemory(), logger); err != nil {
+		return err
+	}
 	startHeapManager(ctx, options.node.MemoryLimit)
 	disk, err := vfs.OpenOS(options.dataDirectory)
 	if err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
-	if err := node.ClaimDirectory(disk); err != nil {
-		return fmt.Errorf("--data-dir %s: %w", options.dataDirectory, err)
-	}
-	store, err := openObjectStore(options.s3, logger)
+	store, err := openObjectStore(options.s3, node.IsDirectoryClaimed(disk), logger)
 	if err != nil {
 		return err
+	}
+	if err := node.ClaimDirectory(disk); err != nil {
+		return fmt.Errorf("--data-dir %s: %w", options.dataDirectory, err)
 	}
 	var relay transport.Relay
 	var newTLSConfig func() *tls.Config
@@ -86,7 +91,7 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	logger.Info("listening", "address", options.listenAddress, "resp_address", options.respAddress, "http_address", options.httpAddress, "tls", listeners.hasTLS, "version", version.GetBuild().Release)
 
 	statusPage := newStatusPage(running, rpc.NewNodeDialer(certificates), options.node.Address)
-	switch err := serveNode(ctx, running, listeners, statusPage, options.shutdownDelay, logger); {
+	switch err := serveNode(ctx, running, listeners, statusPage, options, logger); {
 	case errors.Is(err, node.ErrDecommissioned):
 		logger.Info("stopping", "reason", err)
 		return nil
@@ -104,27 +109,36 @@ func openNodeListeners(options *nodeOptions, certificates *certificate.Source) (
 	if options.listenAddress == options.node.Address {
 		listenFlagName = "--address"
 	}
+	var fileLimit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
+		return listeners, fmt.Errorf("read the limit of open files: %w", err)
+	}
 	for _, current := range []struct {
 		flagName, address string
 		listener          *net.Listener
 		protocols         []string // ALPN
+		// fileDivisor sets the listener's share of the descriptors. Half remain for files and outgoing connections.
+		fileDivisor uint64
 	}{
-		{listenFlagName, options.listenAddress, &listeners.node, []string{"h2"}},
-		{"--resp-address", options.respAddress, &listeners.resp, nil},
-		{"--http-address", options.httpAddress, &listeners.http, []string{"http/1.1"}},
+		{listenFlagName, options.listenAddress, &listeners.node, []string{"h2"}, 4},
+		{"--resp-address", options.respAddress, &listeners.resp, nil, 5},
+		{"--http-address", options.httpAddress, &listeners.http, []string{"http/1.1"}, 20},
 	} {
 		if current.address == disabledAddress && current.listener != &listeners.node {
 			continue
 		}
 		resolved, err := resolveListenAddress(current.address, options.isAnyHostAllowed())
-		if err != nil {
+		if _, mayBeTransient := errors.AsType[*net.DNSError](err); mayBeTransient {
+			return listeners, fmt.Errorf("%s: %w", current.flagName, err)
+		} else if err != nil {
 			return listeners, newUsageError("%s: %w", current.flagName, err)
 		}
 		socket, err := net.ListenTCP("tcp", resolved)
 		if err != nil {
 			return listeners, fmt.Errorf("%s: %w", current.flagName, err)
 		}
-		*current.listener = server.LimitConnections(socket, server.MaxConnectionCount)
+		maxCount := min(fileLimit.Cur/current.fileDivisor, server.MaxConnectionCount)
+		*current.listener = server.LimitConnections(socket, int(maxCount))
 		if listeners.hasTLS {
 			*current.listener = tls.NewListener(*current.listener, certificates.NewServerConfig(current.protocols...))
 		}
@@ -132,22 +146,29 @@ func openNodeListeners(options *nodeOptions, certificates *certificate.Source) (
 	return listeners, nil
 }
 
-// openObjectStore fails on a wrong bucket or credentials, but not on an outage, which must not keep a node from starting (I5).
-func openObjectStore(config objstore.S3Config, logger *slog.Logger) (objstore.Store, error) {
+// openObjectStore fails on a wrong bucket, but not on an outage, which must not keep a node from starting (I5).
+// Denied access may be such an outage, so it stops only a node's first start.
+func openObjectStore(config objstore.S3Config, hasStartedBefore bool, logger *slog.Logger) (objstore.Store, error) {
 	store, err := objstore.OpenBucket(sched.NewReal(), config)
 	if err != nil {
 		return nil, newUsageError("%w", err)
 	}
-	if err := store.CheckBucket(time.Now().Add(bucketCheckTimeout)); errors.Is(err, objstore.ErrMisconfigured) {
+	err = store.CheckBucket(time.Now().Add(bucketCheckTimeout))
+	response, hasResponse := errors.AsType[*awshttp.ResponseError](err)
+	isDenied := hasResponse && response.HTTPStatusCode() == http.StatusForbidden
+	switch isMisconfigured := errors.Is(err, objstore.ErrMisconfigured); {
+	case isMisconfigured && !isDenied:
 		return nil, newUsageError("bucket %s: %w", config.Bucket, err)
-	} else if err != nil {
+	case isMisconfigured && !hasStartedBefore:
+		return nil, fmt.Errorf("bucket %s: %w", config.Bucket, err)
+	case err != nil:
 		logger.Warn("object storage is unavailable; starting without it", "error", err)
 	}
 	return store, nil
 }
 
 // serveNode returns the first failure of the node or a listener. When ctx ends, it hands over leadership, drains requests and returns nil.
-func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners, statusPage http.Handler, shutdownDelay time.Duration, logger *slog.Logger) error {
+func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners, statusPage http.Handler, options *nodeOptions, logger *slog.Logger) error {
 	failures := make(chan error, 4)
 	watchTask := func(task func() error) {
 		go func() {
@@ -156,13 +177,16 @@ func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners,
 			}
 		}()
 	}
-	httpServer := server.NewHTTP(running.GetMetrics(), running.IsReady, statusPage)
 	var authenticator *auth.Authenticator
 	if listeners.hasTLS {
-		authenticator = auth.NewAuthenticator(running.GetUsers)
+		authenticator = startAuthenticator(running, options.userCacheTimeout)
+	}
+	served := servedNode{running, authenticator}
+	httpServer := server.NewHTTP(running.GetMetrics(), served.IsReady, statusPage)
+	if listeners.hasTLS {
 		server.RestrictHTTP(httpServer, authenticator, logger)
 	}
-	grpcServer := server.NewGRPC(ctx, running, authenticator)
+	grpcServer := server.NewGRPC(ctx, served, authenticator)
 	watchTask(running.Wait)
 	watchTask(func() error { return grpcServer.Serve(listeners.node) })
 	if listeners.http != nil {
@@ -184,7 +208,7 @@ func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners,
 	case <-ctx.Done():
 	}
 	logger.Info("handing over leadership before stopping")
-	drainTime := time.Now().Add(shutdownDelay)
+	drainTime := time.Now().Add(options.shutdownDelay)
 	running.HandOverLeadership(time.Now().Add(handoverTimeout))
 	time.Sleep(time.Until(drainTime))
 	drainRESP()

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/access"
 	"github.com/curlew-grid/tierkv/internal/certificate"
@@ -20,13 +21,19 @@ const tokenPrefix = "tkv_"
 // NewToken returns a token with 130 random bits.
 func NewToken() string { return tokenPrefix + rand.Text() }
 
-// UserSource returns a node's cached users and their version, which is zero until the node is in a cluster. It must not block.
-type UserSource func() (users access.Users, version system.Version)
+// UserSource is a node's copy of the users. Its methods must not block.
+type UserSource interface {
+	// GetUsers returns the users and their version, which is zero until the node is in a cluster.
+	GetUsers() (users access.Users, version system.Version)
+	// GetSystemStateAge returns how old a change can be that a later GetUsers lacks.
+	GetSystemStateAge() (age time.Duration, isKnown bool)
+}
 
 // Authenticator finds callers among the users that a node has cached. It is thread-safe.
 type Authenticator struct {
-	getUsers UserSource
-	cache    atomic.Pointer[versionedIndex]
+	source UserSource
+	maxAge time.Duration
+	cache  atomic.Pointer[versionedIndex]
 }
 
 type versionedIndex struct {
@@ -34,11 +41,20 @@ type versionedIndex struct {
 	version system.Version
 }
 
-// NewAuthenticator returns an Authenticator that follows every change of getUsers.
-func NewAuthenticator(getUsers UserSource) *Authenticator { return &Authenticator{getUsers: getUsers} }
+// NewAuthenticator returns an Authenticator that follows every change of source, and accepts only nodes and root
+// while source is older than maxAge. A maxAge of zero accepts any age.
+func NewAuthenticator(source UserSource, maxAge time.Duration) *Authenticator {
+	return &Authenticator{source: source, maxAge: maxAge}
+}
+
+// HasCurrentUsers reports whether the node has every change of the users that is older than maxAge.
+func (a *Authenticator) HasCurrentUsers() bool {
+	age, isKnown := a.source.GetSystemStateAge()
+	return a.maxAge == 0 || isKnown && age <= a.maxAge
+}
 
 func (a *Authenticator) getIndex() *versionedIndex {
-	users, version := a.getUsers()
+	users, version := a.source.GetUsers()
 	index := a.cache.Load()
 	if index == nil || index.version != version {
 		index = &versionedIndex{access.NewIndex(users), version}
@@ -83,7 +99,7 @@ func (c *Caller) WithAuthorizationHeader(value string) *Caller {
 	return c.WithToken(token)
 }
 
-// Authenticate returns the caller's current rights. Its errors have kv.StatusUnauthenticated, or kv.StatusRetry while the node knows no users.
+// Authenticate returns the caller's current rights. Its errors have kv.StatusUnauthenticated, or kv.StatusRetry while the node has no current users.
 func (c *Caller) Authenticate() (*access.Principal, error) {
 	if c.isNode {
 		return access.NodePrincipal, nil
@@ -91,6 +107,7 @@ func (c *Caller) Authenticate() (*access.Principal, error) {
 	if c.tokenHash == nil && c.userName == "" {
 		return nil, kv.NewError(kv.StatusUnauthenticated, "a client certificate or a token is required")
 	}
+	isCurrent := c.authenticator.HasCurrentUsers() || c.userName == access.RootUser
 	index := c.authenticator.getIndex()
 	var principal *access.Principal
 	if c.tokenHash != nil {
@@ -99,6 +116,10 @@ func (c *Caller) Authenticate() (*access.Principal, error) {
 		principal = index.FindByName(c.userName)
 	}
 	switch {
+	case !isCurrent && index.version != 0:
+		return nil, kv.NewError(kv.StatusRetry,
+			"the system range has not confirmed this node's users since its start or within --user-cache-timeout (%s)",
+			c.authenticator.maxAge)
 	case principal != nil && c.tokenHash == nil && principal.IsCertificateRevoked(c.issueTime):
 		return nil, kv.NewError(kv.StatusUnauthenticated,
 			"the client certificate was issued before user %q was deleted; create a new one", c.userName)

@@ -24,3 +24,9 @@ func ClaimDirectory(disk vfs.FS) error {
 	}
 	return vfs.ReplaceFile(disk, claimMarker, nil)
 }
+
+// IsDirectoryClaimed reports whether ClaimDirectory has marked a data directory.
+func IsDirectoryClaimed(disk vfs.FS) bool {
+	names, _ := disk.ListDirectory(".") // ClaimDirectory reports the error.
+	return slices.Contains(names, claimMarker)
+}

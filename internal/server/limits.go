@@ -2,10 +2,7 @@ package server
 
 import (
 	"context"
-	"net"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/encoding"
@@ -20,48 +17,10 @@ import (
 )
 
 const (
-	// MaxConnectionCount bounds the open connections of one listener.
-	MaxConnectionCount = 16_384
 	// transferTimeout is the time that a client has to send a unary request, or an HTTP request, and to accept an HTTP response.
 	transferTimeout = 30 * time.Second
 	maxHeaderSize   = 64 << 10
 )
-
-// LimitConnections returns a listener that closes new connections while maxCount are open.
-// A listener that stopped accepting instead would leave clients waiting in the kernel's queue.
-func LimitConnections(listener *net.TCPListener, maxCount int64) net.Listener {
-	return &limitedListener{TCPListener: listener, maxCount: maxCount}
-}
-
-type limitedListener struct {
-	*net.TCPListener
-	maxCount  int64
-	openCount atomic.Int64
-}
-
-func (l *limitedListener) Accept() (net.Conn, error) {
-	for {
-		connection, err := l.AcceptTCP()
-		if err != nil {
-			return nil, err
-		}
-		counted := &countedConnection{TCPConn: connection, release: sync.OnceFunc(func() { l.openCount.Add(-1) })}
-		if l.openCount.Add(1) <= l.maxCount {
-			return counted, nil
-		}
-		_ = counted.Close()
-	}
-}
-
-type countedConnection struct {
-	*net.TCPConn
-	release func()
-}
-
-func (c *countedConnection) Close() error {
-	c.release()
-	return c.TCPConn.Close()
-}
 
 type requestTimerKey struct{}
 

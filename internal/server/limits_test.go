@@ -76,6 +76,11 @@ func TestConnectionsAboveTheLimitAreClosed(t *testing.T) {
 		t.Errorf("the second connection read %v, expected its end", err)
 	}
 	_ = first.Close()
+	idle := dialListener()
+	(<-accepted).(*countedConnection).activeAt.Add(-2 * int64(evictableIdleTime))
 	dialListener()
 	_ = (<-accepted).Close()
+	if _, err := idle.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("the idle connection read %v, expected its end", err)
+	}
 }

@@ -1,0 +1,45 @@
+package auth
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/access"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+type agedUsers struct {
+	age     time.Duration
+	isKnown bool
+}
+
+func (agedUsers) GetUsers() (access.Users, system.Version) {
+	return access.Users{{Name: "alice", Tokens: []access.TokenHash{access.HashToken("token")}}}, 1
+}
+
+func (u agedUsers) GetSystemStateAge() (time.Duration, bool) { return u.age, u.isKnown }
+
+func TestStaleUsersAreRefusedExceptRoot(t *testing.T) {
+	for _, test := range []struct {
+		source   agedUsers
+		maxAge   time.Duration
+		expected kv.Status
+	}{
+		{agedUsers{time.Minute, true}, time.Minute, kv.StatusOK},
+		{agedUsers{time.Minute + 1, true}, time.Minute, kv.StatusRetry},
+		{agedUsers{}, time.Minute, kv.StatusRetry},
+		{agedUsers{}, 0, kv.StatusOK},
+	} {
+		authenticator := NewAuthenticator(test.source, test.maxAge)
+		root := &Caller{authenticator: authenticator, userName: access.RootUser}
+		for _, caller := range []*Caller{{authenticator: authenticator, userName: "alice"}, root.WithToken("token")} {
+			if _, err := caller.Authenticate(); kv.GetStatus(err) != test.expected {
+				t.Errorf("%+v gave %v", test, err)
+			}
+		}
+		if _, err := root.Authenticate(); err != nil {
+			t.Errorf("%+v gave root %v", test, err)
+		}
+	}
+}
