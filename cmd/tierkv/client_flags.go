@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -87,6 +88,12 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 		return newUsageError("--endpoints: %w", err)
 	}
 	defer clusterRouter.Close()
+	var mayHaveEffect atomic.Bool
+	clusterRouter.ObserveEffects(func(request *kv.Request) {
+		if !isTieringRequest(request) {
+			mayHaveEffect.Store(true)
+		}
+	})
 	defer context.AfterFunc(command.Context(), clusterRouter.Close)()
 	current := invocation{router: clusterRouter, credentials: credentials, isJSON: f.isJSON, output: command.OutOrStdout()}
 	connectDeadline := time.Now().Add(cmp.Or(f.timeout, connectTimeout))
@@ -102,8 +109,8 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 	if kv.GetStatus(err) == kv.StatusRetry && command.Name() != "status" && command.Context().Err() == nil {
 		err = fmt.Errorf("%w\nRun 'tierkv status' for the cause", err)
 	}
-	// Code 3 promises that nothing changed. A backup only causes uploads, which change no key, range or setting.
-	if getExitCode(err) == exitUnavailable && clusterRouter.MayHaveEffect() && command.Parent().Name() != "backup" {
+	// Code 3 promises that nothing changed.
+	if getExitCode(err) == exitUnavailable && mayHaveEffect.Load() {
 		return &exitError{fmt.Errorf("%w\nAll or part of the command may have taken effect", err), exitOutcomeUnknown}
 	}
 	return err

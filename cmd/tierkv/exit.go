@@ -3,8 +3,10 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 )
 
 const (
@@ -50,4 +52,9 @@ func getExitCode(err error) int {
 	default:
 		return exitUnavailable
 	}
+}
+
+// isTieringRequest reports whether request only moves data between tiers, which changes no key, range or setting.
+func isTieringRequest(request *kv.Request) bool {
+	return strings.HasPrefix(request.Method, "tiering.") || request.Method == nodeapi.EvictSpan.Name
 }

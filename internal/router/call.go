@@ -25,13 +25,14 @@ func (r *Router) executeOperation(operation *Operation) {
 		completed.Wait(time.Time{})
 	}
 	isChange := operation.Request.Kind.IsWrite() || operation.isMethod() && !operation.isReadOnly
-	if operation.attempts.isAmbiguous || isChange && operation.Response.Status == kv.StatusOK {
-		r.mayHaveEffect.Store(true)
+	if r.observeEffect != nil && isChange && (operation.attempts.isAmbiguous || operation.Response.Status == kv.StatusOK) {
+		r.observeEffect(&operation.Request)
 	}
 }
 
-// MayHaveEffect reports whether any Execute or method call so far has changed the cluster, or may have.
-func (r *Router) MayHaveEffect() bool { return r.mayHaveEffect.Load() }
+// ObserveEffects passes observe each request of Execute or a method call that took effect, or may have.
+// It must precede the router's first use, and observe must be thread-safe.
+func (r *Router) ObserveEffects(observe func(*kv.Request)) { r.observeEffect = observe }
 
 // CallRange runs a range method on the leader of the range that owns key. Like the other calls, it retries transient failures
 // until deadline, and its errors wrap a *kv.Error: after a timeout, StatusRetry if no attempt had an effect, else StatusUnknown.

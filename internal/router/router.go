@@ -45,7 +45,8 @@ type Router struct {
 	hasCancellations   atomic.Bool
 	hasSeenRejection   atomic.Bool // of credentials or the release, on any connection
 	isClosed           atomic.Bool
-	mayHaveEffect      atomic.Bool // of a blocking call
+
+	observeEffect func(*kv.Request)
 
 	// Every operation reads these two maps, so they are replaced under mutex and never modified. connections holds the newest one to each address.
 	nodeAddresses atomic.Pointer[map[keyspace.NodeID]string]
