@@ -107,7 +107,7 @@ type referencedPart struct {
 func addParts(parts map[manifest.ObjectID][]referencedPart, m manifest.Manifest) {
 	for reference := range m.ListReferences() {
 		if known, isCandidate := parts[reference.Table.Object]; isCandidate {
-			parts[reference.Table.Object] = append(known, referencedPart{*reference, reference.IsPartlyErased})
+			parts[reference.Table.Object] = append(known, referencedPart{*reference, m.HasDeletedKeys(reference)})
 		}
 	}
 }

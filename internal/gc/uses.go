@@ -47,7 +47,7 @@ func listObjectUses(m manifest.Manifest) (uses []objectUse) {
 	for reference := range m.ListReferences() {
 		uses = append(uses, objectUse{
 			Object: reference.Table.Object, ObjectSize: reference.Table.ObjectSize, Bytes: reference.Bytes,
-			IsPartlyErased: reference.IsPartlyErased, IsPartial: reference.Bytes < reference.Table.ObjectSize,
+			IsPartlyErased: m.HasDeletedKeys(reference), IsPartial: reference.Bytes < reference.Table.ObjectSize,
 		})
 	}
 	return uses

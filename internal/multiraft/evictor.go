@@ -14,13 +14,21 @@ import (
 
 const evictTimeout = 5 * time.Second
 
-// countExpired returns how many of the oldest references state allows to be evicted and were created at or before cutoff.
-func countExpired(references []engine.Reference, state *rangestate.State, cutoff int64) int {
-	if len(references) == 0 || references[len(references)-1].CreatedAt > cutoff {
+// retentionWindow holds the creation times, in Unix nanoseconds, of the tables that stay. The zero value keeps none.
+// It has an end because a table from a clock that was years ahead would keep all newer ones too.
+type retentionWindow struct{ start, end int64 }
+
+func (w retentionWindow) isExpired(createdAt int64) bool {
+	return createdAt <= w.start || createdAt > w.end
+}
+
+// countExpired returns how many of the oldest references state allows to be evicted and were created outside window.
+func countExpired(references []engine.Reference, state *rangestate.State, window retentionWindow) int {
+	if len(references) == 0 || !window.isExpired(references[len(references)-1].CreatedAt) {
 		return 0
 	}
 	count, evictableCount := 0, engine.CountEvictable(references, state)
-	for count < evictableCount && references[len(references)-1-count].CreatedAt <= cutoff {
+	for count < evictableCount && window.isExpired(references[len(references)-1-count].CreatedAt) {
 		count++
 	}
 	return count
@@ -33,17 +41,18 @@ func (m *Manager) runEvictor() {
 		if !m.evictionSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval)) && idle.ShouldSkip(m) {
 			continue
 		}
-		cutoff := m.Scheduler.Now().Add(-m.System.GetSystemState().Settings.HotRetention).UnixNano()
-		usage := m.measureTierUsage()
+		now, retention := m.Scheduler.Now().UnixNano(), int64(m.System.GetSystemState().Settings.HotRetention)
+		window := retentionWindow{start: now - retention, end: now + min(retention, math.MaxInt64-now)}
+		usage, hasExpired := m.measureTierUsage(window)
 		// Evicted tables count as stored until the file system has freed them, which can take seconds.
 		use := m.measureDiskUse()
 		use.storedBytes -= m.engine.GetReleasedBytes()
 		if byteCount := m.getEvictionTarget(use); byteCount > 0 {
-			cutoff = max(cutoff, m.findEvictionCutoff(byteCount))
+			window.start = max(window.start, m.findEvictionCutoff(byteCount))
 		}
 		var evictedBytes int64
-		if usage.evictableSince <= cutoff {
-			evictedBytes, _ = m.evictTables(cutoff, func(s *slot) bool { return s.usage.evictableSince <= cutoff })
+		if hasExpired || usage.evictableSince <= window.start {
+			evictedBytes, _ = m.evictTables(window, func(s *slot) bool { return s.usage.hasExpired(window) })
 		}
 		m.budget.backlogBytes.Store(usage.backlogBytes)
 		m.pendingBytes.Store(usage.pendingBytes)
@@ -64,7 +73,7 @@ func (m *Manager) findEvictionCutoff(byteCount int64) int64 {
 		references := s.replica.GetHot().Version.GetReferences()
 		// A table goes only with all older ones, whose creation times may be later if they came from another clock.
 		createdAt := int64(math.MinInt64)
-		for _, reference := range slices.Backward(references[len(references)-countExpired(references, s.replica.GetState(), math.MaxInt64):]) {
+		for _, reference := range slices.Backward(references[len(references)-countExpired(references, s.replica.GetState(), retentionWindow{}):]) {
 			createdAt = max(createdAt, reference.CreatedAt)
 			bytesByTime[createdAt] += reference.Bytes
 		}
@@ -77,18 +86,18 @@ func (m *Manager) findEvictionCutoff(byteCount int64) int64 {
 	return math.MaxInt64
 }
 
-// evictTables evicts the tables up to cutoff in the replicas that have data and that isSelected accepts.
-func (m *Manager) evictTables(cutoff int64, isSelected func(s *slot) bool) (evictedBytes int64, hasReachedAll bool) {
+// evictTables evicts the tables outside window in the replicas that have data and that isSelected accepts.
+func (m *Manager) evictTables(window retentionWindow, isSelected func(s *slot) bool) (evictedBytes int64, hasReachedAll bool) {
 	var slots, staleSlots []*slot
 	m.visitSelectedSlots(isSelected, func(s *slot) {
 		if s.replica.GetState() == nil {
 			return
 		}
 		references := s.replica.GetHot().Version.GetReferences()
-		if count := countExpired(references, s.replica.GetState(), cutoff); count > 0 {
+		if count := countExpired(references, s.replica.GetState(), window); count > 0 {
 			slots = append(slots, s)
 			// Only the durable state counts (I2), so an upload that no checkpoint records yet needs one first.
-			if countExpired(references, s.durableState, cutoff) < count {
+			if countExpired(references, s.durableState, window) < count {
 				staleSlots = append(staleSlots, s)
 			}
 		}
@@ -98,7 +107,7 @@ func (m *Manager) evictTables(cutoff int64, isSelected func(s *slot) bool) (evic
 		hasReachedAll = m.tryFlush(chunk) && hasReachedAll
 	}
 	busy := m.editHotLists(slots, func(s *slot, record *hotRecord) bool {
-		count := countExpired(record.References, s.durableState, cutoff)
+		count := countExpired(record.References, s.durableState, window)
 		evictedBytes += record.dropOldest(count)
 		return count > 0
 	})
@@ -131,7 +140,7 @@ func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
 		return kv.Empty{}, err
 	}
 	isEvicted := func() bool {
-		_, hasReachedAll := m.evictTables(math.MaxInt64, isSelected)
+		_, hasReachedAll := m.evictTables(retentionWindow{}, isSelected)
 		return hasReachedAll
 	}
 	if !m.waitUntil(evictTimeout, isEvicted) {
@@ -154,6 +163,10 @@ type tierUsage struct {
 	evictableSince int64
 }
 
+func (u *tierUsage) hasExpired(window retentionWindow) bool {
+	return u.evictableSince <= window.start || u.evictableSince != math.MaxInt64 && window.isExpired(u.evictableSince)
+}
+
 func (s *slot) refreshUsage() {
 	s.setScanFlag(scanUsage, false)
 	s.usage = tierUsage{evictableSince: math.MaxInt64}
@@ -172,9 +185,10 @@ func (s *slot) refreshUsage() {
 }
 
 // measureTierUsage brings every slot's usage up to date, and returns the sums of the bytes and the extremes of the other fields.
-func (m *Manager) measureTierUsage() tierUsage {
-	total := tierUsage{evictableSince: math.MaxInt64}
+func (m *Manager) measureTierUsage(window retentionWindow) (total tierUsage, hasExpired bool) {
+	total = tierUsage{evictableSince: math.MaxInt64}
 	addUsage := func(usage *tierUsage) {
+		hasExpired = hasExpired || usage.hasExpired(window)
 		total.backlogBytes += usage.backlogBytes
 		total.pendingBytes += usage.pendingBytes
 		total.evictableBytes += usage.evictableBytes
@@ -189,5 +203,5 @@ func (m *Manager) measureTierUsage() tierUsage {
 		s.refreshUsage()
 		addUsage(&s.usage)
 	})
-	return total
+	return total, hasExpired
 }

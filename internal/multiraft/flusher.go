@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/wal"
@@ -55,7 +54,7 @@ func (m *Manager) listDueFlushes() []flushCandidate {
 	if m.isWALOverBudget() {
 		forcedSequence, _ = m.log.GetOldestSegmentEnd()
 	}
-	idleSince := kv.NewStamp(m.Scheduler.Now().Add(-m.Tuning.IdleFlushAge))
+	idleSince := getPastStamp(m.Scheduler, m.Tuning.IdleFlushAge)
 	return m.listFlushCandidates(func(s *slot) bool {
 		return s.oldestSequence != 0 && s.oldestSequence <= forcedSequence ||
 			s.memtableBytes > m.Tuning.MaxMemtableSize || s.memtableBytes > 0 && s.lastPersistStamp < idleSince

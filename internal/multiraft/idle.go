@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
 const (
@@ -17,7 +16,7 @@ const (
 
 // recordActivity requires the mutex. The test avoids an atomic store for each event.
 func (w *worker) recordActivity() {
-	if stamp := int64(kv.NewStamp(w.now)); w.lastActivity.Load() != stamp {
+	if stamp := int64(w.getStamp()); w.lastActivity.Load() != stamp {
 		w.lastActivity.Store(stamp)
 	}
 }
@@ -31,7 +30,7 @@ func (s *slot) recordEvent() {
 
 // CountSkippableScans implements nodeapi.Host.
 func (m *Manager) CountSkippableScans() int {
-	now := int64(kv.NewStamp(m.Scheduler.Now()))
+	now := int64(getPastStamp(m.Scheduler, 0))
 	for _, w := range m.workers {
 		if now-w.lastActivity.Load() < idleDelay.Milliseconds() {
 			return 0
@@ -42,7 +41,7 @@ func (m *Manager) CountSkippableScans() int {
 
 // expireIdleRecords frees the deduplication records of the ranges whose writes have stopped.
 func (m *Manager) expireIdleRecords() {
-	idleSince := kv.NewStamp(m.Scheduler.Now().Add(-m.Tuning.DeduplicationWindow - m.Tuning.MaintenanceInterval))
+	idleSince := getPastStamp(m.Scheduler, m.Tuning.DeduplicationWindow+m.Tuning.MaintenanceInterval)
 	m.visitSelectedSlots(func(s *slot) bool { return s.mayHoldRecords && s.lastPersistStamp < idleSince }, func(s *slot) {
 		s.mayHoldRecords = false
 		s.replica.ExpireIdleRecords()

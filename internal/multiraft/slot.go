@@ -66,7 +66,7 @@ func (w *worker) addSlot(checkpoint *replica.Checkpoint, hot replica.HotTier) *s
 	m := w.manager
 	s := &slot{
 		worker: w, rangeID: checkpoint.RangeID, lease: sched.NewSemaphore(m.Scheduler, 1),
-		durableState: checkpoint.State, durableIndex: checkpoint.Applied.Index, lastPersistStamp: kv.NewStamp(w.now), mayNeedCompaction: true, mayHaveEmptyReferences: true,
+		durableState: checkpoint.State, durableIndex: checkpoint.Applied.Index, lastPersistStamp: w.getStamp(), mayNeedCompaction: true, mayHaveEmptyReferences: true,
 	}
 	s.replica = &s.inlineReplica
 	s.replica.Initialize(s, &m.replicaOptions, &w.pool, checkpoint, hot)
@@ -190,7 +190,7 @@ func (s *slot) Persist(hardState consensus.HardState, entries []consensus.Entry)
 	w := s.worker
 	w.record = appendLogUpdate(growForEntries(w.record, entries), logUpdate{rangeID: s.rangeID, replicaID: s.replica.GetID(), hardState: hardState, entries: entries})
 	s.oldestSequence, s.recentSequence = cmp.Or(s.oldestSequence, w.recordFloor), cmp.Or(s.recentSequence, w.recordFloor)
-	s.lastPersistStamp = kv.NewStamp(w.now)
+	s.lastPersistStamp = w.getStamp()
 }
 
 func (s *slot) AwaitSync(token replica.SyncToken) {

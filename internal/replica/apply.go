@@ -52,7 +52,10 @@ func (r *Replica) applyWrites(position consensus.Position, data []byte, scratch 
 		r.host.AddMemtableBytes(growth)
 	}
 	r.markApplied(position, nil)
-	if r.isLeader && r.takeProposal(position).callCount > 0 {
+	if !r.isLeader {
+		// This keeps the node's logical clock in step with the leader's, so that a failover expires no record early.
+		r.getFreshStamp()
+	} else if r.takeProposal(position).callCount > 0 {
 		r.completeWrites(statuses)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
 
@@ -15,7 +14,7 @@ func (r *Replica) EstimateRecordCount() int { return r.deduplicator.EstimateCoun
 func (r *Replica) ExpireRecords() {
 	if r.isLeader && !r.isSuspended {
 		r.proposeBatch()
-		r.group.Propose(rangestate.BeginWriteBatch(nil, kv.NewStamp(r.host.GetTime().Add(-r.options.DeduplicationWindow))))
+		r.group.Propose(rangestate.BeginWriteBatch(nil, r.getNextHorizon()))
 		r.host.ScheduleProcessing()
 		r.host.ScheduleTicks()
 	}

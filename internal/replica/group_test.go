@@ -264,6 +264,10 @@ func (a hostAdapter) IsConfirmed([]keyspace.NodeID) bool           { return !a.h
 func (a hostAdapter) AdmitProposal(int64) bool                     { return !a.h.isDiskFull }
 func (a hostAdapter) ScheduleProcessing()                          { a.h.isDirty = true }
 
+func (a hostAdapter) AdvanceStamp(minimum kv.Stamp) kv.Stamp {
+	return max(minimum, kv.NewStamp(a.h.group.now))
+}
+
 func (a hostAdapter) AdmitBacklog(_ keyspace.NodeID, _ int64, canWait bool) bool {
 	return !canWait || !a.h.isBacklogRefused
 }

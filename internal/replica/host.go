@@ -14,6 +14,8 @@ import (
 type Host interface {
 	// GetTime returns the time at which the current batch of events began.
 	GetTime() time.Time
+	// AdvanceStamp raises the node's logical clock to minimum, and returns its time. Clients take their stamps from that clock.
+	AdvanceStamp(minimum kv.Stamp) kv.Stamp
 	// GetJitter returns a random duration below limit.
 	GetJitter(limit time.Duration) time.Duration
 	// IsAlive reports whether a node is responsive. The local node is not while its disk is stalled.

@@ -111,7 +111,11 @@ func (r *Replica) HasWholeLog(member keyspace.Replica) bool {
 
 // getFreshStamp returns a stamp with a whole deduplication window ahead of it, even if an earlier leader's clock was ahead of this one's.
 func (r *Replica) getFreshStamp() kv.Stamp {
-	return max(kv.NewStamp(r.host.GetTime()), r.deduplicator.GetHorizon()+kv.Stamp(r.options.DeduplicationWindow.Milliseconds()))
+	return r.host.AdvanceStamp(r.deduplicator.GetHorizon() + kv.Stamp(r.options.DeduplicationWindow.Milliseconds()))
+}
+
+func (r *Replica) getNextHorizon() kv.Stamp {
+	return r.getFreshStamp() - kv.Stamp(r.options.DeduplicationWindow.Milliseconds())
 }
 
 func (r *Replica) addToBatch(call *kv.Call, kind rangestate.WriteKind) {
@@ -126,7 +130,7 @@ func (r *Replica) addToBatch(call *kv.Call, kind rangestate.WriteKind) {
 		return
 	}
 	if writes.batch = r.pool.Grow(writes.batch, size); writes.batchCount == 0 {
-		horizon := kv.NewStamp(r.host.GetTime().Add(-r.options.DeduplicationWindow))
+		horizon := r.getNextHorizon()
 		writes.batch = rangestate.BeginWriteBatch(writes.batch, horizon)
 	}
 	writes.batch = rangestate.AppendWrite(writes.batch, write)

@@ -203,7 +203,7 @@ func measureResponses(calls []*sessionCall) (count, size int) {
 }
 
 func (s *session) sendFrame(calls []*sessionCall, size int) error {
-	frame := beginFrame(s.scheduler.Now(), size)
+	frame := beginFrame(s.scheduler.GetLogicalClock().GetTime(s.scheduler.Now()), size)
 	var weight int64
 	for _, call := range calls {
 		frame.data = kv.AppendResponse(frame.data, call.Tag, &call.Response)

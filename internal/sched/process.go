@@ -8,12 +8,15 @@ import (
 
 // Process is the Scheduler of one simulated process. Sleep and Signal.Wait block the calling task, whichever process owns it.
 type Process struct {
-	simulation  *Simulation
-	name        string
-	random      *rand.Rand
-	clockOffset time.Duration
-	tasks       []*task
-	suspended   []*task // runnable, but the process is paused
+	simulation *Simulation
+	name       string
+	random     *rand.Rand
+	// startTime is what the process's clocks would have shown at the start of the simulation.
+	startTime    time.Time
+	logicalClock LogicalClock
+	clockOffset  time.Duration
+	tasks        []*task
+	suspended    []*task // runnable, but the process is paused
 
 	isPaused, isKilled, hasPanicked bool
 }
@@ -33,7 +36,10 @@ func (p *Process) GoAfter(delay time.Duration, run func()) {
 }
 
 // Now implements Scheduler.
-func (p *Process) Now() time.Time { return simulationStart.Add(p.simulation.elapsed + p.clockOffset) }
+func (p *Process) Now() time.Time { return p.startTime.Add(p.simulation.elapsed + p.clockOffset) }
+
+// GetLogicalClock implements Scheduler.
+func (p *Process) GetLogicalClock() *LogicalClock { return &p.logicalClock }
 
 // Random implements Scheduler.
 func (p *Process) Random() *rand.Rand { return p.random }
@@ -63,6 +69,11 @@ func (p *Process) GetSimulation() *Simulation { return p.simulation }
 
 // SetClockOffset makes the process's clock differ from simulated time by offset. Waits in progress keep their durations.
 func (p *Process) SetClockOffset(offset time.Duration) { p.clockOffset = offset }
+
+// SetWallClockError is SetClockOffset for the wall clock alone, so differences between results of Now are unaffected.
+func (p *Process) SetWallClockError(wallError time.Duration) {
+	p.startTime = addMonotonicReading(simulationStart.Add(wallError))
+}
 
 // Pause keeps the process's tasks from running until Resume.
 func (p *Process) Pause() { p.isPaused = true }

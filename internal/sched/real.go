@@ -15,8 +15,9 @@ type Real struct {
 	tasks    sync.WaitGroup
 	random   *rand.Rand
 	// handover, if set, passes a task to one of idleCount goroutines.
-	handover  chan func()
-	idleCount atomic.Int32
+	handover     chan func()
+	idleCount    atomic.Int32
+	logicalClock *LogicalClock
 }
 
 const maxIdleGoroutineCount = 64
@@ -28,7 +29,7 @@ func (runtimeSource) Uint64() uint64 { return rand.Uint64() }
 
 // NewReal returns a Scheduler that uses goroutines and the system clock.
 func NewReal() *Real {
-	return &Real{stopped: make(chan struct{}), random: rand.New(runtimeSource{})}
+	return &Real{stopped: make(chan struct{}), random: rand.New(runtimeSource{}), logicalClock: &LogicalClock{origin: time.Now()}}
 }
 
 // NewPermanent is NewReal for a scheduler that ends only with its process, and must not be stopped. Its waits share no lock.
@@ -70,6 +71,9 @@ func (r *Real) runTasks(task func()) {
 
 // Now implements Scheduler.
 func (r *Real) Now() time.Time { return time.Now() }
+
+// GetLogicalClock implements Scheduler.
+func (r *Real) GetLogicalClock() *LogicalClock { return r.logicalClock }
 
 // Random implements Scheduler.
 func (r *Real) Random() *rand.Rand { return r.random }

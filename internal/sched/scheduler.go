@@ -12,7 +12,10 @@ type Scheduler interface {
 	// Go starts a task.
 	Go(task func())
 	// Now returns the process's clock. Correctness never depends on it.
+	// Durations between its results are monotonic. A stored or converted result is wall time, which may be years ahead.
 	Now() time.Time
+	// GetLogicalClock returns the process's one LogicalClock.
+	GetLogicalClock() *LogicalClock
 	// Sleep blocks the calling task.
 	Sleep(duration time.Duration)
 	// Yield lets the other runnable tasks run first.

@@ -43,6 +43,8 @@ func NewSimulation(seed uint64) *Simulation {
 // NewProcess returns a Scheduler whose tasks can be killed or paused together.
 func (s *Simulation) NewProcess(name string) *Process {
 	process := &Process{simulation: s, name: name, random: rand.New(rand.NewPCG(s.random.Uint64(), s.random.Uint64()))}
+	process.SetWallClockError(0)
+	process.logicalClock.origin = process.Now()
 	s.processes = append(s.processes, process)
 	return process
 }

@@ -73,7 +73,8 @@ func (p *uploadPolicy) measureAges(leaders []nodeapi.ReplicaStatus, now time.Tim
 			}
 		}
 		if !since.IsZero() {
-			p.oldestWriteAt[key], ages[i] = since, now.Sub(since)
+			// A table's time is in the future if a clock was wrong, which must not postpone its upload.
+			p.oldestWriteAt[key], ages[i] = since, now.Sub(since).Abs()
 			maxAge = max(maxAge, ages[i])
 		}
 	}

@@ -1,0 +1,26 @@
+package multiraft
+
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// getStamp returns the logical time at which the current batch of events began.
+func (w *worker) getStamp() kv.Stamp {
+	return kv.NewStamp(w.manager.Scheduler.GetLogicalClock().GetTime(w.now))
+}
+
+// getPastStamp returns the logical time less age.
+func getPastStamp(scheduler sched.Scheduler, age time.Duration) kv.Stamp {
+	return kv.NewStamp(scheduler.GetLogicalClock().GetTime(scheduler.Now()).Add(-age))
+}
+
+func (s *slot) AdvanceStamp(minimum kv.Stamp) kv.Stamp {
+	stamp := s.worker.getStamp()
+	if scheduler := s.worker.manager.Scheduler; stamp < minimum {
+		scheduler.GetLogicalClock().AdvanceTime(scheduler.Now(), time.UnixMilli(int64(minimum)))
+	}
+	return max(stamp, minimum)
+}
