@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/placement"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 const (
@@ -138,6 +139,10 @@ func (c *coordinator) removeEvacuatedNodes(cluster *placement.Cluster) {
 }
 
 func (c *coordinator) handleReport(request reportRequest) (reportResponse, error) {
+	// Such a node must count as down, and would store the system state without the fields that it does not know.
+	if err := version.CheckCluster("the reporting node", request.ClusterVersion); err != nil {
+		return reportResponse{}, err
+	}
 	state := c.Host.GetSystemState()
 	if node, isMember := state.FindNode(request.NodeID); isMember && node.State != system.NodeDecommissioned {
 		if node.Address != request.Address || node.Zone != request.Zone {

@@ -54,8 +54,9 @@ var (
 // JoinRequest is the request of Join.
 type JoinRequest struct {
 	Node system.JoinNode `cbor:"1,keyasint"`
-	// PeerVersion lets the cluster refuse a node whose Raft frames it could not read.
-	PeerVersion int `cbor:"2,keyasint"`
+	// PeerVersion and ClusterVersion let the cluster refuse a node whose Raft frames it would discard.
+	PeerVersion    int `cbor:"2,keyasint"`
+	ClusterVersion int `cbor:"3,keyasint"`
 }
 
 // JoinResponse is the response of Join.
@@ -126,6 +127,7 @@ type reportRequest struct {
 	SystemVersion system.Version `cbor:"6,keyasint"`
 	// IsStateAwaited exempts the response from maxStateRate.
 	IsStateAwaited bool `cbor:"9,keyasint,omitempty"`
+	ClusterVersion int  `cbor:"10,keyasint"`
 }
 
 type reportResponse struct {

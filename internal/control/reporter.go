@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 const (
@@ -90,7 +91,7 @@ func (r *reporter) exchangeReport() (bool, error) {
 	reports, load := r.monitor.getMeasurements()
 	changes := r.listChanges(reports, now)
 	response, err := router.CallRange(r.Router, sendReport, keyspace.SystemKey, reportRequest{
-		NodeID: r.NodeID, Address: r.Address, Zone: r.Zone, Load: load, Ranges: changes,
+		NodeID: r.NodeID, Address: r.Address, Zone: r.Zone, Load: load, Ranges: changes, ClusterVersion: version.Cluster,
 		SystemVersion: r.Host.GetSystemState().Version, IsStateAwaited: r.isStateAwaited.Swap(false),
 	}, now.Add(reportTimeout))
 	if err != nil {

@@ -6,6 +6,7 @@
 package control
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -135,7 +136,8 @@ func (s *service) ensureCoordinator() *coordinator {
 }
 
 func (s *service) handleJoin(target nodeapi.RangeTarget, request JoinRequest) (JoinResponse, error) {
-	if err := version.CheckFormat("the peer protocol of the joining node", request.PeerVersion, version.Peer); err != nil {
+	peerErr := version.CheckFormat("the peer protocol of the joining node", request.PeerVersion, version.Peer)
+	if err := cmp.Or(peerErr, version.CheckCluster("the joining node", request.ClusterVersion)); err != nil {
 		return JoinResponse{}, kv.NewError(kv.StatusInvalid, "%v", err)
 	}
 	// A repeated request needs no proposal.

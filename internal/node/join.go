@@ -34,11 +34,24 @@ const (
 	probeTimeout = time.Second
 )
 
-// identity is written once, together with the first system state.
+// identity is written together with the first system state.
 type identity struct {
 	FormatVersion int                `cbor:"1,keyasint"`
 	ClusterID     keyspace.ClusterID `cbor:"2,keyasint"`
 	NodeID        keyspace.NodeID    `cbor:"3,keyasint"`
+}
+
+// upgradeIdentity marks the data directory of an older release before any replica writes to it,
+// so that the older release refuses it from then on.
+func (n *Node) upgradeIdentity(records map[string][]byte) error {
+	var stored identity
+	if err := codec.Unmarshal(records[identityKey], &stored); err != nil || stored.FormatVersion >= version.DataDirectory {
+		return err
+	}
+	n.environment.Logger.Info("upgrading the data directory", "from", stored.FormatVersion, "to", version.DataDirectory)
+	stored.FormatVersion = version.DataDirectory
+	records[identityKey] = codec.Marshal(stored)
+	return n.saveRecord(identityKey, records[identityKey])
 }
 
 func (n *Node) getDeadline(timeout time.Duration) time.Time {
@@ -70,7 +83,8 @@ func (n *Node) requestJoin(deadline time.Time) (control.JoinResponse, error) {
 		return control.JoinResponse{}, err
 	}
 	request := control.JoinRequest{
-		Node: system.JoinNode{Address: n.config.Address, Zone: n.config.Zone, Token: n.token, NextNodeID: state.NextNodeID}, PeerVersion: version.Peer,
+		Node:        system.JoinNode{Address: n.config.Address, Zone: n.config.Zone, Token: n.token, NextNodeID: state.NextNodeID},
+		PeerVersion: version.Peer, ClusterVersion: version.Cluster,
 	}
 	return router.CallRange(n.router, control.Join, keyspace.SystemKey, request, deadline)
 }

@@ -110,6 +110,9 @@ func (n *Node) openStores() error {
 	}
 	n.checkpoints = checkpoints
 	if records[identityKey] != nil {
+		if err := n.upgradeIdentity(records); err != nil {
+			return err
+		}
 		return n.startMember(records, false)
 	}
 	if err := n.checkNoReplicaFiles(); err != nil {

@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// formatVersion covers frames, the saved state and the records in the bucket.
-	formatVersion = version.Peer
+	// formatVersion covers the saved state and the records in the bucket. Frames have version.Peer.
+	formatVersion = version.Witness
 	// envelopeSize is the version and the checksum that start each of them.
 	envelopeSize    = 1 + 4
 	positionSize    = 4 + 8 + 8
-	frameHeaderSize = envelopeSize + 1 + len(keyspace.ClusterID{}) + 4 + 4 + positionSize
+	frameHeaderSize = envelopeSize + 1 + 1 + len(keyspace.ClusterID{}) + 4 + 4 + positionSize
 
 	versionWarningInterval = time.Minute
 )
@@ -54,17 +54,23 @@ type heartbeat struct {
 
 // sealEnvelope fills the first envelopeSize bytes of data. The checksum covers the rest of data and then payload.
 func sealEnvelope(data, payload []byte) []byte {
-	data[0] = formatVersion
+	return sealEnvelopeOfVersion(data, payload, formatVersion)
+}
+
+func sealEnvelopeOfVersion(data, payload []byte, number byte) []byte {
+	data[0] = number
 	binary.LittleEndian.PutUint32(data[1:], codec.ExtendChecksum(codec.ComputeChecksum(data[envelopeSize:]), payload))
 	return data
 }
 
-func openEnvelope(data []byte) ([]byte, error) {
+func openEnvelope(data []byte) ([]byte, error) { return openEnvelopeOfVersion(data, formatVersion) }
+
+func openEnvelopeOfVersion(data []byte, expected byte) ([]byte, error) {
 	if len(data) < envelopeSize {
 		return nil, fmt.Errorf("%w: %d bytes are too few for a version and a checksum", codec.ErrCorrupt, len(data))
 	}
-	if data[0] != formatVersion {
-		return nil, version.CheckFormat("the peer frame or record", int(data[0]), formatVersion)
+	if data[0] != expected {
+		return nil, version.CheckFormat("the peer frame or record", int(data[0]), int(expected))
 	}
 	if binary.LittleEndian.Uint32(data[1:]) != codec.ComputeChecksum(data[envelopeSize:]) {
 		return nil, fmt.Errorf("%w: checksum mismatch", codec.ErrCorrupt)
@@ -83,20 +89,23 @@ func readPosition(reader *codec.Reader) position {
 }
 
 func encodeFrameHeader(header frameHeader, payload []byte) []byte {
-	data := append(make([]byte, envelopeSize, frameHeaderSize), byte(header.kind))
+	data := append(make([]byte, envelopeSize, frameHeaderSize), byte(header.kind), version.Cluster)
 	data = append(data, header.clusterID[:]...)
 	data = binary.LittleEndian.AppendUint32(data, uint32(header.from))
 	data = binary.LittleEndian.AppendUint32(data, uint32(header.to))
-	return sealEnvelope(appendPosition(data, header.position), payload)
+	return sealEnvelopeOfVersion(appendPosition(data, header.position), payload, version.Peer)
 }
 
 func decodeFrame(frame []byte) (header frameHeader, payload []byte, err error) {
-	body, err := openEnvelope(frame)
+	body, err := openEnvelopeOfVersion(frame, version.Peer)
 	if err != nil {
 		return header, nil, err
 	}
 	reader := codec.NewReader(body)
 	header.kind = frameKind(reader.ReadUint8())
+	if err := version.CheckCluster("the sender", int(reader.ReadUint8())); err != nil && reader.GetError() == nil {
+		return header, nil, err
+	}
 	copy(header.clusterID[:], reader.ReadFixed(uint64(len(header.clusterID))))
 	header.from, header.to = keyspace.NodeID(reader.ReadUint32()), keyspace.NodeID(reader.ReadUint32())
 	header.position = readPosition(&reader)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 var samplePosition = position{Boot: boot{Number: 1, ID: 99}, Sequence: 7}
@@ -64,7 +65,7 @@ func FuzzHandleFrame(f *testing.F) {
 	f.Add(encodeFrame(header, codec.Marshal(heartbeat{Tick: 3, Address: "node2", Witnessed: samplePosition})))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if len(frame) >= envelopeSize {
-			frame = sealEnvelope(slices.Clone(frame), nil)
+			frame = sealEnvelopeOfVersion(slices.Clone(frame), nil, version.Peer)
 		}
 		if header, payload, err := decodeFrame(frame); err == nil && !bytes.Equal(encodeFrame(header, payload), frame) {
 			t.Fatalf("header %+v does not encode to its source", header)

@@ -12,11 +12,16 @@ import (
 const (
 	// Client covers client frames and the methods that they carry, between nodes too.
 	Client = 1
-	// Peer covers peer frames with their Raft messages and log entries, the saved boot history and the witness objects.
-	Peer = 1
-	// DataDirectory covers the contents of checkpoint and WAL records. It also changes with every other format of a data directory
+	// Cluster covers log entries, replicated state and the rules that apply the one to the other.
+	// Nodes that differ in it exchange no Raft messages, since their replicas would diverge.
+	Cluster = 2
+	// Peer covers peer frames with their Raft messages.
+	Peer = 2
+	// Witness covers the saved boot history and the witness objects.
+	Witness = 1
+	// DataDirectory covers the contents of checkpoint and WAL records. It also changes with Cluster and with every other format of a data directory
 	// except the cache, so that an older release refuses the directory at start and not when it first meets such a file.
-	DataDirectory = 1
+	DataDirectory = 2
 	// Log covers the files of the WAL and of the checkpoint store.
 	Log           = 1
 	Checkpoint    = 1
@@ -46,7 +51,8 @@ type Build struct {
 // GetBuild describes the running binary.
 func GetBuild() Build {
 	build := Build{Release: "(devel)", GoVersion: runtime.Version(), Formats: []Format{
-		{"client", Client}, {"peer", Peer}, {"data_directory", DataDirectory}, {"log", Log},
+		{"client", Client}, {"cluster", Cluster}, {"peer", Peer}, {"witness", Witness},
+		{"data_directory", DataDirectory}, {"log", Log},
 		{"checkpoint", Checkpoint}, {"deduplication", Deduplication}, {"table", Table}, {"cache", Cache}, {"backup", Backup}, {"overflow", Overflow},
 	}}
 	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
@@ -77,4 +83,12 @@ func CheckFormat(subject string, found, supported int) error {
 		return &UnsupportedError{Subject: subject, Found: found, Supported: supported}
 	}
 	return nil
+}
+
+// CheckCluster returns an *UnsupportedError unless found is Cluster. Zero stands for version 1, which sent no number.
+func CheckCluster(owner string, found int) error {
+	if found == Cluster {
+		return nil
+	}
+	return CheckFormat("the cluster protocol of "+owner, max(found, 1), Cluster)
 }
