@@ -18,6 +18,7 @@ func newInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Initialize a cluster, once",
 		Long: `Initialize a cluster on the first endpoint. The nodes that name it in --join then join by themselves.
+Every node in its --join must be running and confirm that it is in no cluster; init waits for that until --timeout.
 Writes are refused until three nodes have joined, unless replicas is 1.`,
 		Example: `  tierkv init --endpoints 10.0.0.1:7401 --set replicas=5 --set disk_limit=500GiB`,
 		Args:    cobra.NoArgs,

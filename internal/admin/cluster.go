@@ -19,6 +19,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/settings"
 	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 const (
@@ -29,15 +30,27 @@ const (
 	placementPausePerRange = 20 * time.Microsecond
 )
 
-// Initialize creates a cluster on the node at address. The other nodes then join by themselves; see WaitUntilReady.
+// Initialize creates a cluster on the node at address, once all its join addresses answer.
+// The other nodes then join by themselves; see WaitUntilReady.
 func Initialize(r *router.Router, address string, values settings.Settings, deadline time.Time) (keyspace.ClusterID, error) {
-	request, random := nodeapi.InitializeRequest{Settings: values}, r.GetScheduler().Random()
+	request := nodeapi.InitializeRequest{Settings: values, ClusterVersion: version.Cluster}
+	random := r.GetScheduler().Random()
 	binary.LittleEndian.PutUint64(request.ClusterID[:8], random.Uint64())
 	binary.LittleEndian.PutUint64(request.ClusterID[8:], random.Uint64())
-	if _, err := router.CallAddress(r, nodeapi.Initialize, address, request, deadline); err != nil {
-		return keyspace.ClusterID{}, fmt.Errorf("initialize the node at %s: %w", address, err)
+	for ; ; r.GetScheduler().Sleep(pollInterval) {
+		response, err := router.CallAddress(r, nodeapi.Initialize, address, request, deadline)
+		if err == nil && response.Obstacle != "" {
+			// An attempt that the deadline interrupts would have an unknown outcome.
+			if !limitDeadline(r, deadline, nodeTimeout).Equal(deadline) {
+				continue
+			}
+			err = kv.NewError(kv.StatusRetry, "%s", response.Obstacle)
+		}
+		if err != nil {
+			return keyspace.ClusterID{}, fmt.Errorf("initialize the node at %s: %w", address, err)
+		}
+		return request.ClusterID, nil
 	}
-	return request.ClusterID, nil
 }
 
 // WaitUntilReady waits until at least nodeCount members answer, and every range has a leader and all its replicas.

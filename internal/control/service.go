@@ -8,10 +8,12 @@ package control
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/version"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,6 +29,8 @@ import (
 
 const (
 	proposalTimeout = 10 * time.Second
+	// addressProbeTimeout is below a joining node's first timeout, so that it learns the reason of a refusal.
+	addressProbeTimeout = 1500 * time.Millisecond
 	// versionWaitTimeout bounds one attempt of WaitSystemVersion, because a handler does not learn that its caller has left.
 	versionWaitTimeout  = time.Second
 	versionPollInterval = 10 * time.Millisecond
@@ -146,12 +150,32 @@ func (s *service) handleJoin(target nodeapi.RangeTarget, request JoinRequest) (J
 			return JoinResponse{NodeID: state.Nodes[index].ID, State: state}, nil
 		}
 	}
+	if err := s.checkAddressOwner(&request.Node); err != nil {
+		return JoinResponse{}, err
+	}
 	state, result, err := s.proposeCommand(system.Command{JoinNode: &request.Node})
 	if err != nil {
 		return JoinResponse{}, err
 	}
 	s.Logger.Info("node joined", "member", result.NodeID, "address", request.Node.Address, "zone", request.Node.Zone)
 	return JoinResponse{NodeID: result.NodeID, State: state}, nil
+}
+
+// checkAddressOwner requires that the joining process itself answers at its address.
+// Only that proves that an earlier member has left the address (I13).
+func (s *service) checkAddressOwner(node *system.JoinNode) error {
+	deadline := s.Scheduler.Now().Add(addressProbeTimeout)
+	owner, err := router.CallAddress(s.Router, nodeapi.IdentifyProcess, node.Address, s.Address, deadline)
+	switch {
+	case err != nil:
+		return kv.NewError(kv.StatusFailed, "node %d cannot reach --address %s: %v", s.NodeID, node.Address, err)
+	case owner.Token == node.Token:
+		return nil
+	case owner.NodeID != 0:
+		return fmt.Errorf("--address %s belongs to running node %d of cluster %s", node.Address, owner.NodeID, owner.ClusterID)
+	default:
+		return fmt.Errorf("--address %s belongs to another process", node.Address)
+	}
 }
 
 // changeState commits a command that the coordinator should act on at once.

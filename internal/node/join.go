@@ -1,10 +1,10 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/bootstrap"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/control"
@@ -15,7 +15,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
 	"github.com/curlew-grid/tierkv/internal/version"
 )
@@ -30,8 +29,6 @@ const (
 const (
 	// joinTimeout doubles with each attempt, so that hundreds of joining nodes do not repeat requests that are only queued.
 	joinTimeout, maxJoinDoublingCount = 2 * time.Second, 3
-	// probeTimeout is how long Initialize waits for a join address to say whether it is in a cluster.
-	probeTimeout = time.Second
 )
 
 // identity is written together with the first system state.
@@ -90,29 +87,37 @@ func (n *Node) requestJoin(deadline time.Time) (control.JoinResponse, error) {
 }
 
 // initializeCluster creates a cluster whose two ranges have their only replica here. Placement adds replicas as nodes join.
-func (n *Node) initializeCluster(request nodeapi.InitializeRequest) (kv.Empty, error) {
+func (n *Node) initializeCluster(request nodeapi.InitializeRequest) (response nodeapi.InitializeResponse, err error) {
+	// The settings of another release would lack this one's defaults.
+	if err := version.CheckCluster("the init command", request.ClusterVersion); err != nil {
+		return response, err
+	}
 	if request.ClusterID == (keyspace.ClusterID{}) || request.Settings.Replicas == 0 {
-		return kv.Empty{}, kv.NewError(kv.StatusInvalid, "the request lacks a cluster ID or settings")
+		return response, kv.NewError(kv.StatusInvalid, "the request lacks a cluster ID or settings")
 	}
-	if n.member.Load() == nil {
-		if err := n.checkNoOtherCluster(request.ClusterID); err != nil {
-			return kv.Empty{}, err
-		}
+	firstNode := system.Node{Address: n.config.Address, Zone: n.config.Zone, Token: n.token}
+	state := system.NewState(request.ClusterID, firstNode, request.Settings)
+	createCluster := func() error {
+		return n.becomeMember(system.FirstNodeID, state, slices.Concat(
+			listRangeChanges(keyspace.SystemRangeID, keyspace.SystemSpan, state),
+			listRangeChanges(keyspace.FirstUserRangeID, keyspace.UserSpan, nil)))
 	}
-	state := system.NewState(request.ClusterID, system.Node{Address: n.config.Address, Zone: n.config.Zone, Token: n.token}, request.Settings)
-	changes := slices.Concat(listRangeChanges(keyspace.SystemRangeID, keyspace.SystemSpan, state), listRangeChanges(keyspace.FirstUserRangeID, keyspace.UserSpan, nil))
-	return kv.Empty{}, n.becomeMember(system.FirstNodeID, state, changes)
+	if n.member.Load() != nil {
+		return response, createCluster()
+	}
+	response.Obstacle, err = n.bootstrap.CreateCluster(request.ClusterID, createCluster)
+	return response, err
 }
 
-// checkNoOtherCluster keeps a repeated init from making a second cluster out of a node that has not joined the first one yet.
-func (n *Node) checkNoOtherCluster(clusterID keyspace.ClusterID) error {
-	return sched.RunParallel(n.environment.Scheduler, len(n.config.Join), len(n.config.Join), func(index int) error {
-		status, err := router.CallAddress(n.router, nodeapi.GetNodeStatus, n.config.Join[index], kv.Empty{}, n.getDeadline(probeTimeout))
-		if err == nil && status.NodeID != 0 && status.ClusterID != clusterID {
-			return fmt.Errorf("the cluster is already initialized: the node at %s is in cluster %s", status.Address, status.ClusterID)
-		}
-		return nil
-	})
+// getMembership fails once the node is stopping, since its disk may then hold an identity that it has not started.
+func (n *Node) getMembership() (nodeapi.ProcessIdentity, error) {
+	if m := n.member.Load(); m != nil {
+		return nodeapi.ProcessIdentity{ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID}, nil
+	}
+	if n.failure.IsResolved() {
+		return nodeapi.ProcessIdentity{}, kv.NewError(kv.StatusRetry, "the node at %s is stopping", n.config.Address)
+	}
+	return nodeapi.ProcessIdentity{HasRetiredFiles: n.retirementNotice.Load() != nil}, nil
 }
 
 func listRangeChanges(rangeID keyspace.RangeID, span keyspace.Span, systemState *system.State) []checkpoint.Change {
@@ -129,7 +134,7 @@ func (n *Node) becomeMember(nodeID keyspace.NodeID, state *system.State, changes
 	defer n.joinMutex.Unlock()
 	if m := n.member.Load(); m != nil {
 		if m.identity.ClusterID != state.ClusterID {
-			return fmt.Errorf("the cluster is already initialized: the node at %s is in cluster %s", n.config.Address, m.identity.ClusterID)
+			return bootstrap.NewInitializedError(n.config.Address, m.identity.ClusterID)
 		}
 		return nil
 	}

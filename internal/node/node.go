@@ -14,6 +14,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/access"
 	"github.com/curlew-grid/tierkv/internal/ballast"
+	"github.com/curlew-grid/tierkv/internal/bootstrap"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/directory"
@@ -50,6 +51,7 @@ type Node struct {
 	token system.Token
 	// joinMutex orders Initialize and the result of a join request.
 	joinMutex *sched.Mutex
+	bootstrap *bootstrap.Guard
 	// startupMethods are served until member is set.
 	startupMethods *nodeapi.Registry
 	member         atomic.Pointer[member]
@@ -71,11 +73,14 @@ func Start(config Config, environment Environment) (*Node, error) {
 	for i := range n.token {
 		n.token[i] = byte(scheduler.Random().Uint32())
 	}
-	n.registerMethods(n.startupMethods)
 	n.router = router.New(router.Options{
 		Scheduler: scheduler, Dialer: environment.Dialer, Endpoints: config.Join, Directory: directory.New(),
 		Local: n, LocalAddress: config.Address, GetAddress: n.getAddress,
 	})
+	n.bootstrap = &bootstrap.Guard{
+		Router: n.router, Address: config.Address, JoinAddresses: config.Join, Token: n.token, GetMembership: n.getMembership,
+	}
+	n.registerMethods(n.startupMethods)
 	if err := n.openDataDirectory(); errors.Is(err, codec.ErrCorrupt) {
 		n.retireIdentity(err)
 	} else if err != nil {
@@ -234,7 +239,7 @@ func (n *Node) checkAddressee(m *member, request *kv.Request) error {
 		if _, isServed := n.startupMethods.FindHandler(request.Kind, request.Method); !isServed || request.NodeID != 0 {
 			return kv.NewError(kv.StatusRetry, "%s", n.DescribeWait())
 		}
-		if request.Method != nodeapi.GetNodeStatus.Name && n.retirementNotice.Load() != nil {
+		if request.Method == nodeapi.Initialize.Name && n.retirementNotice.Load() != nil {
 			return kv.NewError(kv.StatusFailed, "%s", n.DescribeWait())
 		}
 	case request.ClusterID != keyspace.ClusterID{} && request.ClusterID != m.identity.ClusterID:

@@ -14,6 +14,7 @@ import (
 // registerMethods adds the methods that a node serves with or without an identity.
 func (n *Node) registerMethods(methods *nodeapi.Registry) {
 	nodeapi.RegisterNodeMethod(methods, nodeapi.Initialize, n.initializeCluster)
+	nodeapi.RegisterNodeMethod(methods, nodeapi.IdentifyProcess, n.bootstrap.IdentifyProcess)
 	nodeapi.RegisterNodeMethod(methods, nodeapi.GetNodeStatus, n.getStatus)
 }
 

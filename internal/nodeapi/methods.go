@@ -24,10 +24,10 @@ var (
 	TransferLeadership = kv.Method[TransferRequest, kv.Empty]{Name: "range.transfer_leadership"}
 )
 
-// Node methods. A node that has not joined a cluster serves only Initialize and GetNodeStatus.
+// Node methods. A node that has not joined a cluster serves only Initialize, IdentifyProcess and GetNodeStatus.
 var (
-	// Initialize creates a cluster on a node that has none. It fails if this node or one of its reachable join addresses belongs to another cluster.
-	Initialize = kv.Method[InitializeRequest, kv.Empty]{Name: "node.initialize"}
+	// Initialize creates a cluster on a node that has none. Package bootstrap has the conditions.
+	Initialize = kv.Method[InitializeRequest, InitializeResponse]{Name: "node.initialize"}
 	// GetNodeStatus needs no quorum.
 	GetNodeStatus = kv.Method[kv.Empty, NodeStatus]{Name: "node.get_status", IsReadOnly: true}
 	// EvictSpan drops this node's uploaded hot tables and cached blocks of the ranges that overlap the span.
@@ -70,8 +70,15 @@ type TransferRequest struct {
 // InitializeRequest is the request of Initialize.
 type InitializeRequest struct {
 	// ClusterID is chosen by the caller, which makes a retry idempotent.
-	ClusterID keyspace.ClusterID `cbor:"1,keyasint"`
-	Settings  settings.Settings  `cbor:"2,keyasint"`
+	ClusterID      keyspace.ClusterID `cbor:"1,keyasint"`
+	Settings       settings.Settings  `cbor:"2,keyasint"`
+	ClusterVersion int                `cbor:"3,keyasint"`
+}
+
+// InitializeResponse is the response of Initialize.
+type InitializeResponse struct {
+	// Obstacle, if set, says why the call had no effect and should be repeated.
+	Obstacle string `cbor:"1,keyasint,omitempty"`
 }
 
 // EvictRequest is the request of EvictSpan.

@@ -38,6 +38,8 @@ type Options struct {
 	BatchInterval time.Duration
 	// Settings holds NAME=VALUE assignments.
 	Settings []string
+	// SkipsInit leaves the nodes waiting for admin.Initialize.
+	SkipsInit bool
 	// WrapStore, if set, intercepts a node's object requests.
 	WrapStore func(objstore.Store) objstore.Store
 }
@@ -66,6 +68,9 @@ type Member struct {
 	Address string
 	Zone    string
 	Disk    *vfs.Memory
+	// AdvertisedAddress and Join, if set, replace Address and the first nodes' addresses in the node's configuration.
+	AdvertisedAddress string
+	Join              []string
 	// DiskLimit applies from the next start, and may be below the smallest setting.
 	DiskLimit int64
 	// IsStopAllowed makes a fatal error cut the node's power and set StopError, instead of failing the test.
@@ -92,6 +97,10 @@ func Run(t testing.TB, options Options, test func(*Cluster)) {
 			c.StartNode(member)
 		}
 		c.Router = c.NewRouter()
+		if options.SkipsInit {
+			test(c)
+			return
+		}
 		assignments, err := settings.ParseAssignments(append([]string{"auto_split=false", "auto_merge=false"}, options.Settings...))
 		c.RequireNoError(err)
 		values, err := settings.GetDefaults().ApplyAssignments(assignments)
@@ -122,8 +131,15 @@ func (c *Cluster) StartNode(member *Member) {
 		store = c.options.WrapStore(store)
 	}
 	logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: cmp.Or[slog.Leveler](c.options.LogLevel, slog.LevelWarn)})).With("address", member.Address)
+	join := member.Join
+	if join == nil {
+		join = c.listAddresses()
+	}
 	started, err := node.Start(
-		node.Config{Address: member.Address, Zone: member.Zone, Join: c.listAddresses(), DiskLimit: member.DiskLimit, WorkerCount: 2, BatchInterval: c.options.BatchInterval, Tuning: c.options.Tuning},
+		node.Config{
+			Address: cmp.Or(member.AdvertisedAddress, member.Address), Zone: member.Zone, Join: join,
+			DiskLimit: member.DiskLimit, WorkerCount: 2, BatchInterval: c.options.BatchInterval, Tuning: c.options.Tuning,
+		},
 		node.Environment{Scheduler: process, FS: member.Disk, Network: network{c, member}, Dialer: network{c, member}, ObjectStore: store, Logger: logger})
 	c.RequireNoError(err)
 	member.Node, member.process, c.membersByAddress[member.Address] = started, process, member
