@@ -10,9 +10,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
-// maxLatchCount bounds a range's conditional writes in progress, since every write searches them.
-const maxLatchCount = 256
-
 // Latch keeps other writes to a key out of the log while the leader evaluates a conditional write. The log then carries only the outcome,
 // so apply never reads a value that may be in object storage (I5). A latch ends with the leader's term or the range's bounds.
 type Latch struct {
@@ -28,23 +25,26 @@ type Latch struct {
 // GetKey returns the key to look up.
 func (l *Latch) GetKey() []byte { return l.key }
 
+func (l *Latch) listCalls() []*kv.Call { return append([]*kv.Call{l.call}, l.waiters...) }
+
+// findLatchIndex searches the latches, which are sorted by key. The host's budget for calls bounds their number.
+func (r *Replica) findLatchIndex(key []byte) (int, bool) {
+	return slices.BinarySearchFunc(r.latches, key, func(l *Latch, key []byte) int { return bytes.Compare(l.key, key) })
+}
+
 func (r *Replica) findLatch(key []byte) *Latch {
-	for _, latch := range r.latches {
-		if bytes.Equal(latch.key, key) {
-			return latch
-		}
+	if index, isFound := r.findLatchIndex(key); isFound {
+		return r.latches[index]
 	}
 	return nil
 }
 
 func (r *Replica) acquireLatch(call *kv.Call) {
-	if len(r.latches) == maxLatchCount {
-		r.refuseCall(call, kv.StatusRetry, "too many conditional writes in one range")
-		return
-	}
 	r.proposeBatch()
 	// The key is copied because the lookup may outlive the call.
-	r.latches = append(r.latches, &Latch{call: call, key: bytes.Clone(call.Key), barrier: r.group.GetStatus().LastIndex})
+	latch := &Latch{call: call, key: bytes.Clone(call.Key), barrier: r.group.GetStatus().LastIndex}
+	index, _ := r.findLatchIndex(call.Key)
+	r.latches = slices.Insert(r.latches, index, latch)
 	r.host.ScheduleProcessing()
 }
 
@@ -61,13 +61,13 @@ func (r *Replica) bypassLatch(latch *Latch, call *kv.Call) {
 }
 
 func (r *Replica) startLookups() {
-	if len(r.latches) == 0 {
-		return
-	}
-	for _, latch := range slices.Clone(r.latches) {
-		if latch.isLookingUp || latch.barrier > r.applied.Index {
-			continue
+	var due []*Latch
+	for _, latch := range r.latches {
+		if !latch.isLookingUp && latch.barrier <= r.applied.Index {
+			due = append(due, latch)
 		}
+	}
+	for _, latch := range due {
 		latch.isLookingUp = true
 		if value, presence := r.memtables.getValue(latch.key); presence != table.Absent {
 			r.FinishLookup(latch, NewGetResponse(value, presence))
@@ -77,24 +77,35 @@ func (r *Replica) startLookups() {
 	}
 }
 
-// FinishLookup proposes the outcome of a conditional write. lookup is the response to a get of the latch's key.
+// FinishLookup proposes the outcomes of a latch's writes. lookup is the response to a get of the latch's key.
+//
+// The writes are concurrent, so all whose condition fails go first, together. Those that follow the first success
+// need another lookup: apply ignores that write if it is a retry.
 func (r *Replica) FinishLookup(latch *Latch, lookup kv.Response) {
-	index := slices.Index(r.latches, latch)
-	if index < 0 {
+	index, isFound := r.findLatchIndex(latch.key)
+	if !isFound || r.latches[index] != latch {
 		return
 	}
 	r.latches = slices.Delete(r.latches, index, index+1)
-	switch call := latch.call; {
-	case lookup.Status != kv.StatusOK && lookup.Status != kv.StatusNotFound:
-		r.host.CompleteCall(call, lookup)
-	case isConditionMet(call, lookup):
-		r.addToBatch(call, getWriteKind(call))
-	default:
-		// A failure is logged too: the entry proves leadership, and its record stops a delayed attempt from succeeding later.
-		r.addToBatch(call, rangestate.WriteConditionFailed)
+	calls := latch.listCalls()
+	remaining := calls[:0]
+	for _, call := range calls {
+		switch isConditional := call.Condition != kv.ConditionNone; {
+		case isConditional && lookup.Status != kv.StatusOK && lookup.Status != kv.StatusNotFound:
+			r.host.CompleteCall(call, lookup)
+		case isConditional && !isConditionMet(call, lookup):
+			// A failure is logged too: the entry proves leadership, and its record stops a delayed attempt from succeeding later.
+			r.addToBatch(call, rangestate.WriteConditionFailed)
+		default:
+			remaining = append(remaining, call)
+		}
 	}
-	for _, waiter := range latch.waiters {
-		r.HandleCall(waiter)
+	if len(remaining) == 0 {
+		return
+	}
+	r.addToBatch(remaining[0], getWriteKind(remaining[0]))
+	for _, call := range remaining[1:] {
+		r.HandleCall(call)
 	}
 }
 
@@ -112,7 +123,7 @@ func isConditionMet(call *kv.Call, lookup kv.Response) bool {
 
 func (r *Replica) abandonLatches() {
 	for _, latch := range r.latches {
-		for _, call := range append([]*kv.Call{latch.call}, latch.waiters...) {
+		for _, call := range latch.listCalls() {
 			r.refuseCall(call, kv.StatusRetry, "the range changed its leader or bounds")
 		}
 	}
