@@ -2,9 +2,7 @@ package vfs
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
-	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,38 +11,6 @@ import (
 func (f osFile) Sync() error { return f.waitForDisk("fdatasync", unix.SYS_FDATASYNC, 0, 0, 0) }
 
 func (f osFile) syncMetadata() error { return f.waitForDisk("fsync", unix.SYS_FSYNC, 0, 0, 0) }
-
-// ReadSynced uses O_DIRECT, since the kernel may ignore a request to evict pages. That is only the fallback.
-func (f osFile) ReadSynced(buffer []byte) error {
-	if err := readDirectly(f.Name(), buffer); !errors.Is(err, unix.EINVAL) {
-		return err
-	}
-	evictPages := func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) }
-	if err := f.callWithDescriptor("fadvise", evictPages); err != nil {
-		return err
-	}
-	_, err := f.ReadAt(buffer, 0)
-	return err
-}
-
-// readDirectly fails with EINVAL on a file system without O_DIRECT.
-func readDirectly(path string, buffer []byte) error {
-	const chunkBytes = 4 << 20
-	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	// O_DIRECT needs aligned memory, offsets and lengths.
-	chunk, err := unix.Mmap(-1, 0, chunkBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_SHARED)
-	if err != nil {
-		return fmt.Errorf("allocate a buffer to read %s: %w", path, err)
-	}
-	for count := 0; len(buffer) > 0 && err == nil; buffer = buffer[copy(buffer, chunk[:count]):] {
-		count, err = file.Read(chunk)
-	}
-	return errors.Join(err, unix.Munmap(chunk))
-}
 
 func (f osFile) WriteBack(offset, length int64) error {
 	return f.waitForDisk("sync_file_range", unix.SYS_SYNC_FILE_RANGE, offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
