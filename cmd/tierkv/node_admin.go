@@ -43,6 +43,7 @@ func newNodeAdminCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newNodeListCommand(),
 		newNodeWaitCommand(),
+		newNodeConfirmCommand(),
 		newNodeStateCommand("drain", "Move all leadership away from nodes, as before maintenance", noTimeout, admin.DrainNodes),
 		newNodeStateCommand("undrain", "Cancel a drain or an unfinished decommission", shortTimeout, undrain),
 		newNodeStateCommand("decommission", "Move all replicas away from nodes and remove them from the cluster", noTimeout, admin.DecommissionNodes),

@@ -62,6 +62,10 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	if err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
 	}
+	volatile, err := disk.OpenVolatile()
+	if err != nil {
+		logger.Warn("cannot keep the WAL position in memory; a crash will count as a reboot", "error", err)
+	}
 	store, err := openObjectStore(options.s3, node.IsDirectoryClaimed(disk), logger)
 	if err != nil {
 		return err
@@ -78,6 +82,7 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	listeners.node = transport.SplitListener(listeners.node, &relay, certificate.HasNodeCertificate)
 	running, err := node.Start(options.node, node.Environment{
 		Scheduler: sched.NewPermanent(), FS: disk, Network: network, Dialer: rpc.NewNodeDialer(certificates), ObjectStore: store, Logger: logger,
+		VolatileFS: volatile,
 	})
 	if err != nil {
 		return fmt.Errorf("start the node in %s: %w", options.dataDirectory, err)
@@ -219,6 +224,7 @@ func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners,
 		markDrained()
 	}()
 	<-drained.Done()
+	running.RecordShutdown(time.Now().Add(bucketCheckTimeout))
 	return nil
 }
 

@@ -53,6 +53,7 @@ func (l *problemList) addProblem(code string, severity Severity, summary, action
 func (s *Status) ListProblems() []Problem {
 	problems := problemList{}
 	s.checkQuorums(&problems)
+	s.checkDisks(&problems)
 	s.checkStorage(&problems)
 	s.checkBucket(&problems)
 	s.checkRedundancy(&problems)
@@ -171,10 +172,6 @@ func (s *Status) checkMaintenance(problems *problemList) {
 	if s.State.Restore.IsActive() {
 		problems.addProblem("restore_in_progress", SeverityCritical, fmt.Sprintf("Backup %.*q is being restored: all reads and writes are refused.", maxKeyLength, s.State.Restore.BackupID),
 			"If `tierkv restore` has stopped, run it again to continue, or with --abort.")
-	}
-	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.IsUnconfirmed }); len(nodes) > 0 {
-		problems.addProblem("disk_unconfirmed", SeverityNotice, "The disk of restarted "+formatIDs("node", nodes)+" is not confirmed yet.",
-			"Restart no other node until peers or the bucket have confirmed it.")
 	}
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.State == system.NodeDraining }); len(nodes) > 0 {
 		problems.addProblem("nodes_draining", SeverityNotice, "Leaders are kept off "+formatIDs("node", nodes)+".", "After the maintenance, run `tierkv node undrain "+formatArguments(nodes)+"`.")

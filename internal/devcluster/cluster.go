@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/control"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -217,21 +218,47 @@ func (c *Cluster) startNextNode(extraArguments ...string) (*Node, error) {
 // initializeOrConfigure creates the cluster unless a started node is a member of one, whose settings it then updates.
 func (c *Cluster) initializeOrConfigure(initialSettings settings.Settings) error {
 	deadline := time.Now().Add(readyTimeout)
-	isInitialized := false
+	var members []nodeapi.NodeStatus
 	for _, node := range c.Nodes {
 		status, err := c.GetNodeStatus(node, deadline)
 		if err != nil {
 			return err
+		} else if status.NodeID != 0 {
+			members = append(members, status)
 		}
-		isInitialized = isInitialized || status.NodeID != 0
 	}
-	var err error
-	if !isInitialized {
-		_, err = admin.Initialize(c.router, c.Nodes[0].Address, initialSettings, deadline)
-	} else if len(c.options.Settings) > 0 {
+	if len(members) == 0 {
+		_, err := admin.Initialize(c.router, c.Nodes[0].Address, initialSettings, deadline)
+		return err
+	}
+	err := c.confirmDisks(members, deadline)
+	if err == nil && len(c.options.Settings) > 0 {
 		_, err = admin.SetSettings(c.router, c.options.Settings, deadline)
 	}
 	return err
+}
+
+// confirmDisks confirms the disks that no other voter can: with one replica, or if the whole directory was restored.
+// That directory holds every disk and the bucket, so there is no newer copy to wait for.
+func (c *Cluster) confirmDisks(members []nodeapi.NodeStatus, deadline time.Time) error {
+	description, err := router.CallNode(c.router, control.DescribeNode, 0, control.DescribeNodeRequest{}, deadline)
+	if err != nil {
+		return err
+	}
+	areAllRolledBack := len(members) == len(c.Nodes)
+	for _, member := range members {
+		areAllRolledBack = areAllRolledBack && member.Load.IsRolledBack
+	}
+	if description.State.Settings.Replicas > 1 && !areAllRolledBack {
+		return nil
+	}
+	request := nodeapi.ConfirmDiskRequest{AcceptsDataLoss: areAllRolledBack}
+	for _, member := range members {
+		if _, err := router.CallAddress(c.router, nodeapi.ConfirmDisk, member.Address, request, deadline); err != nil {
+			return fmt.Errorf("confirm the disk of node %d: %w", member.NodeID, err)
+		}
+	}
+	return nil
 }
 
 // AddNode starts one more node, with extra `tierkv node` arguments, and waits until it has joined.

@@ -119,7 +119,7 @@ func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 	load := nodeapi.NodeLoad{
 		DiskLimit: m.budget.diskLimit.Load(), DiskBytes: m.getAllocatedBytes(), BacklogBytes: m.budget.backlogBytes.Load(), BacklogLimit: m.getBacklogLimit(),
 		IsAtDiskLimit: health.Disk >= peer.DiskAtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving, IsUnconfirmed: !m.peers.IsConfirmed(nil),
-		IsCatchingUp: !m.isCaughtUp.Load(),
+		IsCatchingUp: !m.isCaughtUp.Load(), IsRolledBack: m.peers.GetObjection() != nil,
 	}
 	load.ReplicaCount, load.LeaderCount = m.countReplicas()
 	return load

@@ -54,7 +54,9 @@ type Tuning struct {
 type Environment struct {
 	Scheduler sched.Scheduler
 	// FS is rooted at the data directory.
-	FS          vfs.FS
+	FS vfs.FS
+	// VolatileFS, which may be nil, belongs to the data directory's path. It outlives the process, but no reboot.
+	VolatileFS  vfs.FS
 	Network     transport.Network
 	Dialer      router.Dialer
 	ObjectStore objstore.Store

@@ -207,12 +207,12 @@ func TestRestartedNodeIsNotReadyUntilConfirmed(t *testing.T) {
 	runWithLoad(t, keepDefaults, func(l *diskLoad) {
 		l.Bucket.SetFaults(objstore.Faults{IsDown: true})
 		restarted, witness := l.Nodes[0], l.Nodes[1]
-		l.KillNode(restarted)
+		l.CutPower(restarted)
 		l.KillNode(witness)
 		l.StartNode(restarted)
 		l.Sleep(time.Minute)
 		if restarted.IsReady() {
-			t.Error("the node is ready, though neither all peers nor the bucket have confirmed its disk")
+			t.Error("the node is ready, though nothing has confirmed its disk")
 		}
 		l.StartNode(witness)
 		l.WaitUntil("the node is ready", restarted.IsReady)

@@ -85,6 +85,7 @@ func (n *Node) startMember(records map[string][]byte, isNew bool) error {
 	n.member.Store(m)
 	n.environment.Scheduler.Go(func() { n.followSystemState(m, state) })
 	n.environment.Scheduler.Go(func() { n.deleteRetiredFiles(m) })
+	n.environment.Scheduler.Go(func() { n.resolveUnconfirmedDisk(m) })
 	m.Logger.Info("node started", "cluster", m.identity.ClusterID, "address", n.config.Address, "replicas", m.GetNodeLoad().ReplicaCount)
 	return nil
 }
@@ -112,7 +113,8 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 		Scheduler: environment.Scheduler, Network: environment.Network, ObjectStore: environment.ObjectStore, Logger: logger, Metrics: n.metrics,
 		ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Address: config.Address, JoinAddresses: config.Join,
 		HeartbeatInterval: config.Tuning.HeartbeatInterval, SuspicionTimeout: config.Tuning.SuspicionTimeout,
-		IsNew: isNew, Saved: records[peersKey], Save: func(value []byte) error { return n.saveRecord(peersKey, value) }, OnRetired: n.retireIdentity,
+		VolatileFS: environment.VolatileFS,
+		IsNew:      isNew, Saved: records[peersKey], Save: func(value []byte) error { return n.saveRecord(peersKey, value) }, OnRetired: n.retireIdentity,
 	})
 	return err
 }
@@ -138,6 +140,7 @@ func (n *Node) startServices(m *member) error {
 	m.requests = telemetry.Start(services)
 	n.registerMethods(m.methods)
 	nodeapi.RegisterNodeMethod(m.methods, kv.GetRoutes, m.getRoutes)
+	nodeapi.RegisterNodeMethod(m.methods, nodeapi.ConfirmDisk, m.confirmDisk)
 	m.Start(coldReader, m.methods)
 	return nil
 }

@@ -38,8 +38,12 @@ func (n *Node) DescribeWait() string {
 	return fmt.Sprintf("the node at %s %s", n.config.Address, *notice)
 }
 
+func (i identity) getOwner() retirement.Owner {
+	return retirement.Owner{ClusterID: i.ClusterID, NodeID: i.NodeID}
+}
+
 func (n *Node) recordOwner(id identity) error {
-	return retirement.RecordOwner(n.ballast, retirement.Owner{ClusterID: id.ClusterID, NodeID: id.NodeID})
+	return retirement.RecordOwner(n.ballast, id.getOwner())
 }
 
 // retireIdentity durably forbids the data directory its node ID (I11) and stops the node.
@@ -82,7 +86,7 @@ func (n *Node) resumeRetirement(pending *retirement.Pending) {
 	n.environment.Scheduler.Go(func() {
 		n.pollStatus(func(status *admin.Status, err error) bool {
 			if err == nil {
-				err = pending.CheckMajorities(status)
+				err = retirement.CheckMajorities(status, pending.Owner)
 			} else {
 				err = errors.New("no node of its cluster answers")
 			}

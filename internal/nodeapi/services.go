@@ -114,8 +114,10 @@ type NodeLoad struct {
 	IsDiskStalled bool  `cbor:"8,keyasint"`
 	// IsLeaving is set once the node has begun to shut down.
 	IsLeaving bool `cbor:"9,keyasint"`
-	// IsUnconfirmed is set from a boot until peers or the bucket have confirmed the disk (I11). Some replicas may not vote yet.
+	// IsUnconfirmed is set from a boot until there is evidence that the disk is current (I13). Some replicas may not vote yet.
 	IsUnconfirmed bool `cbor:"10,keyasint"`
+	// IsRolledBack is set, with IsUnconfirmed, if the machine has recorded a later position than the disk holds.
+	IsRolledBack bool `cbor:"30,keyasint,omitempty"`
 	// IsCatchingUp is set from a boot until the node holds the writes that it missed.
 	IsCatchingUp bool `cbor:"20,keyasint,omitempty"`
 }

@@ -78,8 +78,10 @@ type Member struct {
 	StopError     error
 	// Traffic counts over all of the node's processes.
 	Traffic Traffic
-	process *sched.Process
-	streams []router.Stream
+	// volatile is the machine's memory. It is nil after a reboot.
+	volatile *vfs.Memory
+	process  *sched.Process
+	streams  []router.Stream
 }
 
 // Run starts a cluster, waits until it serves requests and calls test.
@@ -131,6 +133,9 @@ func (c *Cluster) StartNode(member *Member) {
 		store = c.options.WrapStore(store)
 	}
 	logger := slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: cmp.Or[slog.Leveler](c.options.LogLevel, slog.LevelWarn)})).With("address", member.Address)
+	if member.volatile == nil {
+		member.volatile = vfs.NewMemory(c.Process)
+	}
 	join := member.Join
 	if join == nil {
 		join = c.listAddresses()
@@ -140,7 +145,7 @@ func (c *Cluster) StartNode(member *Member) {
 			Address: cmp.Or(member.AdvertisedAddress, member.Address), Zone: member.Zone, Join: join,
 			DiskLimit: member.DiskLimit, WorkerCount: 2, BatchInterval: c.options.BatchInterval, Tuning: c.options.Tuning,
 		},
-		node.Environment{Scheduler: process, FS: member.Disk, Network: network{c, member}, Dialer: network{c, member}, ObjectStore: store, Logger: logger})
+		node.Environment{Scheduler: process, FS: member.Disk, VolatileFS: member.volatile, Network: network{c, member}, Dialer: network{c, member}, ObjectStore: store, Logger: logger})
 	c.RequireNoError(err)
 	member.Node, member.process, c.membersByAddress[member.Address] = started, process, member
 	process.Go(func() {
@@ -157,7 +162,13 @@ func (c *Cluster) SetClockOffset(member *Member, offset time.Duration) {
 	member.process.SetClockOffset(offset)
 }
 
-// KillNode cuts a node's power.
+// CutPower is KillNode with a reboot, after which the node needs evidence from elsewhere that its disk is current.
+func (c *Cluster) CutPower(member *Member) {
+	c.KillNode(member)
+	member.volatile = nil
+}
+
+// KillNode kills a node's process, and also drops its unsynced writes.
 func (c *Cluster) KillNode(member *Member) {
 	member.process.Kill()
 	for _, stream := range member.streams {

@@ -2,6 +2,7 @@ package nodetest
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -26,6 +27,8 @@ var syntheticRunWeights = []int64{125, 125, 125, 25, 25, 25, 5, 5, 5, 1, 1, 1}
 // The ranges must hold no data that awaits upload.
 func (c *Cluster) AddSyntheticColdData(byteCount int64) (objects []objstore.ObjectInfo) {
 	c.t.Helper()
+	// A leader that status reports may not have applied an entry of its term yet, and would be skipped.
+	c.Sleep(100 * time.Millisecond)
 	var totalWeight int64
 	for _, weight := range syntheticRunWeights {
 		totalWeight += weight

@@ -11,7 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/objstore"
 )
 
-// The bucket holds two kinds of object under the prefix of each node.
+// The bucket holds two kinds of evidence against a disk under the prefix of each node, beside the records of shutdowns.
 //
 // A boot object's name is its whole content, so neither a truncated upload nor one that lands late can hide a boot.
 //
@@ -42,11 +42,6 @@ func (m *Manager) runBucketRecords() {
 	if !m.recordBoot() {
 		return
 	}
-	m.mutex.Lock()
-	m.isBucketVerified = true
-	m.updateConfirmation()
-	m.mutex.Unlock()
-
 	var published position
 	for m.retryBucketOperation("write witness records to the bucket", func() error { return m.publishRecords(&published) }) {
 		m.publishSignal.Wait(m.options.Scheduler.Now().Add(republishTimeouts * m.options.SuspicionTimeout))
@@ -75,6 +70,7 @@ func (m *Manager) retryBucketOperation(description string, operation func() erro
 // Each request is retried by itself: a node has a record from every peer that ever suspected it, and on a failing bucket they never all succeed in a row.
 func (m *Manager) recordBoot() bool {
 	store, prefix := m.options.ObjectStore, m.formatPrefix(m.options.NodeID)
+	var records shutdownRecords
 	for token, isListed := "", false; !isListed; isListed = token == "" {
 		var objects []objstore.ObjectInfo
 		isDone := m.retryBucketOperation("list this node's records in the bucket", func() error {
@@ -85,15 +81,20 @@ func (m *Manager) recordBoot() bool {
 			return err
 		})
 		for _, object := range objects {
-			isDone = isDone && m.retryBucketOperation("verify this node's records in the bucket", func() error { return m.verifyRecord(object, prefix) })
+			isDone = isDone && m.retryBucketOperation("verify this node's records in the bucket", func() error {
+				return errors.Join(records.addName(strings.TrimPrefix(object.Name, prefix), m.history), m.verifyRecord(object, prefix))
+			})
 		}
 		if !isDone {
 			return false
 		}
 	}
+	if !m.resumeAfterShutdown(records) {
+		return false
+	}
 	m.waitUntilOwner()
 	return m.retryBucketOperation("record this boot in the bucket", func() error {
-		return store.Put(prefix+fmt.Sprintf(bootNameFormat, m.boot.Number, m.boot.ID), []byte{formatVersion}, m.getBucketDeadline())
+		return m.putName(fmt.Sprintf(bootNameFormat, m.boot.Number, m.boot.ID), m.getBucketDeadline())
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 // settleTime exceeds every timeout and retry delay that a confirmation depends on.
@@ -32,7 +33,10 @@ type testNode struct {
 	id      keyspace.NodeID
 	address string
 	disk    testDisk
-	health  Health
+	// volatile is the memory of the machine. It is nil after a reboot.
+	volatile *vfs.Memory
+	isOwner  func() bool
+	health   Health
 	// saveDelay slows every Save.
 	saveDelay time.Duration
 	// peerIDs replaces the list of all nodes in SetPeers if it is not nil.
@@ -103,9 +107,11 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 	c.process.Sleep(settleTime)
 }
 
+// killNodes cuts the nodes' power.
 func (c *testCluster) killNodes(nodes ...*testNode) {
 	for _, node := range nodes {
 		node.process.Kill()
+		node.volatile = nil
 	}
 }
 
@@ -163,7 +169,11 @@ func (n *testNode) startProcess() {
 }
 
 func (n *testNode) buildOptions() Options {
+	if n.volatile == nil {
+		n.volatile = vfs.NewMemory(n.cluster.process)
+	}
 	return Options{
+		VolatileFS: n.volatile, IsOwner: n.isOwner,
 		Scheduler: n.process, Network: (*testNetwork)(n), ObjectStore: n.cluster.bucket.WithScheduler(n.process),
 		ClusterID: keyspace.ClusterID{1}, NodeID: n.id, Address: n.address,
 		IsNew: n.disk.saved == nil, Saved: n.disk.saved, RecoveredSequence: n.disk.sequence,
@@ -185,6 +195,7 @@ func (n *testNode) buildOptions() Options {
 // acknowledgeWrite syncs a WAL batch and tells leader.
 func (n *testNode) acknowledgeWrite(leader *testNode) {
 	n.disk.sequence++
+	n.cluster.requireTrue(n.RecordSync(n.disk.sequence) == nil, "RecordSync failed on node %d", n.id)
 	n.Send(leader.id, []byte("acknowledgement"))
 	n.cluster.process.Sleep(2 * n.cluster.maxDelay)
 }

@@ -36,13 +36,25 @@ func (h bootHistory) getCurrentBoot() boot {
 	return boot{Number: uint32(len(h)), ID: h[len(h)-1].BootID}
 }
 
+// getPreviousBoot returns the zero boot during the first one.
+func (h bootHistory) getPreviousBoot() boot {
+	if len(h) == 1 {
+		return boot{}
+	}
+	return h[:len(h)-1].getCurrentBoot()
+}
+
+func (h bootHistory) containsBoot(b boot) bool {
+	return b.Number > 0 && int(b.Number) <= len(h) && h[b.Number-1].BootID == b.ID
+}
+
 // verifyPosition returns an error that wraps ErrRolledBack unless this disk descends from the state that witness saw.
 func (h bootHistory) verifyPosition(seen position, witness string) error {
 	number := int(seen.Boot.Number)
 	switch {
 	case number == 0:
 		return nil
-	case number > len(h) || h[number-1].BootID != seen.Boot.ID:
+	case !h.containsBoot(seen.Boot):
 		return fmt.Errorf("%w: %s recorded boot %d with ID %016x, which is not in the local boot history", ErrRolledBack, witness, number, seen.Boot.ID)
 	case number < len(h) && seen.Sequence > h[number].RecoveredSequence:
 		return fmt.Errorf("%w: %s recorded WAL sequence %d in boot %d, but only %d was recovered", ErrRolledBack, witness, seen.Sequence, number, h[number].RecoveredSequence)

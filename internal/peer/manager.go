@@ -23,6 +23,9 @@ type Manager struct {
 	options Options
 	history bootHistory
 	boot    boot
+	machine machineWitness
+	// machineState is what the machine's record proved at this boot.
+	machineState recordState
 	// timeoutTicks is SuspicionTimeout in heartbeat intervals. Timeouts count ticks and not time, so a pause of this process suspects nobody.
 	timeoutTicks int64
 
@@ -31,6 +34,7 @@ type Manager struct {
 	addresses   atomic.Pointer[map[keyspace.NodeID]string]
 	isConfirmed atomic.Bool
 	isRetired   atomic.Bool
+	objection   atomic.Pointer[objection]
 	// nextVersionWarning is in Unix nanoseconds.
 	nextVersionWarning atomic.Int64
 
@@ -45,10 +49,10 @@ type Manager struct {
 	// mutex guards the rest, and the fields of each peerState that are not atomic. No callback runs under it.
 	mutex sync.Mutex
 	tick  int64
-	// isBucketVerified is set once the bucket holds this boot and no record that contradicts the history.
-	isBucketVerified bool
-	hasPeerList      bool
-	retiredReason    error
+	// evidenceSource names the evidence for this disk that neither peers nor the machine gave, if there is any.
+	evidenceSource string
+	hasPeerList    bool
+	retiredReason  error
 }
 
 type peerTable struct {
@@ -91,9 +95,7 @@ func Start(options Options) (*Manager, error) {
 	case options.RecoveredSequence < saved.SyncedSequence:
 		m.retireNode(fmt.Errorf("%w: WAL sequence %d was synced, but only %d was recovered", ErrRolledBack, saved.SyncedSequence, options.RecoveredSequence))
 	default:
-		// Nobody may learn of a boot that a crash could still erase, or a healthy disk would look rolled back.
-		state := m.captureState()
-		if err := options.Save(encodeSavedState(&state)); err != nil {
+		if err := m.saveBoot(); err != nil {
 			return nil, fmt.Errorf("record boot %d: %w", m.boot.Number, err)
 		}
 		m.isConfirmed.Store(options.IsNew)
@@ -116,6 +118,7 @@ func newManager(options Options, saved *savedState) *Manager {
 		options:       options,
 		history:       append(saved.History, historyEntry{BootID: scheduler.Random().Uint64(), RecoveredSequence: options.RecoveredSequence}),
 		timeoutTicks:  max(minTimeoutTicks, int64(options.SuspicionTimeout/options.HeartbeatInterval)),
+		machine:       machineWitness{mutex: sched.NewMutex(scheduler)},
 		notifications: sched.NewQueue[func()](scheduler),
 		saveSignal:    scheduler.NewSignal(),
 		publishSignal: scheduler.NewSignal(),

@@ -1,5 +1,6 @@
 // Package peer connects a node to the nodes that share a range with it. It frames Raft messages, detects failures with heartbeats,
 // and keeps invariant I11: a node whose disk is behind what other nodes or the bucket saw of it is retired and never confirmed.
+// Only positive evidence confirms a disk (I13).
 package peer
 
 import (
@@ -13,6 +14,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/transport"
+	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 // ErrRolledBack is wrapped by the reason given to Options.OnRetired.
@@ -65,10 +67,12 @@ const (
 type Options struct {
 	Scheduler sched.Scheduler
 	Network   transport.Network
-	// ObjectStore holds the boot records. If it is nil, only peers can confirm this node.
+	// ObjectStore holds the boot records. If it is nil, RecordShutdown must not be called.
 	ObjectStore objstore.Store
-	Logger      *slog.Logger
-	Metrics     prometheus.Registerer
+	// VolatileFS, which may be nil, outlives the process but no reboot, and is part of no copy of the data directory.
+	VolatileFS vfs.FS
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
 
 	ClusterID keyspace.ClusterID
 	NodeID    keyspace.NodeID

@@ -1,17 +1,9 @@
 package peer
 
-import (
-	"slices"
+import "slices"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-)
-
-const (
-	// saveIntervalTicks bounds how much of a peer's progress within one boot this node forgets in a crash.
-	saveIntervalTicks = 2
-	// bucketWaitTimeouts is how long after boot peers have to present their records before the bucket alone confirms, in suspicion timeouts.
-	bucketWaitTimeouts = 2
-)
+// saveIntervalTicks bounds how much of a peer's progress within one boot this node forgets in a crash.
+const saveIntervalTicks = 2
 
 // witness is this node's record of one peer's disk.
 //
@@ -44,56 +36,6 @@ func (m *Manager) recordPosition(peer *peerState, current, verified position) bo
 	}
 	m.saveSignal.Notify()
 	return true
-}
-
-// IsConfirmed reports whether this node's replica in a range with the given voters may vote, acknowledge appends and serve reads.
-// For a joint configuration, call it with each of the two voter sets. With no voters it reports whether that holds for every voter set.
-func (m *Manager) IsConfirmed(voters []keyspace.NodeID) bool {
-	if m.isRetired.Load() {
-		return false
-	}
-	if m.isConfirmed.Load() {
-		return true
-	}
-	confirmedCount := 0
-	for _, id := range voters {
-		if peer := m.findPeer(id); peer != nil && peer.hasConfirmed.Load() {
-			confirmedCount++
-		}
-	}
-	// Every majority contains one of the confirming voters if the others, this node included, are fewer than a majority.
-	return confirmedCount > 0 && len(voters)-confirmedCount <= len(voters)/2
-}
-
-// updateConfirmation confirms this node for all voter sets if all peers have, or if the bucket has and no reachable peer objected. It requires mutex.
-func (m *Manager) updateConfirmation() {
-	if m.isConfirmed.Load() || m.isRetired.Load() {
-		return
-	}
-	peerCount, confirmedCount := 0, 0
-	isWaiting := m.tick <= bucketWaitTimeouts*m.timeoutTicks
-	for _, peer := range m.listPeers() {
-		if !peer.sharesRange && !peer.sharedRangeBeforeBoot {
-			continue
-		}
-		peerCount++
-		if peer.hasConfirmed.Load() {
-			confirmedCount++
-		} else if peer.receivedTick == 0 && !peer.isSuspected.Load() {
-			isWaiting = true
-		}
-	}
-	// Having no peers proves nothing: the disk may be a copy from before other nodes joined.
-	source := "all peers"
-	if !m.hasPeerList || peerCount == 0 || confirmedCount < peerCount {
-		if !m.isBucketVerified || isWaiting {
-			return
-		}
-		source = "the bucket and the reachable peers"
-	}
-	m.isConfirmed.Store(true)
-	m.queueEvent(m.options.NodeID, Confirmed)
-	m.notifications.Push(func() { m.options.Logger.Info("data directory is confirmed as current", "by", source) })
 }
 
 // retireNode silences this node at once. runSaves reports the reason once it is durable.

@@ -14,7 +14,8 @@ func TestFullClusterCrash(t *testing.T) {
 		b.acknowledgeWrite(a)
 		cluster.killNodes(a, b, c)
 		cluster.startNodes(a, b)
-		cluster.requireConfirmed(a, b)
+		cluster.requireUnconfirmed(a)
+		cluster.requireUnconfirmed(b)
 
 		cluster.killNodes(a, b)
 		cluster.setBucketDown(true)
@@ -33,13 +34,13 @@ func restoreCopy(cluster *testCluster, isCopyFromEarlierBoot bool, stopNodes fun
 	cluster.process.Sleep(time.Second)
 	diskCopy := b.disk
 	if isCopyFromEarlierBoot {
-		cluster.killNodes(b)
+		b.process.Kill()
 		cluster.startNodes(b)
 		cluster.requireConfirmed(b)
 	}
 	b.acknowledgeWrite(a)
 	stopNodes(a, b)
-	b.disk = diskCopy
+	b.disk, b.volatile = diskCopy, nil
 }
 
 func TestBucketExposesRestoredCopy(t *testing.T) {
@@ -290,6 +291,9 @@ func TestCopyFromEarlierBootIsNeverConfirmed(t *testing.T) {
 					cluster.requireTrue(b.Manager == nil || !b.IsConfirmed(cluster.listNodeIDs()), "the restored copy is confirmed")
 				})
 				cluster.requireRetired(b)
+				// The others have lost power, and the retired node can no longer confirm them.
+				a.ConfirmByOperator()
+				c.ConfirmByOperator()
 				cluster.setBucketDown(false)
 				cluster.process.Sleep(2 * settleTime)
 				cluster.requireConfirmed(a, c)

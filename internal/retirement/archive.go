@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -35,9 +36,14 @@ func ListArchives(disk vfs.FS) (archives []Archive, _ error) {
 // IsFullyReplicated reports whether every range has a leader, and all its replicas on confirmed nodes that answer.
 // A retired node ID never answers. A split or merge may have given its keys to any range, so all ranges count.
 func IsFullyReplicated(status *admin.Status) bool {
-	return status.IsComplete && status.IsSystemAvailable && len(status.UnavailableRanges) == 0 &&
-		status.UnderReplicatedCount == 0 &&
-		!slices.ContainsFunc(status.Nodes, func(node admin.NodeInfo) bool { return node.Load.IsUnconfirmed })
+	isUsable := map[keyspace.NodeID]bool{}
+	for _, node := range status.Nodes {
+		isUsable[node.ID] = node.IsLive && !node.Load.IsUnconfirmed
+	}
+	ranges, isComplete := status.ListAllRanges()
+	return isComplete && status.UnderReplicatedCount == 0 && !slices.ContainsFunc(ranges, func(info admin.RangeInfo) bool {
+		return info.Leader == 0 || slices.ContainsFunc(info.ListVoters(), func(id keyspace.NodeID) bool { return !isUsable[id] })
+	})
 }
 
 // DeleteFiles deletes the archive, which has the given directories, and retired/ with the last archive.

@@ -52,10 +52,10 @@ func FindPending(disk vfs.FS) (*Pending, error) {
 
 // CheckMajorities returns nil if status proves that each range of the owner works without it.
 // For an unknown owner, that is every range.
-func (p *Pending) CheckMajorities(status *admin.Status) error {
-	isOwnerKnown := p.Owner != Owner{}
-	if isOwnerKnown && status.State.ClusterID != p.Owner.ClusterID {
-		return fmt.Errorf("the nodes that answer are in cluster %s, not %s", status.State.ClusterID, p.Owner.ClusterID)
+func CheckMajorities(status *admin.Status, owner Owner) error {
+	isOwnerKnown := owner != Owner{}
+	if isOwnerKnown && status.State.ClusterID != owner.ClusterID {
+		return fmt.Errorf("the nodes that answer are in cluster %s, not %s", status.State.ClusterID, owner.ClusterID)
 	}
 	ranges, isComplete := status.ListAllRanges()
 	if !isComplete {
@@ -63,10 +63,10 @@ func (p *Pending) CheckMajorities(status *admin.Status) error {
 	}
 	isLive := map[keyspace.NodeID]bool{}
 	for _, node := range status.Nodes {
-		isLive[node.ID] = node.IsLive
+		isLive[node.ID] = node.IsLive && !node.Load.IsRolledBack
 	}
 	for _, info := range ranges {
-		_, isMember := info.Descriptor.FindReplicaOnNode(p.Owner.NodeID)
+		_, isMember := info.Descriptor.FindReplicaOnNode(owner.NodeID)
 		hasQuorum := info.Descriptor.HasQuorum(func(member keyspace.Replica) bool { return isLive[member.NodeID] })
 		if (isMember || !isOwnerKnown) && (info.Leader == 0 || !hasQuorum) {
 			return fmt.Errorf("range %d, on nodes %v, has no working majority", info.Descriptor.ID, info.ListVoters())

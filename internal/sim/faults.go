@@ -39,6 +39,8 @@ var faults = append([]action[*cluster]{
 	{"bit flips", (*cluster).flipBits},
 	{"wiped disk", (*cluster).wipeDisk},
 	{"rolled-back disk", (*cluster).rollBackDisk},
+	{"rolled-back disk without witnesses", (*cluster).rollBackDiskWithoutWitnesses},
+	{"damaged disk without a majority", (*cluster).damageDiskWithoutMajority},
 	{"bucket outage", (*cluster).stopBucket},
 	{"bucket outage alone", (*cluster).probeBucketOutage},
 	{"bucket errors", (*cluster).failBucketRequests},
@@ -167,11 +169,13 @@ func (c *cluster) restartNode() {
 		handedOver := c.process.NewSignal()
 		process.Go(func() {
 			running.HandOverLeadership(process.Now().Add(time.Second))
+			running.RecordShutdown(process.Now().Add(time.Second))
 			handedOver.Notify()
 		})
 		handedOver.Wait(c.process.Now().Add(2 * time.Second))
 	}
-	defer m.holdNode(false)()
+	isReboot := drawBool(c.random)
+	defer m.holdNode(isReboot)()
 	c.waitDuringFault("planned restart", "machine", m.address)
 }
 
@@ -212,5 +216,8 @@ func (c *cluster) cutSharedPower() {
 	for _, index := range c.random.Perm(len(machines)) {
 		c.waitDuringFaultFor(drawDuration(c.random, 10*time.Millisecond, 2*time.Second), "power loss of several machines", "machine", machines[index].address)
 		releases[index]()
+		if drawBool(c.random) {
+			c.process.GoAfter(restartDelay, machines[index].confirmIntactDisk)
+		}
 	}
 }

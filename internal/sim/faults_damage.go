@@ -60,10 +60,8 @@ func (c *cluster) wipeDisk() {
 	}
 }
 
-// rollBackDisk restores an earlier copy of a disk. A rollback is undetectable if no witness of the lost state can be reached (I11),
-// so no other fault runs until the witnesses have met the node or have written to the bucket.
+// rollBackDisk restores a copy that was taken during other faults, while the witnesses of the lost state run.
 func (c *cluster) rollBackDisk() {
-	const witnessTime = 3 * time.Second
 	m := c.drawMachine()
 	backup := m.disk.Clone()
 	backup.Crash()
@@ -73,14 +71,14 @@ func (c *cluster) rollBackDisk() {
 		if !c.claimDamage(m) {
 			return
 		}
-		c.process.Sleep(time.Second)
+		c.process.Sleep(witnessTime)
 		release = m.holdNode(true)
 		m.attachDisk(backup)
 		if drawBool(c.random) {
 			release()
 			release = nil
 		}
-		c.waitDuringFaultFor(witnessTime, "rolled-back disk", "machine", m.address)
+		c.waitDuringFaultFor(3*time.Second, "rolled-back disk", "machine", m.address)
 	})
 	if release != nil {
 		c.process.Sleep(drawDuration(c.random, 100*time.Millisecond, 10*time.Second))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/directory"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -30,11 +31,15 @@ type observations struct {
 	leaders map[rangeTerm]keyspace.NodeID
 	states  map[rangeIndex]*rangestate.State
 	// checksums caches the checksum of each state's encoding; states are immutable.
-	checksums map[*rangestate.State]uint32
+	checksums    map[*rangestate.State]uint32
+	newestRoutes *directory.Directory
 }
 
 func newObservations() observations {
-	return observations{leaders: map[rangeTerm]keyspace.NodeID{}, states: map[rangeIndex]*rangestate.State{}, checksums: map[*rangestate.State]uint32{}}
+	return observations{
+		leaders: map[rangeTerm]keyspace.NodeID{}, states: map[rangeIndex]*rangestate.State{},
+		checksums: map[*rangestate.State]uint32{}, newestRoutes: directory.New(),
+	}
 }
 
 func (m *machine) listReplicas() []nodeapi.ReplicaStatus {
@@ -112,6 +117,7 @@ func (c *cluster) checkReplica(status nodeapi.ReplicaStatus) error {
 	if _, isChecked := c.checksums[state]; !isChecked {
 		c.checksums[state] = codec.ComputeChecksum(codec.Marshal(state))
 		c.countRareStates(state)
+		c.newestRoutes.Update(kv.Route{Descriptor: state.Descriptor})
 		if err := state.Validate(); err != nil {
 			return err
 		}

@@ -22,6 +22,9 @@ type machine struct {
 	*host
 	cluster *cluster
 	disk    *vfs.Memory
+	// volatile is the kernel's memory, which a reboot clears.
+	volatile     *vfs.Memory
+	hasLostPower bool
 	// node is nil unless a node has started.
 	node        *node.Node
 	clockOffset time.Duration
@@ -34,7 +37,7 @@ type machine struct {
 }
 
 func (c *cluster) newMachine(address string) *machine {
-	m := &machine{host: c.network.addHost(address), cluster: c}
+	m := &machine{host: c.network.addHost(address), cluster: c, volatile: vfs.NewMemory(c.process)}
 	m.attachDisk(vfs.NewMemory(c.process))
 	return m
 }
@@ -73,7 +76,7 @@ func (m *machine) runNode(process *sched.Process) error {
 			WorkerCount: c.scenario.WorkerCount, Tuning: c.scenario.Tuning,
 		},
 		node.Environment{
-			Scheduler: process, FS: m.disk, Network: network, Dialer: network,
+			Scheduler: process, FS: m.disk, VolatileFS: m.volatile, Network: network, Dialer: network,
 			ObjectStore: bucketHandle{c.bucket.WithScheduler(process), c.bucket}, Logger: c.logger.With("machine", m.address),
 		})
 	if err != nil {
@@ -118,6 +121,7 @@ func (m *machine) holdNode(isPowerLoss bool) (release func()) {
 	m.stopNode()
 	if isPowerLoss {
 		m.disk.Crash()
+		m.volatile, m.hasLostPower = vfs.NewMemory(m.cluster.process), true
 	}
 	return func() {
 		m.holdCount--

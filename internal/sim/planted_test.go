@@ -80,6 +80,18 @@ var plantedBugs = []struct {
 	{"trust an old disk", []sourceEdit{
 		{"peer/history.go", "case number == 0:", "case true:"},
 	}},
+	{"confirm a disk on silence", []sourceEdit{
+		{"peer/confirmation.go", "case m.machineState == recordCurrent:", "case true:"},
+	}},
+	{"trust any disk on a machine that did not reboot", []sourceEdit{
+		{"peer/machine.go", `"this machine"); err != nil {`, `"this machine"); false {`},
+	}},
+	{"retire without a majority", []sourceEdit{
+		{"node/retire.go", "\t\t\treturn err == nil\n", "\t\t\treturn true\n"},
+	}},
+	{"delete retired files before the repair", []sourceEdit{
+		{"node/retire.go", "err == nil && retirement.IsFullyReplicated(status)", "err == nil"},
+	}},
 }
 
 // writeOverlay returns a file for the -overlay flag of go build. The source tree does not change.

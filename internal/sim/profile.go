@@ -25,6 +25,8 @@ var profiles = []profile{
 	{name: "unsettled-split", faults: []string{"snapshots during a split"}, adjust: (*scenario).shortenLogs},
 	{name: "late-upload", faults: []string{"collection before a commit", "partial objects"}},
 	{name: "old-disk", faults: []string{"rolled-back disk"}},
+	{name: "unwitnessed-rollback", faults: []string{"rolled-back disk without witnesses"}},
+	{name: "last-copy", faults: []string{"damaged disk without a majority"}},
 	{name: "corrupt-disk", faults: []string{"bit flips"}},
 	{name: "power-loss", faults: []string{"power loss of several machines", "slow disk"}},
 	{name: "failed-sync", faults: []string{"failed syncs", "full thin volume"}},

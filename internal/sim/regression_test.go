@@ -19,6 +19,8 @@ var regressionSeeds = []struct {
 	{"snapshot without half of a split", "unsettled-split", 1, "log: applying a split instead of the narrower snapshot"},
 	{"upload that the collector overtook", "late-upload", 1, "log: fault: collection before a commit"},
 	{"restored disk", "old-disk", 1, "log: retiring this node; it will rejoin with a new ID"},
+	{"restored disk beside a lagging one", "unwitnessed-rollback", 1, "log: fault: rolled-back disk without witnesses"},
+	{"retirement without a majority", "last-copy", 1, "log: fault: damaged disk without a majority"},
 	{"corrupt hot table", "corrupt-disk", 1, "counter: replicas_damaged_total"},
 	{"shared power loss", "power-loss", 1, "log: fault: power loss of several machines"},
 	{"pages that never reached the medium", "failed-sync", 1, "log: fault: power loss after full thin volume"},

@@ -118,6 +118,8 @@ func (c *cluster) startCluster(profileName string) {
 		c.clients = append(c.clients, c.addClient(fmt.Sprintf("client%d", index+1)))
 	}
 	c.process.Go(c.observeNodes)
+	c.process.Go(c.watchRetiredFiles)
+	c.process.Go(c.confirmDisksAfterDamage)
 }
 
 func (c *cluster) runPhases() (err error) {

@@ -70,6 +70,6 @@ func registerGauges(services *nodeapi.Services, latest *atomic.Pointer[nodeMeasu
 	addGauge("tierkv_backlog_limit_bytes", "The backlog at which this node refuses writes.", func(m *nodeMeasurement) int64 { return m.BacklogLimit })
 	addFlag("tierkv_disk_at_limit", "1 while this node refuses writes for lack of disk space.", func(m *nodeMeasurement) bool { return m.IsAtDiskLimit })
 	addFlag("tierkv_disk_stalled", "1 while a sync of the WAL is overdue.", func(m *nodeMeasurement) bool { return m.IsDiskStalled })
-	addFlag("tierkv_disk_unconfirmed", "1 from a start until peers or the bucket confirm that the disk is current.", func(m *nodeMeasurement) bool { return m.IsUnconfirmed })
+	addFlag("tierkv_disk_unconfirmed", "1 from a start until there is evidence that the disk is current.", func(m *nodeMeasurement) bool { return m.IsUnconfirmed })
 	addFlag("tierkv_object_store_failing", "1 while this node's requests of one kind to the bucket keep failing.", func(m *nodeMeasurement) bool { return m.isObjectStoreFailing })
 }

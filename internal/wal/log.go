@@ -43,6 +43,8 @@ type Options struct {
 	Metrics       prometheus.Registerer
 	// Name is the subsystem in metric names. The default is "wal".
 	Name string
+	// BeforePublish, if set, is called on the writer task after a sync and before anyone can learn of it. An error fails the log.
+	BeforePublish func(Sequence) error
 	// OnSynced is called on the writer task, which it delays, when all records up to a sequence have become durable.
 	OnSynced func(Sequence)
 	// OnFailure is called once, after a disk error. The log then syncs nothing more.

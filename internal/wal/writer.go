@@ -42,6 +42,11 @@ func (w *writer) writeGroups(active *segment) error {
 				return err
 			}
 			l.syncSeconds.Add(max(l.options.Scheduler.Now().Sub(startTime).Seconds(), 0))
+			if l.options.BeforePublish != nil {
+				if err := l.options.BeforePublish(last); err != nil {
+					return err
+				}
+			}
 			w.publishGroup(last)
 		}
 		if err := w.rotateIfFull(); err != nil {

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/retirement"
+)
+
+// confirmationDelay is the time after a start in which most disks are confirmed without a survey.
+const confirmationDelay = 1500 * time.Millisecond
+
+// RecordShutdown lets the next start confirm the disk without the other nodes, even after a reboot (I13).
+// The node must not serve afterwards.
+func (n *Node) RecordShutdown(deadline time.Time) {
+	if m := n.member.Load(); m != nil {
+		if err := m.GetPeers().RecordShutdown(deadline); err != nil {
+			m.Logger.Warn("cannot record the shutdown; after a reboot, this node will need its peers", "error", err)
+		}
+	}
+}
+
+func (m *member) confirmDisk(request nodeapi.ConfirmDiskRequest) (done kv.Empty, _ error) {
+	peers := m.GetPeers()
+	if err := peers.GetObjection(); err != nil && !request.AcceptsDataLoss {
+		return done, kv.NewError(kv.StatusFailed, "%v; start the other nodes, or add --accept-data-loss", err)
+	}
+	if peers.ConfirmByOperator(); !peers.IsConfirmed(nil) {
+		return done, kv.NewError(kv.StatusRetry, "node %d is still asking its peers for their records", m.NodeID)
+	}
+	return done, nil
+}
+
+// resolveUnconfirmedDisk asks the cluster which ranges the node is in, which a restored disk would not know.
+// Their voters can then confirm it although a peer is absent. A disk that the machine knows to be behind is retired.
+func (n *Node) resolveUnconfirmedDisk(m *member) {
+	peers, scheduler := m.GetPeers(), n.environment.Scheduler
+	if scheduler.Sleep(confirmationDelay); !peers.IsConfirmed(nil) {
+		m.Logger.Warn(m.describeUnconfirmedDisk())
+	}
+	lacksWitnesses := func(route kv.Route) bool { return !m.isRangeWitnessed(&route.Descriptor, true) }
+	for interval := minSurveyInterval; !peers.IsConfirmed(nil); scheduler.Sleep(interval) {
+		interval = min(2*interval, maxSurveyInterval)
+		// The cached routes save surveys that would fail.
+		if peers.GetObjection() == nil && slices.ContainsFunc(m.Directory.List(keyspace.Span{}), lacksWitnesses) {
+			continue
+		}
+		if status, err := admin.GetStatus(n.router, n.getDeadline(surveyTimeout)); err == nil {
+			n.applySurvey(m, status)
+		}
+	}
+}
+
+func (n *Node) applySurvey(m *member, status *admin.Status) {
+	if objection := m.GetPeers().GetObjection(); objection != nil {
+		if retirement.CheckMajorities(status, m.identity.getOwner()) == nil {
+			n.retireIdentity(objection)
+		}
+		return
+	}
+	lacksWitnesses := func(info admin.RangeInfo) bool { return !m.isRangeWitnessed(&info.Descriptor, info.Leader != 0) }
+	if ranges, isComplete := status.ListAllRanges(); isComplete && !slices.ContainsFunc(ranges, lacksWitnesses) {
+		m.GetPeers().ConfirmByVoters()
+	}
+}
+
+// isRangeWitnessed reports whether the range's voters have confirmed the disk, or a current descriptor excludes it.
+func (m *member) isRangeWitnessed(descriptor *keyspace.Descriptor, isCurrent bool) bool {
+	if _, isMember := descriptor.FindReplicaOnNode(m.NodeID); isMember {
+		return m.GetPeers().HasWitnessInEveryMajority(descriptor)
+	}
+	return isCurrent
+}
+
+func (m *member) describeUnconfirmedDisk() string {
+	if err := m.GetPeers().GetObjection(); err != nil {
+		return fmt.Sprintf("this node serves nothing, and will rejoin once its ranges work without it: %v", err)
+	}
+	return fmt.Sprintf("nothing proves that this disk is current, so ranges that lack another voter wait; start the "+
+		"other nodes, or, if it was not restored from a copy, run `tierkv node confirm-disk %d`", m.NodeID)
+}

@@ -1,0 +1,114 @@
+package peer
+
+import (
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+// objectionTimeouts is how long after a boot peers and the bucket have to present their records before other evidence
+// confirms the disk, in suspicion timeouts.
+const objectionTimeouts = 2
+
+// objection is the machine's proof that the disk is behind. Unlike a peer's or the bucket's, it does not retire the
+// node by itself, since an operator may have restored the whole cluster. It blocks every confirmation but theirs.
+type objection struct {
+	reason error
+	// isOfLaterBoot is set if the disk lacks the recorded boot, and not only its end.
+	isOfLaterBoot bool
+}
+
+// GetObjection returns the machine's proof that the disk was rolled back, or nil.
+func (m *Manager) GetObjection() error {
+	if current := m.objection.Load(); current != nil {
+		return current.reason
+	}
+	return nil
+}
+
+// IsConfirmed reports whether this node's replica in a range with the given voters may vote, acknowledge appends and
+// serve reads. For a joint configuration, call it with each of the two voter sets.
+// With no voters it reports whether that holds for every voter set.
+func (m *Manager) IsConfirmed(voters []keyspace.NodeID) bool {
+	if m.isRetired.Load() || m.objection.Load() != nil {
+		return false
+	}
+	if m.isConfirmed.Load() {
+		return true
+	}
+	confirmedCount := 0
+	for _, id := range voters {
+		if m.isConfirmedBy(id) {
+			confirmedCount++
+		}
+	}
+	// Every majority contains one of the confirming voters if the others, this node included, are fewer than a majority.
+	return confirmedCount > 0 && len(voters)-confirmedCount <= len(voters)/2
+}
+
+func (m *Manager) isConfirmedBy(id keyspace.NodeID) bool {
+	peer := m.findPeer(id)
+	return peer != nil && peer.hasConfirmed.Load()
+}
+
+// HasWitnessInEveryMajority reports whether each majority of a range contains a node that has confirmed this disk.
+func (m *Manager) HasWitnessInEveryMajority(descriptor *keyspace.Descriptor) bool {
+	return !descriptor.HasQuorum(func(member keyspace.Replica) bool { return !m.isConfirmedBy(member.NodeID) })
+}
+
+// ConfirmByVoters confirms the disk. The caller has checked HasWitnessInEveryMajority for all the node's current ranges.
+func (m *Manager) ConfirmByVoters() { m.addEvidence("the voters of each of its ranges") }
+
+// ConfirmByOperator confirms the disk despite any objection of the machine. Proof from elsewhere still retires the node.
+func (m *Manager) ConfirmByOperator() {
+	m.objection.Store(nil)
+	m.addEvidence("an operator")
+}
+
+func (m *Manager) addEvidence(source string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.evidenceSource = source
+	m.updateConfirmation()
+}
+
+// findEvidence names what confirms the disk for all voter sets, or returns the empty string. It requires mutex.
+// A missing record, an empty bucket or a timeout is no evidence (I13).
+func (m *Manager) findEvidence() string {
+	var silentPeers []*peerState
+	peerCount := 0
+	for _, peer := range m.listPeers() {
+		if peer.sharesRange || peer.sharedRangeBeforeBoot {
+			if peerCount++; !peer.hasConfirmed.Load() {
+				silentPeers = append(silentPeers, peer)
+			}
+		}
+	}
+	mayObject := func(peer *peerState) bool { return peer.receivedTick == 0 && !peer.isSuspected.Load() }
+	switch {
+	// Having no peers proves nothing: the disk may be a copy from before other nodes joined.
+	case m.hasPeerList && peerCount > 0 && len(silentPeers) == 0:
+		return "all peers"
+	case m.tick <= objectionTimeouts*m.timeoutTicks || slices.ContainsFunc(silentPeers, mayObject):
+		return ""
+	case m.machineState == recordCurrent:
+		return "this machine's record of the previous process"
+	default:
+		return m.evidenceSource
+	}
+}
+
+// updateConfirmation requires mutex.
+func (m *Manager) updateConfirmation() {
+	if m.isConfirmed.Load() || m.isRetired.Load() || m.objection.Load() != nil {
+		return
+	}
+	if source := m.findEvidence(); source != "" {
+		m.isConfirmed.Store(true)
+		m.notifications.Push(func() {
+			m.machine.markCurrent()
+			m.options.Logger.Info("data directory is confirmed as current", "by", source)
+		})
+		m.queueEvent(m.options.NodeID, Confirmed)
+	}
+}

@@ -1,0 +1,89 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// A stop object holds the final position of a boot that shut down cleanly. A resume object says that a boot may have
+// been confirmed by it, so that it confirms no second copy of the disk. Their names are their whole content.
+const (
+	stopNameFormat   = "stop-%010d-%016x-%d"
+	resumeNameFormat = "resume-%010d-%016x"
+)
+
+// shutdownRecords is what the names of a node's objects say about the end of its previous boot.
+type shutdownRecords struct {
+	// hasObjects distinguishes the cluster's bucket from a wrong or emptied one.
+	hasObjects bool
+	// stoppedNumber is the last boot of this disk with a stop object, and foreignNumber the last other boot that resumed.
+	stoppedNumber, foreignNumber uint32
+}
+
+// addName fails if the object proves a rollback.
+func (r *shutdownRecords) addName(baseName string, history bootHistory) error {
+	r.hasObjects = true
+	var seen position
+	_, err := fmt.Sscanf(baseName, resumeNameFormat, &seen.Boot.Number, &seen.Boot.ID)
+	if err == nil && !history.containsBoot(seen.Boot) {
+		r.foreignNumber = max(r.foreignNumber, seen.Boot.Number)
+	}
+	// A copy of the node may have written the object, so it is evidence only about a boot of this disk (I14).
+	_, err = fmt.Sscanf(baseName, stopNameFormat, &seen.Boot.Number, &seen.Boot.ID, &seen.Sequence)
+	if err != nil || !history.containsBoot(seen.Boot) {
+		return nil
+	}
+	r.stoppedNumber = max(r.stoppedNumber, seen.Boot.Number)
+	return history.verifyPosition(seen, fmt.Sprintf("object %q", baseName))
+}
+
+// resumeAfterShutdown takes the records of a complete listing. It reports false if the node is retired.
+func (m *Manager) resumeAfterShutdown(records shutdownRecords) bool {
+	if !records.hasObjects || records.foreignNumber > records.stoppedNumber {
+		return true
+	}
+	if current := m.objection.Load(); current != nil && current.isOfLaterBoot {
+		// The bucket has lost that boot too, so the whole cluster was restored on purpose, or peers will object.
+		m.objection.Store(nil)
+		for _, peer := range m.listPeers() {
+			m.queueEvent(peer.id, Confirmed)
+		}
+	}
+	isStopped := records.stoppedNumber > 0 && records.stoppedNumber == m.boot.Number-1
+	if !isStopped && m.machineState != recordStopped {
+		return true
+	}
+	if !m.retryBucketOperation("record this boot in the bucket", func() error {
+		return m.putName(fmt.Sprintf(resumeNameFormat, m.boot.Number, m.boot.ID), m.getBucketDeadline())
+	}) {
+		return false
+	}
+	m.addEvidence("the record of a clean shutdown")
+	return true
+}
+
+// putName stores one of this node's objects whose name is its content.
+func (m *Manager) putName(baseName string, deadline time.Time) error {
+	return m.options.ObjectStore.Put(m.formatPrefix(m.options.NodeID)+baseName, []byte{formatVersion}, deadline)
+}
+
+// RecordShutdown stores the node's final position in the bucket, which confirms its disk after a reboot (I13).
+// The node may acknowledge nothing afterwards, even if there is an error, so the process must end.
+func (m *Manager) RecordShutdown(deadline time.Time) error {
+	if !m.IsConfirmed(nil) {
+		return errors.New("the disk has not been confirmed since the start")
+	}
+	// After an attempt to store the object, the next boot needs the bucket. In an outage, the machine's record is better.
+	objects, _, err := m.options.ObjectStore.List(m.formatPrefix(m.options.NodeID), "", deadline)
+	if err != nil {
+		return err
+	} else if len(objects) == 0 {
+		return errors.New("the bucket has no record of this node")
+	}
+	final, err := m.machine.freezePosition()
+	if err != nil {
+		return err
+	}
+	return m.putName(fmt.Sprintf(stopNameFormat, final.Boot.Number, final.Boot.ID, final.Sequence), deadline)
+}

@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+)
+
+// witnessTime lets the peers of a node durably record its position while there is no other fault.
+const witnessTime = time.Second
+
+// confirmIntactDisk is an operator who runs `node confirm-disk` after a reboot, and is never wrong.
+func (m *machine) confirmIntactDisk() {
+	c, host := m.cluster, m.getHost()
+	isDamaged := m == c.damagedMachine && m.getNodeID() <= c.damagedNodeID
+	if host == nil || !host.GetNodeLoad().IsUnconfirmed || !m.hasLostPower || isDamaged {
+		return
+	}
+	c.logger.Info("operator confirms a disk", "machine", m.address)
+	// A router's retry could reach a later process, whose disk may have been replaced.
+	request := kv.Request{
+		Kind: kv.KindNodeMethod, Method: nodeapi.ConfirmDisk.Name, Value: codec.Marshal(nodeapi.ConfirmDiskRequest{}),
+	}
+	m.node.Submit([]*kv.Call{{Request: request, Completer: kv.CompleterFunc(func(*kv.Call) {})}})
+}
+
+// confirmDisksAfterDamage helps only the clusters in which a voter can never return. All others must recover unaided.
+func (c *cluster) confirmDisksAfterDamage() {
+	for ; ; c.process.Sleep(5 * time.Second) {
+		if c.damagedMachine != nil {
+			for _, m := range c.machines {
+				m.confirmIntactDisk()
+			}
+		}
+	}
+}
+
+// holdMachines kills the processes or cuts the power of machines at one instant.
+func (c *cluster) holdMachines(machines []*machine) (release func()) {
+	var releases []func()
+	for _, m := range machines {
+		releases = append(releases, m.holdNode(drawBool(c.random)))
+	}
+	return func() {
+		for _, releaseMachine := range releases {
+			releaseMachine()
+		}
+	}
+}
+
+func (c *cluster) shuffleOtherMachines(excluded *machine) []*machine {
+	others := slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m == excluded })
+	c.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return others
+}
+
+// rollBackDiskWithoutWitnesses copies a disk while a minority is down, and stops all nodes after further writes.
+// The copy and that minority then start, and would be a majority without those writes (I13).
+func (c *cluster) rollBackDiskWithoutWitnesses() {
+	var releaseWitnesses func()
+	c.runExclusively(func() {
+		m := c.drawMachine()
+		if !c.claimDamage(m) {
+			return
+		}
+		others, laggingCount := c.shuffleOtherMachines(m), c.scenario.Settings.Replicas/2
+		defer c.holdMachines(others[:laggingCount])()
+		c.process.Sleep(witnessTime)
+		backup, syncCount := m.disk.Clone(), m.countWALSyncs()
+		backup.Crash()
+		c.process.Sleep(drawDuration(c.random, 200*time.Millisecond, 2*time.Second))
+		// The copy may hold the group that was being synced.
+		if m.countWALSyncs() <= syncCount+1 {
+			return
+		}
+		c.process.Sleep(witnessTime)
+		releaseWitnesses = c.holdMachines(others[laggingCount:])
+		defer c.holdMachines([]*machine{m})()
+		m.attachDisk(backup)
+		c.logger.Info("fault: rolled-back disk without witnesses", "machine", m.address)
+	})
+	if releaseWitnesses != nil {
+		c.process.Sleep(drawDuration(c.random, 2*time.Second, 10*time.Second))
+		releaseWitnesses()
+	}
+}
+
+func (m *machine) countWALSyncs() float64 {
+	if m.node != nil {
+		families, _ := m.node.GetMetrics().Gather()
+		for _, family := range families {
+			if family.GetName() == "tierkv_wal_syncs_total" {
+				return family.GetMetric()[0].GetCounter().GetValue()
+			}
+		}
+	}
+	return 0
+}
+
+// damageDiskWithoutMajority takes a node's checkpoints while all others are down. Its files may be the last copy,
+// so it must leave them where they are, even if an operator runs init (I15).
+func (c *cluster) damageDiskWithoutMajority() {
+	m := c.drawMachine()
+	if !c.claimDamage(m) {
+		return
+	}
+	defer c.holdMachines(c.shuffleOtherMachines(m))()
+	release, damaged := m.holdNode(true), m.disk.Clone()
+	if err := errors.Join(damaged.RemoveAll("checkpoints"), damaged.SyncDirectory(".")); err != nil {
+		c.failRun("%w", err)
+	}
+	m.attachDisk(damaged)
+	release()
+	c.waitDuringFaultFor(2*time.Second, "damaged disk without a majority", "machine", m.address)
+	_, err := admin.Initialize(c.auditor.router, m.address, c.scenario.Settings, c.auditor.getDeadline(time.Second))
+	if c.process.Sleep(drawDuration(c.random, time.Second, 10*time.Second)); err == nil || !m.hasDirectory("wal") {
+		c.failRun("%s gave up its files while no other node ran; init returned error %v (I15)", m.address, err)
+	}
+}
+
+// watchRetiredFiles checks that retired files are deleted only once no range counts on their node as a voter (I15).
+func (c *cluster) watchRetiredFiles() {
+	for ; ; c.process.Sleep(pollInterval) {
+		m, retiredID := c.damagedMachine, c.damagedNodeID
+		if m == nil || m.getNodeID() <= retiredID || !m.hasDirectory("retired") {
+			continue
+		}
+		disk := m.disk
+		for m.hasDirectory("retired") {
+			c.process.Sleep(pollInterval)
+		}
+		for _, route := range c.newestRoutes.List(keyspace.Span{}) {
+			member, isMember := route.Descriptor.FindReplicaOnNode(retiredID)
+			if m.disk == disk && isMember && member.Role == keyspace.RoleVoter {
+				c.failRun("%s deleted the files of node %d, a voter of %v (I15)", m.address, retiredID, route.Descriptor)
+			}
+		}
+	}
+}
+
+func (m *machine) hasDirectory(name string) bool {
+	_, hasFiles := m.measureDirectories()[name]
+	return hasFiles
+}

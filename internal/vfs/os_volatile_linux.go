@@ -1,0 +1,38 @@
+package vfs
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// OpenVolatile opens a directory in the kernel's memory that belongs to the path of o. Its files outlive the process,
+// vanish at a reboot, and are in no copy or snapshot of a disk.
+func (o *OS) OpenVolatile() (FS, error) {
+	digest := sha256.Sum256([]byte(o.root))
+	directory := fmt.Sprintf("/dev/shm/tierkv-%d-%x", os.Geteuid(), digest[:8])
+	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	var status unix.Stat_t
+	var fileSystem unix.Statfs_t
+	if err := errors.Join(unix.Lstat(directory, &status), unix.Statfs(directory, &fileSystem)); err != nil {
+		return nil, fmt.Errorf("inspect %s: %w", directory, err)
+	}
+	// Every user may create entries in the parent directory.
+	if int(status.Uid) != os.Geteuid() || status.Mode&(unix.S_IFMT|0o077) != unix.S_IFDIR {
+		return nil, fmt.Errorf("%s is not a private directory of user %d", directory, os.Geteuid())
+	}
+	if fileSystem.Type != unix.TMPFS_MAGIC {
+		return nil, fmt.Errorf("%s is not on a tmpfs", directory)
+	}
+	volatile, err := OpenOS(directory)
+	if err != nil {
+		return nil, err
+	}
+	return volatile, nil
+}

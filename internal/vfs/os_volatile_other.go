@@ -1,0 +1,8 @@
+//go:build !linux
+
+package vfs
+
+import "errors"
+
+// OpenVolatile needs the /dev/shm of Linux.
+func (o *OS) OpenVolatile() (FS, error) { return nil, errors.ErrUnsupported }
