@@ -3,7 +3,6 @@
 package wal
 
 import (
-	"errors"
 	"os/exec"
 	"path/filepath"
 	"testing"
