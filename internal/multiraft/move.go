@@ -111,8 +111,8 @@ func (s *slot) enterJoint(descriptor *keyspace.Descriptor, nodeIDs []keyspace.No
 	var obstacle error
 	_, err := s.waitForLeaderState(func(r *replica.Replica) bool {
 		obstacle = nil
-		if !joint.HasQuorum(r.IsCaughtUp) {
-			obstacle = kv.NewError(kv.StatusRetry, "range %d would have no working majority on nodes %v", s.rangeID, nodeIDs)
+		if !canEnterJoint(&joint, r.IsCaughtUp) {
+			obstacle = kv.NewError(kv.StatusRetry, "range %d would have too few working voters on nodes %v", s.rangeID, nodeIDs)
 		}
 		for _, member := range joint.Replicas {
 			if member.Role == keyspace.RoleIncoming && !r.IsCaughtUp(member) {
@@ -128,7 +128,7 @@ func (s *slot) enterJoint(descriptor *keyspace.Descriptor, nodeIDs []keyspace.No
 	if !isAttempted {
 		// Writes must get through between two attempts.
 		s.worker.manager.Scheduler.Sleep(stepTimeout)
-		return kv.NewError(kv.StatusRetry, "no majority of nodes %v has the whole log of range %d", nodeIDs, s.rangeID)
+		return kv.NewError(kv.StatusRetry, "too few of nodes %v have the whole log of range %d", nodeIDs, s.rangeID)
 	}
 	return err
 }
@@ -137,16 +137,37 @@ func (s *slot) enterJoint(descriptor *keyspace.Descriptor, nodeIDs []keyspace.No
 // the disk space for those writes, the range could commit nothing more, not even the upload that frees space.
 func (s *slot) commitJoint(descriptor, joint *keyspace.Descriptor) (isAttempted bool, err error) {
 	m := s.worker.manager
-	s.run(func(r *replica.Replica) { r.AddWriteHolds(1) })
+	var isProbed bool
+	s.run(func(r *replica.Replica) {
+		r.AddWriteHolds(1)
+		// In an idle range, a member that has just failed still has the whole log.
+		isProbed = r.ProposeEmptyEntry()
+	})
 	defer s.run(func(r *replica.Replica) { r.AddWriteHolds(-1) })
-	isAttempted = m.waitUntil(m.Tuning.TransferTimeout/2, func() (hasWholeLog bool) {
-		s.run(func(r *replica.Replica) { hasWholeLog = joint.HasQuorum(r.HasWholeLog) })
+	isAttempted = isProbed && m.waitUntil(m.Tuning.TransferTimeout/2, func() (hasWholeLog bool) {
+		s.run(func(r *replica.Replica) { hasWholeLog = canEnterJoint(joint, r.HasWholeLog) })
 		return hasWholeLog
 	})
 	if isAttempted {
 		err = s.commitMembers(descriptor, joint.Replicas)
 	}
 	return isAttempted, err
+}
+
+// canEnterJoint requires a working majority of the old and of the new voters.
+// A change to fewer voters must also not remove one that works while it keeps one that does not.
+func canEnterJoint(joint *keyspace.Descriptor, isWorking func(keyspace.Replica) bool) bool {
+	growth, removesWorking, keepsFailed := 0, false, false
+	for _, member := range joint.Replicas {
+		if member.Role == keyspace.RoleOutgoing {
+			growth, removesWorking = growth-1, removesWorking || isWorking(member)
+			continue
+		}
+		if keepsFailed = keepsFailed || !isWorking(member); member.Role == keyspace.RoleIncoming {
+			growth++
+		}
+	}
+	return joint.HasQuorum(isWorking) && (growth >= 0 || !removesWorking || !keepsFailed)
 }
 
 // leaveJoint ends a joint configuration. An outgoing leader hands over instead, so that the range is never without a leader.

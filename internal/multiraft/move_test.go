@@ -1,10 +1,12 @@
 package multiraft_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -167,5 +169,33 @@ func TestMovePlannedForOneReplicaDoesNotShrinkTheRange(t *testing.T) {
 		if members := c.describeRange(leftKey).Descriptor.Replicas; err == nil || len(members) != 3 {
 			t.Errorf("the move returned %v and left the members %v, expected a refusal and three members", err, members)
 		}
+	})
+}
+
+func TestFewerReplicasKeepOnlyNodesThatAnswer(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{NodeCount: 5, Settings: []string{"replicas=5"}}, func(c *nodetest.Cluster) {
+		var keys []string
+		for index := range 30 {
+			keys = append(keys, fmt.Sprintf("key%02d", index))
+			c.SplitAt(keyspace.Key(keys[index]))
+		}
+		c.RequireNoError(admin.WaitUntilBalanced(c.Router, c.GetDeadline()))
+		var pausedIDs []keyspace.NodeID
+		for _, member := range c.Nodes {
+			if status, _ := member.GetHost().GetReplica(keyspace.SystemRangeID); !status.IsLeader && len(pausedIDs) < 2 {
+				c.PauseNode(member)
+				pausedIDs = append(pausedIDs, member.GetNodeID())
+			}
+		}
+		c.SetSetting("replicas", "3")
+		c.Sleep(time.Minute)
+		for _, info := range c.GetStatus().Ranges {
+			voters := info.ListVoters()
+			if len(voters) != 3 || slices.Contains(voters, pausedIDs[0]) || slices.Contains(voters, pausedIDs[1]) {
+				t.Errorf("range %d has leader %d and members %v; nodes %v are paused",
+					info.Descriptor.ID, info.Leader, info.Descriptor.Replicas, pausedIDs)
+			}
+		}
+		c.PutValue("value", keys...)
 	})
 }

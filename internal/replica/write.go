@@ -104,6 +104,16 @@ func (r *Replica) checkAdmission(call *kv.Call) kv.Response {
 // AddWriteHolds changes the number of reasons for which new writes get a retryable refusal.
 func (r *Replica) AddWriteHolds(delta int32) { r.writeHoldCount += delta }
 
+// ProposeEmptyEntry makes HasWholeLog false for every member until it answers again. It reports whether it did.
+func (r *Replica) ProposeEmptyEntry() (isProposed bool) {
+	if r.isLeader && !r.isSuspended {
+		_, isProposed = r.group.Propose(nil)
+		r.host.ScheduleProcessing()
+		r.host.ScheduleTicks()
+	}
+	return isProposed
+}
+
 // HasWholeLog reports, on a leader, whether a member durably has every entry and no write is waiting to become one.
 func (r *Replica) HasWholeLog(member keyspace.Replica) bool {
 	return r.writes.batchCount == 0 && r.group.GetProgress(member.ID).Match == r.group.GetStatus().LastIndex
