@@ -150,6 +150,8 @@ func (c *coordinator) handleReport(request reportRequest) (reportResponse, error
 			if _, _, err := c.proposeCommand(system.Command{UpdateNode: update}); err != nil {
 				return reportResponse{}, err
 			}
+		} else if node.State == system.NodeReplaced {
+			c.reinstateNode(node, state)
 		}
 		c.recordReport(&request, getDownTimeout(state))
 	}

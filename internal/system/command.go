@@ -33,6 +33,8 @@ type Command struct {
 	SetForked       *bool  `cbor:"31,keyasint,omitzero"`
 
 	SetBucketFindings *BucketFindings `cbor:"40,keyasint,omitempty"`
+
+	ReinstateNode *ReinstateNode `cbor:"70,keyasint,omitempty"`
 }
 
 // JoinNode adds a node, or finds the one that has joined with Token. A member at the same address becomes NodeReplaced.
@@ -96,6 +98,8 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 		result.NodeID, err = next.joinNode(command.JoinNode)
 	case command.UpdateNode != nil:
 		err = next.updateNode(command.UpdateNode)
+	case command.ReinstateNode != nil:
+		err = next.reinstateNode(command.ReinstateNode)
 	case command.SetNodeState != nil:
 		err = next.setNodeState(command.SetNodeState)
 	case command.RemoveNode != nil:
@@ -141,14 +145,8 @@ func (s *State) joinNode(command *JoinNode) (keyspace.NodeID, error) {
 		return s.Nodes[index].ID, nil
 	}
 	s.Nodes = slices.Clone(s.Nodes)
-	for i, node := range s.Nodes {
-		if node.Address != command.Address || !node.HasAddress() {
-			continue
-		}
-		if node.ID >= command.NextNodeID {
-			return 0, fmt.Errorf("node %d has joined at %s since the request was made", node.ID, node.Address)
-		}
-		s.Nodes[i].State = NodeReplaced
+	if err := s.replaceNodesAt(command.Address, command.NextNodeID); err != nil {
+		return 0, err
 	}
 	id := s.NextNodeID
 	s.NextNodeID++
