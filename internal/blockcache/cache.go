@@ -161,10 +161,30 @@ func (c *Cache) GetInto(key Key, buffer *[]byte) ([]byte, bool) {
 				return value, true
 			}
 		}
-		// If the entry is no longer in the index, the read only lost a race with eviction.
-		if c.deleteEntry(key, found.segment) {
-			c.options.OnError(fmt.Errorf("read cache segment %x at offset %d: %w", found.segment.number, found.offset, err))
+		c.dropUnreadableEntry(found, err)
+	}
+}
+
+// ReadPart is GetInto for length bytes at offset of the value. It is no hit, and the caller must verify the bytes.
+func (c *Cache) ReadPart(key Key, offset, length int64, buffer *[]byte) ([]byte, bool) {
+	for {
+		found, isFound := c.findEntry(key)
+		if !isFound || headerSize+offset+length > found.length {
+			return nil, false
 		}
+		*buffer = slices.Grow((*buffer)[:0], int(length))[:length]
+		readLength, err := found.segment.file.ReadAt(*buffer, found.offset+headerSize+offset)
+		if readLength == len(*buffer) {
+			return *buffer, true
+		}
+		c.dropUnreadableEntry(found, err)
+	}
+}
+
+func (c *Cache) dropUnreadableEntry(e entry, err error) {
+	// If the entry is no longer in the index, the read only lost a race with eviction.
+	if c.deleteEntry(e.key, e.segment) {
+		c.options.OnError(fmt.Errorf("read cache segment %x at offset %d: %w", e.segment.number, e.offset, err))
 	}
 }
 
@@ -172,7 +192,9 @@ func (c *Cache) GetInto(key Key, buffer *[]byte) ([]byte, bool) {
 func (c *Cache) Refresh(key Key) bool {
 	found, isFound := c.findEntry(key)
 	if isFound && c.isNearEviction(found) {
-		_, isFound = c.Get(key)
+		buffer := recordBuffers.Get().(*[]byte)
+		defer recordBuffers.Put(buffer)
+		_, isFound = c.GetInto(key, buffer)
 	}
 	return isFound
 }

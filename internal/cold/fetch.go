@@ -98,40 +98,25 @@ func (r *Reader) startFetch(start blockcache.Key, request objstore.ReadRequest, 
 	return started
 }
 
-// fetchBlocks starts one GET for the blocks [first, end), and caches them.
-func (r *Reader) fetchBlocks(t *manifest.Table, metadata *table.Metadata, first, end int, mayHedge bool, deadline time.Time) fetch {
-	offset, length := metadata.GetExtent(first, end)
+// fetchBlocks starts one GET for blocks, and offers them to cache.
+func (r *Reader) fetchBlocks(
+	t *manifest.Table, blocks table.BlockList, cache *blockcache.Cache, mayHedge bool, deadline time.Time,
+) fetch {
+	offset, length := blocks.GetExtent()
 	request := r.newReadRequest(t, offset, length, objstore.PriorityRead)
-	request.IsHedged = mayHedge && r.shouldHedge(length)
-	request.Verify = func(data []byte) error {
-		for i := first; i < end; i++ {
-			block := metadata.GetBlock(i)
-			if err := block.Verify(sliceBlock(data, offset, block)); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	cache := r.blockCache
-	if length > maxSmallExtentSize && end-first > 1 {
-		cache = r.scanCache
-	}
+	request.IsHedged, request.Verify = mayHedge && r.shouldHedge(length), blocks.Verify
 	return r.startFetch(getCacheKey(t, offset), request, deadline, func(data []byte) {
-		for i := first; i < end; i++ {
-			block := metadata.GetBlock(i)
-			cache.Offer(getCacheKey(t, block.Offset), sliceBlock(data, offset, block))
+		for _, block := range blocks {
+			cache.Offer(getCacheKey(t, block.Offset), block.Slice(data, offset))
 		}
 	})
 }
 
-// sliceBlock returns a block's bytes from data, which starts at offset in the table.
-func sliceBlock(data []byte, offset int64, block table.Block) []byte {
-	return data[block.Offset-offset:][:block.Length]
-}
-
 // readBlock returns a block's verified bytes from a cache or the bucket. key is a key of the range that reads it.
 // The bytes are valid until the next use of buffer.
-func (r *Reader) readBlock(t *manifest.Table, metadata *table.Metadata, block table.Block, key []byte, buffer *[]byte, deadline time.Time) ([]byte, error) {
+func (r *Reader) readBlock(
+	t *manifest.Table, block table.Block, key []byte, buffer *[]byte, deadline time.Time,
+) ([]byte, error) {
 	cacheKey := getCacheKey(t, block.Offset)
 	for _, cache := range [...]*blockcache.Cache{r.blockCache, r.scanCache} {
 		stored, isFound := cache.GetInto(cacheKey, buffer)
@@ -139,8 +124,7 @@ func (r *Reader) readBlock(t *manifest.Table, metadata *table.Metadata, block ta
 			continue
 		}
 		if err := block.Verify(stored); err != nil {
-			r.reportCacheError(err)
-			cache.RemoveExtent(cacheKey, 1)
+			r.discardRecord(cache, cacheKey, err)
 			continue
 		}
 		r.metrics.blockHits.Inc()
@@ -150,7 +134,7 @@ func (r *Reader) readBlock(t *manifest.Table, metadata *table.Metadata, block ta
 		return stored, nil
 	}
 	r.recordMiss()
-	blockFetch := r.fetchBlocks(t, metadata, block.Index, block.Index+1, true, deadline)
+	blockFetch := r.fetchBlocks(t, table.BlockList{{Block: block}}, r.blockCache, true, deadline)
 	stored, err := blockFetch.waitForBytes(deadline)
 	if err != nil {
 		return nil, err

@@ -139,7 +139,7 @@ func (c *testCluster) uploadRun(content entries, tableCount int, isAdopted bool,
 	var object bytes.Buffer
 	var run manifest.Run
 	id, keys := manifest.NewObjectID(1, c.Random()), slices.Sorted(maps.Keys(content))
-	writer := table.NewWriter(&object, table.WriterOptions{BlockSize: 4 << 10, Compression: table.CompressionFast, HasPrefixFilter: true})
+	writer := table.NewWriter(&object, table.WriterOptions{BlockSize: 4 << 10, Compression: table.CompressionFast, HasCompactIndex: true})
 	for tableKeys := range slices.Chunk(keys, (len(keys)+tableCount-1)/tableCount) {
 		offset := int64(object.Len())
 		for _, key := range tableKeys {
@@ -189,7 +189,7 @@ func (c *testCluster) requireScan(nodeID keyspace.NodeID, span keyspace.Span, di
 	if direction == table.Reverse {
 		slices.Reverse(keys)
 	}
-	iterator := c.nodes[nodeID].NewIterator(c.state.Manifest, span, direction, c.getDeadline())
+	iterator := c.nodes[nodeID].NewIterator(c.state.Manifest, ScanRequest{Span: span, Direction: direction, Deadline: c.getDeadline()})
 	for ; iterator.Next(); keys = keys[1:] {
 		key, value, isTombstone := iterator.GetEntry()
 		if len(keys) == 0 || string(key) != keys[0] || !bytes.Equal(value, content[keys[0]]) || isTombstone != (content[keys[0]] == nil) {

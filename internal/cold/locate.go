@@ -19,31 +19,18 @@ type Location struct {
 
 // Locate is Get for an operator: it also returns where the entry is, and does not add its block to the cache.
 func (r *Reader) Locate(m manifest.Manifest, key []byte, deadline time.Time) ([]byte, table.Presence, Location, error) {
-	for reference := range m.FindReferences(key) {
-		t := &reference.Table
-		metadata, err := r.GetMetadata(*t, objstore.PriorityRead, deadline)
-		if err != nil {
-			return nil, table.Absent, Location{}, newReadError(reference, err)
-		}
-		block, isFound := metadata.FindBlock(key)
-		if !isFound || !metadata.MayContainHash(table.HashKey(key)) {
-			continue
-		}
+	var location Location
+	value, presence, err := r.searchRuns(m, key, deadline, func(t *manifest.Table, block table.Block) ([]byte, error) {
 		request := r.newReadRequest(t, block.Offset, block.Length, objstore.PriorityRead)
 		request.Verify = block.Verify
-		location := Location{ObjectName: request.Name, Offset: request.Offset, Length: request.Length, IsCached: r.isBlockCached(t, block)}
-		var stored []byte
-		if location.IsCached {
-			stored, err = r.readBlock(t, metadata, block, key, new([]byte), deadline)
-		} else {
-			stored, err = r.services.Objects.Read(request, deadline)
+		location = Location{ObjectName: request.Name, Offset: request.Offset, Length: request.Length}
+		if location.IsCached = r.isBlockCached(t, block); location.IsCached {
+			return r.readBlock(t, block, key, new([]byte), deadline)
 		}
-		if err != nil {
-			return nil, table.Absent, location, newReadError(reference, err)
-		}
-		if value, presence, err := block.Get(stored, key); presence != table.Absent || err != nil {
-			return value, presence, location, err
-		}
+		return r.services.Objects.Read(request, deadline)
+	})
+	if presence == table.Absent && err == nil {
+		location = Location{}
 	}
-	return nil, table.Absent, Location{}, nil
+	return value, presence, location, err
 }

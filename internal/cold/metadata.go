@@ -1,136 +1,137 @@
 package cold
 
 import (
-	"bytes"
-	"container/list"
-	"sync"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/blockcache"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/pagecache"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
-// lruEntryOverhead approximates the list element and map slot of one entry.
-const lruEntryOverhead = 160
+// The metadata cache on disk has two kinds of record. Warming stores all metadata of a table as one, from which reads
+// take single pages. A read that finds no such record downloads and stores only the pages that it needs.
+
+// maxWholeDownloadSize is the size up to which a read downloads all metadata, which saves the GET of the root.
+const maxWholeDownloadSize = 16 << 10
 
 func getMetadataKey(t *manifest.Table) blockcache.Key {
 	return getCacheKey(t, t.Info.GetMetadataOffset())
 }
 
-// GetMetadata returns a table's index and filter, from the local copy if there is one.
-func (r *Reader) GetMetadata(t manifest.Table, priority objstore.Priority, deadline time.Time) (*table.Metadata, error) {
-	if metadata := r.findLocalMetadata(&t); metadata != nil {
-		return metadata, nil
-	}
+// getPageKey names a page by its last byte, since the first page starts where the record of all metadata does.
+func getPageKey(t *manifest.Table, page table.Block) blockcache.Key {
+	return getCacheKey(t, page.Offset+page.Length-1)
+}
+
+// GetMetadata returns all of a table's metadata, from the local copy if there is one. It is for background work:
+// its GET is not shared, since a user's read must not wait behind its priority, and it caches nothing.
+func (r *Reader) GetMetadata(t manifest.Table, priority objstore.Priority, deadline time.Time) (table.Metadata, error) {
 	if err := t.Info.Validate(); err != nil {
-		return nil, err
+		return table.Metadata{}, err
 	}
-	var data []byte
-	var err error
-	if priority == objstore.PriorityRead {
-		data, err = r.fetchMetadata(&t, deadline).waitForBytes(deadline)
-	} else {
-		// Background reads are not shared, since a user's read must not wait behind their priority. Nor is the result kept:
-		// compaction is about to replace the table.
-		r.metrics.metadataFromBucket.Inc()
-		data, err = r.services.Objects.Read(r.newMetadataRequest(&t, priority), deadline)
+	if data, isFound := r.metadataCache.ReadPart(getMetadataKey(&t), 0, t.Info.MetadataSize, new([]byte)); isFound {
+		metadata, err := table.ParseMetadata(t.Info, data)
+		if err == nil {
+			return metadata, nil
+		}
+		r.discardRecord(r.metadataCache, getMetadataKey(&t), err)
 	}
+	r.metrics.metadataFromBucket.Inc()
+	data, err := r.services.Objects.Read(r.newMetadataRequest(&t, priority), deadline)
 	if err != nil {
-		return nil, err
+		return table.Metadata{}, err
 	}
 	return table.ParseMetadata(t.Info, data)
 }
 
-// findLocalMetadata returns nil if the metadata is neither in memory nor on disk.
-func (r *Reader) findLocalMetadata(t *manifest.Table) *table.Metadata {
-	key := getMetadataKey(t)
-	if metadata := r.parsedMetadata.getMetadata(key); metadata != nil {
-		return metadata
-	}
-	data, isFound := r.metadataCache.Get(key)
-	if !isFound {
-		return nil
-	}
-	metadata, err := table.ParseMetadata(t.Info, data)
-	if err != nil {
-		r.reportCacheError(err)
-		r.metadataCache.RemoveExtent(key, 1)
-		return nil
-	}
-	r.parsedMetadata.addMetadata(key, metadata)
-	return metadata
-}
-
-// prefetchMetadata starts the GET that GetMetadata would need. It never blocks.
-func (r *Reader) prefetchMetadata(t *manifest.Table, deadline time.Time) {
-	if key := getMetadataKey(t); r.parsedMetadata.getMetadata(key) == nil && !r.metadataCache.Contains(key) && t.Info.Validate() == nil {
-		r.fetchMetadata(t, deadline)
-	}
-}
-
-func (r *Reader) fetchMetadata(t *manifest.Table, deadline time.Time) fetch {
-	key, request := getMetadataKey(t), r.newMetadataRequest(t, objstore.PriorityRead)
-	request.IsHedged = r.shouldHedge(request.Length)
-	return r.startFetch(key, request, deadline, func(data []byte) {
-		r.metrics.metadataFromBucket.Inc()
-		// The buffer of a GET can be twice the size that the memory limit would count.
-		if metadata, err := table.ParseMetadata(t.Info, bytes.Clone(data)); err == nil {
-			r.parsedMetadata.addMetadata(key, metadata)
-		}
-		r.metadataCache.Put(key, data)
-	})
-}
-
 func (r *Reader) newMetadataRequest(t *manifest.Table, priority objstore.Priority) objstore.ReadRequest {
 	request := r.newReadRequest(t, t.Info.GetMetadataOffset(), t.Info.MetadataSize, priority)
-	request.Verify = func(data []byte) error {
-		_, err := table.ParseMetadata(t.Info, data)
-		return err
-	}
+	request.Verify = func(data []byte) error { return verifyMetadata(t, data) }
 	return request
 }
 
-// metadataLRU keeps recently used metadata parsed in memory.
-type metadataLRU struct {
-	limit    int64
-	mutex    sync.Mutex
-	size     int64
-	order    list.List // of parsedTable, most recent first
-	elements map[blockcache.Key]*list.Element
+func verifyMetadata(t *manifest.Table, data []byte) error {
+	_, err := table.ParseMetadata(t.Info, data)
+	return err
 }
 
-type parsedTable struct {
-	key      blockcache.Key
-	metadata *table.Metadata
+// pageSource is the table.PageSource of a cold table. It tries memory, the disk and the bucket in turn.
+type pageSource struct {
+	reader   *Reader
+	table    *manifest.Table
+	deadline time.Time
+	// onDownload, if set, is called before each GET.
+	onDownload func()
 }
 
-func (c *metadataLRU) getMetadata(key blockcache.Key) *table.Metadata {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	element := c.elements[key]
-	if element == nil {
-		return nil
-	}
-	c.order.MoveToFront(element)
-	return element.Value.(parsedTable).metadata
+func (s *pageSource) getMetadata() *table.Metadata {
+	return &table.Metadata{Info: s.table.Info, Pages: s}
 }
 
-func (c *metadataLRU) addMetadata(key blockcache.Key, metadata *table.Metadata) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.elements == nil {
-		c.elements = map[blockcache.Key]*list.Element{}
+// AcquirePage implements table.PageSource.
+func (s *pageSource) AcquirePage(page table.Block) (pagecache.Page, error) {
+	if cached, isFound := s.reader.pages.Acquire(getPageKey(s.table, page)); isFound {
+		return cached, nil
 	}
-	if c.elements[key] != nil {
-		return
+	if err := s.table.Info.Validate(); err != nil {
+		return pagecache.Page{}, err
 	}
-	c.elements[key] = c.order.PushFront(parsedTable{key, metadata})
-	c.size += metadata.GetMemorySize() + lruEntryOverhead
-	for c.size > c.limit {
-		oldest := c.order.Remove(c.order.Back()).(parsedTable)
-		delete(c.elements, oldest.key)
-		c.size -= oldest.metadata.GetMemorySize() + lruEntryOverhead
+	if stored, isFound := s.readRecord(getMetadataKey(s.table), s.table.Info.GetMetadataOffset(), page); isFound {
+		return stored, nil
 	}
+	if stored, isFound := s.readRecord(getPageKey(s.table, page), page.Offset, page); isFound {
+		return stored, nil
+	}
+	if s.onDownload != nil {
+		s.onDownload()
+	}
+	return s.downloadPage(page)
+}
+
+// readRecord loads page into memory from a record of the metadata cache, whose value starts at offset in the table.
+func (s *pageSource) readRecord(key blockcache.Key, offset int64, page table.Block) (pagecache.Page, bool) {
+	r, buffer := s.reader, blockBuffers.Get().(*[]byte)
+	defer blockBuffers.Put(buffer)
+	data, isFound := r.metadataCache.ReadPart(key, page.Offset-offset, page.Length, buffer)
+	if !isFound {
+		return pagecache.Page{}, false
+	}
+	r.metrics.metadataReadBytes.Add(float64(page.Length))
+	if err := page.Verify(data); err != nil {
+		r.discardRecord(r.metadataCache, key, err)
+		return pagecache.Page{}, false
+	}
+	return r.pages.Insert(getPageKey(s.table, page), data), true
+}
+
+func (s *pageSource) downloadPage(page table.Block) (pagecache.Page, error) {
+	r, t := s.reader, s.table
+	recordKey, request := getMetadataKey(t), r.newMetadataRequest(t, objstore.PriorityRead)
+	if t.Info.MetadataSize > max(maxWholeDownloadSize, page.Length) {
+		recordKey, request = getPageKey(t, page), r.newReadRequest(t, page.Offset, page.Length, objstore.PriorityRead)
+		request.Verify = page.Verify
+	}
+	request.IsHedged = r.shouldHedge(request.Length)
+	download := r.startFetch(recordKey, request, s.deadline, func(data []byte) {
+		r.metrics.metadataFromBucket.Inc()
+		r.metadataCache.Offer(recordKey, data)
+	})
+	data, err := download.waitForBytes(s.deadline)
+	if err != nil {
+		return pagecache.Page{}, err
+	}
+	defer download.releaseBytes(data)
+	insertPage := func(page table.Block) pagecache.Page {
+		return r.pages.Insert(getPageKey(t, page), page.Slice(data, request.Offset-t.Offset))
+	}
+	// The disk may have declined the record, and the caller needs one of the root's pages next.
+	if request.Length == t.Info.MetadataSize && page == t.Info.GetRoot() {
+		_ = table.VisitPages(t.Info, page.Slice(data, request.Offset-t.Offset), func(child table.Block) error {
+			insertPage(child).Release()
+			return nil
+		})
+	}
+	return insertPage(page), nil
 }

@@ -6,10 +6,10 @@ import (
 )
 
 type metrics struct {
-	blockHits, blockMisses, sharedFetches                prometheus.Counter
-	copiedBlockBytes, refilledBytes, cacheErrors         prometheus.Counter
-	metadataFromPeers, metadataFromBucket                prometheus.Counter
-	blockCacheBytes, metadataCacheBytes, missingMetadata prometheus.Gauge
+	blockHits, blockMisses, sharedFetches                    prometheus.Counter
+	copiedBlockBytes, refilledBytes, cacheErrors             prometheus.Counter
+	metadataFromPeers, metadataFromBucket, metadataReadBytes prometheus.Counter
+	blockCacheBytes, metadataCacheBytes, missingMetadata     prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -28,7 +28,8 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		refilledBytes:      newCounter("tierkv_cold_refilled_bytes_total", "Bytes of compaction output cached in place of recently hit input blocks."),
 		cacheErrors:        newCounter("tierkv_cold_cache_errors_total", "Disk errors and damaged records in the caches."),
 		metadataFromPeers:  newCounter("tierkv_cold_metadata_copies_total", "Tables whose metadata was copied from another node."),
-		metadataFromBucket: newCounter("tierkv_cold_metadata_downloads_total", "Tables whose metadata was read from the bucket."),
+		metadataFromBucket: newCounter("tierkv_cold_metadata_downloads_total", "Index pages, or whole indexes of tables, read from the bucket."),
+		metadataReadBytes:  newCounter("tierkv_cold_metadata_read_bytes_total", "Bytes of index pages read from disk."),
 		blockCacheBytes:    newGauge("tierkv_cold_block_cache_bytes", "Disk space of cached blocks."),
 		metadataCacheBytes: newGauge("tierkv_cold_metadata_cache_bytes", "Disk space of cold table metadata."),
 		missingMetadata:    newGauge("tierkv_cold_metadata_missing_tables", "Tables whose metadata the last warming round set out to fetch."),

@@ -7,6 +7,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/router"
 )
 
@@ -31,9 +32,14 @@ type cachedExtent struct {
 	Key      blockcache.Key `cbor:"1,keyasint"`
 	Length   int64          `cbor:"2,keyasint"`
 	Checksum uint32         `cbor:"3,keyasint"`
+	// table is set instead of Checksum for metadata, which is never announced.
+	table *manifest.Table
 }
 
 func (e cachedExtent) hasContent(data []byte) bool {
+	if e.table != nil {
+		return verifyMetadata(e.table, data) == nil
+	}
 	return int64(len(data)) == e.Length && codec.ComputeChecksum(data) == e.Checksum
 }
 

@@ -11,14 +11,14 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/blockcache"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/pagecache"
 )
 
 // scanCacheDivisor gives long scans their own share of the block budget, so that they cannot evict the blocks of point reads.
@@ -28,8 +28,10 @@ const scanCacheDivisor = 8
 type Options struct {
 	// WarmingInterval is the time between announcements of hit blocks, and between searches for missing metadata. The default is 1 s.
 	WarmingInterval time.Duration
-	// MetadataMemoryBytes bounds the parsed metadata in memory. The default is 64 MiB.
+	// MetadataMemoryBytes bounds the index pages in memory. The default is 64 MiB.
 	MetadataMemoryBytes int64
+	// ReadAheadBytes bounds what all scans read ahead. A quarter as much is kept between pages. The default is 64 MiB.
+	ReadAheadBytes int64
 }
 
 // ReadError reports that the keys of Span could not be read. objstore.IsDamage tells a missing or corrupt object from an outage.
@@ -53,7 +55,9 @@ type Reader struct {
 	metrics  metrics
 
 	blockCache, scanCache, metadataCache *blockcache.Cache
-	parsedMetadata                       metadataLRU
+	pages                                *pagecache.Cache[blockcache.Key]
+	retainedBlocks                       retainedBlocks
+	readAheadBytes                       atomic.Int64
 	hits                                 hitTracker
 
 	fetchMutex sync.Mutex
@@ -67,8 +71,10 @@ func Start(services *nodeapi.Services, options Options) (*Reader, error) {
 
 func startReader(services *nodeapi.Services, options Options, peers peerCaller) (*Reader, error) {
 	options.WarmingInterval = cmp.Or(options.WarmingInterval, time.Second)
+	options.ReadAheadBytes = cmp.Or(options.ReadAheadBytes, 64<<20)
 	r := &Reader{services: services, options: options, peers: peers, metrics: newMetrics(services.Metrics), fetches: map[extent]fetch{}}
-	r.parsedMetadata.limit = cmp.Or(options.MetadataMemoryBytes, 64<<20)
+	r.pages = pagecache.New[blockcache.Key](cmp.Or(options.MetadataMemoryBytes, 64<<20))
+	r.retainedBlocks.cache = pagecache.New[blockcache.Key](options.ReadAheadBytes / 4)
 	var errs []error
 	openCache := func(directory string, limit int64) *blockcache.Cache {
 		cache, err := blockcache.Open(blockcache.Options{FS: services.FS, Directory: directory, Scheduler: services.Scheduler, Limit: limit, OnError: r.reportCacheError})
@@ -119,6 +125,12 @@ func (r *Reader) reportCacheError(err error) {
 	r.services.Logger.Debug("cold cache error", "error", err)
 }
 
+// discardRecord removes a record whose value failed verification with err.
+func (r *Reader) discardRecord(cache *blockcache.Cache, key blockcache.Key, err error) {
+	r.reportCacheError(err)
+	cache.RemoveExtent(key, 1)
+}
+
 // GetAllocatedBytes returns the disk space of the caches. It never blocks.
 func (r *Reader) GetAllocatedBytes() int64 {
 	return r.blockCache.GetAllocatedBytes() + r.scanCache.GetAllocatedBytes() + r.metadataCache.GetAllocatedBytes()
@@ -126,59 +138,12 @@ func (r *Reader) GetAllocatedBytes() int64 {
 
 // DropCachedBlocks forgets the cached blocks of the manifest's tables. Their metadata stays.
 func (r *Reader) DropCachedBlocks(m manifest.Manifest) {
+	r.retainedBlocks.cache.Clear()
 	for reference := range m.ListReferences() {
 		start := getCacheKey(&reference.Table, 0)
 		r.blockCache.RemoveExtent(start, reference.Table.Info.Size)
 		r.scanCache.RemoveExtent(start, reference.Table.Info.Size)
 	}
-}
-
-// Get returns the newest entry for key. Any error is a *ReadError.
-func (r *Reader) Get(m manifest.Manifest, key []byte, deadline time.Time) ([]byte, table.Presence, error) {
-	hash, hasRequestedMetadata := table.HashKey(key), false
-	for reference := range m.FindReferences(key) {
-		metadata := r.findLocalMetadata(&reference.Table)
-		if metadata == nil {
-			// The other runs probably lack their metadata too, and waiting for each in turn would add up the latencies.
-			if !hasRequestedMetadata {
-				hasRequestedMetadata = true
-				for other := range m.FindReferences(key) {
-					r.prefetchMetadata(&other.Table, deadline)
-				}
-			}
-			var err error
-			if metadata, err = r.GetMetadata(reference.Table, objstore.PriorityRead, deadline); err != nil {
-				return nil, table.Absent, newReadError(reference, err)
-			}
-		}
-		if !metadata.MayContainHash(hash) {
-			continue
-		}
-		value, presence, err := r.searchTable(&reference.Table, metadata, key, deadline)
-		if err != nil {
-			return nil, table.Absent, newReadError(reference, err)
-		}
-		if presence != table.Absent {
-			return value, presence, nil
-		}
-	}
-	return nil, table.Absent, nil
-}
-
-var blockBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-func (r *Reader) searchTable(t *manifest.Table, metadata *table.Metadata, key []byte, deadline time.Time) ([]byte, table.Presence, error) {
-	block, isFound := metadata.FindBlock(key)
-	if !isFound {
-		return nil, table.Absent, nil
-	}
-	buffer := blockBuffers.Get().(*[]byte)
-	defer blockBuffers.Put(buffer)
-	stored, err := r.readBlock(t, metadata, block, key, buffer, deadline)
-	if err != nil {
-		return nil, table.Absent, err
-	}
-	return block.Get(stored, key)
 }
 
 func newReadError(reference *manifest.Reference, err error) error {

@@ -105,8 +105,8 @@ func TestLongScanReadsAheadAndKeepsBlocksOfGets(t *testing.T) {
 		c.setManifest(c.state.Manifest.AddRun(c.uploadRun(content, 1, true, nil)))
 		c.Sleep(2 * time.Second)
 		c.requireValue(1, key, content[key])
-		// 3.3 MB in windows of 256 KiB, 512 KiB, 1 MiB and 2 MiB.
-		c.requireCost(4, 4, func() { c.requireScan(1, keyspace.UserSpan, table.Forward, content) })
+		// 3.3 MB in windows of 512 KiB, 1 MiB and 3 MiB.
+		c.requireCost(3, 3, func() { c.requireScan(1, keyspace.UserSpan, table.Forward, content) })
 		c.requireCost(0, 0, func() { c.requireValue(1, key, content[key]) })
 	})
 }
@@ -151,7 +151,7 @@ func TestUnreadableObjectIsAnErrorThatNamesObjectAndSpan(t *testing.T) {
 			c.startNode(2, vfs.NewMemory(c))
 			for _, node := range []*testNode{c.nodes[1], c.nodes[2]} {
 				_, _, getErr := node.Get(c.state.Manifest, []byte(getReadingKey(7, 70)), c.getDeadline())
-				iterator := node.NewIterator(c.state.Manifest, meterSpan, table.Forward, c.getDeadline())
+				iterator := node.NewIterator(c.state.Manifest, ScanRequest{Span: meterSpan, Direction: table.Reverse, Deadline: c.getDeadline()})
 				if iterator.Next() {
 					t.Fatalf("%s: the scan yields entries without its newest run", name)
 				}

@@ -1,197 +1,162 @@
 package cold
 
 import (
+	"slices"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
-	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
-// A GET costs far more than its bytes, so even the first window of a scan is large. Each further window doubles.
-const (
-	initialWindowSize = 256 << 10
-	maxWindowSize     = 4 << 20
-)
-
-// NewIterator merges the manifest's runs inside span, tombstones included. It never blocks: the first Next starts the reads of all runs
-// in parallel. The iterator needs no closing, and any error is a *ReadError.
-func (r *Reader) NewIterator(m manifest.Manifest, span keyspace.Span, direction table.Direction, deadline time.Time) table.Iterator {
-	return table.Concatenate(direction, 1, func(int) (table.Iterator, error) {
-		var scans []*runScan
-		for _, run := range m.Runs {
-			if references := run.SelectOverlapping(span); len(references) > 0 {
-				scan := &runScan{reader: r, references: references, span: span, direction: direction, deadline: deadline}
-				scan.deletions = m.Deletions
-				scans = append(scans, scan)
-				r.prefetchMetadata(&scan.getNextReference().Table, deadline)
-			}
-		}
-		iterators := make([]table.Iterator, len(scans))
-		for i, scan := range scans {
-			scan.openNextReference()
-			iterators[i] = table.Concatenate(direction, len(scan.references), scan.takeIterator)
-		}
-		return table.Merge(direction, iterators...), nil
-	})
+// ScanRequest describes one page of a scan.
+type ScanRequest struct {
+	Span      keyspace.Span
+	Direction table.Direction
+	// Limit, unless it is 0, is the most entries that the caller expects to take. It only sizes the read-ahead.
+	Limit    int
+	Deadline time.Time
 }
 
-// runScan opens the references of one run in scan order, before they are needed.
-type runScan struct {
-	reader     *Reader
-	references manifest.Run
-	deletions  deletion.Map
-	span       keyspace.Span
-	direction  table.Direction
-	deadline   time.Time
-
-	openedCount int
-	next        table.Iterator // of the reference opened last, until it is taken
-	nextErr     error
-}
-
-func (s *runScan) getNextReference() *manifest.Reference {
-	if s.direction == table.Reverse {
-		return &s.references[len(s.references)-1-s.openedCount]
+// NewIterator merges the manifest's runs, tombstones included. It never blocks. The iterator reads a table only when no
+// other has an earlier key. Unless it has reached its end, the caller closes it. Any error is a *ReadError.
+func (r *Reader) NewIterator(m manifest.Manifest, request ScanRequest) table.Iterator {
+	s := &scan{reader: r, ScanRequest: request}
+	iterators := make([]table.Iterator, 0, len(m.Runs))
+	for _, run := range m.Runs {
+		references := run.SelectOverlapping(s.Span)
+		iterators = append(iterators, table.Concatenate(s.Direction, len(references), func(i int) (table.Iterator, error) {
+			reference := &references[i]
+			openTable := func(span keyspace.Span) table.Iterator { return s.openTable(reference, span) }
+			span := reference.Span.Intersect(s.Span)
+			return m.Deletions.NewIterator(span, reference.Table.LastDeletion, s.Direction, openTable), nil
+		}))
 	}
-	return &s.references[s.openedCount]
+	return table.Merge(s.Direction, iterators...)
 }
 
-// openNextReference starts the first GET of the next reference. An error waits until the scan reaches that reference.
-func (s *runScan) openNextReference() {
-	reference := s.getNextReference()
-	s.openedCount++
-	var metadata *table.Metadata
-	openTable := func(span keyspace.Span) table.Iterator {
-		if metadata == nil {
-			var err error
-			if metadata, err = s.reader.GetMetadata(reference.Table, objstore.PriorityRead, s.deadline); err != nil {
-				s.nextErr = newReadError(reference, err)
-				return nil
-			}
-		}
-		stream := &blockStream{scan: s, reference: reference, metadata: metadata, span: span, windowSize: initialWindowSize}
-		stream.first, stream.end = metadata.FindBlocks(span)
-		stream.current = stream.requestWindow()
-		stream.Iterator = table.NewIterator(metadata, stream.readBlock, span, s.direction)
-		return stream
-	}
-	span := reference.Span.Intersect(s.span)
-	s.next = s.deletions.NewIterator(span, reference.Table.LastDeletion, s.direction, openTable)
+// scan is the state that the tables of one iterator share.
+type scan struct {
+	ScanRequest
+	reader *Reader
+	// streams holds the open table of each unfinished run.
+	streams []*blockStream
+	// fetchedBytes counts the blocks requested from the bucket, by the scan's earlier pages too.
+	fetchedBytes       int64
+	hasPrefetchedPages bool
 }
 
-// takeIterator returns the iterators in scan order. A scan that has passed its first reference is long, so from then on it stays one ahead.
-func (s *runScan) takeIterator(int) (table.Iterator, error) {
-	if s.next == nil && s.nextErr == nil {
-		s.openNextReference()
-	}
-	iterator, err := s.next, s.nextErr
-	s.next = nil
-	if err == nil && s.openedCount > 1 && s.openedCount < len(s.references) {
-		s.openNextReference()
-	}
-	return iterator, err
+func (s *scan) openTable(reference *manifest.Reference, span keyspace.Span) table.Iterator {
+	stream := &blockStream{scan: s, reference: reference, span: span}
+	stream.pages = pageSource{reader: s.reader, table: &reference.Table, deadline: s.Deadline}
+	stream.pages.onDownload = stream.prefetchOtherPages
+	stream.cursor = stream.pages.getMetadata().NewCursor(span, s.Direction)
+	s.streams = append(s.streams, stream)
+	return table.NewIterator(stream.cursor, stream)
 }
 
-// blockStream is the iterator of one reference. It reads one window of blocks ahead.
+// blockStream is the table.BlockSource of one reference.
 type blockStream struct {
-	table.Iterator
-	scan      *runScan
+	scan      *scan
 	reference *manifest.Reference
-	metadata  *table.Metadata
 	span      keyspace.Span
+	pages     pageSource
+	cursor    *table.Cursor
 
-	first, end    int // the blocks that no window has covered yet
-	windowSize    int64
-	current, next window
-	buffer        *[]byte // for cached blocks
+	// plannedCount counts the cursor's first blocks that were found cached or are in windows.
+	plannedCount int
+	windows      []window
+	// lastBlock was read last, and lastStored is its bytes.
+	lastBlock  table.Block
+	lastStored []byte
+	buffer     *[]byte // for cached blocks
 }
 
-// Next implements table.Iterator. After the last entry it lets other reads reuse the stream's memory.
-func (s *blockStream) Next() bool {
-	if s.Iterator.Next() {
-		return true
+// prefetchOtherPages is Reader.prefetchOlderPages for a scan.
+func (s *blockStream) prefetchOtherPages() {
+	scan := s.scan
+	for _, other := range scan.streams {
+		if other != s && !scan.hasPrefetchedPages {
+			scan.reader.prefetchPages(&other.reference.Table, scan.Deadline, func(metadata *table.Metadata) {
+				metadata.NewCursor(other.span, scan.Direction).PeekBlock(0)
+			})
+		}
 	}
-	if s.advanceWindow(); s.buffer != nil {
-		blockBuffers.Put(s.buffer)
-		s.buffer = nil
+	scan.hasPrefetchedPages = true
+}
+
+// ReadBlock implements table.BlockSource.
+func (s *blockStream) ReadBlock(cursor *table.Cursor) (_ []byte, err error) {
+	block := *cursor.PeekBlock(0)
+	if s.lastStored = nil; len(s.windows) > 0 && len(s.windows[0].unread) == 0 {
+		s.releaseFirstWindow()
 	}
-	return false
-}
-
-func (s *blockStream) advanceWindow() {
-	if s.current.data != nil {
-		s.current.fetch.releaseBytes(s.current.data)
+	if s.plannedCount == 0 && !s.isBlockLocal(block.Block) {
+		s.scan.readAhead(s)
 	}
-	s.current, s.next = s.next, window{}
+	s.plannedCount, s.lastBlock = max(s.plannedCount-1, 0), block.Block
+	if len(s.windows) > 0 && s.windows[0].unread[0].Block == block.Block {
+		s.scan.reader.recordMiss()
+		s.lastStored, err = s.windows[0].takeBlock(s.scan.Deadline)
+	} else {
+		s.lastStored, err = s.readLocalBlock(block)
+	}
+	return s.lastStored, err
 }
 
-// window is a run of adjacent blocks. One GET covers those from its first to its last uncached block.
-type window struct {
-	blockCount, readCount int
-	fetchFirst, fetchEnd  int
-	fetch                 fetch
-	data                  []byte // the result of fetch, once a block of it was read
-}
-
-// requestWindow takes the next blocks in scan order and starts their GET. It never blocks.
-func (s *blockStream) requestWindow() window {
+func (s *blockStream) isBlockLocal(block table.Block) bool {
 	reader, t := s.scan.reader, &s.reference.Table
-	result := window{fetchFirst: s.end}
-	for size := int64(0); s.first < s.end && size < s.windowSize; result.blockCount++ {
-		blockIndex := s.first
-		if s.scan.direction == table.Reverse {
-			s.end--
-			blockIndex = s.end
-		} else {
-			s.first++
-		}
-		block := s.metadata.GetBlock(blockIndex)
-		size += block.Length
-		if !reader.isBlockCached(t, block) {
-			result.fetchFirst, result.fetchEnd = min(result.fetchFirst, blockIndex), max(result.fetchEnd, blockIndex+1)
-		}
-	}
-	s.windowSize = min(2*s.windowSize, maxWindowSize)
-	if result.fetchFirst < result.fetchEnd {
-		// Scans are not hedged: they are budgeted at one GET per run.
-		result.fetch = reader.fetchBlocks(t, s.metadata, result.fetchFirst, result.fetchEnd, false, s.scan.deadline)
-	}
-	return result
+	return reader.retainedBlocks.cache.Contains(getCacheKey(t, block.Offset)) || reader.isBlockCached(t, block)
 }
 
-// readBlock is a table.BlockSource.
-func (s *blockStream) readBlock(block table.Block) (stored []byte, err error) {
-	if s.current.readCount == s.current.blockCount {
-		s.advanceWindow()
+// readLocalBlock falls back on the bucket if the block was evicted meanwhile.
+func (s *blockStream) readLocalBlock(block table.BoundedBlock) ([]byte, error) {
+	reader, t := s.scan.reader, &s.reference.Table
+	if s.buffer == nil {
+		s.buffer = blockBuffers.Get().(*[]byte)
 	}
-	s.current.readCount++
-	if s.next.blockCount == 0 && s.current.readCount > s.current.blockCount/2 {
-		s.next = s.requestWindow()
-	}
-	reader := s.scan.reader
-	if block.Index < s.current.fetchFirst || block.Index >= s.current.fetchEnd {
-		if s.buffer == nil {
-			s.buffer = blockBuffers.Get().(*[]byte)
+	key := getCacheKey(t, block.Offset)
+	if fetchedBytes, isFound := reader.retainedBlocks.takeBlock(key, s.buffer); isFound {
+		// A hit in the block cache is worth its cost, since it is announced to the followers.
+		if s.scan.fetchedBytes = max(s.scan.fetchedBytes, fetchedBytes); !reader.blockCache.Contains(key) {
+			return *s.buffer, nil
 		}
-		stored, err = reader.readBlock(&s.reference.Table, s.metadata, block, s.getVisibleKey(block), s.buffer, s.scan.deadline)
-	} else if s.current.data, err = s.current.fetch.waitForBytes(s.scan.deadline); err == nil {
-		reader.recordMiss()
-		stored = sliceBlock(s.current.data, s.metadata.GetBlock(s.current.fetchFirst).Offset, block)
 	}
-	if err != nil {
-		return nil, newReadError(s.reference, err)
-	}
-	return stored, nil
+	return reader.readBlock(t, block.Block, []byte(block.Span.Start), s.buffer, s.scan.Deadline)
 }
 
-// getVisibleKey returns a key of the scanned span that falls in the block.
-func (s *blockStream) getVisibleKey(block table.Block) []byte {
-	if block.Index == 0 || string(s.metadata.GetLastKey(block.Index-1)) < string(s.span.Start) {
-		return []byte(s.span.Start)
+// WrapError implements table.BlockSource.
+func (s *blockStream) WrapError(err error) error { return newReadError(s.reference, err) }
+
+// Release implements table.BlockSource. It retains the blocks with which the scan's next page will start.
+func (s *blockStream) Release() {
+	scan, t := s.scan, &s.reference.Table
+	retainBlock := func(block table.Block, stored []byte) {
+		scan.reader.retainedBlocks.addBlock(getCacheKey(t, block.Offset), stored, scan.fetchedBytes)
 	}
-	previous := s.metadata.GetLastKey(block.Index - 1)
-	return append(previous[:len(previous):len(previous)], 0)
+	if s.lastStored != nil && scan.fetchedBytes > 0 && !s.cursor.IsExhausted() {
+		retainBlock(s.lastBlock, s.lastStored)
+	}
+	for len(s.windows) > 0 {
+		for w := &s.windows[0]; len(w.unread) > 0 && w.fetch.result.IsResolved(); {
+			block := w.unread[0].Block
+			if stored, err := w.takeBlock(time.Time{}); err == nil {
+				retainBlock(block, stored)
+			}
+		}
+		s.releaseFirstWindow()
+	}
+	if s.buffer != nil {
+		blockBuffers.Put(s.buffer)
+	}
+	scan.streams = slices.DeleteFunc(scan.streams, func(other *blockStream) bool { return other == s })
+}
+
+func (s *blockStream) releaseFirstWindow() {
+	first := &s.windows[0]
+	if first.data != nil {
+		first.fetch.releaseBytes(first.data)
+	}
+	s.scan.reader.readAheadBytes.Add(-first.length)
+	s.windows = slices.Delete(s.windows, 0, 1)
 }

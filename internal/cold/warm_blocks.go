@@ -86,10 +86,13 @@ func (r *Reader) AdoptTable(t manifest.Table, data []byte, replaced []manifest.R
 				continue
 			}
 			key := []byte(recent.key)
-			block, isFound := metadata.FindBlock(key)
-			cacheKey := getCacheKey(&t, block.Offset)
-			if isFound && !r.blockCache.Contains(cacheKey) {
-				r.blockCache.Put(cacheKey, sliceBlock(data, 0, block))
+			// The key of a scan's hit is only a bound, which the filter would reject.
+			block := metadata.NewCursor(keyspace.Span{Start: recent.key}, table.Forward).PeekBlock(0)
+			if block == nil {
+				continue
+			}
+			if cacheKey := getCacheKey(&t, block.Offset); !r.blockCache.Contains(cacheKey) {
+				r.blockCache.Put(cacheKey, block.Slice(data, 0))
 				r.hits.recordHit(cachedExtent{Key: cacheKey, Length: block.Length, Checksum: block.Checksum}, key)
 				r.metrics.refilledBytes.Add(float64(block.Length))
 			}

@@ -196,7 +196,7 @@ func (w *metadataWarmer) fetchTables(tablesBySource map[keyspace.NodeID][]*manif
 }
 
 func getMetadataExtent(t *manifest.Table) cachedExtent {
-	return cachedExtent{Key: getMetadataKey(t), Length: t.Info.MetadataSize, Checksum: t.Info.Checksum}
+	return cachedExtent{Key: getMetadataKey(t), Length: t.Info.MetadataSize, table: t}
 }
 
 // downloadTables reads the metadata of some of the tables, which are sorted by object and offset.

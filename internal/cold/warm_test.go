@@ -151,7 +151,7 @@ func TestBlockCopiedWithWrongContentIsDiscarded(t *testing.T) {
 		oldest := c.state.Manifest.Runs[2][0].Table
 		metadata, err := c.nodes[1].GetMetadata(oldest, objstore.PriorityRead, c.getDeadline())
 		requireNoError(t, err)
-		c.nodes[1].blockCache.Put(getCacheKey(&oldest, 0), make([]byte, metadata.GetBlock(0).Length))
+		c.nodes[1].blockCache.Put(getCacheKey(&oldest, 0), make([]byte, metadata.NewCursor(keyspace.Span{}, table.Forward).PeekBlock(0).Length))
 		c.requireCost(1, 1, func() { c.requireValue(1, key, history[key]) })
 		c.requireCost(0, 0, func() { c.requireValue(1, key, history[key]) })
 	})

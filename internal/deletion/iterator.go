@@ -74,6 +74,7 @@ func (it *filterIterator) seekVisible() {
 	for it.deleted != nil && it.isAtDeletion() {
 		it.passDeletion()
 	}
+	it.Close()
 	if it.Iterator = table.Merge(table.Forward); !it.remaining.IsEmpty() {
 		it.Iterator = it.open(it.remaining)
 	}
@@ -86,19 +87,25 @@ func (it *filterIterator) isPastDeletion(key []byte) bool {
 	return string(key) < string(it.deleted.span.Start)
 }
 
-func (it *filterIterator) Next() bool {
-	for it.Iterator.Next() {
+func (it *filterIterator) Next() bool { return table.StepToEntry(it) }
+
+func (it *filterIterator) Close() { table.Close(it.Iterator) }
+
+func (it *filterIterator) Step() table.Position {
+	for {
+		if position := table.Step(it.Iterator); position != table.AtEntry {
+			return position
+		}
 		key, value, _ := it.GetEntry()
 		for it.deleted != nil && it.isPastDeletion(key) {
 			it.passDeletion()
 		}
 		if it.deleted == nil || !it.deleted.span.Contains(key) {
-			return true
+			return table.AtEntry
 		}
 		if it.skippedBytes += len(key) + len(value); it.skippedBytes >= maxSkippedBytes && it.open != nil {
 			it.passDeletion()
 			it.seekVisible()
 		}
 	}
-	return false
 }

@@ -8,7 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/pagecache"
 	"github.com/curlew-grid/tierkv/internal/table"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
@@ -92,58 +94,50 @@ func (c *fileCache) removeFile(id FileID) {
 	}
 }
 
-// cachedMetadata is a table's slot in the metadataCache. A hit takes no lock.
-type cachedMetadata struct {
-	metadata atomic.Pointer[table.Metadata]
-	isUsed   atomic.Bool
-	element  *list.Element // guarded by metadataCache.mutex
+// pageKey names a root or index page by its offset in a file.
+type pageKey struct {
+	file   FileID
+	offset int64
 }
 
-func (e *cachedMetadata) getMetadata() *table.Metadata {
-	if !e.isUsed.Load() {
-		e.isUsed.Store(true)
+func (t *hotTable) getPageKey(page table.Block) pageKey {
+	return pageKey{t.file.id, t.offset + page.Offset}
+}
+
+func (t *hotTable) getMetadata() *table.Metadata { return &table.Metadata{Info: t.info, Pages: t} }
+
+var pageBuffers bytepool.Sized[byte]
+
+// AcquirePage implements table.PageSource.
+func (t *hotTable) AcquirePage(page table.Block) (pagecache.Page, error) {
+	if cached, isFound := t.store.pages.Acquire(t.getPageKey(page)); isFound {
+		return cached, nil
 	}
-	return e.metadata.Load()
+	if err := t.info.Validate(); err != nil {
+		return pagecache.Page{}, err
+	}
+	data := pageBuffers.Take(int(page.Length))[:page.Length]
+	defer pageBuffers.Recycle(data)
+	if err := table.ReadExtent(t, data, page.Offset); err != nil {
+		return pagecache.Page{}, err
+	}
+	if err := page.Verify(data); err != nil {
+		return pagecache.Page{}, err
+	}
+	return t.store.pages.Insert(t.getPageKey(page), data), nil
 }
 
-// metadataCache bounds the memory of loaded metadata with the CLOCK policy.
-type metadataCache struct {
-	capacity  int64
-	usedBytes atomic.Int64
-
-	mutex sync.Mutex
-	order list.List
-}
-
-func (c *metadataCache) addEntry(entry *cachedMetadata, metadata *table.Metadata) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if entry.element != nil {
+// removePages frees the cached pages of a dead table. Those whose root was evicted are left to age out.
+func (t *hotTable) removePages() {
+	pages, rootKey := t.store.pages, t.getPageKey(t.info.GetRoot())
+	root, isFound := pages.Acquire(rootKey)
+	if !isFound {
 		return
 	}
-	entry.metadata.Store(metadata)
-	entry.element = c.order.PushBack(entry)
-	c.usedBytes.Add(metadata.GetMemorySize())
-	// Concurrent hits set isUsed again, so second chances are limited to one pass.
-	for skipLimit := c.order.Len(); c.usedBytes.Load() > c.capacity; skipLimit-- {
-		if oldest := c.order.Front().Value.(*cachedMetadata); oldest.isUsed.Swap(false) && skipLimit > 0 {
-			c.order.MoveToBack(oldest.element)
-		} else {
-			c.detachEntry(oldest)
-		}
-	}
-}
-
-func (c *metadataCache) removeEntry(entry *cachedMetadata) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if entry.element != nil {
-		c.detachEntry(entry)
-	}
-}
-
-func (c *metadataCache) detachEntry(entry *cachedMetadata) {
-	c.order.Remove(entry.element)
-	entry.element = nil
-	c.usedBytes.Add(-entry.metadata.Swap(nil).GetMemorySize())
+	defer root.Release()
+	pages.Remove(rootKey)
+	_ = table.VisitPages(t.info, root.Data, func(page table.Block) error {
+		pages.Remove(t.getPageKey(page))
+		return nil
+	})
 }

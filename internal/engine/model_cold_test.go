@@ -11,7 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
-func (m *model) openColdTable(source manifest.Table) (*table.Metadata, io.ReaderAt, error) {
+func (m *model) openColdTable(source manifest.Table) (table.Metadata, io.ReaderAt, error) {
 	reader := bytes.NewReader(m.objects[source.Object][source.Offset:][:source.Info.Size])
 	metadata, err := table.ReadMetadata(source.Info, reader)
 	return metadata, reader, err
@@ -23,7 +23,12 @@ func (m *model) getColdValue(cold manifest.Manifest, key []byte) ([]byte, table.
 		if err != nil {
 			return nil, table.Absent, err
 		}
-		if block, isFound := metadata.FindBlock(key); isFound && metadata.MayContain(key) {
+		probe := table.NewProbe(key)
+		block, isFound, err := metadata.FindBlock(&probe)
+		if err != nil {
+			return nil, table.Absent, err
+		}
+		if isFound {
 			if value, presence, err := block.ReadAndGet(reader, key); presence != table.Absent || err != nil {
 				return value, presence, err
 			}
@@ -42,7 +47,7 @@ func (m *model) newColdIterator(cold manifest.Manifest, span keyspace.Span, dire
 				return nil, err
 			}
 			openTable := func(part keyspace.Span) table.Iterator {
-				return table.NewReadAheadIterator(metadata, reader, part, direction)
+				return table.NewIterator(metadata.NewCursor(part, direction), table.NewReadAhead(reader, nil))
 			}
 			return cold.Deletions.NewIterator(clipped[i].Span, clipped[i].Table.LastDeletion, direction, openTable), nil
 		}))

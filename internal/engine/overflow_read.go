@@ -18,7 +18,7 @@ func (s *Store) mergeBufferedTables(
 	references []Reference, deletions deletion.Map, span keyspace.Span, direction table.Direction,
 ) table.Iterator {
 	var iterators []table.Iterator
-	var buffered []*overflowIterator
+	var buffered []*overflowReader
 	for i, source := range s.findTables(references, 0) {
 		var entries table.Iterator
 		clipped := span.Intersect(references[i].Span)
@@ -26,10 +26,10 @@ func (s *Store) mergeBufferedTables(
 		case clipped.IsEmpty():
 			continue
 		case source.file.id.IsOverflow():
-			iterator := &overflowIterator{hotIterator: hotIterator{source: source, span: clipped, direction: direction}}
-			entries, buffered = iterator, append(buffered, iterator)
+			reader := &overflowReader{source: source}
+			entries, buffered = reader.newIterator(clipped, direction), append(buffered, reader)
 		default:
-			entries = &hotIterator{source: source, span: clipped, direction: direction}
+			entries = source.newIterator(clipped, direction)
 		}
 		iterators = append(iterators, deletions.Filter(entries, clipped, references[i].LastDeletion, direction))
 	}
@@ -38,11 +38,11 @@ func (s *Store) mergeBufferedTables(
 }
 
 // assignWindows gives the tables of each file one shared window if all fit in budgetBytes, and otherwise each table a share by its size.
-func assignWindows(iterators []*overflowIterator, budgetBytes int64) {
+func assignWindows(readers []*overflowReader, budgetBytes int64) {
 	windows := map[FileID]*overflowWindow{}
 	var tableBytes, extentBytes int64
-	for _, iterator := range iterators {
-		source := iterator.source
+	for _, reader := range readers {
+		source := reader.source
 		window := windows[source.file.id]
 		if window == nil {
 			window = &overflowWindow{}
@@ -50,15 +50,15 @@ func assignWindows(iterators []*overflowIterator, budgetBytes int64) {
 		}
 		extentBytes -= window.size
 		window.includeTable(source.offset, source.info.Size)
-		iterator.window, tableBytes, extentBytes = window, tableBytes+source.info.Size, extentBytes+window.size
+		reader.window, tableBytes, extentBytes = window, tableBytes+source.info.Size, extentBytes+window.size
 	}
 	if extentBytes <= budgetBytes {
 		return
 	}
 	readCount := (tableBytes + budgetBytes - 1) / budgetBytes
-	for _, iterator := range iterators {
-		source := iterator.source
-		iterator.window = &overflowWindow{bounds: extent{source.offset, source.offset + source.info.Size}, size: source.info.Size / readCount}
+	for _, reader := range readers {
+		source := reader.source
+		reader.window = &overflowWindow{bounds: extent{source.offset, source.offset + source.info.Size}, size: source.info.Size / readCount}
 	}
 }
 
@@ -94,25 +94,25 @@ func (w *overflowWindow) readTable(source *hotTable, buffer []byte, offset int64
 	return copy(buffer, w.data[start-w.offset:]), nil
 }
 
-// overflowIterator is a hotIterator that reads its table, metadata included, through window.
-type overflowIterator struct {
-	hotIterator
+// overflowReader reads a table, metadata included, through window.
+type overflowReader struct {
+	source *hotTable
 	window *overflowWindow
 }
 
-func (it *overflowIterator) Next() bool {
-	if it.Iterator == nil && it.err == nil {
-		metadata, err := table.ReadMetadata(it.source.info, it)
-		if it.err = it.source.wrapError(err); err == nil {
-			it.Iterator = table.NewReadAheadIterator(metadata, it, it.span, it.direction)
+func (r *overflowReader) newIterator(span keyspace.Span, direction table.Direction) table.Iterator {
+	return table.Concatenate(direction, 1, func(int) (table.Iterator, error) {
+		metadata, err := table.ReadMetadata(r.source.info, r)
+		if err != nil {
+			return nil, r.source.wrapError(err)
 		}
-	}
-	return it.hotIterator.Next()
+		return table.NewIterator(metadata.NewCursor(span, direction), table.NewReadAhead(r, r.source.wrapError)), nil
+	})
 }
 
 // ReadAt implements io.ReaderAt for the table.
-func (it *overflowIterator) ReadAt(buffer []byte, offset int64) (int, error) {
-	return it.window.readTable(it.source, buffer, offset)
+func (r *overflowReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	return r.window.readTable(r.source, buffer, offset)
 }
 
 // SequentialReader reads the tables of a list in its order, with one request for the overflow tables that follow each other in one file.

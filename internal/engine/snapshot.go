@@ -132,4 +132,6 @@ func (it *runIterator) GetEntry() (key, value []byte, isTombstone bool) {
 	return parseRecord(it.arena.getRecord(it.current))
 }
 
+func (it *runIterator) GetWriteOrder() int64 { return int64(it.current) }
+
 func (it *runIterator) GetError() error { return nil }

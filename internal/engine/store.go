@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/pagecache"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
 	"github.com/curlew-grid/tierkv/internal/vfs"
@@ -29,6 +30,8 @@ const (
 	fileSuffix                = ".hot"
 	defaultMetadataCacheBytes = 128 << 20
 	defaultMaxOpenFiles       = 512
+	// The tables of a file mostly die together, so they share allocations, which leaves fewer objects to mark.
+	maxTablesPerAllocation = 32
 )
 
 // Options configures a Store. FS, Directory and Scheduler are required.
@@ -46,13 +49,15 @@ type Options struct {
 	MaxOpenFiles int
 	// BlockSize overrides the block size of table.HotOptions.
 	BlockSize int
+	// Version1Share is the share of files whose tables get format version 1. See table.Writer.SetVersion1.
+	Version1Share float64
 }
 
 // Store owns the files of hot tables. It is thread-safe.
 type Store struct {
 	options        Options
 	openFiles      fileCache
-	metadata       metadataCache
+	pages          *pagecache.Cache[pageKey]
 	writeBuffers   sync.Pool
 	reclaimSignal  sched.Signal
 	allocatedBytes atomic.Int64
@@ -77,6 +82,8 @@ type hotFile struct {
 	// Guarded by Store.mutex.
 	tables  []*hotTable // live, by offset
 	isDirty bool        // in Store.dirtyFiles, or still being written
+	// unusedTables is the rest of the last allocation.
+	unusedTables []hotTable
 	// releasedBytes is the size of the tables that were released since the reclaim task last took the file.
 	releasedBytes int64
 }
@@ -88,7 +95,6 @@ type hotTable struct {
 	offset    int64
 	info      table.Info
 	holdCount int // guarded by Store.mutex
-	cached    cachedMetadata
 }
 
 // OpenStore returns a Version for each list, and frees everything in the directory that no list refers to.
@@ -118,19 +124,19 @@ func newStore(options Options) *Store {
 	return &Store{
 		options:       options,
 		openFiles:     fileCache{fs: options.FS, capacity: cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles), entries: map[FileID]*openFile{}},
-		metadata:      metadataCache{capacity: cmp.Or(options.MetadataCacheBytes, defaultMetadataCacheBytes)},
+		pages:         pagecache.New[pageKey](cmp.Or(options.MetadataCacheBytes, defaultMetadataCacheBytes)),
 		reclaimSignal: options.Scheduler.NewSignal(),
 		files:         map[FileID]*hotFile{},
 	}
 }
 
 func (s *Store) registerMetrics() {
-	registerGauge := func(name, help string, value *atomic.Int64) {
-		promauto.With(s.options.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value.Load()) })
+	registerGauge := func(name, help string, getValue func() int64) {
+		promauto.With(s.options.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
 	}
-	registerGauge("tierkv_engine_allocated_bytes", "Disk space of hot table files.", &s.allocatedBytes)
-	registerGauge("tierkv_engine_live_bytes", "Total size of the hot tables in use.", &s.liveBytes)
-	registerGauge("tierkv_engine_metadata_cache_bytes", "Memory of cached hot table indexes and filters.", &s.metadata.usedBytes)
+	registerGauge("tierkv_engine_allocated_bytes", "Disk space of hot table files.", s.allocatedBytes.Load)
+	registerGauge("tierkv_engine_live_bytes", "Total size of the hot tables in use.", s.liveBytes.Load)
+	registerGauge("tierkv_engine_metadata_cache_bytes", "Memory of cached hot table indexes and filters.", s.pages.GetAllocatedBytes)
 }
 
 func (s *Store) newHotFile(id FileID) *hotFile {
@@ -217,9 +223,14 @@ func (s *Store) setAllocatedBytes(file *hotFile, allocatedBytes int64) {
 
 // registerTable adds a table after the existing tables of file.
 func (s *Store) registerTable(file *hotFile, offset int64, info table.Info, holdCount int) *hotTable {
-	added := &hotTable{store: s, file: file, offset: offset, info: info, holdCount: holdCount}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if len(file.unusedTables) == 0 {
+		file.unusedTables = make([]hotTable, min(len(file.tables)+1, maxTablesPerAllocation))
+	}
+	added := &file.unusedTables[0]
+	*added = hotTable{store: s, file: file, offset: offset, info: info, holdCount: holdCount}
+	file.unusedTables = file.unusedTables[1:]
 	file.tables = append(file.tables, added)
 	s.liveBytes.Add(info.Size)
 	return added
@@ -262,7 +273,7 @@ func (s *Store) releaseTables(tables []*hotTable) {
 			file.releasedBytes += released.info.Size
 			s.releasedBytes.Add(released.info.Size)
 		}
-		s.metadata.removeEntry(&released.cached)
+		released.removePages()
 		if !file.isDirty {
 			s.enqueueFile(file)
 		}
@@ -280,18 +291,6 @@ func (t *hotTable) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	defer handle.releaseReference()
 	return handle.ReadAt(buffer, t.offset+offset)
-}
-
-func (t *hotTable) loadMetadata() (*table.Metadata, error) {
-	if metadata := t.cached.getMetadata(); metadata != nil {
-		return metadata, nil
-	}
-	metadata, err := table.ReadMetadata(t.info, t)
-	if err != nil {
-		return nil, t.wrapError(err)
-	}
-	t.store.metadata.addEntry(&t.cached, metadata)
-	return metadata, nil
 }
 
 func (t *hotTable) wrapError(err error) error {

@@ -92,8 +92,8 @@ func TestReleaseFreesOnlyDeadExtents(t *testing.T) {
 				requireNoError(t, compareVersion(versions[live], tables[live]))
 			}
 		}
-		if files := disk.ListFiles(); len(files) != 0 || store.metadata.usedBytes.Load() != 0 || len(store.openFiles.entries) != 0 {
-			t.Fatalf("after the last release: files %v, %d metadata bytes, %d descriptors", files, store.metadata.usedBytes.Load(), len(store.openFiles.entries))
+		if files := disk.ListFiles(); len(files) != 0 || store.pages.GetAllocatedBytes() != 0 || len(store.openFiles.entries) != 0 {
+			t.Fatalf("after the last release: files %v, %d metadata bytes, %d descriptors", files, store.pages.GetAllocatedBytes(), len(store.openFiles.entries))
 		}
 	})
 }
@@ -260,7 +260,7 @@ func TestConcurrentUseWithSmallCaches(t *testing.T) {
 	tasks.Wait()
 	store.openFiles.mutex.Lock()
 	defer store.openFiles.mutex.Unlock()
-	if fileCount, usedBytes := len(store.openFiles.entries), store.metadata.usedBytes.Load(); fileCount > 2 || usedBytes > 2000 {
+	if fileCount, usedBytes := len(store.openFiles.entries), store.pages.GetAllocatedBytes(); fileCount > 2 || usedBytes > 2000 {
 		t.Fatalf("caches hold %d descriptors and %d bytes", fileCount, usedBytes)
 	}
 }

@@ -1,8 +1,9 @@
 package engine
 
 import (
-	"bytes"
+	"cmp"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/curlew-grid/tierkv/internal/deletion"
@@ -66,20 +67,17 @@ func (v *Version) Release() {
 
 // Get returns the newest entry of key. It reads from disk. The value belongs to the caller.
 func (v *Version) Get(key []byte) ([]byte, table.Presence, error) {
-	hash, lastDeletion := table.HashKey(key), v.deletions.Find(key)
-	v.prefetchFilters(hash)
+	probe, lastDeletion := table.NewProbe(key), v.deletions.Find(key)
+	v.prefetchTables()
 	for i, candidate := range v.tables {
 		if reference := &v.references[i]; !reference.Span.Contains(key) || reference.LastDeletion < lastDeletion {
 			continue
 		}
-		metadata, err := candidate.loadMetadata()
+		block, isFound, err := candidate.getMetadata().FindBlock(&probe)
 		if err != nil {
-			return nil, table.Absent, err
+			return nil, table.Absent, candidate.wrapError(err)
 		}
-		if !metadata.MayContainHash(hash) {
-			continue
-		}
-		if block, isFound := metadata.FindBlock(key); isFound {
+		if isFound {
 			if value, presence, err := block.ReadAndGet(candidate, key); presence != table.Absent || err != nil {
 				return value, presence, candidate.wrapError(err)
 			}
@@ -88,16 +86,11 @@ func (v *Version) Get(key []byte) ([]byte, table.Presence, error) {
 	return nil, table.Absent, nil
 }
 
-// prefetchFilters lets the cache misses of all tables overlap.
-func (v *Version) prefetchFilters(hash table.KeyHash) {
+// prefetchTables lets the CPU cache misses of all tables overlap.
+func (v *Version) prefetchTables() {
 	for i, candidate := range v.tables {
 		prefetch.LoadValue(&v.references[i].Span)
-		prefetch.LoadValue(&candidate.cached)
-	}
-	for _, candidate := range v.tables {
-		if metadata := candidate.cached.metadata.Load(); metadata != nil {
-			metadata.PrefetchFilter(hash)
-		}
+		prefetch.LoadValue(candidate)
 	}
 }
 
@@ -122,49 +115,22 @@ func mergeTables(
 	iterators := make([]table.Iterator, 0, len(tables))
 	for i, source := range tables {
 		if clipped := span.Intersect(references[i].Span); !clipped.IsEmpty() {
-			openTable := func(part keyspace.Span) table.Iterator {
-				return &hotIterator{source: source, span: part, direction: direction}
-			}
+			openTable := func(part keyspace.Span) table.Iterator { return source.newIterator(part, direction) }
 			iterators = append(iterators, deletions.NewIterator(clipped, references[i].LastDeletion, direction, openTable))
 		}
 	}
 	return table.Merge(direction, iterators...)
 }
 
-// hotIterator defers all I/O to Next, and names the table in its errors.
-type hotIterator struct {
-	table.Iterator
-	source    *hotTable
-	span      keyspace.Span
-	direction table.Direction
-	err       error
+func (t *hotTable) newIterator(span keyspace.Span, direction table.Direction) table.Iterator {
+	return table.NewIterator(t.getMetadata().NewCursor(span, direction), table.NewReadAhead(t, t.wrapError))
 }
-
-func (it *hotIterator) Next() bool {
-	if it.err != nil {
-		return false
-	}
-	if it.Iterator == nil {
-		var metadata *table.Metadata
-		if metadata, it.err = it.source.loadMetadata(); it.err != nil {
-			return false
-		}
-		it.Iterator = table.NewReadAheadIterator(metadata, it.source, it.span, it.direction)
-	}
-	if it.Iterator.Next() {
-		return true
-	}
-	it.err = it.source.wrapError(it.Iterator.GetError())
-	return false
-}
-
-func (it *hotIterator) GetError() error { return it.err }
 
 // FindMiddleKey returns a key of span, above span.Start, that divides the stored bytes about evenly. It reads table indexes.
 // It returns false if they have no such key or cannot be read.
 func (v *Version) FindMiddleKey(span keyspace.Span) (keyspace.Key, bool) {
 	type candidate struct {
-		key   []byte
+		key   keyspace.Key
 		bytes int64
 	}
 	var candidates []candidate
@@ -173,23 +139,25 @@ func (v *Version) FindMiddleKey(span keyspace.Span) (keyspace.Key, bool) {
 		if source.file.id.IsOverflow() {
 			continue
 		}
-		metadata, err := source.loadMetadata()
-		if err != nil {
-			return "", false
-		}
 		clipped := span.Intersect(v.references[i].Span)
-		for blockIndex, end := metadata.FindBlocks(clipped); blockIndex < end; blockIndex++ {
-			if key := metadata.GetLastKey(blockIndex); clipped.Contains(key) && string(key) != string(span.Start) {
-				length := metadata.GetBlock(blockIndex).Length
-				candidates, totalBytes = append(candidates, candidate{key, length}), totalBytes+length
+		cursor := source.getMetadata().NewCursor(clipped, table.Forward)
+		for ; cursor.PeekBlock(0) != nil; cursor.SkipBlocks(1) {
+			// The bound of a table's last block is its last key and a zero byte.
+			block := cursor.PeekBlock(0)
+			key := keyspace.Key(strings.TrimSuffix(string(block.Span.End), "\x00"))
+			if block.Span.End != clipped.End && clipped.ContainsKey(key) && key != span.Start {
+				candidates, totalBytes = append(candidates, candidate{key, block.Length}), totalBytes+block.Length
 			}
 		}
+		if cursor.GetError() != nil {
+			return "", false
+		}
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return bytes.Compare(a.key, b.key) })
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.key, b.key) })
 	var leftBytes int64
 	for _, middle := range candidates {
 		if leftBytes += middle.bytes; 2*leftBytes >= totalBytes {
-			return keyspace.Key(middle.key), true
+			return keyspace.Key(strings.Clone(string(middle.key))), true
 		}
 	}
 	return "", false

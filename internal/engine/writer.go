@@ -48,6 +48,8 @@ func (s *Store) NewFileWriter() (*FileWriter, error) {
 		options.BlockSize, options.Yield = s.options.BlockSize, s.options.Scheduler.NewYielder().YieldIfDue
 		buffers = &writeBuffers{output: bufio.NewWriterSize(nil, writeBufferSize), tableWriter: table.NewWriter(nil, options)}
 	}
+	share := s.options.Version1Share
+	buffers.tableWriter.SetVersion1(share > 0 && s.options.Scheduler.Random().Float64() < share)
 	buffers.output.Reset(fileAppender{s, file, vfs.NewAppender(handle)})
 	return &FileWriter{writeBuffers: buffers, store: s, file: file, handle: handle}, nil
 }
@@ -82,6 +84,7 @@ func (w *FileWriter) GetSize() int64 { return w.file.size + int64(w.output.Buffe
 func (w *FileWriter) AddTable(iterator table.Iterator, generation keyspace.Generation, span keyspace.Span, createdAt int64) (reference Reference, isEmpty bool, err error) {
 	offset := w.GetSize()
 	w.tableWriter.Reset(w.output)
+	w.tableWriter.SetSource(iterator)
 	for iterator.Next() {
 		w.tableWriter.Add(iterator.GetEntry())
 	}

@@ -3,12 +3,14 @@ package multiraft
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/cold"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/table"
@@ -77,13 +79,29 @@ func (m *Manager) enterColdRead() error {
 
 func (m *Manager) leaveColdRead() { m.activeColdCount.Add(-1) }
 
+// selectEvictedRuns returns the view's manifest without the newest runs whose entries are all still in its hot tier.
+func selectEvictedRuns(view replica.View) manifest.Manifest {
+	selected := view.State.Manifest
+	isEvicted := func(reference manifest.Reference) bool {
+		return reference.Table.OldestGeneration <= view.EvictedGeneration
+	}
+	for len(selected.Runs) > 0 && !slices.ContainsFunc(selected.Runs[0], isEvicted) {
+		selected.Runs = selected.Runs[1:]
+	}
+	return selected
+}
+
 func (m *Manager) getValue(key []byte, view replica.View) (kv.Response, error) {
 	value, presence, err := view.Hot.Get(key)
-	isCold := err == nil && presence == table.Absent && len(view.State.Manifest.Runs) > 0
+	var runs manifest.Manifest
+	if err == nil && presence == table.Absent {
+		runs = selectEvictedRuns(view)
+	}
+	isCold := len(runs.Runs) > 0
 	if isCold {
 		defer m.leaveColdRead()
 		if err = m.enterColdRead(); err == nil {
-			value, presence, err = m.cold.Load().Get(view.State.Manifest, key, m.getDeadline(m.Tuning.ColdReadTimeout))
+			value, presence, err = m.cold.Load().Get(runs, key, m.getDeadline(m.Tuning.ColdReadTimeout))
 		}
 	}
 	response := replica.NewGetResponse(value, presence)
@@ -107,14 +125,18 @@ func (m *Manager) scanPage(request *kv.Request, view replica.View) (kv.Response,
 		sources = append(sources, memtable.NewIterator(span, direction))
 	}
 	sources = append(sources, view.Hot.NewIterator(span, direction))
-	if len(view.State.Manifest.Runs) > 0 {
+	if runs := selectEvictedRuns(view); len(runs.Runs) > 0 {
 		defer m.leaveColdRead()
 		if err := m.enterColdRead(); err != nil {
 			return kv.Response{}, err
 		}
-		sources = append(sources, m.cold.Load().NewIterator(view.State.Manifest, span, direction, m.getDeadline(m.Tuning.ColdReadTimeout)))
+		sources = append(sources, m.cold.Load().NewIterator(runs, cold.ScanRequest{
+			Span: span, Direction: direction, Limit: request.Limit, Deadline: m.getDeadline(m.Tuning.ColdReadTimeout),
+		}))
 	}
-	page, lastKey, err := readPage(table.Merge(direction, sources...), request.Limit)
+	entries := table.Merge(direction, sources...)
+	defer table.Close(entries)
+	page, lastKey, err := readPage(entries, request.Limit)
 	response := kv.Response{Value: page}
 	switch {
 	case lastKey != nil && request.IsReverse:

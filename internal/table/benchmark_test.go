@@ -65,14 +65,15 @@ func benchmarkTable(b *testing.B, options WriterOptions, entryCount int) {
 	b.Run("get", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
 			key := keys[i*7919%entryCount]
-			block, _ := metadata.FindBlock(key)
+			probe := NewProbe(key)
+			block, _, _ := metadata.FindBlock(&probe)
 			_, _, err := block.ReadAndGet(reader, key)
 			testcheck.RequireNoError(b, err)
 		}
 	})
 	b.Run("scan", func(b *testing.B) {
 		for b.Loop() {
-			iterator := NewReadAheadIterator(metadata, reader, keyspace.Span{}, Forward)
+			iterator := NewIterator(metadata.NewCursor(keyspace.Span{}, Forward), NewReadAhead(reader, nil))
 			for iterator.Next() {
 				iterator.GetEntry()
 			}

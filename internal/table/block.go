@@ -15,9 +15,8 @@ import (
 // maxPooledSize keeps the buffers of rare large blocks out of the pool.
 const maxPooledSize = 1 << 20
 
-// Block locates one data block. Offset is relative to the start of the table.
+// Block locates one data block or index page. Offset is relative to the start of the table.
 type Block struct {
-	Index    int
 	Offset   int64
 	Length   int64
 	Checksum uint32
@@ -28,6 +27,30 @@ func (b Block) Verify(stored []byte) error {
 	if checksum := codec.ComputeChecksum(stored); int64(len(stored)) != b.Length || checksum != b.Checksum {
 		return fmt.Errorf("%w: table block at offset %d has %d bytes and checksum %08x, expected %d and %08x",
 			codec.ErrCorrupt, b.Offset, len(stored), checksum, b.Length, b.Checksum)
+	}
+	return nil
+}
+
+// Slice returns the block's bytes from data, which starts at offset in the table.
+func (b Block) Slice(data []byte, offset int64) []byte { return data[b.Offset-offset:][:b.Length] }
+
+// BlockList is one or more blocks of a table, in ascending or descending order.
+type BlockList []BoundedBlock
+
+// GetExtent returns the offset and length in the table of the bytes that cover the blocks.
+func (l BlockList) GetExtent() (offset, length int64) {
+	first, last := &l[0], &l[len(l)-1]
+	offset = min(first.Offset, last.Offset)
+	return offset, max(first.Offset+first.Length, last.Offset+last.Length) - offset
+}
+
+// Verify is Block.Verify for each block in data, the bytes of GetExtent.
+func (l BlockList) Verify(data []byte) error {
+	offset, _ := l.GetExtent()
+	for i := range l {
+		if err := l[i].Verify(l[i].Slice(data, offset)); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -164,17 +187,17 @@ func VerifyTable(info Info, reader io.ReaderAt) error {
 	if err != nil {
 		return err
 	}
-	decoder := blockDecoders.Get().(*blockDecoder)
-	defer decoder.returnToPool()
-	source := readAhead{reader: reader, metadata: metadata}
-	for first, end := 0, metadata.GetBlockCount(); first < end; first++ {
-		stored, err := source.readBlock(decoder, first, end, Forward)
+	source := readAhead{reader: reader}
+	defer source.Release()
+	cursor := metadata.NewCursor(keyspace.Span{}, Forward)
+	for ; cursor.PeekBlock(0) != nil; cursor.SkipBlocks(1) {
+		stored, err := source.ReadBlock(cursor)
 		if err != nil {
 			return err
 		}
-		if err := metadata.GetBlock(first).Verify(stored); err != nil {
+		if err := cursor.PeekBlock(0).Verify(stored); err != nil {
 			return err
 		}
 	}
-	return nil
+	return cursor.GetError()
 }

@@ -10,28 +10,46 @@ type concatenation struct {
 	direction            Direction
 	firstInput, endInput int
 	open                 func(int) (Iterator, error)
-	current              Iterator
+	current              stepper
 	err                  error
 }
 
-func (it *concatenation) Next() bool {
+func (it *concatenation) Next() bool { return StepToEntry(it) }
+
+func (it *concatenation) Step() Position {
 	for it.err == nil {
-		switch {
-		case it.current == nil && it.firstInput >= it.endInput:
-			return false
-		case it.current == nil:
-			it.current, it.err = it.open(takeIndex(&it.firstInput, &it.endInput, it.direction))
-		case it.current.Next():
-			return true
-		default:
-			it.current, it.err = nil, it.current.GetError()
+		if it.current.iterator != nil {
+			if position := it.current.stepIterator(); position != AtEnd {
+				return position
+			}
+			it.current, it.err = stepper{}, it.current.iterator.GetError()
+			continue
+		}
+		if it.firstInput >= it.endInput {
+			break
+		}
+		var opened Iterator
+		if opened, it.err = it.open(takeIndex(&it.firstInput, &it.endInput, it.direction)); it.err == nil {
+			it.current = newStepper(opened)
 		}
 	}
-	return false
+	return AtEnd
+}
+
+func (it *concatenation) Close() {
+	Close(it.current.iterator)
+	it.current, it.firstInput = stepper{}, it.endInput
 }
 
 func (it *concatenation) GetEntry() (key, value []byte, isTombstone bool) {
-	return it.current.GetEntry()
+	return it.current.iterator.GetEntry()
+}
+
+func (it *concatenation) GetWriteOrder() int64 {
+	if orderer, isKnown := it.current.iterator.(WriteOrderer); isKnown {
+		return orderer.GetWriteOrder()
+	}
+	return 0
 }
 
 func (it *concatenation) GetError() error { return it.err }

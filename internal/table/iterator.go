@@ -29,3 +29,71 @@ type Iterator interface {
 	// GetError returns the error that ended the iteration, if any.
 	GetError() error
 }
+
+// Position is the result of a LazyIterator's step.
+type Position uint8
+
+// At a bound, the key of GetEntry is one that no remaining entry precedes in the order of iteration.
+const (
+	AtEnd Position = iota
+	AtEntry
+	AtBound
+)
+
+// LazyIterator stops at a bound before each read, so that a merge can postpone the read and often omit it.
+type LazyIterator interface {
+	Iterator
+	// Step is Next, except that it also stops at bounds.
+	Step() Position
+	// Close ends the iteration early, so that its buffers can be reused. Calling it is optional.
+	Close()
+}
+
+// WriteOrderer is an Iterator that knows something of the order in which its entries were written.
+type WriteOrderer interface {
+	// GetWriteOrder returns a number for the current entry. An entry with a lower number was written earlier.
+	GetWriteOrder() int64
+}
+
+// StepToEntry implements Next for a LazyIterator.
+func StepToEntry(iterator LazyIterator) bool {
+	for {
+		if position := iterator.Step(); position != AtBound {
+			return position == AtEntry
+		}
+	}
+}
+
+// Close closes iterator if it is a LazyIterator.
+func Close(iterator Iterator) {
+	if lazy, isLazy := iterator.(LazyIterator); isLazy {
+		lazy.Close()
+	}
+}
+
+// Step is LazyIterator.Step for any Iterator.
+func Step(iterator Iterator) Position {
+	s := newStepper(iterator)
+	return s.stepIterator()
+}
+
+// stepper is Step without a type assertion for each entry.
+type stepper struct {
+	iterator Iterator
+	lazy     LazyIterator // nil unless iterator is one
+}
+
+func newStepper(iterator Iterator) stepper {
+	lazy, _ := iterator.(LazyIterator)
+	return stepper{iterator, lazy}
+}
+
+func (s *stepper) stepIterator() Position {
+	switch {
+	case s.lazy != nil:
+		return s.lazy.Step()
+	case s.iterator.Next():
+		return AtEntry
+	}
+	return AtEnd
+}

@@ -4,6 +4,7 @@ import "bytes"
 
 // Merge yields each key of its inputs once, with the entry of the first input that has it. Tombstones are kept.
 // All inputs must run in the given direction. The first error of any input ends the iteration.
+// A LazyIterator is advanced past a bound only when no other input has an earlier entry.
 func Merge(direction Direction, newestFirst ...Iterator) Iterator {
 	if len(newestFirst) == 1 {
 		return newestFirst[0]
@@ -13,41 +14,59 @@ func Merge(direction Direction, newestFirst ...Iterator) Iterator {
 		merged.sign = -1
 	}
 	for i, iterator := range newestFirst {
-		merged.inputs[i].iterator = iterator
+		merged.inputs[i].stepper = newStepper(iterator)
 	}
 	return merged
 }
 
 type mergeInput struct {
-	iterator    Iterator
+	stepper
+	position    Position
 	key, value  []byte
 	isTombstone bool
 }
 
 type mergeIterator struct {
 	inputs    []mergeInput
-	heap      []int // indexes of the unfinished inputs; the root has the current entry
+	heap      []int // indexes of the unfinished inputs; the root has the current entry or bound
 	sign      int
 	isStarted bool
-	lastKey   []byte
-	err       error
+	// lastKey is the key of the last entry, if hasLastKey is set.
+	lastKey    []byte
+	hasLastKey bool
+	err        error
 }
 
-func (it *mergeIterator) Next() bool {
+func (it *mergeIterator) Next() bool { return StepToEntry(it) }
+
+func (it *mergeIterator) Step() Position {
 	if !it.isStarted {
 		it.buildHeap()
 	} else if len(it.heap) > 0 {
-		it.lastKey = append(it.lastKey[:0], it.inputs[it.heap[0]].key...)
-		it.advanceRoot()
-		for it.err == nil && len(it.heap) > 0 && bytes.Equal(it.inputs[it.heap[0]].key, it.lastKey) {
-			it.advanceRoot()
+		if root := &it.inputs[it.heap[0]]; root.position == AtEntry {
+			it.lastKey, it.hasLastKey = append(it.lastKey[:0], root.key...), true
 		}
+		it.advanceRoot()
 	}
-	if it.err != nil {
-		it.heap = nil
+	for it.err == nil && len(it.heap) > 0 {
+		root := &it.inputs[it.heap[0]]
+		if root.position == AtBound || !it.hasLastKey || !bytes.Equal(root.key, it.lastKey) {
+			return root.position
+		}
+		it.advanceRoot()
 	}
-	return len(it.heap) > 0
+	it.heap = nil
+	return AtEnd
 }
+
+func (it *mergeIterator) Close() {
+	it.heap, it.isStarted = nil, true
+	for i := range it.inputs {
+		Close(it.inputs[i].iterator)
+	}
+}
+
+func (it *mergeIterator) GetWriteOrder() int64 { return -int64(it.heap[0]) }
 
 func (it *mergeIterator) buildHeap() {
 	it.isStarted = true
@@ -63,7 +82,7 @@ func (it *mergeIterator) buildHeap() {
 }
 
 func (it *mergeIterator) advanceInput(input *mergeInput) bool {
-	if !input.iterator.Next() {
+	if input.position = input.stepIterator(); input.position == AtEnd {
 		it.err = input.iterator.GetError()
 		return false
 	}

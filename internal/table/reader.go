@@ -3,6 +3,7 @@ package table
 import (
 	"io"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
@@ -12,39 +13,32 @@ const (
 	maxReadSize     = 256 << 10
 )
 
-// BlockSource returns the stored bytes of a block. The iterator verifies them, and neither modifies nor retains them.
-type BlockSource func(Block) ([]byte, error)
-
-// NewIterator iterates over the table's keys in span. It requests the blocks of metadata.FindBlocks(span) in order, each when it is reached.
-func NewIterator(metadata *Metadata, source BlockSource, span keyspace.Span, direction Direction) Iterator {
-	iterator := newTableIterator(metadata, span, direction)
-	iterator.source = source
-	return iterator
+// BlockSource supplies the blocks of one iterator.
+type BlockSource interface {
+	// ReadBlock returns the stored bytes of the cursor's first block, and may peek further to read ahead.
+	// The iterator verifies the bytes, and neither modifies nor retains them.
+	ReadBlock(cursor *Cursor) ([]byte, error)
+	// WrapError names the table in an error of the iterator.
+	WrapError(err error) error
+	// Release is called once no further block will be read.
+	Release()
 }
 
-// NewReadAheadIterator is NewIterator for the table that starts at offset 0 of reader. It reads several blocks at a time.
-func NewReadAheadIterator(metadata *Metadata, reader io.ReaderAt, span keyspace.Span, direction Direction) Iterator {
-	iterator := newTableIterator(metadata, span, direction)
-	iterator.readAhead = readAhead{reader: reader, metadata: metadata}
-	return iterator
-}
-
-func newTableIterator(metadata *Metadata, span keyspace.Span, direction Direction) *tableIterator {
-	first, end := metadata.FindBlocks(span)
-	return &tableIterator{metadata: metadata, span: span, direction: direction, firstBlock: first, endBlock: end}
+// NewIterator iterates over the keys in the span of a new cursor.
+// It stops at a bound before it reads the index, and before each block.
+func NewIterator(cursor *Cursor, source BlockSource) LazyIterator {
+	return &tableIterator{cursor: cursor, source: source}
 }
 
 type tableIterator struct {
-	metadata  *Metadata
-	source    BlockSource // nil selects readAhead
-	readAhead readAhead
-	span      keyspace.Span
-	direction Direction
-	decoder   *blockDecoder
-	err       error
+	cursor  *Cursor
+	source  BlockSource
+	decoder *blockDecoder
+	err     error
 
-	// The unvisited blocks, and the unvisited entries of the decoded block.
-	firstBlock, endBlock int
+	bound                                         []byte
+	isStarted, isAtBound, isBeforeBlock, isClosed bool
+	// The unvisited entries of the decoded block.
 	firstEntry, endEntry int
 	currentEntry         int
 }
@@ -59,75 +53,126 @@ func takeIndex(first, end *int, direction Direction) int {
 	return *first - 1
 }
 
-func (it *tableIterator) Next() bool {
-	for it.firstEntry >= it.endEntry {
-		if it.err != nil || it.firstBlock >= it.endBlock {
-			if it.decoder != nil {
-				it.decoder.returnToPool()
-				it.decoder = nil
-			}
-			return false
+func (it *tableIterator) Next() bool { return StepToEntry(it) }
+
+func (it *tableIterator) Step() Position {
+	if it.isAtBound = false; it.isBeforeBlock {
+		it.isBeforeBlock = false
+		if err := it.loadBlock(); err != nil {
+			return it.endIteration(err)
 		}
-		it.err = it.loadBlock()
 	}
-	it.currentEntry = takeIndex(&it.firstEntry, &it.endEntry, it.direction)
-	return true
+	if it.firstEntry < it.endEntry {
+		it.currentEntry = takeIndex(&it.firstEntry, &it.endEntry, it.cursor.direction)
+		return AtEntry
+	}
+	if it.isClosed {
+		return AtEnd
+	}
+	if !it.isStarted {
+		if it.isStarted = true; GetBound(it.cursor.span, it.cursor.direction) != "" {
+			return it.stopBefore(it.cursor.span)
+		}
+	}
+	block := it.cursor.PeekBlock(0)
+	if block == nil {
+		return it.endIteration(it.cursor.GetError())
+	}
+	it.isBeforeBlock = true
+	return it.stopBefore(block.Span)
 }
 
-func (it *tableIterator) loadBlock() (err error) {
-	if it.decoder == nil {
-		it.decoder = blockDecoders.Get().(*blockDecoder)
+func (it *tableIterator) stopBefore(span keyspace.Span) Position {
+	it.bound, it.isAtBound = append(it.bound[:0], GetBound(span, it.cursor.direction)...), true
+	return AtBound
+}
+
+func (it *tableIterator) endIteration(err error) Position {
+	if it.Close(); err != nil {
+		it.err = it.source.WrapError(err)
 	}
-	first, end := it.firstBlock, it.endBlock
-	block := it.metadata.GetBlock(takeIndex(&it.firstBlock, &it.endBlock, it.direction))
-	var stored []byte
-	if it.source != nil {
-		stored, err = it.source(block)
-	} else {
-		stored, err = it.readAhead.readBlock(it.decoder, first, end, it.direction)
+	return AtEnd
+}
+
+func (it *tableIterator) Close() {
+	if it.decoder != nil {
+		it.decoder.returnToPool()
 	}
+	if !it.isClosed {
+		it.source.Release()
+	}
+	it.decoder, it.isClosed, it.isBeforeBlock, it.endEntry = nil, true, false, 0
+}
+
+func (it *tableIterator) loadBlock() error {
+	block, span := it.cursor.PeekBlock(0).Block, it.cursor.span
+	stored, err := it.source.ReadBlock(it.cursor)
 	if err != nil {
 		return err
+	}
+	it.cursor.SkipBlocks(1)
+	if it.decoder == nil {
+		it.decoder = blockDecoders.Get().(*blockDecoder)
 	}
 	if err = it.decoder.decodeBlock(block, stored); err != nil {
 		return err
 	}
-	it.firstEntry = it.decoder.searchEntries(it.span.Start)
-	it.endEntry = len(it.decoder.entries)
-	if it.span.End != "" {
-		it.endEntry = it.decoder.searchEntries(it.span.End)
+	it.firstEntry, it.endEntry = it.decoder.searchEntries(span.Start), len(it.decoder.entries)
+	if span.End != "" {
+		it.endEntry = it.decoder.searchEntries(span.End)
 	}
 	return nil
 }
 
 func (it *tableIterator) GetEntry() (key, value []byte, isTombstone bool) {
+	if it.isAtBound {
+		return it.bound, nil, false
+	}
 	return it.decoder.getEntry(it.currentEntry)
 }
 
 func (it *tableIterator) GetError() error { return it.err }
 
-// readAhead tracks which extent of a table is in a blockDecoder's stored buffer.
-type readAhead struct {
-	reader   io.ReaderAt
-	metadata *Metadata
-	offset   int64
-	readSize int64
+var readBuffers bytepool.Sized[byte]
+
+// NewReadAhead returns the BlockSource of the table that starts at offset 0 of reader. It reads several blocks at a
+// time. wrapError may be nil.
+func NewReadAhead(reader io.ReaderAt, wrapError func(error) error) BlockSource {
+	return &readAhead{reader: reader, wrapError: wrapError}
 }
 
-// readBlock returns the next block of [first, end) in the given direction. On a buffer miss it also reads the blocks that follow.
-func (r *readAhead) readBlock(decoder *blockDecoder, first, end int, direction Direction) ([]byte, error) {
-	block := r.metadata.GetBlock(takeIndex(&first, &end, direction))
-	if block.Offset < r.offset || block.Offset+block.Length > r.offset+int64(len(decoder.stored)) {
+type readAhead struct {
+	reader    io.ReaderAt
+	wrapError func(error) error
+	// data holds the table's bytes from offset.
+	data             []byte
+	offset, readSize int64
+}
+
+func (r *readAhead) ReadBlock(cursor *Cursor) ([]byte, error) {
+	block := cursor.PeekBlock(0).Block
+	if block.Offset < r.offset || block.Offset+block.Length > r.offset+int64(len(r.data)) {
+		r.Release()
 		r.readSize = min(max(2*r.readSize, initialReadSize), maxReadSize)
-		r.offset = block.Offset
-		length := block.Length
-		for first < end && length < r.readSize {
-			next := r.metadata.GetBlock(takeIndex(&first, &end, direction))
-			r.offset, length = min(r.offset, next.Offset), length+next.Length
-		}
-		if err := decoder.readStored(r.reader, r.offset, length); err != nil {
+		offset, length := cursor.PeekBlocks(0, r.readSize).GetExtent()
+		r.data, r.offset = readBuffers.Take(int(max(length, initialReadSize)))[:length], offset
+		if err := ReadExtent(r.reader, r.data, offset); err != nil {
 			return nil, err
 		}
 	}
-	return decoder.stored[block.Offset-r.offset:][:block.Length], nil
+	return block.Slice(r.data, r.offset), nil
+}
+
+func (r *readAhead) WrapError(err error) error {
+	if r.wrapError == nil {
+		return err
+	}
+	return r.wrapError(err)
+}
+
+func (r *readAhead) Release() {
+	if r.data != nil {
+		readBuffers.Recycle(r.data)
+		r.data = nil
+	}
 }

@@ -82,15 +82,24 @@ func requireEntries(t rapid.TB, iterator Iterator, expected []testEntry) {
 type testTable struct {
 	data     []byte
 	info     Info
-	metadata *Metadata
+	metadata Metadata
 }
 
 func buildTable(t rapid.TB, entries map[string]testEntry, options WriterOptions) testTable {
+	return buildVersionedTable(t, entries, options, false)
+}
+
+func buildVersionedTable(t rapid.TB, entries map[string]testEntry, options WriterOptions, isVersion1 bool) testTable {
 	var output bytes.Buffer
 	writer := NewWriter(&output, options)
+	writer.SetVersion1(isVersion1)
 	for _, entry := range selectEntries(entries, keyspace.Span{}, Forward) {
 		writer.Add([]byte(entry.key), []byte(entry.value), entry.isTombstone)
 	}
+	return finishTestTable(t, writer, &output)
+}
+
+func finishTestTable(t rapid.TB, writer *Writer, output *bytes.Buffer) testTable {
 	info, err := writer.Finish()
 	if err != nil {
 		t.Fatal(err)
@@ -102,16 +111,41 @@ func buildTable(t rapid.TB, entries map[string]testEntry, options WriterOptions)
 	return testTable{output.Bytes(), info, metadata}
 }
 
-func (table testTable) readBlock(block Block) ([]byte, error) {
-	return table.data[block.Offset:][:block.Length], nil
+func (table testTable) newIterator(span keyspace.Span, direction Direction) Iterator {
+	return NewIterator(table.metadata.NewCursor(span, direction), NewReadAhead(bytes.NewReader(table.data), nil))
+}
+
+func (table testTable) mayContain(key string) bool {
+	probe := NewProbe([]byte(key))
+	_, isFound, err := table.metadata.FindBlock(&probe)
+	return isFound || err != nil
 }
 
 func (table testTable) getValue(key string) ([]byte, Presence, error) {
-	block, isFound := table.metadata.FindBlock([]byte(key))
-	if !isFound || !table.metadata.MayContain([]byte(key)) {
-		return nil, Absent, nil
+	probe := NewProbe([]byte(key))
+	block, isFound, err := table.metadata.FindBlock(&probe)
+	if !isFound {
+		return nil, Absent, err
 	}
 	return block.ReadAndGet(bytes.NewReader(table.data), []byte(key))
+}
+
+// observedSource calls beforeRead for each block, and fails with its error.
+type observedSource struct {
+	BlockSource
+	beforeRead func() error
+}
+
+func (s observedSource) ReadBlock(cursor *Cursor) ([]byte, error) {
+	if err := s.beforeRead(); err != nil {
+		return nil, err
+	}
+	return s.BlockSource.ReadBlock(cursor)
+}
+
+func (table testTable) newObservedIterator(span keyspace.Span, direction Direction, beforeRead func() error) Iterator {
+	source := observedSource{NewReadAhead(bytes.NewReader(table.data), nil), beforeRead}
+	return NewIterator(table.metadata.NewCursor(span, direction), source)
 }
 
 func createSequentialEntries(count int) map[string]testEntry {
@@ -123,14 +157,35 @@ func createSequentialEntries(count int) map[string]testEntry {
 	return entries
 }
 
+// drawEntityEntries returns keys that share heads and tails, in groups of which some are series.
+func drawEntityEntries(t *rapid.T) map[string]testEntry {
+	entries := map[string]testEntry{}
+	parts := rapid.SampledFrom([]string{"h/", "h", "state", "0", "1/", "/", "\xff", strings.Repeat("\xff", 60), strings.Repeat("x", 60)})
+	tails := rapid.Map(rapid.SliceOfN(parts, 0, 4), func(parts []string) string { return strings.Join(parts, "") })
+	commonTails := rapid.SliceOfN(tails, 1, 4).Draw(t, "commonTails")
+	for head := range rapid.IntRange(2, 12).Draw(t, "headCount") {
+		for _, tail := range append(rapid.SliceOfN(tails, 0, 2).Draw(t, "rareTails"), commonTails...) {
+			key := fmt.Sprintf("m/%d/%s", head, tail)
+			entries[key] = testEntry{key: key, value: tail}
+			for i := range rapid.SampledFrom([]int{0, 0, 0, 0, 0, 0, 2, minSeriesLength}).Draw(t, "groupLength") {
+				entries[fmt.Sprint(key, 100+i)] = testEntry{key: fmt.Sprint(key, 100+i)}
+			}
+		}
+	}
+	return entries
+}
+
 func TestTableMatchesMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		entries := drawEntries(t)
-		table := buildTable(t, entries, WriterOptions{
+		if rapid.Bool().Draw(t, "hasEntities") {
+			entries = drawEntityEntries(t)
+		}
+		table := buildVersionedTable(t, entries, WriterOptions{
 			BlockSize:       rapid.IntRange(0, 600).Draw(t, "blockSize"),
 			Compression:     rapid.SampledFrom([]Compression{CompressionNone, CompressionFast, CompressionZstd}).Draw(t, "compression"),
-			HasPrefixFilter: rapid.Bool().Draw(t, "hasPrefixFilter"),
-		})
+			HasCompactIndex: rapid.Bool().Draw(t, "hasCompactIndex"),
+		}, rapid.IntRange(0, 4).Draw(t, "version") == 4)
 		spans := []keyspace.Span{{}, drawSpan(t), drawSpan(t)}
 		for _, key := range append(slices.Sorted(maps.Keys(entries)), keyGenerator.Draw(t, "probe")) {
 			value, presence, err := table.getValue(key)
@@ -138,11 +193,14 @@ func TestTableMatchesMap(t *testing.T) {
 			if err != nil || isStored != (presence != Absent) || expected.isTombstone != (presence == Deleted) || string(value) != expected.value {
 				t.Fatalf("get %q returned %q, %d, %v; expected %#v", key, value, presence, err, expected)
 			}
-			spans = append(spans, keyspace.NewPrefixSpan(keyspace.Key(key[:rapid.IntRange(0, len(key)).Draw(t, "prefixLength")])))
+			span := keyspace.NewPrefixSpan(keyspace.Key(key[:rapid.IntRange(0, len(key)).Draw(t, "prefixLength")]))
+			if !slices.Contains(spans, span) {
+				spans = append(spans, span, keyspace.Span{Start: keyspace.Key(key), End: span.End})
+			}
 		}
 		for _, span := range spans {
 			for _, direction := range []Direction{Forward, Reverse} {
-				requireEntries(t, NewIterator(table.metadata, table.readBlock, span, direction), selectEntries(entries, span, direction))
+				requireEntries(t, table.newIterator(span, direction), selectEntries(entries, span, direction))
 			}
 		}
 	})
@@ -157,7 +215,7 @@ func TestMergePrefersNewestInput(t *testing.T) {
 			entries := drawEntries(t)
 			maps.Copy(expected, entries)
 			table := buildTable(t, entries, WriterOptions{BlockSize: 100})
-			newestFirst = slices.Insert(newestFirst, 0, NewIterator(table.metadata, table.readBlock, span, direction))
+			newestFirst = slices.Insert(newestFirst, 0, table.newIterator(span, direction))
 		}
 		requireEntries(t, Merge(direction, newestFirst...), selectEntries(expected, span, direction))
 	})
@@ -168,13 +226,14 @@ func TestMergeStopsAtInputError(t *testing.T) {
 	table := buildTable(t, createSequentialEntries(10), WriterOptions{})
 	errRead := errors.New("read failed")
 	for failedBlock := range 10 {
-		failing := NewIterator(table.metadata, func(block Block) ([]byte, error) {
-			if block.Index == failedBlock {
-				return nil, errRead
+		readCount := 0
+		failing := table.newObservedIterator(keyspace.Span{}, Forward, func() error {
+			if readCount++; readCount > failedBlock {
+				return errRead
 			}
-			return table.readBlock(block)
-		}, keyspace.Span{}, Forward)
-		merged := Merge(Forward, failing, NewIterator(table.metadata, table.readBlock, keyspace.Span{}, Forward))
+			return nil
+		})
+		merged := Merge(Forward, failing, table.newIterator(keyspace.Span{}, Forward))
 		if entries, err := collectEntries(merged); len(entries) != failedBlock || !errors.Is(err, errRead) || merged.Next() {
 			t.Fatalf("failure at block %d: %d entries, error %v", failedBlock, len(entries), err)
 		}
@@ -187,7 +246,7 @@ func TestConcatenateOpensInputsInOrder(t *testing.T) {
 	bounds := []keyspace.Key{"", "a", "m/000050", "m/000120", ""}
 	for _, direction := range []Direction{Forward, Reverse} {
 		requireEntries(t, Concatenate(direction, 4, func(i int) (Iterator, error) {
-			return NewIterator(table.metadata, table.readBlock, keyspace.Span{Start: bounds[i], End: bounds[i+1]}, direction), nil
+			return table.newIterator(keyspace.Span{Start: bounds[i], End: bounds[i+1]}, direction), nil
 		}), selectEntries(entries, keyspace.Span{}, direction))
 	}
 	errOpen := errors.New("open failed")
@@ -201,7 +260,7 @@ func TestReadAheadCrossesBuffers(t *testing.T) {
 	table := buildTable(t, entries, WriterOptions{BlockSize: 1000})
 	for _, span := range []keyspace.Span{{}, {Start: "m/001001", End: "m/050000"}} {
 		for _, direction := range []Direction{Forward, Reverse} {
-			requireEntries(t, NewReadAheadIterator(table.metadata, bytes.NewReader(table.data), span, direction), selectEntries(entries, span, direction))
+			requireEntries(t, table.newIterator(span, direction), selectEntries(entries, span, direction))
 		}
 	}
 }
@@ -219,7 +278,7 @@ func TestEveryBitFlipAndTruncationIsDetected(t *testing.T) {
 				t.Fatalf("bit %d, length %d: VerifyTable returned %v", bit, len(data), err)
 			}
 		}
-		_, err := collectEntries(NewReadAheadIterator(table.metadata, bytes.NewReader(damaged), keyspace.Span{}, Forward))
+		_, err := collectEntries(testTable{damaged, table.info, table.metadata}.newIterator(keyspace.Span{}, Forward))
 		if int64(bit/8) < table.info.GetMetadataOffset() && !errors.Is(err, codec.ErrCorrupt) {
 			t.Fatalf("bit %d: iterator returned %v", bit, err)
 		}
@@ -232,10 +291,10 @@ func TestFilterRejectsMostAbsentKeysAndPrefixes(t *testing.T) {
 	keyMatchCount, prefixMatchCount := 0, 0
 	for i := range count {
 		prefix := fmt.Sprintf("m/%06d/", 2*i+1)
-		if table.metadata.MayContain([]byte(prefix + "state")) {
+		if table.mayContain(prefix + "state") {
 			keyMatchCount++
 		}
-		if first, end := table.metadata.FindBlocks(keyspace.NewPrefixSpan(keyspace.Key(prefix))); first < end {
+		if table.metadata.NewCursor(keyspace.NewPrefixSpan(keyspace.Key(prefix)), Forward).PeekBlock(0) != nil {
 			prefixMatchCount++
 		}
 	}
@@ -263,17 +322,36 @@ func TestWriterRejectsInvalidEntriesAndRecovers(t *testing.T) {
 
 // The fuzz targets compute valid checksums, so that the input reaches the parsers.
 func FuzzParseMetadata(f *testing.F) {
-	table := buildTable(f, createSequentialEntries(20), WriterOptions{BlockSize: 100, HasPrefixFilter: true})
-	f.Add(table.data[table.info.GetMetadataOffset():], table.info.Size, "m/000004/")
-	f.Fuzz(func(t *testing.T, data []byte, size int64, key string) {
-		info := Info{Size: size, MetadataSize: int64(len(data)), Checksum: codec.ComputeChecksum(data)}
-		metadata, err := ParseMetadata(info, data)
-		if err != nil {
+	for _, blockSize := range []int{30, 300} {
+		for _, isVersion1 := range []bool{false, true} {
+			options := WriterOptions{BlockSize: blockSize, HasCompactIndex: true}
+			table := buildVersionedTable(f, createSequentialEntries(20), options, isVersion1)
+			f.Add(table.data[table.info.GetMetadataOffset():], table.info.Size, table.info.RootSize, "m/000004/")
+		}
+	}
+	f.Fuzz(func(t *testing.T, data []byte, size int64, rootSize uint32, key string) {
+		info := Info{Size: size, MetadataSize: int64(len(data)), RootSize: rootSize}
+		if info.Validate() != nil {
 			return
 		}
-		metadata.FindBlocks(keyspace.NewPrefixSpan(keyspace.Key(key)))
-		if block, isFound := metadata.FindBlock([]byte(key)); isFound && (block.Length <= 0 || block.Offset+block.Length > info.GetMetadataOffset()) {
-			t.Fatalf("block %+v is outside table %+v", block, info)
+		info.Checksum = codec.ComputeChecksum(info.GetRoot().Slice(data, info.GetMetadataOffset()))
+		_, _ = ParseMetadata(info, data)
+		metadata := Metadata{Info: info, Pages: &loadedPages{data, info.GetMetadataOffset()}}
+		requireInside := func(block Block) {
+			if block.Offset < 0 || block.Length <= 0 || block.Offset+block.Length > info.GetMetadataOffset() {
+				t.Fatalf("block %+v is outside table %+v", block, info)
+			}
+		}
+		probe := NewProbe([]byte(key))
+		if block, isFound, _ := metadata.FindBlock(&probe); isFound {
+			requireInside(block)
+		}
+		for _, span := range []keyspace.Span{{}, keyspace.NewPrefixSpan(keyspace.Key(key))} {
+			for _, direction := range []Direction{Forward, Reverse} {
+				for cursor := metadata.NewCursor(span, direction); cursor.PeekBlock(0) != nil; cursor.SkipBlocks(1) {
+					requireInside(cursor.PeekBlock(0).Block)
+				}
+			}
 		}
 	})
 }

@@ -15,7 +15,7 @@ const (
 	maxEntrySize = 16 << 20
 	// maxBlockSize bounds a decompressed block and the sum of its keys.
 	maxBlockSize = 4 * maxEntrySize
-	// maxTableSize follows from the index's 32-bit offsets.
+	// maxTableSize bounds the offsets that a decoder accepts.
 	maxTableSize = math.MaxUint32
 )
 
@@ -24,8 +24,8 @@ type WriterOptions struct {
 	// BlockSize is the number of key and value bytes at which a block ends.
 	BlockSize   int
 	Compression Compression
-	// HasPrefixFilter adds every '/'-terminated key prefix to the filter, so that prefix scans can skip the table.
-	HasPrefixFilter bool
+	// HasCompactIndex spends CPU on smaller metadata: ribbon filters, and key bounds in place of the hashes of a series.
+	HasCompactIndex bool
 	// Yield, if set, is called between blocks. Building tables is a node's main background work, and must not keep a core from requests.
 	Yield func()
 }
@@ -33,7 +33,7 @@ type WriterOptions struct {
 // The options of the two tiers. A hot read pays per decompressed byte and a cold read per request, hence the block sizes.
 var (
 	HotOptions  = WriterOptions{BlockSize: 4 << 10, Compression: CompressionFast}
-	ColdOptions = WriterOptions{BlockSize: 32 << 10, Compression: CompressionZstd, HasPrefixFilter: true}
+	ColdOptions = WriterOptions{BlockSize: 32 << 10, Compression: CompressionZstd, HasCompactIndex: true}
 )
 
 // Writer builds tables one after another, reusing its buffers. It writes each block with one call of Write.
@@ -43,11 +43,12 @@ type Writer struct {
 
 	entries        []byte // the open block
 	blockDataBytes int
-	stored         []byte // scratch space for a stored block or the metadata
+	stored         []byte // scratch space for a stored block
 	lastKey        []byte
-	index          []byte
-	indexKeys      []byte
-	hashes         []KeyHash
+	index          *indexBuilder
+	// source, if not nil, is positioned at the entry that Add receives.
+	source         WriteOrderer
+	lastWriteOrder int64
 	entryCount     int64
 	writtenBytes   int64
 	err            error
@@ -56,21 +57,31 @@ type Writer struct {
 // NewWriter returns a Writer of tables to output.
 func NewWriter(output io.Writer, options WriterOptions) *Writer {
 	options.BlockSize = min(options.BlockSize, maxEntrySize)
-	return &Writer{output: output, options: options}
+	pageSize := min(maxPageSize, options.BlockSize)
+	index := &indexBuilder{pageSize: pageSize, isCompact: options.HasCompactIndex, yield: options.Yield}
+	return &Writer{output: output, options: options, index: index}
 }
 
 // Reset discards the open table and any error, and directs the next table to output.
 func (w *Writer) Reset(output io.Writer) {
 	*w = Writer{
-		output: output, options: w.options, entries: w.entries[:0], stored: w.stored, lastKey: w.lastKey[:0],
-		index: w.index[:0], indexKeys: w.indexKeys[:0], hashes: w.hashes[:0],
+		output: output, options: w.options, entries: w.entries[:0], stored: w.stored, index: w.index,
 	}
+	w.index.resetTable()
 }
+
+// SetSource names the iterator whose current entry each Add of the open table receives. If it is a WriteOrderer,
+// the filter keeps whole keys wherever they were not written in key order.
+func (w *Writer) SetSource(source Iterator) { w.source, _ = source.(WriteOrderer) }
 
 // SetBlockFormat changes the size and codec of the blocks that follow.
 func (w *Writer) SetBlockFormat(blockSize int, compression Compression) {
 	w.options.BlockSize, w.options.Compression = min(blockSize, maxEntrySize), compression
 }
+
+// SetVersion1 selects format version 1 for the tables that follow. It gains nothing in production, and exists so that
+// simulations hold tables of both formats: see journal/table-format.md.
+func (w *Writer) SetVersion1(isVersion1 bool) { w.index.isVersion1 = isVersion1 }
 
 // GetEntryCount returns the number of entries in the open table.
 func (w *Writer) GetEntryCount() int64 { return w.entryCount }
@@ -80,7 +91,7 @@ func (w *Writer) GetError() error { return w.err }
 
 // EstimateSize returns the approximate size that the open table would have if it were finished now.
 func (w *Writer) EstimateSize() int64 {
-	return w.writtenBytes + int64(len(w.entries)+len(w.index)+len(w.indexKeys)+len(w.hashes)*filterBitsPerKey/8)
+	return w.writtenBytes + int64(len(w.entries)+w.index.estimateSize())
 }
 
 // Add appends an entry, whose key must be greater than the previous one. A tombstone's value is ignored.
@@ -102,8 +113,11 @@ func (w *Writer) Add(key, value []byte, isTombstone bool) {
 		w.err = fmt.Errorf("entry of %d bytes exceeds the limit of %d", len(key)+len(value), maxEntrySize)
 		return
 	}
-	w.addHashes(key, sharedLength)
-	w.lastKey = append(w.lastKey[:0], key...)
+	previousWriteOrder := w.lastWriteOrder
+	if w.source != nil {
+		w.lastWriteOrder = w.source.GetWriteOrder()
+	}
+	w.lastKey = w.index.addKey(key, sharedLength, len(w.entries) == 0, w.lastWriteOrder < previousWriteOrder)
 	w.entryCount++
 
 	if len(w.entries) == 0 {
@@ -120,42 +134,26 @@ func (w *Writer) Add(key, value []byte, isTombstone bool) {
 	}
 }
 
-// addHashes records key and those of its prefixes that the previous key, with sharedLength bytes in common, did not have.
-func (w *Writer) addHashes(key []byte, sharedLength int) {
-	w.hashes = append(w.hashes, HashKey(key))
-	if !w.options.HasPrefixFilter {
-		return
-	}
-	for i := sharedLength; i < len(key)-1; i++ {
-		if key[i] == prefixDelimiter {
-			w.hashes = append(w.hashes, HashKey(key[:i+1]))
-		}
-	}
-}
-
 func (w *Writer) finishBlock() {
 	w.stored = appendBlock(w.stored[:0], w.entries, w.options.Compression)
-	w.writeStored()
-	w.indexKeys = append(w.indexKeys, w.lastKey...)
-	w.index = binary.LittleEndian.AppendUint32(w.index, uint32(w.writtenBytes))
-	w.index = binary.LittleEndian.AppendUint32(w.index, uint32(len(w.indexKeys)))
-	w.index = binary.LittleEndian.AppendUint32(w.index, codec.ComputeChecksum(w.stored))
+	w.index.addBlock(Block{w.writtenBytes, int64(len(w.stored)), codec.ComputeChecksum(w.stored)})
+	w.writeBytes(w.stored)
 	if w.options.Yield != nil {
 		w.options.Yield()
 	}
 	w.entries, w.blockDataBytes = w.entries[:0], 0
 }
 
-func (w *Writer) writeStored() {
+func (w *Writer) writeBytes(data []byte) {
 	if w.err != nil {
 		return
 	}
-	w.writtenBytes += int64(len(w.stored))
+	w.writtenBytes += int64(len(data))
 	if w.writtenBytes > maxTableSize {
 		w.err = fmt.Errorf("table of %d bytes exceeds the limit of %d", w.writtenBytes, int64(maxTableSize))
 		return
 	}
-	_, w.err = w.output.Write(w.stored)
+	_, w.err = w.output.Write(data)
 }
 
 // Finish completes the table. The next Add starts another table on the same output.
@@ -164,19 +162,16 @@ func (w *Writer) Finish() (Info, error) {
 	if len(w.entries) > 0 {
 		w.finishBlock()
 	}
-	var flags byte
-	if w.options.HasPrefixFilter {
-		flags |= flagPrefixFilter
-	}
-	metadata := append(w.stored[:0], formatVersion, flags)
-	metadata = codec.AppendBytes(metadata, w.index)
-	metadata = codec.AppendBytes(metadata, w.indexKeys)
-	w.stored = appendFilter(metadata, w.hashes)
-	w.writeStored()
+	metadata, root := w.index.finishTable()
+	w.writeBytes(metadata)
 	if w.err != nil {
 		return Info{}, fmt.Errorf("write table: %w", w.err)
 	}
-	return Info{Size: w.writtenBytes, MetadataSize: int64(len(w.stored)), Checksum: codec.ComputeChecksum(w.stored), EntryCount: w.entryCount}, nil
+	info := Info{Size: w.writtenBytes, MetadataSize: int64(len(metadata)), EntryCount: w.entryCount}
+	if info.Checksum = codec.ComputeChecksum(root); !w.index.isVersion1 {
+		info.RootSize = uint32(len(root))
+	}
+	return info, nil
 }
 
 // CountSharedPrefix returns the length of the longest common prefix of a and b.

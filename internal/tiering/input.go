@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -60,57 +59,58 @@ func (r tableReader) readExtent(offset, length int64, verify func([]byte) error)
 	return data, r.describeError(err)
 }
 
-// blockChunk is the blocks [first, end) of a table, which are read with one request.
-type blockChunk struct{ first, end int }
-
-// listChunks divides the blocks that can hold keys of span into chunks of about chunkBytes.
-func listChunks(metadata *table.Metadata, span keyspace.Span, chunkBytes int64) (chunks []blockChunk) {
-	first, end := metadata.FindBlocks(span)
-	for next := first + 1; next <= end; next++ {
-		if _, length := metadata.GetExtent(first, next); length >= chunkBytes || next == end {
-			chunks, first = append(chunks, blockChunk{first, next}), next
-		}
-	}
-	return chunks
+func (r tableReader) readChunk(blocks table.BlockList) ([]byte, error) {
+	offset, length := blocks.GetExtent()
+	return r.readExtent(offset, length, blocks.Verify)
 }
 
-func (r tableReader) readChunk(metadata *table.Metadata, chunk blockChunk) ([]byte, error) {
-	offset, length := metadata.GetExtent(chunk.first, chunk.end)
-	return r.readExtent(offset, length, func(data []byte) error {
-		for index := chunk.first; index < chunk.end; index++ {
-			block := metadata.GetBlock(index)
-			if err := block.Verify(data[block.Offset-offset:][:block.Length]); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+// chunk is adjacent blocks that are read with one request.
+type chunk struct {
+	offset      int64
+	unreadCount int
+	data        *sched.Future[[]byte]
 }
 
-// newBlockSource serves the blocks of the reference in order, and reads one chunk ahead.
-func (r tableReader) newBlockSource(metadata *table.Metadata, chunkBytes int64) table.BlockSource {
-	chunks := listChunks(metadata, r.reference.Span, chunkBytes)
-	startRead := func() *sched.Future[[]byte] {
-		future := sched.NewFuture[[]byte](r.Scheduler)
-		if len(chunks) > 0 {
-			chunk := chunks[0]
-			r.Scheduler.Go(func() { future.Resolve(r.readChunk(metadata, chunk)) })
-		}
-		return future
+// chunkSource is a table.BlockSource that reads chunks of about chunkBytes, one ahead.
+type chunkSource struct {
+	tableReader
+	chunkBytes    int64
+	current, next chunk
+	data          []byte // of current
+}
+
+// requestChunk starts to read the blocks from queueIndex of cursor, if there are any.
+func (s *chunkSource) requestChunk(cursor *table.Cursor, queueIndex int) chunk {
+	blocks := cursor.PeekBlocks(queueIndex, s.chunkBytes)
+	if len(blocks) == 0 {
+		return chunk{}
 	}
-	var current blockChunk
-	var data []byte
-	next := startRead()
-	return func(block table.Block) (_ []byte, err error) {
-		for block.Index >= current.end {
-			if data, err = next.Wait(time.Time{}); err != nil {
-				return nil, err
-			}
-			current, chunks = chunks[0], chunks[1:]
-			next = startRead()
+	requested := chunk{unreadCount: len(blocks), data: sched.NewFuture[[]byte](s.Scheduler)}
+	requested.offset, _ = blocks.GetExtent()
+	s.Scheduler.Go(func() { requested.data.Resolve(s.readChunk(blocks)) })
+	return requested
+}
+
+func (s *chunkSource) ReadBlock(cursor *table.Cursor) (_ []byte, err error) {
+	if s.current.unreadCount == 0 {
+		s.Release()
+		if s.current = s.next; s.current.unreadCount == 0 {
+			s.current = s.requestChunk(cursor, 0)
 		}
-		return data[block.Offset-metadata.GetBlock(current.first).Offset:][:block.Length], nil
+		if s.data, err = s.current.data.Wait(time.Time{}); err != nil {
+			return nil, err
+		}
+		s.next = s.requestChunk(cursor, s.current.unreadCount)
 	}
+	s.current.unreadCount--
+	return cursor.PeekBlock(0).Slice(s.data, s.current.offset), nil
+}
+
+func (s *chunkSource) WrapError(err error) error { return err }
+
+func (s *chunkSource) Release() {
+	objstore.RecycleBuffer(s.data)
+	s.data = nil
 }
 
 // CheckReference reads from the bucket, and verifies, the metadata of a reference's table and every block in its span. Damage is a *DamageError.
@@ -122,7 +122,7 @@ func CheckReference(services *nodeapi.Services, reference manifest.Reference, ti
 		_, err := reader.readExtent(0, info.Size, func(data []byte) error { return table.VerifyTable(info, bytes.NewReader(data)) })
 		return err
 	}
-	var metadata *table.Metadata
+	var metadata table.Metadata
 	_, err := reader.readExtent(info.GetMetadataOffset(), info.MetadataSize, func(data []byte) (err error) {
 		metadata, err = table.ParseMetadata(info, data)
 		return err
@@ -130,12 +130,16 @@ func CheckReference(services *nodeapi.Services, reference manifest.Reference, ti
 	if err != nil {
 		return err
 	}
-	for _, chunk := range listChunks(metadata, reference.Span, chunkBytes) {
-		if _, err := reader.readChunk(metadata, chunk); err != nil {
+	cursor := metadata.NewCursor(reference.Span, table.Forward)
+	for blocks := cursor.PeekBlocks(0, chunkBytes); len(blocks) > 0; blocks = cursor.PeekBlocks(0, chunkBytes) {
+		data, err := reader.readChunk(blocks)
+		if err != nil {
 			return err
 		}
+		objstore.RecycleBuffer(data)
+		cursor.SkipBlocks(len(blocks))
 	}
-	return nil
+	return cursor.GetError()
 }
 
 // inputReader reads the inputs of one compaction job. It loads small tables whole, neighbours with one request, and streams the others.
@@ -231,13 +235,14 @@ func (r *inputReader) openReference(reference manifest.Reference, chunkBytes int
 		if err != nil {
 			return nil, err
 		}
-		source := func(block table.Block) ([]byte, error) { return data[block.Offset:][:block.Length], nil }
-		return table.NewIterator(metadata, source, reference.Span, table.Forward), nil
+		source := table.NewReadAhead(bytes.NewReader(data), nil)
+		return table.NewIterator(metadata.NewCursor(reference.Span, table.Forward), source), nil
 	}
 	reader := tableReader{r.Services, reference, objstore.PriorityCompaction, r.options.TransferTimeout}
 	metadata, err := r.reader.GetMetadata(reference.Table, reader.priority, r.getTransferDeadline())
 	if err != nil {
 		return nil, reader.describeError(err)
 	}
-	return table.NewIterator(metadata, reader.newBlockSource(metadata, chunkBytes), reference.Span, table.Forward), nil
+	source := &chunkSource{tableReader: reader, chunkBytes: max(chunkBytes, 1)}
+	return table.NewIterator(metadata.NewCursor(reference.Span, table.Forward), source), nil
 }

@@ -99,7 +99,7 @@ func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.C
 // for a third of the CPU, in writing it and in each get.
 func (p *packer) chooseBlockFormat(runBytes int64) {
 	if runBytes < p.options.ObjectSize/2 {
-		p.writer.SetBlockFormat(p.options.BlockSize/4, table.CompressionFast)
+		p.writer.SetBlockFormat(p.options.BlockSize/2, table.CompressionFast)
 	} else {
 		p.writer.SetBlockFormat(p.options.BlockSize, table.ColdOptions.Compression)
 	}
@@ -122,6 +122,7 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 				Table: manifest.Table{Offset: int64(p.buffer.Len()), OldestGeneration: source.oldestGeneration},
 				Span:  keyspace.Span{Start: keyspace.Key(key)},
 			}
+			p.writer.SetSource(source.entries)
 			open.Table.LastDeletion = state.Manifest.Deletions.GetLast()
 		}
 		if isTombstone {

@@ -1,0 +1,75 @@
+package cold
+
+import (
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+var blockBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Get returns the newest entry for key. Any error is a *ReadError.
+func (r *Reader) Get(m manifest.Manifest, key []byte, deadline time.Time) ([]byte, table.Presence, error) {
+	buffer := blockBuffers.Get().(*[]byte)
+	defer blockBuffers.Put(buffer)
+	return r.searchRuns(m, key, deadline, func(t *manifest.Table, block table.Block) ([]byte, error) {
+		return r.readBlock(t, block, key, buffer, deadline)
+	})
+}
+
+// searchRuns looks for key in the block that can hold it in each run, newest first.
+func (r *Reader) searchRuns(
+	m manifest.Manifest, key []byte, deadline time.Time, readBlock func(*manifest.Table, table.Block) ([]byte, error),
+) ([]byte, table.Presence, error) {
+	probe, pages := table.NewProbe(key), &pageSource{reader: r, deadline: deadline}
+	pages.onDownload = func() {
+		pages.onDownload = nil
+		r.prefetchOlderPages(m, string(key), pages.table, deadline)
+	}
+	for reference := range m.FindReferences(key) {
+		pages.table = &reference.Table
+		block, isFound, err := pages.getMetadata().FindBlock(&probe)
+		if err != nil {
+			return nil, table.Absent, newReadError(reference, err)
+		}
+		if !isFound {
+			continue
+		}
+		stored, err := readBlock(&reference.Table, block)
+		if err != nil {
+			return nil, table.Absent, newReadError(reference, err)
+		}
+		value, presence, err := block.Get(stored, key)
+		if err != nil {
+			return nil, table.Absent, newReadError(reference, err)
+		}
+		if presence != table.Absent {
+			return value, presence, nil
+		}
+	}
+	return nil, table.Absent, nil
+}
+
+// prefetchOlderPages loads the pages for key of the tables below current. When one table's pages are not local,
+// theirs probably are not either, and waiting for each in turn would add up the latencies. It never blocks.
+func (r *Reader) prefetchOlderPages(m manifest.Manifest, key string, current *manifest.Table, deadline time.Time) {
+	isOlder := false
+	for reference := range m.FindReferences([]byte(key)) {
+		if isOlder {
+			r.prefetchPages(&reference.Table, deadline, func(metadata *table.Metadata) {
+				probe := table.NewProbe([]byte(key))
+				_, _, _ = metadata.FindBlock(&probe)
+			})
+		}
+		isOlder = isOlder || &reference.Table == current
+	}
+}
+
+// prefetchPages runs search on a new task, unless all of the table's metadata is local.
+func (r *Reader) prefetchPages(t *manifest.Table, deadline time.Time, search func(*table.Metadata)) {
+	if !r.metadataCache.Contains(getMetadataKey(t)) {
+		r.services.Scheduler.Go(func() { search((&pageSource{reader: r, table: t, deadline: deadline}).getMetadata()) })
+	}
+}

@@ -1,0 +1,182 @@
+// Package pagecache keeps immutable byte strings in memory, within a byte limit.
+//
+// Values lie end to end in large chunks and the index holds no pointers, so the garbage collector has three objects to
+// mark per chunk and none per value. Eviction reuses the oldest chunk. A hit in the oldest quarter of a full cache
+// appends the value again, which approximates LRU.
+package pagecache
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+)
+
+// A chunk holds 1/minChunkCount of the capacity, and at most maxChunkSize. A larger value gets a chunk of its own.
+const (
+	minChunkCount = 16
+	maxChunkSize  = 128 << 10
+)
+
+// Page is a value whose memory is not reused before Release. The caller must not modify Data.
+type Page struct {
+	Data     []byte
+	pinCount *atomic.Int32 // nil if Data is not in a chunk
+}
+
+// Release ends the use of Data.
+func (p Page) Release() {
+	if p.pinCount != nil {
+		p.pinCount.Add(-1)
+	}
+}
+
+type chunk[K comparable] struct {
+	data      []byte
+	keys      []K // of its values, superseded ones included
+	liveCount int
+	pinCount  atomic.Int32
+}
+
+// slot locates a value. Chunk numbers wrap around.
+type slot struct{ chunkNumber, start, end uint32 }
+
+// Cache is thread-safe and never blocks. K should hold no pointers.
+type Cache[K comparable] struct {
+	capacity, chunkSize int64
+	allocatedBytes      atomic.Int64
+
+	mutex       sync.RWMutex
+	slots       map[K]slot
+	chunks      []*chunk[K] // oldest first; nil once all values of a chunk were removed
+	firstNumber uint32
+}
+
+// New returns an empty cache that allocates up to capacity bytes for values.
+func New[K comparable](capacity int64) *Cache[K] {
+	return &Cache[K]{capacity: capacity, chunkSize: min(capacity/minChunkCount, maxChunkSize), slots: map[K]slot{}}
+}
+
+// GetAllocatedBytes returns the size of all chunks.
+func (c *Cache[K]) GetAllocatedBytes() int64 { return c.allocatedBytes.Load() }
+
+// Contains reports whether key has a value, without counting as a hit.
+func (c *Cache[K]) Contains(key K) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	_, isFound := c.slots[key]
+	return isFound
+}
+
+// Acquire returns the value of key, which the caller releases.
+func (c *Cache[K]) Acquire(key K) (Page, bool) {
+	c.mutex.RLock()
+	found, isFound := c.slots[key]
+	if !isFound {
+		c.mutex.RUnlock()
+		return Page{}, false
+	}
+	page, isNearEviction := c.pinSlot(found), c.isNearEviction(found)
+	c.mutex.RUnlock()
+	if isNearEviction {
+		defer page.Release()
+		return c.Insert(key, page.Data), true
+	}
+	return page, true
+}
+
+func (c *Cache[K]) pinSlot(s slot) Page {
+	holder := c.chunks[s.chunkNumber-c.firstNumber]
+	holder.pinCount.Add(1)
+	return Page{Data: holder.data[s.start:s.end:s.end], pinCount: &holder.pinCount}
+}
+
+func (c *Cache[K]) isNearEviction(s slot) bool {
+	return int(s.chunkNumber-c.firstNumber) < len(c.chunks)/4 && c.allocatedBytes.Load()+c.chunkSize > c.capacity
+}
+
+// Insert returns a copy of value, which the caller releases. The copy is cached unless it exceeds the capacity.
+// If key already has a value, that one may be kept and returned instead.
+func (c *Cache[K]) Insert(key K, value []byte) Page {
+	if int64(len(value)) > c.capacity {
+		return Page{Data: bytes.Clone(value)}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if found, isFound := c.slots[key]; isFound && !c.isNearEviction(found) {
+		return c.pinSlot(found)
+	}
+	c.removeKey(key)
+	last := c.reserveSpace(len(value))
+	start := len(last.data)
+	last.data, last.keys = append(last.data, value...), append(last.keys, key)
+	last.liveCount++
+	added := slot{c.firstNumber + uint32(len(c.chunks)-1), uint32(start), uint32(len(last.data))}
+	c.slots[key] = added
+	return c.pinSlot(added)
+}
+
+// reserveSpace returns the newest chunk, with room for length bytes.
+func (c *Cache[K]) reserveSpace(length int) *chunk[K] {
+	if len(c.chunks) > 0 {
+		if last := c.chunks[len(c.chunks)-1]; last != nil && cap(last.data)-len(last.data) >= length {
+			return last
+		}
+	}
+	size := max(c.chunkSize, int64(length))
+	var added *chunk[K]
+	for c.allocatedBytes.Load()+size > c.capacity {
+		// A pinned chunk is left to the garbage collector.
+		if evicted := c.evictOldestChunk(); int64(cap(evicted.data)) == size && evicted.pinCount.Load() == 0 {
+			added, evicted.data, evicted.keys = evicted, evicted.data[:0], evicted.keys[:0]
+		}
+	}
+	if added == nil {
+		added = &chunk[K]{data: make([]byte, 0, size)}
+	}
+	c.chunks = append(c.chunks, added)
+	c.allocatedBytes.Add(size)
+	return added
+}
+
+func (c *Cache[K]) evictOldestChunk() *chunk[K] {
+	oldest, number := c.chunks[0], c.firstNumber
+	for _, key := range oldest.keys {
+		if found, isFound := c.slots[key]; isFound && found.chunkNumber == number {
+			c.removeKey(key)
+		}
+	}
+	return oldest
+}
+
+// Remove drops the value of key, if any. A chunk is freed with its last value.
+func (c *Cache[K]) Remove(key K) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.removeKey(key)
+}
+
+// Clear drops all values.
+func (c *Cache[K]) Clear() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	clear(c.slots)
+	c.chunks = nil
+	c.allocatedBytes.Store(0)
+}
+
+func (c *Cache[K]) removeKey(key K) {
+	found, isFound := c.slots[key]
+	if !isFound {
+		return
+	}
+	delete(c.slots, key)
+	holder := c.chunks[found.chunkNumber-c.firstNumber]
+	if holder.liveCount--; holder.liveCount > 0 {
+		return
+	}
+	c.allocatedBytes.Add(-int64(cap(holder.data)))
+	c.chunks[found.chunkNumber-c.firstNumber] = nil
+	for len(c.chunks) > 0 && c.chunks[0] == nil {
+		c.chunks, c.firstNumber = c.chunks[1:], c.firstNumber+1
+	}
+}

@@ -1,0 +1,59 @@
+package table
+
+import (
+	"fmt"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/version"
+)
+
+const formatVersion = 2
+
+// The flags of a page.
+const (
+	// flagPageDirectory marks a root whose intervals map to index pages. It has no filter.
+	flagPageDirectory = 1 << iota
+	flagRibbonFilter
+	flagUnfilteredInterval
+)
+
+var errMalformedIndex = fmt.Errorf("%w: malformed table index or filter", codec.ErrCorrupt)
+
+// indexPage is a view of a root or an index page. Parsing one reads only its header.
+type indexPage struct {
+	isDirectory, hasUnfilteredInterval bool
+	boundaries                         boundaryList
+	filter                             filter
+}
+
+func (p *indexPage) parsePage(info *Info, data []byte) error {
+	reader := codec.NewReader(data)
+	found, flags := reader.ReadUint8(), reader.ReadUint8()
+	if found != formatVersion && reader.GetError() == nil {
+		return version.CheckFormat("the table", int(found), formatVersion)
+	}
+	p.isDirectory, p.hasUnfilteredInterval = flags&flagPageDirectory != 0, flags&flagUnfilteredInterval != 0
+	if p.isDirectory {
+		p.boundaries = boundaryList{reader.GetRemaining(), info.GetMetadataOffset(), info.GetRoot().Offset}
+		return nil
+	}
+	p.filter.isRibbon, p.filter.headDepth = flags&flagRibbonFilter != 0, int(reader.ReadUint8())
+	blockOffset, stemsLength, boundariesLength := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
+	p.filter.stems = reader.ReadFixed(stemsLength)
+	p.boundaries = boundaryList{reader.ReadFixed(boundariesLength), int64(blockOffset), info.GetMetadataOffset()}
+	p.filter.lines = reader.GetRemaining()
+	if len(p.filter.lines) == 0 || len(p.filter.lines)%filterLineSize != 0 || blockOffset > maxTableSize {
+		return errMalformedIndex
+	}
+	return nil
+}
+
+// findBlock returns the block, or for a directory the page, that can hold the probe's key.
+func (p *indexPage) findBlock(probe *Probe) (Block, bool, error) {
+	passesFilter := p.isDirectory || p.filter.mayContainKey(probe)
+	if !passesFilter && !p.hasUnfilteredInterval {
+		return Block{}, false, nil
+	}
+	kind, block, err := p.boundaries.findInterval(probe.key)
+	return block, err == nil && (kind == intervalUnfiltered || kind == intervalFiltered && passesFilter), err
+}
