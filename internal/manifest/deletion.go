@@ -59,20 +59,6 @@ func (m Manifest) HasDeletedKeys(reference *Reference) bool {
 	return reference.IsPartlyErased || m.Deletions.OverlapsSpan(reference.Span, reference.Table.LastDeletion)
 }
 
-// MarkPartlyDeleted sets IsPartlyErased, which the collector reads, in the references that have deleted keys.
-func (m Manifest) MarkPartlyDeleted() Manifest {
-	if m.Deletions.CountSpans() == 0 {
-		return m
-	}
-	return m.mapRuns(func(run Run) Run {
-		run = slices.Clone(run)
-		for i := range run {
-			run[i].IsPartlyErased = m.HasDeletedKeys(&run[i])
-		}
-		return run
-	})
-}
-
 // PruneDeletions drops wholly deleted references, and the range deletions that no other reference needs. A compaction
 // in progress needs only those of its inputs. An upload in progress may need any.
 func (m Manifest) PruneDeletions() Manifest {

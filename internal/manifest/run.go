@@ -24,6 +24,9 @@ type Table struct {
 	LastDeletion deletion.Number `cbor:"15,keyasint,omitempty"`
 }
 
+// Level is 0 for an upload, and rises with the first few compactions that join its run with others.
+type Level uint8
+
 // Reference makes the entries of a table visible inside Span. A key that leaves Span never returns to it (I1).
 type Reference struct {
 	Table Table         `cbor:"1,keyasint"`
@@ -34,6 +37,8 @@ type Reference struct {
 	IsPartlyErased bool `cbor:"4,keyasint,omitempty"`
 	// HadOverwrites marks the output of a compaction that dropped a considerable share of its entries. It only guides later compactions.
 	HadOverwrites bool `cbor:"5,keyasint,omitempty"`
+	// Level only guides compactions.
+	Level Level `cbor:"15,keyasint,omitempty"`
 	// OldestEpoch is the least GetOldestEpoch of the references that this one replaced, if any.
 	OldestEpoch keyspace.GCEpoch `cbor:"20,keyasint,omitempty"`
 }
@@ -95,6 +100,14 @@ func (r Run) GetBytes() int64 {
 		total += r[i].Bytes
 	}
 	return total
+}
+
+// GetLevel returns the highest level in the run.
+func (r Run) GetLevel() (level Level) {
+	for i := range r {
+		level = max(level, r[i].Level)
+	}
+	return level
 }
 
 // replaceSpan returns the run with its content inside span replaced.

@@ -55,7 +55,6 @@ func Apply(state *State, command *Command, index keyspace.LogIndex, term keyspac
 		next.GCEpoch = max(next.GCEpoch, command.AdvanceGCEpoch.Epoch)
 		next.Purges = state.advancePurges(command.AdvanceGCEpoch)
 		next.pruneDeletions()
-		next.Manifest = next.Manifest.MarkPartlyDeleted()
 	case command.Split != nil:
 		result.State, result.Child, err = state.applySplit(command.Split, UnsettledSplit{index, term})
 	case command.SettleSplit != nil:

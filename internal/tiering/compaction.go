@@ -29,6 +29,8 @@ const (
 type compactor struct {
 	dispatcher
 
+	sweeps compactionSweeps
+
 	objectsMutex sync.Mutex
 	// isSparse holds the mostly dead objects that the last collection cycle found. It is replaced, never modified.
 	isSparse  map[manifest.ObjectID]bool
@@ -70,6 +72,7 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 	var backlogBytes int64
 	schedule := NewPurgeSchedule(c.Host.GetSystemState().Settings)
 	yielder := c.Scheduler.NewYielder()
+	isSwept := c.advanceSweeps(leaders)
 	for i := range leaders {
 		yielder.YieldIfDue()
 		state := leaders[i].State
@@ -79,9 +82,13 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 		for usableCount < len(runs) && (len(damagedAt) == 0 || !slices.ContainsFunc(runs[usableCount], isDamaged)) {
 			usableCount++
 		}
-		plan := planCompaction(state, usableCount, c.options)
-		if plan.isEmpty() && len(leaders) >= minStaggeredRangeCount && usableCount == len(runs) {
-			plan = planStaggeredCompaction(state, c.options)
+		plan, options := compactionPlan{}, c.options
+		if isSwept[i] && usableCount == len(runs) {
+			// Only the run limit makes a swept range due before its turn.
+			plan, options.FanIn = c.sweeps.planCompaction(state, options), math.MaxInt
+		}
+		if plan.isEmpty() {
+			plan = planCompaction(state, usableCount, options)
 		}
 		if plan.isEmpty() {
 			plan = planPurge(state, usableCount, schedule, c.options)
@@ -96,6 +103,21 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 	}
 	c.metrics.compactionBacklogBytes.Set(float64(backlogBytes))
 	return tasks
+}
+
+// advanceSweeps returns, for each of leaders, whether the sweeps are responsible for it.
+func (c *compactor) advanceSweeps(leaders []nodeapi.ReplicaStatus) (isSwept []bool) {
+	isSwept = make([]bool, len(leaders))
+	states, yielder := make([]*rangestate.State, 0, len(leaders)), c.Scheduler.NewYielder()
+	for i := range leaders {
+		yielder.YieldIfDue()
+		state := leaders[i].State
+		if len(leaders) >= minSweptRangeCount && isSweepable(state.Manifest, c.options) {
+			isSwept[i], states = true, append(states, state)
+		}
+	}
+	c.sweeps.advanceCursors(states)
+	return isSwept
 }
 
 // runCompactions runs one step of each task's plan.
@@ -123,6 +145,7 @@ func (c *compactor) runCompactions(tasks []*task) {
 			sources[i].entries = inputs.newMergedIterator(sources[i].replaced, t.state.Manifest.Deletions, &inputEntryCount)
 			t.err = packer.writeRun(t.state, sources[i], &t.command.CommitCompaction.Output)
 			markOverwrites(t.command.CommitCompaction.Output, inputEntryCount)
+			setOutputLevel(t.command.CommitCompaction.Output, sources[i].replaced)
 		} else if t.err == nil {
 			t.err = loadErr
 		}
@@ -132,6 +155,8 @@ func (c *compactor) runCompactions(tasks []*task) {
 	for _, t := range tasks {
 		if damage, isDamage := errors.AsType[*DamageError](t.err); isDamage {
 			c.handleDamage(t, damage)
+		} else if t.err == nil && len(t.command.CommitCompaction.Inputs) > 1 {
+			c.sweeps.recordRun(t.command.CommitCompaction.Output.GetLevel())
 		}
 	}
 }

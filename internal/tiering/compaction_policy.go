@@ -20,8 +20,6 @@ const (
 	maxRewriteShare = 0.4
 	// minOverwriteShare is the share of its entries that a compaction must drop for its output to be exempt from maxRewriteShare.
 	minOverwriteShare = 0.1
-	// minStaggeredRangeCount is the number of led ranges from which their compactions are staggered.
-	minStaggeredRangeCount = 8
 )
 
 // compactionPlan is a rewrite of adjacent runs inside a span. Its zero value is no work.
@@ -73,32 +71,6 @@ func planCompaction(state *rangestate.State, usableCount int, options Options) c
 		}
 	}
 	return compactionPlan{}
-}
-
-// planStaggeredCompaction compacts some small ranges before they have FanIn runs. Ranges that are written alike are uploaded in the same sweeps,
-// so all would otherwise become due in one sweep, with FanIn times the work of its uploads, and none in the next few.
-// The newest object decides: it is random, and neighbouring ranges share it, which keeps their inputs close together.
-func planStaggeredCompaction(state *rangestate.State, options Options) compactionPlan {
-	m := state.Manifest
-	var totalBytes, largestBytes int64
-	for _, run := range m.Runs {
-		totalBytes, largestBytes = totalBytes+run.GetBytes(), max(largestBytes, run.GetBytes())
-	}
-	similarCount := 0
-	for similarCount < len(m.Runs) && m.Runs[similarCount].GetBytes() >= largestBytes/4 {
-		similarCount++
-	}
-	// Runs of one level are about equal, and runs of a few blocks are cheap to compact together.
-	const minFillShare = 0.7
-	isOneLevel := float64(totalBytes) >= minFillShare*float64(similarCount)*float64(largestBytes)
-	if similarCount < 2 || similarCount > options.FanIn || !isOneLevel || largestBytes < options.ObjectSize/1024 || totalBytes > options.getStepBytes() {
-		return compactionPlan{}
-	}
-	// This chance spreads the ranges evenly over the counts from 2 to FanIn+1.
-	if int(m.Runs[0][0].Table.Object.Random[0])%(options.FanIn+2-similarCount) != 0 {
-		return compactionPlan{}
-	}
-	return newPlan(m, 0, similarCount, findRewriteSpan(m.Runs[:similarCount], options.ObjectSize/8))
 }
 
 // getRewriteBudget returns how many bytes a compaction may rewrite now, and once the inputs of earlier ones have been collected.

@@ -1,7 +1,6 @@
 package tiering
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -230,33 +229,5 @@ func TestExtentsStayWithinTheirBudget(t *testing.T) {
 	}
 	if total < defaultOptions.ObjectSize || total > 2*defaultOptions.ObjectSize {
 		t.Fatalf("the extents hold %d bytes", total)
-	}
-}
-
-func TestStaggeredCompactionsSpreadRangesOverSweeps(t *testing.T) {
-	const rangeCount, runBytes = 1200, 1 << 20
-	options, random := Options{}.applyDefaults(), rand.New(rand.NewPCG(1, 0))
-	rangeCountByRunCount := map[int]int{}
-	for range rangeCount {
-		for runCount := 1; runCount <= options.FanIn+1; runCount++ {
-			m := newManifest(slices.Repeat([]int64{runBytes}, runCount)...)
-			m.Runs[0][0].Table.Object = manifest.NewObjectID(0, random)
-			if plan := planStaggeredCompaction(newState(m), options); len(plan.inputs.Runs) == runCount || runCount > options.FanIn {
-				rangeCountByRunCount[runCount]++
-				break
-			}
-		}
-	}
-	for runCount := 2; runCount <= options.FanIn+1; runCount++ {
-		if count := rangeCountByRunCount[runCount]; count < rangeCount/7 || count > rangeCount/4 {
-			t.Errorf("%d of %d ranges waited for %d runs, expected about a fifth", count, rangeCount, runCount)
-		}
-	}
-	for _, sizes := range [][]int64{{runBytes, runBytes, 5 * runBytes}, {runBytes, runBytes, 2 * runBytes}, {1000, 1000}, {1 << 30, 1 << 30}} {
-		m := newManifest(sizes...)
-		m.Runs[0][0].Table.Object = manifest.ObjectID{}
-		if !planStaggeredCompaction(newState(m), options).isEmpty() {
-			t.Errorf("runs of sizes %v were compacted early", sizes)
-		}
 	}
 }

@@ -62,6 +62,11 @@ func (u *uploader) runUploads(tasks []*task) {
 	}
 	u.encoding.Unlock()
 	u.commitEdits(packer, tasks)
+	for _, t := range tasks {
+		if t.err == nil && t.command != nil {
+			u.compactor.sweeps.recordRun(0)
+		}
+	}
 	// Frequent uploads would add several more runs before the compactor's next poll.
 	if slices.ContainsFunc(views, func(view nodeapi.View) bool { return len(view.State.Manifest.Runs) >= u.options.MaxRunCount }) {
 		u.compactor.wakeup.Notify()
