@@ -53,6 +53,9 @@ func printGCReport(current invocation, report gc.Report) error {
 	if report.RepairedObjects > 0 {
 		text += fmt.Sprintf("; rebuilt %d missing objects", report.RepairedObjects)
 	}
+	if report.IsVersioned {
+		text += "; the bucket is versioned, so deleted objects remain until a lifecycle rule expires them"
+	}
 	_, err := fmt.Fprintln(current.output, text)
 	return err
 }

@@ -10,4 +10,8 @@ func (s *Status) checkBucket(problems *problemList) {
 				keyspace.AbbreviateText(findings.FirstLostObject, maxErrorTextLength),
 			"`tierkv verify` lists them with their keys. Copy them from a backup or an object version, then run `tierkv gc run`.")
 	}
+	if findings.IsVersioned {
+		problems.addProblem("bucket_versioned", SeverityNotice, "The bucket is versioned: deleted objects keep their space and their content.",
+			"Suspend versioning, or make sure that a lifecycle rule expires noncurrent versions and delete markers.")
+	}
 }

@@ -55,6 +55,8 @@ type Report struct {
 	RepairedObjects int    `cbor:"8,keyasint" json:"repaired_objects"`
 	LostObjects     int    `cbor:"9,keyasint" json:"lost_objects"`
 	FirstLostObject string `cbor:"10,keyasint" json:"first_lost_object,omitempty"`
+	// IsVersioned means that the bucket keeps deleted objects as old versions.
+	IsVersioned bool `cbor:"11,keyasint" json:"versioned"`
 }
 
 // RunCollection deletes all that is garbage now, after waiting for grace. Uploads in progress are refused and repeated. A zero deadline never passes.

@@ -188,6 +188,8 @@ type findings struct {
 	report  Report
 	garbage []objstore.ObjectInfo
 	sparse  []sparseObject
+	// newest is the referenced object with the highest epoch, if any.
+	newest manifest.ObjectID
 	// shared lists the fenced objects that may have an unreferenced part.
 	shared []manifest.ObjectID
 	uses   useIndex
@@ -235,6 +237,7 @@ func (c *collector) inspectBucket(advance rangestate.AdvanceGCEpoch) (*findings,
 	if err := c.repairMissingObjects(found); err != nil {
 		return nil, fmt.Errorf("nothing was deleted, because the repair of missing objects did not finish: %w", err)
 	}
+	found.report.IsVersioned = c.detectVersioning(found.newest)
 	return found, errors.Join(c.publishFindings(found.report), c.findOverflowGarbage(found))
 }
 
@@ -275,6 +278,9 @@ func (f *findings) classifyObject(object objstore.ObjectInfo, prefix string) {
 	}
 	if isFenced && (isPartial || isPartlyErased) {
 		f.shared = append(f.shared, id)
+	}
+	if len(uses) > 0 && id.Compare(f.newest) > 0 {
+		f.newest = id
 	}
 	f.report.KeptObjects++
 	f.report.KeptBytes += object.Size

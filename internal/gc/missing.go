@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -91,9 +92,23 @@ func (c *collector) repairMissingObjects(found *findings) error {
 	return err
 }
 
+// detectVersioning examines an object, since reading the bucket's configuration needs a further permission.
+// It repeats the previous result if that fails.
+func (c *collector) detectVersioning(newest manifest.ObjectID) bool {
+	if newest != (manifest.ObjectID{}) {
+		name, deadline := newest.GetName(c.ClusterID), c.Scheduler.Now().Add(requestTimeout)
+		if attributes, err := c.Objects.GetAttributes(objstore.PriorityCollection, name, deadline); err == nil {
+			return attributes.IsVersioned
+		}
+	}
+	return c.getSystemState().BucketFindings.IsVersioned
+}
+
 // publishFindings stores in the system state what status and the alerts must show until the next cycle.
 func (c *collector) publishFindings(report Report) error {
-	current := system.BucketFindings{LostObjectCount: report.LostObjects, FirstLostObject: report.FirstLostObject}
+	current := system.BucketFindings{
+		LostObjectCount: report.LostObjects, FirstLostObject: report.FirstLostObject, IsVersioned: report.IsVersioned,
+	}
 	if current == c.getSystemState().BucketFindings {
 		return nil
 	}

@@ -5,10 +5,12 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 )
 
 func TestCycleRebuildsMissingObjectFromHotCopies(t *testing.T) {
@@ -65,5 +67,25 @@ func TestLostObjectIsReportedUntilItReturns(t *testing.T) {
 			c.CollectGarbage()
 		}
 		c.RequireIntact()
+	})
+}
+
+type versionedStore struct{ objstore.Store }
+
+func (s versionedStore) GetAttributes(name string, deadline time.Time) (objstore.Attributes, error) {
+	attributes, err := s.Store.GetAttributes(name, deadline)
+	attributes.IsVersioned = true
+	return attributes, err
+}
+
+func TestVersionedBucketIsReported(t *testing.T) {
+	wrapStore := func(store objstore.Store) objstore.Store { return versionedStore{store} }
+	nodetest.Run(t, nodetest.Options{WrapStore: wrapStore}, func(c *nodetest.Cluster) {
+		createGarbage(c)
+		if report := c.CollectGarbage(); !report.IsVersioned {
+			t.Fatalf("the report is %+v, expected IsVersioned", report)
+		}
+		isNotice := func(problem admin.Problem) bool { return problem.Code == "bucket_versioned" }
+		c.WaitUntil("status reports it", func() bool { return slices.ContainsFunc(c.GetStatus().ListProblems(), isNotice) })
 	})
 }

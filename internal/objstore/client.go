@@ -34,7 +34,7 @@ var (
 
 // ClientOptions tunes a Client. Zero values select the defaults.
 type ClientOptions struct {
-	// AttemptTimeout bounds the first attempt of a small request. The default is 2 s.
+	// AttemptTimeout bounds the first attempt of a small request, unless the store is slow. The default is 2 s.
 	AttemptTimeout time.Duration
 	// MaxBackoff bounds the wait between attempts. The default is 2 s.
 	MaxBackoff time.Duration
@@ -52,6 +52,7 @@ type Client struct {
 	options   ClientOptions
 	limiter   *limiter
 	hedging   hedgePolicy
+	timeouts  timeoutEstimator
 	activity  activity
 	label     labelState
 	// Each priority has its own breaker, so that a store that refuses only uploads delays no read.
@@ -71,6 +72,7 @@ func NewClient(store Store, scheduler sched.Scheduler, metrics prometheus.Regist
 	}
 	client := &Client{
 		store: store, scheduler: scheduler, options: options, limiter: newLimiter(scheduler),
+		timeouts:      timeoutEstimator{minimum: options.AttemptTimeout, timeout: options.AttemptTimeout},
 		requestCounts: newCounters("tierkv_object_requests_total", "Object requests sent, retries and hedges included.", "operation", "priority"),
 		byteCounts:    newCounters("tierkv_object_bytes_total", "Bytes moved by successful object requests.", "operation", "priority"),
 		failureCounts: newCounters("tierkv_object_failures_total", "Object requests that failed or moved damaged bytes.", "cause"),
@@ -101,7 +103,7 @@ func (c *Client) beginCall(priority Priority, deadline time.Time) *call {
 	if deadline.IsZero() {
 		deadline = c.scheduler.Now().Add(defaultCallTimeout)
 	}
-	return &call{client: c, priority: priority, deadline: deadline, timeout: c.options.AttemptTimeout}
+	return &call{client: c, priority: priority, deadline: deadline, timeout: c.timeouts.getTimeout()}
 }
 
 // retryAttempt calls attempt until it succeeds, fails permanently or the deadline leaves no time for another.
@@ -131,20 +133,28 @@ func (c *call) retryAttempt(attempt func() error) error {
 
 // sendRequest waits for the limiter and makes one request that moves about size bytes.
 func (c call) sendRequest(operation Operation, size int64, send func(deadline time.Time) error) error {
-	if !c.client.limiter.acquireSlot(c.priority, c.deadline) {
+	if !c.acquireSlot() {
 		return errLimiterTimeout
 	}
 	return c.sendAdmitted(operation, size, send)
+}
+
+// acquireSlot stops waiting while a response can still arrive in time. A long queue would otherwise admit only
+// requests that are about to be abandoned.
+func (c call) acquireSlot() bool {
+	margin := min(c.client.timeouts.getTimeout()/timeoutMargin, c.deadline.Sub(c.client.scheduler.Now())/2)
+	return c.client.limiter.acquireSlot(c.priority, c.deadline.Add(-margin))
 }
 
 // sendAdmitted is sendRequest for a caller that holds a limiter slot, which it releases.
 func (c call) sendAdmitted(operation Operation, size int64, send func(deadline time.Time) error) error {
 	client, breaker := c.client, &c.client.breakers[c.priority]
 	if err := breaker.admitRequest(client.scheduler.Now()); err != nil {
-		client.limiter.releaseSlot(c.priority, false)
+		client.limiter.releaseSlot(c.priority, windowGrowth)
 		return err
 	}
-	deadline := client.scheduler.Now().Add(c.timeout + time.Duration(size)*(time.Second/minBytesPerSecond))
+	transferEnd := client.scheduler.Now().Add(time.Duration(size) * (time.Second / minBytesPerSecond))
+	deadline := transferEnd.Add(max(c.timeout, client.timeouts.getTimeout()))
 	if deadline.After(c.deadline) {
 		deadline = c.deadline
 	}
@@ -152,18 +162,24 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 	err := send(deadline)
 	breaker.recordResult(err)
 	client.activity.recordRequest(operation, c.priority, client.scheduler.Now(), err)
-	// An overloaded store may time out instead of throttling, and each timeout then costs it a new connection.
-	client.limiter.releaseSlot(c.priority, errors.Is(err, ErrThrottled) || errors.Is(err, sched.ErrTimeout) && deadline.Before(c.deadline))
+	windowChange := windowGrowth
 	switch {
 	case err == nil:
 		client.byteCounts.WithLabelValues(operation.String(), c.priority.String()).Add(float64(size))
+		client.timeouts.recordLatency(client.scheduler.Now().Sub(transferEnd))
 	case errors.Is(err, ErrThrottled):
 		client.failureCounts.WithLabelValues("throttled").Inc()
+		windowChange = -throttlePenalty
 	case errors.Is(err, sched.ErrTimeout):
 		client.failureCounts.WithLabelValues("timeout").Inc()
+		// An overloaded store may time out instead of throttling, and each timeout then costs it a new connection.
+		if deadline.Before(c.deadline) {
+			windowChange = -timeoutPenalty
+		}
 	case !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrConflict):
 		client.failureCounts.WithLabelValues("error").Inc()
 	}
+	client.limiter.releaseSlot(c.priority, windowChange)
 	return err
 }
 

@@ -31,22 +31,23 @@ func (p Priority) String() string {
 const (
 	// maxWindow is the most requests that a node has in flight.
 	maxWindow = 512
-	// windowCutInterval makes one burst of throttled responses count as one signal.
-	windowCutInterval = 200 * time.Millisecond
 	// windowGrowth is the growth per successful request: the window regains a tenth of itself per round trip.
 	windowGrowth = 0.1
+	// Each throttled or timed-out request shrinks the window by so much. The window follows the share of such requests,
+	// so a slow tail or a sporadic 503 leaves it open, and a round trip in which all requests time out halves it.
+	throttlePenalty = 1
+	timeoutPenalty  = 0.5
 )
 
 // classLimits bounds the requests in flight per priority, so that a background burst cannot fill the window.
 var classLimits = [priorityCount]int{maxWindow, 8, 16, 16, 4, 1}
 
-// limiter admits requests in priority order into a window that halves when the store throttles and grows while it does not.
+// limiter admits requests in priority order into a window that shrinks while the store is overloaded and grows otherwise.
 // A class with nothing in flight is always admitted, so reads cannot starve the uploads that free the disk.
 type limiter struct {
 	scheduler    sched.Scheduler
 	mutex        sync.Mutex
 	window       float64
-	lastCutTime  time.Time
 	activeCount  int
 	activeCounts [priorityCount]int
 	waiters      [priorityCount][]sched.Signal
@@ -96,14 +97,10 @@ func (l *limiter) takeSlot(priority Priority) bool {
 	return true
 }
 
-func (l *limiter) releaseSlot(priority Priority, isThrottled bool) {
+func (l *limiter) releaseSlot(priority Priority, windowChange float64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !isThrottled {
-		l.window = min(maxWindow, l.window+windowGrowth)
-	} else if now := l.scheduler.Now(); now.Sub(l.lastCutTime).Abs() >= windowCutInterval {
-		l.window, l.lastCutTime = max(1, min(l.window, float64(l.activeCount))/2), now
-	}
+	l.window = min(max(l.window+windowChange, 1), maxWindow)
 	l.activeCounts[priority]--
 	l.activeCount--
 	for class := range priorityCount {

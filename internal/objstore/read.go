@@ -90,7 +90,7 @@ func (c call) getExtent(request ReadRequest) (data []byte, err error) {
 // and gives the latency samples an unbiased tail.
 func (c call) getExtentHedged(request ReadRequest) ([]byte, error) {
 	client := c.client
-	if !client.limiter.acquireSlot(c.priority, c.deadline) {
+	if !c.acquireSlot() {
 		return nil, errLimiterTimeout
 	}
 	result := sched.NewFuture[[]byte](client.scheduler)

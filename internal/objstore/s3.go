@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/x509"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +24,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -46,6 +50,24 @@ type S3Config struct {
 	AccessKey, SecretKey string
 	// UseDefaultCredentials selects the AWS SDK's credential chain, which ends at the instance metadata service, in place of static keys.
 	UseDefaultCredentials bool
+	// CAPath, if set, names a PEM file whose certificates replace the system's authorities.
+	CAPath string
+}
+
+// loadAuthorities returns nil for the system's authorities.
+func (c S3Config) loadAuthorities() (*x509.CertPool, error) {
+	if c.CAPath == "" {
+		return nil, nil
+	}
+	data, err := os.ReadFile(c.CAPath)
+	if err != nil {
+		return nil, fmt.Errorf("read the S3 CA file: %w", err)
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(bytes.TrimPrefix(data, []byte("\ufeff"))) {
+		return nil, fmt.Errorf("the S3 CA file %s holds no PEM certificate", c.CAPath)
+	}
+	return pool, nil
 }
 
 // Validate returns an error that names the first missing or malformed value.
@@ -69,7 +91,8 @@ func (c S3Config) Validate() error {
 	case slices.Contains([]types.StorageClass{types.StorageClassGlacier, types.StorageClassDeepArchive}, storageClass):
 		return fmt.Errorf("S3 storage class %q cannot be read without a restore", c.StorageClass)
 	}
-	return nil
+	_, err := c.loadAuthorities()
+	return err
 }
 
 // Bucket is a Store that can check its configuration.
@@ -113,8 +136,13 @@ func NewS3(config S3Config) (*S3, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
+	authorities, err := config.loadAuthorities()
+	if err != nil {
+		return nil, err
+	}
 	httpClient := awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
 		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxWindow, maxWindow
+		transport.TLSClientConfig.RootCAs = authorities
 	})
 	options := s3.Options{
 		Region:       config.Region,
@@ -128,6 +156,7 @@ func NewS3(config S3Config) (*S3, error) {
 		// "Expect: 100-continue" would cost a round trip per upload.
 		ContinueHeaderThresholdBytes: -1,
 		HTTPClient:                   httpClient,
+		APIOptions:                   []func(*middleware.Stack) error{excludeEncodingFromSignature},
 	}
 	if config.Endpoint != "" {
 		options.BaseEndpoint = &config.Endpoint
@@ -141,6 +170,15 @@ func NewS3(config S3Config) (*S3, error) {
 	}
 	options.Region = cmp.Or(options.Region, DefaultRegion)
 	return &S3{config: config, client: s3.New(options), transport: httpClient.GetTransport()}, nil
+}
+
+// excludeEncodingFromSignature sets Accept-Encoding after signing. GCS rewrites that header before it checks the signature.
+func excludeEncodingFromSignature(stack *middleware.Stack) error {
+	setEncoding, err := stack.Finalize.Remove("DisableAcceptEncodingGzip")
+	if err != nil {
+		return err
+	}
+	return stack.Finalize.Add(setEncoding, middleware.After)
 }
 
 // CheckBucket makes one list request. An error that wraps ErrMisconfigured names the wrong setting;
@@ -238,6 +276,7 @@ func (s *S3) GetAttributes(name string, deadline time.Time) (Attributes, error) 
 		return Attributes{}, s.classifyError(err)
 	}
 	attributes := Attributes{Size: aws.ToInt64(output.ContentLength), Version: Version(aws.ToString(output.ETag))}
+	attributes.IsVersioned = cmp.Or(aws.ToString(output.VersionId), "null") != "null"
 	if checksum, err := base64.StdEncoding.DecodeString(aws.ToString(output.ChecksumCRC32C)); err == nil && len(checksum) == 4 {
 		attributes.Checksum, attributes.HasChecksum = binary.BigEndian.Uint32(checksum), true
 	}
@@ -280,7 +319,9 @@ func (s *S3) Delete(names []string, deadline time.Time) error {
 	for i := range names {
 		identifiers[i].Key = &names[i]
 	}
-	output, err := s.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &s.config.Bucket, Delete: &types.Delete{Objects: identifiers, Quiet: aws.Bool(true)}})
+	input := &s3.DeleteObjectsInput{Bucket: &s.config.Bucket, Delete: &types.Delete{Objects: identifiers, Quiet: aws.Bool(true)}}
+	// The SDK sends only a CRC, and older servers require Content-MD5.
+	output, err := s.client.DeleteObjects(ctx, input, s3.WithAPIOptions(smithyhttp.AddContentChecksumMiddleware))
 	if err == nil && len(output.Errors) > 0 {
 		// S3 reports per-object failures in a 200 response.
 		first := output.Errors[0]

@@ -23,6 +23,7 @@ var misconfigurationHints = map[string]string{
 	"AccessDenied":                 "the credentials are wrong or lack a permission",
 	"PermanentRedirect":            "the bucket is in another region",
 	"AuthorizationHeaderMalformed": "the region is wrong",
+	"InvalidObjectState":           "the object is in an archive tier; restore it, and remove the lifecycle rule",
 	"InvalidStorageClass":          "the storage class is not supported",
 }
 

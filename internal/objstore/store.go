@@ -42,6 +42,8 @@ type Attributes struct {
 	// Checksum is the CRC-32C of the content. Not every S3-compatible server reports it.
 	Checksum    uint32
 	HasChecksum bool
+	// IsVersioned means that the bucket had versioning when the object was written, so a deletion keeps its bytes.
+	IsVersioned bool
 }
 
 // Store makes single attempts, each bounded by its deadline. A failed Put may still land. Methods are thread-safe and block.
