@@ -86,6 +86,7 @@ func addS3Flags(flags *pflag.FlagSet, config *objstore.S3Config) {
 	flags.StringVar(&config.Region, "s3-region", "", "`region` of the bucket (default "+objstore.DefaultRegion+")")
 	flags.BoolVar(&config.UsePathStyle, "s3-path-style", false, "put the bucket in the URL's path instead of its host name")
 	flags.StringVar(&config.StorageClass, "s3-storage-class", "", "storage `class` of uploaded objects (default: the bucket's)")
+	flags.StringVar(&config.CAPath, "s3-ca-file", "", "PEM `file` of the authorities to trust for an https:// endpoint (default: the system's)")
 	flags.StringVar(&config.AccessKey, "s3-access-key", "", "static access `key`")
 	flags.StringVar(&config.SecretKey, "s3-secret-key", "", "static secret `key`; prefer the environment or the file, since other users can read a command line")
 	flags.BoolVar(&config.UseDefaultCredentials, "s3-default-credentials", false, "use the AWS SDK's credential chain instead of static keys")
