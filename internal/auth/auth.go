@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/access"
 	"github.com/curlew-grid/tierkv/internal/certificate"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
@@ -145,6 +146,11 @@ func (c *Caller) NewHandler(next kv.Handler) kv.Handler {
 type callerHandler struct {
 	caller *Caller
 	next   kv.Handler
+}
+
+// GetResponseBudget implements responsebudget.Provider.
+func (h *callerHandler) GetResponseBudget() *responsebudget.Budget {
+	return responsebudget.FindBudget(h.next)
 }
 
 // Submit authenticates once per batch, and passes each run of authorized calls on without copying it.

@@ -110,6 +110,17 @@ type Call struct {
 	Completer Completer
 	// Tag is for the submitter's own use.
 	Tag uint64
+	// Memory, unless it is nil, bounds the memory of a get or scan.
+	Memory ResponseMemory
+}
+
+// ResponseMemory is one read's share of a node's memory.
+type ResponseMemory interface {
+	// Reserve precedes a read of size bytes, from the bucket if isCold is set. It never blocks. After false, the
+	// handler answers with what it has or with StatusRetry.
+	Reserve(size int, isCold bool) bool
+	// Release is for the submitter.
+	Release()
 }
 
 // Completer receives finished calls.

@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/directory"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
@@ -30,6 +31,8 @@ type Options struct {
 	LocalAddress string
 	// GetAddress returns a node's address, or "" to use the one that the router has learned. It must not block.
 	GetAddress func(keyspace.NodeID) string
+	// MemoryLimit sizes the budget of GetForwardingBudget. Zero selects the smallest.
+	MemoryLimit int64
 }
 
 // Router routes and retries operations. It is thread-safe.
@@ -46,7 +49,8 @@ type Router struct {
 	hasSeenRejection   atomic.Bool // of credentials or the release, on any connection
 	isClosed           atomic.Bool
 
-	observeEffect func(*kv.Request)
+	observeEffect    func(*kv.Request)
+	forwardingBudget *responsebudget.Budget
 
 	// Every operation reads these two maps, so they are replaced under mutex and never modified. connections holds the newest one to each address.
 	nodeAddresses atomic.Pointer[map[keyspace.NodeID]string]
@@ -63,6 +67,7 @@ type Router struct {
 // New returns a Router, which connects on demand. Its tasks end on Close or with the scheduler.
 func New(options Options) *Router {
 	r := &Router{options: options, scheduler: options.Scheduler, directory: options.Directory, wakeup: options.Scheduler.NewSignal()}
+	r.forwardingBudget = responsebudget.New(options.Scheduler, options.MemoryLimit)
 	r.nodeAddresses.Store(&map[keyspace.NodeID]string{})
 	r.connections.Store(&map[string]*atomic.Pointer[connection]{})
 	if r.directory == nil {
@@ -78,6 +83,10 @@ func (r *Router) GetDirectory() *directory.Directory { return r.directory }
 
 // GetScheduler returns the scheduler on which the router runs.
 func (r *Router) GetScheduler() sched.Scheduler { return r.scheduler }
+
+// GetForwardingBudget returns the memory for the responses that a node passes on. It is apart from the memory with
+// which the node serves reads, because a holder of this one waits for that one.
+func (r *Router) GetForwardingBudget() *responsebudget.Budget { return r.forwardingBudget }
 
 // GetEndpoints returns Options.Endpoints.
 func (r *Router) GetEndpoints() []string { return r.options.Endpoints }

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/prefetch"
+	"github.com/curlew-grid/tierkv/internal/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
@@ -51,6 +52,11 @@ func getWeight(request *kv.Request) int64 { return int64(request.EstimateSize() 
 
 // ServeStream submits the requests of stream to handler and sends their responses. It blocks until the stream fails, closes it and returns the cause.
 func ServeStream(scheduler sched.Scheduler, stream Stream, handler kv.Handler) error {
+	if budget := responsebudget.FindBudget(handler); budget != nil {
+		account := budget.OpenAccount(func() { abortStream(stream) })
+		defer account.Close()
+		handler = account.NewHandler(handler)
+	}
 	s := &session{
 		scheduler: scheduler, stream: stream, handler: handler,
 		capacity: sched.NewSemaphore(scheduler, sessionCapacity), sendable: scheduler.NewSignal(),
@@ -205,12 +211,24 @@ func measureResponses(calls []*sessionCall) (count, size int) {
 func (s *session) sendFrame(calls []*sessionCall, size int) error {
 	frame := beginFrame(s.scheduler.GetLogicalClock().GetTime(s.scheduler.Now()), size)
 	var weight int64
+	var memories []kv.ResponseMemory
 	for _, call := range calls {
+		if call.Memory != nil {
+			memories = append(memories, call.Memory)
+		}
 		frame.data = kv.AppendResponse(frame.data, call.Tag, &call.Response)
 		weight += call.weight
 		call.Call, call.session = kv.Call{}, nil
 		sessionCalls.Put(call)
 	}
 	defer s.capacity.Release(weight)
-	return frame.sendAndRelease(s.stream)
+	err := frame.sendAndRelease(s.stream)
+	if err == nil && len(memories) > 0 && size > responsebudget.MaxSmallSize {
+		// gRPC queues one message of any size, and blocks the next until that one has left.
+		err = s.sendFrame(nil, 0)
+	}
+	for _, memory := range memories {
+		memory.Release()
+	}
+	return err
 }

@@ -26,6 +26,14 @@ type Stream interface {
 	Close()
 }
 
+// abortStream closes a stream, and discards what it has not sent if its Close would not.
+func abortStream(stream Stream) {
+	if aborter, canAbort := stream.(interface{ Abort() }); canAbort {
+		aborter.Abort()
+	}
+	stream.Close()
+}
+
 // Dialer opens streams to nodes. The node's end of a stream is served by ServeStream.
 type Dialer interface {
 	// Dial may block for a bounded time, or leave connection errors to the stream. An error with kv.StatusUnauthenticated or ErrIncompatible ends a client's retries unless another node is usable.

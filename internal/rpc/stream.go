@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
@@ -155,3 +156,12 @@ func (s *serverStream) Receive() ([]byte, error) {
 
 // Close has nothing to do: gRPC ends the stream when Exchange returns, and fails both directions when one breaks.
 func (*serverStream) Close() {}
+
+// Abort closes the stream's connection, if the server's credentials expose it.
+func (s *serverStream) Abort() {
+	if remote, isFound := peer.FromContext(s.stream.Context()); isFound {
+		if connection, canAbort := remote.AuthInfo.(interface{ Abort() }); canAbort {
+			connection.Abort()
+		}
+	}
+}

@@ -42,7 +42,7 @@ func (s *kvService) BatchGet(ctx context.Context, batch *tierkvv1.BatchGetReques
 	for len(results) < len(requests) && size <= kv.MaxBatchSize {
 		next := requests[len(results):min(len(results)+int(window), len(requests))]
 		largestSize := 0
-		for _, response := range rpc.ExecuteBatch(ctx, s.router, next, deadline) {
+		for _, response := range s.executeReads(ctx, deadline, next...) {
 			if size += len(response.Value); size > kv.MaxBatchSize {
 				break
 			}

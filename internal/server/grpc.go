@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
@@ -54,12 +55,14 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 		}
 		return startRequestTimer(ctx, info), nil
 	}
+	acceptor := connectionAcceptor{insecure.NewCredentials(), node.GetRouter().GetForwardingBudget(), authenticator != nil}
 	options := []grpc.ServerOption{
+		grpc.Creds(acceptor), grpc.ChainUnaryInterceptor(reserveResponseMemory),
 		grpc.InTapHandle(admitCall), grpc.UnaryInterceptor(handleReceivedCall), grpc.StreamInterceptor(server.serveStreamUntilDrained),
 		grpc.ForceServerCodecV2(newBatchCodec()), grpc.MaxConcurrentStreams(maxConcurrentCalls), grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(transferTimeout),
 	}
 	if authenticator != nil {
-		options = append(options, listAccessOptions()...)
+		options = append(options, grpc.ChainUnaryInterceptor(authorizeCall))
 	}
 	server.Server = rpc.NewServer(node.GetRouter().GetScheduler(), node, options...)
 	tierkvv1.RegisterKVServer(server, &kvService{router: node.GetRouter()})

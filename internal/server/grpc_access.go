@@ -2,15 +2,11 @@ package server
 
 import (
 	"context"
-	"errors"
-	"net"
 	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
@@ -20,22 +16,11 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/rpc"
-	"github.com/curlew-grid/tierkv/internal/transport"
 )
-
-// listAccessOptions returns the options that authorize every call that authenticateCall has admitted.
-func listAccessOptions() []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.Creds(terminatedTLS{}), grpc.ChainUnaryInterceptor(authorizeCall)}
-}
 
 // authenticateCall runs in a tap. Unlike an interceptor, that precedes any message, so a caller without credentials cannot make the node buffer one.
 func authenticateCall(ctx context.Context, info *tap.Info, authenticator *auth.Authenticator) (context.Context, error) {
-	remote, isFound := peer.FromContext(ctx)
-	if !isFound {
-		return nil, status.Error(codes.Unauthenticated, "the call has no connection")
-	}
-	connection, _ := remote.AuthInfo.(credentials.TLSInfo)
-	caller := authenticator.NewCaller(&connection.State).WithAuthorizationHeader(strings.Join(info.Header.Get(rpc.AuthorizationHeader), ","))
+	caller := authenticator.NewCaller(getConnection(ctx).tlsState).WithAuthorizationHeader(strings.Join(info.Header.Get(rpc.AuthorizationHeader), ","))
 	if _, err := caller.Authenticate(); kv.GetStatus(err) == kv.StatusUnauthenticated {
 		return nil, status.Error(codes.Unauthenticated, kv.NewErrorResponse(err).Message)
 	} else if err != nil {
@@ -120,26 +105,3 @@ func authorizeSpan(principal *access.Principal, kind kv.Kind, message spanMessag
 	}
 	return principal.Authorize(&kv.Request{Kind: kind, Key: []byte(span.Start), End: []byte(span.End)})
 }
-
-// terminatedTLS hands gRPC the result of a handshake that is already complete: the listener had to decrypt a first byte to tell peers from gRPC.
-type terminatedTLS struct{}
-
-func (terminatedTLS) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	state := transport.GetTLSState(connection)
-	if state == nil || !state.HandshakeComplete {
-		return nil, nil, errors.New("the connection has not completed a TLS handshake")
-	}
-	return connection, credentials.TLSInfo{State: *state, CommonAuthInfo: credentials.CommonAuthInfo{SecurityLevel: credentials.PrivacyAndIntegrity}}, nil
-}
-
-func (terminatedTLS) ClientHandshake(context.Context, string, net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return nil, nil, errors.ErrUnsupported
-}
-
-func (terminatedTLS) Info() credentials.ProtocolInfo {
-	return credentials.ProtocolInfo{SecurityProtocol: "tls"}
-}
-
-func (t terminatedTLS) Clone() credentials.TransportCredentials { return t }
-
-func (terminatedTLS) OverrideServerName(string) error { return errors.ErrUnsupported }

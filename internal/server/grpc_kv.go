@@ -34,7 +34,7 @@ type kvService struct {
 }
 
 func (s *kvService) Get(ctx context.Context, request *tierkvv1.GetRequest) (*tierkvv1.GetResponse, error) {
-	response := rpc.Execute(ctx, s.router, kv.Request{Kind: kv.KindGet, Key: request.GetKey()}, getDeadline(ctx))
+	response := s.executeReads(ctx, getDeadline(ctx), kv.Request{Kind: kv.KindGet, Key: request.GetKey()})[0]
 	return &tierkvv1.GetResponse{Value: response.Value}, convertError(response.GetError(), codes.Unavailable)
 }
 
@@ -95,7 +95,7 @@ func (s *kvService) Scan(ctx context.Context, request *tierkvv1.ScanRequest) (*t
 		options.Limit = int(min(limit, maxPageEntryCount))
 	}
 	deadline := getDeadline(ctx)
-	fetchPage := func(request kv.Request) kv.Response { return rpc.Execute(ctx, s.router, request, deadline) }
+	fetchPage := func(request kv.Request) kv.Response { return s.executeReads(ctx, deadline, request)[0] }
 	response, size := &tierkvv1.ScanResponse{}, 0
 	for entry, err := range router.Scan(options, fetchPage) {
 		if err != nil {

@@ -45,6 +45,13 @@ type batchCodec struct{ encoding.CodecV2 }
 
 func newBatchCodec() batchCodec { return batchCodec{rpc.NewCodec()} }
 
+func (c batchCodec) Marshal(message any) (mem.BufferSlice, error) {
+	if response, isEncoded := message.(encodedResponse); isEncoded {
+		return mem.BufferSlice{response.buffer}, nil
+	}
+	return c.CodecV2.Marshal(message)
+}
+
 func (c batchCodec) Unmarshal(data mem.BufferSlice, message any) error {
 	switch message.(type) {
 	case *tierkvv1.BatchGetRequest, *tierkvv1.BatchWriteRequest:

@@ -3,13 +3,14 @@ package resp
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"hash/maphash"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/rpc"
 )
@@ -31,11 +32,20 @@ type step struct {
 	// source is an earlier get of the key whose response this get shares. Run concurrently, the later one could return
 	// the older value. Sharing is linearizable because every command of a batch arrives before any of them runs.
 	source *step
+	group  *rpc.Group
+}
+
+// CompleteOperation implements router.Completer.
+func (s *step) CompleteOperation(operation *router.Operation) {
+	if !s.isValueNeeded {
+		operation.Response.Value = nil
+	}
+	s.group.CompleteOperation(operation)
 }
 
 // batch collects and runs the operations of pipelined commands.
 type batch struct {
-	router   *router.Router
+	rpc.Group
 	timeout  time.Duration
 	window   rpc.Window
 	getCount int
@@ -45,15 +55,14 @@ type batch struct {
 	seed      maphash.Seed
 	ordered   []*step
 	submitted []*router.Operation
-	inFlight  sync.WaitGroup
 }
 
-func newBatch(clusterRouter *router.Router, timeout time.Duration) *batch {
-	return &batch{router: clusterRouter, timeout: timeout, window: rpc.NewWindow(), lastSteps: map[uint64]*step{}, seed: maphash.MakeSeed()}
+func newBatch(clusterRouter *router.Router, account *responsebudget.Account, timeout time.Duration) *batch {
+	return &batch{
+		Group:   rpc.Group{Router: clusterRouter, Reservation: account.NewReservation()},
+		timeout: timeout, window: rpc.NewWindow(), lastSteps: map[uint64]*step{}, seed: maphash.MakeSeed(),
+	}
 }
-
-// CompleteOperation implements router.Completer.
-func (b *batch) CompleteOperation(*router.Operation) { b.inFlight.Done() }
 
 func (b *batch) isFull() bool { return b.getCount >= int(b.window) || len(b.steps) >= maxBatchLength }
 
@@ -67,7 +76,7 @@ func (b *batch) addStep(request kv.Request, isValueNeeded bool) {
 		b.steps[index] = new(step)
 	}
 	added, hash := b.steps[index], maphash.Bytes(b.seed, request.Key)
-	*added = step{operation: router.Operation{Request: request, Completer: b}, isValueNeeded: isValueNeeded}
+	*added = step{operation: router.Operation{Request: request, Completer: added}, isValueNeeded: isValueNeeded, group: &b.Group}
 	if last := b.lastSteps[hash]; last != nil && isSameGet(&last.operation.Request, &request) {
 		added.round, added.source = last.round, last
 		last.isValueNeeded = last.isValueNeeded || isValueNeeded
@@ -111,13 +120,10 @@ func (b *batch) runWindow(steps []*step, getCount int, deadline time.Time, isRep
 			step.operation.Response = kv.Response{Status: kv.StatusInvalid, Message: fmt.Sprintf("the replies have more than %d bytes", maxReplySize)}
 			step.source = nil
 		} else if step.source == nil {
-			step.operation.Deadline = deadline
 			b.submitted = append(b.submitted, &step.operation)
 		}
 	}
-	b.inFlight.Add(len(b.submitted))
-	b.router.Submit(b.submitted...)
-	b.inFlight.Wait()
+	b.RunOperations(context.Background(), b.submitted, deadline)
 	largestSize := 0
 	for _, step := range steps {
 		response := &step.operation.Response
@@ -125,9 +131,6 @@ func (b *batch) runWindow(steps []*step, getCount int, deadline time.Time, isRep
 			*response = step.source.operation.Response
 		}
 		largestSize, hasFailed = max(largestSize, len(response.Value)), hasFailed || isFailure(response.Status)
-		if !step.isValueNeeded {
-			response.Value = nil
-		}
 		replySize += len(response.Value)
 	}
 	b.window.Adjust(getCount, largestSize)
@@ -141,6 +144,7 @@ func (b *batch) clearSteps() {
 	for _, step := range b.steps {
 		step.operation.Request, step.operation.Response = kv.Request{}, kv.Response{}
 	}
+	b.Reservation.Release()
 	if len(b.steps) > 2*maxBatchLength {
 		b.steps, b.ordered, b.lastSteps = nil, nil, map[uint64]*step{}
 	}

@@ -40,7 +40,7 @@ func (s *session) deleteSpan(prefix, start, end []byte) {
 		s.isClosing = true
 		return
 	}
-	clusterRouter := s.batch.router
+	clusterRouter := s.batch.Router
 	err = clusterRouter.DeleteRange(span, func(request kv.Request) kv.Response {
 		return clusterRouter.Execute(request, time.Now().Add(s.batch.timeout))
 	})

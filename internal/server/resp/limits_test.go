@@ -19,7 +19,7 @@ import (
 // startSession serves an in-memory connection that can run only commands without keys.
 func startSession(t *testing.T, budget *semaphore.Weighted) net.Conn {
 	clientEnd, serverEnd := net.Pipe()
-	go serveConnection(&limitedConnection{Conn: serverEnd, ctx: t.Context(), budget: budget}, nil, time.Minute, nil)
+	go serveConnection(&limitedConnection{Conn: serverEnd, ctx: t.Context(), budget: budget}, newBatch(nil, nil, time.Minute), nil)
 	t.Cleanup(func() { _ = clientEnd.Close() })
 	return clientEnd
 }
@@ -89,7 +89,7 @@ func TestIncompleteCommandDoesNotHoldBackEarlierReplies(t *testing.T) {
 	connection, serverEnd := net.Pipe()
 	var session sync.WaitGroup
 	session.Go(func() {
-		serveConnection(&limitedConnection{Conn: serverEnd, ctx: t.Context(), budget: budget}, clusterRouter, time.Minute, nil)
+		serveConnection(&limitedConnection{Conn: serverEnd, ctx: t.Context(), budget: budget}, newTestBatch(clusterRouter, time.Minute), nil)
 	})
 	var input, expected strings.Builder
 	for index, size := range []int{100, readBufferSize, 100, pipelineBufferSize, 1 << 20, 100, kv.MaxValueSize, 100} {

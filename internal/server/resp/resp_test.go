@@ -27,13 +27,17 @@ func (noLimiter) setReadTimeout(time.Duration) {}
 func (noLimiter) tryReserveBuffer(int) bool    { return true }
 func (noLimiter) reserveBuffer(int) error      { return nil }
 
+func newTestBatch(clusterRouter *router.Router, timeout time.Duration) *batch {
+	return newBatch(clusterRouter, clusterRouter.GetForwardingBudget().OpenAccount(func() {}), timeout)
+}
+
 // runSession returns the replies to input, with a space for each line end.
 func runSession(clusterRouter *router.Router, input io.Reader, timeout time.Duration) string {
 	var output bytes.Buffer
 	newSession(struct {
 		io.Reader
 		io.Writer
-	}{input, &output}, noLimiter{}, clusterRouter, timeout).serveCommands()
+	}{input, &output}, noLimiter{}, newTestBatch(clusterRouter, timeout)).serveCommands()
 	return strings.TrimSuffix(strings.ReplaceAll(output.String(), "\r\n", " "), " ")
 }
 

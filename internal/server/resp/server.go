@@ -41,7 +41,11 @@ func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Rou
 			sessionCount.Add(1)
 			sessions.Go(func() {
 				defer sessionCount.Add(-1)
-				serveConnection(&limitedConnection{Conn: connection, ctx: ctx, shutdownTimeout: timeout, budget: budget}, clusterRouter, timeout, authenticator)
+				// Closing a TLS connection can block.
+				account := clusterRouter.GetForwardingBudget().OpenAccount(func() { go connection.Close() })
+				defer account.Close()
+				limited := &limitedConnection{Conn: connection, ctx: ctx, shutdownTimeout: timeout, budget: budget}
+				serveConnection(limited, newBatch(clusterRouter, account, timeout), authenticator)
 			})
 		case ctx.Err() != nil:
 			return nil
@@ -53,14 +57,14 @@ func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Rou
 	}
 }
 
-func serveConnection(connection *limitedConnection, clusterRouter *router.Router, timeout time.Duration, authenticator *auth.Authenticator) {
+func serveConnection(connection *limitedConnection, commands *batch, authenticator *auth.Authenticator) {
 	defer connection.Close()
 	isInterrupted := make(chan struct{})
 	stopInterrupt := context.AfterFunc(connection.ctx, func() {
 		connection.interruptTransfers()
 		close(isInterrupted)
 	})
-	s := newSession(connection, connection, clusterRouter, timeout)
+	s := newSession(connection, connection, commands)
 	if authenticator == nil {
 		s.serveCommands()
 	} else {

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"io"
 	"strconv"
-	"time"
 
 	"github.com/tidwall/redcon"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
 )
 
 const writeBufferSize = 16 << 10
@@ -51,8 +49,8 @@ type session struct {
 	isClosing       bool
 }
 
-func newSession(connection io.ReadWriter, limits limiter, clusterRouter *router.Router, timeout time.Duration) *session {
-	return &session{reader: commandReader{source: connection, limiter: limits}, writer: bufio.NewWriterSize(connection, writeBufferSize), batch: newBatch(clusterRouter, timeout)}
+func newSession(connection io.ReadWriter, limits limiter, commands *batch) *session {
+	return &session{reader: commandReader{source: connection, limiter: limits}, writer: bufio.NewWriterSize(connection, writeBufferSize), batch: commands}
 }
 
 func (s *session) serveCommands() {
@@ -146,7 +144,12 @@ func (s *session) writeValue(response *kv.Response, isRESP3 bool) {
 }
 
 // writeBytes leaves errors to Flush, since a bufio.Writer keeps its first one.
-func (s *session) writeBytes(data []byte) { _, _ = s.writer.Write(data) }
+func (s *session) writeBytes(data []byte) {
+	if len(data) > s.writer.Available() {
+		s.batch.Reservation.BeginSend(len(data))
+	}
+	_, _ = s.writer.Write(data)
+}
 
 func appendNull(buffer []byte, isRESP3 bool) []byte {
 	if isRESP3 {

@@ -1,0 +1,101 @@
+// Package responsebudget bounds the memory of the responses to reads, from before a value is read until it is sent.
+//
+// A read learns its size late, so it reserves without waiting. If that is refused, it drops what it has read, waits
+// for the refused size and runs again. Only a node that is short of memory therefore does any work twice.
+package responsebudget
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const (
+	// MaxUnreservedSize is the size up to which a value needs no reservation: the limits on requests bound their sum.
+	MaxUnreservedSize = 1 << 10
+	// MaxSmallSize is the size up to which a value never waits behind larger ones.
+	MaxSmallSize = 64 << 10
+
+	// While others wait, a connection must accept its responses within sendTimeout plus their size at minSendRate.
+	sendTimeout        = 2 * time.Second
+	minSendRate        = 2 << 20 // bytes per second
+	stallCheckInterval = 250 * time.Millisecond
+)
+
+// class separates responses that must not wait for each other.
+type class uint8
+
+const (
+	classSmall class = iota
+	classLarge
+	classCold // large, and reserved while the bucket is read
+	classCount
+)
+
+// Budget is the memory for one stage of a node's responses. It is thread-safe.
+type Budget struct {
+	scheduler sched.Scheduler
+	// accountCapacity is the half of a class that one connection may hold.
+	accountCapacity int64
+	available       [classCount]*sched.Semaphore
+	// overdrafts lets one response of each class exceed the capacity. Otherwise responses with several values could
+	// each hold a part of the class and wait for more.
+	overdrafts [classCount]*sched.Semaphore
+
+	mutex        sync.Mutex
+	accounts     []*Account
+	waiterCount  int
+	isMonitoring bool
+}
+
+// New returns a Budget in which each class has 1/32 of memoryLimit. A response is copied up to twice on its way.
+func New(scheduler sched.Scheduler, memoryLimit int64) *Budget {
+	b := &Budget{scheduler: scheduler, accountCapacity: max(memoryLimit/64, kv.MaxValueSize) + 2*MaxSmallSize}
+	for class := range classCount {
+		b.available[class] = sched.NewSemaphore(scheduler, 2*b.accountCapacity)
+		b.overdrafts[class] = sched.NewSemaphore(scheduler, 1)
+	}
+	return b
+}
+
+// acquireShared waits for one of the budget's semaphores, and meanwhile has stalled connections closed.
+func (b *Budget) acquireShared(semaphore *sched.Semaphore, count int64, deadline time.Time) bool {
+	if semaphore.TryAcquire(count) {
+		return true
+	}
+	b.addWaiters(1)
+	isAcquired := semaphore.Acquire(count, deadline)
+	b.addWaiters(-1)
+	return isAcquired
+}
+
+func (b *Budget) addWaiters(count int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.waiterCount += count; !b.isMonitoring {
+		b.isMonitoring = true
+		b.scheduler.Go(b.closeStalledConnections)
+	}
+}
+
+// closeStalledConnections runs while any read waits.
+func (b *Budget) closeStalledConnections() {
+	for {
+		b.scheduler.Sleep(stallCheckInterval)
+		b.mutex.Lock()
+		b.isMonitoring = b.waiterCount > 0
+		hasWaiters, accounts := b.isMonitoring, slices.Clone(b.accounts)
+		b.mutex.Unlock()
+		if !hasWaiters {
+			return
+		}
+		for _, account := range accounts {
+			if account.isStalled() {
+				account.closeConnection()
+			}
+		}
+	}
+}

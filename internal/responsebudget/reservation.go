@@ -1,0 +1,162 @@
+package responsebudget
+
+import (
+	"sync"
+	"time"
+)
+
+// RefusalMessage explains the kv.StatusRetry of a read for whose response there was no memory in time.
+const RefusalMessage = "the node's memory for responses is in use"
+
+// Reservation is the memory of one response, or of one batch of them. AddValue may be called concurrently with itself.
+type Reservation struct {
+	account     *Account
+	mutex       sync.Mutex
+	holdings    [classCount]holding
+	sendingSize int64
+	// peakSize is the largest size that Reserve has granted or has waited for.
+	peakSize int
+}
+
+// holding is a reservation's part of one class.
+type holding struct {
+	heldSize, usedSize, refusedSize int64
+	hasOverdraft                    bool
+}
+
+// NewReservation returns an empty reservation, which may be used again after each Release.
+func (a *Account) NewReservation() *Reservation { return &Reservation{account: a} }
+
+// AddValue reserves memory for one more value without waiting. After false, the caller drops the value.
+func (r *Reservation) AddValue(size int) bool {
+	return size <= MaxUnreservedSize || r.addSize(selectClass(size, false), int64(size))
+}
+
+// Reserve is AddValue for a single read, whose memory is that of its largest block or of its result.
+// isCold says that the read will wait for the bucket. A Reservation is used with only one of the two methods.
+func (r *Reservation) Reserve(size int, isCold bool) bool {
+	if size <= max(r.peakSize, MaxUnreservedSize) {
+		return true
+	}
+	class := selectClass(size, isCold)
+	if r.addSize(class, int64(size)-r.holdings[class].usedSize) {
+		r.peakSize = size
+		return true
+	}
+	r.holdings[class].refusedSize = int64(size)
+	return false
+}
+
+// PrepareRepeat follows a read that failed because Reserve refused. It releases the memory, and returns a function
+// that blocks until the refused size is reserved, or reports false at its deadline.
+func (r *Reservation) PrepareRepeat() (waitForMemory func(deadline time.Time) bool) {
+	refusedClass, size := classSmall, int64(0)
+	for class := range classCount {
+		if refusedSize := r.holdings[class].refusedSize; refusedSize > size {
+			refusedClass, size = class, refusedSize
+		}
+	}
+	if r.Release(); refusedClass != classSmall {
+		// A page is slightly larger than its block.
+		size += MaxSmallSize / 2
+	}
+	return func(deadline time.Time) bool {
+		r.holdings[refusedClass].refusedSize, r.peakSize = size, int(size)
+		return r.WaitForRefused(deadline) && r.addSize(refusedClass, size)
+	}
+}
+
+func selectClass(size int, isCold bool) class {
+	switch {
+	case size <= MaxSmallSize:
+		return classSmall
+	case isCold:
+		return classCold
+	default:
+		return classLarge
+	}
+}
+
+func (r *Reservation) addSize(class class, size int64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	h := &r.holdings[class]
+	switch missingSize := h.usedSize + size - h.heldSize; {
+	case missingSize <= 0 || h.hasOverdraft || r.holdings[classLarge].hasOverdraft:
+	case r.account.tryAcquire(class, missingSize):
+		h.heldSize += missingSize
+	case h.heldSize > 0 && r.account.budget.overdrafts[class].TryAcquire(1):
+		h.hasOverdraft = true
+	default:
+		h.refusedSize += size
+		return false
+	}
+	h.usedSize += size
+	return true
+}
+
+// HasRefusals reports whether a size was refused since the last WaitForRefused.
+func (r *Reservation) HasRefusals() bool {
+	return r.holdings[classSmall].refusedSize+r.holdings[classLarge].refusedSize+r.holdings[classCold].refusedSize > 0
+}
+
+// WaitForRefused blocks until the refused sizes can be added, and reports false if deadline passes first.
+func (r *Reservation) WaitForRefused(deadline time.Time) bool {
+	isAcquired := true
+	for class := range classCount {
+		if h := &r.holdings[class]; h.refusedSize > 0 {
+			isAcquired = isAcquired && r.extendHolding(class, deadline)
+			h.refusedSize = 0
+		}
+	}
+	return isAcquired
+}
+
+// extendHolding cannot deadlock: a holder of classLarge waits only for its overdraft, whose holder never waits.
+func (r *Reservation) extendHolding(class class, deadline time.Time) bool {
+	if r.holdings[classLarge].heldSize > 0 {
+		return r.acquireOverdraft(classLarge, deadline)
+	}
+	h := &r.holdings[class]
+	if h.heldSize == 0 {
+		size := min(h.refusedSize, r.account.budget.accountCapacity)
+		if !r.account.acquireSize(class, size, deadline) {
+			return false
+		}
+		h.heldSize = size
+	}
+	return h.usedSize+h.refusedSize <= h.heldSize || r.acquireOverdraft(class, deadline)
+}
+
+func (r *Reservation) acquireOverdraft(class class, deadline time.Time) bool {
+	h, b := &r.holdings[class], r.account.budget
+	h.hasOverdraft = h.hasOverdraft || b.acquireShared(b.overdrafts[class], 1, deadline)
+	return h.hasOverdraft
+}
+
+// BeginSend records that the connection has accepted the response so far, and is given its next size bytes.
+func (r *Reservation) BeginSend(size int) {
+	if !r.IsEmpty() {
+		r.account.recordTransfer(r.sendingSize, int64(size))
+		r.sendingSize = int64(size)
+	}
+}
+
+// IsEmpty reports whether Release has nothing to do.
+func (r *Reservation) IsEmpty() bool { return r.holdings == [classCount]holding{} }
+
+// Release returns the memory to the budget.
+func (r *Reservation) Release() {
+	r.BeginSend(0)
+	r.peakSize = 0
+	for class := range classCount {
+		h := &r.holdings[class]
+		if h.heldSize > 0 {
+			r.account.releaseSize(class, h.heldSize)
+		}
+		if h.hasOverdraft {
+			r.account.budget.overdrafts[class].Release(1)
+		}
+		*h = holding{}
+	}
+}
