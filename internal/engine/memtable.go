@@ -197,7 +197,7 @@ func (m *Memtable) startChunk(recordSize int) {
 	m.chunkBytes += int64(cap(m.openChunk))
 }
 
-// Get returns the newest write of key. The value belongs to the caller.
+// Get returns the newest write of key. The value is valid until the memtable changes or is released.
 func (m *Memtable) Get(key []byte) ([]byte, table.Presence) {
 	if m.recordCount == 0 {
 		return nil, table.Absent
@@ -211,7 +211,7 @@ func (m *Memtable) Get(key []byte) ([]byte, table.Presence) {
 	if isTombstone {
 		return nil, table.Deleted
 	}
-	return bytes.Clone(value), table.Present
+	return value, table.Present
 }
 
 func computeTag(key []byte) uint64 { return maphash.Bytes(indexSeed, key) &^ locationMask }

@@ -22,6 +22,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/retirement"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -43,6 +44,7 @@ type Node struct {
 	environment Environment
 	metrics     *prometheus.Registry
 	router      *router.Router
+	responses   *responsebudget.Budget
 	checkpoints *checkpoint.Store
 	// ballast is the data directory for the files that must stay writable on a full disk.
 	ballast *ballast.FS
@@ -73,9 +75,10 @@ func Start(config Config, environment Environment) (*Node, error) {
 	for i := range n.token {
 		n.token[i] = byte(scheduler.Random().Uint32())
 	}
+	n.responses = responsebudget.New(scheduler, config.MemoryLimit)
 	n.router = router.New(router.Options{
 		Scheduler: scheduler, Dialer: environment.Dialer, Endpoints: config.Join, Directory: directory.New(),
-		Local: n, LocalAddress: config.Address, GetAddress: n.getAddress,
+		Local: n, LocalAddress: config.Address, GetAddress: n.getAddress, MemoryLimit: config.MemoryLimit,
 	})
 	n.bootstrap = &bootstrap.Guard{
 		Router: n.router, Address: config.Address, JoinAddresses: config.Join, Token: n.token, GetMembership: n.getMembership,
@@ -140,6 +143,9 @@ func (n *Node) reportFailure(err error) { n.failure.Resolve(struct{}{}, err) }
 
 // GetRouter returns the router that forwards requests from this node.
 func (n *Node) GetRouter() *router.Router { return n.router }
+
+// GetResponseBudget implements responsebudget.Provider.
+func (n *Node) GetResponseBudget() *responsebudget.Budget { return n.responses }
 
 // GetMetrics returns the node's metrics.
 func (n *Node) GetMetrics() *prometheus.Registry { return n.metrics }

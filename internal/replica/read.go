@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -80,11 +82,18 @@ func (r *Replica) serveRead(call *kv.Call) {
 	case call.Kind == kv.KindScan:
 		r.host.StartRead(call, r.AcquireView())
 	default:
-		if value, presence := r.memtables.getValue(call.Key); presence != table.Absent {
-			r.host.CompleteCall(call, NewGetResponse(value, presence))
-		} else {
-			r.host.StartRead(call, r.AcquireTables())
-		}
+		r.serveGet(call)
+	}
+}
+
+func (r *Replica) serveGet(call *kv.Call) {
+	switch value, presence := r.memtables.getValue(call.Key); {
+	case presence == table.Absent:
+		r.host.StartRead(call, r.AcquireTables())
+	case call.Memory != nil && !call.Memory.Reserve(len(value), false):
+		r.host.CompleteCall(call, kv.Response{Status: kv.StatusRetry})
+	default:
+		r.host.CompleteCall(call, NewGetResponse(bytes.Clone(value), presence))
 	}
 }
 
