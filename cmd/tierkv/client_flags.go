@@ -41,9 +41,9 @@ type invocation struct {
 	router      *router.Router
 	credentials rpc.Credentials
 	// deadline is when --timeout ends, or zero if it never does.
-	deadline time.Time
-	isJSON   bool
-	output   io.Writer
+	deadline            time.Time
+	isJSON              bool
+	output, errorOutput io.Writer
 }
 
 // addClientFlags adds --endpoints, --timeout, --json and the credentials to command.
@@ -95,7 +95,10 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 		}
 	})
 	defer context.AfterFunc(command.Context(), clusterRouter.Close)()
-	current := invocation{router: clusterRouter, credentials: credentials, isJSON: f.isJSON, output: command.OutOrStdout()}
+	current := invocation{
+		router: clusterRouter, credentials: credentials, isJSON: f.isJSON,
+		output: command.OutOrStdout(), errorOutput: command.ErrOrStderr(),
+	}
 	connectDeadline := time.Now().Add(cmp.Or(f.timeout, connectTimeout))
 	if f.timeout != noTimeout {
 		current.deadline = connectDeadline

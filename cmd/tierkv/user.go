@@ -145,9 +145,13 @@ func runWithUser(command *cobra.Command, flags *clientFlags, name string, run fu
 
 // changeUser applies a change and prints the user, unless it is gone.
 func changeUser(current invocation, change access.Change) error {
-	users, err := admin.ChangeUser(current.router, change, current.deadline)
+	users, laggingIDs, err := admin.DistributeUserChange(current.router, change, current.deadline)
 	if err != nil {
 		return err
+	}
+	if len(laggingIDs) > 0 {
+		fmt.Fprintf(current.errorOutput, "Warning: nodes %v did not acknowledge the change. One that is running but cut off "+
+			"may apply the old rights until its --user-cache-timeout ends.\n", laggingIDs)
 	}
 	user, isFound := users.Find(change.Name)
 	switch {

@@ -123,15 +123,22 @@ func SetRestore(r *router.Router, restore system.Restore, deadline time.Time) (*
 	return state, nil
 }
 
-// distributeState waits until the nodes that answer have state. The others fetch it when they return.
-func distributeState(r *router.Router, state *system.State, deadline time.Time) {
+// distributeState waits until the nodes that answer have state. It returns the others, which fetch it later.
+func distributeState(r *router.Router, state *system.State, deadline time.Time) (laggingIDs []keyspace.NodeID) {
 	deadline = limitDeadline(r, deadline, nodeTimeout)
-	_ = sched.RunParallel(r.GetScheduler(), len(state.Nodes), len(state.Nodes), func(i int) (err error) {
+	errs := make([]error, len(state.Nodes))
+	_ = sched.RunParallel(r.GetScheduler(), len(state.Nodes), len(state.Nodes), func(i int) error {
 		if node := state.Nodes[i]; node.HasAddress() {
-			_, err = router.CallNode(r, control.WaitSystemVersion, node.ID, state.Version, deadline)
+			_, errs[i] = router.CallNode(r, control.WaitSystemVersion, node.ID, state.Version, deadline)
 		}
-		return err
+		return nil
 	})
+	for i, err := range errs {
+		if err != nil {
+			laggingIDs = append(laggingIDs, state.Nodes[i].ID)
+		}
+	}
+	return laggingIDs
 }
 
 // limitDeadline returns deadline, or the end of timeout if that is earlier.

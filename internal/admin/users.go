@@ -12,14 +12,21 @@ import (
 
 // ChangeUser edits a user, and returns all users once every node that is up has them.
 func ChangeUser(r *router.Router, change access.Change, deadline time.Time) (access.Users, error) {
+	users, _, err := DistributeUserChange(r, change, deadline)
+	return users, err
+}
+
+// DistributeUserChange is ChangeUser, and also returns the nodes that have not acknowledged the change.
+func DistributeUserChange(
+	r *router.Router, change access.Change, deadline time.Time,
+) (_ access.Users, laggingIDs []keyspace.NodeID, _ error) {
 	if change.IsDelete {
 		// The operator's clock is the one that is likeliest to have dated the user's certificates.
 		change.RevokedUntil = access.IssueTime(r.GetScheduler().Now().UnixNano())
 	}
 	state, err := router.CallRange(r, control.ChangeUser, keyspace.SystemKey, change, deadline)
 	if err != nil {
-		return nil, fmt.Errorf("change user %q: %w", change.Name, err)
+		return nil, nil, fmt.Errorf("change user %q: %w", change.Name, err)
 	}
-	distributeState(r, state, deadline)
-	return state.Users, nil
+	return state.Users, distributeState(r, state, deadline), nil
 }

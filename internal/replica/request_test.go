@@ -243,3 +243,11 @@ func TestFullFollowerAdmitsEntriesThatItHasCompacted(t *testing.T) {
 		}
 	})
 }
+
+func TestResponseDoesNotAliasTheMemtable(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.a.submitRequest(g.newPut("k", "value"))
+		clear(g.a.submitRequest(newGet("k")).Response.Value)
+		g.requireResponse(g.a.submitRequest(newGet("k")), kv.StatusOK, "value")
+	})
+}

@@ -12,7 +12,7 @@ import (
 func runWithBudget(t *testing.T, seed uint64, test func(*sched.Process, *Budget)) {
 	t.Helper()
 	err := sched.NewSimulation(seed).Run(func(process *sched.Process) {
-		b := New(process, 0)
+		b := New(process, 512<<20)
 		test(process, b)
 		for class := range classCount {
 			isWhole := b.available[class].TryAcquire(2*b.accountCapacity) && !b.available[class].TryAcquire(1)
