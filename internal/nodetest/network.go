@@ -36,6 +36,10 @@ func (n network) findRunning(address string) *Member {
 	return nil
 }
 
+func (n network) SendUrgent(address string, header, payload []byte) { n.Send(address, header, payload) }
+
+func (n network) GetQueueDelay(string) time.Duration { return 0 }
+
 func (n network) Send(address string, header, payload []byte) {
 	if member := n.findRunning(address); member != nil && !n.cluster.isFrameLost(n.sender, member, header, payload) {
 		receiver, frame := member.Node, slices.Concat(header, payload)

@@ -202,6 +202,12 @@ func (n *testNode) acknowledgeWrite(leader *testNode) {
 
 type testNetwork testNode
 
+func (n *testNetwork) SendUrgent(address string, header, payload []byte) {
+	n.Send(address, header, payload)
+}
+
+func (n *testNetwork) GetQueueDelay(string) time.Duration { return 0 }
+
 func (n *testNetwork) Send(address string, header, payload []byte) {
 	c, frame, sender := n.cluster, slices.Concat(header, payload), n.Manager
 	c.frameCount++

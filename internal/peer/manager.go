@@ -266,7 +266,17 @@ func (m *Manager) sendFrame(kind frameKind, to keyspace.NodeID, address string, 
 		return
 	}
 	header := frameHeader{kind: kind, clusterID: m.options.ClusterID, from: m.options.NodeID, to: to, position: m.getPosition()}
-	m.options.Network.Send(address, encodeFrameHeader(header, payload), payload)
+	if kind == frameMessages {
+		m.options.Network.Send(address, encodeFrameHeader(header, payload), payload)
+	} else {
+		// Behind a backlog of messages, heartbeats would time out, and the elections would add to that backlog.
+		m.options.Network.SendUrgent(address, encodeFrameHeader(header, payload), payload)
+	}
+}
+
+// GetSendDelay returns how long the oldest message for another node has waited for the link.
+func (m *Manager) GetSendDelay(to keyspace.NodeID) time.Duration {
+	return m.options.Network.GetQueueDelay(m.GetAddress(to))
 }
 
 // HandleFrame implements transport.Receiver.

@@ -156,3 +156,9 @@ func (s socket) Send(address string, header, payload []byte) {
 		})
 	}
 }
+
+// SendUrgent implements transport.Network.
+func (s socket) SendUrgent(address string, header, payload []byte) { s.Send(address, header, payload) }
+
+// GetQueueDelay implements transport.Network. Simulated links have no bandwidth limit.
+func (socket) GetQueueDelay(string) time.Duration { return 0 }

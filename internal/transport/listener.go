@@ -4,23 +4,17 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"sync"
 	"time"
-
-	"github.com/curlew-grid/tierkv/internal/bytepool"
 )
 
 const (
 	// firstByteTimeout closes a connection that sends nothing. It includes the TLS handshake.
 	firstByteTimeout = 30 * time.Second
 	readBufferBytes  = 64 << 10
-	// allocationStepBytes is the most that a frame's length field can allocate before its bytes arrive.
-	allocationStepBytes = 4 << 20
 	// acceptRetryDelay follows a failed accept, which usually means that file descriptors have run out.
 	acceptRetryDelay = 50 * time.Millisecond
 )
@@ -106,36 +100,6 @@ func readFirstByte(connection net.Conn) ([]byte, error) {
 		return nil, err
 	}
 	return firstByte, connection.SetDeadline(time.Time{})
-}
-
-// receiveFrames decodes a peer connection from its start until it fails.
-func receiveFrames(reader io.Reader, receiver Receiver) error {
-	buffer := make([]byte, len(preamble))
-	if _, err := io.ReadFull(reader, buffer); err != nil {
-		return err
-	}
-	if string(buffer) != preamble {
-		return fmt.Errorf("connection preamble is %q, expected %q", buffer, preamble)
-	}
-	var frame []byte
-	for {
-		if _, err := io.ReadFull(reader, buffer[:lengthSize]); err != nil {
-			return err
-		}
-		frameSize := int(binary.LittleEndian.Uint32(buffer))
-		if frameSize > MaxFrameSize {
-			return fmt.Errorf("frame size %d exceeds the limit of %d bytes", frameSize, MaxFrameSize)
-		}
-		for len(frame) < frameSize {
-			offset, length := len(frame), min(frameSize-len(frame), allocationStepBytes)
-			frame = bytepool.Grow(frame, length)[:offset+length]
-			if _, err := io.ReadFull(reader, frame[offset:]); err != nil {
-				return err
-			}
-		}
-		receiver.HandleFrame(frame)
-		frame = bytepool.Reset(frame)
-	}
 }
 
 // prefixedConnection returns the bytes that were read to classify a connection before the rest.

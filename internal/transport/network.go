@@ -1,10 +1,16 @@
 // Package transport carries frames between nodes.
 package transport
 
+import "time"
+
 // Network sends frames to addresses. A frame may be lost, delayed, duplicated or reordered.
 type Network interface {
 	// Send queues the concatenation of header and payload as one frame, or drops it if the address's queue is full. It copies both and never blocks.
 	Send(address string, header, payload []byte)
+	// SendUrgent is Send for a small frame that passes the queued ones.
+	SendUrgent(address string, header, payload []byte)
+	// GetQueueDelay returns how long the oldest frame for address has waited for the link.
+	GetQueueDelay(address string) time.Duration
 }
 
 // Receiver takes what a Network delivers. Its methods may be called concurrently and must not block.

@@ -14,7 +14,11 @@ import (
 func configureSocket(_, _ string, socket syscall.RawConn) error {
 	var optionErr error
 	err := socket.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stallTimeout.Milliseconds()))
+		optionErr = errors.Join(
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stallTimeout.Milliseconds())),
+			// A backlog must form in the sendQueue, where it is measured and urgent frames pass it.
+			unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, writeChunkBytes/2),
+		)
 	})
 	return errors.Join(err, optionErr)
 }

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"io"
 	"net"
 	"sync"
@@ -15,16 +14,6 @@ import (
 )
 
 const (
-	// preamble starts a peer connection. Its first byte differs from that of the HTTP/2 preface. It is the same in every release: the frames carry the version.
-	preamble = "\x00tierkv\x01"
-	// lengthSize is the little-endian length before each frame. The frame's owner supplies the checksum.
-	lengthSize = 4
-
-	// MaxFrameSize bounds a frame, header included. A larger one is dropped.
-	MaxFrameSize = 64 << 20
-	// maxQueueBytes bounds what waits for one address. One frame may exceed it.
-	maxQueueBytes = 32 << 20
-
 	dialTimeout = time.Second
 	redialDelay = 50 * time.Millisecond
 	// stallTimeout ends a connection that accepts no data. A new connection recovers from a partition sooner than TCP's retransmission backoff does.
@@ -49,12 +38,6 @@ type TCP struct {
 	// mutex is held for reading while a frame is queued, so that no frame enters a queue that is being removed.
 	mutex  sync.RWMutex
 	queues map[string]*sendQueue
-}
-
-type sendQueue struct {
-	isReady chan struct{}
-	mutex   sync.Mutex
-	buffer  []byte
 }
 
 // NewTCP returns a Network that reports failed connections to receiver.
@@ -86,9 +69,18 @@ func (t *TCP) Close() {
 
 // Send implements Network.
 func (t *TCP) Send(address string, header, payload []byte) {
+	t.sendFrame(address, priorityNormal, header, payload)
+}
+
+// SendUrgent implements Network.
+func (t *TCP) SendUrgent(address string, header, payload []byte) {
+	t.sendFrame(address, priorityUrgent, header, payload)
+}
+
+func (t *TCP) sendFrame(address string, p priority, header, payload []byte) {
 	t.mutex.RLock()
 	if queue := t.queues[address]; queue != nil {
-		t.queueFrame(queue, header, payload)
+		t.queueFrame(queue, p, header, payload)
 		t.mutex.RUnlock()
 		return
 	}
@@ -105,35 +97,23 @@ func (t *TCP) Send(address string, header, payload []byte) {
 		t.queues[address] = queue
 		t.tasks.Go(func() { t.runSender(address, queue) })
 	}
-	t.queueFrame(queue, header, payload)
+	t.queueFrame(queue, p, header, payload)
 }
 
-func (t *TCP) queueFrame(queue *sendQueue, header, payload []byte) {
-	frameSize := len(header) + len(payload)
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	wasEmpty := len(queue.buffer) == 0
-	if frameSize > MaxFrameSize || !wasEmpty && len(queue.buffer)+frameSize > maxQueueBytes {
+func (t *TCP) queueFrame(queue *sendQueue, p priority, header, payload []byte) {
+	if !queue.addFrame(p, header, payload) {
 		t.droppedFrames.Inc()
-		return
-	}
-	queue.buffer = append(append(binary.LittleEndian.AppendUint32(bytepool.Grow(queue.buffer, lengthSize+frameSize), uint32(frameSize)), header...), payload...)
-	if wasEmpty {
-		select {
-		case queue.isReady <- struct{}{}:
-		default:
-		}
 	}
 }
 
-// takeFrames returns the queued bytes and makes spare the new buffer.
-func (q *sendQueue) takeFrames(spare []byte) []byte {
-	spare = bytepool.Reset(spare)
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	frames := q.buffer
-	q.buffer = spare
-	return frames
+// GetQueueDelay implements Network.
+func (t *TCP) GetQueueDelay(address string) time.Duration {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if queue := t.queues[address]; queue != nil {
+		return queue.getDelay()
+	}
+	return 0
 }
 
 // runSender connects whenever frames are queued, until the address is idle or the Network is closed.
@@ -151,7 +131,7 @@ func (t *TCP) runSender(address string, queue *sendQueue) {
 		if err := t.sendFrames(address, queue); err == nil || t.context.Err() != nil {
 			continue
 		}
-		queue.takeFrames(nil)
+		queue.dropRecords()
 		t.receiver.HandleDisconnect(address)
 		select {
 		case <-t.context.Done():
@@ -163,9 +143,7 @@ func (t *TCP) runSender(address string, queue *sendQueue) {
 func (t *TCP) removeIfEmpty(address string, queue *sendQueue) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	queue.mutex.Lock()
-	defer queue.mutex.Unlock()
-	if len(queue.buffer) > 0 {
+	if !queue.isEmpty() {
 		return false
 	}
 	delete(t.queues, address)
@@ -199,13 +177,29 @@ func (t *TCP) sendFrames(address string, queue *sendQueue) error {
 	if err := t.writeBytes(connection, []byte(preamble)); err != nil {
 		return err
 	}
-	var frames []byte
+	// Loopback has no bandwidth to save.
+	isCompressed := !socket.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()
+	var urgent, taken, unwritten, compressed []byte
 	for isIdle := false; ; {
-		if frames = queue.takeFrames(frames); len(frames) > 0 {
-			isIdle = false
-			if err := t.writeBytes(connection, frames); err != nil {
+		if len(unwritten) == 0 {
+			taken = queue.takeRecords(priorityNormal, taken)
+			unwritten = taken
+		}
+		urgent = queue.takeRecords(priorityUrgent, urgent)
+		if len(urgent)+len(unwritten) > 0 {
+			var chunk []byte
+			if chunk, unwritten = splitRecords(unwritten, writeChunkBytes/2); isCompressed {
+				compressed = appendCompressed(bytepool.Reset(compressed), chunk)
+				chunk = compressed
+			}
+			if err := t.writeBytes(connection, urgent); err != nil {
 				return err
 			}
+			if err := t.writeBytes(connection, chunk); err != nil {
+				return err
+			}
+			isIdle = false
+			continue
 		}
 		select {
 		case <-queue.isReady:

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/klauspost/compress/s2"
 )
 
 // testTimeout only turns a hang into a failure.
@@ -96,9 +98,9 @@ func TestQueueIsBounded(t *testing.T) {
 	network, queue, payload := NewTCP(newChannelReceiver(), nil), &sendQueue{}, make([]byte, 1<<20)
 	defer network.Close()
 	for range 2 * maxQueueBytes / len(payload) {
-		network.queueFrame(queue, nil, payload)
+		network.queueFrame(queue, priorityNormal, nil, payload)
 	}
-	if queuedBytes := len(queue.takeFrames(nil)); queuedBytes > maxQueueBytes || queuedBytes < maxQueueBytes-len(payload) {
+	if queuedBytes := len(queue.takeRecords(priorityNormal, nil)); queuedBytes > maxQueueBytes || queuedBytes < maxQueueBytes-len(payload) {
 		t.Fatalf("the queue holds %d bytes, expected just under %d", queuedBytes, maxQueueBytes)
 	}
 }
@@ -173,14 +175,32 @@ func (r *encodingReceiver) HandleFrame(frame []byte) {
 	r.stream = append(binary.LittleEndian.AppendUint32(r.stream, uint32(len(frame))), frame...)
 }
 
+// expandBlocks replaces each S2 block of a connection by its content, up to the first malformed record.
+func expandBlocks(stream []byte) []byte {
+	expanded, records := bytes.Clone(stream[:len(preamble)]), stream[len(preamble):]
+	for len(records) >= lengthSize {
+		lengthField := binary.LittleEndian.Uint32(records)
+		record := records[:min(lengthSize+int(lengthField&^compressedFlag), len(records))]
+		if records = records[len(record):]; lengthField&compressedFlag != 0 {
+			if size, _ := s2.DecodedLen(record[lengthSize:]); size > 2*MaxFrameSize {
+				break
+			}
+			record, _ = s2.Decode(nil, record[lengthSize:])
+		}
+		expanded = append(expanded, record...)
+	}
+	return expanded
+}
+
 func FuzzReceiveFrames(f *testing.F) {
 	f.Add([]byte(preamble + "\x02\x00\x00\x00ab\x00\x00\x00\x00\x05\x00\x00\x00abc"))
 	f.Add([]byte(preamble + "\xff\xff\xff\xff"))
 	f.Add([]byte("\x00tierkv\x02\x01\x00\x00\x00a"))
+	f.Add(appendCompressed([]byte(preamble), appendRecord(appendRecord(nil, nil, []byte("a")), nil, make([]byte, minBlockBytes))))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		receiver := &encodingReceiver{}
 		err := receiveFrames(bytes.NewReader(stream), receiver)
-		if err == nil || len(receiver.stream) > 0 && !bytes.HasPrefix(stream, append([]byte(preamble), receiver.stream...)) {
+		if err == nil || len(receiver.stream) > 0 && !bytes.HasPrefix(expandBlocks(stream), append([]byte(preamble), receiver.stream...)) {
 			t.Fatalf("stream %q gave frames %q and error %v", stream, receiver.stream, err)
 		}
 	})
