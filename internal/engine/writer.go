@@ -7,6 +7,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
@@ -17,6 +18,7 @@ const writeBufferSize = 256 << 10
 type writeBuffers struct {
 	output      *bufio.Writer
 	tableWriter *table.Writer
+	yielder     sched.Yielder
 }
 
 // FileWriter packs tables into one new file, so that they share one sync. It is not thread-safe.
@@ -44,15 +46,20 @@ func (s *Store) NewFileWriter() (*FileWriter, error) {
 	}
 	buffers, isPooled := s.writeBuffers.Get().(*writeBuffers)
 	if !isPooled {
+		buffers = &writeBuffers{output: bufio.NewWriterSize(nil, writeBufferSize)}
 		options := table.HotOptions
-		options.BlockSize, options.Yield = s.options.BlockSize, s.options.Scheduler.NewYielder().YieldIfDue
-		buffers = &writeBuffers{output: bufio.NewWriterSize(nil, writeBufferSize), tableWriter: table.NewWriter(nil, options)}
+		options.BlockSize, options.Yield = s.options.BlockSize, func() { buffers.yielder.YieldIfDue() }
+		buffers.tableWriter = table.NewWriter(nil, options)
 	}
+	buffers.yielder = s.options.Scheduler.NewYielder()
 	share := s.options.Version1Share
 	buffers.tableWriter.SetVersion1(share > 0 && s.options.Scheduler.Random().Float64() < share)
 	buffers.output.Reset(fileAppender{s, file, vfs.NewAppender(handle)})
 	return &FileWriter{writeBuffers: buffers, store: s, file: file, handle: handle}, nil
 }
+
+// SetYielder replaces the Yielder that the writer calls between blocks.
+func (w *FileWriter) SetYielder(yielder sched.Yielder) { w.yielder = yielder }
 
 // closeFile ends a writer's ownership of file.
 func (s *Store) closeFile(file *hotFile) {

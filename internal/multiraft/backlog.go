@@ -3,37 +3,36 @@ package multiraft
 import (
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
-const (
-	// backlogBurst is the time whose allowance a worker may send at once. It is also how often a waiting backlog wakes an idle worker.
-	backlogBurst = 5 * time.Millisecond
-	// maxBacklogDebt bounds the wait that appends which could not be deferred impose on the others.
-	maxBacklogDebt = time.Second
-	// busyRateDivisor lowers the rate of a worker that is behind with its requests.
-	busyRateDivisor = 4
-)
+// maxCatchUpSendDelay is the wait for a link above which members that are behind get no more of its bandwidth.
+// Otherwise their catch-up would fill the link's queue, and the dropped frames would put more members behind.
+const maxCatchUpSendDelay = 5 * time.Millisecond
 
-// backlogPacer spreads a worker's appends to members that are behind over time, so that the node sends them at snapshot_rate.
-type backlogPacer struct {
-	// freeAt is when the appends so far would have ended at that rate.
-	freeAt time.Time
+// deferredAppends spreads a worker's appends to members that are behind over time, so that the node sends them within snapshot_rate.
+type deferredAppends struct {
+	limiter admission.RateLimiter
 	// waiting holds the replicas with a deferred append, oldest first.
 	waiting []*slot
 }
 
-func (w *worker) hasBacklogAllowance() bool {
-	delay := w.backlog.freeAt.Sub(w.now)
-	// The second test recovers from a clock that jumped back.
-	return delay < backlogBurst || delay > maxBacklogDebt
+func (w *worker) hasBacklogAllowance() bool { return w.backlog.limiter.GetWait(w.now) == 0 }
+
+// isCongested reports whether more data for a node would only lengthen a queue, here or in its workers.
+func (m *Manager) isCongested(to keyspace.NodeID) bool {
+	return m.getNodeHealth(to).IsBacklogged || m.peers.GetSendDelay(to) > maxCatchUpSendDelay
+}
+
+func (m *Manager) getTransferDuration(byteCount int64) time.Duration {
+	return m.Admission.GetTransferDuration(byteCount, m.System.GetSystemState().Settings.SnapshotRate)
 }
 
 func (s *slot) AdmitBacklog(to keyspace.NodeID, byteCount int64, canWait bool) bool {
 	w, m := s.worker, s.worker.manager
-	if canWait && s.IsAlive(to) && m.getNodeHealth(to).IsBacklogged && w.hasBacklogAllowance() {
-		// The receiver would drop what its inbox has no room for, and all of that would be sent again.
-		w.backlog.freeAt = w.now.Add(2 * backlogBurst)
+	if canWait && w.hasBacklogAllowance() && s.IsAlive(to) && m.isCongested(to) {
+		w.backlog.limiter.AddCost(w.now, 2*admission.Burst)
 	}
 	if canWait && !w.hasBacklogAllowance() {
 		if !s.hasWaitingBacklog {
@@ -41,15 +40,7 @@ func (s *slot) AdmitBacklog(to keyspace.NodeID, byteCount int64, canWait bool) b
 		}
 		return false
 	}
-	delay := w.backlog.freeAt.Sub(w.now)
-	if delay < 0 || delay > maxBacklogDebt {
-		delay = 0
-	}
-	if w.isBehind {
-		byteCount *= busyRateDivisor
-	}
-	delay += time.Duration(byteCount * int64(len(m.workers)) * int64(time.Second) / m.System.GetSystemState().Settings.SnapshotRate)
-	w.backlog.freeAt = w.now.Add(min(delay, maxBacklogDebt))
+	w.backlog.limiter.AddCost(w.now, m.getTransferDuration(byteCount*int64(len(m.workers))))
 	return true
 }
 

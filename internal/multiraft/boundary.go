@@ -32,7 +32,7 @@ func (s *slot) tryBoundaryChange(change *replica.BoundaryChange) error {
 		return nil
 	}
 	defer job.view.Release()
-	closeFile, err := m.writeMemtables([]*checkpointJob{job})
+	closeFile, err := m.writeMemtables([]*checkpointJob{job}, m.Scheduler.NewYielder())
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sync/atomic"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/peer"
 	"github.com/curlew-grid/tierkv/internal/replica"
@@ -241,7 +242,9 @@ func (m *Manager) refreshBudget() {
 	}
 	b.memoryState.Store(int32(memory))
 
-	if memtableBytes > m.getMemtableBudget() || m.isWALOverBudget() {
+	flushBacklog := m.measureFlushBacklog()
+	m.Admission.SetBacklog(admission.Flush, flushBacklog)
+	if flushBacklog > 0 {
 		m.flushSignal.Notify()
 	}
 	if m.getEvictionTarget(use) > 0 {

@@ -5,11 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
 	"github.com/curlew-grid/tierkv/internal/wal"
 )
@@ -66,13 +68,13 @@ func (m *Manager) newHotTier(record hotRecord) replica.HotTier {
 // writeMemtables writes the jobs' memtables into one synced file and adds the tables to the jobs' hot lists.
 // The caller calls closeFile once the lists are installed. It fails only if the disk is full. The caller then gives up the jobs and their leases,
 // which eviction needs.
-func (m *Manager) writeMemtables(jobs []*checkpointJob) (closeFile func(), err error) {
+func (m *Manager) writeMemtables(jobs []*checkpointJob, yielder sched.Yielder) (closeFile func(), err error) {
 	if !slices.ContainsFunc(jobs, func(job *checkpointJob) bool { return len(job.view.Memtables) > 0 }) {
 		return func() {}, nil
 	}
 	writer, err := m.engine.NewFileWriter()
 	if err == nil {
-		if err = m.addMemtables(writer, jobs); err == nil {
+		if err = m.addMemtables(writer, jobs, yielder); err == nil {
 			return writer.Close, nil
 		}
 		writer.Close()
@@ -80,8 +82,9 @@ func (m *Manager) writeMemtables(jobs []*checkpointJob) (closeFile func(), err e
 	return nil, m.checkTableWrite("flush memtables", err)
 }
 
-func (m *Manager) addMemtables(writer *engine.FileWriter, jobs []*checkpointJob) error {
-	createdAt, yielder := m.Scheduler.Now().UnixNano(), m.Scheduler.NewYielder()
+func (m *Manager) addMemtables(writer *engine.FileWriter, jobs []*checkpointJob, yielder sched.Yielder) error {
+	writer.SetYielder(yielder)
+	createdAt := m.Scheduler.Now().UnixNano()
 	for _, job := range jobs {
 		var references []engine.Reference
 		for _, memtable := range job.view.Memtables {
@@ -131,7 +134,7 @@ func (m *Manager) advanceWitnessedSequence() {
 }
 
 // flushLeased checkpoints replicas whose leases the caller holds, and releases the leases. It fails only if the disk is full.
-func (m *Manager) flushLeased(slots []*slot) error {
+func (m *Manager) flushLeased(slots []*slot, yielder sched.Yielder) error {
 	for _, s := range slots {
 		defer s.releaseLease()
 	}
@@ -144,7 +147,7 @@ func (m *Manager) flushLeased(slots []*slot) error {
 	for _, job := range jobs {
 		defer job.view.Release()
 	}
-	closeFile, err := m.writeMemtables(jobs)
+	closeFile, err := m.writeMemtables(jobs, yielder)
 	if err != nil {
 		return err
 	}
@@ -164,7 +167,7 @@ func (m *Manager) flushLeased(slots []*slot) error {
 // tryFlush checkpoints, into one file, the replicas whose leases are free, and reports whether it flushed all.
 func (m *Manager) tryFlush(slots []*slot) bool {
 	leased, busy := tryAcquireLeases(slots)
-	return m.flushLeased(leased) == nil && len(busy) == 0
+	return m.flushLeased(leased, m.Admission.NewPacer(admission.Flush)) == nil && len(busy) == 0
 }
 
 func tryAcquireLeases(slots []*slot) (leased, busy []*slot) {
@@ -185,7 +188,7 @@ func (m *Manager) flushReplicas(slots ...*slot) error {
 			// Waiting for one lease while holding no other cannot deadlock.
 			chunk[0].acquireLease()
 			leased, busy := tryAcquireLeases(chunk[1:])
-			if err := m.flushLeased(append(leased, chunk[0])); err != nil {
+			if err := m.flushLeased(append(leased, chunk[0]), m.Scheduler.NewYielder()); err != nil {
 				return kv.NewError(kv.StatusDiskLimit, "node %d: %v", m.NodeID, err)
 			}
 			chunk = busy

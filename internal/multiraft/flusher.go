@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/wal"
@@ -40,12 +41,12 @@ func (m *Manager) runFlusher() {
 	}
 }
 
-// getFlushConcurrency leaves the other cores to requests, unless flushes are falling behind.
-func (m *Manager) getFlushConcurrency() int {
-	if limit := m.getMemtableBudget(); m.budget.memtableBytes.Load() > limit+limit/8 {
-		return len(m.workers) + 1
+// measureFlushBacklog is positive if memtables or the WAL exceed their budget, and 1 if they exceed it by a quarter.
+func (m *Manager) measureFlushBacklog() float64 {
+	getExcess := func(usedBytes, budgetBytes int64) float64 {
+		return float64(usedBytes-budgetBytes) / float64(budgetBytes/4+1)
 	}
-	return 1
+	return max(getExcess(m.budget.memtableBytes.Load(), m.getMemtableBudget()), getExcess(m.log.GetClosedBytes(), m.getWALBudget()))
 }
 
 // listDueFlushes returns the replicas that must be flushed whatever the memory in use.
@@ -72,8 +73,8 @@ func (m *Manager) flushCandidates(candidates []flushCandidate) error {
 		batches[len(batches)-1] = append(batches[len(batches)-1], candidate.slot)
 		batchBytes += candidate.memtableBytes
 	}
-	return sched.RunParallel(m.Scheduler, len(batches), m.getFlushConcurrency(), func(index int) error {
+	return sched.RunParallel(m.Scheduler, len(batches), m.Admission.GetConcurrency(admission.Flush), func(index int) error {
 		leased, _ := tryAcquireLeases(batches[index])
-		return m.flushLeased(leased)
+		return m.flushLeased(leased, m.Admission.NewPacer(admission.Flush))
 	})
 }

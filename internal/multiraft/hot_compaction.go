@@ -3,6 +3,7 @@ package multiraft
 import (
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 )
@@ -78,6 +79,7 @@ func (m *Manager) compactHotTables(jobs []*hotCompaction) error {
 		return err
 	}
 	defer writer.Close()
+	writer.SetYielder(m.Admission.NewPacer(admission.Compaction))
 	var slots []*slot
 	jobsBySlot := map[*slot][]*hotCompaction{}
 	for _, job := range jobs {

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -34,6 +35,8 @@ type inbox struct {
 	messages    []messageRun
 	messageData []byte
 	peerChanges []peerChange
+	// queuedAt is the arrival of the oldest call or message, or zero.
+	queuedAt time.Time
 }
 
 func (i *inbox) isEmpty() bool { return len(i.calls)+len(i.messages)+len(i.peerChanges) == 0 }
@@ -56,11 +59,19 @@ func (m *Manager) SubmitCalls(calls []*kv.Call) {
 	}
 }
 
+// recordArrival requires inboxMutex.
+func (w *worker) recordArrival() {
+	if w.inbox.queuedAt.IsZero() {
+		w.inbox.queuedAt = w.manager.Scheduler.Now()
+	}
+}
+
 // enqueueCalls takes the calls that belong to this worker, and returns the others.
 func (w *worker) enqueueCalls(calls []*kv.Call) []*kv.Call {
 	var refused []*kv.Call
 	others := calls[:0]
 	w.inboxMutex.Lock()
+	w.recordArrival()
 	for _, call := range calls {
 		switch {
 		case w.manager.getWorker(call.RangeID) != w:
@@ -87,6 +98,7 @@ func (w *worker) enqueueMessages(from keyspace.NodeID, envelopes []byte) {
 	if int64(len(w.inbox.messageData)) > m.getInboxLimit() {
 		m.metrics.droppedMessageBytes.Add(float64(len(envelopes)))
 	} else {
+		w.recordArrival()
 		w.queuedMessageBytes.Add(int64(len(envelopes)))
 		w.inbox.messages = append(w.inbox.messages, messageRun{from: from, size: len(envelopes)})
 		w.inbox.messageData = append(bytepool.Grow(w.inbox.messageData, len(envelopes)), envelopes...)

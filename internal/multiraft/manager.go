@@ -61,7 +61,7 @@ type Manager struct {
 	copiedRecords             copiedRecords
 	changeLog                 changeLog
 	outgoingSnapshots         outgoingSnapshots
-	snapshotPacer             pacer
+	snapshotLimiter           snapshotLimiter
 	overflowSignal            sched.Signal
 	overflowPermits           *sched.Semaphore
 	retainedLogs              retainedLogs

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/ballast"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/directory"
@@ -32,6 +33,7 @@ type Options struct {
 	Tuning       Tuning
 
 	Scheduler sched.Scheduler
+	Admission *admission.Controller
 	FS        vfs.FS
 	// Ballast is FS for the WAL, which must keep writing on a full disk.
 	Ballast     *ballast.FS

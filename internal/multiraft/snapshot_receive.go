@@ -7,8 +7,8 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/engine"
@@ -247,20 +247,20 @@ func (t *snapshotStream) Read(buffer []byte) (int, error) {
 	return length, t.err
 }
 
-// pacer spreads transfers over time.
-type pacer struct {
-	mutex  sync.Mutex
-	freeAt time.Time
+// snapshotLimiter is shared by all incoming snapshots.
+type snapshotLimiter struct {
+	mutex sync.Mutex
+	admission.RateLimiter
 }
 
 // paceSnapshot sleeps so that all incoming snapshots together stay within the snapshot rate.
 func (m *Manager) paceSnapshot(byteCount int) {
-	p, now := &m.snapshotPacer, m.Scheduler.Now()
-	p.mutex.Lock()
-	delay := min(max(p.freeAt.Sub(now), 0), snapshotIdleTimeout/2)
-	p.freeAt = now.Add(delay + time.Duration(int64(byteCount)*int64(time.Second)/m.System.GetSystemState().Settings.SnapshotRate))
-	p.mutex.Unlock()
-	if delay > 0 {
-		m.Scheduler.Sleep(delay)
+	limiter, now := &m.snapshotLimiter, m.Scheduler.Now()
+	limiter.mutex.Lock()
+	wait := limiter.GetWait(now)
+	limiter.AddCost(now, m.getTransferDuration(int64(byteCount)))
+	limiter.mutex.Unlock()
+	if wait > 0 {
+		m.Scheduler.Sleep(wait)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -26,9 +27,10 @@ type syncWaiter struct {
 
 // syncBatch is what one batch of events may release once the WAL is synced up to sequence.
 type syncBatch struct {
-	sequence wal.Sequence
-	waiters  []syncWaiter
-	outbox   outbox
+	sequence    wal.Sequence
+	waiters     []syncWaiter
+	outbox      outbox
+	submittedAt time.Time
 }
 
 // worker runs the replicas whose range ID it owns. Each pass of its loop yields at most one WAL record, and one frame per peer.
@@ -58,9 +60,7 @@ type worker struct {
 	dirty      []*slot
 	ticking    []*slot
 	nextTickAt time.Time
-	backlog    backlogPacer
-	// isBehind is set while the events that the worker last took from its inbox need several batches. Only its own task uses it.
-	isBehind bool
+	backlog    deferredAppends
 	// callBytes is the memory of the calls that replicas hold, and publishedCallBytes the value that the budget was last told.
 	callBytes, publishedCallBytes int64
 	// admittedBytes is the writes that are not yet in a replica's count. Of these, unsharedBytes are not yet in the budget either.
@@ -112,7 +112,6 @@ func (w *worker) runLoop() {
 		w.inboxMutex.Lock()
 		events, w.inbox = w.inbox, events
 		w.inboxMutex.Unlock()
-		w.isBehind = len(events.calls) > 2*maxBatchCallCount
 		wakeAt := w.processEvents(events)
 		w.queuedMessageBytes.Add(-int64(len(events.messageData)))
 		clear(events.calls)
@@ -125,6 +124,9 @@ func (w *worker) runLoop() {
 func (w *worker) processEvents(events inbox) (wakeAt time.Time) {
 	scheduler, interval := w.manager.Scheduler, w.manager.BatchInterval
 	startTime := scheduler.Now()
+	if !events.queuedAt.IsZero() {
+		w.manager.Admission.ObserveQueueDelay(startTime, startTime.Sub(events.queuedAt)-interval)
+	}
 	for wakeAt = w.processBatch(events.takeBatch()); !events.isEmpty(); wakeAt = w.processBatch(events.takeBatch()) {
 		// The WAL writer and the senders that the batch woke are queued behind this task.
 		scheduler.Yield()
@@ -162,7 +164,7 @@ func (w *worker) processBatch(events inbox) time.Time {
 	w.finishEvents()
 	w.submitBatch()
 	if len(w.backlog.waiting) > 0 {
-		return w.now.Add(backlogBurst)
+		return w.now.Add(admission.Burst)
 	}
 	if len(w.ticking) == 0 {
 		return time.Time{}
@@ -215,7 +217,7 @@ func (w *worker) submitBatch() {
 	if !hasWaiters {
 		return
 	}
-	w.current.sequence = w.lastSequence
+	w.current.sequence, w.current.submittedAt = w.lastSequence, w.now
 	w.unsynced = append(w.unsynced, w.current)
 	if last := len(w.spareBatches) - 1; last >= 0 {
 		w.current, w.spareBatches = w.spareBatches[last], w.spareBatches[:last]
@@ -230,6 +232,9 @@ func (w *worker) submitBatch() {
 func (w *worker) releaseSyncedBatches() {
 	const maxSpareCount = 16
 	syncedSequence := w.manager.log.GetSyncedSequence()
+	if len(w.unsynced) > 0 && w.unsynced[0].sequence <= syncedSequence {
+		w.manager.Admission.ObserveSyncLatency(w.now, w.now.Sub(w.unsynced[0].submittedAt))
+	}
 	for len(w.unsynced) > 0 && w.unsynced[0].sequence <= syncedSequence {
 		batch := w.unsynced[0]
 		w.unsynced = slices.Delete(w.unsynced, 0, 1)

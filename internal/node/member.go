@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/backup"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/codec"
@@ -102,6 +103,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 	m.objects = objstore.NewClient(environment.ObjectStore, environment.Scheduler, n.metrics, objectOptions)
 	m.Manager, err = multiraft.Open(multiraft.Options{
 		NodeID: m.identity.NodeID, WorkerCount: config.WorkerCount, BatchInterval: config.BatchInterval,
+		Admission:   admission.NewController(environment.Scheduler, config.WorkerCount, n.metrics),
 		MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
 		Scheduler: environment.Scheduler, FS: environment.FS, Ballast: n.ballast, Checkpoints: n.checkpoints, Router: n.router, Directory: n.router.GetDirectory(),
 		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.reportFailure, RetiredBytes: retiredBytes,
@@ -123,7 +125,7 @@ func (n *Node) startServices(m *member) error {
 	environment, tuning := &n.environment, &n.config.Tuning
 	services := &nodeapi.Services{
 		ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Address: n.config.Address, Zone: n.config.Zone,
-		Scheduler: environment.Scheduler, FS: environment.FS, Logger: m.Logger, Metrics: n.metrics,
+		Scheduler: environment.Scheduler, FS: environment.FS, Logger: m.Logger, Metrics: n.metrics, Admission: m.Admission,
 		Objects: m.objects, Engine: m.GetEngine(), Router: n.router, Directory: n.router.GetDirectory(), Methods: m.methods, Host: m,
 	}
 	coldReader, err := cold.Start(services, tuning.Cold)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/directory"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -27,6 +28,7 @@ type Services struct {
 	Address   string
 	Zone      string
 	Scheduler sched.Scheduler
+	Admission *admission.Controller
 	FS        vfs.FS
 	Logger    *slog.Logger
 	Metrics   prometheus.Registerer

@@ -54,6 +54,9 @@ func (p *Process) Sleep(duration time.Duration) {
 // Yield implements Scheduler.
 func (p *Process) Yield() { p.Sleep(0) }
 
+// YieldToNetwork implements Scheduler.
+func (p *Process) YieldToNetwork() { p.Yield() }
+
 // NewSignal implements Scheduler.
 func (p *Process) NewSignal() Signal { return &simulatedSignal{process: p} }
 

@@ -15,6 +15,9 @@ const (
 	timeSliceDivisor = 3
 )
 
+// YieldToNetwork implements Scheduler.
+func (r *Real) YieldToNetwork() { waitForNetworkPoll() }
+
 // NewYielder implements Scheduler.
 func (r *Real) NewYielder() Yielder { return &realYielder{} }
 

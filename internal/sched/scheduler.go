@@ -20,6 +20,8 @@ type Scheduler interface {
 	Sleep(duration time.Duration)
 	// Yield lets the other runnable tasks run first.
 	Yield()
+	// YieldToNetwork also lets the tasks run first that arrived packets would wake.
+	YieldToNetwork()
 	// NewSignal returns a signal that is not set.
 	NewSignal() Signal
 	// Random returns a generator that all tasks may share. It is unpredictable in production.

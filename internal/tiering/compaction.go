@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -54,8 +55,17 @@ func startCompactor(s *service) *compactor {
 		findDueTasks: c.findDueCompactions, runJob: c.runCompactions,
 	}
 	// One job at a time leaves the other cores to foreground traffic.
+	c.class, c.measureBacklog = admission.Compaction, c.measureRunExcess
 	c.startDispatching(1)
 	return c
+}
+
+// measureRunExcess is 1 if a range has three runs too many.
+func (c *compactor) measureRunExcess(tasks []*task) (excess float64) {
+	for _, t := range tasks {
+		excess = max(excess, float64(len(t.state.Manifest.Runs)-c.options.MaxRunCount)/3)
+	}
+	return excess
 }
 
 func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks []*task) {
@@ -131,7 +141,7 @@ func (c *compactor) runCompactions(tasks []*task) {
 	}
 	inputs := &inputReader{service: c.service}
 	loadErr := inputs.loadSmallTables(references)
-	packer := c.newPacker(objstore.PriorityCompaction, c.metrics.compactionBytes, manifest.Run(references).GetBytes(), tasks)
+	packer := c.newPacker(objstore.PriorityCompaction, c.metrics.compactionBytes, manifest.Run(references).GetBytes(), admission.Compaction)
 	defer packer.releaseBuffer()
 	for i, t := range tasks {
 		if t.err == nil && loadErr == nil {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -17,6 +18,9 @@ import (
 
 // gatherDelay lets the requests of one walk over many ranges share a job.
 const gatherDelay = 10 * time.Millisecond
+
+// fullBacklogDuration is the time without a gap between jobs after which they get their class's largest share.
+const fullBacklogDuration = time.Minute
 
 // task is one range's part of a job.
 type task struct {
@@ -28,8 +32,6 @@ type task struct {
 	needsSeal bool
 	// plan is what remains of a compaction.
 	plan compactionPlan
-	// busySince is when the dispatcher last had neither a job nor a due task.
-	busySince time.Time
 	// done is nil unless a caller waits for the task.
 	done *sched.Future[kv.Empty]
 
@@ -50,6 +52,9 @@ type dispatcher struct {
 	// findDueTasks is called on the dispatcher's task with all ranges that the node leads.
 	findDueTasks func(leaders []nodeapi.ReplicaStatus) []*task
 	runJob       func(tasks []*task)
+	class        admission.Class
+	// measureBacklog returns the argument of admission.Controller.SetBacklog for the next job.
+	measureBacklog func(tasks []*task) float64
 
 	wakeup sched.Signal
 	// cursor is where the sweep over due ranges continues.
@@ -86,9 +91,8 @@ func (d *dispatcher) startDispatching(concurrency int64) {
 			if busySince.IsZero() {
 				busySince = d.Scheduler.Now()
 			}
-			for _, t := range tasks {
-				t.busySince = busySince
-			}
+			busyShare := float64(d.Scheduler.Now().Sub(busySince)) / float64(fullBacklogDuration)
+			d.Admission.SetBacklog(d.class, max(busyShare, d.measureBacklog(tasks)))
 			d.Scheduler.Go(func() {
 				d.runJob(tasks)
 				hasCommitted := slices.ContainsFunc(tasks, func(t *task) bool { return t.command != nil && t.err == nil })

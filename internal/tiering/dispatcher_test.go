@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
@@ -23,7 +24,7 @@ func TestBacklogOfJobsWithoutEditsIsNotBusyLoop(t *testing.T) {
 	jobCount := 0
 	err := sched.NewSimulation(1).Run(func(process *sched.Process) {
 		s := &service{options: Options{ObjectSize: 1 << 20, DisablePacking: true}}
-		s.Services = &nodeapi.Services{Scheduler: process, Host: emptyHost{}}
+		s.Services = &nodeapi.Services{Scheduler: process, Host: emptyHost{}, Admission: admission.NewController(process, 1, nil)}
 		s.metrics.edits = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "edits"}, []string{"kind", "outcome"})
 		d := &dispatcher{service: s, pollInterval: duration / 10, runJob: func([]*task) { jobCount++ }}
 		d.findDueTasks = func([]nodeapi.ReplicaStatus) (tasks []*task) {
@@ -32,6 +33,7 @@ func TestBacklogOfJobsWithoutEditsIsNotBusyLoop(t *testing.T) {
 			}
 			return tasks
 		}
+		d.measureBacklog = func([]*task) float64 { return 0 }
 		d.startDispatching(concurrency)
 		process.Sleep(duration)
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -82,10 +83,10 @@ type runSource struct {
 	replaced []manifest.Run
 }
 
-// newPacker returns a packer for about inputBytes of input. tasks is nil for a repair.
-func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.Counter, inputBytes int64, tasks []*task) *packer {
+// newPacker returns a packer for about inputBytes of input.
+func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.Counter, inputBytes int64, class admission.Class) *packer {
 	options := table.ColdOptions
-	options.BlockSize, options.Yield = s.options.BlockSize, s.newYieldFunc(priority, tasks)
+	options.BlockSize, options.Yield = s.options.BlockSize, s.Admission.NewPacer(class).YieldIfDue
 	buffer := s.buffers.takeBuffer()
 	// Growth by doubling would take twice the memory for an object just above ObjectSize.
 	if inputBytes > s.options.ObjectSize/8 {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -80,6 +81,8 @@ func startRebuilder(s *service) *rebuilder {
 		service: s, kind: "repair", pollInterval: time.Hour, runJob: r.runRebuilds,
 		findDueTasks: func([]nodeapi.ReplicaStatus) []*task { return nil },
 	}
+	// Eviction may soon take the last copy.
+	r.class, r.measureBacklog = admission.Upload, func([]*task) float64 { return 1 }
 	r.startDispatching(1)
 	return r
 }
@@ -105,7 +108,7 @@ func (r *rebuilder) runRebuilds(tasks []*task) {
 		rangeIDs[i], inputBytes = t.getRangeID(), inputBytes+t.bytes
 	}
 	views, acquireErr := r.Host.AcquireSealed(rangeIDs)
-	packer := r.newPacker(objstore.PriorityUpload, r.metrics.repairBytes, inputBytes, tasks)
+	packer := r.newPacker(objstore.PriorityUpload, r.metrics.repairBytes, inputBytes, admission.Upload)
 	defer packer.releaseBuffer()
 	for _, t := range tasks {
 		index := slices.IndexFunc(views, func(view nodeapi.View) bool { return view.State.Descriptor.ID == t.getRangeID() })

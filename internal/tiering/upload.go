@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -17,6 +18,9 @@ import (
 // uploadConcurrency lets one job encode while another transfers.
 const uploadConcurrency = 2
 
+// Uploads get more CPU as the node's backlog grows between these parts of the size at which writes are refused.
+const usualBacklogShare, fullBacklogShare = 0.6, 0.9
+
 type uploader struct {
 	dispatcher
 	policy    uploadPolicy
@@ -28,6 +32,11 @@ type uploader struct {
 func startUploader(s *service, c *compactor) *uploader {
 	u := &uploader{policy: uploadPolicy{options: s.options}, compactor: c, encoding: sched.NewMutex(s.Scheduler)}
 	u.dispatcher = dispatcher{service: s, kind: "upload", pollInterval: s.options.PollInterval, runJob: u.runUploads}
+	u.class = admission.Upload
+	u.measureBacklog = func([]*task) float64 {
+		load := s.Host.GetNodeLoad()
+		return (load.GetBacklogShare() - usualBacklogShare) / (fullBacklogShare - usualBacklogShare)
+	}
 	u.findDueTasks = func(leaders []nodeapi.ReplicaStatus) []*task {
 		return u.policy.findDueUploads(leaders, s.Host.GetSystemState().Settings, s.Scheduler.Now())
 	}
@@ -48,7 +57,7 @@ func (u *uploader) runUploads(tasks []*task) {
 	for _, view := range views {
 		viewByRange[view.State.Descriptor.ID] = view
 	}
-	packer := u.newPacker(objstore.PriorityUpload, u.metrics.uploadBytes, inputBytes, tasks)
+	packer := u.newPacker(objstore.PriorityUpload, u.metrics.uploadBytes, inputBytes, admission.Upload)
 	defer packer.releaseBuffer()
 	u.encoding.Lock()
 	for _, t := range tasks {

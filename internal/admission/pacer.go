@@ -1,0 +1,74 @@
+package admission
+
+import "time"
+
+const (
+	// A task computes for minTimeSlice between yields. After a long wait for a processor it computes for as long as
+	// its guaranteed share requires.
+	minTimeSlice = 250 * time.Microsecond
+	maxTimeSlice = 50 * time.Millisecond
+	// maxTaskShare is the most of a core that one task is guaranteed.
+	maxTaskShare = 0.8
+	// A class takes part in the spare capacity for activityTimeout after each time slice.
+	activityTimeout = 10 * time.Millisecond
+)
+
+// Pacer keeps one task at a time within the allowance of its class.
+type Pacer struct {
+	controller *Controller
+	class      *classState
+	sliceStart time.Time
+	timeSlice  time.Duration
+}
+
+// NewPacer returns a Pacer whose first time slice starts now.
+func (c *Controller) NewPacer(class Class) *Pacer {
+	return &Pacer{controller: c, class: &c.classes[class], sliceStart: c.scheduler.Now(), timeSlice: minTimeSlice}
+}
+
+// YieldIfDue lets requests go first and waits for the class's allowance, if the task has used its time slice.
+// The caller holds no mutex.
+func (p *Pacer) YieldIfDue() {
+	scheduler := p.controller.scheduler
+	sliceEnd := scheduler.Now()
+	elapsed := sliceEnd.Sub(p.sliceStart).Abs()
+	if elapsed < p.timeSlice {
+		return
+	}
+	// Much more than the slice means that the task was blocked.
+	runTime := min(elapsed, p.timeSlice+minTimeSlice)
+	taskShare := min(p.waitForAllowance(runTime), maxTaskShare)
+	yieldTime := scheduler.Now()
+	scheduler.YieldToNetwork()
+	p.sliceStart = scheduler.Now()
+	owedTime := time.Duration(float64(p.sliceStart.Sub(yieldTime)) * taskShare / (1 - taskShare))
+	p.timeSlice = min(max(owedTime, minTimeSlice), maxTimeSlice)
+	p.class.runSeconds.Add(runTime.Seconds())
+	p.class.waitSeconds.Add(max(p.sliceStart.Sub(sliceEnd), 0).Seconds())
+}
+
+func (p *Pacer) waitForAllowance(runTime time.Duration) (guaranteedCores float64) {
+	p.class.turn.Lock()
+	defer p.class.turn.Unlock()
+	wait, guaranteedCores := p.controller.chargeClass(p.class, runTime)
+	if wait > 0 {
+		p.controller.scheduler.Sleep(wait)
+	}
+	return guaranteedCores
+}
+
+func (c *Controller) chargeClass(class *classState, runTime time.Duration) (wait time.Duration, guaranteedCores float64) {
+	now := c.scheduler.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	class.lastSliceEnd = now
+	activeCount := 0
+	for index := range c.classes {
+		if now.Sub(c.classes[index].lastSliceEnd).Abs() < activityTimeout {
+			activeCount++
+		}
+	}
+	cores := class.guaranteedCores + c.coreCount*c.computeSpareShare(now)/float64(activeCount)
+	class.limiter.AddCost(now, time.Duration(float64(runTime)/cores))
+	return class.limiter.GetWait(now), class.guaranteedCores
+}
