@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// minFetchTimeout keeps a shared GET alive after the reader that started it has timed out.
-	minFetchTimeout = 5 * time.Second
+	// minFetchTimeout keeps a shared GET alive after the reader that started it has timed out, so that a slow
+	// bucket's reply serves the reader's retry instead of a new GET.
+	minFetchTimeout = 30 * time.Second
 	// maxFetchCount bounds the fetches that pile up while the bucket is down.
 	maxFetchCount = 8192
 	// maxSmallExtentSize separates point reads and short scans from long scans. Only small extents are hedged or enter the block cache.

@@ -120,8 +120,8 @@ func (it *runIterator) Next() bool {
 		it.current, it.locations = it.locations[last], it.locations[:last]
 	default:
 		it.current, it.locations = it.locations[0], it.locations[1:]
-		// In key order, the records are scattered over the arena.
-		if last > prefetchDistance {
+		// In key order, the records are scattered over the arena. Those of a short run were just loaded by its sort.
+		if last > prefetchDistance && it.owned == nil {
 			prefetch.LoadSlice(it.arena.getRecord(it.locations[prefetchDistance]))
 		}
 	}

@@ -14,9 +14,6 @@ const (
 	maxBatchBytes = 1 << 20
 	// maxBoundPrecision is the number of bytes that a gap's bound keeps after those that its two keys share.
 	maxBoundPrecision = 48
-	// The number of groups from which stems are chosen. A wrong choice costs a cold table GETs, and a hot one little.
-	hotSampleGroupCount  = 8
-	coldSampleGroupCount = 128
 )
 
 // indexBuilder builds the metadata of a table: its index pages and their root.
@@ -64,13 +61,13 @@ func (b *indexBuilder) addBlock(block Block) { b.blocks = append(b.blocks, block
 
 // finishBatch writes the pages of the batch, whose last key has nextSharedLength bytes in common with the next key.
 func (b *indexBuilder) finishBatch(nextSharedLength int) {
-	batch, sampleGroupCount := &b.batch, hotSampleGroupCount
+	batch, sampling := &b.batch, hotSampling
 	if b.isCompact {
 		batch.markSeries()
-		sampleGroupCount = coldSampleGroupCount
+		sampling = coldSampling
 	}
 	batch.keys[0].followsGap = true
-	b.filter.headDepth, b.filter.stems = batch.chooseStems(b.filter.stems[:0], sampleGroupCount)
+	b.filter.headDepth, b.filter.stems = batch.chooseStems(b.filter.stems[:0], sampling)
 	// filterSharedLength counts the bytes that the key shares with the last one in the page's filter.
 	blocks, filterSharedLength := b.blocks, 0
 	for i := range batch.keys {

@@ -21,6 +21,15 @@ const (
 	maxStemLength = 32
 )
 
+// stemSampling accepts the stems that minHeadPercent of the heads have, in the first groupCount groups.
+type stemSampling struct{ groupCount, minHeadPercent int }
+
+// A stem that a head lacks causes a needless read, which is a GET for a cold table and cheap for a hot one.
+var (
+	hotSampling  = stemSampling{groupCount: 8, minHeadPercent: 25}
+	coldSampling = stemSampling{groupCount: 128, minHeadPercent: 95}
+)
+
 type batchKey struct {
 	start, end uint32 // in keyBatch.data
 	// sharedLength counts the leading bytes that equal those of the table's previous key.
@@ -110,15 +119,15 @@ func (b *keyBatch) hasSeriesShape(first, end int) bool {
 
 func isDigit(character byte) bool { return '0' <= character && character <= '9' }
 
-// chooseStems returns a head depth and appends its stems, judging by the first groupCount groups that are no series.
+// chooseStems returns a head depth and appends its stems, judging by the keys outside series.
 // It prefers the least depth that has a named stem. The depth is 0 if no key should be factored.
-func (b *keyBatch) chooseStems(stems []stem, groupCount int) (int, []stem) {
+func (b *keyBatch) chooseStems(stems []stem, sampling stemSampling) (int, []stem) {
 	// Where keys are updated at random, each table holds a different subset of the same heads and tails.
 	if b.outOfOrderCount*outOfOrderDivisor > b.pairCount+len(b.keys)/outOfOrderDivisor {
 		return 0, stems
 	}
 	b.sample = b.sample[:0]
-	for i := 0; i < len(b.keys) && groupCount > 0; i++ {
+	for i, groupCount := 0, sampling.groupCount; i < len(b.keys) && groupCount > 0; i++ {
 		// The keys of a group have the same heads, and its ends stand for its stems.
 		isGroupEnd := i+1 == len(b.keys) || b.keys[i+1].isGroupStart
 		if !b.keys[i].isInSeries && (b.keys[i].isGroupStart || isGroupEnd) {
@@ -131,7 +140,7 @@ func (b *keyBatch) chooseStems(stems []stem, groupCount int) (int, []stem) {
 	commonDepth := bytes.Count(first[:CountSharedPrefix(first, last)], []byte{prefixDelimiter})
 	unnamedDepth := 0
 	for depth := commonDepth + 1; depth <= maxHeadDepth; depth++ {
-		found, headCount := b.appendCommonStems(stems, depth)
+		found, headCount := b.appendCommonStems(stems, depth, sampling.minHeadPercent)
 		if len(found) > 0 && len(found[0].prefix) > 0 {
 			return depth, found
 		}
@@ -148,9 +157,9 @@ func (b *keyBatch) chooseStems(stems []stem, groupCount int) (int, []stem) {
 	return unnamedDepth, append(stems, stem{})
 }
 
-// appendCommonStems appends the stems that nearly all heads of the sample have, longest first.
+// appendCommonStems appends the stems that minHeadPercent of the sample's heads have, longest first.
 // A candidate is a tail up to its first digit.
-func (b *keyBatch) appendCommonStems(stems []stem, headDepth int) (_ []stem, headCount int) {
+func (b *keyBatch) appendCommonStems(stems []stem, headDepth, minHeadPercent int) (_ []stem, headCount int) {
 	var head []byte
 	b.candidates = b.candidates[:0]
 	for _, key := range b.sample {
@@ -169,7 +178,7 @@ func (b *keyBatch) appendCommonStems(stems []stem, headDepth int) (_ []stem, hea
 	}
 	for _, candidate := range b.candidates {
 		// The sample may hold only a part of its last head.
-		if candidate.headCount >= max(2, headCount-1-headCount/16) {
+		if candidate.headCount >= 2 && 100*candidate.headCount >= minHeadPercent*(headCount-1) {
 			stems = append(stems, stem{prefix: candidate.prefix})
 		}
 	}

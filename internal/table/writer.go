@@ -13,6 +13,8 @@ import (
 const (
 	// maxEntrySize bounds a key plus its value, and WriterOptions.BlockSize.
 	maxEntrySize = 16 << 20
+	// A value above maxSharedValueSize and the block size gets a block of its own.
+	maxSharedValueSize = 16 << 10
 	// maxBlockSize bounds a decompressed block and the sum of its keys.
 	maxBlockSize = 4 * maxEntrySize
 	// maxTableSize bounds the offsets that a decoder accepts.
@@ -94,6 +96,19 @@ func (w *Writer) EstimateSize() int64 {
 	return w.writtenBytes + int64(len(w.entries)+w.index.estimateSize())
 }
 
+// AddAll adds the remaining entries of a forward iterator, and returns its error.
+func (w *Writer) AddAll(source Iterator) error {
+	hasEntry := source.Next()
+	// The last input of a concatenation is read directly, which saves three calls per entry.
+	if outer, isOuter := source.(*concatenation); hasEntry && isOuter && outer.firstInput >= outer.endInput {
+		source = outer.current.iterator
+	}
+	for w.SetSource(source); hasEntry; hasEntry = source.Next() {
+		w.Add(source.GetEntry())
+	}
+	return source.GetError()
+}
+
 // Add appends an entry, whose key must be greater than the previous one. A tombstone's value is ignored.
 // After a failure Add does nothing, and Finish returns the error.
 func (w *Writer) Add(key, value []byte, isTombstone bool) {
@@ -112,6 +127,10 @@ func (w *Writer) Add(key, value []byte, isTombstone bool) {
 	if len(key)+len(value) > maxEntrySize {
 		w.err = fmt.Errorf("entry of %d bytes exceeds the limit of %d", len(key)+len(value), maxEntrySize)
 		return
+	}
+	// A read of a small entry must not decompress a large neighbour.
+	if len(value) > max(w.options.BlockSize, maxSharedValueSize) && len(w.entries) > 0 {
+		w.finishBlock()
 	}
 	previousWriteOrder := w.lastWriteOrder
 	if w.source != nil {
