@@ -16,8 +16,11 @@ func (m Manifest) DeleteSpan(span keyspace.Span, hasPendingData bool) Manifest {
 		return m
 	}
 	m.Deletions = m.Deletions.Add(span)
+	// Most deletions lie inside all references, which one lookup shows.
+	isEndVisible := span.End != "" && m.Deletions.Find([]byte(span.End)) == 0
+	isDeleted := func(r Reference) bool { return (!isEndVisible || !r.Span.ContainsKey(span.End)) && m.isDeleted(r) }
 	for _, run := range m.Runs {
-		if slices.ContainsFunc(run.SelectOverlapping(span), m.isDeleted) {
+		if slices.ContainsFunc(run.SelectOverlapping(span), isDeleted) {
 			return m.dropDeletedReferences()
 		}
 	}

@@ -68,7 +68,7 @@ func (m Manifest) AddRun(run Run) Manifest {
 	if len(run) == 0 {
 		return m
 	}
-	m.Runs = append([]Run{run}, m.Runs...)
+	m.Runs = packRuns(append([]Run{run}, m.Runs...))
 	return m
 }
 
@@ -90,7 +90,7 @@ func (m Manifest) ReplaceRuns(span keyspace.Span, inputs []Run, output Run, dept
 	nextOlderIndex := append(indexes, len(runs))[end]
 	target := min(max(len(runs)-1-depth, indexes[end-1]), nextOlderIndex-1)
 	runs[target] = runs[target].replaceSpan(span, output)
-	m.Runs = slices.DeleteFunc(runs, func(run Run) bool { return len(run) == 0 })
+	m.Runs = packRuns(slices.DeleteFunc(runs, func(run Run) bool { return len(run) == 0 }))
 	return m, nil
 }
 

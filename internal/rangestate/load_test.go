@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 )
 
@@ -36,5 +37,20 @@ func TestLoadManifest(t *testing.T) {
 	}
 	if runs := state.Manifest.Runs; len(runs) != 1 || len(runs[0]) != 2 || runs[0][0].Span != left || runs[0][1].Table.Object.GCEpoch != 5 || state.Descriptor.IsManualBoundary {
 		t.Errorf("state is %+v, expected an automatic boundary and one run with the last load of each half", state)
+	}
+}
+
+func TestLoadManifestRefusesUploadOfDeletedKeys(t *testing.T) {
+	r := newTestRange(t)
+	r.requireAccepted(Command{Seal: &Seal{Generation: 1}})
+	span := r.Descriptor.Span
+	upload := &CommitUpload{Epoch: 1, Pairs: r.Pending, Run: newRun(1, 0, span)}
+	r.deleteRange(&Deduplicator{}, DeleteRange{Span: span, IsNumbered: true}, kv.StatusOK)
+	result, err := Apply(r.State, &Command{LoadManifest: &LoadManifest{PreviousIndex: 9, Span: span}}, 10, 1)
+	if r.State = result.State; err != nil {
+		t.Fatal(err)
+	}
+	if _, err := r.applyCommand(Command{CommitUpload: upload}); !errors.Is(err, ErrRefused) {
+		t.Errorf("the upload returned %v, expected a refusal", err)
 	}
 }

@@ -23,14 +23,18 @@ type PurgeList []Purge
 
 // AddSpan returns the list with a new purge.
 func (l PurgeList) AddSpan(span keyspace.Span) PurgeList {
-	var started, waiting PurgeList
-	for _, purge := range append(slices.Clip(l), Purge{Span: span}) {
+	if slices.ContainsFunc(l, func(purge Purge) bool { return purge.Epoch == 0 && purge.Span.ContainsSpan(span) }) {
+		return l
+	}
+	started, waiting := PurgeList(nil), make(PurgeList, 0, len(l)+1)
+	for _, purge := range l {
 		if purge.Epoch != 0 {
 			started = append(started, purge)
 		} else {
 			waiting = append(waiting, purge)
 		}
 	}
+	waiting = append(waiting, Purge{Span: span})
 	return append(started, joinPurges(waiting, max(1, maxPurgeCount-len(started)))...)
 }
 

@@ -240,3 +240,41 @@ func TestAgedMainJobCompactsEvenly(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// BenchmarkDispatcherScan searches the ranges that a node of the aged main job leads, all under disk pressure.
+func BenchmarkDispatcherScan(b *testing.B) {
+	for _, kind := range []string{"upload", "compaction"} {
+		b.Run(kind, func(b *testing.B) {
+			_ = sched.NewSimulation(1).Run(func(process *sched.Process) {
+				n := newAgedNode(process)
+				for range 15 * pollsPerMinute {
+					n.ingestReports(n.random.IntN(len(n.leaders)))
+					n.runDueCompactions(b)
+				}
+				host := listingHost{}
+				for _, index := range n.random.Perm(len(n.leaders)) {
+					leader := n.leaders[index]
+					leader.OpenBytes, leader.OpenSince, leader.HasDiskPressure = n.backlog[index].getBytes(), process.Now(), true
+					host.leaders = append(host.leaders, leader)
+				}
+				d, policy := &n.compactor.dispatcher, uploadPolicy{options: defaultOptions}
+				if d.Host, d.findDueTasks = host, n.compactor.findDueCompactions; kind == "upload" {
+					d.findDueTasks = func(leaders []nodeapi.ReplicaStatus) []*task {
+						return policy.findDueUploads(leaders, settings.GetDefaults(), process.Now())
+					}
+				}
+				for b.Loop() {
+					d.isBusy = map[keyspace.RangeID]bool{}
+					d.takeBatch()
+				}
+			})
+		})
+	}
+}
+
+type listingHost struct {
+	defaultSettingsHost
+	leaders []nodeapi.ReplicaStatus
+}
+
+func (h listingHost) ListNonFollowers() []nodeapi.ReplicaStatus { return slices.Clone(h.leaders) }
