@@ -177,7 +177,7 @@ func (c *testCluster) getDeadline() time.Time { return c.Now().Add(time.Minute) 
 
 func (c *testCluster) requireValue(nodeID keyspace.NodeID, key string, expected []byte) {
 	c.t.Helper()
-	value, presence, err := c.nodes[nodeID].Get(c.state.Manifest, []byte(key), c.getDeadline())
+	value, presence, err := c.nodes[nodeID].Get(c.state.Manifest, []byte(key), c.getDeadline(), nil)
 	if err != nil || !bytes.Equal(value, expected) || (presence == table.Present) != (expected != nil) {
 		c.t.Fatalf("node %d, key %q: value %x, presence %d, error %v; expected %x", nodeID, key, value, presence, err, expected)
 	}

@@ -11,11 +11,13 @@ import (
 var blockBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Get returns the newest entry for key. Any error is a *ReadError.
-func (r *Reader) Get(m manifest.Manifest, key []byte, deadline time.Time) ([]byte, table.Presence, error) {
+func (r *Reader) Get(
+	m manifest.Manifest, key []byte, deadline time.Time, admission table.Admission,
+) ([]byte, table.Presence, error) {
 	buffer := blockBuffers.Get().(*[]byte)
 	defer blockBuffers.Put(buffer)
 	return r.searchRuns(m, key, deadline, func(t *manifest.Table, block table.Block) ([]byte, error) {
-		return r.readBlock(t, block, key, buffer, deadline)
+		return admission.ReadBlock(block, func() ([]byte, error) { return r.readBlock(t, block, key, buffer, deadline) })
 	})
 }
 

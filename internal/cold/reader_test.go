@@ -115,7 +115,7 @@ func TestSharedFetchOutlivesItsFirstReader(t *testing.T) {
 	runCluster(t, 1, func(c *testCluster) {
 		history, key := c.addHistory(), getReadingKey(7, 5)
 		c.requireCost(1, 1, func() {
-			if _, _, err := c.nodes[1].Get(c.state.Manifest, []byte(key), c.Now().Add(time.Millisecond)); !errors.Is(err, sched.ErrTimeout) {
+			if _, _, err := c.nodes[1].Get(c.state.Manifest, []byte(key), c.Now().Add(time.Millisecond), nil); !errors.Is(err, sched.ErrTimeout) {
 				t.Fatalf("error is %v, expected a timeout", err)
 			}
 			c.requireValue(1, key, history[key])
@@ -150,7 +150,7 @@ func TestUnreadableObjectIsAnErrorThatNamesObjectAndSpan(t *testing.T) {
 			c.system.Settings.WarmReplicas = false
 			c.startNode(2, vfs.NewMemory(c))
 			for _, node := range []*testNode{c.nodes[1], c.nodes[2]} {
-				_, _, getErr := node.Get(c.state.Manifest, []byte(getReadingKey(7, 70)), c.getDeadline())
+				_, _, getErr := node.Get(c.state.Manifest, []byte(getReadingKey(7, 70)), c.getDeadline(), nil)
 				iterator := node.NewIterator(c.state.Manifest, ScanRequest{Span: meterSpan, Direction: table.Reverse, Deadline: c.getDeadline()})
 				if iterator.Next() {
 					t.Fatalf("%s: the scan yields entries without its newest run", name)

@@ -14,8 +14,9 @@ type ScanRequest struct {
 	Span      keyspace.Span
 	Direction table.Direction
 	// Limit, unless it is 0, is the most entries that the caller expects to take. It only sizes the read-ahead.
-	Limit    int
-	Deadline time.Time
+	Limit     int
+	Deadline  time.Time
+	Admission table.Admission
 }
 
 // NewIterator merges the manifest's runs, tombstones included. It never blocks. The iterator reads a table only when no
@@ -52,7 +53,7 @@ func (s *scan) openTable(reference *manifest.Reference, span keyspace.Span) tabl
 	stream.pages.onDownload = stream.prefetchOtherPages
 	stream.cursor = stream.pages.getMetadata().NewCursor(span, s.Direction)
 	s.streams = append(s.streams, stream)
-	return table.NewIterator(stream.cursor, stream)
+	return table.NewIterator(stream.cursor, s.Admission.WrapSource(stream))
 }
 
 // blockStream is the table.BlockSource of one reference.

@@ -29,7 +29,7 @@ func (m *model) getColdValue(cold manifest.Manifest, key []byte) ([]byte, table.
 			return nil, table.Absent, err
 		}
 		if isFound {
-			if value, presence, err := block.ReadAndGet(reader, key); presence != table.Absent || err != nil {
+			if value, presence, err := block.ReadAndGet(reader, key, nil); presence != table.Absent || err != nil {
 				return value, presence, err
 			}
 		}

@@ -29,7 +29,7 @@ func (s *Store) mergeBufferedTables(
 			reader := &overflowReader{source: source}
 			entries, buffered = reader.newIterator(clipped, direction), append(buffered, reader)
 		default:
-			entries = source.newIterator(clipped, direction)
+			entries = source.newIterator(clipped, direction, nil)
 		}
 		iterators = append(iterators, deletions.Filter(entries, clipped, references[i].LastDeletion, direction))
 	}

@@ -66,7 +66,10 @@ func (v *Version) Release() {
 }
 
 // Get returns the newest entry of key. It reads from disk. The value belongs to the caller.
-func (v *Version) Get(key []byte) ([]byte, table.Presence, error) {
+func (v *Version) Get(key []byte) ([]byte, table.Presence, error) { return v.GetAdmitted(key, nil) }
+
+// GetAdmitted is Get with a bound on its memory.
+func (v *Version) GetAdmitted(key []byte, admission table.Admission) ([]byte, table.Presence, error) {
 	probe, lastDeletion := table.NewProbe(key), v.deletions.Find(key)
 	v.prefetchTables()
 	for i, candidate := range v.tables {
@@ -78,7 +81,7 @@ func (v *Version) Get(key []byte) ([]byte, table.Presence, error) {
 			return nil, table.Absent, candidate.wrapError(err)
 		}
 		if isFound {
-			if value, presence, err := block.ReadAndGet(candidate, key); presence != table.Absent || err != nil {
+			if value, presence, err := block.ReadAndGet(candidate, key, admission); presence != table.Absent || err != nil {
 				return value, presence, candidate.wrapError(err)
 			}
 		}
@@ -96,7 +99,14 @@ func (v *Version) prefetchTables() {
 
 // NewIterator iterates over the newest entry of each key in span. The caller holds v until it is done with the iterator.
 func (v *Version) NewIterator(span keyspace.Span, direction table.Direction) table.Iterator {
-	return mergeTables(v.references, v.tables, v.deletions, span, direction)
+	return v.NewAdmittedIterator(span, direction, nil)
+}
+
+// NewAdmittedIterator is NewIterator with a bound on its memory.
+func (v *Version) NewAdmittedIterator(
+	span keyspace.Span, direction table.Direction, admission table.Admission,
+) table.Iterator {
+	return mergeTables(v.references, v.tables, v.deletions, span, direction, admission)
 }
 
 // NewIterator is Version.NewIterator for some references, newest first, whose tables the caller holds.
@@ -106,24 +116,26 @@ func (s *Store) NewIterator(
 	if HasOverflowTable(references) {
 		return s.mergeBufferedTables(references, deletions, span, direction)
 	}
-	return mergeTables(references, s.findTables(references, 0), deletions, span, direction)
+	return mergeTables(references, s.findTables(references, 0), deletions, span, direction, nil)
 }
 
 func mergeTables(
 	references []Reference, tables []*hotTable, deletions deletion.Map, span keyspace.Span, direction table.Direction,
+	admission table.Admission,
 ) table.Iterator {
 	iterators := make([]table.Iterator, 0, len(tables))
 	for i, source := range tables {
 		if clipped := span.Intersect(references[i].Span); !clipped.IsEmpty() {
-			openTable := func(part keyspace.Span) table.Iterator { return source.newIterator(part, direction) }
+			openTable := func(part keyspace.Span) table.Iterator { return source.newIterator(part, direction, admission) }
 			iterators = append(iterators, deletions.NewIterator(clipped, references[i].LastDeletion, direction, openTable))
 		}
 	}
 	return table.Merge(direction, iterators...)
 }
 
-func (t *hotTable) newIterator(span keyspace.Span, direction table.Direction) table.Iterator {
-	return table.NewIterator(t.getMetadata().NewCursor(span, direction), table.NewReadAhead(t, t.wrapError))
+func (t *hotTable) newIterator(span keyspace.Span, direction table.Direction, admission table.Admission) table.Iterator {
+	source := admission.WrapSource(table.NewReadAhead(t, t.wrapError))
+	return table.NewIterator(t.getMetadata().NewCursor(span, direction), source)
 }
 
 // FindMiddleKey returns a key of span, above span.Start, that divides the stored bytes about evenly. It reads table indexes.

@@ -110,7 +110,12 @@ func (m *Manager) getMemtableBudget() int64 {
 // isOverCallBudget bounds the calls in progress. Leaders that filled their disks' reserves with their own uncommitted writes could not store each other's.
 func (w *worker) isOverCallBudget() bool {
 	m := w.manager
-	return w.callBytes > m.MemoryLimit/16/int64(len(m.workers)) || m.budget.callBytes.Load()+w.callBytes-w.publishedCallBytes > m.budget.diskLimit.Load()/64
+	workerBytes, nodeBytes := m.getCallBudgets()
+	return w.callBytes > workerBytes || m.budget.callBytes.Load()+w.callBytes-w.publishedCallBytes > nodeBytes
+}
+
+func (m *Manager) getCallBudgets() (workerBytes, nodeBytes int64) {
+	return m.MemoryLimit / 16 / int64(len(m.workers)), m.budget.diskLimit.Load() / 64
 }
 
 // getWALBudget returns the size of closed segments above which the oldest must be freed. It also bounds the time and memory of recovery.

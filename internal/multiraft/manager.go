@@ -53,6 +53,7 @@ type Manager struct {
 	// replicaCount and leaderCount are the last result of countReplicas.
 	replicaCount, leaderCount atomic.Int64
 	activeReadCount           atomic.Int64
+	lookups                   *lookupBudget
 	activeColdCount           atomic.Int64
 	pendingBytes              atomic.Int64
 	maxRunCount               atomic.Int64

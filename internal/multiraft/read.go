@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sync"
@@ -27,18 +28,25 @@ const (
 
 var errOverloaded = errors.New(overloadMessage)
 
-// startRead answers a get or scan on a new task, since tables are on disk or in the bucket.
-func (s *slot) startRead(request kv.Request, view replica.View, complete func(kv.Response)) {
+func (s *slot) StartRead(call *kv.Call, view replica.View) {
+	m := s.worker.manager
+	s.worker.callBytes -= getCallBytes(call)
+	s.startRead(view, call.Complete, func() (kv.Response, error) {
+		if call.Kind == kv.KindGet {
+			return m.getValue(call.Key, view, readMemory{call.Memory})
+		}
+		return m.scanPage(&call.Request, view, readMemory{call.Memory})
+	})
+}
+
+// startRead runs read on a new task, since tables are on disk or in the bucket.
+func (s *slot) startRead(view replica.View, complete func(kv.Response), read func() (kv.Response, error)) {
 	m := s.worker.manager
 	isOverloaded := m.activeReadCount.Add(1) > maxActiveReadCount
 	m.Scheduler.Go(func() {
 		response, err := kv.Response{}, errOverloaded
-		switch {
-		case isOverloaded:
-		case request.Kind == kv.KindGet:
-			response, err = m.getValue(request.Key, view)
-		default:
-			response, err = m.scanPage(&request, view)
+		if !isOverloaded {
+			response, err = read()
 		}
 		view.Release()
 		m.activeReadCount.Add(-1)
@@ -52,6 +60,9 @@ func (s *slot) startRead(request kv.Request, view replica.View, complete func(kv
 // classifyReadError never turns an error into "not found" (I5). Only damage to an object that the range still references is final.
 func (s *slot) classifyReadError(err error, view replica.View) kv.Response {
 	response := kv.Response{Status: kv.StatusRetry, Message: err.Error()}
+	if errors.Is(err, table.ErrNotAdmitted) {
+		return response
+	}
 	var coldError *cold.ReadError
 	if !errors.As(err, &coldError) {
 		s.worker.manager.ReportHotError(s.rangeID, err)
@@ -70,8 +81,8 @@ func (s *slot) isCurrent(view replica.View) bool {
 }
 
 // enterColdRead counts a read that may reach the bucket. The caller calls leaveColdRead whatever the result.
-func (m *Manager) enterColdRead() error {
-	if m.activeColdCount.Add(1) > maxActiveColdCount {
+func (m *Manager) enterColdRead(memory readMemory) error {
+	if m.activeColdCount.Add(1) > maxActiveColdCount || !memory.reserveSize(0, true) {
 		return errOverloaded
 	}
 	return nil
@@ -91,8 +102,8 @@ func selectEvictedRuns(view replica.View) manifest.Manifest {
 	return selected
 }
 
-func (m *Manager) getValue(key []byte, view replica.View) (kv.Response, error) {
-	value, presence, err := view.Hot.Get(key)
+func (m *Manager) getValue(key []byte, view replica.View, memory readMemory) (kv.Response, error) {
+	value, presence, err := view.Hot.GetAdmitted(key, memory.admitHotBlock)
 	var runs manifest.Manifest
 	if err == nil && presence == table.Absent {
 		runs = selectEvictedRuns(view)
@@ -100,8 +111,9 @@ func (m *Manager) getValue(key []byte, view replica.View) (kv.Response, error) {
 	isCold := len(runs.Runs) > 0
 	if isCold {
 		defer m.leaveColdRead()
-		if err = m.enterColdRead(); err == nil {
-			value, presence, err = m.cold.Load().Get(runs, key, m.getDeadline(m.Tuning.ColdReadTimeout))
+		if err = m.enterColdRead(memory); err == nil {
+			deadline := m.getDeadline(m.Tuning.ColdReadTimeout)
+			value, presence, err = m.cold.Load().Get(runs, key, deadline, memory.admitColdBlock)
 		}
 	}
 	response := replica.NewGetResponse(value, presence)
@@ -110,7 +122,7 @@ func (m *Manager) getValue(key []byte, view replica.View) (kv.Response, error) {
 }
 
 // scanPage reads the part of a scan that lies in the view's range, up to one page.
-func (m *Manager) scanPage(request *kv.Request, view replica.View) (kv.Response, error) {
+func (m *Manager) scanPage(request *kv.Request, view replica.View, memory readMemory) (kv.Response, error) {
 	requested := keyspace.Span{Start: keyspace.Key(request.Key), End: keyspace.Key(request.End)}
 	span := requested.Intersect(view.State.Descriptor.Span)
 	if span.IsEmpty() {
@@ -124,19 +136,22 @@ func (m *Manager) scanPage(request *kv.Request, view replica.View) (kv.Response,
 	for _, memtable := range view.Memtables {
 		sources = append(sources, memtable.NewIterator(span, direction))
 	}
-	sources = append(sources, view.Hot.NewIterator(span, direction))
-	if runs := selectEvictedRuns(view); len(runs.Runs) > 0 {
+	sources = append(sources, view.Hot.NewAdmittedIterator(span, direction, memory.admitHotBlock))
+	runs := selectEvictedRuns(view)
+	isCold := len(runs.Runs) > 0
+	if isCold {
 		defer m.leaveColdRead()
-		if err := m.enterColdRead(); err != nil {
+		if err := m.enterColdRead(memory); err != nil {
 			return kv.Response{}, err
 		}
 		sources = append(sources, m.cold.Load().NewIterator(runs, cold.ScanRequest{
 			Span: span, Direction: direction, Limit: request.Limit, Deadline: m.getDeadline(m.Tuning.ColdReadTimeout),
+			Admission: memory.admitColdBlock,
 		}))
 	}
 	entries := table.Merge(direction, sources...)
 	defer table.Close(entries)
-	page, lastKey, err := readPage(entries, request.Limit)
+	page, lastKey, err := readPage(entries, request.Limit, func(size int) bool { return memory.admitPage(size, isCold) })
 	response := kv.Response{Value: page}
 	switch {
 	case lastKey != nil && request.IsReverse:
@@ -154,7 +169,8 @@ func (m *Manager) scanPage(request *kv.Request, view replica.View) (kv.Response,
 var pageBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // readPage encodes live entries. lastKey is nil if the iterator is exhausted.
-func readPage(iterator table.Iterator, limit int) (page, lastKey []byte, err error) {
+// If admit refuses a size, the page ends before that entry.
+func readPage(iterator table.Iterator, limit int, admit table.Admission) (page, lastKey []byte, err error) {
 	// A page that grew by appending would leave several times its size as garbage.
 	buffer := pageBuffers.Get().(*[]byte)
 	page = (*buffer)[:0]
@@ -162,10 +178,18 @@ func readPage(iterator table.Iterator, limit int) (page, lastKey []byte, err err
 		*buffer, page = page, bytes.Clone(page)
 		pageBuffers.Put(buffer)
 	}()
-	entryCount := 0
+	entryCount, lastOffset := 0, 0
 	for visitCount := 1; iterator.Next(); visitCount++ {
 		key, value, isTombstone := iterator.GetEntry()
 		if !isTombstone {
+			if !admit(len(page) + len(key) + len(value) + 2*binary.MaxVarintLen32) {
+				if entryCount == 0 {
+					return page, nil, table.ErrNotAdmitted
+				}
+				lastEntry := codec.NewReader(page[lastOffset:])
+				return page, bytes.Clone(lastEntry.ReadBytes()), nil
+			}
+			lastOffset = len(page)
 			page = codec.AppendBytes(codec.AppendBytes(page, key), value)
 			entryCount++
 		}

@@ -92,6 +92,7 @@ func newManager(options Options) *Manager {
 	scheduler, tuning := options.Scheduler, options.Tuning
 	m := &Manager{
 		Options: options, spans: newSpanIndex(), peerCounts: map[keyspace.NodeID]int{},
+		lookups:     newLookupBudget(&options),
 		flushSignal: scheduler.NewSignal(), evictionSignal: scheduler.NewSignal(),
 		overflowSignal: scheduler.NewSignal(), overflowPermits: sched.NewSemaphore(scheduler, maxOverflowSnapshotCount),
 		rangeIDs:          rangeIDPool{mutex: sched.NewMutex(scheduler)},

@@ -220,17 +220,6 @@ func (s *slot) AddMemtableBytes(delta int64) {
 	}
 }
 
-func (s *slot) StartRead(call *kv.Call, view replica.View) {
-	s.worker.callBytes -= getCallBytes(call)
-	s.startRead(call.Request, view, call.Complete)
-}
-
-func (s *slot) StartLookup(latch *replica.Latch, view replica.View) {
-	s.startRead(kv.Request{Kind: kv.KindGet, Key: latch.GetKey()}, view, func(lookup kv.Response) {
-		s.run(func(r *replica.Replica) { r.FinishLookup(latch, lookup) })
-	})
-}
-
 func (s *slot) StartMethod(call *kv.Call, state *rangestate.State) {
 	s.worker.callBytes -= getCallBytes(call)
 	s.worker.manager.Scheduler.Go(func() { s.runMethod(call, state) })

@@ -25,6 +25,9 @@ type Latch struct {
 // GetKey returns the key to look up.
 func (l *Latch) GetKey() []byte { return l.key }
 
+// GetCall returns the write that took the latch, which is valid only until Host.StartLookup returns.
+func (l *Latch) GetCall() *kv.Call { return l.call }
+
 func (l *Latch) listCalls() []*kv.Call { return append([]*kv.Call{l.call}, l.waiters...) }
 
 // findLatchIndex searches the latches, which are sorted by key. The host's budget for calls bounds their number.

@@ -57,8 +57,8 @@ func (r *Reservation) PrepareRepeat() (waitForMemory func(deadline time.Time) bo
 		}
 	}
 	if r.Release(); refusedClass != classSmall {
-		// A page is slightly larger than its block.
-		size += MaxSmallSize / 2
+		// A scan reserves somewhat more for its page than for the block.
+		size += MaxSmallSize
 	}
 	return func(deadline time.Time) bool {
 		r.holdings[refusedClass].refusedSize, r.peakSize = size, int(size)

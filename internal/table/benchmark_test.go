@@ -67,7 +67,7 @@ func benchmarkTable(b *testing.B, options WriterOptions, entryCount int) {
 			key := keys[i*7919%entryCount]
 			probe := NewProbe(key)
 			block, _, _ := metadata.FindBlock(&probe)
-			_, _, err := block.ReadAndGet(reader, key)
+			_, _, err := block.ReadAndGet(reader, key, nil)
 			testcheck.RequireNoError(b, err)
 		}
 	})

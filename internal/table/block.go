@@ -63,13 +63,17 @@ func (b Block) Get(stored, key []byte) ([]byte, Presence, error) {
 }
 
 // ReadAndGet is Get on the bytes that it reads from the table that starts at offset 0 of reader.
-func (b Block) ReadAndGet(reader io.ReaderAt, key []byte) ([]byte, Presence, error) {
+func (b Block) ReadAndGet(reader io.ReaderAt, key []byte, admission Admission) ([]byte, Presence, error) {
 	decoder := blockDecoders.Get().(*blockDecoder)
 	defer decoder.returnToPool()
-	if err := decoder.readStored(reader, b.Offset, b.Length); err != nil {
+	stored, err := admission.ReadBlock(b, func() ([]byte, error) {
+		err := decoder.readStored(reader, b.Offset, b.Length)
+		return decoder.stored, err
+	})
+	if err != nil {
 		return nil, Absent, err
 	}
-	return decoder.findKey(b, decoder.stored, key)
+	return decoder.findKey(b, stored, key)
 }
 
 // blockEntry locates a key in blockDecoder.keys and a value in blockDecoder.data.

@@ -127,7 +127,7 @@ func (table testTable) getValue(key string) ([]byte, Presence, error) {
 	if !isFound {
 		return nil, Absent, err
 	}
-	return block.ReadAndGet(bytes.NewReader(table.data), []byte(key))
+	return block.ReadAndGet(bytes.NewReader(table.data), []byte(key), nil)
 }
 
 // observedSource calls beforeRead for each block, and fails with its error.

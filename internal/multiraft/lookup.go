@@ -1,0 +1,68 @@
+package multiraft
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+// lookupBudget bounds the lookups of conditional writes.
+type lookupBudget struct {
+	// values is the memory for the values that they read.
+	values *responsebudget.Account
+	// coldCallBytes is the part of the budget for calls that may be waiting for the bucket.
+	coldCallBytes atomic.Int64
+}
+
+func newLookupBudget(options *Options) *lookupBudget {
+	return &lookupBudget{values: responsebudget.New(options.Scheduler, options.MemoryLimit).OpenAccount(nil)}
+}
+
+// lookupMemory is the kv.ResponseMemory of one lookup. It also keeps writes that wait for the bucket from filling the
+// budget for calls, which would refuse the writes of hot keys.
+type lookupMemory struct {
+	*responsebudget.Reservation
+	budget                      *lookupBudget
+	callBytes, maxColdCallBytes int64
+	isCold                      bool
+}
+
+func (l *lookupMemory) Reserve(size int, isCold bool) bool {
+	if isCold && !l.isCold {
+		l.isCold = true
+		if l.budget.coldCallBytes.Add(l.callBytes) > max(l.maxColdCallBytes, l.callBytes) {
+			return false
+		}
+	}
+	return l.Reservation.Reserve(size, isCold)
+}
+
+func (l *lookupMemory) Release() {
+	if l.Reservation.Release(); l.isCold {
+		l.budget.coldCallBytes.Add(-l.callBytes)
+	}
+}
+
+func (s *slot) StartLookup(latch *replica.Latch, view replica.View) {
+	m := s.worker.manager
+	memory := &lookupMemory{
+		Reservation: m.lookups.values.NewReservation(), budget: m.lookups,
+		callBytes: getCallBytes(latch.GetCall()), maxColdCallBytes: min(m.getCallBudgets()) / 2,
+	}
+	finishLookup := func(lookup kv.Response) {
+		s.run(func(r *replica.Replica) { r.FinishLookup(latch, lookup) })
+		memory.Release()
+	}
+	s.startRead(view, finishLookup, func() (kv.Response, error) {
+		for deadline := m.getDeadline(responsebudget.QueueTimeout); ; {
+			response, err := m.getValue(latch.GetKey(), view, readMemory{memory})
+			if !errors.Is(err, table.ErrNotAdmitted) || !memory.PrepareRepeat()(deadline) {
+				return response, err
+			}
+		}
+	})
+}
