@@ -238,21 +238,14 @@ func (c *Cluster) initializeOrConfigure(initialSettings settings.Settings) error
 	return err
 }
 
-// confirmDisks confirms the disks that no other voter can: with one replica, or if the whole directory was restored.
-// That directory holds every disk and the bucket, so there is no newer copy to wait for.
+// confirmDisks confirms the disks of a cluster with one replica, which no other voter can.
+// Its directory holds every disk and the bucket, so there is no newer copy to wait for.
 func (c *Cluster) confirmDisks(members []nodeapi.NodeStatus, deadline time.Time) error {
 	description, err := router.CallNode(c.router, control.DescribeNode, 0, control.DescribeNodeRequest{}, deadline)
-	if err != nil {
+	if err != nil || description.State.Settings.Replicas > 1 {
 		return err
 	}
-	areAllRolledBack := len(members) == len(c.Nodes)
-	for _, member := range members {
-		areAllRolledBack = areAllRolledBack && member.Load.IsRolledBack
-	}
-	if description.State.Settings.Replicas > 1 && !areAllRolledBack {
-		return nil
-	}
-	request := nodeapi.ConfirmDiskRequest{AcceptsDataLoss: areAllRolledBack}
+	var request nodeapi.ConfirmDiskRequest
 	for _, member := range members {
 		if _, err := router.CallAddress(c.router, nodeapi.ConfirmDisk, member.Address, request, deadline); err != nil {
 			return fmt.Errorf("confirm the disk of node %d: %w", member.NodeID, err)
@@ -355,6 +348,10 @@ func (c *Cluster) Close() error {
 		c.router.Close()
 	}
 	c.endProcesses((*Process).Stop)
+	// The directory may be temporary, and a reopened cluster has all its voters.
+	for _, node := range c.Nodes {
+		err = errors.Join(err, vfs.RemoveVolatile(node.DataDirectory))
+	}
 	if c.portReservation != nil {
 		err = errors.Join(err, c.portReservation.Close())
 	}

@@ -40,6 +40,7 @@ var faults = append([]action[*cluster]{
 	{"wiped disk", (*cluster).wipeDisk},
 	{"rolled-back disk", (*cluster).rollBackDisk},
 	{"rolled-back disk without witnesses", (*cluster).rollBackDiskWithoutWitnesses},
+	{"unmounted disk", (*cluster).unmountDisk},
 	{"damaged disk without a majority", (*cluster).damageDiskWithoutMajority},
 	{"bucket outage", (*cluster).stopBucket},
 	{"bucket outage alone", (*cluster).probeBucketOutage},
@@ -61,6 +62,9 @@ type faultState struct {
 	// damagedMachine is the one machine that may have lost durable state. damagedNodeID is the newest ID that it had then.
 	damagedMachine *machine
 	damagedNodeID  keyspace.NodeID
+	// unmountedNodeID is the last node whose disk was only absent, which it still is while isDiskUnmounted.
+	unmountedNodeID keyspace.NodeID
+	isDiskUnmounted bool
 
 	hasFlippedBits, hasChangedAddress bool
 }

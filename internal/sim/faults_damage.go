@@ -13,7 +13,7 @@ import (
 // claimDamage reports whether m may lose durable state now: every range has all its replicas, none of them on a disk that was damaged earlier.
 func (c *cluster) claimDamage(m *machine) bool {
 	previous, previousID := c.damagedMachine, c.damagedNodeID
-	if previous != nil && previous.getNodeID() <= previousID || c.auditor.checkRedundancy() != nil {
+	if c.isDiskUnmounted || previous != nil && previous.getNodeID() <= previousID || c.auditor.checkRedundancy() != nil {
 		return false
 	}
 	// The check blocks, so another fault may have made a claim.

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 // witnessTime lets the peers of a node durably record its position while there is no other fault.
@@ -18,7 +19,7 @@ const witnessTime = time.Second
 // confirmIntactDisk is an operator who runs `node confirm-disk` after a reboot, and is never wrong.
 func (m *machine) confirmIntactDisk() {
 	c, host := m.cluster, m.getHost()
-	isDamaged := m == c.damagedMachine && m.getNodeID() <= c.damagedNodeID
+	isDamaged := m == c.damagedMachine && m.getNodeID() <= c.damagedNodeID && m.getNodeID() != c.unmountedNodeID
 	if host == nil || !host.GetNodeLoad().IsUnconfirmed || !m.hasLostPower || isDamaged {
 		return
 	}
@@ -122,6 +123,24 @@ func (c *cluster) damageDiskWithoutMajority() {
 	if c.process.Sleep(drawDuration(c.random, time.Second, 10*time.Second)); err == nil || !m.hasDirectory("wal") {
 		c.failRun("%s gave up its files while no other node ran; init returned error %v (I15)", m.address, err)
 	}
+}
+
+// unmountDisk starts a node on an empty directory, and later on its intact disk again.
+func (c *cluster) unmountDisk() {
+	m := c.drawMachine()
+	if !c.claimDamage(m) {
+		return
+	}
+	c.unmountedNodeID, c.isDiskUnmounted = c.damagedNodeID, true
+	restartOnDisk := func(disk *vfs.Memory) {
+		defer m.holdNode(drawBool(c.random))()
+		m.attachDisk(disk)
+	}
+	original := m.disk
+	restartOnDisk(vfs.NewMemory(c.process))
+	c.waitDuringFault("unmounted disk", "machine", m.address)
+	restartOnDisk(original)
+	c.isDiskUnmounted = false
 }
 
 // watchRetiredFiles checks that retired files are deleted only once no range counts on their node as a voter (I15).

@@ -26,6 +26,7 @@ var profiles = []profile{
 	{name: "late-upload", faults: []string{"collection before a commit", "partial objects"}},
 	{name: "old-disk", faults: []string{"rolled-back disk"}},
 	{name: "unwitnessed-rollback", faults: []string{"rolled-back disk without witnesses"}},
+	{name: "unmounted-disk", faults: []string{"unmounted disk", "power loss"}},
 	{name: "last-copy", faults: []string{"damaged disk without a majority"}},
 	{name: "corrupt-disk", faults: []string{"bit flips"}},
 	{name: "power-loss", faults: []string{"power loss of several machines", "slow disk"}},

@@ -10,11 +10,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+func getVolatilePath(root string) string {
+	digest := sha256.Sum256([]byte(root))
+	return fmt.Sprintf("/dev/shm/tierkv-%d-%x", os.Geteuid(), digest[:8])
+}
+
+// RemoveVolatile does to the volatile directory of the absolute path root what a reboot would.
+func RemoveVolatile(root string) error { return os.RemoveAll(getVolatilePath(root)) }
+
 // OpenVolatile opens a directory in the kernel's memory that belongs to the path of o. Its files outlive the process,
 // vanish at a reboot, and are in no copy or snapshot of a disk.
 func (o *OS) OpenVolatile() (FS, error) {
-	digest := sha256.Sum256([]byte(o.root))
-	directory := fmt.Sprintf("/dev/shm/tierkv-%d-%x", os.Geteuid(), digest[:8])
+	directory := getVolatilePath(o.root)
 	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}

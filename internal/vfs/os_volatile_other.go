@@ -6,3 +6,6 @@ import "errors"
 
 // OpenVolatile needs the /dev/shm of Linux.
 func (o *OS) OpenVolatile() (FS, error) { return nil, errors.ErrUnsupported }
+
+// RemoveVolatile has nothing to remove.
+func RemoveVolatile(string) error { return nil }
