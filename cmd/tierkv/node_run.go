@@ -187,7 +187,7 @@ func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners,
 		authenticator = startAuthenticator(running, options.userCacheTimeout)
 	}
 	served := servedNode{running, authenticator}
-	httpServer := server.NewHTTP(running.GetMetrics(), served.IsReady, statusPage)
+	httpServer := server.NewHTTP(running.GetMetrics(), served, statusPage)
 	if listeners.hasTLS {
 		server.RestrictHTTP(httpServer, authenticator, logger)
 	}

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/auth"
@@ -29,7 +31,18 @@ type servedNode struct {
 	authenticator *auth.Authenticator
 }
 
-// IsReady is also false while the node refuses users.
-func (n servedNode) IsReady() bool {
-	return n.Node.IsReady() && (n.authenticator == nil || n.authenticator.HasCurrentUsers())
+func (n servedNode) checkUsers() error {
+	if n.authenticator != nil && !n.authenticator.HasCurrentUsers() {
+		return errors.New("the node's list of users is not current")
+	}
+	return nil
 }
+
+// CheckServing also fails while the node refuses users.
+func (n servedNode) CheckServing() error { return cmp.Or(n.Node.CheckServing(), n.checkUsers()) }
+
+// CheckReady also fails while the node refuses users.
+func (n servedNode) CheckReady() error { return cmp.Or(n.Node.CheckReady(), n.checkUsers()) }
+
+// IsReady answers gRPC health checks. Clients route by them, so they must not fail on all nodes at once.
+func (n servedNode) IsReady() bool { return n.CheckServing() == nil }

@@ -56,6 +56,7 @@ func (s *Status) ListProblems() []Problem {
 	s.checkDisks(&problems)
 	s.checkStorage(&problems)
 	s.checkBucket(&problems)
+	s.checkBuilds(&problems)
 	s.checkRedundancy(&problems)
 	s.checkHotSpots(&problems)
 	s.checkMaintenance(&problems)

@@ -45,6 +45,12 @@ func (s *Status) findRestartObstacle() error {
 	case s.LaggingCount > 0:
 		return fmt.Errorf("%d ranges have a replica that is behind", s.LaggingCount)
 	}
+	// A load balancer must get the last node back before it loses the next.
+	for _, node := range s.Nodes {
+		if node.ReadinessObstacle != "" {
+			return fmt.Errorf("node %d is not ready: %s", node.ID, node.ReadinessObstacle)
+		}
+	}
 	return nil
 }
 
@@ -52,6 +58,8 @@ func describeUnreadyNode(node *NodeInfo) string {
 	switch {
 	case !node.IsLive:
 		return "is down; start it, or decommission it if it is permanently lost"
+	case node.IsOutdated:
+		return "runs a release with an older cluster version"
 	case node.Load.IsLeaving:
 		return "is stopping"
 	case node.Load.IsDiskStalled:

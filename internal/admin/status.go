@@ -41,7 +41,8 @@ type Status struct {
 	// OutOfSpaceCount counts the ranges with a replica that is behind on a node at its disk limit. It may be unable to help form a majority.
 	OutOfSpaceCount int
 	// HotSpots lists the ranges that are above split_load and that no split would relieve.
-	HotSpots []RangeInfo
+	HotSpots    []RangeInfo
+	Divergences []nodeapi.Divergence
 
 	// systemRange is nil if none of its replicas answered.
 	systemRange *RangeInfo
@@ -64,6 +65,10 @@ type NodeInfo struct {
 	BacklogGrowth float64
 	// ObjectStoreFailure is the latest error while the node's requests to the bucket keep failing.
 	ObjectStoreFailure string
+	ReadinessObstacle  string
+	// IsOutdated is set if another node has a higher ClusterVersion.
+	ClusterVersion int
+	IsOutdated     bool
 }
 
 // GetStatus asks every node. It answers as long as one member does.
@@ -78,6 +83,8 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 		if description := s.descriptions[node.ID]; description != nil {
 			info.IsLive, info.Load, info.BacklogGrowth = true, description.Load, description.BacklogGrowth
 			info.ObjectStoreFailure = description.ObjectStoreFailure
+			info.ClusterVersion, info.ReadinessObstacle = description.ClusterVersion, description.ReadinessObstacle
+			status.Divergences = append(status.Divergences, description.Divergences...)
 		}
 		if node.State != system.NodeDecommissioned {
 			status.Nodes = append(status.Nodes, info)
@@ -86,6 +93,7 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 			keeperCount++
 		}
 	}
+	status.markOutdatedNodes()
 	_, hasGap := findGap(s.listRanges(keyspace.UserSpan), keyspace.UserSpan)
 	status.IsComplete = !hasGap
 	for _, info := range s.listRanges(keyspace.Span{}) {
@@ -153,7 +161,8 @@ func (s *Status) GetHealth() Health {
 	switch {
 	case !s.IsComplete || len(s.UnavailableRanges) > 0 || s.State.Restore.IsActive():
 		return HealthUnavailable
-	case !s.IsSystemAvailable || s.UnderReplicatedCount > 0 || slices.ContainsFunc(s.Nodes, isImpaired):
+	case !s.IsSystemAvailable || s.UnderReplicatedCount > 0 || len(s.Divergences) > 0 ||
+		slices.ContainsFunc(s.Nodes, isImpaired):
 		return HealthDegraded
 	default:
 		return HealthOK
@@ -166,6 +175,7 @@ type NodeHealth string
 // A node has the first of these that applies.
 const (
 	NodeDown          NodeHealth = "down"
+	NodeOutdated      NodeHealth = "outdated"
 	NodeDiskStalled   NodeHealth = "disk-stalled"
 	NodeAtDiskLimit   NodeHealth = "at-disk-limit"
 	NodeBucketFailing NodeHealth = "bucket-failing"
@@ -181,6 +191,8 @@ func (n *NodeInfo) GetHealth() NodeHealth {
 	switch {
 	case !n.IsLive:
 		return NodeDown
+	case n.IsOutdated:
+		return NodeOutdated
 	case n.Load.IsDiskStalled:
 		return NodeDiskStalled
 	case n.Load.IsAtDiskLimit:

@@ -51,6 +51,9 @@ type coordinator struct {
 	routeSourcesAt     time.Time
 	stateWindowStart   time.Time
 	stateResponseCount int
+	lastReport         reportNumber
+	// redundancy is nil until every node that is up has reported.
+	redundancy *redundancy
 }
 
 type nodeRecord struct {
@@ -61,6 +64,9 @@ type nodeRecord struct {
 	// noticedAt is when the coordinator first knew of the node.
 	noticedAt      time.Time
 	diskImpairedAt time.Time
+	// firstReport and lastReport came from the process processID.
+	processID               uint64
+	firstReport, lastReport reportNumber
 }
 
 type rangeRecord struct {
@@ -156,6 +162,7 @@ func (c *coordinator) handleReport(request reportRequest) (reportResponse, error
 		c.recordReport(&request, getDownTimeout(state))
 	}
 	response := reportResponse{Term: c.term, RouteSource: c.findRouteSource(request.NodeID, state)}
+	response.Redundancy = c.getRedundancy(request.NodeID)
 	if newer := c.getStateIfNewer(request.SystemVersion); newer != nil && (request.IsStateAwaited || c.admitStateResponse()) {
 		response.State = newer
 	}
@@ -199,6 +206,10 @@ func (c *coordinator) recordReport(request *reportRequest, downTimeout time.Dura
 	wasDown := now.Sub(c.getSilenceStart(node)) >= downTimeout
 	if wasDown {
 		node.returnedAt = now
+	}
+	c.lastReport++
+	if node.lastReport = c.lastReport; node.processID != request.ProcessID {
+		node.processID, node.firstReport = request.ProcessID, c.lastReport
 	}
 	if wasDown || node.reportedAt.IsZero() || isImpaired(node.load) != isImpaired(request.Load) {
 		c.wakeup.Notify()

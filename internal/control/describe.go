@@ -13,6 +13,7 @@ import (
 var errUninformed = kv.NewError(kv.StatusRetry, "the new system leader is waiting for the nodes' reports")
 
 // describeCluster returns the planner's input, and whether a new coordinator has heard from every node that is up.
+// It also updates redundancy.
 func (c *coordinator) describeCluster() (*placement.Cluster, bool) {
 	state, now := c.Host.GetSystemState(), c.Scheduler.Now()
 	c.mutex.Lock()
@@ -37,6 +38,9 @@ func (c *coordinator) describeCluster() (*placement.Cluster, bool) {
 				delete(c.ranges, id)
 			}
 		}
+	}
+	if c.redundancy = nil; isInformed {
+		c.redundancy = c.assessRedundancy(cluster)
 	}
 	return cluster, isInformed
 }

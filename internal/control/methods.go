@@ -107,7 +107,11 @@ type NodeDescription struct {
 	State  *system.State `cbor:"3,keyasint,omitempty"`
 	Ranges []RangeReport `cbor:"4,keyasint,omitempty"`
 	// ObjectStoreFailure is the latest error while the node's requests to the bucket keep failing.
-	ObjectStoreFailure string `cbor:"5,keyasint,omitempty"`
+	ObjectStoreFailure string               `cbor:"5,keyasint,omitempty"`
+	ClusterVersion     int                  `cbor:"10,keyasint"`
+	Divergences        []nodeapi.Divergence `cbor:"11,keyasint,omitempty"`
+	// ReadinessObstacle is the error of Readiness.CheckCluster.
+	ReadinessObstacle string `cbor:"12,keyasint,omitempty"`
 }
 
 // RangeReport comes from a range's leader. While a replica knows of no leader, it reports too, with a zero Route.Leader and only sizes in Stats.
@@ -128,6 +132,8 @@ type reportRequest struct {
 	// IsStateAwaited exempts the response from maxStateRate.
 	IsStateAwaited bool `cbor:"9,keyasint,omitempty"`
 	ClusterVersion int  `cbor:"10,keyasint"`
+	// ProcessID changes with each start of the node.
+	ProcessID uint64 `cbor:"11,keyasint"`
 }
 
 type reportResponse struct {
@@ -137,6 +143,7 @@ type reportResponse struct {
 	Term keyspace.Term `cbor:"2,keyasint"`
 	// RouteSource is the node from which to copy directory changes.
 	RouteSource keyspace.NodeID `cbor:"3,keyasint"`
+	Redundancy  *redundancy     `cbor:"10,keyasint,omitempty"`
 }
 
 type routesRequest struct {

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/placement"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 const (
@@ -209,6 +210,10 @@ func (m *monitor) getMeasurements() ([]RangeReport, nodeapi.NodeLoad) {
 // describeNode reads the replicas again, so that its answer includes the effect of every command that has returned.
 func (m *monitor) describeNode(request DescribeNodeRequest) (NodeDescription, error) {
 	description := NodeDescription{Load: m.Host.GetNodeLoad(), State: m.getStateIfNewer(request.SystemVersion)}
+	description.ClusterVersion, description.Divergences = version.Cluster, m.listDivergences()
+	if err := m.readiness.CheckCluster(); err != nil {
+		description.ReadinessObstacle = err.Error()
+	}
 	if err := m.Objects.GetRecentFailure(); err != nil {
 		description.ObjectStoreFailure = err.Error()
 	}

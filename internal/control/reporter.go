@@ -93,7 +93,9 @@ func (r *reporter) exchangeReport() (bool, error) {
 	response, err := router.CallRange(r.Router, sendReport, keyspace.SystemKey, reportRequest{
 		NodeID: r.NodeID, Address: r.Address, Zone: r.Zone, Load: load, Ranges: changes, ClusterVersion: version.Cluster,
 		SystemVersion: r.Host.GetSystemState().Version, IsStateAwaited: r.isStateAwaited.Swap(false),
+		ProcessID: r.routes.streamID,
 	}, now.Add(reportTimeout))
+	r.readiness.recordReport(response.Redundancy, err)
 	if err != nil {
 		return false, err
 	}

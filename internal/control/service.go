@@ -13,9 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/version"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -24,7 +21,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 const (
@@ -43,6 +42,9 @@ type service struct {
 	reporter *reporter
 	routes   *routeReplicator
 
+	readiness       *Readiness
+	listDivergences func() []nodeapi.Divergence
+
 	mutex sync.Mutex
 	// coordinator is that of the last term in which this node led the system range.
 	coordinator *coordinator
@@ -55,7 +57,7 @@ type metrics struct {
 }
 
 // Start registers the package's methods and starts its tasks.
-func Start(services *nodeapi.Services) {
+func Start(services *nodeapi.Services, listDivergences func() []nodeapi.Divergence) *Readiness {
 	factory := promauto.With(services.Metrics)
 	s := &service{Services: services, metrics: metrics{
 		operations: factory.NewCounterVec(prometheus.CounterOpts{
@@ -69,11 +71,13 @@ func Start(services *nodeapi.Services) {
 		}),
 	}}
 	s.monitor, s.reporter, s.routes = newMonitor(s), newReporter(s), newRouteReplicator(s)
+	s.readiness, s.listDivergences = newReadiness(), listDivergences
 	s.registerMethods()
 	s.Scheduler.Go(s.monitor.runLoop)
 	s.Scheduler.Go(s.reporter.runLoop)
 	s.Scheduler.Go(s.routes.runLoop)
 	s.Scheduler.Go(s.confirmBucket)
+	return s.readiness
 }
 
 func (s *service) registerMethods() {

@@ -12,13 +12,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
-// IsServing reports whether the node has caught up, and is neither shutting down nor waiting for a stalled or unconfirmed disk.
-// A rolling restart that moved on before the confirmation would stop the peer that has to give it.
-func (m *Manager) IsServing() bool {
-	health := m.getHealth()
-	return !health.IsLeaving && !health.IsDiskStalled && m.peers.IsConfirmed(nil) && m.isCaughtUp.Load()
-}
-
 // runWithData calls action under the worker's mutex if the node has a replica of the range with data, and reports whether it did.
 func (m *Manager) runWithData(rangeID keyspace.RangeID, action func(s *slot)) (hasRun bool) {
 	w := m.getWorker(rangeID)

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -27,6 +29,32 @@ type replicaLag struct {
 // listLagsMethod returns the ranges that the receiver leads and in which the given node is behind.
 var listLagsMethod = kv.Method[keyspace.NodeID, []replicaLag]{Name: "node.list_lags", IsReadOnly: true}
 
+// CheckServing fails unless the node has caught up, can vote, reaches half of its peers and is not shutting down.
+func (m *Manager) CheckServing() error {
+	peerIDs := m.listPeerIDs()
+	nodeCount, silentCount := len(peerIDs)+1, len(slices.DeleteFunc(peerIDs, m.IsNodeAlive))
+	switch health := m.getHealth(); {
+	case health.IsLeaving:
+		return errors.New("the node is stopping")
+	case health.IsDiskStalled:
+		return errors.New("the disk is stalled")
+	case !m.peers.IsConfirmed(nil):
+		// A rolling restart that moved on would stop the peer that has to give the confirmation.
+		return errors.New("the disk is not confirmed")
+	case !m.isCaughtUp.Load():
+		return errors.New("the node is catching up")
+	case 2*silentCount > nodeCount:
+		return fmt.Errorf("%d of the %d nodes that share its ranges do not answer", silentCount, nodeCount)
+	}
+	return nil
+}
+
+func (m *Manager) listPeerIDs() []keyspace.NodeID {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Sorted(maps.Keys(m.peerCounts))
+}
+
 func (m *Manager) listLags(nodeID keyspace.NodeID) (lags []replicaLag, _ error) {
 	m.visitSlots(func(s *slot) {
 		if !s.replica.IsLeader() {
@@ -46,10 +74,7 @@ func (m *Manager) listLags(nodeID keyspace.NodeID) (lags []replicaLag, _ error) 
 // awaitCatchUp sets isCaughtUp once the node holds what its ranges committed while it was down. Until then, stopping one of
 // its peers can leave a range without a majority for longer than the deduplication window, which ends writes as unknown.
 func (m *Manager) awaitCatchUp() {
-	startTime := m.Scheduler.Now()
-	m.mutex.Lock()
-	peerIDs := slices.Sorted(maps.Keys(m.peerCounts))
-	m.mutex.Unlock()
+	startTime, peerIDs := m.Scheduler.Now(), m.listPeerIDs()
 	for len(peerIDs) > 0 && !m.peers.IsConfirmed(nil) {
 		m.Scheduler.Sleep(lagPollInterval)
 	}

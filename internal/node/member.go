@@ -11,6 +11,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/cold"
 	"github.com/curlew-grid/tierkv/internal/control"
+	"github.com/curlew-grid/tierkv/internal/discovery"
+	"github.com/curlew-grid/tierkv/internal/divergence"
 	"github.com/curlew-grid/tierkv/internal/explain"
 	"github.com/curlew-grid/tierkv/internal/gc"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -40,6 +42,8 @@ type member struct {
 	requests *telemetry.RequestRecorder
 
 	stateSync *statesync.Service
+	readiness *control.Readiness
+	discovery *discovery.Service
 }
 
 // systemCache holds the newest system state that the node has seen, so that it can work and restart without the system range.
@@ -136,7 +140,10 @@ func (n *Node) startServices(m *member) error {
 	gc.Start(services)
 	verify.Start(services)
 	backup.Start(services, n.config.MemoryLimit)
-	control.Start(services)
+	m.readiness = control.Start(services, divergence.Start(services).ListFindings)
+	m.discovery = discovery.Start(services, discovery.Options{
+		JoinAddresses: n.config.Join, IsSystemReachable: m.readiness.IsSystemReachable, OnChange: m.changed.Notify,
+	})
 	m.stateSync = statesync.Start(services)
 	explain.Start(services, coldReader)
 	m.requests = telemetry.Start(services)
@@ -159,7 +166,7 @@ func (n *Node) saveRecord(key string, value []byte) error {
 func (n *Node) followSystemState(m *member, saved *system.State) {
 	for {
 		state := m.GetSystemState()
-		m.GetPeers().SetAddresses(state.GetAddresses())
+		m.GetPeers().SetAddresses(m.discovery.GetAddresses(state))
 		if state != saved && n.saveRecord(systemKey, codec.Marshal(state)) != nil {
 			return
 		}

@@ -175,12 +175,6 @@ func (n *Node) GetUsers() (access.Users, system.Version) {
 	return nil, 0
 }
 
-// IsReady reports whether the node belongs to a cluster, has a confirmed disk (I11), has caught up since its start, and is neither stalled nor shutting down.
-func (n *Node) IsReady() bool {
-	m := n.member.Load()
-	return m != nil && m.IsServing()
-}
-
 // HandOverLeadership prepares for a shutdown that no client notices.
 func (n *Node) HandOverLeadership(deadline time.Time) {
 	if m := n.member.Load(); m != nil {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -129,6 +130,17 @@ func TestHealthFollowsReadiness(t *testing.T) {
 	}
 }
 
+type servingProbes struct{ isReady bool }
+
+func (servingProbes) CheckServing() error { return nil }
+
+func (p servingProbes) CheckReady() error {
+	if !p.isReady {
+		return errors.New("a node is down")
+	}
+	return nil
+}
+
 func TestHTTPEndpoints(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: "tierkv_test_total"}).Inc()
@@ -144,13 +156,15 @@ func TestHTTPEndpoints(t *testing.T) {
 		{"/metrics", false, http.StatusOK, "tierkv_test_total 1"},
 		{"/healthz", false, http.StatusOK, "ok"},
 		{"/readyz", false, http.StatusServiceUnavailable, "not ready"},
+		{"/readyz?scope=node", false, http.StatusOK, "ok"},
+		{"/readyz?scope=other", true, http.StatusBadRequest, "node or cluster"},
 		{"/readyz", true, http.StatusOK, "ok"},
 		{"/debug/pprof/goroutine?debug=1", false, http.StatusOK, "goroutine profile"},
 		{"/debug/pprof/cmdline", false, http.StatusNotFound, ""},
 		{"/missing", false, http.StatusNotFound, ""},
 	} {
 		recorder := httptest.NewRecorder()
-		NewHTTP(registry, func() bool { return test.isReady }, statusPage).Handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, test.path, nil))
+		NewHTTP(registry, servingProbes{test.isReady}, statusPage).Handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, test.path, nil))
 		if recorder.Code != test.code || !strings.Contains(recorder.Body.String(), test.content) {
 			t.Errorf("%s returned %d and %q, expected %d and %q", test.path, recorder.Code, recorder.Body, test.code, test.content)
 		}

@@ -1,0 +1,52 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+)
+
+// Readiness is what a node knows from its reports about the rest of the cluster. It is thread-safe.
+type Readiness struct {
+	mutex    sync.Mutex
+	obstacle error
+	// wasRedundant stays set, so that the failure of one node does not take all others out of a load balancer.
+	wasRedundant      bool
+	isSystemReachable bool
+}
+
+func newReadiness() *Readiness {
+	return &Readiness{obstacle: errors.New("the system leader is waiting for the nodes' reports")}
+}
+
+// CheckCluster fails unless every range has a majority, and has had all its replicas since this process started.
+func (r *Readiness) CheckCluster() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.obstacle
+}
+
+// IsSystemReachable reports whether the last report succeeded.
+func (r *Readiness) IsSystemReachable() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isSystemReachable
+}
+
+// recordReport takes the outcome of a report. verdict is nil if the coordinator has none yet.
+func (r *Readiness) recordReport(verdict *redundancy, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isSystemReachable = err == nil
+	switch {
+	case err != nil:
+		r.obstacle = errors.New("the system range does not answer")
+	case verdict == nil:
+	case verdict.UnavailableCount > 0:
+		r.obstacle = fmt.Errorf("%d ranges have no majority", verdict.UnavailableCount)
+	case verdict.Obstacle != "" && !r.wasRedundant:
+		r.obstacle = errors.New(verdict.Obstacle)
+	default:
+		r.obstacle, r.wasRedundant = nil, true
+	}
+}
