@@ -22,6 +22,24 @@ func (w retentionWindow) isExpired(createdAt int64) bool {
 	return createdAt <= w.start || createdAt > w.end
 }
 
+// leaderAgeShift makes a full disk keep a leader's uploaded tables four times as long as a follower's. Only leaders
+// serve reads, and a follower needs just the recent data in order to take over (journal/eviction.md).
+const leaderAgeShift = 2
+
+// retentionWindows holds the window of followers, and that of all other replicas.
+type retentionWindows struct{ follower, leader retentionWindow }
+
+func (s *slot) isFollower() bool {
+	return s.route.Leader != 0 && s.route.Leader != s.worker.manager.NodeID
+}
+
+func (w retentionWindows) selectWindow(s *slot) retentionWindow {
+	if s.isFollower() {
+		return w.follower
+	}
+	return w.leader
+}
+
 // countExpired returns how many of the oldest references state allows to be evicted and were created outside window.
 func countExpired(references []engine.Reference, state *rangestate.State, window retentionWindow) int {
 	if len(references) == 0 || !window.isExpired(references[len(references)-1].CreatedAt) {
@@ -47,12 +65,13 @@ func (m *Manager) runEvictor() {
 		// Evicted tables count as stored until the file system has freed them, which can take seconds.
 		use := m.measureDiskUse()
 		use.storedBytes -= m.engine.GetReleasedBytes()
-		if byteCount := m.getEvictionTarget(use); byteCount > 0 {
-			window.start = max(window.start, m.findEvictionCutoff(byteCount))
+		windows := retentionWindows{window, window}
+		if byteCount := m.getEvictionTarget(use); byteCount > 0 && usage.evictableSince != math.MaxInt64 {
+			windows, hasExpired = m.narrowWindow(window, now, byteCount), true
 		}
 		var evictedBytes int64
-		if hasExpired || usage.evictableSince <= window.start {
-			evictedBytes, _ = m.evictTables(window, func(s *slot) bool { return s.usage.hasExpired(window) })
+		if hasExpired {
+			evictedBytes, _ = m.evictTables(windows, func(s *slot) bool { return s.usage.hasExpired(windows.selectWindow(s)) })
 		}
 		m.budget.backlogBytes.Store(usage.backlogBytes)
 		m.pendingBytes.Store(usage.pendingBytes)
@@ -65,35 +84,42 @@ func (m *Manager) runEvictor() {
 	}
 }
 
-// findEvictionCutoff returns the creation time up to which evictable tables hold byteCount bytes.
-func (m *Manager) findEvictionCutoff(byteCount int64) int64 {
+// narrowWindow returns the parts of window outside which evictable tables hold byteCount bytes.
+func (m *Manager) narrowWindow(window retentionWindow, now, byteCount int64) retentionWindows {
 	// The tables of one flush share their creation time.
-	bytesByTime := map[int64]int64{}
+	bytesByAge := map[int64]int64{}
 	m.visitSelectedSlots(func(s *slot) bool { return s.usage.evictableSince != math.MaxInt64 }, func(s *slot) {
 		references := s.replica.GetHot().Version.GetReferences()
 		// A table goes only with all older ones, whose creation times may be later if they came from another clock.
 		createdAt := int64(math.MinInt64)
 		for _, reference := range slices.Backward(references[len(references)-countExpired(references, s.replica.GetState(), retentionWindow{}):]) {
 			createdAt = max(createdAt, reference.CreatedAt)
-			bytesByTime[createdAt] += reference.Bytes
+			age := now - createdAt
+			if !s.isFollower() {
+				age >>= leaderAgeShift
+			}
+			bytesByAge[age] += reference.Bytes
 		}
 	})
-	for _, createdAt := range slices.Sorted(maps.Keys(bytesByTime)) {
-		if byteCount -= bytesByTime[createdAt]; byteCount <= 0 {
-			return createdAt
+	for _, age := range slices.Backward(slices.Sorted(maps.Keys(bytesByAge))) {
+		if byteCount -= bytesByAge[age]; byteCount <= 0 {
+			return retentionWindows{
+				follower: retentionWindow{max(window.start, now-age), window.end},
+				leader:   retentionWindow{max(window.start, now-age<<leaderAgeShift), window.end},
+			}
 		}
 	}
-	return math.MaxInt64
+	return retentionWindows{}
 }
 
-// evictTables evicts the tables outside window in the replicas that have data and that isSelected accepts.
-func (m *Manager) evictTables(window retentionWindow, isSelected func(s *slot) bool) (evictedBytes int64, hasReachedAll bool) {
+// evictTables evicts the tables outside windows in the replicas that have data and that isSelected accepts.
+func (m *Manager) evictTables(windows retentionWindows, isSelected func(s *slot) bool) (evictedBytes int64, hasReachedAll bool) {
 	var slots, staleSlots []*slot
 	m.visitSelectedSlots(isSelected, func(s *slot) {
 		if s.replica.GetState() == nil {
 			return
 		}
-		references := s.replica.GetHot().Version.GetReferences()
+		references, window := s.replica.GetHot().Version.GetReferences(), windows.selectWindow(s)
 		if count := countExpired(references, s.replica.GetState(), window); count > 0 {
 			slots = append(slots, s)
 			// Only the durable state counts (I2), so an upload that no checkpoint records yet needs one first.
@@ -107,7 +133,7 @@ func (m *Manager) evictTables(window retentionWindow, isSelected func(s *slot) b
 		hasReachedAll = m.tryFlush(chunk) && hasReachedAll
 	}
 	busy := m.editHotLists(slots, func(s *slot, record *hotRecord) bool {
-		count := countExpired(record.References, s.durableState, window)
+		count := countExpired(record.References, s.durableState, windows.selectWindow(s))
 		evictedBytes += record.dropOldest(count)
 		return count > 0
 	})
@@ -140,7 +166,7 @@ func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
 		return kv.Empty{}, err
 	}
 	isEvicted := func() bool {
-		_, hasReachedAll := m.evictTables(retentionWindow{}, isSelected)
+		_, hasReachedAll := m.evictTables(retentionWindows{}, isSelected)
 		return hasReachedAll
 	}
 	if !m.waitUntil(evictTimeout, isEvicted) {

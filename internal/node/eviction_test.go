@@ -1,0 +1,44 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+)
+
+func TestFullDiskKeepsMoreOfTheRangesThatItLeads(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		for _, member := range c.Nodes {
+			c.KillNode(member)
+			member.DiskLimit = 8 * mebibyte
+			c.StartNode(member)
+		}
+		prefixes := []keyspace.Key{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"}
+		c.SplitAt(prefixes[1:]...)
+		c.Sleep(time.Minute)
+		for round := range 32 {
+			for _, prefix := range prefixes {
+				c.PutValue(drawRandomValue(c, 32<<10), fmt.Sprint(string(prefix), round))
+			}
+			c.TierAll()
+			c.Sleep(time.Second)
+		}
+		var leaderBytes, followerBytes int64
+		for _, member := range c.Nodes {
+			for _, replica := range member.Node.GetHost().ListReplicas() {
+				if replica.IsLeader {
+					leaderBytes += replica.HotBytes
+				} else {
+					followerBytes += replica.HotBytes / 2
+				}
+			}
+		}
+		if leaderBytes < 3*followerBytes || leaderBytes > 6*followerBytes {
+			t.Errorf("leaders hold %d hot bytes and a set of followers %d, expected about four to one", leaderBytes, followerBytes)
+		}
+		c.RequireContents()
+	})
+}
