@@ -36,9 +36,11 @@ const (
 )
 
 const (
-	// unappliedCopyCount is how many copies of a write can reach the disk before it is applied: the WAL, its table, and the log tails of
-	// four checkpoints, since each split or flush writes the tail again before the checkpoint store has compacted the earlier ones.
-	unappliedCopyCount = 6
+	// unappliedCopyCount is how many further copies of an entry in the WAL can reach the disk before one is freed:
+	// its table, and the record that moves it out of an old segment.
+	unappliedCopyCount = 2
+	// tailDivisor gives the share of its smallest member's disk limit up to which a range pipelines entries.
+	tailDivisor = 16
 	// unsharedShift sets the fraction of the disk limit that a worker may admit before it tells the others.
 	unsharedShift = 14
 	// uploadSlackBytes is the room that a small disk keeps for the writes that arrive while an upload starts and runs.
@@ -60,8 +62,8 @@ const (
 type budget struct {
 	diskLimit     atomic.Int64
 	memtableBytes atomic.Int64
-	// unappliedBytes is the entries between admission and apply.
-	unappliedBytes atomic.Int64
+	// admittedBytes is the entries between admission and the WAL, and unappliedBytes those between the WAL and apply.
+	admittedBytes, unappliedBytes atomic.Int64
 	// callBytes sums the workers' calls in progress as of their last batches.
 	callBytes atomic.Int64
 	// reservedBytes is the disk space promised to snapshots and compactions in progress.
@@ -70,6 +72,8 @@ type budget struct {
 	logAndFileBytes atomic.Int64
 	// The evictor measures backlogBytes, which is not uploaded, and evictableBytes.
 	backlogBytes, evictableBytes atomic.Int64
+	// expiredSequence ends the last WAL segment that the flusher had to free.
+	expiredSequence atomic.Uint64
 	// retiredBytes is what earlier nodes left in the data directory.
 	retiredBytes atomic.Int64
 	// These record shortages that the sums do not show: a write that found the disk full, and snapshots that did not fit.
@@ -100,7 +104,8 @@ func (b *budget) getMemoryState() memoryState { return memoryState(b.memoryState
 func (b *budget) getDiskShare(percent int64) int64 { return b.diskLimit.Load() * percent / 100 }
 
 func (b *budget) getPeakBytes() int64 {
-	return b.logAndFileBytes.Load() + b.memtableBytes.Load() + b.reservedBytes.Load() + unappliedCopyCount*b.unappliedBytes.Load()
+	return b.logAndFileBytes.Load() + b.memtableBytes.Load() + b.reservedBytes.Load() + unappliedCopyCount*b.unappliedBytes.Load() +
+		(unappliedCopyCount+1)*b.admittedBytes.Load()
 }
 
 func (m *Manager) getMemtableBudget() int64 {
@@ -127,7 +132,10 @@ func (m *Manager) getWALBudget() int64 {
 	return min(2*m.getMemtableBudget(), b.diskLimit.Load()/8)
 }
 
-func (m *Manager) isWALOverBudget() bool { return m.log.GetClosedBytes() > m.getWALBudget() }
+// isWALOverBudget allows for the unapplied entries, which a flush could only move.
+func (m *Manager) isWALOverBudget() bool {
+	return m.log.GetClosedBytes() > m.getWALBudget()+2*m.budget.unappliedBytes.Load()
+}
 
 // GetCacheLimit implements nodeapi.Host.
 func (m *Manager) GetCacheLimit() (blockBytes, metadataBytes int64) {
@@ -198,9 +206,9 @@ func (m *Manager) releaseDisk(byteCount int64) { m.budget.reservedBytes.Add(-byt
 // One batch of events can be larger than the whole disk.
 func (w *worker) admitWrites(byteCount, percent int64) bool {
 	b := &w.manager.budget
-	peakBytes := b.getPeakBytes() + unappliedCopyCount*w.unsharedBytes
+	peakBytes := b.getPeakBytes() + (unappliedCopyCount+1)*w.unsharedBytes
 	// Without the cap, the largest value would never fit a disk of a few dozen MiB, and a range that needs that disk would stop.
-	neededBytes := min(unappliedCopyCount*byteCount, b.diskLimit.Load()/3)
+	neededBytes := min((unappliedCopyCount+1)*byteCount, b.diskLimit.Load()/3)
 	if peakBytes >= b.getDiskShare(percent) || peakBytes+neededBytes > b.getDiskShare(dropPercent) {
 		b.refusedBytes.Store(neededBytes)
 		b.refusedWrite.markNow()
@@ -209,21 +217,43 @@ func (w *worker) admitWrites(byteCount, percent int64) bool {
 	w.admittedBytes += byteCount
 	// Updating the sum that all workers share costs more than a small write.
 	if w.unsharedBytes += byteCount; w.unsharedBytes > b.diskLimit.Load()>>unsharedShift {
-		b.unappliedBytes.Add(w.unsharedBytes)
+		b.admittedBytes.Add(w.unsharedBytes)
 		w.unsharedBytes = 0
 	}
 	return true
 }
 
-// settleAdmissions replaces the bytes that were admitted since the last call by the growth of the replicas' unapplied logs.
-func (w *worker) settleAdmissions() {
-	if delta := w.logGrowth - (w.admittedBytes - w.unsharedBytes); delta != 0 {
-		w.manager.budget.unappliedBytes.Add(delta)
-	}
+// settleAdmissions replaces the bytes that a batch admitted by its WAL record and the growth of the unapplied logs.
+func (w *worker) settleAdmissions(recordBytes int64) {
+	b := &w.manager.budget
+	b.logAndFileBytes.Add(recordBytes)
+	b.unappliedBytes.Add(w.logGrowth)
+	b.admittedBytes.Add(w.unsharedBytes - w.admittedBytes)
+	w.logGrowth, w.admittedBytes, w.unsharedBytes = 0, 0, 0
+}
+
+func (w *worker) publishCallBytes() {
 	if delta := w.callBytes - w.publishedCallBytes; delta != 0 {
 		w.manager.budget.callBytes.Add(delta)
+		w.publishedCallBytes = w.callBytes
 	}
-	w.logGrowth, w.admittedBytes, w.unsharedBytes, w.publishedCallBytes = 0, 0, 0, w.callBytes
+}
+
+// canMembersStoreTail bounds the uncommitted entries by the smallest member's disk. After a change of leader they
+// commit only all together, so a voter without space for all would stop the range. One entry is always allowed,
+// so that ranges that cannot commit do not stop the others.
+func (s *slot) canMembersStoreTail() bool {
+	if !s.replica.HasUnappliedEntries() {
+		return true
+	}
+	b := &s.worker.manager.budget
+	tailBytes := b.unappliedBytes.Load() + b.admittedBytes.Load()
+	for _, member := range s.replica.GetMembers() {
+		if limit := s.worker.getNodeView(member.NodeID).diskLimit; limit != 0 && tailBytes > limit/tailDivisor {
+			return false
+		}
+	}
+	return true
 }
 
 // measureLogGrowth returns the change of the replica's unapplied bytes since the last call.
@@ -295,7 +325,7 @@ func (m *Manager) getEvictionTarget(use diskUse) (byteCount int64) {
 }
 
 func (m *Manager) getHealth() peer.Health {
-	return peer.Health{IsDiskStalled: m.isDiskStalled.Load(), Disk: peer.DiskState(m.budget.diskState.Load()), IsLeaving: m.isLeaving.Load(), IsBacklogged: m.isBacklogged()}
+	return peer.Health{IsDiskStalled: m.isDiskStalled.Load(), Disk: peer.DiskState(m.budget.diskState.Load()), IsLeaving: m.isLeaving.Load(), IsBacklogged: m.isBacklogged(), DiskLimit: m.budget.diskLimit.Load()}
 }
 
 func (m *Manager) getNodeHealth(nodeID keyspace.NodeID) peer.Health {

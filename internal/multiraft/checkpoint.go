@@ -24,7 +24,8 @@ type checkpointJob struct {
 	slot       *slot
 	checkpoint replica.Checkpoint
 	view       replica.View
-	sequence   wal.Sequence
+	// sequence is the last WAL record that the checkpoint includes, and tailSequence the result of locateTail.
+	sequence, tailSequence wal.Sequence
 	// hot starts as the current list; writeMemtables and boundary changes replace it.
 	hot           hotRecord
 	hasNewHot     bool
@@ -36,10 +37,12 @@ type checkpointJob struct {
 // beginCheckpoint captures the replica under its worker's mutex. Between two batches, everything that it persisted is at or before the worker's last sequence.
 func (s *slot) beginCheckpoint() *checkpointJob {
 	capture := s.replica.BeginCheckpoint()
+	tailSequence := s.locateTail(&capture.Checkpoint)
 	s.recentSequence = 0
 	return &checkpointJob{
 		slot: s, checkpoint: capture.Checkpoint, view: capture.View, sequence: s.worker.lastSequence, previousState: s.durableState,
 		hot: newHotRecord(capture.View.Hot, capture.View.EvictedGeneration), hasNewHot: s.replica.HasUnsavedDeletions(),
+		tailSequence: tailSequence,
 	}
 }
 
@@ -51,6 +54,9 @@ func (j *checkpointJob) setReferences(references []engine.Reference) {
 func (j *checkpointJob) markDurable() replica.HotTier {
 	s := j.slot
 	s.durableState, s.durableIndex, s.oldestSequence = j.checkpoint.State, j.checkpoint.Applied.Index, s.recentSequence
+	if len(j.checkpoint.Entries) > 0 {
+		s.oldestSequence = j.tailSequence
+	}
 	s.mayNeedCompaction = s.mayNeedCompaction || j.hasNewHot
 	s.mayHaveEmptyReferences = s.mayHaveEmptyReferences || j.hasNewHot
 	if hot := j.preparedHot; hot.Version != nil {
@@ -116,7 +122,11 @@ func (m *Manager) commitCheckpoints(jobs []*checkpointJob, changes ...checkpoint
 		// If the WAL lost a sequence that a checkpoint names, it would reuse it for a record that recovery then skips.
 		m.haltOnError("sync the WAL", m.log.WaitSynced(job.sequence))
 		saved := &job.checkpoint
-		changes = append(changes, encodeChange(buffer, raftPrefix, saved.RangeID, newRaftRecord(saved, job.sequence)))
+		record := newRaftRecord(saved, job.sequence)
+		if len(saved.Entries) > 0 {
+			record.TailSequence, record.TailLength = job.tailSequence, uint32(len(saved.Entries))
+		}
+		changes = append(changes, encodeChange(buffer, raftPrefix, saved.RangeID, record))
 		if saved.State != job.previousState {
 			changes = append(changes, encodeChange(buffer, statePrefix, saved.RangeID, saved.State))
 		}

@@ -54,6 +54,7 @@ func (m *Manager) listDueFlushes() []flushCandidate {
 	var forcedSequence wal.Sequence
 	if m.isWALOverBudget() {
 		forcedSequence, _ = m.log.GetOldestSegmentEnd()
+		m.budget.expiredSequence.Store(uint64(forcedSequence))
 	}
 	idleSince := getPastStamp(m.Scheduler, m.Tuning.IdleFlushAge)
 	return m.listFlushCandidates(func(s *slot) bool {

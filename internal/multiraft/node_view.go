@@ -10,6 +10,8 @@ type nodeView struct {
 	nodeID   keyspace.NodeID
 	isAlive  bool
 	headroom replica.Headroom
+	// diskLimit is zero until the node has reported it.
+	diskLimit int64
 }
 
 // refreshView starts a hold of the worker's mutex.
@@ -22,6 +24,7 @@ func (w *worker) getNodeView(nodeID keyspace.NodeID) nodeView {
 		}
 	}
 	view := nodeView{nodeID: nodeID, isAlive: w.manager.IsNodeAlive(nodeID), headroom: w.manager.getHeadroom(nodeID)}
+	view.diskLimit = w.manager.getNodeHealth(nodeID).DiskLimit
 	w.nodeViews = append(w.nodeViews, view)
 	return view
 }

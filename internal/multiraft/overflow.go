@@ -17,7 +17,7 @@ import (
 // maxOverflowSnapshotCount bounds the tables in memory, and the senders' permits that an outage of the bucket can occupy.
 const maxOverflowSnapshotCount = 2
 
-// overflowMovePercent is the share of the disk limit that one move frees: the space for a leader's entries in flight, which is 6/64.
+// overflowMovePercent is the share of the disk limit that one move frees. It covers a leader's entries in flight.
 const overflowMovePercent = 10
 
 // receiveIntoOverflow installs the tables of hot without storing them on the disk.

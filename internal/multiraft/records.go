@@ -33,11 +33,15 @@ const mergedTombstone keyspace.ReplicaID = math.MaxUint32
 type raftRecord struct {
 	ReplicaID keyspace.ReplicaID `cbor:"1,keyasint"`
 	// Sequence is the last WAL record that the checkpoint includes.
-	Sequence      wal.Sequence        `cbor:"2,keyasint"`
-	HardState     consensus.HardState `cbor:"3,keyasint"`
-	Applied       consensus.Position  `cbor:"4,keyasint"`
-	Entries       []byte              `cbor:"5,keyasint"`
-	Deduplication []byte              `cbor:"6,keyasint,omitempty"`
+	Sequence  wal.Sequence        `cbor:"2,keyasint"`
+	HardState consensus.HardState `cbor:"3,keyasint"`
+	Applied   consensus.Position  `cbor:"4,keyasint"`
+	// Entries is the log's tail in version 1 of the data directory.
+	Entries       []byte `cbor:"5,keyasint,omitempty"`
+	Deduplication []byte `cbor:"6,keyasint,omitempty"`
+	// The WAL records from TailSequence to Sequence hold the TailLength entries after Applied.
+	TailSequence wal.Sequence `cbor:"7,keyasint,omitempty"`
+	TailLength   uint32       `cbor:"8,keyasint,omitempty"`
 }
 
 type hotRecord struct {
@@ -72,7 +76,7 @@ func encodeChange(buffer *bytes.Buffer, prefix string, rangeID keyspace.RangeID,
 func newRaftRecord(saved *replica.Checkpoint, sequence wal.Sequence) *raftRecord {
 	return &raftRecord{
 		ReplicaID: saved.ReplicaID, Sequence: sequence, HardState: saved.HardState, Applied: saved.Applied,
-		Entries: consensus.AppendEntries(nil, saved.Entries), Deduplication: saved.Deduplication,
+		Deduplication: saved.Deduplication,
 	}
 }
 

@@ -24,6 +24,9 @@ type recoveredReplica struct {
 	hot        hotRecord
 	// sequence is the last WAL record that the stored checkpoint includes; oldestSequence is the first that was replayed onto it.
 	sequence, oldestSequence wal.Sequence
+	tail                     tailReplay
+	// hasStoredTail is set if the checkpoint itself holds entries, which the WAL may lack.
+	hasStoredTail bool
 }
 
 type recovery struct {
@@ -54,6 +57,9 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	rangeIDs := slices.Sorted(maps.Keys(recovered.replicas))
 	hotLists := make([][]engine.Reference, len(rangeIDs))
 	for i, rangeID := range rangeIDs {
+		if err := recovered.replicas[rangeID].tail.checkComplete(); err != nil {
+			return nil, fmt.Errorf("range %d: %w", rangeID, err)
+		}
 		hotLists[i] = recovered.replicas[rangeID].hot.References
 	}
 	var versions []*engine.Version
@@ -117,6 +123,9 @@ func (m *Manager) restoreReplica(recovered *recoveredReplica, version *engine.Ve
 		version = version.AttachDeletions(recovered.hot.Deletions)
 		s := w.addSlot(recovered.checkpoint, replica.HotTier{Version: version, EvictedGeneration: recovered.hot.EvictedGeneration})
 		s.oldestSequence, s.recentSequence = recovered.oldestSequence, recovered.oldestSequence
+		if appliedIndex := recovered.checkpoint.Applied.Index; !recovered.hasStoredTail {
+			s.tail.addMark(tailMark{appliedIndex + 1, recovered.oldestSequence}, appliedIndex)
+		}
 		if state := recovered.checkpoint.State; state != nil {
 			m.spans.replaceSpans(nil, spanEntry{span: state.Descriptor.Span, slot: s})
 		}
@@ -166,8 +175,14 @@ func (r *recovery) loadRecord(prefix string, rangeID keyspace.RangeID, value []b
 		}
 		recovered, reader := r.ensureReplica(rangeID), codec.NewReader(record.Entries)
 		saved := recovered.checkpoint
-		recovered.sequence, saved.Entries = record.Sequence, consensus.ReadEntries(&reader, nil)
+		if recovered.sequence = record.Sequence; reader.HasMore() {
+			saved.Entries = consensus.ReadEntries(&reader, nil)
+		}
 		saved.ReplicaID, saved.HardState, saved.Applied, saved.Deduplication = record.ReplicaID, record.HardState, record.Applied, record.Deduplication
+		recovered.hasStoredTail, recovered.tail = len(saved.Entries) > 0, tailReplay{
+			sequence: record.TailSequence, hardState: record.HardState, appliedIndex: record.Applied.Index,
+			foundIndex: record.Applied.Index, endIndex: record.Applied.Index + keyspace.LogIndex(record.TailLength),
+		}
 		return reader.GetError()
 	default:
 		return fmt.Errorf("%w: unknown record type", codec.ErrCorrupt)

@@ -56,12 +56,14 @@ func (p *parallelReplay) addRecord(sequence wal.Sequence, record []byte) error {
 		if err != nil {
 			return err
 		}
-		target, keptCount := p.findTarget(&update, sequence), len(batch.entries)
-		if batch.entries = update.entries; target == nil {
-			batch.entries = batch.entries[:keptCount]
+		entries := update.entries
+		update.entries = slices.Clip(entries[len(batch.entries):])
+		target := p.findTarget(&update, sequence)
+		if target == nil {
+			batch.entries = entries[:len(batch.entries)]
 			continue
 		}
-		update.entries = slices.Clip(update.entries[keptCount:])
+		batch.entries = entries
 		shard := &batch.shards[uint64(update.rangeID)%uint64(len(batch.shards))]
 		*shard = append(*shard, replayedUpdate{logUpdate: update, sequence: sequence, target: target})
 	}
@@ -71,10 +73,13 @@ func (p *parallelReplay) addRecord(sequence wal.Sequence, record []byte) error {
 	return p.startStoring()
 }
 
-// findTarget returns the checkpoint that lacks the update, or nil.
+// findTarget returns the checkpoint that lacks the update, or nil. It drops the part that the checkpoint has.
 func (r *recovery) findTarget(update *logUpdate, sequence wal.Sequence) *replica.Checkpoint {
 	recovered := r.replicas[update.rangeID]
-	if recovered != nil && sequence <= recovered.sequence || update.replicaID < r.tombstones[update.rangeID] {
+	if update.replicaID < r.tombstones[update.rangeID] {
+		return nil
+	}
+	if recovered != nil && sequence <= recovered.sequence && !recovered.tail.clipUpdate(update, sequence) {
 		return nil
 	}
 	if recovered == nil {

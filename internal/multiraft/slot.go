@@ -31,6 +31,7 @@ type slot struct {
 	// oldestSequence is at most the first WAL record that the durable checkpoint lacks, and recentSequence at most the first
 	// that the latest capture lacks. Zero means none.
 	oldestSequence, recentSequence wal.Sequence
+	tail                           tailLocator
 	lastPersistStamp               kv.Stamp
 	// unappliedBytes and memtableBytes are the replica's shares of the budget's fields of those names.
 	unappliedBytes, memtableBytes int64
@@ -171,7 +172,7 @@ func (s *slot) GetRequiredVoterCount() int {
 }
 
 func (s *slot) AdmitProposal(byteCount int64) bool {
-	return s.worker.admitWrites(byteCount, throttlePercent)
+	return s.canMembersStoreTail() && s.worker.admitWrites(byteCount, throttlePercent)
 }
 
 func (s *slot) AdmitAppend(byteCount int64) bool {
@@ -190,6 +191,9 @@ func (s *slot) Persist(hardState consensus.HardState, entries []consensus.Entry)
 	w := s.worker
 	w.record = appendLogUpdate(growForEntries(w.record, entries), logUpdate{rangeID: s.rangeID, replicaID: s.replica.GetID(), hardState: hardState, entries: entries})
 	s.oldestSequence, s.recentSequence = cmp.Or(s.oldestSequence, w.recordFloor), cmp.Or(s.recentSequence, w.recordFloor)
+	if len(entries) > 0 {
+		s.tail.addMark(tailMark{entries[0].Index, w.recordFloor}, s.replica.GetApplied().Index)
+	}
 	s.lastPersistStamp = w.getStamp()
 }
 

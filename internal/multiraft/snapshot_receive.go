@@ -212,11 +212,12 @@ func (s *slot) beginInstall(offer *snapshotOffer, hot hotRecord) (job *checkpoin
 		if err = r.CheckSnapshot(offer.Applied, offer.State); err != nil {
 			return
 		}
-		job = &checkpointJob{slot: s, sequence: s.worker.lastSequence, hot: hot, hasNewHot: true, checkpoint: replica.Checkpoint{
+		job = &checkpointJob{slot: s, hot: hot, hasNewHot: true, checkpoint: replica.Checkpoint{
 			RangeID: s.rangeID, ReplicaID: offer.To, State: offer.State, Applied: offer.Applied, Deduplication: offer.Deduplication,
 		}}
 		r.BeginSnapshotInstall(&job.checkpoint)
-		s.recentSequence = 0
+		job.tailSequence = s.locateTail(&job.checkpoint)
+		job.sequence, s.recentSequence = s.worker.lastSequence, 0
 	})
 	return job, err
 }

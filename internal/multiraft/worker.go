@@ -198,7 +198,7 @@ func (w *worker) processUncached() {
 // finishEvents follows each series of events.
 func (w *worker) finishEvents() {
 	w.processDirty()
-	w.settleAdmissions()
+	w.publishCallBytes()
 	w.notifyCompleters()
 }
 
@@ -209,6 +209,7 @@ func (w *worker) submitBatch() {
 	if hasWaiters {
 		w.awaitsSync.Store(true)
 	}
+	defer w.settleAdmissions(int64(len(w.record)))
 	if len(w.record) > 0 {
 		w.lastSequence = m.log.Append(w.record)
 		w.record = bytepool.Reset(w.record)

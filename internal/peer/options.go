@@ -44,6 +44,8 @@ type Health struct {
 	Disk          DiskState `cbor:"2,keyasint,omitempty"`
 	// IsLeaving is set while the node hands over its leaderships.
 	IsLeaving bool `cbor:"3,keyasint,omitempty"`
+	// DiskLimit bounds the uncommitted entries of the node's ranges.
+	DiskLimit int64 `cbor:"20,keyasint,omitempty"`
 	// IsBacklogged asks leaders to hold back the entries that can wait.
 	IsBacklogged bool `cbor:"4,keyasint,omitempty"`
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
 
-// Checkpoint is everything about a replica except its tables. It includes the unapplied log, so that it replaces all earlier WAL records.
+// Checkpoint is everything about a replica except its tables.
 type Checkpoint struct {
 	RangeID   keyspace.RangeID
 	ReplicaID keyspace.ReplicaID

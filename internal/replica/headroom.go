@@ -137,6 +137,14 @@ func (r *Replica) admitEntries(entries []consensus.Entry, commitIndex keyspace.L
 // GetUnappliedBytes returns the size of the entries that are in the log but not applied.
 func (r *Replica) GetUnappliedBytes() int64 { return r.unappliedBytes }
 
+// HasUnappliedEntries reports whether the log has, or is about to get, data after the applied entry.
+func (r *Replica) HasUnappliedEntries() bool {
+	return r.unappliedBytes > 0 || len(r.writes.proposals) > 0
+}
+
+// GetMembers returns the members as of the applied entry. The slice is valid until the next event.
+func (r *Replica) GetMembers() []keyspace.Replica { return r.group.GetMembers() }
+
 func sumDataBytes(entries []consensus.Entry) (byteCount int64) {
 	for i := range entries {
 		byteCount += int64(len(entries[i].Data))

@@ -1,0 +1,55 @@
+package multiraft
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
+	"github.com/curlew-grid/tierkv/internal/wal"
+)
+
+// recoverTail replays walRecords, which are indexed by sequence, and returns the terms of the checkpoint's tail.
+func recoverTail(t *testing.T, record raftRecord, walRecords [][]byte) (terms []keyspace.Term, err error) {
+	change := newChange(raftPrefix, testRangeID, record)
+	recovered, err := loadCheckpoints(map[string][]byte{change.Key: change.Value})
+	testcheck.RequireNoError(t, err)
+	for sequence, walRecord := range walRecords {
+		testcheck.RequireNoError(t, recovered.replayRecord(wal.Sequence(sequence), walRecord))
+	}
+	for _, entry := range recovered.replicas[testRangeID].checkpoint.Entries {
+		terms = append(terms, entry.Term)
+	}
+	return terms, recovered.replicas[testRangeID].tail.checkComplete()
+}
+
+func TestTailIsRecoveredAfterAnyAppendsAndConflicts(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		record, walRecords := raftRecord{ReplicaID: 2, Applied: consensus.Position{Index: 10}}, [][]byte{nil}
+		var locator tailLocator
+		var expected []keyspace.Term
+		for term := keyspace.Term(1); term < 20; term++ {
+			expected = expected[:min(len(expected), random.IntN(8))]
+			firstIndex := record.Applied.Index + keyspace.LogIndex(len(expected)) + 1
+			record.Sequence = wal.Sequence(len(walRecords))
+			walRecords = append(walRecords, encodeUpdate(2, term, firstIndex, firstIndex+1, firstIndex+2))
+			locator.addMark(tailMark{firstIndex, record.Sequence}, record.Applied.Index)
+			expected = append(expected, term, term, term)
+
+			appliedCount := random.IntN(len(expected))
+			record.Applied.Index, expected = record.Applied.Index+keyspace.LogIndex(appliedCount), expected[appliedCount:]
+			record.TailSequence, record.TailLength = locator.findStart(record.Applied.Index), uint32(len(expected))
+			if actual, err := recoverTail(t, record, walRecords); err != nil || !slices.Equal(actual, expected) {
+				t.Fatalf("seed %d recovered terms %v with error %v, expected %v", seed, actual, err, expected)
+			}
+		}
+		if _, err := recoverTail(t, record, nil); !errors.Is(err, codec.ErrCorrupt) {
+			t.Fatalf("recovery without the WAL returned %v, expected ErrCorrupt", err)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const tailPrefix = "tail/"
+
+// growLogTail offers the leader byteCount bytes of writes that cannot commit, since the first range's messages of
+// lostKind are lost until restoreMessages is called.
+func (c outageCluster) growLogTail(byteCount int, lostKind consensus.MessageKind) (restoreMessages func()) {
+	restoreMessages = c.AddFilter(func(m nodetest.RaftMessage) bool {
+		return m.RangeID == keyspace.FirstUserRangeID && m.Message.Kind == lostKind
+	})
+	writeCount := byteCount / valueSize
+	c.RequireNoError(sched.RunParallel(c, writeCount, writeCount, func(index int) error {
+		put := kv.Request{Kind: kv.KindPut, Key: fmt.Append(nil, tailPrefix, index), Value: getValue(index)}
+		c.Router.Execute(put, c.Now().Add(time.Second))
+		return nil
+	}))
+	return restoreMessages
+}
+
+// After a restart the leader's entries are inherited, and commit only once the follower stores all of them.
+func TestSmallVoterStoresInheritedEntries(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ offeredBytes, finalDiskBytes int }{
+		"more writes than its disk holds": {followerDiskBytes, followerDiskBytes},
+		"a limit that falls":              {followerDiskBytes / 20, followerDiskBytes / 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDuringOutage(t, 128*followerDiskBytes, func(c outageCluster) {
+				c.Bucket.SetFaults(objstore.Faults{})
+				c.PutValue("value", "old")
+				c.KillNode(c.third)
+				restoreMessages := c.growLogTail(test.offeredBytes, consensus.MessageAppend)
+				c.KillNode(c.leader)
+				c.KillNode(c.follower)
+				restoreMessages()
+				enforceDiskLimit(t, c.follower, int64(test.finalDiskBytes))
+				c.StartNode(c.follower)
+				c.StartNode(c.leader)
+				c.WaitUntil("a write succeeds", func() bool {
+					request := kv.Request{Kind: kv.KindDelete, Key: []byte("absent")}
+					return c.Router.Execute(request, c.Now().Add(time.Second)).Status == kv.StatusOK
+				})
+				c.DeleteRange(keyspace.NewPrefixSpan(tailPrefix))
+				c.RequireContents()
+			})
+		})
+	}
+}
+
+func measureDirectory(member *nodetest.Member, directory string) (byteCount int64) {
+	for _, file := range member.Disk.ListFiles() {
+		if strings.HasPrefix(file.Name, directory+"/") {
+			byteCount += file.AllocatedBytes
+		}
+	}
+	return byteCount
+}
+
+// The other range writes more than the follower's disk holds, so the WAL is freed several times around the tail.
+func TestUncommittedEntriesOutliveTheirWALSegments(t *testing.T) {
+	const tailBytes = followerDiskBytes / 32
+	runDuringOutage(t, 8*followerDiskBytes, func(c outageCluster) {
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.SplitAt("u")
+		restoreMessages := c.growLogTail(tailBytes, consensus.MessageAppendResponse)
+		putRandomValues(c.Cluster, "u", 3*followerDiskBytes/2)
+		for _, member := range c.Nodes {
+			if byteCount := measureDirectory(member, "checkpoints"); byteCount > tailBytes {
+				t.Errorf("%s has %d bytes of checkpoints, expected less than the tail", member.Address, byteCount)
+			}
+			c.CutPower(member)
+		}
+		restoreMessages()
+		for _, member := range c.Nodes {
+			c.StartNode(member)
+		}
+		for index := range tailBytes / valueSize {
+			c.RequireNoError(checkRead(index, kv.StatusOK, c.GetKey(fmt.Sprint(tailPrefix, index))))
+		}
+	})
+}
