@@ -10,7 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/settings"
 )
 
-// joinTimeout is how long init waits for the other nodes, which may not have been started yet.
+// joinTimeout is how long init waits for the other nodes, which need not all be running.
 const joinTimeout = 10 * time.Second
 
 func newInitCommand() *cobra.Command {
@@ -46,6 +46,9 @@ Writes are refused until three nodes have joined, unless replicas is 1.`,
 			readyErr := admin.WaitUntilReady(current.router, values.Replicas, deadline)
 			if readyErr != nil {
 				command.PrintErrf("The cluster is waiting for more nodes: %v\n", readyErr)
+			} else {
+				// The cluster serves already, so this only lets /readyz follow before the command returns.
+				_ = admin.WaitUntilRestartable(current.router, func(error) {}, deadline)
 			}
 			if current.isJSON {
 				return printJSON(current.output, map[string]any{"cluster_id": clusterID.String(), "ready": readyErr == nil})

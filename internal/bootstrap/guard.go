@@ -82,6 +82,8 @@ func (g *Guard) checkAnswers(clusterID keyspace.ClusterID, answers []probeAnswer
 	for _, answer := range answers {
 		switch {
 		case answer.err != nil:
+			obstacle = fmt.Sprintf("every node in --join must confirm that it is in no cluster, and %s has not: %v",
+				answer.address, answer.err)
 		case answer.Token == g.Token:
 			isListed = true
 		case answer.NodeID != 0:

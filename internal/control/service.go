@@ -22,6 +22,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/settings"
 	"github.com/curlew-grid/tierkv/internal/system"
 	"github.com/curlew-grid/tierkv/internal/version"
 )
@@ -93,6 +94,10 @@ func (s *service) registerMethods() {
 		return target.State.System, nil
 	})
 	nodeapi.RegisterRangeMethod(s.Methods, SetSettings, func(_ nodeapi.RangeTarget, request system.SetSettings) (*system.State, error) {
+		if _, err := settings.GetDefaults().ApplyAssignments(request.Assignments); err != nil {
+			return nil, kv.NewError(kv.StatusInvalid, "%v", err)
+		}
+		request.IsValidated = true
 		return s.changeState(system.Command{SetSettings: &request})
 	})
 	nodeapi.RegisterRangeMethod(s.Methods, SetNodeState, func(_ nodeapi.RangeTarget, request system.SetNodeState) (*system.State, error) {

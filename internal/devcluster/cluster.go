@@ -130,10 +130,8 @@ func (c *Cluster) startProcesses(ctx context.Context, existingCount int, initial
 	if err := c.startObjectStore(ctx); err != nil {
 		return err
 	}
-	for range max(existingCount, 1) {
-		if _, err := c.startNextNode(); err != nil {
-			return err
-		}
+	if err := c.startInitialNodes(existingCount); err != nil {
+		return err
 	}
 	if err := c.initializeOrConfigure(initialSettings); err != nil {
 		return err
@@ -145,6 +143,9 @@ func (c *Cluster) startProcesses(ctx context.Context, existingCount int, initial
 		}
 	}
 	if err := c.WaitUntilReady(); err != nil {
+		return err
+	}
+	if err := admin.WaitUntilRestartable(c.router, func(error) {}, time.Now().Add(readyTimeout)); err != nil {
 		return err
 	}
 	return c.writeDescription()
@@ -192,6 +193,25 @@ func (c *Cluster) startObjectStore(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// startInitialNodes starts the nodes that exist, or else the first.
+func (c *Cluster) startInitialNodes(existingCount int) error {
+	if existingCount <= 1 {
+		// Init needs an answer from every join address, so only the later runs of this node name the others.
+		arguments := []string{"--join", c.GetEndpoints()[0]}
+		node, err := c.startNextNode(arguments...)
+		if err == nil {
+			node.Command = node.Command[:len(node.Command)-len(arguments)]
+		}
+		return err
+	}
+	for range existingCount {
+		if _, err := c.startNextNode(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Cluster) startNextNode(extraArguments ...string) (*Node, error) {

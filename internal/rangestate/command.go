@@ -145,12 +145,11 @@ func DecodeCommand(data []byte) (*Command, error) {
 		return nil, fmt.Errorf("%w: a log entry of %d bytes does not start with the command kind", codec.ErrCorrupt, len(data))
 	}
 	command := new(Command)
-	if err := codec.Unmarshal(data[1:], command); err != nil {
-		return nil, err
+	if err := codec.UnmarshalStrict(data[1:], command); err != nil {
+		return nil, fmt.Errorf("%w in a log entry: %w", codec.ErrCorrupt, err)
 	}
-	// A replica that skipped a command from a newer release would diverge.
 	if *command == (Command{}) {
-		return nil, fmt.Errorf("%w: a log entry holds no command that this release knows", codec.ErrCorrupt)
+		return nil, fmt.Errorf("%w: a log entry holds no command", codec.ErrCorrupt)
 	}
 	return command, nil
 }

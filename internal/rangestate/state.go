@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -60,6 +61,12 @@ type State struct {
 	Erasures ErasureLog `cbor:"10,keyasint,omitzero"`
 	// Purges lists the erased spans until the collector has found their bytes gone from the bucket.
 	Purges PurgeList `cbor:"20,keyasint,omitempty"`
+}
+
+// UnmarshalCBOR refuses unknown fields, in a checkpoint or a snapshot.
+func (s *State) UnmarshalCBOR(data []byte) error {
+	type replicatedState State
+	return codec.UnmarshalStrict(data, (*replicatedState)(s))
 }
 
 // NewState returns the state of a range that has no data. Generations start at 1, so that zero can mean none.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/access"
@@ -73,6 +74,8 @@ type AllocateRangeIDs struct {
 // SetSettings changes settings, all or none.
 type SetSettings struct {
 	Assignments []settings.Assignment `cbor:"1,keyasint"`
+	// IsValidated is set by a leader that has accepted the names and values. Cluster version 1 left that to Apply.
+	IsValidated bool `cbor:"2,keyasint,omitempty"`
 }
 
 // IssueGCEpoch increments the GC epoch. It is refused during a restore, or if the last one was issued less than a nonzero MinInterval before IssuedAt.
@@ -107,7 +110,7 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 	case command.AllocateRangeIDs != nil:
 		result.FirstRangeID, err = next.allocateRangeIDs(command.AllocateRangeIDs.Count)
 	case command.SetSettings != nil:
-		err = next.setSettings(command.SetSettings.Assignments)
+		err = next.setSettings(command.SetSettings)
 	case command.IssueGCEpoch != nil:
 		result.GCEpoch, err = next.issueGCEpoch(command.IssueGCEpoch)
 	case command.ChangeUser != nil:
@@ -234,8 +237,18 @@ func (s *State) allocateRangeIDs(count int) (keyspace.RangeID, error) {
 	return first, nil
 }
 
-func (s *State) setSettings(assignments []settings.Assignment) error {
-	values, err := s.Settings.ApplyAssignments(assignments)
+// version1Settings never changes: an entry that cluster version 1 refused for its name must stay refused at replay.
+var version1Settings = strings.Fields(`replicas disk_limit block_cache_size metadata_cache_size hedge_reads
+	warm_replicas hot_retention upload_size upload_age gc_interval gc_grace gc_paused snapshot_rate repair_delay
+	zone_repair_delay auto_balance auto_split split_size split_cold_size split_load split_delay auto_merge merge_delay`)
+
+func (s *State) setSettings(command *SetSettings) error {
+	for _, assignment := range command.Assignments {
+		if !command.IsValidated && !slices.Contains(version1Settings, assignment.Name) {
+			return fmt.Errorf("%w: unknown name %q in cluster version 1", settings.ErrInvalid, assignment.Name)
+		}
+	}
+	values, err := s.Settings.ApplyAssignments(command.Assignments)
 	if err != nil {
 		return err
 	}
