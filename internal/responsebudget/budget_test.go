@@ -115,3 +115,11 @@ func TestStalledConnectionsDelayOnlyLargeReadsAndAreClosed(t *testing.T) {
 		other.Close()
 	})
 }
+
+func BenchmarkSmallGet(b *testing.B) {
+	c := openConnection(New(sched.NewReal(), 0))
+	calls := []*kv.Call{{Request: kv.Request{Kind: kv.KindGet}, Tag: 128, Completer: kv.CompleterFunc(func(*kv.Call) {})}}
+	for b.ReportAllocs(); b.Loop(); {
+		c.handler.Submit(calls)
+	}
+}
