@@ -150,8 +150,8 @@ func changeUser(current invocation, change access.Change) error {
 		return err
 	}
 	if len(laggingIDs) > 0 {
-		fmt.Fprintf(current.errorOutput, "Warning: nodes %v did not acknowledge the change. One that is running but cut off "+
-			"may apply the old rights until its --user-cache-timeout ends.\n", laggingIDs)
+		fmt.Fprintf(current.errorOutput, "Warning: nodes %v did not acknowledge the change. One that is running but "+
+			"cut off may apply the old rights until its --user-cache-timeout ends.\n", laggingIDs)
 	}
 	user, isFound := users.Find(change.Name)
 	switch {

@@ -100,7 +100,8 @@ func (c *Caller) WithAuthorizationHeader(value string) *Caller {
 	return c.WithToken(token)
 }
 
-// Authenticate returns the caller's current rights. Its errors have kv.StatusUnauthenticated, or kv.StatusRetry while the node has no current users.
+// Authenticate returns the caller's current rights. Its errors have kv.StatusUnauthenticated,
+// or kv.StatusRetry while the node has no current users.
 func (c *Caller) Authenticate() (*access.Principal, error) {
 	if c.isNode {
 		return access.NodePrincipal, nil

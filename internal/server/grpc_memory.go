@@ -29,7 +29,9 @@ type deliveryPool struct {
 func (p deliveryPool) Put(*[]byte) { p.endDelivery() }
 
 // reserveResponseMemory gives a read a reservation, which lasts until its response is sent.
-func reserveResponseMemory(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+func reserveResponseMemory(
+	ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler,
+) (any, error) {
 	switch request.(type) {
 	case *tierkvv1.GetRequest, *tierkvv1.BatchGetRequest, *tierkvv1.ScanRequest:
 	default:

@@ -76,7 +76,9 @@ func (b *batch) addStep(request kv.Request, isValueNeeded bool) {
 		b.steps[index] = new(step)
 	}
 	added, hash := b.steps[index], maphash.Bytes(b.seed, request.Key)
-	*added = step{operation: router.Operation{Request: request, Completer: added}, isValueNeeded: isValueNeeded, group: &b.Group}
+	*added = step{
+		operation: router.Operation{Request: request, Completer: added}, isValueNeeded: isValueNeeded, group: &b.Group,
+	}
 	if last := b.lastSteps[hash]; last != nil && isSameGet(&last.operation.Request, &request) {
 		added.round, added.source = last.round, last
 		last.isValueNeeded = last.isValueNeeded || isValueNeeded

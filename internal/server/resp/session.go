@@ -50,7 +50,10 @@ type session struct {
 }
 
 func newSession(connection io.ReadWriter, limits limiter, commands *batch) *session {
-	return &session{reader: commandReader{source: connection, limiter: limits}, writer: bufio.NewWriterSize(connection, writeBufferSize), batch: commands}
+	return &session{
+		reader: commandReader{source: connection, limiter: limits},
+		writer: bufio.NewWriterSize(connection, writeBufferSize), batch: commands,
+	}
 }
 
 func (s *session) serveCommands() {
