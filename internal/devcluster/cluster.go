@@ -199,10 +199,10 @@ func (c *Cluster) startObjectStore(ctx context.Context) error {
 func (c *Cluster) startInitialNodes(existingCount int) error {
 	if existingCount <= 1 {
 		// Init needs an answer from every join address, so only the later runs of this node name the others.
-		arguments := []string{"--join", c.GetEndpoints()[0]}
-		node, err := c.startNextNode(arguments...)
+		override := "--join=" + c.GetEndpoints()[0]
+		node, err := c.startNextNode(override)
 		if err == nil {
-			node.Command = node.Command[:len(node.Command)-len(arguments)]
+			node.Command = slices.DeleteFunc(node.Command, func(argument string) bool { return argument == override })
 		}
 		return err
 	}
