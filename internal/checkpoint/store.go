@@ -47,6 +47,8 @@ type Store struct {
 	compactionSignal sched.Signal
 	compactionMutex  *sched.Mutex
 
+	recoveredSequence wal.Sequence
+
 	// mutex orders appends with updates of locations.
 	mutex     sync.Mutex
 	locations map[string]location
@@ -82,10 +84,16 @@ func Open(options Options) (*Store, map[string][]byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	s.log = log
+	s.log, s.recoveredSequence = log, log.GetLastSequence()
 	options.Scheduler.Go(s.runCompaction)
 	return s, values, nil
 }
+
+// GetRecoveredSequence returns the number of the last commit that Open found.
+func (s *Store) GetRecoveredSequence() wal.Sequence { return s.recoveredSequence }
+
+// GetSyncedSequence returns the number of the last durable commit. It never decreases, even across restarts.
+func (s *Store) GetSyncedSequence() wal.Sequence { return s.log.GetSyncedSequence() }
 
 // Commit applies changes atomically and in order, and returns once they are durable. It does not keep the values.
 // After an error the changes may or may not survive a restart, and every later Commit fails.

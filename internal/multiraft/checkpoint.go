@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -140,7 +141,12 @@ func (m *Manager) commitCheckpoints(jobs []*checkpointJob, changes ...checkpoint
 
 // advanceWitnessedSequence makes a change that only the checkpoints hold count in the WAL sequence, by which peers detect a disk that was rolled back (I11).
 func (m *Manager) advanceWitnessedSequence() {
-	m.haltOnError("sync the WAL", m.log.WaitSynced(m.log.Append(nil)))
+	m.haltOnError("sync the WAL", m.log.WaitSynced(m.logCheckpointSequence()))
+}
+
+// logCheckpointSequence appends a WAL record by which recovery detects checkpoints that are older than the WAL.
+func (m *Manager) logCheckpointSequence() wal.Sequence {
+	return m.log.Append(binary.AppendUvarint([]byte{checkpointSequenceTag}, uint64(m.Checkpoints.GetSyncedSequence())))
 }
 
 // flushLeased checkpoints replicas whose leases the caller holds, and releases the leases. It fails only if the disk is full.

@@ -32,6 +32,8 @@ type recoveredReplica struct {
 type recovery struct {
 	replicas   map[keyspace.RangeID]*recoveredReplica
 	tombstones map[keyspace.RangeID]keyspace.ReplicaID
+	// checkpointSequence is the last record of the checkpoint store on which the WAL relies.
+	checkpointSequence wal.Sequence
 }
 
 // Open recovers the node's replicas from the checkpoint records and the WAL, and connects them to their peers.
@@ -53,6 +55,10 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open the WAL: %w", err)
+	}
+	if sequence := m.Checkpoints.GetRecoveredSequence(); sequence < recovered.checkpointSequence {
+		return nil, fmt.Errorf("%w: the checkpoints end at record %d, but the WAL follows record %d",
+			codec.ErrCorrupt, sequence, recovered.checkpointSequence)
 	}
 	rangeIDs := slices.Sorted(maps.Keys(recovered.replicas))
 	hotLists := make([][]engine.Reference, len(rangeIDs))

@@ -18,6 +18,9 @@ import (
 // replayBatchBytes is how much of the WAL is parsed between two synchronizations.
 const replayBatchBytes = 4 << 20
 
+// checkpointSequenceTag starts a WAL record that holds a synced sequence of the checkpoint store. No range has this ID.
+const checkpointSequenceTag = 0
+
 // replayedUpdate is a log update that its replica's checkpoint lacks.
 type replayedUpdate struct {
 	logUpdate
@@ -49,6 +52,11 @@ func newParallelReplay(scheduler sched.Scheduler, target *recovery, shardCount i
 
 // addRecord is a wal.ReplayFunc.
 func (p *parallelReplay) addRecord(sequence wal.Sequence, record []byte) error {
+	if len(record) > 0 && record[0] == checkpointSequenceTag {
+		reader := codec.NewReader(record[1:])
+		p.checkpointSequence = max(p.checkpointSequence, wal.Sequence(reader.ReadUvarint()))
+		return reader.GetError()
+	}
 	batch := &p.parsed
 	batch.data = append(batch.data, record...)
 	for reader := codec.NewReader(batch.data[len(batch.data)-len(record):]); reader.HasMore(); {

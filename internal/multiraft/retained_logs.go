@@ -40,7 +40,10 @@ func (m *Manager) truncateLogs() {
 			logs.others = append(logs.others, retainedLog{s, byteCount})
 		}
 	})
-	m.log.TruncateBefore(neededSequence)
+	if end, isClosed := m.log.GetOldestSegmentEnd(); isClosed && end < neededSequence {
+		m.logCheckpointSequence()
+		m.log.TruncateBefore(neededSequence)
+	}
 	budgetBytes := cmp.Or(m.Tuning.LogBudget, m.MemoryLimit/8)
 	cutLongestLogs(logs.others, budgetBytes-cutLongestLogs(logs.followed, budgetBytes/followerLogDivisor))
 	logs.followed, logs.others = logs.followed[:0], logs.others[:0]

@@ -99,3 +99,54 @@ func TestRetiredFilesOfAnotherClusterAreKept(t *testing.T) {
 		}
 	})
 }
+
+// An interrupted restore leaves old checkpoints beside a current WAL, whose position satisfies every witness.
+func TestRestoredCheckpointsRetireNode(t *testing.T) {
+	options := nodetest.Options{NodeCount: 1, Settings: []string{"replicas=1"}}
+	options.Tuning.Raft.WALSegmentSize, options.Tuning.Raft.MemtableBudget = 1, 1
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
+		member := c.Nodes[0]
+		c.Sleep(10 * time.Second)
+		diskCopy := member.Disk.Clone()
+		c.PutValue("value", "key")
+		c.Sleep(10 * time.Second)
+		c.KillNode(member)
+		for _, file := range diskCopy.ListFiles() {
+			if strings.HasPrefix(file.Name, "checkpoints/") {
+				content, err := vfs.ReadFile(diskCopy, file.Name)
+				c.RequireNoError(errors.Join(err, vfs.ReplaceFile(member.Disk, file.Name, content)))
+			}
+		}
+		member.IsStopAllowed = true
+		c.StartNode(member)
+		if requireUnavailable(t, c); !errors.Is(member.StopError, node.ErrRetired) {
+			t.Errorf("the node stopped with error %v, expected ErrRetired", member.StopError)
+		}
+	})
+}
+
+// This is the procedure of docs/failure-detection.md for a majority that exists only as old copies.
+func TestOperatorCanServeFromRetiredCopy(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{NodeCount: 1, Settings: []string{"replicas=1"}}, func(c *nodetest.Cluster) {
+		member := c.Nodes[0]
+		c.PutValue("value", "key")
+		c.KillNode(member)
+		diskCopy := member.Disk.Clone()
+		c.StartNode(member)
+		c.Sleep(time.Minute)
+		c.KillNode(member)
+		member.Disk, member.IsStopAllowed = diskCopy, true
+		c.StartNode(member)
+		restartAfterRetirement(c, member)
+		requireUnavailable(t, c)
+
+		c.KillNode(member)
+		c.RequireNoError(member.Disk.Remove("RETIRED"))
+		for _, object := range c.Bucket.ListObjects("nodes/") {
+			c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+		}
+		c.StartNode(member)
+		c.RequireNoError(admin.ConfirmDisks(c.Router, []keyspace.NodeID{1}, true, c.GetDeadline()))
+		c.RequireContents()
+	})
+}

@@ -67,9 +67,8 @@ type savedState struct {
 	History bootHistory `cbor:"1,keyasint"`
 	// SyncedSequence exposes a WAL that is older than the rest of its data directory.
 	SyncedSequence uint64 `cbor:"2,keyasint"`
-	// RetiredReason keeps the proof, since its witness may be down at the next boot.
-	RetiredReason string      `cbor:"3,keyasint,omitempty"`
-	Peers         []savedPeer `cbor:"4,keyasint,omitempty"`
+	// Key 3 was the reason of a retirement.
+	Peers []savedPeer `cbor:"4,keyasint,omitempty"`
 }
 
 type savedPeer struct {

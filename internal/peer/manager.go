@@ -52,7 +52,6 @@ type Manager struct {
 	// evidenceSource names the evidence for this disk that neither peers nor the machine gave, if there is any.
 	evidenceSource string
 	hasPeerList    bool
-	retiredReason  error
 }
 
 type peerTable struct {
@@ -89,22 +88,19 @@ func Start(options Options) (*Manager, error) {
 		}
 	}
 	m := newManager(options, &saved)
-	switch {
-	case saved.RetiredReason != "":
-		m.retireNode(fmt.Errorf("%w, as an earlier boot found: %s", ErrRolledBack, saved.RetiredReason))
-	case options.RecoveredSequence < saved.SyncedSequence:
+	if options.RecoveredSequence < saved.SyncedSequence {
 		m.retireNode(fmt.Errorf("%w: WAL sequence %d was synced, but only %d was recovered", ErrRolledBack, saved.SyncedSequence, options.RecoveredSequence))
-	default:
+	} else {
 		if err := m.saveBoot(); err != nil {
 			return nil, fmt.Errorf("record boot %d: %w", m.boot.Number, err)
 		}
 		m.isConfirmed.Store(options.IsNew)
 		options.Scheduler.Go(m.runHeartbeats)
+		options.Scheduler.Go(m.runSaves)
 		if options.ObjectStore != nil {
 			options.Scheduler.Go(m.runBucketRecords)
 		}
 	}
-	options.Scheduler.Go(m.runSaves)
 	options.Scheduler.Go(m.runNotifications)
 	return m, nil
 }

@@ -107,6 +107,7 @@ type Options struct {
 	OnMessages func(from keyspace.NodeID, payload []byte)
 	// OnChange and OnRetired are called in order from one task, possibly before Start returns.
 	OnChange func(keyspace.NodeID, Event)
-	// OnRetired reports proof that this NodeID must never be used again. Every later Start with the same saved value reports it again.
+	// OnRetired reports proof that this NodeID must never be used again.
+	// The caller must store it, since its witness may be down at the next boot.
 	OnRetired func(reason error)
 }

@@ -38,13 +38,10 @@ func (m *Manager) recordPosition(peer *peerState, current, verified position) bo
 	return true
 }
 
-// retireNode silences this node at once. runSaves reports the reason once it is durable.
+// retireNode silences this node at once.
 func (m *Manager) retireNode(reason error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	if !m.isRetired.Swap(true) {
-		m.retiredReason = reason
-		m.saveSignal.Notify()
+		m.notifications.Push(func() { m.options.OnRetired(reason) })
 	}
 }
 
@@ -52,9 +49,6 @@ func (m *Manager) captureState() savedState {
 	state := savedState{History: m.history, SyncedSequence: m.options.GetSyncedSequence()}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.retiredReason != nil {
-		state.RetiredReason = m.retiredReason.Error()
-	}
 	for _, peer := range m.listPeers() {
 		address := m.GetAddress(peer.id)
 		state.Peers = append(state.Peers, savedPeer{ID: peer.id, Address: address, Witnessed: peer.witnessed, SharesRange: peer.sharesRange})
@@ -68,18 +62,12 @@ func (m *Manager) runSaves() {
 	for {
 		m.saveSignal.Wait(m.options.Scheduler.Now().Add(saveIntervalTicks * m.options.HeartbeatInterval))
 		state := m.captureState()
-		if state.RetiredReason == "" && state.SyncedSequence == saved.SyncedSequence && slices.Equal(state.Peers, saved.Peers) {
+		if state.SyncedSequence == saved.SyncedSequence && slices.Equal(state.Peers, saved.Peers) {
 			continue
 		}
-		err := m.options.Save(encodeSavedState(&state))
-		if err != nil {
+		if err := m.options.Save(encodeSavedState(&state)); err != nil {
 			m.options.Logger.Error("save peer records", "error", err)
-		}
-		if state.RetiredReason != "" {
-			m.notifications.Push(func() { m.options.OnRetired(m.retiredReason) })
-			return
-		}
-		if err == nil {
+		} else {
 			saved = state
 			m.sendHeartbeats(m.markSaved(state.Peers)...)
 		}

@@ -91,10 +91,6 @@ func TestRestoredCopyNeverOvertakesItsWitness(t *testing.T) {
 			}
 			cluster.startNodes(a, b)
 			cluster.requireRetired(b)
-
-			cluster.killNodes(a, b)
-			cluster.startNodes(b)
-			cluster.requireRetired(b)
 		})
 	}
 }
