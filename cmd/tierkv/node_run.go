@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
@@ -66,6 +67,9 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	if err != nil {
 		logger.Warn("cannot keep the WAL position in memory; a crash will count as a reboot", "error", err)
 	}
+	if options.node.DirectoryLocation, err = locateDirectory(options.dataDirectory); err != nil {
+		return fmt.Errorf("--data-dir %s: %w", options.dataDirectory, err)
+	}
 	store, err := openObjectStore(options.s3, node.IsDirectoryClaimed(disk), logger)
 	if err != nil {
 		return err
@@ -105,6 +109,13 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	default:
 		return err
 	}
+}
+
+// locateDirectory returns the value of node.Config.DirectoryLocation.
+func locateDirectory(directory string) (string, error) {
+	hostname, hostnameErr := os.Hostname()
+	path, pathErr := filepath.Abs(directory)
+	return hostname + ":" + path, errors.Join(hostnameErr, pathErr)
 }
 
 // openNodeListeners returns TLS listeners unless certificates is nil.

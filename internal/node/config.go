@@ -25,6 +25,8 @@ type Config struct {
 	// Address is where other nodes and clients reach this node.
 	Address string
 	Zone    string
+	// DirectoryLocation names the host and the path of the data directory. A change marks a move or a copy (I14).
+	DirectoryLocation string
 	// Join lists nodes to ask for membership. It may include Address.
 	Join        []string
 	MemoryLimit int64

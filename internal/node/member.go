@@ -21,6 +21,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/overflow"
+	"github.com/curlew-grid/tierkv/internal/ownership"
 	"github.com/curlew-grid/tierkv/internal/peer"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -37,6 +38,7 @@ type member struct {
 	*multiraft.Manager
 	*systemCache
 	identity identity
+	guard    *ownership.Guard
 	methods  *nodeapi.Registry
 	objects  *objstore.Client
 	requests *telemetry.RequestRecorder
@@ -80,6 +82,9 @@ func (n *Node) startMember(records map[string][]byte, isNew bool) error {
 	}
 	m.state.Store(state)
 	n.router.SetClusterID(m.identity.ClusterID)
+	if err := n.openGuard(m, records, isNew); err != nil {
+		return err
+	}
 	if err := n.openReplicas(m, records, isNew); err != nil {
 		return err
 	}
@@ -104,6 +109,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 	}
 	objectOptions := config.Tuning.Objects
 	objectOptions.GetLabelName = func() string { return m.GetSystemState().GetBucketLabelName() }
+	objectOptions.AuthorizeDelete = m.guard.RenewToken
 	m.objects = objstore.NewClient(environment.ObjectStore, environment.Scheduler, n.metrics, objectOptions)
 	m.Manager, err = multiraft.Open(multiraft.Options{
 		NodeID: m.identity.NodeID, WorkerCount: config.WorkerCount, BatchInterval: config.BatchInterval,
@@ -118,6 +124,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 	}, records, peer.Options{
 		Scheduler: environment.Scheduler, Network: environment.Network, ObjectStore: environment.ObjectStore, Logger: logger, Metrics: n.metrics,
 		ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Address: config.Address, JoinAddresses: config.Join,
+		IsFormerAddress: m.guard.IsFormerAddress, IsOwner: m.guard.IsOwner,
 		HeartbeatInterval: config.Tuning.HeartbeatInterval, SuspicionTimeout: config.Tuning.SuspicionTimeout,
 		VolatileFS: environment.VolatileFS,
 		IsNew:      isNew, Saved: records[peersKey], Save: func(value []byte) error { return n.saveRecord(peersKey, value) }, OnRetired: n.retireIdentity,
@@ -139,6 +146,7 @@ func (n *Node) startServices(m *member) error {
 	tiering.Start(services, coldReader, tuning.Tiering)
 	gc.Start(services)
 	verify.Start(services)
+	m.guard.Start(services, m.GetPeers())
 	backup.Start(services, n.config.MemoryLimit)
 	m.readiness = control.Start(services, divergence.Start(services).ListFindings)
 	m.discovery = discovery.Start(services, discovery.Options{

@@ -248,6 +248,8 @@ func (n *Node) checkAddressee(m *member, request *kv.Request) error {
 		return kv.NewError(kv.StatusRetry, "the node at %s is node %d, not %d", n.config.Address, m.identity.NodeID, request.NodeID)
 	case request.Kind != kv.KindRangeMethod && request.Kind != kv.KindNodeMethod && m.GetSystemState().Restore.IsActive():
 		return kv.NewError(kv.StatusRetry, "%v", m.GetSystemState().Restore.CheckInactive())
+	case request.Kind != kv.KindRangeMethod && request.Kind != kv.KindNodeMethod && m.GetSystemState().Ownership.IsForked:
+		return kv.NewError(kv.StatusRetry, "%v", system.ErrForked)
 	}
 	return nil
 }

@@ -106,6 +106,9 @@ func (c outageCluster) overflowFollower() {
 	*c.isUploadRefused = true
 	c.Bucket.SetFaults(objstore.Faults{})
 	c.WaitUntil("the follower has used the bucket", func() bool { return c.SumMetric("tierkv_overflow_bytes_total") > 0 })
+	c.WaitUntil("the follower has caught up", func() bool {
+		return !slices.Contains(c.ListRanges()[0].Stats.LaggingNodes, c.follower.GetNodeID())
+	})
 }
 
 func TestRangeRecoversWhenSnapshotDoesNotFitBesideOldCopy(t *testing.T) {

@@ -22,10 +22,8 @@ func (m *member) getRoutes(request kv.GetRoutesRequest) (kv.GetRoutesResponse, e
 	addresses := m.GetSystemState().GetAddresses()
 	var digest uint64
 	for nodeID := range addresses {
-		// A node's heartbeats give its new address before the system range records it.
-		if address := m.GetPeers().GetAddress(nodeID); address != "" {
-			addresses[nodeID] = address
-		}
+		// A node's heartbeats give its new address before the system range records it. A former address is empty.
+		addresses[nodeID] = m.GetPeers().GetAddress(nodeID)
 		digest += xxh3.HashStringSeed(addresses[nodeID], uint64(nodeID))
 	}
 	if digest == request.KnownAddresses {

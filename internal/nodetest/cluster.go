@@ -146,6 +146,10 @@ func (c *Cluster) StartNode(member *Member) {
 			DiskLimit: member.DiskLimit, WorkerCount: 2, BatchInterval: c.options.BatchInterval, Tuning: c.options.Tuning,
 		},
 		node.Environment{Scheduler: process, FS: member.Disk, VolatileFS: member.volatile, Network: network{c, member}, Dialer: network{c, member}, ObjectStore: store, Logger: logger})
+	if member.StopError = err; err != nil && member.IsStopAllowed {
+		process.Kill()
+		return
+	}
 	c.RequireNoError(err)
 	member.Node, member.process, c.membersByAddress[member.Address] = started, process, member
 	process.Go(func() {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
@@ -10,7 +11,7 @@ import (
 )
 
 // faults lists every fault. Each blocks until it has been undone, and any number may overlap.
-var faults = append([]action[*cluster]{
+var faults = slices.Concat([]action[*cluster]{
 	{"frame loss", (*cluster).loseFrames},
 	{"frame duplication", (*cluster).duplicateFrames},
 	{"frame delay", (*cluster).delayFrames},
@@ -48,7 +49,7 @@ var faults = append([]action[*cluster]{
 	{"partial objects", (*cluster).damageTransfers},
 	{"bucket throttling", (*cluster).throttleBucket},
 	{"slow bucket", (*cluster).slowBucket},
-}, directedFaults...)
+}, directedFaults, copyFaults)
 
 // faultState coordinates the faults of a run.
 type faultState struct {

@@ -28,6 +28,7 @@ var profiles = []profile{
 	{name: "unwitnessed-rollback", faults: []string{"rolled-back disk without witnesses"}},
 	{name: "unmounted-disk", faults: []string{"unmounted disk", "power loss"}},
 	{name: "last-copy", faults: []string{"damaged disk without a majority"}},
+	{name: "copies", faults: listNames(copyFaults)},
 	{name: "corrupt-disk", faults: []string{"bit flips"}},
 	{name: "power-loss", faults: []string{"power loss of several machines", "slow disk"}},
 	{name: "failed-sync", faults: []string{"failed syncs", "full thin volume"}},

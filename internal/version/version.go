@@ -30,6 +30,7 @@ const (
 	Cache         = 1
 	Backup        = 1
 	Overflow      = 1
+	Owner         = 1
 )
 
 // Format is the version of one stored or wire format.
@@ -54,6 +55,7 @@ func GetBuild() Build {
 		{"client", Client}, {"cluster", Cluster}, {"peer", Peer}, {"witness", Witness},
 		{"data_directory", DataDirectory}, {"log", Log},
 		{"checkpoint", Checkpoint}, {"deduplication", Deduplication}, {"table", Table}, {"cache", Cache}, {"backup", Backup}, {"overflow", Overflow},
+		{"owner", Owner},
 	}}
 	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
 		build.Release = cmp.Or(info.Main.Version, build.Release)

@@ -1,0 +1,20 @@
+package node
+
+import "github.com/curlew-grid/tierkv/internal/ownership"
+
+// locationKey is the checkpoint record of the ownership.Guard.
+const locationKey = "location"
+
+// openGuard fails if the data directory is a copy of a running node's (I14).
+func (n *Node) openGuard(m *member, records map[string][]byte, isNew bool) (err error) {
+	environment := &n.environment
+	m.guard, err = ownership.Open(ownership.Options{
+		Scheduler: environment.Scheduler, Dialer: environment.Dialer, Router: n.router,
+		Logger: environment.Logger.With("node", m.identity.NodeID),
+		NodeID: m.identity.NodeID, IsNew: isNew, ProcessToken: n.token, JoinAddresses: n.config.Join,
+		Location:       ownership.Location{Address: n.config.Address, Directory: n.config.DirectoryLocation},
+		GetSystemState: m.GetSystemState, OnFork: n.reportFailure,
+		Saved: records[locationKey], Save: func(value []byte) error { return n.saveRecord(locationKey, value) },
+	})
+	return err
+}

@@ -1,0 +1,152 @@
+// Package ownership keeps invariant I14: one history owns a cluster's objects and node IDs, and a copy of its data
+// directories never displaces a running owner. docs/copies.md describes the three mechanisms:
+//
+//   - A node that starts at a new location first asks whether its original runs (probe.go).
+//   - If its --join list names no recorded member, it stops using the recorded addresses (location.go).
+//   - The system leader renews a token in the bucket. A cluster that finds a foreign one stops (renewer.go).
+package ownership
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+const (
+	// pollIntervalPerNode bounds the rate of getStatus calls in a large cluster.
+	pollIntervalPerNode = 4 * time.Millisecond
+	// stopDelayPolls keeps a fork's system range available until all its nodes have learned the reason.
+	stopDelayPolls = 6
+)
+
+// ErrCopy is wrapped by the reason for which a copy stops. The node's files are kept.
+var ErrCopy = errors.New("the data directory is a copy (see docs/copies.md); its files are kept")
+
+// Range methods of the system range.
+var (
+	getStatus  = kv.Method[kv.Empty, status]{Name: "ownership.get_status", IsReadOnly: true}
+	renewToken = kv.Method[kv.Empty, kv.Empty]{Name: "ownership.renew_token", IsReadOnly: true}
+)
+
+// status is zero while the system leader does not know whether its history is the owner.
+type status struct {
+	IsOwner    bool    `cbor:"1,keyasint,omitempty"`
+	ForkReason *string `cbor:"2,keyasint,omitempty"`
+}
+
+// Options configures a Guard.
+type Options struct {
+	Scheduler sched.Scheduler
+	Dialer    router.Dialer
+	Router    *router.Router
+	Logger    *slog.Logger
+
+	NodeID keyspace.NodeID
+	// IsNew is set if this process has just received NodeID.
+	IsNew bool
+	// ProcessToken is random, and is never stored in the data directory.
+	ProcessToken  system.Token
+	Location      Location
+	JoinAddresses []string
+	// GetSystemState returns the node's copy of the system state.
+	GetSystemState func() *system.State
+
+	// Saved is the last value given to Save, or nil. Save durably replaces it.
+	Saved []byte
+	Save  func([]byte) error
+	// OnFork stops the node. reason wraps ErrCopy.
+	OnFork func(reason error)
+}
+
+// Peers is what a Guard needs of the node's peer connections.
+type Peers interface {
+	GetAddress(keyspace.NodeID) string
+	IsResponding(keyspace.NodeID) bool
+}
+
+// Guard is one node's part in I14. Its methods are thread-safe.
+type Guard struct {
+	options Options
+	isOwner atomic.Bool
+	// saved is replaced under saveMutex, and never modified.
+	saved     atomic.Pointer[locationRecord]
+	saveMutex *sched.Mutex
+}
+
+// Open must precede any use of the node's ID. It blocks for some seconds if the location has changed since the last
+// start, and returns an error that wraps ErrCopy if the original is running. It sends no request to the bucket (I5).
+func Open(options Options) (*Guard, error) {
+	g := &Guard{options: options, saveMutex: sched.NewMutex(options.Scheduler)}
+	// No copy can be older than the process that created the cluster.
+	g.isOwner.Store(options.IsNew && options.NodeID == system.FirstNodeID)
+	return g, g.updateLocation()
+}
+
+// Start registers the Guard's methods and starts its tasks.
+func (g *Guard) Start(services *nodeapi.Services, peers Peers) {
+	r := &renewer{Services: services, guard: g, mutex: sched.NewMutex(services.Scheduler)}
+	nodeapi.RegisterRangeMethod(services.Methods, getStatus, r.serveGetStatus)
+	nodeapi.RegisterRangeMethod(services.Methods, renewToken, r.serveRenewToken)
+	nodeapi.RegisterNodeMethod(services.Methods, describeMember, func(caller keyspace.NodeID) (memberView, error) {
+		return g.buildView(peers, caller), nil
+	})
+	services.Scheduler.Go(r.runLoop)
+	services.Scheduler.Go(g.pollStatus)
+	services.Scheduler.Go(g.expireFormerAddresses)
+}
+
+// IsOwner reports whether this process has learned that its history owns the cluster's objects.
+// Until then, the node must store nothing in the bucket that is evidence about a node ID.
+func (g *Guard) IsOwner() bool { return g.isOwner.Load() }
+
+// RenewToken returns nil once this history has stored a token that it issued after the call. It precedes a deletion.
+func (g *Guard) RenewToken(deadline time.Time) error {
+	if _, err := router.CallRange(g.options.Router, renewToken, keyspace.SystemKey, kv.Empty{}, deadline); err != nil {
+		return fmt.Errorf("renew the ownership token: %w", err)
+	}
+	return nil
+}
+
+// pollStatus asks the system leader while ownership is in doubt, and stops the node of a fork.
+func (g *Guard) pollStatus() {
+	for scheduler := g.options.Scheduler; ; {
+		state := g.options.GetSystemState()
+		interval := max(tickInterval, time.Duration(len(state.Nodes))*pollIntervalPerNode)
+		if state.Ownership.IsForked {
+			g.isOwner.Store(false)
+		}
+		if !g.IsOwner() {
+			deadline := scheduler.Now().Add(firstTimeout)
+			// After an error the response is zero, and the next poll repeats the call.
+			response, _ := router.CallRange(g.options.Router, getStatus, keyspace.SystemKey, kv.Empty{}, deadline)
+			if response.ForkReason != nil {
+				reason := fmt.Errorf("%w: %s", ErrCopy, *response.ForkReason)
+				g.options.Logger.Error("stopping", "reason", reason)
+				scheduler.Sleep(stopDelayPolls * interval)
+				g.options.OnFork(reason)
+				return
+			}
+			g.isOwner.CompareAndSwap(false, response.IsOwner)
+		}
+		if g.IsOwner() && g.saved.Load().IsMoved {
+			g.editRecord(func(record *locationRecord) { record.IsMoved = false })
+		}
+		scheduler.Sleep(interval)
+	}
+}
+
+func (g *Guard) getTakeoverTicks() int {
+	if g.saved.Load().IsMoved {
+		return movedTakeoverTicks
+	}
+	return takeoverTicks
+}

@@ -1,0 +1,50 @@
+package ownership
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/version"
+)
+
+const checksumSize = 8
+
+// GetObjectName returns the name of the object that holds a cluster's newest ownership token.
+func GetObjectName(clusterID keyspace.ClusterID) string { return clusterID.String() + "/owner" }
+
+// ownerRecord is the content of that object. NodeID and Address are those of its writer, for error messages.
+type ownerRecord struct {
+	Token   system.OwnerToken `cbor:"1,keyasint"`
+	NodeID  keyspace.NodeID   `cbor:"2,keyasint"`
+	Address string            `cbor:"3,keyasint"`
+}
+
+// encodeRecord does not use CRC-32C, because the store would then report one CRC-32C for all records.
+func encodeRecord(record ownerRecord) []byte {
+	data := append([]byte{version.Owner}, codec.Marshal(record)...)
+	return binary.LittleEndian.AppendUint64(data, xxh3.Hash(data))
+}
+
+func verifyChecksum(data []byte) error {
+	end := len(data) - checksumSize
+	if end < 1 || binary.LittleEndian.Uint64(data[end:]) != xxh3.Hash(data[:end]) {
+		return fmt.Errorf("%w: the owner record of %d bytes fails its checksum", codec.ErrCorrupt, len(data))
+	}
+	return nil
+}
+
+func decodeRecord(data []byte) (record ownerRecord, err error) {
+	if err := verifyChecksum(data); err != nil {
+		return record, err
+	}
+	if err := version.CheckFormat("the owner record", int(data[0]), version.Owner); err != nil {
+		return record, err
+	}
+	err = codec.Unmarshal(data[1:len(data)-checksumSize], &record)
+	return record, err
+}

@@ -1,0 +1,29 @@
+package ownership
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+func FuzzDecodeRecord(f *testing.F) {
+	valid := encodeRecord(ownerRecord{Token: system.OwnerToken{Sequence: 7}, NodeID: 2, Address: "node2:7401"})
+	f.Add(valid[:len(valid)-checksumSize])
+	f.Add([]byte{})
+	f.Fuzz(func(t *testing.T, body []byte) {
+		record, err := decodeRecord(binary.LittleEndian.AppendUint64(body[:len(body):len(body)], xxh3.Hash(body)))
+		if err != nil {
+			return
+		}
+		encoded := encodeRecord(record)
+		if decoded, err := decodeRecord(encoded); err != nil || decoded != record {
+			t.Fatalf("%+v was decoded as %+v with error %v", record, decoded, err)
+		}
+		if _, err := decodeRecord(encoded[:len(body)%len(encoded)]); err == nil {
+			t.Fatal("a truncated record was accepted")
+		}
+	})
+}

@@ -1,0 +1,218 @@
+package ownership
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/control"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// Delays count ticks, so that neither a pause nor a clock jump shortens them.
+const (
+	tickInterval = 500 * time.Millisecond
+	renewalTicks = int(2 * time.Second / tickInterval)
+	// takeoverTicks is how long a cluster that has just started must see no renewal before it stores a token.
+	takeoverTicks = 3 * renewalTicks
+	// movedTakeoverTicks replaces it on a moved node, so that an original that starts soon after its copy still wins.
+	movedTakeoverTicks = 15 * renewalTicks
+
+	// firstTimeout reports an outage early, and retryTimeout lets the next renewal succeed on a slow bucket.
+	firstTimeout = 3 * time.Second
+	retryTimeout = 15 * time.Second
+	// maxConflictCount consecutive conflicts mean that the store mishandles If-Match. Fewer are ordinary races.
+	maxConflictCount = 5
+)
+
+var errTakeoverPending = errors.New("the cluster has not confirmed since its start that it owns its objects")
+
+// renewer runs on the system leader. It compares the stored token with this history, and replaces it.
+type renewer struct {
+	*nodeapi.Services
+	guard *Guard
+	// forkReason is set while the last record that this process read was foreign.
+	forkReason atomic.Pointer[string]
+
+	// mutex is held during a renewal, and guards the rest.
+	mutex *sched.Mutex
+	// written is the last record that this process tried to store.
+	written ownerRecord
+	// unchangedCount is the number of consecutive ticks that found seenVersion.
+	seenVersion    objstore.Version
+	unchangedCount int
+	failureCount   int
+}
+
+func (r *renewer) runLoop() {
+	for remainingTicks := 0; ; r.Scheduler.Sleep(tickInterval) {
+		if replica, isFound := r.Host.GetReplica(keyspace.SystemRangeID); !isFound || !replica.IsLeader {
+			remainingTicks = 0
+			r.mutex.Lock()
+			r.unchangedCount = 0
+			r.recordProbe(nil)
+			r.mutex.Unlock()
+		} else if remainingTicks--; remainingTicks <= 0 && r.renewToken(replica.State.System.Ownership) == nil {
+			remainingTicks = renewalTicks
+		}
+	}
+}
+
+func (r *renewer) serveRenewToken(target nodeapi.RangeTarget, _ kv.Empty) (kv.Empty, error) {
+	if err := checkSystemRange(target); err != nil {
+		return kv.Empty{}, err
+	}
+	// Only runLoop may count towards a takeover.
+	err := errTakeoverPending
+	if r.guard.IsOwner() {
+		err = r.renewToken(target.State.System.Ownership)
+	}
+	switch {
+	case err == nil:
+		return kv.Empty{}, nil
+	case r.forkReason.Load() != nil:
+		return kv.Empty{}, kv.NewError(kv.StatusFailed, "%v", system.ErrForked)
+	default:
+		return kv.Empty{}, kv.NewError(kv.StatusRetry, "%v", err)
+	}
+}
+
+func (r *renewer) serveGetStatus(target nodeapi.RangeTarget, _ kv.Empty) (status, error) {
+	if err := checkSystemRange(target); err != nil {
+		return status{}, err
+	}
+	if !target.State.System.Ownership.IsForked {
+		return status{IsOwner: r.guard.IsOwner()}, nil
+	}
+	// IsForked alone stops no node: the operator may have deleted the record since.
+	return status{ForkReason: r.forkReason.Load()}, nil
+}
+
+func checkSystemRange(target nodeapi.RangeTarget) error {
+	if target.State.System == nil {
+		return kv.NewError(kv.StatusInvalid, "range %d is not the system range", target.State.Descriptor.ID)
+	}
+	return nil
+}
+
+// renewToken returns nil if it has stored a new token in place of one that is not foreign. history may be stale.
+func (r *renewer) renewToken(history system.Ownership) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	stored, storedVersion, err := r.readRecord()
+	if err != nil {
+		r.recordProbe(err)
+		return err
+	}
+	if err := r.checkForFork(stored, history); err != nil {
+		r.unchangedCount = 0
+		r.recordProbe(nil)
+		return err
+	}
+	if storedVersion != r.seenVersion {
+		r.seenVersion, r.unchangedCount = storedVersion, 0
+	}
+	r.unchangedCount++
+	if !r.guard.IsOwner() && r.unchangedCount <= r.guard.getTakeoverTicks() {
+		r.Objects.SetProbeFailure(nil)
+		return errTakeoverPending
+	}
+	if history, err = r.commitCommand(system.Command{IssueOwnerToken: &r.guard.options.ProcessToken}); err != nil {
+		return err
+	}
+	r.written = ownerRecord{Token: history.GetNewestToken(), NodeID: r.NodeID, Address: r.Address}
+	name := GetObjectName(r.ClusterID)
+	err = r.Objects.PutIfVersion(objstore.PriorityProbe, name, encodeRecord(r.written), storedVersion, r.getDeadline())
+	if r.recordProbe(err); err == nil {
+		r.guard.isOwner.Store(true)
+	}
+	return err
+}
+
+// readRecord returns a nil record for an object that is absent or damaged, which is no evidence of another owner.
+// The version is read first, so a record that is replaced in between fails the conditional put.
+func (r *renewer) readRecord() (*ownerRecord, objstore.Version, error) {
+	if err := r.Objects.CheckLabel(objstore.PriorityProbe, r.getDeadline()); err != nil {
+		return nil, "", err
+	}
+	name, written := GetObjectName(r.ClusterID), encodeRecord(r.written)
+	attributes, err := r.Objects.GetAttributes(objstore.PriorityProbe, name, r.getDeadline())
+	data := written
+	if err == nil && (!attributes.HasChecksum || attributes.Checksum != codec.ComputeChecksum(written)) {
+		request := objstore.ReadRequest{Priority: objstore.PriorityProbe, Name: name, Length: -1, Verify: verifyChecksum}
+		data, err = r.Objects.Read(request, r.getDeadline())
+	}
+	if objstore.IsDamage(err) {
+		return nil, attributes.Version, nil
+	} else if err != nil {
+		return nil, "", err
+	}
+	record, err := decodeRecord(data)
+	return &record, attributes.Version, err
+}
+
+// checkForFork returns system.ErrForked if stored is foreign, and keeps Ownership.IsForked current.
+func (r *renewer) checkForFork(stored *ownerRecord, history system.Ownership) error {
+	isForked := stored != nil && history.IsForeign(stored.Token)
+	if isForked {
+		// A later leader of this history may have stored the token.
+		state, err := router.CallRange(r.Router, control.GetSystemState, keyspace.SystemKey, kv.Empty{}, r.getDeadline())
+		if err != nil {
+			return err
+		}
+		history, isForked = state.Ownership, state.Ownership.IsForeign(stored.Token)
+	}
+	var reason *string
+	if isForked {
+		r.guard.isOwner.Store(false)
+		reason = new(fmt.Sprintf("object %q holds token %d of node %d at %q, which this cluster did not issue. "+
+			"If that cluster is permanently gone, delete the object and start this one again",
+			GetObjectName(r.ClusterID), stored.Token.Sequence, stored.NodeID, stored.Address))
+	}
+	r.forkReason.Store(reason)
+	if isForked != history.IsForked {
+		if _, err := r.commitCommand(system.Command{SetForked: &isForked}); err != nil {
+			return err
+		}
+	}
+	if isForked {
+		return system.ErrForked
+	}
+	return nil
+}
+
+func (r *renewer) commitCommand(command system.Command) (system.Ownership, error) {
+	result, err := r.CommitCommand(keyspace.SystemRangeID, &rangestate.Command{System: &command})
+	if err != nil {
+		return system.Ownership{}, err
+	}
+	return result.State.System.Ownership, nil
+}
+
+// recordProbe publishes the bucket's health. A failure restarts a takeover, since it may have delayed the owner too.
+func (r *renewer) recordProbe(err error) {
+	if err == nil {
+		r.failureCount = 0
+	} else {
+		r.failureCount, r.unchangedCount = r.failureCount+1, 0
+	}
+	if !errors.Is(err, objstore.ErrConflict) || r.failureCount >= maxConflictCount {
+		r.Objects.SetProbeFailure(err)
+	}
+}
+
+func (r *renewer) getDeadline() time.Time {
+	if r.failureCount > 0 {
+		return r.Scheduler.Now().Add(retryTimeout)
+	}
+	return r.Scheduler.Now().Add(firstTimeout)
+}

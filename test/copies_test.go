@@ -1,0 +1,76 @@
+package test
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/curlew-grid/tierkv/internal/devcluster"
+	"github.com/curlew-grid/tierkv/internal/ownership"
+)
+
+// copyNodes copies the directories of stopped nodes. It returns the arguments that start the copies as one cluster.
+func (c *testCluster) copyNodes() (commands [][]string) {
+	var addresses []string
+	for range c.Nodes {
+		addresses = append(addresses, reserveAddress(c.t))
+	}
+	for index, node := range c.Nodes {
+		directory, arguments := makeTestDirectory(c.t), slices.Clone(node.Command[1:])
+		requireNoError(c.t, os.CopyFS(directory, os.DirFS(node.DataDirectory)))
+		for flag, value := range map[string]string{
+			"--data-dir": directory, "--address": addresses[index], "--join": strings.Join(addresses, ","),
+			"--resp-address": "off", "--http-address": "off",
+		} {
+			arguments[slices.Index(arguments, flag)+1] = value
+		}
+		commands = append(commands, arguments)
+	}
+	return commands
+}
+
+// startCopies returns a function that waits until every copy has stopped with expectedText in its explanation.
+func startCopies(t *testing.T, commands [][]string, expectedText string) (waitForExits func()) {
+	var group sync.WaitGroup
+	for _, arguments := range commands {
+		group.Go(func() {
+			result := runProgram(t, nil, arguments...)
+			_, explanation, _ := strings.Cut(result.errorOutput, ownership.ErrCopy.Error())
+			if result.exitCode <= 0 || !strings.Contains(explanation, expectedText) {
+				t.Errorf("a copy ended with code %d and %q, expected %q", result.exitCode, result.errorOutput, expectedText)
+			}
+		})
+	}
+	t.Cleanup(group.Wait)
+	return group.Wait
+}
+
+func TestCopiesOfClusterStopAndLeaveOriginalIntact(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	model := newKeyModel(c)
+	model.putKeys(1, "before the copy")
+	c.runCommand("range", "tier", "--evict")
+	c.killNodes(c.Nodes...)
+	nearCopies, earlyCopies := c.copyNodes(), c.copyNodes()
+
+	// These start while no original answers, so only the token in the bucket exposes them.
+	waitForEarlyCopies := startCopies(t, earlyCopies, "/owner")
+	for _, arguments := range earlyCopies {
+		address := arguments[slices.Index(arguments, "--address")+1]
+		c.runCommand("delete-range", "--prefix", "key/", "--endpoints", address, "--timeout", operationTimeout.String())
+	}
+	c.restartNodes(c.Nodes...)
+	model.putKeys(2, "after the copy")
+	startCopies(t, nearCopies, "is running at")()
+	waitForEarlyCopies()
+
+	c.killNodes(c.Nodes...)
+	c.restartNodes(c.Nodes...)
+	model.checkKeys()
+	c.runCommand("verify")
+	if slices.ContainsFunc(c.Nodes, func(node *devcluster.Node) bool { return int(node.ID) > len(c.Nodes) }) {
+		t.Error("an original node has rejoined with a new ID")
+	}
+}
