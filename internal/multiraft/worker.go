@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
 	"github.com/curlew-grid/tierkv/internal/wal"
 )
 
@@ -41,6 +42,8 @@ type worker struct {
 	awaitsSync atomic.Bool
 	// lastActivity is the kv.Stamp of the last event that can give a periodic scan work.
 	lastActivity atomic.Int64
+	// systemVersion is that of the last change of the system range, if this worker runs it.
+	systemVersion system.Version
 
 	// queuedMessageBytes counts messages from their arrival until they are handled.
 	queuedMessageBytes atomic.Int64
