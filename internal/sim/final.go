@@ -33,6 +33,7 @@ func (c *client) runFinalChecks() error {
 		run  func() error
 	}{
 		{"recovery", func() error { return c.waitUntil(c.checkRecovery) }},
+		{"readiness", func() error { return c.waitUntil(c.checkReadiness) }},
 		{"read-back", c.readAllKeys},
 		{"counter", c.checkCounter},
 		{"replica comparison", c.compareReplicas},

@@ -77,6 +77,18 @@ var plantedBugs = []struct {
 	{"refuse a snapshot that a majority needs", []sourceEdit{
 		{"multiraft/snapshot_receive.go", "err != nil && offer.IsRequired", "false"},
 	}},
+	{"init without an answer", []sourceEdit{
+		{"bootstrap/guard.go", "case answer.err != nil:", "case false:"},
+	}},
+	{"init without an announcement", []sourceEdit{
+		{"bootstrap/guard.go", "identity.NodeID == 0 && attempt != nil", "false && attempt != nil"},
+	}},
+	{"join at any address", []sourceEdit{
+		{"control/service.go", "case owner.Token == node.Token:", "case true:"},
+	}},
+	{"ready before the repair", []sourceEdit{
+		{"node/readiness.go", "member.Address == n.config.Address", "false"},
+	}},
 	{"trust an old disk", []sourceEdit{
 		{"peer/history.go", "case number == 0:", "case true:"},
 	}},

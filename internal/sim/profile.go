@@ -29,6 +29,8 @@ var profiles = []profile{
 	{name: "unmounted-disk", faults: []string{"unmounted disk", "power loss"}},
 	{name: "last-copy", faults: []string{"damaged disk without a majority"}},
 	{name: "copies", faults: listNames(copyFaults)},
+	{name: "repeated-init", faults: []string{"repeated init", "pause"}},
+	{name: "address-reuse", faults: []string{"rotated addresses", "address of another machine", "address change"}},
 	{name: "corrupt-disk", faults: []string{"bit flips"}},
 	{name: "power-loss", faults: []string{"power loss of several machines", "slow disk"}},
 	{name: "failed-sync", faults: []string{"failed syncs", "full thin volume"}},

@@ -21,6 +21,8 @@ var regressionSeeds = []struct {
 	{"restored disk", "old-disk", 1, "log: retiring this node; it will rejoin with a new ID"},
 	{"restored disk beside a lagging one", "unwitnessed-rollback", 1, "log: fault: rolled-back disk without witnesses"},
 	{"retirement without a majority", "last-copy", 1, "log: fault: damaged disk without a majority"},
+	{"init on a wiped node", "repeated-init", 1, "log: fault: repeated init"},
+	{"nodes at each other's addresses", "address-reuse", 1, "log: fault: rotated addresses"},
 	{"corrupt hot table", "corrupt-disk", 1, "counter: replicas_damaged_total"},
 	{"shared power loss", "power-loss", 1, "log: fault: power loss of several machines"},
 	{"pages that never reached the medium", "failed-sync", 1, "log: fault: power loss after full thin volume"},

@@ -122,9 +122,8 @@ func (c *cluster) startCluster(profileName string) {
 	c.process.Go(c.confirmDisksAfterDamage)
 }
 
-func (c *cluster) runPhases() (err error) {
-	c.clusterID, err = admin.Initialize(c.auditor.router, c.machines[0].address, c.scenario.Settings, c.auditor.getDeadline(progressTimeout))
-	if err != nil {
+func (c *cluster) runPhases() error {
+	if err := c.initializeCluster(); err != nil {
 		return err
 	}
 	if !c.scenario.HasBootstrapFaults {
