@@ -106,6 +106,7 @@ func (n *agedNode) startObject() {
 func (n *agedNode) storeRun(counts reportCounts) manifest.Run {
 	stored := n.next
 	stored.Info.Size, stored.Info.EntryCount = counts.getBytes(), counts.getBytes()/agedEntryBytes
+	stored.Info.RootSize = 1
 	n.contents[stored], n.next.Offset = counts, stored.Offset+stored.Info.Size
 	n.objectSizes[stored.Object] = n.next.Offset
 	return manifest.Run{{Table: stored, Span: keyspace.Span{Start: "a", End: "z"}, Bytes: stored.Info.Size}}

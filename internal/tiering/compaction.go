@@ -78,8 +78,8 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 	isSparse, damagedAt := c.isSparse, maps.Clone(c.damagedAt)
 	c.objectsMutex.Unlock()
 	isDamaged := func(r manifest.Reference) bool { return !damagedAt[r.Table.Object].IsZero() }
-	isReclaimable := func(id manifest.ObjectID) bool { return isSparse[id] && damagedAt[id].IsZero() }
-	var backlogBytes int64
+	isReclaimable := func(t *manifest.Table) bool { return isSparse[t.Object] && damagedAt[t.Object].IsZero() }
+	var backlogBytes, upgradeBytes int64
 	schedule := NewPurgeSchedule(c.Host.GetSystemState().Settings)
 	yielder := c.Scheduler.NewYielder()
 	isSwept := c.advanceSweeps(leaders)
@@ -104,7 +104,12 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 			plan = planPurge(state, usableCount, schedule, c.options)
 		}
 		if plan.isEmpty() && len(isSparse) > 0 {
-			plan = planReclaim(state.Manifest, isReclaimable)
+			plan = planRewrite(state.Manifest, isReclaimable)
+		}
+		// Upgrades are not urgent, and take a quarter of a job.
+		if plan.isEmpty() && usableCount == len(runs) && upgradeBytes < c.options.getBatchBytes()/4 {
+			plan = planUpgrade(state, c.options)
+			upgradeBytes += plan.inputs.GetBytes()
 		}
 		if !plan.isEmpty() {
 			tasks = append(tasks, &task{state: state, bytes: plan.inputs.GetBytes(), plan: plan})

@@ -178,11 +178,11 @@ func findRewriteSpan(runs []manifest.Run, smallBytes int64) keyspace.Span {
 	return span
 }
 
-// planReclaim rewrites the first reference to one of the given objects, which are mostly dead.
-func planReclaim(m manifest.Manifest, isSparse func(manifest.ObjectID) bool) compactionPlan {
+// planRewrite rewrites the first of the tables that isSelected accepts.
+func planRewrite(m manifest.Manifest, isSelected func(*manifest.Table) bool) compactionPlan {
 	for index, run := range m.Runs {
 		for i := range run {
-			if isSparse(run[i].Table.Object) {
+			if isSelected(&run[i].Table) {
 				// The parts that cuts left of a table become one table again.
 				span := run[i].Span
 				for j := i + 1; j < len(run) && run[j].Table == run[i].Table; j++ {
@@ -193,6 +193,18 @@ func planReclaim(m manifest.Manifest, isSparse func(manifest.ObjectID) bool) com
 		}
 	}
 	return compactionPlan{}
+}
+
+// planUpgrade rewrites a table of format version 1, unless over a quarter of the rewrite budget is spent.
+func planUpgrade(state *rangestate.State, options Options) compactionPlan {
+	plan := planRewrite(state.Manifest, func(t *manifest.Table) bool { return t.Info.IsVersion1() })
+	if plan.isEmpty() {
+		return plan
+	}
+	if availableBytes, maxBytes := getRewriteBudget(state, options); availableBytes < maxBytes/4*3 {
+		return compactionPlan{}
+	}
+	return plan
 }
 
 // takeStep divides the plan at the end of the table with which the input reaches stepBytes. Tables of other runs

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,6 +27,8 @@ const fullBacklogDuration = time.Minute
 type task struct {
 	// state is the range's state when the task was created.
 	state *rangestate.State
+	// startKey is set by sortTasks.
+	startKey keyspace.Key
 	// bytes estimates the input.
 	bytes int64
 	// needsSeal makes an upload seal the open generation first.
@@ -175,7 +178,11 @@ func (d *dispatcher) takeBatch() (batch []*task, isBacklogged bool) {
 }
 
 func sortTasks(tasks []*task) {
-	slices.SortStableFunc(tasks, func(a, b *task) int { return cmp.Compare(a.state.Descriptor.Span.Start, b.state.Descriptor.Span.Start) })
+	// Each state is a cache miss, which a comparison must not repeat.
+	for _, t := range tasks {
+		t.startKey = t.state.Descriptor.Span.Start
+	}
+	slices.SortFunc(tasks, func(a, b *task) int { return strings.Compare(string(a.startKey), string(b.startKey)) })
 }
 
 // commitEdits writes the job's last object and proposes the edit of each task that has not failed.

@@ -16,29 +16,44 @@ import (
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
+// packerBuffers is the memory of a packer: one object, and the scratch space of its table writer.
+type packerBuffers struct {
+	buffer *bytes.Buffer
+	writer *table.Writer
+	pacer  *admission.Pacer
+}
+
+func newPackerBuffers() *packerBuffers {
+	b, options := &packerBuffers{buffer: new(bytes.Buffer)}, table.ColdOptions
+	options.Yield = func() { b.pacer.YieldIfDue() }
+	b.writer = table.NewWriter(b.buffer, options)
+	return b
+}
+
 // bufferPool keeps the object buffers of a busy node. A sync.Pool would lose them to garbage collections, which can be more frequent than jobs.
 type bufferPool struct {
 	mutex   sync.Mutex
-	buffers []*bytes.Buffer
+	buffers []*packerBuffers
 	isUsed  bool
 }
 
-func (p *bufferPool) takeBuffer() *bytes.Buffer {
+func (p *bufferPool) takeBuffer() *packerBuffers {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isUsed = true; len(p.buffers) == 0 {
-		return new(bytes.Buffer)
+		return newPackerBuffers()
 	}
 	buffer := p.buffers[0]
 	p.buffers = slices.Delete(p.buffers, 0, 1)
 	return buffer
 }
 
-func (p *bufferPool) returnBuffer(buffer *bytes.Buffer) {
+func (p *bufferPool) returnBuffer(buffers *packerBuffers) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	buffer.Reset()
-	p.buffers = append(p.buffers, buffer)
+	buffers.buffer.Reset()
+	buffers.writer.Reset(buffers.buffer)
+	p.buffers = append(p.buffers, buffers)
 }
 
 // dropIfUnused frees the buffers unless one was taken since the previous call.
@@ -58,8 +73,7 @@ type packer struct {
 	storedBytes prometheus.Counter
 	// gcEpoch is the newest epoch that any range of the job has seen.
 	gcEpoch keyspace.GCEpoch
-	buffer  *bytes.Buffer
-	writer  *table.Writer
+	*packerBuffers
 	// unstored lists the tables in buffer. Their references get an object when it is stored.
 	unstored []unstoredTable
 	// err is the failure to store an object, which ends the job.
@@ -85,15 +99,15 @@ type runSource struct {
 
 // newPacker returns a packer for about inputBytes of input.
 func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.Counter, inputBytes int64, class admission.Class) *packer {
-	options := table.ColdOptions
-	options.BlockSize, options.Yield = s.options.BlockSize, s.Admission.NewPacer(class).YieldIfDue
-	buffer := s.buffers.takeBuffer()
+	buffers := s.buffers.takeBuffer()
+	buffers.pacer = s.Admission.NewPacer(class)
+	buffers.writer.SetBlockFormat(s.options.BlockSize, table.ColdOptions.Compression)
 	// Growth by doubling would take twice the memory for an object just above ObjectSize.
 	if inputBytes > s.options.ObjectSize/8 {
 		inputBytes = s.options.ObjectSize
 	}
-	buffer.Grow(int(inputBytes * 9 / 8))
-	return &packer{service: s, priority: priority, storedBytes: storedBytes, buffer: buffer, writer: table.NewWriter(buffer, options)}
+	buffers.buffer.Grow(int(inputBytes * 9 / 8))
+	return &packer{service: s, priority: priority, storedBytes: storedBytes, packerBuffers: buffers}
 }
 
 // chooseBlockFormat prepares for a run of about runBytes. Compaction will rewrite a small one, so it may take a tenth more space
@@ -106,7 +120,7 @@ func (p *packer) chooseBlockFormat(runBytes int64) {
 	}
 }
 
-func (p *packer) releaseBuffer() { p.buffers.returnBuffer(p.buffer) }
+func (p *packer) releaseBuffer() { p.buffers.returnBuffer(p.packerBuffers) }
 
 // writeRun appends the source's tables to *run, which is complete after the next storeObject. An error of the source leaves the job's other runs valid.
 func (p *packer) writeRun(state *rangestate.State, source runSource, run *manifest.Run) error {

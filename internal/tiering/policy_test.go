@@ -153,6 +153,19 @@ func TestCompactionStaysWithinItsRewriteBudget(t *testing.T) {
 	}
 }
 
+func TestVersion1TablesAreUpgradedWithinTheRewriteBudget(t *testing.T) {
+	state := newState(newManifest(100*mebibyte, 200*mebibyte, 300*mebibyte))
+	upgraded := &state.Manifest.Runs[0][0].Table
+	upgraded.Info.RootSize = 1
+	if plan := planUpgrade(state, defaultOptions); plan.inputs.GetBytes() != 200*mebibyte {
+		t.Errorf("the plan is %+v, expected the second run", plan)
+	}
+	upgraded.Object.GCEpoch = state.GCEpoch
+	if plan := planUpgrade(state, defaultOptions); !plan.isEmpty() {
+		t.Errorf("the plan is %+v, expected none until the replaced table is collected", plan)
+	}
+}
+
 func TestManyTombstonesCauseAFullCompaction(t *testing.T) {
 	m := newManifest(60, 100)
 	m.Runs[0][0].Table.TombstoneCount = 60

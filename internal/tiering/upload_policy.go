@@ -21,6 +21,8 @@ type uploadPolicy struct {
 	options Options
 	// oldestWriteAt outlives the seal that resets ReplicaStatus.OpenSince, so a failed upload stays due.
 	oldestWriteAt map[pendingKey]time.Time
+	// spareMap is the memory of the next oldestWriteAt.
+	spareMap map[pendingKey]time.Time
 	// pressureSince is when disk pressure began to wait, or zero.
 	pressureSince time.Time
 }
@@ -60,7 +62,10 @@ func (p *uploadPolicy) findDueUploads(leaders []nodeapi.ReplicaStatus, values se
 // measureAges returns the age of each range's oldest data that is not uploaded. Sealed data counts from when this leader first saw it.
 func (p *uploadPolicy) measureAges(leaders []nodeapi.ReplicaStatus, now time.Time) (ages []time.Duration, maxAge time.Duration) {
 	previous := p.oldestWriteAt
-	p.oldestWriteAt, ages = make(map[pendingKey]time.Time, len(previous)), make([]time.Duration, len(leaders))
+	if clear(p.spareMap); p.spareMap == nil {
+		p.spareMap = map[pendingKey]time.Time{}
+	}
+	p.oldestWriteAt, p.spareMap, ages = p.spareMap, previous, make([]time.Duration, len(leaders))
 	for i := range leaders {
 		state, since := leaders[i].State, leaders[i].OpenSince
 		key := pendingKey{state.Descriptor.ID, state.OpenGeneration}
