@@ -22,6 +22,8 @@ const (
 	Scan
 	// Maintenance covers cache warming, backups and verification.
 	Maintenance
+	// RangeDeletion applies clients' range deletions.
+	RangeDeletion
 	classCount
 )
 
@@ -30,11 +32,12 @@ var policies = [classCount]struct {
 	name               string
 	minShare, maxShare float64
 }{
-	Flush:       {"flush", 0.1, 1},
-	Upload:      {"upload", 0.03, 0.5},
-	Compaction:  {"compaction", 0.02, 0.25},
-	Scan:        {"scan", 0.05, 0.05},
-	Maintenance: {"maintenance", 0.02, 0.02},
+	Flush:         {"flush", 0.1, 1},
+	Upload:        {"upload", 0.03, 0.5},
+	Compaction:    {"compaction", 0.02, 0.25},
+	Scan:          {"scan", 0.05, 0.05},
+	Maintenance:   {"maintenance", 0.02, 0.02},
+	RangeDeletion: {"range_deletion", 0.05, 0.05},
 }
 
 type classState struct {

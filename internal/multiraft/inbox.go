@@ -54,6 +54,13 @@ func (i *inbox) takeBatch() inbox {
 
 // SubmitCalls starts valid calls of any kind but node methods, and overwrites the slice. It never blocks.
 func (m *Manager) SubmitCalls(calls []*kv.Call) {
+	calls = slices.DeleteFunc(calls, func(call *kv.Call) bool {
+		isDeletion := call.Kind == kv.KindDeleteRange
+		if isDeletion {
+			m.deletionQueue.enqueueCall(m, call)
+		}
+		return isDeletion
+	})
 	for len(calls) > 0 {
 		calls = m.getWorker(calls[0].RangeID).enqueueCalls(calls)
 	}

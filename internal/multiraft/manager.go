@@ -65,6 +65,7 @@ type Manager struct {
 	snapshotLimiter           snapshotLimiter
 	overflowSignal            sched.Signal
 	overflowPermits           *sched.Semaphore
+	deletionQueue             deletionQueue
 	retainedLogs              retainedLogs
 
 	mutex sync.Mutex

@@ -66,6 +66,7 @@ func (c *Cluster) newSyntheticRun(span keyspace.Span, byteCount int64, epoch key
 	for i := range run {
 		entryCount := 100 * size / syntheticEntrySize
 		info := table.Info{Size: size, MetadataSize: entryCount * syntheticMetadataSize / 100, Checksum: c.Random().Uint32(), EntryCount: entryCount}
+		info.RootSize = uint32(info.MetadataSize)
 		run[i] = manifest.Reference{
 			Table: manifest.Table{Object: manifest.NewObjectID(epoch, c.Random()), ObjectSize: size, Info: info},
 			Span:  keyspace.Span{Start: getBoundary(i), End: getBoundary(i + 1)}, Bytes: size,

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
@@ -69,6 +70,21 @@ func (r *Replica) deleteLocalSpan(span keyspace.Span) {
 // HasUnsavedDeletions reports whether the hot tables have range deletions that no checkpoint includes.
 func (r *Replica) HasUnsavedDeletions() bool {
 	return r.hot.Version.GetDeletions().GetLast() > r.durableDeletions.GetLast()
+}
+
+// CountSpansAwaitingRewrite counts the deleted spans of each tier that has enough for its tables to be rewritten.
+func (r *Replica) CountSpansAwaitingRewrite() (spanCount int) {
+	if r.state == nil {
+		return 0
+	}
+	hot, cold := r.hot.Version.GetDeletions(), r.state.Manifest.Deletions
+	if hot.IsRewriteDue(0) && hot.IsRewriteDue(engine.SumBytes(r.hot.Version.GetReferences())) {
+		spanCount += hot.CountSpans()
+	}
+	if cold.IsRewriteDue(0) && cold.IsRewriteDue(r.state.Manifest.GetBytes()) {
+		spanCount += cold.CountSpans()
+	}
+	return spanCount
 }
 
 // GetDurableHot is GetHot as of the last checkpoint. An edit of the stored list starts from it, so that the list never

@@ -1,0 +1,76 @@
+package multiraft
+
+import (
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+const (
+	// maxQueuedDeletionCount keeps the wait well within the deduplication window.
+	maxQueuedDeletionCount = 1024
+	// deletionRunTime estimates the CPU time of one range deletion on all replicas.
+	deletionRunTime = 200 * time.Microsecond
+	// deletedSpanBytes estimates the memory of one span in a deletion.Map.
+	deletedSpanBytes = 192
+)
+
+// deletionQueue passes range deletions to the workers at the rate that requests leave room for. A job that deletes old
+// data has many callers without pauses, and would otherwise fill the workers' queues. The zero value is ready for use.
+type deletionQueue struct {
+	mutex sync.Mutex
+	// calls is not empty exactly while a task runs deliverCalls.
+	calls []*kv.Call
+
+	// Only that task uses these fields.
+	measuredAt   time.Time
+	isOverBudget bool
+}
+
+func (q *deletionQueue) enqueueCall(m *Manager, call *kv.Call) {
+	q.mutex.Lock()
+	queuedCount := len(q.calls)
+	if queuedCount < maxQueuedDeletionCount {
+		q.calls = append(q.calls, call)
+	}
+	q.mutex.Unlock()
+	switch queuedCount {
+	case 0:
+		m.Scheduler.Go(func() { q.deliverCalls(m, call) })
+	case maxQueuedDeletionCount:
+		call.Complete(kv.Response{Status: kv.StatusRetry, Message: overloadMessage})
+	}
+}
+
+// advanceQueue removes the first call and returns the next, or nil.
+func (q *deletionQueue) advanceQueue() *kv.Call {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.calls[0], q.calls = nil, q.calls[1:]; len(q.calls) == 0 {
+		return nil
+	}
+	return q.calls[0]
+}
+
+func (q *deletionQueue) deliverCalls(m *Manager, first *kv.Call) {
+	for call := first; call != nil; call = q.advanceQueue() {
+		if q.checkBudget(m) {
+			m.getWorker(call.RangeID).enqueueCalls([]*kv.Call{call})
+			m.Admission.AwaitAllowance(admission.RangeDeletion, deletionRunTime)
+		} else {
+			call.Complete(kv.Response{Status: kv.StatusRetry, Message: "too many range deletions await compaction"})
+		}
+	}
+}
+
+// checkBudget reports whether the deleted spans that await a rewrite of their tables fit in their share of memory.
+func (q *deletionQueue) checkBudget(m *Manager) bool {
+	if now := m.Scheduler.Now(); now.Sub(q.measuredAt).Abs() >= m.Tuning.MaintenanceInterval {
+		var spanCount int64
+		m.visitSlots(func(s *slot) { spanCount += int64(s.replica.CountSpansAwaitingRewrite()) })
+		q.measuredAt, q.isOverBudget = now, spanCount*deletedSpanBytes > m.MemoryLimit/16
+	}
+	return !q.isOverBudget
+}
