@@ -112,8 +112,9 @@ func decodeFile(data []byte, content any) error {
 	if err := verifyFile(data); err != nil {
 		return err
 	}
-	if err := version.CheckFormat("the backup", int(data[len(fileMagic)]), version.Backup); err != nil {
-		return err
+	// Version 2 only adds fields to the manifests.
+	if found := int(data[len(fileMagic)]); found != 1 && found != version.Backup {
+		return version.CheckFormat("the backup", found, version.Backup)
 	}
 	return codec.Unmarshal(data[len(fileMagic)+1:len(data)-checksumSize], content)
 }

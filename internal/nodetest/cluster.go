@@ -36,6 +36,8 @@ type Options struct {
 	Tuning   node.Tuning
 	// BatchInterval is node.Config.BatchInterval.
 	BatchInterval time.Duration
+	// MemoryLimit is node.Config.MemoryLimit.
+	MemoryLimit int64
 	// Settings holds NAME=VALUE assignments.
 	Settings []string
 	// SkipsInit leaves the nodes waiting for admin.Initialize.
@@ -144,6 +146,7 @@ func (c *Cluster) StartNode(member *Member) {
 		node.Config{
 			Address: cmp.Or(member.AdvertisedAddress, member.Address), Zone: member.Zone, Join: join,
 			DiskLimit: member.DiskLimit, WorkerCount: 2, BatchInterval: c.options.BatchInterval, Tuning: c.options.Tuning,
+			MemoryLimit: c.options.MemoryLimit,
 		},
 		node.Environment{Scheduler: process, FS: member.Disk, VolatileFS: member.volatile, Network: network{c, member}, Dialer: network{c, member}, ObjectStore: store, Logger: logger})
 	if member.StopError = err; err != nil && member.IsStopAllowed {

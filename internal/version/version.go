@@ -28,7 +28,7 @@ const (
 	Deduplication = 1
 	Table         = 1
 	Cache         = 1
-	Backup        = 1
+	Backup        = 2
 	Overflow      = 1
 	Owner         = 1
 )
