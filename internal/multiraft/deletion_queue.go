@@ -11,8 +11,8 @@ import (
 const (
 	// maxQueuedDeletionCount keeps the wait well within the deduplication window.
 	maxQueuedDeletionCount = 1024
-	// deletionRunTime estimates the CPU time of one range deletion on all replicas.
-	deletionRunTime = 200 * time.Microsecond
+	// deletionRunTime estimates the CPU time of one range deletion on all replicas, with its share of their rewrites.
+	deletionRunTime = 500 * time.Microsecond
 	// deletedSpanBytes estimates the memory of one span in a deletion.Map.
 	deletedSpanBytes = 192
 )
