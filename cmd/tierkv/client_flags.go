@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/rpc"
 )
@@ -90,7 +91,8 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 	defer clusterRouter.Close()
 	var mayHaveEffect atomic.Bool
 	clusterRouter.ObserveEffects(func(request *kv.Request) {
-		if !isTieringRequest(request) {
+		// Init fails only if no call created the cluster, or with its own unknown outcome.
+		if !isTieringRequest(request) && request.Method != nodeapi.Initialize.Name {
 			mayHaveEffect.Store(true)
 		}
 	})

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -50,6 +51,9 @@ func (g *Guard) IdentifyProcess(callerAddress string) (nodeapi.ProcessIdentity, 
 // CreateCluster calls create if no other cluster can exist. An obstacle is a reason to call it again; err is final.
 func (g *Guard) CreateCluster(clusterID keyspace.ClusterID, create func() error) (obstacle string, err error) {
 	if !g.attempt.CompareAndSwap(nil, &clusterID) {
+		if running := g.attempt.Load(); running == nil || *running == clusterID {
+			return "", kv.NewError(kv.StatusUnknown, "an earlier attempt of this init may still succeed")
+		}
 		return describeRival(g.Address), nil
 	}
 	defer g.attempt.Store(nil)

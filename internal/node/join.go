@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -67,11 +68,27 @@ func (n *Node) joinCluster() {
 			}
 			return
 		}
+		if err := n.checkOwnAddress(); err != nil {
+			n.reportFailure(err)
+			return
+		}
 		if attempt%attemptsPerLogLine == 0 {
 			n.environment.Logger.Warn("cannot join a cluster", "error", err)
 		}
 		n.environment.Scheduler.Sleep(joinTimeout / 20)
 	}
+}
+
+// checkOwnAddress fails if a member answers at this node's address. The node's own router would not dial that.
+func (n *Node) checkOwnAddress() error {
+	address, environment := n.config.Address, &n.environment
+	r := router.New(router.Options{Scheduler: environment.Scheduler, Dialer: environment.Dialer, Endpoints: []string{address}})
+	defer r.Close()
+	owner, err := router.CallAddress(r, nodeapi.IdentifyProcess, address, address, n.getDeadline(joinTimeout/2))
+	if err == nil && owner.Token != n.token && owner.NodeID != 0 {
+		return fmt.Errorf("--address %s belongs to running node %d; give this node its own", address, owner.NodeID)
+	}
+	return nil
 }
 
 func (n *Node) requestJoin(deadline time.Time) (control.JoinResponse, error) {

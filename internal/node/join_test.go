@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -13,12 +14,22 @@ func TestNodeCannotJoinAtAddressOfAnotherProcess(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		paused := c.Nodes[2]
 		c.PauseNode(paused)
+		var newcomers []*nodetest.Member
 		for _, address := range []string{c.Nodes[0].Address, c.Nodes[1].Address, paused.Address, "mistyped:7401"} {
-			c.StartNode(&nodetest.Member{Address: "new-" + address, AdvertisedAddress: address, Disk: vfs.NewMemory(c.Process)})
+			newcomer := &nodetest.Member{
+				Address: "new-" + address, AdvertisedAddress: address, Disk: vfs.NewMemory(c.Process), IsStopAllowed: true,
+			}
+			c.StartNode(newcomer)
+			newcomers = append(newcomers, newcomer)
 		}
 		c.Sleep(20 * time.Second)
 		c.ResumeNode(paused)
-		c.Sleep(5 * time.Second)
+		c.Sleep(30 * time.Second)
+		for _, newcomer := range newcomers[:3] {
+			if err := newcomer.StopError; err == nil || !strings.Contains(err.Error(), "belongs to running node") {
+				t.Errorf("the node with address %s has stop error %v", newcomer.AdvertisedAddress, err)
+			}
+		}
 		if status := c.GetStatus(); status.State.NextNodeID != 4 || status.GetHealth() != admin.HealthOK {
 			t.Errorf("the cluster is %s with members %+v, expected the first three", status.GetHealth(), status.State.Nodes)
 		}
