@@ -14,7 +14,7 @@ PROFILE ?=
 DATA_DIR ?= bin
 BENCH_FLAGS ?=
 
-.PHONY: build release fixture test test-large test-race simulate planted-bugs fuzz lint check demo bench bench-aged clean
+.PHONY: build release fixture schema test test-large test-race simulate planted-bugs fuzz lint check demo bench bench-aged clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/tierkv ./cmd/tierkv
@@ -27,6 +27,10 @@ release:
 # Stores a cluster of this tree as test/testdata/fixtures/NAME.zip. Every later release must open it.
 fixture:
 	go test ./test -count=1 -run '^TestWriteFixture$$' -fixture-name $(or $(NAME),$(error NAME is required, as in NAME=v0.1.0))
+
+# Stores the fields of log entries and replicated state for the current cluster version, which must be unreleased.
+schema:
+	go test ./internal/rangestate -count=1 -run '^TestSchemaChanges' -write-schema
 
 test:
 	go test -timeout 30m ./...

@@ -117,8 +117,10 @@ spec:
             httpGet: {path: /healthz, port: https, scheme: HTTPS}
             timeoutSeconds: 5
             failureThreshold: 6
+          # The disruption budget accounts for the other pods. Without the scope, pods that restart while
+          # one is down would leave the service without endpoints.
           readinessProbe:
-            httpGet: {path: /readyz, port: https, scheme: HTTPS}
+            httpGet: {path: "/readyz?scope=node", port: https, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 2
           resources:

@@ -40,6 +40,15 @@ groups:
             For unavailable, check the bucket, and add nodes if tierkv_overload_refusals_total is rising.
   - name: tierkv-storage
     rules:
+      - alert: TierkvReplicasDiverged
+        # A new leader reports nothing until its first comparison.
+        expr: max(max_over_time(tierkv_diverged_ranges[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The replicas of a range have different states at one log index.
+          runbook: >-
+            Run `tierkv status`, which names the nodes in the minority. One at a time, stop each, move its data
+            directory aside, start it and run `tierkv node wait-ready`. Keep the directory for a bug report.
       - alert: TierkvWritesRefused
         expr: tierkv_disk_at_limit == 1
         for: 1m

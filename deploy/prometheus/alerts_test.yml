@@ -15,6 +15,7 @@ tests:
       - {series: tierkv_object_store_failing, values: "0x10 1x500"}
       - {series: tierkv_gc_lost_objects, values: "0x10 1x500"}
       - {series: tierkv_disk_stalled, values: "0x10 1x500"}
+      - {series: tierkv_diverged_ranges, values: "0x10 1x500"}
       - {series: tierkv_replicas_damaged_total, values: "0x10 0+1x500"}
       - {series: 'tierkv_gc_cycles_total{outcome="completed"}', values: "0+1x10 10x500"}
       - {series: 'tierkv_gc_cycles_total{outcome="failed"}', values: "0x10 0+1x500"}
@@ -28,4 +29,4 @@ tests:
       - {series: tierkv_certificate_expiry_timestamp_seconds, values: "1220000x510"}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 8h, exp_samples: [{labels: "{}", value: 15}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 8h, exp_samples: [{labels: "{}", value: 16}]}
