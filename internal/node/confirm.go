@@ -40,9 +40,12 @@ func (m *member) confirmDisk(request nodeapi.ConfirmDiskRequest) (done kv.Empty,
 // Their voters can then confirm it although a peer is absent. A disk that the machine knows to be behind is retired.
 func (n *Node) resolveUnconfirmedDisk(m *member) {
 	peers, scheduler := m.GetPeers(), n.environment.Scheduler
-	if scheduler.Sleep(confirmationDelay); !peers.IsConfirmed(nil) {
-		m.Logger.Warn(m.describeUnconfirmedDisk())
-	}
+	scheduler.Go(func() {
+		if scheduler.Sleep(confirmationDelay + surveyTimeout); !peers.IsConfirmed(nil) {
+			m.Logger.Warn(m.describeUnconfirmedDisk())
+		}
+	})
+	scheduler.Sleep(confirmationDelay)
 	lacksWitnesses := func(route kv.Route) bool { return !m.isRangeWitnessed(&route.Descriptor, true) }
 	for interval := minSurveyInterval; !peers.IsConfirmed(nil); scheduler.Sleep(interval) {
 		interval = min(2*interval, maxSurveyInterval)

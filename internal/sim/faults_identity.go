@@ -31,11 +31,13 @@ func (m *machine) confirmIntactDisk() {
 	m.node.Submit([]*kv.Call{{Request: request, Completer: kv.CompleterFunc(func(*kv.Call) {})}})
 }
 
-// confirmDisksAfterDamage helps only the clusters in which a voter can never return. All others must recover unaided.
+// confirmDisksAfterDamage helps only where no other voter can confirm a disk: because one will never return,
+// or because a new cluster has no other yet. All other clusters must recover unaided.
 func (c *cluster) confirmDisksAfterDamage() {
+	isOnlyMember := func(status nodeapi.ReplicaStatus) bool { return len(status.State.Descriptor.Replicas) == 1 }
 	for ; ; c.process.Sleep(5 * time.Second) {
-		if c.damagedMachine != nil {
-			for _, m := range c.machines {
+		for _, m := range c.machines {
+			if c.damagedMachine != nil || slices.ContainsFunc(m.listReplicas(), isOnlyMember) {
 				m.confirmIntactDisk()
 			}
 		}
@@ -154,6 +156,8 @@ func (c *cluster) watchRetiredFiles() {
 		for m.hasDirectory("retired") {
 			c.process.Sleep(pollInterval)
 		}
+		// The observer must have seen the descriptors as of the deletion.
+		c.process.Sleep(2 * pollInterval)
 		for _, route := range c.newestRoutes.List(keyspace.Span{}) {
 			member, isMember := route.Descriptor.FindReplicaOnNode(retiredID)
 			if m.disk == disk && isMember && member.Role == keyspace.RoleVoter {
