@@ -16,7 +16,8 @@ import (
 
 func newBenchCommand() *cobra.Command {
 	return newGroupCommand("bench", "Measure a cluster with the smart-meter workload",
-		newBenchMetersCommand(), newBenchPreloadCommand(), newBenchCombineCommand(), newBenchLayoutCommand(), newBenchColdCommand(), newBenchShapesCommand())
+		newBenchMetersCommand(), newBenchPreloadCommand(), newBenchCombineCommand(), newBenchLayoutCommand(), newBenchColdCommand(),
+		newBenchDepthCommand(), newBenchShapesCommand())
 }
 
 func newBenchMetersCommand() *cobra.Command {
