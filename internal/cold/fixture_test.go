@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/directory"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -76,7 +77,8 @@ func (c *testCluster) startNode(nodeID keyspace.NodeID, fs *vfs.Memory) {
 	process := c.GetSimulation().NewProcess(fmt.Sprint("node ", nodeID))
 	services := &nodeapi.Services{
 		NodeID: nodeID, Scheduler: process, FS: fs, Logger: slog.New(slog.DiscardHandler), Directory: directory.New(), Methods: nodeapi.NewRegistry(), Host: c,
-		Objects: objstore.NewClient(c.store.WithScheduler(process), process, nil, objstore.ClientOptions{}),
+		Admission: admission.NewController(process, 1, nil),
+		Objects:   objstore.NewClient(c.store.WithScheduler(process), process, nil, objstore.ClientOptions{}),
 	}
 	services.Directory.Update(kv.Route{Descriptor: c.state.Descriptor})
 	reader, err := startReader(services, Options{MetadataMemoryBytes: 32 << 10}, c)

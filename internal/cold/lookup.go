@@ -26,9 +26,10 @@ func (r *Reader) searchRuns(
 	m manifest.Manifest, key []byte, deadline time.Time, readBlock func(*manifest.Table, table.Block) ([]byte, error),
 ) ([]byte, table.Presence, error) {
 	probe, pages := table.NewProbe(key), &pageSource{reader: r, deadline: deadline}
-	pages.onDownload = func() {
+	pages.onDownload = func() error {
 		pages.onDownload = nil
 		r.prefetchOlderPages(m, string(key), pages.table, deadline)
+		return nil
 	}
 	for reference := range m.FindReferences(key) {
 		pages.table = &reference.Table
@@ -71,7 +72,7 @@ func (r *Reader) prefetchOlderPages(m manifest.Manifest, key string, current *ma
 
 // prefetchPages runs search on a new task, unless all of the table's metadata is local.
 func (r *Reader) prefetchPages(t *manifest.Table, deadline time.Time, search func(*table.Metadata)) {
-	if !r.metadataCache.Contains(getMetadataKey(t)) {
+	if !r.hasLocalMetadata(t) {
 		r.services.Scheduler.Go(func() { search((&pageSource{reader: r, table: t, deadline: deadline}).getMetadata()) })
 	}
 }

@@ -20,6 +20,11 @@ func getMetadataKey(t *manifest.Table) blockcache.Key {
 	return getCacheKey(t, t.Info.GetMetadataOffset())
 }
 
+// hasLocalMetadata reports whether the disk has all of the table's metadata. It reads nothing.
+func (r *Reader) hasLocalMetadata(t *manifest.Table) bool {
+	return r.metadataCache.Contains(getMetadataKey(t))
+}
+
 // getPageKey names a page by its last byte, since the first page starts where the record of all metadata does.
 func getPageKey(t *manifest.Table, page table.Block) blockcache.Key {
 	return getCacheKey(t, page.Offset+page.Length-1)
@@ -63,7 +68,7 @@ type pageSource struct {
 	table    *manifest.Table
 	deadline time.Time
 	// onDownload, if set, is called before each GET.
-	onDownload func()
+	onDownload func() error
 }
 
 func (s *pageSource) getMetadata() *table.Metadata {
@@ -85,7 +90,9 @@ func (s *pageSource) AcquirePage(page table.Block) (pagecache.Page, error) {
 		return stored, nil
 	}
 	if s.onDownload != nil {
-		s.onDownload()
+		if err := s.onDownload(); err != nil {
+			return pagecache.Page{}, err
+		}
 	}
 	return s.downloadPage(page)
 }

@@ -2,12 +2,15 @@ package cold
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/blockcache"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/pagecache"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
@@ -17,9 +20,43 @@ const (
 	// A scan that goes on reads readAheadGrowth times what it has read so far, up to maxReadAheadSize.
 	readAheadGrowth  = 2
 	maxReadAheadSize = 4 << 20
-	// One read-ahead takes at most 1/freeBudgetDivisor of what is left of Options.ReadAheadBytes.
-	freeBudgetDivisor = 8
+	// That happens only while less than 1/idleBudgetDivisor of the budget is in use, since it would otherwise delay
+	// other scans and displace their retained blocks.
+	idleBudgetDivisor = 4
 )
+
+// readAheadBudget bounds the bytes that the scans of a node have requested and not yet read. A scan waits for its
+// share: smaller reads would need more GETs just when the bucket is the bottleneck.
+type readAheadBudget struct {
+	capacity  int64
+	permits   *sched.Semaphore
+	usedBytes atomic.Int64
+}
+
+// reserveBytes waits for byteCount bytes, or all of a smaller budget, and returns how many it took.
+func (b *readAheadBudget) reserveBytes(byteCount int64, deadline time.Time) (int64, error) {
+	byteCount = min(byteCount, b.capacity)
+	if !b.permits.Acquire(byteCount, deadline) {
+		return 0, fmt.Errorf("wait for %d of the %d bytes for read-ahead: %w", byteCount, b.capacity, sched.ErrTimeout)
+	}
+	b.usedBytes.Add(byteCount)
+	return byteCount, nil
+}
+
+// extendReservation returns how many further bytes it took, up to usefulBytes. It never blocks.
+func (b *readAheadBudget) extendReservation(usefulBytes int64) int64 {
+	byteCount := min(usefulBytes, b.capacity/idleBudgetDivisor-b.usedBytes.Load())
+	if byteCount <= 0 || !b.permits.TryAcquire(byteCount) {
+		return 0
+	}
+	b.usedBytes.Add(byteCount)
+	return byteCount
+}
+
+func (b *readAheadBudget) releaseBytes(byteCount int64) {
+	b.usedBytes.Add(-byteCount)
+	b.permits.Release(byteCount)
+}
 
 // window is one GET of a scan.
 type window struct {
@@ -41,44 +78,73 @@ func (w *window) takeBlock(deadline time.Time) (_ []byte, err error) {
 
 // readAhead starts the GET for the next block of blocked, and those for the blocks of all runs that the merge will
 // reach next. The runs thus share one round trip, and each is read only as far as the others.
-func (s *scan) readAhead(blocked *blockStream) {
-	firstIndexes := make([]int, len(s.streams))
-	for i, stream := range s.streams {
-		firstIndexes[i] = stream.plannedCount
+func (s *scan) readAhead(blocked *blockStream) (err error) {
+	budget, neededBytes := &s.reader.readAhead, s.estimatePageSize(&blocked.reference.Table.Info)
+	// Only a scan without a reservation waits, so that no two wait for each other.
+	if s.reservedBytes == 0 {
+		if s.reservedBytes, err = budget.reserveBytes(s.planBlocks(blocked, neededBytes), s.Deadline); err != nil {
+			return err
+		}
+		if err := s.checkAdmission(); err != nil {
+			return err
+		}
 	}
-	remainingBytes, budgetBytes := s.chooseReadSize(&blocked.reference.Table.Info), s.getBudgetShare()
+	freeBytes := s.reservedBytes
+	for _, stream := range s.streams {
+		freeBytes -= stream.sumUnreadBytes()
+	}
+	usefulBytes := min(max(neededBytes, readAheadGrowth*s.fetchedBytes), maxReadAheadSize)
+	if missingBytes := s.planBlocks(blocked, usefulBytes) - freeBytes; missingBytes > 0 {
+		addedBytes := budget.extendReservation(missingBytes)
+		if s.reservedBytes += addedBytes; addedBytes < missingBytes {
+			s.planBlocks(blocked, freeBytes+addedBytes)
+		}
+	}
+	isShort := s.fetchedBytes <= maxSmallExtentSize
+	for _, stream := range s.streams {
+		stream.requestWindows(isShort)
+	}
+	return nil
+}
+
+// estimatePageSize returns the stored size of the scan's page, in tables like info.
+func (s *scan) estimatePageSize(info *table.Info) int64 {
+	if s.Limit == 0 || s.Limit > pageReadSize {
+		return pageReadSize
+	}
+	return min(pageReadSize, int64(s.Limit)*(info.Size/max(info.EntryCount, 1)+1))
+}
+
+// planBlocks sets each stream's plannedCount, so that the merge can advance by about byteCount beyond what is
+// requested already. It returns the size of the added blocks.
+func (s *scan) planBlocks(blocked *blockStream, byteCount int64) (plannedBytes int64) {
+	for _, stream := range s.streams {
+		stream.plannedCount = stream.requestedCount
+	}
 	blockedBound := table.GetBound(blocked.cursor.PeekBlock(0).Span, s.Direction)
 	for stream := blocked; stream != nil; stream = s.findEarliestStream() {
 		block := stream.cursor.PeekBlock(stream.plannedCount)
 		// The merge needs all blocks with the same bound before it can yield an entry.
-		if min(remainingBytes, budgetBytes) <= 0 && table.GetBound(block.Span, s.Direction) != blockedBound {
+		if byteCount <= 0 && table.GetBound(block.Span, s.Direction) != blockedBound {
 			break
 		}
-		length := block.Length
 		// The scan may need only the last entry of a table's first block.
-		if budgetBytes -= length; stream.plannedCount > 0 || stream.lastBlock.Length > 0 || length > remainingBytes {
-			remainingBytes -= length
+		if stream.plannedCount > 0 || stream.lastBlock.Length > 0 || block.Length > byteCount {
+			byteCount -= block.Length
 		}
-		stream.plannedCount++
+		stream.plannedCount, plannedBytes = stream.plannedCount+1, plannedBytes+block.Length
 	}
-	isShort := s.fetchedBytes <= maxSmallExtentSize
-	for i, stream := range s.streams {
-		stream.requestWindows(firstIndexes[i], isShort)
-	}
+	return plannedBytes
 }
 
-// chooseReadSize returns how many bytes to read from tables like info.
-func (s *scan) chooseReadSize(info *table.Info) int64 {
-	size := int64(pageReadSize)
-	if s.Limit > 0 {
-		size = min(size, min(int64(s.Limit), size)*(info.Size/max(info.EntryCount, 1)+1))
+func (s *blockStream) sumUnreadBytes() (total int64) {
+	for i := range s.windows {
+		if unread := s.windows[i].unread; len(unread) > 0 {
+			_, length := unread.GetExtent()
+			total += length
+		}
 	}
-	return min(max(size, readAheadGrowth*s.fetchedBytes), maxReadAheadSize)
-}
-
-// getBudgetShare is at least 1, so that a scan always gets the block that it waits for.
-func (s *scan) getBudgetShare() int64 {
-	return max((s.reader.options.ReadAheadBytes-s.reader.readAheadBytes.Load())/freeBudgetDivisor, 1)
+	return total
 }
 
 // findEarliestStream returns the stream whose first unplanned block comes first in scan order, or nil.
@@ -95,18 +161,18 @@ func (s *scan) findEarliestStream() (earliest *blockStream) {
 	return earliest
 }
 
-// requestWindows starts the GETs for the planned blocks from queueIndex of the cursor on. It never blocks.
+// requestWindows starts the GETs for the planned blocks. It never blocks.
 // The blocks of a short scan enter the block cache.
-func (s *blockStream) requestWindows(queueIndex int, isShort bool) {
+func (s *blockStream) requestWindows(isShort bool) {
 	reader := s.scan.reader
 	isRemote := func(block table.BoundedBlock) bool { return !s.isBlockLocal(block.Block) }
-	for queueIndex < s.plannedCount {
+	for s.requestedCount < s.plannedCount {
 		var plannedBytes int64
-		for i := queueIndex; i < s.plannedCount; i++ {
+		for i := s.requestedCount; i < s.plannedCount; i++ {
 			plannedBytes += s.cursor.PeekBlock(i).Length
 		}
-		blocks := s.cursor.PeekBlocks(queueIndex, plannedBytes)
-		queueIndex += len(blocks)
+		blocks := s.cursor.PeekBlocks(s.requestedCount, plannedBytes)
+		s.requestedCount += len(blocks)
 		first := slices.IndexFunc(blocks, isRemote)
 		if first < 0 {
 			continue
@@ -123,7 +189,6 @@ func (s *blockStream) requestWindows(queueIndex int, isShort bool) {
 		added.fetch = reader.fetchBlocks(&s.reference.Table, blocks, cache, false, s.scan.Deadline)
 		s.windows = append(s.windows, added)
 		s.scan.fetchedBytes += added.length
-		reader.readAheadBytes.Add(added.length)
 	}
 }
 

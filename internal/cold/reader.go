@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/blockcache"
@@ -19,6 +18,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/pagecache"
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 // scanCacheDivisor gives long scans their own share of the block budget, so that they cannot evict the blocks of point reads.
@@ -30,7 +30,7 @@ type Options struct {
 	WarmingInterval time.Duration
 	// MetadataMemoryBytes bounds the index pages in memory. The default is 64 MiB.
 	MetadataMemoryBytes int64
-	// ReadAheadBytes bounds what all scans read ahead. A quarter as much is kept between pages. The default is 64 MiB.
+	// ReadAheadBytes bounds what all scans read ahead. Half as much is kept between pages. The default is 64 MiB.
 	ReadAheadBytes int64
 }
 
@@ -57,7 +57,7 @@ type Reader struct {
 	blockCache, scanCache, metadataCache *blockcache.Cache
 	pages                                *pagecache.Cache[blockcache.Key]
 	retainedBlocks                       retainedBlocks
-	readAheadBytes                       atomic.Int64
+	readAhead                            readAheadBudget
 	hits                                 hitTracker
 
 	fetchMutex sync.Mutex
@@ -74,7 +74,9 @@ func startReader(services *nodeapi.Services, options Options, peers peerCaller) 
 	options.ReadAheadBytes = cmp.Or(options.ReadAheadBytes, 64<<20)
 	r := &Reader{services: services, options: options, peers: peers, metrics: newMetrics(services.Metrics), fetches: map[extent]fetch{}}
 	r.pages = pagecache.New[blockcache.Key](cmp.Or(options.MetadataMemoryBytes, 64<<20))
-	r.retainedBlocks.cache = pagecache.New[blockcache.Key](options.ReadAheadBytes / 4)
+	r.retainedBlocks.cache = pagecache.New[blockcache.Key](options.ReadAheadBytes / 2)
+	r.readAhead.capacity = options.ReadAheadBytes
+	r.readAhead.permits = sched.NewSemaphore(services.Scheduler, options.ReadAheadBytes)
 	var errs []error
 	openCache := func(directory string, limit int64) *blockcache.Cache {
 		cache, err := blockcache.Open(blockcache.Options{FS: services.FS, Directory: directory, Scheduler: services.Scheduler, Limit: limit, OnError: r.reportCacheError})

@@ -20,7 +20,7 @@ type ScanRequest struct {
 }
 
 // NewIterator merges the manifest's runs, tombstones included. It never blocks. The iterator reads a table only when no
-// other has an earlier key. Unless it has reached its end, the caller closes it. Any error is a *ReadError.
+// other has an earlier key. The caller must close it. Any error is a *ReadError.
 func (r *Reader) NewIterator(m manifest.Manifest, request ScanRequest) table.Iterator {
 	s := &scan{reader: r, ScanRequest: request}
 	iterators := make([]table.Iterator, 0, len(m.Runs))
@@ -43,8 +43,18 @@ type scan struct {
 	// streams holds the open table of each unfinished run.
 	streams []*blockStream
 	// fetchedBytes counts the blocks requested from the bucket, by the scan's earlier pages too.
-	fetchedBytes       int64
+	fetchedBytes int64
+	// reservedBytes is the scan's share of the read-ahead budget. It is released with the last stream.
+	reservedBytes      int64
 	hasPrefetchedPages bool
+}
+
+// checkAdmission precedes requests to the bucket. It fails if the caller has gone or the node is overloaded.
+func (s *scan) checkAdmission() error {
+	if s.Admission != nil && !s.Admission(0) {
+		return table.ErrNotAdmitted
+	}
+	return nil
 }
 
 func (s *scan) openTable(reference *manifest.Reference, span keyspace.Span) table.Iterator {
@@ -64,9 +74,10 @@ type blockStream struct {
 	pages     pageSource
 	cursor    *table.Cursor
 
-	// plannedCount counts the cursor's first blocks that were found cached or are in windows.
-	plannedCount int
-	windows      []window
+	// requestedCount counts the cursor's first blocks that were found cached or are in windows.
+	// plannedCount is its next value, during scan.readAhead.
+	requestedCount, plannedCount int
+	windows                      []window
 	// lastBlock was read last, and lastStored is its bytes.
 	lastBlock  table.Block
 	lastStored []byte
@@ -74,8 +85,11 @@ type blockStream struct {
 }
 
 // prefetchOtherPages is Reader.prefetchOlderPages for a scan.
-func (s *blockStream) prefetchOtherPages() {
+func (s *blockStream) prefetchOtherPages() error {
 	scan := s.scan
+	if err := scan.checkAdmission(); err != nil {
+		return err
+	}
 	for _, other := range scan.streams {
 		if other != s && !scan.hasPrefetchedPages {
 			scan.reader.prefetchPages(&other.reference.Table, scan.Deadline, func(metadata *table.Metadata) {
@@ -84,6 +98,7 @@ func (s *blockStream) prefetchOtherPages() {
 		}
 	}
 	scan.hasPrefetchedPages = true
+	return nil
 }
 
 // ReadBlock implements table.BlockSource.
@@ -92,10 +107,12 @@ func (s *blockStream) ReadBlock(cursor *table.Cursor) (_ []byte, err error) {
 	if s.lastStored = nil; len(s.windows) > 0 && len(s.windows[0].unread) == 0 {
 		s.releaseFirstWindow()
 	}
-	if s.plannedCount == 0 && !s.isBlockLocal(block.Block) {
-		s.scan.readAhead(s)
+	if s.requestedCount == 0 && !s.isBlockLocal(block.Block) {
+		if err := s.scan.readAhead(s); err != nil {
+			return nil, err
+		}
 	}
-	s.plannedCount, s.lastBlock = max(s.plannedCount-1, 0), block.Block
+	s.requestedCount, s.lastBlock = max(s.requestedCount-1, 0), block.Block
 	if len(s.windows) > 0 && s.windows[0].unread[0].Block == block.Block {
 		s.scan.reader.recordMiss()
 		s.lastStored, err = s.windows[0].takeBlock(s.scan.Deadline)
@@ -151,6 +168,10 @@ func (s *blockStream) Release() {
 		blockBuffers.Put(s.buffer)
 	}
 	scan.streams = slices.DeleteFunc(scan.streams, func(other *blockStream) bool { return other == s })
+	if len(scan.streams) == 0 && scan.reservedBytes > 0 {
+		scan.reader.readAhead.releaseBytes(scan.reservedBytes)
+		scan.reservedBytes = 0
+	}
 }
 
 func (s *blockStream) releaseFirstWindow() {
@@ -158,6 +179,5 @@ func (s *blockStream) releaseFirstWindow() {
 	if first.data != nil {
 		first.fetch.releaseBytes(first.data)
 	}
-	s.scan.reader.readAheadBytes.Add(-first.length)
 	s.windows = slices.Delete(s.windows, 0, 1)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/blockcache"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -18,7 +19,7 @@ const (
 	liveMetadataShare = 0.6
 	// A round fetches about maxRoundBytes at most, with at most maxRoundDownloadCount GETs.
 	maxRoundBytes         = 32 << 20
-	maxRoundDownloadCount = 8
+	maxRoundDownloadCount = 32
 	downloadTimeout       = 5 * time.Second
 	// One GET covers the metadata of several tables of an object if the gaps and the total stay within these sizes.
 	maxDownloadGap  = 256 << 10
@@ -45,7 +46,7 @@ type rangeWarmth struct {
 	metadataBytes int64
 	isLeader      bool
 	isComplete    bool
-	// attemptCount counts the consecutive rounds that left metadata missing, and selects the source.
+	// attemptCount counts the rounds that brought none of the missing metadata, and selects the source.
 	attemptCount int
 }
 
@@ -72,7 +73,7 @@ func (w *metadataWarmer) runRound() {
 	followedShare := max(liveMetadataShare*float64(limit)-float64(ledBytes), 0) / float64(followedBytes+1)
 
 	tables, attempts := map[keyspace.NodeID][]*manifest.Table{}, map[keyspace.RangeID][]*manifest.Table{}
-	roundBytes, missingCount := int64(0), 0
+	roundBytes, missingCount, pacer := int64(0), 0, r.services.Admission.NewPacer(admission.Maintenance)
 	// A random start keeps ranges that cannot be completed from using up every round.
 	start := r.services.Scheduler.Random().IntN(len(replicas) + 1)
 	for i := 0; i < len(replicas) && roundBytes < maxRoundBytes; i++ {
@@ -81,6 +82,7 @@ func (w *metadataWarmer) runRound() {
 		if warmth.isComplete {
 			continue
 		}
+		pacer.YieldIfDue()
 		share := followedShare
 		if replica.IsLeader {
 			share = ledShare
@@ -105,12 +107,14 @@ func (w *metadataWarmer) runRound() {
 		w.skipCount = 0
 	}
 	for rangeID, attempted := range attempts {
-		if slices.ContainsFunc(attempted, func(t *manifest.Table) bool { return !r.metadataCache.Contains(getMetadataKey(t)) }) {
-			w.ranges[rangeID].attemptCount++
-			w.skipCount = 0
-		} else {
+		switch missingCount := len(slices.DeleteFunc(attempted, r.hasLocalMetadata)); missingCount {
+		case 0:
 			w.ranges[rangeID].attemptCount = 0
+			continue
+		case len(attempted):
+			w.ranges[rangeID].attemptCount++
 		}
+		w.skipCount = 0
 	}
 }
 

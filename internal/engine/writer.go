@@ -91,11 +91,7 @@ func (w *FileWriter) GetSize() int64 { return w.file.size + int64(w.output.Buffe
 func (w *FileWriter) AddTable(iterator table.Iterator, generation keyspace.Generation, span keyspace.Span, createdAt int64) (reference Reference, isEmpty bool, err error) {
 	offset := w.GetSize()
 	w.tableWriter.Reset(w.output)
-	w.tableWriter.SetSource(iterator)
-	for iterator.Next() {
-		w.tableWriter.Add(iterator.GetEntry())
-	}
-	if err := iterator.GetError(); err != nil {
+	if err := w.tableWriter.AddAll(iterator); err != nil {
 		return Reference{}, false, err
 	}
 	if w.tableWriter.GetEntryCount() == 0 && w.tableWriter.GetError() == nil {

@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"encoding/binary"
+	"sort"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 )
@@ -24,16 +25,42 @@ const (
 	intervalKindBits = 2
 )
 
+// A restart is a boundary that starts a block and shares no bytes, so that a search can begin there. Its record holds
+// two 32-bit fields: its offset among the boundaries, and its block's offset from the list's first block.
+const (
+	restartRecordSize = 8
+	// Restarts add at most 1/restartSpacing to the size of a list.
+	restartSpacing = 10
+)
+
 type boundaryWriter struct {
-	data, lastKey         []byte
+	data, restarts, lastKey []byte
+	// restartOffset is that of the last restart in data, and blockOffset the total length of the blocks.
+	restartOffset         int
+	blockOffset           int64
 	hasUnfilteredInterval bool
 }
 
-func (w *boundaryWriter) resetList() { *w = boundaryWriter{data: w.data[:0], lastKey: w.lastKey[:0]} }
+func (w *boundaryWriter) resetList() {
+	*w = boundaryWriter{data: w.data[:0], restarts: w.restarts[:0], lastKey: w.lastKey[:0]}
+}
+
+func (w *boundaryWriter) getSize() int { return len(w.data) + len(w.restarts) }
+
+func (w *boundaryWriter) appendList(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(len(w.restarts))), uint64(len(w.data)))
+	return append(append(buffer, w.restarts...), w.data...)
+}
 
 // appendBoundary starts an interval at key. With the zero Block, the interval lies in the block of the previous one.
 func (w *boundaryWriter) appendBoundary(key []byte, kind intervalKind, block Block) {
 	sharedLength := CountSharedPrefix(w.lastKey, key)
+	if block.Length > 0 && len(w.data)-w.restartOffset >= restartSpacing*(sharedLength+restartRecordSize) {
+		sharedLength, w.restartOffset = 0, len(w.data)
+		w.restarts = binary.LittleEndian.AppendUint32(w.restarts, uint32(w.restartOffset))
+		w.restarts = binary.LittleEndian.AppendUint32(w.restarts, uint32(w.blockOffset))
+	}
+	w.blockOffset += block.Length
 	data := binary.AppendUvarint(w.data, uint64(sharedLength))
 	data = binary.AppendUvarint(data, uint64(len(key)-sharedLength)<<intervalKindBits|uint64(kind))
 	data = binary.AppendUvarint(append(data, key[sharedLength:]...), uint64(block.Length))
@@ -46,8 +73,14 @@ func (w *boundaryWriter) appendBoundary(key []byte, kind intervalKind, block Blo
 
 // boundaryList is an encoded list whose blocks lie end to end within [startOffset, endOffset) of the table.
 type boundaryList struct {
-	data                   []byte
+	restarts, data         []byte
 	startOffset, endOffset int64
+}
+
+func (l *boundaryList) readList(reader *codec.Reader, startOffset, endOffset int64) {
+	restartsLength, dataLength := reader.ReadUvarint(), reader.ReadUvarint()
+	l.restarts, l.data = reader.ReadFixed(restartsLength), reader.ReadFixed(dataLength)
+	l.startOffset, l.endOffset = startOffset, endOffset
 }
 
 // boundaryReader decodes a boundaryList. The fields after endOffset describe the last boundary read.
@@ -60,8 +93,27 @@ type boundaryReader struct {
 	block        Block
 }
 
-func (l boundaryList) newReader() boundaryReader {
+func (l *boundaryList) newReader() boundaryReader {
 	return boundaryReader{Reader: codec.NewReader(l.data), endOffset: l.endOffset, block: Block{Offset: l.startOffset}}
+}
+
+// newRestartReader returns a reader before the restart at restartIndex, or for -1 before the first boundary.
+func (l *boundaryList) newRestartReader(restartIndex int) boundaryReader {
+	reader := l.newReader()
+	if restartIndex >= 0 {
+		record := l.restarts[restartIndex*restartRecordSize:]
+		reader.ReadFixed(uint64(binary.LittleEndian.Uint32(record)))
+		reader.block.Offset += int64(binary.LittleEndian.Uint32(record[4:]))
+	}
+	return reader
+}
+
+// seekRestart returns a reader before the last restart whose key is at most key.
+func seekRestart[K ~string | ~[]byte](l *boundaryList, key K) boundaryReader {
+	return l.newRestartReader(sort.Search(len(l.restarts)/restartRecordSize, func(i int) bool {
+		reader := l.newRestartReader(i)
+		return !reader.readBoundary() || string(reader.suffix) > string(key)
+	}) - 1)
 }
 
 // readBoundary returns false at the end of the list or after an error.
@@ -84,8 +136,8 @@ func (r *boundaryReader) readBoundary() bool {
 }
 
 // findInterval returns the interval that contains key. Like blockDecoder.findKey, it builds no key.
-func (l boundaryList) findInterval(key []byte) (kind intervalKind, block Block, err error) {
-	reader := l.newReader()
+func (l *boundaryList) findInterval(key []byte) (kind intervalKind, block Block, err error) {
+	reader := seekRestart(l, key)
 	for matchLength := uint64(0); reader.readBoundary(); kind, block = reader.kind, reader.block {
 		if reader.sharedLength > matchLength {
 			continue

@@ -224,7 +224,7 @@ func (d *intervalDecoder) decodeIntervals(
 	list boundaryList, span keyspace.Span, direction Direction, blockCount int,
 ) error {
 	d.keys, d.intervals = d.keys[:0], d.intervals[:0]
-	reader := list.newReader()
+	reader := seekRestart(&list, span.Start)
 	// open is the interval that the next boundary ends. Its start is the last key of d.keys.
 	var open interval
 	for reader.readBoundary() {

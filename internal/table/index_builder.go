@@ -105,7 +105,7 @@ func (b *indexBuilder) startInterval(keyIndex int, block Block) {
 		}
 	}
 	// One key is not counted, since a long one would fill each page by itself.
-	isPageFull := len(b.page.data)-len(b.page.lastKey)+b.filter.estimateSize(b.isCompact) >= b.pageSize
+	isPageFull := b.page.getSize()-len(b.page.lastKey)+b.filter.estimateSize(b.isCompact) >= b.pageSize
 	switch {
 	case keyIndex == 0:
 	case block.Length > 0 && isPageFull:
@@ -147,10 +147,8 @@ func (b *indexBuilder) finishPage(end []byte) {
 	b.stems = b.filter.appendStems(b.stems[:0])
 	start := len(b.metadata)
 	b.metadata = append(b.metadata, formatVersion, flags, byte(b.filter.headDepth))
-	for _, field := range [...]int64{b.pageBlockOffset, int64(len(b.stems)), int64(len(b.page.data))} {
-		b.metadata = binary.AppendUvarint(b.metadata, uint64(field))
-	}
-	b.metadata = b.filter.appendLines(append(append(b.metadata, b.stems...), b.page.data...), b.isCompact)
+	b.metadata = codec.AppendBytes(binary.AppendUvarint(b.metadata, uint64(b.pageBlockOffset)), b.stems)
+	b.metadata = b.filter.appendLines(b.page.appendList(b.metadata), b.isCompact)
 	page := Block{Length: int64(len(b.metadata) - start), Checksum: codec.ComputeChecksum(b.metadata[start:])}
 	b.root.appendBoundary(b.pageStart, intervalUnfiltered, page)
 	b.pageCount++
@@ -175,6 +173,6 @@ func (b *indexBuilder) finishTable() (metadata, root []byte) {
 		return b.metadata, b.metadata
 	}
 	start := len(b.metadata)
-	b.metadata = append(append(b.metadata, formatVersion, flagPageDirectory), b.root.data...)
+	b.metadata = b.root.appendList(append(b.metadata, formatVersion, flagPageDirectory))
 	return b.metadata, b.metadata[start:]
 }

@@ -45,7 +45,7 @@ type LazyIterator interface {
 	Iterator
 	// Step is Next, except that it also stops at bounds.
 	Step() Position
-	// Close ends the iteration early, so that its buffers can be reused. Calling it is optional.
+	// Close ends the iteration early, and frees its buffers and reservations. It may be repeated.
 	Close()
 }
 

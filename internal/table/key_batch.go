@@ -13,6 +13,8 @@ const (
 	maxSeriesLength = 4096
 	// boundedGroupCount groups after a series get exact bounds too: the rest of its entity, such as a partial day.
 	boundedGroupCount = 2
+	// All groups get exact bounds if the batch has minKeysPerBoundedGroup keys for each one that is no series.
+	minKeysPerBoundedGroup = 128
 	// Keys were written in key order unless more than one in outOfOrderDivisor is older than its predecessor.
 	outOfOrderDivisor = 8
 
@@ -85,7 +87,7 @@ func (b *keyBatch) addKey(key []byte, sharedLength int, isBlockStart, isOutOfOrd
 
 // markSeries sets isInSeries and followsGap.
 func (b *keyBatch) markSeries() {
-	gapCount := boundedGroupCount + 1
+	gapCount, otherGroupCount := boundedGroupCount+1, 0
 	for first, end := 0, 1; first < len(b.keys); first, end = end, end+1 {
 		outOfOrderCount := 0
 		for ; end < len(b.keys) && !b.keys[end].isGroupStart; end++ {
@@ -99,9 +101,17 @@ func (b *keyBatch) markSeries() {
 				b.keys[i].isInSeries = true
 			}
 			gapCount = boundedGroupCount + 2
+		} else {
+			otherGroupCount++
 		}
 		b.keys[first].followsGap = gapCount > 0
 		gapCount--
+	}
+	// Bounds for a few scattered keys, such as corrections, spare the scans between them a read.
+	if otherGroupCount*minKeysPerBoundedGroup <= len(b.keys) {
+		for i := range b.keys {
+			b.keys[i].followsGap = b.keys[i].isGroupStart
+		}
 	}
 }
 

@@ -34,13 +34,13 @@ func (p *indexPage) parsePage(info *Info, data []byte) error {
 	}
 	p.isDirectory, p.hasUnfilteredInterval = flags&flagPageDirectory != 0, flags&flagUnfilteredInterval != 0
 	if p.isDirectory {
-		p.boundaries = boundaryList{reader.GetRemaining(), info.GetMetadataOffset(), info.GetRoot().Offset}
-		return nil
+		p.boundaries.readList(&reader, info.GetMetadataOffset(), info.GetRoot().Offset)
+		return reader.GetError()
 	}
 	p.filter.isRibbon, p.filter.headDepth = flags&flagRibbonFilter != 0, int(reader.ReadUint8())
-	blockOffset, stemsLength, boundariesLength := reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()
-	p.filter.stems = reader.ReadFixed(stemsLength)
-	p.boundaries = boundaryList{reader.ReadFixed(boundariesLength), int64(blockOffset), info.GetMetadataOffset()}
+	blockOffset := reader.ReadUvarint()
+	p.filter.stems = reader.ReadBytes()
+	p.boundaries.readList(&reader, int64(blockOffset), info.GetMetadataOffset())
 	p.filter.lines = reader.GetRemaining()
 	if len(p.filter.lines) == 0 || len(p.filter.lines)%filterLineSize != 0 || blockOffset > maxTableSize {
 		return errMalformedIndex
