@@ -23,6 +23,8 @@ const (
 	// That happens only while less than 1/idleBudgetDivisor of the budget is in use, since it would otherwise delay
 	// other scans and displace their retained blocks.
 	idleBudgetDivisor = 4
+	// maxOverdraftSize is the read of a scan that cannot wait, and whose reservation is full of later blocks.
+	maxOverdraftSize = 128 << 10
 )
 
 // readAheadBudget bounds the bytes that the scans of a node have requested and not yet read. A scan waits for its
@@ -80,8 +82,13 @@ func (w *window) takeBlock(deadline time.Time) (_ []byte, err error) {
 // reach next. The runs thus share one round trip, and each is read only as far as the others.
 func (s *scan) readAhead(blocked *blockStream) (err error) {
 	budget, neededBytes := &s.reader.readAhead, s.estimatePageSize(&blocked.reference.Table.Info)
-	// Only a scan without a reservation waits, so that no two wait for each other.
-	if s.reservedBytes == 0 {
+	var unreadBytes int64
+	for _, stream := range s.streams {
+		unreadBytes += stream.sumUnreadBytes()
+	}
+	// Only a scan that holds nothing waits, so that no two wait for each other.
+	if unreadBytes == 0 {
+		budget.releaseBytes(s.reservedBytes)
 		if s.reservedBytes, err = budget.reserveBytes(s.planBlocks(blocked, neededBytes), s.Deadline); err != nil {
 			return err
 		}
@@ -89,10 +96,7 @@ func (s *scan) readAhead(blocked *blockStream) (err error) {
 			return err
 		}
 	}
-	freeBytes := s.reservedBytes
-	for _, stream := range s.streams {
-		freeBytes -= stream.sumUnreadBytes()
-	}
+	freeBytes := max(s.reservedBytes-unreadBytes, min(neededBytes, maxOverdraftSize))
 	usefulBytes := min(max(neededBytes, readAheadGrowth*s.fetchedBytes), maxReadAheadSize)
 	if missingBytes := s.planBlocks(blocked, usefulBytes) - freeBytes; missingBytes > 0 {
 		addedBytes := budget.extendReservation(missingBytes)

@@ -41,6 +41,14 @@ func (v *Version) AttachDeletions(deletions deletion.Map) *Version {
 	return &Version{store: v.store, references: v.references, tables: v.tables, deletions: deletions, original: v.original}
 }
 
+// OmitOldest returns a Version without the oldest count references. A hold on either holds both.
+func (v *Version) OmitOldest(count int) *Version {
+	end := len(v.references) - count
+	return &Version{
+		store: v.store, references: v.references[:end], tables: v.tables[:end], deletions: v.deletions, original: v.original,
+	}
+}
+
 // GetDeletions returns the range deletions that hide keys of the tables.
 func (v *Version) GetDeletions() deletion.Map { return v.deletions }
 

@@ -119,6 +119,8 @@ type ResponseMemory interface {
 	// Reserve precedes a read of size bytes, from the bucket if isCold is set. It never blocks. After false, the
 	// handler answers with what it has or with StatusRetry.
 	Reserve(size int, isCold bool) bool
+	// IsAbandoned reports whether the caller's connection has closed, so that nobody will get the response.
+	IsAbandoned() bool
 	// Release is for the submitter.
 	Release()
 }

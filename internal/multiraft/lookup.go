@@ -66,3 +66,5 @@ func (s *slot) StartLookup(latch *replica.Latch, view replica.View) {
 		}
 	})
 }
+
+func (*lookupMemory) IsAbandoned() bool { return false }

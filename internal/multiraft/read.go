@@ -1,15 +1,10 @@
 package multiraft
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"slices"
-	"sync"
 
-	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/cold"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -21,9 +16,6 @@ const (
 	// Reads that reach cold data may take at most half of the read tasks, so that a slow bucket cannot hold up hot reads.
 	maxActiveReadCount = 16384
 	maxActiveColdCount = maxActiveReadCount / 2
-	// A scan page ends at maxPageBytes, or after maxPageVisitCount keys, most of which may be tombstones.
-	maxPageBytes      = 1 << 20
-	maxPageVisitCount = 1 << 16
 )
 
 var errOverloaded = errors.New(overloadMessage)
@@ -35,7 +27,7 @@ func (s *slot) StartRead(call *kv.Call, view replica.View) {
 		if call.Kind == kv.KindGet {
 			return m.getValue(call.Key, view, readMemory{call.Memory})
 		}
-		return m.scanPage(&call.Request, view, readMemory{call.Memory})
+		return s.scanPage(&call.Request, view, readMemory{call.Memory})
 	})
 }
 
@@ -121,81 +113,3 @@ func (m *Manager) getValue(key []byte, view replica.View, memory readMemory) (kv
 	return response, err
 }
 
-// scanPage reads the part of a scan that lies in the view's range, up to one page.
-func (m *Manager) scanPage(request *kv.Request, view replica.View, memory readMemory) (kv.Response, error) {
-	requested := keyspace.Span{Start: keyspace.Key(request.Key), End: keyspace.Key(request.End)}
-	span := requested.Intersect(view.State.Descriptor.Span)
-	if span.IsEmpty() {
-		return kv.Response{}, nil
-	}
-	direction := table.Forward
-	if request.IsReverse {
-		direction = table.Reverse
-	}
-	var sources []table.Iterator
-	for _, memtable := range view.Memtables {
-		sources = append(sources, memtable.NewIterator(span, direction))
-	}
-	sources = append(sources, view.Hot.NewAdmittedIterator(span, direction, memory.admitHotBlock))
-	runs := selectEvictedRuns(view)
-	isCold := len(runs.Runs) > 0
-	if isCold {
-		defer m.leaveColdRead()
-		if err := m.enterColdRead(memory); err != nil {
-			return kv.Response{}, err
-		}
-		sources = append(sources, m.cold.Load().NewIterator(runs, cold.ScanRequest{
-			Span: span, Direction: direction, Limit: request.Limit, Deadline: m.getDeadline(m.Tuning.ColdReadTimeout),
-			Admission: memory.admitColdBlock,
-		}))
-	}
-	entries := table.Merge(direction, sources...)
-	defer table.Close(entries)
-	page, lastKey, err := readPage(entries, request.Limit, func(size int) bool { return memory.admitPage(size, isCold) })
-	response := kv.Response{Value: page}
-	switch {
-	case lastKey != nil && request.IsReverse:
-		response.ResumeKey = lastKey
-	case lastKey != nil:
-		response.ResumeKey = append(lastKey, 0)
-	case request.IsReverse && span.Start > max(requested.Start, keyspace.MinKey):
-		response.ResumeKey = []byte(span.Start)
-	case !request.IsReverse && span.End != requested.End:
-		response.ResumeKey = []byte(span.End)
-	}
-	return response, err
-}
-
-var pageBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// readPage encodes live entries. lastKey is nil if the iterator is exhausted.
-// If admit refuses a size, the page ends before that entry.
-func readPage(iterator table.Iterator, limit int, admit table.Admission) (page, lastKey []byte, err error) {
-	// A page that grew by appending would leave several times its size as garbage.
-	buffer := pageBuffers.Get().(*[]byte)
-	page = (*buffer)[:0]
-	defer func() {
-		*buffer, page = page, bytes.Clone(page)
-		pageBuffers.Put(buffer)
-	}()
-	entryCount, lastOffset := 0, 0
-	for visitCount := 1; iterator.Next(); visitCount++ {
-		key, value, isTombstone := iterator.GetEntry()
-		if !isTombstone {
-			if !admit(len(page) + len(key) + len(value) + 2*binary.MaxVarintLen32) {
-				if entryCount == 0 {
-					return page, nil, table.ErrNotAdmitted
-				}
-				lastEntry := codec.NewReader(page[lastOffset:])
-				return page, bytes.Clone(lastEntry.ReadBytes()), nil
-			}
-			lastOffset = len(page)
-			page = codec.AppendBytes(codec.AppendBytes(page, key), value)
-			entryCount++
-		}
-		if limit > 0 && entryCount == limit || len(page) >= maxPageBytes || visitCount == maxPageVisitCount {
-			return page, bytes.Clone(key), nil
-		}
-	}
-	return page, nil, iterator.GetError()
-}

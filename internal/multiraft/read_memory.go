@@ -19,8 +19,10 @@ func (m readMemory) admitHotBlock(size int) bool {
 }
 
 func (m readMemory) admitColdBlock(size int) bool {
-	return size <= responsebudget.MaxSmallSize || m.reserveSize(size, true)
+	return !m.isAbandoned() && (size <= responsebudget.MaxSmallSize || m.reserveSize(size, true))
 }
+
+func (m readMemory) isAbandoned() bool { return m.reservation != nil && m.reservation.IsAbandoned() }
 
 // admitPage reserves in steps, so that most entries do not touch the budget.
 func (m readMemory) admitPage(size int, isCold bool) bool {

@@ -27,6 +27,13 @@ type holding struct {
 // NewReservation returns an empty reservation, which may be used again after each Release.
 func (a *Account) NewReservation() *Reservation { return &Reservation{account: a} }
 
+// IsAbandoned implements kv.ResponseMemory.
+func (r *Reservation) IsAbandoned() bool {
+	r.account.mutex.Lock()
+	defer r.account.mutex.Unlock()
+	return r.account.isClosed
+}
+
 // AddValue reserves memory for one more value without waiting. After false, the caller drops the value.
 func (r *Reservation) AddValue(size int) bool {
 	return size <= MaxUnreservedSize || r.addSize(selectClass(size, false), int64(size))

@@ -1,0 +1,190 @@
+package multiraft
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+
+	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/cold"
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+const (
+	// A scan page ends at maxPageBytes, or after maxPageVisitCount keys, most of which may be tombstones.
+	maxPageBytes      = 1 << 20
+	maxPageVisitCount = 1 << 16
+	// A page that has visited minPacedVisitCount keys yields to other requests after each pacedVisitCount.
+	minPacedVisitCount = 1024
+	pacedVisitCount    = 256
+	// A page that starts with manyTombstonesCount tombstones looks for a way around the rest.
+	manyTombstonesCount = 4096
+)
+
+// scanPage reads the part of a scan that lies in the view's range, up to one page.
+func (s *slot) scanPage(request *kv.Request, view replica.View, memory readMemory) (kv.Response, error) {
+	requested := request.GetSpan()
+	span := requested.Intersect(view.State.Descriptor.Span)
+	if span.IsEmpty() {
+		return kv.Response{}, nil
+	}
+	reader := pageReader{manager: s.worker.manager, view: view, memory: memory, limit: request.Limit}
+	if request.IsReverse {
+		reader.direction = table.Reverse
+	}
+	page, lastKey, err := reader.readPage(span)
+	if reader.needsUpload {
+		s.run(func(*replica.Replica) { s.tombstoneGeneration = max(s.tombstoneGeneration, view.State.OpenGeneration) })
+	}
+	response := kv.Response{Value: page}
+	switch {
+	case lastKey != nil && request.IsReverse:
+		response.ResumeKey = lastKey
+	case lastKey != nil:
+		response.ResumeKey = append(lastKey, 0)
+	case request.IsReverse && span.Start > max(requested.Start, keyspace.MinKey):
+		response.ResumeKey = []byte(span.Start)
+	case !request.IsReverse && span.End != requested.End:
+		response.ResumeKey = []byte(span.End)
+	}
+	return response, err
+}
+
+// pageReader reads one page of a scan.
+type pageReader struct {
+	manager   *Manager
+	view      replica.View
+	memory    readMemory
+	direction table.Direction
+	limit     int
+
+	// isCold is set from the first read of a cold block on, and coldErr is the result of enterColdRead.
+	isCold  bool
+	coldErr error
+	// needsUpload is set if the page found only tombstones that no compaction can drop before they are uploaded.
+	needsUpload bool
+}
+
+// readPage encodes live entries. lastKey is nil if span has no further entry.
+func (r *pageReader) readPage(span keyspace.Span) (page, lastKey []byte, err error) {
+	defer func() {
+		if r.isCold {
+			r.manager.leaveColdRead()
+		}
+	}()
+	// Hot tables keep their tombstones until they are evicted, even if compaction has dropped them from the bucket.
+	prefersCold := false
+	page, lastKey, err = r.readEntries(r.mergeSources(span, r.view.Hot, selectEvictedRuns(r.view)), func(key []byte) bool {
+		prefersCold = r.isDroppedFromBucket(key) && r.manager.Objects.GetRecentFailure() == nil
+		return prefersCold
+	})
+	if prefersCold {
+		entries := r.mergeSources(span, r.selectPendingTables(), r.view.State.Manifest)
+		if coldPage, coldLastKey, coldErr := r.readEntries(entries, nil); coldErr == nil {
+			page, lastKey = coldPage, coldLastKey
+		}
+	}
+	r.needsUpload = len(page) == 0 && lastKey != nil && r.hasPendingEntry(lastKey)
+	if err != nil && r.coldErr != nil {
+		err = r.coldErr
+	}
+	return page, lastKey, err
+}
+
+func (r *pageReader) mergeSources(span keyspace.Span, hot *engine.Version, runs manifest.Manifest) table.Iterator {
+	var sources []table.Iterator
+	for _, memtable := range r.view.Memtables {
+		sources = append(sources, memtable.NewIterator(span, r.direction))
+	}
+	sources = append(sources, hot.NewAdmittedIterator(span, r.direction, r.memory.admitHotBlock))
+	if m := r.manager; len(runs.Runs) > 0 {
+		sources = append(sources, m.cold.Load().NewIterator(runs, cold.ScanRequest{
+			Span: span, Direction: r.direction, Limit: r.limit, Deadline: m.getDeadline(m.Tuning.ColdReadTimeout),
+			Admission: r.admitColdBlock,
+		}))
+	}
+	return table.Merge(r.direction, sources...)
+}
+
+// admitColdBlock counts the page as a cold read only now, so that a slow bucket cannot hold up one that stays hot.
+func (r *pageReader) admitColdBlock(size int) bool {
+	if !r.isCold {
+		r.isCold, r.coldErr = true, r.manager.enterColdRead(r.memory)
+	}
+	return r.coldErr == nil && r.memory.admitColdBlock(size)
+}
+
+// selectPendingTables returns the hot tables that an eviction would leave.
+func (r *pageReader) selectPendingTables() *engine.Version {
+	return r.view.Hot.OmitOldest(engine.CountEvictable(r.view.Hot.GetReferences(), r.view.State))
+}
+
+// hasPendingEntry reports whether key has an entry that is not uploaded.
+func (r *pageReader) hasPendingEntry(key []byte) bool {
+	span := keyspace.Span{Start: keyspace.Key(key), End: keyspace.Key(key) + "\x00"}
+	entries := r.mergeSources(span, r.selectPendingTables(), manifest.Manifest{})
+	defer table.Close(entries)
+	return entries.Next()
+}
+
+// isDroppedFromBucket reports whether the cold tables probably lack the many tombstones that end at key.
+func (r *pageReader) isDroppedFromBucket(key []byte) bool {
+	var tombstoneCount int64
+	for reference := range r.view.State.Manifest.FindReferences(key) {
+		tombstoneCount += reference.Table.TombstoneCount
+	}
+	return tombstoneCount < manyTombstonesCount && !r.hasPendingEntry(key)
+}
+
+var pageBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// readEntries is readPage for entries, which it closes. The page ends early before an entry for which there is no
+// memory, or if it starts with many tombstones and shouldStop, unless it is nil, accepts the last of them.
+func (r *pageReader) readEntries(
+	entries table.Iterator, shouldStop func(key []byte) bool,
+) (page, lastKey []byte, err error) {
+	defer table.Close(entries)
+	// A page that grew by appending would leave several times its size as garbage.
+	buffer := pageBuffers.Get().(*[]byte)
+	page = (*buffer)[:0]
+	defer func() {
+		*buffer, page = page, bytes.Clone(page)
+		pageBuffers.Put(buffer)
+	}()
+	var pacer *admission.Pacer
+	entryCount, lastOffset := 0, 0
+	for visitCount := 1; entries.Next(); visitCount++ {
+		key, value, isTombstone := entries.GetEntry()
+		if !isTombstone {
+			if !r.memory.admitPage(len(page)+len(key)+len(value)+2*binary.MaxVarintLen32, r.isCold) {
+				if entryCount == 0 {
+					return page, nil, table.ErrNotAdmitted
+				}
+				lastEntry := codec.NewReader(page[lastOffset:])
+				return page, bytes.Clone(lastEntry.ReadBytes()), nil
+			}
+			lastOffset = len(page)
+			page = codec.AppendBytes(codec.AppendBytes(page, key), value)
+			entryCount++
+		}
+		if r.limit > 0 && entryCount == r.limit || len(page) >= maxPageBytes || visitCount == maxPageVisitCount ||
+			visitCount == manyTombstonesCount && entryCount == 0 && shouldStop != nil && shouldStop(key) {
+			return page, bytes.Clone(key), nil
+		}
+		if visitCount == minPacedVisitCount {
+			pacer = r.manager.Admission.NewPacer(admission.Scan)
+		}
+		if pacer != nil && visitCount%pacedVisitCount == 0 {
+			if pacer.YieldIfDue(); r.memory.isAbandoned() {
+				return page, nil, table.ErrNotAdmitted
+			}
+		}
+	}
+	return page, nil, entries.GetError()
+}
