@@ -34,12 +34,24 @@ const storeLatency = 30 * time.Millisecond
 type testCluster struct {
 	nodeapi.Host
 	*sched.Process
-	t                         *testing.T
-	store                     *objstore.Memory
-	state                     *rangestate.State
-	system                    system.State
-	blockLimit, metadataLimit int64
-	nodes                     map[keyspace.NodeID]*testNode
+	t                            *testing.T
+	store                        *objstore.Memory
+	state                        *rangestate.State
+	system                       system.State
+	blockLimit, metadataLimit    int64
+	readAheadBytes, fetchedBytes int64
+	nodes                        map[keyspace.NodeID]*testNode
+}
+
+type countingStore struct {
+	objstore.Store
+	fetchedBytes *int64
+}
+
+func (s countingStore) Get(name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	data, err := s.Store.Get(name, offset, length, deadline)
+	*s.fetchedBytes += int64(len(data))
+	return data, err
 }
 
 type testNode struct {
@@ -78,10 +90,10 @@ func (c *testCluster) startNode(nodeID keyspace.NodeID, fs *vfs.Memory) {
 	services := &nodeapi.Services{
 		NodeID: nodeID, Scheduler: process, FS: fs, Logger: slog.New(slog.DiscardHandler), Directory: directory.New(), Methods: nodeapi.NewRegistry(), Host: c,
 		Admission: admission.NewController(process, 1, nil),
-		Objects:   objstore.NewClient(c.store.WithScheduler(process), process, nil, objstore.ClientOptions{}),
+		Objects:   objstore.NewClient(countingStore{c.store.WithScheduler(process), &c.fetchedBytes}, process, nil, objstore.ClientOptions{}),
 	}
 	services.Directory.Update(kv.Route{Descriptor: c.state.Descriptor})
-	reader, err := startReader(services, Options{MetadataMemoryBytes: 32 << 10}, c)
+	reader, err := startReader(services, Options{MetadataMemoryBytes: 32 << 10, ReadAheadBytes: c.readAheadBytes}, c)
 	requireNoError(c.t, err)
 	c.nodes[nodeID] = &testNode{reader, process, fs}
 }

@@ -138,6 +138,9 @@ func (r *Reader) GetAllocatedBytes() int64 {
 	return r.blockCache.GetAllocatedBytes() + r.scanCache.GetAllocatedBytes() + r.metadataCache.GetAllocatedBytes()
 }
 
+// IsBucketFailing reports whether requests to the bucket keep failing. It never blocks.
+func (r *Reader) IsBucketFailing() bool { return r.services.Objects.GetRecentFailure() != nil }
+
 // DropCachedBlocks forgets the cached blocks of the manifest's tables. Their metadata stays.
 func (r *Reader) DropCachedBlocks(m manifest.Manifest) {
 	r.retainedBlocks.cache.Clear()

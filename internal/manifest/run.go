@@ -22,7 +22,12 @@ type Table struct {
 	TombstoneCount int64 `cbor:"6,keyasint,omitempty"`
 	// LastDeletion is the last of Manifest.Deletions before the table was written. Later ones hide its keys.
 	LastDeletion deletion.Number `cbor:"15,keyasint,omitempty"`
+	// DirectorySize is the length of the directory that ends the object, or 0 if it has none.
+	DirectorySize int64 `cbor:"7,keyasint,omitempty"`
 }
+
+// GetTablesSize returns the total size of all tables in the object.
+func (t *Table) GetTablesSize() int64 { return t.ObjectSize - t.DirectorySize }
 
 // Level is 0 for an upload, and rises with the first few compactions that join its run with others.
 type Level uint8
@@ -41,6 +46,7 @@ type Reference struct {
 	Level Level `cbor:"15,keyasint,omitempty"`
 	// OldestEpoch is the least GetOldestEpoch of the references that this one replaced, if any.
 	OldestEpoch keyspace.GCEpoch `cbor:"20,keyasint,omitempty"`
+	WriteTimes  WriteTimes       `cbor:"6,keyasint,omitzero"`
 }
 
 // GetOldestEpoch returns the GC epoch in which the table's oldest write entered the bucket.

@@ -112,4 +112,3 @@ func (m *Manager) getValue(key []byte, view replica.View, memory readMemory) (kv
 	response.IsCold = isCold
 	return response, err
 }
-

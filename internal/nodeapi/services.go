@@ -92,6 +92,8 @@ type ReplicaStatus struct {
 	LaggingNodes []keyspace.NodeID
 	// HasDiskPressure is set, on a leader, if a live member's node needs uploads in order to free disk space.
 	HasDiskPressure bool
+	// HasDenseTombstones is set if scans are slowed by tombstones that compaction can drop only after their upload.
+	HasDenseTombstones bool
 	// HotBytes is all local data; it includes OpenBytes, of the open generation, and SealedBytes, of pending pairs.
 	HotBytes, OpenBytes, SealedBytes int64
 	// OpenSince is about when the open generation's oldest local data was written, or zero if it has none.

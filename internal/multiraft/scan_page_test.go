@@ -1,0 +1,85 @@
+package multiraft_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/router"
+)
+
+var singleNode = nodetest.Options{NodeCount: 1, Settings: []string{"replicas=1", "auto_split=false"}}
+
+func listNumberedKeys(prefix string, first, end int) (keys []string) {
+	for i := first; i < end; i++ {
+		keys = append(keys, fmt.Sprintf("%s%06d", prefix, i))
+	}
+	return keys
+}
+
+// requireScannedKeys returns the number of pages that the scan took.
+func requireScannedKeys(t *testing.T, c *nodetest.Cluster, options router.ScanOptions, expected []string) (pageCount int) {
+	t.Helper()
+	var keys []string
+	for entry, err := range router.Scan(options, func(request kv.Request) kv.Response {
+		pageCount++
+		return c.Router.Execute(request, c.GetDeadline())
+	}) {
+		c.RequireNoError(err)
+		keys = append(keys, string(entry.Key))
+	}
+	if !slices.Equal(keys, expected) {
+		t.Fatalf("the scan returned keys %q, expected %q", keys, expected)
+	}
+	return pageCount
+}
+
+func TestHotAnswersNeedNoBucket(t *testing.T) {
+	nodetest.Run(t, singleNode, func(c *nodetest.Cluster) {
+		const prefix = "m/0042/0007/h/"
+		putReadings := func(first, end int) {
+			for meter := range 20 {
+				head := fmt.Sprintf("m/0042/%04d/", meter)
+				c.PutValue("reading", append(listNumberedKeys(head+"h/20270106/", first, end), head+"state")...)
+			}
+		}
+		for run := range 3 {
+			putReadings(20*run, 20*run+20)
+			c.EvictAll()
+		}
+		// The newest run is both hot and cold.
+		putReadings(60, 66)
+		c.TierAll()
+		putReadings(66, 70)
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		latest := listNumberedKeys(prefix+"20270106/", 60, 70)
+		slices.Reverse(latest)
+		requireScannedKeys(t, c, router.ScanOptions{Span: keyspace.NewPrefixSpan(prefix), IsReverse: true, Limit: 10}, latest)
+	})
+}
+
+func TestScanBehindTombstonesGetsThemDropped(t *testing.T) {
+	nodetest.Run(t, singleNode, func(c *nodetest.Cluster) {
+		const deletedCount = 70_000
+		keys, options := listNumberedKeys("queue/", 0, deletedCount+1), router.ScanOptions{Span: keyspace.UserSpan, Limit: 1}
+		c.PutValue("v", keys...)
+		c.TierAll()
+		c.DeleteKeys(keys[:deletedCount]...)
+		if pageCount := requireScannedKeys(t, c, options, keys[deletedCount:]); pageCount != 2 {
+			t.Fatalf("the first scan took %d pages, expected 2", pageCount)
+		}
+		c.WaitUntil("compaction has dropped the tombstones", func() bool { return c.GetManifest().GetBytes() < 1000 })
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		requireScannedKeys(t, c, options, keys[deletedCount:])
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.WaitUntil("a scan takes one page", func() bool {
+			c.Sleep(5 * time.Second)
+			return requireScannedKeys(t, c, options, keys[deletedCount:]) == 1
+		})
+	})
+}
