@@ -142,7 +142,7 @@ func findDeadSpans(parts []referencedPart) (deadSpans []keyspace.Span) {
 			deadSpans = append(deadSpans, part.Span)
 		}
 	}
-	if !endsAt(previous.Table, previous.Table.ObjectSize) {
+	if !endsAt(previous.Table, previous.Table.GetTablesSize()) {
 		deadSpans = append(deadSpans, keyspace.Span{Start: previous.Span.End})
 	}
 	return deadSpans

@@ -45,9 +45,11 @@ func (x *useIndex) getShard(f fingerprint) *[]indexedUse { return &x.shards[f>>(
 
 func listObjectUses(m manifest.Manifest) (uses []objectUse) {
 	for reference := range m.ListReferences() {
+		// Without its share of the directory, a tiny table would make its object look mostly dead.
+		t := &reference.Table
 		uses = append(uses, objectUse{
-			Object: reference.Table.Object, ObjectSize: reference.Table.ObjectSize, Bytes: reference.Bytes,
-			IsPartlyErased: m.HasDeletedKeys(reference), IsPartial: reference.Bytes < reference.Table.ObjectSize,
+			Object: t.Object, ObjectSize: t.ObjectSize, Bytes: reference.Bytes * t.ObjectSize / max(t.GetTablesSize(), 1),
+			IsPartlyErased: m.HasDeletedKeys(reference), IsPartial: reference.Bytes < t.GetTablesSize(),
 		})
 	}
 	return uses

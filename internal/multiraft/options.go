@@ -85,6 +85,8 @@ type Tuning struct {
 	CompactionInputCount int
 	// HotBlockSize overrides the block size of hot tables.
 	HotBlockSize int
+	// Version1Share is as in engine.Options.
+	Version1Share float64
 	// SnapshotChunkSize is the most table data in one snapshot message.
 	SnapshotChunkSize int64
 	// CachedReplicaCount is the number of replicas that fit in the cache of a worker's core.

@@ -65,6 +65,7 @@ type Node struct {
 func Start(config Config, environment Environment) (*Node, error) {
 	config.MemoryLimit = cmp.Or(config.MemoryLimit, DefaultMemoryLimit)
 	config.Tuning.Cold.MetadataMemoryBytes = cmp.Or(config.Tuning.Cold.MetadataMemoryBytes, config.MemoryLimit/12)
+	config.Tuning.Cold.ReadAheadBytes = cmp.Or(config.Tuning.Cold.ReadAheadBytes, config.MemoryLimit/16)
 	config.Tuning.Tiering.ObjectSize = cmp.Or(config.Tuning.Tiering.ObjectSize, tiering.ChooseObjectSize(config.MemoryLimit))
 	config.WorkerCount = cmp.Or(config.WorkerCount, max(runtime.GOMAXPROCS(0)*3/4, 1))
 	scheduler := environment.Scheduler

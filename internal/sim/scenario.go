@@ -100,13 +100,18 @@ func drawTuning(random *rand.Rand) node.Tuning {
 			MaxMemtableSize:      drawItem[int64](random, 4<<10, 0),
 			CompactionInputCount: drawItem(random, 2, 4),
 			HotBlockSize:         drawItem(random, 128, 0),
+			Version1Share:        drawItem(random, 0, 0.4),
 			SnapshotChunkSize:    drawItem[int64](random, 2<<10, 0),
 			CachedReplicaCount:   drawItem(random, 1, 0),
 		},
-		Cold: cold.Options{WarmingInterval: drawItem(random, 0, 300*time.Millisecond)},
+		Cold: cold.Options{
+			WarmingInterval:     drawItem(random, 0, 300*time.Millisecond),
+			MetadataMemoryBytes: drawItem[int64](random, 4<<10, 0), ReadAheadBytes: drawItem[int64](random, 64<<10, 0),
+		},
 		Tiering: tiering.Options{
 			ObjectSize: drawItem[int64](random, 16<<10, 256<<10), BlockSize: drawItem(random, 128, 1024),
 			PollInterval: drawItem(random, 0, 100*time.Millisecond), FanIn: drawItem(random, 2, 3), MaxRunCount: drawItem(random, 4, 0),
+			Version1Share: drawItem(random, 0, 0.4),
 		},
 		CheckpointSegmentSize: drawItem[int64](random, 8<<10, 32<<10),
 	}

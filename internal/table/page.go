@@ -7,7 +7,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/version"
 )
 
-const formatVersion = 2
+const formatVersion = version.Table
 
 // The flags of a page.
 const (

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -93,8 +94,18 @@ type runSource struct {
 	// older holds the runs below the new one. A tombstone is kept only if they can hold its key (I3).
 	older            manifest.Manifest
 	oldestGeneration keyspace.Generation
+	// flushTimes holds the times of an upload's hot tables.
+	flushTimes []manifest.WriteTimes
 	// replaced lists the runs that the new one replaces, so that the block cache can follow.
 	replaced []manifest.Run
+}
+
+func (s *runSource) getWriteTimes(now time.Time) manifest.WriteTimes {
+	inputs := slices.Clip(s.flushTimes)
+	for reference := range (manifest.Manifest{Runs: s.replaced}).ListReferences() {
+		inputs = append(inputs, reference.WriteTimes)
+	}
+	return manifest.EncloseWriteTimes(inputs, now)
 }
 
 // newPacker returns a packer for about inputBytes of input.
@@ -102,6 +113,7 @@ func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.C
 	buffers := s.buffers.takeBuffer()
 	buffers.pacer = s.Admission.NewPacer(class)
 	buffers.writer.SetBlockFormat(s.options.BlockSize, table.ColdOptions.Compression)
+	buffers.writer.SetVersion1(s.options.Version1Share > 0 && s.Scheduler.Random().Float64() < s.options.Version1Share)
 	// Growth by doubling would take twice the memory for an object just above ObjectSize.
 	if inputBytes > s.options.ObjectSize/8 {
 		inputBytes = s.options.ObjectSize
@@ -138,6 +150,7 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 				Span:  keyspace.Span{Start: keyspace.Key(key)},
 			}
 			p.writer.SetSource(source.entries)
+			open.WriteTimes = source.getWriteTimes(p.Scheduler.Now())
 			open.Table.LastDeletion = state.Manifest.Deletions.GetLast()
 		}
 		if isTombstone {
@@ -172,11 +185,24 @@ func (p *packer) finishTable(reference manifest.Reference, lastKey []byte, posit
 	p.unstored = append(p.unstored, position)
 }
 
+// appendDirectory ends the object, and returns the size of its directory.
+func (p *packer) appendDirectory() int64 {
+	entries := make([]manifest.DirectoryEntry, len(p.unstored))
+	for i, position := range p.unstored {
+		r := &(*position.run)[position.index]
+		entries[i] = manifest.DirectoryEntry{Offset: r.Table.Offset, Info: r.Table.Info, Span: r.Span, WriteTimes: r.WriteTimes}
+	}
+	directory := manifest.EncodeDirectory(entries)
+	p.buffer.Write(directory)
+	return int64(len(directory))
+}
+
 // storeObject uploads and verifies the buffered tables, if any.
 func (p *packer) storeObject() error {
 	if p.err != nil || len(p.unstored) == 0 {
 		return p.err
 	}
+	directorySize := p.appendDirectory()
 	data := p.buffer.Bytes()
 	id := manifest.NewObjectID(max(p.gcEpoch, p.Host.GetSystemState().GCEpoch), p.Scheduler.Random())
 	name := id.GetName(p.ClusterID)
@@ -188,7 +214,7 @@ func (p *packer) storeObject() error {
 	for _, position := range p.unstored {
 		yielder.YieldIfDue()
 		stored := &(*position.run)[position.index].Table
-		stored.Object, stored.ObjectSize = id, int64(len(data))
+		stored.Object, stored.ObjectSize, stored.DirectorySize = id, int64(len(data)), directorySize
 		p.reader.AdoptTable(*stored, data[stored.Offset:][:stored.Info.Size], position.replaced)
 	}
 	p.buffer.Reset()

@@ -33,6 +33,8 @@ type Options struct {
 	// DisablePacking gives every range its own objects, and DisableCompaction turns automatic compaction off.
 	// They gain nothing in production and exist to measure those mechanisms: see journal/packed-uploads.md and journal/cold-compaction.md.
 	DisablePacking, DisableCompaction bool
+	// Version1Share is the share of jobs whose tables get format version 1. See table.Writer.SetVersion1.
+	Version1Share float64
 }
 
 const (

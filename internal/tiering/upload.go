@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
@@ -106,7 +107,15 @@ func (u *uploader) writeUpload(packer *packer, view nodeapi.View) (*rangestate.C
 	upload := &rangestate.CommitUpload{Epoch: state.Descriptor.Epoch, Pairs: state.Pending, ErasureCount: state.Erasures.Count}
 	references := engine.SelectPending(view.Hot.GetReferences(), state.Pending)
 	entries := u.Engine.NewIterator(references, view.Hot.GetDeletions(), state.Descriptor.Span, table.Forward)
-	err := packer.writeRun(state, runSource{entries: entries, older: state.Manifest, oldestGeneration: state.Pending[0].Generation}, &upload.Run)
+	source := runSource{entries: entries, older: state.Manifest, oldestGeneration: state.Pending[0].Generation}
+	source.flushTimes = make([]manifest.WriteTimes, len(references))
+	for i := range references {
+		// An overflow table has lost its creation time.
+		if createdAt := references[i].CreatedAt; createdAt != 0 {
+			source.flushTimes[i] = manifest.NewWriteTimes(time.Unix(0, createdAt))
+		}
+	}
+	err := packer.writeRun(state, source, &upload.Run)
 	if readErr := entries.GetError(); readErr != nil {
 		u.Host.ReportHotError(state.Descriptor.ID, readErr)
 	}

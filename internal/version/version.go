@@ -26,7 +26,7 @@ const (
 	Log           = 1
 	Checkpoint    = 1
 	Deduplication = 1
-	Table         = 1
+	Table         = 2
 	Cache         = 1
 	Backup        = 2
 	Overflow      = 1
