@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 )
@@ -88,4 +89,29 @@ func TestVersionedBucketIsReported(t *testing.T) {
 		isNotice := func(problem admin.Problem) bool { return problem.Code == "bucket_versioned" }
 		c.WaitUntil("status reports it", func() bool { return slices.ContainsFunc(c.GetStatus().ListProblems(), isNotice) })
 	})
+}
+
+func TestEvictionWaitsForRepairOfMissingObject(t *testing.T) {
+	for _, isRequested := range []bool{true, false} {
+		nodetest.Run(t, nodetest.Options{LogLevel: slog.LevelError}, func(c *nodetest.Cluster) {
+			c.Sleep(5 * time.Second) // past the first cycle; the next is an hour away
+			c.SplitAt("m")
+			c.PutValue("value", "a", "z")
+			c.TierAll()
+			for _, object := range c.ListDataObjects() {
+				c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+			}
+			if !isRequested {
+				c.SetSetting("hot_retention", "0s")
+				c.WaitUntil("hot_retention has evicted all data", func() bool {
+					hasHotData := func(replica nodeapi.ReplicaStatus) bool { return replica.HotBytes > 0 }
+					return !slices.ContainsFunc(c.Nodes, func(member *nodetest.Member) bool {
+						return slices.ContainsFunc(member.GetHost().ListReplicas(), hasHotData)
+					})
+				})
+			}
+			c.EvictAll()
+			c.RequireIntact()
+		})
+	}
 }

@@ -1,0 +1,93 @@
+package gc
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const (
+	presenceTimeout     = time.Second
+	presenceConcurrency = 16
+	// presenceLifetime lets the ranges of an object share one request, and spaces the attempts to repair it.
+	presenceLifetime = 5 * time.Second
+)
+
+// evictionGuard keeps the hot copies of an object that has gone missing since the last cycle, and has it rebuilt.
+// An unavailable bucket does not stop an eviction.
+type evictionGuard struct {
+	*nodeapi.Services
+	mutex  *sched.Mutex
+	checks map[manifest.ObjectID]*presenceCheck
+}
+
+type presenceCheck struct {
+	table     manifest.Table
+	startTime time.Time
+	isMissing bool
+}
+
+// selectHeldEvictions implements nodeapi.EvictionGuard.
+func (g *evictionGuard) selectHeldEvictions(evictions []nodeapi.Eviction) []bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now := g.Scheduler.Now()
+	maps.DeleteFunc(g.checks, func(_ manifest.ObjectID, check *presenceCheck) bool {
+		return now.Sub(check.startTime).Abs() > presenceLifetime
+	})
+	var started []*presenceCheck
+	required := make([][]*presenceCheck, len(evictions))
+	for index, eviction := range evictions {
+		for reference := range eviction.State.Manifest.ListReferences() {
+			t := &reference.Table
+			if t.OldestGeneration <= eviction.PreviousGeneration || t.OldestGeneration > eviction.Generation {
+				continue
+			}
+			if g.checks[t.Object] == nil {
+				g.checks[t.Object] = &presenceCheck{table: *t, startTime: now}
+				started = append(started, g.checks[t.Object])
+			}
+			required[index] = append(required[index], g.checks[t.Object])
+		}
+	}
+	g.runChecks(started)
+	isHeld := make([]bool, len(evictions))
+	for index, checks := range required {
+		var missing []fingerprint
+		for _, check := range checks {
+			if isHeld[index] = isHeld[index] || check.isMissing; check.isMissing && slices.Contains(started, check) {
+				missing = append(missing, getFingerprint(check.table.Object))
+			}
+		}
+		if key := evictions[index].State.Descriptor.Span.Start; len(missing) > 0 {
+			// A failed repair is repeated after presenceLifetime.
+			g.Scheduler.Go(func() { _, _ = router.CallRange(g.Router, repairObjects, key, missing, now.Add(requestTimeout)) })
+		}
+	}
+	return isHeld
+}
+
+func (g *evictionGuard) runChecks(checks []*presenceCheck) {
+	var isUnavailable atomic.Bool
+	isUnavailable.Store(g.Objects.GetRecentFailure() != nil)
+	_ = sched.RunParallel(g.Scheduler, len(checks), presenceConcurrency, func(index int) error {
+		if check := checks[index]; !isUnavailable.Load() {
+			name, deadline := check.table.Object.GetName(g.ClusterID), g.Scheduler.Now().Add(presenceTimeout)
+			attributes, err := g.Objects.GetAttributes(objstore.PriorityWarming, name, deadline)
+			if err != nil && !errors.Is(err, objstore.ErrNotFound) {
+				isUnavailable.Store(true)
+			} else {
+				check.isMissing = attributes.Size < check.table.ObjectSize
+			}
+		}
+		return nil
+	})
+}
