@@ -23,6 +23,7 @@ var faults = slices.Concat([]action[*cluster]{
 	{"connection reset", (*cluster).resetConnections},
 	{"pause", (*cluster).pauseProcess},
 	{"clock jump", (*cluster).jumpClock},
+	{"wrong clocks", (*cluster).setWrongClocks},
 	{"kill", (*cluster).killNode},
 	{"planned restart", (*cluster).restartNode},
 	{"drain", (*cluster).drainNode},
@@ -70,7 +71,7 @@ type faultState struct {
 	unmountedNodeID keyspace.NodeID
 	isDiskUnmounted bool
 
-	hasFlippedBits, hasChangedAddress bool
+	hasSetWrongClocks, hasFlippedBits, hasChangedAddress bool
 }
 
 // injectFaults returns once the fault phase has ended and every fault is undone.

@@ -40,6 +40,7 @@ func (c *client) runFinalChecks() error {
 		{"writes", func() error { return c.waitUntil(func() error { return c.probeKeys(c.workload.keys) }) }},
 		{"power loss of all machines", c.cyclePower},
 		{"verification", func() error { return c.waitUntil(c.verifyCluster) }},
+		{"timed jobs", c.checkTimedJobs},
 		{"tiering", c.tierAllKeys},
 		{"collection", func() error { return c.waitUntil(c.collectGarbage) }},
 		{"cold read-back", c.readAllKeys},

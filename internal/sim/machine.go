@@ -26,8 +26,8 @@ type machine struct {
 	volatile     *vfs.Memory
 	hasLostPower bool
 	// node is nil unless a node has started.
-	node        *node.Node
-	clockOffset time.Duration
+	node                        *node.Node
+	clockOffset, wallClockError time.Duration
 	// diskLimit, if set, replaces the scenario's from the next start.
 	diskLimit int64
 	// holdCount is the number of faults that keep the node stopped.
@@ -61,6 +61,7 @@ func (m *machine) startNode() {
 	c := m.cluster
 	process := c.simulation.NewProcess(m.address)
 	process.SetClockOffset(m.clockOffset)
+	process.SetWallClockError(m.wallClockError)
 	m.process, m.isPoweredOff, m.activeReplicas = process, false, map[replicaKey]bool{}
 	process.Go(func() {
 		err := m.runNode(process)

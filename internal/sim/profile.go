@@ -23,6 +23,7 @@ var profiles = []profile{
 	{name: "merge-steps", faults: []string{"fault at a merge step"}},
 	{name: "lagging-replicas", faults: []string{"rotating isolation"}, adjust: (*scenario).shortenLogs},
 	{name: "unsettled-split", faults: []string{"snapshots during a split"}, adjust: (*scenario).shortenLogs},
+	{name: "wrong-clocks", faults: []string{"wrong clocks", "wrong clocks", "kill", "node isolation"}},
 	{name: "late-upload", faults: []string{"collection before a commit", "partial objects"}},
 	{name: "old-disk", faults: []string{"rolled-back disk"}},
 	{name: "unwitnessed-rollback", faults: []string{"rolled-back disk without witnesses"}},
