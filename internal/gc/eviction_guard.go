@@ -35,7 +35,12 @@ type presenceCheck struct {
 	isMissing bool
 }
 
-// selectHeldEvictions implements nodeapi.EvictionGuard.
+// NewEvictionGuard returns the node's guard. Its repairs need Start on all nodes.
+func NewEvictionGuard(services *nodeapi.Services) nodeapi.EvictionGuard {
+	guard := &evictionGuard{services, sched.NewMutex(services.Scheduler), map[manifest.ObjectID]*presenceCheck{}}
+	return guard.selectHeldEvictions
+}
+
 func (g *evictionGuard) selectHeldEvictions(evictions []nodeapi.Eviction) []bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

@@ -52,6 +52,9 @@ func countExpired(references []engine.Reference, state *rangestate.State, window
 	return count
 }
 
+// SetEvictionGuard must be called before Start. Disk pressure bypasses the guard.
+func (m *Manager) SetEvictionGuard(guard nodeapi.EvictionGuard) { m.evictionGuard = guard }
+
 // runEvictor evicts uploaded tables by age and by disk use, and measures the backlog.
 func (m *Manager) runEvictor() {
 	var idle nodeapi.ScanPacer
@@ -65,13 +68,14 @@ func (m *Manager) runEvictor() {
 		// Evicted tables count as stored until the file system has freed them, which can take seconds.
 		use := m.measureDiskUse()
 		use.storedBytes -= m.engine.GetReleasedBytes()
-		windows := retentionWindows{window, window}
+		windows, guard := retentionWindows{window, window}, m.evictionGuard
 		if byteCount := m.getEvictionTarget(use); byteCount > 0 && usage.evictableSince != math.MaxInt64 {
-			windows, hasExpired = m.narrowWindow(window, now, byteCount), true
+			// A full follower may need the space to learn that a missing object was replaced.
+			windows, hasExpired, guard = m.narrowWindow(window, now, byteCount), true, nil
 		}
 		var evictedBytes int64
 		if hasExpired {
-			evictedBytes, _ = m.evictTables(windows, func(s *slot) bool { return s.usage.hasExpired(windows.selectWindow(s)) })
+			evictedBytes, _ = m.evictTables(windows, guard, func(s *slot) bool { return s.usage.hasExpired(windows.selectWindow(s)) })
 		}
 		m.budget.backlogBytes.Store(usage.backlogBytes)
 		m.pendingBytes.Store(usage.pendingBytes)
@@ -112,16 +116,23 @@ func (m *Manager) narrowWindow(window retentionWindow, now, byteCount int64) ret
 	return retentionWindows{}
 }
 
-// evictTables evicts the tables outside windows in the replicas that have data and that isSelected accepts.
-func (m *Manager) evictTables(windows retentionWindows, isSelected func(s *slot) bool) (evictedBytes int64, hasReachedAll bool) {
+// evictTables evicts the tables outside windows in the replicas that have data and that isSelected accepts. guard may be nil.
+func (m *Manager) evictTables(
+	windows retentionWindows, guard nodeapi.EvictionGuard, isSelected func(s *slot) bool,
+) (evictedBytes int64, hasReachedAll bool) {
 	var slots, staleSlots []*slot
+	var evictions []nodeapi.Eviction
 	m.visitSelectedSlots(isSelected, func(s *slot) {
 		if s.replica.GetState() == nil {
 			return
 		}
 		references, window := s.replica.GetHot().Version.GetReferences(), windows.selectWindow(s)
 		if count := countExpired(references, s.replica.GetState(), window); count > 0 {
-			slots = append(slots, s)
+			eviction := nodeapi.Eviction{State: s.replica.GetState(), PreviousGeneration: s.replica.GetHot().EvictedGeneration}
+			for _, reference := range references[len(references)-count:] {
+				eviction.Generation = max(eviction.Generation, reference.Generation)
+			}
+			slots, evictions = append(slots, s), append(evictions, eviction)
 			// Only the durable state counts (I2), so an upload that no checkpoint records yet needs one first.
 			if countExpired(references, s.durableState, window) < count {
 				staleSlots = append(staleSlots, s)
@@ -129,6 +140,14 @@ func (m *Manager) evictTables(windows retentionWindows, isSelected func(s *slot)
 		}
 	})
 	hasReachedAll = true
+	if guard != nil {
+		for index, isHeld := range guard(evictions) {
+			if isHeld {
+				slots[index], hasReachedAll = nil, false
+			}
+		}
+		slots = slices.DeleteFunc(slots, func(s *slot) bool { return s == nil })
+	}
 	for chunk := range slices.Chunk(staleSlots, maxFlushReplicaCount) {
 		hasReachedAll = m.tryFlush(chunk) && hasReachedAll
 	}
@@ -166,7 +185,7 @@ func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
 		return kv.Empty{}, err
 	}
 	isEvicted := func() bool {
-		_, hasReachedAll := m.evictTables(retentionWindows{}, isSelected)
+		_, hasReachedAll := m.evictTables(retentionWindows{}, m.evictionGuard, isSelected)
 		return hasReachedAll
 	}
 	if !m.waitUntil(evictTimeout, isEvicted) {

@@ -41,6 +41,7 @@ type Manager struct {
 	peers          *peer.Manager
 	cold           atomic.Pointer[cold.Reader]
 	methods        *nodeapi.Registry
+	evictionGuard  nodeapi.EvictionGuard
 	handleDigest   func(id rangestate.DigestID, view nodeapi.View)
 
 	budget           budget

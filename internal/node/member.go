@@ -145,6 +145,7 @@ func (n *Node) startServices(m *member) error {
 	}
 	tiering.Start(services, coldReader, tuning.Tiering)
 	gc.Start(services)
+	m.SetEvictionGuard(gc.NewEvictionGuard(services))
 	verify.Start(services)
 	m.guard.Start(services, m.GetPeers())
 	backup.Start(services, n.config.MemoryLimit)
