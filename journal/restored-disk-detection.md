@@ -1,5 +1,7 @@
 # Detecting a restored disk
 
+[disk-evidence.md](disk-evidence.md) later replaced confirmation by the bucket.
+
 **Problem.** A node must notice that its disk is an earlier copy (I11), however often it restarts before it meets a witness.
 A node that only crashed must never be retired. The rejected options below failed on paper and were not built.
 
