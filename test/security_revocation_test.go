@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 )
@@ -21,5 +22,16 @@ func TestCertificateOfDeletedUserIsRefusedForNewUserOfThatName(t *testing.T) {
 	deleted.checkCommandFails(3, "was deleted", "get", "m/1")
 
 	c.root.runCommand("cert", "create", "user", "alice", "--overwrite", "--dir", string(c.certificates))
-	c.newCaller(deleted.Credentials).getValue("m/1").requireSuccess(t)
+	// A restarted node is ready only once it serves users again.
+	c.killNodes(c.Nodes[2])
+	c.restartNodes(c.Nodes[2])
+	waitUntil(t, func() error {
+		if status := c.root.getHTTPStatus("/readyz"); status != http.StatusOK {
+			return fmt.Errorf("/readyz returned %d", status)
+		}
+		return nil
+	})
+	renewed := c.newCaller(deleted.Credentials)
+	renewed.checkHTTPStatus("/metrics", http.StatusOK)
+	renewed.getValue("m/1").requireSuccess(t)
 }
