@@ -56,10 +56,10 @@ func (m *Manager) HasWitnessInEveryMajority(descriptor *keyspace.Descriptor) boo
 	return !descriptor.HasQuorum(func(member keyspace.Replica) bool { return !m.isConfirmedBy(member.NodeID) })
 }
 
-// ConfirmByVoters confirms the disk. The caller has checked HasWitnessInEveryMajority for all the node's current ranges.
+// ConfirmByVoters confirms the disk. The caller has checked HasWitnessInEveryMajority for all its current ranges.
 func (m *Manager) ConfirmByVoters() { m.addEvidence("the voters of each of its ranges") }
 
-// ConfirmByOperator confirms the disk despite any objection of the machine. Proof from elsewhere still retires the node.
+// ConfirmByOperator confirms the disk despite any objection of the machine. Other proof still retires the node.
 func (m *Manager) ConfirmByOperator() {
 	m.objection.Store(nil)
 	m.addEvidence("an operator")

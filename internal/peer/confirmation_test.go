@@ -28,10 +28,10 @@ func TestProcessCrashNeedsNeitherPeersNorBucket(t *testing.T) {
 	runWithoutWitness(t, func(cluster *testCluster, node, _ *testNode) {
 		cluster.setBucketDown(true)
 		// The kills hit every step of a start.
-		for uptime := range time.Duration(8) {
+		for uptime := range 8 {
 			node.process.Kill()
 			node.startProcess()
-			cluster.process.Sleep(uptime * time.Millisecond)
+			cluster.process.Sleep(time.Duration(uptime) * time.Millisecond)
 		}
 		cluster.process.Sleep(settleTime)
 		cluster.requireConfirmed(node)

@@ -41,9 +41,11 @@ func IsFullyReplicated(status *admin.Status) bool {
 		isUsable[node.ID] = node.IsLive && !node.Load.IsUnconfirmed
 	}
 	ranges, isComplete := status.ListAllRanges()
-	return isComplete && status.UnderReplicatedCount == 0 && !slices.ContainsFunc(ranges, func(info admin.RangeInfo) bool {
-		return info.Leader == 0 || slices.ContainsFunc(info.ListVoters(), func(id keyspace.NodeID) bool { return !isUsable[id] })
-	})
+	isUnusable := func(id keyspace.NodeID) bool { return !isUsable[id] }
+	needsRepair := func(info admin.RangeInfo) bool {
+		return info.Leader == 0 || slices.ContainsFunc(info.ListVoters(), isUnusable)
+	}
+	return isComplete && status.UnderReplicatedCount == 0 && !slices.ContainsFunc(ranges, needsRepair)
 }
 
 // DeleteFiles deletes the archive, which has the given directories, and retired/ with the last archive.
