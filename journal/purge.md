@@ -13,7 +13,7 @@ and in the input of an earlier compaction in such an object. No manifest names t
 | Each range remembers the objects that it has dropped | Exact, but every compaction would grow every range's state until the next cycles. |
 | Each range remembers its erased spans, and the collector bounds the keys of dead parts | Chosen. It costs nothing without deletions. |
 
-A job writes its tables in key order, so the referenced neighbours of a dead part bound its keys, with no request. A dead first or last table has only one bound, and can cause one needless rewrite.
+A job writes its tables in key order, so the referenced neighbours of a dead part bound its keys, with no request. A dead first or last table has only one bound, so one GET of the object's directory confirms each candidate.
 A range joins its spans beyond 32.
 
 ## Deletes and overwrites

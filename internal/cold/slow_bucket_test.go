@@ -55,7 +55,7 @@ func TestSlowBucketTailDoesNotCollapseThroughput(t *testing.T) {
 }
 
 func TestSlowBucketGetsFewRepeatedRequests(t *testing.T) {
-	for _, latency := range []time.Duration{time.Second, 3 * time.Second} {
+	for _, latency := range []time.Duration{time.Second, 3 * time.Second, 6 * time.Second} {
 		faults := objstore.Faults{LatencyP50: latency, LatencyP99: 2 * latency}
 		if _, requestsPerGet := measureColdGets(t, faults, 40*latency); requestsPerGet > 1.3 {
 			t.Errorf("at a latency of %s a get took %.2f GETs, expected at most 1.3", latency, requestsPerGet)

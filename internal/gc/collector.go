@@ -91,7 +91,7 @@ func (c *collector) getSystemState() *system.State {
 }
 
 func (c *collector) runAutomaticCycles() {
-	var purges purger
+	purges := purger{Services: c.Services}
 	for lastCheck := c.Scheduler.Now(); ; {
 		c.Scheduler.Sleep(pollInterval)
 		replica, isFound := c.Host.GetReplica(keyspace.SystemRangeID)
@@ -131,10 +131,7 @@ func (c *collector) runCycleIfDue(state *system.State, purges *purger) error {
 	if err != nil {
 		return err
 	}
-	visitManifests := func(visit func(RangeManifest)) error {
-		return VisitManifests(c.Router, c.Scheduler.Now().Add(manifestWalkTimeout), visit)
-	}
-	purged, err := purges.selectObjects(found, tiering.NewPurgeSchedule(state.Settings).ObjectAge, visitManifests)
+	purged, err := purges.selectObjects(found, tiering.NewPurgeSchedule(state.Settings).ObjectAge)
 	c.announceRewrites(found, purged)
 	return err
 }

@@ -8,22 +8,30 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
+)
+
+const (
+	// maxAgeCheckInterval, in cycles, bounds the delay with which a lower purge_age takes effect.
+	maxAgeCheckInterval = 8
+	// maxDirectoryReadCount bounds the GETs of a cycle. Further objects that may hold an erased span are rewritten unread.
+	maxDirectoryReadCount = 4096
 )
 
 // purger finds the objects that are mostly referenced, but whose unreferenced parts must leave the bucket: because they
 // may hold an erased span, or because they have reached the age that purge_age allows. Losing its state only repeats work.
 type purger struct {
+	*nodeapi.Services
 	// purgedEpoch is for the next cycle's rangestate.AdvanceGCEpoch.
 	purgedEpoch keyspace.GCEpoch
 	// nextAgeCheck spares most cycles the reading of the manifests, which the tables that splits have cut would cause.
 	nextAgeCheck keyspace.GCEpoch
 }
 
-// selectObjects returns those of found.shared that must be rewritten. visitManifests is VisitManifests.
-func (p *purger) selectObjects(
-	found *findings, maxAge keyspace.GCEpoch, visitManifests func(func(RangeManifest)) error,
-) (selected []manifest.ObjectID, _ error) {
+// selectObjects returns those of found.shared that must be rewritten.
+func (p *purger) selectObjects(found *findings, maxAge keyspace.GCEpoch) (selected []manifest.ObjectID, _ error) {
 	epoch, purgeEpochs := found.report.Epoch, slices.Sorted(maps.Keys(found.purges))
 	isAgeChecked := epoch >= p.nextAgeCheck
 	isAged := func(id manifest.ObjectID) bool { return isAgeChecked && id.GCEpoch+maxAge*3/4 <= epoch }
@@ -34,7 +42,8 @@ func (p *purger) selectObjects(
 		}
 	}
 	if len(parts) > 0 {
-		if err := visitManifests(func(m RangeManifest) { addParts(parts, m.Manifest) }); err != nil {
+		deadline := p.Scheduler.Now().Add(manifestWalkTimeout)
+		if err := VisitManifests(p.Router, deadline, func(m RangeManifest) { addParts(parts, m.Manifest) }); err != nil {
 			return nil, err
 		}
 	}
@@ -42,15 +51,24 @@ func (p *purger) selectObjects(
 		spans.sortSpans()
 	}
 	// The objects of the last two epochs are not in found.shared, since their tables may yet be committed.
-	purgedEpoch, hasAgedObject := epoch-min(epoch, 3), false
+	purgedEpoch, hasAgedObject, readCount := epoch-min(epoch, 3), false, 0
 	for _, id := range slices.SortedFunc(maps.Keys(parts), manifest.ObjectID.Compare) {
 		deadSpans := findDeadSpans(parts[id])
 		isSelected := isAged(id) && len(deadSpans) > 0
 		hasAgedObject = hasAgedObject || isSelected
-		for _, purgeEpoch := range purgeEpochs {
-			if mayPrecedePurge(id.GCEpoch, purgeEpoch) && slices.ContainsFunc(deadSpans, found.purges[purgeEpoch].overlapsSpan) {
-				isSelected, purgedEpoch = true, min(purgedEpoch, purgeEpoch-1)
+		isBlocked := func(purgeEpoch keyspace.GCEpoch) bool {
+			return mayPrecedePurge(id.GCEpoch, purgeEpoch) && slices.ContainsFunc(deadSpans, found.purges[purgeEpoch].overlapsSpan)
+		}
+		if !isSelected && readCount < maxDirectoryReadCount && slices.ContainsFunc(purgeEpochs, isBlocked) {
+			readCount++
+			if narrowed, err := p.clipToTables(deadSpans, parts[id][0].Table); err == nil {
+				deadSpans = narrowed
+			} else if !objstore.IsDamage(err) {
+				readCount = maxDirectoryReadCount
 			}
+		}
+		if index := slices.IndexFunc(purgeEpochs, isBlocked); index >= 0 {
+			isSelected, purgedEpoch = true, min(purgedEpoch, purgeEpochs[index]-1)
 		}
 		if isSelected {
 			selected = append(selected, id)
@@ -62,8 +80,27 @@ func (p *purger) selectObjects(
 	return selected, nil
 }
 
-// maxAgeCheckInterval, in cycles, bounds the delay with which a lower purge_age takes effect.
-const maxAgeCheckInterval = 8
+// clipToTables returns the parts of spans in which the object of t has a table, if it has a directory.
+func (p *purger) clipToTables(spans []keyspace.Span, t manifest.Table) (clipped []keyspace.Span, _ error) {
+	offset := t.GetTablesSize()
+	if offset == t.ObjectSize {
+		return spans, nil
+	}
+	deadline := p.Scheduler.Now().Add(requestTimeout)
+	data, err := p.Objects.Get(objstore.PriorityCollection, t.Object.GetName(p.ClusterID), offset, t.ObjectSize-offset, deadline)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := manifest.DecodeDirectoryAt(data, offset)
+	for _, entry := range entries {
+		for _, span := range spans {
+			if span.Overlaps(entry.Span) {
+				clipped = append(clipped, span.Intersect(entry.Span))
+			}
+		}
+	}
+	return clipped, err
+}
 
 // mayPrecedePurge allows one epoch for a job that read its input before the erasure.
 func mayPrecedePurge(objectEpoch, purgeEpoch keyspace.GCEpoch) bool {

@@ -46,13 +46,13 @@ func TestErasedBytesLeaveSharedObjectWithinSixCycles(t *testing.T) {
 			nodetest.Run(t, newPurgeOptions(0), func(c *nodetest.Cluster) {
 				span := keyspace.NewPrefixSpan(keyspace.Key(prefix))
 				c.SplitAt("b", "c", "d", "m", "n", "z")
-				// This object gets a dead table too, of other keys.
+				// This object ends with a dead table too, of other keys.
 				for _, other := range []string{"b", "c", "d"} {
-					putRandomValues(c, other, map[bool]int{true: 1, false: 20}[other == "c"])
+					putRandomValues(c, other, map[bool]int{true: 1, false: 20}[other == "d"])
 				}
 				c.EvictAll()
 				unrelated := c.ListDataObjects()[0].Name
-				c.CompactSpan(keyspace.Span{Start: "c", End: "d"})
+				c.CompactSpan(keyspace.Span{Start: "d", End: "m"})
 				putRandomValues(c, "e", 20)
 				putRandomValues(c, "n", 20)
 				marker := putRandomValues(c, prefix, 1)

@@ -38,7 +38,10 @@ func EncodeDirectory(entries []DirectoryEntry) []byte {
 }
 
 // DecodeDirectory returns the tables of a whole object. They fill it up to the directory.
-func DecodeDirectory(object []byte) (entries []DirectoryEntry, _ error) {
+func DecodeDirectory(object []byte) ([]DirectoryEntry, error) { return DecodeDirectoryAt(object, 0) }
+
+// DecodeDirectoryAt is DecodeDirectory for an object without its first skippedSize bytes.
+func DecodeDirectoryAt(object []byte, skippedSize int64) (entries []DirectoryEntry, _ error) {
 	if len(object) < directoryTrailerSize || !bytes.HasSuffix(object, []byte(directoryMagic)) {
 		return nil, ErrNoDirectory
 	}
@@ -62,7 +65,7 @@ func DecodeDirectory(object []byte) (entries []DirectoryEntry, _ error) {
 		}
 		offset += entry.Info.Size
 	}
-	if offset != start {
+	if start += skippedSize; offset != start {
 		return nil, fmt.Errorf("%w: the object's tables have %d bytes, expected %d", codec.ErrCorrupt, offset, start)
 	}
 	return entries, nil

@@ -75,6 +75,7 @@ func drawSettings(random *rand.Rand) settings.Settings {
 	s.HotRetention = drawItem(random, 0, time.Second, time.Hour)
 	s.UploadSize, s.UploadAge = drawItem[int64](random, 1<<10, 8<<10, 1<<20), drawDuration(random, 200*time.Millisecond, 20*time.Second)
 	s.GCInterval, s.GCGrace = drawItem(random, 2*time.Second, 10*time.Second, time.Hour), drawItem(random, 0, time.Second)
+	s.PurgeAge = drawItem(random, 8*time.Second, s.PurgeAge)
 	s.SnapshotRate = drawItem[int64](random, 256<<10, 64<<20)
 	s.RepairDelay = drawItem(random, time.Second, 5*time.Second, time.Hour)
 	s.ZoneRepairDelay = s.RepairDelay
