@@ -3,14 +3,14 @@ package multiraft
 import (
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/engine"
-	"github.com/curlew-grid/tierkv/internal/peer"
 )
 
 // dropEmptyReferences removes, on a node without headroom, the references in which a split or range deletion has left no key.
 // They count as backlog and keep their tables, and a leader that has none of its own never seals their generation.
 func (m *Manager) dropEmptyReferences() {
-	if peer.DiskState(m.budget.diskState.Load()) < peer.DiskAtLimit {
+	if m.disk.GetState() < diskbudget.AtLimit {
 		return
 	}
 	var candidates, unsaved, slots []*slot

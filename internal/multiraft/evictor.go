@@ -66,10 +66,10 @@ func (m *Manager) runEvictor() {
 		window := retentionWindow{start: now - retention, end: now + min(retention, math.MaxInt64-now)}
 		usage, hasExpired := m.measureTierUsage(window)
 		// Evicted tables count as stored until the file system has freed them, which can take seconds.
-		use := m.measureDiskUse()
-		use.storedBytes -= m.engine.GetReleasedBytes()
+		diskUsage := m.disk.MeasureUsage()
+		diskUsage.TableBytes -= m.engine.GetReleasedBytes()
 		windows, guard := retentionWindows{window, window}, m.evictionGuard
-		if byteCount := m.getEvictionTarget(use); byteCount > 0 && usage.evictableSince != math.MaxInt64 {
+		if byteCount := diskUsage.GetEvictionTarget(); byteCount > 0 && usage.evictableSince != math.MaxInt64 {
 			// A full follower may need the space to learn that a missing object was replaced.
 			windows, hasExpired, guard = m.narrowWindow(window, now, byteCount), true, nil
 		}
@@ -77,11 +77,10 @@ func (m *Manager) runEvictor() {
 		if hasExpired {
 			evictedBytes, _ = m.evictTables(windows, guard, func(s *slot) bool { return s.usage.hasExpired(windows.selectWindow(s)) })
 		}
-		m.budget.backlogBytes.Store(usage.backlogBytes)
 		m.pendingBytes.Store(usage.pendingBytes)
 		m.maxRunCount.Store(usage.runCount)
 		// Tables that a full disk keeps from being evicted do not matter here, since writes are refused then anyway.
-		m.budget.evictableBytes.Store(max(usage.evictableBytes-evictedBytes, 0))
+		m.disk.SetTierUsage(usage.backlogBytes, max(usage.evictableBytes-evictedBytes, 0))
 		// Workers signal after every batch while the disk is above the threshold, even if nothing is evictable,
 		// and freed extents leave the allocated bytes only a moment later.
 		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval / 5)

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/wal"
@@ -42,11 +43,12 @@ func (m *Manager) runFlusher() {
 }
 
 // measureFlushBacklog is positive if memtables or the WAL exceed their budget, and 1 if they exceed it by a quarter.
-func (m *Manager) measureFlushBacklog() float64 {
+func (m *Manager) measureFlushBacklog(usage *diskbudget.Usage) float64 {
 	getExcess := func(usedBytes, budgetBytes int64) float64 {
 		return float64(usedBytes-budgetBytes) / float64(budgetBytes/4+1)
 	}
-	return max(getExcess(m.budget.memtableBytes.Load(), m.getMemtableBudget()), getExcess(m.log.GetClosedBytes(), m.getWALBudget()))
+	return max(getExcess(usage.MemtableBytes, m.getMemtableBudget()),
+		getExcess(usage.GetFreeableWALBytes(), m.getWALBudget(usage)))
 }
 
 // listDueFlushes returns the replicas that must be flushed whatever the memory in use.

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/peer"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -108,10 +108,10 @@ func (m *Manager) AcquireView(rangeID keyspace.RangeID) (view nodeapi.View, isFo
 
 // GetNodeLoad implements nodeapi.Host.
 func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
-	health := m.getHealth()
+	usage, health := m.disk.MeasureUsage(), m.getHealth()
 	load := nodeapi.NodeLoad{
-		DiskLimit: m.budget.diskLimit.Load(), DiskBytes: m.getAllocatedBytes(), BacklogBytes: m.budget.backlogBytes.Load(), BacklogLimit: m.getBacklogLimit(),
-		IsAtDiskLimit: health.Disk >= peer.DiskAtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving, IsUnconfirmed: !m.peers.IsConfirmed(nil),
+		DiskLimit: usage.Limit, DiskBytes: m.getAllocatedBytes(), BacklogBytes: usage.BacklogBytes, BacklogLimit: usage.GetBacklogLimit(),
+		IsAtDiskLimit: health.Disk >= diskbudget.AtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving, IsUnconfirmed: !m.peers.IsConfirmed(nil),
 		IsCatchingUp: !m.isCaughtUp.Load(), IsRolledBack: m.peers.GetObjection() != nil,
 	}
 	load.ReplicaCount, load.LeaderCount = m.countReplicas()

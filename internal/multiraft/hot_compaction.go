@@ -31,7 +31,7 @@ func (m *Manager) runHotCompactor() {
 		for _, job := range jobs {
 			job.version.Release()
 		}
-		m.releaseDisk(reservedBytes)
+		m.disk.ReleaseSpace(reservedBytes)
 		if hasFailed || reservedBytes < maxCompactionBytes {
 			m.Scheduler.Sleep(m.Tuning.MaintenanceInterval / 2)
 		}
@@ -55,7 +55,7 @@ func (m *Manager) planHotCompactions() (jobs []*hotCompaction, reservedBytes int
 			byteCount := sumTableSizes(inputs)
 			if len(inputs) == 1 && inputs[0].IsDeletedBy(version.GetDeletions()) {
 				byteCount = 0
-			} else if reservedBytes >= maxCompactionBytes || !m.reserveOptionalDisk(byteCount) {
+			} else if reservedBytes >= maxCompactionBytes || !m.disk.ReserveOptional(byteCount) {
 				continue
 			}
 			jobs = append(jobs, &hotCompaction{slot: s, version: version.Acquire(), inputs: inputs})

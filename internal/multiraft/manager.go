@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/cold"
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -45,6 +46,7 @@ type Manager struct {
 	handleDigest   func(id rangestate.DigestID, view nodeapi.View)
 
 	budget           budget
+	disk             *diskbudget.Budget
 	flushSignal      sched.Signal
 	evictionSignal   sched.Signal
 	hasLargeMemtable atomic.Bool

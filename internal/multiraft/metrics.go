@@ -40,9 +40,10 @@ func (m *Manager) registerGauges() {
 		promauto.With(m.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "tierkv_" + name, Help: help}, func() float64 { return float64(getValue()) })
 	}
 	addGauge("disk_allocated_bytes", "Bytes that the node's files occupy.", m.getAllocatedBytes)
-	addGauge("disk_limit_bytes", "The effective disk limit.", m.budget.diskLimit.Load)
+	addGauge("disk_limit_bytes", "The effective disk limit.", m.disk.GetLimit)
 	addGauge("memtable_bytes", "Memory that memtables use.", m.budget.memtableBytes.Load)
-	addGauge("backlog_bytes", "Local data that is not uploaded yet.", m.budget.backlogBytes.Load)
+	addGauge("backlog_bytes", "Local data that is not uploaded yet.",
+		func() int64 { return m.disk.MeasureUsage().BacklogBytes })
 	addGauge("pending_bytes", "Sealed data of the ranges that this node leads that is not uploaded yet.", m.pendingBytes.Load)
 	addGauge("cold_runs_max", "The most runs in the manifest of a local replica.", m.maxRunCount.Load)
 }

@@ -6,9 +6,9 @@ import (
 	"sort"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/replica"
 )
 
 // Only an upload frees a full disk, and an upload needs a majority to commit. A full voter that this majority needs therefore keeps hot tables
@@ -32,7 +32,7 @@ func (s *slot) receiveIntoOverflow(offer *snapshotOffer, hot hotRecord) error {
 	defer finished.Notify()
 	m.Scheduler.Go(func() {
 		for !finished.Wait(m.getDeadline(m.Tuning.MaintenanceInterval)) {
-			m.budget.refusedVoter.markNow()
+			m.disk.ReportShortage(diskbudget.AtLimit)
 		}
 	})
 	startTime := m.Scheduler.Now()
@@ -66,8 +66,8 @@ func (s *slot) ReportStalledAppend(isCommitted bool) {
 		return
 	}
 	// Reservations end by themselves, and a node that is already full must not prolong that state.
-	if m.budget.reservedBytes.Load() == 0 && m.getHeadroom(m.NodeID) != replica.HeadroomNone {
-		m.budget.stalledAppend.markNow()
+	if usage := m.disk.MeasureUsage(); usage.ReservedBytes == 0 && usage.GetState() < diskbudget.Full {
+		m.disk.ReportShortage(diskbudget.Full)
 	}
 	if !isCommitted {
 		m.overflowSignal.Notify()
@@ -124,7 +124,7 @@ func (m *Manager) selectTableMoves(targetBytes int64) (moves []tableMove) {
 
 // moveTablesToOverflow stores one object. It is a small share of the disk, since reads of each moved table then need the bucket.
 func (m *Manager) moveTablesToOverflow() error {
-	moves := m.selectTableMoves(min(1+m.budget.getDiskShare(overflowMovePercent), m.Overflow.GetTargetFileSize()))
+	moves := m.selectTableMoves(min(1+m.disk.GetLimit()*overflowMovePercent/100, m.Overflow.GetTargetFileSize()))
 	if len(moves) == 0 {
 		return nil
 	}

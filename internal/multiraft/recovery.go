@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/peer"
@@ -87,6 +88,9 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	if m.peers, err = peer.Start(peerOptions); err != nil {
 		return nil, err
 	}
+	m.Scheduler.Go(func() {
+		m.disk.MonitorBucket(m.Scheduler, peerOptions.ObjectStore, peerOptions.ClusterID.String()+"/probe")
+	})
 	for rangeID, nextID := range recovered.tombstones {
 		m.getWorker(rangeID).tombstones[rangeID] = nextID
 	}
@@ -115,6 +119,8 @@ func newManager(options Options) *Manager {
 			TransferTimeout: tuning.TransferTimeout, DeduplicationWindow: tuning.DeduplicationWindow,
 		},
 	}
+	// Refused work is retried within two maintenance intervals.
+	m.disk = diskbudget.New(m.measureFiles, 5*tuning.MaintenanceInterval/2)
 	m.metrics = newMetrics(options.Metrics)
 	for range options.WorkerCount {
 		m.workers = append(m.workers, newWorker(m))

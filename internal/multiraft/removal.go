@@ -51,7 +51,7 @@ func (s *slot) destroyReplica(nextID keyspace.ReplicaID) {
 	w := s.worker
 	s.run(func(r *replica.Replica) {
 		r.Destroy()
-		w.manager.budget.unappliedBytes.Add(s.measureLogGrowth())
+		w.admitter.SettleBatch(s.measureLogGrowth())
 		w.manager.updatePeerSet(s.route.Descriptor.Replicas, nil)
 		s.isDestroyed = true
 		w.tombstones[s.rangeID] = nextID

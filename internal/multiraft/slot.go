@@ -33,7 +33,7 @@ type slot struct {
 	oldestSequence, recentSequence wal.Sequence
 	tail                           tailLocator
 	lastPersistStamp               kv.Stamp
-	// unappliedBytes and memtableBytes are the replica's shares of the budget's fields of those names.
+	// unappliedBytes and memtableBytes are the replica's shares of the node's sums.
 	unappliedBytes, memtableBytes int64
 	inlineReplica                 replica.Replica
 
@@ -160,9 +160,15 @@ func (s *slot) GetHeadroom(nodeID keyspace.NodeID) replica.Headroom {
 }
 
 func (s *slot) CanUseReserve() bool {
-	m := s.worker.manager
-	return !m.isOutOfSpace() && m.measureDiskUse().retainedBytes < m.budget.getDiskShare((refusalPercent+fullPercent)/2)
+	usage := s.worker.manager.disk.MeasureUsage()
+	return usage.CanAdmitRetry()
 }
+
+func (s *slot) IsFreeingSpace(nodeID keyspace.NodeID) bool {
+	return s.worker.manager.getNodeHealth(nodeID).IsFreeingSpace
+}
+
+func (s *slot) ReportUpload() { s.worker.manager.disk.ReportUpload() }
 
 func (s *slot) IsConfirmed(voters []keyspace.NodeID) bool {
 	return s.worker.manager.peers.IsConfirmed(voters)
@@ -174,12 +180,13 @@ func (s *slot) GetRequiredVoterCount() int {
 }
 
 func (s *slot) AdmitProposal(byteCount int64) bool {
-	return s.canMembersStoreTail() && s.worker.admitWrites(byteCount, throttlePercent)
+	return s.canMembersStoreTail() && s.worker.admitter.AdmitProposal(byteCount)
 }
 
 func (s *slot) AdmitAppend(byteCount int64) bool {
 	m := s.worker.manager
-	return m.budget.getMemoryState() != memoryExhausted && s.GetHeadroom(m.NodeID) != replica.HeadroomNone && s.worker.admitWrites(byteCount, dropPercent)
+	return m.budget.getMemoryState() != memoryExhausted && s.GetHeadroom(m.NodeID) != replica.HeadroomNone &&
+		s.worker.admitter.AdmitAppend(byteCount)
 }
 
 func (s *slot) ScheduleProcessing() {

@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -78,7 +79,7 @@ func (s *slot) receiveSnapshot(offer *snapshotOffer) error {
 	} else if err != nil {
 		return err
 	}
-	defer m.releaseDisk(sumTableSizes(hot.References))
+	defer m.disk.ReleaseSpace(sumTableSizes(hot.References))
 	if len(hot.References) == 0 {
 		return s.commitSnapshot(offer, hot)
 	}
@@ -124,22 +125,19 @@ func (s *slot) importSnapshot(offer *snapshotOffer, hot hotRecord, writer tableI
 // reserveSnapshot chooses the tables to copy: all if there is room, so that a new leader finds its data hot, and otherwise those that are not uploaded.
 func (m *Manager) reserveSnapshot(offer *snapshotOffer, localBytes int64) (hotRecord, error) {
 	hot := offer.Hot
-	if m.reserveOptionalDisk(sumTableSizes(hot.References)) {
+	if m.disk.ReserveOptional(sumTableSizes(hot.References)) {
 		return hot, nil
 	}
 	hot.dropOldest(engine.CountEvictable(hot.References, offer.State))
 	byteCount := sumTableSizes(hot.References)
-	// A snapshot that replaces more than it brings is how a full node frees space.
-	if m.reserveDisk(byteCount, func(use diskUse) bool {
-		return byteCount <= localBytes || use.retainedBytes-localBytes <= m.budget.getDiskShare(refusalPercent)
-	}) {
+	if m.disk.ReserveSnapshot(byteCount, localBytes) {
 		return hot, nil
 	}
 	// An upload makes the snapshot smaller. Until then the replica stores no writes, so a leader must not count on it as a voter.
 	if member, _ := offer.State.Descriptor.FindReplica(offer.To); member.Role != keyspace.RoleLearner {
-		m.budget.refusedVoter.markNow()
+		m.disk.ReportShortage(diskbudget.AtLimit)
 	} else {
-		m.budget.refusedLearner.markNow()
+		m.disk.ReportShortage(diskbudget.Pressure)
 	}
 	return hot, fmt.Errorf("node %d has no disk space for %d bytes that are not uploaded", m.NodeID, byteCount)
 }

@@ -11,10 +11,10 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/peer"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -135,7 +135,7 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 	offer.Hot.Deletions = capture.View.Hot.GetDeletions()
 	if offer.waitsForBucket() {
 		source.sequentialReader = m.engine.NewSequentialReader(source.references)
-	} else if m.getNodeHealth(to.NodeID).Disk == peer.DiskNormal {
+	} else if m.getNodeHealth(to.NodeID).Disk == diskbudget.Normal {
 		// A receiver that is short of space refuses most offers, and their chunks would bypass the snapshot rate.
 		if offer.FirstChunk, err = m.readChunk(source, 0); err != nil {
 			return err

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/peer"
 )
 
 // ListReplicas implements nodeapi.Host.
@@ -83,7 +83,7 @@ func (m *Manager) listPressuredNodes() []keyspace.NodeID {
 	nodeIDs := slices.AppendSeq([]keyspace.NodeID{m.NodeID}, maps.Keys(m.peerCounts))
 	m.mutex.Unlock()
 	return slices.DeleteFunc(nodeIDs, func(nodeID keyspace.NodeID) bool {
-		return !m.IsNodeAlive(nodeID) || m.getNodeHealth(nodeID).Disk == peer.DiskNormal
+		return !m.IsNodeAlive(nodeID) || m.getNodeHealth(nodeID).Disk == diskbudget.Normal
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/replica"
@@ -66,8 +67,7 @@ type worker struct {
 	backlog    deferredAppends
 	// callBytes is the memory of the calls that replicas hold, and publishedCallBytes the value that the budget was last told.
 	callBytes, publishedCallBytes int64
-	// admittedBytes is the writes that are not yet in a replica's count. Of these, unsharedBytes are not yet in the budget either.
-	admittedBytes, unsharedBytes int64
+	admitter                      diskbudget.Admitter
 	// logGrowth is the change of the replicas' unapplied bytes that the budget does not know yet.
 	logGrowth int64
 	// completed holds the calls that have a response, until their Completers are told.
@@ -92,7 +92,8 @@ type worker struct {
 func newWorker(m *Manager) *worker {
 	return &worker{
 		manager: m, signal: m.Scheduler.NewSignal(), now: m.Scheduler.Now(), current: &syncBatch{},
-		slots: newSlotIndex(m.WorkerCount), tombstones: map[keyspace.RangeID]keyspace.ReplicaID{},
+		admitter: m.disk.NewAdmitter(),
+		slots:    newSlotIndex(m.WorkerCount), tombstones: map[keyspace.RangeID]keyspace.ReplicaID{},
 	}
 }
 
@@ -212,12 +213,13 @@ func (w *worker) submitBatch() {
 	if hasWaiters {
 		w.awaitsSync.Store(true)
 	}
-	defer w.settleAdmissions(int64(len(w.record)))
 	if len(w.record) > 0 {
 		w.lastSequence = m.log.Append(w.record)
 		w.record = bytepool.Reset(w.record)
 	}
 	w.outbox.sendAll(m.peers)
+	w.admitter.SettleBatch(w.logGrowth)
+	w.logGrowth = 0
 	if !hasWaiters {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
@@ -52,7 +53,7 @@ func TestDisconnectSuspectsAtOnceAndRestartIsReported(t *testing.T) {
 
 func TestHealthTravelsAndStalledDiskIsSuspected(t *testing.T) {
 	runThreeNodes(t, func(cluster *testCluster, a, b, _ *testNode) {
-		for _, health := range []Health{{Disk: DiskAtLimit, IsLeaving: true}, {IsDiskStalled: true}, {}} {
+		for _, health := range []Health{{Disk: diskbudget.AtLimit, IsLeaving: true}, {IsDiskStalled: true}, {}} {
 			b.health = health
 			cluster.process.Sleep(2 * DefaultHeartbeatInterval)
 			cluster.requireTrue(a.GetHealth(b.id) == health, "health is %+v, expected %+v", a.GetHealth(b.id), health)

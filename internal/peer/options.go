@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -26,26 +27,17 @@ const (
 	DefaultSuspicionTimeout  = 500 * time.Millisecond
 )
 
-// DiskState says how close a node is to its disk limit.
-type DiskState uint8
-
-// The disk states, in order of severity.
-const (
-	DiskNormal DiskState = iota
-	DiskPressure
-	DiskAtLimit
-	DiskFull
-)
-
 // Health is what a node reports about itself in heartbeats.
 type Health struct {
 	// IsDiskStalled makes peers suspect the node.
-	IsDiskStalled bool      `cbor:"1,keyasint,omitempty"`
-	Disk          DiskState `cbor:"2,keyasint,omitempty"`
+	IsDiskStalled bool             `cbor:"1,keyasint,omitempty"`
+	Disk          diskbudget.State `cbor:"2,keyasint,omitempty"`
 	// IsLeaving is set while the node hands over its leaderships.
 	IsLeaving bool `cbor:"3,keyasint,omitempty"`
 	// DiskLimit bounds the uncommitted entries of the node's ranges.
 	DiskLimit int64 `cbor:"20,keyasint,omitempty"`
+	// IsFreeingSpace is set while uploads reduce the node's backlog.
+	IsFreeingSpace bool `cbor:"21,keyasint,omitempty"`
 	// IsBacklogged asks leaders to hold back the entries that can wait.
 	IsBacklogged bool `cbor:"4,keyasint,omitempty"`
 }

@@ -92,6 +92,9 @@ func (r *Replica) applyCommand(position consensus.Position, data []byte) {
 		r.setState(result.State)
 		r.markApplied(position, nil)
 		r.host.NotifyChange()
+		if command.CommitUpload != nil && len(command.CommitUpload.Run) > 0 {
+			r.host.ReportUpload()
+		}
 		if command.ComputeDigest != nil {
 			r.host.StartDigest(command.ComputeDigest.ID, r.AcquireView())
 		}

@@ -261,6 +261,8 @@ func (hostAdapter) StartDigest(_ rangestate.DigestID, view View)   { view.Releas
 func (hostAdapter) StartMethod(call *kv.Call, _ *rangestate.State) { call.Response = kv.Response{} }
 func (a hostAdapter) GetTime() time.Time                           { return a.h.group.now }
 func (a hostAdapter) IsConfirmed([]keyspace.NodeID) bool           { return !a.h.isUnconfirmed }
+func (a hostAdapter) IsFreeingSpace(keyspace.NodeID) bool          { return false }
+func (a hostAdapter) ReportUpload()                                {}
 func (a hostAdapter) AdmitProposal(int64) bool                     { return !a.h.isDiskFull }
 func (a hostAdapter) ScheduleProcessing()                          { a.h.isDirty = true }
 

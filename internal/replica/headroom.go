@@ -48,16 +48,27 @@ func (r *Replica) checkHeadroom(call *kv.Call) kv.Response {
 	case !r.hasLiveQuorum():
 		return kv.Response{Status: kv.StatusRetry, Message: "a majority of the range's replicas is not responding"}
 	default:
-		return kv.Response{Status: kv.StatusDiskLimit, Message: diskLimitMessage}
+		return r.refuseAtDiskLimit()
 	}
 }
 
 // deferWrite refuses a write during a merge or move. Full disks can prolong either by seconds, so the disk limit is reported first (P5).
 func (r *Replica) deferWrite(call *kv.Call, message string) kv.Response {
 	if !call.IsAmbiguous && !r.state.Descriptor.HasQuorum(r.hasHeadroom) && r.hasLiveQuorum() {
-		return kv.Response{Status: kv.StatusDiskLimit, Message: diskLimitMessage}
+		return r.refuseAtDiskLimit()
 	}
 	return kv.Response{Status: kv.StatusRetry, Message: message}
+}
+
+// refuseAtDiskLimit makes a write wait if uploads are only slower than the clients, and fail if they have stopped (P5).
+func (r *Replica) refuseAtDiskLimit() kv.Response {
+	expectsHeadroom := func(member keyspace.Replica) bool {
+		return r.hasHeadroom(member) || r.host.IsAlive(member.NodeID) && r.host.IsFreeingSpace(member.NodeID)
+	}
+	if r.state.Descriptor.HasQuorum(expectsHeadroom) {
+		return kv.Response{Status: kv.StatusRetry, Message: diskLimitMessage}
+	}
+	return kv.Response{Status: kv.StatusDiskLimit, Message: diskLimitMessage}
 }
 
 func (r *Replica) hasHeadroom(member keyspace.Replica) bool {

@@ -26,6 +26,10 @@ type Host interface {
 	GetHeadroom(nodeID keyspace.NodeID) Headroom
 	// CanUseReserve reports whether the node can take writes beyond its headroom and still leave space for those of other leaders.
 	CanUseReserve() bool
+	// IsFreeingSpace reports whether a node, local or remote, can expect uploads to give it headroom.
+	IsFreeingSpace(nodeID keyspace.NodeID) bool
+	// ReportUpload reports that the replica has applied an upload.
+	ReportUpload()
 	// IsConfirmed reports whether the local disk is known not to be behind what the voters saw of it (I11). Nil stands for any voters.
 	IsConfirmed(voters []keyspace.NodeID) bool
 	// GetRequiredVoterCount returns the number of voters below which a range refuses writes.

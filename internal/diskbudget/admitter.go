@@ -1,0 +1,63 @@
+package diskbudget
+
+const (
+	// unsharedShift sets the fraction of the limit that an Admitter may admit before it tells the others.
+	unsharedShift = 14
+	// tailDivisor gives the share of a member's limit that its leader's unapplied entries may take.
+	tailDivisor = 16
+)
+
+// Admitter reserves space for the log entries of one worker, write by write, since one batch can be larger than the
+// whole disk. It is not thread-safe.
+type Admitter struct {
+	budget *Budget
+	// The current batch has admitted both, and the budget knows of sharedBytes.
+	sharedBytes, unsharedBytes int64
+}
+
+// NewAdmitter returns an Admitter for one worker.
+func (b *Budget) NewAdmitter() Admitter { return Admitter{budget: b} }
+
+// AdmitProposal reserves space for a client's write, and reports whether there is any.
+func (a *Admitter) AdmitProposal(byteCount int64) bool { return a.admitEntry(byteCount, peakLevel) }
+
+// AdmitAppend reserves space for a leader's entry, and reports whether there is any.
+func (a *Admitter) AdmitAppend(byteCount int64) bool {
+	return a.admitEntry(byteCount, peakLevel+margin)
+}
+
+func (a *Admitter) admitEntry(byteCount, level int64) bool {
+	b := a.budget
+	limit, admittedBytes := b.GetLimit(), b.admittedBytes.Load()+a.unsharedBytes
+	peakBytes := b.fileBytes.Load() + sumPromisedBytes(b.reservedBytes.Load(), admittedBytes, b.unappliedBytes.Load())
+	// Without the cap, the largest value would never fit a disk of a dozen MiB, and a range that needs it would stop.
+	neededBytes := min(admittedCopyCount*byteCount, limit/3)
+	if 100*peakBytes >= limit*level || 100*(peakBytes+neededBytes) > limit*(peakLevel+margin) {
+		b.refusedBytes.Store(max(neededBytes, 1))
+		b.refusal.setDuration(b.shortageDuration)
+		return false
+	}
+	// Updating the sum that all workers share costs more than a small write.
+	if a.unsharedBytes += byteCount; a.unsharedBytes > limit>>unsharedShift {
+		b.admittedBytes.Add(a.unsharedBytes)
+		a.sharedBytes, a.unsharedBytes = a.sharedBytes+a.unsharedBytes, 0
+	}
+	return true
+}
+
+// HasTailSpace reports whether a member with the given limit could store this node's unapplied entries and more.
+// A limit of zero is unknown.
+func (a *Admitter) HasTailSpace(memberLimit int64) bool {
+	tailBytes := a.budget.unappliedBytes.Load() + a.budget.admittedBytes.Load() + a.unsharedBytes
+	return memberLimit == 0 || tailBytes <= memberLimit/tailDivisor
+}
+
+// SettleBatch replaces the batch's reservations by the growth of the unapplied logs, once its entries are in the WAL.
+func (a *Admitter) SettleBatch(logGrowth int64) {
+	if b := a.budget; a.sharedBytes != 0 || logGrowth != 0 {
+		b.fileBytes.Store(new(b.measureFiles()).getTotalBytes())
+		b.unappliedBytes.Add(logGrowth)
+		b.admittedBytes.Add(-a.sharedBytes)
+	}
+	a.sharedBytes, a.unsharedBytes = 0, 0
+}

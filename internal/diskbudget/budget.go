@@ -1,0 +1,110 @@
+package diskbudget
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// countdown is the time for which an event still counts. It follows no clock, so a clock that jumps cannot prolong it.
+type countdown struct{ remaining atomic.Int64 }
+
+func (c *countdown) setDuration(duration time.Duration) { c.remaining.Store(int64(duration)) }
+
+func (c *countdown) isRunning() bool { return c.remaining.Load() > 0 }
+
+func (c *countdown) advanceTime(elapsed time.Duration) {
+	if remaining := c.remaining.Load(); remaining > 0 {
+		c.remaining.CompareAndSwap(remaining, remaining-int64(elapsed))
+	}
+}
+
+// Budget holds a node's limit and reservations. Its methods are thread-safe.
+type Budget struct {
+	measureFiles     func() Files
+	shortageDuration time.Duration
+
+	// These are the fields of Usage.
+	limit, backlogBytes, evictableBytes                        atomic.Int64
+	admittedBytes, unappliedBytes, reservedBytes, refusedBytes atomic.Int64
+	// fileBytes and state are from the last MeasureUsage, which is too slow for each write.
+	fileBytes atomic.Int64
+	state     atomic.Uint32
+
+	shortages                       [OutOfSpace + 1]countdown
+	refusal, upload, bucketResponse countdown
+}
+
+// New returns a budget without a limit yet. Refused work must be retried within shortageDuration.
+func New(measureFiles func() Files, shortageDuration time.Duration) *Budget {
+	return &Budget{measureFiles: measureFiles, shortageDuration: shortageDuration}
+}
+
+// SetLimit sets the effective disk limit.
+func (b *Budget) SetLimit(byteCount int64) { b.limit.Store(byteCount) }
+
+// GetLimit returns the effective disk limit.
+func (b *Budget) GetLimit() int64 { return b.limit.Load() }
+
+// SetTierUsage reports how the hot data divides, which takes a scan of all replicas.
+func (b *Budget) SetTierUsage(backlogBytes, evictableBytes int64) {
+	b.backlogBytes.Store(backlogBytes)
+	b.evictableBytes.Store(evictableBytes)
+}
+
+// MeasureUsage returns the current usage, and makes admission and GetState follow it.
+func (b *Budget) MeasureUsage() Usage {
+	usage := Usage{
+		Limit: b.GetLimit(), BacklogBytes: b.backlogBytes.Load(), EvictableBytes: b.evictableBytes.Load(),
+		AdmittedBytes: b.admittedBytes.Load(), UnappliedBytes: b.unappliedBytes.Load(),
+		ReservedBytes: b.reservedBytes.Load(), Files: b.measureFiles(),
+	}
+	if b.refusal.isRunning() {
+		usage.RefusedBytes = b.refusedBytes.Load()
+	}
+	for state := range b.shortages {
+		if b.shortages[state].isRunning() {
+			usage.Shortage = State(state)
+		}
+	}
+	b.fileBytes.Store(usage.getTotalBytes())
+	b.state.Store(uint32(usage.GetState()))
+	return usage
+}
+
+// GetState returns the state as of the last MeasureUsage.
+func (b *Budget) GetState() State { return State(b.state.Load()) }
+
+// ReportShortage raises the node to at least state for a while, after work lacked space that the sums do not show.
+func (b *Budget) ReportShortage(state State) { b.shortages[state].setDuration(b.shortageDuration) }
+
+// AdvanceTime lets the reported events expire.
+func (b *Budget) AdvanceTime(elapsed time.Duration) {
+	b.refusal.advanceTime(elapsed)
+	b.upload.advanceTime(elapsed)
+	b.bucketResponse.advanceTime(elapsed)
+	for state := range b.shortages {
+		b.shortages[state].advanceTime(elapsed)
+	}
+}
+
+// ReserveOptional promises space to work that can wait, and so must not delay writes.
+func (b *Budget) ReserveOptional(byteCount int64) bool {
+	return b.reserveSpace(byteCount, (*Usage).canHoldOptionalWork)
+}
+
+// ReserveSnapshot promises space to a snapshot whose installation will free replacedBytes.
+func (b *Budget) ReserveSnapshot(byteCount, replacedBytes int64) bool {
+	return b.reserveSpace(byteCount, func(usage *Usage) bool { return usage.canHoldSnapshot(byteCount, replacedBytes) })
+}
+
+func (b *Budget) reserveSpace(byteCount int64, isAcceptable func(*Usage) bool) bool {
+	b.reservedBytes.Add(byteCount)
+	if usage := b.MeasureUsage(); byteCount > 0 && !isAcceptable(&usage) {
+		b.ReleaseSpace(byteCount)
+		return false
+	}
+	return true
+}
+
+// ReleaseSpace ends a reservation.
+func (b *Budget) ReleaseSpace(byteCount int64) { b.reservedBytes.Add(-byteCount) }

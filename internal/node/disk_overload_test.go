@@ -1,0 +1,30 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+)
+
+func TestWritesWaitAtDiskLimitOnlyWhileUploadsProgress(t *testing.T) {
+	const diskLimit = 8 * mebibyte
+	limitDisk := func(_ int, member *nodetest.Member) { enforceDiskLimit(t, member, diskLimit) }
+	runWithLoad(t, limitDisk, func(l *diskLoad) {
+		isAtLimit := func() bool { return l.Nodes[0].GetHost().GetNodeLoad().IsAtDiskLimit }
+		l.waitForWrites(diskLimit)
+		l.Bucket.SetFaults(objstore.Faults{LatencyP50: time.Second})
+		l.waitForWrites(diskLimit)
+		l.WaitUntil("the writes outrun the uploads", isAtLimit)
+		l.requireNoFailure()
+
+		l.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		l.WaitUntil("a write is refused", func() bool { return l.statusCounts[kv.StatusDiskLimit] > 0 })
+		if delay := l.lastRefusalTime.Sub(l.lastSuccessTime); delay > 5*time.Second {
+			t.Errorf("the first refusal came %v after the last success, expected at most 5 s", delay)
+		}
+		l.Bucket.SetFaults(objstore.Faults{})
+	})
+}
