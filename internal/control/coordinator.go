@@ -151,8 +151,9 @@ func (c *coordinator) handleReport(request reportRequest) (reportResponse, error
 	}
 	state := c.Host.GetSystemState()
 	if node, isMember := state.FindNode(request.NodeID); isMember && node.State != system.NodeDecommissioned {
-		if node.Address != request.Address || node.Zone != request.Zone {
-			update := &system.UpdateNode{ID: request.NodeID, Address: request.Address, Zone: request.Zone}
+		epoch := c.GetAddressEpoch(state)
+		if node.Address != request.Address || node.Zone != request.Zone || node.AddressEpoch < epoch {
+			update := &system.UpdateNode{ID: request.NodeID, Address: request.Address, Zone: request.Zone, AddressEpoch: epoch}
 			if _, _, err := c.proposeCommand(system.Command{UpdateNode: update}); err != nil {
 				return reportResponse{}, err
 			}

@@ -162,6 +162,7 @@ func (s *service) handleJoin(target nodeapi.RangeTarget, request JoinRequest) (J
 	if err := s.checkAddressOwner(&request.Node); err != nil {
 		return JoinResponse{}, err
 	}
+	request.Node.AddressEpoch = s.GetAddressEpoch(s.Host.GetSystemState())
 	state, result, err := s.proposeCommand(system.Command{JoinNode: &request.Node})
 	if err != nil {
 		return JoinResponse{}, err

@@ -88,7 +88,7 @@ func (n *Node) startMember(records map[string][]byte, isNew bool) error {
 	if err := n.openReplicas(m, records, isNew); err != nil {
 		return err
 	}
-	m.GetPeers().SetAddresses(state.GetAddresses())
+	m.GetPeers().SetAddresses(m.guard.HideFormerAddresses(state).GetAddresses())
 	if err := n.startServices(m); err != nil {
 		return err
 	}
@@ -124,7 +124,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 	}, records, peer.Options{
 		Scheduler: environment.Scheduler, Network: environment.Network, ObjectStore: environment.ObjectStore, Logger: logger, Metrics: n.metrics,
 		ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Address: config.Address, JoinAddresses: config.Join,
-		IsFormerAddress: m.guard.IsFormerAddress, IsOwner: m.guard.IsOwner,
+		IgnoresSavedAddresses: m.guard.IsDetached(), IsOwner: m.guard.IsOwner,
 		HeartbeatInterval: config.Tuning.HeartbeatInterval, SuspicionTimeout: config.Tuning.SuspicionTimeout,
 		VolatileFS: environment.VolatileFS,
 		IsNew:      isNew, Saved: records[peersKey], Save: func(value []byte) error { return n.saveRecord(peersKey, value) }, OnRetired: n.retireIdentity,
@@ -138,6 +138,7 @@ func (n *Node) startServices(m *member) error {
 		ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Address: n.config.Address, Zone: n.config.Zone,
 		Scheduler: environment.Scheduler, FS: environment.FS, Logger: m.Logger, Metrics: n.metrics, Admission: m.Admission,
 		Objects: m.objects, Engine: m.GetEngine(), Router: n.router, Directory: n.router.GetDirectory(), Methods: m.methods, Host: m,
+		GetAddressEpoch: m.guard.GetAddressEpoch,
 	}
 	coldReader, err := cold.Start(services, tuning.Cold)
 	if err != nil {
@@ -175,7 +176,7 @@ func (n *Node) saveRecord(key string, value []byte) error {
 func (n *Node) followSystemState(m *member, saved *system.State) {
 	for {
 		state := m.GetSystemState()
-		m.GetPeers().SetAddresses(m.discovery.GetAddresses(state))
+		m.GetPeers().SetAddresses(m.discovery.GetAddresses(m.guard.HideFormerAddresses(state)))
 		if state != saved && n.saveRecord(systemKey, codec.Marshal(state)) != nil {
 			return
 		}

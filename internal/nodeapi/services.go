@@ -39,6 +39,8 @@ type Services struct {
 	Directory *directory.Directory
 	Methods   *Registry
 	Host      Host
+	// GetAddressEpoch returns this node's epoch in a state.
+	GetAddressEpoch func(*system.State) system.AddressEpoch
 }
 
 // Host gives services the node's replicas. Its methods are thread-safe. Errors are *kv.Error values that a method handler can return as they are,

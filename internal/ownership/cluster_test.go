@@ -15,6 +15,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/ownership"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 // runWithData passes test a cluster with a cold and a hot key. The test fails if one of its nodes stops.
@@ -289,5 +291,51 @@ func TestIdleRequestRateIsIndependentOfNodeCount(t *testing.T) {
 		if after := c.Bucket.GetStats(); after.Put-before.Put > 30 || after.Head-before.Head > 30 || after.Get > before.Get {
 			t.Errorf("an idle minute changed the request counts from %+v to %+v", before, after)
 		}
+	})
+}
+
+// The copy of the third node learns of the fourth only after its start.
+func TestCopyWithStaleStateAndNewNodeNeverReachesOriginal(t *testing.T) {
+	runWithData(t, func(c *nodetest.Cluster) {
+		addNode := func(c *nodetest.Cluster, address string) {
+			member := &nodetest.Member{Address: address, Disk: vfs.NewMemory(c.Process)}
+			c.Nodes = append(c.Nodes, member)
+			c.StartNode(member)
+			c.WaitUntil("the node has joined", func() bool { return member.GetNodeID() != 0 })
+		}
+		c.SetSetting("auto_balance", "false")
+		c.KillNode(c.Nodes[2])
+		addNode(c, "node4:7401")
+		killNodes(c, c.Nodes[0], c.Nodes[1], c.Nodes[3])
+		copied := c.CopyCluster(nodetest.CopyOptions{HasOwnBucket: true})
+		copied.Nodes = copied.Nodes[:3]
+		startNodes(copied, copied.Nodes...)
+		startNodes(c, c.Nodes...)
+		addNode(copied, "copy-node5:7401")
+		c.Sleep(10 * time.Second)
+		for _, member := range copied.Nodes {
+			routes, err := router.CallAddress(copied.Router, kv.GetRoutes, member.Address, kv.GetRoutesRequest{}, c.GetDeadline())
+			c.RequireNoError(err)
+			for id, address := range routes.Addresses {
+				if strings.HasPrefix(address, "node") || address == "" && id != 4 {
+					t.Errorf("%s gives clients the address %q for node %d", member.Address, address, id)
+				}
+			}
+		}
+		requireOwner(t, c)
+	})
+}
+
+// The join list of the moved node suggests that the whole cluster has moved.
+func TestDetachedNodeRejoinsMembersThatNameIt(t *testing.T) {
+	runWithData(t, func(c *nodetest.Cluster) {
+		killNodes(c, c.Nodes...)
+		moved := c.CopyCluster(nodetest.CopyOptions{})
+		c.Nodes[0] = moved.Nodes[0]
+		c.Nodes[0].IsStopAllowed = false
+		moved.StartNode(c.Nodes[0])
+		startNodes(c, c.Nodes[1:]...)
+		c.RequireNoError(admin.WaitUntilReady(c.Router, len(c.Nodes), c.GetDeadline()))
+		requireOwner(t, c)
 	})
 }

@@ -60,7 +60,7 @@ type Options struct {
 	// GetSystemState returns the node's copy of the system state.
 	GetSystemState func() *system.State
 
-	// Saved is the last value given to Save, or nil. Save durably replaces it.
+	// Saved is the last value given to Save, or nil. Save durably replaces it, or stops the node.
 	Saved []byte
 	Save  func([]byte) error
 	// OnFork stops the node. reason wraps ErrCopy.
@@ -77,15 +77,15 @@ type Peers interface {
 type Guard struct {
 	options Options
 	isOwner atomic.Bool
-	// saved is replaced under saveMutex, and never modified.
-	saved     atomic.Pointer[locationRecord]
-	saveMutex *sched.Mutex
+	// pendingEpoch and isMoved are those of the locationRecord.
+	pendingEpoch system.AddressEpoch
+	isMoved      atomic.Bool
 }
 
 // Open must precede any use of the node's ID. It blocks for some seconds if the location has changed since the last
 // start, and returns an error that wraps ErrCopy if the original is running. It sends no request to the bucket (I5).
 func Open(options Options) (*Guard, error) {
-	g := &Guard{options: options, saveMutex: sched.NewMutex(options.Scheduler)}
+	g := &Guard{options: options}
 	// No copy can be older than the process that created the cluster.
 	g.isOwner.Store(options.IsNew && options.NodeID == system.FirstNodeID)
 	return g, g.updateLocation()
@@ -101,7 +101,6 @@ func (g *Guard) Start(services *nodeapi.Services, peers Peers) {
 	})
 	services.Scheduler.Go(r.runLoop)
 	services.Scheduler.Go(g.pollStatus)
-	services.Scheduler.Go(g.expireFormerAddresses)
 }
 
 // IsOwner reports whether this process has learned that its history owns the cluster's objects.
@@ -137,15 +136,15 @@ func (g *Guard) pollStatus() {
 			}
 			g.isOwner.CompareAndSwap(false, response.IsOwner)
 		}
-		if g.IsOwner() && g.saved.Load().IsMoved {
-			g.editRecord(func(record *locationRecord) { record.IsMoved = false })
+		if g.IsOwner() && g.isMoved.Swap(false) && g.saveLocation() != nil {
+			return
 		}
 		scheduler.Sleep(interval)
 	}
 }
 
 func (g *Guard) getTakeoverTicks() int {
-	if g.saved.Load().IsMoved {
+	if g.isMoved.Load() {
 		return movedTakeoverTicks
 	}
 	return takeoverTicks

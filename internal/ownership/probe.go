@@ -31,18 +31,17 @@ type memberView struct {
 	NodeID    keyspace.NodeID    `cbor:"2,keyasint"`
 	Address   string             `cbor:"3,keyasint"`
 	// MemberAddresses includes Address.
-	MemberAddresses []string                   `cbor:"4,keyasint"`
-	JoinAddresses   []string                   `cbor:"5,keyasint,omitempty"`
-	FormerAddresses map[keyspace.NodeID]string `cbor:"6,keyasint,omitempty"`
+	MemberAddresses []string `cbor:"4,keyasint"`
+	JoinAddresses   []string `cbor:"5,keyasint,omitempty"`
 	// OriginalAddress is set if a process with the caller's node ID responds to heartbeats there.
-	OriginalAddress string `cbor:"7,keyasint,omitempty"`
+	OriginalAddress string `cbor:"6,keyasint,omitempty"`
 }
 
 func (g *Guard) buildView(peers Peers, caller keyspace.NodeID) memberView {
 	state, address := g.options.GetSystemState(), g.options.Location.Address
 	view := memberView{
 		ClusterID: state.ClusterID, NodeID: g.options.NodeID, Address: address, MemberAddresses: []string{address},
-		JoinAddresses: g.options.JoinAddresses, FormerAddresses: g.saved.Load().FormerAddresses,
+		JoinAddresses: g.options.JoinAddresses,
 	}
 	for _, node := range state.Nodes {
 		if node.HasAddress() {
@@ -98,7 +97,7 @@ func (g *Guard) checkOriginalStopped(previousAddress string) (isDetached bool, _
 			ErrCopy, previousAddress, nodeID)
 	}
 	others := slices.DeleteFunc(slices.Clone(g.options.JoinAddresses), func(join string) bool { return join == address })
-	isDetached = address != previousAddress && len(others) > 0 && !result.hasJoinedMemberAt(recorded) &&
+	isDetached = address != previousAddress && len(g.options.JoinAddresses) > 0 && !result.hasJoinedMemberAt(recorded) &&
 		!containsAny(others, slices.Sorted(maps.Values(recorded)))
 	if isDetached && len(result.joined) == 0 && len(result.separate) > 0 {
 		return false, fmt.Errorf("%w: node %d of its cluster is running at %q, and --join %q names no member of it. "+
@@ -108,12 +107,12 @@ func (g *Guard) checkOriginalStopped(previousAddress string) (isDetached bool, _
 	return isDetached, nil
 }
 
-// probeMembers asks the join addresses, extraAddresses, and a sample of recorded.
-func (g *Guard) probeMembers(recorded map[keyspace.NodeID]string, extraAddresses ...string) (result probeResult) {
+// probeMembers asks the join addresses, previousAddress, and a sample of recorded.
+func (g *Guard) probeMembers(recorded map[keyspace.NodeID]string, previousAddress string) (result probeResult) {
 	options, clusterID := &g.options, g.options.GetSystemState().ClusterID
 	sample := slices.Sorted(maps.Values(recorded))
 	options.Scheduler.Random().Shuffle(len(sample), func(i, j int) { sample[i], sample[j] = sample[j], sample[i] })
-	addresses := slices.Concat(options.JoinAddresses, extraAddresses, sample[:min(len(sample), maxProbeCount)])
+	addresses := slices.Concat(options.JoinAddresses, []string{previousAddress}, sample[:min(len(sample), maxProbeCount)])
 	slices.Sort(addresses)
 	addresses = slices.Compact(addresses)
 	views, errs := make([]memberView, len(addresses)), make([]error, len(addresses))

@@ -29,19 +29,6 @@ func (m *Manager) isFromCopy(header frameHeader, message *heartbeat) bool {
 		m.isConfirmed.Load() && m.history.verifyPosition(message.Witnessed, "") != nil
 }
 
-// filterAddress returns address, or the empty string if Options.IsFormerAddress excludes it.
-func (m *Manager) filterAddress(id keyspace.NodeID, address string) string {
-	if m.options.IsFormerAddress != nil && m.options.IsFormerAddress(id, address) {
-		return ""
-	}
-	return address
-}
-
-// getSystemAddress returns the usable address from SetAddresses, or the empty string.
-func (m *Manager) getSystemAddress(id keyspace.NodeID) string {
-	return m.filterAddress(id, (*m.addresses.Load())[id])
-}
-
 // waitUntilOwner keeps the records of a copy out of the bucket, where they would be evidence against its original.
 func (m *Manager) waitUntilOwner() {
 	for m.options.IsOwner != nil && !m.options.IsOwner() {

@@ -88,7 +88,7 @@ func (m *Manager) needsHeartbeats(peer *peerState) bool {
 func (m *Manager) listAddresses(peer *peerState) []string {
 	addresses := []string{m.GetAddress(peer.id)}
 	if peer.isSuspected.Load() || peer.advertisedAddress.Load() == nil {
-		candidates := []string{m.getSystemAddress(peer.id), peer.savedAddress}
+		candidates := []string{(*m.addresses.Load())[peer.id], peer.savedAddress}
 		if peer.advertisedAddress.Load() == nil {
 			candidates = append(candidates, m.options.JoinAddresses...)
 		}

@@ -133,7 +133,9 @@ func newManager(options Options, saved *savedState) *Manager {
 	table := &peerTable{byID: map[keyspace.NodeID]*peerState{}}
 	for _, record := range saved.Peers {
 		peer := &peerState{id: record.ID, sharedRangeBeforeBoot: record.SharesRange, sharesRange: record.SharesRange}
-		peer.savedAddress = m.filterAddress(record.ID, record.Address)
+		if !options.IgnoresSavedAddresses {
+			peer.savedAddress = record.Address
+		}
 		peer.witnessed, peer.savedBoot = record.Witnessed, record.Witnessed.Boot
 		table.byID[peer.id], table.sorted = peer, append(table.sorted, peer)
 	}
@@ -212,12 +214,12 @@ func (m *Manager) GetAddress(id keyspace.NodeID) string {
 	}
 	peer := m.findPeer(id)
 	if peer == nil {
-		return m.getSystemAddress(id)
+		return (*m.addresses.Load())[id]
 	}
 	if address := peer.advertisedAddress.Load(); address != nil {
 		return *address
 	}
-	return cmp.Or(m.getSystemAddress(id), peer.savedAddress)
+	return cmp.Or((*m.addresses.Load())[id], peer.savedAddress)
 }
 
 // IsAlive reports whether a node is not suspected. This node, and any node that is not sent heartbeats, counts as alive.

@@ -73,8 +73,8 @@ type Options struct {
 	Address   string
 	// JoinAddresses are also tried for a peer that has not been heard since this boot, so that nodes that all changed address find each other.
 	JoinAddresses []string
-	// IsFormerAddress, if set, excludes a recorded address until the peer advertises it. It must not block.
-	IsFormerAddress func(keyspace.NodeID, string) bool
+	// IgnoresSavedAddresses is set if the peers' addresses in Saved may be those of another cluster (I14).
+	IgnoresSavedAddresses bool
 	// IsOwner, if set, delays records in the bucket until it returns true (I14). It must not block.
 	IsOwner func() bool
 

@@ -46,6 +46,8 @@ type JoinNode struct {
 	// NextNodeID is State.NextNodeID as the joining process read it. It may replace only a member that had joined by then,
 	// so the delayed request of a process that has died cannot replace its successor.
 	NextNodeID keyspace.NodeID `cbor:"4,keyasint"`
+	// AddressEpoch is set by the system leader.
+	AddressEpoch AddressEpoch `cbor:"30,keyasint,omitempty"`
 }
 
 // UpdateNode records the address and zone that a running node reports. A replaced node becomes active again.
@@ -53,6 +55,8 @@ type UpdateNode struct {
 	ID      keyspace.NodeID `cbor:"1,keyasint"`
 	Address string          `cbor:"2,keyasint"`
 	Zone    string          `cbor:"3,keyasint"`
+	// AddressEpoch is the system leader's.
+	AddressEpoch AddressEpoch `cbor:"30,keyasint,omitempty"`
 }
 
 // SetNodeState makes nodes NodeActive, NodeDraining or NodeDecommissioning, all or none.
@@ -153,7 +157,9 @@ func (s *State) joinNode(command *JoinNode) (keyspace.NodeID, error) {
 	}
 	id := s.NextNodeID
 	s.NextNodeID++
-	s.Nodes = append(s.Nodes, Node{ID: id, Address: command.Address, Zone: command.Zone, Token: command.Token})
+	s.Nodes = append(s.Nodes, Node{
+		ID: id, Address: command.Address, Zone: command.Zone, Token: command.Token, AddressEpoch: command.AddressEpoch,
+	})
 	return id, nil
 }
 
@@ -180,6 +186,7 @@ func (s *State) updateNode(command *UpdateNode) error {
 		node.State = NodeActive
 	}
 	node.Address, node.Zone = command.Address, command.Zone
+	node.AddressEpoch = max(node.AddressEpoch, command.AddressEpoch)
 	return nil
 }
 

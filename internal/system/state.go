@@ -56,6 +56,8 @@ type Node struct {
 	Zone    string          `cbor:"3,keyasint,omitempty"`
 	Token   Token           `cbor:"4,keyasint"`
 	State   NodeState       `cbor:"5,keyasint,omitempty"`
+	// AddressEpoch is that of the system leader which recorded Address.
+	AddressEpoch AddressEpoch `cbor:"30,keyasint,omitempty"`
 }
 
 // Version orders the copies of a State.
