@@ -81,7 +81,7 @@ type Tuning struct {
 	WALSegmentSize  int64
 	MaxMemtableSize int64
 	// CompactionInputCount is the fewest hot tables that one compaction joins. Under disk pressure a range is uploaded after
-	// about 12 flushes, so a lower count would rewrite most data on every replica shortly before its upload.
+	// 12 to 20 flushes, so a lower count would rewrite most data on every replica shortly before its upload.
 	CompactionInputCount int
 	// HotBlockSize overrides the block size of hot tables.
 	HotBlockSize int
@@ -106,7 +106,7 @@ func (t Tuning) addDefaults() Tuning {
 	t.IdleFlushAge = cmp.Or(t.IdleFlushAge, time.Minute)
 	t.MaintenanceInterval = cmp.Or(t.MaintenanceInterval, time.Second)
 	t.MaxMemtableSize = cmp.Or(t.MaxMemtableSize, 16<<20)
-	t.CompactionInputCount = cmp.Or(t.CompactionInputCount, 16)
+	t.CompactionInputCount = cmp.Or(t.CompactionInputCount, 28)
 	t.SnapshotChunkSize = cmp.Or(t.SnapshotChunkSize, 1<<20)
 	t.CachedReplicaCount = cmp.Or(t.CachedReplicaCount, 256)
 	return t
