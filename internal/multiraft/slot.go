@@ -255,12 +255,16 @@ func (s *slot) StartBoundaryChange(change *replica.BoundaryChange) {
 func (s *slot) NotifyChange() {
 	m, state := s.worker.manager, s.replica.GetState()
 	s.pendingScans = allScans
-	s.worker.recordActivity()
+	// The ownership token changes the system state every few seconds, but not its version.
+	if state == nil || state.System == nil || state.System.Version != s.worker.systemVersion {
+		s.worker.recordActivity()
+	}
 	if state == nil {
 		return
 	}
 	if state.System != nil {
 		m.System.SetSystemState(state.System)
+		s.worker.systemVersion = state.System.Version
 	}
 	if s.replica.HasUnsavedDeletions() {
 		s.mayNeedCompaction, s.mayHaveEmptyReferences = true, true

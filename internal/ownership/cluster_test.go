@@ -339,3 +339,14 @@ func TestDetachedNodeRejoinsMembersThatNameIt(t *testing.T) {
 		requireOwner(t, c)
 	})
 }
+
+func TestRenewalsKeepNodesIdle(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{NodeCount: 1, Settings: []string{"replicas=1"}}, func(c *nodetest.Cluster) {
+		var boundaries []keyspace.Key
+		for index := range 1000 {
+			boundaries = append(boundaries, keyspace.Key(fmt.Sprintf("%04d", index)))
+		}
+		c.SplitAt(boundaries...)
+		c.WaitUntil("the node skips scans", func() bool { return c.Nodes[0].GetHost().CountSkippableScans() > 0 })
+	})
+}
