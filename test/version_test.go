@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -84,15 +85,15 @@ func TestOtherReleaseIsRefused(t *testing.T) {
 	memberID := member.ID
 
 	member.Stop()
-	for _, constantName := range []string{"DataDirectory", "Log", "Checkpoint"} {
+	for _, constantName := range []string{"Witness", "Log", "Checkpoint"} {
 		requireVersionRefusal(t, buildOtherRelease(t, constantName), member.Command[1:]...)
 	}
 	otherClient, otherPeer := buildOtherRelease(t, "Client"), buildOtherRelease(t, "Peer")
-	requireVersionRefusal(t, otherPeer, member.Command[1:]...)
+	otherCluster := buildOtherRelease(t, "Cluster")
 	requireVersionRefusal(t, otherClient, "put", getModelKey(0), "refused", "--endpoints", c.Nodes[0].Address)
 
 	// A new node takes the stopped member's ports, and keeps asking to join.
-	for _, program := range []string{otherClient, otherPeer} {
+	for _, program := range []string{otherClient, otherPeer, otherCluster} {
 		directory := t.TempDir()
 		newcomer := &devcluster.Node{Process: &devcluster.Process{Name: "the new node", LogPath: filepath.Join(directory, "node.log")}}
 		process := startProcess(t, newcomer.LogPath, slices.Concat([]string{program}, member.Command[1:], []string{"--data-dir", filepath.Join(directory, "data")})...)
@@ -102,10 +103,34 @@ func TestOtherReleaseIsRefused(t *testing.T) {
 		requireNoError(t, stopProcess(process))
 	}
 
+	// The member runs with another cluster version, so it must replicate nothing.
+	process := startProcess(t, member.LogPath, slices.Concat([]string{otherCluster}, member.Command[1:])...)
+	waitUntil(t, func() error { return checkLogLine(c.Nodes[0], "the cluster protocol of the sender has format version") })
+	waitUntil(t, func() error {
+		if output := c.runCommand("status", "--json"); !strings.Contains(output, "nodes_outdated") {
+			return fmt.Errorf("status printed %s, expected the problem nodes_outdated", output)
+		}
+		return nil
+	})
+	requireNoError(t, stopProcess(process))
+
 	c.restartNodes(member)
 	if member.ID != memberID {
 		t.Errorf("the member has ID %d, expected %d: another release set its files aside", member.ID, memberID)
 	}
 	model.checkKeys()
 	c.runCommand("verify")
+
+	// A newer release marks the data directory at its first start.
+	newerProgram := buildOtherRelease(t, "DataDirectory")
+	member.Stop()
+	process = startProcess(t, member.LogPath, slices.Concat([]string{newerProgram}, member.Command[1:])...)
+	_, err := c.GetNodeStatus(member, getDeadline())
+	requireNoError(t, errors.Join(err, stopProcess(process)))
+	requireVersionRefusal(t, member.Command[0], member.Command[1:]...)
+	process = startProcess(t, member.LogPath, slices.Concat([]string{newerProgram}, member.Command[1:])...)
+	if status, err := c.GetNodeStatus(member, getDeadline()); err != nil || status.NodeID != memberID {
+		t.Errorf("after the refusal the member has ID %d (error %v), expected %d", status.NodeID, err, memberID)
+	}
+	requireNoError(t, stopProcess(process))
 }

@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/checkpoint"
+	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/version"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -32,6 +35,29 @@ func TestNodeCannotJoinAtAddressOfAnotherProcess(t *testing.T) {
 		}
 		if status := c.GetStatus(); status.State.NextNodeID != 4 || status.GetHealth() != admin.HealthOK {
 			t.Errorf("the cluster is %s with members %+v, expected the first three", status.GetHealth(), status.State.Nodes)
+		}
+	})
+}
+
+func TestStartMarksDataDirectoryOfVersion1(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		member := c.Nodes[0]
+		resetFormatVersion := func() (previous any) {
+			c.KillNode(member)
+			process := c.GetSimulation().NewProcess("editor")
+			defer process.Kill()
+			store, records, err := checkpoint.Open(checkpoint.Options{FS: member.Disk, Directory: "checkpoints", Scheduler: process})
+			c.RequireNoError(err)
+			var identity map[int]any
+			c.RequireNoError(codec.Unmarshal(records["identity"], &identity))
+			previous, identity[1] = identity[1], 1
+			c.RequireNoError(store.Commit([]checkpoint.Change{{Key: "identity", Value: codec.Marshal(identity)}}))
+			return previous
+		}
+		resetFormatVersion()
+		c.StartNode(member)
+		if stored := resetFormatVersion(); stored != uint64(version.DataDirectory) {
+			t.Errorf("the data directory has version %v, expected %d", stored, version.DataDirectory)
 		}
 	})
 }

@@ -49,6 +49,15 @@ func TestFramesOfOtherReleaseAreDiscardedAndLoggedOnce(t *testing.T) {
 	})
 }
 
+func TestFrameOfOtherClusterVersionIsRefused(t *testing.T) {
+	frame := encodeFrame(frameHeader{kind: frameMessages, position: samplePosition}, nil)
+	frame[envelopeSize+1]++
+	_, _, err := decodeFrame(sealEnvelopeOfVersion(frame, nil, version.Peer))
+	if !errors.As(err, new(*version.UnsupportedError)) {
+		t.Errorf("decodeFrame returned %v, expected an unsupported version", err)
+	}
+}
+
 func TestDamagedSavedStateIsCorrupt(t *testing.T) {
 	runThreeNodes(t, func(cluster *testCluster, a, _, _ *testNode) {
 		options := a.buildOptions()

@@ -86,10 +86,14 @@ func (c *cluster) advertiseUsedAddress() {
 			Scheduler: process, FS: vfs.NewMemory(process), Network: network, Dialer: network,
 			ObjectStore: c.bucket.WithScheduler(process), Logger: c.logger.With("machine", h.address),
 		})
-		for ; err == nil && started.GetNodeID() == 0; process.Sleep(pollInterval) {
+		if err != nil {
+			c.failRun("start %s: %w", h.address, err)
+			return
+		}
+		for ; started.GetNodeID() == 0; process.Sleep(pollInterval) {
 			h.server = started
 		}
-		c.failRun("%s joined with the address %s, or did not start: %w", h.address, address, err)
+		c.failRun("%s joined with the address %s", h.address, address)
 	})
 	c.waitDuringFault("address of another machine", "address", address)
 	h.stopProcess()

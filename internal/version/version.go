@@ -19,8 +19,8 @@ const (
 	Peer = 2
 	// Witness covers the saved boot history and the witness objects.
 	Witness = 1
-	// DataDirectory covers the contents of checkpoint and WAL records. It also changes with Cluster and with every other format of a data directory
-	// except the cache, so that an older release refuses the directory at start and not when it first meets such a file.
+	// DataDirectory covers the contents of checkpoint and WAL records. It also changes with Cluster and with every
+	// other format of a data directory except the cache, so that an older release refuses the directory at start.
 	DataDirectory = 2
 	// Log covers the files of the WAL and of the checkpoint store.
 	Log           = 1
