@@ -39,6 +39,9 @@ var plantedBugs = []struct {
 	{"trust the page cache after a failed sync", []sourceEdit{
 		{"wal/recovery.go", "file.ReadSynced(parser.data)", "func() error { _, err := file.ReadAt(parser.data, 0); return err }()"},
 	}},
+	{"free the WAL records of unapplied entries", []sourceEdit{
+		{"multiraft/checkpoint.go", "s.oldestSequence = j.tailSequence", ""},
+	}},
 	{"read without ReadIndex", []sourceEdit{
 		{"replica/read.go", "readRound{id: reads.lastRound, calls: reads.queued}", "readRound{id: reads.lastRound, calls: reads.queued, index: r.applied.Index}"},
 	}},
