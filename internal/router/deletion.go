@@ -11,15 +11,15 @@ import (
 )
 
 const (
-	// deleteConcurrency bounds the ranges that one DeleteRange has in progress. Each writes a checkpoint on every replica.
+	// deleteConcurrency bounds the ranges that one DeleteRange has in progress.
 	deleteConcurrency = 64
 	routesTimeout     = 500 * time.Millisecond
-	// unknownEpoch is that of no range. A request with it erases nothing, and its response names the range.
+	// unknownEpoch is that of no range. A request with it deletes nothing, and its response names the range.
 	unknownEpoch = keyspace.Epoch(math.MaxUint64)
 )
 
 // NewDeleteSpan returns the keys that start with prefix, or else those in [start, end). Its errors have kv.StatusInvalid.
-// Unlike a scan's span it needs a prefix or an end, so that an argument that was left empty cannot erase everything.
+// Unlike a scan's span it needs a prefix or an end, so that an argument that was left empty cannot delete everything.
 func NewDeleteSpan(prefix, start, end []byte) (keyspace.Span, error) {
 	switch {
 	case len(prefix) > 0 && len(start)+len(end) > 0:
@@ -31,8 +31,8 @@ func NewDeleteSpan(prefix, start, end []byte) (keyspace.Span, error) {
 	return span.Intersect(keyspace.UserSpan), err
 }
 
-// DeleteRange erases the user keys of span, with one atomic write for each range, in no particular order. execute normally calls
-// Router.Execute with a deadline, and is called concurrently. The error has StatusUnknown if any range was or may have been erased.
+// DeleteRange deletes the user keys of span, with one atomic write for each range, in no particular order. execute normally calls
+// Router.Execute with a deadline, and is called concurrently. The error has StatusUnknown if any range was or may have been deleted.
 func (r *Router) DeleteRange(span keyspace.Span, execute func(kv.Request) kv.Response) error {
 	if span = span.Intersect(keyspace.UserSpan); span.IsEmpty() {
 		return nil
@@ -80,7 +80,7 @@ func newDeleteRequest(span keyspace.Span, epoch keyspace.Epoch) kv.Request {
 }
 
 // appendDeleteRequests cuts span at the cached boundaries. Each request names the epoch of the route that cut it,
-// since a stale boundary would divide the erasure of one range.
+// since a stale boundary would divide the deletion of one range.
 func (r *Router) appendDeleteRequests(requests []kv.Request, span keyspace.Span) []kv.Request {
 	rest := span
 	for _, route := range r.directory.List(span) {

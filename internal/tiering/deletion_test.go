@@ -150,12 +150,13 @@ func TestSnapshotCarriesRangeDeletions(t *testing.T) {
 		c.DeleteRange(getHouseholdSpan(7))
 		var holders []*nodetest.Member
 		for _, member := range c.Nodes {
-			if _, isFound := member.GetHost().GetReplica(keyspace.FirstUserRangeID); isFound {
-				holders = append(holders, member)
-			} else {
+			if replica, isFound := member.GetHost().GetReplica(keyspace.FirstUserRangeID); !isFound {
 				holders = append([]*nodetest.Member{member}, holders...)
+			} else if !replica.IsLeader {
+				holders = append(holders, member)
 			}
 		}
+		// Only the leader has flushed a table before the deletions, so it must be the sender.
 		c.KillNode(holders[1])
 		c.WaitUntil("the spare node has the range", func() bool {
 			_, isFound := holders[0].GetHost().GetReplica(keyspace.FirstUserRangeID)
