@@ -63,10 +63,15 @@ func TestCopiesOfClusterStopAndLeaveOriginalIntact(t *testing.T) {
 	}
 	c.restartNodes(c.Nodes...)
 	model.putKeys(2, "after the copy")
+	// This one advertises its original's address, so only its directory differs.
+	nearCopies[0] = append(nearCopies[0], "--address", c.Nodes[0].Address, "--listen-address", reserveAddress(t))
 	startCopies(t, nearCopies, "is running at")()
 	waitForEarlyCopies()
 
 	c.killNodes(c.Nodes...)
+	moved := c.Nodes[0]
+	requireNoError(t, os.Rename(moved.DataDirectory, moved.DataDirectory+"-moved"))
+	moved.Command = append(moved.Command, "--data-dir", moved.DataDirectory+"-moved")
 	c.restartNodes(c.Nodes...)
 	model.checkKeys()
 	c.runCommand("verify")

@@ -45,6 +45,7 @@ func (m *Manager) runBucketRecords() {
 	var published position
 	for m.retryBucketOperation("write witness records to the bucket", func() error { return m.publishRecords(&published) }) {
 		m.publishSignal.Wait(m.options.Scheduler.Now().Add(republishTimeouts * m.options.SuspicionTimeout))
+		m.waitUntilOwner()
 	}
 }
 

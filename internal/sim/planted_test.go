@@ -92,6 +92,21 @@ var plantedBugs = []struct {
 	{"ready before the repair", []sourceEdit{
 		{"node/readiness.go", "member.Address == n.config.Address", "false"},
 	}},
+	{"start a copy beside its original", []sourceEdit{
+		{"ownership/probe.go", "case view.ClusterID != clusterID:", "case true:"},
+	}},
+	{"use the original's addresses in a copy", []sourceEdit{
+		{"system/address_epoch.go", "node.AddressEpoch < epoch", "node.AddressEpoch < 0"},
+	}},
+	{"take ownership without a delay", []sourceEdit{
+		{"ownership/renewer.go", "r.unchangedCount <= r.guard.getTakeoverTicks()", "false"},
+	}},
+	{"delete without the ownership token", []sourceEdit{
+		{"objstore/client.go", "c.options.AuthorizeDelete != nil", "false"},
+	}},
+	{"record the boot of a copy", []sourceEdit{
+		{"peer/copies.go", "!m.options.IsOwner()", "false"},
+	}},
 	{"trust an old disk", []sourceEdit{
 		{"peer/history.go", "case number == 0:", "case true:"},
 	}},
