@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// pageReadSize is about the stored size of a full page of a scan.
-	pageReadSize = 512 << 10
+	// pageReadSize is about the stored size of a full page of a scan, at the usual compressionRatio.
+	pageReadSize     = 512 << 10
+	compressionRatio = 2
 	// A scan that goes on reads readAheadGrowth times what it has read so far, up to maxReadAheadSize.
 	readAheadGrowth  = 2
 	maxReadAheadSize = 4 << 20
@@ -80,7 +81,7 @@ func (w *window) takeBlock(deadline time.Time) (_ []byte, err error) {
 
 // readAhead starts the GET for the next block of blocked, and those for the blocks of all runs that the merge will
 // reach next. The runs thus share one round trip, and each is read only as far as the others.
-func (s *scan) readAhead(blocked *blockStream) (err error) {
+func (s *scan) readAhead(blocked *blockStream) error {
 	budget, neededBytes := &s.reader.readAhead, s.estimatePageSize(&blocked.reference.Table.Info)
 	var unreadBytes int64
 	for _, stream := range s.streams {
@@ -88,11 +89,7 @@ func (s *scan) readAhead(blocked *blockStream) (err error) {
 	}
 	// Only a scan that holds nothing waits, so that no two wait for each other.
 	if unreadBytes == 0 {
-		budget.releaseBytes(s.reservedBytes)
-		if s.reservedBytes, err = budget.reserveBytes(s.planBlocks(blocked, neededBytes), s.Deadline); err != nil {
-			return err
-		}
-		if err := s.checkAdmission(); err != nil {
+		if err := s.renewReservation(s.planBlocks(blocked, neededBytes)); err != nil {
 			return err
 		}
 	}
@@ -109,6 +106,18 @@ func (s *scan) readAhead(blocked *blockStream) (err error) {
 		stream.requestWindows(isShort)
 	}
 	return nil
+}
+
+// renewReservation gives up the scan's share of the budget, and waits for one of byteCount bytes.
+func (s *scan) renewReservation(byteCount int64) (err error) {
+	if err := s.checkAdmission(compressionRatio * min(byteCount, pageReadSize)); err != nil {
+		return err
+	}
+	s.reader.readAhead.releaseBytes(s.reservedBytes)
+	if s.reservedBytes, err = s.reader.readAhead.reserveBytes(byteCount, s.Deadline); err != nil {
+		return err
+	}
+	return s.checkAdmission(0)
 }
 
 // estimatePageSize returns the stored size of the scan's page, in tables like info.

@@ -49,9 +49,10 @@ type scan struct {
 	hasPrefetchedPages bool
 }
 
-// checkAdmission precedes requests to the bucket. It fails if the caller has gone or the node is overloaded.
-func (s *scan) checkAdmission() error {
-	if s.Admission != nil && !s.Admission(0) {
+// checkAdmission precedes requests to the bucket. It fails if the caller has gone, or has no memory for a
+// page of pageSize bytes and would therefore discard what it fetched.
+func (s *scan) checkAdmission(pageSize int64) error {
+	if s.Admission != nil && !s.Admission(int(pageSize)) {
 		return table.ErrNotAdmitted
 	}
 	return nil
@@ -87,7 +88,7 @@ type blockStream struct {
 // prefetchOtherPages is Reader.prefetchOlderPages for a scan.
 func (s *blockStream) prefetchOtherPages() error {
 	scan := s.scan
-	if err := scan.checkAdmission(); err != nil {
+	if err := scan.checkAdmission(0); err != nil {
 		return err
 	}
 	for _, other := range scan.streams {

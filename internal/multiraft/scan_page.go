@@ -3,6 +3,7 @@ package multiraft
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
@@ -163,11 +164,7 @@ func (r *pageReader) readEntries(
 		key, value, isTombstone := entries.GetEntry()
 		if !isTombstone {
 			if !r.memory.admitPage(len(page)+len(key)+len(value)+2*binary.MaxVarintLen32, r.isCold) {
-				if entryCount == 0 {
-					return page, nil, table.ErrNotAdmitted
-				}
-				lastEntry := codec.NewReader(page[lastOffset:])
-				return page, bytes.Clone(lastEntry.ReadBytes()), nil
+				return endPage(page, lastOffset, table.ErrNotAdmitted)
 			}
 			lastOffset = len(page)
 			page = codec.AppendBytes(codec.AppendBytes(page, key), value)
@@ -186,5 +183,14 @@ func (r *pageReader) readEntries(
 			}
 		}
 	}
-	return page, nil, entries.GetError()
+	return endPage(page, lastOffset, entries.GetError())
+}
+
+// endPage turns a shortage of memory into the end of page, if it has an entry. Its last one is at lastOffset.
+func endPage(page []byte, lastOffset int, err error) (_, lastKey []byte, _ error) {
+	if len(page) == 0 || !errors.Is(err, table.ErrNotAdmitted) {
+		return page, nil, err
+	}
+	lastEntry := codec.NewReader(page[lastOffset:])
+	return page, bytes.Clone(lastEntry.ReadBytes()), nil
 }
