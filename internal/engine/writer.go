@@ -52,6 +52,7 @@ func (s *Store) NewFileWriter() (*FileWriter, error) {
 		buffers.tableWriter = table.NewWriter(nil, options)
 	}
 	buffers.yielder = s.options.Scheduler.NewYielder()
+	buffers.tableWriter.SetOmitsPrefixes(false)
 	share := s.options.Version1Share
 	buffers.tableWriter.SetVersion1(share > 0 && s.options.Scheduler.Random().Float64() < share)
 	buffers.output.Reset(fileAppender{s, file, vfs.NewAppender(handle)})
@@ -60,6 +61,11 @@ func (s *Store) NewFileWriter() (*FileWriter, error) {
 
 // SetYielder replaces the Yielder that the writer calls between blocks.
 func (w *FileWriter) SetYielder(yielder sched.Yielder) { w.yielder = yielder }
+
+// SetOmitsPrefixes is table.Writer.SetOmitsPrefixes.
+func (w *FileWriter) SetOmitsPrefixes(omitsPrefixes bool) {
+	w.tableWriter.SetOmitsPrefixes(omitsPrefixes)
+}
 
 // closeFile ends a writer's ownership of file.
 func (s *Store) closeFile(file *hotFile) {

@@ -30,6 +30,7 @@ type checkpointJob struct {
 	// hot starts as the current list; writeMemtables and boundary changes replace it.
 	hot           hotRecord
 	hasNewHot     bool
+	isFollower    bool
 	previousState *rangestate.State
 	// preparedHot, if set, is the result of markDurable, created in advance so that the worker need not wait for it.
 	preparedHot replica.HotTier
@@ -43,7 +44,7 @@ func (s *slot) beginCheckpoint() *checkpointJob {
 	return &checkpointJob{
 		slot: s, checkpoint: capture.Checkpoint, view: capture.View, sequence: s.worker.lastSequence, previousState: s.durableState,
 		hot: newHotRecord(capture.View.Hot, capture.View.EvictedGeneration), hasNewHot: s.replica.HasUnsavedDeletions(),
-		tailSequence: tailSequence,
+		tailSequence: tailSequence, isFollower: s.isFollower(),
 	}
 }
 
@@ -93,6 +94,8 @@ func (m *Manager) addMemtables(writer *engine.FileWriter, jobs []*checkpointJob,
 	writer.SetYielder(yielder)
 	createdAt := m.Scheduler.Now().UnixNano()
 	for _, job := range jobs {
+		// Prefixes serve only scans, which a follower answers only after a change of leader.
+		writer.SetOmitsPrefixes(job.isFollower)
 		var references []engine.Reference
 		for _, memtable := range job.view.Memtables {
 			memtable.SortInSteps(yielder.YieldIfDue)

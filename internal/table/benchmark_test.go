@@ -48,14 +48,19 @@ func benchmarkTable(b *testing.B, options WriterOptions, entryCount int) {
 	metadata, err := ReadMetadata(info, reader)
 	testcheck.RequireNoError(b, err)
 
-	b.Run("write", func(b *testing.B) {
+	benchmarkWrite := func(b *testing.B) {
 		for b.Loop() {
 			writeTable(b)
 		}
 		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*entryCount), "ns/entry")
 		b.ReportMetric(float64(info.Size)/float64(entryCount), "B/entry")
 		b.ReportMetric(float64(info.MetadataSize)/float64(entryCount), "metadata-B/entry")
-	})
+	}
+	b.Run("write", benchmarkWrite)
+	if !options.HasCompactIndex {
+		writer.SetOmitsPrefixes(true)
+		b.Run("write-without-prefixes", benchmarkWrite)
+	}
 	b.Run("open", func(b *testing.B) {
 		for b.Loop() {
 			_, err := ReadMetadata(info, reader)

@@ -69,10 +69,10 @@ func readStem(reader *codec.Reader) stem {
 
 // filter is the filter of one index page.
 type filter struct {
-	lines     []byte
-	isRibbon  bool
-	headDepth int
-	stems     []byte // encoded, longest prefix first
+	lines                   []byte
+	isRibbon, omitsPrefixes bool
+	headDepth               int
+	stems                   []byte // encoded, longest prefix first
 }
 
 func (f *filter) containsHash(hash keyHash) bool {
@@ -129,7 +129,7 @@ func (f *filter) narrowSpan(span keyspace.Span) (keyspace.Span, bool) {
 // mayContainPrefix tests prefix up to its last delimiter.
 func (f *filter) mayContainPrefix(prefix []byte, computeHash func([]byte) keyHash) bool {
 	prefix = trimLastPart(prefix)
-	return len(prefix) == 0 || f.containsHash(computeHash(prefix))
+	return len(prefix) == 0 || f.omitsPrefixes || f.containsHash(computeHash(prefix))
 }
 
 // countCommonPrefix returns the length of a prefix of span.Start that all keys of span have.

@@ -18,10 +18,11 @@ const (
 
 // indexBuilder builds the metadata of a table: its index pages and their root.
 type indexBuilder struct {
-	pageSize   int
-	isCompact  bool
-	isVersion1 bool
-	yield      func()
+	pageSize      int
+	isCompact     bool
+	isVersion1    bool
+	omitsPrefixes bool
+	yield         func()
 
 	batch  keyBatch
 	blocks []Block // of the batch
@@ -52,7 +53,9 @@ func (b *indexBuilder) addKey(key []byte, sharedLength int, isBlockStart, isOutO
 	if isBlockStart && len(b.batch.data) >= maxBatchBytes && !b.isVersion1 {
 		b.finishBatch(sharedLength)
 	}
-	b.batch.addKey(key, sharedLength, isBlockStart, isOutOfOrder)
+	if b.batch.addKey(key, sharedLength, isBlockStart); !b.omitsPrefixes {
+		b.batch.groupLastKey(key, isOutOfOrder)
+	}
 	return b.batch.data[len(b.batch.data)-len(key):]
 }
 
@@ -67,7 +70,9 @@ func (b *indexBuilder) finishBatch(nextSharedLength int) {
 		sampling = coldSampling
 	}
 	batch.keys[0].followsGap = true
-	b.filter.headDepth, b.filter.stems = batch.chooseStems(b.filter.stems[:0], sampling)
+	if b.filter.headDepth, b.filter.stems = 0, b.filter.stems[:0]; !b.omitsPrefixes {
+		b.filter.headDepth, b.filter.stems = batch.chooseStems(b.filter.stems, sampling)
+	}
 	// filterSharedLength counts the bytes that the key shares with the last one in the page's filter.
 	blocks, filterSharedLength := b.blocks, 0
 	for i := range batch.keys {
@@ -78,11 +83,15 @@ func (b *indexBuilder) finishBatch(nextSharedLength int) {
 		} else if entry.followsGap {
 			b.startInterval(i, Block{})
 		}
+		key := batch.data[entry.start:entry.end]
+		if b.omitsPrefixes {
+			b.filter.hashes = append(b.filter.hashes, hashKey(key))
+			continue
+		}
 		if filterSharedLength = min(filterSharedLength, int(entry.sharedLength)); len(b.filter.hashes) == 0 {
 			filterSharedLength = 0
 		}
 		if !entry.isInSeries {
-			key := batch.data[entry.start:entry.end]
 			b.filter.addKey(key, filterSharedLength)
 			filterSharedLength = len(key)
 		}
@@ -140,6 +149,9 @@ func (b *indexBuilder) finishPage(end []byte) {
 	var flags byte
 	if b.isCompact {
 		flags |= flagRibbonFilter
+	}
+	if b.omitsPrefixes {
+		flags |= flagNoPrefixes
 	}
 	if b.page.hasUnfilteredInterval {
 		flags |= flagUnfilteredInterval

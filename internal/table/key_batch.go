@@ -69,20 +69,25 @@ func (b *keyBatch) getKey(keyIndex int) []byte {
 	return b.data[b.keys[keyIndex].start:b.keys[keyIndex].end]
 }
 
-func (b *keyBatch) addKey(key []byte, sharedLength int, isBlockStart, isOutOfOrder bool) {
-	prefixLength, start := len(trimLastPart(key)), len(b.data)
-	isGroupStart := len(b.keys) == 0 || prefixLength != b.groupPrefixLength || sharedLength < prefixLength
-	if !isGroupStart {
-		if b.pairCount++; isOutOfOrder {
-			b.outOfOrderCount++
-		}
-	}
-	b.groupPrefixLength = prefixLength
+func (b *keyBatch) addKey(key []byte, sharedLength int, isBlockStart bool) {
+	start := len(b.data)
 	b.data = append(b.data, key...)
 	b.keys = append(b.keys, batchKey{})
 	added := &b.keys[len(b.keys)-1]
 	added.start, added.end, added.sharedLength = uint32(start), uint32(len(b.data)), uint32(sharedLength)
-	added.isBlockStart, added.isGroupStart, added.isOutOfOrder = isBlockStart, isGroupStart, isOutOfOrder
+	added.isBlockStart = isBlockStart
+}
+
+// groupLastKey records whether key, which was just added, starts a group or continues one.
+func (b *keyBatch) groupLastKey(key []byte, isOutOfOrder bool) {
+	last, prefixLength := &b.keys[len(b.keys)-1], len(trimLastPart(key))
+	last.isGroupStart = len(b.keys) == 1 || prefixLength != b.groupPrefixLength || int(last.sharedLength) < prefixLength
+	last.isOutOfOrder, b.groupPrefixLength = isOutOfOrder, prefixLength
+	if !last.isGroupStart {
+		if b.pairCount++; isOutOfOrder {
+			b.outOfOrderCount++
+		}
+	}
 }
 
 // markSeries sets isInSeries and followsGap.

@@ -15,6 +15,7 @@ const (
 	flagPageDirectory = 1 << iota
 	flagRibbonFilter
 	flagUnfilteredInterval
+	flagNoPrefixes
 )
 
 var errMalformedIndex = fmt.Errorf("%w: malformed table index or filter", codec.ErrCorrupt)
@@ -38,6 +39,7 @@ func (p *indexPage) parsePage(info *Info, data []byte) error {
 		return reader.GetError()
 	}
 	p.filter.isRibbon, p.filter.headDepth = flags&flagRibbonFilter != 0, int(reader.ReadUint8())
+	p.filter.omitsPrefixes = flags&flagNoPrefixes != 0
 	blockOffset := reader.ReadUvarint()
 	p.filter.stems = reader.ReadBytes()
 	p.boundaries.readList(&reader, int64(blockOffset), info.GetMetadataOffset())

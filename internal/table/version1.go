@@ -23,11 +23,10 @@ const (
 
 // version1Index is a view of the metadata. Records are validated as they are used, so parsing takes constant time.
 type version1Index struct {
-	records, keys   []byte
-	filter          filter
-	hasPrefixFilter bool
-	dataSize        int64
-	err             error
+	records, keys []byte
+	filter        filter
+	dataSize      int64
+	err           error
 }
 
 func parseVersion1Index(info *Info, data []byte) (version1Index, error) {
@@ -36,7 +35,7 @@ func parseVersion1Index(info *Info, data []byte) (version1Index, error) {
 	if found > formatVersion {
 		return version1Index{}, version.CheckFormat("the table", int(found), formatVersion)
 	}
-	index := version1Index{hasPrefixFilter: flags&version1PrefixFilter != 0, dataSize: info.GetMetadataOffset()}
+	index := version1Index{filter: filter{omitsPrefixes: flags&version1PrefixFilter == 0}, dataSize: info.GetMetadataOffset()}
 	index.records, index.keys, index.filter.lines = reader.ReadBytes(), reader.ReadBytes(), reader.GetRemaining()
 	filterSize := len(index.filter.lines)
 	if found != version1 || filterSize == 0 || filterSize%filterLineSize != 0 || len(index.records)%indexRecordSize != 0 {
@@ -98,7 +97,7 @@ func (c *Cursor) listVersion1Blocks(data []byte) error {
 	}
 	span, start := c.unlisted, []byte(c.unlisted.Start)
 	first, end := index.searchRecords(start), index.getBlockCount()
-	if index.hasPrefixFilter && !index.filter.mayContainPrefix(start[:countCommonPrefix(span)], hashKey) {
+	if !index.filter.mayContainPrefix(start[:countCommonPrefix(span)], hashKey) {
 		end = first
 	} else if span.End != "" {
 		end = min(end, index.searchRecords([]byte(span.End))+1)

@@ -85,6 +85,10 @@ func (w *Writer) SetBlockFormat(blockSize int, compression Compression) {
 // simulations hold tables of both formats: see journal/table-format.md.
 func (w *Writer) SetVersion1(isVersion1 bool) { w.index.isVersion1 = isVersion1 }
 
+// SetOmitsPrefixes leaves all but whole keys out of the filters of the hot tables that follow. They are then faster
+// to build, but a scan must read a block of each.
+func (w *Writer) SetOmitsPrefixes(omitsPrefixes bool) { w.index.omitsPrefixes = omitsPrefixes }
+
 // GetEntryCount returns the number of entries in the open table.
 func (w *Writer) GetEntryCount() int64 { return w.entryCount }
 
@@ -133,7 +137,7 @@ func (w *Writer) Add(key, value []byte, isTombstone bool) {
 		w.finishBlock()
 	}
 	previousWriteOrder := w.lastWriteOrder
-	if w.source != nil {
+	if w.source != nil && !w.index.omitsPrefixes {
 		w.lastWriteOrder = w.source.GetWriteOrder()
 	}
 	w.lastKey = w.index.addKey(key, sharedLength, len(w.entries) == 0, w.lastWriteOrder < previousWriteOrder)
