@@ -88,9 +88,34 @@ That left every object that it had shared half referenced, so the other half rec
 | 64 MiB, which is also the budget's minimum (chosen) | 0 of 384 | 1.44 | 1.86 |
 | The same, with staggering forced on | 0 of 96 | 1.46 | 1.93 |
 
-The last row matters because staggered compactions still ignore the budget up to 256 MiB, and the test has too few ranges to get them.
+The last row matters because staggered compactions, like the sweeps that replaced them, ignore the budget up to 256 MiB, and the test has too few ranges to get them.
 [tiering.md](../docs/tiering.md#measured-cost) has six full years. The cost is that a range of 64 to 256 MiB may now collect 14 runs, as larger ones do; its effect on reads was not measured.
 A budget for reclaims was not tried. Why the sequence had become more frequent is still unknown.
+
+## Many small ranges
+In the dense main job every range gains a run of about 300 kB a minute. `go test ./internal/tiering -run Aged -v -aged-gc-minutes 2 -aged-minutes 180` runs the production policy
+on tables that have only a size, at 667,000 puts/s. These are a model's counts for seed 1, not measurements of a cluster. 30 minutes are 1.2 billion puts.
+
+| Policy | Bytes written per byte uploaded: 15, 30, 60, 180 min | Bucket per live byte, 30 min | Mean runs, 30 min | Bytes read per byte ingested in the worst minute: of 30, of 180 |
+|---|---|---|---|---|
+| Growth of 5, with a random first compaction (the parent of `91b1d7c`) | 0.82, 1.30, 1.74, 2.58 | 1.40 | 8.0 | 3.4, 5.8 |
+| Sweeps at 6 and 5 runs | 0.72, 0.92, 1.17, not run | 1.28 | 6.2 | 1.6, not run |
+| Sweeps at 9 and 5 | 0.57, 0.74, 1.02, 1.36 | 1.28 | 7.0 | not recorded, 5.2 |
+| Sweeps at 10 and 6 (chosen) | 0.53, 0.69, 0.91, 1.38 | 1.29 | 7.4 | 1.5, 4.1 |
+| One sweep at 10, then only the run limit | 0.49, 0.58, 0.66, 1.39 | 1.27 | 7.8 | 1.3, 6.7 |
+
+Seeds 2 and 3 gave 1.38 and 1.34 against 0.71 and 0.69 at 30 minutes. The chosen policy's worst minute of three hours has 65 requests/s and 5.8 PUT/s, against 102 and 7.7.
+The last row wins the first hour only by postponing its work into a wave. The chosen one also has smaller waves after its first hour, since no sweep covers a third level.
+
+A third of the old policy's work was not compaction at all. Its windows depend on each range's sizes, so the tables of one object died at different times, and the collector
+had the survivors rewritten. The first model had no collector and showed 0.87 instead of 1.30, which is also what the default `gc_interval` gives in 30 minutes.
+
+| Other costs | Finding |
+|---|---|
+| Building tables (`BenchmarkSmallTables`) | A new table writer for each job was two thirds of the garbage: 181 MB became 52 MB. The CPU time is in S2, copying and key comparisons, and was not cut. |
+| A search of 4,000 led ranges (`BenchmarkDispatcherScan`) | For uploads, 3.3 to 3.8 ms became 2.5 to 2.7 ms by sorting on copied keys and reusing a map. For compactions it is about 3 ms, every 4 s. |
+| Encoding a state with 15 runs (`BenchmarkEncodeAgedState`) | 10 µs without garbage, or by arithmetic under 1% of a core, so it stays CBOR. |
+| Heap objects of such a manifest | 46 by count, and 3 once its references and keys share their memory. |
 
 ## What went wrong
 - **Steps that never reduce the run count.** A step's output first went to the oldest run that had data in the step's span. With
