@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 func TestCycleRebuildsMissingObjectFromHotCopies(t *testing.T) {
@@ -110,6 +111,40 @@ func TestEvictionWaitsForRepairOfMissingObject(t *testing.T) {
 					})
 				})
 			}
+			c.EvictAll()
+			c.RequireIntact()
+		})
+	}
+}
+
+func TestRepairsDuringDeletionsSplitsAndMergesKeepContents(t *testing.T) {
+	for seed := range uint64(3) {
+		options := nodetest.Options{Seed: seed, LogLevel: slog.LevelError, Settings: []string{"gc_interval=1s", "gc_grace=0s"}}
+		nodetest.Run(t, options, func(c *nodetest.Cluster) {
+			c.GetSimulation().SetSchedulingDelay(0.02, 20*time.Millisecond)
+			getKey := func() keyspace.Key { return keyspace.Key(fmt.Sprintf("k%02d", c.Random().IntN(40))) }
+			actions := []func(){
+				func() { key := getKey(); c.SplitAt(key); c.Sleep(200 * time.Millisecond); c.MergeAt(key) },
+				func() {
+					c.PutValue(fmt.Sprint(c.Random().Uint64()), string(getKey()), string(getKey())+"x")
+					if c.DeleteKeys(string(getKey())); c.Random().IntN(5) == 0 {
+						c.DeleteRange(keyspace.NewPrefixSpan(getKey()[:2]))
+					}
+					c.TierAll()
+				},
+				func() {
+					if objects := c.ListDataObjects(); len(objects) > 0 {
+						c.RequireNoError(c.Bucket.Delete([]string{objects[c.Random().IntN(len(objects))].Name}, c.GetDeadline()))
+					}
+				},
+			}
+			c.RequireNoError(sched.RunParallel(c, len(actions), len(actions), func(index int) error {
+				for range 40 {
+					actions[index]()
+					c.Sleep(time.Duration(c.Random().IntN(600)) * time.Millisecond)
+				}
+				return nil
+			}))
 			c.EvictAll()
 			c.RequireIntact()
 		})

@@ -20,7 +20,8 @@ import (
 // serveStrictBucket refuses what GCS and older MinIO releases refuse. It has versioning, and one archived object.
 func serveStrictBucket(writer http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
-	digest, code := md5.Sum(body), ""
+	digest := md5.Sum(body)
+	var code string
 	switch {
 	case strings.Contains(request.Header.Get("Authorization"), "accept-encoding"):
 		code = "SignatureDoesNotMatch"
