@@ -53,11 +53,6 @@ func (c *collector) serveRepairObjects(target nodeapi.RangeTarget, missing []fin
 		case kv.GetStatus(err) == kv.StatusRetry:
 			return response, err
 		default:
-			// The repair also fails if a split, a compaction or another repair has changed the reference.
-			remaining, err := tiering.FindCurrentReferences(c.Services, state, *reference)
-			if err != nil || len(remaining) != 1 || remaining[0].Span != reference.Span {
-				return response, kv.NewError(kv.StatusRetry, "the reference to object %s has changed (error: %v)", object, err)
-			}
 			response.Lost = append(response.Lost, object)
 		}
 	}

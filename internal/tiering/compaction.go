@@ -220,7 +220,9 @@ func (c *compactor) handleDamage(t *task, damage *DamageError) {
 	// The collector may have deleted the object after another leader replaced it.
 	remaining, err := FindCurrentReferences(c.Services, t.state, damage.Reference)
 	for _, reference := range remaining {
-		if repairErr := RepairReference(c.Services, t.state, reference); repairErr != nil {
+		if repairErr := RepairReference(c.Services, t.state, reference); kv.GetStatus(repairErr) == kv.StatusRetry {
+			break
+		} else if repairErr != nil {
 			c.Logger.Error("cold data is damaged", "range", t.getRangeID(), "error", damage, "repair_error", repairErr)
 			c.objectsMutex.Lock()
 			defer c.objectsMutex.Unlock()

@@ -54,6 +54,7 @@ func FindCurrentReferences(services *nodeapi.Services, state *rangestate.State, 
 }
 
 // RepairReference replaces a damaged reference of a range that this node leads, from the hot tables of any replica that still has its data.
+// An error with kv.StatusRetry means that the range changed meanwhile, not that the data is lost.
 func RepairReference(services *nodeapi.Services, state *rangestate.State, reference manifest.Reference) error {
 	var failures []error
 	for _, nodeID := range state.Descriptor.ListNodes() {
@@ -68,6 +69,11 @@ func RepairReference(services *nodeapi.Services, state *rangestate.State, refere
 			return err
 		}
 		failures = append(failures, fmt.Errorf("node %d: %w", nodeID, err))
+	}
+	// The replicas also fail if a split, a compaction or another repair has changed the reference.
+	remaining, err := FindCurrentReferences(services, state, reference)
+	if err != nil || len(remaining) != 1 || remaining[0].Span != reference.Span {
+		return kv.NewError(kv.StatusRetry, "the reference to object %s has changed (error: %v)", reference.Table.Object, err)
 	}
 	return errors.Join(failures...)
 }

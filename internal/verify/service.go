@@ -222,7 +222,9 @@ func (s *service) checkReference(state *rangestate.State, reference manifest.Ref
 	remaining, err := tiering.FindCurrentReferences(s.Services, state, reference)
 	for _, current := range remaining {
 		problem := Problem{Kind: ProblemObject, Span: current.Span, Object: damage.ObjectName, Detail: damage.Cause.Error(), IsRepaired: true}
-		if repairErr := tiering.RepairReference(s.Services, state, current); repairErr != nil {
+		if repairErr := tiering.RepairReference(s.Services, state, current); kv.GetStatus(repairErr) == kv.StatusRetry {
+			return nil, repairErr
+		} else if repairErr != nil {
 			problem.Detail, problem.IsRepaired = fmt.Sprintf("%s; not repaired: %v", problem.Detail, repairErr), false
 		}
 		problems = append(problems, problem)
