@@ -142,11 +142,14 @@ func TestOperatorCanServeFromRetiredCopy(t *testing.T) {
 
 		c.KillNode(member)
 		c.RequireNoError(member.Disk.Remove("RETIRED"))
-		for _, object := range c.Bucket.ListObjects("nodes/") {
-			c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+		for _, object := range c.Bucket.ListObjects("") {
+			if strings.HasPrefix(object.Name, "nodes/") || strings.HasSuffix(object.Name, "/owner") {
+				c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+			}
 		}
 		c.StartNode(member)
 		c.RequireNoError(admin.ConfirmDisks(c.Router, []keyspace.NodeID{1}, true, c.GetDeadline()))
+		c.Sleep(time.Minute)
 		c.RequireContents()
 	})
 }
