@@ -15,7 +15,8 @@ func TestInitIsRefusedWhileJoinAddressIsSilent(t *testing.T) {
 	process := startProcess(t, filepath.Join(directory, "node.log"), command...)
 	_, err := c.GetNodeStatus(wiped, getDeadline())
 	requireNoError(t, err)
-	if result := c.tryCommand("init", "--timeout", "6s"); result.exitCode != 3 || !strings.Contains(result.errorOutput, "must confirm") {
+	result := c.tryCommand("init", "--timeout", "6s")
+	if result.exitCode != 3 || !strings.Contains(result.errorOutput, "must confirm") {
 		t.Errorf("init gave %+v, expected exit code 3 and the address that does not answer", result)
 	}
 	requireNoError(t, stopProcess(process))

@@ -93,7 +93,8 @@ func (g *Guard) checkAnswers(clusterID keyspace.ClusterID, answers []probeAnswer
 		case answer.NodeID != 0:
 			return "", NewInitializedError(answer.address, answer.ClusterID)
 		case answer.HasRetiredFiles:
-			return "", fmt.Errorf("the cluster is already initialized: the node at %s has its retired files", answer.address)
+			return "", fmt.Errorf("the cluster is already initialized: the node at %s has its retired files",
+				answer.address)
 		case answer.ClusterID == keyspace.ClusterID{}:
 			isJoinedByAll = isJoinedByAll && answer.JoinsCaller
 		case bytes.Compare(answer.ClusterID[:], clusterID[:]) < 0:
@@ -104,7 +105,7 @@ func (g *Guard) checkAnswers(clusterID keyspace.ClusterID, answers []probeAnswer
 		}
 	}
 	if obstacle == "" && !isListed && !isJoinedByAll {
-		return "", fmt.Errorf("the node at %s is not in --join, so no other would find its cluster; run init on one of %s",
+		return "", fmt.Errorf("the node at %s is not in --join, so no other would find it; run init on one of %s",
 			g.Address, strings.Join(g.JoinAddresses, ", "))
 	}
 	return obstacle, nil

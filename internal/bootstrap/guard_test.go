@@ -14,7 +14,8 @@ import (
 )
 
 func initializeNode(c *nodetest.Cluster, index int) error {
-	_, err := admin.Initialize(c.NewRouter(), c.Nodes[index].Address, settings.GetDefaults(), c.Now().Add(30*time.Second))
+	deadline := c.Now().Add(30 * time.Second)
+	_, err := admin.Initialize(c.NewRouter(), c.Nodes[index].Address, settings.GetDefaults(), deadline)
 	return err
 }
 

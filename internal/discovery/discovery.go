@@ -129,7 +129,8 @@ func (s *Service) startExchanges() {
 
 func (s *Service) serveExchange(request message) (message, error) {
 	if request.ClusterID != s.ClusterID {
-		return message{}, kv.NewError(kv.StatusFailed, "the node is in cluster %s, not %s", s.ClusterID, request.ClusterID)
+		return message{}, kv.NewError(kv.StatusFailed,
+			"the node is in cluster %s, not %s", s.ClusterID, request.ClusterID)
 	}
 	if err := version.CheckCluster("the caller", request.ClusterVersion); err != nil {
 		return message{}, err
@@ -148,7 +149,8 @@ func (s *Service) buildMessage() message {
 	s.mutex.Unlock()
 	hints[s.NodeID] = hint{Address: s.Address}
 	return message{
-		ClusterID: s.ClusterID, ClusterVersion: version.Cluster, Hints: hints, SystemVersion: s.Host.GetSystemState().Version,
+		ClusterID: s.ClusterID, ClusterVersion: version.Cluster, Hints: hints,
+		SystemVersion: s.Host.GetSystemState().Version,
 	}
 }
 

@@ -67,7 +67,8 @@ func Start(services *nodeapi.Services) *Detector {
 		Name: "tierkv_state_comparisons_total", Help: "Comparisons of a follower's replicated state with this node's.",
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tierkv_diverged_ranges", Help: "Ranges led by this node whose replicas differ in their replicated state.",
+		Name: "tierkv_diverged_ranges",
+		Help: "Ranges led by this node whose replicas differ in their replicated state.",
 	}, func() float64 { return float64(len(d.ListFindings())) })
 	nodeapi.RegisterNodeMethod(d.Methods, listDigests, d.serveDigests)
 	d.Scheduler.Go(d.runLoop)

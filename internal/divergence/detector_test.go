@@ -29,7 +29,8 @@ func TestDivergedReplicaIsReportedUntilReplaced(t *testing.T) {
 			}
 			var diverged *nodetest.Member
 			for _, member := range c.Nodes {
-				if replica, _ := member.GetHost().GetReplica(test.rangeID); diverged == nil && replica.IsLeader == test.isLeader {
+				replica, _ := member.GetHost().GetReplica(test.rangeID)
+				if diverged == nil && replica.IsLeader == test.isLeader {
 					replica.State.Descriptor.IsManualBoundary, diverged = true, member
 				}
 			}
@@ -38,9 +39,11 @@ func TestDivergedReplicaIsReportedUntilReplaced(t *testing.T) {
 			c.SetSetting("gc_grace", "1h")
 			writeContinuously()
 			status, expected := c.GetStatus(), fmt.Sprintf("range %d on node %d ", test.rangeID, diverged.GetNodeID())
-			if problems := status.ListProblems(); len(problems) != 1 || !strings.Contains(problems[0].Summary, expected) ||
+			if problems := status.ListProblems(); len(problems) != 1 ||
+				!strings.Contains(problems[0].Summary, expected) ||
 				status.GetHealth() == admin.HealthOK || c.SumMetric("tierkv_diverged_ranges") != 1 {
-				t.Fatalf("the cluster is %s with problems %v, expected one about %s", status.GetHealth(), problems, expected)
+				t.Fatalf("the cluster is %s with problems %v, expected one about %s",
+					status.GetHealth(), problems, expected)
 			}
 
 			c.KillNode(diverged)

@@ -20,7 +20,8 @@ func TestNodeCannotJoinAtAddressOfAnotherProcess(t *testing.T) {
 		var newcomers []*nodetest.Member
 		for _, address := range []string{c.Nodes[0].Address, c.Nodes[1].Address, paused.Address, "mistyped:7401"} {
 			newcomer := &nodetest.Member{
-				Address: "new-" + address, AdvertisedAddress: address, Disk: vfs.NewMemory(c.Process), IsStopAllowed: true,
+				Address: "new-" + address, AdvertisedAddress: address,
+				Disk: vfs.NewMemory(c.Process), IsStopAllowed: true,
 			}
 			c.StartNode(newcomer)
 			newcomers = append(newcomers, newcomer)
@@ -34,7 +35,8 @@ func TestNodeCannotJoinAtAddressOfAnotherProcess(t *testing.T) {
 			}
 		}
 		if status := c.GetStatus(); status.State.NextNodeID != 4 || status.GetHealth() != admin.HealthOK {
-			t.Errorf("the cluster is %s with members %+v, expected the first three", status.GetHealth(), status.State.Nodes)
+			t.Errorf("the cluster is %s with members %+v, expected the first three",
+				status.GetHealth(), status.State.Nodes)
 		}
 	})
 }
@@ -46,7 +48,8 @@ func TestStartMarksDataDirectoryOfVersion1(t *testing.T) {
 			c.KillNode(member)
 			process := c.GetSimulation().NewProcess("editor")
 			defer process.Kill()
-			store, records, err := checkpoint.Open(checkpoint.Options{FS: member.Disk, Directory: "checkpoints", Scheduler: process})
+			options := checkpoint.Options{FS: member.Disk, Directory: "checkpoints", Scheduler: process}
+			store, records, err := checkpoint.Open(options)
 			c.RequireNoError(err)
 			var identity map[int]any
 			c.RequireNoError(codec.Unmarshal(records["identity"], &identity))

@@ -24,8 +24,8 @@ func TestRollingWipeBehindReadinessLosesNothing(t *testing.T) {
 		"ready at a new address": {(*node.Node).CheckReady, "0"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			options := nodetest.Options{Settings: []string{"snapshot_rate=1MiB", "repair_delay=10s", "zone_repair_delay=10s"}}
-			nodetest.Run(t, options, func(c *nodetest.Cluster) {
+			assignments := []string{"snapshot_rate=1MiB", "repair_delay=10s", "zone_repair_delay=10s"}
+			nodetest.Run(t, nodetest.Options{Settings: assignments}, func(c *nodetest.Cluster) {
 				c.SplitAt("b", "c")
 				c.PutValue(strings.Repeat("value", 100_000), "a", "b", "c")
 				for _, member := range c.Nodes {
@@ -33,12 +33,13 @@ func TestRollingWipeBehindReadinessLosesNothing(t *testing.T) {
 					c.KillNode(member)
 					member.Disk, member.Address = vfs.NewMemory(c.Process), member.Address+test.addressSuffix
 					c.StartNode(member)
-					c.WaitUntil("the wiped node passes its probe", func() bool { return test.check(member.Node) == nil })
+					c.WaitUntil("the probe passes", func() bool { return test.check(member.Node) == nil })
 					if replicaCount := member.GetHost().GetNodeLoad().ReplicaCount; replicaCount != 4 {
 						t.Fatalf("the wiped node passes its probe with %d replicas, expected 4", replicaCount)
 					}
 					if test.addressSuffix != "" {
-						c.RequireNoError(admin.SetNodeState(c.NewRouter(), oldIDs, system.NodeDecommissioning, c.GetDeadline()))
+						err := admin.SetNodeState(c.NewRouter(), oldIDs, system.NodeDecommissioning, c.GetDeadline())
+						c.RequireNoError(err)
 					}
 				}
 				c.Router = c.NewRouter()

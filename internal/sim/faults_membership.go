@@ -33,7 +33,8 @@ func (c *cluster) initializeCluster() error {
 		return nil
 	})
 	if len(clusterIDs) != 1 {
-		return fmt.Errorf("%d inits created %d clusters (I13); their errors are %v", len(targets), len(clusterIDs), refusals)
+		return fmt.Errorf("%d inits created %d clusters (I13); their errors are %v",
+			len(targets), len(clusterIDs), refusals)
 	}
 	c.clusterID = clusterIDs[0]
 	return nil
@@ -69,7 +70,8 @@ func (c *cluster) checkNoVoterOnNode(wipedID keyspace.NodeID) {
 	// Another fault may keep the routes from being read.
 	routes, _ := c.auditor.listRoutes()
 	for _, route := range routes {
-		if member, isMember := route.Descriptor.FindReplicaOnNode(wipedID); isMember && member.Role != keyspace.RoleLearner {
+		member, isMember := route.Descriptor.FindReplicaOnNode(wipedID)
+		if isMember && member.Role != keyspace.RoleLearner {
 			c.failRun("the successor of node %d passes its probe, and that is a voter of %v", wipedID, route.Descriptor)
 		}
 	}
