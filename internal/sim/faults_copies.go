@@ -72,8 +72,10 @@ func (c *cluster) copyToIsolatedNetwork() {
 // copyWithBucket combines with every other fault. The originals may be stopped while the copies start.
 func (c *cluster) copyWithBucket() {
 	if drawBool(c.random) {
+		// A copy starts only if no original answers within 2 s.
+		minDelay := drawItem(c.random, time.Second, 2*time.Second, 2*time.Second)
 		for _, m := range c.machines {
-			c.process.GoAfter(drawDuration(c.random, time.Second, 4*time.Second), m.holdNode(false))
+			c.process.GoAfter(drawDuration(c.random, minDelay, 4*time.Second), m.holdNode(false))
 		}
 	}
 	copied := c.copyDisks(false, false)
