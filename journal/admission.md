@@ -1,0 +1,24 @@
+# One admission controller
+
+## Problem
+Five mechanisms paced background work, and each had a cliff: flushes went from one task to four at 112% of the memtable budget, uploads stopped yielding at 80% of the backlog limit,
+compactions after 8 s, catch-up ran at a quarter of its rate or all of it, and snapshots ignored the load. A node that was slightly behind therefore got all its background work at once.
+
+## Design
+| Question | Choice | Rejected |
+|---|---|---|
+| Feedback | The time average of the age of a worker's oldest event, and sync latency above twice its mean | CPU use: requests take whatever is free, in smaller batches, so it says little. |
+| Control law | Spare capacity is a function of that delay, with a 20 ms time constant | Additive increase needs seconds to recover, and a collection lasts 300 ms. |
+| Starvation | A guaranteed share that grows with the square of the class's backlog | Priorities alone starve compaction at saturation. |
+| Many tasks of a class | One waits for the allowance and the others queue behind it | Reserving future time slots keeps 1,000 scans waiting for seconds after the load has fallen. |
+
+A job that requests wait for, such as the flush of a split, is not paced.
+
+## Measurements
+It landed together with [compressed links](peer-links.md) and table format 2, and its gain was not separated from theirs.
+
+The first aged run on separate machines saturated after 140 million puts, at 400,000 puts/s. It stayed at 375,000 to 430,000 puts/s without a failed call for ten minutes, but never caught up.
+Its profile showed hot compaction at 4% of a node: uploads now sweep less often, so ranges reached 16 hot tables just before each upload.
+With 28, and with [followers evicting first](eviction.md), put p99 of the first six 120 s windows was 151, 96, 122, 124, 103 and 69 ms, against 73, 348, 1,606, 10,813, 14,549 and 10,027. One run each, on hosts of varying speed.
+
+`O_DIRECT` for the WAL saved 20 to 55 of 130 µs of CPU per 40 KB sync in a small test program, about 1.5% of a node. It was not built.
