@@ -12,9 +12,9 @@ type Sized[T any] struct {
 	classes [bits.UintSize]sync.Pool
 }
 
-// Take returns an empty slice with room for a positive count of elements, which have arbitrary values.
+// Take returns an empty slice with room for count elements, which have arbitrary values.
 func (p *Sized[T]) Take(count int) []T {
-	class := bits.Len(uint(count - 1))
+	class := bits.Len(uint(max(count, 1) - 1))
 	if first, isPooled := p.classes[class].Get().(*T); isPooled {
 		return unsafe.Slice(first, 1<<class)[:0]
 	}
@@ -26,4 +26,19 @@ func (p *Sized[T]) Recycle(slice []T) {
 	if cap(slice) > 0 {
 		p.classes[bits.Len(uint(cap(slice)))-1].Put(unsafe.SliceData(slice))
 	}
+}
+
+// ClearAndRecycle is Recycle for elements with pointers, whose targets the pool must not keep alive.
+func (p *Sized[T]) ClearAndRecycle(slice []T) {
+	clear(slice)
+	p.Recycle(slice)
+}
+
+// Append is append for a slice to which the caller has the only reference.
+func (p *Sized[T]) Append(slice []T, element T) []T {
+	if len(slice) == cap(slice) {
+		defer p.ClearAndRecycle(slice)
+		slice = append(p.Take(len(slice)+1), slice...)
+	}
+	return append(slice, element)
 }

@@ -65,6 +65,7 @@ func (w *metadataWarmer) runRound() {
 		return
 	}
 	replicas := r.services.Host.ListReplicas()
+	defer nodeapi.StatusPool.ClearAndRecycle(replicas)
 	w.skipCount = len(replicas) / replicasPerSkippedRound
 	replicas = slices.DeleteFunc(replicas, func(s nodeapi.ReplicaStatus) bool { return len(s.State.Manifest.Runs) == 0 })
 	// Reads go to leaders, so their ranges get the space first.

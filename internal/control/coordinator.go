@@ -54,6 +54,9 @@ type coordinator struct {
 	lastReport         reportNumber
 	// redundancy is nil until every node that is up has reported.
 	redundancy *redundancy
+	// routeBuffer and reportedRouteBuffer are scratch space.
+	routeBuffer         []*kv.Route
+	reportedRouteBuffer []kv.Route
 }
 
 type nodeRecord struct {
@@ -115,6 +118,7 @@ func (c *coordinator) runLoop() {
 			c.removeEvacuatedNodes(cluster)
 		}
 		pause := minPlanPause + time.Duration(len(cluster.Ranges))*planPausePerRange
+		rangePool.ClearAndRecycle(cluster.Ranges)
 		now := c.Scheduler.Now()
 		idlePause := pause * idlePauseFactor
 		pause = min(max(pause, planPauseFactor*now.Sub(cluster.Now)), idlePause)
@@ -236,10 +240,11 @@ func (c *coordinator) recordReport(request *reportRequest, downTimeout time.Dura
 
 // recordRoutes updates the directory in one pass. Inserting each new range by itself would make a bulk split quadratic.
 func (c *coordinator) recordRoutes(reports []RangeReport) {
-	routes := make([]kv.Route, len(reports))
+	routes := c.reportedRouteBuffer[:0]
 	for i := range reports {
-		routes[i] = reports[i].Route
+		routes = append(routes, reports[i].Route)
 	}
+	c.reportedRouteBuffer = routes
 	slices.SortStableFunc(routes, func(a, b kv.Route) int { return cmp.Compare(a.Descriptor.Span.Start, b.Descriptor.Span.Start) })
 	version := c.Directory.GetVersion()
 	if c.Directory.UpdateAll(routes); c.Directory.GetVersion() != version {

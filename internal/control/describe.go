@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/placement"
@@ -11,6 +12,8 @@ import (
 )
 
 var errUninformed = kv.NewError(kv.StatusRetry, "the new system leader is waiting for the nodes' reports")
+
+var rangePool bytepool.Sized[placement.Range]
 
 // describeCluster returns the planner's input, and whether a new coordinator has heard from every node that is up.
 // It also updates redundancy.
@@ -27,12 +30,12 @@ func (c *coordinator) describeCluster() (*placement.Cluster, bool) {
 			isInformed = false
 		}
 	}
-	routes := c.Directory.List(keyspace.Span{})
-	cluster.Ranges = make([]placement.Range, len(routes))
-	for i := range routes {
-		cluster.Ranges[i] = c.ensureRangeRecord(routes[i].Descriptor.ID).describeRange(&routes[i], now)
+	c.routeBuffer = c.Directory.AppendAll(c.routeBuffer[:0])
+	cluster.Ranges = rangePool.Take(len(c.routeBuffer))
+	for _, route := range c.routeBuffer {
+		cluster.Ranges = append(cluster.Ranges, c.ensureRangeRecord(route.Descriptor.ID).describeRange(route, now))
 	}
-	if len(c.ranges) > len(routes) {
+	if len(c.ranges) > len(cluster.Ranges) {
 		for id, record := range c.ranges {
 			if !record.seenAt.Equal(now) && !record.isRunning {
 				delete(c.ranges, id)

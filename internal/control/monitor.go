@@ -29,7 +29,7 @@ type monitor struct {
 
 	mutex   sync.Mutex
 	ranges  map[keyspace.RangeID]*monitoredRange
-	reports []RangeReport // replaced, never modified
+	reports []RangeReport
 	load    nodeapi.NodeLoad
 	backlog placement.RateEstimator
 	// splitCount counts the running splits.
@@ -61,8 +61,7 @@ func (m *monitor) runLoop() {
 			m.inspectReplicas()
 		}
 		m.reporter.notifyMeasured()
-		reports, _ := m.getMeasurements()
-		m.Scheduler.Sleep(min(max(monitorInterval, time.Duration(len(reports))*intervalPerRange), 2*monitorInterval))
+		m.Scheduler.Sleep(min(max(monitorInterval, time.Duration(len(m.reports))*intervalPerRange), 2*monitorInterval))
 	}
 }
 
@@ -75,11 +74,12 @@ func (m *monitor) refreshLoad() {
 
 func (m *monitor) inspectReplicas() {
 	replicas, load, values := m.Host.ListNonFollowers(), m.Host.GetNodeLoad(), m.Host.GetSystemState().Settings
+	defer nodeapi.StatusPool.ClearAndRecycle(replicas)
 	now := m.Scheduler.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.backlog.AddSample(now, float64(load.BacklogBytes), backlogTimeConstant)
-	reports := make([]RangeReport, 0, len(m.reports))
+	reports := m.reports[:0]
 	hotSpotCount := 0
 	for i := range replicas {
 		replica := &replicas[i]
@@ -201,10 +201,11 @@ func (m *monitor) startSplit(id keyspace.RangeID, monitored *monitoredRange, rea
 	})
 }
 
-func (m *monitor) getMeasurements() ([]RangeReport, nodeapi.NodeLoad) {
+// visitMeasurements passes reports that are valid until visit returns.
+func (m *monitor) visitMeasurements(visit func(reports []RangeReport, load nodeapi.NodeLoad)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.reports, m.load
+	visit(m.reports, m.load)
 }
 
 // describeNode reads the replicas again, so that its answer includes the effect of every command that has returned.

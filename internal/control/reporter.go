@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -27,6 +29,8 @@ const (
 	loadChangeAmount = 5
 	sizeChangeAmount = 16 << 10
 )
+
+var reportPool bytepool.Sized[RangeReport]
 
 // getReportInterval returns the time between two reports of one node.
 func getReportInterval(state *system.State) time.Duration {
@@ -88,8 +92,12 @@ func (r *reporter) runLoop() {
 // exchangeReport sends one report, and reports whether there is more to send.
 func (r *reporter) exchangeReport() (bool, error) {
 	now := r.Scheduler.Now()
-	reports, load := r.monitor.getMeasurements()
-	changes := r.listChanges(reports, now)
+	var changes []RangeReport
+	var load nodeapi.NodeLoad
+	r.monitor.visitMeasurements(func(reports []RangeReport, measuredLoad nodeapi.NodeLoad) {
+		changes, load = r.listChanges(reports, now), measuredLoad
+	})
+	defer reportPool.ClearAndRecycle(changes)
 	response, err := router.CallRange(r.Router, sendReport, keyspace.SystemKey, reportRequest{
 		NodeID: r.NodeID, Address: r.Address, Zone: r.Zone, Load: load, Ranges: changes, ClusterVersion: version.Cluster,
 		SystemVersion: r.Host.GetSystemState().Version, IsStateAwaited: r.isStateAwaited.Swap(false),
@@ -109,7 +117,11 @@ func (r *reporter) exchangeReport() (bool, error) {
 		clear(r.acknowledged)
 	}
 	for _, report := range changes {
-		r.acknowledged[report.Route.Descriptor.ID] = &acknowledgedReport{RangeReport: report, sentAt: now}
+		id := report.Route.Descriptor.ID
+		if r.acknowledged[id] == nil {
+			r.acknowledged[id] = new(acknowledgedReport)
+		}
+		*r.acknowledged[id] = acknowledgedReport{RangeReport: report, sentAt: now}
 	}
 	return isNewCoordinator || len(changes) == maxReportCount, nil
 }
@@ -123,7 +135,7 @@ func (r *reporter) listChanges(reports []RangeReport, now time.Time) []RangeRepo
 			previous.seenAt = now
 		}
 		if len(changes) < maxReportCount && (previous == nil || now.Sub(previous.sentAt) >= refreshInterval || hasChanged(&previous.RangeReport, &reports[i])) {
-			changes = append(changes, reports[i])
+			changes = reportPool.Append(changes, reports[i])
 		}
 	}
 	for id, previous := range r.acknowledged {

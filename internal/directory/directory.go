@@ -211,6 +211,16 @@ func (d *Directory) List(span keyspace.Span) []kv.Route {
 	return routes
 }
 
+// AppendAll appends all routes, in key order. The caller must not modify them.
+func (d *Directory) AppendAll(routes []*kv.Route) []*kv.Route {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	for i := range d.entries {
+		routes = append(routes, d.entries[i].route)
+	}
+	return routes
+}
+
 // ListChanges returns, in key order, up to maxCount routes that start at or after first and changed after version since, and the current version.
 // Zero selects all routes. Removals are implied: Update removes the routes that a change overlaps.
 func (d *Directory) ListChanges(since Version, first keyspace.Key, maxCount int) ([]kv.Route, Version) {

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -17,21 +17,22 @@ func (m *Manager) ListReplicas() []nodeapi.ReplicaStatus { return m.listStatuses
 // ListNonFollowers implements nodeapi.Host.
 func (m *Manager) ListNonFollowers() []nodeapi.ReplicaStatus { return m.listStatuses(false) }
 
-var statusBuffers = sync.Pool{New: func() any { return new([]nodeapi.ReplicaStatus) }}
+// statusSortKey is sorted instead of a status, whose range ID is a cache miss away.
+type statusSortKey struct {
+	rangeID keyspace.RangeID
+	index   int
+}
 
-// listStatuses sorts small keys instead of the statuses, whose range IDs are each a cache miss away.
+var statusSortKeys bytepool.Sized[statusSortKey]
+
 func (m *Manager) listStatuses(includesFollowers bool) []nodeapi.ReplicaStatus {
-	type sortKey struct {
-		rangeID keyspace.RangeID
-		index   int
-	}
-	buffer := statusBuffers.Get().(*[]nodeapi.ReplicaStatus)
-	defer statusBuffers.Put(buffer)
-	keys := make([]sortKey, 0, cap(*buffer))
+	var keys []statusSortKey
+	var unsorted []nodeapi.ReplicaStatus
 	isListed := func(s *slot) bool { return includesFollowers || s.needsScan(scanNonFollower) }
 	addStatus := func(s *slot) {
 		if isListed(s) && s.status.State != nil {
-			keys, *buffer = append(keys, sortKey{s.rangeID, len(*buffer)}), append(*buffer, s.status)
+			keys = statusSortKeys.Append(keys, statusSortKey{s.rangeID, len(unsorted)})
+			unsorted = nodeapi.StatusPool.Append(unsorted, s.status)
 		}
 	}
 	m.visitSelectedSlots(func(s *slot) bool {
@@ -45,14 +46,14 @@ func (m *Manager) listStatuses(includesFollowers bool) []nodeapi.ReplicaStatus {
 		s.setScanFlag(scanNonFollower, s.status.State == nil || !s.replica.IsFollowing())
 		addStatus(s)
 	})
-	slices.SortFunc(keys, func(a, b sortKey) int { return cmp.Compare(a.rangeID, b.rangeID) })
-	statuses, pressuredNodes := make([]nodeapi.ReplicaStatus, len(keys)), m.listPressuredNodes()
+	slices.SortFunc(keys, func(a, b statusSortKey) int { return cmp.Compare(a.rangeID, b.rangeID) })
+	statuses, pressuredNodes := nodeapi.StatusPool.Take(len(keys))[:len(keys)], m.listPressuredNodes()
 	for i, key := range keys {
-		statuses[i] = (*buffer)[key.index]
+		statuses[i] = unsorted[key.index]
 		statuses[i].HasDiskPressure = hasDiskPressure(&statuses[i], pressuredNodes)
 	}
-	clear(*buffer)
-	*buffer = (*buffer)[:0]
+	statusSortKeys.Recycle(keys)
+	nodeapi.StatusPool.ClearAndRecycle(unsorted)
 	return statuses
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/directory"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -47,6 +48,7 @@ type Services struct {
 // except that a refusal at apply wraps rangestate.ErrRefused.
 type Host interface {
 	// ListReplicas returns the replicas that have data, sorted by range ID. It takes a few milliseconds for 12,000.
+	// A periodic caller passes the result to StatusPool.ClearAndRecycle.
 	ListReplicas() []ReplicaStatus
 	// ListNonFollowers is ListReplicas without those that follow another replica, and costs that much less.
 	ListNonFollowers() []ReplicaStatus
@@ -103,6 +105,9 @@ type ReplicaStatus struct {
 	// OperationCount counts the reads and writes that this replica served as leader since its last split or merge, or since the node started.
 	OperationCount uint64
 }
+
+// StatusPool reuses the results of Host.ListReplicas and Host.ListNonFollowers.
+var StatusPool bytepool.Sized[ReplicaStatus]
 
 // View is a replica's data at one applied index. AcquireSealed leaves its Memtables empty.
 type View = replica.View

@@ -125,6 +125,7 @@ type Planner struct {
 // PlanOperations returns the operations to start now, at most one per range.
 func (p *Planner) PlanOperations(cluster *Cluster) []Operation {
 	m := newModel(cluster)
+	defer m.recycleMemory()
 	m.repairRanges()
 	m.shedLeaders()
 	p.planMerges(m)

@@ -124,7 +124,7 @@ func (m *model) joinCopyset(r *rangeModel, members nodeSet) *copyset {
 			n.addPeers(members)
 		}
 	}
-	set.ranges = append(set.ranges, r)
+	set.ranges = copysetRangePool.Append(set.ranges, r)
 	set.rangeCount++
 	return set
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
@@ -79,11 +80,16 @@ type rangeModel struct {
 	isBusy bool
 }
 
+var (
+	rangeModelPool   bytepool.Sized[rangeModel]
+	copysetRangePool bytepool.Sized[*rangeModel]
+)
+
 func newModel(cluster *Cluster) *model {
 	m := &model{
 		Cluster:       cluster,
 		nodesByID:     make(map[keyspace.NodeID]*nodeModel, len(cluster.Nodes)),
-		ranges:        make([]rangeModel, len(cluster.Ranges)),
+		ranges:        rangeModelPool.Take(len(cluster.Ranges))[:len(cluster.Ranges)],
 		copysetsByKey: map[string]*copyset{},
 	}
 	m.addNodes()
@@ -92,6 +98,14 @@ func newModel(cluster *Cluster) *model {
 	}
 	m.computeScales()
 	return m
+}
+
+// recycleMemory ends the use of the model. Calling it is optional.
+func (m *model) recycleMemory() {
+	rangeModelPool.ClearAndRecycle(m.ranges)
+	for _, set := range m.copysets {
+		copysetRangePool.ClearAndRecycle(set.ranges)
+	}
 }
 
 func (m *model) addNodes() {

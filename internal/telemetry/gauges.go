@@ -22,7 +22,9 @@ type nodeMeasurement struct {
 func measureNode(services *nodeapi.Services) *nodeMeasurement {
 	measurement := &nodeMeasurement{NodeLoad: services.Host.GetNodeLoad(), isObjectStoreFailing: services.Objects.GetRecentFailure() != nil}
 	replicaCount := services.Host.GetSystemState().Settings.Replicas
-	for _, replica := range services.Host.ListNonFollowers() {
+	replicas := services.Host.ListNonFollowers()
+	defer nodeapi.StatusPool.ClearAndRecycle(replicas)
+	for _, replica := range replicas {
 		if replica.Leader == 0 {
 			measurement.leaderlessCount++
 		}

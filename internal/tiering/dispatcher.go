@@ -52,7 +52,7 @@ type dispatcher struct {
 	*service
 	kind         string
 	pollInterval time.Duration
-	// findDueTasks is called on the dispatcher's task with all ranges that the node leads.
+	// findDueTasks is called on the dispatcher's task with all ranges that the node leads. It must not keep leaders.
 	findDueTasks func(leaders []nodeapi.ReplicaStatus) []*task
 	runJob       func(tasks []*task)
 	class        admission.Class
@@ -141,6 +141,7 @@ func (d *dispatcher) takeBatch() (batch []*task, isBacklogged bool) {
 	leaders := slices.DeleteFunc(d.Host.ListNonFollowers(), func(r nodeapi.ReplicaStatus) bool { return !r.IsLeader || r.State.IsFrozen() })
 	now := d.Scheduler.Now()
 	due := d.findDueTasks(leaders)
+	nodeapi.StatusPool.ClearAndRecycle(leaders)
 	sortTasks(due)
 	next, _ := slices.BinarySearchFunc(due, d.cursor, func(t *task, key keyspace.Key) int { return cmp.Compare(t.state.Descriptor.Span.Start, key) })
 	due = slices.Concat(due[next:], due[:next])

@@ -23,6 +23,8 @@ type uploadPolicy struct {
 	oldestWriteAt map[pendingKey]time.Time
 	// spareMap is the memory of the next oldestWriteAt.
 	spareMap map[pendingKey]time.Time
+	// ages is the memory of the result of measureAges.
+	ages []time.Duration
 	// pressureSince is when disk pressure began to wait, or zero.
 	pressureSince time.Time
 }
@@ -65,7 +67,8 @@ func (p *uploadPolicy) measureAges(leaders []nodeapi.ReplicaStatus, now time.Tim
 	if clear(p.spareMap); p.spareMap == nil {
 		p.spareMap = map[pendingKey]time.Time{}
 	}
-	p.oldestWriteAt, p.spareMap, ages = p.spareMap, previous, make([]time.Duration, len(leaders))
+	p.ages = append(p.ages[:0], make([]time.Duration, len(leaders))...)
+	p.oldestWriteAt, p.spareMap, ages = p.spareMap, previous, p.ages
 	for i := range leaders {
 		state, since := leaders[i].State, leaders[i].OpenSince
 		key := pendingKey{state.Descriptor.ID, state.OpenGeneration}
