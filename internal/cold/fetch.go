@@ -2,13 +2,12 @@ package cold
 
 import (
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/blockcache"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
@@ -30,29 +29,45 @@ type extent struct {
 	length int64
 }
 
-// fetch is a GET in flight.
+// fetch is a GET in flight, or one whose bytes readers still use.
 type fetch struct {
-	name   string
-	result *sched.Future[[]byte]
-	// holdCount counts the readers that started or joined the fetch, and its task.
-	holdCount *atomic.Int32
+	objstore.SharedRead
+	reader *Reader
+	extent extent
+	// cache is offered each of blocks, or without blocks the whole extent.
+	cache  *blockcache.Cache
+	blocks table.BlockList
+	// verifyBlocks is created once, since a fetch is reused.
+	verifyBlocks func(data []byte) error
 }
 
-// releaseBytes ends the caller's use of data, the fetch's result. Only if all holders call it is the memory reused.
-func (f fetch) releaseBytes(data []byte) {
-	if f.holdCount.Add(-1) == 0 {
-		objstore.RecycleBuffer(data)
+var fetchPool = sync.Pool{New: func() any {
+	f := new(fetch)
+	f.verifyBlocks = func(data []byte) error { return f.blocks.Verify(data) }
+	return f
+}}
+
+// FinishRead implements objstore.ReadOwner. It caches the bytes before the fetch is forgotten, so a later reader finds
+// one or the other.
+func (f *fetch) FinishRead(data []byte, err error) {
+	r, start := f.reader, f.extent.start
+	if err == nil && len(f.blocks) == 0 {
+		r.metrics.metadataFromBucket.Inc()
+		f.cache.Offer(start, data)
+	} else if err == nil {
+		offset, _ := f.blocks.GetExtent()
+		for _, block := range f.blocks {
+			key := blockcache.Key{Object: start.Object, Offset: start.Offset + block.Offset - offset}
+			f.cache.Offer(key, block.Slice(data, offset))
+		}
 	}
+	r.fetchMutex.Lock()
+	defer r.fetchMutex.Unlock()
+	delete(r.fetches, f.extent)
 }
 
-// waitForBytes returns the verified bytes, which other readers share.
-func (f fetch) waitForBytes(deadline time.Time) ([]byte, error) {
-	data, err := f.result.Wait(deadline)
-	if err != nil && !f.result.IsResolved() {
-		err = fmt.Errorf("read object %q: %w", f.name, err)
-	}
-	return data, err
-}
+// RecycleRead implements objstore.ReadOwner.
+func (f *fetch) RecycleRead() { fetchPool.Put(f) }
 
 // newReadRequest returns a request for length bytes at offset in the table.
 func (r *Reader) newReadRequest(t *manifest.Table, offset, length int64, priority objstore.Priority) objstore.ReadRequest {
@@ -63,54 +78,44 @@ func (r *Reader) shouldHedge(length int64) bool {
 	return length <= maxSmallExtentSize && r.services.Host.GetSystemState().Settings.HedgeReads
 }
 
-// startFetch reads an extent on its own task, or joins the task that is reading it. It never blocks.
-// store runs before the fetch is forgotten, so a later reader finds either the fetch or the cached bytes.
-func (r *Reader) startFetch(start blockcache.Key, request objstore.ReadRequest, deadline time.Time, store func(data []byte)) fetch {
-	scheduler, key := r.services.Scheduler, extent{start, request.Length}
+// startFetch reads blocks, or without any a piece of metadata, on its own task, or joins the task that is reading the
+// same extent. It never blocks. The caller releases the fetch.
+func (r *Reader) startFetch(
+	start blockcache.Key, request objstore.ReadRequest, blocks table.BlockList, cache *blockcache.Cache,
+	deadline time.Time,
+) (*fetch, error) {
+	key := extent{start, request.Length}
 	r.fetchMutex.Lock()
 	defer r.fetchMutex.Unlock()
 	if shared, isFound := r.fetches[key]; isFound {
 		r.metrics.sharedFetches.Inc()
-		shared.holdCount.Add(1)
-		return shared
+		shared.Acquire()
+		return shared, nil
 	}
-	result := sched.NewFuture[[]byte](scheduler)
-	started := fetch{name: request.Name, result: result, holdCount: new(atomic.Int32)}
-	started.holdCount.Store(2)
 	if len(r.fetches) >= maxFetchCount {
-		result.Resolve(nil, errTooManyFetches)
-		return started
+		return nil, errTooManyFetches
 	}
-	if earliest := scheduler.Now().Add(minFetchTimeout); !deadline.IsZero() && deadline.Before(earliest) {
+	if earliest := r.services.Scheduler.Now().Add(minFetchTimeout); !deadline.IsZero() && deadline.Before(earliest) {
 		deadline = earliest
 	}
+	started := fetchPool.Get().(*fetch)
+	started.reader, started.extent, started.cache = r, key, cache
+	if started.blocks = append(started.blocks[:0], blocks...); len(blocks) > 0 {
+		request.Verify = started.verifyBlocks
+	}
 	r.fetches[key] = started
-	scheduler.Go(func() {
-		data, err := r.services.Objects.Read(request, deadline)
-		if err == nil {
-			store(data)
-		}
-		r.fetchMutex.Lock()
-		delete(r.fetches, key)
-		r.fetchMutex.Unlock()
-		result.Resolve(data, err)
-		started.releaseBytes(data)
-	})
-	return started
+	started.Start(r.services.Objects, request, deadline, started)
+	return started, nil
 }
 
 // fetchBlocks starts one GET for blocks, and offers them to cache.
 func (r *Reader) fetchBlocks(
 	t *manifest.Table, blocks table.BlockList, cache *blockcache.Cache, mayHedge bool, deadline time.Time,
-) fetch {
+) (*fetch, error) {
 	offset, length := blocks.GetExtent()
 	request := r.newReadRequest(t, offset, length, objstore.PriorityRead)
-	request.IsHedged, request.Verify = mayHedge && r.shouldHedge(length), blocks.Verify
-	return r.startFetch(getCacheKey(t, offset), request, deadline, func(data []byte) {
-		for _, block := range blocks {
-			cache.Offer(getCacheKey(t, block.Offset), block.Slice(data, offset))
-		}
-	})
+	request.IsHedged = mayHedge && r.shouldHedge(length)
+	return r.startFetch(getCacheKey(t, offset), request, blocks, cache, deadline)
 }
 
 // readBlock returns a block's verified bytes from a cache or the bucket. key is a key of the range that reads it.
@@ -135,12 +140,15 @@ func (r *Reader) readBlock(
 		return stored, nil
 	}
 	r.recordMiss()
-	blockFetch := r.fetchBlocks(t, table.BlockList{{Block: block}}, r.blockCache, true, deadline)
-	stored, err := blockFetch.waitForBytes(deadline)
+	blockFetch, err := r.fetchBlocks(t, table.BlockList{{Block: block}}, r.blockCache, true, deadline)
 	if err != nil {
 		return nil, err
 	}
-	defer blockFetch.releaseBytes(stored)
+	defer blockFetch.Release()
+	stored, err := blockFetch.Wait(deadline)
+	if err != nil {
+		return nil, err
+	}
 	*buffer = append((*buffer)[:0], stored...)
 	return *buffer, nil
 }

@@ -21,16 +21,33 @@ func (r *Reader) Get(
 	})
 }
 
+// runSearch is the reused state of searchRuns.
+type runSearch struct {
+	manifest   manifest.Manifest
+	key        []byte
+	pages      pageSource
+	onDownload func() error
+}
+
+var runSearches = sync.Pool{New: func() any {
+	s := new(runSearch)
+	s.onDownload = func() error {
+		s.pages.onDownload = nil
+		s.pages.reader.prefetchOlderPages(s.manifest, string(s.key), s.pages.table, s.pages.deadline)
+		return nil
+	}
+	return s
+}}
+
 // searchRuns looks for key in the block that can hold it in each run, newest first.
 func (r *Reader) searchRuns(
 	m manifest.Manifest, key []byte, deadline time.Time, readBlock func(*manifest.Table, table.Block) ([]byte, error),
 ) ([]byte, table.Presence, error) {
-	probe, pages := table.NewProbe(key), &pageSource{reader: r, deadline: deadline}
-	pages.onDownload = func() error {
-		pages.onDownload = nil
-		r.prefetchOlderPages(m, string(key), pages.table, deadline)
-		return nil
-	}
+	search := runSearches.Get().(*runSearch)
+	defer runSearches.Put(search)
+	search.manifest, search.key = m, append(search.key[:0], key...)
+	search.pages = pageSource{reader: r, deadline: deadline, onDownload: search.onDownload}
+	probe, pages := table.NewProbe(key), &search.pages
 	for reference := range m.FindReferences(key) {
 		pages.table = &reference.Table
 		block, isFound, err := pages.getMetadata().FindBlock(&probe)

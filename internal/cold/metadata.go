@@ -121,15 +121,15 @@ func (s *pageSource) downloadPage(page table.Block) (pagecache.Page, error) {
 		request.Verify = page.Verify
 	}
 	request.IsHedged = r.shouldHedge(request.Length)
-	download := r.startFetch(recordKey, request, s.deadline, func(data []byte) {
-		r.metrics.metadataFromBucket.Inc()
-		r.metadataCache.Offer(recordKey, data)
-	})
-	data, err := download.waitForBytes(s.deadline)
+	download, err := r.startFetch(recordKey, request, nil, r.metadataCache, s.deadline)
 	if err != nil {
 		return pagecache.Page{}, err
 	}
-	defer download.releaseBytes(data)
+	defer download.Release()
+	data, err := download.Wait(s.deadline)
+	if err != nil {
+		return pagecache.Page{}, err
+	}
 	insertPage := func(page table.Block) pagecache.Page {
 		return r.pages.Insert(getPageKey(t, page), page.Slice(data, request.Offset-t.Offset))
 	}

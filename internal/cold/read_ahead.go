@@ -63,20 +63,20 @@ func (b *readAheadBudget) releaseBytes(byteCount int64) {
 
 // window is one GET of a scan.
 type window struct {
-	fetch          fetch
+	fetch          *fetch
 	offset, length int64
 	unread         table.BlockList
-	data           []byte // the result of fetch, once a block of it was taken
 }
 
 // takeBlock removes the first unread block and returns its bytes.
-func (w *window) takeBlock(deadline time.Time) (_ []byte, err error) {
+func (w *window) takeBlock(deadline time.Time) ([]byte, error) {
 	block := w.unread[0]
 	w.unread = w.unread[1:]
-	if w.data, err = w.fetch.waitForBytes(deadline); err != nil {
+	data, err := w.fetch.Wait(deadline)
+	if err != nil {
 		return nil, err
 	}
-	return block.Slice(w.data, w.offset), nil
+	return block.Slice(data, w.offset), nil
 }
 
 // readAhead starts the GET for the next block of blocked, and those for the blocks of all runs that the merge will
@@ -103,7 +103,9 @@ func (s *scan) readAhead(blocked *blockStream) error {
 	}
 	isShort := s.fetchedBytes <= maxSmallExtentSize
 	for _, stream := range s.streams {
-		stream.requestWindows(isShort)
+		if err := stream.requestWindows(isShort); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -176,7 +178,7 @@ func (s *scan) findEarliestStream() (earliest *blockStream) {
 
 // requestWindows starts the GETs for the planned blocks. It never blocks.
 // The blocks of a short scan enter the block cache.
-func (s *blockStream) requestWindows(isShort bool) {
+func (s *blockStream) requestWindows(isShort bool) (err error) {
 	reader := s.scan.reader
 	isRemote := func(block table.BoundedBlock) bool { return !s.isBlockLocal(block.Block) }
 	for s.requestedCount < s.plannedCount {
@@ -199,10 +201,13 @@ func (s *blockStream) requestWindows(isShort bool) {
 			cache = reader.blockCache
 		}
 		// Scans are not hedged: they are budgeted at one GET per run.
-		added.fetch = reader.fetchBlocks(&s.reference.Table, blocks, cache, false, s.scan.Deadline)
+		if added.fetch, err = reader.fetchBlocks(&s.reference.Table, blocks, cache, false, s.scan.Deadline); err != nil {
+			return err
+		}
 		s.windows = append(s.windows, added)
 		s.scan.fetchedBytes += added.length
 	}
+	return nil
 }
 
 // retainedBlocks keeps a scan's position between its pages: the blocks that it fetched and did not finish, each

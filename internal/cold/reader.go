@@ -61,7 +61,7 @@ type Reader struct {
 	hits                                 hitTracker
 
 	fetchMutex sync.Mutex
-	fetches    map[extent]fetch
+	fetches    map[extent]*fetch
 }
 
 // Start opens the caches, registers the warming methods and starts the warming tasks.
@@ -72,7 +72,7 @@ func Start(services *nodeapi.Services, options Options) (*Reader, error) {
 func startReader(services *nodeapi.Services, options Options, peers peerCaller) (*Reader, error) {
 	options.WarmingInterval = cmp.Or(options.WarmingInterval, time.Second)
 	options.ReadAheadBytes = cmp.Or(options.ReadAheadBytes, 64<<20)
-	r := &Reader{services: services, options: options, peers: peers, metrics: newMetrics(services.Metrics), fetches: map[extent]fetch{}}
+	r := &Reader{services: services, options: options, peers: peers, metrics: newMetrics(services.Metrics), fetches: map[extent]*fetch{}}
 	r.pages = pagecache.New[blockcache.Key](cmp.Or(options.MetadataMemoryBytes, 64<<20))
 	r.retainedBlocks.cache = pagecache.New[blockcache.Key](options.ReadAheadBytes / 2)
 	r.readAhead.capacity = options.ReadAheadBytes

@@ -157,7 +157,7 @@ func (s *blockStream) Release() {
 		retainBlock(s.lastBlock, s.lastStored)
 	}
 	for len(s.windows) > 0 {
-		for w := &s.windows[0]; len(w.unread) > 0 && w.fetch.result.IsResolved(); {
+		for w := &s.windows[0]; len(w.unread) > 0 && w.fetch.HasResult(); {
 			block := w.unread[0].Block
 			if stored, err := w.takeBlock(time.Time{}); err == nil {
 				retainBlock(block, stored)
@@ -176,9 +176,6 @@ func (s *blockStream) Release() {
 }
 
 func (s *blockStream) releaseFirstWindow() {
-	first := &s.windows[0]
-	if first.data != nil {
-		first.fetch.releaseBytes(first.data)
-	}
+	s.windows[0].fetch.Release()
 	s.windows = slices.Delete(s.windows, 0, 1)
 }

@@ -29,13 +29,16 @@ func NewObjectID(epoch keyspace.GCEpoch, random *rand.Rand) ObjectID {
 }
 
 // String returns the last element of the object's name. The random part is first, so that S3 can partition the load by prefix.
-func (id ObjectID) String() string {
-	return hex.EncodeToString(id.Random[:]) + "-" + strconv.FormatUint(uint64(id.GCEpoch), 10)
+func (id ObjectID) String() string { return string(id.appendText(nil)) }
+
+func (id ObjectID) appendText(text []byte) []byte {
+	return strconv.AppendUint(append(hex.AppendEncode(text, id.Random[:]), '-'), uint64(id.GCEpoch), 10)
 }
 
 // GetName returns the object's name in the bucket.
 func (id ObjectID) GetName(clusterID keyspace.ClusterID) string {
-	return GetObjectPrefix(clusterID) + id.String()
+	var buffer [128]byte
+	return string(id.appendText(appendObjectPrefix(buffer[:0], clusterID)))
 }
 
 // Compare orders IDs by epoch and then by their random part.
@@ -44,7 +47,13 @@ func (id ObjectID) Compare(other ObjectID) int {
 }
 
 // GetObjectPrefix returns the prefix of the names of a cluster's data objects.
-func GetObjectPrefix(clusterID keyspace.ClusterID) string { return clusterID.String() + "/data/" }
+func GetObjectPrefix(clusterID keyspace.ClusterID) string {
+	return string(appendObjectPrefix(nil, clusterID))
+}
+
+func appendObjectPrefix(text []byte, clusterID keyspace.ClusterID) []byte {
+	return append(hex.AppendEncode(text, clusterID[:]), "/data/"...)
+}
 
 // ParseObjectID is the inverse of ObjectID.String. It accepts no other spelling of an ID.
 func ParseObjectID(text string) (ObjectID, error) {

@@ -99,11 +99,11 @@ type call struct {
 	timeout  time.Duration // of an attempt that moves no bytes
 }
 
-func (c *Client) beginCall(priority Priority, deadline time.Time) *call {
+func (c *Client) beginCall(priority Priority, deadline time.Time) call {
 	if deadline.IsZero() {
 		deadline = c.scheduler.Now().Add(defaultCallTimeout)
 	}
-	return &call{client: c, priority: priority, deadline: deadline, timeout: c.timeouts.getTimeout()}
+	return call{client: c, priority: priority, deadline: deadline, timeout: c.timeouts.getTimeout()}
 }
 
 // retryAttempt calls attempt until it succeeds, fails permanently or the deadline leaves no time for another.
@@ -112,7 +112,7 @@ func (c *call) retryAttempt(attempt func() error) error {
 	for attemptCount := 1; ; attemptCount++ {
 		err := attempt()
 		switch {
-		case err == nil || IsDamage(err) || errors.Is(err, ErrMisconfigured):
+		case err == nil || IsDamage(err) || errors.Is(err, ErrMisconfigured) || errors.Is(err, errSuperseded):
 			return err
 		case errors.Is(err, errUnverified):
 			client.failureCounts.WithLabelValues("verification").Inc()

@@ -55,7 +55,9 @@ func (h *hedgePolicy) recordLatency(latency time.Duration) {
 	defer h.mutex.Unlock()
 	h.latencies[h.sampleCount%latencySampleCount] = latency
 	h.sampleCount++
-	if h.sampleCount%hedgeUpdateInterval == 0 {
+	// A sort costs as much as a GET, so a full window is sorted less often.
+	if h.sampleCount%hedgeUpdateInterval == 0 &&
+		(h.sampleCount < latencySampleCount || h.sampleCount%(4*hedgeUpdateInterval) == 0) {
 		latencies := h.latencies
 		sorted := latencies[:min(h.sampleCount, latencySampleCount)]
 		slices.Sort(sorted)

@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
-	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
-	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 // countConfirmingReads returns how many consecutive reads must return the same bad bytes before the object, not the transfer, counts as corrupt.
@@ -29,7 +27,7 @@ type ReadRequest struct {
 	Length int64
 	// IsHedged allows a second GET when the first is slow. It suits small reads that a user waits for.
 	IsHedged bool
-	// Verify, if set, checks the bytes. It runs on the caller's task, last for the bytes that Read returns.
+	// Verify, if set, checks the bytes. Unless the read is hedged, it runs last for the bytes that Read returns.
 	Verify func(data []byte) error
 }
 
@@ -39,19 +37,24 @@ func (c *Client) Get(priority Priority, name string, offset, length int64, deadl
 }
 
 // Read returns an extent. It reads again when Verify fails; an error that wraps codec.ErrCorrupt means that the stored bytes are bad.
-func (c *Client) Read(request ReadRequest, deadline time.Time) (data []byte, err error) {
+func (c *Client) Read(request ReadRequest, deadline time.Time) ([]byte, error) {
+	if request.IsHedged {
+		var read SharedRead
+		read.Start(c, request, deadline, nil)
+		return read.Wait(time.Time{})
+	}
 	call := c.beginCall(request.Priority, deadline)
+	return call.readVerified(request, func() ([]byte, error) { return call.getExtent(request) })
+}
+
+// readVerified repeats sendGet until its bytes pass request.Verify, or the call fails.
+func (c *call) readVerified(request ReadRequest, sendGet func() ([]byte, error)) (data []byte, err error) {
 	var badChecksum uint32
 	identicalCount := 0
-	err = call.retryAttempt(func() error {
+	err = c.retryAttempt(func() error {
 		// A repeated bad body is read again without backoff, so that damage is reported well before the deadline.
 		for {
-			if request.IsHedged {
-				data, err = call.getExtentHedged(request)
-			} else {
-				data, err = call.getExtent(request)
-			}
-			if err != nil || request.Verify == nil {
+			if data, err = sendGet(); err != nil || request.Verify == nil {
 				return err
 			}
 			cause := request.Verify(data)
@@ -70,7 +73,7 @@ func (c *Client) Read(request ReadRequest, deadline time.Time) (data []byte, err
 	})
 	if errors.Is(err, ErrNotFound) {
 		// An object that is absent from a wrong bucket is not damaged.
-		err = cmp.Or(c.CheckLabel(request.Priority, call.deadline), err)
+		err = cmp.Or(c.client.CheckLabel(request.Priority, c.deadline), err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read object %q at offset %d, length %d: %w", request.Name, request.Offset, request.Length, err)
@@ -84,41 +87,4 @@ func (c call) getExtent(request ReadRequest) (data []byte, err error) {
 		return err
 	})
 	return data, err
-}
-
-// getExtentHedged returns the first success of up to two GETs, or the last failure. The slower GET runs to its end, which keeps its connection
-// and gives the latency samples an unbiased tail.
-func (c call) getExtentHedged(request ReadRequest) ([]byte, error) {
-	client := c.client
-	if !c.acquireSlot() {
-		return nil, errLimiterTimeout
-	}
-	result := sched.NewFuture[[]byte](client.scheduler)
-	var activeCount atomic.Int32
-	var hasResult atomic.Bool
-	sendGet := func() {
-		var data []byte
-		startTime := client.scheduler.Now()
-		err := c.sendAdmitted(OperationGet, max(request.Length, 0), func(deadline time.Time) (err error) {
-			data, err = client.store.Get(request.Name, request.Offset, request.Length, deadline)
-			return err
-		})
-		if err == nil {
-			client.hedging.recordLatency(client.scheduler.Now().Sub(startTime))
-		}
-		if (activeCount.Add(-1) == 0 || err == nil) && !hasResult.Swap(true) {
-			result.Resolve(data, err)
-		} else {
-			RecycleBuffer(data)
-		}
-	}
-	activeCount.Add(1)
-	client.scheduler.Go(sendGet)
-	_, _ = result.Wait(client.scheduler.Now().Add(client.hedging.beginRequest()))
-	if !result.IsResolved() && client.hedging.takeBudget() && client.limiter.tryAcquireSlot(c.priority) {
-		client.hedgeCount.Inc()
-		activeCount.Add(1)
-		client.scheduler.Go(sendGet)
-	}
-	return result.Wait(time.Time{})
 }

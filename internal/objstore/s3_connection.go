@@ -15,6 +15,9 @@ import (
 // connectionIdleTimeout is below the time after which S3 and common load balancers close a connection.
 const connectionIdleTimeout = 5 * time.Second
 
+// readBufferSize lets one system call read the head and the body of a usual block.
+const readBufferSize = 16 << 10
+
 // httpConnection carries one HTTP/1.1 exchange at a time on the caller's goroutine.
 // An http.Transport passes each exchange through two further goroutines, which doubles the CPU time of a small GET.
 type httpConnection struct {
@@ -89,5 +92,5 @@ func dialConnection(transport *http.Transport, target *url.URL, deadline time.Ti
 		config.ServerName, config.NextProtos = target.Hostname(), nil
 		connection = tls.Client(connection, config)
 	}
-	return &httpConnection{Conn: connection, reader: bufio.NewReader(connection)}, nil
+	return &httpConnection{Conn: connection, reader: bufio.NewReaderSize(connection, readBufferSize)}, nil
 }

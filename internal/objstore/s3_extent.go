@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"strconv"
 	"sync"
 	"time"
 
@@ -100,12 +102,12 @@ func (s *S3) getExtent(name string, offset, length int64, deadline time.Time) ([
 	if request.head == nil {
 		return nil, errNeedsSDK
 	}
-	connection, response, err := s.sendRequest(request, offset, length, deadline) //nolint:bodyclose // Closing the body would read the rest of it; the connection is closed instead.
+	connection, err := s.sendRequest(request, offset, length, deadline)
 	if err != nil {
 		return nil, fmt.Errorf("GET from %s: %w", request.target.Host, s.classifyError(err))
 	}
-	data, err := s.readResponse(response, length)
-	if err == nil && !response.Close {
+	data, isClosing, err := s.receiveExtent(connection.reader, length)
+	if err == nil && !isClosing {
 		s.connections.returnConnection(connection)
 	} else {
 		_ = connection.Close() // the response has been read or is not needed
@@ -116,30 +118,47 @@ func (s *S3) getExtent(name string, offset, length int64, deadline time.Time) ([
 	return data, err
 }
 
-// sendRequest returns a response whose body is still to be read from the connection.
-func (s *S3) sendRequest(request *signedRequest, offset, length int64, deadline time.Time) (_ *httpConnection, response *http.Response, err error) {
+// sendRequest returns a connection on which the response has begun to arrive.
+func (s *S3) sendRequest(request *signedRequest, offset, length int64, deadline time.Time) (_ *httpConnection, err error) {
 	for connection := s.connections.takeIdle(); ; connection = nil {
 		isReused := connection != nil
 		if !isReused {
 			if connection, err = dialConnection(s.transport, request.target, deadline); err != nil {
-				return nil, nil, err
+				return nil, err
 			}
 		}
-		connection.request = fmt.Appendf(append(connection.request[:0], request.head...), "Range: bytes=%d-%d\r\n\r\n", offset, offset+length-1)
+		text := strconv.AppendInt(append(append(connection.request[:0], request.head...), "Range: bytes="...), offset, 10)
+		connection.request = append(strconv.AppendInt(append(text, '-'), offset+length-1, 10), "\r\n\r\n"...)
 		if err = connection.SetDeadline(deadline); err == nil {
 			_, err = connection.Write(connection.request)
 		}
 		if err == nil {
-			if response, err = http.ReadResponse(connection.reader, nil); err == nil {
-				return connection, response, nil
+			if _, err = connection.reader.Peek(1); err == nil {
+				return connection, nil
 			}
 		}
 		_ = connection.Close() // it has failed already
 		// The server may have closed the connection while it was idle.
 		if !isReused || errors.Is(err, os.ErrDeadlineExceeded) {
-			return nil, nil, err
+			return nil, err
 		}
 	}
+}
+
+// receiveExtent reads a response, and reports whether the server closes the connection after it.
+func (s *S3) receiveExtent(reader *bufio.Reader, length int64) (data []byte, isClosing bool, err error) {
+	buffered, _ := reader.Peek(reader.Buffered())
+	if headSize := measureExtentHead(buffered, length); headSize > 0 {
+		_, _ = reader.Discard(headSize) // these bytes are buffered
+		data, err = s.readBody(reader, length)
+		return data, false, err
+	}
+	response, err := http.ReadResponse(reader, nil) //nolint:bodyclose // That would read the rest of the body.
+	if err != nil {
+		return nil, true, fmt.Errorf("read GET response: %w", s.classifyError(err))
+	}
+	data, err = s.readResponse(response, length)
+	return data, response.Close, err
 }
 
 func (s *S3) readResponse(response *http.Response, length int64) ([]byte, error) {

@@ -23,6 +23,11 @@ type Future[T any] struct {
 // NewFuture returns an unresolved Future.
 func NewFuture[T any](scheduler Scheduler) *Future[T] { return &Future[T]{scheduler: scheduler} }
 
+// Reset makes a Future that no other task uses, or a zero one, equal to the result of NewFuture.
+func (f *Future[T]) Reset(scheduler Scheduler) {
+	*f = Future[T]{scheduler: scheduler, waiters: f.waiters}
+}
+
 // Resolve sets the result, unless it is already set. It never blocks.
 func (f *Future[T]) Resolve(value T, err error) {
 	f.mutex.Lock()
@@ -53,6 +58,7 @@ func (f *Future[T]) Wait(deadline time.Time) (T, error) {
 		waiter.Wait(deadline)
 		f.mutex.Lock()
 		f.waiters = slices.DeleteFunc(f.waiters, func(s Signal) bool { return s == waiter })
+		recycleSignal(f.scheduler, waiter)
 	}
 	defer f.mutex.Unlock()
 	if !f.isResolved {

@@ -18,6 +18,7 @@ type Real struct {
 	handover     chan func()
 	idleCount    atomic.Int32
 	logicalClock *LogicalClock
+	signals      sync.Pool
 }
 
 const maxIdleGoroutineCount = 64
@@ -79,14 +80,29 @@ func (r *Real) GetLogicalClock() *LogicalClock { return r.logicalClock }
 func (r *Real) Random() *rand.Rand { return r.random }
 
 // Sleep implements Scheduler.
-func (r *Real) Sleep(duration time.Duration) { r.NewSignal().Wait(time.Now().Add(duration)) }
+func (r *Real) Sleep(duration time.Duration) {
+	signal := r.NewSignal()
+	signal.Wait(time.Now().Add(duration))
+	recycleSignal(r, signal)
+}
 
 // Yield implements Scheduler.
 func (r *Real) Yield() { runtime.Gosched() }
 
 // NewSignal implements Scheduler.
 func (r *Real) NewSignal() Signal {
+	if signal, isPooled := r.signals.Get().(Signal); isPooled {
+		return signal
+	}
 	return &realSignal{isSet: make(chan struct{}, 1), stopped: r.stopped}
+}
+
+// recycleSignal lets a Real reuse the channel and timer of a signal to which nothing else refers.
+func recycleSignal(scheduler Scheduler, signal Signal) {
+	if r, isReal := scheduler.(*Real); isReal {
+		signal.(*realSignal).takeNotification()
+		r.signals.Put(signal)
+	}
 }
 
 type realSignal struct {
@@ -119,6 +135,10 @@ func (s *realSignal) Wait(deadline time.Time) bool {
 	case <-s.stopped:
 		runtime.Goexit()
 	}
+	return s.takeNotification()
+}
+
+func (s *realSignal) takeNotification() bool {
 	select {
 	case <-s.isSet:
 		return true

@@ -40,6 +40,11 @@ func (y *realYielder) YieldIfDue() {
 type wakeupPipe struct {
 	reader syscall.RawConn
 	writer *os.File
+	// step is the method value of advanceWait, and the other fields are its state.
+	step       func(descriptor uintptr) bool
+	data       [1]byte
+	hasWritten bool
+	err        error
 }
 
 var wakeupPipes sync.Pool
@@ -53,7 +58,20 @@ func acquireWakeupPipe() (*wakeupPipe, error) {
 		return nil, err
 	}
 	connection, err := reader.SyscallConn()
-	return &wakeupPipe{reader: connection, writer: writer}, err
+	pipe := &wakeupPipe{reader: connection, writer: writer}
+	pipe.step = pipe.advanceWait
+	return pipe, err
+}
+
+// advanceWait writes a byte, and in its next call reads it. Returning false parks the goroutine until the poller
+// reports the byte.
+func (p *wakeupPipe) advanceWait(descriptor uintptr) bool {
+	if p.hasWritten = !p.hasWritten; p.hasWritten {
+		_, p.err = p.writer.Write(p.data[:])
+		return p.err != nil
+	}
+	_, p.err = syscall.Read(int(descriptor), p.data[:])
+	return true
 }
 
 // waitForNetworkPoll parks the goroutine until the runtime next polls the network, which a processor does once it has no runnable goroutine.
@@ -64,19 +82,7 @@ func waitForNetworkPoll() {
 		runtime.Gosched()
 		return
 	}
-	var data [1]byte
-	hasWritten := false
-	// Returning false parks the goroutine until the poller reports the byte.
-	readErr := pipe.reader.Read(func(descriptor uintptr) bool {
-		if hasWritten {
-			_, err = syscall.Read(int(descriptor), data[:])
-			return true
-		}
-		hasWritten = true
-		_, err = pipe.writer.Write(data[:])
-		return err != nil
-	})
-	if err == nil && readErr == nil {
+	if pipe.reader.Read(pipe.step) == nil && pipe.err == nil {
 		wakeupPipes.Put(pipe)
 	}
 }
