@@ -53,3 +53,18 @@ func TestTailIsRecoveredAfterAnyAppendsAndConflicts(t *testing.T) {
 		}
 	}
 }
+
+func FuzzReplayTail(f *testing.F) {
+	f.Add(append(encodeUpdate(2, 6, 9, 10, 11, 12), encodeUpdate(2, 7, 12)...))
+	f.Fuzz(func(t *testing.T, record []byte) {
+		recovered := newTestRecovery(t)
+		target := recovered.replicas[testRangeID]
+		target.tail.sequence, target.tail.endIndex = 4, 12
+		if recovered.replayRecord(4, record) != nil || target.tail.checkComplete() != nil {
+			return
+		}
+		if entries := target.checkpoint.Entries; len(entries) != 2 || entries[0].Index != 11 {
+			t.Fatalf("a complete tail has entries %+v, expected indexes 11 and 12", entries)
+		}
+	})
+}
