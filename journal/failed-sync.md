@@ -23,6 +23,7 @@ Only the last group can be affected, since a log writes nothing after a failure.
 
 The truncation removes the stale pages, which a later recovery, the checkpoint store's compaction or the reuse of the file would otherwise meet.
 Recovery no longer syncs the older segments, whose last sync succeeded before they were closed.
+Opening a cached log of about 770 MiB took 377, 316 and 231 ms before, and 191, 322 and 359 ms after, on a busy shared machine.
 
 ## Wrong guess
 

@@ -105,4 +105,4 @@ Its CPU time was nearly all wake-ups, so periodic tasks now wake at the same ins
 
 Simulator seed 576410542160 fails at 7c1749f, and passes on later commits only because its trace differs. Two of five replicas are down, and a third restarts with a quarter of its disk limit, 768 KiB.
 It holds 62 KB of unapplied entries, each of which reserves six copies, and 330 KB of files, mostly checkpoints. It refuses the next entries, two ranges commit nothing more, and writes fail with the disk limit error
-until the check ends a minute later. Nothing is lost. This is not fixed: it needs a smaller reserve per entry, which needs checkpoints that do not repeat the log's tail.
+until the check ends a minute later. Nothing is lost. [Checkpoints no longer repeat the log's tail](log-tail.md), which lowered that reserve.
