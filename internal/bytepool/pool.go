@@ -42,3 +42,27 @@ func Reset(buffer []byte) []byte {
 	buffers.Recycle(buffer)
 	return nil
 }
+
+// Take returns an empty buffer with room for size bytes.
+func Take(size int) []byte {
+	// Rounding a larger size up would take too much from the memory budgets.
+	if size > maxOwnedBytes {
+		return make([]byte, 0, size)
+	}
+	return buffers.Take(size)
+}
+
+// Clone is bytes.Clone for a copy that may be passed to Recycle.
+func Clone(data []byte) []byte {
+	if len(data) == 0 || len(data) > maxOwnedBytes {
+		return slices.Clone(data)
+	}
+	return append(buffers.Take(len(data)), data...)
+}
+
+// Recycle takes a result of Take or Clone to whose memory nothing else refers. Calling it is optional.
+func Recycle(buffer []byte) {
+	if cap(buffer) <= maxOwnedBytes {
+		buffers.Recycle(buffer)
+	}
+}

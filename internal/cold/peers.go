@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/blockcache"
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -24,7 +25,7 @@ var (
 	// announceBlocks tells a follower which blocks the sender has hit. It returns when the follower has copied them.
 	announceBlocks = kv.Method[announcement, kv.Empty]{Name: "cold.announce_blocks"}
 	// copyCached returns a value per key, which is empty if the node has not cached it. It never reads the bucket.
-	copyCached = kv.Method[copyRequest, [][]byte]{Name: "cold.copy_cached", IsReadOnly: true}
+	copyCached = kv.Method[copyRequest, copiedValues]{Name: "cold.copy_cached", IsReadOnly: true}
 )
 
 // cachedExtent is a block or a table's metadata.
@@ -54,6 +55,15 @@ type copyRequest struct {
 	Keys       []blockcache.Key `cbor:"2,keyasint"`
 }
 
+type copiedValues [][]byte
+
+// RecycleMemory implements nodeapi.RecyclableResponse.
+func (v copiedValues) RecycleMemory() {
+	for _, value := range v {
+		bytepool.Recycle(value)
+	}
+}
+
 // peerCaller calls the warming methods of other nodes.
 type peerCaller interface {
 	sendAnnouncement(nodeID keyspace.NodeID, request announcement, deadline time.Time) error
@@ -78,14 +88,16 @@ func (r *Reader) selectCache(isMetadata bool) *blockcache.Cache {
 	return r.blockCache
 }
 
-func (r *Reader) handleCopy(request copyRequest) ([][]byte, error) {
+func (r *Reader) handleCopy(request copyRequest) (copiedValues, error) {
+	buffer := blockBuffers.Get().(*[]byte)
+	defer blockBuffers.Put(buffer)
 	values, size := make([][]byte, len(request.Keys)), 0
 	for i, key := range request.Keys {
-		value, _ := r.selectCache(request.IsMetadata).Get(key)
+		value, _ := r.selectCache(request.IsMetadata).GetInto(key, buffer)
 		if size += len(value); size > maxCopySize {
 			break
 		}
-		values[i] = value
+		values[i] = bytepool.Clone(value)
 	}
 	return values, nil
 }

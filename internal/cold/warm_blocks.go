@@ -1,7 +1,6 @@
 package cold
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
@@ -72,7 +71,7 @@ func (r *Reader) handleAnnouncement(request announcement) (kv.Empty, error) {
 // and is not retained. The metadata is kept, for the other replicas to copy. So are the blocks that take over recently hit keys
 // from replaced, a compaction's inputs; they are announced in the next round.
 func (r *Reader) AdoptTable(t manifest.Table, data []byte, replaced []manifest.Run) {
-	metadata, err := table.ReadMetadata(t.Info, bytes.NewReader(data))
+	metadata, err := table.ParseMetadata(t.Info, data[t.Info.GetMetadataOffset():t.Info.Size])
 	if err != nil {
 		r.reportCacheError(err)
 		return

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/table"
@@ -160,4 +161,25 @@ func BenchmarkGet(b *testing.B) {
 			b.Fatalf("Get returned %d, %v", presence, err)
 		}
 	}
+}
+
+// BenchmarkGetMiss misses the 25 small tables of one of many ranges, none of which is in the CPU's cache.
+func BenchmarkGetMiss(b *testing.B) {
+	store, workload := openDiskStore(b, Options{}), newMeterWorkload()
+	memtables, versions := workload.createMemtables(25, 40), make([]*Version, denseRangeCount/3)
+	for i := range versions {
+		versions[i] = flushMemtables(b, store, memtables)
+		_, _, _ = versions[i].Get(workload.drawKey())
+	}
+	key, otherData := []byte("m/0123/00009999/state"), make([]byte, 256<<20)
+	var elapsed time.Duration
+	for b.Loop() {
+		clear(otherData[workload.drawIndex(1<<10)<<18:][:1<<18])
+		version, start := versions[workload.drawIndex(len(versions))], time.Now()
+		if _, presence, err := version.Get(key); presence != table.Absent || err != nil {
+			b.Fatalf("Get returned %d, %v", presence, err)
+		}
+		elapsed += time.Since(start)
+	}
+	b.ReportMetric(float64(elapsed.Nanoseconds())/float64(b.N), "ns/op")
 }

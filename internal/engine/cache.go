@@ -101,7 +101,7 @@ type pageKey struct {
 }
 
 func (t *hotTable) getPageKey(page table.Block) pageKey {
-	return pageKey{t.file.id, t.offset + page.Offset}
+	return pageKey{t.fileID, t.offset + page.Offset}
 }
 
 func (t *hotTable) getMetadata() *table.Metadata { return &table.Metadata{Info: t.info, Pages: t} }
@@ -110,7 +110,11 @@ var pageBuffers bytepool.Sized[byte]
 
 // AcquirePage implements table.PageSource.
 func (t *hotTable) AcquirePage(page table.Block) (pagecache.Page, error) {
-	if cached, isFound := t.store.pages.Acquire(t.getPageKey(page)); isFound {
+	hint := &t.rootHint
+	if page != t.info.GetRoot() {
+		hint = new(pagecache.Hint)
+	}
+	if cached, isFound := t.store.pages.AcquireHinted(t.getPageKey(page), hint, int(page.Length)); isFound {
 		return cached, nil
 	}
 	if err := t.info.Validate(); err != nil {

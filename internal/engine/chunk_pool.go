@@ -20,8 +20,9 @@ var chunkPools = [...]struct {
 }{{size: maxChunkSize, minDataBytes: 256 << 10}, {size: 4 << 10, minDataBytes: 12 << 10}, {size: 1 << 10, minDataBytes: 3 << 10}}
 
 var (
-	indexPool    bytepool.Sized[uint64]
-	locationPool bytepool.Sized[location]
+	indexPool     bytepool.Sized[uint64]
+	locationPool  bytepool.Sized[location]
+	chunkListPool bytepool.Sized[[]byte]
 )
 
 // takePooledChunk returns an empty chunk for a memtable of dataBytes, or nil if a pooled one would waste too much.
@@ -53,7 +54,13 @@ func (m *Memtable) Release() {
 			recycleChunk(chunk)
 		}
 		recycleChunk(m.openChunk)
+		chunkListPool.ClearAndRecycle(m.closedChunks)
 		indexPool.Recycle(m.slots)
+		if runs := m.sortedRuns.Load(); runs != nil {
+			for _, run := range *runs {
+				locationPool.Recycle(run.locations)
+			}
+		}
 	case count < -1:
 		panic("Release of a released Memtable")
 	}

@@ -186,7 +186,7 @@ func (m *Memtable) appendRecord(key, value []byte, valueLength uint32) {
 func (m *Memtable) startChunk(recordSize int) {
 	if len(m.openChunk) > 0 {
 		if m.closedChunks == nil && m.expectedBytes > 0 {
-			m.closedChunks = make([][]byte, 0, 1+m.expectedBytes*3/2/int64(max(cap(m.openChunk), 1<<10)))
+			m.closedChunks = chunkListPool.Take(1 + int(m.expectedBytes)*5/4/max(cap(m.openChunk), 1<<10))
 		}
 		m.closedChunks = append(m.closedChunks, m.openChunk)
 	}

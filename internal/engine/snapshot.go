@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"sort"
 
 	"github.com/curlew-grid/tierkv/internal/deletion"
@@ -44,7 +43,9 @@ func (m *Memtable) Snapshot() MemtableSnapshot {
 func (s MemtableSnapshot) NewIterator(span keyspace.Span, direction table.Direction) table.Iterator {
 	return table.Concatenate(direction, min(s.arena.recordCount, 1), func(int) (table.Iterator, error) {
 		var newestFirst []table.Iterator
-		for _, run := range slices.Backward(s.listRuns(span, func() {})) {
+		runs := s.listRuns(span, func() {})
+		for i := range runs {
+			run := runs[len(runs)-1-i]
 			locations := run.locations[s.searchRun(run, span.Start):]
 			if span.End != "" {
 				locations = locations[:s.searchRun(sortedRun{locations: locations}, span.End)]
@@ -66,7 +67,7 @@ func (s MemtableSnapshot) NewIterator(span keyspace.Span, direction table.Direct
 // SortInSteps does the sorting of later iterators in advance, and calls yield between steps of about a millisecond at most.
 func (s MemtableSnapshot) SortInSteps(yield func()) {
 	if s.arena.recordCount >= minSortedRunLength {
-		s.listRuns(keyspace.Span{}, yield)
+		new(s).listRuns(keyspace.Span{}, yield) // The copy keeps s on the stack for a small memtable.
 	}
 }
 
@@ -90,7 +91,7 @@ func (s *MemtableSnapshot) listRuns(span keyspace.Span, yield func()) []sortedRu
 	runs = append(runs, sortRecords(&s.arena, start, span, yield))
 	if isShared {
 		runs[len(runs)-1].isShared = true
-		s.memtable.sortedRuns.CompareAndSwap(shared, &runs)
+		s.memtable.sortedRuns.CompareAndSwap(shared, new(runs))
 	}
 	return runs
 }

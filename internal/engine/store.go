@@ -95,6 +95,9 @@ type hotTable struct {
 	offset    int64
 	info      table.Info
 	holdCount int // guarded by Store.mutex
+	// fileID saves a lookup the CPU cache miss of file.
+	fileID   FileID
+	rootHint pagecache.Hint
 }
 
 // OpenStore returns a Version for each list, and frees everything in the directory that no list refers to.
@@ -229,7 +232,7 @@ func (s *Store) registerTable(file *hotFile, offset int64, info table.Info, hold
 		file.unusedTables = make([]hotTable, min(len(file.tables)+1, maxTablesPerAllocation))
 	}
 	added := &file.unusedTables[0]
-	*added = hotTable{store: s, file: file, offset: offset, info: info, holdCount: holdCount}
+	*added = hotTable{store: s, file: file, offset: offset, info: info, holdCount: holdCount, fileID: file.id}
 	file.unusedTables = file.unusedTables[1:]
 	file.tables = append(file.tables, added)
 	s.liveBytes.Add(info.Size)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/pagecache"
 	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
@@ -100,9 +101,14 @@ func (v *Version) GetAdmitted(key []byte, admission table.Admission) ([]byte, ta
 // prefetchTables lets the CPU cache misses of all tables overlap.
 func (v *Version) prefetchTables() {
 	for i, candidate := range v.tables {
-		prefetch.LoadValue(&v.references[i].Span)
+		prefetch.LoadValue(&v.references[i])
 		prefetch.LoadValue(candidate)
 	}
+	// This is the whole root of a small table, and the header of any other.
+	const maxPrefetchSize = 768
+	v.store.pages.Prefetch(len(v.tables), func(i int) (*pagecache.Hint, int) {
+		return &v.tables[i].rootHint, int(min(v.tables[i].info.RootSize, maxPrefetchSize))
+	})
 }
 
 // NewIterator iterates over the newest entry of each key in span. The caller holds v until it is done with the iterator.

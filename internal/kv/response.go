@@ -65,6 +65,8 @@ type Response struct {
 	Status Status
 	// IsCold is set if a get searched cold data. It is for the serving node's metrics, and is not sent.
 	IsCold bool
+	// IsRecyclable lets the submitter pass Value to bytepool.Recycle. It is not sent.
+	IsRecyclable bool
 	// Value is a get's value, a method's encoded response, or a scan's page: each entry's key and value, by codec.AppendBytes.
 	// It may alias engine memory and must not be modified.
 	Value []byte

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -93,10 +94,11 @@ func (m *Manager) writeMemtables(jobs []*checkpointJob, yielder sched.Yielder) (
 func (m *Manager) addMemtables(writer *engine.FileWriter, jobs []*checkpointJob, yielder sched.Yielder) error {
 	writer.SetYielder(yielder)
 	createdAt := m.Scheduler.Now().UnixNano()
+	var references []engine.Reference
 	for _, job := range jobs {
 		// Prefixes serve only scans, which a follower answers only after a change of leader.
 		writer.SetOmitsPrefixes(job.isFollower)
-		var references []engine.Reference
+		references = references[:0]
 		for _, memtable := range job.view.Memtables {
 			memtable.SortInSteps(yielder.YieldIfDue)
 			span := job.view.State.Descriptor.Span
@@ -110,8 +112,8 @@ func (m *Manager) addMemtables(writer *engine.FileWriter, jobs []*checkpointJob,
 				m.metrics.flushBytes.Add(float64(reference.Bytes))
 			}
 		}
-		if references != nil {
-			job.setReferences(append(references, job.view.Hot.GetReferences()...))
+		if len(references) > 0 {
+			job.setReferences(job.slot.references.PrependReferences(references, job.view.Hot.GetReferences()))
 		}
 	}
 	return writer.Finish()
@@ -173,6 +175,7 @@ func (m *Manager) flushLeased(slots []*slot, yielder sched.Yielder) error {
 	defer closeFile()
 	m.commitCheckpoints(jobs)
 	for _, job := range jobs {
+		bytepool.Recycle(job.checkpoint.Deduplication)
 		job.preparedHot = m.newHotTier(job.hot)
 		defer func() { releaseVersions(job.preparedHot.Version) }()
 	}

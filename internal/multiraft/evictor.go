@@ -205,6 +205,9 @@ type tierUsage struct {
 	runCount                                   int64
 	// evictableSince is the creation time of the table that would be evicted first, or math.MaxInt64 if none is evictable.
 	evictableSince int64
+	// state and hot are what the evictable tables were computed from.
+	state *rangestate.State
+	hot   *engine.Version
 }
 
 func (u *tierUsage) hasExpired(window retentionWindow) bool {
@@ -213,18 +216,21 @@ func (u *tierUsage) hasExpired(window retentionWindow) bool {
 
 func (s *slot) refreshUsage() {
 	s.setScanFlag(scanUsage, false)
-	s.usage = tierUsage{evictableSince: math.MaxInt64}
-	state := s.replica.GetState()
+	state, hot := s.replica.GetState(), s.replica.GetHot().Version
 	if state == nil {
+		s.usage = tierUsage{evictableSince: math.MaxInt64}
 		return
 	}
-	usage, references := s.replica.GetUsage(), s.replica.GetHot().Version.GetReferences()
-	s.usage.backlogBytes, s.usage.runCount = usage.OpenBytes+usage.SealedBytes, int64(len(state.Manifest.Runs))
-	if s.replica.IsLeader() {
-		s.usage.pendingBytes = usage.SealedBytes
+	if s.usage.state != state || s.usage.hot != hot {
+		s.usage = tierUsage{evictableSince: math.MaxInt64, runCount: int64(len(state.Manifest.Runs)), state: state, hot: hot}
+		references := hot.GetReferences()
+		if evictable := references[len(references)-engine.CountEvictable(references, state):]; len(evictable) > 0 {
+			s.usage.evictableBytes, s.usage.evictableSince = engine.SumBytes(evictable), evictable[len(evictable)-1].CreatedAt
+		}
 	}
-	if evictable := references[len(references)-engine.CountEvictable(references, state):]; len(evictable) > 0 {
-		s.usage.evictableBytes, s.usage.evictableSince = engine.SumBytes(evictable), evictable[len(evictable)-1].CreatedAt
+	usage := s.replica.GetUsage()
+	if s.usage.backlogBytes, s.usage.pendingBytes = usage.OpenBytes+usage.SealedBytes, 0; s.replica.IsLeader() {
+		s.usage.pendingBytes = usage.SealedBytes
 	}
 }
 

@@ -57,7 +57,7 @@ func (s *slot) StartLookup(latch *replica.Latch, view replica.View) {
 		s.run(func(r *replica.Replica) { r.FinishLookup(latch, lookup) })
 		memory.Release()
 	}
-	s.startRead(view, finishLookup, func() (kv.Response, error) {
+	s.newReadTask(view).startRead(finishLookup, func() (kv.Response, error) {
 		for deadline := m.getDeadline(responsebudget.QueueTimeout); ; {
 			response, err := m.getValue(latch.GetKey(), view, readMemory{memory})
 			if !errors.Is(err, table.ErrNotAdmitted) || !memory.PrepareRepeat()(deadline) {

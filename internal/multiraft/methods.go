@@ -64,7 +64,7 @@ func RunMethod(methods *nodeapi.Registry, call *kv.Call, target nodeapi.RangeTar
 	if err != nil {
 		return kv.NewErrorResponse(err)
 	}
-	return kv.Response{Value: value}
+	return kv.Response{Value: value, IsRecyclable: true}
 }
 
 func (s *slot) describeRange(target nodeapi.RangeTarget, _ kv.Empty) (kv.Route, error) {

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/cold"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -20,33 +21,71 @@ const (
 
 var errOverloaded = errors.New(overloadMessage)
 
-func (s *slot) StartRead(call *kv.Call, view replica.View) {
-	m := s.worker.manager
-	s.worker.callBytes -= getCallBytes(call)
-	s.startRead(view, call.Complete, func() (kv.Response, error) {
-		if call.Kind == kv.KindGet {
-			return m.getValue(call.Key, view, readMemory{call.Memory})
-		}
-		return s.scanPage(&call.Request, view, readMemory{call.Memory})
-	})
+// readTask is a read on its own task, since tables are on disk or in the bucket. It is reused, with its method values.
+type readTask struct {
+	slot         *slot
+	view         replica.View
+	isOverloaded bool
+	read         func() (kv.Response, error)
+	complete     func(kv.Response)
+	// call is nil for the lookup of a conditional write.
+	call *kv.Call
+
+	run          func()
+	readCall     func() (kv.Response, error)
+	completeCall func(kv.Response)
 }
 
-// startRead runs read on a new task, since tables are on disk or in the bucket.
-func (s *slot) startRead(view replica.View, complete func(kv.Response), read func() (kv.Response, error)) {
-	m := s.worker.manager
-	isOverloaded := m.activeReadCount.Add(1) > maxActiveReadCount
-	m.Scheduler.Go(func() {
-		response, err := kv.Response{}, errOverloaded
-		if !isOverloaded {
-			response, err = read()
-		}
-		view.Release()
-		m.activeReadCount.Add(-1)
-		if err != nil {
-			response = s.classifyReadError(err, view)
-		}
-		complete(response)
-	})
+var readTasks sync.Pool
+
+func (s *slot) newReadTask(view replica.View) *readTask {
+	t, isPooled := readTasks.Get().(*readTask)
+	if !isPooled {
+		t = new(readTask)
+		t.run, t.readCall, t.completeCall = t.runRead, t.readResponse, t.sendResponse
+	}
+	t.slot, t.view = s, view
+	return t
+}
+
+func (s *slot) StartRead(call *kv.Call, view replica.View) {
+	s.worker.callBytes -= getCallBytes(call)
+	t := s.newReadTask(view)
+	t.call = call
+	t.startRead(t.completeCall, t.readCall)
+}
+
+func (t *readTask) readResponse() (kv.Response, error) {
+	if t.call.Kind == kv.KindGet {
+		return t.slot.worker.manager.getValue(t.call.Key, t.view, readMemory{t.call.Memory})
+	}
+	return t.slot.scanPage(&t.call.Request, t.view, readMemory{t.call.Memory})
+}
+
+func (t *readTask) sendResponse(response kv.Response) {
+	response.IsRecyclable = true
+	t.call.Complete(response)
+}
+
+func (t *readTask) startRead(complete func(kv.Response), read func() (kv.Response, error)) {
+	m := t.slot.worker.manager
+	t.complete, t.read, t.isOverloaded = complete, read, m.activeReadCount.Add(1) > maxActiveReadCount
+	m.Scheduler.Go(t.run)
+}
+
+func (t *readTask) runRead() {
+	response, err := kv.Response{}, errOverloaded
+	if !t.isOverloaded {
+		response, err = t.read()
+	}
+	t.view.Release()
+	t.slot.worker.manager.activeReadCount.Add(-1)
+	if err != nil {
+		response = t.slot.classifyReadError(err, t.view)
+	}
+	t.complete(response)
+	t.slot, t.view, t.read, t.complete, t.call = nil, replica.View{}, nil, nil, nil
+	readTasks.Put(t)
 }
 
 // classifyReadError never turns an error into "not found" (I5). Only damage to an object that the range still references is final.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/cold"
 	"github.com/curlew-grid/tierkv/internal/engine"
@@ -155,7 +156,7 @@ func (r *pageReader) readEntries(
 	buffer := pageBuffers.Get().(*[]byte)
 	page = (*buffer)[:0]
 	defer func() {
-		*buffer, page = page, bytes.Clone(page)
+		*buffer, page = page, bytepool.Clone(page)
 		pageBuffers.Put(buffer)
 	}()
 	var pacer *admission.Pacer

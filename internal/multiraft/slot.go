@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -40,6 +41,8 @@ type slot struct {
 	// lease is held by the task that is changing the replica's checkpoint or hot list. A task that waits for a second lease takes them in key order,
 	// or with a deadline.
 	lease *sched.Semaphore
+	// references belongs to the holder of lease.
+	references engine.ReferenceBuffer
 	// durableState and durableIndex are those of the last checkpoint.
 	durableState *rangestate.State
 	durableIndex keyspace.LogIndex

@@ -1,6 +1,10 @@
 package nodeapi
 
 import (
+	"bytes"
+	"sync"
+
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -55,6 +59,21 @@ func newHandler[Request, Response any](handle func(RangeTarget, Request) (Respon
 		if err != nil {
 			return nil, err
 		}
-		return codec.Marshal(response), nil
+		return encodeResponse(response), nil
 	}
+}
+
+// RecyclableResponse is a handler's response whose memory is reused once it is encoded.
+type RecyclableResponse interface{ RecycleMemory() }
+
+var responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func encodeResponse(response any) []byte {
+	buffer := responseBuffers.Get().(*bytes.Buffer)
+	defer responseBuffers.Put(buffer)
+	if recyclable, isRecyclable := response.(RecyclableResponse); isRecyclable {
+		defer recyclable.RecycleMemory()
+	}
+	buffer.Reset()
+	return bytepool.Clone(codec.MarshalInto(buffer, response))
 }

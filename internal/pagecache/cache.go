@@ -9,6 +9,8 @@ import (
 	"bytes"
 	"sync"
 	"sync/atomic"
+
+	"github.com/curlew-grid/tierkv/internal/prefetch"
 )
 
 // A chunk holds 1/minChunkCount of the capacity, and at most maxChunkSize. A larger value gets a chunk of its own.
@@ -37,8 +39,17 @@ type chunk[K comparable] struct {
 	pinCount  atomic.Int32
 }
 
-// slot locates a value. Chunk numbers wrap around.
+// slot locates a value. It has the low bits of the chunk's number.
 type slot struct{ chunkNumber, start, end uint32 }
+
+// Hint remembers where the value of one key was found, which saves the CPU cache misses of the index. The zero value
+// is ready. It never goes wrong, since no two chunks get the same number and a chunk's bytes do not change.
+type Hint struct {
+	// position is zero, or the chunk's number plus one, followed by the value's start in hintStartBits.
+	position atomic.Uint64
+}
+
+const hintStartBits = 18
 
 // Cache is thread-safe and never blocks. K should hold no pointers.
 type Cache[K comparable] struct {
@@ -48,7 +59,7 @@ type Cache[K comparable] struct {
 	mutex       sync.RWMutex
 	slots       map[K]slot
 	chunks      []*chunk[K] // oldest first; nil once all values of a chunk were removed
-	firstNumber uint32
+	firstNumber uint64
 }
 
 // New returns an empty cache that allocates up to capacity bytes for values.
@@ -68,12 +79,18 @@ func (c *Cache[K]) Contains(key K) bool {
 }
 
 // Acquire returns the value of key, which the caller releases.
-func (c *Cache[K]) Acquire(key K) (Page, bool) {
+func (c *Cache[K]) Acquire(key K) (Page, bool) { return c.AcquireHinted(key, &Hint{}, 0) }
+
+// AcquireHinted is Acquire with the hint of key, which it updates. The value must have the given length.
+func (c *Cache[K]) AcquireHinted(key K, hint *Hint, length int) (Page, bool) {
 	c.mutex.RLock()
-	found, isFound := c.slots[key]
+	found, isFound := c.resolveHint(hint, length)
 	if !isFound {
-		c.mutex.RUnlock()
-		return Page{}, false
+		if found, isFound = c.slots[key]; !isFound {
+			c.mutex.RUnlock()
+			return Page{}, false
+		}
+		hint.position.Store((c.firstNumber+uint64(c.getChunkIndex(found))+1)<<hintStartBits | uint64(found.start))
 	}
 	page, isNearEviction := c.pinSlot(found), c.isNearEviction(found)
 	c.mutex.RUnlock()
@@ -84,14 +101,35 @@ func (c *Cache[K]) Acquire(key K) (Page, bool) {
 	return page, true
 }
 
+func (c *Cache[K]) getChunkIndex(s slot) int { return int(s.chunkNumber - uint32(c.firstNumber)) }
+
+// resolveHint ignores a position near eviction, since the value may have been appended again.
+func (c *Cache[K]) resolveHint(hint *Hint, length int) (slot, bool) {
+	position := hint.position.Load()
+	number, start := position>>hintStartBits-1, uint32(position%(1<<hintStartBits))
+	index, found := number-c.firstNumber, slot{uint32(number), start, start + uint32(length)}
+	return found, index < uint64(len(c.chunks)) && c.chunks[index] != nil && !c.isNearEviction(found)
+}
+
+// Prefetch starts loading count values into the CPU cache. getHint returns a value's hint and how much of it to load.
+func (c *Cache[K]) Prefetch(count int, getHint func(index int) (hint *Hint, length int)) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for i := range count {
+		if found, isFound := c.resolveHint(getHint(i)); isFound {
+			prefetch.LoadAll(c.chunks[c.getChunkIndex(found)].data[found.start:found.end])
+		}
+	}
+}
+
 func (c *Cache[K]) pinSlot(s slot) Page {
-	holder := c.chunks[s.chunkNumber-c.firstNumber]
+	holder := c.chunks[c.getChunkIndex(s)]
 	holder.pinCount.Add(1)
 	return Page{Data: holder.data[s.start:s.end:s.end], pinCount: &holder.pinCount}
 }
 
 func (c *Cache[K]) isNearEviction(s slot) bool {
-	return int(s.chunkNumber-c.firstNumber) < len(c.chunks)/4 && c.allocatedBytes.Load()+c.chunkSize > c.capacity
+	return c.getChunkIndex(s) < len(c.chunks)/4 && c.allocatedBytes.Load()+c.chunkSize > c.capacity
 }
 
 // Insert returns a copy of value, which the caller releases. The copy is cached unless it exceeds the capacity.
@@ -110,7 +148,7 @@ func (c *Cache[K]) Insert(key K, value []byte) Page {
 	start := len(last.data)
 	last.data, last.keys = append(last.data, value...), append(last.keys, key)
 	last.liveCount++
-	added := slot{c.firstNumber + uint32(len(c.chunks)-1), uint32(start), uint32(len(last.data))}
+	added := slot{uint32(c.firstNumber) + uint32(len(c.chunks)-1), uint32(start), uint32(len(last.data))}
 	c.slots[key] = added
 	return c.pinSlot(added)
 }
@@ -139,7 +177,7 @@ func (c *Cache[K]) reserveSpace(length int) *chunk[K] {
 }
 
 func (c *Cache[K]) evictOldestChunk() *chunk[K] {
-	oldest, number := c.chunks[0], c.firstNumber
+	oldest, number := c.chunks[0], uint32(c.firstNumber)
 	for _, key := range oldest.keys {
 		if found, isFound := c.slots[key]; isFound && found.chunkNumber == number {
 			c.removeKey(key)
@@ -160,7 +198,7 @@ func (c *Cache[K]) Clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	clear(c.slots)
-	c.chunks = nil
+	c.chunks, c.firstNumber = nil, c.firstNumber+uint64(len(c.chunks))
 	c.allocatedBytes.Store(0)
 }
 
@@ -170,12 +208,12 @@ func (c *Cache[K]) removeKey(key K) {
 		return
 	}
 	delete(c.slots, key)
-	holder := c.chunks[found.chunkNumber-c.firstNumber]
+	holder := c.chunks[c.getChunkIndex(found)]
 	if holder.liveCount--; holder.liveCount > 0 {
 		return
 	}
 	c.allocatedBytes.Add(-int64(cap(holder.data)))
-	c.chunks[found.chunkNumber-c.firstNumber] = nil
+	c.chunks[c.getChunkIndex(found)] = nil
 	for len(c.chunks) > 0 && c.chunks[0] == nil {
 		c.chunks, c.firstNumber = c.chunks[1:], c.firstNumber+1
 	}

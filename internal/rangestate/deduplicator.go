@@ -18,6 +18,8 @@ const (
 	deduplicatorVersion = version.Deduplication
 	// chunkLength bounds the records that an insertion moves.
 	chunkLength = 64
+	// maxMovedChunkCount bounds the chunks that an expiry moves.
+	maxMovedChunkCount = 64
 )
 
 // Deduplicator remembers the outcome of every write whose stamp is at or above its horizon (I10). It is replicated state,
@@ -70,12 +72,20 @@ func (d *Deduplicator) raiseHorizon(horizon kv.Stamp) {
 	case d.newestStamp < d.horizon:
 		d.open, d.closed = nil, nil
 	case d.expiryStamp < d.horizon && len(d.closed) > 0:
-		for len(d.closed) > 0 {
-			if d.expiryStamp = d.closed[0][len(d.closed[0])-1].getStamp(); d.expiryStamp >= d.horizon {
+		count := 0
+		for ; count < len(d.closed); count++ {
+			chunk := d.closed[count]
+			if d.expiryStamp = chunk[len(chunk)-1].getStamp(); d.expiryStamp >= d.horizon {
 				break
 			}
-			chunkPool.Recycle(d.closed[0])
-			d.closed[0], d.closed = nil, d.closed[1:]
+			chunkPool.Recycle(chunk)
+		}
+		// Moving a short list keeps its memory. A long one is reallocated rarely enough.
+		if len(d.closed) <= maxMovedChunkCount {
+			d.closed = slices.Delete(d.closed, 0, count)
+		} else {
+			clear(d.closed[:count])
+			d.closed = d.closed[count:]
 		}
 	}
 }
@@ -94,11 +104,18 @@ func (d *Deduplicator) recordWrite(stamp kv.Stamp, id kv.OperationID, hasFailed 
 	if isFound {
 		return (*chunk)[index].hasFailed(), false
 	}
-	if *chunk = slices.Insert(*chunk, index, added); len(*chunk) > chunkLength {
-		older := slices.Clone((*chunk)[:chunkLength/2])
-		*chunk = slices.Delete(*chunk, 0, chunkLength/2)
-		d.closed, d.expiryStamp = slices.Insert(d.closed, chunkIndex, older), 0
+	if len(*chunk) < chunkLength {
+		*chunk = slices.Insert(*chunk, index, added)
+		return hasFailed, true
 	}
+	const halfLength = chunkLength / 2
+	older := append(chunkPool.Take(chunkLength), (*chunk)[:halfLength]...)
+	if *chunk = slices.Delete(*chunk, 0, halfLength); index < halfLength {
+		older = slices.Insert(older, index, added)
+	} else {
+		*chunk = slices.Insert(*chunk, index-halfLength, added)
+	}
+	d.closed, d.expiryStamp = slices.Insert(d.closed, chunkIndex, older), 0
 	return hasFailed, true
 }
 
@@ -135,7 +152,11 @@ func (d *Deduplicator) appendRecord(added record) {
 // listRecords yields the records at or above the horizon, in order.
 func (d *Deduplicator) listRecords() iter.Seq[record] {
 	return func(yield func(record) bool) {
-		for _, chunk := range append(slices.Clip(d.closed), d.open) {
+		for chunkIndex := range len(d.closed) + 1 {
+			chunk := d.open
+			if chunkIndex < len(d.closed) {
+				chunk = d.closed[chunkIndex]
+			}
 			for _, current := range chunk {
 				if current.getStamp() >= d.horizon && !yield(current) {
 					return
@@ -166,9 +187,12 @@ type recentIDs [newClientFlag]kv.OperationID
 
 const newClientFlag = 0x80
 
+// EstimateEncodedSize returns a size that AppendEncoded rarely exceeds.
+func (d *Deduplicator) EstimateEncodedSize() int { return 16 + 6*d.EstimateCount() }
+
 // AppendEncoded appends about five bytes a record. The caller's container supplies the checksum.
 func (d *Deduplicator) AppendEncoded(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(append(slices.Grow(buffer, 16+6*d.EstimateCount()), deduplicatorVersion), uint64(d.horizon))
+	buffer = binary.AppendUvarint(append(slices.Grow(buffer, d.EstimateEncodedSize()), deduplicatorVersion), uint64(d.horizon))
 	var recent recentIDs
 	previousStamp := d.horizon
 	for current := range d.listRecords() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -56,7 +57,8 @@ func (r *Replica) CaptureState() Capture {
 	return Capture{
 		Checkpoint: Checkpoint{
 			RangeID: r.rangeID, ReplicaID: r.id, HardState: hardState, Entries: entries,
-			State: r.state, Applied: r.applied, Deduplication: r.deduplicator.AppendEncoded(nil),
+			State: r.state, Applied: r.applied,
+			Deduplication: r.deduplicator.AppendEncoded(bytepool.Take(r.deduplicator.EstimateEncodedSize())),
 		},
 		View: r.AcquireView(),
 	}

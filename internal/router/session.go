@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/prefetch"
@@ -217,6 +218,9 @@ func (s *session) sendFrame(calls []*sessionCall, size int) error {
 			memories = append(memories, call.Memory)
 		}
 		frame.data = kv.AppendResponse(frame.data, call.Tag, &call.Response)
+		if call.Response.IsRecyclable {
+			bytepool.Recycle(call.Response.Value)
+		}
 		weight += call.weight
 		call.Call, call.session = kv.Call{}, nil
 		sessionCalls.Put(call)

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
@@ -179,7 +180,7 @@ func (d *blockDecoder) findKey(block Block, stored, key []byte) ([]byte, Presenc
 		case valueCode == 0:
 			return nil, Deleted, nil
 		default:
-			return bytes.Clone(value), Present, nil
+			return bytepool.Clone(value), Present, nil
 		}
 	}
 	return nil, Absent, wrapParseError(block, reader.GetError())

@@ -156,7 +156,6 @@ func (c *Cursor) listPageBlocks(page *indexPage, decoder *intervalDecoder) (hasM
 		return false, nil
 	}
 	intervals, hasMore, err := decoder.selectIntervals(page.boundaries, span, c.direction, c.batchLength)
-	c.blocks = slices.Grow(c.blocks, len(intervals))
 	for _, listed := range intervals {
 		c.markListed(listed.Span)
 		bounds := listed.Span.Intersect(span)
