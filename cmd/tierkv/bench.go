@@ -90,11 +90,17 @@ func addLayoutFlags(command *cobra.Command) func() (bench.LayoutOptions, error) 
 	command.Flags().StringArrayVar(&layoutOptions.NodeArguments, "node-flag", nil, "`--flag=value` to add to each node's command; may be repeated")
 	command.Flags().BoolVar(&layoutOptions.HasTLS, "tls", false, "use TLS and authentication on all connections of the nodes and the load generator")
 	command.Flags().BoolVar(&layoutOptions.IsUnpinned, "unpinned", false, "let all processes share all CPUs, on a machine with fewer than 20")
+	command.Flags().StringVar(&layoutOptions.Program, "node-program", "",
+		"tierkv `binary` that runs the nodes, to compare builds (default: this one)")
+	command.Flags().IntVar(&layoutOptions.BasePort, "base-port", 0,
+		"first `port` of the cluster's 100 (default: any free block)")
 	return func() (_ bench.LayoutOptions, err error) {
 		if layoutOptions.Settings, err = settings.ParseAssignments(*assignments); err != nil {
 			return layoutOptions, newUsageError("--set: %w", err)
 		}
-		layoutOptions.Program, err = os.Executable()
+		if layoutOptions.Program == "" {
+			layoutOptions.Program, err = os.Executable()
+		}
 		return layoutOptions, err
 	}
 }

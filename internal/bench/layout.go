@@ -44,6 +44,8 @@ type LayoutOptions struct {
 	Name string
 	// Program is the path of the tierkv binary.
 	Program string
+	// BasePort is as in devcluster.Options.
+	BasePort int
 	// ParentDirectory receives the cluster's temporary directory. Empty means the system's default.
 	ParentDirectory string
 	// Settings are applied after the layout's own.
@@ -101,6 +103,7 @@ func (o LayoutOptions) newClusterOptions(chosen layout) (clusterOptions devclust
 	layoutSettings := []settings.Assignment{{Name: "disk_limit", Value: chosen.diskLimit}, {Name: "block_cache_size", Value: "128MiB"}}
 	clusterOptions = devcluster.Options{
 		Program:       o.Program,
+		BasePort:      o.BasePort,
 		NodeCount:     chosen.nodeCount,
 		HasTLS:        o.HasTLS,
 		Settings:      append(layoutSettings, o.Settings...),
