@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	serverCoreCount = 12
-	// minPinnedCoreCount leaves s3sim and the load generator eight cores of their own.
-	minPinnedCoreCount   = 20
+	serverCoreCount  = 12
+	maxNodeCoreCount = 1024
+	// minOtherCoreCount is the fewest cores for s3sim and the load generator.
+	minOtherCoreCount    = 8
 	objectStoreCoreCount = 2
 )
 
@@ -31,6 +32,8 @@ type layout struct {
 	nodeCount  int
 	rangeCount int
 	diskLimit  string
+	// coreCount, unless it is zero, replaces serverCoreCount.
+	coreCount int
 }
 
 var layouts = map[string]layout{
@@ -110,24 +113,25 @@ func (o LayoutOptions) newClusterOptions(chosen layout) (clusterOptions devclust
 		NodeArguments: append([]string{"--memory-limit", "4GiB"}, o.NodeArguments...),
 	}
 	if !o.IsUnpinned {
-		err = assignCPUs(&clusterOptions)
+		err = assignCPUs(&clusterOptions, cmp.Or(chosen.coreCount, serverCoreCount))
 	}
 	return clusterOptions, err
 }
 
 // assignCPUs divides the CPUs that this process may use, and moves this process onto its own share.
-func assignCPUs(clusterOptions *devcluster.Options) error {
+func assignCPUs(clusterOptions *devcluster.Options, coreCount int) error {
 	cpus, err := listAllowedCPUs()
 	if err != nil {
 		return err
 	}
-	if len(cpus) < minPinnedCoreCount {
-		return fmt.Errorf("%w: a pinned layout needs %d CPUs and this process has %d; use --unpinned", ErrInvalidOptions, minPinnedCoreCount, len(cpus))
+	if len(cpus) < coreCount+minOtherCoreCount {
+		return fmt.Errorf("%w: a pinned layout needs %d CPUs and this process has %d; use --unpinned",
+			ErrInvalidOptions, coreCount+minOtherCoreCount, len(cpus))
 	}
-	for nodeCPUs := range slices.Chunk(cpus[:serverCoreCount], serverCoreCount/clusterOptions.NodeCount) {
+	for nodeCPUs := range slices.Chunk(cpus[:coreCount], coreCount/clusterOptions.NodeCount) {
 		clusterOptions.NodeCPUs = append(clusterOptions.NodeCPUs, formatCPUList(nodeCPUs))
 	}
-	otherCPUs := cpus[serverCoreCount:]
+	otherCPUs := cpus[coreCount:]
 	clusterOptions.ObjectStoreCPUs = formatCPUList(otherCPUs[:objectStoreCoreCount])
 	return pinCurrentProcess(otherCPUs[objectStoreCoreCount:])
 }

@@ -76,6 +76,8 @@ type scheduledRun struct {
 	*load
 	schedule  Schedule
 	recording *Recording
+	// runObserver runs beside the load of the leading share, until the schedule ends.
+	runObserver func(context.Context)
 }
 
 func newScheduledRun(j *job, options ShareOptions) *scheduledRun {
@@ -89,12 +91,14 @@ func newScheduledRun(j *job, options ShareOptions) *scheduledRun {
 		w.addPhase(options.Schedule.getStart(index + 1))
 	}
 	l.window.Store(w)
-	return &scheduledRun{load: l, schedule: options.Schedule, recording: &Recording{
+	run := &scheduledRun{load: l, schedule: options.Schedule, recording: &Recording{
 		Version: recordingVersion,
 		Run:     RunDescription{j.options.getDataSet(), options.Seed, options.StartTime.UnixMilli(), options.Schedule},
 		Share:   options.Share,
 		Phases:  make([]phaseRecording, len(options.Schedule)),
 	}}
+	run.runObserver = run.observeCluster
+	return run
 }
 
 // recordLoad applies the load, reads back, and returns the complete recording.
@@ -121,7 +125,7 @@ func (r *scheduledRun) applyLoad(ctx context.Context) {
 	var observers sync.WaitGroup
 	if r.checker.share.isLeading() {
 		observers.Go(func() { r.deletePreloadMarker(ctx) })
-		observers.Go(func() { r.observeCluster(ctx) })
+		observers.Go(func() { r.runObserver(ctx) })
 	}
 	for index := range r.schedule {
 		r.recording.Phases[index].GeneratorCores = r.followPhase(ctx, index)
