@@ -39,4 +39,24 @@ They were compared by reasoning, and only the chosen ones were built.
 - To fence a cluster, store a token with a new writer and a higher sequence: that cluster stops at its next renewal.
 - A token changes the system range's state, which counted as activity and would have kept three nodes out of their idle mode. It now counts only if the state's version changes.
 - Ceph rejects a quoted `If-Match`, and Amazon S3 is reported to accept both forms (github.com/block/buzz issue 3002, github.com/versity/versitygw pull request 1715).
-  The client sends no quotes. Neither server was tested.
+  The client sends no quotes. SeaweedFS 4.18 passes the contract tests with that; Ceph and Amazon S3 were not tested.
+
+## Measurements
+
+Idle CPU of three local nodes with 12,000 ranges, in percent of a core, from 90 s after the splits. Both clusters ran at once on a busy 32-core machine, and each row is 30 s.
+
+| With renewals | With the renewal task removed |
+|---|---|
+| 4.5, 3.7, 3.7 | 4.5, 4.0, 3.9 |
+| 4.0, 3.5, 3.5 | 3.9, 3.2, 3.3 |
+| 5.4, 3.7, 3.7 | 4.7, 3.5, 3.7 |
+
+`status` reported an outage of that idle cluster's bucket after 4.1 s, in one run.
+
+| Planted bug | Seeds until the simulator found it |
+|---|---|
+| Start a copy beside its original | 15 |
+| Use the original's addresses in a copy | 9. It had survived 42 while the originals were rarely all stopped for the copy's whole probe. |
+| Take ownership without a delay | 51 |
+| Delete without the token | 12 |
+| Record the boot of a copy | 12 |

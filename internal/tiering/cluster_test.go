@@ -159,10 +159,25 @@ func TestConcurrentCompactionsOfOneRangeAllFinish(t *testing.T) {
 }
 
 // After the merge one hot table spans both sides, but only the right side's part is pending. Uploading all of it would put an old value on top.
+// pausedUploadStore calls waitForResume before it stores a data object.
+type pausedUploadStore struct {
+	objstore.Store
+	waitForResume *func()
+}
+
+func (s pausedUploadStore) PutIfVersion(name string, data []byte, expected objstore.Version, deadline time.Time) error {
+	if strings.Contains(name, "/data/") {
+		(*s.waitForResume)()
+	}
+	return s.Store.PutIfVersion(name, data, expected, deadline)
+}
+
 // The call for each former range is retried on the merged one.
 func TestCompactionRewritesMergedRangesOnce(t *testing.T) {
 	const rangeCount, keysPerRange = 12, 50
-	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+	waitForResume := func() {}
+	wrapStore := func(store objstore.Store) objstore.Store { return pausedUploadStore{store, &waitForResume} }
+	nodetest.Run(t, nodetest.Options{WrapStore: wrapStore}, func(c *nodetest.Cluster) {
 		keys := listKeys(0, rangeCount*keysPerRange)
 		var boundaries []keyspace.Key
 		for index := keysPerRange; index < len(keys); index += keysPerRange {
@@ -172,15 +187,19 @@ func TestCompactionRewritesMergedRangesOnce(t *testing.T) {
 		c.PutKeys(keys, newValueSource(c.Random()))
 		c.EvictAll()
 		c.Bucket.SetFaults(objstore.Faults{LatencyP50: 2 * time.Second, LatencyP99: 2 * time.Second})
+		// No compaction commits before the last merge, so the count does not depend on how long the merges take.
+		isMerged := false
+		waitForResume = func() { c.WaitUntil("all ranges are merged", func() bool { return isMerged }) }
 		c.Go(func() {
 			c.Sleep(100 * time.Millisecond)
 			c.MergeAt(boundaries...)
+			isMerged = true
 		})
 		c.CompactSpan(keyspace.UserSpan)
 		editCount, runCount := c.SumMetric("tierkv_tiering_edits_total", "compaction", "committed"), len(c.GetManifest().Runs)
-		// Two compactions of other spans finish before the last merge.
-		if finalCount := len(c.ListRanges()); editCount > 3 || runCount != 1 || finalCount != 1 {
-			t.Errorf("%v compactions left %d runs in %d ranges, expected at most 3, 1 and 1", editCount, runCount, finalCount)
+		// The compaction that the first range began for its own span may commit too.
+		if finalCount := len(c.ListRanges()); editCount > 2 || runCount != 1 || finalCount != 1 {
+			t.Errorf("%v compactions left %d runs in %d ranges, expected at most 2, 1 and 1", editCount, runCount, finalCount)
 		}
 		c.Bucket.SetFaults(objstore.Faults{})
 		c.RequireContents()
