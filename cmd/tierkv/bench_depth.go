@@ -24,7 +24,7 @@ latest ten readings. Every answer is checked. The directory needs --size and 2 G
 	flags := command.Flags()
 	isJSON := flags.Bool("json", false, "print the report as one line of JSON")
 	size := flags.String("size", "1GB", "the range's cold `bytes`, which set the number of meters")
-	flags.IntVar(&options.Rate, "rate", 2000, "`gets` per second; the scans run at fixed shares of it")
+	flags.IntVar(&options.Rate, "rate", 8000, "`gets` per second; the scans run at fixed shares of it")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "length of each measurement")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data and the reads (default random)")
 	flags.StringVar(&options.ParentDirectory, "data-dir", "",

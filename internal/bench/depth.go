@@ -32,7 +32,7 @@ const (
 	latestReadingCount = 10
 	daysPerMonth       = 30
 	// Month scans run at this share of the gets' rate.
-	monthScanDivisor = 100
+	monthScanDivisor = 1000
 	warmingTimeout   = 5 * time.Minute
 
 	metricMetadataCacheBytes = "tierkv_cold_metadata_cache_bytes"
