@@ -86,7 +86,8 @@ func (c DepthCost) String() string {
 
 // String returns the report as text.
 func (r *DepthReport) String() string {
-	return fmt.Sprintf("cold data       %.2f GB, %d readings, %d runs\n", float64(r.ColdBytes)/1e9, r.ReadingCount, r.RunCount) +
+	return fmt.Sprintf("cold data       %.2f GB, %d readings, %d runs\n",
+		float64(r.ColdBytes)/1e9, r.ReadingCount, r.RunCount) +
 		fmt.Sprintf("local metadata  %.3f bytes per reading\n", r.MetadataBytesPerReading) +
 		fmt.Sprintf("get             %v\nday scan        %v\n", r.Gets, r.DayScans) +
 		fmt.Sprintf("month scan      %v\nlatest ten      %v\n", r.MonthScans, r.LatestScans) +
@@ -221,7 +222,8 @@ func (j *depthJob) measureReads(ctx context.Context, report *DepthReport) error 
 		return func(meter uint32, position float64) {
 			first := uint32(position*float64(h.readingCount/readingsPerDay-dayCount+1)) * readingsPerDay
 			end := first + dayCount*readingsPerDay
-			startKey, endKey := h.appendKey(nil, record{kindTiered, meter, first}), h.appendKey(nil, record{kindTiered, meter, end})
+			startKey := h.appendKey(nil, record{kindTiered, meter, first})
+			endKey := h.appendKey(nil, record{kindTiered, meter, end})
 			j.checkScan(ctx, client.ScanOptions{Start: startKey, End: endKey}, j.listEntries(meter, first, end))
 		}
 	}

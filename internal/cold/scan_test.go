@@ -15,7 +15,8 @@ import (
 // requirePagedScan reads all of a meter's readingCount readings from node 1, in pages of limit entries.
 func (c *testCluster) requirePagedScan(meter, readingCount, limit int, content entries) {
 	for reading := 0; reading < readingCount; {
-		span := keyspace.Span{Start: keyspace.Key(getReadingKey(meter, reading)), End: keyspace.Key(getReadingKey(meter+1, 0))}
+		span := keyspace.Span{Start: keyspace.Key(getReadingKey(meter, reading))}
+		span.End = keyspace.Key(getReadingKey(meter+1, 0))
 		iterator := c.nodes[1].NewIterator(c.state.Manifest, ScanRequest{Span: span, Limit: limit, Deadline: c.getDeadline()})
 		for end := min(reading+limit, readingCount); reading < end; reading++ {
 			if !iterator.Next() {

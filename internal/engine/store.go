@@ -135,11 +135,13 @@ func newStore(options Options) *Store {
 
 func (s *Store) registerMetrics() {
 	registerGauge := func(name, help string, getValue func() int64) {
-		promauto.With(s.options.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
+		promauto.With(s.options.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
+			func() float64 { return float64(getValue()) })
 	}
 	registerGauge("tierkv_engine_allocated_bytes", "Disk space of hot table files.", s.allocatedBytes.Load)
 	registerGauge("tierkv_engine_live_bytes", "Total size of the hot tables in use.", s.liveBytes.Load)
-	registerGauge("tierkv_engine_metadata_cache_bytes", "Memory of cached hot table indexes and filters.", s.pages.GetAllocatedBytes)
+	registerGauge("tierkv_engine_metadata_cache_bytes", "Memory of cached hot table indexes and filters.",
+		s.pages.GetAllocatedBytes)
 }
 
 func (s *Store) newHotFile(id FileID) *hotFile {

@@ -23,7 +23,9 @@ func listNumberedKeys(prefix string, first, end int) (keys []string) {
 }
 
 // requireScannedKeys returns the number of pages that the scan took.
-func requireScannedKeys(t *testing.T, c *nodetest.Cluster, options router.ScanOptions, expected []string) (pageCount int) {
+func requireScannedKeys(
+	t *testing.T, c *nodetest.Cluster, options router.ScanOptions, expected []string,
+) (pageCount int) {
 	t.Helper()
 	var keys []string
 	for entry, err := range router.Scan(options, func(request kv.Request) kv.Response {

@@ -49,7 +49,7 @@ func (m *Metadata) NewCursor(span keyspace.Span, direction Direction) *Cursor {
 	}
 }
 
-// PeekBlock returns the block at queueIndex of the queue, or nil if the queue ends before it or the index is unreadable.
+// PeekBlock returns the block at queueIndex, or nil if the queue ends before it or the index is unreadable.
 func (c *Cursor) PeekBlock(queueIndex int) *BoundedBlock {
 	for queueIndex >= len(c.blocks) {
 		if c.isListed || c.err != nil {
@@ -212,7 +212,7 @@ func (d *intervalDecoder) selectIntervals(
 	keys := keyspace.Key(d.keys[start:max(first.keyEnd, last.keyEnd)])
 	for i := range selected {
 		s := &selected[i]
-		s.Span = keyspace.Span{Start: keys[s.keyStart-start : s.keyMiddle-start], End: keys[s.keyMiddle-start : s.keyEnd-start]}
+		s.Span.Start, s.Span.End = keys[s.keyStart-start:s.keyMiddle-start], keys[s.keyMiddle-start:s.keyEnd-start]
 	}
 	return selected, len(selected) < len(d.intervals), nil
 }

@@ -161,7 +161,9 @@ func createSequentialEntries(count int) map[string]testEntry {
 // drawEntityEntries returns keys that share heads and tails, in groups of which some are series.
 func drawEntityEntries(t *rapid.T) map[string]testEntry {
 	entries := map[string]testEntry{}
-	parts := rapid.SampledFrom([]string{"h/", "h", "state", "0", "1/", "/", "\xff", strings.Repeat("\xff", 60), strings.Repeat("x", 60)})
+	parts := rapid.SampledFrom([]string{
+		"h/", "h", "state", "0", "1/", "/", "\xff", strings.Repeat("\xff", 60), strings.Repeat("x", 60),
+	})
 	tails := rapid.Map(rapid.SliceOfN(parts, 0, 4), func(parts []string) string { return strings.Join(parts, "") })
 	commonTails := rapid.SliceOfN(tails, 1, 4).Draw(t, "commonTails")
 	for head := range rapid.IntRange(2, 12).Draw(t, "headCount") {

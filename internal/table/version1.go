@@ -35,7 +35,8 @@ func parseVersion1Index(info *Info, data []byte) (version1Index, error) {
 	if found > formatVersion {
 		return version1Index{}, version.CheckFormat("the table", int(found), formatVersion)
 	}
-	index := version1Index{filter: filter{omitsPrefixes: flags&version1PrefixFilter == 0}, dataSize: info.GetMetadataOffset()}
+	index := version1Index{dataSize: info.GetMetadataOffset()}
+	index.filter.omitsPrefixes = flags&version1PrefixFilter == 0
 	index.records, index.keys, index.filter.lines = reader.ReadBytes(), reader.ReadBytes(), reader.GetRemaining()
 	filterSize := len(index.filter.lines)
 	if found != version1 || filterSize == 0 || filterSize%filterLineSize != 0 || len(index.records)%indexRecordSize != 0 {

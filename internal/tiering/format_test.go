@@ -37,10 +37,11 @@ func TestReferencesAndDirectoriesKeepWriteTimes(t *testing.T) {
 			t.Fatalf("the manifest has %d references, expected 2", count)
 		}
 		for r := range c.GetManifest().ListReferences() {
-			if times := r.WriteTimes; times.Oldest < oldest || times.Oldest > oldest+2 || times.Newest <= newest || times.Newest > newest+3 {
+			times := r.WriteTimes
+			if times.Oldest < oldest || times.Oldest > oldest+2 || times.Newest <= newest || times.Newest > newest+3 {
 				t.Errorf("span %s has write times %+v, expected about %d and %d", r.Span, times, oldest, newest)
 			}
-			if !isListed[manifest.DirectoryEntry{Offset: r.Table.Offset, Info: r.Table.Info, Span: r.Span, WriteTimes: r.WriteTimes}] {
+			if !isListed[manifest.DirectoryEntry{Offset: r.Table.Offset, Info: r.Table.Info, Span: r.Span, WriteTimes: times}] {
 				t.Errorf("no directory lists %+v", r)
 			}
 		}

@@ -190,7 +190,9 @@ func (p *packer) appendDirectory() int64 {
 	entries := make([]manifest.DirectoryEntry, len(p.unstored))
 	for i, position := range p.unstored {
 		r := &(*position.run)[position.index]
-		entries[i] = manifest.DirectoryEntry{Offset: r.Table.Offset, Info: r.Table.Info, Span: r.Span, WriteTimes: r.WriteTimes}
+		entries[i] = manifest.DirectoryEntry{
+			Offset: r.Table.Offset, Info: r.Table.Info, Span: r.Span, WriteTimes: r.WriteTimes,
+		}
 	}
 	directory := manifest.EncodeDirectory(entries)
 	p.buffer.Write(directory)
