@@ -17,7 +17,7 @@ import (
 func newBenchCommand() *cobra.Command {
 	return newGroupCommand("bench", "Measure a cluster with the smart-meter workload",
 		newBenchMetersCommand(), newBenchPreloadCommand(), newBenchCombineCommand(), newBenchLayoutCommand(), newBenchColdCommand(),
-		newBenchDepthCommand(), newBenchShapesCommand(), newBenchPeakCommand())
+		newBenchDepthCommand(), newBenchShapesCommand(), newBenchPeakCommand(), newBenchIsolationCommand())
 }
 
 func newBenchMetersCommand() *cobra.Command {

@@ -160,7 +160,7 @@ func (j *coldJob) measureUncachedReads(ctx context.Context) (gets, scans ReadCos
 	})
 	scans, scanErr := j.measureCost(ctx, scanRate, countOperations(scanRate, j.options.Duration), func(int) func() {
 		meter := drawMeter()
-		return func() { j.scanAndCheck(ctx, meter) }
+		return func() { j.scanAndCheck(ctx, j.store, meter) }
 	})
 	return gets, scans, errors.Join(getErr, scanErr, j.setCacheSize(ctx, state.Settings.BlockCacheSize))
 }

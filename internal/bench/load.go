@@ -194,7 +194,7 @@ func (g *generator) sendAccompanyingOperation(ctx context.Context, intendedTime 
 		g.startRead(measurementTieredGet, intendedTime, func() { g.getAndCheck(ctx, reading) })
 	case draw < mixStateGetCount+mixTieredGetCount+mixScanCount:
 		meter := g.pickTieredReading().meter
-		g.startRead(measurementScan, intendedTime, func() { g.scanAndCheck(ctx, meter) })
+		g.startRead(measurementScan, intendedTime, func() { g.scanAndCheck(ctx, g.store, meter) })
 	case draw < mixStateGetCount+mixTieredGetCount+mixScanCount+mixCorrectionCount:
 		reading := g.pickTieredReading()
 		g.sendWrite(ctx, reading, g.checker.ledger.beginWrite(g.checker.getRegisterIndex(reading)), intendedTime)

@@ -52,21 +52,22 @@ func (j *job) getAndCheck(ctx context.Context, r record) (isAnswered bool) {
 	return true
 }
 
-// scanAndCheck reads a meter's tiered day and logs an error or a wrong answer.
-func (j *job) scanAndCheck(ctx context.Context, meter uint32) {
+// scanAndCheck reads a meter's tiered day, logs an error or a wrong answer, and reports whether store answered.
+func (j *job) scanAndCheck(ctx context.Context, store Store, meter uint32) (isAnswered bool) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	start, end := j.checker.getTieredDayBounds(meter)
 	reads := j.checker.beginScan(meter)
 	entries := make([]client.Entry, 0, readingsPerDay)
-	for entry, err := range j.store.Scan(ctx, client.ScanOptions{Start: start, End: end}) {
+	for entry, err := range store.Scan(ctx, client.ScanOptions{Start: start, End: end}) {
 		if err != nil {
 			j.failedOperations.addFailure(start, err)
-			return
+			return false
 		}
 		entries = append(entries, entry)
 	}
 	if err := j.checker.checkScan(reads, entries); err != nil {
 		j.wrongAnswers.addFailure(start, err)
 	}
+	return true
 }
