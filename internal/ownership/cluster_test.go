@@ -350,3 +350,19 @@ func TestRenewalsKeepNodesIdle(t *testing.T) {
 		c.WaitUntil("the node skips scans", func() bool { return c.Nodes[0].GetHost().CountSkippableScans() > 0 })
 	})
 }
+
+func TestForeignTokenFencesRunningOwner(t *testing.T) {
+	runWithData(t, func(c *nodetest.Cluster) {
+		name, successor := getOwnerName(c), c.CopyCluster(nodetest.CopyOptions{IsIsolated: true, HasOwnBucket: true})
+		startNodes(successor, successor.Nodes...)
+		requireOwner(t, successor)
+		record, err := successor.Bucket.Get(name, 0, -1, c.GetDeadline())
+		c.RequireNoError(err)
+		for _, member := range c.Nodes {
+			member.IsStopAllowed = true
+		}
+		c.RequireNoError(c.Bucket.Put(name, record, c.GetDeadline()))
+		c.Sleep(10 * time.Second)
+		requireStopped(t, name, c.Nodes...)
+	})
+}
