@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,4 +48,6 @@ type classState struct {
 	guaranteedCores         float64
 	lastSliceEnd            time.Time
 	runSeconds, waitSeconds prometheus.Counter
+	// unpacedCount counts the calls of RunUnpaced in progress.
+	unpacedCount atomic.Int32
 }

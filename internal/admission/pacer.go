@@ -26,6 +26,13 @@ func (c *Controller) NewPacer(class Class) *Pacer {
 	return &Pacer{controller: c, class: &c.classes[class], sliceStart: c.scheduler.Now(), timeSlice: minTimeSlice}
 }
 
+// RunUnpaced lifts the limit of class while it calls wait, during which requests depend on a job of that class.
+func (c *Controller) RunUnpaced(class Class, wait func()) {
+	c.classes[class].unpacedCount.Add(1)
+	defer c.classes[class].unpacedCount.Add(-1)
+	wait()
+}
+
 // YieldIfDue lets requests go first and waits for the class's allowance, if the task has used its time slice.
 // The caller holds no mutex.
 func (p *Pacer) YieldIfDue() {
@@ -61,7 +68,9 @@ func (c *Controller) chargeClass(class *classState, runTime time.Duration) (wait
 	now := c.scheduler.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	class.lastSliceEnd = now
+	if class.lastSliceEnd = now; class.unpacedCount.Load() > 0 {
+		return 0, c.coreCount
+	}
 	activeCount := 0
 	for index := range c.classes {
 		if now.Sub(c.classes[index].lastSliceEnd).Abs() < activityTimeout {

@@ -19,7 +19,6 @@ const (
 	intervalPerRange = 250 * time.Microsecond
 	// backlogTimeConstant smooths the backlog's growth over several uploads.
 	backlogTimeConstant = 30 * time.Second
-	maxSplitCount       = 8
 	splitTimeout        = 15 * time.Second
 )
 
@@ -32,8 +31,7 @@ type monitor struct {
 	reports []RangeReport
 	load    nodeapi.NodeLoad
 	backlog placement.RateEstimator
-	// splitCount counts the running splits.
-	splitCount int
+	splits  splitQueue
 }
 
 // monitoredRange lasts for one term and one epoch of a range.
@@ -81,6 +79,7 @@ func (m *monitor) inspectReplicas() {
 	m.backlog.AddSample(now, float64(load.BacklogBytes), backlogTimeConstant)
 	reports := m.reports[:0]
 	hotSpotCount := 0
+	var dueSplits []dueSplit
 	for i := range replicas {
 		replica := &replicas[i]
 		if !isReportable(replica) {
@@ -88,7 +87,9 @@ func (m *monitor) inspectReplicas() {
 		}
 		report := newRangeReport(replica)
 		if replica.IsLeader && replica.State.System == nil {
-			m.inspectLeader(now, replica, &report.Stats, &values)
+			if split := m.inspectLeader(now, replica, &report.Stats, &values); split.findKey != nil {
+				dueSplits = append(dueSplits, split)
+			}
 		}
 		if report.Stats.HotSpot != (placement.HotSpot{}) {
 			hotSpotCount++
@@ -99,6 +100,9 @@ func (m *monitor) inspectReplicas() {
 		if !monitored.seenAt.Equal(now) {
 			delete(m.ranges, id)
 		}
+	}
+	if m.splits.replaceSplits(now, dueSplits) {
+		m.Scheduler.Go(m.runSplits)
 	}
 	m.reports, m.load = reports, load
 	m.metrics.hotSpots.Set(float64(hotSpotCount))
@@ -131,8 +135,10 @@ func (r *monitoredRange) fillStats(stats *placement.RangeStats) {
 	stats.HotSpot = r.load.GetHotSpot()
 }
 
-// inspectLeader adds the range's load to stats, and starts a split if one is due.
-func (m *monitor) inspectLeader(now time.Time, replica *nodeapi.ReplicaStatus, stats *placement.RangeStats, values *settings.Settings) {
+// inspectLeader adds the range's load to stats, and returns a split if one is due.
+func (m *monitor) inspectLeader(
+	now time.Time, replica *nodeapi.ReplicaStatus, stats *placement.RangeStats, values *settings.Settings,
+) dueSplit {
 	id := replica.State.Descriptor.ID
 	monitored := m.ranges[id]
 	if !monitored.isCurrent(replica) {
@@ -146,24 +152,27 @@ func (m *monitor) inspectLeader(now time.Time, replica *nodeapi.ReplicaStatus, s
 	if monitored.loggedHotSpot = stats.HotSpot; stats.HotSpot.Key != "" && previousHotSpot.Key == "" {
 		m.Logger.Warn("no split would divide the range's load", "range", id, "key", string(stats.HotSpot.Key), "is_moving", stats.HotSpot.IsMoving, "requests_per_second", int(stats.Load))
 	}
-	if !values.AutoSplit || monitored.isSplitting || now.Before(monitored.retryAt) || m.splitCount == maxSplitCount || stats.IsMerging || !replica.State.Descriptor.HasOnlyVoters() {
-		return
+	if !values.AutoSplit || monitored.isSplitting || now.Before(monitored.retryAt) ||
+		stats.IsMerging || !replica.State.Descriptor.HasOnlyVoters() {
+		return dueSplit{}
 	}
+	split := dueSplit{rangeID: id, monitored: monitored, load: stats.Load}
 	switch {
 	case isOverloaded:
-		m.startSplit(id, monitored, "load", func() (keyspace.Key, bool) { return loadKey, true })
+		split.reason, split.findKey = "load", func() (keyspace.Key, bool) { return loadKey, true }
 	case stats.HotBytes > values.SplitSize:
-		m.startSplit(id, monitored, "size", func() (keyspace.Key, bool) { return m.findHotMiddleKey(id, monitored.epoch) })
+		split.reason, split.findKey = "size", func() (keyspace.Key, bool) { return m.findHotMiddleKey(id, monitored.epoch) }
 	case stats.ColdBytes > values.SplitColdSize:
 		state := replica.State
-		m.startSplit(id, monitored, "cold_size", func() (keyspace.Key, bool) {
+		split.reason, split.findKey = "cold_size", func() (keyspace.Key, bool) {
 			var pieces []placement.SizedSpan
 			for reference := range state.Manifest.ListReferences() {
 				pieces = append(pieces, placement.SizedSpan{Span: reference.Span, Bytes: reference.Bytes})
 			}
 			return placement.SelectSizeSplitKey(pieces)
-		})
+		}
 	}
+	return split
 }
 
 func (m *monitor) findHotMiddleKey(id keyspace.RangeID, epoch keyspace.Epoch) (keyspace.Key, bool) {
@@ -178,27 +187,45 @@ func (m *monitor) findHotMiddleKey(id keyspace.RangeID, epoch keyspace.Epoch) (k
 	return view.Hot.FindMiddleKey(view.State.Descriptor.Span)
 }
 
-// startSplit runs a split on its own task, because findKey may read from disk. The caller holds the mutex.
-func (m *monitor) startSplit(id keyspace.RangeID, monitored *monitoredRange, reason string, findKey func() (keyspace.Key, bool)) {
-	monitored.isSplitting = true
-	m.splitCount++
-	m.Scheduler.Go(func() {
-		if key, isFound := findKey(); isFound {
-			if _, err := router.CallRange(m.Router, nodeapi.SplitRange, key, nodeapi.SplitRequest{Reason: reason}, m.Scheduler.Now().Add(splitTimeout)); err != nil {
-				m.Logger.Warn("automatic split failed", "range", id, "key", string(key), "reason", reason, "error", err)
-			} else {
-				m.Logger.Info("range split", "range", id, "key", string(key), "reason", reason)
-				m.metrics.splits.WithLabelValues(reason).Inc()
-			}
-		}
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.splitCount--
-		// A successful split changes the epoch, which discards this record and its backoff.
-		monitored.isSplitting = false
-		monitored.failureCount++
-		monitored.retryAt = m.Scheduler.Now().Add(getBackoff(monitored.failureCount))
-	})
+// runSplits returns when the queue is empty.
+func (m *monitor) runSplits() {
+	for split, isFound := m.beginSplit(); isFound; split, isFound = m.beginSplit() {
+		m.requestSplit(split)
+		m.finishSplit(split.monitored)
+	}
+}
+
+func (m *monitor) beginSplit() (split dueSplit, isFound bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if split, isFound = m.splits.takeSplit(m.Scheduler.Now()); isFound {
+		split.monitored.isSplitting = true
+	}
+	return split, isFound
+}
+
+func (m *monitor) requestSplit(split dueSplit) {
+	key, isFound := split.findKey()
+	if !isFound {
+		return
+	}
+	logger := m.Logger.With("range", split.rangeID, "key", string(key), "reason", split.reason)
+	request, deadline := nodeapi.SplitRequest{Reason: split.reason}, m.Scheduler.Now().Add(splitTimeout)
+	if _, err := router.CallRange(m.Router, nodeapi.SplitRange, key, request, deadline); err != nil {
+		logger.Warn("automatic split failed", "error", err)
+		return
+	}
+	logger.Info("range split")
+	m.metrics.splits.WithLabelValues(split.reason).Inc()
+}
+
+func (m *monitor) finishSplit(monitored *monitoredRange) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	// A successful split changes the epoch, which discards this record and its backoff.
+	monitored.isSplitting = false
+	monitored.failureCount++
+	monitored.retryAt = m.Scheduler.Now().Add(getBackoff(monitored.failureCount))
 }
 
 // visitMeasurements passes reports that are valid until visit returns.

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"fmt"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -20,7 +21,8 @@ func (s *slot) applyBoundaryChange(change *replica.BoundaryChange) {
 // tryBoundaryChange fails only if the disk is full.
 func (s *slot) tryBoundaryChange(change *replica.BoundaryChange) error {
 	m := s.worker.manager
-	s.acquireLease()
+	// Requests now wait for any paced flush that holds the lease.
+	m.Admission.RunUnpaced(admission.Flush, s.acquireLease)
 	defer s.releaseLease()
 	var job *checkpointJob
 	s.run(func(r *replica.Replica) {
@@ -66,12 +68,17 @@ func (m *Manager) applySplit(parent *checkpointJob, change *replica.BoundaryChan
 	m.spans.replaceSpans(nil, entries...)
 
 	// The child comes first, so that the parent's redirects find its route.
-	var isLeader, isConfirmed bool
-	parent.slot.run(func(r *replica.Replica) { isLeader, isConfirmed = r.IsLeader(), r.IsConfirmed() })
+	var isLeader, isInSplitTerm, isConfirmed bool
+	parent.slot.run(func(r *replica.Replica) {
+		isLeader, isInSplitTerm, isConfirmed = r.IsLeader(), r.GetTerm() == change.Position.Term, r.IsConfirmed()
+	})
 	if child != nil {
+		m.haltOnError("copy deduplication records", child.checkpoint.DecodeRecords())
 		child.slot.run(func(r *replica.Replica) {
 			r.InitializeFromSplit(&child.checkpoint, child.markDurable(), isConfirmed)
-			if isLeader {
+			if isLeader && isInSplitTerm {
+				r.InheritLeadership()
+			} else if isLeader {
 				r.Campaign()
 			}
 		})

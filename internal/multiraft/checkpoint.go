@@ -204,13 +204,13 @@ func tryAcquireLeases(slots []*slot) (leased, busy []*slot) {
 }
 
 // flushReplicas returns once everything that the replicas had applied before the call is in their checkpoints. It fails only if the disk is full.
-func (m *Manager) flushReplicas(slots ...*slot) error {
+func (m *Manager) flushReplicas(yielder sched.Yielder, slots ...*slot) error {
 	for chunk := range slices.Chunk(slots, maxFlushReplicaCount) {
 		for len(chunk) > 0 {
 			// Waiting for one lease while holding no other cannot deadlock.
 			chunk[0].acquireLease()
 			leased, busy := tryAcquireLeases(chunk[1:])
-			if err := m.flushLeased(append(leased, chunk[0]), m.Scheduler.NewYielder()); err != nil {
+			if err := m.flushLeased(append(leased, chunk[0]), yielder); err != nil {
 				return kv.NewError(kv.StatusDiskLimit, "node %d: %v", m.NodeID, err)
 			}
 			chunk = busy

@@ -180,7 +180,7 @@ func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
 	if !hasApplied {
 		return kv.Empty{}, kv.NewError(kv.StatusRetry, "node %d has not applied the uploads of %s", m.NodeID, request.Span)
 	}
-	if err := m.flushReplicas(slots...); err != nil {
+	if err := m.flushReplicas(m.Scheduler.NewYielder(), slots...); err != nil {
 		return kv.Empty{}, err
 	}
 	isEvicted := func() bool {

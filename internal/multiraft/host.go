@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -83,7 +84,7 @@ func (m *Manager) AcquireSealed(rangeIDs []keyspace.RangeID) ([]nodeapi.View, er
 				}
 			})
 		}
-		if err := m.flushReplicas(unflushed...); err != nil || len(unflushed) == 0 {
+		if err := m.flushReplicas(m.Admission.NewPacer(admission.Flush), unflushed...); err != nil || len(unflushed) == 0 {
 			return slices.DeleteFunc(views, func(view nodeapi.View) bool { return view.State == nil }), err
 		}
 	}

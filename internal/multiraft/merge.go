@@ -58,7 +58,7 @@ func (s *slot) mergeRange(target nodeapi.RangeTarget, request nodeapi.MergeReque
 
 func (s *slot) prepareMerge(request nodeapi.MergeRequest) (*rangestate.State, error) {
 	m := s.worker.manager
-	state, err := s.prepareBoundaryChange()
+	state, err := s.prepareBoundaryChange(flushAheadTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -142,7 +142,7 @@ func (s *slot) setFrozen(target nodeapi.RangeTarget, request setFrozenRequest) (
 		if target.State.FrozenBy == request.Attempt {
 			return done, nil
 		}
-		if _, err := s.prepareBoundaryChange(); err != nil {
+		if _, err := s.prepareBoundaryChange(s.worker.manager.Tuning.MergeTimeout / 2); err != nil {
 			return done, err
 		}
 		// The range would stay frozen, serving nothing, until that member has caught up or the attempt times out.
@@ -180,7 +180,7 @@ func (m *Manager) awaitFrozen(request awaitFrozenRequest) (kv.Empty, error) {
 		return hasLeft && state != nil && state.FrozenBy == attempt
 	})
 	isDurable := false
-	if isReady && m.flushReplicas(right) == nil {
+	if isReady && m.flushReplicas(m.Scheduler.NewYielder(), right) == nil {
 		m.advanceWitnessedSequence()
 		right.run(func(*replica.Replica) { isDurable = right.durableState.FrozenBy == attempt })
 	}

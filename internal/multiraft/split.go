@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -16,6 +17,10 @@ import (
 const (
 	// rangeIDBlockSize lets a node split for a while without the system range.
 	rangeIDBlockSize = 64
+	// A replica flushes ahead of a boundary change until at most maxPausedFlushBytes have arrived during the flush.
+	maxPausedFlushBytes = 128 << 10
+	maxFlushAheadCount  = 4
+	flushAheadTimeout   = 2 * time.Second
 )
 
 // flushRangeMethod checkpoints a node's replica of a range.
@@ -53,7 +58,7 @@ func (s *slot) splitRange(target nodeapi.RangeTarget, request nodeapi.SplitReque
 		}
 		return done, err
 	}
-	state, err := s.prepareBoundaryChange()
+	state, err := s.prepareBoundaryChange(flushAheadTimeout)
 	if err == nil {
 		err = s.admitRecordCopy()
 	}
@@ -71,7 +76,7 @@ func (s *slot) splitRange(target nodeapi.RangeTarget, request nodeapi.SplitReque
 
 // prepareBoundaryChange waits for a good moment to split, merge or freeze, and flushes ahead so that little is left to flush while requests wait.
 // That also outwaits a background flush that holds the lease, and keeps the replicas out of the next ones.
-func (s *slot) prepareBoundaryChange() (*rangestate.State, error) {
+func (s *slot) prepareBoundaryChange(flushTimeout time.Duration) (*rangestate.State, error) {
 	m := s.worker.manager
 	var isHeld, hasMemtable bool
 	state, err := s.waitForLeaderState(func(r *replica.Replica) bool {
@@ -90,14 +95,26 @@ func (s *slot) prepareBoundaryChange() (*rangestate.State, error) {
 		return nil, kv.NewError(kv.StatusDiskLimit, "the disk of node %d, which leads range %d, is full", m.NodeID, s.rangeID)
 	}
 	if hasMemtable {
-		nodeIDs := slices.DeleteFunc(state.Descriptor.ListNodes(), func(nodeID keyspace.NodeID) bool { return !m.IsNodeAlive(nodeID) })
-		// A failure only makes the flush at apply larger.
-		_ = sched.RunParallel(m.Scheduler, len(nodeIDs), len(nodeIDs), func(index int) error {
-			_, err := router.CallNode(m.Router, flushRangeMethod, nodeIDs[index], s.rangeID, m.getDeadline(time.Second))
-			return err
-		})
+		s.flushAhead(&state.Descriptor, m.getDeadline(flushTimeout))
 	}
 	return state, nil
+}
+
+// flushAhead flushes the range on every live member. A failure only makes the flush at apply larger.
+func (s *slot) flushAhead(descriptor *keyspace.Descriptor, deadline time.Time) {
+	m := s.worker.manager
+	nodeIDs := slices.DeleteFunc(descriptor.ListNodes(), func(nodeID keyspace.NodeID) bool { return !m.IsNodeAlive(nodeID) })
+	for range maxFlushAheadCount {
+		err := sched.RunParallel(m.Scheduler, len(nodeIDs), len(nodeIDs), func(index int) error {
+			_, err := router.CallNode(m.Router, flushRangeMethod, nodeIDs[index], s.rangeID, deadline)
+			return err
+		})
+		var remainingBytes int64
+		s.run(func(r *replica.Replica) { remainingBytes = r.GetMemtableBytes() })
+		if err != nil || remainingBytes <= maxPausedFlushBytes {
+			return
+		}
+	}
 }
 
 // hasLaggingMember reports, on a leader, whether a member on a live node is behind. It requires the worker's mutex.
@@ -109,7 +126,7 @@ func (s *slot) hasLaggingMember() bool {
 
 func (m *Manager) flushRange(rangeID keyspace.RangeID) (kv.Empty, error) {
 	if s := m.findSlot(rangeID); s != nil {
-		return kv.Empty{}, m.flushReplicas(s)
+		return kv.Empty{}, m.flushReplicas(m.Admission.NewPacer(admission.Flush), s)
 	}
 	return kv.Empty{}, nil
 }

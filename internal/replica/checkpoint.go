@@ -22,6 +22,9 @@ type Checkpoint struct {
 	Entries []consensus.Entry
 	// IsDisposable lets a replica take over the memory of Entries.
 	IsDisposable bool
+
+	// decodedRecords, if set, is Deduplication as DecodeRecords left it.
+	decodedRecords *rangestate.Deduplicator
 }
 
 // Capture is a checkpoint in progress. It becomes valid once the view's memtables are in hot tables.
@@ -105,15 +108,25 @@ func (c *Checkpoint) MergeDeduplication(right *Checkpoint) error {
 		return err
 	}
 	merged.Merge(absorbed)
-	c.Deduplication = merged.AppendEncoded(nil)
+	c.Deduplication, c.decodedRecords = merged.AppendEncoded(nil), merged
 	return nil
+}
+
+// DecodeRecords decodes Deduplication in advance, so that the worker that loads the checkpoint need not.
+func (c *Checkpoint) DecodeRecords() (err error) {
+	if c.decodedRecords == nil {
+		c.decodedRecords, err = decodeDeduplicator(c.Deduplication)
+	}
+	return err
 }
 
 // FinishBoundaryChange resumes apply from the durable checkpoint of a BoundaryChange. It takes over the caller's hold on hot.
 func (r *Replica) FinishBoundaryChange(checkpoint *Checkpoint, hot HotTier) {
 	result := r.boundaryChange.Result
 	result.State = checkpoint.State
-	r.boundaryChange = nil
+	if r.boundaryChange = nil; result.Child != nil {
+		checkpoint.decodedRecords = &r.deduplicator
+	}
 	r.loadData(checkpoint, hot)
 	entry, _ := r.group.GetNextCommitted()
 	r.unappliedBytes -= int64(len(entry.Data))
@@ -132,6 +145,15 @@ func (r *Replica) InitializeFromSplit(checkpoint *Checkpoint, hot HotTier, paren
 	current.HardState, _ = r.group.GetPersisted(0)
 	r.isConfirmed = r.isConfirmed || parentIsConfirmed
 	r.InstallCheckpoint(&current, hot)
+}
+
+// InheritLeadership follows InitializeFromSplit on the node that proposed the split and still leads the parent in that
+// term. No other replica, and no later process, meets that condition, so the child needs no election.
+func (r *Replica) InheritLeadership() {
+	if r.checkConfirmed() && r.group.LeadFirstTerm(InitialPosition) {
+		// The parent's redirects then name the child's leader.
+		r.observeStatus()
+	}
 }
 
 // IsConfirmed reports whether the replica has passed the check that follows a boot.
@@ -168,11 +190,11 @@ func (r *Replica) loadCheckpoint(checkpoint *Checkpoint, hot HotTier) {
 }
 
 func (r *Replica) loadData(checkpoint *Checkpoint, hot HotTier) {
-	deduplicator, err := decodeDeduplicator(checkpoint.Deduplication)
-	r.requireSuccess(err)
+	r.requireSuccess(checkpoint.DecodeRecords())
 	r.replaceHot(hot, len(r.memtables))
 	r.setState(checkpoint.State)
-	r.applied, r.deduplicator, r.load = checkpoint.Applied, *deduplicator, loadSampler{}
+	r.applied, r.deduplicator, r.load = checkpoint.Applied, *checkpoint.decodedRecords, loadSampler{}
+	checkpoint.decodedRecords = nil
 }
 
 func decodeDeduplicator(data []byte) (*rangestate.Deduplicator, error) {
