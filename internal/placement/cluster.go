@@ -130,6 +130,7 @@ func (p *Planner) PlanOperations(cluster *Cluster) []Operation {
 	m.shedLeaders()
 	p.planMerges(m)
 	if cluster.Settings.AutoBalance && !cluster.IsBalancingPaused {
+		p.widenCountMargins(m)
 		m.dissolveCopysets()
 		m.balanceReplicas(dimensionDisk)
 		p.markLastingOverloads(m)

@@ -1,14 +1,16 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/settings"
 )
 
-// maxMergeCount bounds the merges of one plan, because each freezes a range and flushes its replicas.
-const maxMergeCount = 32
+// maxNodeMergeCount bounds the merges in which a node takes part at once. Each freezes a range for several syncs,
+// which the others would slow.
+const maxNodeMergeCount = 2
 
 // isMergeable reports whether two ranges together are under half of every split threshold.
 // The merged range must double before it splits again, so merging and splitting do not alternate.
@@ -25,7 +27,7 @@ func (p *Planner) planMerges(m *model) {
 	if !m.Settings.AutoMerge {
 		return
 	}
-	mergeCount := 0
+	var dueIndexes []int
 	for i := 1; i < len(m.ranges); i++ {
 		left, right := &m.ranges[i-1], &m.ranges[i]
 		if right.Descriptor.IsManualBoundary || left.isSystem() || !isMergeable(&left.Stats, &right.Stats, &m.Settings) {
@@ -41,28 +43,42 @@ func (p *Planner) planMerges(m *model) {
 			since = m.Now
 		}
 		p.mergeableSince[right.Descriptor.ID] = since
-		if isMeasured && m.Now.Sub(since) >= m.Settings.MergeDelay && mergeCount < maxMergeCount && m.planMerge(left, right) {
-			mergeCount++
+		if left.TargetNodes != nil && slices.Equal(left.TargetNodes, right.TargetNodes) {
+			right.countMerge()
+		} else if isMeasured && m.Now.Sub(since) >= m.Settings.MergeDelay {
+			dueIndexes = append(dueIndexes, i)
 		}
+	}
+	for _, i := range dueIndexes {
+		m.planMerge(&m.ranges[i-1], &m.ranges[i])
 	}
 }
 
-// planMerge brings the range with less local data to the other's nodes, and reports whether the merge can start.
-func (m *model) planMerge(left, right *rangeModel) bool {
+func (r *rangeModel) countMerge() {
+	for _, n := range r.copyset.members {
+		n.mergeCount++
+	}
+}
+
+// planMerge brings the range with less local data to the other's nodes, if the merge can start.
+func (m *model) planMerge(left, right *rangeModel) {
 	if !left.isHealthy() || !right.isHealthy() {
-		return false
+		return
 	}
 	moved, target := right, left.copyset.members
 	if left.Stats.HotBytes < right.Stats.HotBytes {
 		moved, target = left, right.copyset.members
 	}
+	if slices.ContainsFunc(target, func(n *nodeModel) bool { return n.mergeCount >= maxNodeMergeCount }) {
+		return
+	}
 	if left.copyset != right.copyset {
 		if !m.canSendCopy(moved.leader) || !m.canReceiveCopies(target.subtractSet(moved.copyset.members)) || !hasRoomForMovePeers(moved.copyset.members, target) {
-			return false
+			return
 		}
 		m.relocateRange(moved, target)
 	}
 	left.isBusy, right.isBusy = true, true
 	m.operations = append(m.operations, Operation{Kind: OperationMerge, Reason: ReasonMerge, Range: left.Descriptor, Right: right.Descriptor, Nodes: target.listIDs()})
-	return true
+	right.countMerge()
 }

@@ -56,6 +56,7 @@ type nodeModel struct {
 	isReceiver      bool
 	wasDiskImpaired bool
 	laggingCount    int
+	mergeCount      int
 	usage           [dimensionCount]float64
 	copysets        []*copyset
 	peers           nodeSet
