@@ -18,9 +18,11 @@ func newGCCommand() *cobra.Command {
 func newGCRunCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "run",
-		Short: "Delete every object that is garbage now",
-		Long: `Delete every object that no range references now, whatever gc_interval is. Uploads in progress are repeated.
-If any range cannot be reached, nothing is deleted.`,
+		Short: "Publish a recovery point, and delete every object that is garbage now",
+		Long: `Publish a recovery point, and delete every object that no range and no kept point references,
+whatever gc_interval is. Uploads in progress are repeated. The objects of a range that cannot be reached are kept.
+
+--grace 0s also drops all earlier recovery points.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command, noTimeout)
@@ -30,7 +32,11 @@ If any range cannot be reached, nothing is deleted.`,
 			return newUsageError("--grace is %s, expected 0 or more", *grace)
 		}
 		return flags.runWithRouter(command, func(current invocation) error {
-			report, err := gc.RunCollection(current.router, *grace, current.deadline)
+			runCollection := gc.PublishPoint
+			if command.Flags().Changed("grace") {
+				runCollection = gc.RunCollection
+			}
+			report, err := runCollection(current.router, *grace, current.deadline)
 			if err != nil {
 				return fmt.Errorf("gc run: %w", err)
 			}
@@ -50,6 +56,13 @@ func printGCReport(current invocation, report gc.Report) error {
 	}
 	text := fmt.Sprintf("deleted %d objects (%s); kept %d objects (%s, of which about %s is referenced)", report.DeletedObjects,
 		formatSize(report.DeletedBytes), report.KeptObjects, formatSize(report.KeptBytes), formatSize(report.ReferencedBytes))
+	text += fmt.Sprintf("; published recovery point %d", report.PointID)
+	if report.RetainedObjects > 0 {
+		text += fmt.Sprintf("; retained %d objects (%s) for recovery", report.RetainedObjects, formatSize(report.RetainedBytes))
+	}
+	if report.UnavailableSpans > 0 {
+		text += fmt.Sprintf("; %d spans did not answer, and keep their objects and previous manifests", report.UnavailableSpans)
+	}
 	if report.RepairedObjects > 0 {
 		text += fmt.Sprintf("; rebuilt %d missing objects", report.RepairedObjects)
 	}

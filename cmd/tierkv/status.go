@@ -38,6 +38,9 @@ type statusJSON struct {
 	SecondsUntilRefusal *float64    `json:"seconds_until_writes_refused"`
 	HotSpots            []rangeJSON `json:"hot_spots"`
 	Nodes               []nodeJSON  `json:"nodes"`
+	// These are null without a recovery point.
+	RecoveryPointAge *float64 `json:"recovery_point_age_seconds"`
+	LossWindow       *float64 `json:"recovery_loss_window_seconds"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -74,6 +77,9 @@ func newStatusJSON(status *admin.Status) statusJSON {
 	if remaining, nodeID := status.EstimateTimeUntilRefusal(); nodeID != 0 {
 		result.SecondsUntilRefusal = new(remaining.Seconds())
 	}
+	if age, lossWindow, hasPoint := status.MeasureRecoveryPoint(); hasPoint {
+		result.RecoveryPointAge, result.LossWindow = new(age.Seconds()), new(lossWindow.Seconds())
+	}
 	return result
 }
 
@@ -86,6 +92,7 @@ func printStatus(output io.Writer, status *admin.Status) error {
 		{"Load:", fmt.Sprintf("%.0f requests/s", status.Load)},
 		{"Data:", fmt.Sprintf("%s hot, %s cold", formatSize(status.HotBytes), formatSize(status.ColdBytes))},
 		{"Upload backlog:", formatSize(status.PendingBytes) + "; " + describeBacklog(status)},
+		{"Recovery point:", status.DescribeRecoveryPoint()},
 	}
 	problems := status.ListProblems()
 	if len(problems) > 0 {

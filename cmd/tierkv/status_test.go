@@ -15,7 +15,7 @@ func TestStatusOfLargeClusterFitsOneScreen(t *testing.T) {
 	healthy, failing := admintest.NewStatus(600, 12000), admintest.NewStatus(600, 12000)
 	admintest.AddFailures(failing, keyspace.Key("\x1b[2J\n"+strings.Repeat("k", 4000)))
 	for status, expected := range map[*admin.Status][]string{
-		healthy: {"600 of 600 up", "580 more: `tierkv node list`"},
+		healthy: {"600 of 600 up", "581 more: `tierkv node list`"},
 		failing: {"560 of 600 up", "CRITICAL", "Start nodes ", "more problems", " down "},
 	} {
 		var output strings.Builder

@@ -43,6 +43,7 @@ var methodScopes = map[string]methodScope{
 	"control.wait_system_version": scopeClusterAdmin,
 	"gc.get_manifest":             scopeClusterAdmin,
 	"gc.run_collection":           scopeClusterAdmin,
+	"gc.run_full_collection":      scopeClusterAdmin,
 	"node.confirm_disk":           scopeClusterAdmin,
 	"node.evict_span":             scopeClusterAdmin,
 	"node.get_status":             scopeClusterAdmin,

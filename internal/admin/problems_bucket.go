@@ -3,6 +3,7 @@ package admin
 import "github.com/curlew-grid/tierkv/internal/keyspace"
 
 func (s *Status) checkBucket(problems *problemList) {
+	s.checkRecoveryPoints(problems)
 	findings := s.State.BucketFindings
 	if findings.LostObjectCount > 0 {
 		problems.addProblem("objects_lost", SeverityCritical,

@@ -19,6 +19,8 @@ const maxRefusalHorizon = 365 * 24 * time.Hour
 type Status struct {
 	// State is the newest system state that any of them has.
 	State *system.State
+	// Time is when the survey ended.
+	Time time.Time
 	// Nodes lists the members in ID order, without the decommissioned ones.
 	Nodes             []NodeInfo
 	IsSystemAvailable bool
@@ -77,7 +79,7 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	status, keeperCount := &Status{State: s.state}, 0
+	status, keeperCount := &Status{State: s.state, Time: r.GetScheduler().Now()}, 0
 	for _, node := range s.state.Nodes {
 		info := NodeInfo{Node: node}
 		if description := s.descriptions[node.ID]; description != nil {

@@ -93,7 +93,7 @@ func (s service) serveReadObject(_ nodeapi.RangeTarget, request readRequest) (re
 	if request.Offset < 0 || request.Length < 1 || request.Length > chunkSize {
 		return readResponse{}, kv.NewError(kv.StatusInvalid, "offset is %d and length is %d, expected 0 or more and 1 to %d", request.Offset, request.Length, chunkSize)
 	}
-	data, err := s.Objects.Get(objstore.PriorityCollection, request.Object.GetName(s.ClusterID), request.Offset, request.Length, s.getDeadline())
+	data, err := s.Objects.Get(objstore.PriorityCollection, s.GetObjectName(request.Object), request.Offset, request.Length, s.getDeadline())
 	if objstore.IsDamage(err) {
 		return readResponse{Damage: err.Error()}, nil
 	}

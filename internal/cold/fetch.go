@@ -71,7 +71,7 @@ func (f *fetch) RecycleRead() { fetchPool.Put(f) }
 
 // newReadRequest returns a request for length bytes at offset in the table.
 func (r *Reader) newReadRequest(t *manifest.Table, offset, length int64, priority objstore.Priority) objstore.ReadRequest {
-	return objstore.ReadRequest{Priority: priority, Name: t.Object.GetName(r.services.ClusterID), Offset: t.Offset + offset, Length: length}
+	return objstore.ReadRequest{Priority: priority, Name: r.services.GetObjectName(t.Object), Offset: t.Offset + offset, Length: length}
 }
 
 func (r *Reader) shouldHedge(length int64) bool {

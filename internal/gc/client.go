@@ -16,8 +16,10 @@ import (
 var (
 	// runCollection takes the grace period, and is routed by keyspace.SystemKey.
 	runCollection = kv.Method[time.Duration, Report]{Name: "gc.run_collection"}
-	advanceEpoch  = kv.Method[rangestate.AdvanceGCEpoch, advanceResponse]{Name: "gc.advance_epoch"}
-	getManifest   = kv.Method[kv.Empty, RangeManifest]{Name: "gc.get_manifest", IsReadOnly: true}
+	// runFullCollection is runCollection without a grace period, and keeps no earlier recovery point.
+	runFullCollection = kv.Method[kv.Empty, Report]{Name: "gc.run_full_collection"}
+	advanceEpoch      = kv.Method[rangestate.AdvanceGCEpoch, advanceResponse]{Name: "gc.advance_epoch"}
+	getManifest       = kv.Method[kv.Empty, RangeManifest]{Name: "gc.get_manifest", IsReadOnly: true}
 )
 
 type advanceResponse struct {
@@ -25,6 +27,10 @@ type advanceResponse struct {
 	Nodes  []keyspace.NodeID    `cbor:"2,keyasint"`
 	Uses   []objectUse          `cbor:"3,keyasint"`
 	Purges rangestate.PurgeList `cbor:"4,keyasint,omitempty"`
+	// The rest is for the recovery point.
+	Content          []byte `cbor:"5,keyasint"`
+	IsManualBoundary bool   `cbor:"6,keyasint,omitempty"`
+	CompleteUntil    int64  `cbor:"7,keyasint"`
 }
 
 func (r advanceResponse) GetSpan() keyspace.Span { return r.Span }
@@ -57,10 +63,26 @@ type Report struct {
 	FirstLostObject string `cbor:"10,keyasint" json:"first_lost_object,omitempty"`
 	// IsVersioned means that the bucket keeps deleted objects as old versions.
 	IsVersioned bool `cbor:"11,keyasint" json:"versioned"`
+	// RetainedObjects are unreferenced, but a recovery point names them or a range that did not answer may need them.
+	RetainedObjects int   `cbor:"12,keyasint" json:"retained_objects"`
+	RetainedBytes   int64 `cbor:"13,keyasint" json:"retained_bytes"`
+	// UnavailableSpans counts the spans whose ranges did not answer. The recovery point has their previous manifests.
+	UnavailableSpans int `cbor:"14,keyasint" json:"unavailable_spans"`
+	// PointID is the recovery point that the collection published.
+	PointID keyspace.GCEpoch `cbor:"15,keyasint" json:"recovery_point"`
 }
 
-// RunCollection deletes all that is garbage now, after waiting for grace. Uploads in progress are refused and repeated. A zero deadline never passes.
+// RunCollection is PublishPoint, except that a grace of zero also drops the earlier recovery points.
 func RunCollection(r *router.Router, grace time.Duration, deadline time.Time) (Report, error) {
+	if grace == 0 {
+		return router.CallRange(r, runFullCollection, keyspace.SystemKey, kv.Empty{}, deadline)
+	}
+	return PublishPoint(r, grace, deadline)
+}
+
+// PublishPoint publishes a recovery point and deletes all that is garbage now, after waiting for grace.
+// Uploads in progress are refused and repeated. A zero deadline never passes.
+func PublishPoint(r *router.Router, grace time.Duration, deadline time.Time) (Report, error) {
 	return router.CallRange(r, runCollection, keyspace.SystemKey, grace, deadline)
 }
 

@@ -3,6 +3,7 @@
 // There are no reference counts. A cycle takes a new epoch E and raises every range's GCEpoch to E, walking the key space.
 // From that entry on, the range refuses new objects with an epoch below E-1, and it reports what it references at that entry.
 // A key can gain a reference only through such a commit (I8), so an older object that no reply names is garbage for ever.
+// The replies also form a recovery point, and a kept point counts as a reference.
 // Neither clocks nor the collector's leadership affect safety.
 package gc
 
@@ -25,6 +26,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/rangewalk"
+	"github.com/curlew-grid/tierkv/internal/recoverypoint"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -34,7 +36,9 @@ import (
 const (
 	pollInterval    = time.Second
 	walkConcurrency = 64
-	// requestTimeout bounds one call to a range, or one request to the bucket, with its retries.
+	// advanceTimeout outlasts an election. A range that takes longer is left to the next cycle.
+	advanceTimeout = 15 * time.Second
+	// requestTimeout bounds one other call, or one request to the bucket, with its retries.
 	requestTimeout      = time.Minute
 	manifestWalkTimeout = 10 * time.Minute
 	// minLiveShare is the referenced share of an object below which its references are rewritten.
@@ -45,19 +49,31 @@ const (
 	reclaimTimeout  = 5 * time.Second
 )
 
-var errPaused = errors.New("garbage collection is paused by the setting gc_paused")
+var (
+	errPaused = errors.New("garbage collection is paused by the setting gc_paused")
+	errBusy   = kv.NewError(kv.StatusRetry, "another collection cycle or system leader has begun")
+)
 
 type collector struct {
 	*nodeapi.Services
+	points         recoverypoint.Store
+	renewOwnership func(deadline time.Time) error
+	// walkPermit is held from the issue of an epoch until its point is published, since a later epoch supersedes it.
+	walkPermit *sched.Semaphore
+
 	cycles                       *prometheus.CounterVec
 	deletedObjects, deletedBytes prometheus.Counter
 }
 
 // Start registers the collection methods, and runs automatic cycles whenever this node leads the system range.
-func Start(services *nodeapi.Services) {
+// renewOwnership fails unless this history owns the cluster's objects (I14).
+func Start(services *nodeapi.Services, renewOwnership func(deadline time.Time) error) {
 	factory := promauto.With(services.Metrics)
 	c := &collector{
-		Services:       services,
+		Services: services, renewOwnership: renewOwnership, walkPermit: sched.NewSemaphore(services.Scheduler, 1),
+		points: recoverypoint.Store{
+			Objects: services.Objects, Scheduler: services.Scheduler, Priority: objstore.PriorityCollection,
+		},
 		cycles:         factory.NewCounterVec(prometheus.CounterOpts{Name: "tierkv_gc_cycles_total", Help: "Collection cycles, by outcome."}, []string{"outcome"}),
 		deletedObjects: factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_gc_deleted_objects_total", Help: "Objects deleted by the collector."}),
 		deletedBytes:   factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_gc_deleted_bytes_total", Help: "Bytes deleted by the collector."}),
@@ -68,7 +84,9 @@ func Start(services *nodeapi.Services) {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tierkv_gc_lost_objects", Help: "Referenced objects that are missing and were not rebuilt."},
 		func() float64 { return float64(c.Host.GetSystemState().BucketFindings.LostObjectCount) })
 	nodeapi.RegisterRangeMethod(c.Methods, repairObjects, c.serveRepairObjects)
+	c.registerPointMetrics()
 	nodeapi.RegisterRangeMethod(c.Methods, runCollection, c.serveRunCollection)
+	nodeapi.RegisterRangeMethod(c.Methods, runFullCollection, c.serveRunFullCollection)
 	nodeapi.RegisterRangeMethod(c.Methods, advanceEpoch, c.serveAdvanceEpoch)
 	nodeapi.RegisterRangeMethod(c.Methods, getManifest, func(target nodeapi.RangeTarget, _ kv.Empty) (RangeManifest, error) {
 		// A frozen range may already be part of another one, whose manifest is newer.
@@ -93,7 +111,8 @@ func (c *collector) getSystemState() *system.State {
 func (c *collector) runAutomaticCycles() {
 	purges := purger{Services: c.Services}
 	for lastCheck := c.Scheduler.Now(); ; {
-		c.Scheduler.Sleep(pollInterval)
+		// A fixed rate keeps the duration of a cycle from lengthening a short gc_interval.
+		c.Scheduler.Sleep(pollInterval - c.Scheduler.Now().Sub(lastCheck).Abs()%pollInterval)
 		replica, isFound := c.Host.GetReplica(keyspace.SystemRangeID)
 		if !isFound || !replica.IsLeader || replica.State.System.Restore.IsActive() {
 			continue
@@ -101,13 +120,14 @@ func (c *collector) runAutomaticCycles() {
 		var err error
 		switch state, now := replica.State.System, c.Scheduler.Now(); {
 		case !state.Settings.GCPaused:
-			lastCheck, err = now, c.runCycleIfDue(state, &purges)
+			err = c.runCycleIfDue(state, &purges)
+			lastCheck = time.Unix(0, c.getSystemState().GCEpochIssuedAt)
 		case now.Sub(lastCheck).Abs() >= state.Settings.GCInterval:
 			// Eviction continues during a pause, so missing objects are still repaired. Epoch 0 fences nothing.
 			lastCheck = now
-			_, err = c.inspectBucket(rangestate.AdvanceGCEpoch{})
+			err = c.inspectBucket(state, c.walkRanges(rangestate.AdvanceGCEpoch{}, nil))
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, errBusy) {
 			c.Logger.Warn("garbage collection cycle failed", "error", err)
 		}
 	}
@@ -122,13 +142,12 @@ func (c *collector) runCycleIfDue(state *system.State, purges *purger) error {
 	if age < 0 {
 		minInterval = 0
 	}
-	epoch, err := c.issueEpoch(minInterval)
-	if err != nil {
-		return err
-	}
-	advance := rangestate.AdvanceGCEpoch{Epoch: epoch, PurgedEpoch: purges.purgedEpoch}
-	found, err := c.runCycle(advance, func() time.Duration { return c.getSystemState().Settings.GCGrace })
-	if err != nil {
+	found, err := c.runCycle(cycleOptions{
+		epochCount: 1, minInterval: minInterval, purgedEpoch: purges.purgedEpoch,
+		getGrace: func() time.Duration { return c.getSystemState().Settings.GCGrace },
+	})
+	// Without all references, no part of an object is known to be dead.
+	if err != nil || len(found.gaps) > 0 {
 		return err
 	}
 	purged, err := purges.selectObjects(found, tiering.NewPurgeSchedule(state.Settings).ObjectAge)
@@ -136,8 +155,25 @@ func (c *collector) runCycleIfDue(state *system.State, purges *purger) error {
 	return err
 }
 
-// serveRunCollection issues two epochs, which puts every existing object below E-1, so one walk is enough.
+type cycleOptions struct {
+	epochCount  int
+	minInterval time.Duration
+	purgedEpoch keyspace.GCEpoch
+	// pointCount, if set, replaces the setting recovery_points.
+	pointCount int
+	getGrace   func() time.Duration
+}
+
 func (c *collector) serveRunCollection(target nodeapi.RangeTarget, grace time.Duration) (Report, error) {
+	return c.runRequestedCycle(target, grace, 0)
+}
+
+func (c *collector) serveRunFullCollection(target nodeapi.RangeTarget, _ kv.Empty) (Report, error) {
+	return c.runRequestedCycle(target, 0, 1)
+}
+
+// runRequestedCycle issues two epochs, which puts every existing object below E-1, so one walk is enough.
+func (c *collector) runRequestedCycle(target nodeapi.RangeTarget, grace time.Duration, pointCount int) (Report, error) {
 	if target.State.System == nil || grace < 0 {
 		return Report{}, kv.NewError(kv.StatusInvalid, "a collection needs the system key and a grace of 0 or more, not key %q and grace %s", target.Key, grace)
 	}
@@ -147,26 +183,31 @@ func (c *collector) serveRunCollection(target nodeapi.RangeTarget, grace time.Du
 	if err := target.State.System.Restore.CheckInactive(); err != nil {
 		return Report{}, err
 	}
-	var epoch keyspace.GCEpoch
-	for range 2 {
-		var err error
-		if epoch, err = c.issueEpoch(0); err != nil {
-			return Report{}, err
-		}
-	}
-	found, err := c.runCycle(rangestate.AdvanceGCEpoch{Epoch: epoch}, func() time.Duration { return grace })
-	if err != nil {
+	options := cycleOptions{epochCount: 2, pointCount: pointCount, getGrace: func() time.Duration { return grace }}
+	found, err := c.runCycle(options)
+	if errors.Is(err, errBusy) {
+		return Report{}, err
+	} else if err != nil {
 		// The status of the cause would make the caller repeat the cycle without end.
 		return Report{}, kv.NewError(kv.StatusFailed, "%v", err)
 	}
 	return found.report, nil
 }
 
-func (c *collector) issueEpoch(minInterval time.Duration) (keyspace.GCEpoch, error) {
-	issue := &system.IssueGCEpoch{IssuedAt: c.Scheduler.Now().UnixNano(), MinInterval: minInterval}
-	result, err := c.CommitCommand(keyspace.SystemRangeID, &rangestate.Command{System: &system.Command{IssueGCEpoch: issue}})
-	return result.System.GCEpoch, err
+func (c *collector) issueEpochs(options cycleOptions) (state *system.State, _ error) {
+	for range options.epochCount {
+		issue := &system.IssueGCEpoch{IssuedAt: c.Scheduler.Now().UnixNano(), MinInterval: options.minInterval}
+		command := &rangestate.Command{System: &system.Command{IssueGCEpoch: issue}}
+		result, err := c.CommitCommand(keyspace.SystemRangeID, command)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errBusy, err)
+		}
+		state = result.State.System
+	}
+	return state, nil
 }
+
+func (c *collector) getDeadline() time.Time { return c.Scheduler.Now().Add(requestTimeout) }
 
 // serveAdvanceEpoch answers from the state at the AdvanceGCEpoch entry. An earlier state could miss a commit that the fence still let through.
 func (c *collector) serveAdvanceEpoch(target nodeapi.RangeTarget, advance rangestate.AdvanceGCEpoch) (advanceResponse, error) {
@@ -177,14 +218,20 @@ func (c *collector) serveAdvanceEpoch(target nodeapi.RangeTarget, advance ranges
 	state := result.State
 	return advanceResponse{
 		Span: state.Descriptor.Span, Nodes: state.Descriptor.ListNodes(), Uses: listObjectUses(state.Manifest), Purges: state.Purges,
+		Content: recoverypoint.EncodeContent(state), IsManualBoundary: state.Descriptor.IsManualBoundary,
+		CompleteUntil: c.estimateCompleteUntil(state),
 	}, nil
 }
 
 // findings is the result of a walk and a listing.
 type findings struct {
-	report  Report
-	garbage []objstore.ObjectInfo
-	sparse  []sparseObject
+	report Report
+	// gaps holds the keys whose ranges did not answer.
+	gaps []keyspace.Span
+	// unreferenced lists the fenced objects that no answer names.
+	unreferenced []listedObject
+	garbage      []objstore.ObjectInfo
+	sparse       []sparseObject
 	// newest is the referenced object with the highest epoch, if any.
 	newest manifest.ObjectID
 	// shared lists the fenced objects that may have an unreferenced part.
@@ -193,64 +240,114 @@ type findings struct {
 	purges purgeIndex
 }
 
+type listedObject struct {
+	objstore.ObjectInfo
+	id manifest.ObjectID
+}
+
 type sparseObject struct {
 	id        manifest.ObjectID
 	liveShare float64
 }
 
-func (c *collector) runCycle(advance rangestate.AdvanceGCEpoch, getGrace func() time.Duration) (*findings, error) {
-	found, err := c.inspectBucket(advance)
+func (c *collector) runCycle(options cycleOptions) (*findings, error) {
+	found, err := c.findGarbage(options)
 	if err == nil && len(found.garbage) > 0 {
 		// The wait only spares a slow reader its retry on the current manifest.
-		for start := c.Scheduler.Now(); c.Scheduler.Now().Sub(start) < getGrace(); {
-			c.Scheduler.Sleep(min(pollInterval, getGrace()))
+		for start := c.Scheduler.Now(); c.Scheduler.Now().Sub(start) < options.getGrace(); {
+			c.Scheduler.Sleep(min(pollInterval, options.getGrace()))
 		}
 		err = c.deleteGarbage(found)
 	}
-	if err != nil {
+	if err == nil {
+		c.cycles.WithLabelValues("completed").Inc()
+	} else if !errors.Is(err, errBusy) {
 		c.cycles.WithLabelValues("failed").Inc()
+	}
+	return found, err
+}
+
+func (c *collector) findGarbage(options cycleOptions) (*findings, error) {
+	// A copy of the cluster must publish no point, and an outage of the bucket should use up no epoch.
+	if err := c.renewOwnership(c.getDeadline()); err != nil {
 		return nil, err
 	}
-	c.cycles.WithLabelValues("completed").Inc()
+	found, state, err := c.walkAndPublish(options)
+	if err == nil {
+		err = c.inspectBucket(state, found)
+	}
+	if err == nil {
+		err = c.selectGarbage(found, state.Recovery.Points)
+	}
+	if err == nil && found.report.RepairedObjects > 0 {
+		// The cycle's point names the objects that were missing.
+		_, state, err = c.walkAndPublish(cycleOptions{epochCount: 1, pointCount: options.pointCount})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("no data object was deleted: %w", err)
+	}
+	found.report.PointID = state.GCEpoch
 	return found, nil
 }
 
-// inspectBucket compares the manifests with a listing. It finds the garbage, and repairs what is missing.
-func (c *collector) inspectBucket(advance rangestate.AdvanceGCEpoch) (*findings, error) {
-	found := &findings{report: Report{Epoch: advance.Epoch}, purges: purgeIndex{}}
-	options := rangewalk.Options{Span: keyspace.UserSpan, Concurrency: walkConcurrency, CallTimeout: requestTimeout}
-	err := rangewalk.CallAll(c.Router, advanceEpoch, advance, options, func(response advanceResponse) {
-		found.uses.addRange(holder{response.Span, response.Nodes}, response.Uses)
-		found.purges.addPurges(response.Purges)
-	})
+// walkAndPublish returns the system state at the entry that added the cycle's recovery point.
+func (c *collector) walkAndPublish(options cycleOptions) (*findings, *system.State, error) {
+	if !c.walkPermit.Acquire(1, c.Scheduler.Now().Add(2*pollInterval)) {
+		return nil, nil, errBusy
+	}
+	defer c.walkPermit.Release(1)
+	state, err := c.issueEpochs(options)
 	if err != nil {
-		return nil, fmt.Errorf("nothing was deleted, because a range did not report its references: %w", err)
+		return nil, nil, err
 	}
-	found.uses.sortUses()
-	prefix := manifest.GetObjectPrefix(c.ClusterID)
-	if err := c.visitObjects(prefix, func(object objstore.ObjectInfo) { found.classifyObject(object, prefix) }); err != nil {
-		return nil, err
-	}
-	if err := c.repairMissingObjects(found); err != nil {
-		return nil, fmt.Errorf("nothing was deleted, because the repair of missing objects did not finish: %w", err)
-	}
-	found.report.IsVersioned = c.detectVersioning(found.newest)
-	return found, errors.Join(c.publishFindings(found.report), c.findOverflowGarbage(found))
+	writer := c.points.NewWriter(state)
+	found := c.walkRanges(rangestate.AdvanceGCEpoch{Epoch: state.GCEpoch, PurgedEpoch: options.purgedEpoch}, writer)
+	state, err = c.publishPoint(state, writer, found.gaps, cmp.Or(options.pointCount, state.Settings.GetRecoveryPoints()))
+	return found, state, err
 }
 
-func (c *collector) visitObjects(prefix string, visit func(objstore.ObjectInfo)) (err error) {
-	for token := ""; ; {
-		var page []objstore.ObjectInfo
-		if page, token, err = c.Objects.List(objstore.PriorityCollection, prefix, token, c.Scheduler.Now().Add(requestTimeout)); err != nil {
-			return fmt.Errorf("nothing was deleted, because listing %s failed: %w", prefix, err)
+// walkRanges collects the references of the ranges that answer, and adds their manifests to writer unless that is nil.
+func (c *collector) walkRanges(advance rangestate.AdvanceGCEpoch, writer *recoverypoint.Writer) *findings {
+	found := &findings{report: Report{Epoch: advance.Epoch}, purges: purgeIndex{}}
+	var covered []keyspace.Span
+	var lastErr error
+	options := rangewalk.Options{
+		Span: keyspace.UserSpan, Concurrency: walkConcurrency, CallTimeout: advanceTimeout,
+		OnFailure: func(err error) { lastErr = err },
+	}
+	// With OnFailure, the walk returns no error.
+	_ = rangewalk.CallAll(c.Router, advanceEpoch, advance, options, func(response advanceResponse) {
+		covered = append(covered, response.Span)
+		found.uses.addRange(holder{response.Span, response.Nodes}, response.Uses)
+		if found.purges.addPurges(response.Purges); writer != nil {
+			addToPoint(writer, advance.Epoch, response)
 		}
-		for _, object := range page {
-			visit(object)
-		}
-		if token == "" {
-			return nil
+	})
+	found.gaps = keyspace.UserSpan.ListGaps(covered)
+	if found.report.UnavailableSpans = len(found.gaps); len(found.gaps) > 0 {
+		c.Logger.Warn("keeping all objects of ranges that did not answer", "span_count", len(found.gaps), "error", lastErr)
+	}
+	found.uses.sortUses()
+	return found
+}
+
+// inspectBucket compares the references with a listing. It finds the unreferenced objects, and repairs missing ones.
+func (c *collector) inspectBucket(state *system.State, found *findings) error {
+	for _, clusterID := range state.ListObjectClusters() {
+		prefix := manifest.GetObjectPrefix(clusterID)
+		if err := c.visitObjects(prefix, func(o objstore.ObjectInfo) { found.classifyObject(o, prefix) }); err != nil {
+			return err
 		}
 	}
+	if err := c.repairMissingObjects(found); err != nil {
+		return fmt.Errorf("the repair of missing objects did not finish: %w", err)
+	}
+	found.report.IsVersioned = c.detectVersioning(found.newest)
+	return errors.Join(c.publishFindings(found.report), c.findOverflowGarbage(state, found))
+}
+
+func (c *collector) visitObjects(prefix string, visit func(objstore.ObjectInfo)) error {
+	return c.Objects.VisitObjects(objstore.PriorityCollection, prefix, c.getDeadline, visit)
 }
 
 func (f *findings) classifyObject(object objstore.ObjectInfo, prefix string) {
@@ -263,7 +360,7 @@ func (f *findings) classifyObject(object objstore.ObjectInfo, prefix string) {
 	uses := f.uses.findUses(id)
 	isFenced := f.report.Epoch > 1 && id.GCEpoch < f.report.Epoch-1
 	if isFenced && len(uses) == 0 {
-		f.garbage = append(f.garbage, object)
+		f.unreferenced = append(f.unreferenced, listedObject{object, id})
 		return
 	}
 	var bytes int64

@@ -126,26 +126,35 @@ func commitCommand(c *nodetest.Cluster, key keyspace.Key, newCommand func(keyspa
 	})
 }
 
-func TestNothingIsDeletedUnlessEveryRangeAnswers(t *testing.T) {
+func TestSilentRangeKeepsItsObjectsAndOthersAreCollected(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
-		createGarbage(c)
+		shared := createGarbage(c)
 		c.SplitAt("m")
+		// No recovery point names the objects that the right range commits here.
+		c.PutValue("newer", "z")
+		c.EvictAll()
 		before := c.ListDataObjects()
+		c.PutValue("newer", "a")
+		c.EvictAll()
+		c.CompactSpan(keyspace.Span{End: "m"})
 		// No left range drives this attempt, so the right range stays frozen.
 		var attempt rangestate.Attempt
 		commitCommand(c, "m", func(d keyspace.Descriptor) rangestate.Command {
 			attempt = rangestate.Attempt{LeftID: keyspace.FirstUserRangeID, PrepareIndex: 1 << 40, RightID: d.ID, RightEpoch: d.Epoch, RightConfigVersion: d.ConfigVersion}
 			return rangestate.Command{Freeze: &rangestate.Freeze{Attempt: attempt}}
 		})
-		if _, err := gc.RunCollection(c.Router, 0, time.Time{}); err == nil || !slices.Equal(c.ListDataObjects(), before) {
-			t.Fatalf("with a gap in the walk the error is %v and the objects are %v, expected %v", err, c.ListDataObjects(), before)
+		report := c.CollectGarbage()
+		isDeleted := func(object objstore.ObjectInfo) bool { return !hasObject(c, object.Name) }
+		if report.DeletedObjects != 1 || report.UnavailableSpans != 1 || slices.ContainsFunc(before, isDeleted) {
+			t.Fatalf("with a gap in the walk the report is %+v, expected only the left range's upload deleted", report)
 		}
 		commitCommand(c, "m", func(keyspace.Descriptor) rangestate.Command {
 			return rangestate.Command{Unfreeze: &rangestate.Unfreeze{Attempt: attempt}}
 		})
-		if report := c.CollectGarbage(); report.DeletedObjects != 1 {
+		if report := c.CollectGarbage(); report.DeletedObjects != 1 || hasObject(c, shared) {
 			t.Fatalf("the report is %+v, expected one deletion", report)
 		}
+		c.RequireIntact()
 	})
 }
 

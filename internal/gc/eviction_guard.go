@@ -69,7 +69,7 @@ func (g *evictionGuard) selectHeldEvictions(evictions []nodeapi.Eviction) []bool
 		var missing []fingerprint
 		for _, check := range checks {
 			if isHeld[index] = isHeld[index] || check.isMissing; check.isMissing && slices.Contains(started, check) {
-				missing = append(missing, getFingerprint(check.table.Object))
+				missing = append(missing, check.table.Object.GetFingerprint())
 			}
 		}
 		if key := evictions[index].State.Descriptor.Span.Start; len(missing) > 0 {
@@ -85,7 +85,7 @@ func (g *evictionGuard) runChecks(checks []*presenceCheck) {
 	isUnavailable.Store(g.Objects.GetRecentFailure() != nil)
 	_ = sched.RunParallel(g.Scheduler, len(checks), presenceConcurrency, func(index int) error {
 		if check := checks[index]; !isUnavailable.Load() {
-			name, deadline := check.table.Object.GetName(g.ClusterID), g.Scheduler.Now().Add(presenceTimeout)
+			name, deadline := g.GetObjectName(check.table.Object), g.Scheduler.Now().Add(presenceTimeout)
 			attributes, err := g.Objects.GetAttributes(objstore.PriorityWarming, name, deadline)
 			if err != nil && !errors.Is(err, objstore.ErrNotFound) {
 				isUnavailable.Store(true)

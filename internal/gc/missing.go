@@ -44,7 +44,7 @@ func (c *collector) serveRepairObjects(target nodeapi.RangeTarget, missing []fin
 	response := repairResponse{Span: state.Descriptor.Span}
 	for reference := range state.Manifest.ListReferences() {
 		object := reference.Table.Object
-		if !slices.Contains(missing, getFingerprint(object)) {
+		if !slices.Contains(missing, object.GetFingerprint()) {
 			continue
 		}
 		switch err := tiering.RepairReference(c.Services, state, *reference); {
@@ -85,7 +85,7 @@ func (c *collector) repairMissingObjects(found *findings) error {
 		c.Logger.Warn("rebuilt objects that were missing from the bucket", "object_count", len(isRepaired))
 	}
 	if len(isLost) > 0 {
-		first := slices.MinFunc(slices.Collect(maps.Keys(isLost)), manifest.ObjectID.Compare).GetName(c.ClusterID)
+		first := c.GetObjectName(slices.MinFunc(slices.Collect(maps.Keys(isLost)), manifest.ObjectID.Compare))
 		c.Logger.Error("referenced objects are missing from the bucket", "object_count", len(isLost), "first", first)
 		found.report.FirstLostObject = first
 	}
@@ -96,7 +96,7 @@ func (c *collector) repairMissingObjects(found *findings) error {
 // It repeats the previous result if that fails.
 func (c *collector) detectVersioning(newest manifest.ObjectID) bool {
 	if newest != (manifest.ObjectID{}) {
-		name, deadline := newest.GetName(c.ClusterID), c.Scheduler.Now().Add(requestTimeout)
+		name, deadline := c.GetObjectName(newest), c.getDeadline()
 		if attributes, err := c.Objects.GetAttributes(objstore.PriorityCollection, name, deadline); err == nil {
 			return attributes.IsVersioned
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/overflow"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/system"
 )
 
 // releasedFilesTimeout is short, since the objects of a node that does not answer only wait for the next cycle.
@@ -28,7 +29,13 @@ func (c *collector) serveSelectReleasedFiles(fileIDs []engine.FileID) ([]engine.
 
 // findOverflowGarbage adds the overflow objects that their node has released, and those of nodes that have left.
 // A node holds a file from before its first PUT, and is asked after the listing, so no file in progress counts as released.
-func (c *collector) findOverflowGarbage(found *findings) error {
+func (c *collector) findOverflowGarbage(cycleState *system.State, found *findings) error {
+	for _, ancestor := range cycleState.Recovery.Ancestors {
+		addGarbage := func(object objstore.ObjectInfo) { found.garbage = append(found.garbage, object) }
+		if err := c.visitObjects(overflow.GetPrefix(ancestor.ClusterID), addGarbage); err != nil {
+			return err
+		}
+	}
 	objects := map[keyspace.NodeID]map[engine.FileID]objstore.ObjectInfo{}
 	err := c.visitObjects(overflow.GetPrefix(c.ClusterID), func(object objstore.ObjectInfo) {
 		nodeID, fileID, isValid := overflow.ParseName(c.ClusterID, object.Name)

@@ -87,7 +87,7 @@ func (p *purger) clipToTables(spans []keyspace.Span, t manifest.Table) (clipped 
 		return spans, nil
 	}
 	deadline := p.Scheduler.Now().Add(requestTimeout)
-	data, err := p.Objects.Get(objstore.PriorityCollection, t.Object.GetName(p.ClusterID), offset, t.ObjectSize-offset, deadline)
+	data, err := p.Objects.Get(objstore.PriorityCollection, p.GetObjectName(t.Object), offset, t.ObjectSize-offset, deadline)
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ import (
 // newPurgeOptions has one node, so that all ranges of an upload share an object.
 func newPurgeOptions(seed uint64, settings ...string) nodetest.Options {
 	options := nodetest.Options{Seed: seed, NodeCount: 1}
-	options.Settings = append(settings, "replicas=1", "gc_interval=1s", "gc_grace=0s", "upload_age=1s")
+	options.Settings = append(settings, "replicas=1", "gc_interval=1s", "gc_grace=0s", "upload_age=1s", "recovery_points=1")
 	options.Tuning.Tiering.PollInterval = 20 * time.Millisecond
 	return options
 }

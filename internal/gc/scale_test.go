@@ -56,7 +56,10 @@ func (s syntheticStore) List(prefix, token string, deadline time.Time) ([]objsto
 	return rest[:listPageSize], rest[listPageSize].Name, nil
 }
 
-func (s syntheticStore) Delete(names []string, _ time.Time) error {
+func (s syntheticStore) Delete(names []string, deadline time.Time) error {
+	if !strings.Contains(names[0], "/data/") {
+		return s.Store.Delete(names, deadline)
+	}
 	s.deletedNames, s.deletionCount = append(s.deletedNames, names...), s.deletionCount+1
 	return nil
 }

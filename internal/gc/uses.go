@@ -2,7 +2,6 @@ package gc
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -25,7 +24,7 @@ type holder struct {
 	nodeIDs []keyspace.NodeID
 }
 
-type fingerprint uint64
+type fingerprint = manifest.Fingerprint
 
 type indexedUse struct {
 	fingerprint fingerprint
@@ -35,10 +34,6 @@ type indexedUse struct {
 	isPartlyErased, isPartial bool
 	// isStored is set once the listing has shown the object with objectSize.
 	isStored bool
-}
-
-func getFingerprint(id manifest.ObjectID) fingerprint {
-	return fingerprint(binary.BigEndian.Uint64(id.Random[:8]) ^ binary.BigEndian.Uint64(id.Random[8:]) ^ uint64(id.GCEpoch))
 }
 
 func (x *useIndex) getShard(f fingerprint) *[]indexedUse { return &x.shards[f>>(64-useShardBits)] }
@@ -59,7 +54,7 @@ func listObjectUses(m manifest.Manifest) (uses []objectUse) {
 func (x *useIndex) addRange(added holder, uses []objectUse) {
 	for _, use := range uses {
 		indexed := indexedUse{
-			fingerprint: getFingerprint(use.Object), bytes: uint32(use.Bytes), objectSize: uint32(use.ObjectSize),
+			fingerprint: use.Object.GetFingerprint(), bytes: uint32(use.Bytes), objectSize: uint32(use.ObjectSize),
 			holderIndex: uint32(len(x.holders)), isPartlyErased: use.IsPartlyErased, isPartial: use.IsPartial,
 		}
 		shard := x.getShard(indexed.fingerprint)
@@ -77,7 +72,7 @@ func (x *useIndex) sortUses() {
 
 // findUses returns the references to an object.
 func (x *useIndex) findUses(id manifest.ObjectID) []indexedUse {
-	target := getFingerprint(id)
+	target := id.GetFingerprint()
 	shard := *x.getShard(target)
 	first, _ := slices.BinarySearchFunc(shard, target, func(use indexedUse, target fingerprint) int { return cmp.Compare(use.fingerprint, target) })
 	end := first

@@ -145,7 +145,7 @@ func (n *Node) startServices(m *member) error {
 		return fmt.Errorf("open the block cache: %w", err)
 	}
 	tiering.Start(services, coldReader, tuning.Tiering)
-	gc.Start(services)
+	gc.Start(services, m.guard.RenewToken)
 	m.SetEvictionGuard(gc.NewEvictionGuard(services))
 	verify.Start(services)
 	m.guard.Start(services, m.GetPeers())

@@ -5,7 +5,6 @@ package rangewalk
 import (
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +31,8 @@ type Options struct {
 	// Deadline ends the walk, and CallTimeout each call with its retries. Zero means no limit.
 	Deadline    time.Time
 	CallTimeout time.Duration
+	// OnFailure, if set, receives the error of a call, and the walk continues at the next known boundary.
+	OnFailure func(error)
 }
 
 // CallAll calls a range method until the responses cover options.Span, and passes them to collect one at a time, in no particular order.
@@ -48,18 +49,23 @@ func CallAll[Request any, R Response](r *router.Router, method kv.Method[Request
 			boundaries = append(boundaries, route.Descriptor.Span.Start)
 		}
 	}
-	var mutex sync.Mutex
+	// The callbacks may block.
+	mutex := sched.NewMutex(scheduler)
 	return coverSpan(scheduler, span, boundaries, options.Concurrency, func(key keyspace.Key) (keyspace.Span, error) {
 		deadline := options.Deadline
 		if options.CallTimeout > 0 {
 			deadline = LimitDeadline(deadline, scheduler.Now().Add(options.CallTimeout))
 		}
 		response, err := router.CallRange(r, method, key, request, deadline)
-		if err != nil {
-			return keyspace.Span{}, fmt.Errorf("range of key %q: %w", key, err)
-		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		if err != nil {
+			if err = fmt.Errorf("range of key %q: %w", key, err); options.OnFailure == nil {
+				return keyspace.Span{}, err
+			}
+			options.OnFailure(err)
+			return span, nil
+		}
 		collect(response)
 		return response.GetSpan(), nil
 	})

@@ -1,6 +1,10 @@
 package settings
 
-import "time"
+import (
+	"fmt"
+	"strconv"
+	"time"
+)
 
 // definition is one row of the table that drives parsing, help and the
 // reference in docs/settings.md.
@@ -35,6 +39,10 @@ var definitions = []definition{
 		"Time between finding an unreferenced object and deleting it."},
 	{"gc_paused", newBoolField(func(s *Settings) *bool { return &s.GCPaused }),
 		"Stops the deletion of objects."},
+	{"recovery_points", field{
+		parse:  parseRecoveryPoints,
+		format: func(s *Settings) string { return strconv.Itoa(s.GetRecoveryPoints()) },
+	}, "Number of collection cycles, 1 to 1000, whose recovery points are kept, with all objects that they name."},
 	{"purge_age", field{
 		parse:  newDurationField(func(s *Settings) *time.Duration { return &s.PurgeAge }, time.Second).parse,
 		format: func(s *Settings) string { return s.GetPurgeAge().String() },
@@ -61,4 +69,13 @@ var definitions = []definition{
 		"Merges adjacent ranges that together are under half of every split threshold."},
 	{"merge_delay", newDurationField(func(s *Settings) *time.Duration { return &s.MergeDelay }, 100*time.Millisecond),
 		"Time that two ranges must qualify for a merge before they merge."},
+}
+
+func parseRecoveryPoints(s *Settings, text string) error {
+	count, err := strconv.Atoi(text)
+	if err != nil || count < 1 || count > maxRecoveryPoints {
+		return fmt.Errorf("expected an integer from 1 to %d", maxRecoveryPoints)
+	}
+	s.RecoveryPoints = count
+	return nil
 }

@@ -17,7 +17,12 @@ var ErrInvalid = errors.New("invalid setting")
 // MinDiskLimit is the smallest disk limit, in bytes, that an operator may set.
 const MinDiskLimit = 256 << 20
 
-const defaultPurgeAge = 180 * 24 * time.Hour
+const (
+	defaultPurgeAge       = 180 * 24 * time.Hour
+	defaultRecoveryPoints = 24
+	// maxRecoveryPoints bounds the system state, and the reads of a collection cycle.
+	maxRecoveryPoints = 1000
+)
 
 // Settings holds every cluster-wide setting. Sizes are bytes and rates are per
 // second. The definitions table documents each field.
@@ -39,6 +44,8 @@ type Settings struct {
 	MetadataCacheSize int64 `cbor:"32,keyasint,omitempty"`
 	// PurgeAge is zero in a cluster that release 1 created: use GetPurgeAge.
 	PurgeAge time.Duration `cbor:"40,keyasint,omitempty"`
+	// RecoveryPoints is zero in such a cluster too: use GetRecoveryPoints.
+	RecoveryPoints int `cbor:"80,keyasint,omitempty"`
 
 	ZoneRepairDelay time.Duration `cbor:"12,keyasint"`
 	AutoBalance     bool          `cbor:"13,keyasint"`
@@ -64,6 +71,7 @@ func GetDefaults() Settings {
 		GCInterval:      time.Hour,
 		GCGrace:         10 * time.Minute,
 		PurgeAge:        defaultPurgeAge,
+		RecoveryPoints:  defaultRecoveryPoints,
 		SnapshotRate:    64 << 20,
 		RepairDelay:     5 * time.Minute,
 		ZoneRepairDelay: 30 * time.Minute,
@@ -80,6 +88,9 @@ func GetDefaults() Settings {
 
 // GetPurgeAge returns the setting purge_age.
 func (s Settings) GetPurgeAge() time.Duration { return cmp.Or(s.PurgeAge, defaultPurgeAge) }
+
+// GetRecoveryPoints returns the setting recovery_points.
+func (s Settings) GetRecoveryPoints() int { return cmp.Or(s.RecoveryPoints, defaultRecoveryPoints) }
 
 // Assignment gives one setting a value in text form.
 type Assignment struct {

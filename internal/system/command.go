@@ -36,6 +36,8 @@ type Command struct {
 	SetBucketFindings *BucketFindings `cbor:"40,keyasint,omitempty"`
 
 	ReinstateNode *ReinstateNode `cbor:"70,keyasint,omitempty"`
+
+	Recovery *RecoveryCommand `cbor:"80,keyasint,omitempty"`
 }
 
 // JoinNode adds a node, or finds the one that has joined with Token. A member at the same address becomes NodeReplaced.
@@ -131,6 +133,8 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 		next.Ownership.IsForked, next.Version = *command.SetForked, state.Version+1
 	case command.SetBucketFindings != nil:
 		next.BucketFindings, next.Version = *command.SetBucketFindings, state.Version+1
+	case command.Recovery != nil:
+		err = next.applyRecoveryCommand(command.Recovery)
 	default:
 		err = errors.New("system command has no known variant")
 	}

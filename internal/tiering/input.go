@@ -41,7 +41,7 @@ type tableReader struct {
 }
 
 func (r tableReader) describeError(err error) error {
-	name := r.reference.Table.Object.GetName(r.ClusterID)
+	name := r.GetObjectName(r.reference.Table.Object)
 	switch {
 	case err == nil:
 		return nil
@@ -54,7 +54,7 @@ func (r tableReader) describeError(err error) error {
 // readExtent reads from offset of the table. The client reads again if verify fails, since a response can be corrupt when the object is not.
 func (r tableReader) readExtent(offset, length int64, verify func([]byte) error) ([]byte, error) {
 	data, err := r.Objects.Read(objstore.ReadRequest{
-		Priority: r.priority, Name: r.reference.Table.Object.GetName(r.ClusterID), Offset: r.reference.Table.Offset + offset, Length: length, Verify: verify,
+		Priority: r.priority, Name: r.GetObjectName(r.reference.Table.Object), Offset: r.reference.Table.Offset + offset, Length: length, Verify: verify,
 	}, r.Scheduler.Now().Add(r.timeout))
 	return data, r.describeError(err)
 }
@@ -203,7 +203,7 @@ func (r *inputReader) loadSmallTables(references []manifest.Reference) error {
 	deadline := r.getTransferDeadline()
 	err := sched.RunParallel(r.Scheduler, len(extents), loadConcurrency, func(index int) error {
 		e := extents[index]
-		name := e.tables[0].Object.GetName(r.ClusterID)
+		name := r.GetObjectName(e.tables[0].Object)
 		data, err := r.Objects.Get(objstore.PriorityCompaction, name, e.start, e.end-e.start, deadline)
 		if err == nil {
 			contents[index] = data

@@ -46,7 +46,7 @@ func newYearOptions() nodetest.Options {
 		Settings: []string{
 			fmt.Sprint("upload_size=", defaults.UploadSize/sizeDivisor), fmt.Sprint("upload_age=", *uploadAge/timeDivisor),
 			fmt.Sprint("gc_interval=", defaults.GCInterval/timeDivisor), fmt.Sprint("gc_grace=", defaults.GCGrace/timeDivisor),
-			fmt.Sprint("hot_retention=", defaults.HotRetention/timeDivisor),
+			fmt.Sprint("hot_retention=", defaults.HotRetention/timeDivisor), "recovery_points=1",
 		},
 	}
 }

@@ -31,6 +31,7 @@ const (
 	Backup        = 2
 	Overflow      = 1
 	Owner         = 1
+	RecoveryPoint = 1
 )
 
 // Format is the version of one stored or wire format.
@@ -55,7 +56,7 @@ func GetBuild() Build {
 		{"client", Client}, {"cluster", Cluster}, {"peer", Peer}, {"witness", Witness},
 		{"data_directory", DataDirectory}, {"log", Log},
 		{"checkpoint", Checkpoint}, {"deduplication", Deduplication}, {"table", Table}, {"cache", Cache}, {"backup", Backup}, {"overflow", Overflow},
-		{"owner", Owner},
+		{"owner", Owner}, {"recovery_point", RecoveryPoint},
 	}}
 	if info, isAvailable := debug.ReadBuildInfo(); isAvailable {
 		build.Release = cmp.Or(info.Main.Version, build.Release)

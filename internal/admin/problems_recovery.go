@@ -1,0 +1,43 @@
+package admin
+
+import (
+	"fmt"
+	"time"
+)
+
+// minStalePointAge keeps a short gc_interval from turning one slow cycle into a problem.
+const minStalePointAge = time.Hour
+
+// MeasureRecoveryPoint returns the ages of the newest recovery point and of the oldest write that it lacks.
+func (s *Status) MeasureRecoveryPoint() (age, lossWindow time.Duration, hasPoint bool) {
+	point, hasPoint := s.State.Recovery.GetNewestPoint()
+	getAge := func(unixTime int64) time.Duration {
+		return max(0, s.Time.Sub(time.Unix(0, unixTime))).Round(time.Second)
+	}
+	return getAge(point.Time), getAge(point.CompleteUntil), hasPoint
+}
+
+// DescribeRecoveryPoint returns the text form of MeasureRecoveryPoint.
+func (s *Status) DescribeRecoveryPoint() string {
+	age, lossWindow, hasPoint := s.MeasureRecoveryPoint()
+	if !hasPoint {
+		return "none; a loss of all disks would cost all data"
+	}
+	if point, _ := s.State.Recovery.GetNewestPoint(); point.CompleteUntil == 0 {
+		return fmt.Sprintf("%s old; it lacks the keys of ranges that did not answer", age)
+	}
+	return fmt.Sprintf("%s old; a loss of all disks would cost about %.1f hours of writes", age, lossWindow.Hours())
+}
+
+func (s *Status) checkRecoveryPoints(problems *problemList) {
+	values := &s.State.Settings
+	age, _, hasPoint := s.MeasureRecoveryPoint()
+	if hasPoint && age > max(minStalePointAge, 3*values.GCInterval+values.GCGrace) {
+		problems.addProblem("recovery_point_stale", SeverityWarning, "Recovery point: "+s.DescribeRecoveryPoint()+".",
+			"Run `tierkv gc run` to see the error. No point is published during gc_paused.")
+	}
+	if pointID := s.State.Recovery.Pin.PointID; pointID != 0 {
+		problems.addProblem("recovery_in_progress", SeverityNotice, fmt.Sprintf("A recovery has pinned point %d.", pointID),
+			"If `tierkv recover` has stopped, run it again, or run `tierkv recover abort`.")
+	}
+}

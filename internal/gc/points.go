@@ -1,0 +1,168 @@
+package gc
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/recoverypoint"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+const (
+	// objectSetConcurrency bounds the memory: a set takes 8 bytes per reference.
+	objectSetConcurrency = 2
+	directoryConcurrency = 16
+	// directoryReadSize covers the directory of an object with several hundred tables.
+	directoryReadSize = 64 << 10
+)
+
+func (c *collector) registerPointMetrics() {
+	addGauge := func(name, help string, getTime func(system.RecoveryPoint) int64) {
+		promauto.With(c.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			point, _ := c.Host.GetSystemState().Recovery.GetNewestPoint()
+			return c.Scheduler.Now().Sub(time.Unix(0, getTime(point))).Seconds()
+		})
+	}
+	addGauge("tierkv_recovery_point_age_seconds", "Age of the newest recovery point; the Unix time if there is none.",
+		func(point system.RecoveryPoint) int64 { return point.Time })
+	addGauge("tierkv_recovery_loss_window_seconds", "Age of the oldest write that the newest recovery point lacks.",
+		func(point system.RecoveryPoint) int64 { return point.CompleteUntil })
+}
+
+// estimateCompleteUntil returns about the time of the oldest write that the manifest of state lacks.
+func (c *collector) estimateCompleteUntil(state *rangestate.State) int64 {
+	now, rangeID := c.Scheduler.Now(), state.Descriptor.ID
+	oldest := now.UnixNano()
+	if replica, _ := c.Host.GetReplica(rangeID); !replica.OpenSince.IsZero() {
+		oldest = replica.OpenSince.UnixNano()
+	}
+	if len(state.Pending) == 0 {
+		return oldest
+	}
+	// Sealed memtables expose no time. Tables can be older than upload_age after an outage of the bucket.
+	oldest = min(oldest, now.Add(-c.Host.GetSystemState().Settings.UploadAge).UnixNano())
+	if view, isFound := c.Host.AcquireView(rangeID); isFound {
+		defer view.Release()
+		for _, reference := range view.Hot.GetReferences() {
+			if reference.CreatedAt != 0 && !state.IsUploaded(reference.Generation, reference.Span) {
+				oldest = min(oldest, reference.CreatedAt)
+			}
+		}
+	}
+	return oldest
+}
+
+func addToPoint(writer *recoverypoint.Writer, epoch keyspace.GCEpoch, response advanceResponse) {
+	writer.AddRange(recoverypoint.Entry{
+		Span: response.Span, IsManualBoundary: response.IsManualBoundary, Epoch: epoch, CompleteUntil: response.CompleteUntil,
+	}, response.Content)
+	for _, use := range response.Uses {
+		writer.AddObject(use.Object)
+	}
+}
+
+// publishPoint completes the cycle's point, deletes the points that this drops, and returns the new state.
+func (c *collector) publishPoint(
+	state *system.State, writer *recoverypoint.Writer, gaps []keyspace.Span, keptCount int,
+) (*system.State, error) {
+	// If the command is accepted, no later cycle has begun, so the listing holds no point in progress.
+	names, err := c.points.ListObjectNames(state)
+	if err != nil {
+		return nil, err
+	}
+	point, err := writer.Finish(gaps)
+	if err != nil {
+		return nil, fmt.Errorf("store recovery point %d: %w", point.ID, err)
+	}
+	add := &system.RecoveryCommand{AddPoint: &system.AddRecoveryPoint{Point: point, KeptCount: keptCount}}
+	result, err := c.CommitCommand(keyspace.SystemRangeID, &rangestate.Command{System: &system.Command{Recovery: add}})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errBusy, err)
+	}
+	if state = result.State.System; state.Settings.GCPaused {
+		return nil, errPaused
+	}
+	return state, c.points.DeleteDropped(names, state.Recovery.Points)
+}
+
+// selectGarbage moves to found.garbage the unreferenced objects that neither a point nor a silent range can need.
+func (c *collector) selectGarbage(found *findings, points []system.RecoveryPoint) error {
+	candidates := found.unreferenced
+	if len(candidates) == 0 {
+		return nil
+	}
+	isKept := make(map[manifest.Fingerprint]*atomic.Bool, len(candidates))
+	for _, candidate := range candidates {
+		isKept[candidate.id.GetFingerprint()] = new(atomic.Bool)
+	}
+	// The newest point names only what the walk found and what overlaps its gaps.
+	err := sched.RunParallel(c.Scheduler, len(points)-1, objectSetConcurrency, func(index int) error {
+		err := c.points.VisitFingerprints(points[index], func(named manifest.Fingerprint) {
+			if flag := isKept[named]; flag != nil {
+				flag.Store(true)
+			}
+		})
+		if !objstore.IsDamage(err) {
+			return err
+		}
+		c.Logger.Warn("keeping every object that a damaged recovery point may name", "error", err)
+		for _, candidate := range candidates {
+			if candidate.id.GCEpoch <= points[index].ID {
+				isKept[candidate.id.GetFingerprint()].Store(true)
+			}
+		}
+		return nil
+	})
+	if err == nil && len(found.gaps) > 0 {
+		err = sched.RunParallel(c.Scheduler, len(candidates), directoryConcurrency, func(index int) error {
+			flag := isKept[candidates[index].id.GetFingerprint()]
+			if !flag.Load() && (c.Objects.GetRecentFailure() != nil || c.mayHoldKeys(candidates[index].ObjectInfo, found.gaps)) {
+				flag.Store(true)
+			}
+			return nil
+		})
+	}
+	if err != nil {
+		return err
+	}
+	for _, candidate := range candidates {
+		if isKept[candidate.id.GetFingerprint()].Load() {
+			found.report.RetainedObjects++
+			found.report.RetainedBytes += candidate.Size
+		} else {
+			found.garbage = append(found.garbage, candidate.ObjectInfo)
+		}
+	}
+	return nil
+}
+
+// mayHoldKeys returns false only if the object's directory proves that none of its tables overlaps spans.
+func (c *collector) mayHoldKeys(object objstore.ObjectInfo, spans []keyspace.Span) bool {
+	for length := int64(directoryReadSize); ; length *= 16 {
+		offset := max(0, object.Size-length)
+		data, err := c.Objects.Get(objstore.PriorityCollection, object.Name, offset, object.Size-offset, c.getDeadline())
+		if err != nil {
+			return true
+		}
+		entries, err := manifest.DecodeDirectoryAt(data, offset)
+		if err == nil {
+			return slices.ContainsFunc(entries, func(entry manifest.DirectoryEntry) bool {
+				return slices.ContainsFunc(spans, entry.Span.Overlaps)
+			})
+		}
+		if offset == 0 || errors.Is(err, manifest.ErrNoDirectory) {
+			return true
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package system
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+// RecoveryPoint names the manifests that one collection cycle stored in the bucket.
+type RecoveryPoint struct {
+	ClusterID keyspace.ClusterID `cbor:"1,keyasint"`
+	// ID is the epoch of the cycle.
+	ID keyspace.GCEpoch `cbor:"2,keyasint"`
+	// Nonce keeps object names unique after a return to old copies of all disks, which repeats epochs.
+	Nonce uint64 `cbor:"3,keyasint"`
+	// Time is the start of the cycle, in Unix nanoseconds.
+	Time int64 `cbor:"4,keyasint"`
+	// CompleteUntil is about the time of the oldest write that the point lacks.
+	CompleteUntil int64 `cbor:"5,keyasint"`
+	// UnpinnedEpoch is the GC epoch in which a recovery last released the point.
+	UnpinnedEpoch keyspace.GCEpoch `cbor:"6,keyasint,omitempty"`
+}
+
+// Ancestor is a cluster whose objects this one has adopted. It holds those of the epochs up to LastEpoch that no
+// earlier ancestor holds.
+type Ancestor struct {
+	ClusterID keyspace.ClusterID `cbor:"1,keyasint"`
+	LastEpoch keyspace.GCEpoch   `cbor:"2,keyasint"`
+}
+
+// RecoverySequence numbers the recovery commands of a cluster. Each fences those before it.
+type RecoverySequence uint64
+
+// RecoveryPin keeps a point from being dropped.
+type RecoveryPin struct {
+	Sequence RecoverySequence `cbor:"1,keyasint,omitempty"`
+	// Nonce tells the retry of a command from another command with the same Sequence.
+	Nonce uint64 `cbor:"2,keyasint,omitempty"`
+	// PointID is zero if no point is pinned.
+	PointID keyspace.GCEpoch `cbor:"3,keyasint,omitempty"`
+}
+
+// Recovery is the part of the state that recovery points and recoveries change.
+type Recovery struct {
+	// Points is sorted by ID. Each counts as a reference to the objects that it names (I8).
+	Points    []RecoveryPoint `cbor:"1,keyasint,omitempty"`
+	Pin       RecoveryPin     `cbor:"2,keyasint,omitzero"`
+	Ancestors []Ancestor      `cbor:"3,keyasint,omitempty"`
+}
+
+// RecoveryCommand changes Recovery. Exactly one field is set.
+type RecoveryCommand struct {
+	AddPoint     *AddRecoveryPoint `cbor:"1,keyasint,omitempty"`
+	SetPin       *RecoveryPin      `cbor:"2,keyasint,omitempty"`
+	AdoptCluster *AdoptCluster     `cbor:"3,keyasint,omitempty"`
+}
+
+// AddRecoveryPoint ends the walk of a cycle, and drops the points beyond the newest KeptCount.
+// It is refused once a later cycle has begun, since each of the two could delete what the other's point names.
+type AddRecoveryPoint struct {
+	Point     RecoveryPoint `cbor:"1,keyasint"`
+	KeptCount int           `cbor:"2,keyasint"`
+}
+
+// AdoptCluster takes over the points and objects of a fenced cluster, whose newest point is the last of Points.
+type AdoptCluster struct {
+	Restore   Restore         `cbor:"1,keyasint"`
+	Points    []RecoveryPoint `cbor:"2,keyasint"`
+	Ancestors []Ancestor      `cbor:"3,keyasint,omitempty"`
+}
+
+// FindPoint returns the kept point with the given ID.
+func (r *Recovery) FindPoint(id keyspace.GCEpoch) (RecoveryPoint, bool) {
+	if index := r.findPointIndex(id); index >= 0 {
+		return r.Points[index], true
+	}
+	return RecoveryPoint{}, false
+}
+
+func (r *Recovery) findPointIndex(id keyspace.GCEpoch) int {
+	return slices.IndexFunc(r.Points, func(point RecoveryPoint) bool { return point.ID == id })
+}
+
+// GetNewestPoint returns false until a cycle has published a point.
+func (r *Recovery) GetNewestPoint() (RecoveryPoint, bool) {
+	if len(r.Points) == 0 {
+		return RecoveryPoint{}, false
+	}
+	return r.Points[len(r.Points)-1], true
+}
+
+// GetObjectCluster returns the cluster ID in the names of the data objects of an epoch.
+func (s *State) GetObjectCluster(epoch keyspace.GCEpoch) keyspace.ClusterID {
+	for _, ancestor := range s.Recovery.Ancestors {
+		if epoch <= ancestor.LastEpoch {
+			return ancestor.ClusterID
+		}
+	}
+	return s.ClusterID
+}
+
+// ListObjectClusters returns the clusters whose objects this one collects: itself, and then its ancestors.
+func (s *State) ListObjectClusters() []keyspace.ClusterID {
+	clusterIDs := []keyspace.ClusterID{s.ClusterID}
+	for _, ancestor := range s.Recovery.Ancestors {
+		clusterIDs = append(clusterIDs, ancestor.ClusterID)
+	}
+	return clusterIDs
+}
+
+func (s *State) applyRecoveryCommand(command *RecoveryCommand) error {
+	s.Version++
+	switch {
+	case command.AddPoint != nil:
+		return s.addRecoveryPoint(command.AddPoint)
+	case command.SetPin != nil:
+		return s.setRecoveryPin(*command.SetPin)
+	case command.AdoptCluster != nil:
+		return s.adoptCluster(command.AdoptCluster)
+	}
+	return errors.New("recovery command has no known variant")
+}
+
+func (s *State) addRecoveryPoint(command *AddRecoveryPoint) error {
+	if newest, _ := s.Recovery.GetNewestPoint(); command.Point.ID != s.GCEpoch || command.Point.ID <= newest.ID {
+		return fmt.Errorf("the cycle of epoch %d was superseded: the GC epoch is %d", command.Point.ID, s.GCEpoch)
+	}
+	var kept []RecoveryPoint
+	for index, point := range s.Recovery.Points {
+		// Ranges accept a recovery's references for one more epoch, as they do a new object.
+		isPinned := point.ID == s.Recovery.Pin.PointID || point.UnpinnedEpoch+1 >= s.GCEpoch
+		if isPinned || len(s.Recovery.Points)-index < command.KeptCount {
+			kept = append(kept, point)
+		}
+	}
+	s.Recovery.Points = append(kept, command.Point)
+	return nil
+}
+
+func (s *State) setRecoveryPin(next RecoveryPin) error {
+	r := &s.Recovery
+	if next != r.Pin && next.Sequence != r.Pin.Sequence+1 {
+		return fmt.Errorf("another recovery has begun: the sequence is %d, expected %d", r.Pin.Sequence, next.Sequence-1)
+	}
+	if next.PointID != 0 && r.findPointIndex(next.PointID) < 0 {
+		return fmt.Errorf("the cluster keeps no recovery point %d; `tierkv recover list` shows the points", next.PointID)
+	}
+	if index := r.findPointIndex(r.Pin.PointID); index >= 0 {
+		r.Points = slices.Clone(r.Points)
+		r.Points[index].UnpinnedEpoch = s.GCEpoch
+	}
+	r.Pin = next
+	return nil
+}
+
+func (s *State) adoptCluster(command *AdoptCluster) error {
+	if command.Restore != s.Restore || !s.Restore.IsActive() || len(command.Points) == 0 {
+		return fmt.Errorf("cannot adopt %d points for %+v during %+v", len(command.Points), command.Restore, s.Restore)
+	}
+	newest := command.Points[len(command.Points)-1]
+	if count := len(s.Recovery.Ancestors); count > 0 {
+		if adopted := s.Recovery.Ancestors[count-1].ClusterID; adopted != newest.ClusterID {
+			return fmt.Errorf("this cluster has already adopted cluster %s; use a new cluster", adopted)
+		}
+		return nil
+	}
+	added := Ancestor{ClusterID: newest.ClusterID, LastEpoch: max(newest.ID, s.GCEpoch)}
+	s.Recovery.Ancestors = append(slices.Clone(command.Ancestors), added)
+	s.Recovery.Points = command.Points
+	// A range at this epoch refuses every object that a node named before it learned of the ancestor.
+	s.GCEpoch, s.GCEpochIssuedAt = added.LastEpoch+2, 0
+	return nil
+}
