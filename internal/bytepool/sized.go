@@ -10,21 +10,37 @@ import (
 type Sized[T any] struct {
 	// classes holds, at index n, the first elements of slices with a capacity of at least 1<<n. A slice in an interface would need an allocation.
 	classes [bits.UintSize]sync.Pool
+	// largeClasses replaces classes from minSharedBytes on.
+	largeClasses [bits.UintSize]Shared[T]
 }
+
+const minSharedBytes = 256 << 10
 
 // Take returns an empty slice with room for count elements, which have arbitrary values.
 func (p *Sized[T]) Take(count int) []T {
 	class := bits.Len(uint(max(count, 1) - 1))
-	if first, isPooled := p.classes[class].Get().(*T); isPooled {
-		return unsafe.Slice(first, 1<<class)[:0]
+	var first *T
+	if p.isShared(class) {
+		first = p.largeClasses[class].takeRecycled()
+	} else {
+		first, _ = p.classes[class].Get().(*T)
 	}
-	return make([]T, 0, 1<<class)
+	if first == nil {
+		return make([]T, 0, 1<<class)
+	}
+	return unsafe.Slice(first, 1<<class)[:0]
 }
+
+func (*Sized[T]) isShared(class int) bool { return unsafe.Sizeof(*new(T))<<class >= minSharedBytes }
 
 // Recycle takes a slice to whose memory nothing else refers. Calling it is optional.
 func (p *Sized[T]) Recycle(slice []T) {
-	if cap(slice) > 0 {
-		p.classes[bits.Len(uint(cap(slice)))-1].Put(unsafe.SliceData(slice))
+	switch class := bits.Len(uint(cap(slice))) - 1; {
+	case class < 0:
+	case p.isShared(class):
+		p.largeClasses[class].Recycle(unsafe.SliceData(slice))
+	default:
+		p.classes[class].Put(unsafe.SliceData(slice))
 	}
 }
 

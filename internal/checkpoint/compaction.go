@@ -93,20 +93,14 @@ func (s *Store) compactOldestSegment() error {
 }
 
 func (s *Store) rewriteLiveChanges(sequence wal.Sequence, record []byte) error {
-	changes, err := decodeChanges(record)
-	if err != nil {
-		return err
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	live := changes[:0]
-	for index, change := range changes {
-		if current := s.locations[change.Key]; current.sequence == sequence && current.changeIndex == index {
-			live = append(live, change)
-		}
-	}
+	live, err := decodeSelectedChanges(record, func(index int, key []byte) bool {
+		current := s.locations[string(key)]
+		return current.sequence == sequence && current.changeIndex == index
+	})
 	if len(live) > 0 {
 		s.appendRecord(live)
 	}
-	return nil
+	return err
 }

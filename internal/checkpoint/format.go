@@ -31,17 +31,24 @@ func appendChanges(record []byte, changes []Change) []byte {
 
 // decodeChanges returns changes whose values alias record.
 func decodeChanges(record []byte) ([]Change, error) {
+	return decodeSelectedChanges(record, func(int, []byte) bool { return true })
+}
+
+// decodeSelectedChanges is decodeChanges for the changes that isSelected accepts.
+func decodeSelectedChanges(record []byte, isSelected func(index int, key []byte) bool) ([]Change, error) {
 	reader := codec.NewReader(record)
 	if found := reader.ReadUint8(); found != formatVersion && reader.GetError() == nil {
 		return nil, version.CheckFormat("a checkpoint record", int(found), formatVersion)
 	}
 	var changes []Change
-	for reader.HasMore() {
-		change := Change{Key: string(reader.ReadBytes())}
+	for index := 0; reader.HasMore(); index++ {
+		key, value := reader.ReadBytes(), []byte(nil)
 		if length := reader.ReadUvarint(); length > 0 {
-			change.Value = reader.ReadFixed(length - 1)
+			value = reader.ReadFixed(length - 1)
 		}
-		changes = append(changes, change)
+		if isSelected(index, key) {
+			changes = append(changes, Change{Key: string(key), Value: value})
+		}
 	}
 	if err := reader.GetError(); err != nil {
 		return nil, err

@@ -57,6 +57,25 @@ type copyRequest struct {
 
 type copiedValues [][]byte
 
+// UnmarshalCBOR decodes into memory that RecycleMemory frees.
+func (v *copiedValues) UnmarshalCBOR(data []byte) error {
+	var values []pooledBytes
+	err := codec.Unmarshal(data, &values)
+	*v = make(copiedValues, len(values))
+	for i := range values {
+		(*v)[i] = values[i].data
+	}
+	return err
+}
+
+type pooledBytes struct{ data []byte }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (b *pooledBytes) UnmarshalBinary(data []byte) error {
+	b.data = bytepool.Clone(data)
+	return nil
+}
+
 // RecycleMemory implements nodeapi.RecyclableResponse.
 func (v copiedValues) RecycleMemory() {
 	for _, value := range v {
@@ -126,6 +145,7 @@ func (r *Reader) copyExtents(nodeID keyspace.NodeID, isMetadata bool, extents []
 			}
 		}
 		extents = extents[len(values):]
+		copiedValues(values).RecycleMemory()
 	}
 	return copiedCount, copiedBytes
 }

@@ -145,10 +145,20 @@ func (l *entryLog) detachEntries(entries []Entry) []Entry {
 	entries = slices.Clone(entries)
 	for i := range entries {
 		if isReusable(entries[i].Data) {
-			entries[i].Data = slices.Clone(entries[i].Data)
+			entries[i].Data = bytepool.Clone(entries[i].Data)
 		}
 	}
 	return entries
+}
+
+// RecycleEntries ends the use of a result of GetPersisted. Calling it is optional.
+func RecycleEntries(entries []Entry) {
+	for i := range entries {
+		// detachEntries has copied all such data.
+		if isReusable(entries[i].Data) {
+			bytepool.Recycle(entries[i].Data)
+		}
+	}
 }
 
 // compactPrefix drops the entries up to index from buffer. It moves the rest only once they are outnumbered, so the amortized cost per entry is constant.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/curlew-grid/tierkv/internal/deletion"
@@ -42,26 +43,30 @@ func (m *Memtable) Snapshot() MemtableSnapshot {
 // NewIterator iterates over the newest write of each key in span. The sort is deferred to the first call of Next.
 func (s MemtableSnapshot) NewIterator(span keyspace.Span, direction table.Direction) table.Iterator {
 	return table.Concatenate(direction, min(s.arena.recordCount, 1), func(int) (table.Iterator, error) {
-		var newestFirst []table.Iterator
-		runs := s.listRuns(span, func() {})
-		for i := range runs {
-			run := runs[len(runs)-1-i]
-			locations := run.locations[s.searchRun(run, span.Start):]
-			if span.End != "" {
-				locations = locations[:s.searchRun(sortedRun{locations: locations}, span.End)]
-			}
-			iterator := &runIterator{arena: &s.arena, locations: locations, direction: direction}
-			if !run.isShared {
-				iterator.owned = run.locations
-			}
-			if s.deletions.OverlapsSpan(span, 0) {
-				newestFirst = append(newestFirst, visibleRecordIterator{iterator, s.deletions})
-			} else {
-				newestFirst = append(newestFirst, iterator)
-			}
-		}
-		return table.Merge(direction, newestFirst...), nil
+		return s.SortEntries(span, direction), nil
 	})
+}
+
+// SortEntries is NewIterator without deferring the sort. The iterator refers to s, which must not be the zero value.
+func (s *MemtableSnapshot) SortEntries(span keyspace.Span, direction table.Direction) table.Iterator {
+	runs := s.listRuns(span, func() {})
+	newestFirst := make([]table.Iterator, 0, 1)
+	for _, run := range slices.Backward(runs) {
+		locations := run.locations[s.searchRun(run, span.Start):]
+		if span.End != "" {
+			locations = locations[:s.searchRun(sortedRun{locations: locations}, span.End)]
+		}
+		iterator := &runIterator{arena: &s.arena, locations: locations, direction: direction}
+		if !run.isShared {
+			iterator.owned = run.locations
+		}
+		if s.deletions.OverlapsSpan(span, 0) {
+			newestFirst = append(newestFirst, visibleRecordIterator{iterator, s.deletions})
+		} else {
+			newestFirst = append(newestFirst, iterator)
+		}
+	}
+	return table.Merge(direction, newestFirst...)
 }
 
 // SortInSteps does the sorting of later iterators in advance, and calls yield between steps of about a millisecond at most.

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
+	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
@@ -42,11 +44,25 @@ func (s *slot) beginCheckpoint() *checkpointJob {
 	capture := s.replica.BeginCheckpoint()
 	tailSequence := s.locateTail(&capture.Checkpoint)
 	s.recentSequence = 0
-	return &checkpointJob{
+	job := checkpointJobs.Get().(*checkpointJob)
+	*job = checkpointJob{
 		slot: s, checkpoint: capture.Checkpoint, view: capture.View, sequence: s.worker.lastSequence, previousState: s.durableState,
 		hot: newHotRecord(capture.View.Hot, capture.View.EvictedGeneration), hasNewHot: s.replica.HasUnsavedDeletions(),
 		tailSequence: tailSequence, isFollower: s.isFollower(),
 	}
+	return job
+}
+
+var checkpointJobs = sync.Pool{New: func() any { return new(checkpointJob) }}
+
+// releaseJob ends a job whose checkpoint no replica or other job has taken over.
+func (j *checkpointJob) releaseJob() {
+	releaseVersions(j.preparedHot.Version)
+	j.view.Release()
+	bytepool.Recycle(j.checkpoint.Deduplication)
+	consensus.RecycleEntries(j.checkpoint.Entries)
+	*j = checkpointJob{}
+	checkpointJobs.Put(j)
 }
 
 func (j *checkpointJob) setReferences(references []engine.Reference) {
@@ -99,10 +115,11 @@ func (m *Manager) addMemtables(writer *engine.FileWriter, jobs []*checkpointJob,
 		// Prefixes serve only scans, which a follower answers only after a change of leader.
 		writer.SetOmitsPrefixes(job.isFollower)
 		references = references[:0]
-		for _, memtable := range job.view.Memtables {
+		for i := range job.view.Memtables {
+			memtable := &job.view.Memtables[i]
 			memtable.SortInSteps(yielder.YieldIfDue)
 			span := job.view.State.Descriptor.Span
-			reference, isEmpty, err := writer.AddTable(memtable.NewIterator(span, table.Forward), memtable.GetGeneration(), span, createdAt)
+			reference, isEmpty, err := writer.AddTable(memtable.SortEntries(span, table.Forward), memtable.GetGeneration(), span, createdAt)
 			if err != nil {
 				return err
 			}
@@ -119,16 +136,21 @@ func (m *Manager) addMemtables(writer *engine.FileWriter, jobs []*checkpointJob,
 	return writer.Finish()
 }
 
+var changePool bytepool.Sized[checkpoint.Change]
+
 // commitCheckpoints makes the jobs and further changes durable, atomically.
 func (m *Manager) commitCheckpoints(jobs []*checkpointJob, changes ...checkpoint.Change) {
 	yielder, buffer := m.Scheduler.NewYielder(), changeBuffers.Get().(*bytes.Buffer)
 	defer recycleChangeBuffer(buffer)
+	changes = append(changePool.Take(len(changes)+3*len(jobs)), changes...)
+	defer func() { changePool.ClearAndRecycle(changes) }()
+	record := new(raftRecord)
 	for _, job := range jobs {
 		yielder.YieldIfDue()
 		// If the WAL lost a sequence that a checkpoint names, it would reuse it for a record that recovery then skips.
 		m.haltOnError("sync the WAL", m.log.WaitSynced(job.sequence))
 		saved := &job.checkpoint
-		record := newRaftRecord(saved, job.sequence)
+		*record = *newRaftRecord(saved, job.sequence)
 		if len(saved.Entries) > 0 {
 			record.TailSequence, record.TailLength = job.tailSequence, uint32(len(saved.Entries))
 		}
@@ -165,9 +187,11 @@ func (m *Manager) flushLeased(slots []*slot, yielder sched.Yielder) error {
 	if len(jobs) == 0 {
 		return nil
 	}
-	for _, job := range jobs {
-		defer job.view.Release()
-	}
+	defer func() {
+		for _, job := range jobs {
+			job.releaseJob()
+		}
+	}()
 	closeFile, err := m.writeMemtables(jobs, yielder)
 	if err != nil {
 		return err
@@ -175,9 +199,7 @@ func (m *Manager) flushLeased(slots []*slot, yielder sched.Yielder) error {
 	defer closeFile()
 	m.commitCheckpoints(jobs)
 	for _, job := range jobs {
-		bytepool.Recycle(job.checkpoint.Deduplication)
 		job.preparedHot = m.newHotTier(job.hot)
-		defer func() { releaseVersions(job.preparedHot.Version) }()
 	}
 	runOnSlots(slots, func(index int, s *slot) {
 		job := jobsByIndex[index]

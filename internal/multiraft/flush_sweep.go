@@ -41,13 +41,16 @@ type flushSweep struct {
 }
 
 // takeCandidates returns the next replicas, whose memtables hold at least byteCount bytes unless the sweep ends first.
-func (w *flushSweep) takeCandidates(m *Manager, byteCount int64) (taken []flushCandidate) {
+// The result is valid until the next call.
+func (w *flushSweep) takeCandidates(m *Manager, byteCount int64) []flushCandidate {
 	if w.nextIndex == len(w.candidates) {
 		clear(w.candidates)
 		w.candidates, w.nextIndex = m.listFlushCandidates(func(s *slot) bool { return s.memtableBytes > 0 }, w.candidates[:0]), 0
 	}
 	// A memtable far below the mean would add a table and free almost nothing.
 	minBytes := max(m.budget.memtableBytes.Load()/int64(4*len(w.candidates)+1), 1)
+	// The result overwrites the candidates that the sweep has passed.
+	taken := w.candidates[:0]
 	for byteCount > 0 && w.nextIndex < len(w.candidates) {
 		chunk := w.candidates[w.nextIndex:min(w.nextIndex+lockedChunkLength, len(w.candidates))]
 		runOnSlots(listCandidateSlots(chunk), func(index int, s *slot) { chunk[index].memtableBytes = s.memtableBytes })

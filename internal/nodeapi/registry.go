@@ -2,7 +2,6 @@ package nodeapi
 
 import (
 	"bytes"
-	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
@@ -66,11 +65,11 @@ func newHandler[Request, Response any](handle func(RangeTarget, Request) (Respon
 // RecyclableResponse is a handler's response whose memory is reused once it is encoded.
 type RecyclableResponse interface{ RecycleMemory() }
 
-var responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+var responseBuffers bytepool.Shared[bytes.Buffer]
 
 func encodeResponse(response any) []byte {
-	buffer := responseBuffers.Get().(*bytes.Buffer)
-	defer responseBuffers.Put(buffer)
+	buffer := responseBuffers.Take()
+	defer responseBuffers.Recycle(buffer)
 	if recyclable, isRecyclable := response.(RecyclableResponse); isRecyclable {
 		defer recyclable.RecycleMemory()
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/prefetch"
 )
 
@@ -60,6 +61,7 @@ type Cache[K comparable] struct {
 	slots       map[K]slot
 	chunks      []*chunk[K] // oldest first; nil once all values of a chunk were removed
 	firstNumber uint64
+	freeChunks  bytepool.Shared[chunk[K]]
 }
 
 // New returns an empty cache that allocates up to capacity bytes for values.
@@ -161,29 +163,28 @@ func (c *Cache[K]) reserveSpace(length int) *chunk[K] {
 		}
 	}
 	size := max(c.chunkSize, int64(length))
-	var added *chunk[K]
 	for c.allocatedBytes.Load()+size > c.capacity {
-		// A pinned chunk is left to the garbage collector.
-		if evicted := c.evictOldestChunk(); int64(cap(evicted.data)) == size && evicted.pinCount.Load() == 0 {
-			added, evicted.data, evicted.keys = evicted, evicted.data[:0], evicted.keys[:0]
-		}
+		c.evictOldestChunk()
 	}
-	if added == nil {
-		added = &chunk[K]{data: make([]byte, 0, size)}
+	added := new(chunk[K])
+	if size == c.chunkSize {
+		added = c.freeChunks.Take()
+	}
+	if added.data, added.keys = added.data[:0], added.keys[:0]; added.data == nil {
+		added.data = make([]byte, 0, size)
 	}
 	c.chunks = append(c.chunks, added)
 	c.allocatedBytes.Add(size)
 	return added
 }
 
-func (c *Cache[K]) evictOldestChunk() *chunk[K] {
+func (c *Cache[K]) evictOldestChunk() {
 	oldest, number := c.chunks[0], uint32(c.firstNumber)
 	for _, key := range oldest.keys {
 		if found, isFound := c.slots[key]; isFound && found.chunkNumber == number {
 			c.removeKey(key)
 		}
 	}
-	return oldest
 }
 
 // Remove drops the value of key, if any. A chunk is freed with its last value.
@@ -197,7 +198,7 @@ func (c *Cache[K]) Remove(key K) {
 func (c *Cache[K]) Clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	clear(c.slots)
+	c.slots = map[K]slot{}
 	c.chunks, c.firstNumber = nil, c.firstNumber+uint64(len(c.chunks))
 	c.allocatedBytes.Store(0)
 }
@@ -214,6 +215,10 @@ func (c *Cache[K]) removeKey(key K) {
 	}
 	c.allocatedBytes.Add(-int64(cap(holder.data)))
 	c.chunks[c.getChunkIndex(found)] = nil
+	// A pinned chunk is left to the garbage collector.
+	if int64(cap(holder.data)) == c.chunkSize && holder.pinCount.Load() == 0 {
+		c.freeChunks.Recycle(holder)
+	}
 	for len(c.chunks) > 0 && c.chunks[0] == nil {
 		c.chunks, c.firstNumber = c.chunks[1:], c.firstNumber+1
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/version"
@@ -89,7 +90,7 @@ func readPosition(reader *codec.Reader) position {
 }
 
 func encodeFrameHeader(header frameHeader, payload []byte) []byte {
-	data := append(make([]byte, envelopeSize, frameHeaderSize), byte(header.kind), version.Cluster)
+	data := append(bytepool.Take(frameHeaderSize)[:envelopeSize], byte(header.kind), version.Cluster)
 	data = append(data, header.clusterID[:]...)
 	data = binary.LittleEndian.AppendUint32(data, uint32(header.from))
 	data = binary.LittleEndian.AppendUint32(data, uint32(header.to))

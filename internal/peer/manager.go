@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -264,11 +265,13 @@ func (m *Manager) sendFrame(kind frameKind, to keyspace.NodeID, address string, 
 		return
 	}
 	header := frameHeader{kind: kind, clusterID: m.options.ClusterID, from: m.options.NodeID, to: to, position: m.getPosition()}
+	encoded := encodeFrameHeader(header, payload)
+	defer bytepool.Recycle(encoded)
 	if kind == frameMessages {
-		m.options.Network.Send(address, encodeFrameHeader(header, payload), payload)
+		m.options.Network.Send(address, encoded, payload)
 	} else {
 		// Behind a backlog of messages, heartbeats would time out, and the elections would add to that backlog.
-		m.options.Network.SendUrgent(address, encodeFrameHeader(header, payload), payload)
+		m.options.Network.SendUrgent(address, encoded, payload)
 	}
 }
 

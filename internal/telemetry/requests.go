@@ -2,6 +2,7 @@ package telemetry
 
 import (
 	"math/bits"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -65,7 +66,9 @@ func (r *RequestRecorder) ObserveCalls(calls []*kv.Call) {
 
 // sampleCall returns the mask for the following calls.
 func (r *RequestRecorder) sampleCall(call *kv.Call, periodMask uint64) uint64 {
-	call.Completer = &sampledCall{recorder: r, completer: call.Completer, startTime: r.scheduler.Now(), weight: periodMask + 1}
+	sampled := sampledCalls.Get().(*sampledCall)
+	*sampled = sampledCall{recorder: r, completer: call.Completer, startTime: r.scheduler.Now(), weight: periodMask + 1}
+	call.Completer = sampled
 	if s := &r.samplers[call.Kind]; s.sampleCount.Add(1)%sampleBudget == 0 {
 		periodMask = 2*periodMask + 1
 		s.periodMask.Store(periodMask)
@@ -105,6 +108,8 @@ type sampledCall struct {
 	weight    uint64
 }
 
+var sampledCalls = sync.Pool{New: func() any { return new(sampledCall) }}
+
 func (s *sampledCall) CompleteCall(call *kv.Call) {
 	switch r, status := s.recorder, call.Response.Status; {
 	case status == kv.StatusOK || status == kv.StatusNotFound || status == kv.StatusConditionFailed:
@@ -115,7 +120,8 @@ func (s *sampledCall) CompleteCall(call *kv.Call) {
 		r.failureCounts[status].Add(s.weight)
 	}
 	call.Completer = s.completer
-	s.completer.CompleteCall(call)
+	sampledCalls.Put(s)
+	call.Completer.CompleteCall(call)
 }
 
 func classifyCall(call *kv.Call) Class {

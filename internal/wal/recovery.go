@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"sync"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
 )
 
@@ -91,7 +91,7 @@ func (l *Log) replaySegment(
 	return s, err
 }
 
-var segmentParsers = sync.Pool{New: func() any { return new(segmentParser) }}
+var segmentParsers bytepool.Shared[segmentParser]
 
 // ReplayOldestSegment reads the records of the oldest closed segment, if there is one. It must not overlap a call of TruncateBefore.
 func (l *Log) ReplayOldestSegment(replay ReplayFunc) error {
@@ -102,8 +102,8 @@ func (l *Log) ReplayOldestSegment(replay ReplayFunc) error {
 	}
 	expected := *l.closed[0]
 	l.mutex.Unlock()
-	parser := segmentParsers.Get().(*segmentParser)
-	defer segmentParsers.Put(parser)
+	parser := segmentParsers.Take()
+	defer segmentParsers.Recycle(parser)
 	actual, err := l.replaySegment(parser, expected.number, expected.firstSequence, false, replay)
 	if err == nil && actual.nextSequence != expected.nextSequence {
 		return fmt.Errorf("%w: segment %s ends before sequence %d, expected %d",
