@@ -3,26 +3,32 @@ package multiraft
 import (
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/engine"
 )
 
-// dropEmptyReferences removes, on a node without headroom, the references in which a split or range deletion has left no key.
+// dropEmptyReferences removes the references in which a split or range deletion has left no key.
 // They count as backlog and keep their tables, and a leader that has none of its own never seals their generation.
 func (m *Manager) dropEmptyReferences() {
-	if m.disk.GetState() < diskbudget.AtLimit {
-		return
+	isAtLimit := m.disk.GetState() >= diskbudget.AtLimit
+	isCandidate := func(s *slot) bool {
+		// In a range with writes, the next upload covers them.
+		mayStay := s.isFollower() && s.memtableBytes == 0 && s.usage.backlogBytes > 0
+		return s.mayHaveEmptyReferences && (isAtLimit || mayStay)
 	}
 	var candidates, unsaved, slots []*slot
 	versions, emptyLists := map[*slot]*engine.Version{}, map[*slot][]engine.Reference{}
-	m.visitSelectedSlots(func(s *slot) bool { return s.mayHaveEmptyReferences }, func(s *slot) {
+	m.visitSelectedSlots(isCandidate, func(s *slot) {
 		candidates, versions[s] = append(candidates, s), s.replica.GetDurableHot().Version.Acquire()
 		if s.mayHaveEmptyReferences = s.replica.HasUnsavedDeletions(); s.mayHaveEmptyReferences {
 			unsaved = append(unsaved, s)
 		}
 	})
 	m.saveDeletions(unsaved)
+	pacer := m.Admission.NewPacer(admission.Compaction)
 	for _, s := range candidates {
+		pacer.YieldIfDue()
 		if emptyLists[s] = versions[s].ListEmptyReferences(); emptyLists[s] != nil {
 			slots = append(slots, s)
 		}

@@ -42,3 +42,24 @@ func TestFullDiskKeepsMoreOfTheRangesThatItLeads(t *testing.T) {
 		c.RequireContents()
 	})
 }
+
+// Whether a half of a split refers to a table depends on when each replica flushed, so no upload need ever cover it.
+func TestFollowerDropsEmptyReferencesThatItsLeaderLacks(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Settings: []string{"auto_balance=false"}}, func(c *nodetest.Cluster) {
+		follower := c.Nodes[2]
+		c.KillNode(follower)
+		follower.DiskLimit = 8 * mebibyte // which limits its memtables
+		c.StartNode(follower)
+		c.Sleep(5 * time.Second)
+		putRandomValues(c, "right/", 2*mebibyte)
+		c.Sleep(2 * time.Second)
+		c.SplitAt("middle")
+		c.Sleep(10 * time.Second)
+		for _, replica := range follower.Node.GetHost().ListReplicas() {
+			if replica.State.Descriptor.Span.End == "middle" && (replica.IsLeader || replica.HotBytes > 0) {
+				t.Errorf("the empty half has %d hot bytes (leader: %t), expected a follower with none", replica.HotBytes, replica.IsLeader)
+			}
+		}
+		c.RequireContents()
+	})
+}
