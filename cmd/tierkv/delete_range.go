@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
 )
@@ -22,24 +23,9 @@ The deletion is atomic within each range. After exit code 4, repeat the command 
   tierkv delete-range --start m/0042/ --end m/0042/2024`,
 		Args: cobra.NoArgs,
 	}
-	flags, encoding := addClientFlags(command, noTimeout), addHexFlag(command)
-	prefix := command.Flags().String("prefix", "", "the keys that start with this `key`")
-	start := command.Flags().String("start", "", "first `key`, inclusive")
-	end := command.Flags().String("end", "", "last `key`, exclusive")
+	flags, parseSpan := addClientFlags(command, noTimeout), addBoundedSpanFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		prefixKey, prefixErr := encoding.decodeArgument("--prefix", *prefix)
-		startKey, startErr := encoding.decodeArgument("--start", *start)
-		endKey, endErr := encoding.decodeArgument("--end", *end)
-		if err := errors.Join(prefixErr, startErr, endErr); err != nil {
-			return err
-		}
-		// An unset shell variable must not widen the span.
-		for _, name := range []string{"prefix", "start", "end"} {
-			if flag := command.Flag(name); flag.Changed && flag.Value.String() == "" {
-				return newUsageError("--%s is empty; give it a key or leave it out", name)
-			}
-		}
-		span, err := router.NewDeleteSpan(prefixKey, startKey, endKey)
+		span, err := parseSpan()
 		if err != nil {
 			return err
 		}
@@ -54,6 +40,29 @@ The deletion is atomic within each range. After exit code 4, repeat the command 
 		})
 	}
 	return command
+}
+
+// addBoundedSpanFlags adds the flags of a command that destroys the keys of a span, and so has no default for them.
+func addBoundedSpanFlags(command *cobra.Command) (parseSpan func() (keyspace.Span, error)) {
+	encoding := addHexFlag(command)
+	prefix := command.Flags().String("prefix", "", "the keys that start with this `key`")
+	start := command.Flags().String("start", "", "first `key`, inclusive")
+	end := command.Flags().String("end", "", "last `key`, exclusive")
+	return func() (keyspace.Span, error) {
+		prefixKey, prefixErr := encoding.decodeArgument("--prefix", *prefix)
+		startKey, startErr := encoding.decodeArgument("--start", *start)
+		endKey, endErr := encoding.decodeArgument("--end", *end)
+		if err := errors.Join(prefixErr, startErr, endErr); err != nil {
+			return keyspace.Span{}, err
+		}
+		// An unset shell variable must not widen the span.
+		for _, name := range []string{"prefix", "start", "end"} {
+			if flag := command.Flag(name); flag.Changed && flag.Value.String() == "" {
+				return keyspace.Span{}, newUsageError("--%s is empty; give it a key or leave it out", name)
+			}
+		}
+		return router.NewDeleteSpan(prefixKey, startKey, endKey)
+	}
 }
 
 // getStepDeadline returns the deadline of one request of a command that makes many.

@@ -13,7 +13,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/settings"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
@@ -75,9 +74,7 @@ func (c *creator) beginBackup() (*Summary, error) {
 		return nil, err
 	}
 	c.summary, summary.ClusterID, summary.Users = summary, state.ClusterID, state.Users
-	for _, entry := range state.Settings.ListEntries() {
-		summary.Settings = append(summary.Settings, settings.Assignment{Name: entry.Name, Value: entry.Value})
-	}
+	summary.Settings = state.Settings.ListAssignments()
 	if summary.ID, err = chooseID(c.Location, c.scheduler.Random().Uint32()); err != nil {
 		return nil, err
 	}

@@ -91,10 +91,7 @@ func (s *restorer) beginRestore(backupID string) (err error) {
 		s.state, err = admin.SetRestore(s.router, interrupted, s.Deadline)
 		return err
 	}
-	if err = s.checkRangesEmpty(); errors.Is(err, ErrNotEmpty) {
-		err = s.dropTombstones()
-	}
-	if err != nil {
+	if err := EnsureEmpty(s.router, s.Deadline); err != nil {
 		return err
 	}
 	return s.setRestore(s.ID, false)
@@ -108,11 +105,11 @@ func (s *restorer) setRestore(backupID string, isLoading bool) error {
 	return err
 }
 
-// checkRangesEmpty fails if a range holds any entry. Even a tombstone would hide a restored key.
-func (s *restorer) checkRangesEmpty() error {
+// CheckEmpty fails if a range holds any entry. Even a tombstone would hide a restored key.
+func CheckEmpty(r *router.Router, deadline time.Time) error {
 	var notEmpty error
-	options := rangewalk.Options{Span: keyspace.UserSpan, Concurrency: rangeConcurrency, Deadline: s.Deadline}
-	err := rangewalk.CallAll(s.router, measureRange, kv.Empty{}, options, func(size rangeSize) {
+	options := rangewalk.Options{Span: keyspace.UserSpan, Concurrency: rangeConcurrency, Deadline: deadline}
+	err := rangewalk.CallAll(r, measureRange, kv.Empty{}, options, func(size rangeSize) {
 		if !size.IsEmpty {
 			notEmpty = fmt.Errorf("%w, and the range %s holds data", ErrNotEmpty, size.Span)
 		}
@@ -120,19 +117,22 @@ func (s *restorer) checkRangesEmpty() error {
 	return cmp.Or(err, notEmpty)
 }
 
-// dropTombstones empties the ranges of a cluster whose keys have all been deleted. Unlike a range deletion, it cannot destroy a concurrent write.
-func (s *restorer) dropTombstones() error {
-	execute := func(request kv.Request) kv.Response { return s.router.Execute(request, s.Deadline) }
+// EnsureEmpty empties the ranges of a cluster whose keys have all been deleted. Unlike a range deletion, it cannot destroy a concurrent write.
+func EnsureEmpty(r *router.Router, deadline time.Time) error {
+	if err := CheckEmpty(r, deadline); !errors.Is(err, ErrNotEmpty) {
+		return err
+	}
+	execute := func(request kv.Request) kv.Response { return r.Execute(request, deadline) }
 	for entry, err := range router.Scan(router.ScanOptions{Span: keyspace.UserSpan, Limit: 1}, execute) {
 		return cmp.Or(err, fmt.Errorf("%w, and this one holds key %.80q", ErrNotEmpty, entry.Key))
 	}
-	if _, err := tiering.TierSpan(s.router, keyspace.UserSpan, true, s.Deadline); err != nil {
+	if _, err := tiering.TierSpan(r, keyspace.UserSpan, true, deadline); err != nil {
 		return err
 	}
-	if _, err := tiering.CompactSpan(s.router, keyspace.UserSpan, s.Deadline); err != nil {
+	if _, err := tiering.CompactSpan(r, keyspace.UserSpan, deadline); err != nil {
 		return err
 	}
-	return s.checkRangesEmpty()
+	return CheckEmpty(r, deadline)
 }
 
 // restoreContent may be repeated from its start.
@@ -151,7 +151,7 @@ func (s *restorer) restoreContent(options RestoreOptions) error {
 	}
 	if !s.state.Restore.IsLoading {
 		// A write may have arrived between the first check and the start of the restore.
-		if err := s.checkRangesEmpty(); err != nil {
+		if err := CheckEmpty(s.router, s.Deadline); err != nil {
 			return err
 		}
 		if err := s.setRestore(s.ID, true); err != nil {
@@ -163,7 +163,8 @@ func (s *restorer) restoreContent(options RestoreOptions) error {
 	if err != nil || !options.ShouldRestoreUsers {
 		return err
 	}
-	return s.addUsers()
+	s.beginPhase("adding users", 0, 0)
+	return AddUsers(s.router, s.Users, s.Deadline)
 }
 
 func (s *restorer) splitRanges() error {
@@ -229,9 +230,9 @@ func (s *restorer) loadRange(source Range) error {
 	}
 }
 
-func (s *restorer) addUsers() error {
-	s.beginPhase("adding users", len(s.Users), 0)
-	for _, user := range s.Users {
+// AddUsers adds users, with their rights and tokens, to those of a cluster. It may be repeated.
+func AddUsers(r *router.Router, users access.Users, deadline time.Time) error {
+	for _, user := range users {
 		changes := []access.Change{{Name: user.Name, IsCreate: true, RevokedUntil: user.RevokedUntil}}
 		for _, grant := range user.Grants {
 			changes = append(changes, access.Change{Name: user.Name, Grant: &grant})
@@ -240,11 +241,10 @@ func (s *restorer) addUsers() error {
 			changes = append(changes, access.Change{Name: user.Name, AddToken: &token})
 		}
 		for _, change := range changes {
-			if _, err := admin.ChangeUser(s.router, change, s.Deadline); err != nil {
+			if _, err := admin.ChangeUser(r, change, deadline); err != nil {
 				return err
 			}
 		}
-		s.recordStep(0)
 	}
 	return nil
 }

@@ -22,6 +22,8 @@ type ownerRecord struct {
 	Token   system.OwnerToken `cbor:"1,keyasint"`
 	NodeID  keyspace.NodeID   `cbor:"2,keyasint"`
 	Address string            `cbor:"3,keyasint"`
+	// Successor is set by FenceCluster.
+	Successor keyspace.ClusterID `cbor:"10,keyasint,omitzero"`
 }
 
 // encodeRecord does not use CRC-32C, because the store would then report one CRC-32C for all records.

@@ -51,6 +51,8 @@ func Apply(state *State, command *Command, index keyspace.LogIndex, term keyspac
 		err = next.applyCommitCompaction(command.CommitCompaction)
 	case command.LoadManifest != nil:
 		err = next.applyLoadManifest(command.LoadManifest, index)
+	case command.RecoverSpan != nil:
+		err = next.applyRecoverSpan(command.RecoverSpan)
 	case command.AdvanceGCEpoch != nil:
 		next.GCEpoch = max(next.GCEpoch, command.AdvanceGCEpoch.Epoch)
 		next.Purges = state.advancePurges(command.AdvanceGCEpoch)

@@ -36,6 +36,8 @@ type Command struct {
 	// DeleteRange needs the Deduplicator, so ApplyDeleteRange applies it and Apply does not.
 	DeleteRange  *DeleteRange  `cbor:"17,keyasint,omitempty"`
 	LoadManifest *LoadManifest `cbor:"18,keyasint,omitempty"`
+	// After an accepted RecoverSpan, the caller must delete its span from the memtables and hot tables.
+	RecoverSpan *RecoverSpan `cbor:"80,keyasint,omitempty"`
 }
 
 // Seal closes Generation, which must be the open one, and makes it pending.

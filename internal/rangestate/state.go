@@ -61,6 +61,8 @@ type State struct {
 	Erasures ErasureLog `cbor:"10,keyasint,omitzero"`
 	// Purges lists the erased spans until the collector has found their bytes gone from the bucket.
 	Purges PurgeList `cbor:"20,keyasint,omitempty"`
+	// RecoveryCount counts the accepted RecoverSpan commands.
+	RecoveryCount uint64 `cbor:"80,keyasint,omitempty"`
 }
 
 // UnmarshalCBOR refuses unknown fields, in a checkpoint or a snapshot.

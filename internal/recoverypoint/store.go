@@ -69,6 +69,11 @@ func (s Store) ReadEncodedSummary(point system.RecoveryPoint) ([]byte, error) {
 	return s.readRecord(getSummaryName(point), 0, -1)
 }
 
+// ReadSummary returns the summary of a point.
+func (s Store) ReadSummary(point system.RecoveryPoint) (*Summary, error) {
+	return s.readSummary(getSummaryName(point))
+}
+
 func (s Store) readSummary(name string) (*Summary, error) {
 	data, err := s.readRecord(name, 0, -1)
 	if err != nil {

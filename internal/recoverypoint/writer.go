@@ -89,7 +89,7 @@ func (w *Writer) Finish(gaps []keyspace.Span) (system.RecoveryPoint, error) {
 func (w *Writer) carryForward(point system.RecoveryPoint, gaps []keyspace.Span) error {
 	previous := &Summary{Entries: []Entry{{Span: keyspace.UserSpan}}}
 	if len(gaps) > 0 && point.ID != 0 {
-		if summary, err := w.store.readSummary(getSummaryName(point)); err == nil {
+		if summary, err := w.store.ReadSummary(point); err == nil {
 			previous = summary
 		} else if !objstore.IsDamage(err) {
 			return err

@@ -169,6 +169,14 @@ func (s Settings) ListEntries() []Entry {
 	return entries
 }
 
+// ListAssignments returns every setting as text, which does not depend on the layout of Settings.
+func (s Settings) ListAssignments() (assignments []Assignment) {
+	for _, entry := range s.ListEntries() {
+		assignments = append(assignments, Assignment{Name: entry.Name, Value: entry.Value})
+	}
+	return assignments
+}
+
 func findDefinition(name string) (definition, error) {
 	names := make([]string, len(definitions))
 	for i, candidate := range definitions {

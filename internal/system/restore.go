@@ -11,6 +11,8 @@ type Restore struct {
 	BackupID string `cbor:"2,keyasint,omitempty"`
 	// IsLoading is set once the cluster has been found empty. From then on, all its data comes from the backup.
 	IsLoading bool `cbor:"3,keyasint,omitempty"`
+	// IsRecovery means that the data comes from a recovery point, and that BackupID is the ID of its cluster.
+	IsRecovery bool `cbor:"80,keyasint,omitempty"`
 }
 
 // IsActive reports whether a restore has begun and has been neither completed nor aborted.
@@ -18,6 +20,9 @@ func (r Restore) IsActive() bool { return r.BackupID != "" }
 
 // CheckInactive returns the error for an operation that a restore in progress rules out.
 func (r Restore) CheckInactive() error {
+	if r.IsRecovery {
+		return fmt.Errorf("cluster %q is being recovered; if `tierkv recover cluster` has stopped, run it again", r.BackupID)
+	}
 	if r.IsActive() {
 		return fmt.Errorf("the cluster is being restored from backup %q; if `tierkv restore` has stopped, run it again or with --abort", r.BackupID)
 	}

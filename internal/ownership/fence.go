@@ -1,0 +1,50 @@
+package ownership
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// FindSuccessor returns the cluster that has fenced clusterID, or zero.
+func FindSuccessor(
+	objects *objstore.Client, clusterID keyspace.ClusterID, deadline time.Time,
+) (keyspace.ClusterID, error) {
+	data, err := objects.Read(objstore.ReadRequest{
+		Priority: objstore.PriorityUpload, Name: GetObjectName(clusterID), Length: -1, Verify: verifyChecksum,
+	}, deadline)
+	var record ownerRecord
+	if err == nil {
+		record, err = decodeRecord(data)
+	} else if objstore.IsDamage(err) {
+		err = nil
+	}
+	return record.Successor, err
+}
+
+// FenceCluster stores a token that is foreign to every history of clusterID, which then deletes nothing and stops.
+// It returns the cluster that has fenced it first, which need not be successor.
+func FenceCluster(
+	objects *objstore.Client, clusterID, successor keyspace.ClusterID, deadline time.Time,
+) (keyspace.ClusterID, error) {
+	name := GetObjectName(clusterID)
+	fence := encodeRecord(ownerRecord{Token: system.OwnerToken{Sequence: math.MaxUint64}, Successor: successor})
+	for {
+		// The version is read first, so a record that is replaced in between fails the conditional put.
+		attributes, err := objects.GetAttributes(objstore.PriorityUpload, name, deadline)
+		if err != nil && !errors.Is(err, objstore.ErrNotFound) {
+			return keyspace.ClusterID{}, err
+		}
+		if stored, err := FindSuccessor(objects, clusterID, deadline); err != nil || stored != (keyspace.ClusterID{}) {
+			return stored, err
+		}
+		err = objects.PutIfVersion(objstore.PriorityUpload, name, fence, attributes.Version, deadline)
+		if err != nil && !errors.Is(err, objstore.ErrConflict) {
+			return keyspace.ClusterID{}, err
+		}
+	}
+}
