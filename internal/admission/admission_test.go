@@ -22,6 +22,7 @@ func measureCores(t *testing.T, class Class, taskCount int, backlog float64, que
 			process.Go(func() {
 				for queueDelay > 0 {
 					process.Sleep(queueDelay)
+					controller.ObserveRequests()
 					controller.ObserveQueueDelay(process.Now(), queueDelay)
 				}
 			})
@@ -85,6 +86,26 @@ func TestOnlyUnusualSyncLatencyRemovesSpareCapacity(t *testing.T) {
 			process.Sleep(step.pause)
 			if duration := controller.GetTransferDuration(1<<20, 1<<20); duration != step.expectedDuration {
 				t.Errorf("after %+v, a second's bytes take %v", step, duration)
+			}
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestBatchJobIsLimitedOnlyBesideRequests(t *testing.T) {
+	err := sched.NewSimulation(1).Run(func(process *sched.Process) {
+		controller := NewController(process, testWorkerCount, nil)
+		for _, hasRequests := range []bool{false, true, false} {
+			if process.Sleep(idleTimeout); hasRequests {
+				controller.ObserveRequests()
+			}
+			startTime := process.Now()
+			controller.ObserveQueueDelay(startTime, time.Second)
+			controller.AwaitAllowance(Maintenance, 10*time.Millisecond)
+			if wait := process.Now().Sub(startTime); wait > 0 != hasRequests {
+				t.Errorf("the job waited for %v with hasRequests %t", wait, hasRequests)
 			}
 		}
 	})

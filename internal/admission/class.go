@@ -32,22 +32,25 @@ const (
 var policies = [classCount]struct {
 	name               string
 	minShare, maxShare float64
+	// A batch job is not limited on a node without puts and gets, where all delay is its own.
+	isBatchJob bool
 }{
-	Flush:         {"flush", 0.1, 1},
-	Upload:        {"upload", 0.03, 0.5},
-	Compaction:    {"compaction", 0.02, 0.25},
-	Scan:          {"scan", 0.05, 0.05},
-	Maintenance:   {"maintenance", 0.02, 0.02},
-	RangeDeletion: {"range_deletion", 0.05, 0.05},
+	Flush:         {"flush", 0.1, 1, false},
+	Upload:        {"upload", 0.03, 0.5, false},
+	Compaction:    {"compaction", 0.02, 0.25, false},
+	Scan:          {"scan", 0.05, 0.05, true},
+	Maintenance:   {"maintenance", 0.02, 0.02, true},
+	RangeDeletion: {"range_deletion", 0.05, 0.05, true},
 }
 
 type classState struct {
 	// turn is held by the one task that waits for the limiter, so that the others' waits follow later changes of the rate.
-	turn                    *sched.Mutex
+	turn                    *sched.Semaphore
 	limiter                 RateLimiter
 	guaranteedCores         float64
 	lastSliceEnd            time.Time
 	runSeconds, waitSeconds prometheus.Counter
+	isBatchJob              bool
 	// unpacedCount counts the calls of RunUnpaced in progress.
 	unpacedCount atomic.Int32
 }

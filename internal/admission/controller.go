@@ -8,6 +8,7 @@ package admission
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -27,6 +28,8 @@ const (
 	usualSyncCount = 4096
 	// minTransferShare is the part of a transfer's configured rate that needs no spare capacity.
 	minTransferShare = 0.25
+	// idleTimeout is the time without puts and gets after which batch jobs are not limited.
+	idleTimeout = 250 * time.Millisecond
 	// coresPerWorker is the inverse of a node's default worker count.
 	coresPerWorker = 4.0 / 3
 )
@@ -35,6 +38,8 @@ const (
 type Controller struct {
 	scheduler              sched.Scheduler
 	coreCount, workerCount float64
+	// hasNewRequests is set if a put or get came after lastRequestTime.
+	hasNewRequests atomic.Bool
 
 	mutex   sync.Mutex
 	classes [classCount]classState
@@ -43,6 +48,7 @@ type Controller struct {
 	delayTime        time.Time
 	usualSyncLatency time.Duration
 	syncCount        int
+	lastRequestTime  time.Time
 }
 
 // NewController returns the Controller of a node whose workerCount workers report their delays. metrics may be nil.
@@ -57,7 +63,8 @@ func NewController(scheduler sched.Scheduler, workerCount int, metrics prometheu
 	}, []string{"class"})
 	for class, policy := range policies {
 		c.classes[class] = classState{
-			turn: sched.NewMutex(scheduler), guaranteedCores: policy.minShare * c.coreCount,
+			turn: sched.NewSemaphore(scheduler, 1), guaranteedCores: policy.minShare * c.coreCount,
+			isBatchJob: policy.isBatchJob,
 			runSeconds: runSeconds.WithLabelValues(policy.name), waitSeconds: waitSeconds.WithLabelValues(policy.name),
 		}
 	}
@@ -65,6 +72,21 @@ func NewController(scheduler sched.Scheduler, workerCount int, metrics prometheu
 		Name: "tierkv_spare_capacity_ratio", Help: "Part of the node that background jobs may use beyond their guaranteed shares.",
 	}, c.getSpareShare)
 	return c
+}
+
+// ObserveRequests records that the node serves puts or gets, as a leader or as a follower.
+func (c *Controller) ObserveRequests() {
+	if !c.hasNewRequests.Load() {
+		c.hasNewRequests.Store(true)
+	}
+}
+
+// isIdle requires the mutex.
+func (c *Controller) isIdle(now time.Time) bool {
+	if c.hasNewRequests.Swap(false) {
+		c.lastRequestTime = now
+	}
+	return now.Sub(c.lastRequestTime).Abs() >= idleTimeout
 }
 
 // ObserveQueueDelay records that a worker took events from its queue, of which the oldest had waited for delay.

@@ -2,10 +2,40 @@ package admission
 
 import "time"
 
-// AwaitAllowance charges class for work that other tasks will do, and waits until the class may do more.
+const (
+	// A transfer from the bucket or a peer costs about transferRunTime, and runTimePerByte for its copies and checksums.
+	transferRunTime = 150 * time.Microsecond
+	runTimePerByte  = 2 * time.Nanosecond
+)
+
+// EstimateTransfers returns the CPU time of transferCount transfers that together carry byteCount bytes.
+func EstimateTransfers(transferCount int, byteCount int64) time.Duration {
+	return time.Duration(transferCount)*transferRunTime + time.Duration(byteCount)*runTimePerByte
+}
+
+// AwaitAllowance waits until class may do work that no Pacer measures, and that takes about runTime.
 func (c *Controller) AwaitAllowance(class Class, runTime time.Duration) {
-	pacer := c.NewPacer(class)
-	pacer.waitForAllowance(runTime)
-	pacer.class.runSeconds.Add(runTime.Seconds())
-	pacer.class.waitSeconds.Add(max(c.scheduler.Now().Sub(pacer.sliceStart), 0).Seconds())
+	c.AwaitAllowanceUntil(class, runTime, time.Time{})
+}
+
+// AwaitAllowanceUntil is AwaitAllowance, but reports false and charges nothing if earlier tasks still wait at deadline.
+func (c *Controller) AwaitAllowanceUntil(class Class, runTime time.Duration, deadline time.Time) bool {
+	state, startTime := &c.classes[class], c.scheduler.Now()
+	defer func() { state.waitSeconds.Add(max(c.scheduler.Now().Sub(startTime), 0).Seconds()) }()
+	if !state.turn.Acquire(1, deadline) {
+		return false
+	}
+	defer state.turn.Release(1)
+	// The spare capacity changes faster than a large cost is paid.
+	for remaining := runTime; remaining > 0; remaining -= minTimeSlice {
+		c.chargeAndWait(state, min(remaining, minTimeSlice))
+	}
+	state.runSeconds.Add(runTime.Seconds())
+	return true
+}
+
+// ChargeRunTime makes the later tasks of class wait for work that is already done.
+func (c *Controller) ChargeRunTime(class Class, runTime time.Duration) {
+	c.chargeClass(&c.classes[class], runTime)
+	c.classes[class].runSeconds.Add(runTime.Seconds())
 }

@@ -44,7 +44,9 @@ func (p *Pacer) YieldIfDue() {
 	}
 	// Much more than the slice means that the task was blocked.
 	runTime := min(elapsed, p.timeSlice+minTimeSlice)
-	taskShare := min(p.waitForAllowance(runTime), maxTaskShare)
+	p.class.turn.Acquire(1, time.Time{})
+	taskShare := min(p.controller.chargeAndWait(p.class, runTime), maxTaskShare)
+	p.class.turn.Release(1)
 	yieldTime := scheduler.Now()
 	scheduler.YieldToNetwork()
 	p.sliceStart = scheduler.Now()
@@ -54,12 +56,11 @@ func (p *Pacer) YieldIfDue() {
 	p.class.waitSeconds.Add(max(p.sliceStart.Sub(sliceEnd), 0).Seconds())
 }
 
-func (p *Pacer) waitForAllowance(runTime time.Duration) (guaranteedCores float64) {
-	p.class.turn.Lock()
-	defer p.class.turn.Unlock()
-	wait, guaranteedCores := p.controller.chargeClass(p.class, runTime)
+// chargeAndWait requires the turn of class.
+func (c *Controller) chargeAndWait(class *classState, runTime time.Duration) (guaranteedCores float64) {
+	wait, guaranteedCores := c.chargeClass(class, runTime)
 	if wait > 0 {
-		p.controller.scheduler.Sleep(wait)
+		c.scheduler.Sleep(wait)
 	}
 	return guaranteedCores
 }
@@ -70,6 +71,9 @@ func (c *Controller) chargeClass(class *classState, runTime time.Duration) (wait
 	defer c.mutex.Unlock()
 	if class.lastSliceEnd = now; class.unpacedCount.Load() > 0 {
 		return 0, c.coreCount
+	}
+	if class.isBatchJob && c.isIdle(now) {
+		return 0, class.guaranteedCores
 	}
 	activeCount := 0
 	for index := range c.classes {

@@ -116,6 +116,9 @@ func (s *scan) renewReservation(byteCount int64) (err error) {
 		return err
 	}
 	s.reader.readAhead.releaseBytes(s.reservedBytes)
+	if s.reservedBytes = 0; s.AwaitFetch != nil && !s.AwaitFetch(len(s.streams), byteCount) {
+		return table.ErrNotAdmitted
+	}
 	if s.reservedBytes, err = s.reader.readAhead.reserveBytes(byteCount, s.Deadline); err != nil {
 		return err
 	}

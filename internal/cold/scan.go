@@ -17,6 +17,8 @@ type ScanRequest struct {
 	Limit     int
 	Deadline  time.Time
 	Admission table.Admission
+	// AwaitFetch, unless it is nil, may delay or refuse a round of about requestCount GETs.
+	AwaitFetch func(requestCount int, byteCount int64) bool
 }
 
 // NewIterator merges the manifest's runs, tombstones included. It never blocks. The iterator reads a table only when no

@@ -23,7 +23,8 @@ const (
 
 // budget is the node's latest view of its memory, and what it tells the disk budget.
 type budget struct {
-	memtableBytes atomic.Int64
+	// refreshedMemtableBytes is memtableBytes as of the last refreshBudget.
+	memtableBytes, refreshedMemtableBytes atomic.Int64
 	// callBytes sums the workers' calls in progress as of their last batches.
 	callBytes atomic.Int64
 	// expiredSequence ends the last WAL segment that the flusher had to free.
@@ -101,6 +102,9 @@ func (m *Manager) refreshBudget() {
 		memory = memoryTight
 	}
 	b.memoryState.Store(int32(memory))
+	if memtableBytes > b.refreshedMemtableBytes.Swap(memtableBytes) {
+		m.Admission.ObserveRequests()
+	}
 
 	flushBacklog := m.measureFlushBacklog(&usage)
 	m.Admission.SetBacklog(admission.Flush, flushBacklog)

@@ -25,8 +25,9 @@ type deletionQueue struct {
 	calls []*kv.Call
 
 	// Only that task uses these fields.
-	measuredAt   time.Time
-	isOverBudget bool
+	measuredAt time.Time
+	// spanCount is the count at measuredAt, plus the deletions delivered since.
+	spanCount int64
 }
 
 func (q *deletionQueue) enqueueCall(m *Manager, call *kv.Call) {
@@ -57,6 +58,7 @@ func (q *deletionQueue) advanceQueue() *kv.Call {
 func (q *deletionQueue) deliverCalls(m *Manager, first *kv.Call) {
 	for call := first; call != nil; call = q.advanceQueue() {
 		if q.checkBudget(m) {
+			q.spanCount++
 			m.getWorker(call.RangeID).enqueueCalls([]*kv.Call{call})
 			m.Admission.AwaitAllowance(admission.RangeDeletion, deletionRunTime)
 		} else {
@@ -68,9 +70,8 @@ func (q *deletionQueue) deliverCalls(m *Manager, first *kv.Call) {
 // checkBudget reports whether the deleted spans that await a rewrite of their tables fit in their share of memory.
 func (q *deletionQueue) checkBudget(m *Manager) bool {
 	if now := m.Scheduler.Now(); now.Sub(q.measuredAt).Abs() >= m.Tuning.MaintenanceInterval {
-		var spanCount int64
-		m.visitSlots(func(s *slot) { spanCount += int64(s.replica.CountSpansAwaitingRewrite()) })
-		q.measuredAt, q.isOverBudget = now, spanCount*deletedSpanBytes > m.MemoryLimit/16
+		q.measuredAt, q.spanCount = now, 0
+		m.visitSlots(func(s *slot) { q.spanCount += int64(s.replica.CountSpansAwaitingRewrite()) })
 	}
-	return !q.isOverBudget
+	return q.spanCount*deletedSpanBytes <= m.MemoryLimit/16
 }

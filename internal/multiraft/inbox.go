@@ -58,6 +58,8 @@ func (m *Manager) SubmitCalls(calls []*kv.Call) {
 		isDeletion := call.Kind == kv.KindDeleteRange
 		if isDeletion {
 			m.deletionQueue.enqueueCall(m, call)
+		} else if call.Kind != kv.KindScan && call.Kind != kv.KindRangeMethod {
+			m.Admission.ObserveRequests()
 		}
 		return isDeletion
 	})

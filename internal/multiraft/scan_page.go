@@ -6,7 +6,6 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/cold"
@@ -22,9 +21,6 @@ const (
 	// A scan page ends at maxPageBytes, or after maxPageVisitCount keys, most of which may be tombstones.
 	maxPageBytes      = 1 << 20
 	maxPageVisitCount = 1 << 16
-	// A page that has visited minPacedVisitCount keys yields to other requests after each pacedVisitCount.
-	minPacedVisitCount = 1024
-	pacedVisitCount    = 256
 	// A page that starts with manyTombstonesCount tombstones looks for a way around the rest.
 	manyTombstonesCount = 4096
 )
@@ -37,6 +33,8 @@ func (s *slot) scanPage(request *kv.Request, view replica.View, memory readMemor
 		return kv.Response{}, nil
 	}
 	reader := pageReader{manager: s.worker.manager, view: view, memory: memory, limit: request.Limit}
+	m := reader.manager
+	reader.pacer = pagePacer{controller: m.Admission, deadline: m.getDeadline(m.Tuning.ColdReadTimeout / 2)}
 	if request.IsReverse {
 		reader.direction = table.Reverse
 	}
@@ -65,6 +63,7 @@ type pageReader struct {
 	memory    readMemory
 	direction table.Direction
 	limit     int
+	pacer     pagePacer
 
 	// isCold is set from the first read of a cold block on, and coldErr is the result of enterColdRead.
 	isCold  bool
@@ -95,6 +94,8 @@ func (r *pageReader) readPage(span keyspace.Span) (page, lastKey []byte, err err
 	r.needsUpload = len(page) == 0 && lastKey != nil && r.hasPendingEntry(lastKey)
 	if err != nil && r.coldErr != nil {
 		err = r.coldErr
+	} else if errors.Is(err, table.ErrNotAdmitted) && r.pacer.isRefused {
+		err = errOverloaded
 	}
 	return page, lastKey, err
 }
@@ -108,7 +109,7 @@ func (r *pageReader) mergeSources(span keyspace.Span, hot *engine.Version, runs 
 	if m := r.manager; len(runs.Runs) > 0 {
 		sources = append(sources, m.cold.Load().NewIterator(runs, cold.ScanRequest{
 			Span: span, Direction: r.direction, Limit: r.limit, Deadline: m.getDeadline(m.Tuning.ColdReadTimeout),
-			Admission: r.admitColdBlock,
+			Admission: r.admitColdBlock, AwaitFetch: r.pacer.awaitFetch,
 		}))
 	}
 	return table.Merge(r.direction, sources...)
@@ -159,7 +160,6 @@ func (r *pageReader) readEntries(
 		*buffer, page = page, bytepool.Clone(page)
 		pageBuffers.Put(buffer)
 	}()
-	var pacer *admission.Pacer
 	entryCount, lastOffset := 0, 0
 	for visitCount := 1; entries.Next(); visitCount++ {
 		key, value, isTombstone := entries.GetEntry()
@@ -175,13 +175,8 @@ func (r *pageReader) readEntries(
 			visitCount == manyTombstonesCount && entryCount == 0 && shouldStop != nil && shouldStop(key) {
 			return page, bytes.Clone(key), nil
 		}
-		if visitCount == minPacedVisitCount {
-			pacer = r.manager.Admission.NewPacer(admission.Scan)
-		}
-		if pacer != nil && visitCount%pacedVisitCount == 0 {
-			if pacer.YieldIfDue(); r.memory.isAbandoned() {
-				return page, nil, table.ErrNotAdmitted
-			}
+		if visitCount%pacedVisitCount == 0 && (!r.pacer.awaitVisits(visitCount) || r.memory.isAbandoned()) {
+			return endPage(page, lastOffset, table.ErrNotAdmitted)
 		}
 	}
 	return endPage(page, lastOffset, entries.GetError())

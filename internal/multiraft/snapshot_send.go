@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/diskbudget"
@@ -123,7 +124,7 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 		return errSnapshotAbandoned
 	}
 	defer capture.View.Release()
-	source, err := m.newSnapshotSource(capture.View)
+	source, err := m.newSnapshotSource(capture.View, m.Admission.NewPacer(admission.Flush))
 	if err != nil {
 		return err
 	}
@@ -179,12 +180,15 @@ func (m *Manager) offerSnapshot(to keyspace.NodeID, offer snapshotOffer, source 
 	return err
 }
 
-func (m *Manager) newSnapshotSource(view replica.View) (*snapshotSource, error) {
+func (m *Manager) newSnapshotSource(view replica.View, yielder sched.Yielder) (*snapshotSource, error) {
 	source := &snapshotSource{rangeID: view.State.Descriptor.ID, version: view.Hot}
 	span := view.State.Descriptor.Span
 	for _, memtable := range view.Memtables {
 		var buffer bytes.Buffer
-		writer := table.NewWriter(&buffer, table.HotOptions)
+		options := table.HotOptions
+		options.Yield = yielder.YieldIfDue
+		writer := table.NewWriter(&buffer, options)
+		memtable.SortInSteps(yielder.YieldIfDue)
 		for iterator := memtable.NewIterator(span, table.Forward); iterator.Next(); {
 			writer.Add(iterator.GetEntry())
 		}

@@ -23,7 +23,7 @@ func TestSnapshotKeepsEqualMemtablesApart(t *testing.T) {
 		memtable.Delete([]byte("key"))
 		view.Memtables = append(view.Memtables, memtable.Snapshot())
 	}
-	source, err := (&Manager{Options: Options{Scheduler: scheduler}}).newSnapshotSource(view)
+	source, err := (&Manager{Options: Options{Scheduler: scheduler}}).newSnapshotSource(view, scheduler.NewYielder())
 	if err != nil {
 		t.Fatal(err)
 	}

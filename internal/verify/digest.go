@@ -15,6 +15,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
+const entriesPerYield = 64
+
 // digest summarizes one replica at a ComputeDigest entry. Replicas flush, compact and evict independently, so it hashes
 // the logical content of each generation and not the tables.
 type digest struct {
@@ -38,7 +40,7 @@ type contentHash struct {
 }
 
 // computeDigest also verifies the checksums of every hot table in the view.
-func computeDigest(store *engine.Store, view nodeapi.View) (digest, error) {
+func computeDigest(store *engine.Store, view nodeapi.View, yield func()) (digest, error) {
 	state := view.State
 	result := digest{StateHash: xxh3.Hash(codec.Marshal(state)), EvictedGeneration: view.EvictedGeneration}
 	hasData := map[keyspace.Generation]bool{}
@@ -46,6 +48,7 @@ func computeDigest(store *engine.Store, view nodeapi.View) (digest, error) {
 	isVerified := map[engine.TablePosition]bool{}
 	for _, reference := range view.Hot.GetReferences() {
 		if position := reference.GetTablePosition(); !isVerified[position] {
+			yield()
 			if err := store.VerifyTable(reference); err != nil {
 				return digest{}, err
 			}
@@ -58,7 +61,7 @@ func computeDigest(store *engine.Store, view nodeapi.View) (digest, error) {
 	}
 	span := state.Descriptor.Span
 	for _, pair := range append(slices.Clip(state.Pending), rangestate.Pair{Generation: state.OpenGeneration, Span: span}) {
-		content, err := hashContent(store, view, pair)
+		content, err := hashContent(store, view, pair, yield)
 		if err != nil {
 			return digest{}, err
 		}
@@ -68,7 +71,7 @@ func computeDigest(store *engine.Store, view nodeapi.View) (digest, error) {
 		if generation <= view.EvictedGeneration || !state.IsUploaded(generation, span) {
 			continue
 		}
-		content, err := hashContent(store, view, rangestate.Pair{Generation: generation, Span: span})
+		content, err := hashContent(store, view, rangestate.Pair{Generation: generation, Span: span}, yield)
 		if err != nil {
 			return digest{}, err
 		}
@@ -80,10 +83,11 @@ func computeDigest(store *engine.Store, view nodeapi.View) (digest, error) {
 	return result, nil
 }
 
-func hashContent(store *engine.Store, view nodeapi.View, pair rangestate.Pair) (contentHash, error) {
+func hashContent(store *engine.Store, view nodeapi.View, pair rangestate.Pair, yield func()) (contentHash, error) {
 	var sources []table.Iterator
 	for _, memtable := range view.Memtables {
 		if memtable.GetGeneration() == pair.Generation {
+			memtable.SortInSteps(yield)
 			sources = append(sources, memtable.NewIterator(pair.Span, table.Forward))
 		}
 	}
@@ -94,6 +98,9 @@ func hashContent(store *engine.Store, view nodeapi.View, pair rangestate.Pair) (
 	for entries.Next() {
 		key, value, isTombstone := entries.GetEntry()
 		result.EntryCount, result.Hash = result.EntryCount+1, xxh3.HashSeed(key, result.Hash)
+		if result.EntryCount%entriesPerYield == 0 {
+			yield()
+		}
 		if !isTombstone {
 			result.Hash = xxh3.HashSeed(value, result.Hash)
 		}

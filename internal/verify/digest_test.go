@@ -54,7 +54,7 @@ func computeTestDigest(t *testing.T, process *sched.Process, evicted keyspace.Ge
 	requireNoError(t, writer.Finish())
 	view.Hot = store.NewVersion(references)
 	defer view.Release()
-	result, err := computeDigest(store, view)
+	result, err := computeDigest(store, view, func() {})
 	requireNoError(t, err)
 	return result
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -104,7 +105,7 @@ func (s *service) handleDigestEntry(id rangestate.DigestID, view nodeapi.View) {
 	defer view.Release()
 	entry := s.acquireEntry(id, true)
 	s.digestSlots.Acquire(1, time.Time{})
-	result, err := computeDigest(s.Engine, view)
+	result, err := computeDigest(s.Engine, view, s.Admission.NewPacer(admission.Maintenance).YieldIfDue)
 	s.digestSlots.Release(1)
 	if err != nil {
 		result.ReadError, result.IsBucketError = err.Error(), errors.Is(err, engine.ErrOverflowUnavailable)
@@ -209,6 +210,7 @@ func (s *service) compareReplicas(rangeID keyspace.RangeID) (state *rangestate.S
 
 // checkReference returns an error if the bucket is unavailable or the range must be checked again.
 func (s *service) checkReference(state *rangestate.State, reference manifest.Reference) (problems []Problem, err error) {
+	s.Admission.AwaitAllowance(admission.Maintenance, admission.EstimateTransfers(1, reference.Bytes))
 	checkErr := tiering.CheckReference(s.Services, reference, objectTimeout)
 	if checkErr == nil {
 		return nil, nil
