@@ -7,6 +7,7 @@ package backup
 import (
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -93,6 +94,7 @@ func (s service) serveReadObject(_ nodeapi.RangeTarget, request readRequest) (re
 	if request.Offset < 0 || request.Length < 1 || request.Length > chunkSize {
 		return readResponse{}, kv.NewError(kv.StatusInvalid, "offset is %d and length is %d, expected 0 or more and 1 to %d", request.Offset, request.Length, chunkSize)
 	}
+	s.Admission.AwaitAllowance(admission.Maintenance, admission.EstimateTransfers(1, request.Length))
 	data, err := s.Objects.Get(objstore.PriorityCollection, s.GetObjectName(request.Object), request.Offset, request.Length, s.getDeadline())
 	if objstore.IsDamage(err) {
 		return readResponse{Damage: err.Error()}, nil

@@ -3,6 +3,7 @@ package cold
 import (
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/blockcache"
 	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
@@ -126,12 +127,16 @@ func (r *Reader) copyExtents(nodeID keyspace.NodeID, isMetadata bool, extents []
 	deadline := r.services.Scheduler.Now().Add(peerTimeout)
 	for len(extents) > 0 {
 		request := copyRequest{IsMetadata: isMetadata}
-		for size := int64(0); len(request.Keys) < len(extents); {
+		var size int64
+		for len(request.Keys) < len(extents) {
 			next := extents[len(request.Keys)]
 			if size += next.Length; size > copyBatchSize && len(request.Keys) > 0 {
 				break
 			}
 			request.Keys = append(request.Keys, next.Key)
+		}
+		if !r.services.Admission.AwaitAllowanceUntil(admission.Maintenance, admission.EstimateTransfers(1, size), deadline) {
+			break
 		}
 		values, err := r.peers.requestCopy(nodeID, request, deadline)
 		if err != nil || len(values) != len(request.Keys) {

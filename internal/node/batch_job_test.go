@@ -1,0 +1,44 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/curlew-grid/tierkv/internal/backup"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+)
+
+func TestBatchJobsAreChargedToTheirClass(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Settings: []string{"warm_replicas=false"}}, func(c *nodetest.Cluster) {
+		var keys []string
+		for index := range 720 {
+			keys = append(keys, fmt.Sprintf("key%03d", index))
+		}
+		c.PutValue("value", keys...)
+		scanKeys := func(limit int) func() {
+			return func() {
+				response := c.Router.Execute(kv.Request{Kind: kv.KindScan, Key: []byte(keyspace.MinKey), Limit: limit}, c.GetDeadline())
+				c.RequireNoError(response.GetError())
+			}
+		}
+		requireCharge := func(name, class string, isExpected bool, runJob func()) {
+			const metric = "tierkv_background_run_seconds_total"
+			before := c.SumMetric(metric, class)
+			if runJob(); c.SumMetric(metric, class) > before != isExpected {
+				t.Errorf("%s: class %s was charged: %t, expected %t", name, class, !isExpected, isExpected)
+			}
+		}
+		requireCharge("short hot scan", "scan", false, scanKeys(10))
+		requireCharge("long hot scan", "scan", true, scanKeys(0))
+		c.EvictAll()
+		requireCharge("short cold scan", "scan", true, scanKeys(10))
+		requireCharge("verify", "maintenance", true, c.RequireIntact)
+		requireCharge("backup", "maintenance", true, func() {
+			options := backup.Options{Location: backup.DirectoryLocation(t.TempDir()), Concurrency: 1, Deadline: c.GetDeadline()}
+			_, err := backup.Create(c.Router, options)
+			c.RequireNoError(err)
+		})
+	})
+}
