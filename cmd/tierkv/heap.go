@@ -25,12 +25,12 @@ const (
 	populateLeadBytes = 128 << 20
 
 	heapCheckInterval = 5 * time.Second
-	// A node is idle while it uses less than one core divided by idleCPUDivisor.
-	idleCPUDivisor = 8
+	// A node is idle while it uses less than maxIdleCPUTime in an interval.
+	maxIdleCPUTime = heapCheckInterval / 8
 	// flushedIdleCount intervals after its last write, a node has flushed its memtables.
 	flushedIdleCount = 17
 	// maxIdleGarbageBytes is the most memory beyond its live heap that an idle node keeps.
-	maxIdleGarbageBytes = 192 << 20
+	maxIdleGarbageBytes = 64 << 20
 )
 
 // startHeapManager sets the garbage collector's limits, and manages the heap's pages until ctx ends.
@@ -55,7 +55,9 @@ func manageHeap(ctx context.Context, region heapRegion) {
 		for range heapCheckInterval / populateInterval {
 			previousCPU := cputime.GetTotal()
 			time.Sleep(time.Until(sched.AlignTick(time.Now(), populateInterval)))
-			if cputime.GetTotal()-previousCPU < populateInterval/2 {
+			// A garbage collection of an idle node also keeps one interval busy.
+			if now := cputime.GetTotal(); now-previousCPU < populateInterval/2 ||
+				idleCount > 0 && now-startCPU < maxIdleCPUTime {
 				continue
 			}
 			heap := measureHeap()
@@ -65,13 +67,16 @@ func manageHeap(ctx context.Context, region heapRegion) {
 				populatedBytes = end
 			}
 		}
-		isIdle := cputime.GetTotal()-startCPU < heapCheckInterval/idleCPUDivisor
+		isIdle := cputime.GetTotal()-startCPU < maxIdleCPUTime
 		// The live size is out of date when the load has just ended, and again after the memtables' flush.
-		if heap := measureHeap(); isIdle && (idleCount == 0 || idleCount == flushedIdleCount || heap.mappedBytes-heap.liveBytes > maxIdleGarbageBytes) {
+		switch heap := measureHeap(); {
+		case isIdle && (idleCount == 0 || idleCount == flushedIdleCount):
 			region.adviseHugePages(false)
 			returnFreePages(populatedBytes)
 			populatedBytes = 0
-		} else if !isIdle && idleCount > 0 {
+		case isIdle && heap.mappedBytes-heap.liveBytes > maxIdleGarbageBytes:
+			debug.FreeOSMemory()
+		case !isIdle && idleCount > 0:
 			region.adviseHugePages(true)
 		}
 		if idleCount++; !isIdle {

@@ -101,6 +101,7 @@ func (c *testCluster) startNode(nodeID keyspace.NodeID, fs *vfs.Memory) {
 func (c *testCluster) ListReplicas() []nodeapi.ReplicaStatus {
 	return []nodeapi.ReplicaStatus{{State: c.state, Leader: 1}}
 }
+func (c *testCluster) CountSkippableScans() int      { return 0 }
 func (c *testCluster) GetSystemState() *system.State { return &c.system }
 func (c *testCluster) GetCacheLimit() (int64, int64) { return c.blockLimit, c.metadataLimit }
 func (c *testCluster) IsNodeAlive(nodeID keyspace.NodeID) bool {

@@ -142,3 +142,9 @@ func (s *pageSource) downloadPage(page table.Block) (pagecache.Page, error) {
 	}
 	return insertPage(page), nil
 }
+
+// DropCachedPages frees the memory of the indexes, filters and blocks that scans have read ahead.
+func (r *Reader) DropCachedPages() {
+	r.pages.Clear()
+	r.retainedBlocks.cache.Clear()
+}

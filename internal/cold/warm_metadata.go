@@ -66,7 +66,7 @@ func (w *metadataWarmer) runRound() {
 	}
 	replicas := r.services.Host.ListReplicas()
 	defer nodeapi.StatusPool.ClearAndRecycle(replicas)
-	w.skipCount = len(replicas) / replicasPerSkippedRound
+	w.skipCount = len(replicas)/replicasPerSkippedRound + r.services.Host.CountSkippableScans()
 	replicas = slices.DeleteFunc(replicas, func(s nodeapi.ReplicaStatus) bool { return len(s.State.Manifest.Runs) == 0 })
 	// Reads go to leaders, so their ranges get the space first.
 	ledBytes, followedBytes := w.updateRanges(replicas, limit)

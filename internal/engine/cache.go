@@ -145,3 +145,6 @@ func (t *hotTable) removePages() {
 		return nil
 	})
 }
+
+// DropCachedPages frees the memory of the indexes and filters. Reads load them again.
+func (s *Store) DropCachedPages() { s.pages.Clear() }

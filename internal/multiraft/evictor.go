@@ -56,11 +56,16 @@ func countExpired(references []engine.Reference, state *rangestate.State, window
 func (m *Manager) SetEvictionGuard(guard nodeapi.EvictionGuard) { m.evictionGuard = guard }
 
 // runEvictor evicts uploaded tables by age and by disk use, and measures the backlog.
+// On an idle node it also empties the caches in memory.
 func (m *Manager) runEvictor() {
 	var idle nodeapi.ScanPacer
 	for {
 		if !m.evictionSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval)) && idle.ShouldSkip(m) {
 			continue
+		}
+		if reader := m.cold.Load(); reader != nil && m.CountSkippableScans() > 0 {
+			m.engine.DropCachedPages()
+			reader.DropCachedPages()
 		}
 		now, retention := m.Scheduler.Now().UnixNano(), int64(m.System.GetSystemState().Settings.HotRetention)
 		window := retentionWindow{start: now - retention, end: now + min(retention, math.MaxInt64-now)}
