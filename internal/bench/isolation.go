@@ -29,7 +29,8 @@ type IsolationOptions struct {
 
 // IsolationReport compares the main job alone with the main job beside each batch job.
 type IsolationReport struct {
-	Baseline      IsolationWindow   `json:"baseline"`
+	// Baselines has the window before each of Jobs. The first alone would be too good: it precedes all flushes.
+	Baselines     []IsolationWindow `json:"baselines"`
 	Jobs          []IsolationWindow `json:"jobs"`
 	MemoryLimit   int64             `json:"memory_limit_bytes"`
 	ReadBackCount int64             `json:"read_back"`
@@ -64,7 +65,7 @@ func RunIsolation(ctx context.Context, layoutOptions LayoutOptions, options Isol
 		return useLiveCluster(ctx, endpoints, credentials, func(store *liveCluster) error {
 			// A batch job is another program, so it has its own connections.
 			return useLiveCluster(ctx, endpoints, credentials, func(batchStore *liveCluster) error {
-				runner := newBatchRunner(newJob(store, options.fillDefaults()), batchStore, layoutOptions.ParentDirectory)
+				runner := newBatchRunner(newJob(store, options.fillDefaults()), batchStore)
 				return report.measureJobs(ctx, runner, kinds, func(ctx context.Context) error {
 					return layoutOptions.saveCPUProfile(ctx, cluster, options.Duration)
 				})
@@ -81,23 +82,23 @@ func (r *IsolationReport) measureJobs(
 		return err
 	}
 	duration := runner.options.Duration
-	r.Baseline.JobName = "none"
-	if err := r.Baseline.measureLoad(ctx, runner.job); err != nil {
-		return err
-	}
 	for _, kind := range kinds {
+		baseline := IsolationWindow{JobName: "none"}
+		if err := baseline.measureLoad(ctx, runner.job); err != nil {
+			return err
+		}
 		current := IsolationWindow{JobName: kind.name, Unit: kind.unit}
 		err := current.measureLoad(ctx, runner.job, saveProfile, func(ctx context.Context) (err error) {
-			current.JobRate, err = runner.measureJobRate(ctx, kind, duration)
+			current.JobRate, _, err = runner.measureJobRates(ctx, kind, duration)
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		if current.IdleJobRate, err = runner.measureJobRate(ctx, kind, duration/idleDurationDivisor); err != nil {
+		if _, current.IdleJobRate, err = runner.measureJobRates(ctx, kind, duration/idleDurationDivisor); err != nil {
 			return err
 		}
-		r.Jobs = append(r.Jobs, current)
+		r.Baselines, r.Jobs = append(r.Baselines, baseline), append(r.Jobs, current)
 	}
 	r.ReadBackCount = runner.readSampleBack(ctx)
 	runner.checkExpiredReadings(ctx)
@@ -130,16 +131,33 @@ func (w *IsolationWindow) measureLoad(ctx context.Context, j *job, tasks ...func
 	return nil
 }
 
+// getBaselineMedian returns the median of a measurement over Baselines.
+func (r *IsolationReport) getBaselineMedian(getValue func(*IsolationWindow) float64) float64 {
+	values := make([]float64, len(r.Baselines))
+	for index := range values {
+		values[index] = getValue(&r.Baselines[index])
+	}
+	slices.Sort(values)
+	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
+}
+
 // String formats the report for a terminal. The last line is the result.
 func (r *IsolationReport) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d puts/s offered. Times are in ms, and ratios are to the first row.\n", r.Baseline.OfferedRate)
+	fmt.Fprintf(&text, "%d puts/s offered. Times are in ms, and ratios are to the median window without a job.\n",
+		r.Baselines[0].OfferedRate)
 	fmt.Fprintf(&text, "%-9s %7s %7s %7s %6s %11s %6s %5s %8s  %s\n", "job", "puts/s", "put p50", "put p99", "ratio",
 		"hot get p99", "ratio", "cores", "resident", "job rate (on the idle cluster)")
 	var worstPutRatio, worstGetRatio float64
 	var maxResidentBytes int64
-	for _, w := range slices.Concat([]IsolationWindow{r.Baseline}, r.Jobs) {
-		putRatio, getRatio := w.PutP99/r.Baseline.PutP99, w.HotGets.P99/r.Baseline.HotGets.P99
+	putP99 := r.getBaselineMedian(func(w *IsolationWindow) float64 { return w.PutP99 })
+	getP99 := r.getBaselineMedian(func(w *IsolationWindow) float64 { return w.HotGets.P99 })
+	var windows []IsolationWindow
+	for index := range r.Jobs {
+		windows = append(windows, r.Baselines[index], r.Jobs[index])
+	}
+	for _, w := range windows {
+		putRatio, getRatio := w.PutP99/putP99, w.HotGets.P99/getP99
 		fmt.Fprintf(&text, "%-9s %7.0f %7.1f %7.1f %6.2f %11.1f %6.2f %5.1f %8s", w.JobName, w.PutsPerSecond,
 			w.PutP50, w.PutP99, putRatio, w.HotGets.P99, getRatio, w.ServerCores, formatBytes(w.MaxResidentBytes))
 		if w.Unit != "" {

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"io/fs"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -19,19 +19,23 @@ import (
 	"github.com/curlew-grid/tierkv/internal/verify"
 )
 
-// maxExpiredReadingCount bounds the tiered meters that also get a reading before their tiered day.
-const maxExpiredReadingCount = 4000
+const (
+	// maxExpiredReadingCount bounds the tiered meters that also get a reading before their tiered day.
+	maxExpiredReadingCount = 4000
+	// verifiedRangeCount ranges are one step of verify, which takes many windows for a whole cluster.
+	verifiedRangeCount = 200
+)
 
-// batchJobKind is a job whose callers each repeat one step without a pause. A step returns its work in units.
+// batchJobKind is a job whose callers each repeat one step without a pause.
 type batchJobKind struct {
 	name, unit  string
 	callerCount int
-	runStep     func(*batchRunner, context.Context) (int, error)
+	runStep     func(*batchRunner, context.Context) error
 }
 
 var batchJobKinds = []batchJobKind{
 	{"scans", "scans", 1000, (*batchRunner).scanNextMeter},
-	{"verify", "ranges", 1, (*batchRunner).verifyCluster},
+	{"verify", "ranges", 1, (*batchRunner).verifyNextRanges},
 	{"backup", "MiB", 1, (*batchRunner).createBackup},
 	// These come last, since the rewrites that they cause continue after them.
 	{"deletions", "deletions", 256, (*batchRunner).expireNextMeter},
@@ -63,48 +67,58 @@ func selectBatchJobs(names []string) (kinds []batchJobKind, _ error) {
 type batchRunner struct {
 	*job
 	batchStore *liveCluster
-	// parentDirectory receives the temporary backups.
-	parentDirectory string
 	// order is that in which scans and deletions visit the tiered meters.
-	order                    permutation
-	scanCount, deletionCount atomic.Uint32
+	order                                 permutation
+	scanCount, verifyCount, deletionCount atomic.Uint32
+	// unitCount is the work of the running job.
+	unitCount atomic.Int64
 }
 
-func newBatchRunner(j *job, batchStore *liveCluster, parentDirectory string) *batchRunner {
+func newBatchRunner(j *job, batchStore *liveCluster) *batchRunner {
 	order := newPermutation(j.checker.tieredMeterCount, ^j.options.Seed)
-	return &batchRunner{job: j, batchStore: batchStore, parentDirectory: parentDirectory, order: order}
+	return &batchRunner{job: j, batchStore: batchStore, order: order}
 }
 
-// measureJobRate starts steps for duration, waits for them, and returns their units per second.
-func (b *batchRunner) measureJobRate(ctx context.Context, kind batchJobKind, duration time.Duration) (float64, error) {
-	var unitCount atomic.Int64
+// measureJobRates starts steps for duration and waits for them. It returns the units per second within duration,
+// and until the last step has ended.
+func (b *batchRunner) measureJobRates(
+	ctx context.Context, kind batchJobKind, duration time.Duration,
+) (windowRate, overallRate float64, _ error) {
+	b.unitCount.Store(0)
 	callers, ctx := errgroup.WithContext(ctx)
 	startTime := time.Now()
 	for range kind.callerCount {
 		callers.Go(func() (err error) {
-			for count := 0; err == nil && ctx.Err() == nil && time.Since(startTime) < duration; {
-				count, err = kind.runStep(b, ctx)
-				unitCount.Add(int64(count))
+			for err == nil && ctx.Err() == nil && time.Since(startTime) < duration {
+				err = kind.runStep(b, ctx)
 			}
 			return err
 		})
 	}
+	_ = sleepFor(ctx, duration) // Wait returns the cause.
+	windowRate = float64(b.unitCount.Load()) / time.Since(startTime).Seconds()
 	if err := callers.Wait(); err != nil {
-		return 0, fmt.Errorf("%s: %w", kind.name, err)
+		return 0, 0, fmt.Errorf("%s: %w", kind.name, err)
 	}
-	return float64(unitCount.Load()) / time.Since(startTime).Seconds(), nil
+	return windowRate, float64(b.unitCount.Load()) / time.Since(startTime).Seconds(), nil
 }
 
-func (b *batchRunner) scanNextMeter(ctx context.Context) (int, error) {
+func (b *batchRunner) scanNextMeter(ctx context.Context) error {
 	meter := b.checker.getTieredMeter(b.order.getElement(b.scanCount.Add(1) % b.order.size))
 	if b.scanAndCheck(ctx, b.batchStore, meter) {
-		return 1, nil
+		b.unitCount.Add(1)
 	}
-	return 0, nil
+	return nil
 }
 
-func (b *batchRunner) verifyCluster(context.Context) (int, error) {
-	report, err := verify.CheckSpan(b.batchStore.router, keyspace.UserSpan, time.Time{})
+func (b *batchRunner) verifyNextRanges(context.Context) error {
+	partCount := max(b.options.RangeCount/verifiedRangeCount, 1)
+	getPartStart := func(index int) keyspace.Key {
+		return keyspace.Key(b.checker.appendMeterPrefix(nil, uint32(index*(b.options.MeterCount-1)/partCount)))
+	}
+	index := int(b.verifyCount.Add(1)) % partCount
+	span := keyspace.Span{Start: getPartStart(index), End: keyspace.NewPrefixSpan(getPartStart(index + 1)).End}
+	report, err := verify.CheckSpan(b.batchStore.router, span, time.Time{})
 	for _, problem := range report.Problems {
 		failures := &b.failedOperations
 		if problem.IsFault() {
@@ -112,18 +126,29 @@ func (b *batchRunner) verifyCluster(context.Context) (int, error) {
 		}
 		failures.addFailure([]byte(problem.Span.Start), errors.New(problem.String()))
 	}
-	return report.RangeCount, err
+	b.unitCount.Add(int64(report.RangeCount))
+	return err
 }
 
-// createBackup makes a full backup, and removes it.
-func (b *batchRunner) createBackup(context.Context) (int, error) {
-	directory, err := os.MkdirTemp(b.parentDirectory, "tierkv-backup-")
-	if err != nil {
-		return 0, err
-	}
-	options := backup.Options{Location: backup.DirectoryLocation(directory), Concurrency: backup.DefaultConcurrency}
-	report, err := backup.Create(b.batchStore.router, options)
-	return int(report.CopiedBytes >> 20), errors.Join(err, os.RemoveAll(directory))
+// discardLocation stores nothing. A real location is not on the nodes' disk, so its writes do not slow their syncs.
+type discardLocation struct{}
+
+func (discardLocation) WriteFile(string, []byte) error { return nil }
+func (discardLocation) ReadFile(string, int64, func([]byte) error) ([]byte, error) {
+	return nil, fs.ErrNotExist
+}
+func (discardLocation) ListFiles(string) (map[string]int64, error) { return map[string]int64{}, nil }
+
+// createBackup makes a full backup, which verifies the checksums of all objects.
+func (b *batchRunner) createBackup(context.Context) error {
+	earlierCount := b.unitCount.Load()
+	_, err := backup.Create(b.batchStore.router, backup.Options{
+		Location: discardLocation{},
+		OnProgress: func(progress backup.Progress) {
+			b.unitCount.Store(max(b.unitCount.Load(), earlierCount+progress.DoneBytes>>20))
+		},
+	})
+	return err
 }
 
 // getExpiredSpan returns the readings before the tiered day, of the meter whose deletion has the index.
@@ -134,11 +159,12 @@ func (b *batchRunner) getExpiredSpan(index uint32) (start, end []byte) {
 	return append(b.checker.appendMeterPrefix(nil, meter), "h/"...), end
 }
 
-func (b *batchRunner) expireNextMeter(ctx context.Context) (int, error) {
+func (b *batchRunner) expireNextMeter(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	start, end := b.getExpiredSpan(b.deletionCount.Add(1) - 1)
-	return 1, b.batchStore.client.DeleteRange(ctx, start, end)
+	defer b.unitCount.Add(1)
+	return b.batchStore.client.DeleteRange(ctx, start, end)
 }
 
 // visitExpiredReadings calls visit concurrently for one key in each of the first deletions' spans.
