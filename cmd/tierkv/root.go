@@ -48,6 +48,7 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 	)
 	addCommands(root, "Maintaining stored data:",
 		newGCCommand(),
+		newRetentionCommand(),
 		newVerifyCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),

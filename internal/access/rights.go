@@ -51,6 +51,9 @@ var methodScopes = map[string]methodScope{
 	"range.change_replicas":       scopeClusterAdmin,
 	"range.merge":                 scopeClusterAdmin,
 	"range.transfer_leadership":   scopeClusterAdmin,
+	"retention.change_rules":      scopeClusterAdmin,
+	"retention.get_rules":         scopeClusterAdmin,
+	"retention.preview_range":     scopeClusterAdmin,
 	"verify.check_range":          scopeClusterAdmin,
 }
 

@@ -20,6 +20,8 @@ type Version struct {
 	references []Reference
 	tables     []*hotTable
 	deletions  deletion.Map
+	// floors hides the keys of tables with lower generations.
+	floors deletion.Map
 	// original is the result of NewVersion. It has the reference count, which the results of AttachDeletions share.
 	original       *Version
 	referenceCount atomic.Int32
@@ -39,14 +41,29 @@ func (v *Version) AttachDeletions(deletions deletion.Map) *Version {
 	if deletions == v.deletions {
 		return v
 	}
-	return &Version{store: v.store, references: v.references, tables: v.tables, deletions: deletions, original: v.original}
+	attached := v.OmitOldest(0)
+	attached.deletions = deletions
+	return attached
+}
+
+// AttachFloors is AttachDeletions for rangestate.State.GenerationFloors.
+func (v *Version) AttachFloors(floors deletion.Map) *Version {
+	for i := len(v.references) - 1; i >= 0 && !floors.IsZero(); i-- {
+		if deletion.Number(v.references[i].Generation) < floors.GetLast() {
+			attached := v.OmitOldest(0)
+			attached.floors = floors
+			return attached
+		}
+	}
+	return v
 }
 
 // OmitOldest returns a Version without the oldest count references. A hold on either holds both.
 func (v *Version) OmitOldest(count int) *Version {
 	end := len(v.references) - count
 	return &Version{
-		store: v.store, references: v.references[:end], tables: v.tables[:end], deletions: v.deletions, original: v.original,
+		store: v.store, references: v.references[:end], tables: v.tables[:end], deletions: v.deletions, floors: v.floors,
+		original: v.original,
 	}
 }
 
@@ -79,10 +96,11 @@ func (v *Version) Get(key []byte) ([]byte, table.Presence, error) { return v.Get
 
 // GetAdmitted is Get with a bound on its memory.
 func (v *Version) GetAdmitted(key []byte, admission table.Admission) ([]byte, table.Presence, error) {
-	probe, lastDeletion := table.NewProbe(key), v.deletions.Find(key)
+	probe, lastDeletion, floor := table.NewProbe(key), v.deletions.Find(key), keyspace.Generation(v.floors.Find(key))
 	v.prefetchTables()
 	for i, candidate := range v.tables {
-		if reference := &v.references[i]; !reference.Span.Contains(key) || reference.LastDeletion < lastDeletion {
+		reference := &v.references[i]
+		if !reference.Span.Contains(key) || reference.LastDeletion < lastDeletion || reference.Generation < floor {
 			continue
 		}
 		block, isFound, err := candidate.getMetadata().FindBlock(&probe)
@@ -120,7 +138,7 @@ func (v *Version) NewIterator(span keyspace.Span, direction table.Direction) tab
 func (v *Version) NewAdmittedIterator(
 	span keyspace.Span, direction table.Direction, admission table.Admission,
 ) table.Iterator {
-	return mergeTables(v.references, v.tables, v.deletions, span, direction, admission)
+	return mergeTables(v.references, v.tables, v.deletions, v.floors, span, direction, admission)
 }
 
 // NewIterator is Version.NewIterator for some references, newest first, whose tables the caller holds.
@@ -130,18 +148,22 @@ func (s *Store) NewIterator(
 	if HasOverflowTable(references) {
 		return s.mergeBufferedTables(references, deletions, span, direction)
 	}
-	return mergeTables(references, s.findTables(references, 0), deletions, span, direction, nil)
+	return mergeTables(references, s.findTables(references, 0), deletions, deletion.Map{}, span, direction, nil)
 }
 
 func mergeTables(
-	references []Reference, tables []*hotTable, deletions deletion.Map, span keyspace.Span, direction table.Direction,
-	admission table.Admission,
+	references []Reference, tables []*hotTable, deletions, floors deletion.Map, span keyspace.Span,
+	direction table.Direction, admission table.Admission,
 ) table.Iterator {
 	iterators := make([]table.Iterator, 0, len(tables))
 	for i, source := range tables {
 		if clipped := span.Intersect(references[i].Span); !clipped.IsEmpty() {
 			openTable := func(part keyspace.Span) table.Iterator { return source.newIterator(part, direction, admission) }
-			iterators = append(iterators, deletions.NewIterator(clipped, references[i].LastDeletion, direction, openTable))
+			openUndeleted := func(part keyspace.Span) table.Iterator {
+				return deletions.NewIterator(part, references[i].LastDeletion, direction, openTable)
+			}
+			generation := deletion.Number(references[i].Generation)
+			iterators = append(iterators, floors.NewIterator(clipped, generation, direction, openUndeleted))
 		}
 	}
 	return table.Merge(direction, iterators...)

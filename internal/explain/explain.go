@@ -84,8 +84,8 @@ func Start(services *nodeapi.Services, reader *cold.Reader) {
 
 // searchTiers follows the order of a get.
 func (e *Explanation) searchTiers(view nodeapi.View, reader *cold.Reader, key keyspace.Key, deadline time.Time) error {
-	for _, memtable := range view.Memtables {
-		if iterator := memtable.NewIterator(getKeySpan(key), table.Forward); iterator.Next() {
+	for _, iterator := range view.OpenMemtables(getKeySpan(key), table.Forward) {
+		if iterator.Next() {
 			_, value, isTombstone := iterator.GetEntry()
 			if e.Source, e.Presence, e.ValueSize = SourceMemory, table.Present, len(value); isTombstone {
 				e.Presence = table.Deleted

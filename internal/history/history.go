@@ -42,6 +42,8 @@ type Operation struct {
 	Condition kv.Condition
 	Expected  ValueID
 	Status    kv.Status
+	// Lifetime, unless it is zero, is the time from the start of a put after which its value may expire.
+	Lifetime time.Duration
 }
 
 // String describes the operation in one line.
@@ -60,6 +62,8 @@ func (o *Operation) String() string {
 type register struct {
 	value                               ValueID
 	unknownPutCount, unknownDeleteCount int
+	// writtenAt is the start of the last write that has a Lifetime, or earlier.
+	writtenAt time.Duration
 }
 
 func (r register) isConditionMet(o *Operation) bool {
@@ -88,7 +92,9 @@ func (r register) applyOperation(o *Operation) (next register, isLegal bool) {
 	case !r.isConditionMet(o):
 		return r, false
 	default:
-		r.value = o.Value
+		if r.value = o.Value; o.Lifetime > 0 {
+			r.writtenAt = o.Start.Elapsed
+		}
 	}
 	return r, true
 }
@@ -97,10 +103,14 @@ func (r register) listSuccessors(o *Operation) (successors []any) {
 	if next, isLegal := r.applyOperation(o); isLegal {
 		return []any{next}
 	}
-	for _, spent := range []register{
-		{valueUnread, r.unknownPutCount - 1, r.unknownDeleteCount},
-		{ValueAbsent, r.unknownPutCount, r.unknownDeleteCount - 1},
-	} {
+	candidates := []register{
+		{valueUnread, r.unknownPutCount - 1, r.unknownDeleteCount, 0},
+		{ValueAbsent, r.unknownPutCount, r.unknownDeleteCount - 1, 0},
+	}
+	if o.Lifetime > 0 && o.End.Elapsed >= r.writtenAt+o.Lifetime {
+		candidates = append(candidates, register{ValueAbsent, r.unknownPutCount, r.unknownDeleteCount, 0})
+	}
+	for _, spent := range candidates {
 		if next, isLegal := spent.applyOperation(o); isLegal && min(spent.unknownPutCount, spent.unknownDeleteCount) >= 0 {
 			successors = append(successors, next)
 		}

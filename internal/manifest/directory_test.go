@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -53,14 +52,4 @@ func FuzzDecodeDirectory(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestUnknownWriteTimesCountAsNew(t *testing.T) {
-	known, now := []WriteTimes{{20, 30}, {10, 15}}, time.Unix(100, 5)
-	if actual := EncloseWriteTimes(known, now); actual != (WriteTimes{10, 30}) {
-		t.Errorf("known inputs give %+v", actual)
-	}
-	if actual := EncloseWriteTimes(append(known, WriteTimes{}), now); actual != (WriteTimes{0, 101}) {
-		t.Errorf("an unknown input gives %+v", actual)
-	}
 }

@@ -11,6 +11,7 @@ func (m Manifest) RecoverSpan(span keyspace.Span, recovered Manifest) Manifest {
 	for reference := range recovered.ListReferences() {
 		// No replica has hot copies of the table, and generation 0 says so.
 		reference.Table.LastDeletion, reference.Table.OldestGeneration = convert(reference.Table.LastDeletion), 0
+		reference.NewestGeneration = 0
 	}
 	recovered.Deletions = deletions
 	return m.ReplaceSpan(span, recovered)

@@ -47,6 +47,8 @@ type Reference struct {
 	// OldestEpoch is the least GetOldestEpoch of the references that this one replaced, if any.
 	OldestEpoch keyspace.GCEpoch `cbor:"20,keyasint,omitempty"`
 	WriteTimes  WriteTimes       `cbor:"6,keyasint,omitzero"`
+	// NewestGeneration bounds the generations of the hot copies that expire with the reference.
+	NewestGeneration keyspace.Generation `cbor:"7,keyasint,omitempty"`
 }
 
 // GetOldestEpoch returns the GC epoch in which the table's oldest write entered the bucket.

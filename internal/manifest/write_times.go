@@ -1,34 +1,56 @@
 package manifest
 
-import "time"
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
 
 // UnixTime is a wall-clock time in seconds. Zero means unknown.
 type UnixTime int64
 
-// WriteTimes bounds the times at which a table's entries were written. It is zero in references of format version 1.
+// WriteTimes bounds the times at which a table's entries were first uploaded, by the clocks of a majority of the
+// range's nodes. It is zero, until FillWriteTimes, in references of format version 1 and where no majority agreed.
 type WriteTimes struct {
-	// Oldest is the time of the earliest flush that had an entry, so the write itself may be somewhat older.
 	Oldest UnixTime `cbor:"1,keyasint,omitempty"`
-	// Newest is after every write, by the clocks of the nodes that flushed or compacted them.
+	// Newest is after every write.
 	Newest UnixTime `cbor:"2,keyasint,omitempty"`
 }
 
-// NewWriteTimes returns the times of entries that were flushed at flushTime.
-func NewWriteTimes(flushTime time.Time) WriteTimes {
-	return WriteTimes{Oldest: UnixTime(flushTime.Unix()), Newest: UnixTime(flushTime.Unix() + 1)}
+// NewWriteTimes returns the times of entries that are uploaded at uploadTime.
+func NewWriteTimes(uploadTime time.Time) WriteTimes {
+	return WriteTimes{Oldest: UnixTime(uploadTime.Unix()), Newest: UnixTime(uploadTime.Unix() + 1)}
 }
 
-// EncloseWriteTimes returns the times of a table that is written at now from inputs. An input with unknown times
-// leaves Oldest unknown, and counts as written just before now.
-func EncloseWriteTimes(inputs []WriteTimes, now time.Time) (enclosing WriteTimes) {
-	for i, input := range inputs {
-		if input.Newest == 0 {
-			input.Newest = NewWriteTimes(now).Newest
+// WriteBounds encloses the write times and generations of references. The zero value is empty.
+type WriteBounds struct {
+	times                          WriteTimes
+	newestGeneration               keyspace.Generation
+	hasReferences, hasUnknownTimes bool
+}
+
+// AddReferences widens the bounds.
+func (b *WriteBounds) AddReferences(references []Reference) {
+	for i := range references {
+		times := references[i].WriteTimes
+		if !b.hasReferences {
+			b.times, b.hasReferences = times, true
 		}
-		if i == 0 {
-			enclosing = input
-		}
-		enclosing = WriteTimes{Oldest: min(enclosing.Oldest, input.Oldest), Newest: max(enclosing.Newest, input.Newest)}
+		b.times = WriteTimes{Oldest: min(b.times.Oldest, times.Oldest), Newest: max(b.times.Newest, times.Newest)}
+		b.hasUnknownTimes = b.hasUnknownTimes || times.Newest == 0
+		b.newestGeneration = max(b.newestGeneration, references[i].NewestGeneration)
 	}
-	return enclosing
+}
+
+// IsEmpty reports whether no reference was added.
+func (b *WriteBounds) IsEmpty() bool { return !b.hasReferences }
+
+// GetSpread returns the seconds between the oldest and the newest time. An unknown time is far from all known ones.
+func (b *WriteBounds) GetSpread() UnixTime { return b.times.Newest - b.times.Oldest }
+
+// AssignTo sets the bounds of a reference that replaces the added ones.
+func (b *WriteBounds) AssignTo(reference *Reference) {
+	if reference.WriteTimes, reference.NewestGeneration = b.times, b.newestGeneration; b.hasUnknownTimes {
+		reference.WriteTimes = WriteTimes{}
+	}
 }

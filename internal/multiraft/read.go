@@ -123,9 +123,9 @@ func (m *Manager) leaveColdRead() { m.activeColdCount.Add(-1) }
 
 // selectEvictedRuns returns the view's manifest without the newest runs whose entries are all still in its hot tier.
 func selectEvictedRuns(view replica.View) manifest.Manifest {
-	selected := view.State.Manifest
+	selected, incomplete := view.State.Manifest, view.GetIncompleteGeneration()
 	isEvicted := func(reference manifest.Reference) bool {
-		return reference.Table.OldestGeneration <= view.EvictedGeneration
+		return reference.Table.OldestGeneration <= incomplete
 	}
 	for len(selected.Runs) > 0 && !slices.ContainsFunc(selected.Runs[0], isEvicted) {
 		selected.Runs = selected.Runs[1:]

@@ -101,10 +101,7 @@ func (r *pageReader) readPage(span keyspace.Span) (page, lastKey []byte, err err
 }
 
 func (r *pageReader) mergeSources(span keyspace.Span, hot *engine.Version, runs manifest.Manifest) table.Iterator {
-	var sources []table.Iterator
-	for _, memtable := range r.view.Memtables {
-		sources = append(sources, memtable.NewIterator(span, r.direction))
-	}
+	sources := r.view.OpenMemtables(span, r.direction)
 	sources = append(sources, hot.NewAdmittedIterator(span, r.direction, r.memory.admitHotBlock))
 	if m := r.manager; len(runs.Runs) > 0 {
 		sources = append(sources, m.cold.Load().NewIterator(runs, cold.ScanRequest{

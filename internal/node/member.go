@@ -23,6 +23,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/overflow"
 	"github.com/curlew-grid/tierkv/internal/ownership"
 	"github.com/curlew-grid/tierkv/internal/peer"
+	"github.com/curlew-grid/tierkv/internal/quorumclock"
+	"github.com/curlew-grid/tierkv/internal/retention"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/statesync"
@@ -144,7 +146,9 @@ func (n *Node) startServices(m *member) error {
 	if err != nil {
 		return fmt.Errorf("open the block cache: %w", err)
 	}
-	tiering.Start(services, coldReader, tuning.Tiering)
+	clock := quorumclock.Start(services)
+	tiering.Start(services, coldReader, clock, tuning.Tiering)
+	retention.Start(services, clock)
 	gc.Start(services, m.guard.RenewToken)
 	m.SetEvictionGuard(gc.NewEvictionGuard(services))
 	verify.Start(services)

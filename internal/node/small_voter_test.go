@@ -20,7 +20,8 @@ const tailPrefix = "tail/"
 // lostKind are lost until restoreMessages is called.
 func (c outageCluster) growLogTail(byteCount int, lostKind consensus.MessageKind) (restoreMessages func()) {
 	restoreMessages = c.AddFilter(func(m nodetest.RaftMessage) bool {
-		return m.RangeID == keyspace.FirstUserRangeID && m.Message.Kind == lostKind
+		// Without its rejection, a follower would never get an entry that arrived out of order.
+		return m.RangeID == keyspace.FirstUserRangeID && m.Message.Kind == lostKind && !m.Message.IsRejected
 	})
 	writeCount := byteCount / valueSize
 	c.RequireNoError(sched.RunParallel(c, writeCount, writeCount, func(index int) error {

@@ -53,6 +53,10 @@ func Apply(state *State, command *Command, index keyspace.LogIndex, term keyspac
 		err = next.applyLoadManifest(command.LoadManifest, index)
 	case command.RecoverSpan != nil:
 		err = next.applyRecoverSpan(command.RecoverSpan)
+	case command.ExpireData != nil:
+		next.applyExpireData(command.ExpireData)
+	case command.FillWriteTimes != nil:
+		err = next.applyFillWriteTimes(command.FillWriteTimes)
 	case command.AdvanceGCEpoch != nil:
 		next.GCEpoch = max(next.GCEpoch, command.AdvanceGCEpoch.Epoch)
 		next.Purges = state.advancePurges(command.AdvanceGCEpoch)
@@ -122,10 +126,12 @@ func (s *State) applyCommitUpload(upload *CommitUpload) error {
 }
 
 func (s *State) applyCommitCompaction(compaction *CommitCompaction) (err error) {
-	if err := s.checkEdit(compaction.Epoch, compaction.Span, compaction.Output); err != nil {
-		return err
+	for edit := compaction; edit != nil && err == nil; edit = edit.Next {
+		if err := s.checkEdit(compaction.Epoch, edit.Span, edit.Output); err != nil {
+			return err
+		}
+		s.Manifest, err = s.Manifest.ReplaceRuns(edit.Span, edit.Inputs, edit.Output, edit.Depth)
 	}
-	s.Manifest, err = s.Manifest.ReplaceRuns(compaction.Span, compaction.Inputs, compaction.Output, compaction.Depth)
 	s.pruneDeletions()
 	return err
 }

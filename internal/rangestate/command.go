@@ -36,6 +36,9 @@ type Command struct {
 	// DeleteRange needs the Deduplicator, so ApplyDeleteRange applies it and Apply does not.
 	DeleteRange  *DeleteRange  `cbor:"17,keyasint,omitempty"`
 	LoadManifest *LoadManifest `cbor:"18,keyasint,omitempty"`
+
+	ExpireData     *ExpireData     `cbor:"90,keyasint,omitempty"`
+	FillWriteTimes *FillWriteTimes `cbor:"91,keyasint,omitempty"`
 	// After an accepted RecoverSpan, the caller must delete its span from the memtables and hot tables.
 	RecoverSpan *RecoverSpan `cbor:"80,keyasint,omitempty"`
 }
@@ -62,6 +65,8 @@ type CommitCompaction struct {
 	Output manifest.Run   `cbor:"4,keyasint,omitempty"`
 	// Depth selects the run that Output joins: see manifest.Manifest.ReplaceRuns.
 	Depth int `cbor:"5,keyasint,omitempty"`
+	// Next replaces older runs, atomically with this edit and under its Epoch.
+	Next *CommitCompaction `cbor:"6,keyasint,omitempty"`
 }
 
 // AdvanceGCEpoch raises the range's GCEpoch. Afterwards the range refuses new objects with an epoch below Epoch-1.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -61,6 +62,9 @@ type State struct {
 	Erasures ErasureLog `cbor:"10,keyasint,omitzero"`
 	// Purges lists the erased spans until the collector has found their bytes gone from the bucket.
 	Purges PurgeList `cbor:"20,keyasint,omitempty"`
+	// GenerationFloors gives keys with expired data the first generation that reads may take from the hot tier.
+	// All lower ones are uploaded.
+	GenerationFloors deletion.Map `cbor:"90,keyasint,omitzero"`
 	// RecoveryCount counts the accepted RecoverSpan commands.
 	RecoveryCount uint64 `cbor:"80,keyasint,omitempty"`
 }
@@ -112,6 +116,7 @@ func (s *State) Validate() error {
 // clipToSpan returns a copy of the state that covers only span.
 func (s *State) clipToSpan(span keyspace.Span) *State {
 	clipped := *s
+	clipped.GenerationFloors = s.GenerationFloors.Clip(span)
 	clipped.Erasures, clipped.Purges = ErasureLog{}, s.Purges.clipToSpan(span)
 	clipped.Descriptor.Span, clipped.Manifest, clipped.Pending = span, s.Manifest.Clip(span), nil
 	for _, pair := range s.Pending {
@@ -136,6 +141,7 @@ func Merge(left, right *State) *State {
 	merged.GCEpoch = max(left.GCEpoch, right.GCEpoch)
 	merged.Pending = coalescePairs(slices.Concat(left.Pending, right.Pending, []Pair{left.getOpenPair(), right.getOpenPair()}))
 	merged.Manifest = manifest.Merge(left.Manifest, right.Manifest)
+	merged.GenerationFloors = deletion.Concatenate(left.GenerationFloors, right.GenerationFloors)
 	merged.Purges = mergePurges(left.Purges, right.Purges)
 	merged.Merge, merged.Erasures = MergeState{}, ErasureLog{}
 	return &merged

@@ -72,7 +72,7 @@ func (r *Replica) startLookups() {
 	}
 	for _, latch := range due {
 		latch.isLookingUp = true
-		if value, presence := r.memtables.getValue(latch.key); presence != table.Absent {
+		if value, presence := r.searchMemtables(latch.key); presence != table.Absent {
 			r.FinishLookup(latch, NewGetResponse(value, presence))
 		} else {
 			r.host.StartLookup(latch, r.AcquireTables())

@@ -31,9 +31,12 @@ func (l *memtableList) getMutable(generation keyspace.Generation, now time.Time,
 	return &(*l)[0]
 }
 
-func (l memtableList) getValue(key []byte) ([]byte, table.Presence) {
-	for i := range l {
-		if value, presence := l[i].Get(key); presence != table.Absent {
+func (r *Replica) searchMemtables(key []byte) ([]byte, table.Presence) {
+	for i := range r.memtables {
+		value, presence := r.memtables[i].Get(key)
+		// The open generation is never hidden, which spares most gets a cache miss in the state.
+		if generation := r.memtables[i].GetGeneration(); presence != table.Absent &&
+			(generation == r.scope.Generation || generation >= keyspace.Generation(r.state.GenerationFloors.Find(key))) {
 			return value, presence
 		}
 	}

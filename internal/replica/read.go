@@ -87,7 +87,7 @@ func (r *Replica) serveRead(call *kv.Call) {
 }
 
 func (r *Replica) serveGet(call *kv.Call) {
-	switch value, presence := r.memtables.getValue(call.Key); {
+	switch value, presence := r.searchMemtables(call.Key); {
 	case presence == table.Absent:
 		r.host.StartRead(call, r.AcquireTables())
 	case call.Memory != nil && !call.Memory.Reserve(len(value), false):
@@ -124,6 +124,9 @@ func (r *Replica) AcquireView() View {
 
 // AcquireTables returns a view without the memtables.
 func (r *Replica) AcquireTables() View {
-	r.hot.Version.Acquire()
-	return View{State: r.state, Hot: r.hot.Version, EvictedGeneration: r.hot.EvictedGeneration}
+	hot := r.hot.Version.Acquire()
+	if r.state != nil {
+		hot = hot.AttachFloors(r.state.GenerationFloors)
+	}
+	return View{State: r.state, Hot: hot, EvictedGeneration: r.hot.EvictedGeneration}
 }

@@ -155,6 +155,7 @@ func (c *cluster) jumpClock() {
 	m, worker := c.drawMachine(), drawItem(c.random, c.clients...)
 	setOffset := func(offset time.Duration) {
 		m.clockOffset = offset
+		c.countUndetectableClocks()
 		worker.process.SetClockOffset(-offset)
 		if m.process != nil {
 			m.process.SetClockOffset(offset)

@@ -44,6 +44,7 @@ func (c *client) runFinalChecks() error {
 		{"tiering", c.tierAllKeys},
 		{"collection", func() error { return c.waitUntil(c.collectGarbage) }},
 		{"cold read-back", c.readAllKeys},
+		{"expiry", func() error { return c.waitUntil(c.checkExpiry) }},
 	} {
 		c.logger.Debug("final check", "step", step.name)
 		if err := step.run(); err != nil {
@@ -211,10 +212,7 @@ func (c *client) compareReplica(m *machine, rangeID keyspace.RangeID) error {
 	}
 	defer view.Release()
 	span := view.State.Descriptor.Span
-	var sources []table.Iterator
-	for _, memtable := range view.Memtables {
-		sources = append(sources, memtable.NewIterator(span, table.Forward))
-	}
+	sources := view.OpenMemtables(span, table.Forward)
 	iterator := table.Merge(table.Forward, append(sources, view.Hot.NewIterator(span, table.Forward))...)
 	for iterator.Next() {
 		key, value, _ := iterator.GetEntry()

@@ -28,6 +28,7 @@ type machine struct {
 	// node is nil unless a node has started.
 	node                        *node.Node
 	clockOffset, wallClockError time.Duration
+	hasStartedWithWrongClock    bool
 	// diskLimit, if set, replaces the scenario's from the next start.
 	diskLimit int64
 	// holdCount is the number of faults that keep the node stopped.
@@ -62,6 +63,8 @@ func (m *machine) startNode() {
 	process := c.simulation.NewProcess(m.address)
 	process.SetClockOffset(m.clockOffset)
 	process.SetWallClockError(m.wallClockError)
+	m.hasStartedWithWrongClock = m.wallClockError != 0
+	c.countUndetectableClocks()
 	m.process, m.isPoweredOff, m.activeReplicas = process, false, map[replicaKey]bool{}
 	process.Go(func() {
 		err := m.runNode(process)

@@ -42,6 +42,17 @@ var plantedBugs = []struct {
 	{"free the WAL records of unapplied entries", []sourceEdit{
 		{"multiraft/checkpoint.go", "s.oldestSequence = j.tailSequence", ""},
 	}},
+	{"retention leaves hot copies visible", []sourceEdit{
+		{"rangestate/expiry.go", "min(removed[i].NewestGeneration, s.OpenGeneration-1)", "min(removed[i].NewestGeneration, 0)"},
+	}},
+	{"retention removes the newest runs", []sourceEdit{
+		{"manifest/expiry.go", "!cutoff.isExpired(reference) || slices.ContainsFunc(runs[index+1:], isOverlapped)", "index > 0 || isOverlapped(nil)"},
+		// Only a revived value may then fail the run.
+		{"sim/workload_retention.go", "} else if c.hasHadWrongMajority {", "} else {"},
+	}},
+	{"retention trusts stepped clocks", []sourceEdit{
+		{"quorumclock/quorumclock.go", "Interval{min(stepped, unstepped), max(stepped, unstepped)}", "Interval{stepped, stepped + 0*unstepped}"},
+	}},
 	{"read without ReadIndex", []sourceEdit{
 		{"replica/read.go", "readRound{id: reads.lastRound, calls: reads.queued}", "readRound{id: reads.lastRound, calls: reads.queued, index: r.applied.Index}"},
 	}},

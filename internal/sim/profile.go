@@ -24,6 +24,9 @@ var profiles = []profile{
 	{name: "lagging-replicas", faults: []string{"rotating isolation"}, adjust: (*scenario).shortenLogs},
 	{name: "unsettled-split", faults: []string{"snapshots during a split"}, adjust: (*scenario).shortenLogs},
 	{name: "wrong-clocks", faults: []string{"wrong clocks", "wrong clocks", "kill", "node isolation"}},
+	{name: "retention", faults: []string{"wrong clocks", "clock jump", "kill", "node isolation"}, adjust: func(s *scenario) {
+		s.HasRetention, s.Settings.UploadAge = true, min(s.Settings.UploadAge, 2*time.Second)
+	}},
 	{name: "late-upload", faults: []string{"collection before a commit", "partial objects"}},
 	{name: "old-disk", faults: []string{"rolled-back disk"}},
 	{name: "unwitnessed-rollback", faults: []string{"rolled-back disk without witnesses"}},

@@ -25,6 +25,7 @@ type scenario struct {
 
 	ClientCount, KeyCount, MaxValueSize int
 	DeleteRangePercent                  int
+	HasRetention                        bool
 	HasCounter                          bool
 	MaxThinkTime                        time.Duration
 	OperatorCount                       int
@@ -65,6 +66,7 @@ func drawScenario(random *rand.Rand) scenario {
 		s.limitDisks()
 		s.Faults = append(s.Faults, "bucket outage", drawItem(random, "bucket outage", "full voter"))
 	}
+	s.HasRetention = random.IntN(5) == 0
 	return s
 }
 

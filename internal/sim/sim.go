@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/expiry"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
@@ -58,12 +59,15 @@ type cluster struct {
 	coverage Coverage
 	scenario scenario
 
-	network   *network
-	bucket    *bucket
-	machines  []*machine
-	clients   []*client
-	workload  *workload
-	clusterID keyspace.ClusterID
+	network        *network
+	bucket         *bucket
+	machines       []*machine
+	clients        []*client
+	workload       *workload
+	clusterID      keyspace.ClusterID
+	retentionRules expiry.Rules
+	// hasHadWrongMajority is set by countUndetectableClocks. Keys may then expire at any time.
+	hasHadWrongMajority bool
 	// auditor is a client that no fault targets.
 	auditor *client
 
@@ -87,6 +91,7 @@ func Run(options Options) Result {
 			c.failRun("%w", err)
 		}
 	})
+	c.recordLifetimes()
 	if violation := c.workload.history.CheckLinearizability(); err == nil {
 		err = violation
 	} else if violation != nil {
@@ -131,6 +136,10 @@ func (c *cluster) runPhases() error {
 			return fmt.Errorf("bootstrap without faults: %w", err)
 		}
 		c.hasBootstrapped = true
+	}
+	if c.scenario.HasRetention {
+		c.retentionRules = drawRetentionRules(c.random)
+		c.auditor.process.Go(c.auditor.setRetentionRules)
 	}
 	c.process.GoAfter(c.scenario.FaultPhaseDuration, func() { c.isQuiescing = true })
 	tasks := []func(){c.injectFaults, c.auditor.auditObjects}

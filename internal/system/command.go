@@ -37,6 +37,8 @@ type Command struct {
 
 	ReinstateNode *ReinstateNode `cbor:"70,keyasint,omitempty"`
 
+	ChangeRetention *ChangeRetention `cbor:"90,keyasint,omitempty"`
+
 	Recovery *RecoveryCommand `cbor:"80,keyasint,omitempty"`
 }
 
@@ -123,6 +125,8 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 		var change *access.Change
 		next.Revocations, change = state.Revocations.ApplyChange(*command.ChangeUser)
 		next.Users, err = state.Users.ApplyChange(change)
+	case command.ChangeRetention != nil:
+		err = next.changeRetention(command.ChangeRetention)
 	case command.SetRestore != nil:
 		err = next.setRestore(*command.SetRestore)
 	case command.SetBucketLabel != nil:

@@ -85,6 +85,7 @@ type State struct {
 	Ownership Ownership `cbor:"30,keyasint,omitzero"`
 	// BucketFindings is replicated so that a restart or failover does not hide a loss until the next cycle.
 	BucketFindings BucketFindings `cbor:"40,keyasint,omitzero"`
+	Retention      Retention      `cbor:"90,keyasint,omitzero"`
 	Recovery       Recovery       `cbor:"80,keyasint,omitzero"`
 }
 

@@ -82,7 +82,7 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 	var backlogBytes, upgradeBytes int64
 	schedule := NewPurgeSchedule(c.Host.GetSystemState().Settings)
 	yielder := c.Scheduler.NewYielder()
-	isSwept := c.advanceSweeps(leaders)
+	isSwept, segments := c.advanceSweeps(leaders), c.Host.GetSystemState().Retention.Rules.ListSegments()
 	for i := range leaders {
 		yielder.YieldIfDue()
 		state := leaders[i].State
@@ -92,7 +92,7 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 		for usableCount < len(runs) && (len(damagedAt) == 0 || !slices.ContainsFunc(runs[usableCount], isDamaged)) {
 			usableCount++
 		}
-		plan, options := compactionPlan{}, c.options
+		plan, options := compactionPlan{}, c.options.applyRetention(state, segments)
 		if isSwept[i] && usableCount == len(runs) {
 			// Only the run limit makes a swept range due before its turn.
 			plan, options.FanIn = c.sweeps.planCompaction(state, options), math.MaxInt
@@ -156,11 +156,7 @@ func (c *compactor) runCompactions(tasks []*task) {
 				runBytes = math.MaxInt64
 			}
 			packer.chooseBlockFormat(runBytes)
-			var inputEntryCount int64
-			sources[i].entries = inputs.newMergedIterator(sources[i].replaced, t.state.Manifest.Deletions, &inputEntryCount)
-			t.err = packer.writeRun(t.state, sources[i], &t.command.CommitCompaction.Output)
-			markOverwrites(t.command.CommitCompaction.Output, inputEntryCount)
-			setOutputLevel(t.command.CommitCompaction.Output, sources[i].replaced)
+			t.err = packer.writeCompaction(t.state, sources[i], inputs, t.command.CommitCompaction)
 		} else if t.err == nil {
 			t.err = loadErr
 		}
@@ -197,11 +193,17 @@ func prepareEdit(state *rangestate.State, plan compactionPlan) (*rangestate.Comm
 	if err != nil {
 		return nil, runSource{}, fmt.Errorf("%w: %w", rangestate.ErrRefused, err)
 	}
-	source := runSource{older: older, oldestGeneration: math.MaxUint64, replaced: plan.inputs.Runs}
-	for reference := range plan.inputs.ListReferences() {
-		source.oldestGeneration = min(source.oldestGeneration, reference.Table.OldestGeneration)
-	}
+	source := runSource{older: older, replaced: plan.inputs.Runs}
+	source.oldestGeneration = findOldestGeneration(source.replaced)
 	return &rangestate.CommitCompaction{Epoch: state.Descriptor.Epoch, Span: span, Inputs: plan.inputs.Runs, Depth: plan.depth}, source, nil
+}
+
+func findOldestGeneration(runs []manifest.Run) keyspace.Generation {
+	oldest := keyspace.Generation(math.MaxUint64)
+	for reference := range (manifest.Manifest{Runs: runs}).ListReferences() {
+		oldest = min(oldest, reference.Table.OldestGeneration)
+	}
+	return oldest
 }
 
 // refreshEpoch lets an edit survive the splits and merges that happened during its job, if they left its inputs as they were.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/expiry"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
@@ -52,18 +53,18 @@ func planCompaction(state *rangestate.State, usableCount int, options Options) c
 	smallBytes, isOverLimit := options.ObjectSize/8, len(m.Runs) > options.MaxRunCount
 	if usableCount >= options.FanIn || usableCount >= 2 && isOverLimit {
 		availableBytes, maxBytes := getRewriteBudget(state, options)
-		first, end, growth := findBestWindow(m.Runs[:usableCount], availableBytes)
+		first, end, growth := findBestWindow(m.Runs[:usableCount], availableBytes, options.segments)
 		// The run limit takes precedence over the budget. Only damage leaves so few usable runs that no pair is within maxBytes.
 		for _, limitBytes := range []int64{maxBytes, math.MaxInt64} {
 			if growth == 0 && isOverLimit {
-				first, end, growth = findBestWindow(m.Runs[:usableCount], limitBytes)
+				first, end, growth = findBestWindow(m.Runs[:usableCount], limitBytes, options.segments)
 			}
 		}
-		if growth >= float64(options.FanIn) || isOverLimit {
+		if growth >= float64(options.FanIn) || isOverLimit && growth > 0 {
 			return newPlan(m, first, end, findRewriteSpan(m.Runs[first:end], smallBytes))
 		}
 	}
-	if index, isFound := findFragmentedRun(m.Runs[:usableCount], smallBytes); isFound {
+	if index, isFound := findFragmentedRun(m.Runs[:usableCount], smallBytes, options.segments); isFound {
 		// A run above maxBytes would wait for ever.
 		availableBytes, maxBytes := getRewriteBudget(state, options)
 		if runBytes := m.Runs[index].GetBytes(); runBytes <= availableBytes || runBytes > maxBytes {
@@ -96,10 +97,10 @@ func getRewriteBudget(state *rangestate.State, options Options) (availableBytes,
 
 // findFragmentedRun returns the run with the most references beyond one per smallBytes, if all runs together have too many.
 // Each split at a new key can leave a fragment in an old run, which no merge of runs may reach for months.
-func findFragmentedRun(runs []manifest.Run, smallBytes int64) (index int, isFound bool) {
+func findFragmentedRun(runs []manifest.Run, smallBytes int64, segments expiry.Segments) (index int, isFound bool) {
 	var totalCount, worstCount int64
 	for i, run := range runs {
-		fragmentCount := max(0, int64(len(run))-run.GetBytes()/smallBytes)
+		fragmentCount := max(0, int64(len(run)-len(segments.ListTableBoundaries(run)))-run.GetBytes()/smallBytes)
 		if totalCount += fragmentCount; fragmentCount > worstCount {
 			index, worstCount = i, fragmentCount
 		}
@@ -113,7 +114,7 @@ func findFragmentedRun(runs []manifest.Run, smallBytes int64) (index int, isFoun
 //
 // A window may exceed maxBytes only if half of its bytes had overwrites: postponing it would keep dead entries for far longer than
 // its inputs await collection. The growth is 0 if no window qualifies.
-func findBestWindow(runs []manifest.Run, maxBytes int64) (first, end int, growth float64) {
+func findBestWindow(runs []manifest.Run, maxBytes int64, segments expiry.Segments) (first, end int, growth float64) {
 	sizes, exemptSizes := make([]int64, len(runs)), make([]int64, len(runs))
 	for i, run := range runs {
 		sizes[i] = max(1, run.GetBytes())
@@ -125,7 +126,8 @@ func findBestWindow(runs []manifest.Run, maxBytes int64) (first, end int, growth
 	}
 	for i := range sizes {
 		total, largest, exempt := sizes[i], sizes[i], exemptSizes[i]
-		for j := i + 1; j < min(len(sizes), i+maxInputRunCount); j++ {
+		limit := i + segments.CountJoinable(runs[i:min(len(runs), i+maxInputRunCount)])
+		for j := i + 1; j < limit; j++ {
 			total, largest, exempt = total+sizes[j], max(largest, sizes[j]), exempt+exemptSizes[j]
 			if ratio := float64(total) / float64(largest); ratio > growth && (total <= maxBytes || 2*exempt >= total) {
 				first, end, growth = i, j+1, ratio

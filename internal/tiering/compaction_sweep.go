@@ -76,7 +76,8 @@ func (s *compactionSweeps) planCompaction(state *rangestate.State, options Optio
 		if !s[level].isDue[state.Descriptor.ID] {
 			continue
 		}
-		if first, end := findLevelWindow(m.Runs, manifest.Level(level)); end-first >= 2 {
+		first, end := findLevelWindow(m.Runs, manifest.Level(level))
+		if end = first + options.segments.CountJoinable(m.Runs[first:end]); end-first >= 2 {
 			return newPlan(m, first, end, findRewriteSpan(m.Runs[first:end], options.ObjectSize/8))
 		}
 		delete(s[level].isDue, state.Descriptor.ID)

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/expiry"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -74,6 +74,8 @@ type packer struct {
 	storedBytes prometheus.Counter
 	// gcEpoch is the newest epoch that any range of the job has seen.
 	gcEpoch keyspace.GCEpoch
+	// segments holds the retention rules at the start of the job.
+	segments expiry.Segments
 	*packerBuffers
 	// unstored lists the tables in buffer. Their references get an object when it is stored.
 	unstored []unstoredTable
@@ -94,18 +96,28 @@ type runSource struct {
 	// older holds the runs below the new one. A tombstone is kept only if they can hold its key (I3).
 	older            manifest.Manifest
 	oldestGeneration keyspace.Generation
-	// flushTimes holds the times of an upload's hot tables.
-	flushTimes []manifest.WriteTimes
+	// writeTimes and newestGeneration are those of an upload.
+	writeTimes       manifest.WriteTimes
+	newestGeneration keyspace.Generation
+	// isAgeGroup marks an output of writeAgeGroups. It hides no value in the others, so its purge_age starts anew.
+	isAgeGroup bool
 	// replaced lists the runs that the new one replaces, so that the block cache can follow.
 	replaced []manifest.Run
 }
 
-func (s *runSource) getWriteTimes(now time.Time) manifest.WriteTimes {
-	inputs := slices.Clip(s.flushTimes)
-	for reference := range (manifest.Manifest{Runs: s.replaced}).ListReferences() {
-		inputs = append(inputs, reference.WriteTimes)
+// setAges records when the writes in the span of a new reference were made.
+func (s *runSource) setAges(reference *manifest.Reference) {
+	if s.replaced == nil {
+		reference.WriteTimes, reference.NewestGeneration = s.writeTimes, s.newestGeneration
+		return
 	}
-	return manifest.EncloseWriteTimes(inputs, now)
+	var bounds manifest.WriteBounds
+	for _, run := range s.replaced {
+		bounds.AddReferences(run.SelectOverlapping(reference.Span))
+	}
+	if bounds.AssignTo(reference); !s.isAgeGroup {
+		reference.OldestEpoch = findOldestEpoch(s.replaced)
+	}
 }
 
 // newPacker returns a packer for about inputBytes of input.
@@ -119,7 +131,8 @@ func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.C
 		inputBytes = s.options.ObjectSize
 	}
 	buffers.buffer.Grow(int(inputBytes * 9 / 8))
-	return &packer{service: s, priority: priority, storedBytes: storedBytes, packerBuffers: buffers}
+	segments := s.Host.GetSystemState().Retention.Rules.ListSegments()
+	return &packer{service: s, priority: priority, storedBytes: storedBytes, segments: segments, packerBuffers: buffers}
 }
 
 // chooseBlockFormat prepares for a run of about runBytes. Compaction will rewrite a small one, so it may take a tenth more space
@@ -139,10 +152,16 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 	p.gcEpoch = max(p.gcEpoch, state.GCEpoch)
 	var open manifest.Reference
 	var lastKey []byte
+	boundaries := p.segments.SelectOverlapping(state.Descriptor.Span).ListTableBoundaries(source.replaced...)
 	for p.err == nil && source.entries.Next() {
 		key, value, isTombstone := source.entries.GetEntry()
 		if isTombstone && !source.older.MayContain(key) {
 			continue
+		}
+		for ; len(boundaries) > 0 && string(key) >= string(boundaries[0]); boundaries = boundaries[1:] {
+			if p.writer.GetEntryCount() > 0 {
+				p.finishTable(open, lastKey, &source, run)
+			}
 		}
 		if p.writer.GetEntryCount() == 0 {
 			open = manifest.Reference{
@@ -150,7 +169,6 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 				Span:  keyspace.Span{Start: keyspace.Key(key)},
 			}
 			p.writer.SetSource(source.entries)
-			open.WriteTimes = source.getWriteTimes(p.Scheduler.Now())
 			open.Table.LastDeletion = state.Manifest.Deletions.GetLast()
 		}
 		if isTombstone {
@@ -159,7 +177,7 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 		p.writer.Add(key, value, isTombstone)
 		lastKey = append(lastKey[:0], key...)
 		if open.Table.Offset+p.writer.EstimateSize() >= p.options.ObjectSize {
-			p.finishTable(open, lastKey, unstoredTable{run, len(*run), source.replaced})
+			p.finishTable(open, lastKey, &source, run)
 			p.err = p.storeObject()
 		}
 	}
@@ -171,18 +189,18 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 		return err
 	}
 	if p.err == nil && p.writer.GetEntryCount() > 0 {
-		p.finishTable(open, lastKey, unstoredTable{run, len(*run), source.replaced})
+		p.finishTable(open, lastKey, &source, run)
 	}
 	return p.err
 }
 
 // finishTable gives the reference the narrowest span that holds its keys, so that more tombstones can be dropped and fewer tables are cut by splits.
-func (p *packer) finishTable(reference manifest.Reference, lastKey []byte, position unstoredTable) {
+func (p *packer) finishTable(reference manifest.Reference, lastKey []byte, source *runSource, run *manifest.Run) {
 	reference.Table.Info, p.err = p.writer.Finish()
 	reference.Span.End, reference.Bytes = keyspace.Key(lastKey)+"\x00", reference.Table.Info.Size
-	reference.OldestEpoch = findOldestEpoch(position.replaced)
-	*position.run = append(*position.run, reference)
-	p.unstored = append(p.unstored, position)
+	source.setAges(&reference)
+	p.unstored = append(p.unstored, unstoredTable{run, len(*run), source.replaced})
+	*run = append(*run, reference)
 }
 
 // appendDirectory ends the object, and returns the size of its directory.

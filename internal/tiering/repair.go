@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -132,10 +133,10 @@ func (r *rebuilder) runRebuilds(tasks []*task) {
 	}
 }
 
-// writeReplacement writes all of the replica's hot data in the reference's span, not only the generations of the damaged table.
+// writeReplacement writes the replica's hot data in the reference's span, from the damaged table's oldest generation on.
 // A newer entry does no harm there. Leaving one out could: it may be a tombstone that an upload dropped because no run held its key then.
 func writeReplacement(packer *packer, view nodeapi.View, damaged manifest.Reference) (*rangestate.CommitCompaction, error) {
-	if view.EvictedGeneration >= damaged.Table.OldestGeneration {
+	if view.GetIncompleteGeneration() >= damaged.Table.OldestGeneration {
 		return nil, errors.New("the hot copies have been evicted")
 	}
 	state := view.State
@@ -150,6 +151,8 @@ func writeReplacement(packer *packer, view nodeapi.View, damaged manifest.Refere
 	if err != nil {
 		return nil, err
 	}
-	source.entries = view.Hot.NewIterator(damaged.Span, table.Forward)
+	// An older entry would outlast its own reference, and reappear after it has expired (I16).
+	floors := deletion.Map{}.AddNumbered(damaged.Span, deletion.Number(damaged.Table.OldestGeneration))
+	source.entries = view.Hot.AttachFloors(floors).NewIterator(damaged.Span, table.Forward)
 	return edit, packer.writeRun(state, source, &edit.Output)
 }

@@ -12,7 +12,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/curlew-grid/tierkv/internal/cold"
+	"github.com/curlew-grid/tierkv/internal/expiry"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/quorumclock"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
@@ -35,6 +37,9 @@ type Options struct {
 	DisablePacking, DisableCompaction bool
 	// Version1Share is the share of jobs whose tables get format version 1. See table.Writer.SetVersion1.
 	Version1Share float64
+
+	// segments is set by applyRetention.
+	segments expiry.Segments
 }
 
 const (
@@ -66,6 +71,7 @@ type service struct {
 	*nodeapi.Services
 	options Options
 	reader  *cold.Reader
+	clock   *quorumclock.Clock
 	metrics metrics
 	buffers bufferPool
 }
@@ -77,12 +83,12 @@ type metrics struct {
 }
 
 // Start registers the tiering methods and starts the upload and compaction tasks.
-func Start(services *nodeapi.Services, reader *cold.Reader, options Options) {
+func Start(services *nodeapi.Services, reader *cold.Reader, clock *quorumclock.Clock, options Options) {
 	factory := promauto.With(services.Metrics)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	s := &service{Services: services, options: options.applyDefaults(), reader: reader, metrics: metrics{
+	s := &service{Services: services, options: options.applyDefaults(), reader: reader, clock: clock, metrics: metrics{
 		uploadBytes:     newCounter("tierkv_upload_bytes_total", "Bytes of objects written by uploads."),
 		compactionBytes: newCounter("tierkv_cold_compaction_bytes_total", "Bytes of objects written by cold compactions."),
 		repairBytes:     newCounter("tierkv_cold_repair_bytes_total", "Bytes of objects rebuilt from hot copies."),

@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/quorumclock"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
@@ -55,16 +56,19 @@ func (u *uploader) runUploads(tasks []*task) {
 	}
 	views, acquireErr := u.Host.AcquireSealed(rangeIDs)
 	viewByRange := make(map[keyspace.RangeID]nodeapi.View, len(views))
-	for _, view := range views {
-		viewByRange[view.State.Descriptor.ID] = view
+	descriptors := make([]*keyspace.Descriptor, len(views))
+	for i, view := range views {
+		viewByRange[view.State.Descriptor.ID], descriptors[i] = view, &view.State.Descriptor
 	}
+	// The clocks are read after the views, so their time follows every uploaded write.
+	clocks := u.clock.ReadClocks(descriptors)
 	packer := u.newPacker(objstore.PriorityUpload, u.metrics.uploadBytes, inputBytes, admission.Upload)
 	defer packer.releaseBuffer()
 	u.encoding.Lock()
 	for _, t := range tasks {
 		if view, isFound := viewByRange[t.getRangeID()]; isFound {
 			packer.chooseBlockFormat(t.bytes)
-			t.command, t.err = u.writeUpload(packer, view)
+			t.command, t.err = u.writeUpload(packer, view, clocks)
 			view.Release()
 		} else {
 			t.err = kv.NewError(kv.StatusRetry, "the sealed data of range %d is not available (flush error: %v)", t.getRangeID(), acquireErr)
@@ -99,7 +103,9 @@ func (u *uploader) sealGenerations(tasks []*task) {
 }
 
 // writeUpload returns a nil command if nothing is pending.
-func (u *uploader) writeUpload(packer *packer, view nodeapi.View) (*rangestate.Command, error) {
+func (u *uploader) writeUpload(
+	packer *packer, view nodeapi.View, clocks quorumclock.Readings,
+) (*rangestate.Command, error) {
 	state := view.State
 	if len(state.Pending) == 0 {
 		return nil, nil
@@ -108,12 +114,9 @@ func (u *uploader) writeUpload(packer *packer, view nodeapi.View) (*rangestate.C
 	references := engine.SelectPending(view.Hot.GetReferences(), state.Pending)
 	entries := u.Engine.NewIterator(references, view.Hot.GetDeletions(), state.Descriptor.Span, table.Forward)
 	source := runSource{entries: entries, older: state.Manifest, oldestGeneration: state.Pending[0].Generation}
-	source.flushTimes = make([]manifest.WriteTimes, len(references))
-	for i := range references {
-		// An overflow table has lost its creation time.
-		if createdAt := references[i].CreatedAt; createdAt != 0 {
-			source.flushTimes[i] = manifest.NewWriteTimes(time.Unix(0, createdAt))
-		}
+	source.newestGeneration = state.Pending[len(state.Pending)-1].Generation
+	if now, isFound := clocks.FindAgreement(&state.Descriptor); isFound {
+		source.writeTimes = manifest.NewWriteTimes(time.Unix(0, now.Latest))
 	}
 	err := packer.writeRun(state, source, &upload.Run)
 	if readErr := entries.GetError(); readErr != nil {

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-grid/tierkv/internal/expiry"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/retention"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+func newRetentionCommand() *cobra.Command {
+	set := newRuleChangeCommand(&cobra.Command{
+		Use:   "set (--prefix P | --all-keys) DURATION",
+		Short: "Remove the keys under a prefix once their last write is DURATION old",
+		Long: `Remove the keys under a prefix once their last write is DURATION old, such as 12h or 365d.
+The rule with the longest prefix governs a key, so set exceptions first; "forever" exempts a prefix.
+The command prints what the rule removes at once. Check that with --dry-run.`,
+		Example: `  tierkv retention set --prefix m/0042/ forever
+  tierkv retention set --prefix m/ 365d --dry-run`,
+		Args: cobra.ExactArgs(1),
+	})
+	remove := newRuleChangeCommand(&cobra.Command{
+		Use:   "delete (--prefix P | --all-keys)",
+		Short: "Delete a rule; that of a shorter prefix, if any, then governs its keys",
+		Args:  cobra.NoArgs,
+	})
+	return newGroupCommand("retention", "Expire keys by prefix and age", set, newRetentionListCommand(), remove)
+}
+
+// newRuleChangeCommand makes command set a rule to its argument, or delete it if there is none.
+func newRuleChangeCommand(command *cobra.Command) *cobra.Command {
+	flags, encoding := addClientFlags(command, shortTimeout), addHexFlag(command)
+	prefix := command.Flags().String("prefix", "", "the keys that start with this `key`")
+	isForAllKeys := command.Flags().Bool("all-keys", false, "the rule for the empty prefix")
+	isDryRun := command.Flags().Bool("dry-run", false, "only print what the change would remove")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		// An unset shell variable must not select all keys.
+		if *isForAllKeys == (*prefix != "") {
+			return newUsageError("expected either a --prefix that is not empty or --all-keys")
+		}
+		prefixKey, err := encoding.decodeArgument("--prefix", *prefix)
+		if err != nil {
+			return err
+		}
+		change := expiry.Rule{Prefix: keyspace.Key(prefixKey)}
+		if len(arguments) > 0 {
+			if change.Duration, err = expiry.ParseDuration(arguments[0]); err != nil {
+				return newUsageError("%w", err)
+			}
+		}
+		return flags.runWithRouter(command, func(current invocation) error { return changeRule(current, change, *isDryRun) })
+	}
+	return command
+}
+
+func changeRule(current invocation, change expiry.Rule, isDryRun bool) error {
+	before, err := retention.GetRules(current.router, current.deadline)
+	if err != nil {
+		return err
+	}
+	rules, err := before.Rules.ApplyChange(change)
+	if err != nil {
+		return newUsageError("%w", err)
+	}
+	if change.Duration == 0 && slices.Equal(rules, before.Rules) {
+		return newCheckError("no retention rule has the prefix %q", change.Prefix)
+	}
+	effective := expiry.Rule{Prefix: change.Prefix, Duration: rules.FindDuration(change.Prefix)}
+	var preview *retention.Preview
+	// A range without a quorum must not keep an operator from stopping the removal of data.
+	if isDryRun || effective.Duration <= before.Rules.FindDuration(change.Prefix) {
+		estimate, err := retention.PreviewRules(current.router, rules, change.Prefix, current.deadline)
+		if err != nil {
+			return fmt.Errorf("estimate what the rule removes: %w", err)
+		}
+		preview = &estimate
+	}
+	if !isDryRun {
+		command := system.ChangeRetention{Sequence: before.Sequence, Change: change}
+		if err := retention.ChangeRules(current.router, command, current.deadline); err != nil {
+			return err
+		}
+	}
+	return printRuleChange(current, effective, preview, isDryRun)
+}
+
+func printRuleChange(current invocation, effective expiry.Rule, preview *retention.Preview, isDryRun bool) error {
+	if current.isJSON {
+		return printJSON(current.output, struct {
+			ruleJSON
+			*retention.Preview
+			IsDryRun bool `json:"dry_run"`
+		}{newRuleJSON(effective), preview, isDryRun})
+	}
+	text := fmt.Sprintf("retention under %q: %s\n", effective.Prefix, effective.Duration)
+	if preview != nil {
+		text += fmt.Sprintf("this removes about %d writes now (%s of the prefix's %s of cold data)\n",
+			preview.ExpiredWrites, formatSize(preview.ExpiredBytes), formatSize(preview.ColdBytes))
+	}
+	if isDryRun {
+		text += "dry run: nothing was changed\n"
+	}
+	_, err := fmt.Fprint(current.output, text)
+	return err
+}
+
+type ruleJSON struct {
+	Prefix    *string `json:"prefix,omitempty"`
+	PrefixHex string  `json:"prefix_hex,omitempty"`
+	Duration  string  `json:"duration"`
+}
+
+func newRuleJSON(rule expiry.Rule) ruleJSON {
+	encoded := ruleJSON{Duration: rule.Duration.String()}
+	encoded.Prefix, encoded.PrefixHex = encodeJSONBytes(rule.Prefix)
+	return encoded
+}
+
+func newRetentionListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the rules", Args: cobra.NoArgs}
+	flags := addClientFlags(command, shortTimeout)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.runWithRouter(command, func(current invocation) error {
+			state, err := retention.GetRules(current.router, current.deadline)
+			if err != nil {
+				return err
+			}
+			encoded, rows := []ruleJSON{}, [][]any{{"PREFIX", "DURATION"}}
+			for _, rule := range state.Rules {
+				encoded = append(encoded, newRuleJSON(rule))
+				rows = append(rows, []any{fmt.Sprintf("%q", rule.Prefix), rule.Duration})
+			}
+			if current.isJSON {
+				return printJSON(current.output, encoded)
+			}
+			return printTable(current.output, rows)
+		})
+	}
+	return command
+}

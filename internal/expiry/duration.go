@@ -1,0 +1,46 @@
+package expiry
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Duration is how long a key stays after its last write.
+type Duration time.Duration
+
+const (
+	// Forever exempts a prefix from the rule of a shorter one.
+	Forever     Duration = math.MaxInt64
+	minDuration          = Duration(time.Second)
+	day                  = Duration(24 * time.Hour)
+)
+
+// ParseDuration accepts the syntax of time.ParseDuration, whole days such as 365d, and "forever".
+func ParseDuration(text string) (Duration, error) {
+	if text == Forever.String() {
+		return Forever, nil
+	}
+	number, hasDays := strings.CutSuffix(text, "d")
+	if dayCount, err := strconv.ParseUint(number, 10, 16); hasDays && err == nil && dayCount > 0 {
+		return Duration(dayCount) * day, nil
+	}
+	duration, err := time.ParseDuration(text)
+	if err != nil || Duration(duration) < minDuration {
+		return 0, fmt.Errorf("duration is %.40q, expected at least 1s, such as 12h or 365d, or forever", text)
+	}
+	return Duration(duration), nil
+}
+
+// String returns a form that ParseDuration reads.
+func (d Duration) String() string {
+	switch {
+	case d == Forever:
+		return "forever"
+	case d > 0 && d%day == 0 && d/day <= math.MaxUint16:
+		return fmt.Sprintf("%dd", int64(d/day))
+	}
+	return time.Duration(d).String()
+}

@@ -1,0 +1,86 @@
+package expiry
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+)
+
+// A key may stay a quarter of its duration too long. The write times of a table may differ by 1/WindowCount of the
+// duration, and leaders look for expired tables CheckCount times in it.
+const (
+	WindowCount = 5
+	CheckCount  = 20
+)
+
+// Segment is a maximal span of keys that have the same duration.
+type Segment struct {
+	Span     keyspace.Span
+	Duration Duration
+}
+
+func (s Segment) isTooWide(bounds *manifest.WriteBounds) bool {
+	window := max(1, manifest.UnixTime(time.Duration(s.Duration)/WindowCount/time.Second))
+	return s.Duration != Forever && bounds.GetSpread() > window
+}
+
+// Segments is in key order and has no gaps.
+type Segments []Segment
+
+// SelectOverlapping returns the segments that overlap span, without clipping or copying them.
+func (s Segments) SelectOverlapping(span keyspace.Span) Segments {
+	s = s[sort.Search(len(s), func(i int) bool { return s[i].Span.End == "" || s[i].Span.End > span.Start }):]
+	return s[:sort.Search(len(s), func(i int) bool { return span.End != "" && s[i].Span.Start >= span.End })]
+}
+
+// ListCutoffs returns what has expired in span at now.
+func (s Segments) ListCutoffs(span keyspace.Span, now time.Time) (cutoffs []manifest.Cutoff) {
+	for _, segment := range s.SelectOverlapping(span) {
+		if segment.Duration != Forever {
+			newest := manifest.UnixTime(now.Add(-time.Duration(segment.Duration)).Unix())
+			cutoffs = append(cutoffs, manifest.Cutoff{Span: segment.Span.Intersect(span), Newest: newest})
+		}
+	}
+	return cutoffs
+}
+
+// CountJoinable returns how many of the first runs can become one without keeping any key too long. It is at least 1
+// unless runs is empty.
+func (s Segments) CountJoinable(runs []manifest.Run) int {
+	for _, segment := range s {
+		var joined manifest.WriteBounds
+		for index, run := range runs {
+			references, isFirst := run.SelectOverlapping(segment.Span), joined.IsEmpty()
+			if joined.AddReferences(references); !isFirst && len(references) > 0 && segment.isTooWide(&joined) {
+				runs = runs[:index]
+				break
+			}
+		}
+	}
+	return len(runs)
+}
+
+// ListTableBoundaries returns, in order, the keys at which a table that replaces joinable runs must end, so that it
+// expires whole and in time. A merge of ranges can put references of any two ages into one run.
+func (s Segments) ListTableBoundaries(runs ...manifest.Run) (boundaries []keyspace.Key) {
+	for index, segment := range s {
+		if index > 0 {
+			boundaries = append(boundaries, segment.Span.Start)
+		}
+		for _, run := range runs {
+			var joined manifest.WriteBounds
+			references := run.SelectOverlapping(segment.Span)
+			for i := range references {
+				if joined.AddReferences(references[i : i+1]); i > 0 && segment.isTooWide(&joined) {
+					boundaries, joined = append(boundaries, references[i].Span.Start), manifest.WriteBounds{}
+					joined.AddReferences(references[i : i+1])
+				}
+			}
+		}
+	}
+	slices.Sort(boundaries)
+	return boundaries
+}

@@ -1,0 +1,54 @@
+package rangestate
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/deletion"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+)
+
+// ExpireData removes what has expired from the manifest, and hides its hot copies. It may be delayed or repeated.
+type ExpireData struct {
+	Cutoffs []manifest.Cutoff `cbor:"1,keyasint"`
+}
+
+// FillWriteTimes gives Times to the references that have none.
+type FillWriteTimes struct {
+	// OpenGeneration was read before the clocks. While it stays open, the manifest holds no write that follows Times.
+	OpenGeneration keyspace.Generation `cbor:"1,keyasint"`
+	Times          manifest.WriteTimes `cbor:"2,keyasint"`
+}
+
+func (s *State) applyExpireData(command *ExpireData) {
+	for _, cutoff := range command.Cutoffs {
+		remaining, removed := s.Manifest.ExpireReferences(cutoff)
+		var newest keyspace.Generation
+		for i := range removed {
+			// A restored reference has the generation of another cluster, and no hot copy.
+			newest = max(newest, min(removed[i].NewestGeneration, s.OpenGeneration-1))
+		}
+		span := cutoff.Span.Intersect(s.Descriptor.Span)
+		firstVisible := max(newest, s.GetHiddenGeneration()) + 1
+		// After a merge, one side's pending generation can be below those that the other side has uploaded.
+		wouldHide := func(pair Pair) bool { return pair.Generation < firstVisible && pair.Span.Overlaps(span) }
+		if len(removed) > 0 && !slices.ContainsFunc(s.Pending, wouldHide) {
+			s.Manifest, s.GenerationFloors = remaining, s.GenerationFloors.AddNumbered(span, deletion.Number(firstVisible))
+		}
+	}
+	s.pruneDeletions()
+}
+
+// GetHiddenGeneration returns the highest generation of which GenerationFloors hides any hot data, or zero.
+func (s *State) GetHiddenGeneration() keyspace.Generation {
+	return keyspace.Generation(max(s.GenerationFloors.GetLast(), 1) - 1)
+}
+
+func (s *State) applyFillWriteTimes(command *FillWriteTimes) error {
+	if command.OpenGeneration != s.OpenGeneration {
+		return fmt.Errorf("the command expects open generation %d, not %d", command.OpenGeneration, s.OpenGeneration)
+	}
+	s.Manifest = s.Manifest.FillWriteTimes(command.Times, s.OpenGeneration-1)
+	return nil
+}

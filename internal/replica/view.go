@@ -1,0 +1,21 @@
+package replica
+
+import (
+	"github.com/curlew-grid/tierkv/internal/deletion"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+// OpenMemtables returns an iterator over the visible entries of each memtable, newest first.
+func (v *View) OpenMemtables(span keyspace.Span, direction table.Direction) (iterators []table.Iterator) {
+	for _, memtable := range v.Memtables {
+		entries, generation := memtable.NewIterator(span, direction), deletion.Number(memtable.GetGeneration())
+		iterators = append(iterators, v.State.GenerationFloors.Filter(entries, span, generation, direction))
+	}
+	return iterators
+}
+
+// GetIncompleteGeneration returns the highest generation of which reads of the hot tier may miss a write.
+func (v *View) GetIncompleteGeneration() keyspace.Generation {
+	return max(v.EvictedGeneration, v.State.GetHiddenGeneration())
+}

@@ -1,0 +1,64 @@
+package retention
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+var (
+	getRules    = kv.Method[kv.Empty, system.Retention]{Name: "retention.get_rules", IsReadOnly: true}
+	changeRules = kv.Method[system.ChangeRetention, kv.Empty]{Name: "retention.change_rules"}
+)
+
+// GetRules reads the rules linearizably.
+func GetRules(r *router.Router, deadline time.Time) (system.Retention, error) {
+	current, err := router.CallRange(r, getRules, keyspace.SystemKey, kv.Empty{}, deadline)
+	if err != nil {
+		return current, fmt.Errorf("read the retention rules: %w", err)
+	}
+	return current, nil
+}
+
+// ChangeRules sets or deletes one rule.
+func ChangeRules(r *router.Router, change system.ChangeRetention, deadline time.Time) error {
+	if _, err := router.CallRange(r, changeRules, keyspace.SystemKey, change, deadline); err != nil {
+		return fmt.Errorf("change the retention of prefix %q: %w", change.Change.Prefix, err)
+	}
+	return nil
+}
+
+func registerMethods(s *nodeapi.Services) {
+	nodeapi.RegisterRangeMethod(s.Methods, getRules, func(target nodeapi.RangeTarget, _ kv.Empty) (system.Retention, error) {
+		if target.State.System == nil {
+			return system.Retention{}, kv.NewError(kv.StatusInvalid, "key %q is not in the system range", target.Key)
+		}
+		return target.State.System.Retention, nil
+	})
+	serveChange := func(target nodeapi.RangeTarget, change system.ChangeRetention) (kv.Empty, error) {
+		command := &rangestate.Command{System: &system.Command{ChangeRetention: &change}}
+		proposal := s.Host.Propose(target.State.Descriptor.ID, command)
+		result, err := proposal.Wait(s.Scheduler.Now().Add(nodeapi.CommitTimeout))
+		if errors.Is(err, rangestate.ErrRefused) {
+			err = kv.NewError(kv.StatusInvalid, "%v", err)
+		} else if errors.Is(err, sched.ErrTimeout) {
+			err = kv.NewError(kv.StatusUnknown, "commit to the system range: %v", err)
+		} else if err == nil {
+			s.Host.SetSystemState(result.State.System)
+		}
+		return kv.Empty{}, err
+	}
+	nodeapi.RegisterRangeMethod(s.Methods, changeRules, serveChange)
+	servePreview := func(target nodeapi.RangeTarget, request previewRequest) (previewResponse, error) {
+		return previewRange(target, request, s.Scheduler.Now()), nil
+	}
+	nodeapi.RegisterRangeMethod(s.Methods, previewMethod, servePreview)
+}

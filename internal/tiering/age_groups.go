@@ -1,0 +1,105 @@
+package tiering
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+
+	"github.com/curlew-grid/tierkv/internal/expiry"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+// applyRetention returns the options for planning one range's compactions under segments.
+func (o Options) applyRetention(state *rangestate.State, segments expiry.Segments) Options {
+	o.segments = segments.SelectOverlapping(state.Descriptor.Span)
+	groupCount := 0
+	for runs := state.Manifest.Runs; len(runs) > 0; runs = runs[o.segments.CountJoinable(runs):] {
+		groupCount++
+	}
+	// Runs that cannot be joined take at most half of the limit. Otherwise each upload would force a compaction.
+	o.MaxRunCount = max(o.MaxRunCount, groupCount+o.MaxRunCount/2)
+	return o
+}
+
+// writeCompaction completes edit. It joins the inputs into one run, unless a retention rule needs their ages kept apart.
+func (p *packer) writeCompaction(
+	state *rangestate.State, source runSource, inputs *inputReader, edit *rangestate.CommitCompaction,
+) error {
+	runs, segments := source.replaced, p.segments.SelectOverlapping(edit.Span)
+	if segments.CountJoinable(runs) < len(runs) {
+		return p.writeAgeGroups(state, source, inputs, edit)
+	}
+	var inputEntryCount int64
+	source.entries = inputs.newMergedIterator(runs, state.Manifest.Deletions, &inputEntryCount)
+	err := p.writeRun(state, source, &edit.Output)
+	markOverwrites(edit.Output, inputEntryCount)
+	setOutputLevel(edit.Output, runs)
+	return err
+}
+
+// writeAgeGroups writes one run for each group of joinable inputs. Each key stays only in the newest group that has it,
+// so together the runs hold exactly the entries that one run would.
+func (p *packer) writeAgeGroups(
+	state *rangestate.State, source runSource, inputs *inputReader, edit *rangestate.CommitCompaction,
+) error {
+	runs, segments := source.replaced, p.segments.SelectOverlapping(edit.Span)
+	openRuns := func(runs []manifest.Run) table.Iterator {
+		return inputs.newMergedIterator(runs, state.Manifest.Deletions, new(int64))
+	}
+	for first := 0; first < len(runs); {
+		if first > 0 {
+			edit.Next = &rangestate.CommitCompaction{Span: edit.Span}
+			edit = edit.Next
+		}
+		end := first + segments.CountJoinable(runs[first:])
+		// The greatest depth puts each output where its oldest input was.
+		edit.Inputs, edit.Depth = runs[first:end], math.MaxInt32
+		source.replaced, source.isAgeGroup = edit.Inputs, true
+		source.oldestGeneration = findOldestGeneration(edit.Inputs)
+		if source.entries = openRuns(edit.Inputs); first > 0 {
+			source.entries = newDifferenceIterator(source.entries, openRuns(runs[:first]))
+		}
+		if err := p.writeRun(state, source, &edit.Output); err != nil {
+			return err
+		}
+		setOutputLevel(edit.Output, edit.Inputs)
+		first = end
+	}
+	return nil
+}
+
+// differenceIterator skips the entries whose keys are in excluded.
+type differenceIterator struct {
+	table.Iterator
+	excluded    table.Iterator
+	hasExcluded bool
+}
+
+func newDifferenceIterator(entries, excluded table.Iterator) table.Iterator {
+	return &differenceIterator{Iterator: entries, excluded: excluded, hasExcluded: excluded.Next()}
+}
+
+func (it *differenceIterator) Next() bool {
+	for it.Iterator.Next() {
+		if key, _, _ := it.GetEntry(); !it.isExcluded(key) {
+			return it.excluded.GetError() == nil
+		}
+	}
+	return false
+}
+
+func (it *differenceIterator) isExcluded(key []byte) bool {
+	for ; it.hasExcluded; it.hasExcluded = it.excluded.Next() {
+		excludedKey, _, _ := it.excluded.GetEntry()
+		if order := bytes.Compare(excludedKey, key); order >= 0 {
+			return order == 0
+		}
+	}
+	return false
+}
+
+func (it *differenceIterator) GetError() error {
+	return cmp.Or(it.Iterator.GetError(), it.excluded.GetError())
+}
