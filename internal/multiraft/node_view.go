@@ -15,16 +15,23 @@ type nodeView struct {
 }
 
 // refreshView starts a hold of the worker's mutex.
-func (w *worker) refreshView() { w.now, w.nodeViews = w.manager.Scheduler.Now(), w.nodeViews[:0] }
+func (w *worker) refreshView() {
+	w.now, w.stamp, w.nodeViews = w.manager.Scheduler.Now(), 0, w.nodeViews[:0]
+}
 
-func (w *worker) getNodeView(nodeID keyspace.NodeID) nodeView {
-	for _, view := range w.nodeViews {
-		if view.nodeID == nodeID {
+// getNodeView returns a view that is valid until the next call.
+func (w *worker) getNodeView(nodeID keyspace.NodeID) *nodeView {
+	for i := range w.nodeViews {
+		if view := &w.nodeViews[i]; view.nodeID == nodeID {
 			return view
 		}
 	}
+	return w.addNodeView(nodeID)
+}
+
+func (w *worker) addNodeView(nodeID keyspace.NodeID) *nodeView {
 	view := nodeView{nodeID: nodeID, isAlive: w.manager.IsNodeAlive(nodeID), headroom: w.manager.getHeadroom(nodeID)}
 	view.diskLimit = w.manager.getNodeHealth(nodeID).DiskLimit
 	w.nodeViews = append(w.nodeViews, view)
-	return view
+	return &w.nodeViews[len(w.nodeViews)-1]
 }

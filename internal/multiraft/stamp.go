@@ -9,7 +9,14 @@ import (
 
 // getStamp returns the logical time at which the current batch of events began.
 func (w *worker) getStamp() kv.Stamp {
-	return kv.NewStamp(w.manager.Scheduler.GetLogicalClock().GetTime(w.now))
+	if w.stamp == 0 {
+		w.readStamp()
+	}
+	return w.stamp
+}
+
+func (w *worker) readStamp() {
+	w.stamp = kv.NewStamp(w.manager.Scheduler.GetLogicalClock().GetTime(w.now))
 }
 
 // getPastStamp returns the logical time less age.
@@ -19,8 +26,10 @@ func getPastStamp(scheduler sched.Scheduler, age time.Duration) kv.Stamp {
 
 func (s *slot) AdvanceStamp(minimum kv.Stamp) kv.Stamp {
 	stamp := s.worker.getStamp()
-	if scheduler := s.worker.manager.Scheduler; stamp < minimum {
+	if stamp < minimum {
+		scheduler := s.worker.manager.Scheduler
 		scheduler.GetLogicalClock().AdvanceTime(scheduler.Now(), time.UnixMilli(int64(minimum)))
+		s.worker.readStamp()
 	}
 	return max(stamp, minimum)
 }

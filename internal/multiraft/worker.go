@@ -53,8 +53,9 @@ type worker struct {
 	inbox      inbox
 
 	mutex sync.Mutex
-	// now and nodeViews are read once for each hold of the mutex.
+	// now, stamp and nodeViews are read once for each hold of the mutex.
 	now       time.Time
+	stamp     kv.Stamp
 	nodeViews []nodeView
 	slots     slotIndex
 	// sortedSlots is replaced, never modified, so that a scan can release the mutex between chunks.
