@@ -64,14 +64,15 @@ func (r *Reader) ReadUint64() uint64 {
 
 // ReadUvarint reads what binary.AppendUvarint wrote.
 func (r *Reader) ReadUvarint() uint64 {
-	if offset := r.offset; offset < len(r.data) && r.data[offset] < 0x80 {
-		r.offset++
+	offset := r.offset
+	if offset < len(r.data) && r.data[offset] < 0x80 {
+		r.offset = offset + 1
 		return uint64(r.data[offset])
 	}
-	return r.readLongUvarint()
-}
-
-func (r *Reader) readLongUvarint() uint64 {
+	if offset+1 < len(r.data) && r.data[offset+1] < 0x80 {
+		r.offset = offset + 2
+		return uint64(r.data[offset]&0x7f) | uint64(r.data[offset+1])<<7
+	}
 	// Up to eight bytes are decoded without a branch on their number, which is hard to predict.
 	const continuationBits = 0x8080808080808080
 	if remaining := r.GetRemaining(); len(remaining) >= 8 {

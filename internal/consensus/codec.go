@@ -15,6 +15,9 @@ const rejectedFlag = 0x80
 
 // AppendMessage appends the encoding of message to buffer.
 func AppendMessage(buffer []byte, message *Message) []byte {
+	if hasCompactForm(message) {
+		return appendCompactMessage(buffer, message)
+	}
 	kind := byte(message.Kind)
 	if message.IsRejected {
 		kind |= rejectedFlag
@@ -39,6 +42,10 @@ func AppendMessage(buffer []byte, message *Message) []byte {
 // ReadMessage overwrites message with what AppendMessage wrote. It reuses message.Entries, whose Data aliases the reader's input.
 // The caller checks the reader's error.
 func ReadMessage(reader *codec.Reader, message *Message) {
+	if isCompactMessage(reader.GetRemaining()) {
+		readCompactMessage(reader, message)
+		return
+	}
 	kind := reader.ReadUint8()
 	*message = Message{
 		Kind:       MessageKind(kind &^ rejectedFlag),
@@ -91,12 +98,16 @@ func appendEntryData(buffer []byte, entry *Entry) []byte {
 }
 
 func readEntryData(reader *codec.Reader, position Position) Entry {
+	data, isMembershipChange := readDataAndFlag(reader)
+	return Entry{Index: position.Index, Term: position.Term, IsMembershipChange: isMembershipChange, Data: data}
+}
+
+func readDataAndFlag(reader *codec.Reader) (data []byte, isMembershipChange bool) {
 	lengthAndFlag := reader.ReadUvarint()
-	entry := Entry{Index: position.Index, Term: position.Term, IsMembershipChange: lengthAndFlag&1 != 0}
 	if length := lengthAndFlag >> 1; length > 0 {
-		entry.Data = reader.ReadFixed(length)
+		data = reader.ReadFixed(length)
 	}
-	return entry
+	return data, lengthAndFlag&1 != 0
 }
 
 // ReadEntries decodes what AppendEntries wrote and appends it to entries. Their Data aliases the reader's input.

@@ -22,12 +22,12 @@ type messageRun struct {
 	size int
 }
 
-// appendEnvelope appends the range ID, the length of the rest, the replicated index and the message.
+// appendEnvelope appends the range ID, the length of the rest, the message and the replicated index.
 // The length lets a receiver find each message's worker without decoding the message.
 func appendEnvelope(payload []byte, envelope *replica.Envelope) []byte {
 	payload = append(binary.AppendUvarint(payload, uint64(envelope.RangeID)), 0, 0, 0, 0)
 	bodyOffset := len(payload)
-	payload = consensus.AppendMessage(binary.AppendUvarint(payload, uint64(envelope.ReplicatedIndex)), envelope.Message)
+	payload = binary.AppendUvarint(consensus.AppendMessage(payload, envelope.Message), uint64(envelope.ReplicatedIndex))
 	binary.LittleEndian.PutUint32(payload[bodyOffset-4:], uint32(len(payload)-bodyOffset))
 	return payload
 }
@@ -40,10 +40,14 @@ func readEnvelopeHeader(reader *codec.Reader) (rangeID keyspace.RangeID, body []
 // readEnvelope decodes into envelope and its Message.
 func readEnvelope(reader *codec.Reader, envelope *replica.Envelope) error {
 	rangeID, body := readEnvelopeHeader(reader)
-	bodyReader := codec.NewReader(body)
-	envelope.RangeID, envelope.ReplicatedIndex = rangeID, keyspace.LogIndex(bodyReader.ReadUvarint())
-	consensus.ReadMessage(&bodyReader, envelope.Message)
-	return bodyReader.GetError()
+	return decodeEnvelope(rangeID, body, envelope)
+}
+
+func decodeEnvelope(rangeID keyspace.RangeID, body []byte, envelope *replica.Envelope) error {
+	reader := codec.NewReader(body)
+	consensus.ReadMessage(&reader, envelope.Message)
+	envelope.RangeID, envelope.ReplicatedIndex = rangeID, keyspace.LogIndex(reader.ReadUvarint())
+	return reader.GetError()
 }
 
 // dispatchMessages hands each part of a frame to its worker. Between nodes with equal worker counts, a frame is a single run.
@@ -72,28 +76,19 @@ func (w *worker) deliverMessages(from keyspace.NodeID, envelopes []byte) {
 		lookahead.Advance(reader.GetRemaining())
 		rangeID, body := readEnvelopeHeader(&reader)
 		size := leaderSize
-		if isAppend(body) {
+		if consensus.IsCompactAppend(body) {
 			size = followerSize
 		}
-		targets = append(targets, eventTarget{rangeID: rangeID, size: size})
+		targets = append(targets, eventTarget{rangeID: rangeID, size: size, body: body})
 	}
 	w.guessSlots(targets)
-	reader := codec.NewReader(envelopes)
-	w.deliverEvents(targets, func(int) { w.deliverMessage(from, &reader) })
+	w.deliverEvents(targets, func(index int) { w.deliverMessage(from, &targets[index]) })
 }
 
-// isAppend reports whether the body of an envelope holds an append.
-func isAppend(body []byte) bool {
-	reader := codec.NewReader(body)
-	reader.ReadUvarint()
-	return consensus.MessageKind(reader.ReadUint8()) == consensus.MessageAppend
-}
-
-// deliverMessage delivers the next envelope.
-func (w *worker) deliverMessage(from keyspace.NodeID, reader *codec.Reader) {
+func (w *worker) deliverMessage(from keyspace.NodeID, target *eventTarget) {
 	envelope, message := &w.envelope, &w.message
 	envelope.Message = message
-	if err := readEnvelope(reader, envelope); err != nil {
+	if err := decodeEnvelope(target.rangeID, target.body, envelope); err != nil {
 		w.manager.Logger.Error("dropped a malformed message", "from", from, "error", err)
 	} else if s := w.findAddressee(envelope.RangeID, message); s != nil {
 		s.replica.HandleMessage(from, envelope)

@@ -24,6 +24,8 @@ type eventTarget struct {
 	// slot may be nil or belong to another range.
 	slot *slot
 	size uintptr
+	// body is the rest of a message's envelope.
+	body []byte
 }
 
 // guessSlots has a loop of its own, so that its cache misses overlap.
