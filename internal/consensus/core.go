@@ -363,9 +363,29 @@ func (c *Core) GetStatus() Status {
 // GetFollowerEnd returns the address after the fields that a follower uses.
 func (c *Core) GetFollowerEnd() prefetch.Address { return prefetch.GetAddress(&c.inlineLeadership) }
 
-// PrefetchNextEntry starts loading the data of the entry after the applied one.
-func (c *Core) PrefetchNextEntry() {
-	if c.applied < c.log.getLastIndex() {
-		prefetch.LoadSlice(c.log.buffer[c.log.getBufferIndex(c.applied)].Data)
+// HasTermAndLeader compares two fields of GetStatus, at a fraction of its cost.
+func (c *Core) HasTermAndLeader(term keyspace.Term, leader keyspace.ReplicaID) bool {
+	return c.state.Term == term && c.leader == leader
+}
+
+// CountCommitted returns the number of entries that GetNextCommitted has yet to return.
+func (c *Core) CountCommitted() int { return int(min(c.state.Commit, c.writtenIndex) - c.applied) }
+
+// PrefetchQueues starts loading what an event uses of the arrays that are outside the struct.
+func (c *Core) PrefetchQueues() {
+	if buffer := c.log.buffer; cap(buffer) > len(c.log.inlineBuffer) {
+		prefetch.LoadSlice(buffer[max(len(buffer)-1, 0):min(len(buffer)+1, cap(buffer))])
+	}
+	if c.leadership != nil {
+		prefetch.LoadSlice(c.leadership.reads)
+	}
+}
+
+// PrefetchCommitted starts loading the data of the first entries that are committed but not applied.
+func (c *Core) PrefetchCommitted() {
+	const maxEntryCount = 16
+	entries := c.log.buffer[c.log.getBufferIndex(c.applied):]
+	for i := range min(c.CountCommitted(), maxEntryCount) {
+		prefetch.LoadSlice(entries[i].Data)
 	}
 }

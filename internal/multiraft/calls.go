@@ -21,18 +21,17 @@ func (w *worker) deliverCalls(calls []queuedCall) {
 		targets = append(targets, eventTarget{rangeID: queued.rangeID, size: leaderSize})
 	}
 	w.guessSlots(targets)
-	for i := -3 * stageLength; i < len(calls); i++ {
-		if ahead := i + 3*stageLength; ahead < len(calls) {
-			prefetch.AcquireValue(calls[ahead].call)
-		}
-		if ahead := i + 2*stageLength - 1; uint(ahead) < uint(len(calls)) {
-			prefetch.LoadSlice(calls[ahead].call.Key)
-			prefetch.LoadSlice(calls[ahead].call.Value)
-			prefetchSlot(targets, ahead)
-		}
-		if i >= 0 {
-			w.deliverCall(calls[i].call, w.slots.findSlot(calls[i].rangeID))
-		}
+	loadCallAndSlot := func(index int) {
+		prefetch.AcquireValue(calls[index].call)
+		targets[index].prefetchSlot()
+	}
+	loadContents := func(index int) {
+		prefetch.LoadSlice(calls[index].call.Key)
+		prefetch.LoadSlice(calls[index].call.Value)
+		targets[index].prefetchQueues()
+	}
+	for index := range prefetch.Iterate(len(calls), loadCallAndSlot, loadContents) {
+		w.deliverCall(calls[index].call, w.slots.findSlot(calls[index].rangeID))
 		if len(w.dirty) >= callChunkLength {
 			w.processUncached()
 		}

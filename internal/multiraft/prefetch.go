@@ -5,12 +5,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/prefetch"
 )
 
-const (
-	// chunkLength is the number of replicas that a scan prefetches together. Their memory must fit in the core's own cache.
-	chunkLength = 32
-	// stageLength is the number of events that a worker handles while one level of pointers of a later event is loading.
-	stageLength = 2
-)
+// chunkLength is the number of replicas that a scan prefetches together. Their memory must fit in the core's own cache.
+const chunkLength = 32
 
 // followerSize and leaderSize are the leading bytes of a slot that the events of those roles use.
 var followerSize, leaderSize = func() (uintptr, uintptr) {
@@ -35,36 +31,30 @@ func (w *worker) guessSlots(targets []eventTarget) {
 	}
 }
 
-func findTargetSlot(targets []eventTarget, index int) *slot {
-	if uint(index) < uint(len(targets)) {
-		return targets[index].slot
-	}
-	return nil
-}
-
-func prefetchSlot(targets []eventTarget, index int) {
-	if s := findTargetSlot(targets, index); s != nil {
-		prefetch.LoadPrefix(s, targets[index].size)
+func (t *eventTarget) prefetchSlot() {
+	if t.slot != nil {
+		prefetch.LoadPrefix(t.slot, t.size)
 	}
 }
 
-// deliverEvents calls deliver for each of the events, which may apply entries, and processes its replica. Meanwhile it loads the memory of later events,
-// one level of pointers per stage. With thousands of replicas, waiting for that memory would take as long as the work itself.
+// prefetchQueues follows prefetchSlot.
+func (t *eventTarget) prefetchQueues() {
+	if t.slot != nil {
+		t.slot.inlineReplica.PrefetchQueues()
+	}
+}
+
+// deliverEvents calls deliver for each of the events, and processes its replica. Meanwhile it loads the memory of later
+// events. With thousands of replicas, waiting for that memory would take as long as the work itself.
 func (w *worker) deliverEvents(targets []eventTarget, deliver func(index int)) {
-	for i := -3 * stageLength; i < len(targets); i++ {
-		prefetchSlot(targets, i+3*stageLength)
-		if i >= 0 {
-			deliver(i)
-		}
-		if s := findTargetSlot(targets, i+2*stageLength-1); s != nil {
-			s.inlineReplica.PrefetchApply()
-		}
-		if s := findTargetSlot(targets, i+stageLength-1); s != nil {
-			s.inlineReplica.PrefetchMemtable()
-		}
+	loadSlot := func(index int) { targets[index].prefetchSlot() }
+	loadQueues := func(index int) { targets[index].prefetchQueues() }
+	for index := range prefetch.Iterate(len(targets), loadSlot, loadQueues) {
+		deliver(index)
 		w.processUncached()
 	}
 	w.finishEvents()
+	clear(targets)
 	w.targets = targets[:0]
 }
 

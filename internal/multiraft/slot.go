@@ -22,7 +22,7 @@ type slot struct {
 	worker                                    *worker
 	rangeID                                   keyspace.RangeID
 	replica                                   *replica.Replica
-	isDirty                                   bool
+	isDirty, isApplyQueued                    bool
 	isTicking                                 bool
 	isDestroyed                               bool
 	skippableTickCount                        uint8

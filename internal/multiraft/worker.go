@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -63,6 +64,7 @@ type worker struct {
 	// tombstones give the lowest replica ID that may still be created in a range.
 	tombstones map[keyspace.RangeID]keyspace.ReplicaID
 	dirty      []*slot
+	applying   []*slot
 	ticking    []*slot
 	nextTickAt time.Time
 	backlog    deferredAppends
@@ -177,25 +179,63 @@ func (w *worker) processBatch(events inbox) time.Time {
 	return w.nextTickAt
 }
 
-// processDirty processes the replicas that events have touched.
+// processDirty does all the work that events have caused.
 func (w *worker) processDirty() {
+	for len(w.dirty)+len(w.applying) > 0 {
+		w.processLogs()
+		w.applyEntries()
+	}
+}
+
+// processLogs persists and sends for the replicas that events have touched, and queues those that must apply.
+func (w *worker) processLogs() {
 	// Processing may schedule more processing, so the list can grow during the loop.
 	for i := 0; i < len(w.dirty); i++ { //nolint:intrange // A range loop would read the length only once.
 		s := w.dirty[i]
 		s.isDirty = false
 		s.pendingScans |= scansAfterEvent
 		s.recordEvent()
-		if s.replica.Process(&w.scratch); s.replica.IsBusyAndSettled() {
-			s.skippableTickCount = settledSkipCount
+		if needsApply := s.replica.Process(&w.scratch); !needsApply {
+			s.finishProcessing()
+		} else if !s.isApplyQueued {
+			s.isApplyQueued, w.applying = true, append(w.applying, s)
 		}
-		w.logGrowth += s.measureLogGrowth()
 	}
 	w.dirty = w.dirty[:0]
 }
 
-// processUncached is processDirty for a worker whose replicas would leave the cache before finishEvents. On any other, waiting lets more events share the work.
+// applyEntries is a pass of its own, since only some events commit an entry, and applying one needs other memory.
+func (w *worker) applyEntries() {
+	slots := w.applying
+	loadEntries := func(index int) { slots[index].replica.PrefetchApply() }
+	loadMemtable := func(index int) { slots[index].replica.PrefetchMemtable() }
+	for index := range prefetch.Iterate(len(slots), loadEntries, loadMemtable) {
+		s := slots[index]
+		s.isApplyQueued = false
+		s.replica.Apply(&w.scratch)
+		s.finishProcessing()
+	}
+	w.applying = slots[:0]
+}
+
+func (s *slot) finishProcessing() {
+	if s.skippableTickCount < settledSkipCount && s.replica.IsBusyAndSettled() {
+		s.skippableTickCount = settledSkipCount
+	}
+	s.worker.logGrowth += s.measureLogGrowth()
+}
+
+// isUncached reports whether the worker's replicas leave the CPU cache between their events.
+func (w *worker) isUncached() bool { return len(w.sortedSlots) > w.manager.Tuning.CachedReplicaCount }
+
+// processUncached processes replicas while they are in the cache.
+// If all of them fit there, waiting for finishEvents lets more events share the work.
 func (w *worker) processUncached() {
-	if len(w.sortedSlots) > w.manager.Tuning.CachedReplicaCount {
+	const maxApplyingCount = 128
+	if !w.isUncached() {
+		return
+	}
+	if w.processLogs(); len(w.applying) >= maxApplyingCount {
 		w.processDirty()
 	}
 }

@@ -127,7 +127,9 @@ func (g *testGroup) runUntilIdle() {
 func (h *fakeHost) processEvents() {
 	for h.isDirty || !h.isDiskStalled && len(h.unsynced) > 0 {
 		h.isDirty = false
-		h.Process(&Scratch{})
+		if h.Process(&Scratch{}) {
+			h.Apply(&Scratch{})
+		}
 		if releases := h.unsynced; !h.isDiskStalled {
 			h.unsynced = nil
 			for _, release := range releases {

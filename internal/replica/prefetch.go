@@ -15,9 +15,17 @@ func (r *Replica) PrefetchState() {
 	}
 }
 
-// PrefetchApply starts loading what applying the next entry reads beyond the replica's own fields.
+// PrefetchQueues starts loading what an event and Process read beyond the replica's own fields.
+func (r *Replica) PrefetchQueues() {
+	r.group.PrefetchQueues()
+	if r.isLeader {
+		prefetch.LoadSlice(r.reads.rounds)
+	}
+}
+
+// PrefetchApply starts loading what Apply reads beyond the replica's own fields.
 func (r *Replica) PrefetchApply() {
-	r.group.PrefetchNextEntry()
+	r.group.PrefetchCommitted()
 	r.deduplicator.Prefetch()
 	if len(r.memtables) > 0 {
 		prefetch.LoadValue(r.memtables[0].Memtable)

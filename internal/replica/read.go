@@ -38,6 +38,9 @@ func (p *readPipeline) confirmRound(read consensus.ReadState) {
 	}
 }
 
+// isConfirmed reports whether the oldest round has its majority.
+func (p *readPipeline) isConfirmed() bool { return len(p.rounds) > 0 && p.rounds[0].index != 0 }
+
 // isRoundUnconfirmed reports whether a round up to id still lacks its majority.
 func (p *readPipeline) isRoundUnconfirmed(id uint64) bool {
 	for _, round := range p.rounds {
@@ -62,7 +65,7 @@ func (r *Replica) startReadRound() {
 
 func (r *Replica) serveReads() {
 	reads := &r.reads
-	for len(reads.rounds) > 0 && reads.rounds[0].index != 0 && reads.rounds[0].index <= r.applied.Index {
+	for reads.isConfirmed() && reads.rounds[0].index <= r.applied.Index {
 		for _, call := range reads.rounds[0].calls {
 			r.serveRead(call)
 		}

@@ -173,10 +173,11 @@ func (r *Replica) HandleCall(call *kv.Call) {
 	}
 }
 
-// Process hands the host all work that earlier events caused.
-func (r *Replica) Process(scratch *Scratch) {
+// Process hands the host the log writes and messages that earlier events caused.
+// If it returns true, the host calls Apply before it uses the replica for anything but events and Process.
+func (r *Replica) Process(scratch *Scratch) (needsApply bool) {
 	if r.isSuspended {
-		return
+		return false
 	}
 	if r.isLeader {
 		r.proposeBatch()
@@ -185,6 +186,18 @@ func (r *Replica) Process(scratch *Scratch) {
 	r.group.TakeOutput(&scratch.output)
 	r.observeStatus()
 	r.dispatchOutput(scratch)
+	if r.group.CountCommitted() > 0 || r.takeover != nil || r.isLeader && (r.reads.isConfirmed() || len(r.latches) > 0) {
+		return true
+	}
+	r.compactReplicatedLog()
+	return false
+}
+
+// Apply applies the committed entries, and continues whatever waited for them. Process must follow each event first.
+func (r *Replica) Apply(scratch *Scratch) {
+	if r.isSuspended {
+		return
+	}
 	r.applyCommitted(scratch)
 	if r.isLeader {
 		r.serveReads()
@@ -237,11 +250,10 @@ func (r *Replica) dispatchOutput(scratch *Scratch) {
 
 // observeStatus reacts to a change of term or leader.
 func (r *Replica) observeStatus() {
-	status := r.group.GetStatus()
-	if status.Term == r.term && status.Leader == r.leader {
+	if r.group.HasTermAndLeader(r.term, r.leader) {
 		return
 	}
-	hadLeader, wasLeader := r.leader != 0, r.isLeader
+	status, hadLeader, wasLeader := r.group.GetStatus(), r.leader != 0, r.isLeader
 	r.term, r.leader, r.isLeader = status.Term, status.Leader, status.Role == consensus.RoleLeader
 	if wasLeader {
 		r.abandonLeaderWork()
