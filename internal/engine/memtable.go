@@ -140,10 +140,10 @@ func (m *Memtable) GetSize() int64 { return m.chunkBytes + int64(m.recordCount)*
 // GetDataBytes returns the total length of the keys and values written, overwritten ones included.
 func (m *Memtable) GetDataBytes() int64 { return m.dataBytes }
 
-// Prefetch starts loading the memory of the next record.
-func (m *Memtable) Prefetch() {
+// Prefetch starts loading the memory of the next recordCount records.
+func (m *Memtable) Prefetch(recordCount int) {
 	const typicalRecordSize = 192
-	prefetch.LoadSpare(m.openChunk, typicalRecordSize)
+	prefetch.LoadSpare(m.openChunk, uintptr(recordCount)*typicalRecordSize)
 }
 
 // Put copies key and value into the memtable.

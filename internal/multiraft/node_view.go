@@ -32,6 +32,15 @@ func (w *worker) getNodeView(nodeID keyspace.NodeID) *nodeView {
 func (w *worker) addNodeView(nodeID keyspace.NodeID) *nodeView {
 	view := nodeView{nodeID: nodeID, isAlive: w.manager.IsNodeAlive(nodeID), headroom: w.manager.getHeadroom(nodeID)}
 	view.diskLimit = w.manager.getNodeHealth(nodeID).DiskLimit
+	if view.diskLimit != 0 && (w.smallestDiskLimit == 0 || view.diskLimit < w.smallestDiskLimit) {
+		w.smallestDiskLimit = view.diskLimit
+	}
 	w.nodeViews = append(w.nodeViews, view)
 	return &w.nodeViews[len(w.nodeViews)-1]
+}
+
+// hasSpaceForDeferredWrites keeps the unapplied entries far below the amount at which leaders refuse writes.
+func (w *worker) hasSpaceForDeferredWrites() bool {
+	const marginDivisor = 4
+	return w.admitter.HasTailSpace(w.smallestDiskLimit / marginDivisor)
 }

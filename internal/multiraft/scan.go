@@ -93,8 +93,7 @@ func runOnSlots(slots []*slot, action func(index int, s *slot)) {
 			w.runLocked(func() {
 				for _, index := range chunk {
 					if s := slots[index]; !s.isDestroyed {
-						s.pendingScans = allScans
-						s.recordEvent()
+						s.prepareForAction()
 						action(index, s)
 					}
 				}

@@ -111,12 +111,21 @@ func (w *worker) ensureSlot(rangeID keyspace.RangeID, id keyspace.ReplicaID) *sl
 func (s *slot) run(action func(r *replica.Replica)) (hasRun bool) {
 	s.worker.runLocked(func() {
 		if hasRun = !s.isDestroyed; hasRun {
-			s.pendingScans = allScans
-			s.recordEvent()
+			s.prepareForAction()
 			action(s.replica)
 		}
 	})
 	return hasRun
+}
+
+// prepareForAction precedes a use of the replica by another task, which then sees all committed writes applied.
+func (s *slot) prepareForAction() {
+	s.pendingScans = allScans
+	s.recordEvent()
+	if w := s.worker; !s.isDirty {
+		s.replica.ApplyDeferredWrites(&w.scratch)
+		w.logGrowth += s.measureLogGrowth()
+	}
 }
 
 // getState returns the applied state, or nil if the replica has no data or is destroyed.

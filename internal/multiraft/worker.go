@@ -58,7 +58,9 @@ type worker struct {
 	now       time.Time
 	stamp     kv.Stamp
 	nodeViews []nodeView
-	slots     slotIndex
+	// smallestDiskLimit is the least that any node view has had, or zero.
+	smallestDiskLimit int64
+	slots             slotIndex
 	// sortedSlots is replaced, never modified, so that a scan can release the mutex between chunks.
 	sortedSlots []*slot
 	// tombstones give the lowest replica ID that may still be created in a range.
@@ -153,6 +155,7 @@ func (w *worker) processBatch(events inbox) time.Time {
 	defer w.mutex.Unlock()
 	w.refreshView()
 	w.recordFloor = m.log.GetLastSequence() + 1
+	w.scratch.MayDeferApply = w.isUncached() && w.hasSpaceForDeferredWrites()
 	w.releaseSyncedBatches()
 	for _, change := range events.peerChanges {
 		w.recordActivity()

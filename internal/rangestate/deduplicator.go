@@ -64,8 +64,11 @@ func (d *Deduplicator) GetHorizon() kv.Stamp { return d.horizon }
 // EstimateCount returns about the number of records in memory, some of which may have expired.
 func (d *Deduplicator) EstimateCount() int { return len(d.open) + chunkLength*len(d.closed) }
 
-// Prefetch starts loading the memory of the next record.
-func (d *Deduplicator) Prefetch() { prefetch.LoadSpare(d.open, 1) }
+// Prefetch starts loading the memory of the next recordCount records.
+func (d *Deduplicator) Prefetch(recordCount int) {
+const recordSize = 24
+prefetch.LoadSpare(d.open, uintptr(recordCount)*recordSize)
+}
 
 func (d *Deduplicator) raiseHorizon(horizon kv.Stamp) {
 	switch d.horizon = max(d.horizon, horizon); {

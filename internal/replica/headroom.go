@@ -174,5 +174,10 @@ func (r *Replica) countPersisted(entries []consensus.Entry) {
 		_, unapplied := r.group.GetPersisted(r.applied.Index)
 		r.unappliedBytes = sumDataBytes(unapplied)
 	}
+	for i := range entries {
+		if !rangestate.IsWriteBatch(entries[i].Data) {
+			r.lastCommandIndex = entries[i].Index
+		}
+	}
 	r.persistedIndex = entries[len(entries)-1].Index
 }

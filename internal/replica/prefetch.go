@@ -26,7 +26,7 @@ func (r *Replica) PrefetchQueues() {
 // PrefetchApply starts loading what Apply reads beyond the replica's own fields.
 func (r *Replica) PrefetchApply() {
 	r.group.PrefetchCommitted()
-	r.deduplicator.Prefetch()
+	r.deduplicator.Prefetch(min(r.group.CountCommitted(), applyGroupLength))
 	if len(r.memtables) > 0 {
 		prefetch.LoadValue(r.memtables[0].Memtable)
 	}
@@ -38,6 +38,6 @@ func (r *Replica) PrefetchApply() {
 // PrefetchMemtable follows PrefetchApply, and starts loading the memory that the write will fill.
 func (r *Replica) PrefetchMemtable() {
 	if len(r.memtables) > 0 {
-		r.memtables[0].Prefetch()
+		r.memtables[0].Prefetch(min(r.group.CountCommitted(), applyGroupLength))
 	}
 }

@@ -54,6 +54,8 @@ type Replica struct {
 	// persistedIndex ends the log that unappliedBytes counts.
 	persistedIndex keyspace.LogIndex
 	unappliedBytes int64
+	// lastCommandIndex is at least the index of every unapplied entry up to persistedIndex that is not a write batch.
+	lastCommandIndex keyspace.LogIndex
 
 	// state is nil until a split or snapshot supplies data. setState keeps scope and isRemoved in step with it.
 	state           *rangestate.State
@@ -93,6 +95,9 @@ type Replica struct {
 
 // Scratch is memory that the replicas of one worker share.
 type Scratch struct {
+	// MayDeferApply lets followers leave a few committed writes for a later Apply.
+	MayDeferApply bool
+
 	output    consensus.Output
 	unpacking consensus.UnpackingScratch
 	statuses  []kv.Status
@@ -186,7 +191,8 @@ func (r *Replica) Process(scratch *Scratch) (needsApply bool) {
 	r.group.TakeOutput(&scratch.output)
 	r.observeStatus()
 	r.dispatchOutput(scratch)
-	if r.group.CountCommitted() > 0 || r.takeover != nil || r.isLeader && (r.reads.isConfirmed() || len(r.latches) > 0) {
+	hasDueEntries := r.group.CountCommitted() > 0 && (!scratch.MayDeferApply || !r.canDeferApply())
+	if hasDueEntries || r.takeover != nil || r.isLeader && (r.reads.isConfirmed() || len(r.latches) > 0) {
 		return true
 	}
 	r.compactReplicatedLog()
@@ -261,7 +267,8 @@ func (r *Replica) observeStatus() {
 	if hadLeader && r.leader == 0 {
 		r.scheduleElection(0)
 	}
-	r.heartbeat, r.discardedIndex = heartbeatTimer{}, 0
+	// The log may come from a checkpoint, whose entries countPersisted has not seen.
+	r.heartbeat, r.discardedIndex, r.lastCommandIndex = heartbeatTimer{}, 0, r.persistedIndex
 	r.host.ScheduleTicks()
 	r.host.NotifyChange()
 }

@@ -1,0 +1,31 @@
+package replica
+
+// A follower serves no reads, so that of a busy range applies its writes in groups. An append then touches only the
+// log, and the cache misses on the memtable and the deduplication records are shared (journal/workers.md).
+const (
+	applyGroupLength = 12
+	maxDeferredBytes = 4 << 10
+)
+
+// hasFrequentWrites reports whether the range had several writes a second in the last deduplication window.
+func (r *Replica) hasFrequentWrites() bool {
+	const minRecentWriteCount = 64
+	return r.EstimateRecordCount() >= minRecentWriteCount
+}
+
+// canDeferApply reports whether the committed entries are a few small writes of a follower that expects another event.
+// It does while its last entry is uncommitted: the leader will announce that commit, or be replaced.
+func (r *Replica) canDeferApply() bool {
+	committedCount := r.group.CountCommitted()
+	return r.IsFollowing() && committedCount < applyGroupLength && committedCount < int(r.persistedIndex-r.applied.Index) &&
+		r.lastCommandIndex <= r.applied.Index && r.unappliedBytes <= maxDeferredBytes && r.hasFrequentWrites()
+}
+
+// ApplyDeferredWrites applies what the last Process left for later. It sends and persists nothing.
+// No event may have followed that Process.
+func (r *Replica) ApplyDeferredWrites(scratch *Scratch) {
+	if !r.isSuspended && r.canDeferApply() {
+		r.group.PrefetchCommitted()
+		r.applyCommitted(scratch)
+	}
+}
