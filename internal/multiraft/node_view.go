@@ -44,3 +44,12 @@ func (w *worker) hasSpaceForDeferredWrites() bool {
 	const marginDivisor = 4
 	return w.admitter.HasTailSpace(w.smallestDiskLimit / marginDivisor)
 }
+
+func (s *slot) AreHealthy(members []keyspace.Replica) bool {
+	for i := range members {
+		if view := s.worker.getNodeView(members[i].NodeID); !view.isAlive || view.headroom != replica.HeadroomNormal {
+			return false
+		}
+	}
+	return true
+}

@@ -6,11 +6,16 @@ import (
 
 // settledSkipCount is the number of ticks that a busy leader skips after its members have acknowledged everything.
 // Its only remaining work is to announce the commit index, which the next write does sooner.
+// If that write is lost, it is sent again this many ticks later.
 const settledSkipCount = 2
 
 func (s *slot) ScheduleTicks() {
-	s.pendingScans |= scanStatus
 	s.skippableTickCount = 0
+	s.ContinueTicks()
+}
+
+func (s *slot) ContinueTicks() {
+	s.pendingScans |= scanStatus
 	if !s.isTicking {
 		s.isTicking = true
 		s.worker.ticking = append(s.worker.ticking, s)

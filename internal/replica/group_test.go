@@ -255,6 +255,7 @@ func (hostAdapter) CanCampaign() bool                              { return true
 func (hostAdapter) CanUseReserve() bool                            { return true }
 func (hostAdapter) GetRequiredVoterCount() int                     { return 3 }
 func (a hostAdapter) ScheduleTicks()                               { a.h.isTicking = true }
+func (a hostAdapter) ContinueTicks()                               { a.h.isTicking = true }
 func (hostAdapter) AddMemtableBytes(int64)                         {}
 func (hostAdapter) StartBoundaryChange(*BoundaryChange)            {}
 func (hostAdapter) ReportStalledAppend(bool)                       {}
@@ -287,6 +288,10 @@ func (a hostAdapter) GetHeadroom(nodeID keyspace.NodeID) Headroom {
 		return HeadroomNone
 	}
 	return HeadroomNormal
+}
+
+func (a hostAdapter) AreHealthy(members []keyspace.Replica) bool {
+	return !slices.ContainsFunc(members, func(member keyspace.Replica) bool { return !a.h.hasHeadroom(member) })
 }
 
 func (a hostAdapter) Persist(hardState consensus.HardState, _ []consensus.Entry) {

@@ -29,6 +29,9 @@ type refusedEntry struct {
 
 // checkHeadroom admits a write if the leader and a live majority have disk space (I12). A leader that alone lacks it hands the range over.
 func (r *Replica) checkHeadroom(call *kv.Call) kv.Response {
+	if r.host.AreHealthy(r.group.GetMembers()) {
+		return kv.Response{}
+	}
 	descriptor := keyspace.Descriptor{Replicas: r.group.GetMembers()}
 	switch hasQuorum := descriptor.HasQuorum(r.hasHeadroom); {
 	case hasQuorum && r.host.GetHeadroom(r.options.NodeID) == HeadroomNormal:

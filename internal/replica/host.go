@@ -24,6 +24,8 @@ type Host interface {
 	CanCampaign() bool
 	// GetHeadroom returns what a node, local or remote, has disk space for.
 	GetHeadroom(nodeID keyspace.NodeID) Headroom
+	// AreHealthy reports whether the nodes of all members are alive and have HeadroomNormal.
+	AreHealthy(members []keyspace.Replica) bool
 	// CanUseReserve reports whether the node can take writes beyond its headroom and still leave space for those of other leaders.
 	CanUseReserve() bool
 	// IsFreeingSpace reports whether a node, local or remote, can expect uploads to give it headroom.
@@ -46,6 +48,8 @@ type Host interface {
 	ScheduleProcessing()
 	// ScheduleTicks asks for calls of Tick until one returns false.
 	ScheduleTicks()
+	// ContinueTicks is ScheduleTicks, except that the host may still skip the few ticks that follow IsBusyAndSettled.
+	ContinueTicks()
 	// Persist appends to the WAL.
 	Persist(hardState consensus.HardState, entries []consensus.Entry)
 	// AwaitSync asks for a call of MarkSynced once everything persisted so far is durable.

@@ -60,7 +60,7 @@ func (r *Replica) startReadRound() {
 	reads.rounds = append(reads.rounds, readRound{id: reads.lastRound, calls: reads.queued})
 	reads.queued = nil
 	r.group.RequestRead(reads.lastRound)
-	r.host.ScheduleTicks()
+	r.host.ContinueTicks()
 }
 
 func (r *Replica) serveReads() {

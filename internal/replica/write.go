@@ -164,7 +164,7 @@ func (r *Replica) proposeBatch() {
 	}
 	writes.proposals = append(writes.proposals, proposal{position: position, callCount: writes.batchCount})
 	writes.batch, writes.batchCount = nil, 0
-	r.host.ScheduleTicks()
+	r.host.ContinueTicks()
 }
 
 func (r *Replica) refuseBatch() {
