@@ -371,6 +371,12 @@ func (c *Core) HasTermAndLeader(term keyspace.Term, leader keyspace.ReplicaID) b
 // CountCommitted returns the number of entries that GetNextCommitted has yet to return.
 func (c *Core) CountCommitted() int { return int(min(c.state.Commit, c.writtenIndex) - c.applied) }
 
+// PrefetchProgress starts loading what a leader needs to decide on a commit.
+func (c *Core) PrefetchProgress() {
+	prefetch.LoadPrefix(c, prefetch.GetOffset(c, prefetch.GetAddress(&c.log)))
+	prefetch.LoadSuffix(c, prefetch.GetAddress(&c.writtenIndex))
+}
+
 // PrefetchQueues starts loading what an event uses of the arrays that are outside the struct.
 func (c *Core) PrefetchQueues() {
 	if buffer := c.log.buffer; cap(buffer) > len(c.log.inlineBuffer) {

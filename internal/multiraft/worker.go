@@ -300,11 +300,14 @@ func (w *worker) releaseSyncedBatches() {
 }
 
 func (w *worker) deliverSyncs(waiters []syncWaiter) {
-	targets := w.targets
-	for _, waiter := range waiters {
-		targets = append(targets, eventTarget{slot: waiter.slot, size: leaderSize})
+	loadProgress := func(index int) { waiters[index].slot.inlineReplica.PrefetchSync() }
+	for index := range prefetch.Iterate(len(waiters), loadProgress, func(int) {}) {
+		waiters[index].slot.inlineReplica.MarkSynced(waiters[index].token)
 	}
-	w.deliverEvents(targets, func(index int) { waiters[index].slot.replica.MarkSynced(waiters[index].token) })
+	for _, s := range w.dirty {
+		prefetch.LoadPrefix(s, leaderSize)
+	}
+	w.finishEvents()
 }
 
 func (m *Manager) notifySynced(wal.Sequence) {

@@ -27,6 +27,11 @@ func GetOffset[T any](pointer *T, end Address) uintptr {
 // LoadPrefix loads the first size bytes of *pointer.
 func LoadPrefix[T any](pointer *T, size uintptr) { loadBytes(unsafe.Pointer(pointer), size) }
 
+// LoadSuffix loads the fields of *pointer from start on.
+func LoadSuffix[T any](pointer *T, start Address) {
+	loadBytes(start.pointer, unsafe.Sizeof(*pointer)-GetOffset(pointer, start))
+}
+
 // LoadSpare loads the first size bytes of the unused capacity of slice, which an append is about to fill.
 func LoadSpare[T any](slice []T, size uintptr) {
 	if spare := slice[len(slice):cap(slice)]; len(spare) > 0 {

@@ -66,8 +66,8 @@ func (d *Deduplicator) EstimateCount() int { return len(d.open) + chunkLength*le
 
 // Prefetch starts loading the memory of the next recordCount records.
 func (d *Deduplicator) Prefetch(recordCount int) {
-const recordSize = 24
-prefetch.LoadSpare(d.open, uintptr(recordCount)*recordSize)
+	const recordSize = 24
+	prefetch.LoadSpare(d.open, uintptr(recordCount)*recordSize)
 }
 
 func (d *Deduplicator) raiseHorizon(horizon kv.Stamp) {

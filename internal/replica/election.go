@@ -56,16 +56,15 @@ func (r *Replica) Tick() bool {
 
 // IsBusyAndSettled reports whether the replica is a healthy leader with frequent writes, but none in progress, and with no read or transfer either.
 func (r *Replica) IsBusyAndSettled() bool {
-	const minRecentWriteCount = 64
-	if !r.isLeader || r.applied.Index != r.persistedIndex || r.isDamaged || len(r.reads.rounds) > 0 || r.EstimateRecordCount() < minRecentWriteCount {
+	if !r.isLeader || r.applied.Index != r.persistedIndex || r.isDamaged || len(r.reads.rounds) > 0 || !r.hasFrequentWrites() {
 		return false
 	}
 	for _, member := range r.group.GetMembers() {
-		if r.group.GetProgress(member.ID).Match < r.applied.Index && r.host.IsAlive(member.NodeID) {
+		if member.ID != r.id && r.group.GetProgress(member.ID).Match < r.applied.Index && r.host.IsAlive(member.NodeID) {
 			return false
 		}
 	}
-	return !r.group.GetStatus().IsTransferring
+	return !r.group.GetStatus().IsTransferring && r.host.IsAlive(r.options.NodeID)
 }
 
 func (r *Replica) tickLeader() bool {

@@ -6,7 +6,13 @@ import "github.com/curlew-grid/tierkv/internal/prefetch"
 func (r *Replica) GetFollowerEnd() prefetch.Address { return r.group.GetFollowerEnd() }
 
 // GetLeaderEnd returns the address after the fields that a leader's events use.
-func (r *Replica) GetLeaderEnd() prefetch.Address { return prefetch.GetAddress(&r.hot) }
+func (r *Replica) GetLeaderEnd() prefetch.Address { return prefetch.GetAddress(&r.heartbeat) }
+
+// PrefetchSync starts loading what MarkSynced reads.
+func (r *Replica) PrefetchSync() {
+	prefetch.LoadValue(&r.groupNumber)
+	r.group.PrefetchProgress()
+}
 
 // PrefetchState starts loading what a status report reads beyond the replica's own fields.
 func (r *Replica) PrefetchState() {

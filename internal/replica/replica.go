@@ -66,7 +66,7 @@ type Replica struct {
 	inlineMemtables [1]memtable
 	group           consensus.Core
 
-	// The fields from here to heartbeat are those that only a leader's events use.
+	// The fields from here to load are those that only a leader's events use.
 	writes          writePipeline
 	inlineProposals [2]proposal
 	inlineCalls     [2]*kv.Call
@@ -216,8 +216,12 @@ func (r *Replica) Apply(scratch *Scratch) {
 
 // MarkSynced reports that the state that was persisted before AwaitSync(token) is durable.
 func (r *Replica) MarkSynced(token SyncToken) {
-	if token.groupNumber == r.groupNumber {
-		r.group.MarkSynced(token.value)
+	if token.groupNumber != r.groupNumber {
+		return
+	}
+	committedCount := r.group.CountCommitted()
+	// A leader's sync usually precedes the acknowledgements, and then causes no work.
+	if r.group.MarkSynced(token.value); !r.isLeader || r.group.CountCommitted() != committedCount {
 		r.host.ScheduleProcessing()
 	}
 }
