@@ -13,6 +13,10 @@ var sampleMessages = []Message{
 	}},
 	{Kind: MessageAppendResponse, From: 2, To: 1, Term: 7, Index: 12, LogTerm: 3, IsRejected: true, RejectHint: 10},
 	{Kind: MessageHeartbeat, From: 1, To: 2, Term: 7, Commit: 5, Context: 1 << 63},
+	{Kind: MessageAppend, From: 1, To: 2, Term: 7, Index: 12, LogTerm: 7, Commit: 11, Entries: []Entry{
+		{Index: 13, Term: 7}, {Index: 14, Term: 7, IsMembershipChange: true, Data: []byte("data")},
+	}},
+	{Kind: MessageAppendResponse, From: 2, To: 1, Term: 7, Index: 14, Commit: 11},
 	{Kind: MessageNotLeader, From: 1, To: 2},
 }
 

@@ -127,7 +127,7 @@ func (g *testGroup) runUntilIdle() {
 func (h *fakeHost) processEvents() {
 	for h.isDirty || !h.isDiskStalled && len(h.unsynced) > 0 {
 		h.isDirty = false
-		if h.Process(&Scratch{}) {
+		if h.Process(&Scratch{MayDeferApply: true}) {
 			h.Apply(&Scratch{})
 		}
 		if releases := h.unsynced; !h.isDiskStalled {
