@@ -59,7 +59,8 @@ func TestClassGetsItsShareAndTheSpareCapacity(t *testing.T) {
 		{"half a backlog", Compaction, 1, 0.5, 5 * targetDelay, 0.31},
 		{"excessive backlog", Upload, 8, 3, 5 * targetDelay, 2},
 		{"many tasks share one allowance", Scan, 1000, 0, 5 * targetDelay, 0.2},
-		{"half the target delay", Scan, 1000, 0, targetDelay / 2, 1.2},
+		{"half the target delay", Flush, 1000, 0, targetDelay / 2, 1.4},
+		{"batch job above its target delay", Scan, 1000, 0, batchTargetDelay * 5 / 4, 0.2},
 	} {
 		cores := measureCores(t, test.class, test.taskCount, test.backlog, test.queueDelay)
 		if math.Abs(cores/test.expectedCores-1) > 0.1 {
@@ -107,6 +108,28 @@ func TestBatchJobIsLimitedOnlyBesideRequests(t *testing.T) {
 			if wait := process.Now().Sub(startTime); wait > 0 != hasRequests {
 				t.Errorf("the job waited for %v with hasRequests %t", wait, hasRequests)
 			}
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestBatchJobRampsUpToTheWholeNode(t *testing.T) {
+	err := sched.NewSimulation(1).Run(func(process *sched.Process) {
+		controller := NewController(process, testWorkerCount, nil)
+		runJob := func(duration time.Duration) (cores float64) {
+			for end := process.Now().Add(duration); process.Now().Before(end); {
+				controller.ObserveRequests()
+				controller.AwaitAllowance(Scan, time.Millisecond)
+				cores += float64(time.Millisecond) / float64(duration)
+			}
+			return cores
+		}
+		firstCores := runJob(rampDuration / 40)
+		runJob(rampDuration)
+		if lastCores := runJob(rampDuration / 40); firstCores > 1.2 || lastCores < 4 {
+			t.Errorf("the job got %.2f cores and later %.2f, expected about 1 and 4", firstCores, lastCores)
 		}
 	})
 	if err != nil {

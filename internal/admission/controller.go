@@ -48,6 +48,7 @@ type Controller struct {
 	delayTime        time.Time
 	usualSyncLatency time.Duration
 	syncCount        int
+	batchShare       batchShare
 	lastRequestTime  time.Time
 }
 
@@ -112,6 +113,7 @@ func (c *Controller) addDelay(now time.Time, delay time.Duration) {
 	if delay > 0 {
 		weight := float64(delay) / float64(delayTimeConstant) / c.workerCount
 		c.delay, c.delayTime = min(c.computeDelay(now)+weight*float64(delay), float64(maxDelay)), now
+		c.batchShare.addDelay(min(delay, maxDelay)/time.Duration(c.workerCount), delay)
 	}
 }
 

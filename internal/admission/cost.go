@@ -34,8 +34,9 @@ func (c *Controller) AwaitAllowanceUntil(class Class, runTime time.Duration, dea
 	return true
 }
 
-// ChargeRunTime makes the later tasks of class wait for work that is already done.
+// ChargeRunTime makes the later tasks of class wait for work that is already done, and lets requests go first.
 func (c *Controller) ChargeRunTime(class Class, runTime time.Duration) {
 	c.chargeClass(&c.classes[class], runTime)
 	c.classes[class].runSeconds.Add(runTime.Seconds())
+	c.scheduler.YieldToNetwork()
 }

@@ -81,7 +81,14 @@ func (c *Controller) chargeClass(class *classState, runTime time.Duration) (wait
 			activeCount++
 		}
 	}
-	cores := class.guaranteedCores + c.coreCount*c.computeSpareShare(now)/float64(activeCount)
+	spareShare := c.computeSpareShare(now)
+	if class.isBatchJob {
+		spareShare *= c.batchShare.advanceShare(now)
+	}
+	cores := class.guaranteedCores + c.coreCount*spareShare/float64(activeCount)
 	class.limiter.AddCost(now, time.Duration(float64(runTime)/cores))
-	return class.limiter.GetWait(now), class.guaranteedCores
+	if wait = class.limiter.GetWait(now); wait > 0 && class.isBatchJob {
+		c.batchShare.lastWaitTime = now
+	}
+	return wait, class.guaranteedCores
 }

@@ -50,6 +50,9 @@ type readResponse struct {
 	Damage string `cbor:"2,keyasint,omitempty"`
 }
 
+// RecycleMemory implements nodeapi.RecyclableResponse.
+func (r readResponse) RecycleMemory() { objstore.RecycleBuffer(r.Data) }
+
 type rangeSize struct {
 	Span    keyspace.Span `cbor:"1,keyasint"`
 	IsEmpty bool          `cbor:"2,keyasint"`
