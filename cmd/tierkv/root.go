@@ -52,6 +52,7 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 		newVerifyCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
+		newRecoverCommand(),
 	)
 
 	addCommands(root, "Simulating object storage:", newS3simCommand())

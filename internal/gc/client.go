@@ -27,6 +27,7 @@ type advanceResponse struct {
 	Nodes  []keyspace.NodeID    `cbor:"2,keyasint"`
 	Uses   []objectUse          `cbor:"3,keyasint"`
 	Purges rangestate.PurgeList `cbor:"4,keyasint,omitempty"`
+	Leader keyspace.NodeID      `cbor:"8,keyasint"`
 	// The rest is for the recovery point.
 	Content          []byte `cbor:"5,keyasint"`
 	IsManualBoundary bool   `cbor:"6,keyasint,omitempty"`

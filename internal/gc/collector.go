@@ -219,7 +219,7 @@ func (c *collector) serveAdvanceEpoch(target nodeapi.RangeTarget, advance ranges
 	return advanceResponse{
 		Span: state.Descriptor.Span, Nodes: state.Descriptor.ListNodes(), Uses: listObjectUses(state.Manifest), Purges: state.Purges,
 		Content: recoverypoint.EncodeContent(state), IsManualBoundary: state.Descriptor.IsManualBoundary,
-		CompleteUntil: c.estimateCompleteUntil(state),
+		CompleteUntil: c.estimateCompleteUntil(state), Leader: c.NodeID,
 	}, nil
 }
 
@@ -317,6 +317,10 @@ func (c *collector) walkRanges(advance rangestate.AdvanceGCEpoch, writer *recove
 	}
 	// With OnFailure, the walk returns no error.
 	_ = rangewalk.CallAll(c.Router, advanceEpoch, advance, options, func(response advanceResponse) {
+		// Lost nodes that return can still lead a range that a recovery has replaced.
+		if c.getSystemState().IsLost(response.Leader) {
+			return
+		}
 		covered = append(covered, response.Span)
 		found.uses.addRange(holder{response.Span, response.Nodes}, response.Uses)
 		if found.purges.addPurges(response.Purges); writer != nil {

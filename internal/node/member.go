@@ -24,6 +24,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/ownership"
 	"github.com/curlew-grid/tierkv/internal/peer"
 	"github.com/curlew-grid/tierkv/internal/quorumclock"
+	"github.com/curlew-grid/tierkv/internal/recovery"
 	"github.com/curlew-grid/tierkv/internal/retention"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -127,6 +128,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 		Scheduler: environment.Scheduler, Network: environment.Network, ObjectStore: environment.ObjectStore, Logger: logger, Metrics: n.metrics,
 		ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Address: config.Address, JoinAddresses: config.Join,
 		IgnoresSavedAddresses: m.guard.IsDetached(), IsOwner: m.guard.IsOwner,
+		IsLost:            func(id keyspace.NodeID) bool { return m.GetSystemState().IsLost(id) },
 		HeartbeatInterval: config.Tuning.HeartbeatInterval, SuspicionTimeout: config.Tuning.SuspicionTimeout,
 		VolatileFS: environment.VolatileFS,
 		IsNew:      isNew, Saved: records[peersKey], Save: func(value []byte) error { return n.saveRecord(peersKey, value) }, OnRetired: n.retireIdentity,
@@ -153,6 +155,10 @@ func (n *Node) startServices(m *member) error {
 	m.SetEvictionGuard(gc.NewEvictionGuard(services))
 	verify.Start(services)
 	m.guard.Start(services, m.GetPeers())
+	recovery.Start(services, recovery.Options{
+		Replicas: m.Manager, RenewOwnership: m.guard.RenewToken,
+		StoreRun: tiering.NewRunStore(services, coldReader, tuning.Tiering).StoreRun,
+	})
 	backup.Start(services, n.config.MemoryLimit)
 	m.readiness = control.Start(services, divergence.Start(services).ListFindings)
 	m.discovery = discovery.Start(services, discovery.Options{

@@ -19,6 +19,8 @@ var fuzzedMethods = strings.Fields(`
 	range.split range.transfer_leadership tiering.compact_range tiering.rebuild_reference tiering.reclaim_objects tiering.tier_range
 	node.read_clock retention.change_rules retention.get_rules retention.preview_range
 	ownership.describe_member ownership.get_status ownership.renew_token verify.check_range verify.get_digest
+	recovery.apply_fence recovery.check_source recovery.commit_command recovery.confirm_pin recovery.create_range
+	recovery.create_system_range recovery.extract_piece recovery.list_replicas recovery.load_entry recovery.read_summary
 	backup.get_restore backup.list_objects backup.load_manifest backup.measure_range backup.read_object backup.write_object
 	control.list_route_changes control.pause_balancing control.plan_stripes control.set_restore node.list_lags range.explain_key telemetry.get_activity`)
 

@@ -57,3 +57,12 @@ func (c *Cluster) StartEmptyCluster(addressPrefix string) *Cluster {
 	c.RequireNoError(admin.WaitUntilReady(added.Router, len(added.Nodes), c.GetDeadline()))
 	return &added
 }
+
+// DisconnectNode makes a node unreachable until reconnect is called. PauseNode alone leaves its handshakes answered.
+func (c *Cluster) DisconnectNode(member *Member) (reconnect func()) {
+	delete(c.membersByAddress, member.Address)
+	for _, stream := range member.streams {
+		stream.Close()
+	}
+	return func() { c.membersByAddress[member.Address] = member }
+}

@@ -14,16 +14,21 @@ import (
 func FindSuccessor(
 	objects *objstore.Client, clusterID keyspace.ClusterID, deadline time.Time,
 ) (keyspace.ClusterID, error) {
+	record, err := readStoredRecord(objects, clusterID, deadline)
+	return record.Successor, err
+}
+
+// readStoredRecord returns the zero record for an object that is absent or damaged.
+func readStoredRecord(objects *objstore.Client, clusterID keyspace.ClusterID, deadline time.Time) (ownerRecord, error) {
 	data, err := objects.Read(objstore.ReadRequest{
 		Priority: objstore.PriorityUpload, Name: GetObjectName(clusterID), Length: -1, Verify: verifyChecksum,
 	}, deadline)
-	var record ownerRecord
-	if err == nil {
-		record, err = decodeRecord(data)
-	} else if objstore.IsDamage(err) {
-		err = nil
+	if objstore.IsDamage(err) {
+		return ownerRecord{}, nil
+	} else if err != nil {
+		return ownerRecord{}, err
 	}
-	return record.Successor, err
+	return decodeRecord(data)
 }
 
 // FenceCluster stores a token that is foreign to every history of clusterID, which then deletes nothing and stops.

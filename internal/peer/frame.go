@@ -51,6 +51,8 @@ type heartbeat struct {
 	IsWitnessSaved bool     `cbor:"7,keyasint,omitempty"`
 	// Verified is the receiver's record of the sender, which the sender has found in its own boot history.
 	Verified position `cbor:"8,keyasint"`
+	// IsReceiverLost is the only field of the answer to a node for which Options.IsLost holds.
+	IsReceiverLost bool `cbor:"80,keyasint,omitempty"`
 }
 
 // sealEnvelope fills the first envelopeSize bytes of data. The checksum covers the rest of data and then payload.

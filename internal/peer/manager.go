@@ -213,6 +213,9 @@ func (m *Manager) GetAddress(id keyspace.NodeID) string {
 	if id == m.options.NodeID {
 		return m.options.Address
 	}
+	if m.isLost(id) {
+		return ""
+	}
 	peer := m.findPeer(id)
 	if peer == nil {
 		return (*m.addresses.Load())[id]
@@ -299,10 +302,17 @@ func (m *Manager) dispatchFrame(frame []byte) string {
 		return "wrong_node"
 	case m.isRetired.Load():
 		return "retired"
+	case m.isLost(header.from):
+		m.rejectLostNode(header, payload)
+		return "lost"
 	case header.kind == frameHeartbeat:
 		var message heartbeat
 		if codec.Unmarshal(payload, &message) != nil {
 			return "corrupt"
+		}
+		if message.IsReceiverLost {
+			m.retireLostNode(header.from)
+			return ""
 		}
 		if m.isFromCopy(header, &message) {
 			return "copy"

@@ -77,6 +77,8 @@ type Options struct {
 	IgnoresSavedAddresses bool
 	// IsOwner, if set, delays records in the bucket until it returns true (I14). It must not block.
 	IsOwner func() bool
+	// IsLost, if set, reports whether a recovery has removed a node. It must not block.
+	IsLost func(keyspace.NodeID) bool
 
 	HeartbeatInterval time.Duration
 	SuspicionTimeout  time.Duration

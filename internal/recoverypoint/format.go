@@ -34,6 +34,8 @@ const (
 type Content struct {
 	Manifest manifest.Manifest    `cbor:"1,keyasint"`
 	Purges   rangestate.PurgeList `cbor:"2,keyasint,omitempty"`
+	// NextGeneration is the oldest generation of which Manifest may lack a write.
+	NextGeneration keyspace.Generation `cbor:"3,keyasint"`
 }
 
 // Extent locates an encoded Content. It is zero if the point has none for the keys.
@@ -110,7 +112,11 @@ func DecodeSummary(data []byte) (*Summary, error) {
 
 // EncodeContent returns the extent of a range.
 func EncodeContent(state *rangestate.State) []byte {
-	return encodeRecord(Content{Manifest: state.Manifest, Purges: state.Purges})
+	content := Content{Manifest: state.Manifest, Purges: state.Purges, NextGeneration: state.OpenGeneration}
+	if len(state.Pending) > 0 {
+		content.NextGeneration = state.Pending[0].Generation
+	}
+	return encodeRecord(content)
 }
 
 func decodeContent(data []byte, span keyspace.Span) (content Content, _ error) {

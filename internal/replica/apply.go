@@ -91,6 +91,9 @@ func (r *Replica) applyCommand(position consensus.Position, data []byte) {
 	default:
 		r.setState(result.State)
 		r.markApplied(position, nil)
+		if command.RecoverSpan != nil {
+			r.deleteLocalSpan(command.RecoverSpan.Span)
+		}
 		r.host.NotifyChange()
 		if command.CommitUpload != nil && len(command.CommitUpload.Run) > 0 {
 			r.host.ReportUpload()

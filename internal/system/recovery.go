@@ -40,6 +40,8 @@ type RecoveryPin struct {
 	Nonce uint64 `cbor:"2,keyasint,omitempty"`
 	// PointID is zero if no point is pinned.
 	PointID keyspace.GCEpoch `cbor:"3,keyasint,omitempty"`
+	// IsForRanges is set while a command replaces ranges that have lost their majority.
+	IsForRanges bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Recovery is the part of the state that recovery points and recoveries change.
@@ -48,6 +50,8 @@ type Recovery struct {
 	Points    []RecoveryPoint `cbor:"1,keyasint,omitempty"`
 	Pin       RecoveryPin     `cbor:"2,keyasint,omitzero"`
 	Ancestors []Ancestor      `cbor:"3,keyasint,omitempty"`
+	// LostNodes is sorted.
+	LostNodes []keyspace.NodeID `cbor:"4,keyasint,omitempty"`
 }
 
 // RecoveryCommand changes Recovery. Exactly one field is set.
@@ -55,6 +59,12 @@ type RecoveryCommand struct {
 	AddPoint     *AddRecoveryPoint `cbor:"1,keyasint,omitempty"`
 	SetPin       *RecoveryPin      `cbor:"2,keyasint,omitempty"`
 	AdoptCluster *AdoptCluster     `cbor:"3,keyasint,omitempty"`
+	ExcludeNodes *ExcludeNodes     `cbor:"4,keyasint,omitempty"`
+}
+
+// ExcludeNodes removes nodes whatever replicas they hold.
+type ExcludeNodes struct {
+	IDs []keyspace.NodeID `cbor:"1,keyasint"`
 }
 
 // AddRecoveryPoint ends the walk of a cycle, and drops the points beyond the newest KeptCount.
@@ -119,6 +129,9 @@ func (s *State) applyRecoveryCommand(command *RecoveryCommand) error {
 		return s.setRecoveryPin(*command.SetPin)
 	case command.AdoptCluster != nil:
 		return s.adoptCluster(command.AdoptCluster)
+	case command.ExcludeNodes != nil:
+		s.excludeNodes(command.ExcludeNodes.IDs)
+		return nil
 	}
 	return errors.New("recovery command has no known variant")
 }

@@ -1,0 +1,29 @@
+package multiraft
+
+import (
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
+)
+
+// CaptureReplica implements recovery.Replicas.
+func (m *Manager) CaptureReplica(rangeID keyspace.RangeID) (capture replica.Capture, isFound bool) {
+	if s := m.findSlot(rangeID); s != nil {
+		s.run(func(r *replica.Replica) {
+			if isFound = r.GetState() != nil; isFound {
+				capture = r.CaptureState()
+			}
+		})
+	}
+	return capture, isFound
+}
+
+// InstallRange implements recovery.Replicas, with a snapshot that has no hot tables.
+func (m *Manager) InstallRange(state *rangestate.State, position consensus.Position) error {
+	_, err := m.installSnapshot(snapshotOffer{
+		From: m.NodeID, To: state.Descriptor.Replicas[0].ID, State: state, Applied: position,
+		Deduplication: new(rangestate.Deduplicator).AppendEncoded(nil),
+	})
+	return err
+}

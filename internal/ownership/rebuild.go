@@ -1,0 +1,43 @@
+package ownership
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// skippedSequenceCount exceeds the tokens that a lost history can issue.
+const skippedSequenceCount = 1 << 32
+
+func readOwnRecord(services *nodeapi.Services, deadline time.Time) (ownerRecord, error) {
+	record, err := readStoredRecord(services.Objects, services.ClusterID, deadline)
+	if err == nil && record.Successor != (keyspace.ClusterID{}) {
+		err = fmt.Errorf("this cluster has been recovered as cluster %s", record.Successor)
+	}
+	return record, err
+}
+
+// CheckOwnerStopped watches the stored token for two renewals, and fails if a system leader replaces it.
+func CheckOwnerStopped(services *nodeapi.Services, deadline time.Time) error {
+	first, err := readOwnRecord(services, deadline)
+	if err != nil {
+		return err
+	}
+	services.Scheduler.Sleep(time.Duration(2*renewalTicks) * tickInterval)
+	second, err := readOwnRecord(services, deadline)
+	if err == nil && second != first {
+		err = fmt.Errorf("the system range has a running leader, node %d at %q; repair the network instead",
+			second.NodeID, second.Address)
+	}
+	return err
+}
+
+// ContinueStoredHistory returns a history that includes the stored token, and no later token of that token's history.
+func ContinueStoredHistory(services *nodeapi.Services, deadline time.Time) (system.Ownership, error) {
+	record, err := readOwnRecord(services, deadline)
+	skipped := system.OwnerToken{Sequence: record.Token.Sequence + skippedSequenceCount}
+	return system.Ownership{LastTokens: []system.OwnerToken{record.Token, skipped}}, err
+}

@@ -1,0 +1,148 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/recoverypoint"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+const rangeConcurrency = 256
+
+// Client runs the recovery commands.
+type Client struct {
+	Router *router.Router
+	// Deadline never passes if it is zero.
+	Deadline time.Time
+	// ReportLoss, if set, receives sentences that state what will be lost, before anything changes.
+	ReportLoss func(sentence string)
+	// IsDryRun ends a command after those reports.
+	IsDryRun bool
+
+	// nodeID is the node that accesses the bucket for the command, or zero for any.
+	nodeID keyspace.NodeID
+}
+
+func (c Client) reportLoss(format string, arguments ...any) {
+	if c.ReportLoss != nil {
+		c.ReportLoss(fmt.Sprintf(format, arguments...))
+	}
+}
+
+// FormatTime formats a time of a system.RecoveryPoint.
+func FormatTime(unixNanoseconds int64) string {
+	return time.Unix(0, unixNanoseconds).UTC().Format(time.RFC3339)
+}
+
+// ListPoints returns the recovery points of all clusters in the bucket, oldest first. It needs no quorum.
+func (c Client) ListPoints() ([]system.RecoveryPoint, error) {
+	return router.CallNode(c.Router, listPoints, c.nodeID, kv.Empty{}, c.Deadline)
+}
+
+// selectClusterPoints sorts by ID, since the clocks of a cluster's nodes may differ.
+func selectClusterPoints(points []system.RecoveryPoint, clusterID keyspace.ClusterID) []system.RecoveryPoint {
+	points = slices.DeleteFunc(slices.Clone(points), func(p system.RecoveryPoint) bool { return p.ClusterID != clusterID })
+	slices.SortFunc(points, func(a, b system.RecoveryPoint) int { return cmp.Compare(a.ID, b.ID) })
+	return points
+}
+
+// readSummary returns one missing entry for the zero point.
+func (c Client) readSummary(point system.RecoveryPoint) (*recoverypoint.Summary, error) {
+	if point.ID == 0 {
+		return &recoverypoint.Summary{Entries: []recoverypoint.Entry{{Span: keyspace.UserSpan}}}, nil
+	}
+	var data []byte
+	for {
+		request := chunkRequest{Point: point, Offset: uint32(len(data))}
+		chunk, err := router.CallNode(c.Router, readSummaryChunk, c.nodeID, request, c.Deadline)
+		if err != nil {
+			return nil, fmt.Errorf("read recovery point %d: %w", point.ID, err)
+		}
+		if data = append(data, chunk...); len(chunk) < chunkSize {
+			return recoverypoint.DecodeSummary(data)
+		}
+	}
+}
+
+func (c Client) commitCommand(command system.RecoveryCommand) (*system.State, error) {
+	return router.CallRange(c.Router, commitCommand, keyspace.SystemKey, command, c.Deadline)
+}
+
+// replacePin fences the command that set the pin of state.
+func (c Client) replacePin(state *system.State, pin system.RecoveryPin) (*system.State, error) {
+	pin.Sequence, pin.Nonce = state.Recovery.Pin.Sequence+1, c.Router.GetScheduler().Random().Uint64()
+	return c.commitCommand(system.RecoveryCommand{SetPin: &pin})
+}
+
+func (c Client) releasePin(state *system.State) error {
+	_, err := c.replacePin(state, system.RecoveryPin{})
+	return err
+}
+
+// runUntilError is sched.RunParallel, except that it starts no call after a failure.
+func (c Client) runUntilError(count int, run func(index int) error) error {
+	var hasFailed atomic.Bool
+	return sched.RunParallel(c.Router.GetScheduler(), count, rangeConcurrency, func(index int) (err error) {
+		if !hasFailed.Load() {
+			err = run(index)
+			hasFailed.CompareAndSwap(false, err != nil)
+		}
+		return err
+	})
+}
+
+// loadEntries sends request, with each of entries, to all ranges that overlap the entry.
+func (c Client) loadEntries(request loadRequest, entries []recoverypoint.Entry) error {
+	return c.runUntilError(len(entries), func(index int) error {
+		rest := request
+		for rest.Entry = entries[index]; ; {
+			loaded, err := router.CallRange(c.Router, loadEntry, rest.Entry.Span.Start, rest, c.Deadline)
+			if err != nil {
+				return fmt.Errorf("load span %s: %w", rest.Entry.Span, err)
+			}
+			if loaded.End == rest.Entry.Span.End {
+				return nil
+			}
+			rest.Entry = rest.Entry.ClipToSpan(keyspace.Span{Start: loaded.End})
+		}
+	})
+}
+
+// AbortRecovery ends an interrupted recovery, which keeps what it has loaded. It reports whether there was one.
+func (c Client) AbortRecovery() (bool, error) {
+	state, err := admin.GetSystemState(c.Router, c.Deadline)
+	if err != nil || state.Recovery.Pin.PointID == 0 && !state.Restore.IsRecovery {
+		return false, err
+	}
+	return true, c.endRecovery(state)
+}
+
+func (c Client) endRecovery(state *system.State) error {
+	err := c.releasePin(state)
+	if err == nil && state.Restore.IsRecovery {
+		_, err = admin.SetRestore(c.Router, system.Restore{Sequence: state.Restore.Sequence + 1}, c.Deadline)
+	}
+	return err
+}
+
+// findCompleteUntil returns the earliest CompleteUntil of the entries that are not missing, and the others' spans.
+func findCompleteUntil(point system.RecoveryPoint, entries []recoverypoint.Entry) (_ int64, missing []keyspace.Span) {
+	earliest := point.Time
+	for _, entry := range entries {
+		if entry.IsMissing() {
+			missing = append(missing, entry.Span)
+		} else {
+			earliest = min(earliest, entry.CompleteUntil)
+		}
+	}
+	return earliest, missing
+}

@@ -1,0 +1,165 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/backup"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/recoverypoint"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+var errNoPoint = kv.NewError(kv.StatusInvalid, "the bucket holds no recovery point")
+
+// clusterSource is what the bucket holds of the cluster that is recovered.
+type clusterSource struct {
+	selected *recoverypoint.Summary
+	adoption system.AdoptCluster
+}
+
+// RecoverCluster makes an empty cluster fence another and adopt its point pointID, or continues doing so. Zero selects
+// the point of the interrupted command, or else the newest. Meanwhile the cluster refuses reads and writes.
+func (c Client) RecoverCluster(sourceID keyspace.ClusterID, pointID keyspace.GCEpoch) error {
+	state, err := admin.GetSystemState(c.Router, c.Deadline)
+	if err != nil {
+		return err
+	}
+	if err := checkTarget(state, sourceID); err != nil {
+		return err
+	}
+	if state.Restore.IsActive() && len(state.Recovery.Ancestors) > 0 {
+		pointID = cmp.Or(pointID, state.Recovery.Pin.PointID)
+	}
+	if _, err := router.CallNode(c.Router, checkSource, c.nodeID, sourceID, c.Deadline); err != nil {
+		return err
+	}
+	source, err := c.readSource(sourceID, pointID)
+	if err != nil {
+		return err
+	}
+	if c.reportClusterLoss(source.selected); c.IsDryRun {
+		return nil
+	}
+	if state, err = c.suspendService(state, sourceID, source.selected); err != nil {
+		return err
+	}
+	if state, err = c.loadCluster(state, sourceID, pointID); err != nil {
+		return fmt.Errorf("%w; the cluster refuses reads and writes until the command is run again", err)
+	}
+	return c.endRecovery(state)
+}
+
+func checkTarget(state *system.State, sourceID keyspace.ClusterID) error {
+	ancestors := state.Recovery.Ancestors
+	switch {
+	case len(ancestors) > 0 && (ancestors[len(ancestors)-1].ClusterID != sourceID || !state.Restore.IsActive()):
+		return fmt.Errorf("this cluster has already adopted cluster %s; use `tierkv recover span`, or a new cluster",
+			ancestors[len(ancestors)-1].ClusterID)
+	case state.Restore.IsRecovery && state.Restore.BackupID == sourceID.String():
+		return nil
+	}
+	return state.Restore.CheckInactive()
+}
+
+func (c Client) readSource(sourceID keyspace.ClusterID, pointID keyspace.GCEpoch) (source clusterSource, _ error) {
+	stored, err := c.ListPoints()
+	own := selectClusterPoints(stored, sourceID)
+	if err != nil || len(own) == 0 {
+		return source, cmp.Or(err, fmt.Errorf("%w of cluster %s; see `tierkv recover list`", errNoPoint, sourceID))
+	}
+	newest, err := c.readSummary(own[len(own)-1])
+	if err != nil {
+		return source, err
+	}
+	// The list includes the points that the source has adopted itself.
+	kept := system.Recovery{Points: append(newest.State.Recovery.Points, newest.Point)}
+	kept.Points = slices.DeleteFunc(kept.Points, func(point system.RecoveryPoint) bool {
+		return !slices.ContainsFunc(stored, func(other system.RecoveryPoint) bool { return other.Nonce == point.Nonce })
+	})
+	source.adoption = system.AdoptCluster{Points: kept.Points, Ancestors: newest.State.Recovery.Ancestors}
+	switch point, isKept := kept.FindPoint(cmp.Or(pointID, newest.Point.ID)); {
+	case !isKept:
+		err = newUnknownPointError(sourceID, pointID)
+	case point == newest.Point:
+		source.selected = newest
+	default:
+		source.selected, err = c.readSummary(point)
+	}
+	return source, err
+}
+
+func (c Client) reportClusterLoss(summary *recoverypoint.Summary) {
+	point := summary.Point
+	completeUntil, missing := findCompleteUntil(point, summary.Entries)
+	c.reportLoss("Point %d of %s has %d ranges. Writes and deletions since about %s will be lost.",
+		point.ID, FormatTime(point.Time), len(summary.Entries), FormatTime(completeUntil))
+	for _, span := range missing {
+		c.reportLoss("All keys of span %s will be lost: its range did not answer for this point.", span)
+	}
+	c.reportLoss("Settings, users and tokens return to that point, even if they were revoked later.")
+	c.reportLoss("The source cluster will stop if it runs, and its data directories can never be used again.")
+}
+
+// suspendService makes the checks that can refuse the recovery, and returns once the cluster is known to stay empty.
+func (c Client) suspendService(
+	state *system.State, sourceID keyspace.ClusterID, summary *recoverypoint.Summary,
+) (_ *system.State, err error) {
+	restore := state.Restore
+	if !restore.IsActive() {
+		if err := backup.EnsureEmpty(c.Router, c.Deadline); err != nil {
+			return nil, err
+		}
+		restore = system.Restore{Sequence: restore.Sequence + 1, BackupID: sourceID.String(), IsRecovery: true}
+	}
+	if _, err := admin.SetSettings(c.Router, summary.State.Settings.ListAssignments(), c.Deadline); err != nil {
+		return nil, err
+	}
+	if state, err = admin.SetRestore(c.Router, restore, c.Deadline); err != nil || restore.IsLoading {
+		return state, err
+	}
+	// A write may have arrived since the first check.
+	if err := backup.CheckEmpty(c.Router, c.Deadline); err != nil {
+		return nil, errors.Join(err, c.endRecovery(state))
+	}
+	restore.Sequence, restore.IsLoading = restore.Sequence+1, true
+	return admin.SetRestore(c.Router, restore, c.Deadline)
+}
+
+func (c Client) loadCluster(
+	state *system.State, sourceID keyspace.ClusterID, pointID keyspace.GCEpoch,
+) (*system.State, error) {
+	if _, err := router.CallNode(c.Router, fenceSource, c.nodeID, sourceID, c.Deadline); err != nil {
+		return nil, fmt.Errorf("fence cluster %s: %w", sourceID, err)
+	}
+	// Until the fence, a running source could publish and drop points.
+	source, err := c.readSource(sourceID, pointID)
+	if err != nil {
+		return nil, err
+	}
+	summary := source.selected
+	source.adoption.Restore = state.Restore
+	if state, err = c.commitCommand(system.RecoveryCommand{AdoptCluster: &source.adoption}); err != nil {
+		return nil, err
+	}
+	if state, err = c.replacePin(state, system.RecoveryPin{PointID: summary.Point.ID}); err != nil {
+		return nil, err
+	}
+	var boundaries []keyspace.Key
+	for _, entry := range summary.Entries[1:] {
+		boundaries = append(boundaries, entry.Span.Start)
+	}
+	if err := admin.SplitKeys(c.Router, boundaries, c.Deadline); err != nil {
+		return nil, err
+	}
+	request := loadRequest{Pin: state.Recovery.Pin, Point: summary.Point, SetsBoundary: true}
+	if err := c.loadEntries(request, summary.Entries); err != nil {
+		return nil, err
+	}
+	return state, backup.AddUsers(c.Router, summary.State.Users, c.Deadline)
+}

@@ -1,0 +1,95 @@
+package recovery
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/recoverypoint"
+)
+
+// lostSpan holds keys whose range has no quorum among the survivors.
+type lostSpan struct {
+	span keyspace.Span
+	// owner has the newest known descriptor of the keys, and source their newest surviving data. Either may be nil.
+	owner, source *knownReplica
+}
+
+func compareDescriptors(a, b *knownReplica) int {
+	return cmp.Or(
+		cmp.Compare(a.Descriptor.Epoch, b.Descriptor.Epoch),
+		cmp.Compare(a.Descriptor.ConfigVersion, b.Descriptor.ConfigVersion))
+}
+
+func compareData(a, b *knownReplica) int {
+	return cmp.Or(
+		cmp.Compare(a.Descriptor.Epoch, b.Descriptor.Epoch),
+		cmp.Compare(a.LogEnd.Term, b.LogEnd.Term), cmp.Compare(a.LogEnd.Index, b.LogEnd.Index))
+}
+
+// findLostSpans decides for each key of span, since replicas that missed a split or merge disagree on the ranges.
+func (s *survey) findLostSpans(span keyspace.Span) (lost []lostSpan) {
+	starts := []keyspace.Key{span.Start}
+	for i := range s.replicas {
+		starts = append(starts, s.replicas[i].Descriptor.Span.Start, s.replicas[i].Descriptor.Span.End)
+	}
+	slices.Sort(starts)
+	starts = slices.DeleteFunc(slices.Compact(starts), func(key keyspace.Key) bool { return !span.ContainsKey(key) })
+	parts, ends := make([]lostSpan, len(starts)), append(slices.Clone(starts[1:]), span.End)
+	for i := range s.replicas {
+		known := &s.replicas[i]
+		index, _ := slices.BinarySearch(starts, known.Descriptor.Span.Start)
+		for ; index < len(starts) && known.Descriptor.Span.ContainsKey(starts[index]); index++ {
+			part := &parts[index]
+			if part.owner == nil || compareDescriptors(known, part.owner) > 0 {
+				part.owner = known
+			}
+			if known.NodeID != 0 && (part.source == nil || compareData(known, part.source) > 0) {
+				part.source = known
+			}
+		}
+	}
+	for index, part := range parts {
+		switch part.span = (keyspace.Span{Start: starts[index], End: ends[index]}); {
+		case part.owner != nil && s.survivors.hasQuorum(&part.owner.Descriptor):
+		case index > 0 && parts[index-1] == parts[index]:
+			lost[len(lost)-1].span.End = part.span.End
+		default:
+			lost = append(lost, part)
+		}
+	}
+	return lost
+}
+
+// piece is a part of a new range that has one entry of the point and at most one surviving replica as its sources.
+type piece struct {
+	Entry   recoverypoint.Entry `cbor:"1,keyasint"`
+	NodeID  keyspace.NodeID     `cbor:"2,keyasint,omitempty"`
+	RangeID keyspace.RangeID    `cbor:"3,keyasint,omitempty"`
+}
+
+// groupPieces returns the pieces of each new range. A replica is destroyed as soon as a new range holds its start key,
+// so that range takes all adjacent keys for which the replica is the source.
+func groupPieces(lost []lostSpan, summary *recoverypoint.Summary) (groups [][]piece) {
+	for _, part := range lost {
+		var group []piece
+		source := cmp.Or(part.source, &knownReplica{Descriptor: keyspace.Descriptor{Span: part.span}})
+		for _, entry := range summary.ClipEntries(part.span) {
+			group = append(group, piece{Entry: entry, NodeID: source.NodeID, RangeID: source.Descriptor.ID})
+		}
+		if part.source == nil {
+			groups = slices.AppendSeq(groups, slices.Chunk(group, 1))
+			continue
+		}
+		for len(groups) > 0 && source.Descriptor.Span.Start < getGroupSpan(group).Start &&
+			getGroupSpan(groups[len(groups)-1]).End == getGroupSpan(group).Start {
+			group, groups = slices.Concat(groups[len(groups)-1], group), groups[:len(groups)-1]
+		}
+		groups = append(groups, group)
+	}
+	return groups
+}
+
+func getGroupSpan(group []piece) keyspace.Span {
+	return keyspace.Span{Start: group[0].Entry.Span.Start, End: group[len(group)-1].Entry.Span.End}
+}

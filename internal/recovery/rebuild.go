@@ -1,0 +1,130 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/ownership"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// A new range starts its counters at a multiple of these powers of two, above any value that lost replicas can hold.
+const counterBits, replicaIDBits = 32, 20
+
+const installRetryInterval = 100 * time.Millisecond
+
+// Node methods.
+var (
+	checkOwnerStopped = kv.Method[kv.Empty, kv.Empty]{Name: "recovery.check_owner_stopped", IsReadOnly: true}
+	applyFence        = kv.Method[*system.State, kv.Empty]{Name: "recovery.apply_fence"}
+	createSystemRange = kv.Method[*system.State, kv.Empty]{Name: "recovery.create_system_range"}
+	createRange       = kv.Method[createRequest, kv.Empty]{Name: "recovery.create_range"}
+)
+
+type createRequest struct {
+	Pin    system.RecoveryPin   `cbor:"1,keyasint"`
+	Point  system.RecoveryPoint `cbor:"2,keyasint"`
+	ID     keyspace.RangeID     `cbor:"3,keyasint"`
+	Pieces []piece              `cbor:"4,keyasint"`
+}
+
+func (s *service) serveCheckOwnerStopped(kv.Empty) (kv.Empty, error) {
+	return kv.Empty{}, ownership.CheckOwnerStopped(s.Services, s.getDeadline())
+}
+
+func (s *service) checkState(state *system.State) error {
+	if state == nil || state.ClusterID != s.ClusterID {
+		return kv.NewError(kv.StatusInvalid, "the request has no system state of cluster %s", s.ClusterID)
+	}
+	return nil
+}
+
+func (s *service) serveApplyFence(state *system.State) (kv.Empty, error) {
+	if err := s.checkState(state); err != nil {
+		return kv.Empty{}, err
+	}
+	s.installMutex.Lock()
+	defer s.installMutex.Unlock()
+	s.Host.SetSystemState(state)
+	return kv.Empty{}, nil
+}
+
+// newRangeState returns a range with one replica, to which placement adds the others before it accepts writes.
+func (s *service) newRangeState(id keyspace.RangeID, span keyspace.Span, replicaID keyspace.ReplicaID) *rangestate.State {
+	return rangestate.NewState(keyspace.Descriptor{
+		ID: id, Span: span, Epoch: 1, ConfigVersion: 1,
+		Replicas: []keyspace.Replica{{ID: replicaID, NodeID: s.NodeID}}, NextReplicaID: replicaID + 1,
+	})
+}
+
+// installRange waits until the local replicas that overlap state are destroyed, as long as isCurrent holds.
+func (s *service) installRange(state *rangestate.State, position consensus.Position, isCurrent func() bool) error {
+	for deadline := s.getDeadline(); ; s.Scheduler.Sleep(installRetryInterval) {
+		err := errSuperseded
+		if s.installMutex.Lock(); isCurrent() {
+			err = s.options.Replicas.InstallRange(state, position)
+		}
+		s.installMutex.Unlock()
+		if err == nil || errors.Is(err, errSuperseded) || s.Scheduler.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// serveCreateSystemRange returns once the new history has stored a token, which is foreign to the lost one (I14).
+func (s *service) serveCreateSystemRange(rebuilt *system.State) (_ kv.Empty, err error) {
+	if err := s.checkState(rebuilt); err != nil {
+		return kv.Empty{}, err
+	}
+	if rebuilt.Ownership, err = ownership.ContinueStoredHistory(s.Services, s.getDeadline()); err != nil {
+		return kv.Empty{}, err
+	}
+	rebuildCount := rebuilt.CountRebuilds()
+	state := s.newRangeState(keyspace.SystemRangeID, keyspace.SystemSpan, keyspace.ReplicaID(rebuildCount)<<replicaIDBits)
+	counter := uint64(rebuildCount) << counterBits
+	state.System, state.Descriptor.ConfigVersion = rebuilt, keyspace.ConfigVersion(counter)
+	position := consensus.Position{Index: keyspace.LogIndex(counter), Term: keyspace.Term(counter)}
+	isCurrent := func() bool { return s.Host.GetSystemState().CountRebuilds() == rebuildCount }
+	if err := s.installRange(state, position, isCurrent); err != nil {
+		return kv.Empty{}, err
+	}
+	return kv.Empty{}, s.options.RenewOwnership(s.getDeadline())
+}
+
+func (s *service) serveCreateRange(request createRequest) (kv.Empty, error) {
+	if len(request.Pieces) == 0 || request.ID <= keyspace.FirstUserRangeID || !request.Pin.IsForRanges ||
+		!keyspace.UserSpan.ContainsSpan(getGroupSpan(request.Pieces)) {
+		return kv.Empty{}, kv.NewError(kv.StatusInvalid, "cannot create range %d from %d pieces with pin %+v",
+			request.ID, len(request.Pieces), request.Pin)
+	}
+	if _, isCreated := s.Host.GetReplica(request.ID); isCreated {
+		return kv.Empty{}, nil
+	}
+	state := s.newRangeState(request.ID, getGroupSpan(request.Pieces), 1)
+	state.Descriptor.Epoch = keyspace.Epoch(request.Pin.Sequence) << counterBits
+	state.Descriptor.IsManualBoundary = request.Pieces[0].Entry.IsManualBoundary
+	for _, part := range request.Pieces {
+		nodeID, deadline := cmp.Or(part.NodeID, s.NodeID), s.Scheduler.Now().Add(extractionTimeout)
+		content, err := router.CallNode(s.Router, extractPiece, nodeID, extractRequest{request.Point, part}, deadline)
+		if err != nil {
+			return kv.Empty{}, err
+		}
+		state.Manifest = state.Manifest.RecoverSpan(part.Entry.Span, content.Manifest)
+		for _, purge := range content.Purges {
+			if purge.Span.Overlaps(part.Entry.Span) {
+				state.Purges = state.Purges.AddSpan(purge.Span.Intersect(part.Entry.Span))
+			}
+		}
+	}
+	// Until now every cycle has kept all objects of these keys, since no range has answered for them.
+	state.GCEpoch = s.Host.GetSystemState().GCEpoch
+	isCurrent := func() bool { return s.Host.GetSystemState().Recovery.Pin == request.Pin }
+	return kv.Empty{}, s.installRange(state, replica.InitialPosition, isCurrent)
+}

@@ -1,0 +1,216 @@
+// Package recovery returns a span or a whole cluster to a recovery point, and replaces ranges without a majority.
+//
+// The commands run in the client and keep no record of their progress: each step may be repeated. The client reads
+// only a point's summary. Each range's leader reads its own manifest from the bucket, and no data object is copied.
+package recovery
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/ownership"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/recoverypoint"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+const (
+	// chunkSize is the most bytes of a summary in one response.
+	chunkSize = 4 << 20
+	// requestTimeout bounds one request of a node to the bucket or to the system range, with its retries.
+	requestTimeout = time.Minute
+)
+
+// Node methods.
+var (
+	listPoints       = kv.Method[kv.Empty, []system.RecoveryPoint]{Name: "recovery.list_points", IsReadOnly: true}
+	readSummaryChunk = kv.Method[chunkRequest, []byte]{Name: "recovery.read_summary", IsReadOnly: true}
+	// checkSource fails where fenceSource would.
+	checkSource = kv.Method[keyspace.ClusterID, kv.Empty]{Name: "recovery.check_source", IsReadOnly: true}
+	fenceSource = kv.Method[keyspace.ClusterID, kv.Empty]{Name: "recovery.fence_source"}
+)
+
+// Range methods. The first two are routed by keyspace.SystemKey.
+var (
+	commitCommand = kv.Method[system.RecoveryCommand, *system.State]{Name: "recovery.commit_command"}
+	// confirmPin returns the GC epoch, and fails unless the pin is current.
+	confirmPin = kv.Method[system.RecoveryPin, keyspace.GCEpoch]{Name: "recovery.confirm_pin", IsReadOnly: true}
+	// loadEntry returns the span that it has loaded: the part of the entry that the range owns.
+	loadEntry = kv.Method[loadRequest, keyspace.Span]{Name: "recovery.load_entry"}
+)
+
+var errSuperseded = kv.NewError(kv.StatusFailed, "another command has continued, completed or aborted the recovery")
+
+type chunkRequest struct {
+	Point  system.RecoveryPoint `cbor:"1,keyasint"`
+	Offset uint32               `cbor:"2,keyasint"`
+}
+
+type loadRequest struct {
+	Pin          system.RecoveryPin   `cbor:"1,keyasint"`
+	Point        system.RecoveryPoint `cbor:"2,keyasint"`
+	Entry        recoverypoint.Entry  `cbor:"3,keyasint"`
+	SetsBoundary bool                 `cbor:"4,keyasint,omitempty"`
+}
+
+// Replicas gives access to a node's replicas outside their Raft groups.
+type Replicas interface {
+	// CaptureReplica returns a replica's data and unapplied entries. The caller releases the view.
+	CaptureReplica(keyspace.RangeID) (replica.Capture, bool)
+	// InstallRange durably creates the only replica of a range, and destroys the replicas that it supersedes.
+	// It fails while another overlaps it.
+	InstallRange(*rangestate.State, consensus.Position) error
+}
+
+// Options connects the service to its node.
+type Options struct {
+	Replicas Replicas
+	// StoreRun is tiering.RunStore.StoreRun, and RenewOwnership is ownership.Guard.RenewToken.
+	StoreRun       func(*rangestate.State, table.Iterator) (manifest.Run, error)
+	RenewOwnership func(deadline time.Time) error
+}
+
+type service struct {
+	*nodeapi.Services
+	options           Options
+	points            recoverypoint.Store
+	extractionPermits *sched.Semaphore
+	// installMutex orders the creation of a range and the fence of a later command.
+	installMutex *sched.Mutex
+}
+
+// Start registers the methods that the commands call.
+func Start(services *nodeapi.Services, options Options) {
+	s := &service{Services: services, points: recoverypoint.Store{
+		Objects: services.Objects, Scheduler: services.Scheduler, Priority: objstore.PriorityRead,
+	}}
+	s.options, s.installMutex = options, sched.NewMutex(s.Scheduler)
+	s.extractionPermits = sched.NewSemaphore(s.Scheduler, extractionConcurrency)
+	nodeapi.RegisterNodeMethod(s.Methods, listReplicas, s.serveListReplicas)
+	nodeapi.RegisterNodeMethod(s.Methods, checkOwnerStopped, s.serveCheckOwnerStopped)
+	nodeapi.RegisterNodeMethod(s.Methods, applyFence, s.serveApplyFence)
+	nodeapi.RegisterNodeMethod(s.Methods, createSystemRange, s.serveCreateSystemRange)
+	nodeapi.RegisterNodeMethod(s.Methods, createRange, s.serveCreateRange)
+	nodeapi.RegisterNodeMethod(s.Methods, extractPiece, s.serveExtractPiece)
+	nodeapi.RegisterNodeMethod(s.Methods, listPoints, func(kv.Empty) ([]system.RecoveryPoint, error) {
+		return s.points.ListPoints()
+	})
+	nodeapi.RegisterNodeMethod(s.Methods, readSummaryChunk, s.serveReadSummaryChunk)
+	nodeapi.RegisterNodeMethod(s.Methods, checkSource, s.serveCheckSource)
+	nodeapi.RegisterNodeMethod(s.Methods, fenceSource, s.serveFenceSource)
+	nodeapi.RegisterRangeMethod(s.Methods, commitCommand, s.serveCommitCommand)
+	nodeapi.RegisterRangeMethod(s.Methods, confirmPin, serveConfirmPin)
+	nodeapi.RegisterRangeMethod(s.Methods, loadEntry, s.serveLoadEntry)
+}
+
+func (s *service) getDeadline() time.Time { return s.Scheduler.Now().Add(requestTimeout) }
+
+func (s *service) serveReadSummaryChunk(request chunkRequest) ([]byte, error) {
+	data, err := s.points.ReadEncodedSummary(request.Point)
+	data = data[min(int(request.Offset), len(data)):]
+	return data[:min(chunkSize, len(data))], err
+}
+
+func (s *service) serveCheckSource(source keyspace.ClusterID) (kv.Empty, error) {
+	return kv.Empty{}, s.followSuccessors(source, func(id keyspace.ClusterID) (keyspace.ClusterID, error) {
+		return ownership.FindSuccessor(s.Objects, id, s.getDeadline())
+	})
+}
+
+func (s *service) serveFenceSource(source keyspace.ClusterID) (kv.Empty, error) {
+	return kv.Empty{}, s.followSuccessors(source, func(id keyspace.ClusterID) (keyspace.ClusterID, error) {
+		return ownership.FenceCluster(s.Objects, id, s.ClusterID, s.getDeadline())
+	})
+}
+
+// followSuccessors visits source and the clusters of unfinished recoveries from it, which would collect its objects.
+func (s *service) followSuccessors(
+	source keyspace.ClusterID, getSuccessor func(keyspace.ClusterID) (keyspace.ClusterID, error),
+) error {
+	if source == s.ClusterID {
+		return kv.NewError(kv.StatusInvalid, "%s is the ID of this cluster; use `tierkv recover span`", source)
+	}
+	for visited := []keyspace.ClusterID{{}, s.ClusterID, source}; ; {
+		successor, err := getSuccessor(visited[len(visited)-1])
+		if err != nil || slices.Contains(visited, successor) {
+			return err
+		}
+		if hasAdopted, err := s.hasAdoptedObjects(successor); err != nil {
+			return err
+		} else if hasAdopted {
+			return fmt.Errorf("cluster %s has been recovered as cluster %s; if that is lost too, give its ID to --from",
+				source, successor)
+		}
+		visited = append(visited, successor)
+	}
+}
+
+// hasAdoptedObjects reports whether a cluster has published a point since it recovered another one.
+func (s *service) hasAdoptedObjects(clusterID keyspace.ClusterID) (bool, error) {
+	points, err := s.points.ListPoints()
+	if points = selectClusterPoints(points, clusterID); len(points) == 0 {
+		return false, err
+	}
+	summary, err := s.points.ReadSummary(points[len(points)-1])
+	return err == nil && len(summary.State.Recovery.Ancestors) > 0, err
+}
+
+func (s *service) serveCommitCommand(target nodeapi.RangeTarget, change system.RecoveryCommand) (*system.State, error) {
+	if target.State.System == nil {
+		return nil, kv.NewError(kv.StatusInvalid, "range %d is not the system range", target.State.Descriptor.ID)
+	}
+	command := &system.Command{Recovery: &change}
+	// CommitCommand would make the caller repeat a refused command.
+	if _, _, err := system.Apply(target.State.System, command); err != nil {
+		return nil, err
+	}
+	result, err := s.CommitCommand(keyspace.SystemRangeID, &rangestate.Command{System: command})
+	if err != nil {
+		return nil, err
+	}
+	return result.State.System, nil
+}
+
+func serveConfirmPin(target nodeapi.RangeTarget, pin system.RecoveryPin) (keyspace.GCEpoch, error) {
+	if state := target.State.System; state != nil && state.Recovery.Pin == pin {
+		return state.GCEpoch, nil
+	}
+	return 0, errSuperseded
+}
+
+func (s *service) serveLoadEntry(target nodeapi.RangeTarget, request loadRequest) (keyspace.Span, error) {
+	descriptor := &target.State.Descriptor
+	if !request.Entry.Span.ContainsKey(target.Key) || target.State.System != nil || request.Pin.PointID != request.Point.ID {
+		return keyspace.Span{}, kv.NewError(kv.StatusInvalid, "cannot load span %s of point %d at key %q with pin %+v",
+			request.Entry.Span, request.Point.ID, target.Key, request.Pin)
+	}
+	entry := request.Entry.ClipToSpan(descriptor.Span)
+	epoch, err := router.CallRange(s.Router, confirmPin, keyspace.SystemKey, request.Pin, s.getDeadline())
+	if err != nil {
+		return keyspace.Span{}, err
+	}
+	content, err := s.points.ReadContent(request.Point, entry)
+	if err != nil {
+		return keyspace.Span{}, err
+	}
+	command := &rangestate.RecoverSpan{
+		Epoch: descriptor.Epoch, RecoveryCount: target.State.RecoveryCount, GCEpoch: epoch,
+		Span: entry.Span, Manifest: content.Manifest, Purges: content.Purges,
+	}
+	if request.SetsBoundary && entry.Span.Start == descriptor.Span.Start {
+		command.IsManualBoundary = &entry.IsManualBoundary
+	}
+	_, err = s.CommitCommand(descriptor.ID, &rangestate.Command{RecoverSpan: command})
+	return entry.Span, err
+}

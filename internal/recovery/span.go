@@ -1,0 +1,52 @@
+package recovery
+
+import (
+	"fmt"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// RecoverSpan returns span to one of the cluster's own points. It is atomic only where one range of the point overlaps
+// one current range. It may undo a write that runs concurrently, but none that starts after it has returned nil.
+func (c Client) RecoverSpan(span keyspace.Span, pointID keyspace.GCEpoch) error {
+	state, err := admin.GetSystemState(c.Router, c.Deadline)
+	if err != nil {
+		return err
+	}
+	if err := state.Restore.CheckInactive(); err != nil {
+		return err
+	}
+	point, isKept := state.Recovery.FindPoint(pointID)
+	if !isKept {
+		return newUnknownPointError(state.ClusterID, pointID)
+	}
+	summary, err := c.readSummary(point)
+	if err != nil {
+		return err
+	}
+	entries := summary.ClipEntries(span)
+	completeUntil, missing := findCompleteUntil(point, entries)
+	if len(missing) > 0 {
+		return fmt.Errorf("recovery point %d lacks span %s, whose range did not answer", pointID, missing[0])
+	}
+	c.reportLoss("Span %s returns to point %d of %s. Its writes and deletions since about %s will be lost.",
+		span, pointID, FormatTime(point.Time), FormatTime(completeUntil))
+	if c.IsDryRun {
+		return nil
+	}
+	if state, err = c.replacePin(state, system.RecoveryPin{PointID: pointID}); err != nil {
+		return err
+	}
+	if err := c.loadEntries(loadRequest{Pin: state.Recovery.Pin, Point: point}, entries); err != nil {
+		return fmt.Errorf("%w; a part of the span may be recovered, so run the command again", err)
+	}
+	return c.releasePin(state)
+}
+
+func newUnknownPointError(clusterID keyspace.ClusterID, pointID keyspace.GCEpoch) error {
+	return kv.NewError(kv.StatusInvalid, "cluster %s has no recovery point %d; `tierkv recover list` shows the points",
+		clusterID, pointID)
+}

@@ -1,0 +1,37 @@
+package tiering
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/cold"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+// RunStore uploads runs for ranges that have no leader to commit them.
+type RunStore struct{ service *service }
+
+// NewRunStore takes the arguments of Start.
+func NewRunStore(services *nodeapi.Services, reader *cold.Reader, options Options) RunStore {
+	s := &service{Services: services, options: options.applyDefaults(), reader: reader}
+	s.metrics.uploadBytes = promauto.With(services.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "tierkv_recovery_upload_bytes_total", Help: "Bytes of objects written from replicas without a majority.",
+	})
+	return RunStore{s}
+}
+
+// StoreRun uploads entries as a run that can be added on top of the manifest of state.
+func (s RunStore) StoreRun(state *rangestate.State, entries table.Iterator) (run manifest.Run, _ error) {
+	// The buffers are not released for reuse, since no task would free them later.
+	packer := s.service.newPacker(objstore.PriorityUpload, s.service.metrics.uploadBytes, 0, admission.Upload)
+	err := packer.writeRun(state, runSource{entries: entries, older: state.Manifest}, &run)
+	if err == nil {
+		err = packer.storeObject()
+	}
+	return run, err
+}
