@@ -16,8 +16,8 @@ func newUserCommand() *cobra.Command {
 		newUserListCommand(), newUserCreateCommand(), newUserDeleteCommand(), newUserGrantCommand(), newUserRevokeCommand())
 	command.Long = `Manage users and their rights, which nodes with TLS enforce. A change returns when every node that is up has it.
 
-read allows gets and scans, and write allows puts and deletes; neither includes the other.
-admin includes both, and splits, tiers and compacts ranges. admin on all keys administers the cluster.`
+read allows gets and scans. write-keys allows puts and deletes, and write also range deletions; neither includes read.
+admin includes all of them, and splits, tiers and compacts ranges. admin on all keys administers the cluster.`
 	command.Example = `  tierkv user create ingest
   tierkv user grant ingest read,write --prefix m/
   tierkv token create ingest`
@@ -87,7 +87,7 @@ func newUserRevokeCommand() *cobra.Command {
 }
 
 func newRightsCommand(name, summary string, run func(invocation, access.User, access.Grant) error) *cobra.Command {
-	command := &cobra.Command{Use: name + " NAME {read|write|admin}[,...] {--prefix PREFIX | --all-keys}", Short: summary, Args: cobra.ExactArgs(2)}
+	command := &cobra.Command{Use: name + " NAME {read|write-keys|write|admin}[,...] {--prefix PREFIX | --all-keys}", Short: summary, Args: cobra.ExactArgs(2)}
 	flags, encoding := addClientFlags(command, shortTimeout), addHexFlag(command)
 	prefixText := command.Flags().String("prefix", "", "the keys that start with these `bytes`")
 	isAllKeys := command.Flags().Bool("all-keys", false, "all keys; with admin, also the cluster")

@@ -57,7 +57,7 @@ func TestRightsAgreeWithPrefixMatching(t *testing.T) {
 		}
 		principal := newTestPrincipal(t, grants...)
 		for index, key := range keys {
-			canRead, canWrite := hasRight(key, RightRead|RightAdmin), hasRight(key, RightWrite|RightAdmin)
+			canRead, canWrite := hasRight(key, RightRead|RightAdmin), hasRight(key, RightWriteKeys|RightWrite|RightAdmin)
 			for request, expected := range map[*kv.Request]bool{
 				{Kind: kv.KindGet}: canRead, {Kind: kv.KindPut}: canWrite, {Kind: kv.KindDelete, Condition: kv.ConditionPresent}: canWrite,
 				{Kind: kv.KindPut, Condition: kv.ConditionEquals}: canRead && canWrite, {Kind: kv.KindRangeMethod, Method: "range.split"}: hasRight(key, RightAdmin),
@@ -77,7 +77,7 @@ func TestRightsAgreeWithPrefixMatching(t *testing.T) {
 		}
 		for _, grant := range grants {
 			span := keyspace.NewPrefixSpan(grant.Prefix)
-			if err := principal.Authorize(&kv.Request{Kind: kv.KindScan, Key: []byte(span.Start), End: []byte(span.End)}); err != nil && grant.Rights != RightWrite {
+			if err := principal.Authorize(&kv.Request{Kind: kv.KindScan, Key: []byte(span.Start), End: []byte(span.End)}); err != nil && grant.Rights&(RightRead|RightAdmin) != 0 {
 				t.Fatalf("grants %q: %v", grants, err)
 			}
 		}
@@ -146,7 +146,7 @@ func TestInvalidChangesNameTheirCause(t *testing.T) {
 	}
 	for expected, change := range map[string]Change{
 		"built in": {Name: RootUser, IsCreate: true}, "letters": {Name: "../a", IsCreate: true}, "does not exist": {Name: "b", Grant: &Grant{"", RightRead}},
-		"no known variant": {Name: "a"}, "not a set": {Name: "a", Grant: &Grant{"", 8}},
+		"no known variant": {Name: "a"}, "not a set": {Name: "a", Grant: &Grant{"", allRights + 1}},
 		"prefix has 257 bytes": {Name: "a", Grant: &Grant{keyspace.Key(strings.Repeat("k", MaxPrefixSize+1)), RightRead}},
 		"1000 users":           {Name: "b", IsCreate: true}, "64 prefixes": {Name: "a", Grant: &Grant{"x", RightRead}}, "16 tokens": {Name: "a", AddToken: &TokenHash{}},
 	} {

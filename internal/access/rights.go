@@ -98,10 +98,10 @@ func (s keySet) containsSpan(start, end []byte) bool {
 
 // Principal is a user or a node, with its rights in the form that is fastest to check. It is immutable.
 type Principal struct {
-	name                             string
-	isNode                           bool
-	revokedUntil                     IssueTime
-	readable, writable, administered keySet
+	name                                       string
+	isNode                                     bool
+	revokedUntil                               IssueTime
+	readable, writable, erasable, administered keySet
 }
 
 var (
@@ -114,7 +114,9 @@ var (
 func NewPrincipal(user User) *Principal {
 	return &Principal{
 		name: user.Name, revokedUntil: user.RevokedUntil,
-		readable: newKeySet(user.Grants, RightRead|RightAdmin), writable: newKeySet(user.Grants, RightWrite|RightAdmin), administered: newKeySet(user.Grants, RightAdmin),
+		readable: newKeySet(user.Grants, RightRead|RightAdmin),
+		writable: newKeySet(user.Grants, RightWriteKeys|RightWrite|RightAdmin),
+		erasable: newKeySet(user.Grants, RightWrite|RightAdmin), administered: newKeySet(user.Grants, RightAdmin),
 	}
 }
 
@@ -148,7 +150,7 @@ func (p *Principal) authorizeByKind(request *kv.Request) error {
 	case kv.KindScan:
 		return p.authorizeSpan(p.readable, RightRead, request)
 	case kv.KindDeleteRange:
-		return p.authorizeSpan(p.writable, RightWrite, request)
+		return p.authorizeSpan(p.erasable, RightWrite, request)
 	case kv.KindRangeMethod, kv.KindNodeMethod:
 		return p.authorizeMethod(request)
 	default:

@@ -38,22 +38,23 @@ func ValidateUserName(name string) error {
 // Right is a set of rights.
 type Right uint8
 
-// RightAdmin includes the other two. RightWrite does not include RightRead.
+// RightAdmin includes all others. RightWrite is RightWriteKeys with range deletions, and neither includes RightRead.
 const (
 	RightRead Right = 1 << iota
 	RightWrite
 	RightAdmin
+	RightWriteKeys
 	allRights = 1<<iota - 1
 )
 
-var rightNames = []string{"read", "write", "admin"}
+var rightNames = []string{"read", "write", "admin", "write-keys"}
 
 // ParseRights parses a comma-separated list of rights.
 func ParseRights(text string) (rights Right, _ error) {
 	for name := range strings.SplitSeq(text, ",") {
 		index := slices.Index(rightNames, name)
 		if index < 0 {
-			return 0, fmt.Errorf("right is %q, expected read, write or admin", name)
+			return 0, fmt.Errorf("right is %q, expected read, write, write-keys or admin", name)
 		}
 		rights |= 1 << index
 	}
@@ -178,7 +179,7 @@ func (u *User) applyChange(change *Change) error {
 func (u *User) addGrant(grant Grant) error {
 	switch index, isFound := u.findGrantIndex(grant.Prefix); {
 	case grant.Rights == 0 || grant.Rights&^allRights != 0:
-		return fmt.Errorf("rights %#x are not a set of read, write and admin", uint8(grant.Rights))
+		return fmt.Errorf("rights %#x are not a set of read, write, write-keys and admin", uint8(grant.Rights))
 	case len(grant.Prefix) > MaxPrefixSize:
 		return fmt.Errorf("prefix has %d bytes, expected at most %d", len(grant.Prefix), MaxPrefixSize)
 	case isFound:

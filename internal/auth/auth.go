@@ -83,6 +83,9 @@ func (a *Authenticator) NewCaller(state *tls.ConnectionState) *Caller {
 	return caller
 }
 
+// IsNode reports whether the caller has a node's certificate.
+func (c *Caller) IsNode() bool { return c.isNode }
+
 // WithToken returns a caller that has only token: the connection's certificate no longer counts.
 func (c *Caller) WithToken(token string) *Caller {
 	return &Caller{authenticator: c.authenticator, tokenHash: new(access.HashToken(token))}

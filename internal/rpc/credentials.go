@@ -40,7 +40,7 @@ func NewDialer(c Credentials) (Dialer, error) {
 
 // NewNodeDialer returns the Dialer of a node. It uses no TLS if certificates is nil.
 func NewNodeDialer(certificates *certificate.Source) Dialer {
-	return Dialer{certificates: certificates}
+	return Dialer{certificates: certificates, isNode: true}
 }
 
 func (d Dialer) newTransportCredentials() credentials.TransportCredentials {
@@ -50,7 +50,10 @@ func (d Dialer) newTransportCredentials() credentials.TransportCredentials {
 	return credentials.NewTLS(d.certificates.NewClientConfig())
 }
 
-func (d Dialer) attachToken(ctx context.Context) context.Context {
+func (d Dialer) attachIdentity(ctx context.Context) context.Context {
+	if d.isNode {
+		return metadata.AppendToOutgoingContext(ctx, nodeHeader, "true")
+	}
 	if d.token == "" {
 		return ctx
 	}

@@ -43,6 +43,7 @@ const (
 type Dialer struct {
 	certificates *certificate.Source
 	token        string
+	isNode       bool
 }
 
 // Dial implements router.Dialer. It connects on first use, so that Close can interrupt the attempt.
@@ -58,7 +59,7 @@ func (d Dialer) Dial(address string) (router.Stream, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
 	open := sync.OnceValues(func() (tierkvv1.Batch_ExchangeClient, error) {
-		stream, err := tierkvv1.NewBatchClient(connection).Exchange(d.attachToken(ctx))
+		stream, err := tierkvv1.NewBatchClient(connection).Exchange(d.attachIdentity(ctx))
 		return stream, d.describeOpenError(err)
 	})
 	return &clientStream{open: open, cancel: cancel}, nil
@@ -131,6 +132,10 @@ func (s *batchService) Exchange(stream tierkvv1.Batch_ExchangeServer) error {
 	handler := s.handler
 	if caller, isFound := auth.FindCaller(stream.Context()); isFound {
 		handler = caller.NewHandler(handler)
+	}
+	if !isFromNode(stream.Context()) {
+		recorder, authorize := NewRecorder(stream.Context(), "stream")
+		handler = recorder.NewHandler(handler, authorize)
 	}
 	err := router.ServeStream(s.scheduler, &serverStream{stream: stream}, handler)
 	if _, isUnsupported := errors.AsType[*version.UnsupportedError](err); isUnsupported {

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/audit"
 	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -45,19 +46,21 @@ type GRPC struct {
 
 // NewGRPC returns a server with the Batch, KV, health and reflection services. When ctx ends, the health service reports NOT_SERVING.
 // With an authenticator, it serves a TLS listener and authenticates and authorizes every call; nil gives every caller all rights.
+// Audit records go to the logger of audit.NewContext in ctx.
 func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) *GRPC {
 	server := &GRPC{streamsEnded: make(chan struct{})}
+	auditLogger := audit.FindLogger(ctx)
 	admitCall := func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
 		if authenticator != nil {
 			if ctx, err = authenticateCall(ctx, info, authenticator); err != nil {
 				return nil, markNoEffect(err)
 			}
 		}
-		return startRequestTimer(ctx, info), nil
+		return startRequestTimer(audit.NewContext(ctx, auditLogger), info), nil
 	}
 	acceptor := connectionAcceptor{insecure.NewCredentials(), node.GetRouter().GetForwardingBudget(), authenticator != nil}
 	options := []grpc.ServerOption{
-		grpc.Creds(acceptor), grpc.ChainUnaryInterceptor(reserveResponseMemory),
+		grpc.Creds(acceptor), grpc.ChainUnaryInterceptor(reserveResponseMemory, auditCall),
 		grpc.InTapHandle(admitCall), grpc.UnaryInterceptor(handleReceivedCall), grpc.StreamInterceptor(server.serveStreamUntilDrained),
 		grpc.ForceServerCodecV2(newBatchCodec()), grpc.MaxConcurrentStreams(maxConcurrentCalls), grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(transferTimeout),
 	}

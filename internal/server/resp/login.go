@@ -81,7 +81,13 @@ func (s *session) authenticateSession() bool {
 
 // authorizeRequest adds an error reply and returns false unless the user of an admitted command may send request.
 func (s *session) authorizeRequest(request *kv.Request) bool {
-	return s.login == nil || s.checkAccess("NOPERM", s.login.principal.Authorize(request))
+	var userName string
+	var denial error
+	if s.login != nil {
+		userName, denial = s.login.principal.GetName(), s.login.principal.Authorize(request)
+	}
+	s.recorder.RecordRequest(request, userName, denial)
+	return s.checkAccess("NOPERM", denial)
 }
 
 // authenticateToken switches the session to a token's user. On a failure, it adds an error reply, keeps the previous user and returns false.

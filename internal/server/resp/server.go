@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/curlew-grid/tierkv/internal/audit"
 	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/router"
 )
@@ -26,6 +27,7 @@ const (
 
 // Serve accepts connections until ctx ends. Then it answers the commands in progress, closes the listener and the connections, and returns.
 // With an authenticator, listener is a TLS listener and every session must authenticate; nil gives every session all rights.
+// Audit records go to the logger of audit.NewContext in ctx.
 func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Router, timeout time.Duration, authenticator *auth.Authenticator) error {
 	var sessions sync.WaitGroup
 	var sessionCount atomic.Int64
@@ -65,6 +67,9 @@ func serveConnection(connection *limitedConnection, commands *batch, authenticat
 		close(isInterrupted)
 	})
 	s := newSession(connection, connection, commands)
+	s.recorder = audit.Recorder{
+		Logger: audit.FindLogger(connection.ctx), Protocol: "resp", RemoteAddress: connection.RemoteAddr().String(),
+	}
 	if authenticator == nil {
 		s.serveCommands()
 	} else {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/redcon"
 
+	"github.com/curlew-grid/tierkv/internal/audit"
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
@@ -40,7 +41,8 @@ type session struct {
 	batch   *batch
 	replies []reply
 	// login is nil on a listener without TLS.
-	login *login
+	login    *login
+	recorder audit.Recorder
 
 	name    string
 	isRESP3 bool

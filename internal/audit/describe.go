@@ -1,0 +1,101 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/curlew-grid/tierkv/internal/access"
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// maxTextLength bounds what one request can add to a field of the log. It fits the longest key.
+const maxTextLength = kv.MaxKeySize
+
+// unauditedVerbs start the names of the methods without a lasting effect. Any other method is audited.
+var unauditedVerbs = strings.Fields("check describe explain get hold list measure pause plan preview read wait")
+
+func isAudited(request *kv.Request) bool {
+	if request.Kind != kv.KindRangeMethod && request.Kind != kv.KindNodeMethod {
+		return request.Kind == kv.KindDeleteRange
+	}
+	_, name, _ := strings.Cut(request.Method, ".")
+	verb, _, _ := strings.Cut(name, "_")
+	return !slices.Contains(unauditedVerbs, verb)
+}
+
+// argumentFormats lists the methods whose arguments are recorded. Those of others may hold users' values.
+var argumentFormats = map[string]func(data []byte) string{
+	"control.change_user":    newFormat(formatUserChange),
+	"control.set_node_state": newFormat(formatFields[system.SetNodeState]),
+	"control.set_restore":    newFormat(formatFields[system.Restore]),
+	"control.set_settings":   newFormat(func(c system.SetSettings) string { return formatFields(c.Assignments) }),
+	"range.change_replicas":  newFormat(formatFields[nodeapi.ChangeReplicasRequest]),
+	"range.split":            newFormat(formatFields[nodeapi.SplitRequest]),
+	"recovery.fence_source":  newFormat(keyspace.ClusterID.String),
+	"retention.change_rules": newFormat(func(c system.ChangeRetention) string {
+		if c.Change.Duration == 0 {
+			return fmt.Sprintf("delete the rule of %q", c.Change.Prefix)
+		}
+		return fmt.Sprintf("set %q to %s", c.Change.Prefix, c.Change.Duration)
+	}),
+}
+
+func newFormat[Request any](format func(Request) string) func([]byte) string {
+	return func(data []byte) string {
+		var request Request
+		if codec.Unmarshal(data, &request) != nil {
+			return "invalid"
+		}
+		return format(request)
+	}
+}
+
+func formatFields[Request any](request Request) string { return fmt.Sprintf("%+v", request) }
+
+// formatUserChange tests the variants in the order of access.Users.ApplyChange.
+func formatUserChange(c access.Change) string {
+	switch {
+	case c.IsCreate:
+		return "create " + c.Name
+	case c.IsDelete:
+		return "delete " + c.Name
+	case c.Grant != nil:
+		return fmt.Sprintf("grant %s on %q to %s", c.Grant.Rights, c.Grant.Prefix, c.Name)
+	case c.Revoke != nil:
+		return fmt.Sprintf("revoke %s on %q from %s", c.Revoke.Rights, c.Revoke.Prefix, c.Name)
+	case c.AddToken != nil:
+		return fmt.Sprintf("add token %s to %s", c.AddToken.GetID(), c.Name)
+	case c.RemoveToken != nil:
+		return fmt.Sprintf("revoke token %s of %s", c.RemoveToken.GetID(), c.Name)
+	}
+	return "invalid"
+}
+
+func truncateText(text string) string { return text[:min(len(text), maxTextLength)] }
+
+// formatKey keeps all bytes of a binary key, which a JSON log would replace.
+func formatKey(key []byte) string {
+	quoted := strconv.Quote(truncateText(string(key)))
+	return quoted[1 : len(quoted)-1]
+}
+
+// describeRequest returns the fields of a log record.
+func describeRequest(request *kv.Request) []any {
+	if request.Kind == kv.KindDeleteRange {
+		return []any{"action", "delete_range", "start", formatKey(request.Key), "end", formatKey(request.End)}
+	}
+	fields := []any{"action", truncateText(request.Method)}
+	if len(request.Key) > 0 {
+		fields = append(fields, "key", formatKey(request.Key))
+	}
+	if format := argumentFormats[request.Method]; format != nil {
+		fields = append(fields, "arguments", truncateText(format(request.Value)))
+	}
+	return fields
+}
