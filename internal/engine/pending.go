@@ -1,6 +1,10 @@
 package engine
 
-import "github.com/curlew-grid/tierkv/internal/rangestate"
+import (
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+)
 
 // CountEvictable returns how many references at the old end of list hold only uploaded data (I2).
 // durable is the state in the replica's last durable checkpoint.
@@ -18,13 +22,19 @@ func isUploaded(reference *Reference, state *rangestate.State) bool {
 }
 
 // SelectPending returns, newest first, the parts of list that belong to pairs: the input of their upload.
-func SelectPending(list []Reference, pairs []rangestate.Pair) (selected []Reference) {
-	for _, reference := range list {
+// The result may alias list.
+func SelectPending(list []Reference, pairs []rangestate.Pair) []Reference {
+	var buffer [maxCompactionInputCount]Reference
+	selected, end := buffer[:0], 0
+	for i, reference := range list {
 		for _, pair := range pairs {
 			if pair.Generation == reference.Generation {
-				selected = appendClipped(selected, reference, pair.Span)
+				selected, end = appendClipped(selected, reference, pair.Span), i+1
 			}
 		}
 	}
-	return selected
+	if start := end - len(selected); start >= 0 && slices.Equal(selected, list[start:end]) {
+		return list[start:end:end]
+	}
+	return slices.Concat(selected)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -120,6 +121,8 @@ func (m *Manager) narrowWindow(window retentionWindow, now, byteCount int64) ret
 	return retentionWindows{}
 }
 
+var evictionPool bytepool.Sized[nodeapi.Eviction]
+
 // evictTables evicts the tables outside windows in the replicas that have data and that isSelected accepts. guard may be nil.
 func (m *Manager) evictTables(
 	windows retentionWindows, guard nodeapi.EvictionGuard, isSelected func(s *slot) bool,
@@ -136,7 +139,7 @@ func (m *Manager) evictTables(
 			for _, reference := range references[len(references)-count:] {
 				eviction.Generation = max(eviction.Generation, reference.Generation)
 			}
-			slots, evictions = append(slots, s), append(evictions, eviction)
+			slots, evictions = append(slots, s), evictionPool.Append(evictions, eviction)
 			// Only the durable state counts (I2), so an upload that no checkpoint records yet needs one first.
 			if countExpired(references, s.durableState, window) < count {
 				staleSlots = append(staleSlots, s)
@@ -152,6 +155,7 @@ func (m *Manager) evictTables(
 		}
 		slots = slices.DeleteFunc(slots, func(s *slot) bool { return s == nil })
 	}
+	evictionPool.ClearAndRecycle(evictions)
 	for chunk := range slices.Chunk(staleSlots, maxFlushReplicaCount) {
 		hasReachedAll = m.tryFlush(chunk) && hasReachedAll
 	}

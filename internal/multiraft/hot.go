@@ -33,11 +33,12 @@ func (m *Manager) editHotLists(slots []*slot, edit func(s *slot, record *hotReco
 			if records[i] != nil {
 				yielder.YieldIfDue()
 				records[i].pruneDeletions()
-				changes = append(changes, encodeChange(buffer, hotPrefix, s.rangeID, records[i]))
+				changes = changePool.Append(changes, encodeChange(buffer, hotPrefix, s.rangeID, records[i]))
 			}
 		}
 		if changes != nil {
 			m.commitCheckpoints(nil, changes...)
+			changePool.ClearAndRecycle(changes)
 		}
 		installed := make([]replica.HotTier, len(leased))
 		for i, record := range records {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
@@ -34,6 +35,8 @@ type Cursor struct {
 	span      keyspace.Span
 	direction Direction
 	blocks    []BoundedBlock
+	// pooledBlocks is the memory in which blocks started.
+	pooledBlocks []BoundedBlock
 	// unlisted is the part of span whose blocks were not yet added to blocks, unless isListed is set.
 	unlisted              keyspace.Span
 	isListed, isExhausted bool
@@ -63,7 +66,7 @@ func (c *Cursor) PeekBlock(queueIndex int) *BoundedBlock {
 }
 
 // PeekBlocks returns the blocks from queueIndex on that lie end to end, up to the one that completes byteCount bytes.
-// The result stays valid.
+// The result stays valid until the cursor's iterator is closed.
 func (c *Cursor) PeekBlocks(queueIndex int, byteCount int64) BlockList {
 	end := queueIndex
 	for ; byteCount > 0 && c.PeekBlock(end) != nil; end++ {
@@ -89,6 +92,14 @@ func (c *Cursor) IsExhausted() bool { return c.isExhausted }
 
 // GetError returns the error that made PeekBlock return nil, if any.
 func (c *Cursor) GetError() error { return c.err }
+
+var blockListPool bytepool.Sized[BoundedBlock]
+
+// recycleBlocks ends the use of the cursor and of all its results.
+func (c *Cursor) recycleBlocks() {
+	blockListPool.Recycle(c.pooledBlocks)
+	c.blocks, c.pooledBlocks = nil, nil
+}
 
 // markListed removes listed, and all that precedes it in scan order, from c.unlisted.
 func (c *Cursor) markListed(listed keyspace.Span) {
@@ -167,6 +178,10 @@ func (c *Cursor) listPageBlocks(page *indexPage, decoder *intervalDecoder) (hasM
 		if last := len(c.blocks) - 1; last >= 0 && c.blocks[last].Block == listed.Block {
 			c.blocks[last].Span = c.blocks[last].Span.Enclose(bounds)
 		} else {
+			if c.blocks == nil {
+				c.pooledBlocks = blockListPool.Take(initialBatchLength)[:initialBatchLength]
+				c.blocks = c.pooledBlocks[:0]
+			}
 			c.blocks = append(c.blocks, BoundedBlock{listed.Block, bounds})
 		}
 	}

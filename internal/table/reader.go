@@ -100,6 +100,7 @@ func (it *tableIterator) Close() {
 	}
 	if !it.isClosed {
 		it.source.Release()
+		it.cursor.recycleBlocks()
 	}
 	it.decoder, it.isClosed, it.isBeforeBlock, it.endEntry = nil, true, false, 0
 }

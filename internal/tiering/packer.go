@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/expiry"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -25,46 +26,39 @@ type packerBuffers struct {
 }
 
 func newPackerBuffers() *packerBuffers {
-	b, options := &packerBuffers{buffer: new(bytes.Buffer)}, table.ColdOptions
+	b, options := new(packerBuffers), table.ColdOptions
 	options.Yield = func() { b.pacer.YieldIfDue() }
-	b.writer = table.NewWriter(b.buffer, options)
+	b.writer = table.NewWriter(nil, options)
 	return b
 }
 
-// bufferPool keeps the object buffers of a busy node. A sync.Pool would lose them to garbage collections, which can be more frequent than jobs.
+var objectBuffers bytepool.Shared[bytes.Buffer]
+
+// bufferPool keeps the table writers of a node. Their state carries over, so its reuse must be deterministic.
 type bufferPool struct {
 	mutex   sync.Mutex
 	buffers []*packerBuffers
-	isUsed  bool
 }
 
 func (p *bufferPool) takeBuffer() *packerBuffers {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isUsed = true; len(p.buffers) == 0 {
-		return newPackerBuffers()
+	if len(p.buffers) == 0 {
+		p.buffers = append(p.buffers, newPackerBuffers())
 	}
-	buffer := p.buffers[0]
-	p.buffers = slices.Delete(p.buffers, 0, 1)
-	return buffer
+	buffers := p.buffers[0]
+	p.buffers, buffers.buffer = slices.Delete(p.buffers, 0, 1), objectBuffers.Take()
+	buffers.writer.Reset(buffers.buffer)
+	return buffers
 }
 
 func (p *bufferPool) returnBuffer(buffers *packerBuffers) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	buffers.buffer.Reset()
-	buffers.writer.Reset(buffers.buffer)
-	p.buffers = append(p.buffers, buffers)
-}
-
-// dropIfUnused frees the buffers unless one was taken since the previous call.
-func (p *bufferPool) dropIfUnused() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !p.isUsed {
-		p.buffers = nil
-	}
-	p.isUsed = false
+	objectBuffers.Recycle(buffers.buffer)
+	buffers.writer.Reset(nil)
+	p.buffers, buffers.buffer = append(p.buffers, buffers), nil
 }
 
 // packer writes the tables of one job into shared objects. It holds one object in memory and needs no disk, so it works at the disk limit.

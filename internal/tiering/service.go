@@ -44,7 +44,6 @@ type Options struct {
 
 const (
 	defaultObjectSize = 64 << 20
-	bufferIdleTimeout = 15 * time.Second
 )
 
 // ChooseObjectSize returns the ObjectSize for a node's memory limit. Its automatic jobs together hold up to about six objects' worth of memory.
@@ -99,12 +98,6 @@ func Start(services *nodeapi.Services, reader *cold.Reader, clock *quorumclock.C
 			Name: "tierkv_tiering_edits_total", Help: "Uploads and compaction steps of single ranges, by outcome.",
 		}, []string{"kind", "outcome"}),
 	}}
-	s.Scheduler.Go(func() {
-		for {
-			s.Scheduler.Sleep(bufferIdleTimeout)
-			s.buffers.dropIfUnused()
-		}
-	})
 	compactions := startCompactor(s)
 	uploads := startUploader(s, compactions)
 	nodeapi.RegisterRangeMethod(s.Methods, tierRange, uploads.serveTierRange)
