@@ -21,7 +21,9 @@ const (
 	// A scan that goes on reads readAheadGrowth times what it has read so far, up to maxReadAheadSize.
 	readAheadGrowth  = 2
 	maxReadAheadSize = 4 << 20
-	// That happens only while less than 1/idleBudgetDivisor of the budget is in use, since it would otherwise delay
+	// A scan without a limit reads the rest of its span at once, if that is at most maxRemainderSize.
+	maxRemainderSize = 2 << 20
+	// Both happen only while less than 1/idleBudgetDivisor of the budget is in use, since it would otherwise delay
 	// other scans and displace their retained blocks.
 	idleBudgetDivisor = 4
 	// maxOverdraftSize is the read of a scan that cannot wait, and whose reservation is full of later blocks.
@@ -95,6 +97,11 @@ func (s *scan) readAhead(blocked *blockStream) error {
 	}
 	freeBytes := max(s.reservedBytes-unreadBytes, min(neededBytes, maxOverdraftSize))
 	usefulBytes := min(max(neededBytes, readAheadGrowth*s.fetchedBytes), maxReadAheadSize)
+	if s.Limit == 0 && usefulBytes < maxRemainderSize {
+		if s.planBlocks(blocked, maxRemainderSize); s.findEarliestStream() == nil {
+			usefulBytes = maxRemainderSize
+		}
+	}
 	if missingBytes := s.planBlocks(blocked, usefulBytes) - freeBytes; missingBytes > 0 {
 		addedBytes := budget.extendReservation(missingBytes)
 		if s.reservedBytes += addedBytes; addedBytes < missingBytes {
