@@ -17,6 +17,9 @@ const (
 	// Reads that reach cold data may take at most half of the read tasks, so that a slow bucket cannot hold up hot reads.
 	maxActiveReadCount = 16384
 	maxActiveColdCount = maxActiveReadCount / 2
+	// A cold read holds stacks, a connection and buffers. Without this share of the memory limit for each, the backlog
+	// of a short stall would keep a small node collecting garbage, and so never drain.
+	memoryPerColdRead = 128 << 10
 )
 
 var errOverloaded = errors.New(overloadMessage)
@@ -113,7 +116,8 @@ func (s *slot) isCurrent(view replica.View) bool {
 
 // enterColdRead counts a read that may reach the bucket. The caller calls leaveColdRead whatever the result.
 func (m *Manager) enterColdRead(memory readMemory) error {
-	if m.activeColdCount.Add(1) > maxActiveColdCount || !memory.reserveSize(0, true) {
+	maxCount := min(maxActiveColdCount, m.MemoryLimit/memoryPerColdRead)
+	if m.activeColdCount.Add(1) > maxCount || !memory.reserveSize(0, true) {
 		return errOverloaded
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 var singleNode = nodetest.Options{NodeCount: 1, Settings: []string{"replicas=1", "auto_split=false"}}
@@ -83,5 +84,30 @@ func TestScanBehindTombstonesGetsThemDropped(t *testing.T) {
 			c.Sleep(5 * time.Second)
 			return requireScannedKeys(t, c, options, keys[deletedCount:]) == 1
 		})
+	})
+}
+
+func TestSmallNodeBoundsItsColdReads(t *testing.T) {
+	options := singleNode
+	options.MemoryLimit = 128 << 20
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
+		keys := listNumberedKeys("k", 0, 1500)
+		c.PutValue("v", keys...)
+		c.EvictAll()
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: time.Second})
+		var missCount float64
+		c.Go(func() {
+			c.Sleep(time.Second / 2)
+			missCount = c.SumMetric("tierkv_cold_block_misses_total")
+		})
+		c.RequireNoError(sched.RunParallel(c, len(keys), len(keys), func(i int) error {
+			if response := c.GetKey(keys[i]); string(response.Value) != "v" {
+				return fmt.Errorf("key %q: %+v", keys[i], response)
+			}
+			return nil
+		}))
+		if missCount != 1024 {
+			t.Errorf("%v gets waited for the bucket at once, expected 1024", missCount)
+		}
 	})
 }
