@@ -39,3 +39,51 @@ The cold rows use a table of 20,000 entries with the prefix filter.
 - zstd stores 10% less than S2, which is 40 TB of the reference deployment, for two to three times the CPU. If upload and cold compaction limit throughput, `table.ColdOptions` is the switch: each block names its codec, so no migration is needed.
 - Entropy coding gains nothing on the benchmark's random bytes. It stays on, because turning it off would tune the store to that data.
 - Blocks have no restart points. A hot get parses the whole block and still takes under 3 µs.
+
+## Version 2
+
+### Problem
+
+Version 1 loaded a table's index and filter whole, so a read cost as much as the table was large once they outgrew memory. Its filter held five hashes for each report
+in a small run: three prefixes and two keys. The dense job filled its 768 MiB metadata cache after 600 million puts, and the reference node needed 46 GB.
+
+### Options for the filter
+
+| Option | Verdict |
+|---|---|
+| One hash of the last `/` prefix for each dense group | Reasoned only. `users/ID` is one dense group, so every get would cost a GET in every run. A small run still pays two hashes per meter, for the day and the state. |
+| Blocks that end at prefix boundaries, with first and last keys | Reasoned only. A meter's `state` follows its readings, and spoils either this block's upper bound or the next one's lower bound. |
+| **Intervals within blocks, with exact bounds for a series** | 0.10 bytes per reading in deep runs, 0.35 at 230 readings per meter and run. A group's bounds cost about 40 bytes, too much below 64 keys. |
+| **Heads and tails hashed separately** | 1.4 bytes per meter and run at one reading, and 0.7 bytes per reading at 15 readings whose seconds differ between meters. |
+| **Ribbon instead of Bloom filters, when cold** | 9 instead of 12 bits per hash, at 0.38% false positives. |
+
+Both compact forms assume that runs hold different periods. The writer checks that against the order of the merge's inputs, and keeps whole keys where they interleave.
+An upload of a single hot table has no such evidence, and per-entity counters pass the check although their tails recur in every run. Both cost GETs, never an answer.
+
+### Results
+
+One node with `s3sim`, 32 clients, no block cache and a 128 MiB memory limit. One run each on a machine with a load average of 11 to 44, so compare CPU and bytes.
+
+| Case | `bc0087f` | Version 2 |
+|---|---|---|
+| Get, 10,000 hot keys of 4 KiB | 179/s, 32 ms of CPU, 25 MB read | 40,179/s, 0.05 ms, 4.2 kB |
+| The same, 100,000 | 21/s, 306 ms, 229 MB | 30,404/s, 0.07 ms, 4.2 kB |
+| Get, 2.4 million random cold keys | 29,011/s, 0.11 ms, 18 kB | 29,602/s, 0.12 ms, 18 kB |
+| The same, 24 million (1.8 GiB) | 11,987/s, 0.27 ms, 126 kB | 7,423/s, 0.24 ms, 29 kB |
+| Put-if-absent, 2.4 million | 22,007/s, 0.08 ms, 0.3 kB | 20,006/s, 0.09 ms, 0.4 kB |
+| The same, 24 million | 13,146/s, 0.22 ms, 121 kB | 5,167/s, 0.27 ms, 43 kB |
+
+The cold rows show no gain in speed. Loading at that memory limit gives tables of 2 MiB, whose metadata is small in either version, and the last version 2 run had the busiest machine.
+
+| Later change | By itself, in `bench depth` |
+|---|---|
+| Restarts in boundary lists | The linear search had taken 16% of the leader's CPU. They add up to a tenth to a list. |
+| Exact bounds for corrections | A day's scan fell from 3.3 to 1.6 GETs. With the restarts, metadata rose from 0.11 to 0.13 bytes per reading. |
+
+### What it costs
+
+We expected factoring to be free in a flush, since it hashes less. It is not: building a hot table takes 153 instead of 126 ns per entry (least of 25 alternating runs),
+and a whole flush about 13% more CPU. Blocks of 8 KiB and the Snappy encoder won nothing back. Followers therefore leave prefixes out, which takes 142 ns.
+A get through ten hot tables takes about 7 instead of 4 µs, for page lookups and for blocks in which only the head matches.
+
+The simulator writes 40% of its files and objects in version 1 in half of its seeds, through `Writer.SetVersion1`.
