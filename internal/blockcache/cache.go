@@ -12,8 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/google/btree"
-
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
@@ -24,7 +22,6 @@ const (
 	minSegmentSize = pageSize
 	maxSegmentSize = 256 << 20
 
-	indexDegree     = 32
 	loadConcurrency = 8
 )
 
@@ -60,7 +57,7 @@ type Cache struct {
 	nextNumber uint64
 
 	indexMutex sync.RWMutex
-	index      *btree.BTreeG[entry]
+	index      recordIndex
 }
 
 // Open loads the records that earlier runs left in the directory.
@@ -85,7 +82,7 @@ func Open(options Options) (*Cache, error) {
 	}
 	cache := &Cache{
 		options: options, writeMutex: sched.NewMutex(options.Scheduler),
-		index: btree.NewG(indexDegree, func(a, b entry) bool { return CompareKeys(a.key, b.key) < 0 }),
+		index: recordIndex{},
 	}
 	for i, loaded := range segments {
 		if loaded == nil {
@@ -95,7 +92,7 @@ func Open(options Options) (*Cache, error) {
 		cache.recordGrowth(loaded.getAllocatedBytes())
 		cache.segments, cache.nextNumber = append(cache.segments, loaded), loaded.number+1
 		for _, record := range entries[i] {
-			cache.index.ReplaceOrInsert(record)
+			cache.index.setEntry(record)
 		}
 	}
 	cache.SetLimit(options.Limit)
@@ -130,7 +127,7 @@ func (c *Cache) SetLimit(limit int64) {
 func (c *Cache) findEntry(key Key) (entry, bool) {
 	c.indexMutex.RLock()
 	defer c.indexMutex.RUnlock()
-	return c.index.Get(entry{key: key})
+	return c.index.findEntry(key)
 }
 
 // Contains reports whether key has a record, without counting as a hit. It never blocks.
@@ -207,11 +204,11 @@ func (c *Cache) isNearEviction(e entry) bool {
 func (c *Cache) deleteEntry(key Key, holder *segment) bool {
 	c.indexMutex.Lock()
 	defer c.indexMutex.Unlock()
-	current, isFound := c.index.Get(entry{key: key})
+	current, isFound := c.index.findEntry(key)
 	if !isFound || current.segment != holder {
 		return false
 	}
-	c.index.Delete(current)
+	c.index.deleteEntry(key)
 	return true
 }
 
@@ -262,7 +259,7 @@ func (c *Cache) appendRecord(key Key, record []byte) error {
 	c.recordGrowth(last.getAllocatedBytes() - allocatedBefore)
 	c.indexMutex.Lock()
 	defer c.indexMutex.Unlock()
-	c.index.ReplaceOrInsert(appended)
+	c.index.setEntry(appended)
 	return nil
 }
 
@@ -290,12 +287,8 @@ func (c *Cache) evictSegments(limit int64) error {
 func (c *Cache) RemoveExtent(start Key, length int64) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	var removed []entry
 	c.indexMutex.RLock()
-	c.index.AscendRange(entry{key: start}, entry{key: Key{Object: start.Object, Offset: start.Offset + length}}, func(e entry) bool {
-		removed = append(removed, e)
-		return true
-	})
+	removed := c.index.listEntries(start, length)
 	c.indexMutex.RUnlock()
 	for _, e := range removed {
 		c.deleteEntry(e.key, e.segment)

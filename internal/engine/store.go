@@ -80,12 +80,18 @@ type hotFile struct {
 	allocatedBytes int64
 
 	// Guarded by Store.mutex.
-	tables  []*hotTable // live, by offset
-	isDirty bool        // in Store.dirtyFiles, or still being written
+	tables  []locatedTable // live, by offset
+	isDirty bool           // in Store.dirtyFiles, or still being written
 	// unusedTables is the rest of the last allocation.
 	unusedTables []hotTable
 	// releasedBytes is the size of the tables that were released since the reclaim task last took the file.
 	releasedBytes int64
+}
+
+// locatedTable repeats the offset, so that a search loads no table.
+type locatedTable struct {
+	offset int64
+	*hotTable
 }
 
 // hotTable is a live table. It reads as an io.ReaderAt whose offset 0 is the start of the table.
@@ -236,13 +242,13 @@ func (s *Store) registerTable(file *hotFile, offset int64, info table.Info, hold
 	added := &file.unusedTables[0]
 	*added = hotTable{store: s, file: file, offset: offset, info: info, holdCount: holdCount, fileID: file.id}
 	file.unusedTables = file.unusedTables[1:]
-	file.tables = append(file.tables, added)
+	file.tables = append(file.tables, locatedTable{offset, added})
 	s.liveBytes.Add(info.Size)
 	return added
 }
 
 func (f *hotFile) searchTables(offset int64) (int, bool) {
-	return slices.BinarySearchFunc(f.tables, offset, func(t *hotTable, offset int64) int { return cmp.Compare(t.offset, offset) })
+	return slices.BinarySearchFunc(f.tables, offset, func(t locatedTable, offset int64) int { return cmp.Compare(t.offset, offset) })
 }
 
 // findTables returns the table of each reference, and adds addedHolds to its hold count.
@@ -253,7 +259,7 @@ func (s *Store) findTables(references []Reference, addedHolds int) []*hotTable {
 	for i := range references {
 		if file := s.files[references[i].File]; file != nil {
 			if tableIndex, isFound := file.searchTables(references[i].Offset); isFound {
-				tables[i] = file.tables[tableIndex]
+				tables[i] = file.tables[tableIndex].hotTable
 				tables[i].holdCount += addedHolds
 				continue
 			}

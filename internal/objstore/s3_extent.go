@@ -20,9 +20,9 @@ import (
 // A signature need not cover the Range header, so the SDK signs one request per object, and each read sends that request with its own range.
 
 const (
-	// signatureLifetime is far below the 15 minutes for which S3 accepts a signature.
-	signatureLifetime = 30 * time.Second
-	maxSignatureCount = 4096
+	// signatureLifetime is far below the 15 minutes for which S3 accepts a signature. A refused one is replaced.
+	signatureLifetime = 4 * time.Minute
+	maxSignatureCount = 8192
 )
 
 var (

@@ -149,9 +149,16 @@ func (s *batchService) Exchange(stream tierkvv1.Batch_ExchangeServer) error {
 type serverStream struct {
 	stream   tierkvv1.Batch_ExchangeServer
 	received borrowedFrame
+	sent     tierkvv1.Frame
 }
 
-func (s *serverStream) Send(frame []byte) error { return s.stream.Send(&tierkvv1.Frame{Data: frame}) }
+func (s *serverStream) Send(frame []byte) error {
+	// gRPC has encoded the message when Send returns.
+	s.sent.Data = frame
+	err := s.stream.Send(&s.sent)
+	s.sent.Data = nil
+	return err
+}
 
 func (s *serverStream) Receive() ([]byte, error) {
 	s.received.release()

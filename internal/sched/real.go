@@ -21,7 +21,8 @@ type Real struct {
 	signals      sync.Pool
 }
 
-const maxIdleGoroutineCount = 64
+// maxIdleGoroutineCount covers the variation of the number of reads that wait for the bucket.
+const maxIdleGoroutineCount = 256
 
 // runtimeSource is the runtime's generator, which is thread-safe and seeded by the operating system.
 type runtimeSource struct{}
