@@ -51,6 +51,9 @@ type classState struct {
 	lastSliceEnd            time.Time
 	runSeconds, waitSeconds prometheus.Counter
 	isBatchJob              bool
+	lastWaitTime            time.Time
+	// yieldSlots bounds the tasks in YieldIfCongested that resume after one poll of the network.
+	yieldSlots *sched.Semaphore
 	// unpacedCount counts the calls of RunUnpaced in progress.
 	unpacedCount atomic.Int32
 }

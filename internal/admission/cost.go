@@ -1,11 +1,17 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
 
 const (
 	// A transfer from the bucket or a peer costs about transferRunTime, and runTimePerByte for its copies and checksums.
 	transferRunTime = 150 * time.Microsecond
 	runTimePerByte  = 2 * time.Nanosecond
+	// maxYieldWait ends YieldIfCongested on a saturated node, which rarely polls the network.
+	maxYieldWait = 500 * time.Millisecond
 )
 
 // EstimateTransfers returns the CPU time of transferCount transfers that together carry byteCount bytes.
@@ -39,4 +45,20 @@ func (c *Controller) ChargeRunTime(class Class, runTime time.Duration) {
 	c.chargeClass(&c.classes[class], runTime)
 	c.classes[class].runSeconds.Add(runTime.Seconds())
 	c.scheduler.YieldToNetwork()
+}
+
+// YieldIfCongested precedes a step that may turn out to belong to class. While that class waits for its allowance, such
+// steps start a few at a time, behind all requests. A thousand at once would delay those by the sum of their run times.
+func (c *Controller) YieldIfCongested(class Class) {
+	state, now := &c.classes[class], c.scheduler.Now()
+	c.mutex.Lock()
+	isCongested := now.Sub(state.lastWaitTime).Abs() < demandTimeout
+	if state.yieldSlots == nil {
+		state.yieldSlots = sched.NewSemaphore(c.scheduler, int64(c.workerCount))
+	}
+	c.mutex.Unlock()
+	if isCongested && state.yieldSlots.Acquire(1, now.Add(maxYieldWait)) {
+		c.scheduler.YieldToNetwork()
+		state.yieldSlots.Release(1)
+	}
 }

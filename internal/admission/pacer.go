@@ -88,7 +88,7 @@ func (c *Controller) chargeClass(class *classState, runTime time.Duration) (wait
 	cores := class.guaranteedCores + c.coreCount*spareShare/float64(activeCount)
 	class.limiter.AddCost(now, time.Duration(float64(runTime)/cores))
 	if wait = class.limiter.GetWait(now); wait > 0 && class.isBatchJob {
-		c.batchShare.lastWaitTime = now
+		class.lastWaitTime, c.batchShare.lastWaitTime = now, now
 	}
 	return wait, class.guaranteedCores
 }

@@ -162,9 +162,9 @@ func (r *IsolationReport) String() string {
 			w.PutP50, w.PutP99, putRatio, w.HotGets.P99, getRatio, w.ServerCores, formatBytes(w.MaxResidentBytes))
 		if w.Unit != "" {
 			fmt.Fprintf(&text, "  %.0f (%.0f) %s/s", w.JobRate, w.IdleJobRate, w.Unit)
+			worstPutRatio, worstGetRatio = max(worstPutRatio, putRatio), max(worstGetRatio, getRatio)
 		}
 		text.WriteByte('\n')
-		worstPutRatio, worstGetRatio = max(worstPutRatio, putRatio), max(worstGetRatio, getRatio)
 		maxResidentBytes = max(maxResidentBytes, w.MaxResidentBytes)
 	}
 	text.WriteString(r.formatExamples())

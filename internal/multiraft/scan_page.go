@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/cold"
@@ -34,6 +35,7 @@ func (s *slot) scanPage(request *kv.Request, view replica.View, memory readMemor
 	}
 	reader := pageReader{manager: s.worker.manager, view: view, memory: memory, limit: request.Limit}
 	m := reader.manager
+	m.Admission.YieldIfCongested(admission.Scan)
 	reader.pacer = pagePacer{controller: m.Admission, deadline: m.getDeadline(m.Tuning.ColdReadTimeout / 2)}
 	if request.IsReverse {
 		reader.direction = table.Reverse
