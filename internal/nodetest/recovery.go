@@ -52,7 +52,9 @@ func (c *Cluster) StartEmptyCluster(addressPrefix string) *Cluster {
 		added.StartNode(member)
 	}
 	added.Router = added.NewRouter()
-	_, err := admin.Initialize(added.Router, added.Nodes[0].Address, settings.GetDefaults(), c.GetDeadline())
+	values := settings.GetDefaults()
+	values.Replicas = min(values.Replicas, len(added.Nodes))
+	_, err := admin.Initialize(added.Router, added.Nodes[0].Address, values, c.GetDeadline())
 	c.RequireNoError(err)
 	c.RequireNoError(admin.WaitUntilReady(added.Router, len(added.Nodes), c.GetDeadline()))
 	return &added

@@ -60,7 +60,7 @@ func (s *service) serveListReplicas(request listRequest) (response nodeReplicas,
 	for _, status := range s.Host.ListReplicas() {
 		known := knownReplica{Descriptor: status.State.Descriptor, NodeID: s.NodeID, GCEpoch: status.State.GCEpoch}
 		if !request.Survivors.hasQuorum(&known.Descriptor) {
-			if status.Leader != 0 {
+			if status.IsLeader || status.Leader != 0 && !request.Survivors.containsNode(status.Leader) {
 				return response, fmt.Errorf("range %d has a leader, so some of the nodes %v run although this command "+
 					"cannot reach them", known.Descriptor.ID, known.Descriptor.ListNodes())
 			}
@@ -95,24 +95,31 @@ type survey struct {
 	replicas        []knownReplica
 }
 
-// describeAnyNode tries each endpoint in turn, since a lost node may accept a connection and never answer.
-func (c Client) describeAnyNode() (description control.NodeDescription, err error) {
-	for _, address := range c.Router.GetEndpoints() {
-		request, deadline := control.DescribeNodeRequest{}, c.Router.GetScheduler().Now().Add(silenceTimeout)
-		if description, err = router.CallAddress(c.Router, control.DescribeNode, address, request, deadline); err == nil {
-			return description, nil
-		}
-	}
-	return description, fmt.Errorf("no endpoint is a member that answers: %w", err)
+// findAnyState asks all endpoints at once, since lost and wiped nodes may never answer.
+func (c Client) findAnyState() (*system.State, error) {
+	scheduler, endpoints := c.Router.GetScheduler(), c.Router.GetEndpoints()
+	first, deadline := sched.NewFuture[*system.State](scheduler), scheduler.Now().Add(2*silenceTimeout)
+	scheduler.Go(func() {
+		err := sched.RunParallel(scheduler, len(endpoints), len(endpoints), func(i int) error {
+			request := control.DescribeNodeRequest{}
+			answer, err := router.CallAddress(c.Router, control.DescribeNode, endpoints[i], request, deadline)
+			if err == nil {
+				first.Resolve(answer.State, nil)
+			}
+			return err
+		})
+		first.Resolve(nil, fmt.Errorf("no endpoint is a member that answers: %w", err))
+	})
+	return first.Wait(time.Time{})
 }
 
 // findSurvivors asks every member, including those that only another member knows of.
 func (c Client) findSurvivors() (*survey, error) {
-	first, err := c.describeAnyNode()
+	first, err := c.findAnyState()
 	if err != nil {
 		return nil, err
 	}
-	s, scheduler, hasAnswered := &survey{state: first.State}, c.Router.GetScheduler(), map[keyspace.NodeID]bool{}
+	s, scheduler, hasAnswered := &survey{state: first}, c.Router.GetScheduler(), map[keyspace.NodeID]bool{}
 	for {
 		nodes := slices.DeleteFunc(slices.Clone(s.state.Nodes), func(node system.Node) bool {
 			_, isAsked := hasAnswered[node.ID]

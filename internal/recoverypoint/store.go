@@ -5,12 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"path"
 	"regexp"
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -132,18 +132,21 @@ func (s Store) tryListPoints() ([]system.RecoveryPoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	newestNames := map[string]string{}
-	for _, name := range names {
-		if summaryPattern.MatchString(name) {
-			newestNames[path.Dir(name)] = max(newestNames[path.Dir(name)], name)
-		}
-	}
+	slices.Sort(names)
 	var points []system.RecoveryPoint
-	for _, name := range slices.Sorted(maps.Values(newestNames)) {
+	isListed := map[string]bool{}
+	for _, name := range slices.Backward(names) {
+		if isListed[path.Dir(name)] || !summaryPattern.MatchString(name) {
+			continue
+		}
 		newest, err := s.readSummary(name)
-		if err != nil {
+		if errors.Is(err, codec.ErrCorrupt) || errors.Is(err, objstore.ErrTruncated) {
+			// A cycle that ended during its last put has dropped no point.
+			continue
+		} else if err != nil {
 			return nil, err
 		}
+		isListed[path.Dir(name)] = true
 		earlier := slices.DeleteFunc(newest.State.Recovery.Points, func(point system.RecoveryPoint) bool {
 			return point.ClusterID != newest.Point.ClusterID || !slices.Contains(names, getSummaryName(point))
 		})

@@ -45,6 +45,7 @@ func (c *client) runFinalChecks() error {
 		{"collection", func() error { return c.waitUntil(c.collectGarbage) }},
 		{"cold read-back", c.readAllKeys},
 		{"expiry", func() error { return c.waitUntil(c.checkExpiry) }},
+		{"recoveries", c.checkRecoveries},
 	} {
 		c.logger.Debug("final check", "step", step.name)
 		if err := step.run(); err != nil {

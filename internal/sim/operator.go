@@ -33,6 +33,7 @@ var adminOperations = []action[*adminCall]{
 	{"compact", func(a *adminCall) { _, a.err = tiering.CompactSpan(a.router, a.drawSpan(), a.deadline) }},
 	{"compact middle", (*adminCall).compactMiddle},
 	{"collect", func(a *adminCall) { _, a.err = gc.RunCollection(a.router, 0, a.deadline) }},
+	{"publish a point", func(a *adminCall) { _, a.err = gc.PublishPoint(a.router, 0, a.deadline) }},
 	{"verify", (*adminCall).verifySpan},
 }
 

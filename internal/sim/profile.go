@@ -37,6 +37,9 @@ var profiles = []profile{
 	{name: "address-reuse", faults: []string{"rotated addresses", "address of another machine", "address change"}},
 	{name: "corrupt-disk", faults: []string{"bit flips"}},
 	{name: "power-loss", faults: []string{"power loss of several machines", "slow disk"}},
+	{name: "recovery", faults: []string{"kill", "node isolation", "partial objects"}, adjust: func(s *scenario) {
+		s.HasRecoveries, s.HasRetention, s.FaultPhaseDuration = true, false, 10*time.Second
+	}},
 	{name: "failed-sync", faults: []string{"failed syncs", "full thin volume"}},
 }
 

@@ -76,6 +76,8 @@ type cluster struct {
 	observations
 	// hasBootstrapped is set if every range had all its replicas before the faults began.
 	hasBootstrapped bool
+	// hasLostNodes is set once a recovery may remove nodes.
+	hasLostNodes bool
 	// isQuiescing is set once the faults and the workload must stop.
 	isQuiescing bool
 }
@@ -123,6 +125,7 @@ func (c *cluster) startCluster(profileName string) {
 		c.clients = append(c.clients, c.addClient(fmt.Sprintf("client%d", index+1)))
 	}
 	c.process.Go(c.observeNodes)
+	c.process.Go(c.auditRecoveryPoints)
 	c.process.Go(c.watchRetiredFiles)
 	c.process.Go(c.confirmDisksAfterDamage)
 }
