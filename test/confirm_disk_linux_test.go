@@ -68,3 +68,31 @@ func TestEvidenceForDisksWhileMinorityIsDown(t *testing.T) {
 	c.restartNodes(c.Nodes[2])
 	model.checkKeys()
 }
+
+func TestDirectoryThatWasLeftByMoveIsNotConfirmed(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	moved, lagging, witness := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	c.runCommand("put", "key", "old")
+	c.killNodes(lagging, moved)
+	newDirectory := moved.DataDirectory + "-new"
+	t.Cleanup(func() { _ = vfs.RemoveVolatile(newDirectory) })
+	requireNoError(t, exec.Command("cp", "-a", moved.DataDirectory, newDirectory).Run())
+	process := startProcess(t, moved.LogPath, slices.Concat(moved.Command, []string{"--data-dir", newDirectory})...)
+	c.waitForStatusText("`tierkv node confirm-disk 1`")
+	c.runCommand("node", "confirm-disk", "1")
+	c.runCommand("put", "key", "new")
+
+	c.setObjectStoreFaults(objstore.Faults{IsDown: true})
+	witness.Kill()
+	requireNoError(t, process.Process.Kill())
+	_ = process.Wait()
+	requireNoError(t, moved.Start())
+	requireNoError(t, lagging.Start())
+	if result := c.tryCommand("get", "key", "--timeout", probeDuration.String()); result.exitCode != 3 {
+		t.Fatalf("a get from the old directory and the lagging node gave %+v, expected exit code 3", result)
+	}
+	requireNoError(t, witness.Start())
+	if output := c.runCommand("get", "key"); strings.TrimSpace(output) != "new" {
+		t.Errorf("the key has the value %q, expected \"new\"", output)
+	}
+}

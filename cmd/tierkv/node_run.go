@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -87,6 +88,10 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	running, err := node.Start(options.node, node.Environment{
 		Scheduler: sched.NewPermanent(), FS: disk, Network: network, Dialer: rpc.NewNodeDialer(certificates), ObjectStore: store, Logger: logger,
 		VolatileFS: volatile,
+		RemoveVolatileFile: func(directoryLocation, name string) error {
+			_, path, _ := strings.Cut(directoryLocation, ":")
+			return disk.RemoveVolatileFile(path, name)
+		},
 	})
 	if err != nil {
 		return fmt.Errorf("start the node in %s: %w", options.dataDirectory, err)

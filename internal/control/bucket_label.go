@@ -16,6 +16,16 @@ const (
 	labelAttemptsPerLogLine = 30
 )
 
+// watchBucket also ends the report of an absent label on a node that has nothing to upload.
+func (s *service) watchBucket() {
+	for {
+		s.confirmBucket()
+		for !s.Objects.IsLabelAbsent() {
+			s.Scheduler.Sleep(labelRetryInterval)
+		}
+	}
+}
+
 // confirmBucket returns once this node's bucket has the cluster's label. Uploads check the label too;
 // this task creates it in a new cluster, and lets status report a wrong bucket before the first upload.
 func (s *service) confirmBucket() {

@@ -77,7 +77,7 @@ func Start(services *nodeapi.Services, listDivergences func() []nodeapi.Divergen
 	s.Scheduler.Go(s.monitor.runLoop)
 	s.Scheduler.Go(s.reporter.runLoop)
 	s.Scheduler.Go(s.routes.runLoop)
-	s.Scheduler.Go(s.confirmBucket)
+	s.Scheduler.Go(s.watchBucket)
 	return s.readiness
 }
 

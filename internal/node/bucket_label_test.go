@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -21,14 +22,14 @@ func TestNodeWithAnotherBucketUploadsNothing(t *testing.T) {
 		{"all nodes restart", func(c *nodetest.Cluster) { restartNodes(c, c.Nodes...) }},
 		{"one node restarts", func(c *nodetest.Cluster) {
 			restartNodes(c, c.Nodes[0])
-			c.RequireNoError(admin.DrainNodes(c.Router, []keyspace.NodeID{c.Nodes[1].GetNodeID(), c.Nodes[2].GetNodeID()}, nil, c.GetDeadline()))
+			drainOthers(c)
 		}},
 		{"a new node joins", func(c *nodetest.Cluster) {
 			c.KillNode(c.Nodes[0])
 			c.Nodes[0].Disk = vfs.NewMemory(c.Process)
 			c.StartNode(c.Nodes[0])
 			c.Sleep(time.Minute)
-			c.RequireNoError(admin.DrainNodes(c.Router, []keyspace.NodeID{c.Nodes[1].GetNodeID(), c.Nodes[2].GetNodeID()}, nil, c.GetDeadline()))
+			drainOthers(c)
 		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -55,6 +56,64 @@ func TestNodeWithAnotherBucketUploadsNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func drainOthers(c *nodetest.Cluster) {
+	nodeIDs := []keyspace.NodeID{c.Nodes[1].GetNodeID(), c.Nodes[2].GetNodeID()}
+	c.RequireNoError(admin.DrainNodes(c.Router, nodeIDs, nil, c.GetDeadline()))
+}
+
+// An object server that restarts without its disk serves an empty bucket, until it restarts with it.
+func TestBucketThatBecomesEmptyReceivesNoData(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.PutValue("cold", "a")
+		c.EvictAll()
+		c.PutValue("hot", "b")
+		original := c.Bucket.Clone()
+		for _, object := range original.ListObjects("") {
+			c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+		}
+		c.WaitUntil("status names the label", func() bool { return strings.Contains(getProblemText(c), "/label-") })
+		_, err := tiering.TierSpan(c.Router, keyspace.UserSpan, true, c.Now().Add(time.Minute))
+		if err == nil || len(c.ListDataObjects()) > 0 {
+			t.Fatalf("tiering returned %v and stored %v, expected an error and no object", err, c.ListDataObjects())
+		}
+		for _, object := range original.ListObjects("") {
+			data, err := original.Get(object.Name, 0, -1, c.GetDeadline())
+			c.RequireNoError(errors.Join(err, c.Bucket.Put(object.Name, data, c.GetDeadline())))
+		}
+		c.WaitUntil("status has no problem", func() bool { return getProblemText(c) == "" })
+		c.EvictAll()
+		c.RequireIntact()
+	})
+}
+
+// A copy of the bucket has the label. The output of a compaction would be stored only there.
+func TestNodeWithCopyOfBucketUploadsNothing(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		for _, key := range []string{"a", "b"} {
+			c.PutValue("cold", key)
+			c.EvictAll()
+		}
+		c.Sleep(3 * time.Second)
+		c.KillNode(c.Nodes[0])
+		c.Sleep(3 * time.Second)
+		clusterBucket := c.Bucket
+		c.Bucket = clusterBucket.Clone()
+		c.StartNode(c.Nodes[0])
+		c.Sleep(6 * time.Second)
+		drainOthers(c)
+		c.Sleep(time.Minute)
+		_, err := tiering.CompactSpan(c.Router, keyspace.UserSpan, c.Now().Add(time.Minute))
+		if text := getProblemText(c); err == nil || !strings.Contains(text, "different copies of the bucket") {
+			t.Errorf("the compaction returned %v and status reports %q, expected both to fail", err, text)
+		}
+		c.Bucket = clusterBucket
+		restartNodes(c, c.Nodes[0])
+		c.CollectGarbage()
+		c.EvictAll()
+		c.RequireIntact()
+	})
 }
 
 func restartNodes(c *nodetest.Cluster, members ...*nodetest.Member) {

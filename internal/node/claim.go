@@ -19,7 +19,8 @@ func ClaimDirectory(disk vfs.FS) error {
 	}
 	for _, name := range slices.Concat(durableDirectories, []string{cacheDirectory}, retirement.EntryNames) {
 		if slices.Contains(names, name) {
-			return fmt.Errorf("it has the entry %q, which a node would overwrite, and lacks the file %s that marks a node's data; choose an empty directory", name, claimMarker)
+			return fmt.Errorf("it has the entry %q, which a node would overwrite, and lacks the file %s that marks a node's data; "+
+				"choose an empty directory or, if these are a node's files, create that file", name, claimMarker)
 		}
 	}
 	return vfs.ReplaceFile(disk, claimMarker, nil)

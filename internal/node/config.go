@@ -63,4 +63,6 @@ type Environment struct {
 	Dialer      router.Dialer
 	ObjectStore objstore.Store
 	Logger      *slog.Logger
+	// RemoveVolatileFile, which may be nil, removes a file from the VolatileFS of an earlier Config.DirectoryLocation.
+	RemoveVolatileFile func(directoryLocation, name string) error
 }

@@ -1,23 +1,29 @@
 package objstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 )
 
-// labelState is the result of the search for the object that ClientOptions.GetLabelName names.
+// labelState holds the evidence that the store is not the cluster's bucket.
 type labelState struct {
-	isFound atomic.Bool
-	// mismatch is set while the store is known to lack the object.
-	mismatch atomic.Pointer[error]
+	// absence is set while the store is known to lack the object that ClientOptions.GetLabelName names.
+	absence atomic.Pointer[error]
+	// conflict is set while the store is known to differ from another node's, although both have that object.
+	conflict atomic.Pointer[error]
 }
 
-// CheckLabel returns an error that wraps ErrMisconfigured if the store lacks the cluster's label, which means that other nodes use another bucket.
-// It sends no request while the cluster has no label, or after the label has been found.
+// CheckLabel returns an error that wraps ErrMisconfigured if the store is not the cluster's bucket.
+// A success is not cached, since a server that restarts without its disk serves an empty bucket at the same endpoint.
+// It sends no request while the cluster has no label.
 func (c *Client) CheckLabel(priority Priority, deadline time.Time) error {
-	if c.options.GetLabelName == nil || c.label.isFound.Load() {
+	if err := c.label.conflict.Load(); err != nil {
+		return *err
+	}
+	if c.options.GetLabelName == nil {
 		return nil
 	}
 	name := c.options.GetLabelName()
@@ -26,17 +32,29 @@ func (c *Client) CheckLabel(priority Priority, deadline time.Time) error {
 	}
 	_, err := c.GetAttributes(priority, name, deadline)
 	if err == nil {
-		c.label.isFound.Store(true)
+		c.label.absence.Store(nil)
 	} else if errors.Is(err, ErrNotFound) {
 		// ErrNotFound is not wrapped, since callers would take it for damage.
 		err = fmt.Errorf("%w: this is not the cluster's bucket: it lacks %s", ErrMisconfigured, name)
-		c.label.mismatch.Store(&err)
+		c.label.absence.Store(&err)
 	}
 	return err
 }
 
+// IsLabelAbsent reports whether the store lacked the label at the last CheckLabel that it answered.
+func (c *Client) IsLabelAbsent() bool { return c.label.absence.Load() != nil }
+
+// SetBucketConflict makes CheckLabel fail with reason, until it is called with nil.
+func (c *Client) SetBucketConflict(reason error) {
+	var conflict *error
+	if reason != nil {
+		conflict = new(fmt.Errorf("%w: %w", ErrMisconfigured, reason))
+	}
+	c.label.conflict.Store(conflict)
+}
+
 func (l *labelState) getMismatch() error {
-	if err := l.mismatch.Load(); err != nil && !l.isFound.Load() {
+	if err := cmp.Or(l.conflict.Load(), l.absence.Load()); err != nil {
 		return *err
 	}
 	return nil

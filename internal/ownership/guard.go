@@ -41,6 +41,8 @@ var (
 type status struct {
 	IsOwner    bool    `cbor:"1,keyasint,omitempty"`
 	ForkReason *string `cbor:"2,keyasint,omitempty"`
+	// Stored is the last record that the leader's process has stored.
+	Stored *ownerRecord `cbor:"3,keyasint,omitempty"`
 }
 
 // Options configures a Guard.
@@ -63,6 +65,8 @@ type Options struct {
 	// Saved is the last value given to Save, or nil. Save durably replaces it, or stops the node.
 	Saved []byte
 	Save  func([]byte) error
+	// OnMove is called with the previous Location, once the original is known to be stopped.
+	OnMove func(previous Location) error
 	// OnFork stops the node. reason wraps ErrCopy.
 	OnFork func(reason error)
 }
@@ -100,6 +104,7 @@ func (g *Guard) Start(services *nodeapi.Services, peers Peers) {
 		return g.buildView(peers, caller), nil
 	})
 	services.Scheduler.Go(r.runLoop)
+	services.Scheduler.Go(r.watchForBucketCopy)
 	services.Scheduler.Go(g.pollStatus)
 }
 

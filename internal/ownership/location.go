@@ -50,6 +50,9 @@ func (g *Guard) updateLocation() error {
 		if err != nil {
 			return err
 		}
+		if err := g.options.OnMove(record.Location); err != nil {
+			return err
+		}
 		if isDetached {
 			g.pendingEpoch = g.options.GetSystemState().GetNextAddressEpoch()
 		}

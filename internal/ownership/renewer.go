@@ -20,8 +20,9 @@ import (
 
 // Delays count ticks, so that neither a pause nor a clock jump shortens them.
 const (
-	tickInterval = 500 * time.Millisecond
-	renewalTicks = int(2 * time.Second / tickInterval)
+	tickInterval    = 500 * time.Millisecond
+	renewalInterval = 2 * time.Second
+	renewalTicks    = int(renewalInterval / tickInterval)
 	// takeoverTicks is how long a cluster that has just started must see no renewal before it stores a token.
 	takeoverTicks = 3 * renewalTicks
 	// movedTakeoverTicks replaces it on a moved node, so that an original that starts soon after its copy still wins.
@@ -42,6 +43,8 @@ type renewer struct {
 	guard *Guard
 	// forkReason is set while the last record that this process read was foreign.
 	forkReason atomic.Pointer[string]
+	// lastStored is the last record that the bucket accepted from this process.
+	lastStored atomic.Pointer[ownerRecord]
 
 	// mutex is held during a renewal, and guards the rest.
 	mutex *sched.Mutex
@@ -91,7 +94,7 @@ func (r *renewer) serveGetStatus(target nodeapi.RangeTarget, _ kv.Empty) (status
 		return status{}, err
 	}
 	if !target.State.System.Ownership.IsForked {
-		return status{IsOwner: r.guard.IsOwner()}, nil
+		return status{IsOwner: r.guard.IsOwner(), Stored: r.lastStored.Load()}, nil
 	}
 	// IsForked alone stops no node: the operator may have deleted the record since.
 	return status{ForkReason: r.forkReason.Load()}, nil
@@ -108,7 +111,11 @@ func checkSystemRange(target nodeapi.RangeTarget) error {
 func (r *renewer) renewToken(history system.Ownership) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	stored, storedVersion, err := r.readRecord()
+	stored, storedVersion, err := r.readRecord(r.written, r.getDeadline)
+	// A record that this process has stored shows that the bucket is the same as at the last check of its label.
+	if last := r.lastStored.Load(); err == nil && (stored == nil || last == nil || *stored != *last) {
+		err = r.Objects.CheckLabel(objstore.PriorityProbe, r.getDeadline())
+	}
 	if err != nil {
 		r.recordProbe(err)
 		return err
@@ -134,22 +141,23 @@ func (r *renewer) renewToken(history system.Ownership) error {
 	err = r.Objects.PutIfVersion(objstore.PriorityProbe, name, encodeRecord(r.written), storedVersion, r.getDeadline())
 	if r.recordProbe(err); err == nil {
 		r.guard.isOwner.Store(true)
+		r.lastStored.Store(new(r.written))
 	}
 	return err
 }
 
 // readRecord returns a nil record for an object that is absent or damaged, which is no evidence of another owner.
 // The version is read first, so a record that is replaced in between fails the conditional put.
-func (r *renewer) readRecord() (*ownerRecord, objstore.Version, error) {
-	if err := r.Objects.CheckLabel(objstore.PriorityProbe, r.getDeadline()); err != nil {
-		return nil, "", err
-	}
-	name, written := GetObjectName(r.ClusterID), encodeRecord(r.written)
-	attributes, err := r.Objects.GetAttributes(objstore.PriorityProbe, name, r.getDeadline())
+// If the object has the checksum of expected, it costs no GET.
+func (r *renewer) readRecord(
+	expected ownerRecord, getDeadline func() time.Time,
+) (*ownerRecord, objstore.Version, error) {
+	name, written := GetObjectName(r.ClusterID), encodeRecord(expected)
+	attributes, err := r.Objects.GetAttributes(objstore.PriorityProbe, name, getDeadline())
 	data := written
 	if err == nil && (!attributes.HasChecksum || attributes.Checksum != codec.ComputeChecksum(written)) {
 		request := objstore.ReadRequest{Priority: objstore.PriorityProbe, Name: name, Length: -1, Verify: verifyChecksum}
-		data, err = r.Objects.Read(request, r.getDeadline())
+		data, err = r.Objects.Read(request, getDeadline())
 	}
 	if objstore.IsDamage(err) {
 		return nil, attributes.Version, nil

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
@@ -134,12 +135,17 @@ func (m *Manager) saveBoot() error {
 	return m.machine.updateRecord(func(record *machineRecord) { record.position.Boot = m.boot })
 }
 
+// FormatRecordName returns the name of a node's record in Options.VolatileFS.
+func FormatRecordName(clusterID keyspace.ClusterID, nodeID keyspace.NodeID) string {
+	return fmt.Sprintf("%s-%d", clusterID, nodeID)
+}
+
 // verifyMachineRecord returns what the machine knows of the end of the previous boot.
 func (m *Manager) verifyMachineRecord(previous boot) recordState {
 	if m.options.VolatileFS == nil {
 		return recordUnconfirmed
 	}
-	stored, err := m.machine.openFile(m.options.VolatileFS, fmt.Sprintf("%s-%d", m.options.ClusterID, m.options.NodeID))
+	stored, err := m.machine.openFile(m.options.VolatileFS, FormatRecordName(m.options.ClusterID, m.options.NodeID))
 	if err != nil {
 		m.options.Logger.Warn("cannot keep the WAL position in memory; a crash will count as a reboot", "error", err)
 	}

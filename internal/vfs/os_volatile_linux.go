@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,6 +18,19 @@ func getVolatilePath(root string) string {
 
 // RemoveVolatile does to the volatile directory of the absolute path root what a reboot would.
 func RemoveVolatile(root string) error { return os.RemoveAll(getVolatilePath(root)) }
+
+// RemoveVolatileFile removes name, if it exists, from the volatile directory of otherRoot, unless that is the path of o.
+func (o *OS) RemoveVolatileFile(otherRoot, name string) error {
+	if otherRoot == o.root {
+		return nil
+	}
+	err := os.Remove(filepath.Join(getVolatilePath(otherRoot), name))
+	// OpenVolatile opens no directory that this user cannot write.
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return err
+}
 
 // OpenVolatile opens a directory in the kernel's memory that belongs to the path of o. Its files outlive the process,
 // vanish at a reboot, and are in no copy or snapshot of a disk.
