@@ -3,6 +3,7 @@ package wal
 import (
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
@@ -82,17 +83,31 @@ func (d *directory) createBounds() error {
 	return file.Close()
 }
 
+// loadBounds keeps the newest of names. A copy over an earlier copy of the log leaves several, and bounds only grow.
 func (d *directory) loadBounds(names []string) error {
-	isValid := len(names) == 1
-	if isValid {
+	corruptErr := fmt.Errorf("%w: found bounds files %q, expected valid names of one log", codec.ErrCorrupt, names)
+	for _, name := range names {
 		var found int
-		if _, err := fmt.Sscanf(names[0], boundsVersionFormat, &found); err == nil && found != formatVersion {
+		if _, err := fmt.Sscanf(name, boundsVersionFormat, &found); err == nil && found != formatVersion {
 			return version.CheckFormat("the log in "+d.path, found, formatVersion)
 		}
-		d.bounds, isValid = parseBounds(names[0])
+		b, isValid := parseBounds(name)
+		if !isValid {
+			return corruptErr
+		}
+		d.bounds = bounds{
+			first: max(d.bounds.first, b.first), last: max(d.bounds.last, b.last),
+			firstSequence: max(d.bounds.firstSequence, b.firstSequence),
+		}
 	}
-	if !isValid {
-		return fmt.Errorf("%w: found bounds files %q, expected one valid name", codec.ErrCorrupt, names)
+	index := slices.Index(names, d.bounds.formatName())
+	if index < 0 {
+		return corruptErr
+	}
+	for _, name := range slices.Delete(names, index, index+1) {
+		if err := d.fs.Remove(path.Join(d.path, name)); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -187,6 +187,32 @@ func TestMissingFileNeverChangesRecoveredRecords(t *testing.T) {
 	}))
 }
 
+// Two passes of rsync without --delete leave the files of the first pass that the log has since renamed or removed.
+func TestCopyOverEarlierCopyRecoversAllRecords(t *testing.T) {
+	requireNoError(t, sched.NewSimulation(1).Run(func(p *sched.Process) {
+		disk, _ := writeRecycledLog(t, p)
+		target, process := disk.Clone(), p.GetSimulation().NewProcess("writer")
+		log, err := Open(newOptions(disk, process), ignoreRecord)
+		requireNoError(t, err)
+		log.TruncateBefore(35)
+		for range 20 {
+			requireNoError(t, log.WaitSynced(log.Append(newRecord(p.Random()))))
+		}
+		process.Kill()
+		expected, err := readLog(p, disk.Clone())
+		requireNoError(t, err)
+		for _, file := range disk.ListFiles() {
+			content, err := vfs.ReadFile(disk, file.Name)
+			requireNoError(t, errors.Join(err, vfs.ReplaceFile(target, file.Name, content)))
+		}
+		for range 2 {
+			if requireIntactOrCorrupt(t, p, target, expected, "the second copy") {
+				t.Fatal("the complete copy counts as corrupt")
+			}
+		}
+	}))
+}
+
 func TestLostSectorBeforeLaterGroupIsCorruption(t *testing.T) {
 	data := make([]byte, vfs.SectorSize)
 	group := append(make([]byte, groupHeaderSize), 0)
