@@ -49,7 +49,7 @@ type Client struct {
 }
 
 // Connect returns a Client once a member of the cluster answers. It tries until ctx ends, or for 30 seconds if ctx has no deadline.
-// Rejected credentials end it at once, with ErrUnauthenticated.
+// Rejected credentials end it at once, with ErrUnauthenticated, and endpoints of two clusters with ErrInvalidArgument.
 func Connect(ctx context.Context, config Config) (*Client, error) {
 	dialer, err := rpc.NewDialer(rpc.Credentials{
 		Files: certificate.Files{CA: config.CAFile, Certificate: config.CertificateFile, Key: config.KeyFile}, Token: config.Token,
@@ -66,7 +66,9 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		deadline = time.Now().Add(defaultConnectTimeout)
 	}
 	stop := context.AfterFunc(ctx, clusterRouter.Close)
-	err = clusterRouter.LoadRoutes(keyspace.UserSpan, deadline)
+	if err = clusterRouter.CompareEndpoints(); err == nil {
+		err = clusterRouter.LoadRoutes(keyspace.UserSpan, deadline)
+	}
 	if isStillOpen := stop(); err == nil && isStillOpen {
 		return &Client{router: clusterRouter}, nil
 	}

@@ -67,6 +67,8 @@ type connection struct {
 	failure atomic.Pointer[string]
 	// rejection is failure if that is about the credentials or the release of either side, and otherwise nil.
 	rejection atomic.Pointer[kv.Response]
+	// clusterID is nil until the node has answered a handshake as a member.
+	clusterID atomic.Pointer[keyspace.ClusterID]
 
 	// intake is open only in stateReady. Its operations follow those of queued.
 	intake intake
@@ -210,6 +212,7 @@ func (c *connection) finishHandshake(response *kv.Response) {
 	if response.Status != kv.StatusOK {
 		err = errors.New(cmp.Or(response.Message, response.Status.String()))
 	} else if err = codec.Unmarshal(response.Value, &cluster); err == nil {
+		c.clusterID.Store(new(cluster.ClusterID))
 		err = c.router.learnCluster(&cluster)
 	}
 	var refused []*Operation
