@@ -220,7 +220,7 @@ func (r *rangeModel) addCopyTraffic(receivers nodeSet) {
 }
 
 func (m *model) canReceiveCopy(n *nodeModel) bool {
-	return n.isReceiver && n.incoming.count < maxIncomingMoveCount && n.incoming.bytes < m.Settings.SnapshotRate*maxCopySeconds
+	return n.isReceiver && n.incoming.count < maxIncomingMoveCount && n.incoming.bytes/maxCopySeconds < m.Settings.SnapshotRate
 }
 
 func (m *model) canReceiveCopies(nodes nodeSet) bool {
@@ -228,7 +228,7 @@ func (m *model) canReceiveCopies(nodes nodeSet) bool {
 }
 
 func (m *model) canSendCopy(n *nodeModel) bool {
-	return n.outgoing.count < maxOutgoingMoveCount && n.outgoing.bytes < m.Settings.SnapshotRate*maxCopySeconds
+	return n.outgoing.count < maxOutgoingMoveCount && n.outgoing.bytes/maxCopySeconds < m.Settings.SnapshotRate
 }
 
 // isReady reports whether an operation may start on r.
