@@ -47,7 +47,8 @@ func (s *Status) checkDisks(problems *problemList) {
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.IsRolledBack }); len(nodes) > 0 {
 		problems.addProblem("disk_rolled_back", SeverityWarning,
 			"The data directory of "+formatIDs("node", nodes)+" is an old copy, and serves nothing.",
-			"Start the other nodes, from which it is then rebuilt, or restart it on its current data directory.")
+			"Start the other nodes, from which it is then rebuilt, or restart it on its current data directory. "+
+				"If only old copies remain, see \"A retired node\" in docs/failure-detection.md.")
 	}
 	nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.IsUnconfirmed && !node.Load.IsRolledBack })
 	if len(nodes) == 0 {

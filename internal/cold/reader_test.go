@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -141,7 +142,7 @@ func TestUnreadableObjectIsAnErrorThatNamesObjectAndSpan(t *testing.T) {
 		},
 	} {
 		runCluster(t, 1, func(c *testCluster) {
-			c.addHistory()
+			history := c.addHistory()
 			reference := c.state.Manifest.Runs[0][0]
 			objectName := reference.Table.Object.GetName(keyspace.ClusterID{})
 			data, err := c.store.Get(objectName, 0, -1, time.Time{})
@@ -155,7 +156,21 @@ func TestUnreadableObjectIsAnErrorThatNamesObjectAndSpan(t *testing.T) {
 				if iterator.Next() {
 					t.Fatalf("%s: the scan yields entries without its newest run", name)
 				}
-				for _, err := range []error{getErr, iterator.GetError()} {
+				// The older runs hold readings 0 to 59, which a lazy scan may yield before it opens the newest.
+				request := ScanRequest{Span: meterSpan, Direction: table.Forward, Deadline: c.getDeadline()}
+				forward := node.NewIterator(c.state.Manifest, request)
+				for index := 0; forward.Next(); index++ {
+					key, value, _ := forward.GetEntry()
+					if index >= 60 || string(key) != getReadingKey(7, index) || !bytes.Equal(value, history[string(key)]) {
+						t.Fatalf("%s: entry %d of the forward scan has key %q and value %x", name, index, key, value)
+					}
+				}
+				errs := []error{getErr, iterator.GetError(), forward.GetError()}
+				// In an outage, the forward scan may fail on an older object.
+				if name == "outage" && forward.GetError() != nil {
+					errs = errs[:2]
+				}
+				for _, err := range errs {
 					readError, isReadError := errors.AsType[*ReadError](err)
 					if !isReadError || readError.Span != reference.Span || !strings.Contains(err.Error(), objectName) || objstore.IsDamage(err) == (name == "outage") {
 						t.Fatalf("%s: error is %v", name, err)

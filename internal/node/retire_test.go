@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/node"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/retirement"
 	"github.com/curlew-grid/tierkv/internal/settings"
 	"github.com/curlew-grid/tierkv/internal/vfs"
@@ -139,6 +140,15 @@ func TestOperatorCanServeFromRetiredCopy(t *testing.T) {
 		c.StartNode(member)
 		restartAfterRetirement(c, member)
 		requireUnavailable(t, c)
+
+		// The retirement outlives every witness of the rollback.
+		c.CutPower(member)
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.StartNode(member)
+		if requireUnavailable(t, c); member.GetNodeID() != 0 {
+			t.Fatalf("the retired copy runs as node %d", member.GetNodeID())
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
 
 		c.KillNode(member)
 		c.RequireNoError(member.Disk.Remove("RETIRED"))

@@ -288,6 +288,7 @@ func TestCopyFromEarlierBootIsNeverConfirmed(t *testing.T) {
 				})
 				cluster.requireRetired(b)
 				// The others have lost power, and the retired node can no longer confirm them.
+				cluster.requireTrue(a.GetObjection() == nil && c.GetObjection() == nil, "an intact disk counts as old")
 				a.ConfirmByOperator()
 				c.ConfirmByOperator()
 				cluster.setBucketDown(false)

@@ -20,7 +20,7 @@ func (c *cluster) claimDamage(m *machine) bool {
 	if c.damagedMachine != previous || c.damagedNodeID != previousID || m.getNodeID() == 0 || c.hasChangedAddress {
 		return false
 	}
-	c.damagedMachine, c.damagedNodeID = m, m.getNodeID()
+	c.damagedMachine, c.damagedNodeID, c.unmountedNodeID = m, m.getNodeID(), 0
 	return true
 }
 

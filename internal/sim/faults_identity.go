@@ -34,14 +34,24 @@ func (m *machine) confirmIntactDisk() {
 // confirmDisksAfterDamage helps only where no other voter can confirm a disk: because one will never return,
 // or because a new cluster has no other yet. All other clusters must recover unaided.
 func (c *cluster) confirmDisksAfterDamage() {
-	isOnlyMember := func(status nodeapi.ReplicaStatus) bool { return len(status.State.Descriptor.Replicas) == 1 }
+	lacksWitness := func(status nodeapi.ReplicaStatus) bool {
+		members := status.State.Descriptor.Replicas
+		return len(members) == 1 ||
+			slices.ContainsFunc(members, func(member keyspace.Replica) bool { return c.isNodeLost(member.NodeID) })
+	}
 	for ; ; c.process.Sleep(5 * time.Second) {
 		for _, m := range c.machines {
-			if c.damagedMachine != nil || slices.ContainsFunc(m.listReplicas(), isOnlyMember) {
+			if slices.ContainsFunc(m.listReplicas(), lacksWitness) {
 				m.confirmIntactDisk()
 			}
 		}
 	}
+}
+
+// isNodeLost reports whether the disk of a node may be gone: it is the damaged one, or no machine runs that node.
+func (c *cluster) isNodeLost(nodeID keyspace.NodeID) bool {
+	isRunning := slices.ContainsFunc(c.machines, func(m *machine) bool { return m.getNodeID() == nodeID })
+	return c.damagedMachine != nil && (!isRunning || nodeID == c.damagedNodeID && nodeID != c.unmountedNodeID)
 }
 
 // holdMachines kills the processes or cuts the power of machines at one instant.
@@ -147,9 +157,17 @@ func (c *cluster) unmountDisk() {
 
 // watchRetiredFiles checks that retired files are deleted only once no range counts on their node as a voter (I15).
 func (c *cluster) watchRetiredFiles() {
+	// While clearID was the damaged node, clearDisk had no retired files. Any later ones are therefore that node's.
+	var clearDisk *vfs.Memory
+	var clearID keyspace.NodeID
 	for ; ; c.process.Sleep(pollInterval) {
 		m, retiredID := c.damagedMachine, c.damagedNodeID
-		if m == nil || m.getNodeID() <= retiredID || !m.hasDirectory("retired") {
+		if m == nil {
+			continue
+		} else if !m.hasDirectory("retired") {
+			clearDisk, clearID = m.disk, retiredID
+			continue
+		} else if m.getNodeID() <= retiredID && (m.disk != clearDisk || retiredID != clearID) {
 			continue
 		}
 		disk := m.disk

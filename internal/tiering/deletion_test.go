@@ -16,6 +16,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
 const householdCount = 20
@@ -140,6 +141,50 @@ func TestErasedBytesLeaveTheBucketWithoutAnOperator(t *testing.T) {
 	})
 }
 
+// replaceFollower kills a follower of the first range, and returns the spare node once that has received a snapshot.
+func replaceFollower(c *nodetest.Cluster) *nodetest.Member {
+	var holders []*nodetest.Member
+	for _, member := range c.Nodes {
+		if replica, isFound := member.GetHost().GetReplica(keyspace.FirstUserRangeID); !isFound {
+			holders = append([]*nodetest.Member{member}, holders...)
+		} else if !replica.IsLeader {
+			holders = append(holders, member)
+		}
+	}
+	// Only the leader has flushed a table before the deletions, so it must be the sender.
+	c.KillNode(holders[1])
+	c.WaitUntil("the spare node has the range", func() bool {
+		_, isFound := holders[0].GetHost().GetReplica(keyspace.FirstUserRangeID)
+		return isFound
+	})
+	return holders[0]
+}
+
+// The merge of an evicted range with its neighbours leaves parts of one table, as range deletions of release 1 did.
+func TestSnapshotSendsFragmentedTableOnce(t *testing.T) {
+	options := nodetest.Options{NodeCount: 4, Settings: []string{"repair_delay=1s", "zone_repair_delay=1s"}}
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
+		putReadings(c, 0)
+		c.TierAll()
+		for _, household := range []int{3, 7} {
+			span := getHouseholdSpan(household)
+			c.SplitAt(span.Start, span.End)
+			c.DeleteRange(span)
+			_, err := tiering.TierSpan(c.Router, span, true, c.GetDeadline())
+			c.RequireNoError(err)
+			c.MergeAt(span.Start)
+			c.MergeAt(span.End)
+		}
+		view, _ := replaceFollower(c).GetHost().AcquireView(keyspace.FirstUserRangeID)
+		defer view.Release()
+		references := view.Hot.GetReferences()
+		if len(references) != 3 || references[0].File != references[2].File || references[0].Offset != references[2].Offset {
+			t.Errorf("the new replica has the references %+v, expected three parts of one table", references)
+		}
+		c.RequireContents()
+	})
+}
+
 func TestSnapshotCarriesRangeDeletions(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{NodeCount: 4, Settings: []string{"repair_delay=1s", "zone_repair_delay=1s"}}, func(c *nodetest.Cluster) {
 		putReadings(c, 0)
@@ -148,21 +193,7 @@ func TestSnapshotCarriesRangeDeletions(t *testing.T) {
 		c.DeleteRange(getHouseholdSpan(3))
 		c.PutValue("new", "h/03/0/1")
 		c.DeleteRange(getHouseholdSpan(7))
-		var holders []*nodetest.Member
-		for _, member := range c.Nodes {
-			if replica, isFound := member.GetHost().GetReplica(keyspace.FirstUserRangeID); !isFound {
-				holders = append([]*nodetest.Member{member}, holders...)
-			} else if !replica.IsLeader {
-				holders = append(holders, member)
-			}
-		}
-		// Only the leader has flushed a table before the deletions, so it must be the sender.
-		c.KillNode(holders[1])
-		c.WaitUntil("the spare node has the range", func() bool {
-			_, isFound := holders[0].GetHost().GetReplica(keyspace.FirstUserRangeID)
-			return isFound
-		})
-		view, _ := holders[0].GetHost().AcquireView(keyspace.FirstUserRangeID)
+		view, _ := replaceFollower(c).GetHost().AcquireView(keyspace.FirstUserRangeID)
 		defer view.Release()
 		for key, expected := range map[string]table.Presence{
 			"h/03/0/0": table.Absent, "h/07/1/0": table.Absent, "h/03/0/1": table.Present, "h/04/0/0": table.Present,

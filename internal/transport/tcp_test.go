@@ -185,7 +185,10 @@ func expandBlocks(stream []byte) []byte {
 			if size, _ := s2.DecodedLen(record[lengthSize:]); size > 2*MaxFrameSize {
 				break
 			}
-			record, _ = s2.Decode(nil, record[lengthSize:])
+			var err error
+			if record, err = s2.Decode(nil, record[lengthSize:]); err != nil {
+				break
+			}
 		}
 		expanded = append(expanded, record...)
 	}
