@@ -21,7 +21,7 @@ func TestEndpointsOfTwoClustersAreRefused(t *testing.T) {
 		}
 		result := first.tryCommand("get", "key", "--endpoints", strings.Join(endpoints, ","))
 		if !errors.Is(err, client.ErrInvalidArgument) || result.exitCode != 2 {
-			return fmt.Errorf("the client returned %v and get gave %+v, expected both to refuse the endpoints", err, result)
+			return fmt.Errorf("the client returned %w and get gave %+v, expected two refusals", err, result)
 		}
 		return nil
 	})

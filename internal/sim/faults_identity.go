@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
@@ -164,14 +165,14 @@ func (c *cluster) watchRetiredFiles() {
 		m, retiredID := c.damagedMachine, c.damagedNodeID
 		if m == nil {
 			continue
-		} else if !m.hasDirectory("retired") {
+		} else if !m.hasRetiredWAL() {
 			clearDisk, clearID = m.disk, retiredID
 			continue
 		} else if m.getNodeID() <= retiredID && (m.disk != clearDisk || retiredID != clearID) {
 			continue
 		}
 		disk := m.disk
-		for m.hasDirectory("retired") {
+		for m.hasRetiredWAL() {
 			c.process.Sleep(pollInterval)
 		}
 		// The observer must have seen the descriptors as of the deletion.
@@ -183,6 +184,13 @@ func (c *cluster) watchRetiredFiles() {
 			}
 		}
 	}
+}
+
+// hasRetiredWAL ignores the file OWNER, which a power loss can restore after the deletion of its archive.
+func (m *machine) hasRetiredWAL() bool {
+	return slices.ContainsFunc(m.disk.ListFiles(), func(file vfs.FileInfo) bool {
+		return getTopDirectory(file.Name) == "retired" && strings.Contains(file.Name, "/wal/")
+	})
 }
 
 func (m *machine) hasDirectory(name string) bool {
