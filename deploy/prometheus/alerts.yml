@@ -10,7 +10,8 @@ groups:
           summary: Some ranges have no leader, so requests for their keys fail.
           runbook: >-
             Run `tierkv status`, which names the ranges and the nodes that they wait for. Start those nodes on their
-            old data directories; a lost majority cannot be rebuilt. If all nodes are up, check the network between them.
+            old data directories, or see `tierkv recover range` if those are lost.
+            If all nodes are up, check the network between them.
       - alert: TierkvNodeDown
         expr: up{job="tierkv"} == 0
         for: 2m
@@ -104,7 +105,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: No collection cycle has completed for six hours, so garbage accumulates in the bucket.
-          runbook: Run `tierkv gc run` to see the error. A cycle needs a leader for every range, and the right to list and delete objects.
+          runbook: Run `tierkv gc run` to see the error. A cycle needs the right to put, list and delete objects.
+      # With the default gc_interval and upload_age, the two stay below 1 and 7 hours.
+      - alert: TierkvRecoveryPointStale
+        expr: min(tierkv_recovery_loss_window_seconds) / 3600 and (min(tierkv_recovery_point_age_seconds) > 3 * 3600 or min(tierkv_recovery_loss_window_seconds) > 12 * 3600)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: 'A loss of all disks would cost {{ $value | printf "%.0f" }} hours of writes.'
+          runbook: Run `tierkv range tier` and `tierkv gc run` to see the error. No point is published during gc_paused.
   - name: tierkv-performance
     rules:
       - alert: TierkvWritesSlow

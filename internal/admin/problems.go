@@ -66,8 +66,10 @@ func (s *Status) ListProblems() []Problem {
 }
 
 func (s *Status) checkQuorums(problems *problemList) {
-	downNodes := s.selectNodes(isDown)
-	nonVotingNodes := s.selectNodes(func(node *NodeInfo) bool { return !node.IsLive || node.Load.IsUnconfirmed || node.Load.IsDiskStalled })
+	// A voter may also be a node that was replaced at its address, or that an interrupted recovery has removed.
+	downNodes := append(s.selectNodes(func(node *NodeInfo) bool { return !node.IsLive }), s.State.Recovery.LostNodes...)
+	nonVotingNodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.IsUnconfirmed || node.Load.IsDiskStalled })
+	nonVotingNodes = append(nonVotingNodes, downNodes...)
 	var blockingNodes []keyspace.NodeID
 	for _, info := range s.Ranges {
 		if info.Leader == 0 {
@@ -109,7 +111,7 @@ func getQuorumAction(downNodes, blockingNodes []keyspace.NodeID) string {
 	if len(missing) == 0 {
 		return "Wait a few seconds for an election. If this lasts, check the nodes' logs and the network between them."
 	}
-	return "Start " + formatIDs("node", missing) + " on the same --data-dir. A lost majority cannot be rebuilt."
+	return "Start " + formatIDs("node", missing) + " on the same --data-dir. If that is lost, see `tierkv recover range`."
 }
 
 func (s *Status) checkStorage(problems *problemList) {
@@ -170,7 +172,11 @@ func (s *Status) checkHotSpots(problems *problemList) {
 }
 
 func (s *Status) checkMaintenance(problems *problemList) {
-	if s.State.Restore.IsActive() {
+	if s.State.Restore.IsRecovery {
+		problems.addProblem("restore_in_progress", SeverityCritical,
+			"A lost cluster is being recovered: all reads and writes are refused.",
+			"If `tierkv recover cluster` has stopped, run it again, or run `tierkv recover abort`.")
+	} else if s.State.Restore.IsActive() {
 		problems.addProblem("restore_in_progress", SeverityCritical, fmt.Sprintf("Backup %.*q is being restored: all reads and writes are refused.", maxKeyLength, s.State.Restore.BackupID),
 			"If `tierkv restore` has stopped, run it again to continue, or with --abort.")
 	}

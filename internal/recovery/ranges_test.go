@@ -207,6 +207,25 @@ func TestPointCarriesRangeWithoutReplicasForward(t *testing.T) {
 	})
 }
 
+func TestStatusNamesTheRecoveryOfWipedVoters(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(5), func(c *nodetest.Cluster) {
+		rangeID := moveRange(c, "a", c.Nodes[:3]...)
+		c.PutValue("value", "a")
+		for _, member := range c.Nodes[:2] {
+			c.KillNode(member)
+			member.Disk = vfs.NewMemory(c.Process)
+			c.StartNode(member)
+		}
+		c.WaitUntil("the wiped nodes join", func() bool { return c.Nodes[0].GetNodeID()*c.Nodes[1].GetNodeID() != 0 })
+		if problem := c.GetStatus().ListProblems()[0]; !strings.Contains(problem.Action, "recover range") {
+			t.Fatalf("the first problem is %+v", problem)
+		}
+		c.RequireNoError(newClient(c).RecoverRanges([]keyspace.RangeID{rangeID}))
+		c.PutValue("value", "b")
+		c.RequireIntact()
+	})
+}
+
 func TestRecoveryRefusesRangesThatAreNotLostOrNotNamed(t *testing.T) {
 	nodetest.Run(t, newRangeOptions(6), func(c *nodetest.Cluster) {
 		c.SplitAt("m")

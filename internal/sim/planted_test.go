@@ -68,6 +68,13 @@ var plantedBugs = []struct {
 	{"evict a pending table", []sourceEdit{
 		{"engine/pending.go", "state.IsUploaded(reference.Generation, reference.Span)", "reference.Generation < state.OpenGeneration"},
 	}},
+	{"forget a kept recovery point", []sourceEdit{
+		{"gc/collector.go", "c.selectGarbage(found, state.Recovery.Points)",
+			"c.selectGarbage(found, state.Recovery.Points[min(1, len(state.Recovery.Points)-1):])"},
+	}},
+	{"keep hot data in a recovered span", []sourceEdit{
+		{"replica/apply.go", "r.deleteLocalSpan(command.RecoverSpan.Span)", ""},
+	}},
 	{"skip the GC epoch check", []sourceEdit{
 		{"rangestate/apply.go", "object.GCEpoch+1 < s.GCEpoch", "false"},
 	}},
