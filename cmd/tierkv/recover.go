@@ -183,7 +183,7 @@ If the command is interrupted, run it again.`,
 func newRecoverAbortCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "abort",
-		Short: "End an interrupted recovery, and release its point",
+		Short: "Release the point of an interrupted recovery of a span or range",
 		Args:  cobra.NoArgs,
 	}
 	flags := addClientFlags(command, shortTimeout)

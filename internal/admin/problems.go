@@ -175,7 +175,7 @@ func (s *Status) checkMaintenance(problems *problemList) {
 	if s.State.Restore.IsRecovery {
 		problems.addProblem("restore_in_progress", SeverityCritical,
 			"A lost cluster is being recovered: all reads and writes are refused.",
-			"If `tierkv recover cluster` has stopped, run it again, or run `tierkv recover abort`.")
+			"If `tierkv recover cluster` has stopped, run it again.")
 	} else if s.State.Restore.IsActive() {
 		problems.addProblem("restore_in_progress", SeverityCritical, fmt.Sprintf("Backup %.*q is being restored: all reads and writes are refused.", maxKeyLength, s.State.Restore.BackupID),
 			"If `tierkv restore` has stopped, run it again to continue, or with --abort.")

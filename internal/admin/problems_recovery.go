@@ -36,7 +36,7 @@ func (s *Status) checkRecoveryPoints(problems *problemList) {
 		problems.addProblem("recovery_point_stale", SeverityWarning, "Recovery point: "+s.DescribeRecoveryPoint()+".",
 			"Run `tierkv gc run` to see the error. No point is published during gc_paused.")
 	}
-	if pointID := s.State.Recovery.Pin.PointID; pointID != 0 {
+	if pointID := s.State.Recovery.Pin.PointID; pointID != 0 && !s.State.Restore.IsRecovery {
 		problems.addProblem("recovery_in_progress", SeverityNotice, fmt.Sprintf("A recovery has pinned point %d.", pointID),
 			"If `tierkv recover` has stopped, run it again, or run `tierkv recover abort`.")
 	}

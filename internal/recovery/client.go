@@ -79,8 +79,12 @@ func (c Client) commitCommand(command system.RecoveryCommand) (*system.State, er
 
 // replacePin fences the command that set the pin of state.
 func (c Client) replacePin(state *system.State, pin system.RecoveryPin) (*system.State, error) {
+	return c.commitCommand(system.RecoveryCommand{SetPin: c.numberPin(state, pin)})
+}
+
+func (c Client) numberPin(state *system.State, pin system.RecoveryPin) *system.RecoveryPin {
 	pin.Sequence, pin.Nonce = state.Recovery.Pin.Sequence+1, c.Router.GetScheduler().Random().Uint64()
-	return c.commitCommand(system.RecoveryCommand{SetPin: &pin})
+	return &pin
 }
 
 func (c Client) releasePin(state *system.State) error {
@@ -117,21 +121,16 @@ func (c Client) loadEntries(request loadRequest, entries []recoverypoint.Entry) 
 	})
 }
 
-// AbortRecovery ends an interrupted recovery, which keeps what it has loaded. It reports whether there was one.
+// AbortRecovery releases the point of an interrupted RecoverSpan or RecoverRanges, and reports whether there was one.
 func (c Client) AbortRecovery() (bool, error) {
 	state, err := admin.GetSystemState(c.Router, c.Deadline)
-	if err != nil || state.Recovery.Pin.PointID == 0 && !state.Restore.IsRecovery {
+	if err == nil && state.Restore.IsRecovery {
+		err = state.Restore.CheckInactive()
+	}
+	if err != nil || state.Recovery.Pin.PointID == 0 {
 		return false, err
 	}
-	return true, c.endRecovery(state)
-}
-
-func (c Client) endRecovery(state *system.State) error {
-	err := c.releasePin(state)
-	if err == nil && state.Restore.IsRecovery {
-		_, err = admin.SetRestore(c.Router, system.Restore{Sequence: state.Restore.Sequence + 1}, c.Deadline)
-	}
-	return err
+	return true, c.releasePin(state)
 }
 
 // findCompleteUntil returns the earliest CompleteUntil of the entries that are not missing, and the others' spans.

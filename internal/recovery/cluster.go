@@ -52,7 +52,12 @@ func (c Client) RecoverCluster(sourceID keyspace.ClusterID, pointID keyspace.GCE
 	if state, err = c.loadCluster(state, sourceID, pointID); err != nil {
 		return fmt.Errorf("%w; the cluster refuses reads and writes until the command is run again", err)
 	}
-	return c.endRecovery(state)
+	state, err = c.commitCommand(system.RecoveryCommand{FinishAdoption: c.numberPin(state, system.RecoveryPin{})})
+	if err == nil {
+		// This changes nothing, and waits until the nodes serve requests again.
+		_, err = admin.SetRestore(c.Router, state.Restore, c.Deadline)
+	}
+	return err
 }
 
 func checkTarget(state *system.State, sourceID keyspace.ClusterID) error {
@@ -103,6 +108,9 @@ func (c Client) reportClusterLoss(summary *recoverypoint.Summary) {
 		c.reportLoss("All keys of span %s will be lost: its range did not answer for this point.", span)
 	}
 	c.reportLoss("Settings, users and tokens return to that point, even if they were revoked later.")
+	if len(summary.State.Retention.Rules) > 0 {
+		c.reportLoss("Retention rules are not adopted; set them again.")
+	}
 	c.reportLoss("The source cluster will stop if it runs, and its data directories can never be used again.")
 }
 
@@ -125,7 +133,8 @@ func (c Client) suspendService(
 	}
 	// A write may have arrived since the first check.
 	if err := backup.CheckEmpty(c.Router, c.Deadline); err != nil {
-		return nil, errors.Join(err, c.endRecovery(state))
+		_, abortErr := admin.SetRestore(c.Router, system.Restore{Sequence: restore.Sequence + 1}, c.Deadline)
+		return nil, errors.Join(err, abortErr)
 	}
 	restore.Sequence, restore.IsLoading = restore.Sequence+1, true
 	return admin.SetRestore(c.Router, restore, c.Deadline)

@@ -279,6 +279,8 @@ func TestInterruptedClusterRecoveryContinuesAtItsPoint(t *testing.T) {
 			if state := next.ReadSystemState(); len(state.Recovery.Ancestors) > 0 && !state.Restore.IsActive() {
 				break
 			}
+			// An abort that succeeded after the adoption would end the loop with keys missing.
+			_, _ = backup.AbortRestore(next.Router, c.Now().Add(time.Second))
 		}
 		next.RevertExpected(keyspace.UserSpan, expected)
 		// The lost cluster returns, and tries to free all that the new one has adopted.

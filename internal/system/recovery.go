@@ -60,6 +60,8 @@ type RecoveryCommand struct {
 	SetPin       *RecoveryPin      `cbor:"2,keyasint,omitempty"`
 	AdoptCluster *AdoptCluster     `cbor:"3,keyasint,omitempty"`
 	ExcludeNodes *ExcludeNodes     `cbor:"4,keyasint,omitempty"`
+	// FinishAdoption is SetPin, and also ends the restore of a cluster that has loaded all its references.
+	FinishAdoption *RecoveryPin `cbor:"5,keyasint,omitempty"`
 }
 
 // ExcludeNodes removes nodes whatever replicas they hold.
@@ -129,6 +131,11 @@ func (s *State) applyRecoveryCommand(command *RecoveryCommand) error {
 		return s.setRecoveryPin(*command.SetPin)
 	case command.AdoptCluster != nil:
 		return s.adoptCluster(command.AdoptCluster)
+	case command.FinishAdoption != nil:
+		if s.Restore.IsRecovery {
+			s.Restore = Restore{Sequence: s.Restore.Sequence + 1}
+		}
+		return s.setRecoveryPin(*command.FinishAdoption)
 	case command.ExcludeNodes != nil:
 		s.excludeNodes(command.ExcludeNodes.IDs)
 		return nil

@@ -1,6 +1,9 @@
 package system
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // Restore records a restore in progress. Meanwhile nodes refuse reads and writes, and no GC epoch is issued,
 // so objects that are named with the current epoch can neither be collected nor refused, however long the restore takes (I4, I8).
@@ -32,6 +35,10 @@ func (r Restore) CheckInactive() error {
 func (s *State) setRestore(next Restore) error {
 	if next != s.Restore && next.Sequence != s.Restore.Sequence+1 {
 		return fmt.Errorf("another command has changed the restore: its sequence number is %d, expected %d", s.Restore.Sequence, next.Sequence-1)
+	}
+	// A cluster with a part of the adopted references would collect the only copy of the rest (I15).
+	if next != s.Restore && s.Restore.IsRecovery && s.Restore.IsLoading {
+		return errors.New("`tierkv recover cluster` cannot be aborted; run it again, here or in another new cluster")
 	}
 	s.Restore = next
 	return nil
