@@ -4,23 +4,28 @@ package objstore_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/curlew-grid/tierkv/internal/certificate"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 // TestSeaweedFSKeepsContract needs `weed` on PATH; .ci/s3-contract installs it. Unlike s3sim, SeaweedFS verifies signatures.
 func TestSeaweedFSKeepsContract(t *testing.T) {
-	config := startSeaweedFS(t)
+	server, config := startSeaweedFS(t)
 	runContract(t, newS3Store(t, config))
 	runBucketCheckContract(t, config)
 	store := newS3Store(t, config)
@@ -30,8 +35,67 @@ func TestSeaweedFSKeepsContract(t *testing.T) {
 			t.Errorf("read at offset %d with a reused signature gave %q and error %v", offset, data, err)
 		}
 	}
+	runOutageContract(t, server, store)
+	untrusted := config
+	untrusted.CAPath = createAuthority(t).GetAuthorityFiles().CA
+	if err := newS3Store(t, untrusted).CheckBucket(getDeadline()); err == nil || !strings.Contains(err.Error(), "certificate") {
+		t.Errorf("a client that trusts another authority got error %v", err)
+	}
 	config.SecretKey = "wrong"
 	requireMisconfigured(t, config, "the secret key is wrong")
+}
+
+// runOutageContract kills the server under open connections. Requests must fail without reporting damage, and those
+// that outlast the outage must succeed.
+func runOutageContract(t *testing.T, server *seaweedServer, store objstore.Store) {
+	client, content := objstore.NewClient(store, sched.NewReal(), nil, objstore.ClientOptions{}), newRandomBytes(1<<20)
+	readObject := func(name string, deadline time.Time) error {
+		data, err := client.Get(objstore.PriorityRead, name, 100, 4096, deadline)
+		if objstore.IsDamage(err) || err == nil && !bytes.Equal(data, content[100:][:4096]) {
+			t.Fatalf("the read of object %q gave %d wrong bytes and error %v", name, len(data), err)
+		}
+		return err
+	}
+	requireNoError(t, client.PutVerified(objstore.PriorityUpload, "before", content, getDeadline()))
+	requireNoError(t, readObject("before", getDeadline()))
+	server.killProcess()
+	uploadResult := make(chan error, 1)
+	deadline := time.Now().Add(2 * time.Minute)
+	go func() { uploadResult <- client.PutVerified(objstore.PriorityUpload, "during", content, deadline) }()
+	if readObject("before", time.Now().Add(time.Second)) == nil {
+		t.Error("a read succeeded during the outage")
+	}
+	server.startProcess()
+	requireNoError(t, <-uploadResult)
+	for _, name := range []string{"before", "during"} {
+		waitUntilSuccess(t, func() error { return readObject(name, getDeadline()) })
+	}
+}
+
+type seaweedServer struct {
+	t         *testing.T
+	directory string
+	arguments []string
+	process   *exec.Cmd
+	log       bytes.Buffer
+}
+
+func (s *seaweedServer) startProcess() {
+	s.process = exec.Command("weed", s.arguments...)
+	s.process.Dir, s.process.Stdout, s.process.Stderr = s.directory, &s.log, &s.log
+	requireNoError(s.t, s.process.Start())
+}
+
+func (s *seaweedServer) killProcess() {
+	if err := errors.Join(s.process.Process.Kill(), s.process.Wait()); s.t.Failed() {
+		s.t.Logf("SeaweedFS ended with %v; the end of its log:\n%s", err, s.log.Bytes()[max(0, s.log.Len()-4096):])
+	}
+}
+
+func createAuthority(t *testing.T) certificate.Directory {
+	directory := certificate.Directory(t.TempDir())
+	requireNoError(t, directory.CreateAuthority(time.Now().Add(2*time.Hour)))
+	return directory
 }
 
 func findFreePorts(t *testing.T, count int) []int {
@@ -45,8 +109,10 @@ func findFreePorts(t *testing.T, count int) []int {
 	return ports
 }
 
-func startSeaweedFS(t *testing.T) objstore.S3Config {
-	directory := t.TempDir()
+func startSeaweedFS(t *testing.T) (*seaweedServer, objstore.S3Config) {
+	directory, authority := t.TempDir(), createAuthority(t)
+	requireNoError(t, authority.CreateNode("s3", []string{"127.0.0.1"}, time.Now().Add(time.Hour)))
+	files := authority.GetNodeFiles("s3")
 	identities := fmt.Sprintf(`{"identities": [{"name": "contract", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin"]}]}`,
 		testAccessKey, testSecretKey)
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "identities.json"), []byte(identities), 0o600))
@@ -55,26 +121,24 @@ func startSeaweedFS(t *testing.T) objstore.S3Config {
 		"-logtostderr", "server", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-dir=.",
 		"-master.volumeSizeLimitMB=64", "-volume.max=32", "-volume.minFreeSpace=0",
 		"-s3", "-s3.ip.bind=127.0.0.1", "-s3.config=identities.json", "-s3.port.iceberg=0", "-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock",
+		"-s3.cert.file=" + files.Certificate, "-s3.key.file=" + files.Key,
 	}
 	services := []string{"s3", "master", "volume", "filer"}
 	ports := findFreePorts(t, 2*len(services))
 	for i, service := range services {
 		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", service, ports[2*i]), fmt.Sprintf("-%s.port.grpc=%d", service, ports[2*i+1]))
 	}
-	var log bytes.Buffer
-	server := exec.Command("weed", arguments...)
-	server.Dir, server.Stdout, server.Stderr = directory, &log, &log
-	requireNoError(t, server.Start())
-	t.Cleanup(func() {
-		requireNoError(t, server.Process.Kill())
-		if err := server.Wait(); t.Failed() {
-			t.Logf("SeaweedFS ended with %v; the end of its log:\n%s", err, log.Bytes()[max(0, log.Len()-4096):])
-		}
-	})
+	server := &seaweedServer{t: t, directory: directory, arguments: arguments}
+	server.startProcess()
+	t.Cleanup(server.killProcess)
 
-	config := newS3Config(fmt.Sprintf("http://127.0.0.1:%d", ports[0]))
+	config := newS3Config(fmt.Sprintf("https://127.0.0.1:%d", ports[0]))
+	config.CAPath = files.CA
+	trusted, err := certificate.OpenClient(certificate.Files{CA: files.CA})
+	requireNoError(t, err)
 	admin := s3.New(s3.Options{
 		BaseEndpoint: &config.Endpoint, Region: objstore.DefaultRegion, UsePathStyle: true, RetryMaxAttempts: 1,
+		HTTPClient:  &http.Client{Transport: &http.Transport{TLSClientConfig: trusted.NewClientConfig()}},
 		Credentials: credentials.NewStaticCredentialsProvider(testAccessKey, testSecretKey, ""),
 	})
 	waitUntilSuccess(t, func() error {
@@ -83,7 +147,7 @@ func startSeaweedFS(t *testing.T) objstore.S3Config {
 	})
 	// The volume server registers after the S3 gateway has started.
 	waitUntilSuccess(t, func() error { return newS3Store(t, config).Put("ready", newRandomBytes(1<<20), getDeadline()) })
-	return config
+	return server, config
 }
 
 func waitUntilSuccess(t *testing.T, attempt func() error) {
