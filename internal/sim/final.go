@@ -44,7 +44,7 @@ func (c *client) runFinalChecks() error {
 		{"tiering", c.tierAllKeys},
 		{"collection", func() error { return c.waitUntil(c.collectGarbage) }},
 		{"cold read-back", c.readAllKeys},
-		{"expiry", func() error { return c.waitUntil(c.checkExpiry) }},
+		{"expiry", c.endRetention},
 		{"recoveries", c.checkRecoveries},
 	} {
 		c.logger.Debug("final check", "step", step.name)

@@ -58,6 +58,26 @@ func (c *cluster) recordLifetimes() {
 	}
 }
 
+// endRetention waits for all due keys to expire and deletes the rules, so that later checks need not allow for expiry.
+func (c *client) endRetention() error {
+	if c.retentionRules == nil {
+		return nil
+	}
+	err := c.waitUntil(c.checkExpiry)
+	for index, rule := range c.retentionRules {
+		change := system.ChangeRetention{Sequence: system.RetentionSequence(len(c.retentionRules) + index)}
+		change.Change.Prefix = rule.Prefix
+		deleteRule := func() error { return retention.ChangeRules(c.router, change, c.getDeadline(progressTimeout)) }
+		err = cmp.Or(err, c.waitUntil(deleteRule))
+	}
+	// An entry that was proposed under the rules may still be applied.
+	c.process.Sleep(time.Second)
+	err = cmp.Or(err, c.readAllKeys())
+	c.recordLifetimes()
+	c.retentionRules = nil
+	return err
+}
+
 // checkExpiry fails while a key under a rule has a value.
 func (c *client) checkExpiry() error {
 	for _, key := range c.workload.keys {
