@@ -48,6 +48,7 @@ type Controller struct {
 	delayTime        time.Time
 	usualSyncLatency time.Duration
 	syncCount        int
+	maxQueueDelay    time.Duration
 	batchShare       batchShare
 	lastRequestTime  time.Time
 }
@@ -94,7 +95,16 @@ func (c *Controller) isIdle(now time.Time) bool {
 func (c *Controller) ObserveQueueDelay(now time.Time, delay time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.maxQueueDelay = max(c.maxQueueDelay, delay)
 	c.addDelay(now, delay)
+}
+
+// TakeMaxQueueDelay returns the longest queue delay since the previous call.
+func (c *Controller) TakeMaxQueueDelay() (delay time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delay, c.maxQueueDelay = c.maxQueueDelay, 0
+	return delay
 }
 
 // ObserveSyncLatency records a worker's wait for the WAL. Only the part above twice the usual latency counts as delay,

@@ -60,6 +60,9 @@ const (
 // Request is one operation. Its slices must not change until its Call completes.
 type Request struct {
 	Kind Kind
+	// BypassedLeader is the leader in the sender's route, if that node is unreachable or denies that it leads.
+	// A follower of it relays the request. A new leader adds its route to the response.
+	BypassedLeader keyspace.NodeID
 	// RangeID is the range that the sender expects to own the key. A node answers StatusWrongRange if it is wrong or zero.
 	RangeID keyspace.RangeID
 	// Key is the operation's key, or the inclusive lower bound of a scan or range deletion.
@@ -143,7 +146,7 @@ func (c *Call) Complete(response Response) {
 	c.Completer.CompleteCall(c)
 }
 
-// Handler serves calls. A node serves them from its own replicas and never forwards; forwarding is a router's job.
+// Handler serves calls. A node serves them from its own replicas and never retries; that is a router's job.
 type Handler interface {
 	// Submit never blocks, and may overwrite the slice but does not keep it. It may complete calls before it returns.
 	Submit(calls []*Call)

@@ -27,6 +27,9 @@ const (
 // ambiguousBit, in a write's condition byte, is Request.IsAmbiguous.
 const ambiguousBit = 1 << 7
 
+// relayBit, in a request's kind byte, announces Request.BypassedLeader.
+const relayBit = 1 << 7
+
 // The bits of a response's flag byte mark the optional fields that follow.
 const (
 	hasValue = 1 << iota
@@ -69,7 +72,11 @@ func (r *Request) EstimateSize() int {
 // AppendRequest appends the fields of request that its kind uses. The response will carry the same tag.
 func AppendRequest(frame []byte, tag uint64, request *Request) []byte {
 	frame = binary.AppendUvarint(frame, tag)
-	frame = append(frame, byte(request.Kind))
+	if request.BypassedLeader == 0 {
+		frame = append(frame, byte(request.Kind))
+	} else {
+		frame = binary.LittleEndian.AppendUint32(append(frame, byte(request.Kind)|relayBit), uint32(request.BypassedLeader))
+	}
 	frame = binary.AppendUvarint(frame, uint64(request.RangeID))
 	frame = codec.AppendBytes(frame, request.Key)
 	switch request.Kind {
@@ -106,7 +113,9 @@ func AppendRequest(frame []byte, tag uint64, request *Request) []byte {
 // ReadRequest reads what AppendRequest wrote into a zero request, whose slices then alias the frame.
 func ReadRequest(reader *codec.Reader, request *Request) (tag uint64) {
 	tag = reader.ReadUvarint()
-	request.Kind = Kind(reader.ReadUint8())
+	if request.Kind = Kind(reader.ReadUint8()); request.Kind&relayBit != 0 {
+		request.Kind, request.BypassedLeader = request.Kind&^relayBit, keyspace.NodeID(reader.ReadUint32())
+	}
 	request.RangeID = keyspace.RangeID(reader.ReadUvarint())
 	request.Key = reader.ReadBytes()
 	switch request.Kind {

@@ -120,6 +120,7 @@ func (m *Manager) getHealth() peer.Health {
 	return peer.Health{
 		IsDiskStalled: m.isDiskStalled.Load(), IsLeaving: m.isLeaving.Load(), IsBacklogged: m.isBacklogged(),
 		Disk: m.disk.GetState(), DiskLimit: m.disk.GetLimit(), IsFreeingSpace: m.disk.IsFreeingSpace(),
+		Report: m.getReport(),
 	}
 }
 

@@ -114,6 +114,7 @@ func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 		DiskLimit: usage.Limit, DiskBytes: m.getAllocatedBytes(), BacklogBytes: usage.BacklogBytes, BacklogLimit: usage.GetBacklogLimit(),
 		IsAtDiskLimit: health.Disk >= diskbudget.AtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving, IsUnconfirmed: !m.peers.IsConfirmed(nil),
 		IsCatchingUp: !m.isCaughtUp.Load(), IsRolledBack: m.peers.GetObjection() != nil,
+		Degradation: health.Report.Verdict, UnreachablePeers: m.peers.ListUnreachablePeers(),
 	}
 	load.ReplicaCount, load.LeaderCount = m.countReplicas()
 	return load

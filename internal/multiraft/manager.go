@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/cold"
+	"github.com/curlew-grid/tierkv/internal/degradation"
 	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -53,6 +54,7 @@ type Manager struct {
 	isCaughtUp       atomic.Bool
 	isLeaving        atomic.Bool
 	isDiskStalled    atomic.Bool
+	report           atomic.Pointer[degradation.Report]
 	// replicaCount and leaderCount are the last result of countReplicas.
 	replicaCount, leaderCount atomic.Int64
 	activeReadCount           atomic.Int64

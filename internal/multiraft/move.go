@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
+	"github.com/curlew-grid/tierkv/internal/degradation"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -207,10 +207,14 @@ func (s *slot) transferLeadership(_ nodeapi.RangeTarget, request nodeapi.Transfe
 	if request.NodeID == m.NodeID {
 		return done, nil
 	}
+	health := m.getNodeHealth(request.NodeID)
+	if verdict := health.Report.Verdict; verdict.State == degradation.StateDegraded {
+		return done, fmt.Errorf("node %d is degraded (%s)", request.NodeID, verdict.Finding)
+	}
 	hasStarted := false
 	s.run(func(r *replica.Replica) {
 		member, isMember := r.GetState().Descriptor.FindReplicaOnNode(request.NodeID)
-		hasStarted = isMember && !m.getNodeHealth(request.NodeID).IsLeaving && r.TransferLeadership(member)
+		hasStarted = isMember && !health.IsLeaving && r.TransferLeadership(member)
 	})
 	if !hasStarted {
 		if _, err := s.getLeaderState(); err != nil {
@@ -226,37 +230,4 @@ func (s *slot) transferLeadership(_ nodeapi.RangeTarget, request nodeapi.Transfe
 		return done, fmt.Errorf("node %d did not take over range %d", request.NodeID, s.rangeID)
 	}
 	return done, nil
-}
-
-// startHandover begins a transfer to any suitable voter and reports whether there is one. It runs under the worker's mutex, on a leader.
-func (s *slot) startHandover() bool {
-	members := s.replica.GetState().Descriptor.Replicas
-	first := s.worker.manager.Scheduler.Random().IntN(len(members))
-	for i := range members {
-		member := members[(first+i)%len(members)]
-		if !s.worker.manager.getNodeHealth(member.NodeID).IsLeaving && s.replica.TransferLeadership(member) {
-			return true
-		}
-	}
-	return false
-}
-
-// HandOverLeadership stops campaigning and transfers every leadership that another node can take, until deadline.
-func (m *Manager) HandOverLeadership(deadline time.Time) {
-	m.isLeaving.Store(true)
-	// Heartbeats must announce that first. The balancer reacts to the first transfer by sending a leadership back,
-	// and a leader that does not know yet would refuse writes for TransferTimeout.
-	m.Scheduler.Sleep(4 * m.Tuning.TickInterval)
-	m.waitUntil(deadline.Sub(m.Scheduler.Now()), func() bool {
-		transferCount := 0
-		m.visitSlots(func(s *slot) {
-			if s.replica.GetLeaderNode() == m.NodeID && s.startHandover() {
-				transferCount++
-			}
-		})
-		return transferCount == 0
-	})
-	// The new leaders need this node's votes, and its clients their redirects.
-	m.Scheduler.Sleep(2 * m.Tuning.TickInterval)
-	m.Logger.Info("handed over leadership", "remaining_leader_count", m.GetNodeLoad().LeaderCount)
 }

@@ -28,8 +28,9 @@ func TestStalledDiskGivesUpLeadership(t *testing.T) {
 		stalled := l.Nodes[1]
 		l.waitForWrites(mebibyte)
 		stalled.Disk.SetFaults(vfs.Faults{IsStalled: true})
+		stallReportTime := l.Now().Add(3200 * time.Millisecond)
 		l.WaitUntil("the stalled node leads nothing", func() bool { return stalled.GetHost().GetNodeLoad().LeaderCount == 0 })
-		if stalled.IsReady() {
+		if l.Sleep(stallReportTime.Sub(l.Now())); stalled.IsReady() {
 			t.Error("the stalled node reports that it is ready")
 		}
 		l.waitForWrites(4 * mebibyte)

@@ -171,6 +171,7 @@ func (n *Node) startServices(m *member) error {
 	nodeapi.RegisterNodeMethod(m.methods, kv.GetRoutes, m.getRoutes)
 	nodeapi.RegisterNodeMethod(m.methods, nodeapi.ConfirmDisk, m.confirmDisk)
 	m.Start(coldReader, m.methods)
+	n.startDegradationMonitor(m)
 	return nil
 }
 

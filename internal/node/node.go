@@ -219,6 +219,9 @@ func (n *Node) Submit(calls []*kv.Call) {
 		if err := n.checkAddressee(m, &call.Request); err != nil {
 			call.Complete(kv.NewErrorResponse(err))
 		} else if call.Kind != kv.KindNodeMethod {
+			if call.BypassedLeader != 0 {
+				n.router.EnableRelay(call, m.GetPeers().HasFreshEcho)
+			}
 			rangeCalls = append(rangeCalls, call)
 		} else {
 			methods := n.startupMethods

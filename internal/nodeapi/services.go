@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/bytepool"
+	"github.com/curlew-grid/tierkv/internal/degradation"
 	"github.com/curlew-grid/tierkv/internal/directory"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -131,6 +132,10 @@ type NodeLoad struct {
 	IsRolledBack bool `cbor:"30,keyasint,omitempty"`
 	// IsCatchingUp is set from a boot until the node holds the writes that it missed.
 	IsCatchingUp bool `cbor:"20,keyasint,omitempty"`
+	// Degradation is the node's verdict on itself.
+	Degradation degradation.Verdict `cbor:"45,keyasint,omitzero"`
+	// UnreachablePeers share a range with the node and do not answer it.
+	UnreachablePeers []keyspace.NodeID `cbor:"46,keyasint,omitempty"`
 }
 
 // GetBacklogShare returns BacklogBytes as a fraction of BacklogLimit.

@@ -84,6 +84,7 @@ type Member struct {
 	volatile *vfs.Memory
 	process  *sched.Process
 	streams  []router.Stream
+	links    map[*Member]*link
 }
 
 // Run starts a cluster, waits until it serves requests and calls test.

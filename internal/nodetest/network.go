@@ -36,16 +36,33 @@ func (n network) findRunning(address string) *Member {
 	return nil
 }
 
-func (n network) SendUrgent(address string, header, payload []byte) { n.Send(address, header, payload) }
-
-func (n network) GetQueueDelay(string) time.Duration { return 0 }
+func (n network) SendUrgent(address string, header, payload []byte) {
+	n.sendFrame(address, header, payload, true)
+}
 
 func (n network) Send(address string, header, payload []byte) {
-	if member := n.findRunning(address); member != nil && !n.cluster.isFrameLost(n.sender, member, header, payload) {
-		receiver, frame := member.Node, slices.Concat(header, payload)
-		recordFrame(&n.sender.Traffic, &member.Traffic, frame)
-		member.process.GoAfter(networkDelay, func() { receiver.HandleFrame(frame) })
+	n.sendFrame(address, header, payload, false)
+}
+
+func (n network) GetQueueDelay(address string) time.Duration {
+	return n.sender.getLink(n.findRunning(address)).getQueueDelay(n.cluster.Now())
+}
+
+func (n network) sendFrame(address string, header, payload []byte, isUrgent bool) {
+	member := n.findRunning(address)
+	if member == nil || n.cluster.isFrameLost(n.sender, member, header, payload) {
+		return
 	}
+	l := n.sender.getLink(member)
+	if l.IsCut || l.LossRate > 0 && n.cluster.Random().Float64() < l.LossRate {
+		return
+	}
+	receiver, frame, delay := member.Node, slices.Concat(header, payload), networkDelay+l.Delay
+	if !isUrgent {
+		delay += l.queueFrame(n.cluster.Now(), len(frame))
+	}
+	recordFrame(&n.sender.Traffic, &member.Traffic, frame)
+	member.process.GoAfter(delay, func() { receiver.HandleFrame(frame) })
 }
 
 func (n network) Dial(address string) (router.Stream, error) {
@@ -55,7 +72,7 @@ func (n network) Dial(address string) (router.Stream, error) {
 	}
 	stream := &countedStream{Stream: router.DialLocal(n.cluster.Process, member.Node), dialer: new(Traffic), acceptor: &member.Traffic}
 	if n.sender != nil {
-		stream.dialer = &n.sender.Traffic
+		stream.dialer, stream.link = &n.sender.Traffic, n.sender.getLink(member)
 	}
 	stream.dialer.StreamCount++
 	stream.acceptor.StreamCount++
@@ -73,9 +90,15 @@ type countedStream struct {
 	router.Stream
 	dialer, acceptor *Traffic
 	isClosed         bool
+	// link is nil for a client. A stream that has lost a frame to a cut stays silent.
+	link     *link
+	isSilent bool
 }
 
 func (s *countedStream) Send(frame []byte) error {
+	if s.isSilent = s.isSilent || s.link != nil && s.link.IsCut; s.isSilent {
+		return nil
+	}
 	recordFrame(s.dialer, s.acceptor, frame)
 	return s.Stream.Send(frame)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,8 @@ type RequestCounts [operationCount]uint64
 
 // activity records a Client's requests for operators. Failures are kept by operation, because a store may refuse PUTs and still serve GETs.
 type activity struct {
+	startedCount, answeredCount atomic.Uint64
+
 	mutex         sync.Mutex
 	requestCounts RequestCounts
 	failures      [operationCount]failureRun
@@ -35,15 +38,24 @@ func (a *activity) recordRequest(operation Operation, priority Priority, now tim
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.requestCounts[operation]++
+	isAnswered := err == nil || IsDamage(err) || errors.Is(err, ErrConflict)
+	if isAnswered {
+		a.answeredCount.Add(1)
+	}
 	// A small probe that succeeds must not hide uploads that fail.
 	if priority == PriorityProbe {
 		return
 	}
-	if run := &a.failures[operation]; err == nil || IsDamage(err) || errors.Is(err, ErrConflict) {
+	if run := &a.failures[operation]; isAnswered {
 		*run = failureRun{}
 	} else {
 		*run = failureRun{count: run.count + 1, lastError: err, lastTime: now}
 	}
+}
+
+// CountExchanges returns the number of requests that were sent, and of those that a working store answered.
+func (c *Client) CountExchanges() (requestCount, responseCount uint64) {
+	return c.activity.startedCount.Load(), c.activity.answeredCount.Load()
 }
 
 // GetRequestCounts returns the number of finished requests, retries and hedges included.

@@ -159,6 +159,7 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 		deadline = c.deadline
 	}
 	client.requestCounts.WithLabelValues(operation.String(), c.priority.String()).Inc()
+	client.activity.startedCount.Add(1)
 	err := send(deadline)
 	breaker.recordResult(err)
 	client.activity.recordRequest(operation, c.priority, client.scheduler.Now(), err)

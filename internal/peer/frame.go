@@ -50,7 +50,10 @@ type heartbeat struct {
 	Witnessed      position `cbor:"6,keyasint"`
 	IsWitnessSaved bool     `cbor:"7,keyasint,omitempty"`
 	// Verified is the receiver's record of the sender, which the sender has found in its own boot history.
-	Verified position `cbor:"8,keyasint"`
+	Verified   position   `cbor:"8,keyasint"`
+	Timestamps timestamps `cbor:"20,keyasint,omitzero"`
+	// SendDelay is how long the sender's oldest message for the receiver has waited for the link.
+	SendDelay time.Duration `cbor:"21,keyasint,omitempty"`
 	// IsReceiverLost is the only field of the answer to a node for which Options.IsLost holds.
 	IsReceiverLost bool `cbor:"80,keyasint,omitempty"`
 }

@@ -3,8 +3,10 @@ package peer
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/degradation"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
@@ -41,6 +43,10 @@ type liveness struct {
 	receivedTick int64
 	// extendedTimeoutTicks replaces the suspicion timeout until extendedUntilTick.
 	extendedTimeoutTicks, extendedUntilTick int64
+
+	link linkTimer
+	// sendDelay is the SendDelay of the peer's last heartbeat.
+	sendDelay time.Duration
 }
 
 type outgoingHeartbeat struct {
@@ -106,12 +112,13 @@ func (m *Manager) buildHeartbeat(peer *peerState, addresses ...string) outgoingH
 	return outgoingHeartbeat{to: peer.id, addresses: addresses, message: heartbeat{
 		Tick: m.tick, Address: m.options.Address, NeedsHeartbeats: m.needsHeartbeats(peer), EchoedTick: peer.receivedTick,
 		Witnessed: peer.witnessed, IsWitnessSaved: peer.savedBoot == peer.witnessed.Boot, Verified: peer.verified,
+		Timestamps: peer.link.buildTimestamps(m.options.Scheduler.Now(), m.getMaxHoldTime()),
 	}}
 }
 
 func (m *Manager) sendHeartbeats(heartbeats ...outgoingHeartbeat) {
 	for _, outgoing := range heartbeats {
-		outgoing.message.Health = m.options.GetHealth()
+		outgoing.message.Health, outgoing.message.SendDelay = m.options.GetHealth(), m.GetSendDelay(outgoing.to)
 		payload := codec.Marshal(&outgoing.message)
 		for _, address := range outgoing.addresses {
 			m.sendFrame(frameHeartbeat, outgoing.to, address, payload)
@@ -154,6 +161,8 @@ func (m *Manager) recordHeartbeat(peer *peerState, message *heartbeat) {
 		peer.answerUntilTick = m.tick + m.timeoutTicks
 	}
 	if message.Witnessed.Boot == m.boot {
+		peer.sendDelay = message.SendDelay
+		peer.link.recordTimestamps(m.options.Scheduler.Now(), message.Timestamps)
 		if message.EchoedTick > peer.echoedTick && m.tick-message.EchoedTick <= maxEchoAgeTimeouts*m.timeoutTicks {
 			m.extendTimeout(peer)
 			peer.echoedTick, peer.progressTick, peer.isRestarting = message.EchoedTick, m.tick, false
@@ -210,6 +219,9 @@ func (m *Manager) getSuspicionReason(peer *peerState) string {
 		return "heartbeats are not echoed"
 	case health != nil && health.IsDiskStalled:
 		return "its disk is stalled"
+	case health != nil && health.Report.Verdict.State == degradation.StateDegraded && peer.sendDelay > m.options.SuspicionTimeout:
+		// Its leadership transfers would wait in the same queue.
+		return "its link is congested"
 	}
 	return ""
 }

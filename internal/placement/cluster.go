@@ -36,6 +36,8 @@ type Node struct {
 	IsImpaired bool
 	// DiskImpairedAt is when the node last reported a stalled disk or one at its limit.
 	DiskImpairedAt time.Time
+	// WithheldShare is the part of its usual leaderships that a node must not be given, during and after a degradation.
+	WithheldShare float64
 }
 
 // CanReceive reports whether the node may be given replicas and leadership.

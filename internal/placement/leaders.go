@@ -13,9 +13,14 @@ const maxTransferCount = 2048
 // mustShedLeaders reports whether the node should lead nothing.
 func (n *nodeModel) mustShedLeaders() bool { return n.State != system.NodeActive || n.IsImpaired }
 
-// isRecovering reports whether the node is still replaying what it missed, or its disk was impaired a moment ago.
-// It then gets no new leadership, but keeps what it has.
+// isRecovering reports whether the node is still replaying what it missed, its disk was impaired a moment ago,
+// or it leads all that it may after a degradation. It then gets no new leadership, but keeps what it has.
 func (n *nodeModel) isRecovering() bool {
+	const usualLeaderShare = 1.0 / 3
+	leaderLimit := (1 - n.WithheldShare) * usualLeaderShare * n.usage[dimensionReplicas]
+	if n.WithheldShare > 0 && n.usage[dimensionLeaders] >= leaderLimit {
+		return true
+	}
 	return n.wasDiskImpaired || float64(n.laggingCount) > max(1, catchUpFraction*n.usage[dimensionReplicas])
 }
 

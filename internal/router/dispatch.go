@@ -37,6 +37,8 @@ func (r *Router) dispatchOperation(operation *Operation, now time.Time) {
 		operation.abandon(errClosed.Error())
 	case operation.isExpired(now):
 		operation.abandon("no result before the deadline")
+	case operation.isRelayed:
+		operation.abandon("the relaying node got no response")
 	case !r.enqueueOperation(operation, now):
 		if failure, isRejected := r.findRejection(); isRejected && !operation.attempts.isAmbiguous {
 			operation.Response = failure
@@ -80,14 +82,17 @@ func (r *Router) enqueueOperation(operation *Operation, now time.Time) bool {
 		request.RangeID = 0
 		return r.enqueueAtAnyNode(operation, now)
 	}
-	request.RangeID = route.Descriptor.ID
+	request.RangeID, request.BypassedLeader = route.Descriptor.ID, 0
 	if route.Leader != 0 && !r.wasRefusedBy(operation, route.Leader) && r.enqueueAtNode(route.Leader, operation, now) {
 		return true
+	}
+	if route.Leader != 0 && (operation.Response.Status == kv.StatusNotLeader || !r.isNodeUsable(route.Leader, now)) {
+		request.BypassedLeader = route.Leader
 	}
 	operation.attempts.rotation++
 	// After a stall, a hundred thousand operations are sent before any answer names a new leader.
 	if operation.attempts.rotation == 1 && route.Leader != 0 {
-		if successor := route.Descriptor.PredictSuccessor(route.Leader); successor != 0 && r.enqueueAtNode(successor, operation, now) {
+		if successor := route.Descriptor.PredictSuccessor(route.Leader); successor != 0 && r.enqueueAtFollower(successor, operation, now) {
 			return true
 		}
 	}
@@ -95,12 +100,18 @@ func (r *Router) enqueueOperation(operation *Operation, now time.Time) bool {
 		replicas := route.Descriptor.Replicas
 		for i := range replicas {
 			nodeID := replicas[(rotation-rotation/anyNodePeriod+i)%len(replicas)].NodeID
-			if nodeID != route.Leader && r.enqueueAtNode(nodeID, operation, now) {
+			if nodeID != route.Leader && r.enqueueAtFollower(nodeID, operation, now) {
 				return true
 			}
 		}
 	}
 	return r.enqueueAtAnyNode(operation, now)
+}
+
+// enqueueAtFollower leaves out the router's own node if that could not relay. Its election would update the directory.
+func (r *Router) enqueueAtFollower(nodeID keyspace.NodeID, operation *Operation, now time.Time) bool {
+	isLocal := r.options.Local != nil && r.findAddress(nodeID) == r.options.LocalAddress
+	return (!isLocal || operation.Request.BypassedLeader == 0) && r.enqueueAtNode(nodeID, operation, now)
 }
 
 func (r *Router) wasRefusedBy(operation *Operation, nodeID keyspace.NodeID) bool {
@@ -201,6 +212,10 @@ func (r *Router) handleResponse(operation *Operation, source *connection, now ti
 	}
 	if operation.isProbe {
 		*response = kv.Response{}
+	}
+	if operation.isRelayed {
+		operation.complete()
+		return
 	}
 	attempts.refusedBy = source
 	switch response.Status {

@@ -23,6 +23,7 @@ type Operation struct {
 	address     string // if set, the only node that may serve the operation; it need not be a member of the cluster
 	isReadOnly  bool   // a method without effects
 	isProbe     bool   // any response completes the operation
+	isRelayed   bool   // one attempt on behalf of another router
 	isCancelled atomic.Bool
 	attempts    attemptState
 }

@@ -110,6 +110,9 @@ func (c *connection) encodeFrame(now time.Time) *frameBuffer {
 // beginAttempt gives a write a new ID and stamp while no earlier attempt can have taken effect,
 // so that the whole deduplication window is left when one first goes unanswered.
 func (c *connection) beginAttempt(operation *Operation, stamp kv.Stamp) {
+	if operation.isRelayed {
+		return
+	}
 	attempts := &operation.attempts
 	if attempts.stallCount > 0 {
 		c.graceEndTick = max(c.graceEndTick, c.tick+stallTicks<<attempts.stallCount)

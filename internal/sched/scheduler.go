@@ -22,6 +22,8 @@ type Scheduler interface {
 	Yield()
 	// YieldToNetwork also lets the tasks run first that arrived packets would wake.
 	YieldToNetwork()
+	// GetCPUTimePerCore returns the process's CPU time, divided by the number of cores that it may use.
+	GetCPUTimePerCore() time.Duration
 	// NewSignal returns a signal that is not set.
 	NewSignal() Signal
 	// Random returns a generator that all tasks may share. It is unpredictable in production.

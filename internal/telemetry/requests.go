@@ -87,6 +87,14 @@ func (r *RequestRecorder) resetPeriods() {
 	}
 }
 
+// CountCalls returns the number of data requests so far.
+func (r *RequestRecorder) CountCalls() (total uint64) {
+	for kind := range r.samplers {
+		total += r.samplers[kind].callCount.Load()
+	}
+	return total
+}
+
 func (r *RequestRecorder) getHistogram(class Class) (histogram Histogram) {
 	for i := range histogram {
 		histogram[i] = r.bucketCounts[class][i].Load()

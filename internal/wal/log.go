@@ -82,11 +82,14 @@ type Log struct {
 	group         []byte // the next group: room for its header, then records
 	lastSequence  Sequence
 	syncStartTime time.Time
-	waiters       []syncWaiter
-	failure       error
-	closed        []*segment // oldest first
-	truncated     []*segment // no longer needed, but still inside the directory's bounds
-	prepared      *segment   // the successor of the active segment
+	// maxSyncLatency covers the syncs since measuredSequence.
+	maxSyncLatency   time.Duration
+	measuredSequence Sequence
+	waiters          []syncWaiter
+	failure          error
+	closed           []*segment // oldest first
+	truncated        []*segment // no longer needed, but still inside the directory's bounds
+	prepared         *segment   // the successor of the active segment
 }
 
 // Open recovers or creates a log, calls replay for each retained record in order, and starts the log's tasks.
@@ -259,4 +262,16 @@ func (l *Log) GetSyncStartTime() (startTime time.Time, isInProgress bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.syncStartTime, !l.syncStartTime.IsZero()
+}
+
+// TakeMaxSyncLatency returns the longest sync that is in progress or has ended since the previous call, if there is one.
+func (l *Log) TakeMaxSyncLatency() (latency time.Duration, hasSynced bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	latency, hasSynced = l.maxSyncLatency, l.measuredSequence != l.GetSyncedSequence()
+	l.maxSyncLatency, l.measuredSequence = 0, l.GetSyncedSequence()
+	if !l.syncStartTime.IsZero() {
+		return max(latency, l.options.Scheduler.Now().Sub(l.syncStartTime)), true
+	}
+	return latency, hasSynced
 }

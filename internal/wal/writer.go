@@ -79,6 +79,7 @@ func (w *writer) publishGroup(last Sequence) {
 	l.mutex.Lock()
 	l.syncedSequence.Store(uint64(last))
 	l.unsyncedBytes.Add(int64(groupHeaderSize - len(w.group)))
+	l.maxSyncLatency = max(l.maxSyncLatency, l.options.Scheduler.Now().Sub(l.syncStartTime))
 	l.syncStartTime = time.Time{}
 	l.wakeWaiters()
 	l.mutex.Unlock()

@@ -1,0 +1,69 @@
+package degradation
+
+import "slices"
+
+const (
+	// outlierFactor is how many times its peers' High delay a node's Typical delay must be.
+	outlierFactor = 3
+	// Delays below these are not worth a change of leaders. Zones of one region are a few milliseconds apart.
+	minCPUDelay     Milliseconds = 20
+	minDiskDelay    Milliseconds = 20
+	minNetworkDelay Milliseconds = 40
+	// minBucketSilence spans several probes.
+	minBucketSilence Milliseconds = 1400
+	// saturatedCPUPercent is the utilization from which a peer cannot take over another node's work.
+	saturatedCPUPercent = 80
+	// maxLoadFactor is how many times its peers' request rate a node may serve and still count as slow, not as
+	// overloaded. Load follows the leaderships, so shedding them would only overload the next node.
+	maxLoadFactor = 1.5
+	// minLoadRate is the request rate below which load explains no delay.
+	minLoadRate = 100
+	// minPeerCount is the number of peers that can commit without the node.
+	minPeerCount = 2
+)
+
+// FindDegradation compares a node with its responding peers. It returns a finding if most of them are not degraded and
+// are much better in one respect. It is a pure function.
+func FindDegradation(self Report, peers []Report) Finding {
+	if len(peers) < minPeerCount {
+		return Finding{}
+	}
+	for cause := CauseCPU; cause < causeCount; cause++ {
+		finding, betterCount := Finding{Cause: cause}, 0
+		for peer := range slices.Values(peers) {
+			delay, peerDelay, isOutlier := compareReports(cause, &self, &peer)
+			if isOutlier && peer.Verdict.GetActiveCause() != cause {
+				finding.Delay, finding.PeerDelay = delay, max(finding.PeerDelay, peerDelay)
+				betterCount++
+			}
+		}
+		if 2*betterCount > len(peers) {
+			return finding
+		}
+	}
+	return Finding{}
+}
+
+func compareReports(cause Cause, self, peer *Report) (delay, peerDelay Milliseconds, isOutlier bool) {
+	// A node that waits for a processor also measures long syncs and round trips.
+	isIODelay := func(minDelay Milliseconds) bool { return delay >= minDelay && isMuchLonger(delay, self.CPU.Typical) }
+	switch cause {
+	case CauseCPU:
+		delay, peerDelay = self.CPU.Typical, peer.CPU.High
+		isOverloaded := float64(self.RequestRate) > max(maxLoadFactor*float64(peer.RequestRate), minLoadRate)
+		isOutlier = delay >= minCPUDelay && !isOverloaded && peer.CPUPercent < saturatedCPUPercent
+	case CauseDisk:
+		delay, peerDelay = self.Disk.Typical, peer.Disk.High
+		isOutlier = isIODelay(minDiskDelay)
+	case CauseNetwork:
+		delay, peerDelay = self.Network.Typical, peer.Network.High
+		isOutlier = isIODelay(minNetworkDelay)
+	default:
+		return self.BucketSilence, 0, self.BucketSilence >= minBucketSilence && peer.IsBucketResponsive
+	}
+	return delay, peerDelay, isOutlier && isMuchLonger(delay, peerDelay)
+}
+
+func isMuchLonger(delay, reference Milliseconds) bool {
+	return int(delay) >= outlierFactor*int(reference)
+}

@@ -1,0 +1,91 @@
+package multiraft
+
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/degradation"
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
+	"github.com/curlew-grid/tierkv/internal/peer"
+)
+
+// startHandover begins a transfer to the fittest voter and reports whether there is one. It runs under the worker's
+// mutex, on a leader.
+func (s *slot) startHandover() bool {
+	return s.startHandoverIf(func(*peer.Health) bool { return true })
+}
+
+func (s *slot) startHandoverIf(isAcceptable func(*peer.Health) bool) bool {
+	m, members := s.worker.manager, s.replica.GetState().Descriptor.Replicas
+	first := m.Scheduler.Random().IntN(len(members))
+	for state := range degradation.StateDegraded + 1 {
+		for i := range members {
+			member := members[(first+i)%len(members)]
+			health := m.getNodeHealth(member.NodeID)
+			if health.Report.Verdict.State == state && !health.IsLeaving && isAcceptable(&health) &&
+				s.replica.TransferLeadership(member) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// startHandovers calls startHandoverIf for each leader, and returns the number of transfers.
+func (m *Manager) startHandovers(isAcceptable func(*peer.Health) bool) (transferCount int) {
+	m.visitSlots(func(s *slot) {
+		if s.replica.GetLeaderNode() == m.NodeID && s.startHandoverIf(isAcceptable) {
+			transferCount++
+		}
+	})
+	return transferCount
+}
+
+// HandOverLeadership stops campaigning and transfers every leadership that another node can take, until deadline.
+func (m *Manager) HandOverLeadership(deadline time.Time) {
+	m.isLeaving.Store(true)
+	// Heartbeats must announce that first. The balancer reacts to the first transfer by sending a leadership back,
+	// and a leader that does not know yet would refuse writes for TransferTimeout.
+	m.Scheduler.Sleep(4 * m.Tuning.TickInterval)
+	m.waitUntil(deadline.Sub(m.Scheduler.Now()), func() bool {
+		return m.startHandovers(func(*peer.Health) bool { return true }) == 0
+	})
+	// The new leaders need this node's votes, and its clients their redirects.
+	m.Scheduler.Sleep(2 * m.Tuning.TickInterval)
+	m.Logger.Info("handed over leadership", "remaining_leader_count", m.GetNodeLoad().LeaderCount)
+}
+
+// ConnectMonitor completes the options of a degradation monitor with what concerns replicas, peers and the WAL.
+func (m *Manager) ConnectMonitor(options degradation.Options) degradation.Options {
+	takeNodeSample := options.TakeSample
+	var links []degradation.Link
+	options.TakeSample = func() degradation.Sample {
+		sample := takeNodeSample()
+		links = m.peers.MeasureLinks(links[:0])
+		sample.Links, sample.QueueDelay = links, m.Admission.TakeMaxQueueDelay()
+		sample.SyncLatency, sample.HasSynced = m.log.TakeMaxSyncLatency()
+		return sample
+	}
+	options.ProbeDisk = func() {
+		if !m.isOutOfSpace() {
+			m.log.Append(nil)
+		}
+	}
+	options.PublishReport = func(report degradation.Report) { m.report.Store(&report) }
+	options.ShedLeaders = func() int {
+		state := m.getReport().Verdict.State
+		// A successor without headroom would hand the range back.
+		return m.startHandovers(func(h *peer.Health) bool { return h.Report.Verdict.State < state && h.Disk < diskbudget.AtLimit })
+	}
+	return options
+}
+
+func (m *Manager) getReport() degradation.Report {
+	if report := m.report.Load(); report != nil {
+		return *report
+	}
+	return degradation.Report{}
+}
+
+func (s *slot) IsDegraded() bool {
+	return s.worker.manager.getReport().Verdict.State == degradation.StateDegraded
+}

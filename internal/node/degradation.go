@@ -1,0 +1,25 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/degradation"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+)
+
+func (n *Node) startDegradationMonitor(m *member) {
+	scheduler := n.environment.Scheduler
+	degradation.Start(m.ConnectMonitor(degradation.Options{
+		Scheduler: scheduler, Logger: m.Logger, Metrics: n.metrics,
+		TakeSample: func() degradation.Sample {
+			sample := degradation.Sample{CPUTime: scheduler.GetCPUTimePerCore(), RequestCount: m.requests.CountCalls()}
+			sample.BucketRequestCount, sample.BucketResponseCount = m.objects.CountExchanges()
+			return sample
+		},
+		ProbeBucket: func(deadline time.Time) bool {
+			_, err := n.environment.ObjectStore.GetAttributes(m.identity.ClusterID.String()+"/probe", deadline)
+			return err == nil || errors.Is(err, objstore.ErrNotFound)
+		},
+	}))
+}
