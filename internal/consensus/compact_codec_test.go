@@ -48,7 +48,8 @@ func TestMessagesAtTheLimitsOfTheCompactForm(t *testing.T) {
 			t.Errorf("%s: isCompact is %t, expected %t", name, !test.isCompact, test.isCompact)
 		}
 		// A worker decodes every message into the same struct.
-		actual := Message{LogTerm: 9, IsRejected: true, RejectHint: 9, Context: 9, Entries: []Entry{{IsMembershipChange: true}}}
+		actual := Message{LogTerm: 9, IsRejected: true, RejectHint: 9, Context: 9}
+		actual.Entries = []Entry{{IsMembershipChange: true}}
 		reader := codec.NewReader(encoded)
 		if ReadMessage(&reader, &actual); reader.GetError() != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%s: decoded %+v with error %v, expected %+v", name, actual, reader.GetError(), expected)

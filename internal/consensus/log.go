@@ -25,7 +25,7 @@ type entryLog struct {
 	dataBytes int64
 	pool      *BufferPool
 	// inlineBuffer is buffer while the range's traffic is low enough.
-	inlineBuffer [4]Entry
+	inlineBuffer [8]Entry
 }
 
 var entryArrays bytepool.Sized[Entry]

@@ -1,16 +1,22 @@
 package consensus
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/prefetch"
+)
 
 const (
 	bufferSizeStep  = 64
 	bufferSizeCount = 16
 	// maxFreeBytes bounds the unused buffers of each size.
 	maxFreeBytes = 1 << 20
+	// prefetchDistance is how many calls ahead Take loads a buffer, which an earlier batch may have freed.
+	prefetchDistance = 2
 )
 
-// BufferPool reuses the memory of small entries among the groups of one thread. The last buffer that was freed is still in the CPU cache,
-// and reuse halves what a write allocates. A nil pool only allocates.
+// BufferPool reuses the memory of small entries among the groups of one thread.
+// Reuse halves what a write allocates. A nil pool only allocates.
 type BufferPool struct {
 	free [bufferSizeCount][][]byte
 }
@@ -34,6 +40,9 @@ func (p *BufferPool) Take(size int) []byte {
 	last := len(p.free[sizeIndex]) - 1
 	buffer := p.free[sizeIndex][last]
 	p.free[sizeIndex] = p.free[sizeIndex][:last]
+	if last >= prefetchDistance {
+		prefetch.LoadSpare(p.free[sizeIndex][last-prefetchDistance], uintptr(size))
+	}
 	return buffer
 }
 

@@ -3,7 +3,8 @@ package replica
 // A follower serves no reads, so that of a busy range applies its writes in groups. An append then touches only the
 // log, and the cache misses on the memtable and the deduplication records are shared (journal/workers.md).
 const (
-	applyGroupLength = 12
+	// applyGroupLength lets a group and the entry after it fit in the log's inline array.
+	applyGroupLength = 7
 	maxDeferredBytes = 4 << 10
 )
 
@@ -17,7 +18,8 @@ func (r *Replica) hasFrequentWrites() bool {
 // It does while its last entry is uncommitted: the leader will announce that commit, or be replaced.
 func (r *Replica) canDeferApply() bool {
 	committedCount := r.group.CountCommitted()
-	return r.IsFollowing() && committedCount < applyGroupLength && committedCount < int(r.persistedIndex-r.applied.Index) &&
+	expectsEvent := r.IsFollowing() && committedCount < int(r.persistedIndex-r.applied.Index)
+	return expectsEvent && committedCount < applyGroupLength &&
 		r.lastCommandIndex <= r.applied.Index && r.unappliedBytes <= maxDeferredBytes && r.hasFrequentWrites()
 }
 

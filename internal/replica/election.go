@@ -56,11 +56,13 @@ func (r *Replica) Tick() bool {
 
 // IsBusyAndSettled reports whether the replica is a healthy leader with frequent writes, but none in progress, and with no read or transfer either.
 func (r *Replica) IsBusyAndSettled() bool {
-	if !r.isLeader || r.applied.Index != r.persistedIndex || r.isDamaged || len(r.reads.rounds) > 0 || !r.hasFrequentWrites() {
+	if !r.isLeader || r.applied.Index != r.persistedIndex || r.isDamaged || len(r.reads.rounds) > 0 ||
+		!r.hasFrequentWrites() {
 		return false
 	}
 	for _, member := range r.group.GetMembers() {
-		if member.ID != r.id && r.group.GetProgress(member.ID).Match < r.applied.Index && r.host.IsAlive(member.NodeID) {
+		isBehind := member.ID != r.id && r.group.GetProgress(member.ID).Match < r.applied.Index
+		if isBehind && r.host.IsAlive(member.NodeID) {
 			return false
 		}
 	}

@@ -68,8 +68,8 @@ type Replica struct {
 
 	// The fields from here to load are those that only a leader's events use.
 	writes          writePipeline
-	inlineProposals [2]proposal
-	inlineCalls     [2]*kv.Call
+	inlineProposals [4]proposal
+	inlineCalls     [4]*kv.Call
 	reads           readPipeline
 	latches         []*Latch
 	load            loadSampler
