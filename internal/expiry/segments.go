@@ -9,8 +9,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/manifest"
 )
 
-// A key may stay a quarter of its duration too long. The write times of a table may differ by 1/WindowCount of the
-// duration, and leaders look for expired tables CheckCount times in it.
+// A key may stay a quarter of its duration too long. The write times of a table lie in one window of 1/WindowCount of
+// the duration, and leaders look for expired tables CheckCount times in it.
 const (
 	WindowCount = 5
 	CheckCount  = 20
@@ -18,13 +18,23 @@ const (
 
 // Segment is a maximal span of keys that have the same duration.
 type Segment struct {
-	Span     keyspace.Span
-	Duration Duration
+	Span     keyspace.Span `cbor:"1,keyasint"`
+	Duration Duration      `cbor:"2,keyasint"`
+}
+
+// windowIndex numbers fixed intervals of write time. All ranges share them, so their runs fit together in a merge.
+type windowIndex int64
+
+func (s Segment) getWindow(writeTime manifest.UnixTime) windowIndex {
+	if s.Duration == Forever {
+		return 0
+	}
+	return windowIndex(max(0, writeTime)) / max(1, windowIndex(time.Duration(s.Duration)/WindowCount/time.Second))
 }
 
 func (s Segment) isTooWide(bounds *manifest.WriteBounds) bool {
-	window := max(1, manifest.UnixTime(time.Duration(s.Duration)/WindowCount/time.Second))
-	return s.Duration != Forever && bounds.GetSpread() > window
+	times := bounds.GetTimes()
+	return s.getWindow(times.Oldest) != s.getWindow(times.Newest-1)
 }
 
 // Segments is in key order and has no gaps.

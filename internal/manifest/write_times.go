@@ -45,8 +45,8 @@ func (b *WriteBounds) AddReferences(references []Reference) {
 // IsEmpty reports whether no reference was added.
 func (b *WriteBounds) IsEmpty() bool { return !b.hasReferences }
 
-// GetSpread returns the seconds between the oldest and the newest time. An unknown time is far from all known ones.
-func (b *WriteBounds) GetSpread() UnixTime { return b.times.Newest - b.times.Oldest }
+// GetTimes returns the enclosing times, in which an unknown time counts as zero.
+func (b *WriteBounds) GetTimes() WriteTimes { return b.times }
 
 // AssignTo sets the bounds of a reference that replaces the added ones.
 func (b *WriteBounds) AssignTo(reference *Reference) {

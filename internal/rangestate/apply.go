@@ -55,6 +55,8 @@ func Apply(state *State, command *Command, index keyspace.LogIndex, term keyspac
 		err = next.applyRecoverSpan(command.RecoverSpan)
 	case command.ExpireData != nil:
 		next.applyExpireData(command.ExpireData)
+	case command.AlignRuns != nil:
+		next.Manifest = command.AlignRuns.Segments.AlignRuns(state.Manifest)
 	case command.FillWriteTimes != nil:
 		err = next.applyFillWriteTimes(command.FillWriteTimes)
 	case command.AdvanceGCEpoch != nil:

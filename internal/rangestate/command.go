@@ -39,6 +39,7 @@ type Command struct {
 
 	ExpireData     *ExpireData     `cbor:"90,keyasint,omitempty"`
 	FillWriteTimes *FillWriteTimes `cbor:"91,keyasint,omitempty"`
+	AlignRuns      *AlignRuns      `cbor:"92,keyasint,omitempty"`
 	// After an accepted RecoverSpan, the caller must delete its span from the memtables and hot tables.
 	RecoverSpan *RecoverSpan `cbor:"80,keyasint,omitempty"`
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/deletion"
+	"github.com/curlew-grid/tierkv/internal/expiry"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 )
@@ -12,6 +13,11 @@ import (
 // ExpireData removes what has expired from the manifest, and hides its hot copies. It may be delayed or repeated.
 type ExpireData struct {
 	Cutoffs []manifest.Cutoff `cbor:"1,keyasint"`
+}
+
+// AlignRuns applies expiry.Segments.AlignRuns, which changes no value.
+type AlignRuns struct {
+	Segments expiry.Segments `cbor:"1,keyasint"`
 }
 
 // FillWriteTimes gives Times to the references that have none.

@@ -37,12 +37,13 @@ func ChangeRules(r *router.Router, change system.ChangeRetention, deadline time.
 }
 
 func registerMethods(s *nodeapi.Services) {
-	nodeapi.RegisterRangeMethod(s.Methods, getRules, func(target nodeapi.RangeTarget, _ kv.Empty) (system.Retention, error) {
+	serveGet := func(target nodeapi.RangeTarget, _ kv.Empty) (system.Retention, error) {
 		if target.State.System == nil {
 			return system.Retention{}, kv.NewError(kv.StatusInvalid, "key %q is not in the system range", target.Key)
 		}
 		return target.State.System.Retention, nil
-	})
+	}
+	nodeapi.RegisterRangeMethod(s.Methods, getRules, serveGet)
 	serveChange := func(target nodeapi.RangeTarget, change system.ChangeRetention) (kv.Empty, error) {
 		command := &rangestate.Command{System: &system.Command{ChangeRetention: &change}}
 		proposal := s.Host.Propose(target.State.Descriptor.ID, command)

@@ -134,6 +134,7 @@ func (s *service) listCandidates(segments expiry.Segments) (states []*rangestate
 
 // planCommand returns nil if nothing is due. state must have been read before now.
 func planCommand(state *rangestate.State, segments expiry.Segments, now quorumclock.Interval) *rangestate.Command {
+	segments = segments.SelectOverlapping(state.Descriptor.Span)
 	cutoffs := segments.ListCutoffs(state.Descriptor.Span, time.Unix(0, now.Earliest))
 	cutoffs = slices.DeleteFunc(cutoffs, func(cutoff manifest.Cutoff) bool {
 		_, removed := state.Manifest.ExpireReferences(cutoff)
@@ -146,6 +147,8 @@ func planCommand(state *rangestate.State, segments expiry.Segments, now quorumcl
 		return &rangestate.Command{FillWriteTimes: &rangestate.FillWriteTimes{
 			OpenGeneration: state.OpenGeneration, Times: manifest.NewWriteTimes(time.Unix(0, now.Latest)),
 		}}
+	case !segments.IsAligned(state.Manifest):
+		return &rangestate.Command{AlignRuns: &rangestate.AlignRuns{Segments: segments}}
 	}
 	return nil
 }

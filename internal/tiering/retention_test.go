@@ -14,10 +14,13 @@ import (
 	"github.com/curlew-grid/tierkv/internal/settings"
 )
 
-var retentionDayCount = flag.Int("retention-days", 5, "retention of TestDailyRetentionLevelsOff, which runs five times as long")
+var (
+	retentionDayCount    = flag.Int("retention-days", 5, "retention of TestDailyRetentionLevelsOff")
+	retentionPeriodCount = flag.Int("retention-periods", 5, "its duration, as a multiple of the retention; at least 3")
+)
 
-// TestDailyRetentionLevelsOff compares the fourth and fifth retention period with the third.
-// The size of the state may still be rising in the second.
+// TestDailyRetentionLevelsOff compares the middle retention period with the later ones.
+// Under a short retention, the size of the state may still be rising in the second.
 func TestDailyRetentionLevelsOff(t *testing.T) {
 	options, retentionHours := newYearOptions(), *retentionDayCount*24
 	options.Settings = append(options.Settings, fmt.Sprint("purge_age=", settings.GetDefaults().GetPurgeAge()/timeDivisor))
@@ -33,7 +36,7 @@ func TestDailyRetentionLevelsOff(t *testing.T) {
 		}
 		sizes, start := map[string][]float64{}, c.Now()
 		var boundary keyspace.Key
-		for hour := range 5 * retentionHours {
+		for hour := range *retentionPeriodCount * retentionHours {
 			c.PutValue("v", getProbeKey(hour))
 			writeHour(c, hour)
 			switch hour % 24 {
@@ -49,10 +52,11 @@ func TestDailyRetentionLevelsOff(t *testing.T) {
 			c.Sleep(start.Add(time.Duration(hour+1) * time.Second).Sub(c.Now()))
 		}
 		for _, name := range []string{"bucket", "state", "metadata", "runs"} {
-			before, after := slices.Max(sizes[name][2*retentionHours:3*retentionHours]), slices.Max(sizes[name][3*retentionHours:])
+			steady := sizes[name][*retentionPeriodCount/2*retentionHours:]
+			before, after := slices.Max(steady[:retentionHours]), slices.Max(steady[retentionHours:])
 			t.Logf("%s: peaks of %.0f, %.0f and %.0f", name, slices.Max(sizes[name][:retentionHours]), before, after)
 			if after > 1.2*before {
-				t.Errorf("the peak of %s grew by more than 20%%; without retention it grows by 67%%", name)
+				t.Errorf("the peak of %s grew by more than 20%%", name)
 			}
 		}
 		amplification := 1 + c.SumMetric("tierkv_cold_compaction_bytes_total")/c.SumMetric("tierkv_upload_bytes_total")
