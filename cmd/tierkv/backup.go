@@ -14,25 +14,40 @@ import (
 )
 
 func newBackupCommand() *cobra.Command {
-	return newGroupCommand("backup", "Create, list and check backups", newBackupCreateCommand(), newBackupListCommand(), newBackupVerifyCommand())
+	return newGroupCommand("backup", "Create, list, check and expire backups",
+		newBackupCreateCommand(), newBackupListCommand(), newBackupVerifyCommand(), newBackupExpireCommand())
 }
 
 type backupJSON struct {
-	ID          string    `json:"id"`
-	ClusterID   string    `json:"cluster_id"`
-	StartedAt   time.Time `json:"started_at"`
-	FinishedAt  time.Time `json:"finished_at"`
-	RangeCount  int       `json:"ranges"`
-	ObjectCount int       `json:"objects"`
-	ObjectBytes int64     `json:"bytes"`
+	ID           string     `json:"id"`
+	ClusterID    string     `json:"cluster_id"`
+	StartedAt    time.Time  `json:"started_at"`
+	FinishedAt   time.Time  `json:"finished_at"`
+	RangeCount   int        `json:"ranges"`
+	ObjectCount  int        `json:"objects"`
+	ObjectBytes  int64      `json:"bytes"`
+	IsComplete   bool       `json:"complete"`
+	MissingSpans []spanJSON `json:"missing_spans,omitempty"`
 }
 
 func newBackupJSON(s *backup.Summary) backupJSON {
-	return backupJSON{s.ID, s.ClusterID.String(), s.StartedAt, s.FinishedAt, s.RangeCount, s.ObjectCount, s.ObjectBytes}
+	var missing []spanJSON
+	for _, span := range s.MissingSpans {
+		missing = append(missing, newSpanJSON(span))
+	}
+	return backupJSON{
+		s.ID, s.ClusterID.String(), s.StartedAt, s.FinishedAt, s.RangeCount, s.ObjectCount, s.ObjectBytes,
+		s.CheckComplete() == nil, missing,
+	}
 }
 
 func describeBackup(s *backup.Summary) string {
-	return fmt.Sprintf("backup %s of %s (%d ranges, %d objects, %s)", s.ID, s.StartedAt.Format(time.RFC3339), s.RangeCount, s.ObjectCount, formatSize(s.ObjectBytes))
+	noun := "backup"
+	if s.CheckComplete() != nil {
+		noun = "incomplete backup"
+	}
+	return fmt.Sprintf("%s %s of %s (%d ranges, %d objects, %s)",
+		noun, s.ID, s.StartedAt.Format(time.RFC3339), s.RangeCount, s.ObjectCount, formatSize(s.ObjectBytes))
 }
 
 // printBackupReport prints the result of a backup or restore. verb is in the past tense.
@@ -42,9 +57,11 @@ func printBackupReport(current invocation, verb string, report backup.Report) er
 			backupJSON
 			CopiedCount int   `json:"copied_objects"`
 			CopiedBytes int64 `json:"copied_bytes"`
-		}{newBackupJSON(report.Summary), report.CopiedCount, report.CopiedBytes})
+			DirectCount int   `json:"copied_on_nodes"`
+		}{newBackupJSON(report.Summary), report.CopiedCount, report.CopiedBytes, report.DirectCount})
 	}
-	_, err := fmt.Fprintf(current.output, "%s %s; copied %d objects (%s)\n", verb, describeBackup(report.Summary), report.CopiedCount, formatSize(report.CopiedBytes))
+	_, err := fmt.Fprintf(current.output, "%s %s; copied %d objects (%s), %d of them on the nodes\n",
+		verb, describeBackup(report.Summary), report.CopiedCount, formatSize(report.CopiedBytes), report.DirectCount)
 	return err
 }
 
@@ -61,10 +78,10 @@ func runCopyJob(command *cobra.Command, flags *clientFlags, location *locationFl
 			report, err = run(current, options)
 			return err
 		})
-		if err != nil {
+		if err != nil && (!errors.Is(err, backup.ErrIncomplete) || report.Summary == nil) {
 			return err
 		}
-		return printBackupReport(current, verb, report)
+		return errors.Join(err, printBackupReport(current, verb, report))
 	})
 }
 
@@ -75,11 +92,12 @@ func newBackupCreateCommand() *cobra.Command {
 		Long: `Upload the hot data of every range, then copy the manifests and the objects of which the location has no intact copy.
 The backup includes every write that was acknowledged before the command began. It is not one instant across keys.
 
-The data passes through this process. If it is interrupted, run it again: it keeps the objects that it has copied.`,
+Ranges without a quorum are left out; the backup is then incomplete, and the exit code is 1.
+If the command is interrupted, run it again: it keeps the objects that it has copied.`,
 		Args: cobra.NoArgs,
 	}
 	flags, location := addClientFlags(command, noTimeout), addLocationFlags(command, "to")
-	location.addConcurrencyFlag(command)
+	location.addCopyFlags(command)
 	location.canCreateDirectory = true
 	shouldTrust := command.Flags().Bool("trust-stored-objects", false,
 		"reuse the objects of earlier backups without reading them, even if they are damaged")
@@ -111,7 +129,7 @@ func runWithLocation(command *cobra.Command, flags *clientFlags, location *locat
 }
 
 func newBackupListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list --to URL", Short: "List the complete backups, oldest first; needs no cluster", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list --to URL", Short: "List the finished backups, oldest first; needs no cluster", Args: cobra.NoArgs}
 	flags, location := addClientFlags(command, noTimeout), addLocationFlags(command, "to")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return runWithLocation(command, flags, location, func(_ sched.Scheduler, options backup.Options) error {
@@ -126,11 +144,12 @@ func newBackupListCommand() *cobra.Command {
 }
 
 func printBackups(output io.Writer, isJSON bool, summaries []*backup.Summary) error {
-	elements, rows := []backupJSON{}, [][]any{{"ID", "STARTED", "DURATION", "RANGES", "OBJECTS", "SIZE", "CLUSTER"}}
+	elements, rows := []backupJSON{}, [][]any{{"ID", "STARTED", "DURATION", "RANGES", "OBJECTS", "SIZE", "CLUSTER", "COMPLETE"}}
 	for _, s := range summaries {
 		elements = append(elements, newBackupJSON(s))
 		duration := s.FinishedAt.Sub(s.StartedAt).Round(time.Second)
-		rows = append(rows, []any{s.ID, s.StartedAt.Format(time.RFC3339), duration, s.RangeCount, s.ObjectCount, formatSize(s.ObjectBytes), s.ClusterID})
+		rows = append(rows, []any{s.ID, s.StartedAt.Format(time.RFC3339), duration, s.RangeCount, s.ObjectCount,
+			formatSize(s.ObjectBytes), s.ClusterID, s.CheckComplete() == nil})
 	}
 	if isJSON {
 		return printJSON(output, elements)
@@ -142,8 +161,9 @@ func newBackupVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify --to URL",
 		Short: "Read a whole backup and check its checksums; needs no cluster",
-		Long:  "Read a whole backup and check its checksums. The exit code is 1 if a file is missing or damaged, or if there is no such backup.",
-		Args:  cobra.NoArgs,
+		Long: `Read a whole backup and check its checksums.
+The exit code is 1 if a file is missing or damaged, or if the backup is incomplete or does not exist.`,
+		Args: cobra.NoArgs,
 	}
 	flags, location := addClientFlags(command, noTimeout), addLocationFlags(command, "to")
 	location.addConcurrencyFlag(command)
@@ -152,7 +172,8 @@ func newBackupVerifyCommand() *cobra.Command {
 		return runWithLocation(command, flags, location, func(scheduler sched.Scheduler, options backup.Options) error {
 			summary, damages, err := backup.Verify(scheduler, *backupID, options)
 			if err == nil {
-				err = printBackupDamages(command.OutOrStdout(), flags.isJSON, summary, damages)
+				err = errors.Join(summary.CheckComplete(),
+					printBackupDamages(command.OutOrStdout(), flags.isJSON, summary, damages))
 			}
 			if len(damages) > 0 {
 				return errors.Join(fmt.Errorf("%d objects failed the check; the first: %w", len(damages), damages[0]), err)
@@ -173,7 +194,7 @@ func printBackupDamages(output io.Writer, isJSON bool, summary *backup.Summary, 
 			IsOK bool `json:"ok"`
 			backupJSON
 			Problems []string `json:"problems"`
-		}{len(problems) == 0, newBackupJSON(summary), problems})
+		}{len(problems) == 0 && summary.CheckComplete() == nil, newBackupJSON(summary), problems})
 	}
 	_, err := fmt.Fprintf(output, "%schecked %s: %d problems\n", text, describeBackup(summary), len(problems))
 	return err

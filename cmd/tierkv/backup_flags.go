@@ -24,6 +24,9 @@ type locationFlags struct {
 	s3                 objstore.S3Config
 	s3Flags            *pflag.FlagSet
 	canCreateDirectory bool
+	// address is set by openLocation.
+	address          backup.BucketAddress
+	allowsNodeCopies bool
 }
 
 // addLocationFlags adds flagName, which takes the URL, and the flags of a bucket.
@@ -39,6 +42,12 @@ func (f *locationFlags) addConcurrencyFlag(command *cobra.Command) {
 	command.Flags().IntVar(&f.concurrency, "concurrency", f.concurrency, "`count` of objects in transfer, each of which takes about 64 MiB of memory")
 }
 
+func (f *locationFlags) addCopyFlags(command *cobra.Command) {
+	f.addConcurrencyFlag(command)
+	command.Flags().BoolVar(&f.allowsNodeCopies, "copy-on-nodes", true,
+		"let the nodes copy objects if their own endpoint and credentials reach an s3:// location")
+}
+
 // getOptions opens the location. It sends no request.
 func (f *locationFlags) getOptions(scheduler sched.Scheduler) (backup.Options, error) {
 	if f.concurrency < 1 || f.concurrency > maxBackupConcurrency {
@@ -51,7 +60,7 @@ func (f *locationFlags) getOptions(scheduler sched.Scheduler) (backup.Options, e
 	if err != nil {
 		return backup.Options{}, newUsageError("--%s: %w", f.flagName, err)
 	}
-	return backup.Options{Location: location, Concurrency: f.concurrency}, nil
+	return backup.Options{Location: location, Address: f.address, Concurrency: f.concurrency}, nil
 }
 
 func (f *locationFlags) openLocation(scheduler sched.Scheduler) (backup.Location, error) {
@@ -73,7 +82,9 @@ func (f *locationFlags) openLocation(scheduler sched.Scheduler) (backup.Location
 	if err := applyEnvironment(f.s3Flags); err != nil {
 		return nil, err
 	}
-	f.s3.Bucket = parsed.Host
+	if f.s3.Bucket = parsed.Host; f.allowsNodeCopies {
+		f.address = backup.BucketAddress{Bucket: parsed.Host, Directory: parsed.Path, StorageClass: f.s3.StorageClass}
+	}
 	bucket, err := objstore.OpenBucket(scheduler, f.s3)
 	if err != nil {
 		return nil, err

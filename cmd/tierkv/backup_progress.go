@@ -63,7 +63,8 @@ func printProgress(output io.Writer, progress backup.Progress, elapsed time.Dura
 // classifyBackupError chooses the exit code.
 func classifyBackupError(err error) error {
 	switch {
-	case errors.Is(err, backup.ErrDamaged) || errors.Is(err, backup.ErrNoBackup) || objstore.IsDamage(err):
+	case errors.Is(err, backup.ErrDamaged) || errors.Is(err, backup.ErrNoBackup) || objstore.IsDamage(err),
+		errors.Is(err, backup.ErrIncomplete):
 		return &exitError{err, exitCheckFailed}
 	case errors.Is(err, objstore.ErrMisconfigured) || errors.Is(err, backup.ErrAmbiguous):
 		return &exitError{err, exitUsage}

@@ -19,6 +19,7 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/curlew-grid/tierkv/internal/audit"
 	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/certificate"
 	"github.com/curlew-grid/tierkv/internal/node"
@@ -87,6 +88,11 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	listeners.node = transport.SplitListener(listeners.node, &relay, certificate.HasNodeCertificate)
 	running, err := node.Start(options.node, node.Environment{
 		Scheduler: sched.NewPermanent(), FS: disk, Network: network, Dialer: rpc.NewNodeDialer(certificates), ObjectStore: store, Logger: logger,
+		OpenBucket: func(bucket, storageClass string) (objstore.Store, error) {
+			config := options.s3
+			config.Bucket, config.StorageClass = bucket, storageClass
+			return objstore.OpenBucket(sched.NewPermanent(), config)
+		},
 		VolatileFS: volatile,
 		RemoveVolatileFile: func(directoryLocation, name string) error {
 			_, path, _ := strings.Cut(directoryLocation, ":")
@@ -207,14 +213,14 @@ func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners,
 	if listeners.hasTLS {
 		server.RestrictHTTP(httpServer, authenticator, logger)
 	}
-	grpcServer := server.NewGRPC(ctx, served, authenticator)
+	grpcServer := server.NewGRPC(audit.NewContext(ctx, logger), served, authenticator)
 	watchTask(running.Wait)
 	watchTask(func() error { return grpcServer.Serve(listeners.node) })
 	if listeners.http != nil {
 		watchTask(func() error { return httpServer.Serve(listeners.http) })
 	}
 	var drains sync.WaitGroup
-	respContext, drainRESP := context.WithCancel(context.Background())
+	respContext, drainRESP := context.WithCancel(audit.NewContext(context.Background(), logger))
 	defer drainRESP()
 	if listeners.resp != nil {
 		drains.Add(1)

@@ -15,15 +15,16 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Copy a backup's objects into the bucket of an initialized, empty cluster, and load its manifests.
 The cluster refuses reads and writes until the restore is complete. If the command is interrupted, run it again to continue.
 
-The exit code is 1 if the backup is missing or damaged, and 3 if the cluster is not empty.`,
+The exit code is 1 if the backup is missing, incomplete or damaged, and 3 if the cluster is not empty.`,
 		Args: cobra.NoArgs,
 	}
 	flags, location := addClientFlags(command, noTimeout), addLocationFlags(command, "from")
-	location.addConcurrencyFlag(command)
+	location.addCopyFlags(command)
 	var options backup.RestoreOptions
 	command.Flags().StringVar(&options.BackupID, "backup", "", "`ID` of the backup, or of a cluster for its newest (default: the one whose restore was interrupted, or the newest)")
 	command.Flags().BoolVar(&options.ShouldRestoreSettings, "with-settings", false, "replace the cluster's settings by the backup's")
 	command.Flags().BoolVar(&options.ShouldRestoreUsers, "with-users", false, "add the backup's users, rights and tokens, even those that were revoked later")
+	command.Flags().BoolVar(&options.AllowsIncomplete, "allow-incomplete", false, "accept a backup that lacks some ranges")
 	shouldAbort := command.Flags().Bool("abort", false, "end an interrupted restore and return the cluster to service")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if *shouldAbort {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/access"
@@ -22,7 +23,7 @@ const (
 	maxObjectSize = 256 << 20
 )
 
-// Summary is the small file whose presence makes a backup complete.
+// Summary is the small file that is written last in a backup.
 type Summary struct {
 	// ID is a sequence number within the location, and a random suffix.
 	ID        string             `cbor:"1,keyasint"`
@@ -38,6 +39,30 @@ type Summary struct {
 	// Settings are text, which does not depend on the layout of settings.Settings.
 	Settings []settings.Assignment `cbor:"9,keyasint,omitempty"`
 	Users    access.Users          `cbor:"10,keyasint,omitempty"`
+	// MissingSpans holds the keys of the ranges that had no quorum. The parts list them as empty.
+	MissingSpans []keyspace.Span `cbor:"11,keyasint,omitempty"`
+	// HasUnconfirmedSettings is set if the system range had no quorum, so that Settings and Users are one node's copy.
+	HasUnconfirmedSettings bool `cbor:"12,keyasint,omitempty"`
+}
+
+// CheckComplete returns an error that wraps ErrIncomplete and says what the backup lacks, if anything.
+func (s *Summary) CheckComplete() error {
+	const maxListedCount = 10
+	var omissions []string
+	if count := len(s.MissingSpans); count > maxListedCount {
+		omissions = append(omissions, fmt.Sprintf("the keys in %d spans, first %v", count, s.MissingSpans[:maxListedCount]))
+	} else {
+		for _, span := range s.MissingSpans {
+			omissions = append(omissions, "the keys in "+span.String())
+		}
+	}
+	if s.HasUnconfirmedSettings {
+		omissions = append(omissions, "any recent change of settings and users")
+	}
+	if omissions == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: ranges had no quorum, so %s lacks %s", ErrIncomplete, s.ID, strings.Join(omissions, " and "))
 }
 
 type partInfo struct {
@@ -59,11 +84,19 @@ func (r Range) clipToSpan(span keyspace.Span) Range {
 	return Range{Span: span, Manifest: r.Manifest.Clip(span), IsManualBoundary: r.IsManualBoundary && span.Start == r.Span.Start}
 }
 
+func validateTable(t manifest.Table) error {
+	if t.Info.Validate() != nil || t.ObjectSize < 1 || t.ObjectSize > maxObjectSize ||
+		t.Offset < 0 || t.Offset > t.ObjectSize-t.Info.Size {
+		return fmt.Errorf("table %+v at offset %d does not fit object %s of %d bytes",
+			t.Info, t.Offset, t.Object, t.ObjectSize)
+	}
+	return nil
+}
+
 func (r Range) validateManifest() error {
 	for reference := range r.Manifest.ListReferences() {
-		t := &reference.Table
-		if t.Info.Validate() != nil || t.ObjectSize < 1 || t.ObjectSize > maxObjectSize || t.Offset < 0 || t.Offset > t.ObjectSize-t.Info.Size {
-			return fmt.Errorf("table %+v at offset %d does not fit object %s of %d bytes", t.Info, t.Offset, t.Object, t.ObjectSize)
+		if err := validateTable(reference.Table); err != nil {
+			return err
 		}
 	}
 	return r.Manifest.Validate(r.Span)

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/gc"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 )
@@ -21,8 +24,13 @@ const confirmationCount = 3
 
 type creator struct {
 	job
-	router  *router.Router
-	summary *Summary
+	router    *router.Router
+	summary   *Summary
+	nodeCount int
+	// hasUnavailableRoute is set once requestChunk has timed out.
+	hasUnavailableRoute atomic.Bool
+	// isBeingDeleted is the result of announceBackup.
+	isBeingDeleted map[string]bool
 	// storedSizes holds the objects that the location had at the start, by name.
 	storedSizes map[string]int64
 	// isIntact holds the objects whose copy in the location this backup has written or checked.
@@ -32,6 +40,7 @@ type creator struct {
 }
 
 // Create adds a backup to options.Location. It includes every write that was acknowledged before the call.
+// If it had to leave out ranges, it returns the report together with the error of Summary.CheckComplete.
 //
 // It pins nothing in the cluster. Once all ranges are uploaded, any later manifest of a span will do (I2), so a span whose object
 // the collector has deleted is copied again from its current manifest.
@@ -43,16 +52,30 @@ func Create(r *router.Router, options Options) (Report, error) {
 		return Report{}, err
 	}
 	c.beginPhase("uploading ranges", 0, 0)
-	if err := tiering.UploadAll(r, c.Deadline, func() { c.recordStep(0) }); err != nil {
+	upload := func(options rangewalk.Options, onCovered func(keyspace.Span)) error {
+		return tiering.UploadRanges(r, options, onCovered)
+	}
+	if summary.MissingSpans, err = c.walkAvailable([]keyspace.Span{keyspace.UserSpan}, upload); err != nil {
 		return Report{}, fmt.Errorf("upload the hot data: %w", err)
 	}
 	var ranges []Range
-	for remaining := []keyspace.Span{keyspace.UserSpan}; len(remaining) > 0; {
+	for remaining := keyspace.UserSpan.ListGaps(summary.MissingSpans); len(remaining) > 0; {
 		var copied []Range
 		if copied, remaining, err = c.copySpans(remaining); err != nil {
 			return Report{}, err
 		}
 		ranges = append(ranges, copied...)
+	}
+	return c.finishBackup(ranges)
+}
+
+func (c *creator) finishBackup(ranges []Range) (Report, error) {
+	summary := c.summary
+	if len(ranges) == 0 {
+		return Report{}, kv.NewError(kv.StatusRetry, "no range has a quorum")
+	}
+	for _, span := range summary.MissingSpans {
+		ranges = append(ranges, Range{Span: span})
 	}
 	sortRanges(ranges)
 	if err := validateRanges(ranges); err != nil {
@@ -61,21 +84,30 @@ func Create(r *router.Router, options Options) (Report, error) {
 	objects := listReferencedObjects(ranges)
 	summary.RangeCount, summary.ObjectCount, summary.ObjectBytes, summary.FinishedAt = len(ranges), len(objects), sumSizes(objects), c.scheduler.Now().UTC()
 	c.report.Summary = summary
-	return c.report, writeCatalog(c.Location, summary, ranges)
+	// The second check decides: an expiry that removes the marker later will see the summary.
+	err := checkMarker(c.Location, summary)
+	if err == nil {
+		err = cmp.Or(writeCatalog(c.Location, summary, ranges), checkMarker(c.Location, summary))
+	}
+	return c.report, cmp.Or(err, summary.CheckComplete())
 }
 
 func (c *creator) beginBackup() (*Summary, error) {
 	summary := &Summary{StartedAt: c.scheduler.Now().UTC()}
-	state, err := admin.GetSystemState(c.router, c.Deadline)
+	state, isCopy, err := c.readSystemState()
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("read the system range: %w", err)
 	}
+	summary.HasUnconfirmedSettings, c.nodeCount = isCopy, len(state.Nodes)
 	if err := state.Restore.CheckInactive(); err != nil {
 		return nil, err
 	}
 	c.summary, summary.ClusterID, summary.Users = summary, state.ClusterID, state.Users
 	summary.Settings = state.Settings.ListAssignments()
 	if summary.ID, err = chooseID(c.Location, c.scheduler.Random().Uint32()); err != nil {
+		return nil, err
+	}
+	if c.isBeingDeleted, err = announceBackup(c.Location, summary); err != nil {
 		return nil, err
 	}
 	if c.storedSizes, err = c.Location.ListFiles(getObjectDirectory(c.summary.ClusterID)); err != nil {
@@ -91,17 +123,21 @@ func (c *creator) copySpans(spans []keyspace.Span) (copied []Range, remaining []
 		return nil, nil, fmt.Errorf("read the manifests: %w", err)
 	}
 	ranges := clipRanges(current, spans)
+	c.recordGaps(spans, ranges)
 	isNeeded := map[manifest.ObjectID]bool{}
 	for _, o := range listReferencedObjects(ranges) {
 		// No manifest that is read after a deletion names the deleted object (I8), so this one is lost.
 		if damage := c.damages[o.id]; damage != nil {
 			return nil, nil, fmt.Errorf("object %s of the cluster is damaged; `tierkv verify` may be able to repair it: %w", o.id, damage)
 		}
+		if c.isBeingDeleted[o.id.String()] {
+			return nil, nil, fmt.Errorf("the copy of object %s is being deleted; let `tierkv backup expire` finish first", o.id)
+		}
 		isNeeded[o.id] = !c.isIntact[o.id]
 	}
 	// An object is copied once, so the tables of ranges outside spans are checked too.
 	objects := slices.DeleteFunc(listReferencedObjects(current), func(o *object) bool { return !isNeeded[o.id] })
-	if objects, err = c.selectMissingObjects(objects); err != nil {
+	if objects, err = c.selectMissingObjects(c.copyOnNodes(objects)); err != nil {
 		return nil, nil, err
 	}
 	if err := c.copyObjects(objects); err != nil {
@@ -118,14 +154,47 @@ func (c *creator) copySpans(spans []keyspace.Span) (copied []Range, remaining []
 	return copied, remaining, nil
 }
 
-// readRanges returns disjoint ranges, in order, that cover all user keys.
+// readRanges returns disjoint ranges, in order, that cover the keys of all ranges with a quorum.
 func (c *creator) readRanges() (ranges []Range, _ error) {
 	c.beginPhase("reading manifests", 0, 0)
-	err := gc.VisitManifests(c.router, c.Deadline, func(m gc.RangeManifest) {
-		ranges = append(ranges, Range{Span: m.Span, Manifest: m.Manifest, IsManualBoundary: m.IsManualBoundary})
-		c.recordStep(0)
-	})
+	var mutex sync.Mutex
+	read := func(options rangewalk.Options, onCovered func(keyspace.Span)) error {
+		return gc.WalkManifests(c.router, options, func(m gc.RangeManifest) {
+			onCovered(m.Span)
+			mutex.Lock()
+			defer mutex.Unlock()
+			ranges = append(ranges, Range{Span: m.Span, Manifest: m.Manifest, IsManualBoundary: m.IsManualBoundary})
+		})
+	}
+	_, err := c.walkAvailable(keyspace.UserSpan.ListGaps(c.summary.MissingSpans), read)
 	return removeOverlaps(ranges), err
+}
+
+// recordGaps adds the parts of spans that ranges do not cover to the summary.
+func (c *creator) recordGaps(spans []keyspace.Span, ranges []Range) {
+	covered := keyspace.UserSpan.ListGaps(spans)
+	for _, r := range ranges {
+		covered = append(covered, r.Span)
+	}
+	c.summary.MissingSpans = append(c.summary.MissingSpans, keyspace.UserSpan.ListGaps(covered)...)
+}
+
+// copyOnNodes returns the objects that it does not record in isIntact.
+func (c *creator) copyOnNodes(objects []*object) []*object {
+	isStored := func(o *object) bool { return c.storedSizes[o.id.String()] == o.size }
+	for _, o := range objects {
+		c.isIntact[o.id] = true
+	}
+	if c.ShouldTrustStoredObjects {
+		objects = slices.DeleteFunc(objects, isStored)
+	}
+	remaining := c.delegateObjects(c.router, c.nodeCount, objects, func(o *object) directRequest {
+		return directRequest{ProofName: c.summary.getMarkerName(), Object: o.id, IsStored: isStored(o)}
+	})
+	for _, o := range remaining {
+		delete(c.isIntact, o.id)
+	}
+	return remaining
 }
 
 func sortRanges(ranges []Range) {
@@ -162,12 +231,9 @@ func clipRanges(ranges []Range, spans []keyspace.Span) (clipped []Range) {
 // selectMissingObjects returns the objects of which the location has no intact copy, and records the others in isIntact.
 func (c *creator) selectMissingObjects(objects []*object) ([]*object, error) {
 	stored := slices.DeleteFunc(slices.Clone(objects), func(o *object) bool { return c.storedSizes[o.id.String()] != o.size })
-	damages := make([]error, len(stored))
-	if !c.ShouldTrustStoredObjects {
-		var err error
-		if damages, err = c.checkObjects(c.summary, stored); err != nil {
-			return nil, err
-		}
+	damages, err := c.checkObjects(c.summary, stored)
+	if err != nil {
+		return nil, err
 	}
 	for index, o := range stored {
 		c.isIntact[o.id] = damages[index] == nil
@@ -229,7 +295,7 @@ func (c *creator) fetchVerifiedObject(o *object) ([]byte, error) {
 }
 
 func (c *creator) fetchChunk(o *object, offset, length int64) ([]byte, error) {
-	response, err := router.CallRange(c.router, readObject, o.key, readRequest{Object: o.id, Offset: offset, Length: length}, c.Deadline)
+	response, err := c.requestChunk(o.key, readRequest{Object: o.id, Offset: offset, Length: length})
 	switch {
 	case err != nil:
 		return nil, err

@@ -31,7 +31,9 @@ func (l DirectoryLocation) ListFiles(directory string) (map[string]int64, error)
 	sizes := make(map[string]int64, len(entries))
 	for _, entry := range entries {
 		info, err := os.Stat(filepath.Join(l.getPath(directory), entry.Name()))
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		sizes[entry.Name()] = info.Size()
@@ -75,4 +77,17 @@ func (l DirectoryLocation) WriteFile(name string, data []byte) error {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return vfs.SyncOSDirectory(filepath.Dir(path))
+}
+
+// DeleteFiles implements Location.
+func (l DirectoryLocation) DeleteFiles(directory string, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	for _, name := range names {
+		if err := os.Remove(l.getPath(directory + "/" + name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return vfs.SyncOSDirectory(l.getPath(directory))
 }

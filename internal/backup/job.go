@@ -15,7 +15,9 @@ const DefaultConcurrency = 8
 // Options holds what Create, Restore and Verify have in common.
 type Options struct {
 	Location Location
-	// Concurrency is the number of objects in transfer, each of which is held in memory.
+	// Address, if set, names Location for the nodes. Those that can reach it copy objects themselves.
+	Address BucketAddress
+	// Concurrency is the number of objects that this process transfers, each of which is held in memory.
 	Concurrency int
 	// Deadline ends the calls to the cluster. Zero means no limit.
 	Deadline time.Time
@@ -40,6 +42,8 @@ type Report struct {
 	// CopiedCount and CopiedBytes leave out the objects that the destination already had.
 	CopiedCount int
 	CopiedBytes int64
+	// DirectCount is the part of CopiedCount that did not pass through this process.
+	DirectCount int
 }
 
 // job is one call of Create, Restore or Verify.

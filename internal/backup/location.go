@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +20,8 @@ type Location interface {
 	ReadFile(name string, size int64, verify func([]byte) error) ([]byte, error)
 	// WriteFile durably creates or replaces a file.
 	WriteFile(name string, data []byte) error
+	// DeleteFiles durably removes those of a directory's files that exist.
+	DeleteFiles(directory string, names []string) error
 }
 
 type bucketLocation struct {
@@ -29,6 +32,10 @@ type bucketLocation struct {
 
 // NewBucketLocation returns the Location under a directory of a bucket, which may be empty.
 func NewBucketLocation(scheduler sched.Scheduler, store objstore.Store, directory string) Location {
+	return newBucketLocation(scheduler, store, directory)
+}
+
+func newBucketLocation(scheduler sched.Scheduler, store objstore.Store, directory string) *bucketLocation {
 	prefix := strings.TrimPrefix(strings.Trim(directory, "/")+"/", "/")
 	return &bucketLocation{scheduler: scheduler, client: objstore.NewClient(store, scheduler, nil, objstore.ClientOptions{}), prefix: prefix}
 }
@@ -51,6 +58,18 @@ func (l *bucketLocation) ReadFile(name string, size int64, verify func([]byte) e
 
 func (l *bucketLocation) WriteFile(name string, data []byte) error {
 	return l.client.PutVerified(locationPriority, l.prefix+name, data, l.scheduler.Now().Add(transferTimeout))
+}
+
+func (l *bucketLocation) DeleteFiles(directory string, names []string) error {
+	for chunk := range slices.Chunk(slices.Clone(names), objstore.MaxDeleteCount) {
+		for i := range chunk {
+			chunk[i] = l.prefix + directory + "/" + chunk[i]
+		}
+		if err := l.client.Delete(locationPriority, chunk, l.scheduler.Now().Add(requestTimeout)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // collectSizes returns the size of each object of a listing, by its name without prefix.

@@ -8,7 +8,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
@@ -107,12 +106,9 @@ func (r *objectReceiver) runTransfer(current *transfer) {
 }
 
 func (r *objectReceiver) storeObject(header objectHeader, data []byte) error {
-	epoch, err := r.confirmRestore(header.Restore)
-	if err != nil {
-		return err
+	if checksum := codec.ComputeChecksum(data); checksum != header.Checksum {
+		return kv.NewError(kv.StatusInvalid, "object %s has checksum %08x, expected %08x",
+			header.Object, checksum, header.Checksum)
 	}
-	if checksum := codec.ComputeChecksum(data); checksum != header.Checksum || header.Object.GCEpoch != epoch {
-		return kv.NewError(kv.StatusInvalid, "object %s has checksum %08x, expected checksum %08x and GC epoch %d", header.Object, checksum, header.Checksum, epoch)
-	}
-	return r.Objects.PutVerified(objstore.PriorityUpload, header.Object.GetName(r.ClusterID), data, r.getDeadline())
+	return r.storeRestoredObject(header.Restore, header.Object, data)
 }

@@ -26,14 +26,20 @@ var (
 	ErrNoBackup = errors.New("no complete backup")
 	// ErrAmbiguous is wrapped by the error for a location with backups of several clusters, if none was selected.
 	ErrAmbiguous = errors.New("the location holds backups of several clusters")
+	// ErrIncomplete is wrapped by the error of Summary.CheckComplete.
+	ErrIncomplete = errors.New("the backup is incomplete")
 	// ErrDamaged is wrapped by the error for a file of a backup that is missing, truncated or corrupt.
 	ErrDamaged = errors.New("the backup is damaged")
 
 	// IDs have a fixed width, so they sort by sequence number.
-	idPattern = regexp.MustCompile(`^([0-9]{8})-[0-9a-f]{8}$`)
+	idPattern = regexp.MustCompile(`^[0-9]{8}-[0-9a-f]{8}$`)
 )
 
-func getPartName(id string, index int) string { return fmt.Sprintf("ranges/%s/%d", id, index) }
+func getPartDirectory(id string) string { return "ranges/" + id }
+
+func getPartName(id string, index int) string {
+	return fmt.Sprintf("%s/%d", getPartDirectory(id), index)
+}
 
 func getObjectDirectory(clusterID keyspace.ClusterID) string { return "objects/" + clusterID.String() }
 
@@ -52,7 +58,7 @@ func describeFileError(name string, err error) error {
 	return fmt.Errorf("file %s of the backup: %w", name, err)
 }
 
-// listIDs returns the complete backups, oldest first, and the sizes of their summaries.
+// listIDs returns the finished backups, oldest first, and the sizes of their summaries.
 func listIDs(location Location) (ids []string, sizes map[string]int64, err error) {
 	if sizes, err = location.ListFiles(summaryDirectory); err != nil {
 		return nil, nil, fmt.Errorf("list the backups: %w", err)
@@ -61,17 +67,23 @@ func listIDs(location Location) (ids []string, sizes map[string]int64, err error
 	return slices.Sorted(maps.Keys(sizes)), sizes, nil
 }
 
-// chooseID returns an ID that sorts after those of all complete backups, whatever the clock says.
+func getSequence(id string) int {
+	text, _, _ := strings.Cut(id, "-")
+	sequence, _ := strconv.Atoi(text)
+	return sequence
+}
+
+// chooseID returns an ID that sorts after those of all finished backups, whatever the clock says.
 func chooseID(location Location, suffix uint32) (string, error) {
 	ids, _, err := listIDs(location)
 	sequence := 0
 	if len(ids) > 0 {
-		sequence, _ = strconv.Atoi(idPattern.FindStringSubmatch(ids[len(ids)-1])[1])
+		sequence = getSequence(ids[len(ids)-1])
 	}
 	return fmt.Sprintf("%08d-%08x", sequence+1, suffix), err
 }
 
-// List returns the complete backups, oldest first. With an error it still returns those that it could read.
+// List returns the finished backups, oldest first. With an error it still returns those that it could read.
 func List(location Location) (summaries []*Summary, _ error) {
 	ids, sizes, err := listIDs(location)
 	errs := []error{err}
@@ -199,6 +211,10 @@ func (c *catalog) checkObjectSizes(location Location) error {
 	if err != nil {
 		return fmt.Errorf("list the objects of the backup: %w", err)
 	}
+	return c.compareObjectSizes(sizes)
+}
+
+func (c *catalog) compareObjectSizes(sizes map[string]int64) error {
 	missing := slices.DeleteFunc(slices.Clone(c.objects), func(o *object) bool { return sizes[o.id.String()] == o.size })
 	if len(missing) > 0 {
 		return fmt.Errorf("%w: %d of its %d objects are missing or have the wrong size; the first is file %s, which should have %d bytes",

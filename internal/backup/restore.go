@@ -31,6 +31,8 @@ type RestoreOptions struct {
 	BackupID string
 	// ShouldRestoreSettings replaces the cluster's settings. ShouldRestoreUsers adds the backup's users, rights and tokens to the cluster's.
 	ShouldRestoreSettings, ShouldRestoreUsers bool
+	// AllowsIncomplete accepts a backup that fails Summary.CheckComplete.
+	AllowsIncomplete bool
 }
 
 type restorer struct {
@@ -44,7 +46,7 @@ type restorer struct {
 // Restore loads a backup into an empty cluster, or continues an interrupted restore. The cluster refuses reads and writes until it is complete.
 func Restore(r *router.Router, options RestoreOptions) (_ Report, err error) {
 	s := &restorer{job: job{Options: options.Options, scheduler: r.GetScheduler()}, router: r}
-	if err := s.beginRestore(options.BackupID); err != nil {
+	if err := s.beginRestore(options); err != nil {
 		return Report{}, err
 	}
 	err = s.restoreContent(options)
@@ -71,17 +73,20 @@ func AbortRestore(r *router.Router, deadline time.Time) (system.Restore, error) 
 }
 
 // beginRestore makes the checks that are quick, and then takes the cluster out of service.
-func (s *restorer) beginRestore(backupID string) (err error) {
+func (s *restorer) beginRestore(options RestoreOptions) (err error) {
 	if s.state, err = admin.GetSystemState(s.router, s.Deadline); err != nil {
 		return err
 	}
 	interrupted := s.state.Restore
 	s.beginPhase("reading the backup's manifests", 0, 0)
-	if s.catalog, err = readCatalog(s.Location, cmp.Or(backupID, interrupted.BackupID)); err != nil {
+	if s.catalog, err = readCatalog(s.Location, cmp.Or(options.BackupID, interrupted.BackupID)); err != nil {
 		return errors.Join(err, interrupted.CheckInactive())
 	}
 	if interrupted.IsActive() && s.ID != interrupted.BackupID {
 		return interrupted.CheckInactive()
+	}
+	if err := s.CheckComplete(); err != nil && !options.AllowsIncomplete {
+		return fmt.Errorf("%w; select another with --backup, or accept that with --allow-incomplete", err)
 	}
 	if err := s.checkObjectSizes(s.Location); err != nil {
 		return errors.Join(err, interrupted.CheckInactive())
@@ -189,6 +194,12 @@ func (s *restorer) copyObjects() error {
 		return fmt.Errorf("list the objects of the cluster: %w", err)
 	}
 	objects := slices.DeleteFunc(slices.Clone(s.objects), func(o *object) bool { return storedSizes[s.getTargetID(o.id).String()] == o.size })
+	objects = s.delegateObjects(s.router, len(s.state.Nodes), objects, func(o *object) directRequest {
+		return directRequest{
+			ProofName: summaryDirectory + "/" + s.ID, FileName: getObjectName(s.ClusterID, o),
+			Object: s.getTargetID(o.id), Restore: s.state.Restore,
+		}
+	})
 	return s.processObjects("copying objects", objects, func(index int) error { return s.copyObject(objects[index]) })
 }
 

@@ -1,7 +1,8 @@
 // Package backup copies a cluster's data to a Location, and loads it into an empty cluster.
 //
-// Create and Restore run in the client, and move objects through the nodes: the client needs no access to the cluster's bucket,
-// and the nodes need none to the Location. Neither keeps a record of its progress. They resume by listing what is already stored.
+// Create and Restore run in the client, which needs no access to the cluster's bucket. Objects pass through it only
+// if the nodes cannot reach the Location.
+// Neither keeps a record of its progress. They resume by listing what is already stored.
 package backup
 
 import (
@@ -15,6 +16,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
@@ -79,11 +81,17 @@ type service struct {
 	*nodeapi.Services
 }
 
-// Start registers the methods that Create and Restore call. memoryLimit is the node's.
-func Start(services *nodeapi.Services, memoryLimit int64) {
+// Start registers the methods that Create and Restore call. memoryLimit is the node's. openBucket may be nil.
+func Start(services *nodeapi.Services, memoryLimit int64, openBucket BucketOpener) {
 	s := service{services}
 	receiver := &objectReceiver{service: s, maxBufferedBytes: memoryLimit / 16, transfers: map[manifest.ObjectID]*transfer{}}
+	copier := &directCopier{service: s, openBucket: openBucket, maxBytes: receiver.maxBufferedBytes}
+	copier.memory = sched.NewSemaphore(s.Scheduler, copier.maxBytes)
+	nodeapi.RegisterRangeMethod(s.Methods, copyDirectly, copier.serveCopy)
 	nodeapi.RegisterRangeMethod(s.Methods, readObject, s.serveReadObject)
+	nodeapi.RegisterNodeMethod(s.Methods, readObject, func(request readRequest) (readResponse, error) {
+		return s.serveReadObject(nodeapi.RangeTarget{}, request)
+	})
 	nodeapi.RegisterRangeMethod(s.Methods, writeObject, receiver.serveWriteObject)
 	nodeapi.RegisterRangeMethod(s.Methods, measureRange, s.serveMeasureRange)
 	nodeapi.RegisterRangeMethod(s.Methods, loadManifest, s.serveLoadManifest)
@@ -124,6 +132,17 @@ func (s service) confirmRestore(expected system.Restore) (keyspace.GCEpoch, erro
 		err = kv.NewError(kv.StatusFailed, "another command has advanced, completed or aborted the restore of backup %q", expected.BackupID)
 	}
 	return status.GCEpoch, err
+}
+
+func (s service) storeRestoredObject(restore system.Restore, id manifest.ObjectID, data []byte) error {
+	epoch, err := s.confirmRestore(restore)
+	if err != nil {
+		return err
+	}
+	if id.GCEpoch != epoch {
+		return kv.NewError(kv.StatusInvalid, "object %s does not have GC epoch %d", id, epoch)
+	}
+	return s.Objects.PutVerified(objstore.PriorityUpload, id.GetName(s.ClusterID), data, s.getDeadline())
 }
 
 // getLeader returns the current status of the replica that target came from.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -130,20 +131,35 @@ func (b *batchRunner) verifyNextRanges(context.Context) error {
 	return err
 }
 
-// discardLocation stores nothing. A real location is not on the nodes' disk, so its writes do not slow their syncs.
-type discardLocation struct{}
+// discardLocation stores only sizes. A real location is not on the nodes' disk, so its writes do not slow their syncs.
+type discardLocation struct{ sizes sync.Map }
 
-func (discardLocation) WriteFile(string, []byte) error { return nil }
-func (discardLocation) ReadFile(string, int64, func([]byte) error) ([]byte, error) {
+func (l *discardLocation) WriteFile(name string, data []byte) error {
+	l.sizes.Store(name, int64(len(data)))
+	return nil
+}
+
+func (*discardLocation) DeleteFiles(string, []string) error { return errors.ErrUnsupported }
+
+func (*discardLocation) ReadFile(string, int64, func([]byte) error) ([]byte, error) {
 	return nil, fs.ErrNotExist
 }
-func (discardLocation) ListFiles(string) (map[string]int64, error) { return map[string]int64{}, nil }
+
+func (l *discardLocation) ListFiles(directory string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for name, size := range l.sizes.Range {
+		if baseName, isInside := strings.CutPrefix(name.(string), directory+"/"); isInside {
+			sizes[baseName] = size.(int64)
+		}
+	}
+	return sizes, nil
+}
 
 // createBackup makes a full backup, which verifies the checksums of all objects.
 func (b *batchRunner) createBackup(context.Context) error {
 	earlierCount := b.unitCount.Load()
 	_, err := backup.Create(b.batchStore.router, backup.Options{
-		Location: discardLocation{},
+		Location: new(discardLocation),
 		OnProgress: func(progress backup.Progress) {
 			b.unitCount.Store(max(b.unitCount.Load(), earlierCount+progress.DoneBytes>>20))
 		},

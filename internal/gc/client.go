@@ -100,12 +100,17 @@ func (m RangeManifest) GetSpan() keyspace.Span { return m.Span }
 
 // VisitManifests passes the manifest of each user range to visit, one at a time. They are not read at one instant, so they overlap if ranges merge meanwhile.
 func VisitManifests(r *router.Router, deadline time.Time, visit func(RangeManifest)) error {
+	options := rangewalk.Options{Span: keyspace.UserSpan, Concurrency: walkConcurrency, Deadline: deadline}
+	return WalkManifests(r, options, visit)
+}
+
+// WalkManifests is VisitManifests with options.
+func WalkManifests(r *router.Router, options rangewalk.Options, visit func(RangeManifest)) error {
 	type identity struct {
 		rangeID keyspace.RangeID
 		span    keyspace.Span
 	}
 	isVisited := map[identity]bool{}
-	options := rangewalk.Options{Span: keyspace.UserSpan, Concurrency: walkConcurrency, Deadline: deadline}
 	return rangewalk.CallAll(r, getManifest, kv.Empty{}, options, func(m RangeManifest) {
 		if key := (identity{m.RangeID, m.Span}); !isVisited[key] {
 			isVisited[key] = true

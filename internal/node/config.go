@@ -62,7 +62,9 @@ type Environment struct {
 	Network     transport.Network
 	Dialer      router.Dialer
 	ObjectStore objstore.Store
-	Logger      *slog.Logger
+	// OpenBucket, which may be nil, is a backup.BucketOpener.
+	OpenBucket func(bucket, storageClass string) (objstore.Store, error)
+	Logger     *slog.Logger
 	// RemoveVolatileFile, which may be nil, removes a file from the VolatileFS of an earlier Config.DirectoryLocation.
 	RemoveVolatileFile func(directoryLocation, name string) error
 }

@@ -44,6 +44,8 @@ type Options struct {
 	SkipsInit bool
 	// WrapStore, if set, intercepts a node's object requests.
 	WrapStore func(objstore.Store) objstore.Store
+	// OpenBucket returns another bucket, if a backup asks a node for one.
+	OpenBucket func(scheduler sched.Scheduler, name string) objstore.Store
 }
 
 // Cluster is a running cluster and the contents that it should have. A method that cannot do its job fails the test.
@@ -149,7 +151,8 @@ func (c *Cluster) StartNode(member *Member) {
 			DiskLimit: member.DiskLimit, WorkerCount: 2, BatchInterval: c.options.BatchInterval, Tuning: c.options.Tuning,
 			MemoryLimit: c.options.MemoryLimit,
 		},
-		node.Environment{Scheduler: process, FS: member.Disk, VolatileFS: member.volatile, Network: network{c, member}, Dialer: network{c, member}, ObjectStore: store, Logger: logger})
+		node.Environment{Scheduler: process, FS: member.Disk, VolatileFS: member.volatile, Network: network{c, member}, Dialer: network{c, member}, ObjectStore: store, Logger: logger,
+			OpenBucket: c.newBucketOpener(process)})
 	if member.StopError = err; err != nil && member.IsStopAllowed {
 		process.Kill()
 		return
@@ -163,6 +166,13 @@ func (c *Cluster) StartNode(member *Member) {
 			c.GetSimulation().Abort(fmt.Errorf("node %s stopped: %w", member.Address, member.StopError))
 		}
 	})
+}
+
+func (c *Cluster) newBucketOpener(scheduler sched.Scheduler) func(string, string) (objstore.Store, error) {
+	if c.options.OpenBucket == nil {
+		return nil
+	}
+	return func(name, _ string) (objstore.Store, error) { return c.options.OpenBucket(scheduler, name), nil }
 }
 
 // SetClockOffset shifts a node's clock until its next start.

@@ -82,10 +82,10 @@ func TierSpan(r *router.Router, span keyspace.Span, shouldEvict bool, deadline t
 	})
 }
 
-// UploadAll is TierSpan for all keys and without eviction. It calls onUploaded, one call at a time, as each range finishes.
-func UploadAll(r *router.Router, deadline time.Time, onUploaded func()) error {
-	options := rangewalk.Options{Span: keyspace.UserSpan, Concurrency: walkConcurrency, Deadline: deadline}
-	return rangewalk.CallAll(r, tierRange, kv.Empty{}, options, func(tierResponse) { onUploaded() })
+// UploadRanges is TierSpan without eviction. It calls onUploaded, one call at a time, as each range finishes.
+func UploadRanges(r *router.Router, options rangewalk.Options, onUploaded func(keyspace.Span)) error {
+	options.Concurrency = walkConcurrency
+	return rangewalk.CallAll(r, tierRange, kv.Empty{}, options, func(response tierResponse) { onUploaded(response.Span) })
 }
 
 // evictOnNode also succeeds if the node leaves the cluster first, since its copies will never be read.
