@@ -185,6 +185,10 @@ func (r *renewer) checkForFork(stored *ownerRecord, history system.Ownership) er
 		reason = new(fmt.Sprintf("object %q holds token %d of node %d at %q, which this cluster did not issue. "+
 			"If that cluster is permanently gone, delete the object and start this one again",
 			GetObjectName(r.ClusterID), stored.Token.Sequence, stored.NodeID, stored.Address))
+		if stored.Successor != (keyspace.ClusterID{}) {
+			reason = new(fmt.Sprintf("`tierkv recover cluster` has given its objects to cluster %s. "+
+				"Never start it again, and keep object %q", stored.Successor, GetObjectName(r.ClusterID)))
+		}
 	}
 	r.forkReason.Store(reason)
 	if isForked != history.IsForked {

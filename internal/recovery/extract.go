@@ -120,7 +120,8 @@ func newLogTail(applied *rangestate.State) *logTail {
 	return &logTail{state: applied, memtable: engine.NewMemtable(applied.OpenGeneration), manifest: applied.Manifest}
 }
 
-// applyEntries stops at a merge or a span recovery, whose data the replica does not hold.
+// applyEntries needs no other range's keys. A leader accepts the keys of a merge only once it has applied it, and
+// sends its commit index with them.
 func (t *logTail) applyEntries(checkpoint *replica.Checkpoint) error {
 	deduplicator, err := rangestate.DecodeDeduplicator(checkpoint.Deduplication)
 	if err != nil {
@@ -145,8 +146,8 @@ func (t *logTail) applyEntries(checkpoint *replica.Checkpoint) error {
 			continue
 		}
 		result, refusal := rangestate.Apply(t.state, command, entry.Index, entry.Term)
-		if refusal == nil && (result.NeedsRight || command.RecoverSpan != nil) {
-			break
+		if recovered := command.RecoverSpan; refusal == nil && recovered != nil {
+			t.replaceSpan(recovered.Span, t.manifest.RecoverSpan(recovered.Span, recovered.Manifest))
 		}
 		t.state = result.State
 	}
@@ -155,7 +156,13 @@ func (t *logTail) applyEntries(checkpoint *replica.Checkpoint) error {
 
 func (t *logTail) applyDeleteRange(deduplicator *rangestate.Deduplicator, command *rangestate.DeleteRange) {
 	if _, next := rangestate.ApplyDeleteRange(t.state, deduplicator, command); next != nil {
-		t.state, t.deletions, t.manifest = next, t.deletions.Add(command.Span), t.manifest.DeleteSpan(command.Span, false)
-		t.memtable.DeleteSpan(command.Span)
+		t.state = next
+		t.replaceSpan(command.Span, t.manifest.DeleteSpan(command.Span, false))
 	}
+}
+
+// replaceSpan hides all earlier writes of span, which then has only the keys of next.
+func (t *logTail) replaceSpan(span keyspace.Span, next manifest.Manifest) {
+	t.deletions, t.manifest = t.deletions.Add(span), next
+	t.memtable.DeleteSpan(span)
 }

@@ -105,6 +105,8 @@ func TestSurvivorOfThreeNodesKeepsAllWrites(t *testing.T) {
 		for round := range 3 {
 			runRandomSteps(c, 40)
 			c.SetSetting("upload_age", fmt.Sprint(7+round, "h"))
+			// A write is acknowledged before the third replica has it. The last one's commit reaches no follower.
+			c.Sleep(time.Second)
 			c.PutValue(fmt.Sprint("unapplied", round), "a")
 			lost := slices.Delete(slices.Clone(c.Nodes), round, round+1)
 			killNodes(c, lost...)
@@ -125,6 +127,27 @@ func TestSurvivorOfThreeNodesKeepsAllWrites(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestUnappliedDeletionAndSpanRecoveryTakeEffect(t *testing.T) {
+	for _, isRecovery := range []bool{false, true} {
+		nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+			moveRange(c, "a", c.Nodes...)
+			c.PutValue("cold", "a", "m", "n")
+			pointID, expected := publishAll(c)
+			c.PutValue("hot", "b", "m", "o")
+			c.Sleep(time.Second)
+			if span := (keyspace.Span{Start: "c", End: "x"}); isRecovery {
+				c.RequireNoError(newClient(c).RecoverSpan(span, pointID))
+				c.RevertExpected(span, expected)
+			} else {
+				c.DeleteRange(span)
+			}
+			killNodes(c, c.Nodes[:2]...)
+			c.RequireNoError(newClient(c).RecoverRanges(nil))
+			c.RequireIntact()
+		})
+	}
 }
 
 func TestLostVotersThatReturnTogetherServeNothing(t *testing.T) {
