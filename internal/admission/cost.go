@@ -62,3 +62,11 @@ func (c *Controller) YieldIfCongested(class Class) {
 		state.yieldSlots.Release(1)
 	}
 }
+
+// NewTransferPacer returns a function that waits until class may transfer byteCount more bytes.
+func (c *Controller) NewTransferPacer(class Class) func(byteCount int64) {
+	return func(byteCount int64) {
+		c.AwaitAllowance(class, EstimateTransfers(0, byteCount))
+		c.scheduler.Yield()
+	}
+}

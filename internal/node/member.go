@@ -110,13 +110,18 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 	if err != nil {
 		return fmt.Errorf("measure the files of the retired node: %w", err)
 	}
+	controller := admission.NewController(environment.Scheduler, config.WorkerCount, n.metrics)
 	objectOptions := config.Tuning.Objects
 	objectOptions.GetLabelName = func() string { return m.GetSystemState().GetBucketLabelName() }
 	objectOptions.AuthorizeDelete = m.guard.RenewToken
+	objectOptions.Pacing = map[objstore.Priority]objstore.PaceFunc{
+		objstore.PriorityUpload:     controller.NewTransferPacer(admission.Upload),
+		objstore.PriorityCompaction: controller.NewTransferPacer(admission.Compaction),
+	}
 	m.objects = objstore.NewClient(environment.ObjectStore, environment.Scheduler, n.metrics, objectOptions)
 	m.Manager, err = multiraft.Open(multiraft.Options{
 		NodeID: m.identity.NodeID, WorkerCount: config.WorkerCount, BatchInterval: config.BatchInterval,
-		Admission:   admission.NewController(environment.Scheduler, config.WorkerCount, n.metrics),
+		Admission:   controller,
 		MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
 		Scheduler: environment.Scheduler, FS: environment.FS, Ballast: n.ballast, Checkpoints: n.checkpoints, Router: n.router, Directory: n.router.GetDirectory(),
 		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.reportFailure, RetiredBytes: retiredBytes,

@@ -42,6 +42,8 @@ type ClientOptions struct {
 	GetLabelName func() string
 	// AuthorizeDelete, if set, must succeed before each batch of deletions (I14).
 	AuthorizeDelete func(deadline time.Time) error
+	// Pacing spreads the transfers of the listed priorities over time.
+	Pacing map[Priority]PaceFunc
 }
 
 // Client is a node's only path for data requests. Each method retries with jittered backoff until its deadline, which if zero is two minutes away.
@@ -55,6 +57,8 @@ type Client struct {
 	timeouts  timeoutEstimator
 	activity  activity
 	label     labelState
+	// pacedStores is store with the pacing of each priority.
+	pacedStores [priorityCount]Store
 	// Each priority has its own breaker, so that a store that refuses only uploads delays no read.
 	breakers [priorityCount]breaker
 
@@ -77,6 +81,9 @@ func NewClient(store Store, scheduler sched.Scheduler, metrics prometheus.Regist
 		byteCounts:    newCounters("tierkv_object_bytes_total", "Bytes moved by successful object requests.", "operation", "priority"),
 		failureCounts: newCounters("tierkv_object_failures_total", "Object requests that failed or moved damaged bytes.", "cause"),
 		hedgeCount:    factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_object_hedges_total", Help: "Second GETs sent for slow reads."}),
+	}
+	for priority := range client.pacedStores {
+		client.pacedStores[priority] = addPacing(store, options.Pacing[Priority(priority)])
 	}
 	// A counter that first appears with the value 1 shows no increase.
 	for _, cause := range []string{"throttled", "timeout", "verification", "error"} {
@@ -194,7 +201,7 @@ func (c *Client) PutVerified(priority Priority, name string, data []byte, deadli
 	err := call.retryAttempt(func() error {
 		if needsPut {
 			err := call.sendRequest(OperationPut, int64(len(data)), func(deadline time.Time) error {
-				return c.store.PutIfVersion(name, data, version, deadline)
+				return c.pacedStores[priority].PutIfVersion(name, data, version, deadline)
 			})
 			if err != nil && !errors.Is(err, ErrConflict) {
 				return err

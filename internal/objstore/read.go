@@ -83,7 +83,7 @@ func (c *call) readVerified(request ReadRequest, sendGet func() ([]byte, error))
 
 func (c call) getExtent(request ReadRequest) (data []byte, err error) {
 	err = c.sendRequest(OperationGet, max(request.Length, 0), func(deadline time.Time) error {
-		data, err = c.client.store.Get(request.Name, request.Offset, request.Length, deadline)
+		data, err = c.client.pacedStores[c.priority].Get(request.Name, request.Offset, request.Length, deadline)
 		return err
 	})
 	return data, err

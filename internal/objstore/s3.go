@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -127,8 +128,9 @@ type S3 struct {
 	client *s3.Client
 	// transport supplies the settings of connections, which carry the requests in signed.
 	transport   *http.Transport
-	signed      signedRequests
-	connections connectionPool
+	signed      *signedRequests
+	connections *connectionPool
+	pace        PaceFunc // may be nil
 }
 
 // NewS3 returns a Store for the bucket. It sends no request.
@@ -169,7 +171,10 @@ func NewS3(config S3Config) (*S3, error) {
 		options.Credentials, options.Region = defaults.Credentials, defaults.Region
 	}
 	options.Region = cmp.Or(options.Region, DefaultRegion)
-	return &S3{config: config, client: s3.New(options), transport: httpClient.GetTransport()}, nil
+	return &S3{
+		config: config, client: s3.New(options), transport: httpClient.GetTransport(),
+		signed: new(signedRequests), connections: new(connectionPool),
+	}, nil
 }
 
 // excludeEncodingFromSignature sets Accept-Encoding after signing. GCS rewrites that header before it checks the signature.
@@ -216,7 +221,11 @@ func (s *S3) putObject(input *s3.PutObjectInput, data []byte, deadline time.Time
 	body := &revocableReader{reader: bytes.NewReader(data)}
 	defer body.revokeAccess()
 	input.Bucket, input.StorageClass = &s.config.Bucket, types.StorageClass(s.config.StorageClass)
-	input.Body, input.ContentLength = body, aws.Int64(int64(len(data)))
+	input.Body = struct {
+		io.Reader
+		io.Seeker
+	}{&pacedReader{Reader: body, pace: s.pace}, body}
+	input.ContentLength = aws.Int64(int64(len(data)))
 	input.ChecksumCRC32C = aws.String(FormatChecksum(codec.ComputeChecksum(data)))
 	// The signed checksum header covers the body, so the signature need not hash it too.
 	_, err := s.client.PutObject(ctx, input, s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))

@@ -179,6 +179,9 @@ func (s *S3) readResponse(response *http.Response, length int64) ([]byte, error)
 }
 
 func (s *S3) readBody(body io.Reader, size int64) ([]byte, error) {
+	if s.pace != nil {
+		body = &pacedReader{Reader: body, pace: s.pace}
+	}
 	data := takeBuffer(size)
 	if _, err := io.ReadFull(body, data); err != nil {
 		return nil, fmt.Errorf("read GET body: %w", s.classifyError(err))

@@ -112,7 +112,9 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 			upgradeBytes += plan.inputs.GetBytes()
 		}
 		if !plan.isEmpty() {
-			tasks = append(tasks, &task{state: state, bytes: plan.inputs.GetBytes(), plan: plan})
+			// In a backlog, a range would gain several more runs before its turn.
+			isUrgent := usableCount > c.options.MaxRunCount+1
+			tasks = append(tasks, &task{state: state, bytes: plan.inputs.GetBytes(), plan: plan, isUrgent: isUrgent})
 			backlogBytes += plan.inputs.GetBytes()
 		}
 	}

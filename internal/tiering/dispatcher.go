@@ -35,6 +35,8 @@ type task struct {
 	needsSeal bool
 	// plan is what remains of a compaction.
 	plan compactionPlan
+	// isUrgent puts a due task ahead of the key order.
+	isUrgent bool
 	// done is nil unless a caller waits for the task.
 	done *sched.Future[kv.Empty]
 
@@ -144,7 +146,9 @@ func (d *dispatcher) takeBatch() (batch []*task, isBacklogged bool) {
 	nodeapi.StatusPool.ClearAndRecycle(leaders)
 	sortTasks(due)
 	next, _ := slices.BinarySearchFunc(due, d.cursor, func(t *task, key keyspace.Key) int { return cmp.Compare(t.state.Descriptor.Span.Start, key) })
-	due = slices.Concat(due[next:], due[:next])
+	// The second occurrence of an urgent task finds its range busy.
+	urgent := slices.DeleteFunc(slices.Clone(due), func(t *task) bool { return !t.isUrgent })
+	due = slices.Concat(urgent, due[next:], due[:next])
 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -169,7 +173,7 @@ func (d *dispatcher) takeBatch() (batch []*task, isBacklogged bool) {
 		}
 		batch, batchBytes = append(batch, t), batchBytes+t.bytes
 		d.isBusy[t.getRangeID()], isTaken[t] = true, true
-		if !isQueued[t.getRangeID()] {
+		if !isQueued[t.getRangeID()] && !t.isUrgent {
 			d.cursor = t.state.Descriptor.Span.End
 		}
 	}

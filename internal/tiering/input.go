@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -213,7 +214,7 @@ func (r *inputReader) loadSmallTables(references []manifest.Reference) error {
 		return nil
 	})
 	r.loaded, r.contents = map[manifest.Table][]byte{}, contents
-	yielder := r.Scheduler.NewYielder()
+	yielder := r.Admission.NewPacer(admission.Compaction)
 	for index, e := range extents {
 		if contents[index] == nil {
 			continue
