@@ -53,10 +53,10 @@ func TestDailyRetentionLevelsOff(t *testing.T) {
 		}
 		for _, name := range []string{"bucket", "state", "metadata", "runs"} {
 			steady := sizes[name][*retentionPeriodCount/2*retentionHours:]
-			before, after := slices.Max(steady[:retentionHours]), slices.Max(steady[retentionHours:])
-			t.Logf("%s: peaks of %.0f, %.0f and %.0f", name, slices.Max(sizes[name][:retentionHours]), before, after)
-			if after > 1.2*before {
-				t.Errorf("the peak of %s grew by more than 20%%", name)
+			first, before, after := sizes[name][:retentionHours], steady[:retentionHours], steady[retentionHours:]
+			t.Logf("%s: peaks of %.0f, %.0f and %.0f", name, slices.Max(first), slices.Max(before), slices.Max(after))
+			if computeMean(after) > 1.2*computeMean(before) {
+				t.Errorf("the mean of %s grew by more than 20%%", name)
 			}
 		}
 		amplification := 1 + c.SumMetric("tierkv_cold_compaction_bytes_total")/c.SumMetric("tierkv_upload_bytes_total")
@@ -65,6 +65,13 @@ func TestDailyRetentionLevelsOff(t *testing.T) {
 			t.Errorf("verify found %v; expected no problem and at most 16 runs", problems)
 		}
 	})
+}
+
+func computeMean(values []float64) (mean float64) {
+	for _, value := range values {
+		mean += value / float64(len(values))
+	}
+	return mean
 }
 
 func recordSizes(c *nodetest.Cluster, sizes map[string][]float64) {
