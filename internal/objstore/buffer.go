@@ -1,6 +1,10 @@
 package objstore
 
-import "github.com/curlew-grid/tierkv/internal/bytepool"
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/bytepool"
+)
 
 // GET bodies would be the largest garbage of a node that serves cold reads. Those within these sizes are reused.
 const (
@@ -23,4 +27,17 @@ func RecycleBuffer(data []byte) {
 	if cap(data) >= minBufferBytes && cap(data) <= maxBufferBytes {
 		bodyBuffers.Recycle(data)
 	}
+}
+
+// bufferedStore is a Store that can read into the caller's memory.
+type bufferedStore interface {
+	// getInto is Get, and may return buffer, which is nil or has length bytes.
+	getInto(buffer []byte, name string, offset, length int64, deadline time.Time) ([]byte, error)
+}
+
+func getInto(store Store, buffer []byte, name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	if buffered, isBuffered := store.(bufferedStore); isBuffered {
+		return buffered.getInto(buffer, name, offset, length, deadline)
+	}
+	return store.Get(name, offset, length, deadline)
 }

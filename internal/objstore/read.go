@@ -25,6 +25,8 @@ type ReadRequest struct {
 	Offset   int64
 	// Length is negative for the rest of the object.
 	Length int64
+	// Buffer, if set, has Length bytes. A Read that is not hedged may return the extent in it.
+	Buffer []byte
 	// IsHedged allows a second GET when the first is slow. It suits small reads that a user waits for.
 	IsHedged bool
 	// Verify, if set, checks the bytes. Unless the read is hedged, it runs last for the bytes that Read returns.
@@ -83,7 +85,8 @@ func (c *call) readVerified(request ReadRequest, sendGet func() ([]byte, error))
 
 func (c call) getExtent(request ReadRequest) (data []byte, err error) {
 	err = c.sendRequest(OperationGet, max(request.Length, 0), func(deadline time.Time) error {
-		data, err = c.client.pacedStores[c.priority].Get(request.Name, request.Offset, request.Length, deadline)
+		store := c.client.pacedStores[c.priority]
+		data, err = getInto(store, request.Buffer, request.Name, request.Offset, request.Length, deadline)
 		return err
 	})
 	return data, err

@@ -239,13 +239,17 @@ func FormatChecksum(checksum uint32) string {
 
 // Get implements Store.
 func (s *S3) Get(name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	return s.getInto(nil, name, offset, length, deadline)
+}
+
+func (s *S3) getInto(buffer []byte, name string, offset, length int64, deadline time.Time) ([]byte, error) {
 	if length == 0 {
 		// HTTP has no empty range.
 		_, err := s.GetAttributes(name, deadline)
 		return nil, err
 	}
 	if length > 0 {
-		if data, err := s.getExtent(name, offset, length, deadline); !errors.Is(err, errNeedsSDK) {
+		if data, err := s.getExtent(buffer, name, offset, length, deadline); !errors.Is(err, errNeedsSDK) {
 			return data, err
 		}
 	}
@@ -273,7 +277,7 @@ func (s *S3) Get(name string, offset, length int64, deadline time.Time) ([]byte,
 	case length < 0 && size > maxUnsizedBytes:
 		return nil, fmt.Errorf("object of %d bytes exceeds the limit of %d for a read without a length", size, maxUnsizedBytes)
 	}
-	return s.readBody(output.Body, size)
+	return s.readBody(nil, output.Body, size)
 }
 
 // GetAttributes implements Store.

@@ -91,7 +91,7 @@ func (s *S3) getSignedRequest(name string, deadline time.Time) (*signedRequest, 
 }
 
 // getExtent reads length bytes, which must be positive, without the SDK.
-func (s *S3) getExtent(name string, offset, length int64, deadline time.Time) ([]byte, error) {
+func (s *S3) getExtent(buffer []byte, name string, offset, length int64, deadline time.Time) ([]byte, error) {
 	if deadline.IsZero() {
 		deadline = time.Now().Add(defaultCallTimeout)
 	}
@@ -106,7 +106,7 @@ func (s *S3) getExtent(name string, offset, length int64, deadline time.Time) ([
 	if err != nil {
 		return nil, fmt.Errorf("GET from %s: %w", request.target.Host, s.classifyError(err))
 	}
-	data, isClosing, err := s.receiveExtent(connection.reader, length)
+	data, isClosing, err := s.receiveExtent(buffer, connection.reader, length)
 	if err == nil && !isClosing {
 		s.connections.returnConnection(connection)
 	} else {
@@ -119,7 +119,9 @@ func (s *S3) getExtent(name string, offset, length int64, deadline time.Time) ([
 }
 
 // sendRequest returns a connection on which the response has begun to arrive.
-func (s *S3) sendRequest(request *signedRequest, offset, length int64, deadline time.Time) (_ *httpConnection, err error) {
+func (s *S3) sendRequest(
+	request *signedRequest, offset, length int64, deadline time.Time,
+) (_ *httpConnection, err error) {
 	for connection := s.connections.takeIdle(); ; connection = nil {
 		isReused := connection != nil
 		if !isReused {
@@ -146,25 +148,25 @@ func (s *S3) sendRequest(request *signedRequest, offset, length int64, deadline 
 }
 
 // receiveExtent reads a response, and reports whether the server closes the connection after it.
-func (s *S3) receiveExtent(reader *bufio.Reader, length int64) (data []byte, isClosing bool, err error) {
+func (s *S3) receiveExtent(buffer []byte, reader *bufio.Reader, length int64) (data []byte, isClosing bool, err error) {
 	buffered, _ := reader.Peek(reader.Buffered())
 	if headSize := measureExtentHead(buffered, length); headSize > 0 {
 		_, _ = reader.Discard(headSize) // these bytes are buffered
-		data, err = s.readBody(reader, length)
+		data, err = s.readBody(buffer, reader, length)
 		return data, false, err
 	}
 	response, err := http.ReadResponse(reader, nil) //nolint:bodyclose // That would read the rest of the body.
 	if err != nil {
 		return nil, true, fmt.Errorf("read GET response: %w", s.classifyError(err))
 	}
-	data, err = s.readResponse(response, length)
+	data, err = s.readResponse(buffer, response, length)
 	return data, response.Close, err
 }
 
-func (s *S3) readResponse(response *http.Response, length int64) ([]byte, error) {
+func (s *S3) readResponse(buffer []byte, response *http.Response, length int64) ([]byte, error) {
 	switch status := response.StatusCode; {
 	case status == http.StatusPartialContent && response.ContentLength == length && response.Header["Content-Range"] != nil:
-		return s.readBody(response.Body, length)
+		return s.readBody(buffer, response.Body, length)
 	case status >= http.StatusInternalServerError || status == http.StatusTooManyRequests:
 		// Repeating these through the SDK would double the load on a store that is overloaded or failing.
 		const maxMessageBytes = 1024
@@ -178,11 +180,14 @@ func (s *S3) readResponse(response *http.Response, length int64) ([]byte, error)
 	return nil, errNeedsSDK
 }
 
-func (s *S3) readBody(body io.Reader, size int64) ([]byte, error) {
+// readBody reads into data, unless that is nil.
+func (s *S3) readBody(data []byte, body io.Reader, size int64) ([]byte, error) {
 	if s.pace != nil {
 		body = &pacedReader{Reader: body, pace: s.pace}
 	}
-	data := takeBuffer(size)
+	if data == nil {
+		data = takeBuffer(size)
+	}
 	if _, err := io.ReadFull(body, data); err != nil {
 		return nil, fmt.Errorf("read GET body: %w", s.classifyError(err))
 	}

@@ -56,5 +56,5 @@ func TestExtentsShareAVerifiedTLSConnectionAndSurviveItsClosing(t *testing.T) {
 
 // GetWithoutSDK lets the contract tests show that a server accepts reused signatures, since Get would hide a refusal.
 func (s *S3) GetWithoutSDK(name string, offset, length int64) ([]byte, error) {
-	return s.getExtent(name, offset, length, time.Time{})
+	return s.getExtent(nil, name, offset, length, time.Time{})
 }

@@ -78,7 +78,11 @@ func (s *Sharded) PutIfVersion(name string, data []byte, expected Version, deadl
 
 // Get implements Store.
 func (s *Sharded) Get(name string, offset, length int64, deadline time.Time) ([]byte, error) {
-	return s.shards[s.getShardIndex(name)].Get(name, offset, length, deadline)
+	return s.getInto(nil, name, offset, length, deadline)
+}
+
+func (s *Sharded) getInto(buffer []byte, name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	return getInto(s.shards[s.getShardIndex(name)], buffer, name, offset, length, deadline)
 }
 
 // GetAttributes implements Store.

@@ -44,3 +44,15 @@ func TestReusedReadFinishesOnceWithItsOwnBytes(t *testing.T) {
 		}
 	})
 }
+
+func TestS3ReadsIntoTheCallersBuffer(t *testing.T) {
+	_, config := startS3sim(t)
+	store, expected, buffer := newS3Store(t, config), newRandomBytes(100_000), make([]byte, 90_000)
+	requireNoError(t, store.Put("object", expected, getDeadline()))
+	client := objstore.NewClient(store, sched.NewReal(), nil, objstore.ClientOptions{})
+	request := objstore.ReadRequest{Name: "object", Offset: 10_000, Length: 90_000, Buffer: buffer}
+	data, err := client.Read(request, getDeadline())
+	if requireNoError(t, err); !bytes.Equal(data, expected[10_000:]) || &data[0] != &buffer[0] {
+		t.Error("Read did not return the extent in request.Buffer")
+	}
+}

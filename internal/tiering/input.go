@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -147,16 +148,33 @@ func CheckReference(services *nodeapi.Services, reference manifest.Reference, ti
 type inputReader struct {
 	*service
 	loaded map[manifest.Table][]byte
-	// contents holds the memory of loaded.
-	contents [][]byte
+	// buffer is the memory of loaded.
+	buffer *[]byte
+}
+
+// inputBuffers have room for all extents of a job. A pool by extent size would keep the peak demand for every size.
+var inputBuffers bytepool.Shared[[]byte]
+
+// allocateExtents returns the memory for each extent.
+func (r *inputReader) allocateExtents(extents []extent) [][]byte {
+	var totalBytes int64
+	for _, e := range extents {
+		totalBytes += e.end - e.start
+	}
+	if r.buffer = inputBuffers.Take(); int64(len(*r.buffer)) < totalBytes {
+		*r.buffer = make([]byte, totalBytes*9/8)
+	}
+	buffers, unused := make([][]byte, len(extents)), *r.buffer
+	for i, e := range extents {
+		buffers[i], unused = unused[:e.end-e.start], unused[e.end-e.start:]
+	}
+	return buffers
 }
 
 // releaseTables ends the use of the loaded tables and their iterators.
 func (r *inputReader) releaseTables() {
-	for _, data := range r.contents {
-		objstore.RecycleBuffer(data)
-	}
-	r.loaded, r.contents = nil, nil
+	inputBuffers.Recycle(r.buffer)
+	r.loaded, r.buffer = nil, nil
 }
 
 // extent is the part [start, end) of an object, which holds tables.
@@ -200,12 +218,14 @@ func planExtents(references []manifest.Reference, objectSize int64) (extents []e
 // loadSmallTables fails only if the store is unavailable. A table that arrives damaged is left to be streamed, which retries and names the damage.
 func (r *inputReader) loadSmallTables(references []manifest.Reference) error {
 	extents := planExtents(references, r.options.ObjectSize)
-	contents := make([][]byte, len(extents))
+	contents, buffers := make([][]byte, len(extents)), r.allocateExtents(extents)
 	deadline := r.getTransferDeadline()
 	err := sched.RunParallel(r.Scheduler, len(extents), loadConcurrency, func(index int) error {
 		e := extents[index]
 		name := r.GetObjectName(e.tables[0].Object)
-		data, err := r.Objects.Get(objstore.PriorityCompaction, name, e.start, e.end-e.start, deadline)
+		data, err := r.Objects.Read(objstore.ReadRequest{
+			Priority: objstore.PriorityCompaction, Name: name, Offset: e.start, Length: e.end - e.start, Buffer: buffers[index],
+		}, deadline)
 		if err == nil {
 			contents[index] = data
 		} else if !objstore.IsDamage(err) {
@@ -213,7 +233,7 @@ func (r *inputReader) loadSmallTables(references []manifest.Reference) error {
 		}
 		return nil
 	})
-	r.loaded, r.contents = map[manifest.Table][]byte{}, contents
+	r.loaded = map[manifest.Table][]byte{}
 	yielder := r.Admission.NewPacer(admission.Compaction)
 	for index, e := range extents {
 		if contents[index] == nil {
