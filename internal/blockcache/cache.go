@@ -88,7 +88,7 @@ func Open(options Options) (*Cache, error) {
 		if loaded == nil {
 			continue
 		}
-		loaded.position = cache.GetAppendedBytes()
+		loaded.position.Store(cache.GetAppendedBytes())
 		cache.recordGrowth(loaded.getAllocatedBytes())
 		cache.segments, cache.nextNumber = append(cache.segments, loaded), loaded.number+1
 		for _, record := range entries[i] {
@@ -197,7 +197,7 @@ func (c *Cache) Refresh(key Key) bool {
 }
 
 func (c *Cache) isNearEviction(e entry) bool {
-	return c.appendedBytes.Load()-e.segment.position > c.limit.Load()/4*3
+	return c.appendedBytes.Load()-e.segment.position.Load() > c.limit.Load()/4*3
 }
 
 // deleteEntry removes key from the index if its record is in the given segment, and reports whether it did.
@@ -246,7 +246,8 @@ func (c *Cache) appendRecord(key Key, record []byte) error {
 		if err != nil {
 			return err
 		}
-		c.segments = append(c.segments, &segment{number: c.nextNumber, file: file, position: c.appendedBytes.Load()})
+		c.segments = append(c.segments, &segment{number: c.nextNumber, file: file})
+		c.segments[count].position.Store(c.appendedBytes.Load())
 		c.nextNumber++
 	}
 	last := c.segments[len(c.segments)-1]
@@ -255,7 +256,7 @@ func (c *Cache) appendRecord(key Key, record []byte) error {
 		return err
 	}
 	appended, allocatedBefore := entry{key: key, segment: last, offset: last.size, length: length}, last.getAllocatedBytes()
-	last.size, last.keys = last.size+length, append(last.keys, key)
+	last.size, last.keys, last.writtenAt = last.size+length, append(last.keys, key), c.options.Scheduler.Now()
 	c.recordGrowth(last.getAllocatedBytes() - allocatedBefore)
 	c.indexMutex.Lock()
 	defer c.indexMutex.Unlock()
@@ -266,21 +267,31 @@ func (c *Cache) appendRecord(key Key, record []byte) error {
 // evictSegments removes the oldest segments until at most limit bytes are allocated.
 func (c *Cache) evictSegments(limit int64) error {
 	for c.allocatedBytes.Load() > limit && len(c.segments) > 0 {
-		oldest := c.segments[0]
-		if err := c.options.FS.RemoveAll(getSegmentName(c.options.Directory, oldest.number)); err != nil {
-			return err
-		}
-		for _, key := range oldest.keys {
-			c.deleteEntry(key, oldest)
-		}
-		c.segments[0], c.segments = nil, c.segments[1:]
-		err := oldest.file.Close()
-		c.allocatedBytes.Add(-oldest.getAllocatedBytes())
-		if err != nil {
+		if err := c.removeSegment(c.segments[0]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// removeSegment does nothing if the segment is already removed.
+func (c *Cache) removeSegment(removed *segment) error {
+	index := slices.Index(c.segments, removed)
+	if index < 0 {
+		return nil
+	}
+	if err := c.options.FS.RemoveAll(getSegmentName(c.options.Directory, removed.number)); err != nil {
+		return err
+	}
+	for _, key := range removed.keys {
+		c.deleteEntry(key, removed)
+	}
+	for _, older := range c.segments[:index] {
+		older.position.Add(removed.getAllocatedBytes())
+	}
+	c.segments = slices.Delete(c.segments, index, index+1)
+	defer c.allocatedBytes.Add(-removed.getAllocatedBytes())
+	return removed.file.Close()
 }
 
 // RemoveExtent removes the records whose keys lie in the length bytes from start. Their space is freed when their segments are evicted.

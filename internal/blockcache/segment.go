@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"path"
 	"strconv"
+	"sync/atomic"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
@@ -19,10 +21,12 @@ const (
 type segment struct {
 	number uint64
 	file   vfs.File
-	// position is the cache's appended bytes when this segment was empty.
-	position int64
-	size     int64
-	keys     []Key // of its records, superseded ones included
+	// position is the cache's appended bytes when this segment was empty, plus those of newer ones since removed.
+	position atomic.Int64
+	// writtenAt is zero for a segment of an earlier run.
+	writtenAt time.Time
+	size      int64
+	keys      []Key // of its records, superseded ones included
 }
 
 func (s *segment) getAllocatedBytes() int64 { return (s.size + pageSize - 1) / pageSize * pageSize }

@@ -6,10 +6,10 @@ import (
 )
 
 type metrics struct {
-	blockHits, blockMisses, sharedFetches                    prometheus.Counter
-	copiedBlockBytes, refilledBytes, cacheErrors             prometheus.Counter
-	metadataFromPeers, metadataFromBucket, metadataReadBytes prometheus.Counter
-	blockCacheBytes, metadataCacheBytes, missingMetadata     prometheus.Gauge
+	blockHits, blockMisses, sharedFetches                                   prometheus.Counter
+	copiedBlockBytes, refilledBytes, cacheErrors                            prometheus.Counter
+	metadataFromPeers, metadataFromBucket, metadataReadBytes                prometheus.Counter
+	blockCacheBytes, metadataCacheBytes, missingMetadata, liveMetadataBytes prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -33,6 +33,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		metadataReadBytes:  newCounter("tierkv_cold_metadata_read_bytes_total", "Bytes of index pages read from disk."),
 		blockCacheBytes:    newGauge("tierkv_cold_block_cache_bytes", "Disk space of cached blocks."),
 		metadataCacheBytes: newGauge("tierkv_cold_metadata_cache_bytes", "Disk space of cold table metadata."),
+		liveMetadataBytes:  newGauge("tierkv_cold_metadata_live_bytes", "Metadata of the local replicas' cold tables."),
 		missingMetadata:    newGauge("tierkv_cold_metadata_missing_tables", "Tables whose metadata the last warming round set out to fetch."),
 	}
 }

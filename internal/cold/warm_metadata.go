@@ -3,6 +3,7 @@ package cold
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// liveMetadataShare is the part of the metadata cache that warming fills. The rest holds replaced tables until they age out.
+	// liveMetadataShare is the part of the metadata cache that warming fills. The rest is for replaced tables and single pages.
 	liveMetadataShare = 0.6
 	// A round fetches about maxRoundBytes at most, with at most maxRoundDownloadCount GETs.
 	maxRoundBytes         = 32 << 20
@@ -26,6 +27,11 @@ const (
 	maxDownloadSize = 4 << 20
 	// Listing the replicas costs time in proportion to their number, so a warmer that has caught up skips one round per replicasPerSkippedRound.
 	replicasPerSkippedRound = 3000
+	// The cache is compacted once it exceeds maxCachePercent of the live metadata, at most once per compactionInterval.
+	maxCachePercent    = 120
+	compactionInterval = 10 * time.Second
+	// commitTimeout is how long the metadata of an upload is kept before its table appears in a manifest.
+	commitTimeout = time.Minute
 	// bucketSource stands for the bucket among node IDs.
 	bucketSource keyspace.NodeID = 0
 )
@@ -38,6 +44,8 @@ type metadataWarmer struct {
 	// The cache's limit and appended bytes when all tables were last refreshed.
 	refreshLimit, refreshPosition int64
 	skipCount                     int
+	nextCompactionTime            time.Time
+	isCompacting                  atomic.Bool
 }
 
 type rangeWarmth struct {
@@ -51,7 +59,9 @@ type rangeWarmth struct {
 }
 
 func newMetadataWarmer(reader *Reader) *metadataWarmer {
-	return &metadataWarmer{reader: reader, ranges: map[keyspace.RangeID]*rangeWarmth{}}
+	// After a restart, the cache may hold tables whose commits the replicas have yet to apply again.
+	compactionTime := reader.services.Scheduler.Now().Add(commitTimeout)
+	return &metadataWarmer{reader: reader, ranges: map[keyspace.RangeID]*rangeWarmth{}, nextCompactionTime: compactionTime}
 }
 
 func (w *metadataWarmer) runRound() {
@@ -70,6 +80,8 @@ func (w *metadataWarmer) runRound() {
 	replicas = slices.DeleteFunc(replicas, func(s nodeapi.ReplicaStatus) bool { return len(s.State.Manifest.Runs) == 0 })
 	// Reads go to leaders, so their ranges get the space first.
 	ledBytes, followedBytes := w.updateRanges(replicas, limit)
+	r.metrics.liveMetadataBytes.Set(float64(ledBytes + followedBytes))
+	w.startCompaction(replicas, ledBytes+followedBytes, limit)
 	ledShare := liveMetadataShare * float64(limit) / float64(ledBytes+1)
 	followedShare := max(liveMetadataShare*float64(limit)-float64(ledBytes), 0) / float64(followedBytes+1)
 
@@ -117,6 +129,36 @@ func (w *metadataWarmer) runRound() {
 		}
 		w.skipCount = 0
 	}
+}
+
+// startCompaction frees the metadata of replaced tables, whose disk space would otherwise displace hot tables.
+func (w *metadataWarmer) startCompaction(replicas []nodeapi.ReplicaStatus, liveBytes, limit int64) {
+	r, now := w.reader, w.reader.services.Scheduler.Now()
+	// Beyond the budget, the rest of the cache holds the single pages that reads have downloaded.
+	if float64(liveBytes) > liveMetadataShare*float64(limit) || now.Before(w.nextCompactionTime) ||
+		r.metadataCache.GetAllocatedBytes() <= liveBytes*maxCachePercent/100 || w.isCompacting.Swap(true) {
+		return
+	}
+	w.nextCompactionTime = now.Add(compactionInterval)
+	// The memory of replicas is reused after the round.
+	manifests := make([]*manifest.Manifest, len(replicas))
+	for i := range replicas {
+		manifests[i] = &replicas[i].State.Manifest
+	}
+	pacer := r.services.Admission.NewPacer(admission.Maintenance)
+	liveKeys := func(yield func(blockcache.Key) bool) {
+		for _, m := range manifests {
+			for reference := range m.ListReferences() {
+				if pacer.YieldIfDue(); !yield(getMetadataKey(&reference.Table)) {
+					return
+				}
+			}
+		}
+	}
+	r.services.Scheduler.Go(func() {
+		defer w.isCompacting.Store(false)
+		r.metadataCache.Compact(liveKeys, now.Add(-commitTimeout))
+	})
 }
 
 // updateRanges marks the ranges that need a check, and returns the size of the metadata of those that the node leads and of the others.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/blockcache"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -124,6 +125,34 @@ func TestLiveMetadataOutlastsReplacedTables(t *testing.T) {
 		appended, gets := c.nodes[2].metadataCache.GetAppendedBytes(), c.store.GetStats().Get
 		if count := c.countLocalMetadata(2); appended < 3*c.metadataLimit || count != 46 || gets != 0 {
 			t.Errorf("after %d bytes of turnover and %d GETs, a follower has the metadata of %d of 46 tables", appended, gets, count)
+		}
+	})
+}
+
+func TestMetadataCacheFollowsLiveSize(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		var kept manifest.Manifest
+		// Each segment gets some tables that stay, and five times as many that are replaced.
+		for range 100 {
+			kept = kept.AddRun(c.uploadRun(newReadings(c.Random(), 10, 0, 1), 10, true, nil))
+			c.setManifest(kept.AddRun(c.uploadRun(newReadings(c.Random(), 50, 0, 1), 50, true, nil)))
+			c.Sleep(5 * time.Second)
+		}
+		uncommitted := c.uploadRun(newReadings(c.Random(), 400, 0, 1), 400, true, nil)
+		c.Sleep(commitTimeout / 2)
+		c.setManifest(kept.AddRun(uncommitted))
+		c.Sleep(2 * commitTimeout)
+		var liveBytes int64
+		for reference := range c.state.Manifest.ListReferences() {
+			liveBytes += blockcache.GetRecordSize(reference.Table.Info.MetadataSize)
+		}
+		for _, nodeID := range c.state.Descriptor.ListNodes() {
+			c.startNode(nodeID, c.nodes[nodeID].fs)
+			size, count := c.nodes[nodeID].metadataCache.GetAllocatedBytes(), c.countLocalMetadata(nodeID)
+			if gets := c.store.GetStats().Get; size > liveBytes*13/10 || count != 1400 || gets != 0 {
+				t.Errorf("node %d keeps %d bytes for %d live ones, and %d of 1400 tables after %d GETs",
+					nodeID, size, liveBytes, count, gets)
+			}
 		}
 	})
 }

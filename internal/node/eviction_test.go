@@ -19,20 +19,24 @@ func TestFullDiskKeepsMoreOfTheRangesThatItLeads(t *testing.T) {
 		prefixes := []keyspace.Key{"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"}
 		c.SplitAt(prefixes[1:]...)
 		c.Sleep(time.Minute)
+		var leaderBytes, followerBytes int64
 		for round := range 32 {
 			for _, prefix := range prefixes {
 				c.PutValue(drawRandomValue(c, 32<<10), fmt.Sprint(string(prefix), round))
 			}
 			c.TierAll()
 			c.Sleep(time.Second)
-		}
-		var leaderBytes, followerBytes int64
-		for _, member := range c.Nodes {
-			for _, replica := range member.Node.GetHost().ListReplicas() {
-				if replica.IsLeader {
-					leaderBytes += replica.HotBytes
-				} else {
-					followerBytes += replica.HotBytes / 2
+			// The ratio of a single round depends on how long ago each node evicted.
+			if round < 24 {
+				continue
+			}
+			for _, member := range c.Nodes {
+				for _, replica := range member.Node.GetHost().ListReplicas() {
+					if replica.IsLeader {
+						leaderBytes += replica.HotBytes
+					} else {
+						followerBytes += replica.HotBytes / 2
+					}
 				}
 			}
 		}
