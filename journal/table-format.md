@@ -80,6 +80,12 @@ The cold rows show no gain in speed. Loading at that memory limit gives tables o
 | Restarts in boundary lists | The linear search had taken 16% of the leader's CPU. They add up to a tenth to a list. |
 | Exact bounds for corrections | A day's scan fell from 3.3 to 1.6 GETs. With the restarts, metadata rose from 0.11 to 0.13 bytes per reading. |
 
+### The size of the cache
+
+The first aged run showed that small metadata is not enough. Replaced tables left the cache only by age, so it still grew to its limit and displaced hot tables.
+The warmer now copies the live records out of the sparsest segments and deletes those. At a hundredth of the dense job's meters and ranges, 12 million puts left
+6.2 MB in the cache for 4.5 MB of live metadata, with no download.
+
 ### What it costs
 
 We expected factoring to be free in a flush, since it hashes less. It is not: building a hot table takes 153 instead of 126 ns per entry (least of 25 alternating runs),

@@ -81,7 +81,10 @@ func (w *metadataWarmer) runRound() {
 	// Reads go to leaders, so their ranges get the space first.
 	ledBytes, followedBytes := w.updateRanges(replicas, limit)
 	r.metrics.liveMetadataBytes.Set(float64(ledBytes + followedBytes))
-	w.startCompaction(replicas, ledBytes+followedBytes, limit)
+	// If the led ranges exceed the budget, the rest of the cache holds the single pages that their reads have downloaded.
+	if budget := int64(liveMetadataShare * float64(limit)); ledBytes <= budget {
+		w.startCompaction(replicas, min(ledBytes+followedBytes, budget))
+	}
 	ledShare := liveMetadataShare * float64(limit) / float64(ledBytes+1)
 	followedShare := max(liveMetadataShare*float64(limit)-float64(ledBytes), 0) / float64(followedBytes+1)
 
@@ -132,10 +135,9 @@ func (w *metadataWarmer) runRound() {
 }
 
 // startCompaction frees the metadata of replaced tables, whose disk space would otherwise displace hot tables.
-func (w *metadataWarmer) startCompaction(replicas []nodeapi.ReplicaStatus, liveBytes, limit int64) {
+func (w *metadataWarmer) startCompaction(replicas []nodeapi.ReplicaStatus, liveBytes int64) {
 	r, now := w.reader, w.reader.services.Scheduler.Now()
-	// Beyond the budget, the rest of the cache holds the single pages that reads have downloaded.
-	if float64(liveBytes) > liveMetadataShare*float64(limit) || now.Before(w.nextCompactionTime) ||
+	if now.Before(w.nextCompactionTime) ||
 		r.metadataCache.GetAllocatedBytes() <= liveBytes*maxCachePercent/100 || w.isCompacting.Swap(true) {
 		return
 	}
