@@ -12,7 +12,7 @@ compactions after 8 s, catch-up ran at a quarter of its rate or all of it, and s
 | Starvation | A guaranteed share that grows with the square of the class's backlog | Priorities alone starve compaction at saturation. |
 | Many tasks of a class | One waits for the allowance and the others queue behind it | Reserving future time slots keeps 1,000 scans waiting for seconds after the load has fallen. |
 
-A job that requests wait for, such as the flush of a split, is not paced.
+A job that requests wait for, such as the last flush of a split, is not paced. [batch-jobs.md](batch-jobs.md) adds a slower control law for scans, backups and the like.
 
 ## Measurements
 It landed together with [compressed links](peer-links.md) and table format 2, and its gain was not separated from theirs.

@@ -23,6 +23,9 @@ const uploadConcurrency = 2
 // Uploads get more CPU as the node's backlog grows between these parts of the size at which writes are refused.
 const usualBacklogShare, fullBacklogShare = 0.6, 0.9
 
+// sealRunTime estimates the CPU time of a Seal entry on all replicas.
+const sealRunTime = 100 * time.Microsecond
+
 type uploader struct {
 	dispatcher
 	policy    uploadPolicy
@@ -128,6 +131,8 @@ func (u *uploader) writeUpload(
 // serveTierRange returns once every write that the range had applied before the call is in the manifest.
 func (u *uploader) serveTierRange(target nodeapi.RangeTarget, _ kv.Empty) (tierResponse, error) {
 	rangeID, generation := target.State.Descriptor.ID, target.State.OpenGeneration
+	// A backup calls this for thousands of ranges at once.
+	u.Admission.AwaitAllowance(admission.Maintenance, sealRunTime)
 	if _, err := u.CommitCommand(rangeID, &rangestate.Command{Seal: &rangestate.Seal{Generation: generation}}); err != nil {
 		return tierResponse{}, err
 	}
