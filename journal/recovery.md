@@ -16,6 +16,7 @@ At 400 TB (6,048,000 references) a point is 15 objects and 258 MB. In a recovery
   a cycle whose point was accepted deletes.
 - **A pin alone is not enough.** A cycle can walk a range before the recovery commits there, and drop the point after the pin is released. A released point therefore
   stays for one more epoch, and a range refuses the command after that, exactly as for a new object.
+- **Listing by the presence of summaries** offered points whose parts were already deleted (2 simulator seeds). The newest summary now names the points that its cycle keeps.
 - **A silent range.** The first plan kept every object newer than its last answer. That frees almost nothing elsewhere, and misses old objects that `recover span` has
   brought back. The collector reads the directory of each candidate instead, and keeps those that overlap the silent keys.
 

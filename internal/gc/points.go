@@ -81,7 +81,7 @@ func (c *collector) publishPoint(
 	if err != nil {
 		return nil, err
 	}
-	point, err := writer.Finish(gaps)
+	point, err := writer.Finish(gaps, keptCount)
 	if err != nil {
 		return nil, fmt.Errorf("store recovery point %d: %w", point.ID, err)
 	}

@@ -66,7 +66,8 @@ func (s *service) serveExtractPiece(request extractRequest) (recoverypoint.Conte
 	snapshot := tail.memtable.Snapshot()
 	defer snapshot.Release()
 	applied := tail.deletions.Filter(mergeLocalWrites(capture.View, entry.Span), entry.Span, 0, table.Forward)
-	run, err := s.options.StoreRun(base, table.Merge(table.Forward, snapshot.NewIterator(entry.Span, table.Forward), applied))
+	unapplied := snapshot.NewIterator(entry.Span, table.Forward)
+	run, err := s.options.StoreRun(base, table.Merge(table.Forward, unapplied, applied))
 	content.Manifest = content.Manifest.AddRun(run)
 	return content, err
 }

@@ -186,6 +186,22 @@ func TestPointAfterRepairNamesTheRebuiltObject(t *testing.T) {
 	})
 }
 
+func TestListOmitsDroppedAndPartlyWrittenPoints(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.CollectGarbage()
+		name := c.Bucket.ListObjects("recovery-points/")[0].Name
+		summary, err := c.Bucket.Get(name, 0, -1, c.GetDeadline())
+		c.RequireNoError(err)
+		pointID := c.CollectGarbage().PointID
+		// A timed-out put of the dropped summary lands now, and so does half of a later one.
+		c.RequireNoError(c.Bucket.Put(name, summary, c.GetDeadline()))
+		c.RequireNoError(c.Bucket.Put(strings.Replace(name, "/0000", "/1000", 1), summary[:40], c.GetDeadline()))
+		if points, err := newClient(c).ListPoints(); err != nil || len(points) != 1 || points[0].ID != pointID {
+			t.Fatalf("the points are %v with error %v, expected only point %d", points, err, pointID)
+		}
+	})
+}
+
 func TestStatusReportsPointAgeAndLossWindow(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		requireMeasures := func(expectedAge, expectedWindow time.Duration) {

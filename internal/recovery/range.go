@@ -177,7 +177,8 @@ func (c Client) rebuildSystemRange(s *survey) error {
 
 // rebuildUserRanges decides again behind the fence, and so replaces only keys that two surveys have found lost.
 func (c Client) rebuildUserRanges(s *survey, reported []lostSpan) (err error) {
-	if s.state, err = c.commitCommand(system.RecoveryCommand{ExcludeNodes: &system.ExcludeNodes{IDs: s.lost}}); err != nil {
+	exclusion := system.RecoveryCommand{ExcludeNodes: &system.ExcludeNodes{IDs: s.lost}}
+	if s.state, err = c.commitCommand(exclusion); err != nil {
 		return err
 	}
 	point, _ := s.state.Recovery.GetNewestPoint()
@@ -225,7 +226,9 @@ func (c Client) createRanges(s *survey, point system.RecoveryPoint, groups [][]p
 		if nodeID == 0 {
 			nodeID = s.survivors[index%len(s.survivors)]
 		}
-		request := createRequest{Pin: s.state.Recovery.Pin, Point: point, ID: firstID + keyspace.RangeID(index), Pieces: group}
+		request := createRequest{
+			Pin: s.state.Recovery.Pin, Point: point, ID: firstID + keyspace.RangeID(index), Pieces: group,
+		}
 		if _, err := router.CallNode(c.Router, createRange, nodeID, request, c.Deadline); err != nil {
 			return fmt.Errorf("rebuild span %s on node %d: %w", getGroupSpan(group), nodeID, err)
 		}

@@ -73,7 +73,8 @@ func (v valueChecker) CompleteCall(call *kv.Call) {
 func requireRetired(t *testing.T, c *nodetest.Cluster, members []*nodetest.Member) {
 	t.Helper()
 	isRunning := func(member *nodetest.Member) bool { return member.Node != nil }
-	for deadline := c.Now().Add(10 * time.Second); slices.ContainsFunc(members, isRunning); c.Sleep(10 * time.Millisecond) {
+	deadline := c.Now().Add(10 * time.Second)
+	for ; slices.ContainsFunc(members, isRunning); c.Sleep(10 * time.Millisecond) {
 		if c.Now().After(deadline) {
 			t.Fatal("a lost node keeps running")
 		}

@@ -57,7 +57,9 @@ func (s *service) serveApplyFence(state *system.State) (kv.Empty, error) {
 }
 
 // newRangeState returns a range with one replica, to which placement adds the others before it accepts writes.
-func (s *service) newRangeState(id keyspace.RangeID, span keyspace.Span, replicaID keyspace.ReplicaID) *rangestate.State {
+func (s *service) newRangeState(
+	id keyspace.RangeID, span keyspace.Span, replicaID keyspace.ReplicaID,
+) *rangestate.State {
 	return rangestate.NewState(keyspace.Descriptor{
 		ID: id, Span: span, Epoch: 1, ConfigVersion: 1,
 		Replicas: []keyspace.Replica{{ID: replicaID, NodeID: s.NodeID}}, NextReplicaID: replicaID + 1,

@@ -191,7 +191,8 @@ func serveConfirmPin(target nodeapi.RangeTarget, pin system.RecoveryPin) (keyspa
 
 func (s *service) serveLoadEntry(target nodeapi.RangeTarget, request loadRequest) (keyspace.Span, error) {
 	descriptor := &target.State.Descriptor
-	if !request.Entry.Span.ContainsKey(target.Key) || target.State.System != nil || request.Pin.PointID != request.Point.ID {
+	if !request.Entry.Span.ContainsKey(target.Key) || target.State.System != nil ||
+		request.Pin.PointID != request.Point.ID {
 		return keyspace.Span{}, kv.NewError(kv.StatusInvalid, "cannot load span %s of point %d at key %q with pin %+v",
 			request.Entry.Span, request.Point.ID, target.Key, request.Pin)
 	}

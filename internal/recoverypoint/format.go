@@ -69,7 +69,7 @@ func (e Entry) ClipToSpan(span keyspace.Span) Entry {
 // Summary is the object whose presence makes a point complete.
 type Summary struct {
 	Point system.RecoveryPoint `cbor:"1,keyasint"`
-	// State is from the start of the cycle, so it lists the earlier points.
+	// State is from the start of the cycle, without the points that the cycle drops.
 	State system.State `cbor:"2,keyasint"`
 	// Entries divide the user keys among them, in order.
 	Entries []Entry `cbor:"3,keyasint"`

@@ -125,8 +125,8 @@ func (s Store) ListPoints() ([]system.RecoveryPoint, error) {
 	}
 }
 
-// tryListPoints leaves out a summary that its cluster's newest one does not list. A superseded cycle has stored it,
-// and its data objects are not kept.
+// tryListPoints leaves out a summary that its cluster's newest one does not list. Its point is being deleted, or a
+// late put or a superseded cycle has stored it.
 func (s Store) tryListPoints() ([]system.RecoveryPoint, error) {
 	names, err := s.listNames(summaryPrefix)
 	if err != nil {

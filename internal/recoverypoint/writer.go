@@ -64,9 +64,10 @@ func (w *Writer) AddObject(id manifest.ObjectID) {
 }
 
 // Finish takes the keys of gaps, for which no range was added, from the previous point, and stores the summary.
-func (w *Writer) Finish(gaps []keyspace.Span) (system.RecoveryPoint, error) {
+func (w *Writer) Finish(gaps []keyspace.Span, keptCount int) (system.RecoveryPoint, error) {
 	summary := &w.summary
 	previous, _ := summary.State.Recovery.GetNewestPoint()
+	summary.State.Recovery.Points = summary.State.ListKeptPoints(keptCount)
 	if err := w.carryForward(previous, gaps); err != nil {
 		return summary.Point, err
 	}

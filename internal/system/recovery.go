@@ -147,16 +147,21 @@ func (s *State) addRecoveryPoint(command *AddRecoveryPoint) error {
 	if newest, _ := s.Recovery.GetNewestPoint(); command.Point.ID != s.GCEpoch || command.Point.ID <= newest.ID {
 		return fmt.Errorf("the cycle of epoch %d was superseded: the GC epoch is %d", command.Point.ID, s.GCEpoch)
 	}
-	var kept []RecoveryPoint
+	s.Recovery.Points = append(s.ListKeptPoints(command.KeptCount), command.Point)
+	return nil
+}
+
+// ListKeptPoints returns the points that stay when the point of the current epoch is added with keptCount.
+// A change of the pin in this epoch can only add to them.
+func (s *State) ListKeptPoints(keptCount int) (kept []RecoveryPoint) {
 	for index, point := range s.Recovery.Points {
 		// Ranges accept a recovery's references for one more epoch, as they do a new object.
 		isPinned := point.ID == s.Recovery.Pin.PointID || point.UnpinnedEpoch+1 >= s.GCEpoch
-		if isPinned || len(s.Recovery.Points)-index < command.KeptCount {
+		if isPinned || len(s.Recovery.Points)-index < keptCount {
 			kept = append(kept, point)
 		}
 	}
-	s.Recovery.Points = append(kept, command.Point)
-	return nil
+	return kept
 }
 
 func (s *State) setRecoveryPin(next RecoveryPin) error {
