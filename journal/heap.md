@@ -18,6 +18,7 @@ Its small disk makes each range flush, upload and evict about as often as at 600
 | Object buffers still dropped after 15 s (`935a21e`) | 13.0, 13.8, 14.5 | 4.0%, 414 MiB |
 | `f0e6050` | 8.1, 9.2, 9.3 | 4.4%, 412 MiB |
 | A few commits later | 9.6, 8.4, 8.8 | |
+| With one buffer for a compaction's inputs (`8bf2448`) | 9.1, 8.2, 8.7 | |
 
 ## Garbage, change by change
 
@@ -57,6 +58,7 @@ The second lets a GET outlive a reader that times out; handing over to it and ba
 - A `sync.Pool` has a private slot for each processor, so a buffer with one user existed up to four times. `bytepool.Shared` is one list, for 256 KiB and more. Not measured alone.
 - The block caches' B-trees took 42 MB on the aged node, with entries of 56 bytes in half-empty nodes. A sorted slice per object has entries of 24 bytes.
 - Pools are emptied by cycles, so rarer cycles keep more in them. The reduced job's live heap **rose** from 596 MB to 697 and 710 MB, of which 103 and 129 MB were bodies of compaction's GETs.
+  That pool kept the peak demand for each size, 205 MB on the aged node. One buffer for a whole job took 95 MB and left the live heap at 631 MB. It cannot exceed 144 MiB.
 - An idle node now empties its page caches, which held 410 MB on the aged node, and keeps 64 MiB of garbage instead of 192. The reduced job hardly fills those caches.
   With the old limit, one run had 454 MB resident after 105 s and 586 MiB after 130 s, with profiles taken in between.
 
