@@ -42,8 +42,15 @@ func ConfirmDisks(r *router.Router, nodeIDs []keyspace.NodeID, acceptsDataLoss b
 	return errors.Join(failures...)
 }
 
-// checkDisks reports the nodes that wait for evidence that their disks are current (I13).
+// checkDisks reports the nodes that have lost files, or wait for evidence that their disks are current (I13).
 func (s *Status) checkDisks(problems *problemList) {
+	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.HasErasedCheckpoints }); len(nodes) > 0 {
+		problems.addProblem("checkpoints_erased", SeverityCritical,
+			"Another program emptied checkpoints/*.log of "+formatIDs("node", nodes)+
+				", so a restart loses their replicas. Ranges without an intact majority refuse writes.",
+			"Keep log rotation away from the data directories. Then restart these nodes ONE AT A TIME, "+
+				"each after the previous one has rejoined and no range is under-replicated.")
+	}
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.IsRolledBack }); len(nodes) > 0 {
 		problems.addProblem("disk_rolled_back", SeverityWarning,
 			"The data directory of "+formatIDs("node", nodes)+" is an old copy, and serves nothing.",

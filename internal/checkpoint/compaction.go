@@ -45,7 +45,7 @@ func (s *Store) waitForCompaction() error {
 }
 
 func (s *Store) needsCompaction(isBeforeCommit bool) bool {
-	return s.log.GetClosedBytes() > s.getCompactionThreshold(isBeforeCommit)
+	return !s.IsErased() && s.log.GetClosedBytes() > s.getCompactionThreshold(isBeforeCommit)
 }
 
 func (s *Store) getCompactionThreshold(isBeforeCommit bool) int64 {

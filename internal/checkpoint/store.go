@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"log/slog"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,6 +24,7 @@ type Options struct {
 	Directory string
 	Scheduler sched.Scheduler
 	Metrics   prometheus.Registerer
+	Logger    *slog.Logger
 	// SegmentSize is the unit of compaction, 4 MiB by default. Disk use settles at twice the live data plus about four segments.
 	SegmentSize int64
 }
@@ -69,6 +71,7 @@ func Open(options Options) (*Store, map[string][]byte, error) {
 	log, err := wal.Open(wal.Options{
 		FS: options.FS, Directory: options.Directory, Scheduler: options.Scheduler, Metrics: options.Metrics,
 		Name: "checkpoint", SegmentSize: cmp.Or(options.SegmentSize, defaultSegmentSize), MaxSpareCount: 1,
+		Logger: options.Logger,
 	}, func(sequence wal.Sequence, record []byte) error {
 		changes, err := decodeChanges(record)
 		s.updateLocations(sequence, changes)
@@ -120,6 +123,12 @@ func (s *Store) LimitSegmentSize(limit int64) { s.log.LimitSegmentSize(limit) }
 
 // GetAllocatedBytes returns the size of the store's files.
 func (s *Store) GetAllocatedBytes() int64 { return s.log.GetAllocatedBytes() }
+
+// RestoreFiles writes the files again that another process has deleted.
+func (s *Store) RestoreFiles() error { return s.log.RestoreFiles() }
+
+// IsErased reports whether another process has emptied a file. Commits still succeed, but Open will not.
+func (s *Store) IsErased() bool { return s.log.HasErasedSegment() }
 
 // appendRecord logs changes. The caller holds s.mutex.
 func (s *Store) appendRecord(changes []Change) wal.Sequence {

@@ -57,9 +57,10 @@ func (m *Manager) getWALBudget(usage *diskbudget.Usage) int64 {
 	return min(2*m.getMemtableBudget(), usage.GetWALLimit())
 }
 
+// isWALOverBudget is also true while the WAL has an erased segment, whose records checkpoints must replace.
 func (m *Manager) isWALOverBudget() bool {
 	usage := m.disk.MeasureUsage()
-	return usage.GetFreeableWALBytes() > m.getWALBudget(&usage)
+	return usage.GetFreeableWALBytes() > m.getWALBudget(&usage) || m.log.HasErasedSegment()
 }
 
 func (w *worker) publishCallBytes() {
@@ -117,9 +118,14 @@ func (m *Manager) refreshBudget() {
 }
 
 func (m *Manager) getHealth() peer.Health {
+	diskState := m.disk.GetState()
+	if m.Checkpoints != nil && m.Checkpoints.IsErased() {
+		// A write needs a majority without this node, and uploads begin, but its replicas can still be copied.
+		diskState = max(diskState, diskbudget.AtLimit)
+	}
 	return peer.Health{
 		IsDiskStalled: m.isDiskStalled.Load(), IsLeaving: m.isLeaving.Load(), IsBacklogged: m.isBacklogged(),
-		Disk: m.disk.GetState(), DiskLimit: m.disk.GetLimit(), IsFreeingSpace: m.disk.IsFreeingSpace(),
+		Disk: diskState, DiskLimit: m.disk.GetLimit(), IsFreeingSpace: m.disk.IsFreeingSpace(),
 		Report: m.getReport(),
 	}
 }

@@ -107,14 +107,20 @@ func (m *Manager) AcquireView(rangeID keyspace.RangeID) (view nodeapi.View, isFo
 	return view, isFound
 }
 
+// RestoreLogFiles writes the files of the WAL and the checkpoints again that another process has deleted.
+func (m *Manager) RestoreLogFiles() error {
+	return errors.Join(m.log.RestoreFiles(), m.Checkpoints.RestoreFiles())
+}
+
 // GetNodeLoad implements nodeapi.Host.
 func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 	usage, health := m.disk.MeasureUsage(), m.getHealth()
 	load := nodeapi.NodeLoad{
 		DiskLimit: usage.Limit, DiskBytes: m.getAllocatedBytes(), BacklogBytes: usage.BacklogBytes, BacklogLimit: usage.GetBacklogLimit(),
-		IsAtDiskLimit: health.Disk >= diskbudget.AtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving, IsUnconfirmed: !m.peers.IsConfirmed(nil),
+		IsAtDiskLimit: m.disk.GetState() >= diskbudget.AtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving, IsUnconfirmed: !m.peers.IsConfirmed(nil),
 		IsCatchingUp: !m.isCaughtUp.Load(), IsRolledBack: m.peers.GetObjection() != nil,
 		Degradation: health.Report.Verdict, UnreachablePeers: m.peers.ListUnreachablePeers(),
+		HasErasedCheckpoints: m.Checkpoints.IsErased(),
 	}
 	load.ReplicaCount, load.LeaderCount = m.countReplicas()
 	return load

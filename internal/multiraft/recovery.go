@@ -48,7 +48,7 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	replay := newParallelReplay(m.Scheduler, recovered, len(m.workers))
 	m.log, err = wal.Open(wal.Options{
 		FS: m.Ballast, Directory: WALDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, MaxSpareCount: 2, OnSynced: m.notifySynced, OnFailure: m.OnFailure,
-		SegmentSize:   m.Tuning.WALSegmentSize,
+		SegmentSize: m.Tuning.WALSegmentSize, Logger: m.Logger,
 		BeforePublish: func(sequence wal.Sequence) error { return m.peers.RecordSync(uint64(sequence)) },
 	}, replay.addRecord)
 	if err == nil {

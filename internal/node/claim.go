@@ -18,7 +18,8 @@ func ClaimDirectory(disk vfs.FS) error {
 		return err
 	}
 	for _, name := range slices.Concat(durableDirectories, []string{cacheDirectory}, retirement.EntryNames) {
-		if slices.Contains(names, name) {
+		// A cleaner of empty files removes the marker, but not the record of the owner.
+		if slices.Contains(names, name) && !retirement.HasOwner(disk) {
 			return fmt.Errorf("it has the entry %q, which a node would overwrite, and lacks the file %s that marks a node's data; "+
 				"choose an empty directory or, if these are a node's files, create that file", name, claimMarker)
 		}
@@ -29,5 +30,5 @@ func ClaimDirectory(disk vfs.FS) error {
 // IsDirectoryClaimed reports whether ClaimDirectory has marked a data directory.
 func IsDirectoryClaimed(disk vfs.FS) bool {
 	names, _ := disk.ListDirectory(".") // ClaimDirectory reports the error.
-	return slices.Contains(names, claimMarker)
+	return slices.Contains(names, claimMarker) || retirement.HasOwner(disk)
 }

@@ -19,6 +19,9 @@ const confirmationDelay = 1500 * time.Millisecond
 // The node must not serve afterwards.
 func (n *Node) RecordShutdown(deadline time.Time) {
 	if m := n.member.Load(); m != nil {
+		if err := m.RestoreLogFiles(); err != nil {
+			m.Logger.Error("cannot restore the deleted files of the logs", "error", err)
+		}
 		if err := m.GetPeers().RecordShutdown(deadline); err != nil {
 			m.Logger.Warn("cannot record the shutdown; after a reboot, this node will need its peers", "error", err)
 		}

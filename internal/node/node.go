@@ -112,7 +112,7 @@ func (n *Node) openDataDirectory() (err error) {
 func (n *Node) openStores() error {
 	checkpoints, records, err := checkpoint.Open(checkpoint.Options{
 		FS: n.ballast, Directory: checkpointDirectory, Scheduler: n.environment.Scheduler, Metrics: n.metrics,
-		SegmentSize: n.config.Tuning.CheckpointSegmentSize,
+		SegmentSize: n.config.Tuning.CheckpointSegmentSize, Logger: n.environment.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("open the checkpoints: %w", err)

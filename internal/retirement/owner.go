@@ -35,6 +35,12 @@ func RecordOwner(disk vfs.FS, owner Owner) error {
 	return vfs.ReplaceFile(disk, ownerFileName, encodeOwner(owner))
 }
 
+// HasOwner reports whether the data directory has an intact record of its owner.
+func HasOwner(disk vfs.FS) bool {
+	owner, err := readOwner(disk, ".")
+	return err == nil && owner != Owner{}
+}
+
 // readOwner returns the zero Owner if the file is missing or corrupt.
 func readOwner(disk vfs.FS, directory string) (Owner, error) {
 	var owner Owner

@@ -34,7 +34,7 @@ var plantedBugs = []struct {
 	}},
 	{"no WAL sync", []sourceEdit{
 		// The checkpoint store uses the same package, and keeps its syncs.
-		{"wal/writer.go", "return w.file.Sync()", `if w.log.options.Directory == "wal" { return nil }; return w.file.Sync()`},
+		{"wal/writer.go", "return w.active.file.Sync()", `if w.log.options.Directory == "wal" { return nil }; return w.active.file.Sync()`},
 	}},
 	{"trust the page cache after a failed sync", []sourceEdit{
 		{"wal/recovery.go", "file.ReadSynced(parser.data)", "func() error { _, err := file.ReadAt(parser.data, 0); return err }()"},

@@ -1,10 +1,11 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"slices"
-	"strings"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/version"
@@ -56,16 +57,19 @@ func openDirectory(fileSystem vfs.FS, directoryPath string) (*directory, []segme
 	var boundsNames []string
 	for _, name := range names {
 		var number segmentNumber
-		if strings.HasPrefix(name, boundsNamePrefix) {
+		if isBoundsName(name) {
 			boundsNames = append(boundsNames, name)
 		} else if _, err := fmt.Sscanf(name, segmentNameFormat, &number); err == nil && name == fmt.Sprintf(segmentNameFormat, number) {
 			numbers = append(numbers, number)
 		}
 	}
-	if len(boundsNames) == 0 && len(numbers) == 0 {
-		err = d.createBounds()
-	} else {
+	switch {
+	case len(boundsNames) > 0:
 		err = d.loadBounds(boundsNames)
+	case len(numbers) > 0:
+		err = d.inferBounds(numbers)
+	default:
+		err = d.createBounds(bounds{first: 1, firstSequence: 1})
 	}
 	if err != nil {
 		return nil, nil, err
@@ -74,9 +78,13 @@ func openDirectory(fileSystem vfs.FS, directoryPath string) (*directory, []segme
 	return d, numbers, fileSystem.SyncDirectory(directoryPath)
 }
 
-func (d *directory) createBounds() error {
-	d.bounds = bounds{first: 1, firstSequence: 1}
-	file, err := d.fs.Create(path.Join(d.path, d.bounds.formatName()))
+func (d *directory) createBounds(b bounds) error {
+	d.bounds = b
+	return d.createEmptyFile(path.Join(d.path, b.formatName()))
+}
+
+func (d *directory) createEmptyFile(name string) error {
+	file, err := d.fs.Create(name)
 	if err != nil {
 		return err
 	}
@@ -113,7 +121,10 @@ func (d *directory) loadBounds(names []string) error {
 }
 
 func (d *directory) setBounds(b bounds) error {
-	if err := d.fs.Rename(path.Join(d.path, d.bounds.formatName()), path.Join(d.path, b.formatName())); err != nil {
+	err := d.retryAfterDeletion(func() error {
+		return d.fs.Rename(path.Join(d.path, d.bounds.formatName()), path.Join(d.path, b.formatName()))
+	})
+	if err != nil {
 		return err
 	}
 	d.bounds = b
@@ -124,25 +135,28 @@ func (d *directory) getSegmentPath(number segmentNumber) string {
 	return path.Join(d.path, fmt.Sprintf(segmentNameFormat, number))
 }
 
-// addSegment extends the bounds by one segment, reusing the file of spare unless that is nil.
+// addSegment extends the bounds by one segment, reusing the file of spare unless that is nil or deleted.
 // The number is durable before anything is written under it, so no file holds older sectors with that number.
 func (d *directory) addSegment(spare *segment) (*segment, error) {
 	extended := d.bounds
 	extended.last++
 	added, name := &segment{number: extended.last}, d.getSegmentPath(extended.last)
+	var err error
 	if spare != nil {
-		added.fileSize = spare.fileSize
-		if err := d.fs.Rename(d.getSegmentPath(spare.number), name); err != nil {
-			return nil, err
+		if err = d.fs.Rename(d.getSegmentPath(spare.number), name); err == nil {
+			added.file, err = d.fs.Open(name)
 		}
+	}
+	if spare == nil || errors.Is(err, fs.ErrNotExist) {
+		err = d.retryAfterDeletion(func() (err error) {
+			added.file, err = d.fs.Create(name)
+			return err
+		})
 	} else {
-		file, err := d.fs.Create(name)
-		if err != nil {
-			return nil, err
-		}
-		if err := file.Close(); err != nil {
-			return nil, err
-		}
+		added.fileSize = spare.fileSize
+	}
+	if err != nil {
+		return nil, err
 	}
 	if err := d.fs.SyncDirectory(d.path); err != nil {
 		return nil, err

@@ -18,6 +18,8 @@ import (
 //	sector:  checksum uint32, low half of the segment number uint32, index of the group's first sector uint32, payload
 //	group:   version uint8, size of the group uint64, first sequence uint64, records (codec.AppendBytes), zero padding
 //
+// If the padding has room, it ends in a trailer: the first sequence that the log still retains, as a uint64.
+//
 // If the version has compressedFlag set, the records are one S2 block, and the size is that of the stored group.
 //
 // A power loss leaves each sector old or new, so a torn group has only intact sectors, some from the file's previous use.
@@ -28,6 +30,7 @@ const (
 	sectorHeaderSize  = 12
 	sectorPayloadSize = vfs.SectorSize - sectorHeaderSize
 	groupHeaderSize   = 17
+	trailerSize       = 8
 	// Below 16 KiB the encoder's hash table fits in the first-level cache, which makes it 1.5 times as fast, for 3% more bytes.
 	compressionBlockBytes = 16_000
 )
@@ -91,6 +94,21 @@ func appendSectors(buffer, group []byte, number segmentNumber, offset int64) []b
 	return buffer
 }
 
+func hasRoomForTrailer(groupSize, sectorCount int) bool {
+	return groupSize+trailerSize <= sectorCount*sectorPayloadSize
+}
+
+// setTrailer stores retained in the sectors of a group of groupSize bytes, and reports whether they have room for it.
+func setTrailer(sectors []byte, groupSize int, retained Sequence) bool {
+	if !hasRoomForTrailer(groupSize, len(sectors)/vfs.SectorSize) {
+		return false
+	}
+	sector := sectors[len(sectors)-vfs.SectorSize:]
+	binary.LittleEndian.PutUint64(sector[vfs.SectorSize-trailerSize:], uint64(retained))
+	binary.LittleEndian.PutUint32(sector, codec.ComputeChecksum(sector[4:]))
+	return true
+}
+
 type sectorState uint8
 
 const (
@@ -105,6 +123,8 @@ type segmentParser struct {
 	number segmentNumber
 	// replayedBytes is the end of the last complete group that replayRecords found.
 	replayedBytes int64
+	// retainedSequence is the highest trailer that replayRecords found in any segment.
+	retainedSequence Sequence
 	// group and records are reused, since touching fresh memory takes longer than parsing.
 	group, records []byte
 }
@@ -189,6 +209,10 @@ func (p *segmentParser) replayRecords(next Sequence, replay ReplayFunc) (Sequenc
 			if err := replay(next, record); err != nil {
 				return 0, err
 			}
+		}
+		if hasRoomForTrailer(len(group), end-start) {
+			trailer := binary.LittleEndian.Uint64(p.data[end*vfs.SectorSize-trailerSize:])
+			p.retainedSequence = max(p.retainedSequence, Sequence(trailer))
 		}
 		start = end
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,6 +50,8 @@ type Options struct {
 	OnSynced func(Sequence)
 	// OnFailure is called once, after a disk error. The log then syncs nothing more.
 	OnFailure func(error)
+	// Logger, if set, is told of files that another process has deleted or erased.
+	Logger *slog.Logger
 }
 
 // segment describes a segment file. The sequences are set once it is active, and nextSequence once it is closed.
@@ -56,6 +59,10 @@ type segment struct {
 	number                      segmentNumber
 	fileSize                    int64
 	firstSequence, nextSequence Sequence
+	// file stays open while the segment is inside the bounds, so that its content outlives a deletion.
+	file vfs.File
+	// hasGroups is set once a group is synced, and isErased once another process has destroyed the file's content.
+	hasGroups, isErased atomic.Bool
 }
 
 type syncWaiter struct {
@@ -63,25 +70,30 @@ type syncWaiter struct {
 	signal   sched.Signal
 }
 
-// Log is an open log. Its methods are thread-safe, and only WaitSynced and ReplayOldestSegment block. It ends with its Scheduler.
+// Log is an open log. Its methods are thread-safe, and only WaitSynced, ReplayOldestSegment and RestoreFiles block.
+// It ends with its Scheduler.
 type Log struct {
 	options Options
-	// directory and spares belong to the maintenance task.
-	directory *directory
-	spares    []*segment
+	// directoryMutex guards directory and spares. A segment's file is used under either mutex and replaced under both.
+	directoryMutex, fileMutex *sched.Mutex
+	directory                 *directory
+	spares                    []*segment
 
 	writerSignal, maintenanceSignal sched.Signal
 	syncCount, writtenBytes         prometheus.Counter
 	syncSeconds                     prometheus.Counter
 
+	erasedCount                   atomic.Int32
 	syncedSequence                atomic.Uint64
 	allocatedBytes, unsyncedBytes atomic.Int64
 	segmentSize, recyclingLimit   atomic.Int64
 
-	mutex         sync.Mutex
-	group         []byte // the next group: room for its header, then records
-	lastSequence  Sequence
-	syncStartTime time.Time
+	mutex        sync.Mutex
+	group        []byte // the next group: room for its header, then records
+	lastSequence Sequence
+	// retainedSequence is the first record that TruncateBefore has not released.
+	retainedSequence Sequence
+	syncStartTime    time.Time
 	// maxSyncLatency covers the syncs since measuredSequence.
 	maxSyncLatency   time.Duration
 	measuredSequence Sequence
@@ -89,7 +101,8 @@ type Log struct {
 	failure          error
 	closed           []*segment // oldest first
 	truncated        []*segment // no longer needed, but still inside the directory's bounds
-	prepared         *segment   // the successor of the active segment
+	active           *segment
+	prepared         *segment // the successor of the active segment
 }
 
 // Open recovers or creates a log, calls replay for each retained record in order, and starts the log's tasks.
@@ -98,9 +111,11 @@ func Open(options Options, replay ReplayFunc) (*Log, error) {
 	options.SegmentSize = cmp.Or(options.SegmentSize, defaultSegmentSize)
 	options.MaxSpareCount = cmp.Or(options.MaxSpareCount, defaultMaxSpareCount)
 	options.Name = cmp.Or(options.Name, "wal")
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	l := &Log{
 		options: options, group: make([]byte, groupHeaderSize),
 		writerSignal: options.Scheduler.NewSignal(), maintenanceSignal: options.Scheduler.NewSignal(),
+		directoryMutex: sched.NewMutex(options.Scheduler), fileMutex: sched.NewMutex(options.Scheduler),
 	}
 	l.segmentSize.Store(options.SegmentSize)
 	active, err := l.loadDirectory(replay)
@@ -108,8 +123,11 @@ func Open(options Options, replay ReplayFunc) (*Log, error) {
 		return nil, fmt.Errorf("open log %s: %w", options.Directory, err)
 	}
 	l.registerMetrics()
-	w := &writer{log: l, group: make([]byte, groupHeaderSize)}
-	options.Scheduler.Go(func() { l.recordFailure(w.writeGroups(active)) })
+	l.active, l.retainedSequence = active, l.directory.bounds.firstSequence
+	active.firstSequence = l.lastSequence + 1
+	w := &writer{log: l, active: active, recordedSequence: l.retainedSequence, group: make([]byte, groupHeaderSize)}
+	options.Scheduler.Go(func() { l.recordFailure(w.writeGroups()) })
+	options.Scheduler.Go(l.monitorFiles)
 	options.Scheduler.Go(func() { l.recordFailure(l.maintainSegments()) })
 	return l, nil
 }
@@ -226,7 +244,9 @@ func (l *Log) TruncateBefore(sequence Sequence) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for len(l.closed) > 0 && l.closed[0].nextSequence <= sequence {
+		l.retainedSequence = l.closed[0].nextSequence
 		l.truncated, l.closed = append(l.truncated, l.closed[0]), l.closed[1:]
+		l.writerSignal.Notify()
 		l.maintenanceSignal.Notify()
 	}
 }

@@ -1,6 +1,8 @@
 package wal
 
 import (
+	"errors"
+	"io/fs"
 	"slices"
 	"time"
 )
@@ -8,27 +10,36 @@ import (
 // maintainSegments does all directory updates, off the writer's path. It returns only on a disk error.
 func (l *Log) maintainSegments() error {
 	for {
-		l.mutex.Lock()
-		truncated, isPrepared := slices.Clone(l.truncated), l.prepared != nil
-		l.mutex.Unlock()
-		if err := l.dropSegments(truncated); err != nil {
+		if err := l.updateDirectory(); err != nil {
 			return err
-		}
-		l.mutex.Lock()
-		l.truncated = l.truncated[len(truncated):]
-		l.mutex.Unlock()
-		if !isPrepared {
-			prepared, err := l.addSegment()
-			if err != nil {
-				return err
-			}
-			l.mutex.Lock()
-			l.prepared = prepared
-			l.mutex.Unlock()
-			l.writerSignal.Notify()
 		}
 		l.maintenanceSignal.Wait(time.Time{})
 	}
+}
+
+func (l *Log) updateDirectory() error {
+	l.directoryMutex.Lock()
+	defer l.directoryMutex.Unlock()
+	l.mutex.Lock()
+	truncated, isPrepared := slices.Clone(l.truncated), l.prepared != nil
+	l.mutex.Unlock()
+	if err := l.dropSegments(truncated); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	l.truncated = l.truncated[len(truncated):]
+	l.mutex.Unlock()
+	if !isPrepared {
+		prepared, err := l.addSegment()
+		if err != nil {
+			return err
+		}
+		l.mutex.Lock()
+		l.prepared = prepared
+		l.mutex.Unlock()
+		l.writerSignal.Notify()
+	}
+	return nil
 }
 
 // IsMaintenancePending reports whether truncated segments are not freed yet, or the active segment has no successor and so cannot be closed.
@@ -44,7 +55,11 @@ func (l *Log) addSegment() (*segment, error) {
 	if len(l.spares) > 0 {
 		spare, l.spares = l.spares[0], l.spares[1:]
 	}
-	return l.directory.addSegment(spare)
+	added, err := l.directory.addSegment(spare)
+	if err == nil && spare != nil {
+		l.allocatedBytes.Add(added.fileSize - spare.fileSize)
+	}
+	return added, err
 }
 
 func (l *Log) dropSegments(segments []*segment) error {
@@ -53,6 +68,14 @@ func (l *Log) dropSegments(segments []*segment) error {
 		narrowed := bounds{first: newest.number + 1, last: l.directory.bounds.last, firstSequence: newest.nextSequence}
 		if err := l.directory.setBounds(narrowed); err != nil {
 			return err
+		}
+	}
+	if err := closeSegments(segments); err != nil {
+		return err
+	}
+	for _, s := range segments {
+		if s.isErased.Swap(false) {
+			l.erasedCount.Add(-1)
 		}
 	}
 	// The earlier spares are checked again, since the limits may have changed.
@@ -65,6 +88,13 @@ func (l *Log) dropSegments(segments []*segment) error {
 	return nil
 }
 
+func closeSegments(segments []*segment) (err error) {
+	for _, s := range segments {
+		err = errors.Join(err, s.file.Close())
+	}
+	return err
+}
+
 // recycleSegment keeps the file of a segment outside the bounds as a spare, or removes it if it is too short to help or oversized.
 func (l *Log) recycleSegment(s *segment) error {
 	hasRoom := len(l.spares) < l.options.MaxSpareCount || l.GetAllocatedBytes() <= l.recyclingLimit.Load()
@@ -72,7 +102,7 @@ func (l *Log) recycleSegment(s *segment) error {
 		l.spares = append(l.spares, s)
 		return nil
 	}
-	if err := l.options.FS.Remove(l.directory.getSegmentPath(s.number)); err != nil {
+	if err := l.options.FS.Remove(l.directory.getSegmentPath(s.number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	l.allocatedBytes.Add(-s.fileSize)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 // recoverSegments replays the log and adopts the spare files. All existing segments become closed, so a torn group is never overwritten.
@@ -18,7 +19,7 @@ func (l *Log) recoverSegments(numbers []segmentNumber, replay ReplayFunc) error 
 		// The last segment is the active one or its prepared successor.
 		s, err := l.replaySegment(parser, number, next, number+1 >= b.last, replay)
 		if err != nil {
-			return err
+			return errors.Join(err, closeSegments(l.closed))
 		}
 		l.closed, next = append(l.closed, s), s.nextSequence
 		l.allocatedBytes.Add(s.fileSize)
@@ -67,28 +68,34 @@ func (l *Log) replaySegment(
 	} else if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	s := &segment{number: number, firstSequence: first}
-	if s.fileSize, err = file.GetSize(); err != nil {
-		return nil, err
+	s := &segment{number: number, firstSequence: first, file: file}
+	if err = parser.loadFile(file, number, mayBeUnsynced); err == nil {
+		s.fileSize = int64(len(parser.data))
+		s.nextSequence, err = parser.replayRecords(first, replay)
 	}
-	parser.data, parser.number = slices.Grow(parser.data[:0], int(s.fileSize))[:s.fileSize], number
-	if !mayBeUnsynced {
-		_, err = file.ReadAt(parser.data, 0)
-	} else if err = file.Sync(); err == nil {
-		err = file.ReadSynced(parser.data)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if s.nextSequence, err = parser.replayRecords(first, replay); err != nil {
-		return nil, fmt.Errorf("segment %s: %w", name, err)
-	}
-	if mayBeUnsynced {
+	if err == nil && mayBeUnsynced {
 		s.fileSize = parser.replayedBytes
 		err = errors.Join(file.Truncate(s.fileSize), file.Sync())
 	}
-	return s, err
+	if err != nil {
+		return nil, fmt.Errorf("segment %s: %w", name, errors.Join(err, file.Close()))
+	}
+	s.hasGroups.Store(parser.replayedBytes > 0)
+	return s, nil
+}
+
+func (p *segmentParser) loadFile(file vfs.File, number segmentNumber, mayBeUnsynced bool) error {
+	size, err := file.GetSize()
+	if err != nil {
+		return err
+	}
+	p.data, p.number = slices.Grow(p.data[:0], int(size))[:size], number
+	if !mayBeUnsynced {
+		_, err = file.ReadAt(p.data, 0)
+	} else if err = file.Sync(); err == nil {
+		err = file.ReadSynced(p.data)
+	}
+	return err
 }
 
 var segmentParsers bytepool.Shared[segmentParser]
@@ -100,14 +107,24 @@ func (l *Log) ReplayOldestSegment(replay ReplayFunc) error {
 		l.mutex.Unlock()
 		return nil
 	}
-	expected := *l.closed[0]
+	oldest := l.closed[0]
 	l.mutex.Unlock()
 	parser := segmentParsers.Take()
 	defer segmentParsers.Recycle(parser)
-	actual, err := l.replaySegment(parser, expected.number, expected.firstSequence, false, replay)
-	if err == nil && actual.nextSequence != expected.nextSequence {
-		return fmt.Errorf("%w: segment %s ends before sequence %d, expected %d",
-			codec.ErrCorrupt, l.directory.getSegmentPath(expected.number), actual.nextSequence, expected.nextSequence)
+	name := l.directory.getSegmentPath(oldest.number)
+	l.fileMutex.Lock()
+	err := parser.loadFile(oldest.file, oldest.number, false)
+	l.fileMutex.Unlock()
+	if err != nil {
+		return err
 	}
-	return err
+	next, err := parser.replayRecords(oldest.firstSequence, replay)
+	if err != nil {
+		return fmt.Errorf("segment %s: %w", name, err)
+	}
+	if next != oldest.nextSequence {
+		return fmt.Errorf("%w: segment %s ends before sequence %d, expected %d",
+			codec.ErrCorrupt, name, next, oldest.nextSequence)
+	}
+	return nil
 }

@@ -4,24 +4,20 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/bytepool"
-	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 // writer is the state of the task that writes and syncs groups.
 type writer struct {
 	log                        *Log
 	active                     *segment
-	file                       vfs.File
 	offset                     int64
 	group, compressed, sectors []byte
+	// recordedSequence is the log's retainedSequence as of the last trailer.
+	recordedSequence Sequence
 }
 
 // writeGroups returns only when the log has failed.
-func (w *writer) writeGroups(active *segment) error {
-	if err := w.activateSegment(active); err != nil {
-		return err
-	}
-	defer func() { w.file.Close() }()
+func (w *writer) writeGroups() error {
 	l := w.log
 	for {
 		l.writerSignal.Wait(time.Time{})
@@ -31,14 +27,14 @@ func (w *writer) writeGroups(active *segment) error {
 			l.mutex.Unlock()
 			return nil
 		}
-		last := l.lastSequence
-		hasRecords := last > l.GetSyncedSequence()
-		if hasRecords {
+		last, retained := l.lastSequence, l.retainedSequence
+		needsGroup := last > l.GetSyncedSequence() || retained > w.recordedSequence
+		if needsGroup {
 			w.group, l.group, l.syncStartTime = l.group, w.group[:groupHeaderSize], startTime
 		}
 		l.mutex.Unlock()
-		if hasRecords {
-			if err := w.syncGroup(); err != nil {
+		if needsGroup {
+			if err := w.syncGroup(retained); err != nil {
 				return err
 			}
 			l.syncSeconds.Add(max(l.options.Scheduler.Now().Sub(startTime).Seconds(), 0))
@@ -49,34 +45,40 @@ func (w *writer) writeGroups(active *segment) error {
 			}
 			w.publishGroup(last)
 		}
-		if err := w.rotateIfFull(); err != nil {
-			return err
-		}
+		w.rotateIfFull()
 	}
 }
 
-func (w *writer) syncGroup() error {
+func (w *writer) syncGroup(retained Sequence) error {
 	setGroupHeader(w.group, w.log.GetSyncedSequence()+1)
 	stored, isCompressed := compressGroup(w.compressed, w.group)
 	if w.compressed = stored; !isCompressed {
 		stored = w.group
 	}
 	w.sectors = appendSectors(w.sectors[:0], stored, w.active.number, w.offset)
+	if setTrailer(w.sectors, len(stored), retained) {
+		w.recordedSequence = retained
+	} else if retained > w.recordedSequence {
+		w.log.writerSignal.Notify()
+	}
+	w.log.fileMutex.Lock()
+	defer w.log.fileMutex.Unlock()
 	end := w.offset + int64(len(w.sectors))
 	if growth := end - w.active.fileSize; growth > 0 {
 		w.active.fileSize = end
 		w.log.allocatedBytes.Add(growth)
 	}
-	if _, err := w.file.WriteAt(w.sectors, w.offset); err != nil {
+	if _, err := w.active.file.WriteAt(w.sectors, w.offset); err != nil {
 		return err
 	}
 	w.offset = end
-	return w.file.Sync()
+	return w.active.file.Sync()
 }
 
 func (w *writer) publishGroup(last Sequence) {
 	l := w.log
 	l.mutex.Lock()
+	w.active.hasGroups.Store(true)
 	l.syncedSequence.Store(uint64(last))
 	l.unsyncedBytes.Add(int64(groupHeaderSize - len(w.group)))
 	l.maxSyncLatency = max(l.maxSyncLatency, l.options.Scheduler.Now().Sub(l.syncStartTime))
@@ -92,34 +94,22 @@ func (w *writer) publishGroup(last Sequence) {
 }
 
 // rotateIfFull never waits for a directory sync: until the next segment is prepared, the active one keeps growing.
-func (w *writer) rotateIfFull() error {
-	if w.offset < w.log.GetSegmentSize() {
-		return nil
+func (w *writer) rotateIfFull() {
+	if w.offset < w.log.GetSegmentSize() && !w.active.isErased.Load() {
+		return
 	}
 	l := w.log
 	l.mutex.Lock()
 	next := l.prepared
 	if next != nil {
 		w.active.nextSequence = l.GetSyncedSequence() + 1
-		l.closed, l.prepared = append(l.closed, w.active), nil
+		next.firstSequence = w.active.nextSequence
+		l.closed, l.active, l.prepared = append(l.closed, w.active), next, nil
 	}
 	l.mutex.Unlock()
 	if next == nil {
-		return nil
+		return
 	}
 	l.maintenanceSignal.Notify()
-	if err := w.file.Close(); err != nil {
-		return err
-	}
-	return w.activateSegment(next)
-}
-
-func (w *writer) activateSegment(s *segment) error {
-	file, err := w.log.options.FS.Open(w.log.directory.getSegmentPath(s.number))
-	if err != nil {
-		return err
-	}
-	s.firstSequence = w.log.GetSyncedSequence() + 1
-	w.active, w.file, w.offset = s, file, 0
-	return nil
+	w.active, w.offset = next, 0
 }

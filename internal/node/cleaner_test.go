@@ -1,0 +1,118 @@
+package node_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/node"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+type fileCleaner func(disk vfs.FS, name string) error
+
+func truncateFile(disk vfs.FS, name string) error {
+	file, err := disk.Create(name)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func rotateFile(disk vfs.FS, name string) error {
+	return errors.Join(disk.Rename(name, name+".1"), truncateFile(disk, name))
+}
+
+func cleanFiles(c *nodetest.Cluster, prefix, suffix string, clean fileCleaner) {
+	for _, member := range c.Nodes {
+		for _, file := range member.Disk.ListFiles() {
+			if strings.HasPrefix(file.Name, prefix) && strings.HasSuffix(file.Name, suffix) {
+				c.RequireNoError(clean(member.Disk, file.Name))
+			}
+		}
+	}
+}
+
+func TestRunningNodesSurviveLogCleaner(t *testing.T) {
+	removeDirectory := func(disk vfs.FS, _ string) error { return disk.RemoveAll("wal") }
+	for _, test := range []struct {
+		name, prefix, suffix string
+		clean                fileCleaner
+		isShutDownAtOnce     bool
+	}{
+		{name: "deleted segments", suffix: ".log", clean: vfs.FS.Remove},
+		{name: "deleted segments before shutdown", suffix: ".log", clean: vfs.FS.Remove, isShutDownAtOnce: true},
+		{name: "deleted checkpoints", prefix: "checkpoints/", clean: vfs.FS.Remove},
+		{name: "deleted WAL directory", prefix: "wal/", clean: removeDirectory},
+		{name: "rotated segments", suffix: ".log", clean: rotateFile},
+		{name: "truncated WAL", prefix: "wal/", clean: truncateFile},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+				c.SplitAt("b")
+				c.PutValue("before", "a", "b")
+				cleanFiles(c, test.prefix, test.suffix, test.clean)
+				if c.PutValue("after", "c"); !test.isShutDownAtOnce {
+					c.Sleep(5 * time.Second)
+				}
+				for _, member := range c.Nodes {
+					if test.isShutDownAtOnce {
+						member.RecordShutdown(c.GetDeadline())
+					}
+					c.CutPower(member)
+				}
+				for _, member := range c.Nodes {
+					c.StartNode(member)
+				}
+				c.RequireIntact()
+			})
+		})
+	}
+}
+
+func TestStoppedNodesSurviveDeletionOfEmptyFiles(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.PutValue("value", "key")
+		for _, member := range c.Nodes {
+			c.KillNode(member)
+			for _, file := range member.Disk.ListFiles() {
+				if file.Size == 0 {
+					c.RequireNoError(member.Disk.Remove(file.Name))
+				}
+			}
+			c.RequireNoError(node.ClaimDirectory(member.Disk))
+			c.StartNode(member)
+		}
+		c.RequireIntact()
+	})
+}
+
+func TestErasedCheckpointsRefuseWritesUntilRollingRestart(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.PutValue("value", "key")
+		cleanFiles(c, "", ".log", truncateFile)
+		c.Sleep(5 * time.Second)
+		problems := c.GetStatus().ListProblems()
+		if !slices.ContainsFunc(problems, func(p admin.Problem) bool { return p.Code == "checkpoints_erased" }) {
+			t.Fatalf("status reports %v, expected checkpoints_erased", problems)
+		}
+		put := kv.Request{Kind: kv.KindPut, Key: []byte("refused"), Value: []byte("value")}
+		if response := c.Router.Execute(put, c.GetDeadline()); response.Status != kv.StatusDiskLimit {
+			t.Fatalf("a put returned %v, expected StatusDiskLimit", response)
+		}
+		for _, member := range c.Nodes {
+			c.KillNode(member)
+			member.IsStopAllowed = true
+			c.StartNode(member)
+			restartAfterRetirement(c, member)
+			c.WaitUntil("the node is rebuilt", func() bool { return member.GetNodeID() > 3 && !hasFiles(member, "retired/") })
+		}
+		c.PutValue("value", "other")
+		c.RequireIntact()
+	})
+}
