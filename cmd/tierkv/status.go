@@ -34,7 +34,7 @@ type statusJSON struct {
 	HotBytes             int64              `json:"hot_bytes"`
 	PendingBytes         int64              `json:"pending_bytes"`
 	ColdBytes            int64              `json:"cold_bytes"`
-	// SecondsUntilRefusal is null while no node's backlog grows.
+	// SecondsUntilRefusal is null while uploads keep up.
 	SecondsUntilRefusal *float64    `json:"seconds_until_writes_refused"`
 	HotSpots            []rangeJSON `json:"hot_spots"`
 	Nodes               []nodeJSON  `json:"nodes"`
@@ -133,7 +133,7 @@ func printWorstNodes(output io.Writer, nodes []admin.NodeInfo, maxCount int) err
 func describeBacklog(status *admin.Status) string {
 	switch remaining, nodeID := status.EstimateTimeUntilRefusal(); {
 	case nodeID == 0:
-		return "not growing"
+		return "no refusal of writes is expected"
 	case remaining == 0:
 		return fmt.Sprintf("node %d is at its disk limit and refuses writes", nodeID)
 	default:

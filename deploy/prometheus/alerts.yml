@@ -30,6 +30,22 @@ groups:
           runbook: >-
             Restart no other node. If the number is falling, repair is running, and a higher snapshot_rate speeds it up.
             Otherwise `tierkv status` tells whether nodes or disk space are lacking.
+      - alert: TierkvNodeDegraded
+        expr: max_over_time(tierkv_node_degraded[2m]) == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much worse than its peers: {{ $labels.cause }}."
+          runbook: >-
+            Other nodes have taken its leaderships, and the failure of one of them would now slow requests.
+            `tierkv status` shows the measurement. Repair the machine, or decommission the node.
+      - alert: TierkvPeersUnreachable
+        expr: tierkv_peers_suspected > 0 and on() min(up{job="tierkv"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets no answer from {{ $value }} peers, although all nodes run."
+          runbook: Run `tierkv status`, which names the cut links or a stalled disk. Check routes and firewalls.
       - alert: TierkvRequestsFailing
         expr: sum(rate(tierkv_request_failures_total[5m])) > 0.01 * sum(rate(tierkv_requests_total[5m]))
         for: 5m

@@ -4,6 +4,14 @@ evaluation_interval: 1m
 tests:
   - interval: 1m
     input_series:
+      - {series: 'up{job="tierkv"}', values: "1x20"}
+      - {series: tierkv_peers_suspected, values: "0x10 1x10"}
+      - {series: 'tierkv_node_degraded{cause="slow-disk"}', values: "0x10 1x10"}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 10m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: "{}", value: 2}]}
+  - interval: 1m
+    input_series:
       - {series: 'up{job="tierkv"}', values: "1x10 0x500"}
       - {series: tierkv_replicas_leaderless, values: "0x10 4x500"}
       - {series: tierkv_led_ranges_under_replicated, values: "0x10 4x500"}

@@ -57,6 +57,7 @@ func (s *Status) ListProblems() []Problem {
 	s.checkStorage(&problems)
 	s.checkBucket(&problems)
 	s.checkBuilds(&problems)
+	s.checkDegradation(&problems)
 	s.checkRedundancy(&problems)
 	s.checkHotSpots(&problems)
 	s.checkMaintenance(&problems)
@@ -79,6 +80,10 @@ func (s *Status) checkQuorums(problems *problemList) {
 	if len(s.UnavailableRanges) > 0 {
 		problems.addProblem("ranges_unavailable", SeverityCritical, "No leader for "+formatIDs("range", s.UnavailableRanges)+": reads and writes of those keys fail.",
 			getQuorumAction(downNodes, blockingNodes))
+	}
+	if len(s.ReadOnlyRanges) > 0 {
+		problems.addProblem("writes_refused", SeverityCritical, "Writes are refused in "+formatIDs("range", s.ReadOnlyRanges)+".",
+			"A majority of their nodes is at the disk limit, or too few nodes have joined. The other problems say which.")
 	}
 	if !s.IsComplete {
 		problems.addProblem("ranges_missing", SeverityCritical, "Some keys have no replica on a node that answers.", getQuorumAction(downNodes, downNodes))

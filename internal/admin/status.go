@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/degradation"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/placement"
@@ -36,6 +37,8 @@ type Status struct {
 	Load                              float64
 	// UnavailableRanges lists the user ranges without a leader.
 	UnavailableRanges []keyspace.RangeID
+	// ReadOnlyRanges lists those with a leader, but with too few voters or too little disk space for writes.
+	ReadOnlyRanges []keyspace.RangeID
 	// UnderReplicatedCount counts the ranges, the system range included, with fewer voters on live nodes than they should have.
 	UnderReplicatedCount int
 	// LaggingCount counts the ranges with a voter that is suspected or far behind.
@@ -48,6 +51,7 @@ type Status struct {
 
 	// systemRange is nil if none of its replicas answered.
 	systemRange *RangeInfo
+	fullNodes   []keyspace.NodeID
 }
 
 // ListAllRanges returns the system range and the user ranges, and false if no replica of some range answered.
@@ -65,6 +69,8 @@ type NodeInfo struct {
 	Load   nodeapi.NodeLoad
 	// BacklogGrowth is the recent change of the upload backlog, in bytes per second.
 	BacklogGrowth float64
+	// BacklogInflow is its growth since the last upload.
+	BacklogInflow float64
 	// ObjectStoreFailure is the latest error while the node's requests to the bucket keep failing.
 	ObjectStoreFailure string
 	ReadinessObstacle  string
@@ -84,7 +90,7 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 		info := NodeInfo{Node: node}
 		if description := s.descriptions[node.ID]; description != nil {
 			info.IsLive, info.Load, info.BacklogGrowth = true, description.Load, description.BacklogGrowth
-			info.ObjectStoreFailure = description.ObjectStoreFailure
+			info.ObjectStoreFailure, info.BacklogInflow = description.ObjectStoreFailure, description.BacklogInflow
 			info.ClusterVersion, info.ReadinessObstacle = description.ClusterVersion, description.ReadinessObstacle
 			status.Divergences = append(status.Divergences, description.Divergences...)
 		}
@@ -96,6 +102,7 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 		}
 	}
 	status.markOutdatedNodes()
+	status.fullNodes = status.selectNodes(func(node *NodeInfo) bool { return node.Load.IsAtDiskLimit })
 	_, hasGap := findGap(s.listRanges(keyspace.UserSpan), keyspace.UserSpan)
 	status.IsComplete = !hasGap
 	for _, info := range s.listRanges(keyspace.Span{}) {
@@ -141,30 +148,37 @@ func (s *Status) addUserRange(info RangeInfo) {
 	s.Load += info.Stats.Load
 	if info.Leader == 0 {
 		s.UnavailableRanges = append(s.UnavailableRanges, info.Descriptor.ID)
+	} else if !s.acceptsWrites(&info) {
+		s.ReadOnlyRanges = append(s.ReadOnlyRanges, info.Descriptor.ID)
 	}
 	if info.Stats.HotSpot.Key != "" {
 		s.HotSpots = append(s.HotSpots, info)
 	}
 }
 
+func (s *Status) acceptsWrites(info *RangeInfo) bool {
+	hasSpace := func(member keyspace.Replica) bool { return !slices.Contains(s.fullNodes, member.NodeID) }
+	return len(info.ListVoters()) >= s.State.Settings.GetRequiredVoterCount() && info.Descriptor.HasQuorum(hasSpace)
+}
+
 // Health is a one-word summary of a Status.
 type Health string
 
-// A degraded cluster has a leader for every key, but has a node down or impaired, a range short of replicas, or no system leader.
+// A degraded cluster serves every key, but has a node down or impaired, a cut link, a range short of replicas, or no system leader.
 const (
 	HealthOK          Health = "ok"
 	HealthDegraded    Health = "degraded"
 	HealthUnavailable Health = "unavailable"
 )
 
-// GetHealth returns HealthUnavailable if any user range has no leader, and during a restore.
+// GetHealth returns HealthUnavailable if any user range has no leader or refuses writes, and during a restore.
 func (s *Status) GetHealth() Health {
 	isImpaired := func(node NodeInfo) bool { return node.GetHealth().IsImpaired() }
 	switch {
-	case !s.IsComplete || len(s.UnavailableRanges) > 0 || s.State.Restore.IsActive():
+	case !s.IsComplete || len(s.UnavailableRanges)+len(s.ReadOnlyRanges) > 0 || s.State.Restore.IsActive():
 		return HealthUnavailable
 	case !s.IsSystemAvailable || s.UnderReplicatedCount > 0 || len(s.Divergences) > 0 ||
-		slices.ContainsFunc(s.Nodes, isImpaired):
+		slices.ContainsFunc(s.Nodes, isImpaired) || len(s.listCutLinks()) > 0:
 		return HealthDegraded
 	default:
 		return HealthOK
@@ -174,7 +188,7 @@ func (s *Status) GetHealth() Health {
 // NodeHealth is a one-word summary of a NodeInfo.
 type NodeHealth string
 
-// A node has the first of these that applies.
+// A node has the first of these that applies. Before NodeStopping comes the name of a degradation.Cause.
 const (
 	NodeDown          NodeHealth = "down"
 	NodeOutdated      NodeHealth = "outdated"
@@ -201,6 +215,8 @@ func (n *NodeInfo) GetHealth() NodeHealth {
 		return NodeAtDiskLimit
 	case n.ObjectStoreFailure != "":
 		return NodeBucketFailing
+	case n.Load.Degradation.State == degradation.StateDegraded:
+		return NodeHealth(n.Load.Degradation.Finding.Cause.String())
 	case n.Load.IsLeaving:
 		return NodeStopping
 	default:
@@ -219,14 +235,20 @@ func (s *Status) CountLiveNodes() int {
 	return count
 }
 
-// EstimateTimeUntilRefusal returns how long the node's backlog can keep growing at its recent rate before the node refuses writes.
-// It returns false if the backlog is not growing.
-func (n *NodeInfo) EstimateTimeUntilRefusal() (time.Duration, bool) {
+// estimateTimeUntilRefusal returns how long the node's backlog can keep growing at its recent rate before the node refuses writes.
+// It returns false if the backlog is not growing, or only until its next upload.
+func (n *NodeInfo) estimateTimeUntilRefusal(isBucketFailing bool) (time.Duration, bool) {
 	if n.Load.IsAtDiskLimit {
 		return 0, true
 	}
-	seconds := math.Max(float64(n.Load.BacklogLimit-n.Load.BacklogBytes), 0) / n.BacklogGrowth
-	if n.BacklogGrowth <= 0 || seconds > maxRefusalHorizon.Seconds() {
+	var growth float64
+	if isBucketFailing {
+		growth = n.BacklogInflow
+	} else if n.Load.GetBacklogShare() > backlogWarningShare {
+		growth = n.BacklogGrowth
+	}
+	seconds := math.Max(float64(n.Load.BacklogLimit-n.Load.BacklogBytes), 0) / growth
+	if growth <= 0 || seconds > maxRefusalHorizon.Seconds() {
 		return 0, false
 	}
 	return time.Duration(seconds) * time.Second, true
@@ -234,8 +256,12 @@ func (n *NodeInfo) EstimateTimeUntilRefusal() (time.Duration, bool) {
 
 // EstimateTimeUntilRefusal returns the shortest estimate of any node, and that node. The node is zero if no backlog is growing.
 func (s *Status) EstimateTimeUntilRefusal() (shortest time.Duration, nodeID keyspace.NodeID) {
+	// Other nodes upload the data of one that alone has lost the bucket.
+	isBucketFailing := slices.ContainsFunc(s.Nodes, func(node NodeInfo) bool {
+		return node.ObjectStoreFailure != "" && node.Load.Degradation.GetActiveCause() != degradation.CauseBucket
+	})
 	for i := range s.Nodes {
-		if remaining, isGrowing := s.Nodes[i].EstimateTimeUntilRefusal(); isGrowing && (nodeID == 0 || remaining < shortest) {
+		if remaining, isGrowing := s.Nodes[i].estimateTimeUntilRefusal(isBucketFailing); isGrowing && (nodeID == 0 || remaining < shortest) {
 			shortest, nodeID = remaining, s.Nodes[i].ID
 		}
 	}

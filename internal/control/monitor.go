@@ -31,6 +31,7 @@ type monitor struct {
 	reports []RangeReport
 	load    nodeapi.NodeLoad
 	backlog placement.RateEstimator
+	inflow  inflowEstimator
 	splits  splitQueue
 }
 
@@ -77,6 +78,7 @@ func (m *monitor) inspectReplicas() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.backlog.AddSample(now, float64(load.BacklogBytes), backlogTimeConstant)
+	m.inflow.addSample(now, load.BacklogBytes, 0)
 	reports := m.reports[:0]
 	hotSpotCount := 0
 	var dueSplits []dueSplit
@@ -252,6 +254,7 @@ func (m *monitor) describeNode(request DescribeNodeRequest) (NodeDescription, er
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	description.BacklogGrowth, _ = m.backlog.GetRate()
+	description.BacklogInflow = m.inflow.getRate()
 	for i := range replicas {
 		replica := &replicas[i]
 		if !isReportable(replica) || !replica.State.Descriptor.Span.Overlaps(*request.Span) {

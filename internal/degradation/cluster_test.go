@@ -108,6 +108,16 @@ func (f *fixture) requireFastWrites(duration time.Duration) {
 	}
 }
 
+// requireProblem waits, since an intermittent fault is not reported at every instant.
+func (f *fixture) requireProblem(code, text string) {
+	f.t.Helper()
+	isExpected := func(p admin.Problem) bool { return p.Code == code && strings.Contains(p.Summary, text) }
+	f.WaitUntil("the status reports "+text, func() bool {
+		status := f.GetStatus()
+		return status.GetHealth() == admin.HealthDegraded && slices.ContainsFunc(status.ListProblems(), isExpected)
+	})
+}
+
 func getLoad(member *nodetest.Member) nodeapi.NodeLoad { return member.GetHost().GetNodeLoad() }
 
 // sumTerms grows with each election and transfer.
@@ -174,7 +184,7 @@ func TestDegradedNodeLosesAndRegainsLeaders(t *testing.T) {
 		"CPU":                {slowCPU, degradation.CauseCPU, 2 * second},
 		"delay 100ms":        {impairLinks(nodetest.LinkFaults{Delay: 100 * millisecond}), degradation.CauseNetwork, 2 * second},
 		"delay 200ms":        {slowNetwork, degradation.CauseNetwork, 2 * second},
-		"narrow link":        {impairLinks(nodetest.LinkFaults{BytesPerSecond: 4000}), degradation.CauseNetwork, 4 * second},
+		"narrow link":        {impairLinks(nodetest.LinkFaults{BytesPerSecond: 4000}), degradation.CauseNetwork, 3 * second},
 		"loss":               {impairLinks(nodetest.LinkFaults{LossRate: 0.1}), degradation.CauseNetwork, 12 * second},
 		"intermittent disk":  {repeatFault(slowDisk, 600*millisecond, second), degradation.CauseDisk, 8 * second},
 		"intermittent CPU":   {repeatFault(pauseNode, 400*millisecond, 1100*millisecond), degradation.CauseCPU, 8 * second},
@@ -191,6 +201,7 @@ func TestDegradedNodeLosesAndRegainsLeaders(t *testing.T) {
 					t.Fatalf("the node leads %d ranges with verdict %+v", load.LeaderCount, load.Degradation)
 				}
 				f.requireFastWrites(15 * second)
+				f.requireProblem("node_degraded", fmt.Sprintf("Node %d is degraded, %s", member.GetNodeID(), test.cause))
 				restore()
 				f.WaitUntil("the node leads again", func() bool { return getLoad(member).LeaderCount > 0 })
 				if count := getLoad(member).LeaderCount; count > 3 {
@@ -254,7 +265,9 @@ func TestDegradedNodeServesWhenTheMajorityNeedsIt(t *testing.T) {
 		f.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, f.Nodes[1], f.Nodes[2])
 		f.Sleep(2 * time.Second)
 		f.KillNode(f.Nodes[1])
-		f.Sleep(15 * time.Second)
+		if f.Sleep(15 * time.Second); len(f.GetStatus().UnavailableRanges) > 0 {
+			t.Error("some ranges have no leader")
+		}
 	})
 }
 
@@ -305,8 +318,6 @@ func TestRequestsAreRelayedAroundCutLink(t *testing.T) {
 		if moveCount := f.sumTerms() - initialTerms; moveCount != 0 {
 			t.Errorf("leaderships moved %d times", moveCount)
 		}
-		if peers := getLoad(f.Nodes[0]).UnreachablePeers; !slices.Equal(peers, []keyspace.NodeID{f.Nodes[1].GetNodeID()}) {
-			t.Errorf("the unreachable peers are %v", peers)
-		}
+		f.requireProblem("links_cut", fmt.Sprintf("link 1-%d", f.Nodes[1].GetNodeID()))
 	})
 }

@@ -32,6 +32,8 @@ type Budget struct {
 
 	shortages                       [OutOfSpace + 1]countdown
 	refusal, upload, bucketResponse countdown
+
+	uploadCount atomic.Uint64
 }
 
 // New returns a budget without a limit yet. Refused work must be retried within shortageDuration.

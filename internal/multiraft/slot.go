@@ -187,8 +187,7 @@ func (s *slot) IsConfirmed(voters []keyspace.NodeID) bool {
 }
 
 func (s *slot) GetRequiredVoterCount() int {
-	// A range on its way from three replicas to five keeps serving.
-	return min(s.worker.manager.System.GetSystemState().Settings.Replicas, 3)
+	return s.worker.manager.System.GetSystemState().Settings.GetRequiredVoterCount()
 }
 
 func (s *slot) AdmitProposal(byteCount int64) bool {

@@ -118,7 +118,7 @@ func (r *Replica) tickCandidate() bool {
 	if now.Before(r.election.campaignAt) {
 		return true
 	}
-	if r.isDamaged {
+	if r.isDamaged || r.defersToOtherVoters() {
 		r.announceNotLeader()
 		return true
 	}
@@ -129,6 +129,14 @@ func (r *Replica) tickCandidate() bool {
 	}
 	r.Campaign()
 	return true
+}
+
+// defersToOtherVoters holds for a limited time, since a degraded node may have the only log that can win.
+func (r *Replica) defersToOtherVoters() bool {
+	const deferralStaggerCount = 6
+	isOtherAlive := func(member keyspace.Replica) bool { return member.ID != r.id && r.host.IsAlive(member.NodeID) }
+	return r.host.IsDegraded() && r.state.Descriptor.HasQuorum(isOtherAlive) &&
+		r.host.GetTime().Sub(r.election.leaderlessSince).Abs() < deferralStaggerCount*r.options.ElectionStagger
 }
 
 // announceNotLeader replaces the pre-vote of a replica that may not lead. If it led until now, the others have no other sign that it stopped.

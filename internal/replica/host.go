@@ -22,6 +22,8 @@ type Host interface {
 	IsAlive(nodeID keyspace.NodeID) bool
 	// CanCampaign reports whether the node should take new leaderships.
 	CanCampaign() bool
+	// IsDegraded reports whether the node should lead only if no other can.
+	IsDegraded() bool
 	// GetHeadroom returns what a node, local or remote, has disk space for.
 	GetHeadroom(nodeID keyspace.NodeID) Headroom
 	// AreHealthy reports whether the nodes of all members are alive and have HeadroomNormal.

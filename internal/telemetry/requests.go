@@ -13,8 +13,11 @@ import (
 // sampleBudget is the number of calls of one kind that are timed in one Interval before the sampling period doubles.
 const sampleBudget = 8192
 
-// failureReasons gives the label of each status that counts as a failure. Redirects and invalid requests do not.
-var failureReasons = [...]string{kv.StatusRetry: "unavailable", kv.StatusDiskLimit: "disk_limit", kv.StatusFailed: "failed", kv.StatusUnknown: "outcome_unknown"}
+// failureReasons gives the label of each status that counts as a failure. Redirects to a leader and invalid requests do not.
+var failureReasons = [...]string{
+	kv.StatusRetry: "unavailable", kv.StatusDiskLimit: "disk_limit", kv.StatusFailed: "failed",
+	kv.StatusUnknown: "outcome_unknown", kv.StatusNotLeader: "no_leader",
+}
 
 // RequestRecorder counts a node's data requests and times a sample of them. A sampled call stands for as many calls as its sampling period,
 // so the histograms estimate all requests, and an unsampled call costs no clock read, allocation or atomic operation. It is thread-safe.
@@ -124,6 +127,7 @@ func (s *sampledCall) CompleteCall(call *kv.Call) {
 		class, latency := classifyCall(call), max(r.scheduler.Now().Sub(s.startTime), 0)
 		r.bucketCounts[class][findBucket(latency)].Add(s.weight)
 		r.latencyNanoseconds[class].Add(s.weight * uint64(latency))
+	case status == kv.StatusNotLeader && (call.Response.Route == nil || call.Response.Route.Leader != 0):
 	case int(status) < len(failureReasons) && failureReasons[status] != "":
 		r.failureCounts[status].Add(s.weight)
 	}

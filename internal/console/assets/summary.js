@@ -15,7 +15,7 @@ export function renderHealth(label, color) {
 
 /** @param {Status} status @returns {string} */
 function describeRefusal(status) {
-  if (status.refusing_node === 0) return "not growing";
+  if (status.refusing_node === 0) return "no refusal expected";
   const seconds = status.seconds_until_writes_refused;
   return seconds === 0 ? `node ${status.refusing_node} refuses writes` : `at this rate, full in ${formatDuration(seconds)}`;
 }

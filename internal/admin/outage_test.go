@@ -1,0 +1,65 @@
+package admin_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+)
+
+func hasProblem(status *admin.Status, code string) bool {
+	return slices.ContainsFunc(status.ListProblems(), func(problem admin.Problem) bool { return problem.Code == code })
+}
+
+func TestBucketOutageOfIdleClusterIsReportedWhileItLasts(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		for round := range 12 {
+			c.Sleep(10 * time.Second)
+			if status := c.GetStatus(); status.GetHealth() == admin.HealthOK || !hasProblem(status, "object_store_failing") {
+				t.Fatalf("after %d0 s, the problems are %+v", round+1, status.ListProblems())
+			}
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.WaitUntil("the cluster is healthy", func() bool { return c.GetStatus().GetHealth() == admin.HealthOK })
+	})
+}
+
+func TestRequestsWithoutQuorumCountAsFailures(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.KillNode(c.Nodes[0])
+		c.KillNode(c.Nodes[1])
+		c.Sleep(time.Second)
+		c.Router.Execute(kv.Request{Kind: kv.KindPut, Key: []byte("key")}, c.Now().Add(time.Second))
+		if c.SumMetric("tierkv_request_failures_total") == 0 {
+			t.Error("no failure was counted")
+		}
+	})
+}
+
+func TestClusterThatRefusesWritesIsUnavailable(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		for _, member := range c.Nodes[1:] {
+			c.KillNode(member)
+			member.DiskLimit = 8 << 20
+			c.StartNode(member)
+		}
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.WaitUntil("a write is refused", func() bool { return putRandomValue(c, 100_000) == kv.StatusDiskLimit })
+		if status := c.GetStatus(); status.GetHealth() != admin.HealthUnavailable || !hasProblem(status, "writes_refused") {
+			t.Errorf("health is %s with problems %+v", status.GetHealth(), status.ListProblems())
+		}
+	})
+}
+
+func putRandomValue(c *nodetest.Cluster, size int) kv.Status {
+	value := make([]byte, size)
+	for index := range value {
+		value[index] = byte(c.Random().Uint32())
+	}
+	return c.Router.Execute(kv.Request{Kind: kv.KindPut, Key: value[:8], Value: value}, c.GetDeadline()).Status
+}
