@@ -133,6 +133,10 @@ func (u *uploader) serveTierRange(target nodeapi.RangeTarget, _ kv.Empty) (tierR
 	rangeID, generation := target.State.Descriptor.ID, target.State.OpenGeneration
 	// A backup calls this for thousands of ranges at once.
 	u.Admission.AwaitAllowance(admission.Maintenance, sealRunTime)
+	if replica, isFound := u.Host.GetReplica(rangeID); isFound {
+		// An upload may have sealed the generation during the wait.
+		generation = max(generation, replica.State.OpenGeneration)
+	}
 	if _, err := u.CommitCommand(rangeID, &rangestate.Command{Seal: &rangestate.Seal{Generation: generation}}); err != nil {
 		return tierResponse{}, err
 	}
