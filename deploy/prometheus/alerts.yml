@@ -115,6 +115,13 @@ groups:
         annotations:
           summary: "{{ $value }} referenced objects are missing from the bucket, so reads of their keys fail."
           runbook: Run `tierkv verify` to list them. Copy them from a backup or an object version, and check the bucket's lifecycle rules.
+      - alert: TierkvRetentionBlocked
+        expr: tierkv_retention_blocked_ranges > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Ranges on {{ $labels.instance }} expire nothing, because its clock agrees with no majority."
+          runbook: Correct the nodes' clocks, then restart those that were stepped by more than 10 minutes, one at a time.
       - alert: TierkvGarbageCollectionFailing
         expr: sum(increase(tierkv_gc_cycles_total{outcome="failed"}[6h])) > 0 and sum(increase(tierkv_gc_cycles_total{outcome="completed"}[6h])) == 0
         for: 1h

@@ -9,7 +9,7 @@ tests:
       - {series: 'tierkv_node_degraded{cause="slow-disk"}', values: "0x10 1x10"}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: "{}", value: 2}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: "{}", value: 3}]}
   - interval: 1m
     input_series:
       - {series: 'up{job="tierkv"}', values: "1x10 0x500"}
@@ -24,6 +24,7 @@ tests:
       - {series: tierkv_gc_lost_objects, values: "0x10 1x500"}
       - {series: tierkv_recovery_point_age_seconds, values: "0+60x510"}
       - {series: tierkv_recovery_loss_window_seconds, values: "3600+60x510"}
+      - {series: tierkv_retention_blocked_ranges, values: "0x10 1x500"}
       - {series: tierkv_disk_stalled, values: "0x10 1x500"}
       - {series: tierkv_diverged_ranges, values: "0x10 1x500"}
       - {series: tierkv_replicas_damaged_total, values: "0x10 0+1x500"}
