@@ -91,6 +91,8 @@ type Tuning struct {
 	SnapshotChunkSize int64
 	// CachedReplicaCount is the number of replicas that fit in the cache of a worker's core.
 	CachedReplicaCount int
+	// FrequentWriteCount is as in replica.Options.
+	FrequentWriteCount int
 }
 
 func (t Tuning) addDefaults() Tuning {

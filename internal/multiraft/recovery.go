@@ -117,6 +117,7 @@ func newManager(options Options) *Manager {
 		replicaOptions: replica.Options{
 			NodeID: options.NodeID, ElectionStagger: tuning.ElectionStagger, SplitWait: tuning.SplitWait,
 			TransferTimeout: tuning.TransferTimeout, DeduplicationWindow: tuning.DeduplicationWindow,
+			FrequentWriteCount: tuning.FrequentWriteCount,
 		},
 	}
 	// Refused work is retried within two maintenance intervals.

@@ -1,17 +1,20 @@
 package replica
 
+import "cmp"
+
 // A follower serves no reads, so that of a busy range applies its writes in groups. An append then touches only the
 // log, and the cache misses on the memtable and the deduplication records are shared (journal/workers.md).
 const (
 	// applyGroupLength lets a group and the entry after it fit in the log's inline array.
 	applyGroupLength = 7
 	maxDeferredBytes = 4 << 10
+
+	defaultFrequentWriteCount = 64
 )
 
 // hasFrequentWrites reports whether the range had several writes a second in the last deduplication window.
 func (r *Replica) hasFrequentWrites() bool {
-	const minRecentWriteCount = 64
-	return r.EstimateRecordCount() >= minRecentWriteCount
+	return r.EstimateRecordCount() >= cmp.Or(r.options.FrequentWriteCount, defaultFrequentWriteCount)
 }
 
 // canDeferApply reports whether the committed entries are a few small writes of a follower that expects another event.

@@ -102,6 +102,8 @@ type Options struct {
 	TransferTimeout time.Duration
 	// DeduplicationWindow is how far the horizon stays behind the leader's clock (I10).
 	DeduplicationWindow time.Duration
+	// FrequentWriteCount is the number of writes in one such window from which a follower applies them in groups.
+	FrequentWriteCount int
 }
 
 // View is a replica's data at one applied index. Newer sources come first: Memtables in order, then Hot, then State.Manifest.

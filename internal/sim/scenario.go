@@ -108,6 +108,7 @@ func drawTuning(random *rand.Rand) node.Tuning {
 			Version1Share:        drawItem(random, 0, 0.4),
 			SnapshotChunkSize:    drawItem[int64](random, 2<<10, 0),
 			CachedReplicaCount:   drawItem(random, 1, 0),
+			FrequentWriteCount:   drawItem(random, 1, 0),
 		},
 		Cold: cold.Options{
 			WarmingInterval:     drawItem(random, 0, 300*time.Millisecond),
