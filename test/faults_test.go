@@ -108,7 +108,7 @@ func TestProxyNetworkCutsOnlyTheNamedLinks(t *testing.T) {
 	network := c.startProxyNetwork()
 	key, isolated := []byte("key"), c.findLeader("key")
 	minority := []*devcluster.Node{isolated}
-	network.cutLinks(append(listLinks(c.Nodes, minority), listLinks(minority, c.Nodes)...), false)
+	network.CutLinks(append(devcluster.ListLinks(c.Nodes, minority), devcluster.ListLinks(minority, c.Nodes)...), false)
 	// The test's own link to the isolated node is intact, or it could not read the metric.
 	waitUntil(t, func() error {
 		if count := c.getMetrics(isolated)["tierkv_peers_suspected"]; count != 2 {
@@ -120,6 +120,6 @@ func TestProxyNetworkCutsOnlyTheNamedLinks(t *testing.T) {
 	if c.findLeader("key") == isolated {
 		t.Errorf("%s still leads although it is isolated", isolated.Name)
 	}
-	network.healLinks()
+	network.HealLinks()
 	c.waitUntilReady()
 }

@@ -38,6 +38,7 @@ var faults = []fault{
 	{name: "isolate a minority", inject: (*faultInjector).isolateMinority},
 	{name: "cut one direction", inject: (*faultInjector).cutOneDirection},
 	{name: "cut random links", inject: (*faultInjector).cutRandomLinks},
+	{name: "degrade a node", inject: (*faultInjector).degradeNode},
 	{name: "kill all nodes", inject: (*faultInjector).killAllNodes},
 	{name: "kill nodes in quick succession", inject: (*faultInjector).killInSuccession},
 	{name: "pause any nodes", inject: (*faultInjector).pauseAnyNodes},
@@ -61,7 +62,7 @@ var bucketFaults = []objstore.Faults{
 type faultInjector struct {
 	faults       []fault
 	cluster      *testCluster
-	network      *proxyNetwork
+	network      *devcluster.ProxyNetwork
 	random       *rand.Rand
 	minoritySize int
 	counts       map[string]int
@@ -204,8 +205,8 @@ func (f *faultInjector) pauseMinority(ctx context.Context) error {
 // isolateMinority leaves the clients' links intact, so they still reach a deposed leader.
 func (f *faultInjector) isolateMinority(ctx context.Context) error {
 	nodes, others, err := f.chooseMinority()
-	f.network.cutLinks(append(listLinks(nodes, others), listLinks(others, nodes)...), f.random.IntN(2) == 0)
-	defer f.network.healLinks()
+	f.network.CutLinks(append(devcluster.ListLinks(nodes, others), devcluster.ListLinks(others, nodes)...), f.random.IntN(2) == 0)
+	defer f.network.HealLinks()
 	return errors.Join(err, f.waitWithMajority(ctx))
 }
 
@@ -214,8 +215,8 @@ func (f *faultInjector) cutOneDirection(ctx context.Context) error {
 	if f.random.IntN(2) == 0 {
 		from, to = to, from
 	}
-	f.network.cutLinks(listLinks(from, to), f.random.IntN(2) == 0)
-	defer f.network.healLinks()
+	f.network.CutLinks(devcluster.ListLinks(from, to), f.random.IntN(2) == 0)
+	defer f.network.HealLinks()
 	return errors.Join(err, f.waitWithMajority(ctx))
 }
 
@@ -225,16 +226,16 @@ func (f *faultInjector) cutRandomLinks(context.Context) error {
 	for _, node := range f.cluster.Nodes {
 		processes = append(processes, node.Process)
 	}
-	var links []link
+	var links []devcluster.Link
 	for _, from := range processes {
 		for _, to := range processes {
 			if f.random.IntN(4) == 0 {
-				links = append(links, link{from, to})
+				links = append(links, devcluster.Link{From: from, To: to})
 			}
 		}
 	}
-	f.network.cutLinks(links, f.random.IntN(2) == 0)
-	defer f.network.healLinks()
+	f.network.CutLinks(links, f.random.IntN(2) == 0)
+	defer f.network.HealLinks()
 	f.waitDuringFault()
 	return nil
 }

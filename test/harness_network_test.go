@@ -4,165 +4,77 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"net"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/curlew-grid/tierkv/internal/control"
 	"github.com/curlew-grid/tierkv/internal/devcluster"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/router"
 )
 
-// link is one direction between two processes. A nil process stands for the test's own clients.
-type link struct{ from, to *devcluster.Process }
+// maxMovesPerRange bounds the mean number of terms that a degraded node, and the checker's own moves, cost a range.
+const maxMovesPerRange = 6
 
-// proxyNetwork carries all traffic to the nodes, and theirs to the object store, so that a test can cut single links.
-// A cut link holds its bytes back, as TCP does when packets are lost.
-type proxyNetwork struct {
-	cluster *testCluster
-	mutex   sync.Mutex
-	current *partition
-}
-
-// partition is a set of cut links.
-type partition struct {
-	links  []link
-	healed chan struct{}
-	// resetsConnections drops the bytes that were held back; otherwise they arrive late.
-	resetsConnections bool
-}
-
-// startProxyNetwork restarts the nodes behind proxies, which take over their addresses. It needs Linux's /proc.
-func (c *testCluster) startProxyNetwork() *proxyNetwork {
+func (c *testCluster) startProxyNetwork() *devcluster.ProxyNetwork {
 	c.t.Helper()
-	basePort, reservation, err := devcluster.ReserveBasePort()
+	network, err := c.StartProxyNetwork(0)
+	c.t.Cleanup(func() { requireNoError(c.t, network.Close()) })
 	requireNoError(c.t, err)
-	n := &proxyNetwork{cluster: c}
-	c.t.Cleanup(func() {
-		n.healLinks()
-		requireNoError(c.t, reservation.Close())
+	return network
+}
+
+// degradeNode injects a gray failure, steadily or in bursts. Writes must succeed meanwhile, and leaders must not oscillate.
+func (f *faultInjector) degradeNode(ctx context.Context) error {
+	nodes, others, err := f.chooseMinority()
+	if err != nil {
+		return err
+	}
+	failures := slices.DeleteFunc(slices.Clone(devcluster.GrayFailures), func(g devcluster.GrayFailure) bool { return g.NeedsStrace })
+	failure, burstDuration := failures[f.random.IntN(len(failures))], time.Hour
+	if f.random.IntN(2) == 0 {
+		burstDuration = 700 * time.Millisecond
+	}
+	f.logEvent("gray failure %q in bursts of %v", failure.Name, burstDuration)
+	initialTerms := f.listTerms()
+	faultContext, endFault := context.WithCancel(ctx)
+	var injection errgroup.Group
+	injection.Go(func() (err error) {
+		for ; faultContext.Err() == nil && err == nil; time.Sleep(500 * time.Millisecond) {
+			burstContext, cancel := context.WithTimeout(faultContext, burstDuration)
+			err = failure.Inject(burstContext, f.network, nodes[0], others[0])
+			cancel()
+		}
+		return err
 	})
-	c.killNodes(c.Nodes...)
-	bucketProxy := fmt.Sprint("127.0.0.1:", basePort)
-	n.startProxy(bucketProxy, strings.TrimPrefix(c.GetObjectStoreEndpoint(), "http://"), c.ObjectStore)
-	for nodeIndex, node := range c.Nodes {
-		listenAddress := fmt.Sprint("127.0.0.1:", basePort+1+nodeIndex)
-		node.Command = append(node.Command, "--listen-address", listenAddress, "--s3-endpoint", "http://"+bucketProxy)
-		n.startProxy(node.Address, listenAddress, node.Process)
-	}
-	c.restartNodes(c.Nodes...)
-	return n
-}
-
-// cutLinks starts a partition, which lasts until healLinks.
-func (n *proxyNetwork) cutLinks(links []link, resetsConnections bool) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.current = &partition{links: links, healed: make(chan struct{}), resetsConnections: resetsConnections}
-}
-
-func (n *proxyNetwork) healLinks() {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if n.current != nil {
-		close(n.current.healed)
-		n.current = nil
-	}
-}
-
-func (n *proxyNetwork) getPartition() *partition {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.current
-}
-
-func (n *proxyNetwork) startProxy(address, targetAddress string, target *devcluster.Process) {
-	listener, err := net.Listen("tcp", address)
-	requireNoError(n.cluster.t, err)
-	n.cluster.t.Cleanup(func() { listener.Close() })
-	go func() {
-		for {
-			connection, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			go n.forwardConnection(connection, targetAddress, target)
-		}
-	}()
-}
-
-func (n *proxyNetwork) forwardConnection(incoming net.Conn, targetAddress string, target *devcluster.Process) {
-	defer incoming.Close()
-	outgoing, err := net.DialTimeout("tcp", targetAddress, time.Second)
-	if err != nil {
-		return
-	}
-	defer outgoing.Close()
-	// The search is slow, so only a connection that meets a partition pays for it.
-	findSource := sync.OnceValue(func() *devcluster.Process { return n.findSourceProcess(incoming) })
-	ended, markEnded := context.WithCancel(context.Background())
-	go n.copyBytes(outgoing, incoming, func() link { return link{findSource(), target} }, markEnded)
-	go n.copyBytes(incoming, outgoing, func() link { return link{target, findSource()} }, markEnded)
-	<-ended.Done()
-}
-
-func (n *proxyNetwork) copyBytes(destination, source net.Conn, getLink func() link, markEnded func()) {
-	defer markEnded()
-	for buffer := make([]byte, 64<<10); ; {
-		length, readErr := source.Read(buffer)
-		if p := n.getPartition(); p != nil && slices.Contains(p.links, getLink()) {
-			if <-p.healed; p.resetsConnections {
-				return
-			}
-		}
-		if _, err := destination.Write(buffer[:length]); err != nil || readErr != nil {
-			return
+	time.Sleep(2 * time.Second)
+	err = f.waitWithMajority(ctx)
+	endFault()
+	err = errors.Join(err, injection.Wait())
+	moveCount := 0
+	for rangeID, term := range f.listTerms() {
+		if initial, isOld := initialTerms[rangeID]; isOld {
+			moveCount += term - initial
 		}
 	}
+	if f.logEvent("%d leadership moves in %d ranges", moveCount, len(initialTerms)); moveCount >= maxMovesPerRange*len(initialTerms) {
+		err = errors.Join(err, fmt.Errorf("the leaderships of %d ranges moved %d times", len(initialTerms), moveCount))
+	}
+	return err
 }
 
-// findSourceProcess returns the node that opened a connection, or nil. It asks the kernel and not the protocol, so it
-// covers peer, gRPC and S3 connections alike.
-func (n *proxyNetwork) findSourceProcess(connection net.Conn) *devcluster.Process {
-	sourcePort, proxyPort := connection.RemoteAddr().(*net.TCPAddr).Port, connection.LocalAddr().(*net.TCPAddr).Port
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		n.cluster.t.Error(err)
-		return nil
-	}
-	// The kernel's table can skip a socket while others close.
-	for range 3 {
-		sockets, _ := proc.NetTCP() //nolint:staticcheck // Netlink is faster, but this is rare. A failed read finds no socket.
-		for _, socket := range sockets {
-			if int(socket.LocalPort) == sourcePort && int(socket.RemPort) == proxyPort {
-				return n.findSocketOwner(proc, socket.Inode)
-			}
+// listTerms leaves out the nodes that do not answer.
+func (f *faultInjector) listTerms() map[keyspace.RangeID]int {
+	terms, request := map[keyspace.RangeID]int{}, control.DescribeNodeRequest{Span: &keyspace.Span{}}
+	for _, node := range f.cluster.Nodes {
+		description, _ := router.CallAddress(f.cluster.GetRouter(), control.DescribeNode, node.Address, request, getDeadline())
+		for _, report := range description.Ranges {
+			terms[report.Route.Descriptor.ID] = max(terms[report.Route.Descriptor.ID], int(report.Route.Term))
 		}
 	}
-	return nil
-}
-
-func (n *proxyNetwork) findSocketOwner(proc procfs.FS, inode uint64) *devcluster.Process {
-	for _, node := range n.cluster.Nodes {
-		if process, err := proc.Proc(node.GetPID()); err == nil {
-			// A process that has just ended has no files.
-			if targets, _ := process.FileDescriptorTargets(); slices.Contains(targets, fmt.Sprintf("socket:[%d]", inode)) {
-				return node.Process
-			}
-		}
-	}
-	return nil
-}
-
-// listLinks returns the links from each node of one group to each of another.
-func listLinks(from, to []*devcluster.Node) (links []link) {
-	for _, source := range from {
-		for _, target := range to {
-			links = append(links, link{source.Process, target.Process})
-		}
-	}
-	return links
+	return terms
 }

@@ -17,7 +17,8 @@ import (
 func newBenchCommand() *cobra.Command {
 	return newGroupCommand("bench", "Measure a cluster with the smart-meter workload",
 		newBenchMetersCommand(), newBenchPreloadCommand(), newBenchCombineCommand(), newBenchLayoutCommand(), newBenchColdCommand(),
-		newBenchDepthCommand(), newBenchShapesCommand(), newBenchPeakCommand(), newBenchIsolationCommand())
+		newBenchDepthCommand(), newBenchShapesCommand(), newBenchPeakCommand(), newBenchIsolationCommand(),
+		newBenchGrayCommand())
 }
 
 func newBenchMetersCommand() *cobra.Command {

@@ -35,6 +35,8 @@ var faults = slices.Concat([]action[*cluster]{
 	{"power loss of several machines", (*cluster).cutSharedPower},
 	{"power loss during a disk operation", (*cluster).cutPowerDuringDiskOperation},
 	{"slow disk", (*cluster).slowDisk},
+	{"degraded node", (*cluster).degradeNode},
+	{"degraded node alone", (*cluster).probeDegradedNode},
 	{"stalled disk", (*cluster).stallDisk},
 	{"disk errors", (*cluster).failDiskOperations},
 	{"failed syncs", (*cluster).failSyncs},

@@ -30,7 +30,8 @@ type machine struct {
 	clockOffset, wallClockError time.Duration
 	hasStartedWithWrongClock    bool
 	// diskLimit, if set, replaces the scenario's from the next start.
-	diskLimit int64
+	diskLimit                   int64
+	hasSlowCPU, isCutFromBucket bool
 	// holdCount is the number of faults that keep the node stopped.
 	holdCount int
 	// activeReplicas have sent a Raft message since the node started.
@@ -81,7 +82,8 @@ func (m *machine) runNode(process *sched.Process) error {
 		},
 		node.Environment{
 			Scheduler: process, FS: m.disk, VolatileFS: m.volatile, Network: network, Dialer: network,
-			ObjectStore: bucketHandle{c.bucket.WithScheduler(process), c.bucket}, Logger: c.logger.With("machine", m.address),
+			ObjectStore: bucketPath{bucketHandle{c.bucket.WithScheduler(process), c.bucket}, m, process},
+			Logger:      c.logger.With("machine", m.address),
 		})
 	if err != nil {
 		return err

@@ -26,10 +26,14 @@ type host struct {
 	isPoweredOff bool
 	streams      []*streamEnd
 	links        map[*host]*link
+	// extraDelay and lossRate apply to what the host sends and receives.
+	extraDelay time.Duration
+	lossRate   float64
 }
 
 // link is one direction between two hosts.
 type link struct {
+	from, to   *host
 	blockCount int
 	// lastArrival keeps frames in order, unless a fault delays one.
 	lastArrival time.Duration
@@ -70,7 +74,7 @@ func (h *host) String() string { return h.address }
 
 func (h *host) getLink(to *host) *link {
 	if h.links[to] == nil {
-		h.links[to] = &link{}
+		h.links[to] = &link{from: h, to: to}
 	}
 	return h.links[to]
 }
@@ -102,7 +106,8 @@ func (n *network) drawDelay(l *link) time.Duration {
 		return drawDuration(n.process.Random(), time.Millisecond, n.faults.maxDelay)
 	}
 	now := n.process.GetSimulation().GetElapsedTime()
-	l.lastArrival = max(l.lastArrival+1, now+drawDuration(n.process.Random(), n.maxLatency/4, n.maxLatency))
+	delay := l.from.extraDelay + l.to.extraDelay + drawDuration(n.process.Random(), n.maxLatency/4, n.maxLatency)
+	l.lastArrival = max(l.lastArrival+1, now+delay)
 	return l.lastArrival - now
 }
 
@@ -139,7 +144,8 @@ type socket struct {
 func (s socket) Send(address string, header, payload []byte) {
 	n := s.host.network
 	to := n.findHost(address)
-	if s.process.IsKilled() || to == nil || n.inspectFrame(s.host, to, header, payload) || !s.host.canReach(to) || n.drawChance(n.faults.lossRate) {
+	if s.process.IsKilled() || to == nil || n.inspectFrame(s.host, to, header, payload) || !s.host.canReach(to) ||
+		n.drawChance(n.faults.lossRate+s.host.lossRate+to.lossRate) {
 		return
 	}
 	if to.server == nil {

@@ -20,6 +20,7 @@ var profiles = []profile{
 		s.limitDisks()
 		s.MaxThinkTime, s.KeyCount, s.DeleteRangePercent = 100*time.Millisecond, 200, 0
 	}},
+	{name: "degraded-node", faults: []string{"degraded node alone"}},
 	{name: "merge-steps", faults: []string{"fault at a merge step"}},
 	{name: "lagging-replicas", faults: []string{"rotating isolation"}, adjust: (*scenario).shortenLogs},
 	{name: "unsettled-split", faults: []string{"snapshots during a split"}, adjust: (*scenario).shortenLogs},

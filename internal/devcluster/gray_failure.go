@@ -1,0 +1,85 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"time"
+)
+
+// GrayFailure impairs one node, which keeps running.
+type GrayFailure struct {
+	Name string
+	// StatusText is what `tierkv status` should say about it.
+	StatusText string
+	// IsEntrySlow is set if a caller that is connected to the node itself cannot avoid the delay.
+	IsEntrySlow bool
+	// NeedsStrace is set if the failure runs that program.
+	NeedsStrace bool
+	// Inject blocks until ctx ends and the node is repaired. peer shares a range with node.
+	Inject func(ctx context.Context, network *ProxyNetwork, node, peer *Node) error
+}
+
+// GrayFailures lists every kind.
+var GrayFailures = []GrayFailure{
+	{Name: "disk", StatusText: "slow-disk", NeedsStrace: true, Inject: delaySyncs},
+	{Name: "cpu", StatusText: "slow-cpu", IsEntrySlow: true, Inject: throttleProcess},
+	newNetworkFailure("delay", LinkFault{Delay: 100 * time.Millisecond}),
+	newNetworkFailure("loss", LinkFault{LossRate: 0.1}),
+	newNetworkFailure("bandwidth", LinkFault{BytesPerSecond: 10_000_000 / 8}),
+	{Name: "link", StatusText: "cannot reach each other", Inject: func(ctx context.Context, n *ProxyNetwork, node, peer *Node) error {
+		return n.impairNode(ctx, LinkFault{IsCut: true}, node, peer.Process)
+	}},
+	{Name: "bucket", StatusText: "bucket-unreachable", Inject: func(ctx context.Context, n *ProxyNetwork, node, _ *Node) error {
+		return n.impairNode(ctx, LinkFault{IsCut: true, ResetsConnections: true}, node, n.cluster.ObjectStore)
+	}},
+}
+
+// newNetworkFailure impairs the node's links to the other nodes and to clients.
+func newNetworkFailure(name string, fault LinkFault) GrayFailure {
+	inject := func(ctx context.Context, n *ProxyNetwork, node, _ *Node) error {
+		others := []*Process{nil}
+		for _, other := range n.cluster.Nodes {
+			others = append(others, other.Process)
+		}
+		return n.impairNode(ctx, fault, node, others...)
+	}
+	return GrayFailure{Name: name, StatusText: "slow-network", IsEntrySlow: true, Inject: inject}
+}
+
+func (n *ProxyNetwork) impairNode(ctx context.Context, fault LinkFault, node *Node, others ...*Process) error {
+	var links []Link
+	for _, other := range others {
+		links = append(links, Link{node.Process, other}, Link{other, node.Process})
+	}
+	n.ImpairLinks(links, fault)
+	<-ctx.Done()
+	n.HealLinks()
+	return nil
+}
+
+// throttleProcess lets the node run for a fifth of the time, as a CPU quota does.
+func throttleProcess(ctx context.Context, _ *ProxyNetwork, node, _ *Node) (err error) {
+	const runTime = 22 * time.Millisecond
+	for ; ctx.Err() == nil && err == nil; time.Sleep(runTime) {
+		err = node.Pause()
+		time.Sleep(4 * runTime)
+		err = errors.Join(err, node.Resume())
+	}
+	return err
+}
+
+// delaySyncs adds 100 ms to each sync. Tracing the process works for any build, and needs no special device.
+func delaySyncs(ctx context.Context, _ *ProxyNetwork, node, _ *Node) error {
+	const calls = "fsync,fdatasync"
+	command := exec.CommandContext(ctx, "strace", "-f", "-qq", "-o", os.DevNull, "-p", strconv.Itoa(node.GetPID()),
+		"-e", "trace="+calls, "-e", "inject="+calls+":delay_enter=100000")
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	if output, err := command.CombinedOutput(); ctx.Err() == nil {
+		return errors.Join(fmt.Errorf("strace cannot delay the syncs of %s: %q", node.Name, output), err)
+	}
+	return nil
+}
