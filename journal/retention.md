@@ -1,0 +1,57 @@
+# Retention
+
+## Problem
+
+Nothing expired, so the bucket grew for ever. Meter keys start with the meter, so removing a year takes a range deletion for each meter and then a rewrite of all cold data.
+Entries have no timestamps, but runs are ordered by age, so the oldest ones can be dropped whole.
+
+## Hot copies
+
+Replicas evict independently, so an expired value can still be in a hot table or a follower's memtable.
+
+| Option | Result |
+|---|---|
+| Evict everywhere first | A replica that is down stops expiry. |
+| A hot range deletion | It also hides newer writes. |
+| One hidden generation for the range | After a merge, one table can hold an expired half and a pending half. |
+| A lowest visible generation for each span (chosen) | Reuses `deletion.Map`, which already splits and merges. |
+
+Two other paths could have contradicted an expiry, and each has a test. Repair copied all hot data of a span into the rebuilt table, including older generations, which then outlived their own reference.
+A conditional write could succeed on a value that expired during its lookup.
+
+## Time
+
+References first recorded the flush time by one node's clock. A clock that was a year behind would have made new data a year old.
+
+| Option | Result |
+|---|---|
+| The logical clock of deduplication | Never behind, but one clock that was ten years ahead stops expiry for ten years. |
+| Count elapsed time in the system range | Immune to all clocks, but downtime accumulates, and times mean nothing in a restored cluster. |
+| A majority's clocks | One wrong time server steps them all, and would delete everything. |
+| The same, with each node's steps as uncertainty (chosen) | Safe unless a majority starts with the same wrong time. A correction above 10 minutes needs a restart. |
+
+Lowering times that lie in the future was rejected: a majority that starts behind would lower all times, and the correction would then expire all data.
+The tolerance was first one hour. The simulator's step of exactly one hour showed that keys are then late by the whole tolerance, so it is 10 minutes.
+
+## Compaction
+
+Size-tiered compaction joins runs of any age, and `purge_age` joins all of them twice a year, so under a year's retention no table would ever expire.
+Runs are now joined only within a fifth of the duration. Skipping full rewrites would have broken `purge_age`, so they write one run for each age group, in one atomic edit, and keep each key only in its newest group.
+That reads the newer groups once for each older one.
+
+The first design joined any runs within that distance of each other. It passed a short test on one seed, and failed three years: a merge pairs runs by depth, so each daily split and merge
+shifted one side's ages against the other's, until no two runs could be joined. Windows are now fixed intervals, the same in all ranges, and `AlignRuns` regroups references by them without a rewrite.
+The two changes were measured only together.
+
+| `TestDailyRetentionLevelsOff` | Sliding windows | Fixed and aligned |
+|---|---|---|
+| Most runs, 5 × 30 days, `purge_age` of 15 days | 21 | 14 |
+| Most runs, 3 × 365 days | 24 | 14 |
+| Peak bucket in years 2 and 3 | 90 and 89 MB | 91 and 95 MB |
+| Bytes uploaded per byte first uploaded, 3 × 365 days | 7.96 | 7.84 |
+
+With 30 days and sliding windows that last figure was 3.35 when `purge_age` never came due (3 periods), and 5.88 with one of half the retention (5 periods).
+
+## Planted bugs
+
+A fifth of the simulator's seeds set rules. It found visible hot copies after 322 seeds, the removal of the newest run after 2, and trust in stepped clocks after 3.
