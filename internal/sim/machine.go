@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -103,7 +104,7 @@ func (m *machine) handleExit(process *sched.Process, err error) {
 	// A full disk may keep a node from starting or retiring, but never stops one that runs.
 	isInjected := errors.Is(err, vfs.ErrInjected) || errors.Is(err, vfs.ErrNoSpace) && (m.getNodeID() == 0 || c.damagedMachine == m)
 	isDamageFound := errors.Is(err, node.ErrRetired) || errors.Is(err, codec.ErrCorrupt)
-	isRemoved := c.hasLostNodes && errors.Is(err, node.ErrRetired)
+	isRemoved := slices.Contains(c.lostMachines, m) && errors.Is(err, node.ErrRetired)
 	if !isInjected && !isRemoved && (!isDamageFound || c.damagedMachine != m) {
 		c.failRun("the node on %s exited without cause: %w", m.address, err)
 	}

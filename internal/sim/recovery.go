@@ -72,7 +72,7 @@ func (c *client) checkRecoveries() error {
 		return nil
 	}
 	// Neither I6 nor the survival of node IDs holds from here on.
-	c.hasBootstrapped, c.hasLostNodes = false, true
+	c.hasBootstrapped = false
 	for _, step := range []action[*client]{
 		{"span", (*client).recoverSpan}, {"range", (*client).recoverMajority}, {"cluster", (*client).recoverCluster},
 	} {
@@ -155,6 +155,7 @@ func (c *client) recoverMajority() {
 	_, values := c.publishAllKeys()
 	start, lost := c.takeInstant(), c.shuffleOtherMachines(nil)
 	lost = lost[:len(lost)-1-c.random.IntN(len(lost)-1-c.scenario.Settings.Replicas/2)]
+	c.lostMachines = lost
 	var restartLost func()
 	c.runUnderLoad(func() { restartLost = c.holdMachines(lost) })
 	c.requireSuccess("the command", c.newRecoveryClient().RecoverRanges(nil))

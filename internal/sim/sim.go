@@ -76,8 +76,8 @@ type cluster struct {
 	observations
 	// hasBootstrapped is set if every range had all its replicas before the faults began.
 	hasBootstrapped bool
-	// hasLostNodes is set once a recovery may remove nodes.
-	hasLostNodes bool
+	// lostMachines are those whose nodes a recovery removes.
+	lostMachines []*machine
 	// isQuiescing is set once the faults and the workload must stop.
 	isQuiescing bool
 }

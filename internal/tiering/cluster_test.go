@@ -158,7 +158,6 @@ func TestConcurrentCompactionsOfOneRangeAllFinish(t *testing.T) {
 	})
 }
 
-// After the merge one hot table spans both sides, but only the right side's part is pending. Uploading all of it would put an old value on top.
 // pausedUploadStore calls waitForResume before it stores a data object.
 type pausedUploadStore struct {
 	objstore.Store
@@ -206,6 +205,7 @@ func TestCompactionRewritesMergedRangesOnce(t *testing.T) {
 	})
 }
 
+// After the merge one hot table spans both sides, but only the right side's part is pending. Uploading all of it would put an old value on top.
 func TestUploadAfterAMergeTakesOnlyThePendingPart(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Settings: []string{"auto_balance=false"}}, func(c *nodetest.Cluster) {
 		c.PutValue("old", "a", "z")

@@ -55,8 +55,8 @@ func TestDailyRetentionLevelsOff(t *testing.T) {
 			steady := sizes[name][*retentionPeriodCount/2*retentionHours:]
 			first, before, after := sizes[name][:retentionHours], steady[:retentionHours], steady[retentionHours:]
 			t.Logf("%s: peaks of %.0f, %.0f and %.0f", name, slices.Max(first), slices.Max(before), slices.Max(after))
-			if computeMean(after) > 1.2*computeMean(before) {
-				t.Errorf("the mean of %s grew by more than 20%%", name)
+			if computeMean(after) > 1.2*computeMean(before) || slices.Max(after) > 1.2*slices.Max(before) {
+				t.Errorf("the mean or the peak of %s grew by more than 20%%", name)
 			}
 		}
 		amplification := 1 + c.SumMetric("tierkv_cold_compaction_bytes_total")/c.SumMetric("tierkv_upload_bytes_total")
