@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"errors"
-	"slices"
 	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/cold"
@@ -125,23 +124,11 @@ func (m *Manager) enterColdRead(memory readMemory) error {
 
 func (m *Manager) leaveColdRead() { m.activeColdCount.Add(-1) }
 
-// selectEvictedRuns returns the view's manifest without the newest runs whose entries are all still in its hot tier.
-func selectEvictedRuns(view replica.View) manifest.Manifest {
-	selected, incomplete := view.State.Manifest, view.GetIncompleteGeneration()
-	isEvicted := func(reference manifest.Reference) bool {
-		return reference.Table.OldestGeneration <= incomplete
-	}
-	for len(selected.Runs) > 0 && !slices.ContainsFunc(selected.Runs[0], isEvicted) {
-		selected.Runs = selected.Runs[1:]
-	}
-	return selected
-}
-
 func (m *Manager) getValue(key []byte, view replica.View, memory readMemory) (kv.Response, error) {
 	value, presence, err := view.Hot.GetAdmitted(key, memory.admitHotBlock)
 	var runs manifest.Manifest
 	if err == nil && presence == table.Absent {
-		runs = selectEvictedRuns(view)
+		runs = view.SelectEvictedRuns()
 	}
 	isCold := len(runs.Runs) > 0
 	if isCold {

@@ -83,7 +83,7 @@ func (r *pageReader) readPage(span keyspace.Span) (page, lastKey []byte, err err
 	}()
 	// Hot tables keep their tombstones until they are evicted, even if compaction has dropped them from the bucket.
 	prefersCold := false
-	page, lastKey, err = r.readEntries(r.mergeSources(span, r.view.Hot, selectEvictedRuns(r.view)), func(key []byte) bool {
+	page, lastKey, err = r.readEntries(r.mergeSources(span, r.view.Hot, r.view.SelectEvictedRuns()), func(key []byte) bool {
 		prefersCold = r.isDroppedFromBucket(key) && !r.manager.cold.Load().IsBucketFailing()
 		return prefersCold
 	})

@@ -95,6 +95,14 @@ func (s *State) IsUploaded(generation keyspace.Generation, span keyspace.Span) b
 		!slices.ContainsFunc(s.Pending, func(pair Pair) bool { return pair.Generation == generation && pair.Span.Overlaps(span) })
 }
 
+// GetNextUploadGeneration returns the oldest generation of which the manifest may lack a write.
+func (s *State) GetNextUploadGeneration() keyspace.Generation {
+	if len(s.Pending) > 0 {
+		return s.Pending[0].Generation
+	}
+	return s.OpenGeneration
+}
+
 // Validate checks the structural invariants of a state that came from a disk or a peer.
 func (s *State) Validate() error {
 	span := s.Descriptor.Span

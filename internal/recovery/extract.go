@@ -52,40 +52,58 @@ func (s *service) serveExtractPiece(request extractRequest) (recoverypoint.Conte
 	if err := tail.applyEntries(&capture.Checkpoint); err != nil {
 		return content, err
 	}
-	isCurrent, err := s.hasCurrentManifest(capture.View.State, entry, content.Manifest)
-	switch {
-	case err != nil:
+	content, hot, err := s.chooseSources(capture.View, tail, entry, content)
+	if hot == nil || err != nil {
 		return content, err
-	case isCurrent:
-		content.Manifest, content.Purges = tail.manifest.Clip(entry.Span), tail.state.Purges
-	case tail.state.OpenGeneration < content.NextGeneration:
-		// The point holds all writes of this replica, and later ones.
-		return content, nil
 	}
+	content.Manifest = tail.editManifest(content.Manifest).Clip(entry.Span)
 	base := &rangestate.State{Descriptor: keyspace.Descriptor{Span: entry.Span}, Manifest: content.Manifest}
 	snapshot := tail.memtable.Snapshot()
 	defer snapshot.Release()
-	applied := tail.deletions.Filter(mergeLocalWrites(capture.View, entry.Span), entry.Span, 0, table.Forward)
+	sources := append(capture.View.OpenMemtables(entry.Span, table.Forward), hot.NewIterator(entry.Span, table.Forward))
+	applied := tail.deletions.Filter(table.Merge(table.Forward, sources...), entry.Span, 0, table.Forward)
 	unapplied := snapshot.NewIterator(entry.Span, table.Forward)
 	run, err := s.options.StoreRun(base, table.Merge(table.Forward, unapplied, applied))
 	content.Manifest = content.Manifest.AddRun(run)
 	return content, err
 }
 
-// hasCurrentManifest reports whether the manifest of state is no older than pointManifest, that of entry.
-// An older one may name deleted objects.
-func (s *service) hasCurrentManifest(
-	state *rangestate.State, entry recoverypoint.Entry, pointManifest manifest.Manifest,
-) (bool, error) {
-	if entry.IsMissing() || state.GCEpoch < entry.Epoch {
-		return entry.IsMissing(), nil
+// chooseSources returns the cold data to build on, and the hot tables with all applied writes that it lacks (I2).
+// hot is nil if point, the content of entry, holds all writes of the replica, and later ones.
+func (s *service) chooseSources(
+	view replica.View, tail *logTail, entry recoverypoint.Entry, point recoverypoint.Content,
+) (_ recoverypoint.Content, hot *engine.Version, _ error) {
+	state := view.State
+	own := recoverypoint.Content{Manifest: state.Manifest.Clip(entry.Span), Purges: tail.state.Purges}
+	pending := view.Hot.OmitOldest(engine.CountEvictable(view.Hot.GetReferences(), state))
+	// This alone does not make the replica current: a cycle may have advanced the epoch twice, around a compaction.
+	hasPointEpoch := state.GCEpoch >= entry.Epoch
+	if hasPointEpoch {
+		if isStored, err := s.hasAllObjects(own.Manifest, point.Manifest); isStored || err != nil {
+			return own, pending, err
+		}
 	}
-	// A cycle may have advanced the epoch twice, with a compaction in between.
+	isNewer := state.GCEpoch > entry.Epoch || hasPointEpoch && state.GetNextUploadGeneration() > point.NextGeneration
+	if !isNewer && tail.state.OpenGeneration < point.NextGeneration {
+		return point, nil, nil
+	}
+	if hasPointEpoch {
+		// Hot copies replace the objects that the bucket has lost. Without one, reads fail and revive no value (I5).
+		own.Manifest = view.SelectEvictedRuns().Clip(entry.Span)
+		if isStored, err := s.hasAllObjects(own.Manifest, point.Manifest); isStored || isNewer || err != nil {
+			return own, view.Hot, err
+		}
+	}
+	return point, pending, nil
+}
+
+// hasAllObjects reports whether the bucket holds the objects of own. Those of pointManifest are pinned.
+func (s *service) hasAllObjects(own, pointManifest manifest.Manifest) (bool, error) {
 	isStored := map[manifest.ObjectID]bool{}
 	for reference := range pointManifest.ListReferences() {
 		isStored[reference.Table.Object] = true
 	}
-	for reference := range state.Manifest.Clip(entry.Span).ListReferences() {
+	for reference := range own.ListReferences() {
 		if id := reference.Table.Object; !isStored[id] {
 			_, err := s.Objects.GetAttributes(objstore.PriorityRead, s.GetObjectName(id), s.getDeadline())
 			if errors.Is(err, objstore.ErrNotFound) {
@@ -99,26 +117,21 @@ func (s *service) hasCurrentManifest(
 	return true, nil
 }
 
-// mergeLocalWrites returns a newest suffix of the view's writes that includes all that are not uploaded (I2).
-func mergeLocalWrites(view replica.View, span keyspace.Span) table.Iterator {
-	sources := view.OpenMemtables(span, table.Forward)
-	hot := view.Hot.OmitOldest(engine.CountEvictable(view.Hot.GetReferences(), view.State))
-	return table.Merge(table.Forward, append(sources, hot.NewIterator(span, table.Forward))...)
-}
-
 // logTail is the effect of the entries that a replica holds but has not applied. A lost leader may have acknowledged
 // any of them.
 type logTail struct {
 	// state decides which writes take effect.
 	state    *rangestate.State
 	memtable *engine.Memtable
-	// deletions hides applied writes, and manifest is the applied one with the same range deletions.
-	deletions deletion.Map
-	manifest  manifest.Manifest
+	// deletions hides applied writes, and manifestEdits hide the same spans of cold data.
+	deletions     deletion.Map
+	manifestEdits []manifestEdit
 }
 
+type manifestEdit func(manifest.Manifest) manifest.Manifest
+
 func newLogTail(applied *rangestate.State) *logTail {
-	return &logTail{state: applied, memtable: engine.NewMemtable(applied.OpenGeneration), manifest: applied.Manifest}
+	return &logTail{state: applied, memtable: engine.NewMemtable(applied.OpenGeneration)}
 }
 
 // applyEntries needs no other range's keys. A leader accepts the keys of a merge only once it has applied it, and
@@ -148,7 +161,9 @@ func (t *logTail) applyEntries(checkpoint *replica.Checkpoint) error {
 		}
 		result, refusal := rangestate.Apply(t.state, command, entry.Index, entry.Term)
 		if recovered := command.RecoverSpan; refusal == nil && recovered != nil {
-			t.replaceSpan(recovered.Span, t.manifest.RecoverSpan(recovered.Span, recovered.Manifest))
+			t.replaceSpan(recovered.Span, func(m manifest.Manifest) manifest.Manifest {
+				return m.RecoverSpan(recovered.Span, recovered.Manifest)
+			})
 		}
 		t.state = result.State
 	}
@@ -158,12 +173,19 @@ func (t *logTail) applyEntries(checkpoint *replica.Checkpoint) error {
 func (t *logTail) applyDeleteRange(deduplicator *rangestate.Deduplicator, command *rangestate.DeleteRange) {
 	if _, next := rangestate.ApplyDeleteRange(t.state, deduplicator, command); next != nil {
 		t.state = next
-		t.replaceSpan(command.Span, t.manifest.DeleteSpan(command.Span, false))
+		t.replaceSpan(command.Span, func(m manifest.Manifest) manifest.Manifest { return m.DeleteSpan(command.Span, false) })
 	}
 }
 
-// replaceSpan hides all earlier writes of span, which then has only the keys of next.
-func (t *logTail) replaceSpan(span keyspace.Span, next manifest.Manifest) {
-	t.deletions, t.manifest = t.deletions.Add(span), next
+// replaceSpan hides all earlier writes of span, which then has only the keys that edit leaves.
+func (t *logTail) replaceSpan(span keyspace.Span, edit manifestEdit) {
+	t.deletions, t.manifestEdits = t.deletions.Add(span), append(t.manifestEdits, edit)
 	t.memtable.DeleteSpan(span)
+}
+
+func (t *logTail) editManifest(m manifest.Manifest) manifest.Manifest {
+	for _, edit := range t.manifestEdits {
+		m = edit(m)
+	}
+	return m
 }

@@ -112,10 +112,7 @@ func DecodeSummary(data []byte) (*Summary, error) {
 
 // EncodeContent returns the extent of a range.
 func EncodeContent(state *rangestate.State) []byte {
-	content := Content{Manifest: state.Manifest, Purges: state.Purges, NextGeneration: state.OpenGeneration}
-	if len(state.Pending) > 0 {
-		content.NextGeneration = state.Pending[0].Generation
-	}
+	content := Content{Manifest: state.Manifest, Purges: state.Purges, NextGeneration: state.GetNextUploadGeneration()}
 	return encodeRecord(content)
 }
 

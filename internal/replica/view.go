@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
@@ -18,4 +21,16 @@ func (v *View) OpenMemtables(span keyspace.Span, direction table.Direction) (ite
 // GetIncompleteGeneration returns the highest generation of which reads of the hot tier may miss a write.
 func (v *View) GetIncompleteGeneration() keyspace.Generation {
 	return max(v.EvictedGeneration, v.State.GetHiddenGeneration())
+}
+
+// SelectEvictedRuns returns the view's manifest without the newest runs whose entries are all still in its hot tier.
+func (v *View) SelectEvictedRuns() manifest.Manifest {
+	selected, incomplete := v.State.Manifest, v.GetIncompleteGeneration()
+	isEvicted := func(reference manifest.Reference) bool {
+		return reference.Table.OldestGeneration <= incomplete
+	}
+	for len(selected.Runs) > 0 && !slices.ContainsFunc(selected.Runs[0], isEvicted) {
+		selected.Runs = selected.Runs[1:]
+	}
+	return selected
 }

@@ -1,0 +1,86 @@
+package recovery_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+)
+
+// A replicated bucket can lose its newest objects in the disaster that takes the nodes.
+func TestObjectThatWasLostAfterThePointRevivesNothing(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+		recoverWithoutNewestObject(c, c.TierAll)
+		c.RequireIntact()
+	})
+	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+		recoverWithoutNewestObject(c, c.EvictAll)
+		for _, key := range []string{"a", "b"} {
+			if response := c.GetKey(key); response.Status != kv.StatusFailed {
+				t.Errorf("key %q has status %v and value %q, expected StatusFailed", key, response.Status, response.Value)
+			}
+		}
+	})
+}
+
+func recoverWithoutNewestObject(c *nodetest.Cluster, uploadAll func()) {
+	c.PutValue("old", "a", "b", "m")
+	c.EvictAll()
+	publishPoint(c)
+	kept := c.ListDataObjects()
+	c.PutValue("new", "a")
+	c.DeleteKeys("b")
+	c.DeleteRange(keyspace.Span{Start: "c", End: "x"})
+	uploadAll()
+	c.Sleep(time.Second)
+	killNodes(c, c.Nodes[:2]...)
+	for _, object := range c.ListDataObjects() {
+		if !slices.ContainsFunc(kept, func(other objstore.ObjectInfo) bool { return other.Name == object.Name }) {
+			c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+		}
+	}
+	c.RequireNoError(newClient(c).RecoverRanges(nil))
+}
+
+func hasCommand(message nodetest.RaftMessage, isSelected func(*rangestate.Command) bool) bool {
+	for _, entry := range message.Message.Entries {
+		if command, err := rangestate.DecodeCommand(entry.Data); err == nil && isSelected(command) {
+			return true
+		}
+	}
+	return false
+}
+
+// The survivor holds the point's log entry and a range deletion after it, and knows of the commit of neither.
+func TestUnappliedDeletionHidesKeysOfThePoint(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+		rangeID, survivor := moveRange(c, "a", c.Nodes...), c.Nodes[2]
+		c.PutValue("cold", "a", "m")
+		c.EvictAll()
+		var hasEpoch, hasDeletion, isPublished bool
+		c.AddFilter(func(message nodetest.RaftMessage) bool {
+			switch {
+			case message.RangeID != rangeID:
+				return false
+			case hasDeletion:
+				return message.To == survivor
+			case message.To == survivor:
+				hasEpoch = hasEpoch || hasCommand(message, func(c *rangestate.Command) bool { return c.AdvanceGCEpoch != nil })
+				hasDeletion = hasCommand(message, func(c *rangestate.Command) bool { return c.DeleteRange != nil })
+			}
+			return hasEpoch && message.To == c.Nodes[0]
+		})
+		c.Go(func() { isPublished = publishPoint(c) != 0 })
+		c.WaitUntil("the survivor has the point's entry", func() bool { return hasEpoch })
+		c.DeleteRange(keyspace.Span{Start: "c", End: "x"})
+		c.WaitUntil("the point is published", func() bool { return isPublished })
+		killNodes(c, c.Nodes[:2]...)
+		c.RequireNoError(newClient(c).RecoverRanges(nil))
+		c.RequireIntact()
+	})
+}
