@@ -63,3 +63,25 @@ func putRandomValue(c *nodetest.Cluster, size int) kv.Status {
 	}
 	return c.Router.Execute(kv.Request{Kind: kv.KindPut, Key: value[:8], Value: value}, c.GetDeadline()).Status
 }
+
+func TestRefusalIsPredictedOnlyOnceUploadsFail(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Settings: []string{"disk_limit=256MiB", "upload_age=3s"}}, func(c *nodetest.Cluster) {
+		const bytesPerSecond, outageStart = 100_000, 40
+		for second := range outageStart + 8 {
+			if second == outageStart {
+				c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+			}
+			putRandomValue(c, bytesPerSecond)
+			c.Sleep(time.Second)
+			if remaining, nodeID := c.GetStatus().EstimateTimeUntilRefusal(); nodeID != 0 && second < outageStart {
+				t.Fatalf("healthy node %d predicts a refusal in %s", nodeID, remaining)
+			}
+		}
+		status := c.GetStatus()
+		remaining, _ := status.EstimateTimeUntilRefusal()
+		expected := time.Duration(status.Nodes[0].Load.BacklogLimit/bytesPerSecond) * time.Second
+		if (remaining - expected).Abs() > expected/4 {
+			t.Errorf("the time until refusal is %s, expected about %s", remaining, expected)
+		}
+	})
+}

@@ -51,6 +51,8 @@ type GrayResult struct {
 	FaultP99   map[string]float64 `json:"fault_p99_ms"`
 	// MoveCount is the growth of all ranges' terms.
 	MoveCount int `json:"leadership_moves"`
+	// WrongShedCount is the number of leaderships that the healthy nodes shed.
+	WrongShedCount int `json:"wrongly_shed"`
 	// Problem is the line of the status that names the node and the cause, if there is one.
 	Problem string `json:"problem"`
 }
@@ -168,6 +170,14 @@ func (r *grayRun) measureFault(ctx context.Context, store *liveCluster) error {
 	for index := range after {
 		result.MoveCount += int(after[index].Term - before[index].Term)
 	}
+	for _, other := range r.cluster.Nodes {
+		status, err := r.cluster.GetNodeStatus(other, time.Now().Add(time.Minute))
+		if err != nil {
+			return err
+		} else if other != node {
+			result.WrongShedCount += int(status.Metrics["tierkv_leaders_shed_total"])
+		}
+	}
 	load.readPutsBack(ctx)
 	result.HealthyP99, result.FaultP99 = healthy.summarizeP99(), faulty.summarizeP99()
 	r.report.Faults = append(r.report.Faults, result)
@@ -223,7 +233,7 @@ func (r *GrayReport) String() string {
 	for _, kind := range grayKinds {
 		fmt.Fprintf(&text, " %17s", kind)
 	}
-	text.WriteString(" ratio moves  status\n")
+	text.WriteString(" ratio moves wrongly shed  status\n")
 	worstRatio, namedCount := 0.0, 0
 	for _, result := range r.Faults {
 		fmt.Fprintf(&text, "%-9s", result.Name)
@@ -236,7 +246,7 @@ func (r *GrayReport) String() string {
 			namedCount, verdict = namedCount+1, "named"
 		}
 		worstRatio = max(worstRatio, ratio)
-		fmt.Fprintf(&text, " %5.2f %5d  %s\n", ratio, result.MoveCount, verdict)
+		fmt.Fprintf(&text, " %5.2f %5d %12d  %s\n", ratio, result.MoveCount, result.WrongShedCount, verdict)
 	}
 	text.WriteString(r.formatExamples())
 	fmt.Fprintf(&text, "result: p99 at most %.2f times the healthy value, %d of %d faults named, %d wrong answers, %d errors\n",

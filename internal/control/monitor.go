@@ -78,7 +78,7 @@ func (m *monitor) inspectReplicas() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.backlog.AddSample(now, float64(load.BacklogBytes), backlogTimeConstant)
-	m.inflow.addSample(now, load.BacklogBytes, 0)
+	m.inflow.addSample(now, load.BacklogBytes, load.UploadCount)
 	reports := m.reports[:0]
 	hotSpotCount := 0
 	var dueSplits []dueSplit

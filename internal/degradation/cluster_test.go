@@ -62,14 +62,18 @@ func runFixture(t *testing.T, test func(f *fixture)) {
 	}
 	nodetest.Run(t, nodetest.Options{WrapStore: wrapStore}, func(c *nodetest.Cluster) {
 		f.Cluster = c
-		var boundaries []keyspace.Key
-		for index := 1; index < rangeCount; index++ {
-			boundaries = append(boundaries, keyspace.Key(getPrefix(index)))
-		}
-		c.SplitAt(boundaries...)
-		c.RequireNoError(admin.WaitUntilBalanced(c.Router, c.GetDeadline()))
+		splitAndBalance(c)
 		test(f)
 	})
+}
+
+func splitAndBalance(c *nodetest.Cluster) {
+	var boundaries []keyspace.Key
+	for index := 1; index < rangeCount; index++ {
+		boundaries = append(boundaries, keyspace.Key(getPrefix(index)))
+	}
+	c.SplitAt(boundaries...)
+	c.RequireNoError(admin.WaitUntilBalanced(c.Router, c.GetDeadline()))
 }
 
 func getPrefix(rangeIndex int) string { return fmt.Sprintf("k%02d", rangeIndex) }
@@ -267,6 +271,19 @@ func TestDegradedNodeServesWhenTheMajorityNeedsIt(t *testing.T) {
 		f.KillNode(f.Nodes[1])
 		if f.Sleep(15 * time.Second); len(f.GetStatus().UnavailableRanges) > 0 {
 			t.Error("some ranges have no leader")
+		}
+	})
+}
+
+func TestDegradedNodeWinsNoElection(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{NodeCount: 5, Settings: []string{"replicas=5"}}, func(c *nodetest.Cluster) {
+		splitAndBalance(c)
+		c.SetLinkFaults(nodetest.LinkFaults{Delay: 25 * time.Millisecond}, c.Nodes[1], c.Nodes...)
+		c.Sleep(10 * time.Second)
+		shedCount := c.SumMetric("tierkv_leaders_shed_total")
+		c.KillNode(c.Nodes[2])
+		if c.Sleep(10 * time.Second); shedCount == 0 || c.SumMetric("tierkv_leaders_shed_total") != shedCount {
+			t.Errorf("the count of shed leaderships went from %v to %v", shedCount, c.SumMetric("tierkv_leaders_shed_total"))
 		}
 	})
 }

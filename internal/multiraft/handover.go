@@ -30,14 +30,18 @@ func (s *slot) startHandoverIf(isAcceptable func(*peer.Health) bool) bool {
 	return false
 }
 
-// startHandovers calls startHandoverIf for each leader, and returns the number of transfers.
-func (m *Manager) startHandovers(isAcceptable func(*peer.Health) bool) (transferCount int) {
+// startHandovers calls startHandoverIf for each leader, and returns the number of transfers, and of new ones.
+func (m *Manager) startHandovers(isAcceptable func(*peer.Health) bool) (transferCount, newCount int) {
 	m.visitSlots(func(s *slot) {
-		if s.replica.GetLeaderNode() == m.NodeID && s.startHandoverIf(isAcceptable) {
+		switch {
+		case s.replica.GetLeaderNode() != m.NodeID:
+		case s.replica.IsTransferring():
 			transferCount++
+		case s.startHandoverIf(isAcceptable):
+			transferCount, newCount = transferCount+1, newCount+1
 		}
 	})
-	return transferCount
+	return transferCount, newCount
 }
 
 // HandOverLeadership stops campaigning and transfers every leadership that another node can take, until deadline.
@@ -47,7 +51,8 @@ func (m *Manager) HandOverLeadership(deadline time.Time) {
 	// and a leader that does not know yet would refuse writes for TransferTimeout.
 	m.Scheduler.Sleep(4 * m.Tuning.TickInterval)
 	m.waitUntil(deadline.Sub(m.Scheduler.Now()), func() bool {
-		return m.startHandovers(func(*peer.Health) bool { return true }) == 0
+		transferCount, _ := m.startHandovers(func(*peer.Health) bool { return true })
+		return transferCount == 0
 	})
 	// The new leaders need this node's votes, and its clients their redirects.
 	m.Scheduler.Sleep(2 * m.Tuning.TickInterval)
@@ -74,7 +79,10 @@ func (m *Manager) ConnectMonitor(options degradation.Options) degradation.Option
 	options.ShedLeaders = func() int {
 		state := m.getReport().Verdict.State
 		// A successor without headroom would hand the range back.
-		return m.startHandovers(func(h *peer.Health) bool { return h.Report.Verdict.State < state && h.Disk < diskbudget.AtLimit })
+		_, newCount := m.startHandovers(func(h *peer.Health) bool {
+			return h.Report.Verdict.State < state && h.Disk < diskbudget.AtLimit
+		})
+		return newCount
 	}
 	return options
 }

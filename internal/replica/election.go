@@ -296,6 +296,9 @@ func (r *Replica) GetMatchIndex(member keyspace.Replica) keyspace.LogIndex {
 	return r.group.GetProgress(member.ID).Match
 }
 
+// IsTransferring reports whether a handover is in progress.
+func (r *Replica) IsTransferring() bool { return r.group.GetStatus().IsTransferring }
+
 // TransferLeadership starts a handover to a member that is caught up and stays a voter, and reports whether it did.
 func (r *Replica) TransferLeadership(member keyspace.Replica) bool {
 	isEligible := member.Role == keyspace.RoleVoter || member.Role == keyspace.RoleIncoming
