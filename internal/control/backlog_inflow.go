@@ -21,7 +21,8 @@ func (e *inflowEstimator) addSample(now time.Time, bytes int64, uploadCount uint
 	if uploadCount != e.uploadCount {
 		e.uploadCount, e.samples = uploadCount, e.samples[:0]
 	}
-	isObsolete := func(s backlogSample) bool { return now.Sub(s.time).Abs() > backlogTimeConstant }
+	// The backlog falls a moment after an upload is applied.
+	isObsolete := func(s backlogSample) bool { return s.bytes > bytes || now.Sub(s.time).Abs() > backlogTimeConstant }
 	e.samples = append(slices.DeleteFunc(e.samples, isObsolete), backlogSample{now, bytes})
 }
 

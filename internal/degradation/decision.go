@@ -23,7 +23,7 @@ const (
 )
 
 // FindDegradation compares a node with its responding peers. It returns a finding if most of them are not degraded and
-// are much better in one respect. It is a pure function.
+// are much better in one respect. self.Verdict is the previous one. It is a pure function.
 func FindDegradation(self Report, peers []Report) Finding {
 	if len(peers) < minPeerCount {
 		return Finding{}
@@ -47,16 +47,23 @@ func FindDegradation(self Report, peers []Report) Finding {
 func compareReports(cause Cause, self, peer *Report) (delay, peerDelay Milliseconds, isOutlier bool) {
 	// A node that waits for a processor also measures long syncs and round trips.
 	isIODelay := func(minDelay Milliseconds) bool { return delay >= minDelay && isMuchLonger(delay, self.CPU.Typical) }
+	// Without hysteresis, a fault near the threshold would end and return.
+	selectDelay := func(d Delay) Milliseconds {
+		if self.Verdict.GetActiveCause() == cause {
+			return d.High
+		}
+		return d.Typical
+	}
 	switch cause {
 	case CauseCPU:
-		delay, peerDelay = self.CPU.Typical, peer.CPU.High
+		delay, peerDelay = selectDelay(self.CPU), peer.CPU.High
 		isOverloaded := float64(self.RequestRate) > max(maxLoadFactor*float64(peer.RequestRate), minLoadRate)
 		isOutlier = delay >= minCPUDelay && !isOverloaded && peer.CPUPercent < saturatedCPUPercent
 	case CauseDisk:
-		delay, peerDelay = self.Disk.Typical, peer.Disk.High
+		delay, peerDelay = selectDelay(self.Disk), peer.Disk.High
 		isOutlier = isIODelay(minDiskDelay)
 	case CauseNetwork:
-		delay, peerDelay = self.Network.Typical, peer.Network.High
+		delay, peerDelay = selectDelay(self.Network), peer.Network.High
 		isOutlier = isIODelay(minNetworkDelay)
 	default:
 		return self.BucketSilence, 0, self.BucketSilence >= minBucketSilence && peer.IsBucketResponsive

@@ -154,7 +154,7 @@ func (m *monitor) updateVerdict() {
 	report := Report{
 		CPU: m.cpu.summarizeSamples(), Disk: m.disk.summarizeSamples(), Network: selectMedian(m.linkDelays),
 		CPUPercent: uint8(100 * m.cpuShare), RequestRate: uint32(m.requestRate),
-		BucketSilence: m.bucket.getSilence(), IsBucketResponsive: m.bucket.isResponsive(),
+		BucketSilence: m.bucket.getSilence(), IsBucketResponsive: m.bucket.isResponsive(), Verdict: m.verdict,
 	}
 	previousCause := m.verdict.GetActiveCause()
 	m.verdict = m.tracker.advanceTick(FindDegradation(report, m.peers))
