@@ -11,7 +11,11 @@ const (
 	minNetworkDelay Milliseconds = 40
 	// minBucketSilence spans several probes.
 	minBucketSilence Milliseconds = 1400
-	// saturatedCPUPercent is the utilization from which a peer cannot take over another node's work.
+	// extremeFactor replaces outlierFactor for a disk or network if a peer lacks the capacity for more leaders.
+	extremeFactor = 10
+	// minExtremeReference keeps a delay that costs less than an overload from counting as extreme.
+	minExtremeReference Milliseconds = 8
+	// saturatedCPUPercent is the utilization that a peer must stay below with its part of the node's requests.
 	saturatedCPUPercent = 80
 	// maxLoadFactor is how many times its peers' request rate a node may serve and still count as slow, not as
 	// overloaded. Load follows the leaderships, so shedding them would only overload the next node.
@@ -28,11 +32,18 @@ func FindDegradation(self Report, peers []Report) Finding {
 	if len(peers) < minPeerCount {
 		return Finding{}
 	}
+	peerRate := 0.0
+	for i := range peers {
+		peerRate += float64(peers[i].RequestRate)
+	}
+	loadFactor := 1 + float64(self.RequestRate)/max(peerRate, float64(self.RequestRate), 1)
 	for cause := CauseCPU; cause < causeCount; cause++ {
 		finding, betterCount := Finding{Cause: cause}, 0
 		for peer := range slices.Values(peers) {
 			delay, peerDelay, isOutlier := compareReports(cause, &self, &peer)
-			if isOutlier && peer.Verdict.GetActiveCause() != cause {
+			hasCapacity := float64(peer.CPUPercent)*loadFactor < saturatedCPUPercent
+			isExtreme := cause != CauseCPU && int(delay) >= extremeFactor*int(max(peerDelay, peer.CPU.High, minExtremeReference))
+			if isOutlier && (hasCapacity || isExtreme) && peer.Verdict.GetActiveCause() != cause {
 				finding.Delay, finding.PeerDelay = delay, max(finding.PeerDelay, peerDelay)
 				betterCount++
 			}
@@ -58,7 +69,7 @@ func compareReports(cause Cause, self, peer *Report) (delay, peerDelay Milliseco
 	case CauseCPU:
 		delay, peerDelay = selectDelay(self.CPU), peer.CPU.High
 		isOverloaded := float64(self.RequestRate) > max(maxLoadFactor*float64(peer.RequestRate), minLoadRate)
-		isOutlier = delay >= minCPUDelay && !isOverloaded && peer.CPUPercent < saturatedCPUPercent
+		isOutlier = delay >= minCPUDelay && !isOverloaded
 	case CauseDisk:
 		delay, peerDelay = selectDelay(self.Disk), peer.Disk.High
 		isOutlier = isIODelay(minDiskDelay)
@@ -69,6 +80,18 @@ func compareReports(cause Cause, self, peer *Report) (delay, peerDelay Milliseco
 		return self.BucketSilence, 0, self.BucketSilence >= minBucketSilence && peer.IsBucketResponsive
 	}
 	return delay, peerDelay, isOutlier && isMuchLonger(delay, peerDelay)
+}
+
+// computePeerDelay returns the longest Typical delay, of any kind, that most peers reach.
+func computePeerDelay(peers []Report) Milliseconds {
+	if len(peers) < minPeerCount {
+		return 0
+	}
+	delays := make([]Delay, 0, 16)
+	for i := range peers {
+		delays = append(delays, Delay{Typical: max(peers[i].CPU.Typical, peers[i].Disk.Typical, peers[i].Network.Typical)})
+	}
+	return selectMedian(delays).Typical
 }
 
 func isMuchLonger(delay, reference Milliseconds) bool {

@@ -2,12 +2,37 @@ package degradation
 
 import "testing"
 
+func TestHoldEndsIfSheddingOverloadsThePeers(t *testing.T) {
+	var tracker tracker
+	mild, severe := Finding{Cause: CauseCPU, Delay: 60}, Finding{Cause: CauseCPU, Delay: 200}
+	overloaded := Report{Network: Delay{Typical: 80}}
+	for index, step := range []struct {
+		finding  Finding
+		peers    []Report
+		expected Verdict
+	}{
+		{mild, []Report{{}, {}}, Verdict{StateDegraded, mild, 1}},
+		{Finding{}, []Report{overloaded, {}}, Verdict{StateHeld, mild, 1}},
+		{Finding{}, []Report{overloaded, overloaded}, Verdict{}},
+		{mild, []Report{{}, {}}, Verdict{}},
+		{severe, []Report{{}, {}}, Verdict{StateDegraded, severe, 1}},
+	} {
+		if actual := tracker.advanceTick(step.finding, computePeerDelay(step.peers)); actual != step.expected {
+			t.Errorf("step %d: the verdict is %+v, expected %+v", index, actual, step.expected)
+		}
+	}
+}
+
 func TestFindDegradation(t *testing.T) {
 	slow, collecting := Delay{Typical: 200, High: 300}, Delay{Typical: 3, High: 120}
 	healthy := Report{CPUPercent: 50, RequestRate: 100_000}
 	slowCPU := Report{CPU: slow, Disk: slow, Network: slow, CPUPercent: 100, RequestRate: 100_000}
 	saturated := Report{CPUPercent: 85, RequestRate: 100_000}
 	inCollection := Report{CPU: collecting, CPUPercent: 50, RequestRate: 100_000}
+	// These were measured on three healthy machines.
+	busy := Report{CPU: Delay{Typical: 4, High: 14}, CPUPercent: 62, RequestRate: 133_000}
+	busiest := Report{CPU: Delay{Typical: 51, High: 90}, CPUPercent: 70, RequestRate: 133_000}
+	busyWithSlowDisk := Report{Disk: Delay{Typical: 50, High: 50}, RequestRate: 133_000}
 	slowDisk, silent, responsive := Report{Disk: slow}, Report{BucketSilence: 2000}, Report{IsBucketResponsive: true}
 	for name, test := range map[string]struct {
 		self     Report
@@ -22,6 +47,9 @@ func TestFindDegradation(t *testing.T) {
 		"a small difference":          {Report{Disk: Delay{Typical: 10, High: 10}}, []Report{healthy, healthy}, CauseNone},
 		"two of three":                {slowDisk, []Report{slowDisk, healthy}, CauseNone},
 		"two of six":                  {slowDisk, []Report{slowDisk, healthy, healthy, healthy, healthy}, CauseDisk},
+		"two cannot carry a third":    {busiest, []Report{busy, busy}, CauseNone},
+		"five can carry a sixth":      {busiest, []Report{busy, busy, busy, busy, busy}, CauseCPU},
+		"a disk beats an overload":    {busyWithSlowDisk, []Report{busy, busy}, CauseNone},
 		"one peer":                    {slowDisk, []Report{healthy}, CauseNone},
 		"no path to the bucket":       {silent, []Report{responsive, responsive}, CauseBucket},
 		"peers have not probed yet":   {silent, []Report{healthy, healthy}, CauseNone},

@@ -157,7 +157,7 @@ func (m *monitor) updateVerdict() {
 		BucketSilence: m.bucket.getSilence(), IsBucketResponsive: m.bucket.isResponsive(), Verdict: m.verdict,
 	}
 	previousCause := m.verdict.GetActiveCause()
-	m.verdict = m.tracker.advanceTick(FindDegradation(report, m.peers))
+	m.verdict = m.tracker.advanceTick(FindDegradation(report, m.peers), computePeerDelay(m.peers))
 	report.Verdict = m.verdict
 	m.PublishReport(report)
 	switch m.verdict.GetActiveCause() {

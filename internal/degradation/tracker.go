@@ -17,10 +17,19 @@ type tracker struct {
 	lastFinding Finding
 	// healthyTicks counts from lastFinding.
 	healthyTicks, holdTicks int
+	// futileDelay is set for relapseTicks after shedding has only moved a delay to the peers.
+	futileDelay Milliseconds
 }
 
-func (t *tracker) advanceTick(finding Finding) Verdict {
-	if finding.Cause != CauseNone {
+// advanceTick takes the results of FindDegradation and computePeerDelay.
+func (t *tracker) advanceTick(finding Finding, peerDelay Milliseconds) Verdict {
+	isWorseThan := func(f Finding, delay Milliseconds) bool { return f.Cause == CauseBucket || f.Delay > delay }
+	if t.holdTicks > 0 && t.healthyTicks < t.holdTicks+rampTicks && !isWorseThan(t.lastFinding, peerDelay) {
+		*t = tracker{futileDelay: max(t.futileDelay, toMilliseconds(2*time.Duration(t.lastFinding.Delay)*time.Millisecond))}
+	} else if t.healthyTicks > relapseTicks {
+		t.futileDelay = 0
+	}
+	if isWorseThan(finding, max(peerDelay, t.futileDelay)) {
 		switch ticksSinceHold := t.healthyTicks - t.holdTicks; {
 		case t.holdTicks == 0 || ticksSinceHold > relapseTicks:
 			t.holdTicks = minHoldTicks

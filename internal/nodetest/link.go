@@ -4,7 +4,8 @@ import "time"
 
 // LinkFaults impairs the peer frames between two nodes, in each direction. IsCut also silences their streams.
 type LinkFaults struct {
-	Delay          time.Duration
+	Delay time.Duration
+	// LossRate is the share of frames that TCP must retransmit, which delays those behind them too.
 	LossRate       float64
 	BytesPerSecond int
 	IsCut          bool
@@ -14,7 +15,8 @@ type LinkFaults struct {
 type link struct {
 	LinkFaults
 	// idleAt is when the last queued frame will have left.
-	idleAt time.Time
+	idleAt          time.Time
+	retransmittedAt time.Time
 }
 
 // SetLinkFaults replaces the faults between member and each of others.
@@ -35,6 +37,14 @@ func (m *Member) getLink(to *Member) *link {
 }
 
 func (l *link) getQueueDelay(now time.Time) time.Duration { return max(l.idleAt.Sub(now), 0) }
+
+// drawRetransmissionDelay returns how long a frame waits for its own retransmission or an earlier one.
+func (l *link) drawRetransmissionDelay(c *Cluster) time.Duration {
+	if l.LossRate > 0 && c.Random().Float64() < l.LossRate {
+		l.retransmittedAt = c.Now().Add(200 * time.Millisecond)
+	}
+	return max(l.retransmittedAt.Sub(c.Now()), 0)
+}
 
 // queueFrame returns how long a frame waits for the link.
 func (l *link) queueFrame(now time.Time, size int) time.Duration {

@@ -54,10 +54,10 @@ func (n network) sendFrame(address string, header, payload []byte, isUrgent bool
 		return
 	}
 	l := n.sender.getLink(member)
-	if l.IsCut || l.LossRate > 0 && n.cluster.Random().Float64() < l.LossRate {
+	if l.IsCut {
 		return
 	}
-	receiver, frame, delay := member.Node, slices.Concat(header, payload), networkDelay+l.Delay
+	receiver, frame, delay := member.Node, slices.Concat(header, payload), networkDelay+l.Delay+l.drawRetransmissionDelay(n.cluster)
 	if !isUrgent {
 		delay += l.queueFrame(n.cluster.Now(), len(frame))
 	}
