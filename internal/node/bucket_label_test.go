@@ -8,8 +8,10 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
@@ -110,6 +112,37 @@ func TestNodeWithCopyOfBucketUploadsNothing(t *testing.T) {
 		}
 		c.Bucket = clusterBucket
 		restartNodes(c, c.Nodes[0])
+		c.CollectGarbage()
+		c.EvictAll()
+		c.RequireIntact()
+	})
+}
+
+// During an outage of the cluster's bucket no new token is stored, so the comparison has no result.
+func TestNodeWithUncomparedBucketCompactsNothing(t *testing.T) {
+	options := nodetest.Options{Settings: []string{"auto_balance=false"}}
+	options.Tuning.Tiering.MaxRunCount = 4
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
+		c.PutValue("cold", "a")
+		c.EvictAll()
+		c.Sleep(5 * time.Second)
+		clusterBucket, member := c.Bucket, c.Nodes[2]
+		c.Bucket = clusterBucket.Clone()
+		clusterBucket.SetFaults(objstore.Faults{IsDown: true})
+		restartNodes(c, member)
+		c.Sleep(time.Second)
+		request := nodeapi.TransferRequest{NodeID: member.GetNodeID()}
+		_, err := router.CallRange(c.Router, nodeapi.TransferLeadership, "a", request, c.GetDeadline())
+		c.RequireNoError(err)
+		for _, key := range []string{"b", "c", "d", "e", "f"} {
+			c.PutValue("hot", "0", key)
+			c.TierAll()
+		}
+		c.Sleep(time.Minute)
+		c.Bucket = clusterBucket
+		clusterBucket.SetFaults(objstore.Faults{})
+		restartNodes(c, member)
+		c.Sleep(time.Minute)
 		c.CollectGarbage()
 		c.EvictAll()
 		c.RequireIntact()

@@ -14,6 +14,8 @@ type labelState struct {
 	absence atomic.Pointer[error]
 	// conflict is set while the store is known to differ from another node's, although both have that object.
 	conflict atomic.Pointer[error]
+	// isUncompared is set while the store may yet turn out to differ.
+	isUncompared atomic.Bool
 }
 
 // CheckLabel returns an error that wraps ErrMisconfigured if the store is not the cluster's bucket.
@@ -52,6 +54,12 @@ func (c *Client) SetBucketConflict(reason error) {
 	}
 	c.label.conflict.Store(conflict)
 }
+
+// SetUncompared records whether the comparison with the other nodes' store is still to come.
+func (c *Client) SetUncompared(isUncompared bool) { c.label.isUncompared.Store(isUncompared) }
+
+// IsUncompared returns the last value given to SetUncompared.
+func (c *Client) IsUncompared() bool { return c.label.isUncompared.Load() }
 
 func (l *labelState) getMismatch() error {
 	if err := cmp.Or(l.conflict.Load(), l.absence.Load()); err != nil {

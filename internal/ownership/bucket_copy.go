@@ -43,6 +43,7 @@ func (r *renewer) compareBuckets() {
 					"restart both with one bucket", r.NodeID, expected.NodeID))
 			case expected.Token.Sequence > firstSequence:
 				r.Objects.SetBucketConflict(nil)
+				r.Objects.SetUncompared(false)
 				return
 			}
 		}

@@ -103,6 +103,7 @@ func (g *Guard) Start(services *nodeapi.Services, peers Peers) {
 	nodeapi.RegisterNodeMethod(services.Methods, describeMember, func(caller keyspace.NodeID) (memberView, error) {
 		return g.buildView(peers, caller), nil
 	})
+	services.Objects.SetUncompared(true)
 	services.Scheduler.Go(r.runLoop)
 	services.Scheduler.Go(r.watchForBucketCopy)
 	services.Scheduler.Go(g.pollStatus)

@@ -142,6 +142,7 @@ func (r *renewer) renewToken(history system.Ownership) error {
 	if r.recordProbe(err); err == nil {
 		r.guard.isOwner.Store(true)
 		r.lastStored.Store(new(r.written))
+		r.Objects.SetUncompared(false)
 	}
 	return err
 }

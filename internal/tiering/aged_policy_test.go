@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/settings"
@@ -75,6 +76,7 @@ type agedNode struct {
 
 func newAgedNode(process *sched.Process) *agedNode {
 	s := &service{options: defaultOptions, Services: &nodeapi.Services{Scheduler: process, Host: defaultSettingsHost{}}}
+	s.Objects = new(objstore.Client)
 	s.metrics.compactionBacklogBytes = prometheus.NewGauge(prometheus.GaugeOpts{Name: "backlog"})
 	n := &agedNode{
 		compactor: &compactor{dispatcher: dispatcher{service: s}}, random: process.Random(),

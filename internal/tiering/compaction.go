@@ -69,7 +69,8 @@ func (c *compactor) measureRunExcess(tasks []*task) (excess float64) {
 }
 
 func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks []*task) {
-	if c.options.DisableCompaction {
+	// Unlike an upload, an output that went to a copy of the bucket may have no hot copy from which to repair it.
+	if c.options.DisableCompaction || c.Objects.IsUncompared() {
 		return nil
 	}
 	now := c.Scheduler.Now()
