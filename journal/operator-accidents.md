@@ -13,6 +13,7 @@ a second node had missed the last writes and the third was down, so only the dam
 |---|---|---|---|
 | The object server restarts without its disk, and later with it; or the bucket is emptied | `status` was ok. Uploads went to the empty bucket and hot copies were evicted: 11 of 600 keys stayed readable. | The label is checked before each upload and after each 404, not once per process. | `TestBucketThatBecomesEmptyReceivesNoData` |
 | One node is given a copy of the bucket | `status` was ok. It compacted into the copy and the collector deleted the inputs: 0 of 400 keys stayed readable. | A node looks for the system leader's tokens in its own bucket. | `TestNodeWithCopyOfBucketUploadsNothing` |
+| The same while the cluster's bucket is down | No new token was stored, so the comparison never ended, and evicted data was compacted into the copy. | Automatic compactions wait for the comparison. | `TestNodeWithUncomparedBucketCompactsNothing` |
 | A killed node's directory is copied to a new path and confirmed; the old path starts again while the bucket and the witness are down | The machine's record for the old path confirmed it. 50 acknowledged writes were lost for good. | A move removes that record. | `TestDirectoryThatWasLeftByMoveIsNotConfirmed` |
 | A wiped node joins another cluster | New clients that listed it first read and wrote the other cluster: 395 of 400 answers were wrong. | A client compares its endpoints' cluster IDs. | `TestEndpointsOfTwoClustersAreRefused` |
 | All directories are moved by two copies, the second over the first | Complete copies had two bounds files, so all nodes retired. | The newest bounds count. | `TestCopyOverEarlierCopyRecoversAllRecords` |
@@ -26,10 +27,11 @@ under 2 s old holds the current token. A match now counts only for a token that 
 
 ## Not solved
 
-- Deleting `wal/*.log` on all running nodes, as a log cleaner would, leaves `status` ok, and all nodes retire at their restart. Deleting all empty files,
-  which removes the bounds, retires them too. Both are a loss of every disk, and no wrong answer was given.
+- Deleting the tables of all running nodes, or their logs less than 2 s before all crash, is a loss of every disk ([deleted-logs.md](deleted-logs.md)).
 - Snapshots of all running disks, restored after a reboot, served old values until they read the newer ownership token, under 6 s later.
-- Read, not run: a node can use a copy of the bucket for the seconds until its comparison, and a move to another machine cannot remove the old machine's record.
+  Only the bucket knows better, so a fix would make every start after a power loss wait for it.
+- Until its comparison, a node can upload to a copy of the bucket, which hot copies repair, or run a compaction that an operator requests.
+- Read, not run: a move to another machine cannot remove the old machine's record. Only an expiry could, and I9 allows no clock.
 
 ## Accidents that lost nothing
 

@@ -204,3 +204,36 @@ The model of the repeated check read every change to a test from `3df07d4` to `f
 
 The second model also read the code that reuses memory (memtable chunks, Raft entries, frames, GET bodies, checkpoint buffers, the `Writer`'s table), the parallel WAL replay,
 the skipped scans and the bucket label, and found no wrong answer.
+
+## Review of the changes up to `60eeeb0`
+
+A reviewer who wrote none of them read the changes against I1 to I15.
+
+| Fault | Test that failed before the fix |
+|---|---|
+| `recover range` fell back to the recovery point if the bucket lacked one newer object. That silently revived every value since, although the survivor had hot copies. | `TestObjectThatWasLostAfterThePointRevivesNothing` |
+| It left out a survivor's unapplied range deletions whenever it built on the point. | `TestUnappliedDeletionHidesKeysOfThePoint` |
+
+It still does not check the objects that the point names, so it discards their hot copies even if the bucket has lost them.
+
+Reading found no wrong answer in grouped applies, skipped ticks, compact messages, the split without an election, range tombstones, skipped cold runs, the log's tail, retention or relayed requests.
+Collection beside a silent range is safe because a reference never outgrows its table's span in the object's directory (I1), and an unreadable directory keeps the object.
+442 seeds passed in a build that overwrote every recycled `bytepool.Sized` slice, memtable chunk and cache chunk, and deferred applies from the first write on.
+Two conditions each keep a later leader of the parent from inheriting a split's child. `TestLaterLeaderOfParentDoesNotInheritChild` fails if both are removed.
+
+| Changed test | Verdict |
+|---|---|
+| `TestDailyRetentionLevelsOff`: periods 4 and 5 against 3 | As strict: the same 20%, where a linear leak now gives 67% instead of 50% |
+| The same test: means instead of peaks | **Weaker** against brief growth. It now checks both. |
+| The simulator allows retirements during its recoveries | **Weaker**: a survivor could retire unnoticed. Now only the lost machines may. |
+| The simulator's I15 check watches only the retired WAL | As strict: every member has a WAL, and one call deletes all three directories. It would miss a deletion of the others alone. |
+| The simulator's `confirm-disk` | Stricter than before. After damage, a node that is merely down still counts as lost. |
+| The simulator deletes its retention rules before the recoveries | As strict, but no seed covers a recovery under a rule. |
+| `TestCompactionRewritesMergedRangesOnce` | Stricter: at most 2 compactions instead of 3, and 12 without the mechanism |
+| `overflowFollower` | As strict: the wait adds the assertion that the follower catches up. |
+| `TestSilentRangeKeepsItsObjectsAndOthersAreCollected` | As strict for the silent range. It fails without the directory check. |
+| `TestSurvivorOfThreeNodesKeepsAllWrites` | The wait is right, since P1 promises only a majority. It fails if unapplied entries are ignored. |
+| `TestFullDiskKeepsMoreOfTheRangesThatItLeads` | As strict: the same bounds over eight rounds. It fails with a ratio of two. |
+| `TestStalledDiskGivesUpLeadership` | As strict: leaders now leave before the stall timeout, and readiness is checked 200 ms after it. |
+| `TestRequestsAreRelayedAroundCutLink` | Slightly weaker: `status` must name the cut link, but may also name others. |
+| Other tests in `cold`, `consensus`, `degradation`, `node`, `peer`, `tiering` and `transport` | Refactored or stricter |

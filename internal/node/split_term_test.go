@@ -6,7 +6,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -37,14 +36,16 @@ func TestLaterLeaderOfParentDoesNotInheritChild(t *testing.T) {
 		})
 		c.SplitAt("m")
 		c.PutValue("value", "z")
+		childID := c.Router.GetDirectory().Find([]byte("z")).Descriptor.ID
 		c.KillNode(leader)
-		c.WaitUntil("the successor has applied the split as the leader", func() bool {
-			replica, _ := successor.GetHost().GetReplica(keyspace.FirstUserRangeID)
-			return replica.IsLeader && replica.AppliedIndex > splitIndex
-		})
-		get := kv.Request{Kind: kv.KindGet, Key: []byte("z")}
-		if response := c.Router.Execute(get, c.Now().Add(2*time.Second)); response.Status == kv.StatusNotFound {
-			t.Error("the child has lost an acknowledged write")
+		for range 3000 {
+			c.Sleep(time.Millisecond)
+			if child, _ := successor.GetHost().GetReplica(childID); child.Leader == successor.GetNodeID() {
+				t.Fatal("a replica that lacks an acknowledged write leads the child")
+			}
+		}
+		if parent, _ = successor.GetHost().GetReplica(keyspace.FirstUserRangeID); !parent.IsLeader {
+			t.Fatal("the successor does not lead the parent")
 		}
 		removeFilter()
 		c.RequireContents()
