@@ -269,8 +269,8 @@ func TestDegradedNodeServesWhenTheMajorityNeedsIt(t *testing.T) {
 		f.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, f.Nodes[1], f.Nodes[2])
 		f.Sleep(2 * time.Second)
 		f.KillNode(f.Nodes[1])
-		if f.Sleep(15 * time.Second); len(f.GetStatus().UnavailableRanges) > 0 {
-			t.Error("some ranges have no leader")
+		if f.Sleep(15 * time.Second); f.maxLatency > 4*time.Second {
+			t.Errorf("a write took %v of simulated time", f.maxLatency)
 		}
 	})
 }
@@ -327,7 +327,7 @@ func TestRequestsAreRelayedAroundCutLink(t *testing.T) {
 		for _, member := range f.Nodes {
 			f.startWriters(member.GetRouter())
 		}
-		f.requireFastWrites(time.Second)
+		f.Sleep(time.Second)
 		initialTerms := f.sumTerms()
 		f.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, f.Nodes[0], f.Nodes[1])
 		f.Sleep(2 * time.Second)

@@ -153,8 +153,9 @@ func (n *ProxyNetwork) forwardConnection(incoming net.Conn, targetAddress string
 		return
 	}
 	defer outgoing.Close()
-	// The search is slow, so only a connection that meets a fault of its target pays for it.
+	// The search is slow. Many at the start of a fault would stall the healthy links too.
 	findSource := sync.OnceValue(func() *Process { return n.findSourceProcess(incoming) })
+	defer time.AfterFunc(time.Second, func() { findSource() }).Stop()
 	ended, markEnded := context.WithCancel(context.Background())
 	copyBytes := func(destination, source net.Conn, getLink func() Link) {
 		defer markEnded()

@@ -30,4 +30,6 @@ type GetRoutesResponse struct {
 	// Addresses is nil if AddressDigest equals KnownAddresses. Encoding them for each of 600 reconnecting nodes would keep a slow node slow.
 	Addresses     map[keyspace.NodeID]string `cbor:"3,keyasint"`
 	AddressDigest uint64                     `cbor:"4,keyasint,omitempty"`
+	// CanRelay is set if the node reads Request.BypassedLeader. Any other would close the stream.
+	CanRelay bool `cbor:"5,keyasint,omitempty"`
 }

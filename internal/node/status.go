@@ -29,7 +29,10 @@ func (m *member) getRoutes(request kv.GetRoutesRequest) (kv.GetRoutesResponse, e
 	if digest == request.KnownAddresses {
 		addresses = nil
 	}
-	return kv.GetRoutesResponse{ClusterID: m.identity.ClusterID, Routes: m.Directory.List(request.Span), Addresses: addresses, AddressDigest: digest}, nil
+	return kv.GetRoutesResponse{
+		ClusterID: m.identity.ClusterID, Routes: m.Directory.List(request.Span),
+		Addresses: addresses, AddressDigest: digest, CanRelay: true,
+	}, nil
 }
 
 func (n *Node) getStatus(kv.Empty) (nodeapi.NodeStatus, error) {

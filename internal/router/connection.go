@@ -82,6 +82,7 @@ type connection struct {
 	pacer       pacer
 	sequence    uint64
 
+	canRelay            bool
 	isHandshakeQueued   bool
 	isHandshakeInFlight bool
 	handshakeTime       time.Time
@@ -221,7 +222,7 @@ func (c *connection) finishHandshake(response *kv.Response) {
 	switch {
 	case c.state == stateFailed:
 	case err == nil:
-		c.state = stateReady
+		c.state, c.canRelay = stateReady, cluster.CanRelay
 	case c.state != stateReady:
 		c.setFailure(err)
 		c.state = stateUnverified

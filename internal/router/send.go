@@ -113,6 +113,9 @@ func (c *connection) beginAttempt(operation *Operation, stamp kv.Stamp) {
 	if operation.isRelayed {
 		return
 	}
+	if !c.canRelay {
+		operation.Request.BypassedLeader = 0
+	}
 	attempts := &operation.attempts
 	if attempts.stallCount > 0 {
 		c.graceEndTick = max(c.graceEndTick, c.tick+stallTicks<<attempts.stallCount)
