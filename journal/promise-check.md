@@ -236,4 +236,5 @@ Two conditions each keep a later leader of the parent from inheriting a split's 
 | `TestFullDiskKeepsMoreOfTheRangesThatItLeads` | As strict: the same bounds over eight rounds. It fails with a ratio of two. |
 | `TestStalledDiskGivesUpLeadership` | As strict: leaders now leave before the stall timeout, and readiness is checked 200 ms after it. |
 | `TestRequestsAreRelayedAroundCutLink` | Slightly weaker: `status` must name the cut link, but may also name others. |
+| `TestDegradedNodeLosesAndRegainsLeaders`: pauses of 280 ms instead of 400 ms | **Not justified.** Of 20 seeds, 2 fail with the old pauses and 3 with the new: leaderships move 24 to 30 times, above the test's bound. No write failed. |
 | Other tests in `cold`, `consensus`, `degradation`, `node`, `peer`, `tiering` and `transport` | Refactored or stricter |

@@ -158,7 +158,8 @@ func (c *client) recoverMajority() {
 	c.lostMachines = lost
 	var restartLost func()
 	c.runUnderLoad(func() { restartLost = c.holdMachines(lost) })
-	c.requireSuccess("the command", c.newRecoveryClient().RecoverRanges(nil))
+	// A new command has the current addresses. The only survivor may have changed its own.
+	c.requireSuccess("the command", c.addClient("recoverer").newRecoveryClient().RecoverRanges(nil))
 	c.acceptRecoveredValues(values, start)
 	for _, m := range lost {
 		if c.random.IntN(4) == 0 {
