@@ -125,10 +125,10 @@ var registerModel = (&porcupine.NondeterministicModel{
 
 // convertOperations drops refused writes and bounds the unknown ones. A put that was read took effect before that read returned.
 func convertOperations(operations []*Operation) (converted []porcupine.Operation) {
-	firstReadEnds := map[ValueID]int64{}
+	firstReadEnds := map[ValueID]Instant{}
 	for _, o := range operations {
-		if previous, isRead := firstReadEnds[o.Value]; !o.IsWrite && o.Value != ValueAbsent && (!isRead || o.End.Order < previous) {
-			firstReadEnds[o.Value] = o.End.Order
+		if previous, isRead := firstReadEnds[o.Value]; !o.IsWrite && o.Value != ValueAbsent && (!isRead || o.End.Order < previous.Order) {
+			firstReadEnds[o.Value] = o.End
 		}
 	}
 	for _, o := range operations {
@@ -136,7 +136,9 @@ func convertOperations(operations []*Operation) (converted []porcupine.Operation
 		if o.IsWrite && o.Status == kv.StatusUnknown {
 			end = o.Start.Order
 			if readEnd, isRead := firstReadEnds[o.Value]; isRead {
-				input.Status, end = kv.StatusOK, max(readEnd, end)
+				input.Status, end = kv.StatusOK, max(readEnd.Order, end)
+				// The previous value may have expired after the client gave up.
+				input.End.Elapsed = readEnd.Elapsed
 			}
 		} else if o.IsWrite && o.Status != kv.StatusOK && o.Status != kv.StatusConditionFailed {
 			continue

@@ -2,6 +2,7 @@ package history
 
 import (
 	"testing"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
@@ -40,6 +41,22 @@ func TestHistoryCheckSeparatesLegalFromIllegal(t *testing.T) {
 		}
 		if err := h.CheckLinearizability(); (err == nil) != test.isLegal {
 			t.Errorf("%s: CheckLinearizability returned %v", test.name, err)
+		}
+	}
+}
+
+func TestUnknownWriteMayFollowAnExpiryUntilItIsRead(t *testing.T) {
+	for readTime, isLegal := range map[time.Duration]bool{4 * time.Second: false, 6 * time.Second: true} {
+		operations := []*Operation{
+			{IsWrite: true, Value: 1},
+			{IsWrite: true, Value: 2, Status: kv.StatusUnknown, Condition: kv.ConditionAbsent},
+			{Value: 2, End: Instant{Elapsed: readTime}},
+		}
+		for index, o := range operations {
+			o.Start.Order, o.End.Order, o.Lifetime = int64(2*index), int64(2*index+1), 5*time.Second
+		}
+		if err := (History{"key": operations}).CheckLinearizability(); (err == nil) != isLegal {
+			t.Errorf("with a read at %v, CheckLinearizability returned %v", readTime, err)
 		}
 	}
 }
