@@ -9,7 +9,7 @@ tests:
       - {series: 'tierkv_node_degraded{cause="slow-disk"}', values: "0x10 1x10"}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: "{}", value: 3}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: "{}", value: 2}]}
   - interval: 1m
     input_series:
       - {series: 'up{job="tierkv"}', values: "1x10 0x500"}
@@ -40,4 +40,4 @@ tests:
       - {series: tierkv_certificate_expiry_timestamp_seconds, values: "1220000x510"}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 8h, exp_samples: [{labels: "{}", value: 17}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 8h, exp_samples: [{labels: "{}", value: 18}]}
