@@ -153,7 +153,7 @@ func (n *Node) startServices(m *member) error {
 	if err != nil {
 		return fmt.Errorf("open the block cache: %w", err)
 	}
-	clock := quorumclock.Start(services)
+	clock := quorumclock.Start(services, n.startTime)
 	tiering.Start(services, coldReader, clock, tuning.Tiering)
 	retention.Start(services, clock)
 	gc.Start(services, m.guard.RenewToken)

@@ -42,6 +42,7 @@ var (
 type Node struct {
 	config      Config
 	environment Environment
+	startTime   time.Time
 	metrics     *prometheus.Registry
 	router      *router.Router
 	responses   *responsebudget.Budget
@@ -70,7 +71,7 @@ func Start(config Config, environment Environment) (*Node, error) {
 	config.WorkerCount = cmp.Or(config.WorkerCount, max(runtime.GOMAXPROCS(0)*3/4, 1))
 	scheduler := environment.Scheduler
 	n := &Node{
-		config: config, environment: environment, metrics: prometheus.NewRegistry(),
+		config: config, environment: environment, startTime: scheduler.Now(), metrics: prometheus.NewRegistry(),
 		failure: sched.NewFuture[struct{}](scheduler), joinMutex: sched.NewMutex(scheduler), startupMethods: nodeapi.NewRegistry(),
 	}
 	for i := range n.token {

@@ -40,9 +40,10 @@ type Clock struct {
 	startTime time.Time
 }
 
-// Start serves the node's clock to the others.
-func Start(services *nodeapi.Services) *Clock {
-	c := &Clock{services: services, startTime: services.Scheduler.Now()}
+// Start serves the node's clock to the others. startTime is the start of the process: a step during the recovery
+// or the wait for a cluster must be detected too.
+func Start(services *nodeapi.Services, startTime time.Time) *Clock {
+	c := &Clock{services: services, startTime: startTime}
 	nodeapi.RegisterNodeMethod(services.Methods, readClock, func(kv.Empty) (Interval, error) { return c.readLocal(), nil })
 	return c
 }

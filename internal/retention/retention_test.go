@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/expiry"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/retention"
+	"github.com/curlew-grid/tierkv/internal/settings"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
@@ -219,5 +221,24 @@ func TestPreviewAndDeletedRuleRemoveNothing(t *testing.T) {
 			t.Errorf("the preview is %+v with error %v, expected 3 of 4 writes", preview, err)
 		}
 		c.RequireContents()
+	})
+}
+
+func TestClockStepDuringStartupDoesNotDelayExpiry(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{SkipsInit: true}, func(c *nodetest.Cluster) {
+		for _, member := range c.Nodes {
+			c.SetWallClockError(member, year)
+		}
+		_, err := admin.Initialize(c.Router, c.Nodes[0].Address, settings.GetDefaults(), c.GetDeadline())
+		c.RequireNoError(err)
+		c.RequireNoError(admin.WaitUntilReady(c.Router, len(c.Nodes), c.GetDeadline()))
+		c.SetRetention("", duration)
+		c.PutValue("v", "k")
+		c.TierAll()
+		for _, member := range c.Nodes {
+			c.KillNode(member)
+			c.StartNode(member)
+		}
+		c.WaitUntil("the key expires", func() bool { return c.GetKey("k").Status == kv.StatusNotFound })
 	})
 }

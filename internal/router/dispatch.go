@@ -161,7 +161,7 @@ func (r *Router) findAddress(nodeID keyspace.NodeID) string {
 // getConnection returns the connection to address, and replaces one that failed long enough ago. It returns nil once the router is closed.
 func (r *Router) getConnection(address string, now time.Time) *connection {
 	current := r.findConnection(address)
-	if current != nil && (!current.hasFailed.Load() || now.Sub(current.createdAt) < redialInterval) {
+	if current != nil && (!current.hasFailed.Load() || now.Sub(current.createdAt).Abs() < redialInterval) {
 		return current
 	}
 	r.mutex.Lock()
