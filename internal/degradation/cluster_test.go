@@ -191,7 +191,7 @@ func TestDegradedNodeLosesAndRegainsLeaders(t *testing.T) {
 		"narrow link":        {impairLinks(nodetest.LinkFaults{BytesPerSecond: 4000}), degradation.CauseNetwork, 3 * second},
 		"loss":               {impairLinks(nodetest.LinkFaults{LossRate: 0.1}), degradation.CauseNetwork, 12 * second},
 		"intermittent disk":  {repeatFault(slowDisk, 600*millisecond, second), degradation.CauseDisk, 8 * second},
-		"intermittent CPU":   {repeatFault(pauseNode, 280*millisecond, 750*millisecond), degradation.CauseCPU, 8 * second},
+		"intermittent CPU":   {repeatFault(pauseNode, 400*millisecond, 1100*millisecond), degradation.CauseCPU, 8 * second},
 		"intermittent delay": {repeatFault(slowNetwork, 400*millisecond, 1100*millisecond), degradation.CauseNetwork, 8 * second},
 	} {
 		t.Run(name, func(t *testing.T) {

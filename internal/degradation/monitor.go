@@ -15,6 +15,8 @@ const (
 	// maxPauseSampleCount keeps one pause or clock jump, however long, from making a finding.
 	maxPauseSampleCount = 4
 	smoothingTicks      = 20
+	// announcementTicks lets a heartbeat precede the first transfer, or placement would send the leaderships back.
+	announcementTicks = 2
 	// maxShedTicks is the longest interval between two attempts to shed. A transfer that fails interrupts its range.
 	maxShedTicks = int(5 * time.Second / tickInterval)
 )
@@ -181,12 +183,12 @@ func (m *monitor) updateGauges() {
 	}
 }
 
-// shedIfDue sheds at once, and then with exponential backoff.
+// shedIfDue sheds after announcementTicks, and then with exponential backoff.
 func (m *monitor) shedIfDue() {
 	if m.verdict.State == StateHealthy {
 		m.shedTicks, m.nextShedTick = 0, 0
-	} else if m.shedTicks++; m.shedTicks >= m.nextShedTick {
-		m.nextShedTick = m.shedTicks + min(m.shedTicks, maxShedTicks)
+	} else if m.shedTicks++; m.shedTicks > announcementTicks && m.shedTicks >= m.nextShedTick {
+		m.nextShedTick = m.shedTicks + min(m.shedTicks-announcementTicks, maxShedTicks)
 		m.transferCount.Add(float64(m.ShedLeaders()))
 	}
 }

@@ -65,6 +65,8 @@ type ProxyNetwork struct {
 	proc    procfs.FS
 	closers []io.Closer
 	fault   atomic.Pointer[activeFault]
+	// searchMutex keeps the early searches for connections' sources on one core.
+	searchMutex sync.Mutex
 }
 
 // StartProxyNetwork restarts the nodes behind proxies, which take over their addresses. They use another block of
@@ -155,7 +157,11 @@ func (n *ProxyNetwork) forwardConnection(incoming net.Conn, targetAddress string
 	defer outgoing.Close()
 	// The search is slow. Many at the start of a fault would stall the healthy links too.
 	findSource := sync.OnceValue(func() *Process { return n.findSourceProcess(incoming) })
-	defer time.AfterFunc(time.Second, func() { findSource() }).Stop()
+	defer time.AfterFunc(time.Second, func() {
+		n.searchMutex.Lock()
+		defer n.searchMutex.Unlock()
+		findSource()
+	}).Stop()
 	ended, markEnded := context.WithCancel(context.Background())
 	copyBytes := func(destination, source net.Conn, getLink func() Link) {
 		defer markEnded()

@@ -1,28 +1,34 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/degradation"
 	"github.com/curlew-grid/tierkv/internal/diskbudget"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/peer"
 )
 
 // startHandover begins a transfer to the fittest voter and reports whether there is one. It runs under the worker's
 // mutex, on a leader.
 func (s *slot) startHandover() bool {
-	return s.startHandoverIf(func(*peer.Health) bool { return true })
+	return s.startHandoverIf(func(*peer.Health) bool { return true }, map[keyspace.NodeID]int{})
 }
 
-func (s *slot) startHandoverIf(isAcceptable func(*peer.Health) bool) bool {
-	m, members := s.worker.manager, s.replica.GetState().Descriptor.Replicas
-	first := m.Scheduler.Random().IntN(len(members))
+// startHandoverIf prefers the node with the lowest of transferCounts, so that placement has little to correct.
+func (s *slot) startHandoverIf(isAcceptable func(*peer.Health) bool, transferCounts map[keyspace.NodeID]int) bool {
+	m, members := s.worker.manager, slices.Clone(s.replica.GetState().Descriptor.Replicas)
+	m.Scheduler.Random().Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	slices.SortStableFunc(members, func(a, b keyspace.Replica) int {
+		return transferCounts[a.NodeID] - transferCounts[b.NodeID]
+	})
 	for state := range degradation.StateDegraded + 1 {
-		for i := range members {
-			member := members[(first+i)%len(members)]
+		for _, member := range members {
 			health := m.getNodeHealth(member.NodeID)
 			if health.Report.Verdict.State == state && !health.IsLeaving && isAcceptable(&health) &&
 				s.replica.TransferLeadership(member) {
+				transferCounts[member.NodeID]++
 				return true
 			}
 		}
@@ -32,12 +38,13 @@ func (s *slot) startHandoverIf(isAcceptable func(*peer.Health) bool) bool {
 
 // startHandovers calls startHandoverIf for each leader, and returns the number of transfers, and of new ones.
 func (m *Manager) startHandovers(isAcceptable func(*peer.Health) bool) (transferCount, newCount int) {
+	transferCounts := map[keyspace.NodeID]int{}
 	m.visitSlots(func(s *slot) {
 		switch {
 		case s.replica.GetLeaderNode() != m.NodeID:
 		case s.replica.IsTransferring():
 			transferCount++
-		case s.startHandoverIf(isAcceptable):
+		case s.startHandoverIf(isAcceptable, transferCounts):
 			transferCount, newCount = transferCount+1, newCount+1
 		}
 	})
