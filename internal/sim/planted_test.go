@@ -37,7 +37,7 @@ var plantedBugs = []struct {
 		{"wal/writer.go", "return w.active.file.Sync()", `if w.log.options.Directory == "wal" { return nil }; return w.active.file.Sync()`},
 	}},
 	{"trust the page cache after a failed sync", []sourceEdit{
-		{"wal/recovery.go", "file.ReadSynced(parser.data)", "func() error { _, err := file.ReadAt(parser.data, 0); return err }()"},
+		{"wal/recovery.go", "file.ReadSynced(p.data)", "func() error { _, err := file.ReadAt(p.data, 0); return err }()"},
 	}},
 	{"free the WAL records of unapplied entries", []sourceEdit{
 		{"multiraft/checkpoint.go", "s.oldestSequence = j.tailSequence", ""},
