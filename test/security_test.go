@@ -239,7 +239,7 @@ func TestAdministrationNeedsAdminRights(t *testing.T) {
 			c.root.runCommand(strings.Fields(command)...)
 		}
 	}
-	for _, name := range []string{control.Join.Name, control.AllocateRangeIDs.Name, "control.report", "range.set_frozen", "node.read_snapshot"} {
+	for _, name := range []string{control.Join.Name, "cold.copy_cached", "control.report", "range.set_frozen", "node.read_snapshot"} {
 		method := kv.Method[kv.Empty, kv.Empty]{Name: name}
 		if _, err := router.CallRange(c.GetRouter(), method, keyspace.SystemKey, kv.Empty{}, getDeadline()); kv.GetStatus(err) != kv.StatusDenied {
 			t.Errorf("root's call of %s gave %v, expected %s", name, err, kv.StatusDenied)
