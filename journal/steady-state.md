@@ -72,7 +72,17 @@ The old one accepted a window with 929 MiB of uploads and 13 MiB of compaction, 
 It still accepts a young cluster, whose compaction writes a quarter to a half of its uploads. A year-old range writes four times its uploads ([cold-compaction.md](cold-compaction.md)), which no run here reached.
 
 ## The long run
-[tiering.md](../docs/tiering.md#object-requests-under-the-main-job-g6) has 21 minutes at 400,000 puts/s. GETs for reads stayed flat, and the nodes downloaded the metadata of 6 tables in all.
+| Window | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| [`steady state`](../docs/benchmark.md#steady-state) | false | true | true | true | true | true | true | true |
+| **Object PUT/s** | 1.1 | 1.3 | 1.2 | 1.4 | 1.6 | 1.3 | 1.3 | 1.4 |
+| **Background requests/s** | 4.7 | 7.7 | 7.3 | 15.3 | 18.4 | 17.3 | 15.6 | 19.0 |
+| GET/s for clients' reads | 8,321 | 8,793 | 8,902 | 8,875 | 8,915 | 8,751 | 8,836 | 8,867 |
+| Bytes compacted per byte uploaded | 0.47 | 0.55 | 0.55 | 0.77 | 0.92 | 0.66 | 0.75 | 0.79 |
+| Most runs in a range | 7 | 8 | 9 | 11 | 13 | 13 | 13 | 15 |
+| Put p99, ms | 97 | 80 | 80 | 164 | 158 | 136 | 120 | 457 |
+
+Those are 120 s windows of 21 minutes at 400,000 puts/s on separate machines. GETs for reads stayed flat, and the nodes downloaded the metadata of 6 tables in all.
 Put p99 rose from 80 ms to between 120 and 457 ms as compaction grew. The cause was not profiled; the nodes logged 15 warnings, and those that were read were missed heartbeats.
 
 An overload run on a host that was three times slower than usual did not recover: 313,000 puts/s at 800,000 offered, and then 281,000 at 350,000. It preceded the S2 uploads,
