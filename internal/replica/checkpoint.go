@@ -164,9 +164,12 @@ func (r *Replica) InstallCheckpoint(checkpoint *Checkpoint, hot HotTier) {
 	r.abandonLeaderWork()
 	r.isSuspended, r.isDamaged, r.boundaryChange = false, false, nil
 	r.loadCheckpoint(checkpoint, hot)
-	if r.held.message != nil {
-		r.group.Step(r.held.message)
+	if message := r.held.message; message != nil {
 		r.held.message = nil
+		// A held append has reserved no disk space (I12).
+		if r.admitAppend(message) {
+			r.group.Step(message)
+		}
 	}
 	r.host.NotifyChange()
 }

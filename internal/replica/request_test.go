@@ -208,6 +208,33 @@ func TestLaggingFollowerStoresOnlyEntriesThatFit(t *testing.T) {
 	})
 }
 
+func TestAppendHeldBeforeSplitRequiresDiskSpace(t *testing.T) {
+	runGroup(t, func(g *testGroup) {
+		g.c = g.newHost(3, nil)
+		g.isolateHost(g.c)
+		g.electLeader(g.a)
+		expectedIndex := g.a.GetRaftStatus().LastIndex
+		for range 5 {
+			g.requireResponse(g.a.submitRequest(g.newPut("k", "value")), kv.StatusOK, "")
+		}
+		_, entries := g.a.Replica.group.GetPersisted(InitialPosition.Index)
+		g.c.HandleMessage(1, &Envelope{Message: &consensus.Message{
+			Kind: consensus.MessageAppend, From: g.a.id, To: g.c.id, Term: g.a.term,
+			Index: InitialPosition.Index, LogTerm: InitialPosition.Term, Entries: entries,
+		}})
+		g.c.isDiskFull = true
+		g.c.initializeFromSplit()
+		if actual := g.c.GetRaftStatus().LastIndex; actual != expectedIndex {
+			t.Errorf("the last index is %d on a full disk, expected %d", actual, expectedIndex)
+		}
+		g.isLost, g.c.isDiskFull = nil, false
+		g.broadcastCommit(g.a)
+		if actual, expected := g.c.GetApplied(), g.a.GetApplied(); actual != expected {
+			t.Errorf("the applied position is %v once there is space, expected %v", actual, expected)
+		}
+	})
+}
+
 func TestFullFollowerAdmitsEntriesThatItAlreadyHas(t *testing.T) {
 	runLedGroup(t, func(g *testGroup) {
 		g.a.isDiskStalled, g.b.isDiskStalled = true, true
