@@ -40,6 +40,9 @@ The first three runs were 102,400 fresh seeds on 32 machines of eight cores, and
 One bug failed a seed in each of the first two runs and was still open in the third, which did not meet it: a follower without room for a snapshot, together with a lost replica, stopped the range.
 [Overflow objects](overflow-objects.md) fixed it; that page lists the further bugs that the simulator found in the fix.
 
+Nodes that `recover range` had removed exited as copies instead of retiring: they shared no range with the survivor, sent it no heartbeat, and read its ownership token first.
+A forked node now asks its join addresses whether it was removed (`TestLostNodesThatShareNoRangeWithTheSurvivorRetire`).
+
 ## Mistakes in the simulator
 
 - **Disk use after a power loss.** The limit check failed on a stopped node, because the crash undid unsynced removals. Recovery frees those files again, so the check now applies to nodes that have recovered.
