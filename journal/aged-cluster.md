@@ -47,9 +47,9 @@ An earlier run on those machines, at `bca6601`, also fell 22 s behind in its fir
 
 | Seed at `3cf15c2` | Failure |
 |---|---|
-| 7403900857, 7403403198 | A node exits as a copy without cause. |
-| 7402100342 | A node exceeds a 3 MiB disk limit by 0.8%. |
-| 7403501077 | Unreferenced objects remain after the final collection. |
+| 7403900857, 7403403198 | A node exits as a copy without cause. Fixed in `b9c6e94`. |
+| 7402100342 | A node exceeds a 3 MiB disk limit by 0.8%: an append held until a split was stored without disk admission. Fixed in `7c25896`. |
+| 7403501077 | Unreferenced objects remain after the final collection. The check requested one every 1.5 s, which fenced a compaction step of 2 s; `7072e96` backs off. Continuously requested collections can starve real compactions too. |
 | 7401902567 | One of five replicas of a range never catches up, after rotated addresses and a full voter. Not diagnosed. |
 | 7403502538 | A put ends with an unknown outcome while one node is delayed. Not diagnosed. |
 
