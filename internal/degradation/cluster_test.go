@@ -272,6 +272,9 @@ func TestDegradedNodeServesWhenTheMajorityNeedsIt(t *testing.T) {
 		if f.Sleep(15 * time.Second); f.maxLatency > 4*time.Second {
 			t.Errorf("a write took %v of simulated time", f.maxLatency)
 		}
+		if ranges := f.GetStatus().UnavailableRanges; len(ranges) > 0 {
+			t.Errorf("ranges %v have no leader", ranges)
+		}
 	})
 }
 
@@ -327,13 +330,17 @@ func TestRequestsAreRelayedAroundCutLink(t *testing.T) {
 		for _, member := range f.Nodes {
 			f.startWriters(member.GetRouter())
 		}
-		f.Sleep(time.Second)
+		f.Sleep(time.Second) // The routers fill their caches.
+		f.requireFastWrites(time.Second)
 		initialTerms := f.sumTerms()
 		f.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, f.Nodes[0], f.Nodes[1])
 		f.Sleep(2 * time.Second)
 		f.requireFastWrites(15 * time.Second)
 		if moveCount := f.sumTerms() - initialTerms; moveCount != 0 {
 			t.Errorf("leaderships moved %d times", moveCount)
+		}
+		if peers := getLoad(f.Nodes[0]).UnreachablePeers; len(peers) != 1 || peers[0] != f.Nodes[1].GetNodeID() {
+			t.Errorf("the unreachable peers are %v, expected only node %d", peers, f.Nodes[1].GetNodeID())
 		}
 		f.requireProblem("links_cut", fmt.Sprintf("link 1-%d", f.Nodes[1].GetNodeID()))
 	})
