@@ -143,6 +143,9 @@ func TestBenchMetersRunsTwiceOnOneCluster(t *testing.T) {
 		if report.WrongAnswerCount != 0 || report.ErrorCount != 0 || report.ReadBackCount == 0 || report.ServerCores == 0 {
 			t.Fatalf("expected a clean run with a read-back and server metrics:\n%v", &report)
 		}
+		if rates := report.IORates; min(rates.WALSyncs, rates.PeerWrites, rates.ClientReads, rates.ClientWrites) <= 0 {
+			t.Fatalf("the I/O rates are %+v, expected each to be positive", rates)
+		}
 		if ranges := c.listRanges(); len(ranges) != 8 {
 			t.Fatalf("%d ranges remain, expected 8", len(ranges))
 		}

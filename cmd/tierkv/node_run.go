@@ -85,7 +85,8 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 		newTLSConfig = certificates.NewClientConfig
 	}
 	network := transport.NewTCP(&relay, newTLSConfig)
-	listeners.node = transport.SplitListener(listeners.node, &relay, certificate.HasNodeCertificate)
+	clientListener := transport.SplitListener(listeners.node, &relay, certificate.HasNodeCertificate)
+	listeners.node = clientListener
 	running, err := node.Start(options.node, node.Environment{
 		Scheduler: sched.NewPermanent(), FS: disk, Network: network, Dialer: rpc.NewNodeDialer(certificates), ObjectStore: store, Logger: logger,
 		OpenBucket: func(bucket, storageClass string) (objstore.Store, error) {
@@ -104,6 +105,7 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	}
 	relay.SetReceiver(running)
 	network.RegisterMetrics(running.GetMetrics())
+	clientListener.RegisterMetrics(running.GetMetrics())
 	running.GetMetrics().MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	if certificates != nil {
 		registerExpiryMetric(running.GetMetrics(), certificates)

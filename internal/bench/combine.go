@@ -135,6 +135,10 @@ func (r *CombinedReport) String() string {
 			p.ObjectPutRate, p.BackgroundRequestRate, p.ObjectReadRate, formatBytes(p.UploadBytes), formatBytes(p.EvictedBytes), formatBytes(p.ColdCompactionBytes))
 	}
 	_ = table.Flush() // A strings.Builder never fails.
+	text.WriteString("\n")
+	for _, p := range r.Phases {
+		fmt.Fprintf(&text, "%q, per 1,000 puts: %s\n", p.Name, p.IORates.formatPerThousandPuts(p.PutsPerSecond))
+	}
 	for _, example := range r.ErrorExamples {
 		fmt.Fprintf(&text, "error: %q\n", example)
 	}

@@ -108,6 +108,7 @@ func summarizeServers(before, after ClusterMetrics, duration time.Duration) Serv
 		ObjectPutRate:         getRate(metricObjectRequests, `operation="put"`),
 		ObjectReadRate:        readRate,
 		BackgroundRequestRate: getRate(metricObjectRequests) - readRate,
+		IORates:               measureIORates(getRate),
 	}
 }
 

@@ -127,6 +127,8 @@ type ServerReport struct {
 	ObjectPutRate         float64 `json:"object_puts_per_second"`
 	ObjectReadRate        float64 `json:"object_reads_per_second"`
 	BackgroundRequestRate float64 `json:"object_background_requests_per_second"`
+
+	IORates IORates `json:"io_per_second"`
 }
 
 // isSustained reports whether the store acknowledged the offered load with put p99 within the limit.
@@ -218,6 +220,7 @@ func (r *Report) String() string {
 	addLine("object store", "%.1f PUT/s, %.1f background requests/s, %.1f GET/s for reads", r.ObjectPutRate, r.BackgroundRequestRate, r.ObjectReadRate)
 	addLine("servers", "%.2f cores, %.1f us of CPU per put; largest node %s resident, %s on disk", r.ServerCores, r.ServerMicrosecondsPerPut,
 		formatBytes(r.MaxResidentBytes), formatBytes(r.MaxDiskBytes))
+	addLine("per 1,000 puts", "%s", r.IORates.formatPerThousandPuts(r.PutsPerSecond))
 	addLine("generator", "%.2f cores; lag p99 %.1f ms, max %.1f ms", r.GeneratorCores, r.GeneratorLag.P99, r.GeneratorLag.Max)
 	if r.Fault != nil && r.Windows == nil {
 		r.Fault.addLines(addLine)

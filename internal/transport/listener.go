@@ -9,6 +9,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 const (
@@ -19,7 +21,8 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
-type splitListener struct {
+// ClientListener is the result of SplitListener.
+type ClientListener struct {
 	net.Listener
 	receiver Receiver
 	isNode   func(*tls.ConnectionState) bool
@@ -27,19 +30,32 @@ type splitListener struct {
 	cancel   context.CancelFunc
 	tasks    sync.WaitGroup
 	accepted chan net.Conn
+
+	readCount, writeCount prometheus.Counter
 }
 
 // SplitListener lets peers and clients share a port. It delivers the frames of peer connections to receiver,
 // and returns all other connections from Accept. Close also closes the peer connections and waits for their deliveries.
 // If listener is a TLS listener, only a connection for which isNode returns true can be a peer; otherwise isNode is not used.
-func SplitListener(listener net.Listener, receiver Receiver, isNode func(*tls.ConnectionState) bool) net.Listener {
-	l := &splitListener{Listener: listener, receiver: receiver, isNode: isNode, accepted: make(chan net.Conn)}
+func SplitListener(listener net.Listener, receiver Receiver, isNode func(*tls.ConnectionState) bool) *ClientListener {
+	l := &ClientListener{Listener: listener, receiver: receiver, isNode: isNode, accepted: make(chan net.Conn)}
 	l.context, l.cancel = context.WithCancel(context.Background())
+	l.readCount = prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "tierkv_client_socket_reads_total", Help: "Reads from the connections of clients and of other nodes' routers.",
+	})
+	l.writeCount = prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "tierkv_client_socket_writes_total", Help: "Writes to the connections of clients and of other nodes' routers.",
+	})
 	l.tasks.Go(l.acceptConnections)
 	return l
 }
 
-func (l *splitListener) Accept() (net.Conn, error) {
+// RegisterMetrics adds the listener's counters to metrics.
+func (l *ClientListener) RegisterMetrics(metrics prometheus.Registerer) {
+	metrics.MustRegister(l.readCount, l.writeCount)
+}
+
+func (l *ClientListener) Accept() (net.Conn, error) {
 	select {
 	case connection := <-l.accepted:
 		return connection, nil
@@ -48,14 +64,14 @@ func (l *splitListener) Accept() (net.Conn, error) {
 	}
 }
 
-func (l *splitListener) Close() error {
+func (l *ClientListener) Close() error {
 	l.cancel()
 	err := l.Listener.Close()
 	l.tasks.Wait()
 	return err
 }
 
-func (l *splitListener) acceptConnections() {
+func (l *ClientListener) acceptConnections() {
 	defer l.cancel()
 	for l.context.Err() == nil {
 		connection, err := l.Listener.Accept()
@@ -70,12 +86,13 @@ func (l *splitListener) acceptConnections() {
 	}
 }
 
-func (l *splitListener) serveConnection(connection net.Conn) {
+func (l *ClientListener) serveConnection(connection net.Conn) {
 	stopClosing := context.AfterFunc(l.context, func() { connection.Close() })
 	firstByte, err := readFirstByte(connection)
 	replayed := &prefixedConnection{Conn: connection, prefix: firstByte}
 	if err == nil && firstByte[0] != preamble[0] {
 		stopClosing()
+		replayed.listener = l
 		select {
 		case l.accepted <- replayed:
 		case <-l.context.Done():
@@ -106,13 +123,23 @@ func readFirstByte(connection net.Conn) ([]byte, error) {
 type prefixedConnection struct {
 	net.Conn
 	prefix []byte
+	// listener counts the reads and writes. It is nil for a peer's connection, which is only read.
+	listener *ClientListener
 }
 
 func (c *prefixedConnection) Read(buffer []byte) (int, error) {
 	if len(c.prefix) == 0 {
+		if c.listener != nil {
+			defer c.listener.readCount.Inc()
+		}
 		return c.Conn.Read(buffer)
 	}
 	copiedBytes := copy(buffer, c.prefix)
 	c.prefix = c.prefix[copiedBytes:]
 	return copiedBytes, nil
+}
+
+func (c *prefixedConnection) Write(data []byte) (int, error) {
+	c.listener.writeCount.Inc()
+	return c.Conn.Write(data)
 }

@@ -34,6 +34,7 @@ type TCP struct {
 	tasks         sync.WaitGroup
 	sentBytes     prometheus.Counter
 	droppedFrames prometheus.Counter
+	writeCount    prometheus.Counter
 
 	// mutex is held for reading while a frame is queued, so that no frame enters a queue that is being removed.
 	mutex  sync.RWMutex
@@ -46,6 +47,9 @@ func NewTCP(receiver Receiver, newTLSConfig func() *tls.Config) *TCP {
 	t := &TCP{
 		receiver: receiver, newTLSConfig: newTLSConfig, queues: map[string]*sendQueue{},
 		sentBytes: prometheus.NewCounter(prometheus.CounterOpts{Name: "tierkv_transport_sent_bytes_total", Help: "Bytes written to peer connections."}),
+		writeCount: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "tierkv_transport_writes_total", Help: "Writes to peer connections.",
+		}),
 		droppedFrames: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "tierkv_transport_dropped_frames_total", Help: "Frames dropped because they were too large or a send queue was full.",
 		}),
@@ -56,7 +60,7 @@ func NewTCP(receiver Receiver, newTLSConfig func() *tls.Config) *TCP {
 
 // RegisterMetrics adds the Network's counters to metrics.
 func (t *TCP) RegisterMetrics(metrics prometheus.Registerer) {
-	metrics.MustRegister(t.sentBytes, t.droppedFrames)
+	metrics.MustRegister(t.sentBytes, t.droppedFrames, t.writeCount)
 }
 
 // Close drops all queued frames, closes the connections and waits for their goroutines.
@@ -220,6 +224,7 @@ func (t *TCP) writeBytes(connection net.Conn, data []byte) error {
 			return err
 		}
 		writtenBytes, err := connection.Write(data[:min(len(data), writeChunkBytes)])
+		t.writeCount.Inc()
 		t.sentBytes.Add(float64(writtenBytes))
 		if err != nil {
 			return err

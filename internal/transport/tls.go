@@ -33,7 +33,7 @@ func GetTLSState(connection net.Conn) *tls.ConnectionState {
 	}
 }
 
-func (l *splitListener) isPeerAllowed(connection net.Conn) bool {
+func (l *ClientListener) isPeerAllowed(connection net.Conn) bool {
 	state := GetTLSState(connection)
 	return state == nil || l.isNode(state)
 }
