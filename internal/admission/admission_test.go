@@ -136,3 +136,12 @@ func TestBatchJobRampsUpToTheWholeNode(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestClockSetBackAddsNoWait(t *testing.T) {
+	var limiter RateLimiter
+	now := time.Unix(1000, 0)
+	limiter.AddCost(now, Burst+time.Millisecond)
+	if wait := limiter.GetWait(now.Add(-9 * time.Second)); wait > time.Millisecond {
+		t.Errorf("the wait is %v, expected at most 1ms", wait)
+	}
+}

@@ -12,20 +12,19 @@ const (
 // RateLimiter spreads work over time. The cost of work is the time that it takes at the permitted rate.
 // The zero value is ready for use. It is not thread-safe.
 type RateLimiter struct {
-	// freeAt is when the work so far would have ended at the permitted rate.
-	freeAt time.Time
+	// debt is how long after chargedAt the work so far would have ended at the permitted rate.
+	debt      time.Duration
+	chargedAt time.Time
 }
 
 func (l *RateLimiter) getDebt(now time.Time) time.Duration {
-	if debt := l.freeAt.Sub(now); debt > 0 && debt <= maxDebt {
-		return debt
-	}
-	return 0
+	// Abs keeps a clock that was set back from adding debt.
+	return max(l.debt-now.Sub(l.chargedAt).Abs(), 0)
 }
 
 // AddCost records work.
 func (l *RateLimiter) AddCost(now time.Time, cost time.Duration) {
-	l.freeAt = now.Add(min(l.getDebt(now)+cost, maxDebt))
+	l.debt, l.chargedAt = min(l.getDebt(now)+cost, maxDebt), now
 }
 
 // GetWait returns how long further work must wait.
