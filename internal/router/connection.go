@@ -79,6 +79,7 @@ type connection struct {
 	stream      Stream
 	queued      []*Operation
 	inFlight    inFlightTable
+	lateAnswers lateAnswers
 	pacer       pacer
 	sequence    uint64
 
@@ -260,7 +261,7 @@ func (c *connection) closeWithError(cause error) {
 	c.drainIntake()
 	operations := c.inFlight.abandonAttempts(func(slot) bool { return true })
 	operations = append(operations, c.queued...)
-	c.queued, c.inFlight = nil, inFlightTable{}
+	c.queued, c.inFlight, c.lateAnswers = nil, inFlightTable{}, nil
 	c.mutex.Unlock()
 	c.closeStream()
 	c.sendable.Notify()

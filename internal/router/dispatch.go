@@ -33,6 +33,8 @@ var errClosed = errors.New("the client is closed")
 // dispatchOperation starts the next attempt of an operation.
 func (r *Router) dispatchOperation(operation *Operation, now time.Time) {
 	switch {
+	case operation.adoptLateOutcome():
+		operation.complete()
 	case r.isClosed.Load():
 		operation.abandon(errClosed.Error())
 	case operation.isExpired(now):

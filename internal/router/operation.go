@@ -36,9 +36,10 @@ type attemptState struct {
 	hasAcceptedStamp bool
 	redirectCount    uint8 // retries since the last backoff
 	stallCount       uint8
-	rotation         uint32      // selects among the nodes that are not the known leader
-	refusedBy        *connection // of the previous attempt, if that node is not worth asking next
-	refusal          *string     // the message of the last StatusRetry that had one
+	rotation         uint32       // selects among the nodes that are not the known leader
+	refusedBy        *connection  // of the previous attempt, if that node is not worth asking next
+	refusal          *string      // the message of the last StatusRetry that had one
+	lateOutcome      *lateOutcome // nil until an attempt of a put or delete is abandoned on an open stream
 	firstFailureTime time.Time
 	diskLimitTime    time.Time // of the first refusal for the disk limit
 }
@@ -80,7 +81,8 @@ func (o *Operation) recordFailure(message string) {
 
 // complete delivers Response. A refusal never hides an earlier attempt of a write that may have taken effect.
 func (o *Operation) complete() {
-	if o.attempts.isAmbiguous && o.Request.Kind.IsWrite() && o.Response.Status > kv.StatusConditionFailed {
+	if o.attempts.isAmbiguous && o.Request.Kind.IsWrite() && o.Response.Status > kv.StatusConditionFailed &&
+		!o.adoptLateOutcome() {
 		o.Response.Status = kv.StatusUnknown
 	}
 	o.attempts.refusedBy = nil

@@ -57,7 +57,9 @@ func (c *connection) matchAnswers(answers []answer, nodeStamp kv.Stamp, now time
 			c.inFlight.prefetchSlot(chunk[i].tag)
 		}
 		for i := range chunk {
-			chunk[i].operation = c.inFlight.removeOperation(chunk[i].tag)
+			if chunk[i].operation = c.inFlight.removeOperation(chunk[i].tag); chunk[i].operation == nil {
+				c.lateAnswers.recordAnswer(chunk[i].tag, chunk[i].response.Status)
+			}
 		}
 	}
 	if wasFull || len(c.queued) > 0 {

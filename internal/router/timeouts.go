@@ -57,7 +57,10 @@ func (c *connection) suspectNode(isOpening bool) []*Operation {
 		c.isHandshakeQueued, c.handshakeDeadlineTick = !c.isHandshakeInFlight, c.tick+recoveryTicks
 		c.sendable.Notify()
 	}
-	operations := c.inFlight.abandonAttempts(func(slot) bool { return true })
+	operations := c.inFlight.abandonAttempts(func(s slot) bool {
+		c.lateAnswers.watchAttempt(s)
+		return true
+	})
 	for _, operation := range operations {
 		operation.attempts.stallCount = min(operation.attempts.stallCount+1, maxStallCount)
 	}
@@ -80,6 +83,7 @@ func (c *connection) takeExpired(now time.Time) []*Operation {
 			timeoutTick := c.latencies.getTimeoutTick(s)
 			if c.tick >= timeoutTick {
 				c.latencies.recordTimeout(s)
+				c.lateAnswers.watchAttempt(s)
 				return true
 			}
 			c.firstTimeoutTick, oldestSentTick = min(c.firstTimeoutTick, timeoutTick), min(oldestSentTick, s.sentTick)
