@@ -22,6 +22,9 @@ const maxMovesPerRange = 6
 
 func (c *testCluster) startProxyNetwork() *devcluster.ProxyNetwork {
 	c.t.Helper()
+	for _, node := range c.Nodes {
+		node.InterceptsSyncs = devcluster.CheckSyncInterception() == nil
+	}
 	network, err := c.StartProxyNetwork(0)
 	c.t.Cleanup(func() { requireNoError(c.t, network.Close()) })
 	requireNoError(c.t, err)
@@ -34,7 +37,9 @@ func (f *faultInjector) degradeNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	failures := slices.DeleteFunc(slices.Clone(devcluster.GrayFailures), func(g devcluster.GrayFailure) bool { return g.NeedsStrace })
+	failures := slices.DeleteFunc(slices.Clone(devcluster.GrayFailures), func(g devcluster.GrayFailure) bool {
+		return g.DelaysSyncs && !nodes[0].InterceptsSyncs
+	})
 	failure, burstDuration := failures[f.random.IntN(len(failures))], time.Hour
 	if f.random.IntN(2) == 0 {
 		burstDuration = 700 * time.Millisecond

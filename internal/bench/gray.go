@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -25,9 +26,16 @@ import (
 
 const (
 	grayNodeCount, grayRangeCount = 6, 120
-	// grayReactionTime is left out of each window.
-	grayReactionTime = 3 * time.Second
+	// grayReactionSeconds are left out of each window.
+	grayReactionSeconds = 3
+	grayReactionTime    = grayReactionSeconds * time.Second
 )
+
+// noFailure shows how much two healthy windows differ, and serves to find the peak. It runs only if it is named.
+var noFailure = devcluster.GrayFailure{
+	Name: "none", StatusText: "is degraded",
+	Inject: func(context.Context, *devcluster.ProxyNetwork, *devcluster.Node, *devcluster.Node) error { return nil },
+}
 
 // GrayOptions configures RunGrayFailures.
 type GrayOptions struct {
@@ -46,9 +54,12 @@ type GrayReport struct {
 
 // GrayResult describes one fault. The latencies are in milliseconds, by kind of request.
 type GrayResult struct {
-	Name       string             `json:"fault"`
-	HealthyP99 map[string]float64 `json:"healthy_p99_ms"`
-	FaultP99   map[string]float64 `json:"fault_p99_ms"`
+	Name       string        `json:"fault"`
+	HealthyP99 grayLatencies `json:"healthy_p99_ms"`
+	FaultP99   grayLatencies `json:"fault_p99_ms"`
+	// Seconds covers the whole run, and the fault starts at index FaultSecond.
+	Seconds     []grayLatencies `json:"p99_ms_by_second"`
+	FaultSecond int             `json:"fault_second"`
 	// MoveCount is the growth of all ranges' terms.
 	MoveCount int `json:"leadership_moves"`
 	// WrongShedCount is the number of leaderships that the healthy nodes shed.
@@ -62,19 +73,26 @@ func ListGrayFaultNames() (names []string) {
 	for _, failure := range devcluster.GrayFailures {
 		names = append(names, failure.Name)
 	}
-	return names
+	return append(names, noFailure.Name)
+}
+
+func (o GrayOptions) checkLimits() error {
+	for _, name := range o.FaultNames {
+		if !slices.Contains(ListGrayFaultNames(), name) {
+			return fmt.Errorf("%w: fault %q is not one of %v", ErrInvalidOptions, name, ListGrayFaultNames())
+		}
+	}
+	if o.Rate < 1 || o.Rate > maxGrayRate || o.Duration < time.Second || o.Duration > maxGrayDuration {
+		return fmt.Errorf("%w: rate %d must be from 1 to %d, and duration %v from 1s to %v",
+			ErrInvalidOptions, o.Rate, maxGrayRate, o.Duration, maxGrayDuration)
+	}
+	return nil
 }
 
 // RunGrayFailures measures each fault on a new temporary cluster, so that none finds another's backlog.
 func RunGrayFailures(ctx context.Context, layoutOptions LayoutOptions, options GrayOptions) (*GrayReport, error) {
-	for _, name := range options.FaultNames {
-		if !slices.Contains(ListGrayFaultNames(), name) {
-			return nil, fmt.Errorf("%w: fault %q is not one of %v", ErrInvalidOptions, name, ListGrayFaultNames())
-		}
-	}
-	if options.Rate < 1 || options.Rate > maxGrayRate || options.Duration < time.Second {
-		return nil, fmt.Errorf("%w: rate %d must be from 1 to %d, and duration %v at least 1s",
-			ErrInvalidOptions, options.Rate, maxGrayRate, options.Duration)
+	if err := options.checkLimits(); err != nil {
+		return nil, err
 	}
 	if layoutOptions.HasTLS || layoutOptions.CPUProfilePath != "" {
 		return nil, fmt.Errorf("%w: this benchmark supports neither TLS nor a CPU profile", ErrInvalidOptions)
@@ -87,8 +105,9 @@ func RunGrayFailures(ctx context.Context, layoutOptions LayoutOptions, options G
 		return nil, err
 	}
 	report := new(GrayReport)
-	for _, failure := range devcluster.GrayFailures {
-		if len(options.FaultNames) > 0 && !slices.Contains(options.FaultNames, failure.Name) {
+	for _, failure := range append([]devcluster.GrayFailure{noFailure}, devcluster.GrayFailures...) {
+		isDefault := len(options.FaultNames) == 0 && failure.Name != noFailure.Name
+		if !isDefault && !slices.Contains(options.FaultNames, failure.Name) {
 			continue
 		}
 		run := &grayRun{GrayOptions: options, layout: layoutOptions, failure: failure, report: report}
@@ -108,6 +127,8 @@ type grayRun struct {
 	report  *GrayReport
 	cluster *devcluster.Cluster
 	network *devcluster.ProxyNetwork
+	// node gets the fault.
+	node *devcluster.Node
 }
 
 func (r *grayRun) useCluster(ctx context.Context, cluster *devcluster.Cluster) (err error) {
@@ -115,7 +136,8 @@ func (r *grayRun) useCluster(ctx context.Context, cluster *devcluster.Cluster) (
 	if r.layout.BasePort != 0 {
 		proxyPort = r.layout.BasePort + 100
 	}
-	r.cluster = cluster
+	r.cluster, r.node = cluster, cluster.Nodes[rand.IntN(len(cluster.Nodes))]
+	r.node.InterceptsSyncs = r.failure.DelaysSyncs
 	if r.network, err = cluster.StartProxyNetwork(proxyPort); err == nil {
 		err = useLiveCluster(ctx, cluster.GetEndpoints(), cluster.GetRootCredentials(), func(store *liveCluster) error {
 			return r.measureFault(ctx, store)
@@ -133,16 +155,20 @@ func (r *grayRun) measureFault(ctx context.Context, store *liveCluster) error {
 	if err != nil {
 		return err
 	}
-	node, peer := r.selectNodes(before[0])
+	node := r.node
+	peer, err := r.selectPeer(before)
+	if err != nil {
+		return err
+	}
 	var respAddresses []string
 	for _, entry := range r.cluster.Nodes {
 		if entry != node || !r.failure.IsEntrySlow {
 			respAddresses = append(respAddresses, entry.RESPAddress)
 		}
 	}
-	result, faultTime := GrayResult{Name: r.failure.Name}, time.Now().Add(grayReactionTime+r.Duration)
-	endTime := faultTime.Add(grayReactionTime + r.Duration)
-	healthy, faulty := load.addWindow(faultTime, r.Duration), load.addWindow(endTime, r.Duration)
+	result := GrayResult{Name: r.failure.Name, FaultSecond: grayReactionSeconds + int(r.Duration.Seconds())}
+	startTime, halfDuration := time.Now(), time.Duration(result.FaultSecond)*time.Second
+	faultTime, endTime := startTime.Add(halfDuration), startTime.Add(2*halfDuration)
 	var tasks errgroup.Group
 	tasks.Go(func() error {
 		// The fault outlasts the load, or its end would speed up the last requests.
@@ -159,33 +185,42 @@ func (r *grayRun) measureFault(ctx context.Context, store *liveCluster) error {
 		}
 		return err
 	})
-	load.runUntil(ctx, endTime, respAddresses)
+	load.runFor(ctx, startTime, 2*result.FaultSecond, respAddresses)
 	if err := tasks.Wait(); err != nil {
 		return err
 	}
-	after, err := listGrayRoutes(store.router)
+	return errors.Join(r.report.addResult(ctx, result, load, before, node.ID, r.Progress), context.Cause(ctx))
+}
+
+// addResult completes result from a finished load. before has the routes at its start.
+func (r *GrayReport) addResult(
+	ctx context.Context, result GrayResult, load *grayLoad, before []kv.Route, faultyNode keyspace.NodeID, progress io.Writer,
+) error {
+	result.Seconds = load.timelines.summarizeSeconds(load.secondCount)
+	result.HealthyP99 = load.timelines.summarizeP99(grayReactionSeconds, result.FaultSecond)
+	result.FaultP99 = load.timelines.summarizeP99(result.FaultSecond+grayReactionSeconds, load.secondCount)
+	fmt.Fprintf(progress, "p99 in ms for each second. Fault %s started in second %d.\n%s",
+		result.Name, result.FaultSecond, formatGraySeconds(result.Seconds))
+	after, err := listGrayRoutes(load.store.router)
 	if err != nil {
 		return err
 	}
 	for index := range after {
 		result.MoveCount += int(after[index].Term - before[index].Term)
 	}
-	for _, other := range r.cluster.Nodes {
-		status, err := r.cluster.GetNodeStatus(other, time.Now().Add(time.Minute))
-		if err != nil {
-			return err
-		} else if other != node {
-			result.WrongShedCount += int(status.Metrics["tierkv_leaders_shed_total"])
+	for nodeID, metrics := range load.store.GetMetrics(ctx) {
+		if nodeID != faultyNode {
+			result.WrongShedCount += int(metrics["tierkv_leaders_shed_total"])
 		}
 	}
 	load.readPutsBack(ctx)
-	result.HealthyP99, result.FaultP99 = healthy.summarizeP99(), faulty.summarizeP99()
-	r.report.Faults = append(r.report.Faults, result)
-	load.addFailures(&r.report.Failures)
-	return context.Cause(ctx)
+	r.Faults = append(r.Faults, result)
+	load.addFailures(&r.Failures)
+	return nil
 }
 
-func listGrayRoutes(r *router.Router) (routes [grayRangeCount]kv.Route, err error) {
+func listGrayRoutes(r *router.Router) (routes []kv.Route, err error) {
+	routes = make([]kv.Route, grayRangeCount)
 	for index := 0; index < len(routes) && err == nil; index++ {
 		key := keyspace.Key(getGrayKey(grayPut, index))
 		routes[index], err = router.CallRange(r, nodeapi.DescribeRange, key, kv.Empty{}, time.Now().Add(time.Minute))
@@ -193,16 +228,17 @@ func listGrayRoutes(r *router.Router) (routes [grayRangeCount]kv.Route, err erro
 	return routes, err
 }
 
-// selectNodes returns the leader and a follower of a range.
-func (r *grayRun) selectNodes(route kv.Route) (leader, follower *devcluster.Node) {
-	for _, node := range r.cluster.Nodes {
-		if node.ID == route.Leader {
-			leader = node
-		} else if _, isMember := route.Descriptor.FindReplicaOnNode(node.ID); isMember {
-			follower = node
+// selectPeer returns a follower of a range that the faulty node leads.
+func (r *grayRun) selectPeer(routes []kv.Route) (*devcluster.Node, error) {
+	for _, route := range routes {
+		for _, node := range r.cluster.Nodes {
+			_, isMember := route.Descriptor.FindReplicaOnNode(node.ID)
+			if isMember && node != r.node && route.Leader == r.node.ID {
+				return node, nil
+			}
 		}
 	}
-	return leader, follower
+	return nil, fmt.Errorf("%s leads no range", r.node.Name)
 }
 
 // findProblem runs the status command of the nodes' own build.

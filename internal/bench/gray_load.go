@@ -3,10 +3,13 @@ package bench
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/client"
@@ -25,7 +28,8 @@ const (
 var grayKinds = []string{grayPut, grayGet, grayColdGet, grayRESPSet, grayRESPGet}
 
 const (
-	maxGrayRate = 5_000_000
+	maxGrayRate     = 5_000_000
+	maxGrayDuration = 10 * time.Minute
 	// grayReadRate is the rate of each kind but puts.
 	grayReadRate  = 300
 	grayValueSize = 100
@@ -33,6 +37,8 @@ const (
 	grayColdValueSize = 16 << 10
 	grayColdRate      = 100
 	grayTimeout       = 10 * time.Second
+	// grayShardCount is the number of goroutines and writers that send puts. One saturates before six nodes do.
+	grayShardCount = 4
 )
 
 // grayLoad is an open-loop workload in which each key is written once, with a value that follows from the key.
@@ -41,25 +47,37 @@ type grayLoad struct {
 	rate                           int
 	wrongAnswers, failedOperations failureLog
 
-	mutex   sync.Mutex
-	windows []*grayWindow
-	// isAcknowledged is indexed by the number of a put, and lastAcknowledged is the latest such number.
-	isAcknowledged   []bool
-	lastAcknowledged int
+	startTime   time.Time
+	secondCount int
+	shards      [grayShardCount]grayShard
+	// others has the latencies of all kinds but puts.
+	others    grayTimeline
+	timelines grayTimelines
 }
 
-// grayWindow holds the latencies of the requests that were due in one interval.
-type grayWindow struct {
-	startTime, endTime time.Time
-	latencies          map[string]histogram
+// grayShard has the results of the puts whose numbers are equal modulo grayShardCount.
+type grayShard struct {
+	timeline grayTimeline
+	// isAcknowledged is indexed by the number of a put, divided by grayShardCount.
+	isAcknowledged []atomic.Bool
 }
 
 func newGrayLoad(store *liveCluster, rate int) *grayLoad {
-	return &grayLoad{store: store, rate: rate, lastAcknowledged: -1}
+	l := &grayLoad{store: store, rate: rate, startTime: time.Now()}
+	l.timelines = append(l.timelines, &l.others)
+	for index := range l.shards {
+		l.timelines = append(l.timelines, &l.shards[index].timeline)
+	}
+	return l
+}
+
+func (l *grayLoad) isAcknowledged(number int) bool {
+	flags := l.shards[number%grayShardCount].isAcknowledged
+	return number/grayShardCount < len(flags) && flags[number/grayShardCount].Load()
 }
 
 func getGrayKey(kind string, number int) []byte {
-	return fmt.Appendf(nil, "%s%s/%09d", getGrayPrefix(number%grayRangeCount), kind, number)
+	return fmt.Appendf(make([]byte, 0, 32), "g/%03d/%s/%09d", number%grayRangeCount, kind, number)
 }
 
 func getGrayPrefix(rangeIndex int) keyspace.Key {
@@ -67,11 +85,13 @@ func getGrayPrefix(rangeIndex int) keyspace.Key {
 }
 
 func getGrayValue(key []byte, size int) []byte {
-	var seed [32]byte
-	copy(seed[:], key)
-	value := make([]byte, size)
-	_, _ = rand.NewChaCha8(seed).Read(value) // It never fails.
-	return value
+	digest := fnv.New64a()
+	digest.Write(key)
+	random, value := rand.NewPCG(digest.Sum64(), 0), make([]byte, 0, size+8)
+	for len(value) < size {
+		value = binary.LittleEndian.AppendUint64(value, random.Uint64())
+	}
+	return value[:size]
 }
 
 // prepareData creates the ranges, and enough cold values that none is read twice within duration.
@@ -93,35 +113,12 @@ func (l *grayLoad) prepareData(ctx context.Context, duration time.Duration) erro
 	return errors.Join(writer.Flush(ctx), l.store.TierSpan(ctx, keyspace.UserSpan, true))
 }
 
-func (l *grayLoad) addWindow(endTime time.Time, duration time.Duration) *grayWindow {
-	w := &grayWindow{startTime: endTime.Add(-duration), endTime: endTime, latencies: map[string]histogram{}}
-	for _, kind := range grayKinds {
-		w.latencies[kind] = newHistogram()
-	}
-	l.windows = append(l.windows, w)
-	return w
-}
-
-func (w *grayWindow) summarizeP99() map[string]float64 {
-	p99 := map[string]float64{}
-	for kind, latencies := range w.latencies {
-		p99[kind] = latencies.getMilliseconds(99)
-	}
-	return p99
-}
-
 // recordResult counts the latency of a failed request too.
-func (l *grayLoad) recordResult(kind string, dueTime time.Time, err error) {
+func (l *grayLoad) recordResult(timeline *grayTimeline, kind string, dueTime time.Time, err error) {
 	if err != nil {
 		l.failedOperations.addFailure([]byte(kind), err)
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for _, w := range l.windows {
-		if !dueTime.Before(w.startTime) && dueTime.Before(w.endTime) {
-			w.latencies[kind].recordDuration(time.Since(dueTime))
-		}
-	}
+	timeline.recordLatency(kind, int(dueTime.Sub(l.startTime)/time.Second), time.Since(dueTime))
 }
 
 // checkRead takes the result of reading a key whose write was acknowledged.
@@ -129,33 +126,33 @@ func (l *grayLoad) checkRead(kind string, dueTime time.Time, key []byte, size in
 	if errors.Is(err, client.ErrNotFound) {
 		err = nil
 	}
-	if l.recordResult(kind, dueTime, err); err == nil && !bytes.Equal(value, getGrayValue(key, size)) {
+	if l.recordResult(&l.others, kind, dueTime, err); err == nil && !bytes.Equal(value, getGrayValue(key, size)) {
 		l.wrongAnswers.addFailure(key, fmt.Errorf("%s returned %d wrong bytes", kind, len(value)))
 	}
 }
 
-// runUntil returns once all requests that were due before endTime have results.
-func (l *grayLoad) runUntil(ctx context.Context, endTime time.Time, respAddresses []string) {
-	startTime := time.Now()
-	getDueTime := func(number, rate int) time.Time {
-		return startTime.Add(time.Duration(number) * time.Second / time.Duration(rate))
-	}
-	runAtRate := func(rate int, run func(number int)) {
-		for number := 0; getDueTime(number, rate).Before(endTime) && ctx.Err() == nil; number++ {
-			time.Sleep(time.Until(getDueTime(number, rate)))
-			run(number)
-		}
-	}
+func (l *grayLoad) getDueTime(number, rate int) time.Time {
+	return l.startTime.Add(time.Duration(number) * time.Second / time.Duration(rate))
+}
+
+// runFor returns once all requests that were due in secondCount seconds from startTime have results.
+func (l *grayLoad) runFor(ctx context.Context, startTime time.Time, secondCount int, respAddresses []string) {
+	l.startTime, l.secondCount = startTime, secondCount
 	var running sync.WaitGroup
+	for index := range l.shards {
+		l.shards[index].isAcknowledged = make([]atomic.Bool, secondCount*l.rate/grayShardCount+1)
+		running.Go(func() { l.sendPuts(ctx, index, secondCount*l.rate) })
+	}
 	startCallers := func(rate int, call func(ctx context.Context, number int, dueTime time.Time)) {
 		running.Go(func() {
-			runAtRate(rate, func(number int) {
+			for number := 0; number < secondCount*rate && ctx.Err() == nil; number++ {
+				time.Sleep(time.Until(l.getDueTime(number, rate)))
 				running.Go(func() {
 					callContext, cancel := context.WithTimeout(ctx, grayTimeout)
 					defer cancel()
-					call(callContext, number, getDueTime(number, rate))
+					call(callContext, number, l.getDueTime(number, rate))
 				})
-			})
+			}
 		})
 	}
 	pools := make([]respPool, len(respAddresses))
@@ -167,33 +164,34 @@ func (l *grayLoad) runUntil(ctx context.Context, endTime time.Time, respAddresse
 	startCallers(grayReadRate, func(ctx context.Context, number int, dueTime time.Time) {
 		l.setAndGet(ctx, &pools[number%len(pools)], &pools[(number+1)%len(pools)], number, dueTime)
 	})
-
-	l.isAcknowledged = make([]bool, int(endTime.Sub(startTime).Seconds()+1)*l.rate)
-	writer := l.store.NewWriter(client.WriterOptions{OnResult: func(result client.WriteResult) {
-		l.recordResult(grayPut, getDueTime(int(result.Tag), l.rate), result.Err)
-		if result.Err == nil {
-			l.mutex.Lock()
-			defer l.mutex.Unlock()
-			l.isAcknowledged[result.Tag], l.lastAcknowledged = true, int(result.Tag)
-		}
-	}})
-	runAtRate(l.rate, func(number int) {
-		key := getGrayKey(grayPut, number)
-		if err := writer.Put(ctx, key, getGrayValue(key, grayValueSize), uint64(number)); err != nil {
-			l.recordResult(grayPut, getDueTime(number, l.rate), err)
-		}
-	})
-	_ = writer.Flush(ctx) // Each failed put is already recorded.
 	running.Wait()
 	for index := range pools {
 		pools[index].closeConnections()
 	}
 }
 
-func (l *grayLoad) getHotValue(ctx context.Context, _ int, dueTime time.Time) {
-	l.mutex.Lock()
-	number := l.lastAcknowledged
-	l.mutex.Unlock()
+func (l *grayLoad) sendPuts(ctx context.Context, shardIndex, putCount int) {
+	shard := &l.shards[shardIndex]
+	writer := l.store.NewWriter(client.WriterOptions{OnResult: func(result client.WriteResult) {
+		l.recordResult(&shard.timeline, grayPut, l.getDueTime(int(result.Tag), l.rate), result.Err)
+		shard.isAcknowledged[result.Tag/grayShardCount].Store(result.Err == nil)
+	}})
+	for number := shardIndex; number < putCount && ctx.Err() == nil; number += grayShardCount {
+		key, dueTime := getGrayKey(grayPut, number), l.getDueTime(number, l.rate)
+		time.Sleep(time.Until(dueTime))
+		if err := writer.Put(ctx, key, getGrayValue(key, grayValueSize), uint64(number)); err != nil {
+			l.recordResult(&shard.timeline, grayPut, dueTime, err)
+		}
+	}
+	_ = writer.Flush(ctx) // Each failed put is already recorded.
+}
+
+// getHotValue reads the latest acknowledged put of a random range. That of all ranges would avoid a slow leader.
+func (l *grayLoad) getHotValue(ctx context.Context, readNumber int, dueTime time.Time) {
+	number := readNumber*l.rate/grayReadRate - rand.IntN(grayRangeCount)
+	for number >= 0 && !l.isAcknowledged(number) {
+		number -= grayRangeCount
+	}
 	if number >= 0 {
 		key := getGrayKey(grayPut, number)
 		value, err := l.store.Get(ctx, key)
@@ -212,7 +210,7 @@ func (l *grayLoad) setAndGet(ctx context.Context, writer, reader *respPool, numb
 	// A random range pairs every node with every leader.
 	key := getGrayKey(grayRESPSet, number*grayRangeCount+rand.IntN(grayRangeCount))
 	_, err := writer.executeCommand(ctx, []byte("SET"), key, getGrayValue(key, grayValueSize))
-	if l.recordResult(grayRESPSet, dueTime, err); err == nil {
+	if l.recordResult(&l.others, grayRESPSet, dueTime, err); err == nil {
 		startTime := time.Now()
 		value, err := reader.executeCommand(ctx, []byte("GET"), key)
 		l.checkRead(grayRESPGet, startTime, key, grayValueSize, value, err)
@@ -221,20 +219,31 @@ func (l *grayLoad) setAndGet(ctx context.Context, writer, reader *respPool, numb
 
 // readPutsBack checks that every acknowledged put is stored.
 func (l *grayLoad) readPutsBack(ctx context.Context) {
-	for rangeIndex := range grayRangeCount {
-		isStored := map[string]bool{}
-		prefix := []byte(getGrayPrefix(rangeIndex) + grayPut)
-		for entry, err := range l.store.Scan(ctx, client.ScanOptions{Prefix: prefix}) {
-			if err != nil {
-				l.failedOperations.addFailure(prefix, err)
-				return
+	const scannerCount = 12
+	var scanners sync.WaitGroup
+	for scannerIndex := range scannerCount {
+		scanners.Go(func() {
+			for rangeIndex := scannerIndex; rangeIndex < grayRangeCount; rangeIndex += scannerCount {
+				l.readRangeBack(ctx, rangeIndex)
 			}
-			isStored[string(entry.Key)] = bytes.Equal(entry.Value, getGrayValue(entry.Key, grayValueSize))
+		})
+	}
+	scanners.Wait()
+}
+
+func (l *grayLoad) readRangeBack(ctx context.Context, rangeIndex int) {
+	isStored := map[string]bool{}
+	prefix := []byte(getGrayPrefix(rangeIndex) + grayPut)
+	for entry, err := range l.store.Scan(ctx, client.ScanOptions{Prefix: prefix}) {
+		if err != nil {
+			l.failedOperations.addFailure(prefix, err)
+			return
 		}
-		for number := rangeIndex; number < len(l.isAcknowledged); number += grayRangeCount {
-			if key := getGrayKey(grayPut, number); l.isAcknowledged[number] && !isStored[string(key)] {
-				l.wrongAnswers.addFailure(key, errors.New("the acknowledged value is missing or wrong"))
-			}
+		isStored[string(entry.Key)] = bytes.Equal(entry.Value, getGrayValue(entry.Key, grayValueSize))
+	}
+	for number := rangeIndex; number < grayShardCount*len(l.shards[0].isAcknowledged); number += grayRangeCount {
+		if key := getGrayKey(grayPut, number); l.isAcknowledged(number) && !isStored[string(key)] {
+			l.wrongAnswers.addFailure(key, errors.New("the acknowledged value is missing or wrong"))
 		}
 	}
 }

@@ -30,3 +30,13 @@ func FuzzReadRESPReply(f *testing.F) {
 		}
 	})
 }
+
+func TestFaultStartsWithTheSlowSecondsBeforeItIsNamed(t *testing.T) {
+	var seconds []grayLatencies
+	for _, latency := range []float64{5, 40, 5, 6, 5, 5, 300, 900, 6, 5, 2000} {
+		seconds = append(seconds, grayLatencies{grayPut: latency})
+	}
+	if second := findFaultSecond(seconds, 9); second != 6 {
+		t.Errorf("the fault started in second %d, expected 6", second)
+	}
+}

@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"os/exec"
-	"strconv"
 	"time"
 )
 
@@ -17,15 +14,15 @@ type GrayFailure struct {
 	StatusText string
 	// IsEntrySlow is set if a caller that is connected to the node itself cannot avoid the delay.
 	IsEntrySlow bool
-	// NeedsStrace is set if the failure runs that program.
-	NeedsStrace bool
+	// DelaysSyncs is set if the node must have been started with Process.InterceptsSyncs.
+	DelaysSyncs bool
 	// Inject blocks until ctx ends and the node is repaired. peer shares a range with node.
 	Inject func(ctx context.Context, network *ProxyNetwork, node, peer *Node) error
 }
 
 // GrayFailures lists every kind.
 var GrayFailures = []GrayFailure{
-	{Name: "disk", StatusText: "slow-disk", NeedsStrace: true, Inject: delaySyncs},
+	{Name: "disk", StatusText: "slow-disk", DelaysSyncs: true, Inject: delaySyncs},
 	{Name: "cpu", StatusText: "slow-cpu", IsEntrySlow: true, Inject: throttleProcess},
 	newNetworkFailure("delay", LinkFault{Delay: 100 * time.Millisecond}),
 	newNetworkFailure("loss", LinkFault{LossRate: 0.1}),
@@ -72,14 +69,20 @@ func throttleProcess(ctx context.Context, _ *ProxyNetwork, node, _ *Node) (err e
 	return err
 }
 
-// delaySyncs adds 100 ms to each sync. Tracing the process works for any build, and needs no special device.
+// delaySyncs adds 100 ms to each sync.
 func delaySyncs(ctx context.Context, _ *ProxyNetwork, node, _ *Node) error {
-	const calls = "fsync,fdatasync"
-	command := exec.CommandContext(ctx, "strace", "-f", "-qq", "-o", os.DevNull, "-p", strconv.Itoa(node.GetPID()),
-		"-e", "trace="+calls, "-e", "inject="+calls+":delay_enter=100000")
-	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
-	if output, err := command.CombinedOutput(); ctx.Err() == nil {
-		return errors.Join(fmt.Errorf("strace cannot delay the syncs of %s: %q", node.Name, output), err)
+	if !node.InterceptsSyncs {
+		return fmt.Errorf("%s was started without InterceptsSyncs", node.Name)
 	}
+	node.syncDelay.Store(int64(100 * time.Millisecond))
+	<-ctx.Done()
+	node.syncDelay.Store(0)
 	return nil
+}
+
+// CheckSyncInterception returns an error if the system does not support Process.InterceptsSyncs.
+func CheckSyncInterception() error {
+	exited := make(chan struct{})
+	close(exited)
+	return interceptSyncs(func() error { return nil }, nil, exited)
 }

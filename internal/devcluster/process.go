@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,10 +30,13 @@ type Process struct {
 	DataDirectory string
 	// LogPath receives the standard output and standard error of every run.
 	LogPath string
+	// InterceptsSyncs lets a GrayFailure delay the syncs of later runs.
+	InterceptsSyncs bool
 
-	onExit  func(error)
-	mutex   sync.Mutex
-	current *processRun
+	onExit    func(error)
+	syncDelay atomic.Int64 // a time.Duration
+	mutex     sync.Mutex
+	current   *processRun
 }
 
 // processRun is one execution of a Process.
@@ -60,10 +64,16 @@ func (p *Process) Start() error {
 	command.Stdout, command.Stderr = logFile, logFile
 	command.Env = GetChildEnvironment()
 	command.SysProcAttr = getChildAttributes()
-	if err := command.Start(); err != nil {
+	exited := make(chan struct{})
+	if p.InterceptsSyncs {
+		err = interceptSyncs(command.Start, func() time.Duration { return time.Duration(p.syncDelay.Load()) }, exited)
+	} else {
+		err = command.Start()
+	}
+	if err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
-	p.current = &processRun{process: command.Process, exited: make(chan struct{})}
+	p.current = &processRun{process: command.Process, exited: exited}
 	go p.waitForExit(command, p.current)
 	return nil
 }
