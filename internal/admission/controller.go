@@ -36,6 +36,8 @@ const (
 
 // Controller is the admission controller of one node. Its methods are thread-safe.
 type Controller struct {
+	Delays DelayWindow
+
 	scheduler              sched.Scheduler
 	coreCount, workerCount float64
 	// hasNewRequests is set if a put or get came after lastRequestTime.
@@ -96,6 +98,7 @@ func (c *Controller) ObserveQueueDelay(now time.Time, delay time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.maxQueueDelay = max(c.maxQueueDelay, delay)
+	c.Delays.observeDelay(delay)
 	c.addDelay(now, delay)
 }
 

@@ -126,7 +126,7 @@ func (m *Manager) getHealth() peer.Health {
 	return peer.Health{
 		IsDiskStalled: m.isDiskStalled.Load(), IsLeaving: m.isLeaving.Load(), IsBacklogged: m.isBacklogged(),
 		Disk: diskState, DiskLimit: m.disk.GetLimit(), IsFreeingSpace: m.disk.IsFreeingSpace(),
-		Report: m.getReport(),
+		Report: m.getReport(), QueueDelay: m.Admission.Delays.GetRange(),
 	}
 }
 

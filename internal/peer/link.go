@@ -95,3 +95,15 @@ func (m *Manager) ListUnreachablePeers() (ids []keyspace.NodeID) {
 	}
 	return ids
 }
+
+// ListLivePeers returns the nodes that share a range with this one and are not suspected.
+func (m *Manager) ListLivePeers() (ids []keyspace.NodeID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, peer := range m.listPeers() {
+		if peer.sharesRange && !peer.isSuspected.Load() && m.isEchoing(peer) {
+			ids = append(ids, peer.id)
+		}
+	}
+	return ids
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/degradation"
 	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -40,8 +41,9 @@ type Health struct {
 	// IsFreeingSpace is set while uploads reduce the node's backlog.
 	IsFreeingSpace bool `cbor:"21,keyasint,omitempty"`
 	// IsBacklogged asks leaders to hold back the entries that can wait.
-	IsBacklogged bool               `cbor:"4,keyasint,omitempty"`
-	Report       degradation.Report `cbor:"22,keyasint,omitzero"`
+	IsBacklogged bool                 `cbor:"4,keyasint,omitempty"`
+	Report       degradation.Report   `cbor:"22,keyasint,omitzero"`
+	QueueDelay   admission.DelayRange `cbor:"17,keyasint,omitzero"`
 }
 
 // Event is a change in what is known about a node.
