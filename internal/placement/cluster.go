@@ -38,6 +38,8 @@ type Node struct {
 	DiskImpairedAt time.Time
 	// WithheldShare is the part of its usual leaderships that a node must not be given, during and after a degradation.
 	WithheldShare float64
+	// ShedShare is the part that it must not be given because it was busier than its peers.
+	ShedShare float64
 }
 
 // CanReceive reports whether the node may be given replicas and leadership.
