@@ -41,7 +41,8 @@ func BeginRetirement(disk vfs.FS, name string, reason error) error {
 func FindPending(disk vfs.FS) (*Pending, error) {
 	marker, err := vfs.ReadFile(disk, markerName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		// An earlier process may have removed the marker and failed to sync. It must not reappear beside new files.
+		return nil, disk.SyncDirectory(".")
 	} else if err != nil {
 		return nil, err
 	}
