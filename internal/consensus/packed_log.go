@@ -109,10 +109,10 @@ func (c *Core) PackLog() {
 	l.compactPrefix(c.applied)
 }
 
-// newAppend returns an append of whole blocks that starts after the given index.
-func (p *packedLog) newAppend(to keyspace.ReplicaID, after keyspace.LogIndex) PackedAppend {
+// newAppend returns an append of whole blocks that starts after the given index and ends once it has maxBytes.
+func (p *packedLog) newAppend(to keyspace.ReplicaID, after keyspace.LogIndex, maxBytes int64) PackedAppend {
 	packed := PackedAppend{To: to, after: after, firstBlock: p.findBlock(after + 1)}
-	for packed.endBlock = packed.firstBlock; packed.endBlock < len(p.blocks) && packed.WireBytes < maxAppendBytes; packed.endBlock++ {
+	for packed.endBlock = packed.firstBlock; packed.endBlock < len(p.blocks) && packed.WireBytes < maxBytes; packed.endBlock++ {
 		packed.WireBytes += p.blocks[packed.endBlock].wireBytes
 	}
 	return packed

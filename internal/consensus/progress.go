@@ -6,6 +6,10 @@ import "github.com/curlew-grid/tierkv/internal/keyspace"
 const (
 	maxAppendBytes   = 256 << 10
 	maxInflightBytes = 8 << 20
+	// A member that is short of disk space or memory drops the end of a burst, and the leader must send it again.
+	// After a loss the window therefore restarts at minWindowBytes, and grows by a share of the acknowledged bytes.
+	minWindowBytes      = 64 << 10
+	windowGrowthDivisor = 4
 )
 
 type replicationMode uint8
@@ -26,9 +30,11 @@ type memberProgress struct {
 	commit      keyspace.LogIndex
 	readContext uint64
 	// inflightBytes is the size of the streamed entries after match.
-	inflightBytes int64
-	id            keyspace.ReplicaID
-	mode          replicationMode
+	inflightBytes int32
+	// windowReduction is what a recent loss subtracts from maxInflightBytes.
+	windowReduction int32
+	id              keyspace.ReplicaID
+	mode            replicationMode
 	// isPaused is set in modeProbe until the member responds.
 	isPaused bool
 	// isLossSuspected makes the next heartbeat response test the stream with an empty append. The heartbeats of reads do not set it.
@@ -46,6 +52,17 @@ func (p *memberProgress) startProbing(nextIndex keyspace.LogIndex, isPaused bool
 	p.mode, p.next, p.inflightBytes, p.isPaused = modeProbe, max(nextIndex, p.match+1), 0, isPaused
 }
 
+// getSendableBytes returns the size limit of the next append. It is not positive while the window is full.
+func (p *memberProgress) getSendableBytes() int64 {
+	return int64(min(maxInflightBytes-p.windowReduction-p.inflightBytes, maxAppendBytes))
+}
+
+// releaseWindow records that the member has acknowledged byteCount of the streamed bytes.
+func (p *memberProgress) releaseWindow(byteCount int32) {
+	p.inflightBytes = max(p.inflightBytes-byteCount, 0)
+	p.windowReduction = max(p.windowReduction-byteCount/windowGrowthDivisor, 0)
+}
+
 // newAppend returns the append of the entries in (after, last].
 func (c *Core) newAppend(to keyspace.ReplicaID, after, last keyspace.LogIndex) Message {
 	term, _ := c.log.getTerm(after)
@@ -56,15 +73,17 @@ func (c *Core) newAppend(to keyspace.ReplicaID, after, last keyspace.LogIndex) M
 	return message
 }
 
-// takeAppend outputs one append that starts after the given index, and returns its last index and size. It takes at least one entry, if there is one.
-func (c *Core) takeAppend(to keyspace.ReplicaID, after keyspace.LogIndex, output *Output) (last keyspace.LogIndex, byteCount int64) {
+// takeAppend outputs the member's next append, and returns its last index and size.
+// It takes at least one entry, if there is one.
+func (c *Core) takeAppend(p *memberProgress, output *Output) (last keyspace.LogIndex, byteCount int64) {
+	to, after, maxBytes := p.id, p.next-1, p.getSendableBytes()
 	if after < c.log.compacted.Index {
-		packed := c.log.packed.newAppend(to, after)
+		packed := c.log.packed.newAppend(to, after, maxBytes)
 		output.PackedAppends = append(output.PackedAppends, packed)
 		return c.log.packed.blocks[packed.endBlock-1].last.Index, packed.WireBytes
 	}
 	last = after
-	for entries := c.log.getEntries(after, c.log.getLastIndex()); len(entries) > 0 && byteCount < maxAppendBytes; entries = entries[1:] {
+	for entries := c.log.getEntries(after, c.log.getLastIndex()); len(entries) > 0 && byteCount < maxBytes; entries = entries[1:] {
 		last, byteCount = last+1, byteCount+GetWireBytes(entries[:1])
 	}
 	output.Messages = append(output.Messages, c.newAppend(to, after, last))
@@ -72,7 +91,7 @@ func (c *Core) takeAppend(to keyspace.ReplicaID, after keyspace.LogIndex, output
 }
 
 func (c *Core) takeAppends(p *memberProgress, output *Output) {
-	for p.mode == modeProbe && !p.isPaused || p.mode == modeStream && p.next <= c.log.getLastIndex() && p.inflightBytes < maxInflightBytes {
+	for p.mode == modeProbe && !p.isPaused || p.mode == modeStream && p.next <= c.log.getLastIndex() && p.getSendableBytes() > 0 {
 		if start := c.log.getStart(); p.next <= start.Index {
 			// Remembering the index lets a successful report resume from there.
 			p.mode, p.next = modeSnapshot, start.Index+1
@@ -81,11 +100,11 @@ func (c *Core) takeAppends(p *memberProgress, output *Output) {
 			}
 			return
 		}
-		last, byteCount := c.takeAppend(p.id, p.next-1, output)
+		last, byteCount := c.takeAppend(p, output)
 		if p.mode == modeProbe {
 			p.isPaused = true
 		} else {
-			p.next, p.inflightBytes = last+1, p.inflightBytes+byteCount
+			p.next, p.inflightBytes = last+1, p.inflightBytes+int32(byteCount)
 		}
 	}
 }
@@ -126,6 +145,7 @@ func (c *Core) resumeReplication(p *memberProgress) {
 func (c *Core) handleRejection(p *memberProgress, rejection *Message) {
 	switch {
 	case p.mode == modeStream && rejection.Index > p.match:
+		p.windowReduction = maxInflightBytes - minWindowBytes
 		p.startProbing(p.match+1, false)
 	case p.mode == modeProbe && rejection.Index == p.next-1:
 		hintIndex := rejection.RejectHint
@@ -148,9 +168,10 @@ func (c *Core) handleAcknowledgement(p *memberProgress, index keyspace.LogIndex)
 		p.startProbing(index+1, false)
 	case p.mode == modeSnapshot:
 	case index+1 >= p.next || p.match < compactedIndex:
-		p.next, p.inflightBytes = max(p.next, index+1), 0
+		p.next = max(p.next, index+1)
+		p.releaseWindow(p.inflightBytes)
 	default:
-		p.inflightBytes = max(p.inflightBytes-c.log.sumWireBytes(p.match, index), 0)
+		p.releaseWindow(int32(c.log.sumWireBytes(p.match, index)))
 	}
 	if p.match = index; index > c.state.Commit {
 		c.advanceCommit()
