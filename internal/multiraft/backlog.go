@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
@@ -16,6 +17,18 @@ type deferredAppends struct {
 	limiter admission.RateLimiter
 	// waiting holds the replicas with a deferred append, oldest first.
 	waiting []*slot
+	// hasWaiting tells the other workers that waiting is not empty.
+	hasWaiting atomic.Bool
+}
+
+// countBacklogSenders returns the number of workers that share snapshot_rate. Idle workers take no share.
+func (w *worker) countBacklogSenders() (workerCount int64) {
+	for _, other := range w.manager.workers {
+		if other == w || other.backlog.hasWaiting.Load() {
+			workerCount++
+		}
+	}
+	return workerCount
 }
 
 func (w *worker) hasBacklogAllowance() bool { return w.backlog.limiter.GetWait(w.now) == 0 }
@@ -37,10 +50,11 @@ func (s *slot) AdmitBacklog(to keyspace.NodeID, byteCount int64, canWait bool) b
 	if canWait && !w.hasBacklogAllowance() {
 		if !s.hasWaitingBacklog {
 			s.hasWaitingBacklog, w.backlog.waiting = true, append(w.backlog.waiting, s)
+			w.backlog.hasWaiting.Store(true)
 		}
 		return false
 	}
-	w.backlog.limiter.AddCost(w.now, m.getTransferDuration(byteCount*int64(len(m.workers))))
+	w.backlog.limiter.AddCost(w.now, m.getTransferDuration(byteCount*w.countBacklogSenders()))
 	return true
 }
 
@@ -52,5 +66,6 @@ func (w *worker) resumeBacklogs() {
 		s.hasWaitingBacklog = false
 		s.replica.ResumeBacklog()
 		w.processDirty()
+		w.backlog.hasWaiting.Store(len(w.backlog.waiting) > 0)
 	}
 }

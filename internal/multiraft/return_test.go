@@ -50,3 +50,34 @@ func TestFailoverWithMoreReplicasThanTheCacheHolds(t *testing.T) {
 		c.StartNode(leader)
 	})
 }
+
+func TestBacklogOfAllWorkersIsSentAtSnapshotRate(t *testing.T) { checkBacklogRate(t, 1) }
+
+// A node has two workers, and the even range IDs belong to the first.
+func TestBacklogOfOneWorkerIsSentAtSnapshotRate(t *testing.T) { checkBacklogRate(t, 2) }
+
+func checkBacklogRate(t *testing.T, idDivisor keyspace.RangeID) {
+	const rangeCount, bytesPerSecond = 24, 128 << 10
+	options := nodetest.Options{Settings: []string{"snapshot_rate=128KiB", "auto_balance=false"}}
+	runCluster(t, options, func(c testCluster) {
+		var keys []string
+		for index := range rangeCount {
+			key := keyspace.Key(fmt.Sprintf("k%03d", index))
+			if c.SplitAt(key); c.describeRange(key).Descriptor.ID%idDivisor == 0 {
+				keys = append(keys, string(key))
+			}
+		}
+		follower := c.findFollower()
+		c.KillNode(follower)
+		c.Sleep(time.Second)
+		c.PutValue(strings.Repeat("v", bytesPerSecond), keys...)
+		c.Sleep(time.Minute)
+		startTime := c.Now()
+		c.StartNode(follower)
+		c.WaitUntil("the follower has caught up", func() bool { return follower.IsReady() })
+		expected := time.Duration(len(keys)) * time.Second
+		if duration := c.Now().Sub(startTime); (duration - expected).Abs() > expected/4 {
+			t.Errorf("%d ranges caught up in %s of simulated time, expected %s", len(keys), duration, expected)
+		}
+	})
+}
