@@ -35,18 +35,31 @@ func (m *machine) confirmIntactDisk() {
 // confirmDisksAfterDamage helps only where no other voter can confirm a disk: because one will never return,
 // or because a new cluster has no other yet. All other clusters must recover unaided.
 func (c *cluster) confirmDisksAfterDamage() {
-	lacksWitness := func(status nodeapi.ReplicaStatus) bool {
-		members := status.State.Descriptor.Replicas
+	lacksWitness := func(descriptor keyspace.Descriptor) bool {
+		members := descriptor.Replicas
 		return len(members) == 1 ||
 			slices.ContainsFunc(members, func(member keyspace.Replica) bool { return c.isNodeLost(member.NodeID) })
 	}
 	for ; ; c.process.Sleep(5 * time.Second) {
 		for _, m := range c.machines {
-			if slices.ContainsFunc(m.listReplicas(), lacksWitness) {
+			if slices.ContainsFunc(m.listMemberships(), lacksWitness) {
 				m.confirmIntactDisk()
 			}
 		}
 	}
+}
+
+// listMemberships returns the ranges of the node's replicas, and those from which it has not received data yet.
+func (m *machine) listMemberships() (descriptors []keyspace.Descriptor) {
+	for _, status := range m.listReplicas() {
+		descriptors = append(descriptors, status.State.Descriptor)
+	}
+	for _, route := range m.cluster.newestRoutes.List(keyspace.Span{}) {
+		if _, isMember := route.Descriptor.FindReplicaOnNode(m.getNodeID()); isMember {
+			descriptors = append(descriptors, route.Descriptor)
+		}
+	}
+	return descriptors
 }
 
 // isNodeLost reports whether the disk of a node may be gone: it is the damaged one, or no machine runs that node.
@@ -174,6 +187,10 @@ func (c *cluster) watchRetiredFiles() {
 		disk := m.disk
 		for m.hasRetiredWAL() {
 			c.process.Sleep(pollInterval)
+		}
+		// A power loss can undo a rename whose sync failed. The WAL is then in its old directory, with the marker.
+		if m.hasDirectory("wal") && m.hasDirectory("RETIRED") {
+			continue
 		}
 		// The observer must have seen the descriptors as of the deletion.
 		c.process.Sleep(2 * pollInterval)
