@@ -21,6 +21,7 @@ var copyFaults = []action[*cluster]{
 	{"copies of running nodes", (*cluster).copyRunningNodes},
 	{"isolated copy of the cluster", (*cluster).copyToIsolatedNetwork},
 	{"copy of the cluster and the bucket", (*cluster).copyWithBucket},
+	{"takeover during a collection", (*cluster).takeOwnershipDuringCollection},
 }
 
 // clusterCopy is a set of nodes on copied disks.
@@ -28,7 +29,9 @@ type clusterCopy struct {
 	original *cluster
 	network  *network
 	// ownBucket is nil if the copy uses the original's bucket.
-	ownBucket     *objstore.Memory
+	ownBucket *objstore.Memory
+	// takeover, if set, happens in ownBucket.
+	takeover      *takeover
 	nodes         []*copiedNode
 	joinAddresses []string
 	uploadedNames []string
@@ -176,6 +179,9 @@ func (p *clusterCopy) startNode(n *copiedNode) {
 	var store objstore.Store = sharedBucketHandle{c.bucket.WithScheduler(process), p}
 	if p.ownBucket != nil {
 		store = p.ownBucket.WithScheduler(process)
+	}
+	if p.takeover != nil {
+		store = takeoverHandle{store, p.takeover, process}
 	}
 	network := socket{n.host, process}
 	n.process = process

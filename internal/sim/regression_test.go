@@ -25,6 +25,7 @@ var regressionSeeds = []struct {
 	{"nodes at each other's addresses", "address-reuse", 1, "log: fault: rotated addresses"},
 	{"timed jobs after a clock error", "wrong-clocks", 1, "log: fault: wrong clocks"},
 	{"copy of a running cluster", "copies", 1, "log: a copy stopped"},
+	{"ownership lost during a collection", "copies", 1, "state: a collection lost its ownership token"},
 	{"corrupt hot table", "corrupt-disk", 1, "counter: replicas_damaged_total"},
 	{"shared power loss", "power-loss", 1, "log: fault: power loss of several machines"},
 	{"pages that never reached the medium", "failed-sync", 1, "log: fault: power loss after full thin volume"},
