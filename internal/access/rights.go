@@ -67,6 +67,7 @@ var methodScopes = map[string]methodScope{
 	"recovery.list_replicas":       scopeClusterAdmin,
 	"recovery.load_entry":          scopeClusterAdmin,
 	"recovery.read_summary":        scopeClusterAdmin,
+	"recovery.store_fence":         scopeClusterAdmin,
 	"verify.check_range":           scopeClusterAdmin,
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/ownership"
 	"github.com/curlew-grid/tierkv/internal/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/retirement"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -212,13 +213,17 @@ func (n *Node) getAddress(nodeID keyspace.NodeID) string {
 // Submit implements kv.Handler.
 func (n *Node) Submit(calls []*kv.Call) {
 	m := n.member.Load()
+	var leaseErr error
 	if m != nil {
 		m.requests.ObserveCalls(calls)
+		leaseErr = m.guard.CheckLease()
 	}
 	rangeCalls := calls[:0]
 	for _, call := range calls {
 		if err := n.checkAddressee(m, &call.Request); err != nil {
 			call.Complete(kv.NewErrorResponse(err))
+		} else if leaseErr != nil && ownership.RequiresLease(&call.Request) {
+			call.Complete(kv.Response{Status: kv.StatusRetry, Message: leaseErr.Error()})
 		} else if call.Kind != kv.KindNodeMethod {
 			if call.BypassedLeader != 0 {
 				n.router.EnableRelay(call, m.GetPeers().HasFreshEcho)

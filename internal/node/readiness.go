@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -20,7 +21,7 @@ func (n *Node) CheckServing() error {
 			return fmt.Errorf("the replicas of node %d, which had this address, are not rebuilt yet", member.ID)
 		}
 	}
-	return m.CheckServing()
+	return cmp.Or(m.CheckServing(), m.guard.CheckLease())
 }
 
 // CheckReady fails unless this node can serve every key, and has seen since its start that the next may be stopped.

@@ -36,7 +36,7 @@ func (r *renewer) compareBuckets() {
 		response, _ := router.CallRange(r.Router, getStatus, keyspace.SystemKey, kv.Empty{}, getDeadline())
 		if expected := response.Stored; expected != nil && expected.NodeID != r.NodeID {
 			firstSequence = cmp.Or(firstSequence, expected.Token.Sequence)
-			switch actual, _, err := r.readRecord(*expected, getDeadline); {
+			switch actual, _, err := r.readRecord(ownerRecord{}, getDeadline); {
 			case err != nil || actual == nil:
 			case actual.Token.Sequence < expected.Token.Sequence:
 				r.Objects.SetBucketConflict(fmt.Errorf("nodes %d and %d use different copies of the bucket; "+

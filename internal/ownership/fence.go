@@ -10,6 +10,30 @@ import (
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
+const (
+	// recordTimeout is how long the bucket must fail to return the owner record before it counts as unavailable.
+	recordTimeout       = 2 * time.Second
+	minRecordRetryDelay = 10 * time.Millisecond
+	maxRecordRetryDelay = 250 * time.Millisecond
+)
+
+// fetchRecord bypasses the object client, whose limiter and breaker can fail a request to an available bucket.
+func (g *Guard) fetchRecord() (record ownerRecord, _ error) {
+	scheduler, name := g.options.Scheduler, GetObjectName(g.options.GetSystemState().ClusterID)
+	startTime := scheduler.Now()
+	for delay := minRecordRetryDelay; ; delay = min(2*delay, maxRecordRetryDelay) {
+		now := scheduler.Now()
+		data, err := g.options.ObjectStore.Get(name, 0, -1, now.Add(recordTimeout-now.Sub(startTime).Abs()))
+		if err == nil {
+			record, err = decodeRecord(data)
+		}
+		if err == nil || errors.Is(err, objstore.ErrNotFound) || scheduler.Now().Sub(startTime).Abs()+delay >= recordTimeout {
+			return record, err
+		}
+		scheduler.Sleep(delay)
+	}
+}
+
 // FindSuccessor returns the cluster that has fenced clusterID, or zero.
 func FindSuccessor(
 	objects *objstore.Client, clusterID keyspace.ClusterID, deadline time.Time,

@@ -1,28 +1,31 @@
 // Package ownership keeps invariant I14: one history owns a cluster's objects and node IDs, and a copy of its data
-// directories never displaces a running owner. docs/copies.md describes the three mechanisms:
+// directories never displaces a running owner. docs/copies.md describes the four mechanisms:
 //
 //   - A node that starts at a new location first asks whether its original runs (probe.go).
 //   - If its --join list names no recorded member, it stops using the recorded addresses (location.go).
 //   - The system leader renews a token in the bucket. A cluster that finds a foreign one stops (renewer.go).
+//   - A node serves only while it has a lease, which rests on a recent read of that token (lease.go, grantor.go).
 package ownership
 
 import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
 const (
-	// pollIntervalPerNode bounds the rate of getStatus calls in a large cluster.
+	// pollIntervalPerNode bounds the rate of getStatus and grantLease calls in a large cluster.
 	pollIntervalPerNode = 4 * time.Millisecond
 	// stopDelayPolls keeps a fork's system range available until all its nodes have learned the reason.
 	stopDelayPolls = 6
@@ -35,22 +38,26 @@ var ErrCopy = errors.New("the data directory is a copy (see docs/copies.md); its
 var (
 	getStatus  = kv.Method[kv.Empty, status]{Name: "ownership.get_status", IsReadOnly: true}
 	renewToken = kv.Method[kv.Empty, kv.Empty]{Name: "ownership.renew_token", IsReadOnly: true}
+	getHistory = kv.Method[kv.Empty, system.Ownership]{Name: "ownership.get_history", IsReadOnly: true}
+	grantLease = kv.Method[leaseRequest, leaseGrant]{Name: "ownership.grant_lease", IsReadOnly: true}
 )
 
 // status is zero while the system leader does not know whether its history is the owner.
 type status struct {
-	IsOwner    bool    `cbor:"1,keyasint,omitempty"`
-	ForkReason *string `cbor:"2,keyasint,omitempty"`
+	IsOwner bool `cbor:"1,keyasint,omitempty"`
+	// Foreign is the record for which the cluster stops.
+	Foreign *ownerRecord `cbor:"4,keyasint,omitempty"`
 	// Stored is the last record that the leader's process has stored.
-	Stored *ownerRecord `cbor:"3,keyasint,omitempty"`
+	Stored *storedToken `cbor:"3,keyasint,omitempty"`
 }
 
 // Options configures a Guard.
 type Options struct {
-	Scheduler sched.Scheduler
-	Dialer    router.Dialer
-	Router    *router.Router
-	Logger    *slog.Logger
+	Scheduler   sched.Scheduler
+	Dialer      router.Dialer
+	Router      *router.Router
+	Logger      *slog.Logger
+	ObjectStore objstore.Store
 
 	NodeID keyspace.NodeID
 	// IsNew is set if this process has just received NodeID.
@@ -69,18 +76,25 @@ type Options struct {
 	OnMove func(previous Location) error
 	// OnFork stops the node. reason wraps ErrCopy.
 	OnFork func(reason error)
+	// OnLost retires a node that a range recovery has removed.
+	OnLost func(reason error)
 }
 
 // Peers is what a Guard needs of the node's peer connections.
 type Peers interface {
 	GetAddress(keyspace.NodeID) string
 	IsResponding(keyspace.NodeID) bool
+	EncodePosition() []byte
+	VerifyPosition(encoded []byte, witness string) error
 }
 
 // Guard is one node's part in I14. Its methods are thread-safe.
 type Guard struct {
-	options Options
-	isOwner atomic.Bool
+	options    Options
+	isOwner    atomic.Bool
+	leaseStart checkTime
+	// isForked is the system leader's last verdict.
+	isForked atomic.Bool
 	// pendingEpoch and isMoved are those of the locationRecord.
 	pendingEpoch system.AddressEpoch
 	isMoved      atomic.Bool
@@ -98,6 +112,13 @@ func Open(options Options) (*Guard, error) {
 // Start registers the Guard's methods and starts its tasks.
 func (g *Guard) Start(services *nodeapi.Services, peers Peers) {
 	r := &renewer{Services: services, guard: g, mutex: sched.NewMutex(services.Scheduler)}
+	r.checkSignal = services.Scheduler.NewSignal()
+	if g.IsOwner() {
+		r.recordCheck.Store(new(services.Scheduler.Now()))
+		g.leaseStart.Store(r.recordCheck.Load())
+	}
+	nodeapi.RegisterRangeMethod(services.Methods, getHistory, serveGetHistory)
+	nodeapi.RegisterRangeMethod(services.Methods, grantLease, r.serveGrantLease)
 	nodeapi.RegisterRangeMethod(services.Methods, getStatus, r.serveGetStatus)
 	nodeapi.RegisterRangeMethod(services.Methods, renewToken, r.serveRenewToken)
 	nodeapi.RegisterNodeMethod(services.Methods, describeMember, func(caller keyspace.NodeID) (memberView, error) {
@@ -106,7 +127,9 @@ func (g *Guard) Start(services *nodeapi.Services, peers Peers) {
 	services.Objects.SetUncompared(true)
 	services.Scheduler.Go(r.runLoop)
 	services.Scheduler.Go(r.watchForBucketCopy)
+	services.Scheduler.Go(r.runRecordChecks)
 	services.Scheduler.Go(g.pollStatus)
+	services.Scheduler.Go(func() { g.runLeaseRenewals(peers) })
 }
 
 // IsOwner reports whether this process has learned that its history owns the cluster's objects.
@@ -124,20 +147,15 @@ func (g *Guard) RenewToken(deadline time.Time) error {
 // pollStatus asks the system leader while ownership is in doubt, and stops the node of a fork.
 func (g *Guard) pollStatus() {
 	for scheduler := g.options.Scheduler; ; {
-		state := g.options.GetSystemState()
-		interval := max(tickInterval, time.Duration(len(state.Nodes))*pollIntervalPerNode)
-		if state.Ownership.IsForked {
+		if g.options.GetSystemState().Ownership.IsForked {
 			g.isOwner.Store(false)
 		}
 		if !g.IsOwner() {
 			deadline := scheduler.Now().Add(firstTimeout)
 			// After an error the response is zero, and the next poll repeats the call.
 			response, _ := router.CallRange(g.options.Router, getStatus, keyspace.SystemKey, kv.Empty{}, deadline)
-			if response.ForkReason != nil {
-				reason := fmt.Errorf("%w: %s", ErrCopy, *response.ForkReason)
-				g.options.Logger.Error("stopping", "reason", reason)
-				scheduler.Sleep(stopDelayPolls * interval)
-				g.options.OnFork(reason)
+			if response.Foreign != nil {
+				g.stopForkedNode(response.Foreign)
 				return
 			}
 			g.isOwner.CompareAndSwap(false, response.IsOwner)
@@ -145,8 +163,26 @@ func (g *Guard) pollStatus() {
 		if g.IsOwner() && g.isMoved.Swap(false) && g.saveLocation() != nil {
 			return
 		}
-		scheduler.Sleep(interval)
+		scheduler.Sleep(g.getPollInterval())
 	}
+}
+
+func (g *Guard) stopForkedNode(foreign *ownerRecord) {
+	clusterID := g.options.GetSystemState().ClusterID
+	g.isForked.Store(true)
+	g.leaseStart.Store(nil)
+	g.options.Scheduler.Sleep(stopDelayPolls * g.getPollInterval())
+	if slices.Contains(foreign.LostNodes, g.options.NodeID) {
+		g.stopLostNode(fmt.Sprintf("object %q", GetObjectName(clusterID)))
+		return
+	}
+	reason := fmt.Errorf("%w: %s", ErrCopy, foreign.describeFork(clusterID))
+	g.options.Logger.Error("stopping", "reason", reason)
+	g.options.OnFork(reason)
+}
+
+func (g *Guard) getPollInterval() time.Duration {
+	return max(tickInterval, time.Duration(len(g.options.GetSystemState().Nodes))*pollIntervalPerNode)
 }
 
 func (g *Guard) getTakeoverTicks() int {

@@ -28,7 +28,7 @@ func CheckOwnerStopped(services *nodeapi.Services, deadline time.Time) error {
 	}
 	services.Scheduler.Sleep(time.Duration(2*renewalTicks) * tickInterval)
 	second, err := readOwnRecord(services, deadline)
-	if err == nil && second != first {
+	if err == nil && second.Token != first.Token {
 		err = fmt.Errorf("the system range has a running leader, node %d at %q; repair the network instead",
 			second.NodeID, second.Address)
 	}

@@ -24,6 +24,28 @@ type ownerRecord struct {
 	Address string            `cbor:"3,keyasint"`
 	// Successor is set by FenceCluster.
 	Successor keyspace.ClusterID `cbor:"10,keyasint,omitzero"`
+	// LostNodes and RebuildCount repeat the system state, for the nodes that cannot reach the system range.
+	LostNodes    []keyspace.NodeID `cbor:"11,keyasint,omitempty"`
+	RebuildCount uint32            `cbor:"12,keyasint,omitempty"`
+	// Positions lets such a node find that its disk is an old copy. The values are results of Peers.EncodePosition.
+	Positions map[keyspace.NodeID][]byte `cbor:"13,keyasint,omitempty"`
+}
+
+// storedToken identifies a record without the fields whose size grows with the cluster.
+type storedToken struct {
+	Token  system.OwnerToken `cbor:"1,keyasint"`
+	NodeID keyspace.NodeID   `cbor:"2,keyasint"`
+}
+
+// describeFork says why a cluster for which the record is foreign stops.
+func (r *ownerRecord) describeFork(clusterID keyspace.ClusterID) string {
+	if r.Successor != (keyspace.ClusterID{}) {
+		return fmt.Sprintf("`tierkv recover cluster` has given its objects to cluster %s. "+
+			"Never start it again, and keep object %q", r.Successor, GetObjectName(clusterID))
+	}
+	return fmt.Sprintf("object %q holds token %d of node %d at %q, which this cluster did not issue. "+
+		"If that cluster is permanently gone, delete the object and start this one again",
+		GetObjectName(clusterID), r.Token.Sequence, r.NodeID, r.Address)
 }
 
 // encodeRecord does not use CRC-32C, because the store would then report one CRC-32C for all records.

@@ -1,16 +1,21 @@
 package ownership
 
 import (
+	"bytes"
 	"encoding/binary"
 	"testing"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
 func FuzzDecodeRecord(f *testing.F) {
-	valid := encodeRecord(ownerRecord{Token: system.OwnerToken{Sequence: 7}, NodeID: 2, Address: "node2:7401"})
+	valid := encodeRecord(ownerRecord{
+		Token: system.OwnerToken{Sequence: 7}, NodeID: 2, Address: "node2:7401", LostNodes: []keyspace.NodeID{1},
+		Positions: map[keyspace.NodeID][]byte{2: {1}, 3: {2}},
+	})
 	f.Add(valid[:len(valid)-checksumSize])
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, body []byte) {
@@ -19,7 +24,7 @@ func FuzzDecodeRecord(f *testing.F) {
 			return
 		}
 		encoded := encodeRecord(record)
-		if decoded, err := decodeRecord(encoded); err != nil || decoded != record {
+		if decoded, err := decodeRecord(encoded); err != nil || !bytes.Equal(encodeRecord(decoded), encoded) {
 			t.Fatalf("%+v was decoded as %+v with error %v", record, decoded, err)
 		}
 		if _, err := decodeRecord(encoded[:len(body)%len(encoded)]); err == nil {

@@ -2,12 +2,10 @@ package ownership
 
 import (
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
-	"github.com/curlew-grid/tierkv/internal/control"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -41,10 +39,14 @@ var errTakeoverPending = errors.New("the cluster has not confirmed since its sta
 type renewer struct {
 	*nodeapi.Services
 	guard *Guard
-	// forkReason is set while the last record that this process read was foreign.
-	forkReason atomic.Pointer[string]
+	// foreign is the last record that this process read, if that was foreign.
+	foreign atomic.Pointer[ownerRecord]
+	// recordCheck is the source of leaseGrant.Age. checkSignal wakes runRecordChecks.
+	recordCheck checkTime
+	checkSignal sched.Signal
+	positions   positionTable
 	// lastStored is the last record that the bucket accepted from this process.
-	lastStored atomic.Pointer[ownerRecord]
+	lastStored atomic.Pointer[storedToken]
 
 	// mutex is held during a renewal, and guards the rest.
 	mutex *sched.Mutex
@@ -82,7 +84,7 @@ func (r *renewer) serveRenewToken(target nodeapi.RangeTarget, _ kv.Empty) (kv.Em
 	switch {
 	case err == nil:
 		return kv.Empty{}, nil
-	case r.forkReason.Load() != nil:
+	case r.foreign.Load() != nil:
 		return kv.Empty{}, kv.NewError(kv.StatusFailed, "%v", system.ErrForked)
 	default:
 		return kv.Empty{}, kv.NewError(kv.StatusRetry, "%v", err)
@@ -97,7 +99,14 @@ func (r *renewer) serveGetStatus(target nodeapi.RangeTarget, _ kv.Empty) (status
 		return status{IsOwner: r.guard.IsOwner(), Stored: r.lastStored.Load()}, nil
 	}
 	// IsForked alone stops no node: the operator may have deleted the record since.
-	return status{ForkReason: r.forkReason.Load()}, nil
+	return status{Foreign: r.foreign.Load()}, nil
+}
+
+func serveGetHistory(target nodeapi.RangeTarget, _ kv.Empty) (system.Ownership, error) {
+	if err := checkSystemRange(target); err != nil {
+		return system.Ownership{}, err
+	}
+	return target.State.System.Ownership, nil
 }
 
 func checkSystemRange(target nodeapi.RangeTarget) error {
@@ -111,16 +120,17 @@ func checkSystemRange(target nodeapi.RangeTarget) error {
 func (r *renewer) renewToken(history system.Ownership) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	startTime := r.Scheduler.Now()
 	stored, storedVersion, err := r.readRecord(r.written, r.getDeadline)
 	// A record that this process has stored shows that the bucket is the same as at the last check of its label.
-	if last := r.lastStored.Load(); err == nil && (stored == nil || last == nil || *stored != *last) {
+	if last := r.lastStored.Load(); err == nil && (stored == nil || last == nil || stored.Token != last.Token) {
 		err = r.Objects.CheckLabel(objstore.PriorityProbe, r.getDeadline())
 	}
 	if err != nil {
 		r.recordProbe(err)
 		return err
 	}
-	if err := r.checkForFork(stored, history); err != nil {
+	if err := r.checkForFork(stored, history, startTime); err != nil {
 		r.unchangedCount = 0
 		r.recordProbe(nil)
 		return err
@@ -133,15 +143,20 @@ func (r *renewer) renewToken(history system.Ownership) error {
 		r.Objects.SetProbeFailure(nil)
 		return errTakeoverPending
 	}
-	if history, err = r.commitCommand(system.Command{IssueOwnerToken: &r.guard.options.ProcessToken}); err != nil {
+	state, err := r.commitCommand(system.Command{IssueOwnerToken: &r.guard.options.ProcessToken})
+	if err != nil {
 		return err
 	}
-	r.written = ownerRecord{Token: history.GetNewestToken(), NodeID: r.NodeID, Address: r.Address}
+	r.written = ownerRecord{
+		Token: state.Ownership.GetNewestToken(), NodeID: r.NodeID, Address: r.Address,
+		LostNodes: state.Recovery.LostNodes, RebuildCount: state.CountRebuilds(),
+		Positions: r.positions.takePositions(state, stored),
+	}
 	name := GetObjectName(r.ClusterID)
 	err = r.Objects.PutIfVersion(objstore.PriorityProbe, name, encodeRecord(r.written), storedVersion, r.getDeadline())
 	if r.recordProbe(err); err == nil {
 		r.guard.isOwner.Store(true)
-		r.lastStored.Store(new(r.written))
+		r.lastStored.Store(&storedToken{Token: r.written.Token, NodeID: r.NodeID})
 		r.Objects.SetUncompared(false)
 	}
 	return err
@@ -169,29 +184,35 @@ func (r *renewer) readRecord(
 	return &record, attributes.Version, err
 }
 
-// checkForFork returns system.ErrForked if stored is foreign, and keeps Ownership.IsForked current.
-func (r *renewer) checkForFork(stored *ownerRecord, history system.Ownership) error {
-	isForked := stored != nil && history.IsForeign(stored.Token)
-	if isForked {
+// compareWithHistory records whether stored, whose read began at readTime, is foreign. It returns the history that
+// decided that.
+func (r *renewer) compareWithHistory(
+	stored *ownerRecord, history system.Ownership, readTime time.Time,
+) (_ system.Ownership, err error) {
+	if stored != nil && history.IsForeign(stored.Token) {
 		// A later leader of this history may have stored the token.
-		state, err := router.CallRange(r.Router, control.GetSystemState, keyspace.SystemKey, kv.Empty{}, r.getDeadline())
-		if err != nil {
-			return err
+		deadline := r.Scheduler.Now().Add(firstTimeout)
+		if history, err = router.CallRange(r.Router, getHistory, keyspace.SystemKey, kv.Empty{}, deadline); err != nil {
+			return history, err
 		}
-		history, isForked = state.Ownership, state.Ownership.IsForeign(stored.Token)
-	}
-	var reason *string
-	if isForked {
-		r.guard.isOwner.Store(false)
-		reason = new(fmt.Sprintf("object %q holds token %d of node %d at %q, which this cluster did not issue. "+
-			"If that cluster is permanently gone, delete the object and start this one again",
-			GetObjectName(r.ClusterID), stored.Token.Sequence, stored.NodeID, stored.Address))
-		if stored.Successor != (keyspace.ClusterID{}) {
-			reason = new(fmt.Sprintf("`tierkv recover cluster` has given its objects to cluster %s. "+
-				"Never start it again, and keep object %q", stored.Successor, GetObjectName(r.ClusterID)))
+		if history.IsForeign(stored.Token) {
+			r.guard.isOwner.Store(false)
+			r.foreign.Store(stored)
+			return history, nil
 		}
 	}
-	r.forkReason.Store(reason)
+	r.foreign.Store(nil)
+	r.recordCheck.advanceTo(readTime, r.Scheduler.Now())
+	return history, nil
+}
+
+// checkForFork returns system.ErrForked if stored is foreign, and keeps Ownership.IsForked current.
+func (r *renewer) checkForFork(stored *ownerRecord, history system.Ownership, readTime time.Time) error {
+	history, err := r.compareWithHistory(stored, history, readTime)
+	if err != nil {
+		return err
+	}
+	isForked := stored != nil && history.IsForeign(stored.Token)
 	if isForked != history.IsForked {
 		if _, err := r.commitCommand(system.Command{SetForked: &isForked}); err != nil {
 			return err
@@ -203,12 +224,12 @@ func (r *renewer) checkForFork(stored *ownerRecord, history system.Ownership) er
 	return nil
 }
 
-func (r *renewer) commitCommand(command system.Command) (system.Ownership, error) {
+func (r *renewer) commitCommand(command system.Command) (*system.State, error) {
 	result, err := r.CommitCommand(keyspace.SystemRangeID, &rangestate.Command{System: &command})
 	if err != nil {
-		return system.Ownership{}, err
+		return nil, err
 	}
-	return result.State.System.Ownership, nil
+	return result.State.System, nil
 }
 
 // recordProbe publishes the bucket's health. A failure restarts a takeover, since it may have delayed the owner too.

@@ -1,6 +1,9 @@
 package peer
 
-import "github.com/curlew-grid/tierkv/internal/keyspace"
+import (
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
 
 // IsResponding reports whether a node is echoing heartbeats. Unlike IsAlive, it is false for one that is not sent any.
 func (m *Manager) IsResponding(id keyspace.NodeID) bool {
@@ -34,4 +37,19 @@ func (m *Manager) waitUntilOwner() {
 	for m.options.IsOwner != nil && !m.options.IsOwner() {
 		m.options.Scheduler.Sleep(m.options.HeartbeatInterval)
 	}
+}
+
+// EncodePosition returns the disk's position, or nil while the disk is unconfirmed and so may be a copy.
+func (m *Manager) EncodePosition() []byte {
+	if !m.IsConfirmed(nil) {
+		return nil
+	}
+	return appendPosition(nil, m.getPosition())
+}
+
+// VerifyPosition fails unless this disk descends from encoded, a result of EncodePosition that witness has stored.
+func (m *Manager) VerifyPosition(encoded []byte, witness string) error {
+	reader := codec.NewReader(encoded)
+	// nil yields the zero position, which every disk has.
+	return m.history.verifyPosition(readPosition(&reader), witness)
 }

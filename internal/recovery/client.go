@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/ownership"
 	"github.com/curlew-grid/tierkv/internal/recoverypoint"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -90,6 +91,16 @@ func (c Client) numberPin(state *system.State, pin system.RecoveryPin) *system.R
 func (c Client) releasePin(state *system.State) error {
 	_, err := c.replacePin(state, system.RecoveryPin{})
 	return err
+}
+
+// waitForLeaseExpiry returns once no node can serve on a lease from before fenceTime. No deadline shortens the wait,
+// and it does not count towards Deadline, since every repetition of a command would then time out too.
+func (c *Client) waitForLeaseExpiry(fenceTime time.Time) {
+	scheduler := c.Router.GetScheduler()
+	delay := ownership.FenceDelay - max(scheduler.Now().Sub(fenceTime), 0)
+	if scheduler.Sleep(max(delay, 0)); delay > 0 && !c.Deadline.IsZero() {
+		c.Deadline = c.Deadline.Add(delay)
+	}
 }
 
 // runUntilError is sched.RunParallel, except that it starts no call after a failure.

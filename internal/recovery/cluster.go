@@ -112,6 +112,8 @@ func (c Client) reportClusterLoss(summary *recoverypoint.Summary) {
 		c.reportLoss("Retention rules are not adopted; set them again.")
 	}
 	c.reportLoss("The source cluster will stop if it runs, and its data directories can never be used again.")
+	c.reportLoss("If it runs where it reaches clients but not the bucket, it serves old values and acknowledges " +
+		"writes that are lost. Keep it off such a network.")
 }
 
 // suspendService makes the checks that can refuse the recovery, and returns once the cluster is known to stay empty.
@@ -140,12 +142,13 @@ func (c Client) suspendService(
 	return admin.SetRestore(c.Router, restore, c.Deadline)
 }
 
-func (c Client) loadCluster(
+func (c *Client) loadCluster(
 	state *system.State, sourceID keyspace.ClusterID, pointID keyspace.GCEpoch,
 ) (*system.State, error) {
 	if _, err := router.CallNode(c.Router, fenceSource, c.nodeID, sourceID, c.Deadline); err != nil {
 		return nil, fmt.Errorf("fence cluster %s: %w", sourceID, err)
 	}
+	fenceTime := c.Router.GetScheduler().Now()
 	// Until the fence, a running source could publish and drop points.
 	source, err := c.readSource(sourceID, pointID)
 	if err != nil {
@@ -170,5 +173,6 @@ func (c Client) loadCluster(
 	if err := c.loadEntries(request, summary.Entries); err != nil {
 		return nil, err
 	}
+	c.waitForLeaseExpiry(fenceTime)
 	return state, backup.AddUsers(c.Router, summary.State.Users, c.Deadline)
 }

@@ -137,6 +137,8 @@ func (c Client) reportRangeLoss(s *survey, lost []lostSpan, isSystemLost bool) e
 	}
 	if isSystemLost {
 		c.reportLoss("The system range will lose the changes of settings and users that no surviving node has learned.")
+		c.reportLoss("If its old majority runs where it reaches clients, but neither the bucket nor a surviving node, " +
+			"the removed nodes serve old values and acknowledge writes that are lost. Keep them off such a network.")
 	}
 	for _, part := range lost {
 		subject := fmt.Sprint("Span ", part.span)
@@ -190,6 +192,9 @@ func (c Client) rebuildUserRanges(s *survey, reported []lostSpan) (err error) {
 		err = c.distributeFence(s)
 	}
 	if err == nil {
+		_, err = router.CallNode(c.Router, storeFence, c.nodeID, kv.Empty{}, c.Deadline)
+	}
+	if err == nil {
 		err = c.collectReplicas(s)
 	}
 	if err != nil {
@@ -199,6 +204,7 @@ func (c Client) rebuildUserRanges(s *survey, reported []lostSpan) (err error) {
 	if !slices.Equal(listOtherSpans(reported), listOtherSpans(slices.Concat(reported, lost))) {
 		return errors.New("more ranges lack a majority than were reported")
 	}
+	c.waitForLeaseExpiry(c.Router.GetScheduler().Now())
 	if err := c.createRanges(s, point, groupPieces(lost, summary)); err != nil {
 		return err
 	}

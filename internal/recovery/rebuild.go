@@ -24,6 +24,7 @@ const installRetryInterval = 100 * time.Millisecond
 var (
 	checkOwnerStopped = kv.Method[kv.Empty, kv.Empty]{Name: "recovery.check_owner_stopped", IsReadOnly: true}
 	applyFence        = kv.Method[*system.State, kv.Empty]{Name: "recovery.apply_fence"}
+	storeFence        = kv.Method[kv.Empty, kv.Empty]{Name: "recovery.store_fence", IsReadOnly: true}
 	createSystemRange = kv.Method[*system.State, kv.Empty]{Name: "recovery.create_system_range"}
 	createRange       = kv.Method[createRequest, kv.Empty]{Name: "recovery.create_range"}
 )
@@ -54,6 +55,11 @@ func (s *service) serveApplyFence(state *system.State) (kv.Empty, error) {
 	defer s.installMutex.Unlock()
 	s.Host.SetSystemState(state)
 	return kv.Empty{}, nil
+}
+
+// serveStoreFence returns once the owner record lists the nodes that the system range has excluded.
+func (s *service) serveStoreFence(kv.Empty) (kv.Empty, error) {
+	return kv.Empty{}, s.options.RenewOwnership(s.getDeadline())
 }
 
 // newRangeState returns a range with one replica, to which placement adds the others before it accepts writes.

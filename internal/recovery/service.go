@@ -100,6 +100,7 @@ func Start(services *nodeapi.Services, options Options) {
 	nodeapi.RegisterNodeMethod(s.Methods, listReplicas, s.serveListReplicas)
 	nodeapi.RegisterNodeMethod(s.Methods, checkOwnerStopped, s.serveCheckOwnerStopped)
 	nodeapi.RegisterNodeMethod(s.Methods, applyFence, s.serveApplyFence)
+	nodeapi.RegisterNodeMethod(s.Methods, storeFence, s.serveStoreFence)
 	nodeapi.RegisterNodeMethod(s.Methods, createSystemRange, s.serveCreateSystemRange)
 	nodeapi.RegisterNodeMethod(s.Methods, createRange, s.serveCreateRange)
 	nodeapi.RegisterNodeMethod(s.Methods, extractPiece, s.serveExtractPiece)

@@ -1,0 +1,156 @@
+package ownership
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+const (
+	// leaseDuration outlasts a failover of the system range during an outage of the bucket.
+	leaseDuration = 15 * time.Second
+	// FenceDelay is the time after a fence was stored by which all earlier leases have expired, despite clock drift.
+	FenceDelay      = leaseDuration + time.Second
+	leaseRenewalAge = leaseDuration / 3
+
+	// The timeout of a call to the system leader doubles while no lease results, so that a slow link yields one.
+	minGrantTimeout, maxGrantTimeout = 2 * time.Second, 8 * time.Second
+)
+
+var errNoLease = errors.New("neither the system range nor the bucket has recently confirmed that this node is " +
+	"no copy, and that no recovery has replaced it")
+
+// checkTime is the time at which the last successful check began. It is thread-safe.
+type checkTime struct{ atomic.Pointer[time.Time] }
+
+// getAge returns leaseDuration if there was no check. It uses the wall clock too, since the monotonic one stops while
+// a machine is suspended. A step of the wall clock only causes another check.
+func (c *checkTime) getAge(now time.Time) time.Duration {
+	last := c.Load()
+	if last == nil {
+		return leaseDuration
+	}
+	return max(now.Sub(*last), now.Round(0).Sub(*last).Abs())
+}
+
+// advanceTo ignores a slow check that began before the last one.
+func (c *checkTime) advanceTo(startTime, now time.Time) {
+	if now.Sub(startTime) <= c.getAge(now) {
+		c.Store(&startTime)
+	}
+}
+
+// RequiresLease reports whether a node must pass CheckLease before it serves request.
+func RequiresLease(request *kv.Request) bool {
+	if request.Kind != kv.KindRangeMethod {
+		return request.Kind != kv.KindNodeMethod
+	}
+	return !slices.Contains([]string{grantLease.Name, getHistory.Name, getStatus.Name, renewToken.Name}, request.Method)
+}
+
+// CheckLease fails unless the node has recent evidence that it is neither fenced nor part of a fork.
+func (g *Guard) CheckLease() error {
+	if g.leaseStart.getAge(g.options.Scheduler.Now()) >= leaseDuration {
+		return errNoLease
+	}
+	return nil
+}
+
+func (g *Guard) runLeaseRenewals(peers Peers) {
+	scheduler, timeout, isReported := g.options.Scheduler, minGrantTimeout, false
+	// failingSince is the time of the first attempt since the last success.
+	var failingSince time.Time
+	for {
+		interval, startTime := g.getPollInterval(), scheduler.Now()
+		if g.leaseStart.getAge(startTime) < leaseRenewalAge {
+			scheduler.Sleep(tickInterval)
+			continue
+		}
+		err := g.renewLease(peers, timeout)
+		if err == nil {
+			timeout, failingSince, isReported = minGrantTimeout, time.Time{}, false
+			scheduler.Sleep(interval)
+			continue
+		}
+		if failingSince.IsZero() {
+			failingSince = startTime
+		}
+		if scheduler.Now().Sub(startTime) >= timeout {
+			timeout = min(2*timeout, maxGrantTimeout)
+		}
+		failureDuration := scheduler.Now().Sub(failingSince).Abs()
+		if !isReported && failureDuration >= leaseDuration-leaseRenewalAge {
+			g.options.Logger.Warn("this node has no lease, and refuses requests", "error", err)
+			isReported = true
+		}
+		// A starting node waits for its first lease, so the delay is a fraction of the time that it has waited.
+		scheduler.Sleep(min(max(failureDuration/8, interval/16), interval))
+	}
+}
+
+// renewLease prefers the system leader, since only that can compare the stored token with the cluster's history.
+func (g *Guard) renewLease(peers Peers, timeout time.Duration) error {
+	startTime := g.options.Scheduler.Now()
+	request := leaseRequest{NodeID: g.options.NodeID, Position: peers.EncodePosition()}
+	grant, err := router.CallRange(g.options.Router, grantLease, keyspace.SystemKey, request, startTime.Add(timeout))
+	switch {
+	case err != nil:
+		if bucketErr := g.renewLeaseFromBucket(peers); bucketErr != nil {
+			return fmt.Errorf("call the system range: %w; check the owner record: %w", err, bucketErr)
+		}
+	case grant.IsLost:
+		g.stopLostNode("the system range")
+	case grant.IsForked:
+		g.leaseStart.Store(nil)
+		g.isOwner.Store(false)
+		g.isForked.Store(true)
+		return system.ErrForked
+	case grant.Age >= leaseDuration:
+		return errors.New("the system leader has not read the owner record")
+	default:
+		g.isForked.Store(false)
+		g.leaseStart.advanceTo(startTime.Add(-grant.Age), g.options.Scheduler.Now())
+	}
+	return nil
+}
+
+// renewLeaseFromBucket accepts only an intact record: a missing one proves nothing (I13).
+func (g *Guard) renewLeaseFromBucket(peers Peers) error {
+	startTime := g.options.Scheduler.Now()
+	record, err := g.fetchRecord()
+	state := g.options.GetSystemState()
+	switch {
+	case err != nil:
+		return err
+	case slices.Contains(record.LostNodes, g.options.NodeID):
+		g.stopLostNode(fmt.Sprintf("object %q", GetObjectName(state.ClusterID)))
+		return nil
+	case record.Successor != (keyspace.ClusterID{}):
+		err = fmt.Errorf("%w: %s", ErrCopy, record.describeFork(state.ClusterID))
+		g.options.OnFork(err)
+	case g.isForked.Load() || state.Ownership.IsForked:
+		err = system.ErrForked
+	case record.RebuildCount > state.CountRebuilds():
+		err = errors.New("`tierkv recover range` has rebuilt the system range without this node's knowledge")
+	default:
+		err = peers.VerifyPosition(record.Positions[g.options.NodeID], "the owner record")
+	}
+	if err != nil {
+		g.leaseStart.Store(nil)
+		return err
+	}
+	g.leaseStart.Store(&startTime)
+	return nil
+}
+
+func (g *Guard) stopLostNode(source string) {
+	g.leaseStart.Store(nil)
+	g.options.OnLost(fmt.Errorf("%s records that `tierkv recover range` has removed node %d", source, g.options.NodeID))
+}
