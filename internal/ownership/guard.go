@@ -129,7 +129,7 @@ func (g *Guard) Start(services *nodeapi.Services, peers Peers) {
 	services.Scheduler.Go(r.watchForBucketCopy)
 	services.Scheduler.Go(r.runRecordChecks)
 	services.Scheduler.Go(g.pollStatus)
-	services.Scheduler.Go(func() { g.runLeaseRenewals(peers) })
+	services.Scheduler.Go(leaseHolder{g, peers, services.Objects}.runRenewals)
 }
 
 // IsOwner reports whether this process has learned that its history owns the cluster's objects.

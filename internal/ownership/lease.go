@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
@@ -63,17 +64,24 @@ func (g *Guard) CheckLease() error {
 	return nil
 }
 
-func (g *Guard) runLeaseRenewals(peers Peers) {
-	scheduler, timeout, isReported := g.options.Scheduler, minGrantTimeout, false
+// leaseHolder renews the lease of one node.
+type leaseHolder struct {
+	*Guard
+	peers   Peers
+	objects *objstore.Client
+}
+
+func (h leaseHolder) runRenewals() {
+	scheduler, timeout, isReported := h.options.Scheduler, minGrantTimeout, false
 	// failingSince is the time of the first attempt since the last success.
 	var failingSince time.Time
 	for {
-		interval, startTime := g.getPollInterval(), scheduler.Now()
-		if g.leaseStart.getAge(startTime) < leaseRenewalAge {
+		interval, startTime := h.getPollInterval(), scheduler.Now()
+		if h.leaseStart.getAge(startTime) < leaseRenewalAge {
 			scheduler.Sleep(tickInterval)
 			continue
 		}
-		err := g.renewLease(peers, timeout)
+		err := h.renewLease(timeout)
 		if err == nil {
 			timeout, failingSince, isReported = minGrantTimeout, time.Time{}, false
 			scheduler.Sleep(interval)
@@ -87,7 +95,7 @@ func (g *Guard) runLeaseRenewals(peers Peers) {
 		}
 		failureDuration := scheduler.Now().Sub(failingSince).Abs()
 		if !isReported && failureDuration >= leaseDuration-leaseRenewalAge {
-			g.options.Logger.Warn("this node has no lease, and refuses requests", "error", err)
+			h.options.Logger.Warn("this node has no lease, and refuses requests", "error", err)
 			isReported = true
 		}
 		// A starting node waits for its first lease, so the delay is a fraction of the time that it has waited.
@@ -96,57 +104,60 @@ func (g *Guard) runLeaseRenewals(peers Peers) {
 }
 
 // renewLease prefers the system leader, since only that can compare the stored token with the cluster's history.
-func (g *Guard) renewLease(peers Peers, timeout time.Duration) error {
-	startTime := g.options.Scheduler.Now()
-	request := leaseRequest{NodeID: g.options.NodeID, Position: peers.EncodePosition()}
-	grant, err := router.CallRange(g.options.Router, grantLease, keyspace.SystemKey, request, startTime.Add(timeout))
+func (h leaseHolder) renewLease(timeout time.Duration) error {
+	startTime := h.options.Scheduler.Now()
+	request := leaseRequest{NodeID: h.options.NodeID, Position: h.peers.EncodePosition()}
+	grant, err := router.CallRange(h.options.Router, grantLease, keyspace.SystemKey, request, startTime.Add(timeout))
 	switch {
 	case err != nil:
-		if bucketErr := g.renewLeaseFromBucket(peers); bucketErr != nil {
+		if bucketErr := h.renewLeaseFromBucket(); bucketErr != nil {
 			return fmt.Errorf("call the system range: %w; check the owner record: %w", err, bucketErr)
 		}
 	case grant.IsLost:
-		g.stopLostNode("the system range")
+		h.stopLostNode("the system range")
 	case grant.IsForked:
-		g.leaseStart.Store(nil)
-		g.isOwner.Store(false)
-		g.isForked.Store(true)
+		h.leaseStart.Store(nil)
+		h.isOwner.Store(false)
+		h.isForked.Store(true)
 		return system.ErrForked
 	case grant.Age >= leaseDuration:
 		return errors.New("the system leader has not read the owner record")
 	default:
-		g.isForked.Store(false)
-		g.leaseStart.advanceTo(startTime.Add(-grant.Age), g.options.Scheduler.Now())
+		h.isForked.Store(false)
+		h.leaseStart.advanceTo(startTime.Add(-grant.Age), h.options.Scheduler.Now())
 	}
 	return nil
 }
 
-// renewLeaseFromBucket accepts only an intact record: a missing one proves nothing (I13).
-func (g *Guard) renewLeaseFromBucket(peers Peers) error {
-	startTime := g.options.Scheduler.Now()
-	record, err := g.fetchRecord()
-	state := g.options.GetSystemState()
+func (h leaseHolder) renewLeaseFromBucket() error {
+	startTime := h.options.Scheduler.Now()
+	record, err := h.fetchRecord()
+	if errors.Is(err, objstore.ErrNotFound) {
+		// The absence of a fence is evidence only in the cluster's own bucket (I13).
+		err = h.objects.CheckLabel(objstore.PriorityProbe, h.options.Scheduler.Now().Add(recordTimeout))
+	}
+	state := h.options.GetSystemState()
 	switch {
 	case err != nil:
 		return err
-	case slices.Contains(record.LostNodes, g.options.NodeID):
-		g.stopLostNode(fmt.Sprintf("object %q", GetObjectName(state.ClusterID)))
+	case slices.Contains(record.LostNodes, h.options.NodeID):
+		h.stopLostNode(fmt.Sprintf("object %q", GetObjectName(state.ClusterID)))
 		return nil
 	case record.Successor != (keyspace.ClusterID{}):
 		err = fmt.Errorf("%w: %s", ErrCopy, record.describeFork(state.ClusterID))
-		g.options.OnFork(err)
-	case g.isForked.Load() || state.Ownership.IsForked:
+		h.options.OnFork(err)
+	case h.isForked.Load() || state.Ownership.IsForked:
 		err = system.ErrForked
 	case record.RebuildCount > state.CountRebuilds():
 		err = errors.New("`tierkv recover range` has rebuilt the system range without this node's knowledge")
 	default:
-		err = peers.VerifyPosition(record.Positions[g.options.NodeID], "the owner record")
+		err = h.peers.VerifyPosition(record.Positions[h.options.NodeID], "the owner record")
 	}
 	if err != nil {
-		g.leaseStart.Store(nil)
+		h.leaseStart.Store(nil)
 		return err
 	}
-	g.leaseStart.Store(&startTime)
+	h.leaseStart.Store(&startTime)
 	return nil
 }
 
