@@ -54,7 +54,7 @@ func TestRangeWithoutQuorumMakesBackupIncomplete(t *testing.T) {
 		expected = scanContents(c)
 		maps.DeleteFunc(expected, func(key, _ string) bool { return lost.Contains([]byte(key)) })
 		lostID := c.ListRanges()[1].Descriptor.ID
-		c.AddFilter(func(m nodetest.RaftMessage) bool { return m.RangeID == lostID || m.RangeID == keyspace.SystemRangeID })
+		c.StopRanges(lostID, keyspace.SystemRangeID)
 		report, err := tryBackup(c, options)
 		requireError(t, err, backup.ErrIncomplete, lost.String())
 		if !slices.Equal(report.MissingSpans, []keyspace.Span{lost}) || !report.HasUnconfirmedSettings {

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -33,6 +35,20 @@ func DecodeEnvelopes(payload []byte) (envelopes []replica.Envelope, err error) {
 		envelopes = append(envelopes, envelope)
 	}
 	return envelopes, nil
+}
+
+// OmitRanges lets a simulated network remove the messages of some ranges from the payload of a Raft frame.
+func OmitRanges(payload []byte, rangeIDs []keyspace.RangeID) (kept []byte, _ error) {
+	for reader := codec.NewReader(payload); reader.HasMore(); {
+		envelope, remaining := replica.Envelope{Message: &consensus.Message{}}, reader.GetRemaining()
+		if err := readEnvelope(&reader, &envelope); err != nil {
+			return nil, err
+		}
+		if !slices.Contains(rangeIDs, envelope.RangeID) {
+			kept = append(kept, remaining[:len(remaining)-len(reader.GetRemaining())]...)
+		}
+	}
+	return kept, nil
 }
 
 // ListCommands returns the commands among a message's entries.

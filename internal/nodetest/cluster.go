@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/node"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -59,6 +60,8 @@ type Cluster struct {
 	t       testing.TB
 	options Options
 	filters []*MessageFilter
+	// stoppedRanges exchange no Raft messages.
+	stoppedRanges []keyspace.RangeID
 	// membersByAddress holds the member that last started at each address.
 	membersByAddress map[string]*Member
 	expected         map[string]string

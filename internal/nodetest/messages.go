@@ -3,6 +3,7 @@ package nodetest
 import (
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/peer"
 	"github.com/curlew-grid/tierkv/internal/replica"
@@ -37,4 +38,16 @@ func (c *Cluster) isFrameLost(from, to *Member, header, payload []byte) (isLost 
 		}
 	}
 	return isLost
+}
+
+// StopRanges takes the quorum from ranges. Unlike a filter, it spares the other messages in their frames.
+func (c *Cluster) StopRanges(rangeIDs ...keyspace.RangeID) { c.stoppedRanges = rangeIDs }
+
+func (c *Cluster) omitStoppedRanges(header, payload []byte) (_, _ []byte) {
+	if len(c.stoppedRanges) == 0 || !peer.IsMessageFrame(header) {
+		return header, payload
+	}
+	payload, err := multiraft.OmitRanges(payload, c.stoppedRanges)
+	c.RequireNoError(err)
+	return peer.ResealHeader(header, payload), payload
 }

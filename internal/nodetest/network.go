@@ -53,6 +53,7 @@ func (n network) sendFrame(address string, header, payload []byte, isUrgent bool
 	if member == nil || n.cluster.isFrameLost(n.sender, member, header, payload) {
 		return
 	}
+	header, payload = n.cluster.omitStoppedRanges(header, payload)
 	l := n.sender.getLink(member)
 	if l.IsCut {
 		return

@@ -10,10 +10,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/objstore"
 )
 
-func stopSystemRange(c *nodetest.Cluster) (resume func()) {
-	return c.AddFilter(func(message nodetest.RaftMessage) bool { return message.RangeID == keyspace.SystemRangeID })
-}
-
 func requireHotKeyStatus(t *testing.T, c *nodetest.Cluster, timeout time.Duration, expected kv.Status) {
 	t.Helper()
 	response := c.Router.Execute(kv.Request{Kind: kv.KindGet, Key: []byte("hot")}, c.Now().Add(timeout))
@@ -31,7 +27,7 @@ func TestSnapshotsOfAllDisksServeNothing(t *testing.T) {
 			killNodes(c, c.Nodes...)
 			c.Bucket.SetFaults(objstore.Faults{LatencyP50: 500 * time.Millisecond, LatencyP99: 600 * time.Millisecond})
 			if !hasSystemRange {
-				stopSystemRange(restored)
+				restored.StopRanges(keyspace.SystemRangeID)
 			}
 			startNodes(restored, restored.Nodes...)
 			requireHotKeyStatus(t, restored, 30*time.Second, kv.StatusRetry)
@@ -54,7 +50,7 @@ func TestEitherSystemRangeOrBucketGrantsLeases(t *testing.T) {
 	for name, beginOutage := range map[string]func(*nodetest.Cluster){
 		"bucket errors":   func(c *nodetest.Cluster) { c.Bucket.SetFaults(objstore.Faults{IsDown: true}) },
 		"bucket timeouts": func(c *nodetest.Cluster) { c.Bucket.SetFaults(objstore.Faults{LatencyP50: time.Hour}) },
-		"system range":    func(c *nodetest.Cluster) { stopSystemRange(c) },
+		"system range":    func(c *nodetest.Cluster) { c.StopRanges(keyspace.SystemRangeID) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithData(t, func(c *nodetest.Cluster) {

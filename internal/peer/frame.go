@@ -126,6 +126,11 @@ func IsMessageFrame(header []byte) bool {
 	return len(header) > envelopeSize && frameKind(header[envelopeSize]) == frameMessages
 }
 
+// ResealHeader lets a simulated network give a frame another payload.
+func ResealHeader(header, payload []byte) []byte {
+	return sealEnvelopeOfVersion(append([]byte(nil), header...), payload, header[0])
+}
+
 // classifyDecodeError returns the metric label of a frame that cannot be decoded. It logs an unsupported version once per versionWarningInterval.
 func (m *Manager) classifyDecodeError(err error) string {
 	if _, isUnsupported := errors.AsType[*version.UnsupportedError](err); !isUnsupported {
