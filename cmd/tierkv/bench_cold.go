@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"os"
 	"time"
 
@@ -16,14 +17,20 @@ func newBenchColdCommand() *cobra.Command {
 		Short: "Measure the object requests of tiered reads, uncached and across a failover",
 		Long: `Start three temporary nodes, with s3sim at a latency of p50 30 ms and p99 150 ms, and preload the smart-meter history.
 Measure uncached gets and scans. Then read history by Zipf, fail the node that serves the most reads, and compare the GET rate
-and the read latency with their earlier values. Every answer is checked.`,
+and the read latency with their earlier values. Every answer is checked.
+
+With --endpoints and --s3-endpoint, measure the history that 'bench meters' left on a running cluster instead.
+The command then overwrites keys under m/, changes block_cache_size for a while, and prints which node to fail when.`,
 		Example: `  tierkv bench cold
-  tierkv bench cold --set hedge_reads=false --set warm_replicas=false`,
+  tierkv bench cold --set hedge_reads=false --set warm_replicas=false
+  tierkv bench cold --endpoints A:7401 --s3-endpoint http://S1:7400,http://S2:7400`,
 		Args: cobra.NoArgs,
 	}
 	var options bench.ColdOptions
 	flags, assignments := command.Flags(), addSetFlag(command)
-	isJSON := flags.Bool("json", false, "print the report as one line of JSON")
+	connection := addClientFlags(command, noTimeout)
+	flags.Lookup("endpoints").Usage = "comma-separated `addresses` of a running cluster (default: a temporary cluster)"
+	objectStores := flags.StringSlice("s3-endpoint", nil, "comma-separated `URLs` of that cluster's s3sim servers")
 	flags.IntVar(&options.Rate, "rate", 5000, "history `reads` per second around the failure")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "length of each measurement")
 	flags.DurationVar(&options.Warmup, "warmup", time.Minute, "time under load before the failure")
@@ -31,16 +38,30 @@ and the read latency with their earlier values. Every answer is checked.`,
 	flags.BoolVar(&options.ShouldPause, "pause", false, "fail the node with SIGSTOP instead of SIGKILL")
 	flags.StringVar(&options.ParentDirectory, "data-dir", "", "parent `directory` of the cluster's temporary one (default $TMPDIR)")
 	addDataSetFlags(command, &options.Options)
+	command.MarkFlagsRequiredTogether("endpoints", "s3-endpoint")
+	for _, name := range []string{"set", "pause", "data-dir"} {
+		command.MarkFlagsMutuallyExclusive("endpoints", name)
+	}
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		options.Progress = command.ErrOrStderr()
+		if flags.Changed("endpoints") {
+			return runBenchClient(command, connection, func(ctx context.Context, current invocation) error {
+				endpoints := current.router.GetEndpoints()
+				report, err := bench.RunColdOnCluster(ctx, endpoints, current.credentials, *objectStores, options)
+				return printBenchReport(command, report, err, current.isJSON)
+			})
+		}
 		if options.Settings, err = settings.ParseAssignments(*assignments); err != nil {
 			return newUsageError("--set: %w", err)
 		}
 		if options.Program, err = os.Executable(); err != nil {
 			return err
 		}
-		options.Progress = command.ErrOrStderr()
+		if flags.Changed("timeout") {
+			return newUsageError("--timeout requires --endpoints")
+		}
 		report, err := bench.RunCold(command.Context(), options)
-		return printBenchReport(command, report, err, *isJSON)
+		return printBenchReport(command, report, err, connection.isJSON)
 	}
 	return command
 }

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/devcluster"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/s3sim"
 	"github.com/curlew-grid/tierkv/internal/settings"
 )
@@ -86,8 +89,19 @@ func (r *ColdReport) String() string {
 type coldJob struct {
 	*job
 	coldOptions ColdOptions
-	cluster     *devcluster.Cluster
+	router      *router.Router
 	random      *rand.Rand
+	// objectStoreEndpoints are the URLs of the s3sim servers that hold the bucket.
+	objectStoreEndpoints []string
+	// failNode returns once the node has failed at failureTime.
+	failNode func(ctx context.Context, nodeID keyspace.NodeID, failureTime time.Time) error
+}
+
+func newColdJob(store *liveCluster, options ColdOptions, objectStoreEndpoints ...string) *coldJob {
+	return &coldJob{
+		job: newJob(store, options.Options), coldOptions: options, router: store.router,
+		random: rand.New(rand.NewPCG(options.Seed, 0)), objectStoreEndpoints: objectStoreEndpoints,
+	}
 }
 
 // RunCold preloads the main job's history on a temporary cluster, and measures the cost of uncached reads (G7) and of a failover (G8).
@@ -100,17 +114,32 @@ func RunCold(ctx context.Context, options ColdOptions) (*ColdReport, error) {
 	clusterOptions := devcluster.Options{Program: options.Program, NodeCount: coldNodeCount, Settings: options.Settings}
 	err := useTemporaryCluster(ctx, options.ParentDirectory, clusterOptions, options.Options, func(ctx context.Context, cluster *devcluster.Cluster) error {
 		return useLiveCluster(ctx, cluster.GetEndpoints(), cluster.GetRootCredentials(), func(store *liveCluster) error {
-			j := &coldJob{newJob(store, options.Options), options, cluster, rand.New(rand.NewPCG(options.Seed, 0))}
+			j := newColdJob(store, options, cluster.GetObjectStoreEndpoint())
+			j.failNode = func(ctx context.Context, nodeID keyspace.NodeID, failureTime time.Time) error {
+				index := slices.IndexFunc(cluster.Nodes, func(node *devcluster.Node) bool { return node.ID == nodeID })
+				return j.signalNode(ctx, cluster.Nodes[index], failureTime)
+			}
+			if err := j.prepareStore(ctx); err != nil {
+				return err
+			}
 			return j.runPhases(ctx, report)
 		})
 	})
 	return report, err
 }
 
-func (j *coldJob) runPhases(ctx context.Context, report *ColdReport) (err error) {
-	if err := j.prepareStore(ctx); err != nil {
+func (j *coldJob) signalNode(ctx context.Context, node *devcluster.Node, failureTime time.Time) error {
+	if err := sleepFor(ctx, time.Until(failureTime)); err != nil {
 		return err
 	}
+	if j.coldOptions.ShouldPause {
+		return node.Pause()
+	}
+	node.Kill()
+	return nil
+}
+
+func (j *coldJob) runPhases(ctx context.Context, report *ColdReport) (err error) {
 	if err := j.writeHotReadings(ctx); err != nil {
 		return err
 	}
@@ -144,7 +173,7 @@ func (j *coldJob) writeHotReadings(ctx context.Context) error {
 
 // measureUncachedReads turns the block cache off for its duration.
 func (j *coldJob) measureUncachedReads(ctx context.Context) (gets, scans ReadCost, err error) {
-	state, err := admin.GetSystemState(j.cluster.GetRouter(), time.Now().Add(connectTimeout))
+	state, err := admin.GetSystemState(j.router, time.Now().Add(connectTimeout))
 	if err != nil {
 		return gets, scans, err
 	}
@@ -166,15 +195,21 @@ func (j *coldJob) measureUncachedReads(ctx context.Context) (gets, scans ReadCos
 }
 
 func (j *coldJob) setCacheSize(ctx context.Context, size int64) error {
-	if err := admin.SetSetting(j.cluster.GetRouter(), "block_cache_size", fmt.Sprint(size), time.Now().Add(connectTimeout)); err != nil {
+	if err := admin.SetSetting(j.router, "block_cache_size", fmt.Sprint(size), time.Now().Add(connectTimeout)); err != nil {
 		return err
 	}
 	return sleepFor(ctx, settleDelay)
 }
 
-func (j *coldJob) countGets(ctx context.Context) (int64, error) {
-	stats, err := s3sim.GetStats(ctx, j.cluster.GetObjectStoreEndpoint())
-	return stats.Get, err
+func (j *coldJob) countGets(ctx context.Context) (getCount int64, err error) {
+	for _, endpoint := range j.objectStoreEndpoints {
+		stats, err := s3sim.GetStats(ctx, endpoint)
+		if err != nil {
+			return 0, err
+		}
+		getCount += stats.Get
+	}
+	return getCount, nil
 }
 
 func (j *coldJob) measureCost(ctx context.Context, rate, count int, newRead func(index int) func()) (ReadCost, error) {

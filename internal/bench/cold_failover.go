@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
@@ -47,7 +46,8 @@ func (r FailoverReport) String() string {
 
 // failoverRecord is the raw data of a failover. Times are offsets from the first read.
 type failoverRecord struct {
-	rate int
+	rate       int
+	failedNode keyspace.NodeID
 	// The baseline is the duration before failureTime, and the load ends the duration after it.
 	failureTime, duration time.Duration
 	latencies             []time.Duration
@@ -68,11 +68,17 @@ func (j *coldJob) measureFailover(ctx context.Context) (FailoverReport, error) {
 	for index := range reads {
 		reads[index] = record{kindTiered, j.checker.getTieredMeter(order.getElement(uint32(ranks.Uint64()))), j.random.Uint32N(readingsPerDay)}
 	}
-	options.printProgress("reading history at %d/s; a node fails in %v", options.Rate, options.Warmup)
-	startTime := time.Now()
+	var err error
+	if raw.failedNode, err = j.findBusiestNode(reads); err != nil {
+		return FailoverReport{}, err
+	}
+	options.printProgress("reading history at %d/s; node %d fails in %v", options.Rate, raw.failedNode, options.Warmup)
+	failureTime := time.Now().Add(options.Warmup + time.Second).Truncate(time.Second)
+	startTime := failureTime.Add(-options.Warmup)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return j.sampleGetCounts(ctx, startTime, raw) })
-	group.Go(func() error { return j.failBusiestNode(ctx, startTime, reads, raw) })
+	group.Go(func() error { return j.recordBaseline(ctx, startTime, reads, raw) })
+	group.Go(func() error { return j.failNode(ctx, raw.failedNode, failureTime) })
 	raw.latencies = sendOpenLoop(ctx, startTime, options.Rate, len(reads), func(index int) func() {
 		return func() { j.getAndCheck(ctx, reads[index]) }
 	})
@@ -96,7 +102,8 @@ func (j *coldJob) sampleGetCounts(ctx context.Context, startTime time.Time, raw 
 	return nil
 }
 
-func (j *coldJob) failBusiestNode(ctx context.Context, startTime time.Time, reads []record, raw *failoverRecord) error {
+// recordBaseline sets raw.hitRatio and raw.wasOnFailedNode shortly before the failure.
+func (j *coldJob) recordBaseline(ctx context.Context, startTime time.Time, reads []record, raw *failoverRecord) error {
 	if err := sleepFor(ctx, time.Until(startTime.Add(raw.failureTime-raw.duration))); err != nil {
 		return err
 	}
@@ -108,28 +115,40 @@ func (j *coldJob) failBusiestNode(ctx context.Context, startTime time.Time, read
 	hitCount := after.getIncrease(before, metricHitCount)
 	raw.hitRatio = hitCount / max(hitCount+after.getIncrease(before, metricMissCount), 1)
 
-	ranges, err := admin.ListRanges(j.cluster.GetRouter(), startTime.Add(raw.failureTime))
-	if err != nil {
-		return fmt.Errorf("list the ranges' leaders: %w", err)
-	}
-	leaders, readCounts := make([]keyspace.NodeID, len(reads)), map[keyspace.NodeID]int{}
-	for index := countOperations(raw.rate, raw.failureTime); index < len(reads); index++ {
-		key := keyspace.Key(j.checker.appendKey(nil, reads[index]))
-		leaders[index] = ranges[sort.Search(len(ranges), func(i int) bool { return ranges[i].Descriptor.Span.Start > key })-1].Leader
-		readCounts[leaders[index]]++
-	}
-	node := slices.MaxFunc(j.cluster.Nodes, func(a, b *devcluster.Node) int { return readCounts[a.ID] - readCounts[b.ID] })
+	leaders, err := j.listLeaders(reads)
 	for _, leader := range leaders {
-		raw.wasOnFailedNode = append(raw.wasOnFailedNode, leader == node.ID)
+		raw.wasOnFailedNode = append(raw.wasOnFailedNode, leader == raw.failedNode)
 	}
-	if err := sleepFor(ctx, time.Until(startTime.Add(raw.failureTime))); err != nil {
-		return err
+	return err
+}
+
+// listLeaders returns the node that leads the range of each read.
+func (j *coldJob) listLeaders(reads []record) ([]keyspace.NodeID, error) {
+	ranges, err := admin.ListRanges(j.router, time.Now().Add(connectTimeout))
+	if err != nil {
+		return nil, fmt.Errorf("list the ranges' leaders: %w", err)
 	}
-	if j.coldOptions.ShouldPause {
-		return node.Pause()
+	leaders := make([]keyspace.NodeID, len(reads))
+	for index, read := range reads {
+		key := keyspace.Key(j.checker.appendKey(nil, read))
+		nextIndex := sort.Search(len(ranges), func(i int) bool { return ranges[i].Descriptor.Span.Start > key })
+		leaders[index] = ranges[nextIndex-1].Leader
 	}
-	node.Kill()
-	return nil
+	return leaders, nil
+}
+
+func (j *coldJob) findBusiestNode(reads []record) (busiest keyspace.NodeID, err error) {
+	leaders, err := j.listLeaders(reads)
+	readCounts := map[keyspace.NodeID]int{}
+	for _, leader := range slices.DeleteFunc(leaders, func(leader keyspace.NodeID) bool { return leader == 0 }) {
+		if readCounts[leader]++; readCounts[leader] > readCounts[busiest] {
+			busiest = leader
+		}
+	}
+	if busiest == 0 && err == nil {
+		err = errors.New("no range with history has a leader")
+	}
+	return busiest, err
 }
 
 func (r *failoverRecord) summarizeFailover() (FailoverReport, error) {

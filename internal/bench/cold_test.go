@@ -47,3 +47,35 @@ func TestColdOptionsAreValidatedBeforeAnythingStarts(t *testing.T) {
 		}
 	}
 }
+
+func TestAdoptedHistoryAcceptsCorrectionsAndDetectsLaterChanges(t *testing.T) {
+	store := newMemoryStore(storeDefects{})
+	j := newJob(store, testOptions.fillDefaults())
+	if err := j.adoptHistory(t.Context()); !errors.Is(err, ErrInvalidOptions) {
+		t.Fatalf("error for an empty store is %v, expected ErrInvalidOptions", err)
+	}
+	earlier := runReports(t, store).checker
+	deleted, corrected, correctedVersion := record{kindTiered, 0, 0}, record{kindTiered, 0, 1}, version(1)
+	for earlier.isDelete(corrected, correctedVersion) {
+		correctedVersion++
+	}
+	writeValue := func(r record, value []byte) { store.values[string(earlier.appendKey(nil, r))] = value }
+	writeValue(deleted, nil)
+	writeValue(corrected, earlier.appendValue(nil, corrected, correctedVersion))
+	if err := j.adoptHistory(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for tieredIndex := range j.checker.tieredMeterCount {
+		j.scanAndCheck(t.Context(), store, j.checker.getTieredMeter(tieredIndex))
+	}
+	if failures := j.summarizeFailures(); failures.WrongAnswerCount > 0 {
+		t.Fatalf("the unchanged history gave %+v", failures)
+	}
+	for _, r := range []record{deleted, corrected} {
+		writeValue(r, earlier.appendValue(nil, r, 0))
+		j.getAndCheck(t.Context(), r)
+	}
+	if failures := j.summarizeFailures(); failures.WrongAnswerCount != 2 {
+		t.Errorf("two revived values gave %+v, expected 2 wrong answers", failures)
+	}
+}

@@ -98,6 +98,7 @@ func (r *DepthReport) String() string {
 // depthJob is the state of one RunDepth.
 type depthJob struct {
 	coldJob
+	cluster *devcluster.Cluster
 	history deepHistory
 }
 
@@ -125,7 +126,7 @@ func RunDepth(ctx context.Context, options DepthOptions) (*DepthReport, error) {
 	}
 	useCluster := func(ctx context.Context, cluster *devcluster.Cluster) error {
 		return useLiveCluster(ctx, cluster.GetEndpoints(), cluster.GetRootCredentials(), func(store *liveCluster) error {
-			j.cluster, j.store = cluster, store
+			j.cluster, j.store, j.objectStoreEndpoints = cluster, store, []string{cluster.GetObjectStoreEndpoint()}
 			if err := j.loadHistory(ctx, report); err != nil {
 				return fmt.Errorf("load the history: %w", err)
 			}
