@@ -32,6 +32,10 @@ const (
 	minUserCacheTimeout     = 5 * time.Second
 )
 
+// version1TableShare is set by the build tag mixedformats, so that tests of real processes meet tables of both formats.
+// It gains nothing in production: see journal/table-format.md.
+var version1TableShare float64
+
 // nodeOptions is the configuration of `tierkv node`.
 type nodeOptions struct {
 	node             node.Config
@@ -52,6 +56,7 @@ type nodeOptions struct {
 }
 
 func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
+	o.node.Tuning.Raft.Version1Share, o.node.Tuning.Tiering.Version1Share = version1TableShare, version1TableShare
 	flags.SortFlags = false
 	flags.StringVar(&o.configPath, "config", "", "YAML `file` whose keys are the names of these flags")
 	flags.StringVar(&o.dataDirectory, "data-dir", "", "`directory` of this node's data, created if missing (required)")

@@ -136,10 +136,20 @@ func (c *cluster) checkReplica(status nodeapi.ReplicaStatus) error {
 	return nil
 }
 
+func hasBothTableFormats(state *rangestate.State) bool {
+	var hasVersion1, hasVersion2 bool
+	for reference := range state.Manifest.ListReferences() {
+		isVersion1 := reference.Table.Info.IsVersion1()
+		hasVersion1, hasVersion2 = hasVersion1 || isVersion1, hasVersion2 || !isVersion1
+	}
+	return hasVersion1 && hasVersion2
+}
+
 func (c *cluster) countRareStates(state *rangestate.State) {
 	for name, isObserved := range map[string]bool{
 		"state: frozen": state.IsFrozen(), "state: aborted merge": state.Merge.IsAborted,
 		"state: unsettled split": state.HasUnsettledSplit(), "state: joint configuration": state.Descriptor.IsJoint(),
+		"state: manifest with both table formats": hasBothTableFormats(state),
 	} {
 		if isObserved {
 			c.coverage[name]++
