@@ -22,6 +22,9 @@ const (
 	// silence, because the elections that follow wrong suspicions add to an overload (journal/scale-out.md).
 	maxExtendedTimeouts = 6
 	extensionTimeouts   = 60
+	// maxJoinProbeNodeCount is the largest cluster that sends heartbeats to Options.JoinAddresses. A larger one relies
+	// on package discovery, since each of them would get the heartbeats of all nodes after a restart.
+	maxJoinProbeNodeCount = 16
 )
 
 // liveness is the failure detector's state for one peer. Ticks are this node's unless stated otherwise.
@@ -94,8 +97,9 @@ func (m *Manager) needsHeartbeats(peer *peerState) bool {
 func (m *Manager) listAddresses(peer *peerState) []string {
 	addresses := []string{m.GetAddress(peer.id)}
 	if peer.isSuspected.Load() || peer.advertisedAddress.Load() == nil {
-		candidates := []string{(*m.addresses.Load())[peer.id], peer.savedAddress}
-		if peer.advertisedAddress.Load() == nil {
+		recorded := *m.addresses.Load()
+		candidates := []string{recorded[peer.id], peer.savedAddress}
+		if peer.advertisedAddress.Load() == nil && len(recorded) <= maxJoinProbeNodeCount {
 			candidates = append(candidates, m.options.JoinAddresses...)
 		}
 		for _, address := range candidates {
