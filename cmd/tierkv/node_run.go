@@ -104,6 +104,7 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 		return fmt.Errorf("start the node in %s: %w", options.dataDirectory, err)
 	}
 	relay.SetReceiver(running)
+	network.LimitWrites(running.GetPeerWriteInterval)
 	network.RegisterMetrics(running.GetMetrics())
 	clientListener.RegisterMetrics(running.GetMetrics())
 	running.GetMetrics().MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())

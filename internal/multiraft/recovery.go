@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/consensus"
@@ -49,7 +50,8 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	m.log, err = wal.Open(wal.Options{
 		FS: m.Ballast, Directory: WALDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, MaxSpareCount: 2, OnSynced: m.notifySynced, OnFailure: m.OnFailure,
 		SegmentSize: m.Tuning.WALSegmentSize, Logger: m.Logger,
-		BeforePublish: func(sequence wal.Sequence) error { return m.peers.RecordSync(uint64(sequence)) },
+		GetSyncInterval: func() time.Duration { return m.peers.GetBatchIntervals().Sync },
+		BeforePublish:   func(sequence wal.Sequence) error { return m.peers.RecordSync(uint64(sequence)) },
 	}, replay.addRecord)
 	if err == nil {
 		err = replay.finishReplay()

@@ -3,6 +3,7 @@ package peer
 import (
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/batching"
 	"github.com/curlew-grid/tierkv/internal/degradation"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
@@ -29,6 +30,7 @@ type linkTimer struct {
 	peerSentAt         time.Duration
 	// maxRoundTrip is the longest since the last takeDelay.
 	maxRoundTrip, lastRoundTrip time.Duration
+	roundTrips                  batching.RoundTripFilter
 }
 
 // buildTimestamps counts a hold of more than maxHoldTime as part of the round trip, since a later heartbeat was lost.
@@ -48,6 +50,7 @@ func (t *linkTimer) recordTimestamps(now time.Time, stamps timestamps) {
 	if stamps.Echo != 0 && !t.origin.IsZero() {
 		t.lastRoundTrip = now.Sub(t.origin) - stamps.Echo
 		t.maxRoundTrip = max(t.maxRoundTrip, t.lastRoundTrip)
+		t.roundTrips.AddSample(t.lastRoundTrip)
 	}
 }
 
@@ -74,6 +77,24 @@ func (m *Manager) MeasureLinks(links []degradation.Link) []degradation.Link {
 		}
 	}
 	return links
+}
+
+// updateMinRoundTrip requires mutex.
+func (m *Manager) updateMinRoundTrip() {
+	var minimum time.Duration
+	for _, peer := range m.listPeers() {
+		if peer.sharesRange && !peer.isSuspected.Load() {
+			if roundTrip := peer.link.roundTrips.GetMedian(); roundTrip > 0 && (minimum == 0 || roundTrip < minimum) {
+				minimum = roundTrip
+			}
+		}
+	}
+	m.minRoundTrip.Store(int64(minimum))
+}
+
+// GetBatchIntervals returns the intervals for the nearest peer's round trip, which no replicated write can beat.
+func (m *Manager) GetBatchIntervals() batching.Intervals {
+	return batching.ComputeIntervals(time.Duration(m.minRoundTrip.Load()))
 }
 
 // HasFreshEcho reports whether a node's latest heartbeats are on time. It turns false well before a suspicion.

@@ -38,6 +38,8 @@ type Manager struct {
 	objection   atomic.Pointer[objection]
 	// nextVersionWarning is in Unix nanoseconds.
 	nextVersionWarning atomic.Int64
+	// minRoundTrip is in nanoseconds.
+	minRoundTrip atomic.Int64
 
 	notifications *sched.Queue[func()]
 	saveSignal    sched.Signal
@@ -129,6 +131,9 @@ func newManager(options Options, saved *savedState) *Manager {
 			Name: "tierkv_peer_frames_rejected_total", Help: "Received peer frames that were discarded.",
 		}, []string{"reason"}),
 	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tierkv_peer_min_round_trip_seconds", Help: "Median round trip to the nearest peer, which paces batches.",
+	}, func() float64 { return time.Duration(m.minRoundTrip.Load()).Seconds() })
 	m.boot = m.history.getCurrentBoot()
 	m.addresses.Store(new(map[keyspace.NodeID]string))
 	table := &peerTable{byID: map[keyspace.NodeID]*peerState{}}

@@ -11,6 +11,9 @@ import (
 // maxQueueBytes bounds what waits for one address at one priority. One frame may exceed it.
 const maxQueueBytes = 32 << 20
 
+// fullWriteBytes fills the largest packet, so more records would save nothing.
+const fullWriteBytes = writeChunkBytes / 2
+
 type priority int
 
 const (
@@ -27,6 +30,8 @@ type sendQueue struct {
 	// queuedAt and takenQueuedAt are the arrival of the oldest normal record in the queue, and of the oldest that the
 	// sender is writing. Zero means none.
 	queuedAt, takenQueuedAt time.Time
+	// isPaused is set while the sender lets normal records accumulate. That time is no queue delay.
+	isPaused bool
 }
 
 // addFrame reports false if the frame or the queue is too large.
@@ -39,16 +44,44 @@ func (q *sendQueue) addFrame(p priority, header, payload []byte) bool {
 		return false
 	}
 	q.records[p] = appendRecord(q.records[p], header, payload)
-	if wasEmpty {
-		if p == priorityNormal {
-			q.queuedAt = time.Now()
-		}
+	if wasEmpty && p == priorityNormal && !q.isPaused {
+		q.queuedAt = time.Now()
+	}
+	if q.isPaused && q.isDue() || !q.isPaused && wasEmpty {
 		select {
 		case q.isReady <- struct{}{}:
 		default:
 		}
 	}
 	return true
+}
+
+// isDue reports whether the records must not wait for a pause to end. It requires the mutex.
+func (q *sendQueue) isDue() bool {
+	return len(q.records[priorityUrgent]) > 0 || len(q.records[priorityNormal]) >= fullWriteBytes
+}
+
+// waitForRecords returns after duration, or once the queue is due. Other records do not wake the sender meanwhile.
+func (q *sendQueue) waitForRecords(timer *time.Timer, duration time.Duration, isClosed <-chan struct{}) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	timer.Reset(duration)
+	q.isPaused = true
+	for hasExpired := false; !hasExpired && !q.isDue(); q.mutex.Lock() {
+		q.queuedAt, q.takenQueuedAt = time.Time{}, time.Time{}
+		q.mutex.Unlock()
+		select {
+		case <-q.isReady:
+		case <-timer.C:
+			hasExpired = true
+		case <-isClosed:
+			hasExpired = true
+		}
+	}
+	q.isPaused = false
+	if q.queuedAt.IsZero() && len(q.records[priorityNormal]) > 0 {
+		q.queuedAt = time.Now()
+	}
 }
 
 // takeRecords returns the queued records of one priority, and makes spare the new buffer.

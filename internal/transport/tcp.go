@@ -6,10 +6,12 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/curlew-grid/tierkv/internal/batching"
 	"github.com/curlew-grid/tierkv/internal/bytepool"
 )
 
@@ -24,7 +26,7 @@ const (
 	idleTimeout = time.Minute
 )
 
-// TCP is a Network with one outgoing connection per address. Frames that are queued during a write leave together in the next, so batching adds no delay.
+// TCP is a Network with one outgoing connection per address. Frames that are queued during a write leave together in the next.
 // Connections carry frames in one direction; SplitListener receives them.
 type TCP struct {
 	receiver      Receiver
@@ -35,6 +37,8 @@ type TCP struct {
 	sentBytes     prometheus.Counter
 	droppedFrames prometheus.Counter
 	writeCount    prometheus.Counter
+
+	getWriteInterval atomic.Pointer[func() time.Duration]
 
 	// mutex is held for reading while a frame is queued, so that no frame enters a queue that is being removed.
 	mutex  sync.RWMutex
@@ -55,8 +59,13 @@ func NewTCP(receiver Receiver, newTLSConfig func() *tls.Config) *TCP {
 		}),
 	}
 	t.context, t.cancel = context.WithCancel(context.Background())
+	t.LimitWrites(func() time.Duration { return 0 })
 	return t
 }
+
+// LimitWrites makes getInterval the source of the least mean time between two small writes to one address.
+// Urgent frames are not delayed.
+func (t *TCP) LimitWrites(getInterval func() time.Duration) { t.getWriteInterval.Store(&getInterval) }
 
 // RegisterMetrics adds the Network's counters to metrics.
 func (t *TCP) RegisterMetrics(metrics prometheus.Registerer) {
@@ -183,6 +192,8 @@ func (t *TCP) sendFrames(address string, queue *sendQueue) error {
 	}
 	// Loopback has no bandwidth to save.
 	isCompressed := !socket.RemoteAddr().(*net.TCPAddr).IP.IsLoopback()
+	var limiter batching.Limiter
+	pauseTimer := time.NewTimer(0)
 	var urgent, taken, unwritten, compressed []byte
 	for isIdle := false; ; {
 		if len(unwritten) == 0 {
@@ -192,7 +203,7 @@ func (t *TCP) sendFrames(address string, queue *sendQueue) error {
 		urgent = queue.takeRecords(priorityUrgent, urgent)
 		if len(urgent)+len(unwritten) > 0 {
 			var chunk []byte
-			if chunk, unwritten = splitRecords(unwritten, writeChunkBytes/2); isCompressed {
+			if chunk, unwritten = splitRecords(unwritten, fullWriteBytes); isCompressed {
 				compressed = appendCompressed(bytepool.Reset(compressed), chunk)
 				chunk = compressed
 			}
@@ -203,6 +214,11 @@ func (t *TCP) sendFrames(address string, queue *sendQueue) error {
 				return err
 			}
 			isIdle = false
+			if len(taken) > 0 && len(taken) < fullWriteBytes {
+				if pause := limiter.RecordBatch(time.Now(), (*t.getWriteInterval.Load())()); pause > 0 {
+					queue.waitForRecords(pauseTimer, pause, isClosed)
+				}
+			}
 			continue
 		}
 		select {

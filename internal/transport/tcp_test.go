@@ -94,6 +94,42 @@ func TestLargeFrameArrivesAndOversizedFrameIsDropped(t *testing.T) {
 	}
 }
 
+func TestUrgentFrameOrFullWriteEndsPause(t *testing.T) {
+	network, listener, receiver := startPair(t)
+	address := listener.Addr().String()
+	network.LimitWrites(func() time.Duration { return time.Hour })
+	isPaused := func() bool {
+		network.mutex.RLock()
+		defer network.mutex.RUnlock()
+		queue := network.queues[address]
+		queue.mutex.Lock()
+		defer queue.mutex.Unlock()
+		return queue.isPaused
+	}
+	for range 4 {
+		network.Send(address, nil, []byte("burst"))
+		receiveValue(t, receiver.frames)
+	}
+	for _, endPause := range []func(){
+		func() { network.SendUrgent(address, nil, []byte("urgent")) },
+		func() { network.Send(address, nil, make([]byte, fullWriteBytes)) },
+	} {
+		for deadline := time.Now().Add(testTimeout); !isPaused(); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("the sender does not pause above its write rate")
+			}
+		}
+		network.Send(address, nil, []byte("held"))
+		time.Sleep(10 * time.Millisecond)
+		if delay := network.GetQueueDelay(address); delay != 0 || len(receiver.frames) != 0 {
+			t.Errorf("in a pause, the queue delay is %v and %d frames arrived, expected neither", delay, len(receiver.frames))
+		}
+		endPause()
+		receiveValue(t, receiver.frames)
+		receiveValue(t, receiver.frames)
+	}
+}
+
 func TestQueueIsBounded(t *testing.T) {
 	network, queue, payload := NewTCP(newChannelReceiver(), nil), &sendQueue{}, make([]byte, 1<<20)
 	defer network.Close()

@@ -44,6 +44,8 @@ type Options struct {
 	Metrics       prometheus.Registerer
 	// Name is the subsystem in metric names. The default is "wal".
 	Name string
+	// GetSyncInterval, if set, returns the least mean time between the syncs of small groups.
+	GetSyncInterval func() time.Duration
 	// BeforePublish, if set, is called on the writer task after a sync and before anyone can learn of it. An error fails the log.
 	BeforePublish func(Sequence) error
 	// OnSynced is called on the writer task, which it delays, when all records up to a sequence have become durable.

@@ -3,8 +3,12 @@ package wal
 import (
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/batching"
 	"github.com/curlew-grid/tierkv/internal/bytepool"
 )
+
+// fullGroupBytes is the size at which writing a group costs far more than syncing it.
+const fullGroupBytes = 1 << 20
 
 // writer is the state of the task that writes and syncs groups.
 type writer struct {
@@ -14,6 +18,7 @@ type writer struct {
 	group, compressed, sectors []byte
 	// recordedSequence is the log's retainedSequence as of the last trailer.
 	recordedSequence Sequence
+	limiter          batching.Limiter
 }
 
 // writeGroups returns only when the log has failed.
@@ -33,6 +38,7 @@ func (w *writer) writeGroups() error {
 			w.group, l.group, l.syncStartTime = l.group, w.group[:groupHeaderSize], startTime
 		}
 		l.mutex.Unlock()
+		isFull := len(w.group) >= fullGroupBytes
 		if needsGroup {
 			if err := w.syncGroup(retained); err != nil {
 				return err
@@ -46,6 +52,22 @@ func (w *writer) writeGroups() error {
 			w.publishGroup(last)
 		}
 		w.rotateIfFull()
+		if needsGroup && !isFull {
+			w.waitForNextGroup(startTime)
+		}
+	}
+}
+
+// waitForNextGroup lets records accumulate after the sync that began at startTime.
+func (w *writer) waitForNextGroup(startTime time.Time) {
+	options := &w.log.options
+	if options.GetSyncInterval == nil {
+		return
+	}
+	pause := w.limiter.RecordBatch(startTime, options.GetSyncInterval())
+	// Abs bounds the sleep when the clock is set back.
+	if pause -= options.Scheduler.Now().Sub(startTime).Abs(); pause > 0 {
+		options.Scheduler.Sleep(pause)
 	}
 }
 
