@@ -101,6 +101,8 @@ func newBenchPreloadCommand() *cobra.Command {
 	// A preload has no rate or window, but options must have valid ones.
 	options := &bench.Options{Rate: 1, Duration: time.Second}
 	addDataSetFlags(command, options)
+	command.Flags().IntVar(&options.PartitionCount, "partitions", 0,
+		"divide the meters by replica set among this `number` of load machines; 0 gives each machine every range")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := options.Validate(); err != nil {
 			return newUsageError("%w", err)

@@ -42,18 +42,20 @@ type checker struct {
 	ledger *ledger
 	// tieredMeterCount meters, evenly spread, have a preloaded day.
 	tieredMeterCount uint32
-	// share selects the records that have registers.
-	share Share
+	// share selects the tiered readings that have registers, and meters the states.
+	share  Share
+	meters meterSet
 	// preloadRunID is the run that wrote version 0 of the tiered readings.
 	preloadRunID uint64
 }
 
-func newChecker(s schema, tieredMeterCount uint32, share Share) *checker {
+func newChecker(s schema, tieredMeterCount uint32, share Share, meters meterSet) *checker {
 	return &checker{
 		schema:           s,
-		ledger:           newLedger(share.countOwned(s.meterCount) + share.countOwned(tieredMeterCount)*readingsPerDay),
+		ledger:           newLedger(meters.countOwned(s.meterCount) + share.countOwned(tieredMeterCount)*readingsPerDay),
 		tieredMeterCount: tieredMeterCount,
 		share:            share,
+		meters:           meters,
 		preloadRunID:     s.runID,
 	}
 }
@@ -65,11 +67,11 @@ func (c *checker) getTieredMeter(tieredIndex uint32) uint32 {
 
 func (c *checker) getRegisterIndex(r record) uint32 {
 	if r.kind == kindState {
-		return c.share.getLocalIndex(r.meter)
+		return c.meters.getLocalIndex(r.meter)
 	}
 	// The inverse of getTieredMeter, which rounds down.
 	tieredIndex := (uint64(r.meter)*uint64(c.tieredMeterCount) + uint64(c.meterCount) - 1) / uint64(c.meterCount)
-	return c.share.countOwned(c.meterCount) + c.share.getLocalIndex(uint32(tieredIndex))*readingsPerDay + r.readingIndex
+	return c.meters.countOwned(c.meterCount) + c.share.getLocalIndex(uint32(tieredIndex))*readingsPerDay + r.readingIndex
 }
 
 // pendingRead holds what was known about a key before a read of it was sent.

@@ -89,6 +89,10 @@ func (c *liveCluster) Scan(ctx context.Context, options client.ScanOptions) iter
 	return c.client.Scan(ctx, options)
 }
 
+func (c *liveCluster) PlanPartitions(ctx context.Context, prefix []byte, count int) (client.PartitionMap, error) {
+	return c.client.PlanPartitions(ctx, prefix, count)
+}
+
 func (c *liveCluster) SplitAt(ctx context.Context, keys []keyspace.Key) error {
 	return admin.SplitKeys(c.router, keys, getDeadline(ctx))
 }

@@ -66,15 +66,17 @@ func Run(ctx context.Context, store Store, options Options) (*Report, error) {
 	return report, context.Cause(ctx)
 }
 
-func newJob(store Store, options Options) *job { return newShareJob(store, options, wholeJob) }
+func newJob(store Store, options Options) *job {
+	return newShareJob(store, options, wholeJob, wholeJob)
+}
 
-func newShareJob(store Store, options Options, share Share) *job {
+func newShareJob(store Store, options Options, share Share, meters meterSet) *job {
 	s := schema{meterCount: uint32(options.MeterCount), runID: rand.Uint64()}
 	return &job{
 		options:  options,
 		store:    store,
-		checker:  newChecker(s, uint32(options.TieredMeterCount), share),
-		workload: newWorkload(s.meterCount, options.Seed, share),
+		checker:  newChecker(s, uint32(options.TieredMeterCount), share, meters),
+		workload: newWorkload(s.meterCount, options.Seed, share, meters),
 	}
 }
 

@@ -51,6 +51,8 @@ type Options struct {
 	// RangeCount and TieredMeterCount scale with MeterCount if they are zero.
 	RangeCount       int
 	TieredMeterCount int
+	// PartitionCount, if positive, makes Preload divide the meters among that many shares by client.PlanPartitions.
+	PartitionCount int
 	// Seed fixes the workload's choices. Zero picks a random seed.
 	Seed uint64
 	// ServerCoreCount, if positive, is the divisor of the report's puts per second per core.
@@ -117,6 +119,7 @@ func (o Options) Validate() error {
 		checkBounds("idle duration", o.IdleDuration, 0, maxDuration),
 		checkBounds("meter count", o.MeterCount, 1, maxMeterCount),
 		checkBounds("range count", o.RangeCount, 0, max(o.MeterCount, 0)),
+		checkBounds("partition count", o.PartitionCount, 0, maxShareCount),
 		checkBounds("tiered meter count", o.TieredMeterCount, 0, min(max(o.MeterCount, 0), maxTieredMeterCount)),
 	)
 }

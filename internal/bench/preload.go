@@ -16,12 +16,18 @@ const (
 	maxPreloadWritesInFlight = 8192
 )
 
+const jobPrefix = "m/"
+
 // jobSpan holds every key of the job.
-var jobSpan = keyspace.NewPrefixSpan("m/")
+var jobSpan = keyspace.NewPrefixSpan(jobPrefix)
 
 // getRangeIndex returns the index of the initial range that holds the meter.
 func (j *job) getRangeIndex(meter uint32) int {
 	return int(meter) * j.options.RangeCount / j.options.MeterCount
+}
+
+func (j *job) getRangeStart(rangeIndex int) []byte {
+	return j.checker.appendMeterPrefix(nil, j.options.getDataSet().getFirstMeter(rangeIndex))
 }
 
 func (j *job) prepareStore(ctx context.Context) error {
@@ -39,8 +45,7 @@ func (j *job) splitRanges(ctx context.Context) error {
 	j.options.printProgress("splitting into %d ranges", j.options.RangeCount)
 	var boundaries []keyspace.Key
 	for rangeIndex := 1; rangeIndex < j.options.RangeCount; rangeIndex++ {
-		firstMeter := (rangeIndex*j.options.MeterCount + j.options.RangeCount - 1) / j.options.RangeCount
-		boundaries = append(boundaries, keyspace.Key(j.checker.appendMeterPrefix(nil, uint32(firstMeter))))
+		boundaries = append(boundaries, keyspace.Key(j.getRangeStart(rangeIndex)))
 	}
 	if err := j.store.SplitAt(ctx, boundaries); err != nil {
 		return err

@@ -23,10 +23,17 @@ type DataSet struct {
 
 func (o Options) getDataSet() DataSet { return DataSet{o.MeterCount, o.RangeCount, o.TieredMeterCount} }
 
+func (d DataSet) getFirstMeter(rangeIndex int) uint32 {
+	return uint32((rangeIndex*d.MeterCount + d.RangeCount - 1) / d.RangeCount)
+}
+
 // preloadMarker tells the load machines which values the preload wrote.
 type preloadMarker struct {
 	DataSet
-	RunID uint64 `json:"run_id"`
+	RunID          uint64 `json:"run_id"`
+	PartitionCount int    `json:"partition_count,omitempty"`
+	// Partitions holds the partition of each initial range.
+	Partitions []int `json:"partitions,omitempty"`
 }
 
 // PreloadCluster is Preload on the cluster that has a node at one of the endpoints.
@@ -43,31 +50,51 @@ func Preload(ctx context.Context, store Store, options Options) error {
 	if err := j.prepareStore(ctx); err != nil {
 		return err
 	}
-	marker, err := json.Marshal(preloadMarker{j.options.getDataSet(), j.checker.runID})
+	marker := preloadMarker{DataSet: j.options.getDataSet(), RunID: j.checker.runID, PartitionCount: options.PartitionCount}
+	if marker.PartitionCount > 0 {
+		partitions, err := store.PlanPartitions(ctx, []byte(jobPrefix), marker.PartitionCount)
+		if err != nil {
+			return fmt.Errorf("plan %d partitions: %w", marker.PartitionCount, err)
+		}
+		for rangeIndex := range marker.RangeCount {
+			marker.Partitions = append(marker.Partitions, partitions.FindPartition(j.getRangeStart(rangeIndex)))
+		}
+	}
+	value, err := json.Marshal(marker)
 	if err != nil {
 		return err
 	}
 	writer := store.NewWriter(client.WriterOptions{Timeout: operationTimeout, OnResult: func(client.WriteResult) {}})
-	return cmp.Or(writer.Put(ctx, []byte(preloadMarkerKey), marker, 0), writer.Flush(ctx))
+	return cmp.Or(writer.Put(ctx, []byte(preloadMarkerKey), value, 0), writer.Flush(ctx))
 }
 
-// readPreloadMarker makes the checker expect the values of the last Preload.
-func (j *job) readPreloadMarker(ctx context.Context) error {
+// openPreloadedJob returns a job that expects the values, and follows the partitions, of the last Preload.
+func openPreloadedJob(ctx context.Context, store Store, options Options, share Share) (*job, error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	value, err := j.store.Get(ctx, []byte(preloadMarkerKey))
+	value, err := store.Get(ctx, []byte(preloadMarkerKey))
 	if errors.Is(err, client.ErrNotFound) {
-		return fmt.Errorf("%w: the cluster has no unused preload; run `tierkv bench preload` before each scheduled run", ErrInvalidOptions)
+		return nil, fmt.Errorf("%w: the cluster has no unused preload; run `tierkv bench preload` before each scheduled run", ErrInvalidOptions)
 	}
 	var marker preloadMarker
 	if err = cmp.Or(err, json.Unmarshal(value, &marker)); err != nil {
-		return fmt.Errorf("read key %q: %w", preloadMarkerKey, err)
+		return nil, fmt.Errorf("read key %q: %w", preloadMarkerKey, err)
 	}
-	if marker.DataSet != j.options.getDataSet() {
-		return fmt.Errorf("%w: the preload has %+v, and this run %+v", ErrInvalidOptions, marker.DataSet, j.options.getDataSet())
+	if marker.DataSet != options.getDataSet() {
+		return nil, fmt.Errorf("%w: the preload has %+v, and this run %+v", ErrInvalidOptions, marker.DataSet, options.getDataSet())
 	}
+	var meters meterSet = share
+	if marker.PartitionCount > 0 {
+		meters = newPartitionMeters(marker.DataSet, marker.Partitions, share)
+		meterCount := meters.countOwned(uint32(marker.MeterCount))
+		if marker.PartitionCount != int(share.Count) || meterCount == 0 {
+			return nil, fmt.Errorf("%w: the preload has %d partitions and %d meters for share %v, expected %d and some",
+				ErrInvalidOptions, marker.PartitionCount, meterCount, share, share.Count)
+		}
+	}
+	j := newShareJob(store, options, share, meters)
 	j.checker.preloadRunID = marker.RunID
-	return nil
+	return j, nil
 }
 
 func (j *job) deletePreloadMarker(ctx context.Context) {

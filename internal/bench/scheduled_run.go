@@ -56,8 +56,8 @@ func RunShare(ctx context.Context, store Store, options ShareOptions) (*Recordin
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	j := newShareJob(store, options.fillDefaults(), options.Share)
-	if err := j.readPreloadMarker(ctx); err != nil {
+	j, err := openPreloadedJob(ctx, store, options.fillDefaults(), options.Share)
+	if err != nil {
 		return nil, err
 	}
 	if err := options.checkStartTime(); err != nil {
@@ -114,10 +114,8 @@ func (r *scheduledRun) applyLoad(ctx context.Context) {
 	unsentCounts := make([][]int64, len(r.generators))
 	for _, g := range r.generators {
 		r.running.Go(func() {
-			for index, phase := range r.schedule {
-				rate, end := float64(phase.Rate)/float64(r.checker.share.Count), r.schedule.getStart(index+1)
-				unsentCount := g.generateReports(ctx, rate, r.schedule.getStart(index), func() time.Duration { return end })
-				unsentCounts[g.index] = append(unsentCounts[g.index], unsentCount)
+			for index := range r.schedule {
+				unsentCounts[g.index] = append(unsentCounts[g.index], r.generatePhase(ctx, g, index))
 			}
 			_ = g.writer.Flush(ctx) // finishWrite has logged each failure.
 		})
@@ -146,6 +144,18 @@ func (r *scheduledRun) applyLoad(ctx context.Context) {
 	}
 }
 
+// generatePhase sends g's part of a phase. The share's rate changes whenever the busy regions move.
+func (r *scheduledRun) generatePhase(ctx context.Context, g *generator, phaseIndex int) (unsentCount int64) {
+	meanRate := float64(r.schedule[phaseIndex].Rate) / float64(r.checker.share.Count)
+	for start, phaseEnd := r.schedule.getStart(phaseIndex), r.schedule.getStart(phaseIndex+1); start < phaseEnd; {
+		end := min(start.Truncate(hotWindowPeriod)+hotWindowPeriod, phaseEnd)
+		rate := meanRate * r.workload.getHotWindow(start).relativeRate
+		unsentCount += g.generateReports(ctx, rate, start, func() time.Duration { return end })
+		start = end
+	}
+	return unsentCount
+}
+
 // followPhase prints progress until the phase ends, and returns the cores that this process used in it.
 func (r *scheduledRun) followPhase(ctx context.Context, phaseIndex int) float64 {
 	phase, end, startCPU := r.schedule[phaseIndex], r.schedule.getStart(phaseIndex+1), cputime.GetTotal()
@@ -153,7 +163,7 @@ func (r *scheduledRun) followPhase(ctx context.Context, phaseIndex int) float64 
 		startCount := r.getCompletedCount()
 		_ = sleepFor(ctx, min(progressInterval, end-start))
 		failures := r.summarizeFailures()
-		r.options.printProgress("%4.0f s: %s: %.0f of this share's %d puts/s, %d wrong answers, %d errors", r.getElapsed().Seconds(), phase.Name,
+		r.options.printProgress("%4.0f s: %s: %.0f puts/s (the mean share is %d), %d wrong answers, %d errors", r.getElapsed().Seconds(), phase.Name,
 			float64(r.getCompletedCount()-startCount)/(r.getElapsed()-start).Seconds(), phase.Rate/int(r.checker.share.Count),
 			failures.WrongAnswerCount, failures.ErrorCount)
 	}

@@ -2,15 +2,20 @@ package bench
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-grid/tierkv/client"
 )
 
 const testShareCount = 3
@@ -35,8 +40,8 @@ func runShares(t *testing.T, store Store, options ShareOptions) []*Recording {
 	runs := make([]*scheduledRun, testShareCount)
 	for index := range runs {
 		options.Share, options.StartTime = Share{uint32(index), testShareCount}, time.Now().Truncate(time.Hour)
-		j := newShareJob(store, options.fillDefaults(), options.Share)
-		if err := j.readPreloadMarker(t.Context()); err != nil {
+		j, err := openPreloadedJob(t.Context(), store, options.fillDefaults(), options.Share)
+		if err != nil {
 			t.Fatal(err)
 		}
 		runs[index] = newScheduledRun(j, options)
@@ -99,11 +104,15 @@ func TestSharesCombineIntoOneRun(t *testing.T) {
 
 func TestCombinedReportHasTheLostWriteOfOneShare(t *testing.T) {
 	t.Parallel()
-	isSelected := selectOccurrence(2)
-	store := newMemoryStore(storeDefects{interceptWrite: func(key string, _ []byte) (bool, error) { return !isSelected(isHistoryKey(key)), nil }})
-	report, err := CombineRecordings(runShares(t, store, newTestShareOptions(t, "hold:6000:1s")))
-	if err != nil || report.WrongAnswerCount != 1 {
-		t.Fatalf("report %v and error %v, expected one wrong answer", report, err)
+	for _, partitionCount := range []int{0, testShareCount} {
+		isSelected := selectOccurrence(2)
+		store := newMemoryStore(storeDefects{interceptWrite: func(key string, _ []byte) (bool, error) { return !isSelected(isHistoryKey(key)), nil }})
+		options := newTestShareOptions(t, "hold:6000:1s")
+		options.PartitionCount = partitionCount
+		report, err := CombineRecordings(runShares(t, store, options))
+		if err != nil || report.WrongAnswerCount != 1 {
+			t.Fatalf("%d partitions: report %v and error %v, expected one wrong answer", partitionCount, report, err)
+		}
 	}
 }
 
@@ -127,7 +136,7 @@ func TestSharesAddUpToTheDistribution(t *testing.T) {
 	const shareCount, reportsPerShare = 16, 100_000
 	counts, cycleReportCount, random := map[uint32]int{}, uint64(0), rand.New(rand.NewPCG(1, 2))
 	for index := range uint32(shareCount) {
-		w := newWorkload(DefaultMeterCount, 1, Share{index, shareCount})
+		w := newWorkload(DefaultMeterCount, 1, Share{index, shareCount}, Share{index, shareCount})
 		firstZipfMeter := w.share.getGlobalIndex(w.zipfMeters.getElement(0))
 		for range reportsPerShare {
 			meter := w.pickReportingMeter(random, 0)
@@ -143,13 +152,51 @@ func TestSharesAddUpToTheDistribution(t *testing.T) {
 	if fraction := float64(cycleReportCount) / shareCount / reportsPerShare; math.Abs(fraction-0.8) > 0.002 {
 		t.Errorf("the cycle takes %.4f of the reports, expected 0.8", fraction)
 	}
-	whole := newWorkload(DefaultMeterCount, 1, wholeJob).zipfWeights
+	whole := newWorkload(DefaultMeterCount, 1, wholeJob, wholeJob).zipfWeights
 	for _, rank := range []uint32{0, 1, 3} {
 		expected := zipfFraction * shareCount * reportsPerShare * math.Pow(float64(rank+1), -zipfExponent) / whole[len(whole)-1]
 		if math.Abs(float64(counts[rank])/expected-1) > 0.15 {
 			t.Errorf("Zipf rank %d has %d reports, expected %.0f", rank+1, counts[rank], expected)
 		}
 	}
+}
+
+func TestPartitionsAddUpToTheDistribution(t *testing.T) {
+	const shareCount, meanReportCount = 7, 100_000
+	dataSet, random := DataSet{MeterCount: 1_000_003, RangeCount: 100}, rand.New(rand.NewPCG(1, 2))
+	partitions, differences := make([]int, dataSet.RangeCount), make([]int, dataSet.RangeCount)
+	for index := range partitions {
+		partitions[index] = random.IntN(shareCount)
+	}
+	getRangeIndex := func(meter uint32) int { return int(meter) * dataSet.RangeCount / dataSet.MeterCount }
+	whole := newWorkload(uint32(dataSet.MeterCount), 1, wholeJob, wholeJob)
+	for index := range uint32(shareCount) {
+		share := Share{index, shareCount}
+		meters := newPartitionMeters(dataSet, partitions, share)
+		w := newWorkload(uint32(dataSet.MeterCount), 1, share, meters)
+		for range int(meanReportCount * w.getHotWindow(time.Hour).relativeRate) {
+			meter := w.pickReportingMeter(random, time.Hour)
+			if partitions[getRangeIndex(meter)] != int(index) || meters.getGlobalIndex(meters.getLocalIndex(meter)) != meter {
+				t.Fatalf("share %v picked meter %d", share, meter)
+			}
+			differences[getRangeIndex(meter)]++
+		}
+		for range meanReportCount {
+			differences[getRangeIndex(whole.pickReportingMeter(random, time.Hour))]--
+		}
+	}
+	// A range gets 5,600 reports, a busy one up to 66,000 more, and that of the first Zipf rank 900 more.
+	if slices.Max(differences) > 1500 || slices.Min(differences) < -1500 {
+		t.Errorf("the ranges' report counts differ from the whole job's by %v, expected at most 1500", differences)
+	}
+}
+
+// PlanPartitions stripes the ranges.
+func (s *memoryStore) PlanPartitions(_ context.Context, _ []byte, count int) (spans client.PartitionMap, _ error) {
+	for index, boundary := range slices.Sorted(maps.Keys(s.boundaries)) {
+		spans = append(spans, client.PartitionSpan{Start: []byte(boundary), Partition: (index + 1) % count})
+	}
+	return spans, nil
 }
 
 func TestScheduledRunRefusesInvalidOptions(t *testing.T) {
@@ -164,6 +211,7 @@ func TestScheduledRunRefusesInvalidOptions(t *testing.T) {
 		}
 	}
 	store, valid := newMemoryStore(storeDefects{}), newTestShareOptions(t, "hold:100:1s")
+	valid.PartitionCount = 1
 	if err := Preload(t.Context(), store, valid.Options); err != nil {
 		t.Fatal(err)
 	}
@@ -171,6 +219,7 @@ func TestScheduledRunRefusesInvalidOptions(t *testing.T) {
 		"no seed":             func(o *ShareOptions) { o.Seed = 0 },
 		"a past start time":   func(o *ShareOptions) { o.StartTime = time.Now().Add(-time.Second) },
 		"too many shares":     func(o *ShareOptions) { o.Share.Count = 5 },
+		"another share count": func(o *ShareOptions) { o.Share.Count = 2 },
 		"another meter count": func(o *ShareOptions) { o.MeterCount++ },
 	} {
 		options := valid

@@ -11,7 +11,7 @@ const maxShareCount = 256
 
 // Share is one load machine's part of the job: the meters, tiered meters and Zipf ranks that are congruent to Index
 // modulo Count. No other machine writes or reads their keys, so the machine's own ledger checks every answer.
-// Each share spans all ranges.
+// Each share spans all ranges, unless Options.PartitionCount assigns the meters.
 type Share struct {
 	Index uint32 `json:"index"`
 	Count uint32 `json:"count"`
@@ -44,6 +44,8 @@ func (s Share) getGlobalIndex(localIndex uint32) uint32 { return localIndex*s.Co
 
 // getLocalIndex is the inverse of getGlobalIndex.
 func (s Share) getLocalIndex(globalIndex uint32) uint32 { return globalIndex / s.Count }
+
+func (Share) getRelativeSize(_, _ uint32) float64 { return 1 }
 
 // isLeading reports whether the share also changes boundaries and samples the nodes, which only one machine may do.
 func (s Share) isLeading() bool { return s.Index == 0 }

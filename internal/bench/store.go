@@ -10,10 +10,11 @@ import (
 
 // Store is the system under test. Tests substitute stores with known defects.
 type Store interface {
-	// NewWriter, Get and Scan behave like the methods of client.Client.
+	// NewWriter, Get, Scan and PlanPartitions behave like the methods of client.Client.
 	NewWriter(options client.WriterOptions) Writer
 	Get(ctx context.Context, key []byte) ([]byte, error)
 	Scan(ctx context.Context, options client.ScanOptions) iter.Seq2[client.Entry, error]
+	PlanPartitions(ctx context.Context, prefix []byte, count int) (client.PartitionMap, error)
 
 	// SplitAt makes each of the sorted keys a range boundary.
 	SplitAt(ctx context.Context, keys []keyspace.Key) error

@@ -48,7 +48,9 @@ func (p permutation) getElement(index uint32) uint32 {
 // workload chooses the meters of one share that report and are read. The shares' choices add up to the job's
 // distribution. It is safe for concurrent use.
 type workload struct {
-	share Share
+	share           Share
+	meters          meterSet
+	totalMeterCount uint32
 	// meterCount is the number of the share's meters. The permutations yield indexes among them.
 	meterCount uint32
 	seed       uint64
@@ -61,17 +63,20 @@ type workload struct {
 	// zipfFraction is the part of the share's reports that go to its ranks. It is higher in shares with the first ranks,
 	// whose cycle is slower by the difference.
 	zipfFraction float64
+	hotWindow    atomic.Pointer[hotWindow]
 }
 
-func newWorkload(totalMeterCount uint32, seed uint64, share Share) *workload {
+func newWorkload(totalMeterCount uint32, seed uint64, share Share, meters meterSet) *workload {
 	// Shares with one order would report adjacent meters at the same time, which the store could batch.
-	meterCount, shareSeed := share.countOwned(totalMeterCount), seed+uint64(share.Index)<<32
+	meterCount, shareSeed := meters.countOwned(totalMeterCount), seed+uint64(share.Index)<<32
 	w := &workload{
-		share:      share,
-		meterCount: meterCount,
-		seed:       seed,
-		cycleOrder: newPermutation(meterCount, shareSeed),
-		zipfMeters: newPermutation(meterCount, ^shareSeed),
+		share:           share,
+		meters:          meters,
+		totalMeterCount: totalMeterCount,
+		meterCount:      meterCount,
+		seed:            seed,
+		cycleOrder:      newPermutation(meterCount, shareSeed),
+		zipfMeters:      newPermutation(meterCount, ^shareSeed),
 	}
 	var totalWeight, shareWeight float64
 	for rank := range min(zipfMeterCount, totalMeterCount) {
@@ -92,7 +97,7 @@ func (w *workload) pickReportingMeter(random *rand.Rand, elapsed time.Duration) 
 	if !isBusy {
 		index = w.cycleOrder.getElement(uint32((w.cycleReportCount.Add(1) - 1) % uint64(w.meterCount)))
 	}
-	return w.share.getGlobalIndex(index)
+	return w.meters.getGlobalIndex(index)
 }
 
 // pickQueriedMeter returns the meter of a state get. Gets follow the distribution of the reports so far: a uniform
@@ -106,20 +111,42 @@ func (w *workload) pickQueriedMeter(random *rand.Rand, elapsed time.Duration) (m
 		index = w.cycleOrder.getElement(position)
 		isRecent = (reportCount-1-uint64(position))%uint64(w.meterCount) < recentReportCount/uint64(w.share.Count)
 	}
-	return w.share.getGlobalIndex(index), isRecent
+	return w.meters.getGlobalIndex(index), isRecent
 }
 
 // pickBusyMeter draws the index of a Zipf meter or of one in the hot window, or reports that the draw fell on the cycle.
 func (w *workload) pickBusyMeter(random *rand.Rand, elapsed time.Duration) (index uint32, isBusy bool) {
-	switch draw := random.Float64(); {
-	case draw >= w.zipfFraction+hotWindowFraction:
+	hot := w.getHotWindow(elapsed)
+	switch draw := random.Float64() * hot.relativeRate; {
+	case draw >= w.zipfFraction+hot.fraction:
 		return 0, false
 	case draw < w.zipfFraction:
 		weight := random.Float64() * w.zipfWeights[len(w.zipfWeights)-1]
-		return w.zipfMeters.getElement(uint32(sort.SearchFloat64s(w.zipfWeights, weight))), true
+		return w.zipfMeters.getElement(uint32(sort.SearchFloat64s(w.zipfWeights, weight)) % w.meterCount), true
 	}
-	firstRegion := mixBits(w.seed+uint64(elapsed/hotWindowPeriod)) % (regionCount - hotRegionCount + 1)
-	firstIndex := firstRegion * uint64(w.meterCount) / regionCount
-	windowSize := max(1, hotRegionCount*uint64(w.meterCount)/regionCount)
-	return uint32(firstIndex + random.Uint64N(windowSize)), true
+	return hot.firstIndex + random.Uint32N(hot.meterCount), true
+}
+
+// hotWindow describes a share's meters in the busy regions of one hotWindowPeriod.
+type hotWindow struct {
+	periodIndex            uint64
+	firstIndex, meterCount uint32
+	// fraction is the rate of their reports, and relativeRate that of all the share's, over that of the mean share.
+	fraction, relativeRate float64
+}
+
+func (w *workload) getHotWindow(elapsed time.Duration) *hotWindow {
+	periodIndex := uint64(elapsed / hotWindowPeriod)
+	if cached := w.hotWindow.Load(); cached != nil && cached.periodIndex == periodIndex {
+		return cached
+	}
+	firstRegion := mixBits(w.seed+periodIndex) % (regionCount - hotRegionCount + 1)
+	first := uint32(firstRegion * uint64(w.totalMeterCount) / regionCount)
+	end := first + uint32(max(1, hotRegionCount*uint64(w.totalMeterCount)/regionCount))
+	hot := &hotWindow{periodIndex: periodIndex, firstIndex: min(w.meters.countOwned(first), w.meterCount-1)}
+	hot.meterCount = max(1, w.meters.countOwned(end)-hot.firstIndex)
+	hot.fraction = hotWindowFraction * w.meters.getRelativeSize(first, end)
+	hot.relativeRate = hot.fraction + (1-hotWindowFraction)*w.meters.getRelativeSize(0, w.totalMeterCount)
+	w.hotWindow.Store(hot)
+	return hot
 }

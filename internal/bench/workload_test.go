@@ -49,7 +49,7 @@ func TestPermutationIsBijective(t *testing.T) {
 
 func TestRegisterIndexesAreDistinct(t *testing.T) {
 	for _, tieredMeterCount := range []uint32{1, 7, 333, 1000} {
-		c := newChecker(schema{meterCount: 1000}, tieredMeterCount, wholeJob)
+		c := newChecker(schema{meterCount: 1000}, tieredMeterCount, wholeJob, wholeJob)
 		for tieredIndex := range tieredMeterCount {
 			index := c.getRegisterIndex(record{kindTiered, c.getTieredMeter(tieredIndex), 1})
 			if expected := 1000 + tieredIndex*readingsPerDay + 1; index != expected {
@@ -61,7 +61,7 @@ func TestRegisterIndexesAreDistinct(t *testing.T) {
 
 func TestReportsFollowTheDistribution(t *testing.T) {
 	const reportCount = 200_000
-	w, random := newWorkload(DefaultMeterCount, 1, wholeJob), rand.New(rand.NewPCG(1, 2))
+	w, random := newWorkload(DefaultMeterCount, 1, wholeJob, wholeJob), rand.New(rand.NewPCG(1, 2))
 	findBusyRegions := func(elapsed time.Duration) (regions []int, share float64) {
 		var counts [regionCount]int
 		for range reportCount {

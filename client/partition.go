@@ -1,0 +1,76 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
+)
+
+const maxPartitionCount = 1 << 20
+
+// PartitionMap divides the keys among the processes of an ingest tier, so that each sends to few nodes and fills its
+// frames. It lists spans in key order, and never changes. Encode it, for example as JSON, to share it.
+//
+// It is only a hint: any client may write any key, and an outdated map costs packets but no correctness.
+type PartitionMap []PartitionSpan
+
+// PartitionSpan assigns the keys from Start up to the next span's Start to one partition.
+type PartitionSpan struct {
+	Start     []byte `json:"start"`
+	Partition int    `json:"partition"`
+}
+
+// FindPartition returns the partition of key. Keys before the first span belong to partition 0.
+func (m PartitionMap) FindPartition(key []byte) int {
+	if end := sort.Search(len(m), func(i int) bool { return bytes.Compare(m[i].Start, key) > 0 }); end > 0 {
+		return m[end-1].Partition
+	}
+	return 0
+}
+
+// PlanPartitions divides the ranges that hold keys with prefix among partitions 0 to partitionCount-1, in equal numbers.
+// Ranges on the same nodes stay together, so the map outlasts splits and changes of leader. Two calls can return
+// different maps. With fewer ranges than partitions, some partitions are empty.
+func (c *Client) PlanPartitions(ctx context.Context, prefix []byte, partitionCount int) (PartitionMap, error) {
+	if partitionCount < 1 || partitionCount > maxPartitionCount {
+		return nil, newInvalidArgumentError(
+			fmt.Errorf("partitionCount is %d, expected 1 to %d", partitionCount, maxPartitionCount))
+	}
+	span, err := router.NewScanSpan(prefix, nil, nil)
+	if err != nil {
+		return nil, convertError(ctx, err)
+	}
+	response := c.executeRequest(ctx, kv.Request{
+		Kind: kv.KindNodeMethod, Method: kv.GetRoutes.Name, Value: codec.Marshal(kv.GetRoutesRequest{Span: span}),
+	})
+	var cluster kv.GetRoutesResponse
+	if err := cmp.Or(response.GetError(), codec.Unmarshal(response.Value, &cluster)); err != nil {
+		return nil, convertError(ctx, err)
+	}
+	c.router.GetDirectory().UpdateAll(cluster.Routes)
+	return partitionRoutes(c.router.GetDirectory().List(span), partitionCount), nil
+}
+
+// partitionRoutes takes routes in key order.
+func partitionRoutes(routes []kv.Route, partitionCount int) PartitionMap {
+	spans := make(PartitionMap, len(routes))
+	nodeSets, order := make([][]keyspace.NodeID, len(routes)), make([]int, len(routes))
+	for index := range routes {
+		descriptor := &routes[index].Descriptor
+		spans[index].Start = []byte(descriptor.Span.Start)
+		nodeSets[index], order[index] = slices.Sorted(slices.Values(descriptor.ListNodes())), index
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return slices.Compare(nodeSets[a], nodeSets[b]) })
+	for rank, index := range order {
+		spans[index].Partition = int(int64(rank) * int64(partitionCount) / int64(len(routes)))
+	}
+	return slices.CompactFunc(spans, func(a, b PartitionSpan) bool { return a.Partition == b.Partition })
+}
