@@ -32,4 +32,6 @@ type GetRoutesResponse struct {
 	AddressDigest uint64                     `cbor:"4,keyasint,omitempty"`
 	// CanRelay is set if the node reads Request.BypassedLeader. Any other would close the stream.
 	CanRelay bool `cbor:"5,keyasint,omitempty"`
+	// NodeID is the node that answers.
+	NodeID keyspace.NodeID `cbor:"6,keyasint,omitempty"`
 }

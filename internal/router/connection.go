@@ -69,6 +69,8 @@ type connection struct {
 	rejection atomic.Pointer[kv.Response]
 	// clusterID is nil until the node has answered a handshake as a member.
 	clusterID atomic.Pointer[keyspace.ClusterID]
+	// nodeID is the keyspace.NodeID in that answer, or zero.
+	nodeID atomic.Uint32
 
 	// intake is open only in stateReady. Its operations follow those of queued.
 	intake intake
@@ -143,6 +145,18 @@ func (c *connection) isUsable() bool {
 	return c.state == stateReady || c.state == stateConnecting
 }
 
+// closeIfMisdirected closes a connection that has reached another node than expectedID, and one with another address.
+// A stale DNS record causes that, and only a new connection resolves the name again.
+func (c *connection) closeIfMisdirected(expectedID keyspace.NodeID) {
+	actualID := keyspace.NodeID(c.nodeID.Load())
+	if actualID == expectedID || actualID == 0 || c.hasFailed.Load() {
+		return
+	}
+	if address := c.router.findAddress(actualID); address != "" && address != c.address {
+		c.closeWithError(fmt.Errorf("the address leads to node %d, expected node %d", actualID, expectedID))
+	}
+}
+
 // enqueueOperation takes the operation, or records why it cannot.
 func (c *connection) enqueueOperation(operation *Operation, now time.Time) bool {
 	if isAdded, needsSender := c.intake.addOperation(operation); isAdded {
@@ -215,6 +229,7 @@ func (c *connection) finishHandshake(response *kv.Response) {
 		err = errors.New(cmp.Or(response.Message, response.Status.String()))
 	} else if err = codec.Unmarshal(response.Value, &cluster); err == nil {
 		c.clusterID.Store(new(cluster.ClusterID))
+		c.nodeID.Store(uint32(cluster.NodeID))
 		err = c.router.learnCluster(&cluster)
 	}
 	var refused []*Operation

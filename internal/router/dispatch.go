@@ -123,8 +123,10 @@ func (r *Router) wasRefusedBy(operation *Operation, nodeID keyspace.NodeID) bool
 func (r *Router) enqueueAtNode(nodeID keyspace.NodeID, operation *Operation, now time.Time) bool {
 	if address := r.findAddress(nodeID); address == "" {
 		operation.recordFailure(fmt.Sprintf("the address of node %d is unknown", nodeID))
-	} else if r.enqueueAt(address, operation, now) {
-		return true
+	} else if connection := r.getConnection(address, now); connection != nil {
+		if connection.closeIfMisdirected(nodeID); connection.enqueueOperation(operation, now) {
+			return true
+		}
 	}
 	r.requestAddresses(now)
 	return false

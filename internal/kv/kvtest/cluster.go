@@ -132,7 +132,7 @@ func (c *Cluster) serveRequest(nodeID keyspace.NodeID, request *kv.Request) kv.R
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if request.Method == kv.GetRoutes.Name {
-		return c.serveGetRoutes(request)
+		return c.serveGetRoutes(nodeID, request)
 	}
 	if request.Kind == kv.KindNodeMethod {
 		return kv.Response{Value: codec.Marshal(nodeID)}
@@ -158,12 +158,14 @@ func (c *Cluster) serveRequest(nodeID keyspace.NodeID, request *kv.Request) kv.R
 	return kv.Response{Status: kv.StatusNotFound}
 }
 
-func (c *Cluster) serveGetRoutes(request *kv.Request) kv.Response {
+func (c *Cluster) serveGetRoutes(nodeID keyspace.NodeID, request *kv.Request) kv.Response {
 	var selection kv.GetRoutesRequest
 	if err := codec.Unmarshal(request.Value, &selection); err != nil {
 		return kv.Response{Status: kv.StatusInvalid, Message: err.Error()}
 	}
-	return kv.Response{Value: codec.Marshal(kv.GetRoutesResponse{ClusterID: c.id, Routes: c.routes.List(selection.Span), Addresses: c.addresses})}
+	return kv.Response{Value: codec.Marshal(kv.GetRoutesResponse{
+		ClusterID: c.id, Routes: c.routes.List(selection.Span), Addresses: c.addresses, NodeID: nodeID,
+	})}
 }
 
 func (c *Cluster) applyWrite(request *kv.Request) kv.Status {
