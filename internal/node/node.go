@@ -186,10 +186,9 @@ func (n *Node) HandOverLeadership(deadline time.Time) {
 }
 
 // HandleFrame implements transport.Receiver.
-func (n *Node) HandleFrame(frame []byte) {
-	if m := n.member.Load(); m != nil {
-		m.GetPeers().HandleFrame(frame)
-	}
+func (n *Node) HandleFrame(frame []byte) (isMisdirected bool) {
+	m := n.member.Load()
+	return m == nil || m.GetPeers().HandleFrame(frame)
 }
 
 // HandleDisconnect implements transport.Receiver.

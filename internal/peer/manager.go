@@ -289,11 +289,15 @@ func (m *Manager) GetSendDelay(to keyspace.NodeID) time.Duration {
 }
 
 // HandleFrame implements transport.Receiver.
-func (m *Manager) HandleFrame(frame []byte) {
-	if reason := m.dispatchFrame(frame); reason != "" {
+func (m *Manager) HandleFrame(frame []byte) (isMisdirected bool) {
+	reason := m.dispatchFrame(frame)
+	if reason != "" {
 		m.droppedFrames.WithLabelValues(reason).Inc()
 	}
+	return reason == reasonWrongCluster || reason == reasonWrongNode
 }
+
+const reasonWrongCluster, reasonWrongNode = "wrong_cluster", "wrong_node"
 
 // dispatchFrame returns the reason for which it rejected frame, if any.
 func (m *Manager) dispatchFrame(frame []byte) string {
@@ -302,9 +306,9 @@ func (m *Manager) dispatchFrame(frame []byte) string {
 	case err != nil:
 		return m.classifyDecodeError(err)
 	case header.clusterID != m.options.ClusterID:
-		return "wrong_cluster"
+		return reasonWrongCluster
 	case header.to != m.options.NodeID || header.from == m.options.NodeID:
-		return "wrong_node"
+		return reasonWrongNode
 	case m.isRetired.Load():
 		return "retired"
 	case m.isLost(header.from):

@@ -19,6 +19,8 @@ const (
 	readBufferBytes  = 64 << 10
 	// acceptRetryDelay follows a failed accept, which usually means that file descriptors have run out.
 	acceptRetryDelay = 50 * time.Millisecond
+	// misdirectionTimeout spans many heartbeats, since a sender may also search for a third node at this address.
+	misdirectionTimeout = 2 * time.Second
 )
 
 // ClientListener is the result of SplitListener.
@@ -103,9 +105,31 @@ func (l *ClientListener) serveConnection(connection net.Conn) {
 	defer stopClosing()
 	defer connection.Close()
 	if err == nil && l.isPeerAllowed(connection) {
+		receiver := &addresseeMonitor{Receiver: l.receiver, connection: connection}
 		// Every error ends the connection, which the sender reports.
-		_ = receiveFrames(bufio.NewReaderSize(delayAcknowledgements(connection, replayed), readBufferBytes), l.receiver)
+		_ = receiveFrames(bufio.NewReaderSize(delayAcknowledgements(connection, replayed), readBufferBytes), receiver)
 	}
+}
+
+// addresseeMonitor closes a connection that carries only frames for other nodes. A stale DNS record causes that,
+// and the sender resolves the name again only for a new connection.
+type addresseeMonitor struct {
+	Receiver
+	connection net.Conn
+	// misdirectedSince is zero if the last frame was for this node.
+	misdirectedSince time.Time
+}
+
+func (m *addresseeMonitor) HandleFrame(frame []byte) (isMisdirected bool) {
+	switch isMisdirected = m.Receiver.HandleFrame(frame); {
+	case !isMisdirected:
+		m.misdirectedSince = time.Time{}
+	case m.misdirectedSince.IsZero():
+		m.misdirectedSince = time.Now()
+	case time.Since(m.misdirectedSince) >= misdirectionTimeout:
+		m.connection.Close()
+	}
+	return isMisdirected
 }
 
 func readFirstByte(connection net.Conn) ([]byte, error) {

@@ -15,8 +15,8 @@ type Network interface {
 
 // Receiver takes what a Network delivers. Its methods may be called concurrently and must not block.
 type Receiver interface {
-	// HandleFrame keeps no reference to frame.
-	HandleFrame(frame []byte)
+	// HandleFrame keeps no reference to frame. It reports whether the frame is for another node or cluster.
+	HandleFrame(frame []byte) (isMisdirected bool)
 	// HandleDisconnect reports that the connection to address was refused or broke.
 	HandleDisconnect(address string)
 }

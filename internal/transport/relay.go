@@ -10,10 +10,9 @@ type Relay struct{ receiver atomic.Pointer[Receiver] }
 func (r *Relay) SetReceiver(receiver Receiver) { r.receiver.Store(&receiver) }
 
 // HandleFrame implements Receiver.
-func (r *Relay) HandleFrame(frame []byte) {
-	if receiver := r.receiver.Load(); receiver != nil {
-		(*receiver).HandleFrame(frame)
-	}
+func (r *Relay) HandleFrame(frame []byte) (isMisdirected bool) {
+	receiver := r.receiver.Load()
+	return receiver != nil && (*receiver).HandleFrame(frame)
 }
 
 // HandleDisconnect implements Receiver.

@@ -25,7 +25,11 @@ func newChannelReceiver() *channelReceiver {
 	return &channelReceiver{frames: make(chan []byte, 1<<14), disconnects: make(chan string, 1<<10)}
 }
 
-func (r *channelReceiver) HandleFrame(frame []byte)        { r.frames <- bytes.Clone(frame) }
+func (r *channelReceiver) HandleFrame(frame []byte) (isMisdirected bool) {
+	r.frames <- bytes.Clone(frame)
+	return string(frame) == "misdirected"
+}
+
 func (r *channelReceiver) HandleDisconnect(address string) { r.disconnects <- address }
 
 func receiveValue[T any](t testing.TB, values chan T) (value T) {
@@ -130,6 +134,25 @@ func TestUrgentFrameOrFullWriteEndsPause(t *testing.T) {
 	}
 }
 
+func TestConnectionWithOnlyMisdirectedFramesIsClosed(t *testing.T) {
+	t.Parallel()
+	network, misdirected, receiver := startPair(t)
+	_, shared, _ := startPair(t)
+	for start := time.Now(); time.Since(start) < testTimeout; time.Sleep(20 * time.Millisecond) {
+		network.Send(shared.Addr().String(), nil, []byte("misdirected"))
+		network.Send(shared.Addr().String(), nil, []byte("accepted"))
+		network.Send(misdirected.Addr().String(), nil, []byte("misdirected"))
+		if len(receiver.disconnects) > 0 && time.Since(start) > misdirectionTimeout*3/2 {
+			break
+		}
+	}
+	for range max(len(receiver.disconnects), 1) {
+		if address := receiveValue(t, receiver.disconnects); address != misdirected.Addr().String() {
+			t.Errorf("the connection to %s was closed, expected only the one to %s", address, misdirected.Addr())
+		}
+	}
+}
+
 func TestQueueIsBounded(t *testing.T) {
 	network, queue, payload := NewTCP(newChannelReceiver(), nil), &sendQueue{}, make([]byte, 1<<20)
 	defer network.Close()
@@ -207,8 +230,9 @@ type encodingReceiver struct {
 	stream []byte
 }
 
-func (r *encodingReceiver) HandleFrame(frame []byte) {
+func (r *encodingReceiver) HandleFrame(frame []byte) (isMisdirected bool) {
 	r.stream = append(binary.LittleEndian.AppendUint32(r.stream, uint32(len(frame))), frame...)
+	return false
 }
 
 // expandBlocks replaces each S2 block of a connection by its content, up to the first malformed record.
