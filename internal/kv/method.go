@@ -21,6 +21,8 @@ type GetRoutesRequest struct {
 	Span keyspace.Span `cbor:"1,keyasint"`
 	// KnownAddresses is the AddressDigest of the last addresses that the caller received, or zero.
 	KnownAddresses uint64 `cbor:"2,keyasint,omitempty"`
+	// Keys, unless empty, selects the routes of those keys instead.
+	Keys []keyspace.Key `cbor:"3,keyasint,omitempty"`
 }
 
 // GetRoutesResponse holds routes in key order, possibly with gaps.

@@ -30,7 +30,7 @@ func (m *member) getRoutes(request kv.GetRoutesRequest) (kv.GetRoutesResponse, e
 		addresses = nil
 	}
 	return kv.GetRoutesResponse{
-		ClusterID: m.identity.ClusterID, Routes: m.Directory.List(request.Span),
+		ClusterID: m.identity.ClusterID, Routes: m.Directory.SelectRoutes(request),
 		Addresses: addresses, AddressDigest: digest, CanRelay: true,
 	}, nil
 }

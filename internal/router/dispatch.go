@@ -84,7 +84,7 @@ func (r *Router) enqueueOperation(operation *Operation, now time.Time) bool {
 		request.RangeID = 0
 		return r.enqueueAtAnyNode(operation, now)
 	}
-	request.RangeID, request.BypassedLeader = route.Descriptor.ID, 0
+	request.RangeID, request.BypassedLeader, operation.attempts.routeTerm = route.Descriptor.ID, 0, route.Term
 	if route.Leader != 0 && !r.wasRefusedBy(operation, route.Leader) && r.enqueueAtNode(route.Leader, operation, now) {
 		return true
 	}

@@ -19,6 +19,8 @@ type inFlightTable struct {
 	sequence    uint64
 	weight      int64
 	writeCount  int
+	// sampleTag, unless zero, is a data request whose age stands for that of all, so that no tick searches the slots.
+	sampleTag uint64
 }
 
 type slot struct {
@@ -45,8 +47,14 @@ func (t *inFlightTable) addOperation(operation *Operation, tick int) (tag uint64
 	if t.slots[index].isWrite {
 		t.writeCount++
 	}
+	if t.sampleTag == 0 && !operation.isMethod() {
+		t.sampleTag = tag
+	}
 	return tag
 }
+
+// findSample returns nil if the sample has left the table and no data request has followed.
+func (t *inFlightTable) findSample() *slot { return t.findSlot(t.sampleTag) }
 
 func (t *inFlightTable) prefetchSlot(tag uint64) {
 	if index := getSlotIndex(tag); int(index) < len(t.slots) {
@@ -75,6 +83,9 @@ func (t *inFlightTable) removeOperation(tag uint64) *Operation {
 	t.weight -= s.weight
 	if s.isWrite {
 		t.writeCount--
+	}
+	if tag == t.sampleTag {
+		t.sampleTag = 0
 	}
 	*s = slot{}
 	t.freeIndexes = append(t.freeIndexes, getSlotIndex(tag))

@@ -44,6 +44,7 @@ func (r *Router) runMonitor() {
 			}
 			if isTick {
 				r.maintainPool(connections)
+				r.startRerouting(connections)
 			}
 		}
 		if r.options.Local == nil && now.Sub(refreshTime).Abs() >= AddressRefreshInterval {

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
@@ -37,6 +38,7 @@ type attemptState struct {
 	redirectCount    uint8 // retries since the last backoff
 	stallCount       uint8
 	rotation         uint32       // selects among the nodes that are not the known leader
+	routeTerm keyspace.Term // of the route that chose the current attempt's node
 	refusedBy        *connection  // of the previous attempt, if that node is not worth asking next
 	refusal          *string      // the message of the last StatusRetry that had one
 	lateOutcome      *lateOutcome // nil until an attempt of a put or delete is abandoned on an open stream

@@ -139,13 +139,13 @@ func TestUnansweredAttemptTimesOutAmongAnsweredOnes(t *testing.T) {
 		runSimulated(t, func(f *simulatedFixture) {
 			f.SplitRange("k", 1)
 			f.requireStatus(newGet("k"), kv.StatusNotFound)
-			startTime := f.Now()
-			f.SetInterceptor(func(nodeID keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+			startTime, isAnswerLost := f.Now(), false
+			f.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
 				switch {
-				case nodeID == 1 && string(call.Key) == "k":
+				case string(call.Key) == "k" && !isAnswerLost:
 					serve()
-					f.SetLeader("k", 2)
-				case nodeID != 1 || f.Now().Sub(startTime) > test.delayPeriod:
+					isAnswerLost = true
+				case string(call.Key) == "k" || f.Now().Sub(startTime) > test.delayPeriod:
 					call.Complete(serve())
 				case test.status == kv.StatusOK:
 					f.runAfter(test.delay, func() { call.Complete(serve()) })
