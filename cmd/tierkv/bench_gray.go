@@ -49,15 +49,17 @@ and keep it until the load ends. Its start is inferred from the slow seconds bef
 The load overwrites keys under g/, so never run it on a cluster that holds real data.`,
 		Args: cobra.NoArgs,
 	}
-	var options bench.GrayOptions
+	var options bench.ExternalGrayOptions
 	clientFlags, flags := addClientFlags(command, noTimeout), command.Flags()
-	respAddresses := flags.StringSlice("resp-endpoints", nil, "comma-separated `addresses` for RESP commands (required)")
+	flags.StringSliceVar(&options.RESPAddresses, "resp-endpoints", nil, "comma-separated RESP `addresses` (required)")
 	flags.IntVar(&options.Rate, "rate", 200_000, grayRateUsage)
-	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the load")
+	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "least length of each window")
+	flags.DurationVar(&options.MaxDuration, "max-duration", 2*time.Minute, "length of the load if no fault is named")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		options.Progress = command.ErrOrStderr()
 		return runBenchClient(command, clientFlags, func(ctx context.Context, current invocation) error {
-			report, err := bench.RunExternalGrayFailure(ctx, current.router.GetEndpoints(), *respAddresses, options)
+			options.Endpoints = current.router.GetEndpoints()
+			report, err := bench.RunExternalGrayFailure(ctx, options)
 			return printBenchReport(command, report, err, current.isJSON)
 		})
 	}

@@ -196,9 +196,11 @@ func (r *grayRun) measureFault(ctx context.Context, store *liveCluster) error {
 func (r *GrayReport) addResult(
 	ctx context.Context, result GrayResult, load *grayLoad, before []kv.Route, faultyNode keyspace.NodeID, progress io.Writer,
 ) error {
-	result.Seconds = load.timelines.summarizeSeconds(load.secondCount)
-	result.HealthyP99 = load.timelines.summarizeP99(grayReactionSeconds, result.FaultSecond)
-	result.FaultP99 = load.timelines.summarizeP99(result.FaultSecond+grayReactionSeconds, load.secondCount)
+	first, end := result.FaultSecond+grayReactionSeconds, load.getSecondCount()
+	firstHealthy := max(result.FaultSecond-(end-first), grayReactionSeconds)
+	result.Seconds = load.timelines.summarizeSeconds(end)
+	result.HealthyP99 = load.timelines.summarizeP99(firstHealthy, result.FaultSecond)
+	result.FaultP99 = load.timelines.summarizeP99(first, end)
 	fmt.Fprintf(progress, "p99 in ms for each second. Fault %s started in second %d.\n%s",
 		result.Name, result.FaultSecond, formatGraySeconds(result.Seconds))
 	after, err := listGrayRoutes(load.store.router)

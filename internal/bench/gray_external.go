@@ -14,39 +14,61 @@ import (
 	"github.com/curlew-grid/tierkv/internal/rpc"
 )
 
-// RunExternalGrayFailure applies the load of RunGrayFailures to a running cluster for options.Duration. Meanwhile the
-// caller starts one fault, and keeps it until the end.
-func RunExternalGrayFailure(ctx context.Context, endpoints, respAddresses []string, options GrayOptions) (*GrayReport, error) {
+// ExternalGrayOptions configures RunExternalGrayFailure.
+type ExternalGrayOptions struct {
+	GrayOptions
+	Endpoints, RESPAddresses []string
+	// MaxDuration ends a load during which the status names no fault.
+	MaxDuration time.Duration
+}
+
+// RunExternalGrayFailure applies the load of RunGrayFailures to a running cluster, until one window after the status
+// has named a fault that the caller injects.
+func RunExternalGrayFailure(ctx context.Context, options ExternalGrayOptions) (*GrayReport, error) {
 	if err := options.checkLimits(); err != nil {
 		return nil, err
 	}
-	if len(respAddresses) == 0 {
+	minDuration := 2 * (grayReactionTime + options.Duration)
+	if options.MaxDuration < minDuration || options.MaxDuration > maxGrayDuration {
+		return nil, fmt.Errorf("%w: the longest duration %v must be from %v to %v",
+			ErrInvalidOptions, options.MaxDuration, minDuration, maxGrayDuration)
+	}
+	if len(options.RESPAddresses) == 0 {
 		return nil, fmt.Errorf("%w: no RESP address is given", ErrInvalidOptions)
 	}
 	report := new(GrayReport)
-	return report, useLiveCluster(ctx, endpoints, rpc.Credentials{}, func(store *liveCluster) error {
-		load, secondCount := newGrayLoad(store, options.Rate), int(options.Duration.Seconds())
-		if err := load.prepareData(ctx, options.Duration); err != nil {
-			return err
-		}
-		before, err := listGrayRoutes(store.router)
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(options.Progress, "The load runs for %v. Start the fault after about half of that.\n", options.Duration)
-		var finding grayFinding
-		var watcher sync.WaitGroup
-		startTime := time.Now()
-		watcher.Go(func() { finding = watchStatus(ctx, store, startTime, options.Duration) })
-		load.runFor(ctx, startTime, secondCount, respAddresses)
-		watcher.Wait()
-		result := GrayResult{Name: "external", Problem: finding.summary}
-		if result.FaultSecond = secondCount / 2; finding.summary != "" {
-			result.FaultSecond = findFaultSecond(load.timelines.summarizeSeconds(secondCount), finding.second)
-			fmt.Fprintf(options.Progress, "In second %d, the status said: %s\n", finding.second, finding.summary)
-		}
-		return errors.Join(report.addResult(ctx, result, load, before, finding.nodeID, options.Progress), context.Cause(ctx))
+	return report, useLiveCluster(ctx, options.Endpoints, rpc.Credentials{}, func(store *liveCluster) error {
+		return errors.Join(options.measureFault(ctx, store, report), context.Cause(ctx))
 	})
+}
+
+func (o ExternalGrayOptions) measureFault(ctx context.Context, store *liveCluster, report *GrayReport) error {
+	load, maxSecondCount := newGrayLoad(store, o.Rate), int(o.MaxDuration.Seconds())
+	if err := load.prepareData(ctx, o.MaxDuration); err != nil {
+		return err
+	}
+	before, err := listGrayRoutes(store.router)
+	if err != nil {
+		return err
+	}
+	var finding grayFinding
+	var watcher sync.WaitGroup
+	startTime := time.Now()
+	fmt.Fprintf(o.Progress, "%s the load has started; wait at least %v, then start the fault\n",
+		startTime.Format(time.TimeOnly), grayReactionTime+o.Duration)
+	watcher.Go(func() {
+		if finding = watchStatus(ctx, store, startTime, o.MaxDuration); finding.summary != "" {
+			load.secondCount.Store(int64(min(finding.second+grayReactionSeconds+int(o.Duration.Seconds()), maxSecondCount)))
+			fmt.Fprintf(o.Progress, "In second %d, the status said: %s\n", finding.second, finding.summary)
+		}
+	})
+	load.runFor(ctx, startTime, maxSecondCount, o.RESPAddresses)
+	watcher.Wait()
+	result := GrayResult{Name: "external", Problem: finding.summary, FaultSecond: maxSecondCount / 2}
+	if finding.summary != "" {
+		result.FaultSecond = findFaultSecond(load.timelines.summarizeSeconds(load.getSecondCount()), finding.second)
+	}
+	return report.addResult(ctx, result, load, before, finding.nodeID, o.Progress)
 }
 
 // grayFinding is the first problem of the status that names a gray failure.

@@ -47,8 +47,9 @@ type grayLoad struct {
 	rate                           int
 	wrongAnswers, failedOperations failureLog
 
-	startTime   time.Time
-	secondCount int
+	startTime time.Time
+	// secondCount is the length of the load. Lowering it ends the load early.
+	secondCount atomic.Int64
 	shards      [grayShardCount]grayShard
 	// others has the latencies of all kinds but puts.
 	others    grayTimeline
@@ -135,17 +136,20 @@ func (l *grayLoad) getDueTime(number, rate int) time.Time {
 	return l.startTime.Add(time.Duration(number) * time.Second / time.Duration(rate))
 }
 
+func (l *grayLoad) getSecondCount() int { return int(l.secondCount.Load()) }
+
 // runFor returns once all requests that were due in secondCount seconds from startTime have results.
 func (l *grayLoad) runFor(ctx context.Context, startTime time.Time, secondCount int, respAddresses []string) {
-	l.startTime, l.secondCount = startTime, secondCount
+	l.startTime = startTime
+	l.secondCount.Store(int64(secondCount))
 	var running sync.WaitGroup
 	for index := range l.shards {
 		l.shards[index].isAcknowledged = make([]atomic.Bool, secondCount*l.rate/grayShardCount+1)
-		running.Go(func() { l.sendPuts(ctx, index, secondCount*l.rate) })
+		running.Go(func() { l.sendPuts(ctx, index) })
 	}
 	startCallers := func(rate int, call func(ctx context.Context, number int, dueTime time.Time)) {
 		running.Go(func() {
-			for number := 0; number < secondCount*rate && ctx.Err() == nil; number++ {
+			for number := 0; number < l.getSecondCount()*rate && ctx.Err() == nil; number++ {
 				time.Sleep(time.Until(l.getDueTime(number, rate)))
 				running.Go(func() {
 					callContext, cancel := context.WithTimeout(ctx, grayTimeout)
@@ -170,13 +174,13 @@ func (l *grayLoad) runFor(ctx context.Context, startTime time.Time, secondCount 
 	}
 }
 
-func (l *grayLoad) sendPuts(ctx context.Context, shardIndex, putCount int) {
+func (l *grayLoad) sendPuts(ctx context.Context, shardIndex int) {
 	shard := &l.shards[shardIndex]
 	writer := l.store.NewWriter(client.WriterOptions{OnResult: func(result client.WriteResult) {
 		l.recordResult(&shard.timeline, grayPut, l.getDueTime(int(result.Tag), l.rate), result.Err)
 		shard.isAcknowledged[result.Tag/grayShardCount].Store(result.Err == nil)
 	}})
-	for number := shardIndex; number < putCount && ctx.Err() == nil; number += grayShardCount {
+	for number := shardIndex; number < l.getSecondCount()*l.rate && ctx.Err() == nil; number += grayShardCount {
 		key, dueTime := getGrayKey(grayPut, number), l.getDueTime(number, l.rate)
 		time.Sleep(time.Until(dueTime))
 		if err := writer.Put(ctx, key, getGrayValue(key, grayValueSize), uint64(number)); err != nil {

@@ -11,8 +11,11 @@ const (
 	minNetworkDelay Milliseconds = 40
 	// minBucketSilence spans several probes.
 	minBucketSilence Milliseconds = 1400
-	// extremeFactor replaces outlierFactor for a disk or network if a peer lacks the capacity for more leaders.
-	extremeFactor = 10
+	// If a peer lacks the capacity for more leaders, outlierFactor rises to extremeFactor times the relative growth of
+	// its load: to 10 in a cluster of three, and to 4 in one of six.
+	extremeFactor = 20
+	// starvedCPUShare is the part of a peer's utilization below which a node's wait for a processor is not its own work.
+	starvedCPUShare = 0.75
 	// minExtremeReference keeps a delay that costs less than an overload from counting as extreme.
 	minExtremeReference Milliseconds = 8
 	// saturatedCPUPercent is the utilization that a peer must stay below with its part of the node's requests.
@@ -36,13 +39,17 @@ func FindDegradation(self Report, peers []Report) Finding {
 	for i := range peers {
 		peerRate += float64(peers[i].RequestRate)
 	}
-	loadFactor := 1 + float64(self.RequestRate)/max(peerRate, float64(self.RequestRate), 1)
+	loadGrowth := float64(self.RequestRate) / max(peerRate, float64(self.RequestRate), 1)
 	for cause := CauseCPU; cause < causeCount; cause++ {
 		finding, betterCount := Finding{Cause: cause}, 0
 		for peer := range slices.Values(peers) {
 			delay, peerDelay, isOutlier := compareReports(cause, &self, &peer)
-			hasCapacity := float64(peer.CPUPercent)*loadFactor < saturatedCPUPercent
-			isExtreme := cause != CauseCPU && int(delay) >= extremeFactor*int(max(peerDelay, peer.CPU.High, minExtremeReference))
+			hasCapacity := float64(peer.CPUPercent)*(1+loadGrowth) < saturatedCPUPercent && peer.CPU.High < minCPUDelay
+			// Batching keeps the utilization high at half of the peak, so it cannot decide alone.
+			isExtreme := float64(delay) >= extremeFactor*loadGrowth*float64(max(peerDelay, peer.CPU.High, minExtremeReference))
+			if cause == CauseCPU {
+				isExtreme = float64(self.CPUPercent) < starvedCPUShare*float64(peer.CPUPercent)
+			}
 			if isOutlier && (hasCapacity || isExtreme) && peer.Verdict.GetActiveCause() != cause {
 				finding.Delay, finding.PeerDelay = delay, max(finding.PeerDelay, peerDelay)
 				betterCount++

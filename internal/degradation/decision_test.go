@@ -1,6 +1,9 @@
 package degradation
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestHoldEndsIfSheddingOverloadsThePeers(t *testing.T) {
 	var tracker tracker
@@ -33,6 +36,9 @@ func TestFindDegradation(t *testing.T) {
 	busy := Report{CPU: Delay{Typical: 4, High: 14}, CPUPercent: 62, RequestRate: 133_000}
 	busiest := Report{CPU: Delay{Typical: 51, High: 90}, CPUPercent: 70, RequestRate: 133_000}
 	busyWithSlowDisk := Report{Disk: Delay{Typical: 50, High: 50}, RequestRate: 133_000}
+	batching := Report{CPU: Delay{Typical: 4, High: 10}, CPUPercent: 75, RequestRate: 133_000}
+	starved := Report{CPU: Delay{Typical: 80, High: 90}, CPUPercent: 40, RequestRate: 133_000}
+	waiting := Report{CPU: Delay{Typical: 12, High: 24}, CPUPercent: 55, RequestRate: 133_000}
 	slowDisk, silent, responsive := Report{Disk: slow}, Report{BucketSilence: 2000}, Report{IsBucketResponsive: true}
 	for name, test := range map[string]struct {
 		self     Report
@@ -50,6 +56,9 @@ func TestFindDegradation(t *testing.T) {
 		"two cannot carry a third":    {busiest, []Report{busy, busy}, CauseNone},
 		"five can carry a sixth":      {busiest, []Report{busy, busy, busy, busy, busy}, CauseCPU},
 		"a disk beats an overload":    {busyWithSlowDisk, []Report{busy, busy}, CauseNone},
+		"five busy peers beat a disk": {busyWithSlowDisk, slices.Repeat([]Report{batching}, 5), CauseDisk},
+		"starved beside busy peers":   {starved, slices.Repeat([]Report{batching}, 5), CauseCPU},
+		"the peers wait too":          {slowCPU, slices.Repeat([]Report{waiting}, 5), CauseNone},
 		"one peer":                    {slowDisk, []Report{healthy}, CauseNone},
 		"no path to the bucket":       {silent, []Report{responsive, responsive}, CauseBucket},
 		"peers have not probed yet":   {silent, []Report{healthy, healthy}, CauseNone},

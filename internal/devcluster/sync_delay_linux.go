@@ -46,8 +46,9 @@ func installSyncFilter() (listener int, err error) {
 	const jumpIfEqual = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the system call's number
-		{Code: jumpIfEqual, K: unix.SYS_FSYNC, Jt: 2},
-		{Code: jumpIfEqual, K: unix.SYS_FDATASYNC, Jt: 1},
+		{Code: jumpIfEqual, K: unix.SYS_FSYNC, Jt: 3},
+		{Code: jumpIfEqual, K: unix.SYS_FDATASYNC, Jt: 2},
+		{Code: jumpIfEqual, K: unix.SYS_IO_GETEVENTS, Jt: 1}, // waits for a direct write
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
 		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_USER_NOTIF},
 	}

@@ -37,11 +37,11 @@ type attemptState struct {
 	hasAcceptedStamp bool
 	redirectCount    uint8 // retries since the last backoff
 	stallCount       uint8
-	rotation         uint32       // selects among the nodes that are not the known leader
-	routeTerm keyspace.Term // of the route that chose the current attempt's node
-	refusedBy        *connection  // of the previous attempt, if that node is not worth asking next
-	refusal          *string      // the message of the last StatusRetry that had one
-	lateOutcome      *lateOutcome // nil until an attempt of a put or delete is abandoned on an open stream
+	rotation         uint32        // selects among the nodes that are not the known leader
+	routeTerm        keyspace.Term // of the route that chose the current attempt's node
+	refusedBy        *connection   // of the previous attempt, if that node is not worth asking next
+	refusal          *string       // the message of the last StatusRetry that had one
+	lateOutcome      *lateOutcome  // nil until an attempt of a put or delete is abandoned on an open stream
 	firstFailureTime time.Time
 	diskLimitTime    time.Time // of the first refusal for the disk limit
 }

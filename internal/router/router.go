@@ -47,7 +47,7 @@ type Router struct {
 	addressDigest      atomic.Uint64 // of the addresses that were learned last
 	hasCancellations   atomic.Bool
 	hasSeenRejection   atomic.Bool // of credentials or the release, on any connection
-	isRerouting atomic.Bool
+	isRerouting        atomic.Bool
 	isClosed           atomic.Bool
 
 	observeEffect    func(*kv.Request)
