@@ -39,26 +39,4 @@ An earlier run on those machines, at `bca6601`, also fell 22 s behind in its fir
 - At 667,000 puts/s the nodes use 10 of 12 cores, and p99 is 34 ms.
 
 ## Simulator runs
-| Commit | Seeds | Failed | Causes |
-|---|---|---|---|
-| `d301baf` | 17,637 | 3 | A follower kept empty references that its leader lacked. Fixed. |
-| `50033c9` | 31,893 | 43 | 39: the simulator's operator used old addresses. 2: the history check did not let a write of unknown outcome follow an expiry. A second model confirmed both from replays. 1: a clock step during start-up delayed expiry. 1: no redial after a clock was set back. All fixed. |
-| `3cf15c2` | 40,454 | 6 | Below. |
-| `0530f77` | 35,200 | 7 | Below. |
-
-| Seed at `3cf15c2` | Failure |
-|---|---|
-| 7403900857, 7403403198 | A node exits as a copy without cause. Fixed in `b9c6e94`. |
-| 7402100342 | A node exceeds a 3 MiB disk limit by 0.8%: an append held until a split was stored without disk admission. Fixed in `7c25896`. |
-| 7403501077 | Unreferenced objects remain after the final collection. The check requested one every 1.5 s, which fenced a compaction step of 2 s; `7072e96` backs off. Continuously requested collections can starve real compactions too. |
-| 7401902567 | One of five replicas of a range never catches up, after rotated addresses and a full voter. Not diagnosed. |
-| 7403502538 | A put ends with an unknown outcome while one node is delayed. Not diagnosed. |
-
-| Seed at `0530f77` | Failure, not fixed |
-|---|---|
-| 7500601428 | I15: a voter's retired files are gone after a failed sync of `retired/` and a power loss. That the power loss only undid the rename is a guess. |
-| 7500401424, 7500500623, 7500901079, 7501500976 | A put ends with an unknown outcome ("stamp expired") while one node is degraded. |
-| 7500500270 | After the faults, a range keeps a replica on a node that is not running. |
-| 1032928441280 | With a full voter, a minority down and the bucket back, a put is refused at the disk limit. |
-
-At `3cf15c2`, eight of nine planted bugs that were tried were found. "Delete without the ownership token" survived 2,000 seeds, although it was found at `ff036b0`.
+They are in [simulator-bugs.md](simulator-bugs.md#later-batches).

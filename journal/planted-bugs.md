@@ -52,6 +52,9 @@ caught up from the log. With 3 s it needs 2, 6 and 20.
 
 **The old disk** made some seeds exchange heartbeats without end, until the five-minute limit in real time. More than 20,000 frames between two polls is now a violation.
 
+**A deletion without the ownership token** survived 2,000 seeds after `0fa04b4`, which renews the token at the start of a collection cycle too. A copy then never got as far as a deletion.
+The second check matters only if ownership changes within a cycle, so a new fault stores another history's token while the cycle lists the bucket.
+
 The two merge bugs are caught by an assertion in the product, not by a check of the simulator. Most other rows changed by no more than the spread between runs.
 
 ## Product bugs found on the way

@@ -22,6 +22,10 @@ Seeds are not given, since each belongs to one commit.
 | 16 | A range is never repaired, in 1 of 102,400 seeds | A candidate reported term 9 and lost it in a power loss. The range continued in term 7, but the directory kept the higher term, without a leader. | Only a route with a leader replaces the leader and term. | `TestTermWithoutLeaderDoesNotOutrankLeader` |
 | 17 | A follower waits for a dead leader for ever, in 2 of 102,400 seeds | The suspicion and the leader's last message came in one batch. The message restored the leader, so the batch changed nothing and no tick followed. The other survivor had no data and could not campaign. | A suspicion always schedules a tick. | `TestLastMessageOfSuspectedLeaderDoesNotRestoreIt` |
 | 18 | A range shrinks to one replica and is lost with one disk, in 1 of 102,400 seeds | A move was planned while the new cluster had one replica, and its retry arrived when the range had three. | A change to fewer than the required voters is refused. | `TestMovePlannedForOneReplicaDoesNotShrinkTheRange` |
+| 19 | A follower or learner needs minutes to catch up | The leader streamed up to 8 MiB, a follower with a 3 MiB disk admitted about 400 KB, and all of it counted against `snapshot_rate`. Each round then waited 10 s and sent the rest again. | After a loss the window restarts at 64 KiB, and grows by a quarter of the acknowledged bytes. | `TestWindowShrinksAfterLossAndGrowsAgain` |
+| 20 | The same | Each worker had a fixed fraction of `snapshot_rate`, even while the others were idle. | Only workers with a backlog share it: 12 ranges of one worker took 23 s, and now take about 12. | `TestBacklogOfOneWorkerIsSentAtSnapshotRate` |
+| 21 | One router never reaches the ranges that one node leads | A node was paused between resolving an address and connecting, while two others swapped addresses. The connection to the wrong node was healthy, so it stayed. A stale DNS record has the same effect. | The handshake names the node, and the router replaces the connection. Peer connections, which the simulator does not run, had the same fault: the receiver now closes one after 2 s of frames for others only. | `TestConnectionToAnotherNodeThanItsAddressNamesIsReplaced`, `TestConnectionWithOnlyMisdirectedFramesIsClosed` |
+| 22 | A retired node fails at every start; found while testing a false alarm | The sync after the removal of `RETIRED` failed. The next process created new checkpoints, a power loss restored the marker, and the archive already had that directory. | A start without a marker syncs the data directory first. | `TestRetirementSurvivesFailedSyncsAndPowerLoss` |
 
 The restored disk broke I11, and the shrinking range endangered P1; the others were crashes, stalls, false errors or overruns of the disk limit. Only the requirement to recover after the faults exposes a stall.
 
@@ -43,8 +47,39 @@ One bug failed a seed in each of the first two runs and was still open in the th
 Nodes that `recover range` had removed exited as copies instead of retiring: they shared no range with the survivor, sent it no heartbeat, and read its ownership token first.
 A forked node now asks its join addresses whether it was removed (`TestLostNodesThatShareNoRangeWithTheSurvivorRetire`).
 
+## Later batches
+
+| Commit | Seeds | Failed | Causes |
+|---|---|---|---|
+| `d301baf` | 17,637 | 3 | A follower kept empty references that its leader lacked. |
+| `50033c9` | 31,893 | 43 | 39: the simulator's operator used old addresses. 2: the history check did not let a write of unknown outcome follow an expiry. A second model confirmed both from replays. 1: a clock step during start-up delayed expiry. 1: no redial after a clock was set back. |
+| `3cf15c2` | 40,454 | 6 | Below |
+| `0530f77` | 35,200 | 7 | Below |
+| `0530f77` | 26,315 | 5 | Below, the seeds from 8,100,000,000 |
+
+| Commit | Seeds | Failure |
+|---|---|---|
+| `3cf15c2` | 7403900857, 7403403198 | A node exits as a copy without cause. Fixed in `b9c6e94`. |
+| | 7402100342 | A node exceeds a 3 MiB disk limit by 0.8%: an append held until a split was stored without disk admission. Fixed in `7c25896`. |
+| | 7403501077 | Unreferenced objects remain after the final collection. The check requested one every 1.5 s, which fenced a compaction step of 2 s; `7072e96` backs off. Continuously requested collections can starve real compactions too. |
+| | 7401902567 | Bugs 19 and 20 |
+| | 7403502538 | A put ends with an unknown outcome while one node is delayed. |
+| `0530f77` | 7500601428 | A false alarm of the I15 check; see below. |
+| | 7500500270 | Bugs 19 and 20 |
+| | 7500401424, 7500500623, 7500901079, 7501500976, 8101003161, 8101503605 | A put ends with an unknown outcome ("stamp expired") while one node is [degraded](degraded-nodes.md). |
+| | 1032928441280 | With a full voter, a minority down and the bucket back, a put is refused at the disk limit. |
+| | 8101500214 | Bug 21 |
+| | 8101100319, 8101404221 | The operator overlooked a voter without data; see below. |
+
+A change gives a seed another trace, so a pass proves nothing. For bugs 19 and 21 I patched the failing commit and enabled the fix only after the faults had ended.
+With the window alone, the two seeds of bug 19 recovered in 80 and 101 s of the 120 allowed, which led to bug 20. My first guesses were wrong in both cases:
+repeated entries that use up the follower's admission, and a stale address table.
+
 ## Mistakes in the simulator
 
+- **An undone rename counted as a deletion (I15).** The sync after the move to `retired/` failed, and a power loss put the WAL back beside the marker `RETIRED`. The check now accepts exactly that state.
+- **The operator did not confirm a voter without data.** A range with one lost disk rightly waits for `node confirm-disk` on a voter that lost power (I13).
+  The operator looked only at that node's replicas, and this one had missed the split. It now also reads the ranges' descriptors.
 - **Disk use after a power loss.** The limit check failed on a stopped node, because the crash undid unsynced removals. Recovery frees those files again, so the check now applies to nodes that have recovered.
 - **Files of a retired node** were counted toward the limit, although I12 leaves them out.
 - **The write probe overwrote the counter key** during a bucket outage, which looked like a lost increment in 10 of 1,832 seeds. It now uses the other keys.
