@@ -85,6 +85,7 @@ func (m *Manager) advanceTick() []outgoingHeartbeat {
 		}
 	}
 	m.updateConfirmation()
+	m.updateMinRoundTrip()
 	return heartbeats
 }
 

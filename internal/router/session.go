@@ -41,12 +41,14 @@ type session struct {
 	capacity  *sched.Semaphore
 	sendable  sched.Signal
 
-	mutex           sync.Mutex
-	completed       []*sessionCall
-	unansweredCount int // includes completed
-	pacer           pacer
-	isSenderIdle    bool // the sender waits without a deadline
-	isClosed        bool
+	mutex            sync.Mutex
+	completed        []*sessionCall
+	unansweredCount  int  // includes completed
+	writeCount       int  // of the calls that have not completed
+	hasCompletedRead bool // which must not wait for writes
+	pacer            pacer
+	isSenderIdle     bool // the sender waits without a deadline
+	isClosed         bool
 }
 
 func getWeight(request *kv.Request) int64 { return int64(request.EstimateSize() + callOverhead) }
@@ -100,6 +102,7 @@ func (s *session) admitFrame(frame []byte, calls []*kv.Call) ([]*kv.Call, error)
 		return nil, err
 	}
 	var weight int64
+	var writeCount int
 	var supply callSupply
 	defer supply.returnUnused()
 	for lookahead := prefetch.NewLookahead(frame); reader.HasMore(); {
@@ -112,6 +115,9 @@ func (s *session) admitFrame(frame []byte, calls []*kv.Call) ([]*kv.Call, error)
 		call.detachFromFrame()
 		call.Completer, call.session, call.weight = call, s, getWeight(&call.Request)
 		weight += call.weight
+		if call.isWrite = call.Kind.IsWrite(); call.isWrite {
+			writeCount++
+		}
 		calls = append(calls, &call.Call)
 	}
 	if err := reader.GetError(); err != nil {
@@ -123,6 +129,7 @@ func (s *session) admitFrame(frame []byte, calls []*kv.Call) ([]*kv.Call, error)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unansweredCount += len(calls)
+	s.writeCount += writeCount
 	if s.isSenderIdle {
 		s.isSenderIdle = false
 		s.sendable.Notify()
@@ -170,14 +177,16 @@ func (s *session) waitForResponses(spare []*sessionCall) (calls []*sessionCall, 
 	for ; ; now = s.scheduler.Now() {
 		s.mutex.Lock()
 		deadline := heartbeatTime
-		if len(s.completed) > 0 {
-			deadline = s.pacer.getSendTime(len(s.completed), s.unansweredCount, 0, now)
+		if count := len(s.completed); s.hasCompletedRead {
+			deadline = s.pacer.getSendTime(count, s.unansweredCount, 0, now)
+		} else if count > 0 {
+			deadline = s.pacer.getSendTime(count, s.unansweredCount, s.writeCount+count, now)
 		}
 		isOpen = !s.isClosed
 		if isDue := !now.Before(deadline); !isOpen || isDue && s.unansweredCount > 0 {
 			calls, s.completed = s.completed, spare[:0]
 			s.unansweredCount -= len(calls)
-			s.pacer = pacer{}
+			s.pacer, s.hasCompletedRead = pacer{}, false
 			s.mutex.Unlock()
 			return calls, isOpen
 		} else if isDue {

@@ -12,6 +12,7 @@ type sessionCall struct {
 	kv.Call
 	session *session
 	weight  int64
+	isWrite bool
 	// buffer holds the key and value of a small unconditional write.
 	buffer [inlineWriteSize]byte
 }
@@ -46,6 +47,11 @@ func (c *sessionCall) CompleteCall(*kv.Call) {
 	s.mutex.Lock()
 	s.completed = append(s.completed, c)
 	needsSender := s.pacer.needsSender(len(s.completed))
+	if c.isWrite {
+		s.writeCount--
+	} else if !s.hasCompletedRead {
+		s.hasCompletedRead, needsSender = true, true
+	}
 	s.mutex.Unlock()
 	if needsSender {
 		s.sendable.Notify()
