@@ -3,6 +3,7 @@ package multiraft
 import (
 	"testing"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
@@ -10,7 +11,7 @@ import (
 func TestInboxOfASlowWorkerStaysWithinItsMemoryShare(t *testing.T) {
 	const memoryLimit, frameBytes = 32 << 20, 64 << 10
 	m := &Manager{Options: Options{MemoryLimit: memoryLimit, Scheduler: sched.NewReal()}, metrics: newMetrics(nil)}
-	m.disk = diskbudget.New(nil, 0)
+	m.disk, m.Admission = diskbudget.New(nil, 0), admission.NewController(m.Scheduler, 2, nil)
 	m.workers = []*worker{newWorker(m), newWorker(m)}
 	for range 100 {
 		m.workers[0].enqueueMessages(2, make([]byte, frameBytes))
