@@ -16,6 +16,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/system"
 	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
 const (
@@ -79,22 +80,57 @@ func (s *service) chooseSources(
 	// This alone does not make the replica current: a cycle may have advanced the epoch twice, around a compaction.
 	hasPointEpoch := state.GCEpoch >= entry.Epoch
 	if hasPointEpoch {
-		if isStored, err := s.hasAllObjects(own.Manifest, point.Manifest); isStored || err != nil {
+		damage, err := s.findDamagedCopy(view, tail, own.Manifest)
+		if err != nil {
+			return own, nil, err
+		}
+		if isStored, err := s.hasAllObjects(own.Manifest, point.Manifest); isStored && damage == nil || err != nil {
 			return own, pending, err
 		}
 	}
+	pointDamage, err := s.findDamagedCopy(view, tail, point.Manifest)
+	if err != nil {
+		return point, nil, err
+	}
 	isNewer := state.GCEpoch > entry.Epoch || hasPointEpoch && state.GetNextUploadGeneration() > point.NextGeneration
 	if !isNewer && tail.state.OpenGeneration < point.NextGeneration {
-		return point, nil, nil
+		if pointDamage != nil {
+			err = fmt.Errorf("%w; node %d may hold the last copy of some of its keys. Restore the object or, to recover "+
+				"without them, stop that node and keep its directory", pointDamage, s.NodeID)
+		}
+		return point, nil, err
 	}
-	if hasPointEpoch {
+	if hasPointEpoch || pointDamage != nil {
 		// Hot copies replace the objects that the bucket has lost. Without one, reads fail and revive no value (I5).
 		own.Manifest = view.SelectEvictedRuns().Clip(entry.Span)
 		if isStored, err := s.hasAllObjects(own.Manifest, point.Manifest); isStored || isNewer || err != nil {
 			return own, view.Hot, err
 		}
 	}
+	if pointDamage != nil {
+		return point, view.Hot, nil
+	}
 	return point, pending, nil
+}
+
+// findDamagedCopy reads the tables of cold that may share writes with the hot tier, which a recovery discards (I15).
+func (s *service) findDamagedCopy(
+	view replica.View, tail *logTail, cold manifest.Manifest,
+) (*tiering.DamageError, error) {
+	evicted := view.GetIncompleteGeneration()
+	for reference := range cold.ListReferences() {
+		oldest := reference.Table.OldestGeneration
+		if max(oldest, reference.NewestGeneration) <= evicted || oldest > tail.state.OpenGeneration {
+			continue
+		}
+		err := tiering.CheckReference(s.Services, *reference, requestTimeout)
+		if damage, isDamage := errors.AsType[*tiering.DamageError](err); isDamage {
+			return damage, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
 }
 
 // hasAllObjects reports whether the bucket holds the objects of own. Those of pointManifest are pinned.

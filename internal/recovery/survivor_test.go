@@ -1,7 +1,9 @@
 package recovery_test
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,6 +82,60 @@ func TestUnappliedDeletionHidesKeysOfThePoint(t *testing.T) {
 		c.DeleteRange(keyspace.Span{Start: "c", End: "x"})
 		c.WaitUntil("the point is published", func() bool { return isPublished })
 		killNodes(c, c.Nodes[:2]...)
+		c.RequireNoError(newClient(c).RecoverRanges(nil))
+		c.RequireIntact()
+	})
+}
+
+// damageObject returns a function that restores the object.
+func damageObject(c *nodetest.Cluster, name string, isDeletion bool) (restore func()) {
+	intact, err := c.Bucket.Get(name, 0, -1, c.GetDeadline())
+	c.RequireNoError(err)
+	if c.RequireNoError(c.Bucket.Delete([]string{name}, c.GetDeadline())); !isDeletion {
+		corrupt := slices.Clone(intact)
+		corrupt[0] ^= 1
+		c.RequireNoError(c.Bucket.Put(name, corrupt, c.GetDeadline()))
+	}
+	return func() { c.RequireNoError(c.Bucket.Put(name, intact, c.GetDeadline())) }
+}
+
+func TestHotCopiesReplaceDamagedObjectOfThePoint(t *testing.T) {
+	for _, isDeletion := range []bool{false, true} {
+		for _, hasPointEntry := range []bool{false, true} {
+			nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+				c.PutValue("value", "a", "b")
+				c.TierAll()
+				if c.Sleep(time.Second); !hasPointEntry {
+					c.KillNode(c.Nodes[2])
+				}
+				publishPoint(c)
+				c.Sleep(time.Second)
+				if killNodes(c, c.Nodes[:2]...); !hasPointEntry {
+					c.StartNode(c.Nodes[2])
+				}
+				damageObject(c, c.ListDataObjects()[0].Name, isDeletion)
+				c.RequireNoError(newClient(c).RecoverRanges(nil))
+				c.RequireIntact()
+			})
+		}
+	}
+}
+
+func TestStaleSurvivorIsKeptWhileThePointIsDamaged(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+		c.PutValue("old", "a", "b")
+		c.Sleep(time.Second)
+		c.KillNode(c.Nodes[2])
+		c.PutValue("new", "b")
+		publishAll(c)
+		killNodes(c, c.Nodes[:2]...)
+		c.StartNode(c.Nodes[2])
+		name := c.ListDataObjects()[0].Name
+		restoreObject := damageObject(c, name, false)
+		if err := newClient(c).RecoverRanges(nil); !strings.Contains(fmt.Sprint(err), name) {
+			t.Fatalf("the error is %v, expected one that names %s", err, name)
+		}
+		restoreObject()
 		c.RequireNoError(newClient(c).RecoverRanges(nil))
 		c.RequireIntact()
 	})
