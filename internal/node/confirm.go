@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/retirement"
 )
 
@@ -33,10 +34,26 @@ func (m *member) confirmDisk(request nodeapi.ConfirmDiskRequest) (done kv.Empty,
 	if err := peers.GetObjection(); err != nil && !request.AcceptsDataLoss {
 		return done, kv.NewError(kv.StatusFailed, "%v; start the other nodes, or add --accept-data-loss", err)
 	}
+	if err := m.revokePreviousMachine(); err != nil && !request.AcceptsDataLoss {
+		return done, kv.NewError(kv.StatusFailed, "node %d has moved, and cannot record that in the bucket: %v; repair "+
+			"the bucket, or delete the old data directory and add --accept-data-loss", m.NodeID, err)
+	}
 	if peers.ConfirmByOperator(); !peers.IsConfirmed(nil) {
 		return done, kv.NewError(kv.StatusRetry, "node %d is still asking its peers for their records", m.NodeID)
 	}
 	return done, nil
+}
+
+// revokePreviousMachine keeps the machine that a node has left from confirming the old directory (I13).
+// Only an operator's confirmation needs it: after one by the voters, every majority has a witness of the new boot.
+func (m *member) revokePreviousMachine() error {
+	if !m.guard.IsMoved() || m.GetPeers().IsConfirmed(nil) {
+		return nil
+	}
+	if err := m.objects.CheckLabel(objstore.PriorityRead, m.Scheduler.Now().Add(surveyTimeout)); err != nil {
+		return err
+	}
+	return m.GetPeers().RecordResume()
 }
 
 // resolveUnconfirmedDisk asks the cluster which ranges the node is in, which a restored disk would not know.

@@ -156,3 +156,39 @@ func TestNodeWithoutReplicasIsConfirmedAfterPowerLoss(t *testing.T) {
 		c.WaitUntil("the disk is confirmed", func() bool { return !spare.GetHost().GetNodeLoad().IsUnconfirmed })
 	})
 }
+
+// The moved node is killed before it owns the bucket, so it has stored neither a token nor a boot object.
+func TestOldMachineDoesNotConfirmDirectoryThatWasMoved(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		original, lagging, witness := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+		nodeIDs := []keyspace.NodeID{original.GetNodeID()}
+		c.PutValue("stale", "key")
+		c.Sleep(3 * time.Second)
+		for _, member := range c.Nodes {
+			c.KillNode(member)
+		}
+		moved := &nodetest.Member{Address: "moved:7401", Disk: original.Disk.Clone()}
+		c.Nodes[0] = moved
+		c.StartNode(witness)
+		c.StartNode(moved)
+		c.Sleep(3 * time.Second)
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		if err := admin.ConfirmDisks(c.NewRouter(), nodeIDs, false, c.GetDeadline()); err == nil {
+			t.Error("confirm-disk succeeded although it cannot revoke the old machine's record")
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.RequireNoError(admin.ConfirmDisks(c.NewRouter(), nodeIDs, false, c.GetDeadline()))
+		c.PutValue("current", "key")
+		c.KillNode(moved)
+		c.KillNode(witness)
+
+		c.Nodes[0] = original
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: 1300 * time.Millisecond, LatencyP99: 1400 * time.Millisecond})
+		c.StartNode(lagging)
+		for range 3 {
+			c.StartNode(original)
+			requireUnavailable(t, c)
+			c.KillNode(original)
+		}
+	})
+}

@@ -33,6 +33,9 @@ func (g *Guard) HideFormerAddresses(state *system.State) *system.State {
 	return state.HideAddressesBefore(g.GetAddressEpoch(state))
 }
 
+// IsMoved reports whether the node's location has changed since it last knew that its history is the owner.
+func (g *Guard) IsMoved() bool { return g.isMoved.Load() }
+
 // IsDetached reports whether the other addresses that the data directory holds may be former ones.
 func (g *Guard) IsDetached() bool { return g.isMoved.Load() && g.pendingEpoch > 0 }
 

@@ -71,22 +71,30 @@ func (m *Manager) retryBucketOperation(description string, operation func() erro
 // Each request is retried by itself: a node has a record from every peer that ever suspected it, and on a failing bucket they never all succeed in a row.
 func (m *Manager) recordBoot() bool {
 	store, prefix := m.options.ObjectStore, m.formatPrefix(m.options.NodeID)
-	var records shutdownRecords
+	var objects []objstore.ObjectInfo
 	for token, isListed := "", false; !isListed; isListed = token == "" {
-		var objects []objstore.ObjectInfo
 		isDone := m.retryBucketOperation("list this node's records in the bucket", func() error {
 			page, nextToken, err := store.List(prefix, token, m.getBucketDeadline())
 			if err == nil {
-				objects, token = page, nextToken
+				objects, token = append(objects, page...), nextToken
 			}
 			return err
 		})
-		for _, object := range objects {
-			isDone = isDone && m.retryBucketOperation("verify this node's records in the bucket", func() error {
-				return errors.Join(records.addName(strings.TrimPrefix(object.Name, prefix), m.history), m.verifyRecord(object, prefix))
-			})
-		}
 		if !isDone {
+			return false
+		}
+	}
+	var records shutdownRecords
+	for _, object := range objects {
+		if err := records.addName(strings.TrimPrefix(object.Name, prefix), m.history); err != nil {
+			m.retireNode(err)
+			return false
+		}
+	}
+	m.machine.isRevoked.Store(new(records.foreignNumber > records.recordedNumber))
+	for _, object := range objects {
+		verify := func() error { return m.verifyRecord(object, prefix) }
+		if !m.retryBucketOperation("verify this node's records in the bucket", verify) {
 			return false
 		}
 	}

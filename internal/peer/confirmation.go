@@ -10,6 +10,9 @@ import (
 // confirms the disk, in suspicion timeouts.
 const objectionTimeouts = 2
 
+// bucketTimeouts is how long the machine's record waits for a bucket that has not answered, in suspicion timeouts.
+const bucketTimeouts = 4
+
 // objection is the machine's proof that the disk is behind. Unlike a peer's or the bucket's, it does not retire the
 // node by itself, since an operator may have restored the whole cluster. It blocks every confirmation but theirs.
 type objection struct {
@@ -91,11 +94,21 @@ func (m *Manager) findEvidence() string {
 		return "all peers"
 	case m.tick <= objectionTimeouts*m.timeoutTicks || slices.ContainsFunc(silentPeers, mayObject):
 		return ""
+	case m.mayMachineRecordBeRevoked():
+		return m.evidenceSource
 	case m.machineState == recordCurrent:
 		return "this machine's record of the previous process"
 	default:
 		return m.evidenceSource
 	}
+}
+
+// mayMachineRecordBeRevoked requires mutex. The machine cannot know that the directory was moved away.
+func (m *Manager) mayMachineRecordBeRevoked() bool {
+	if isRevoked := m.machine.isRevoked.Load(); isRevoked != nil {
+		return *isRevoked
+	}
+	return m.tick <= bucketTimeouts*m.timeoutTicks
 }
 
 // updateConfirmation requires mutex.

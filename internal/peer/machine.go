@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync/atomic"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -59,6 +60,8 @@ type machineWitness struct {
 	// isReadOnly keeps a stored record that contradicts the disk.
 	isReadOnly bool
 	buffer     []byte
+	// isRevoked is set if a copy of the disk has resumed elsewhere. It is nil until the bucket has answered.
+	isRevoked atomic.Pointer[bool]
 }
 
 // openFile returns the stored record, which is zero if there is none.

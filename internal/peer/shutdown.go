@@ -7,7 +7,7 @@ import (
 )
 
 // A stop object holds the final position of a boot that shut down cleanly. A resume object says that a boot may have
-// been confirmed by it, so that it confirms no second copy of the disk. Their names are their whole content.
+// been confirmed without its peers, so that no second copy of the disk is. Their names are their whole content.
 const (
 	stopNameFormat   = "stop-%010d-%016x-%d"
 	resumeNameFormat = "resume-%010d-%016x"
@@ -19,6 +19,8 @@ type shutdownRecords struct {
 	hasObjects bool
 	// stoppedNumber is the last boot of this disk with a stop object, and foreignNumber the last other boot that resumed.
 	stoppedNumber, foreignNumber uint32
+	// recordedNumber is the last boot of this disk with a boot object.
+	recordedNumber uint32
 }
 
 // addName fails if the object proves a rollback.
@@ -28,6 +30,10 @@ func (r *shutdownRecords) addName(baseName string, history bootHistory) error {
 	_, err := fmt.Sscanf(baseName, resumeNameFormat, &seen.Boot.Number, &seen.Boot.ID)
 	if err == nil && !history.containsBoot(seen.Boot) {
 		r.foreignNumber = max(r.foreignNumber, seen.Boot.Number)
+	}
+	_, err = fmt.Sscanf(baseName, bootNameFormat, &seen.Boot.Number, &seen.Boot.ID)
+	if err == nil && history.containsBoot(seen.Boot) {
+		r.recordedNumber = max(r.recordedNumber, seen.Boot.Number)
 	}
 	// A copy of the node may have written the object, so it is evidence only about a boot of this disk (I14).
 	_, err = fmt.Sscanf(baseName, stopNameFormat, &seen.Boot.Number, &seen.Boot.ID, &seen.Sequence)
@@ -54,13 +60,16 @@ func (m *Manager) resumeAfterShutdown(records shutdownRecords) bool {
 	if !isStopped && m.machineState != recordStopped {
 		return true
 	}
-	if !m.retryBucketOperation("record this boot in the bucket", func() error {
-		return m.putName(fmt.Sprintf(resumeNameFormat, m.boot.Number, m.boot.ID), m.getBucketDeadline())
-	}) {
+	if !m.retryBucketOperation("record this boot in the bucket", m.RecordResume) {
 		return false
 	}
 	m.addEvidence("the record of a clean shutdown")
 	return true
+}
+
+// RecordResume keeps both a stop object and another machine's record from confirming a second copy of this disk.
+func (m *Manager) RecordResume() error {
+	return m.putName(fmt.Sprintf(resumeNameFormat, m.boot.Number, m.boot.ID), m.getBucketDeadline())
 }
 
 // putName stores one of this node's objects whose name is its content.
