@@ -239,6 +239,22 @@ func TestAdministrationNeedsAdminRights(t *testing.T) {
 			c.root.runCommand(strings.Fields(command)...)
 		}
 	}
+	dialer, err := rpc.NewDialer(tenant.Credentials)
+	requireNoError(t, err)
+	tenantRouter, err := dialer.NewRouter(c.GetEndpoints())
+	requireNoError(t, err)
+	defer tenantRouter.Close()
+	for r, expected := range map[*router.Router]kv.Status{tenantRouter: kv.StatusDenied, c.GetRouter(): kv.StatusOK} {
+		_, err := router.CallRange(r, control.AllocateRangeIDs, keyspace.SystemKey, 1, getDeadline())
+		if kv.GetStatus(err) != expected {
+			t.Errorf("a call of %s gave %v, expected %s", control.AllocateRangeIDs.Name, err, expected)
+		}
+	}
+	// The tenant administers this key, so only the method's scope can deny the call.
+	_, err = router.CallRange(tenantRouter, control.AllocateRangeIDs, "m/1", 1, getDeadline())
+	if kv.GetStatus(err) != kv.StatusDenied {
+		t.Errorf("the call with the tenant's key gave %v, expected %s", err, kv.StatusDenied)
+	}
 	for _, name := range []string{control.Join.Name, "cold.copy_cached", "control.report", "range.set_frozen", "node.read_snapshot"} {
 		method := kv.Method[kv.Empty, kv.Empty]{Name: name}
 		if _, err := router.CallRange(c.GetRouter(), method, keyspace.SystemKey, kv.Empty{}, getDeadline()); kv.GetStatus(err) != kv.StatusDenied {
