@@ -34,4 +34,21 @@ func TestRetentionCommands(t *testing.T) {
 	c.killNodes(c.Nodes...)
 	c.restartNodes(c.Nodes...)
 	c.tryCommand("get", "m/1").requireFailure(t, 1, "not found")
+
+	location, target := "file://"+t.TempDir(), startAdditionalCluster(t, clusterOptions{})
+	c.runCommand("backup", "create", "--to", location)
+	for _, step := range []struct{ command, expected string }{
+		{"restore --from " + location, "until `tierkv retention resume`"},
+		{"retention list", "forever\nthe rules are paused"},
+		{"retention resume --dry-run", "removes about 0 writes"},
+		{"status --json", "retention_paused"},
+		{"retention resume --json", `"dry_run":false`},
+	} {
+		if result := target.tryCommand(strings.Fields(step.command)...); !strings.Contains(result.output, step.expected) {
+			t.Errorf("%q gave %+v, expected %q", step.command, result, step.expected)
+		}
+	}
+	if output := target.runCommand("retention", "list"); strings.Contains(output, "paused") {
+		t.Errorf("after retention resume, the rules are %s", output)
+	}
 }

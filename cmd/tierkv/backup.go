@@ -55,13 +55,19 @@ func printBackupReport(current invocation, verb string, report backup.Report) er
 	if current.isJSON {
 		return printJSON(current.output, struct {
 			backupJSON
-			CopiedCount int   `json:"copied_objects"`
-			CopiedBytes int64 `json:"copied_bytes"`
-			DirectCount int   `json:"copied_on_nodes"`
-		}{newBackupJSON(report.Summary), report.CopiedCount, report.CopiedBytes, report.DirectCount})
+			CopiedCount     int    `json:"copied_objects"`
+			CopiedBytes     int64  `json:"copied_bytes"`
+			DirectCount     int    `json:"copied_on_nodes"`
+			RetentionNotice string `json:"retention_notice,omitempty"`
+		}{
+			newBackupJSON(report.Summary), report.CopiedCount, report.CopiedBytes, report.DirectCount, report.RetentionNotice,
+		})
 	}
 	_, err := fmt.Fprintf(current.output, "%s %s; copied %d objects (%s), %d of them on the nodes\n",
 		verb, describeBackup(report.Summary), report.CopiedCount, formatSize(report.CopiedBytes), report.DirectCount)
+	if err == nil && report.RetentionNotice != "" {
+		_, err = fmt.Fprintln(current.output, report.RetentionNotice)
+	}
 	return err
 }
 

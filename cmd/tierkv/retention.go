@@ -28,7 +28,42 @@ The command prints what the rule removes at once. Check that with --dry-run.`,
 		Short: "Delete a rule; that of a shorter prefix, if any, then governs its keys",
 		Args:  cobra.NoArgs,
 	})
-	return newGroupCommand("retention", "Expire keys by prefix and age", set, newRetentionListCommand(), remove)
+	return newGroupCommand("retention", "Expire keys by prefix and age",
+		set, newRetentionListCommand(), remove, newRetentionResumeCommand())
+}
+
+const pauseNotice = "the rules are paused, and remove nothing until `tierkv retention resume`\n"
+
+func newRetentionResumeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "resume",
+		Short: "Let the rules that a restore or a cluster recovery has adopted remove keys",
+		Args:  cobra.NoArgs,
+	}
+	flags := addClientFlags(command, shortTimeout)
+	isDryRun := command.Flags().Bool("dry-run", false, "only print what the rules would remove")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.runWithRouter(command, func(current invocation) error { return resumeRules(current, *isDryRun) })
+	}
+	return command
+}
+
+func resumeRules(current invocation, isDryRun bool) error {
+	state, err := retention.GetRules(current.router, current.deadline)
+	if err != nil {
+		return err
+	}
+	preview, err := retention.PreviewRules(current.router, state.Rules, "", current.deadline)
+	if err != nil {
+		return fmt.Errorf("estimate what the rules remove: %w", err)
+	}
+	if !isDryRun {
+		command := system.ChangeRetention{Sequence: state.Sequence, EndsPause: true}
+		if err := retention.ChangeRules(current.router, command, current.deadline); err != nil {
+			return err
+		}
+	}
+	return printRuleChange(current, ruleChange{Preview: &preview, IsDryRun: isDryRun}, nil)
 }
 
 // newRuleChangeCommand makes command set a rule to its argument, or delete it if there is none.
@@ -85,23 +120,38 @@ func changeRule(current invocation, change expiry.Rule, isDryRun bool) error {
 			return err
 		}
 	}
-	return printRuleChange(current, effective, preview, isDryRun)
+	return printRuleChange(current, ruleChange{preview, isDryRun, before.IsPaused && len(rules) > 0}, &effective)
 }
 
-func printRuleChange(current invocation, effective expiry.Rule, preview *retention.Preview, isDryRun bool) error {
+// ruleChange is the effect of a command on the cluster's keys. Preview may be nil.
+type ruleChange struct {
+	*retention.Preview
+	IsDryRun bool `json:"dry_run"`
+	IsPaused bool `json:"paused,omitempty"`
+}
+
+// printRuleChange takes a nil effective for a change of all rules.
+func printRuleChange(current invocation, change ruleChange, effective *expiry.Rule) error {
+	var encoded *ruleJSON
+	text, scope := "", "cluster"
+	if effective != nil {
+		encoded, scope = new(newRuleJSON(*effective)), "prefix"
+		text = fmt.Sprintf("retention under %q: %s\n", effective.Prefix, effective.Duration)
+	}
 	if current.isJSON {
 		return printJSON(current.output, struct {
-			ruleJSON
-			*retention.Preview
-			IsDryRun bool `json:"dry_run"`
-		}{newRuleJSON(effective), preview, isDryRun})
+			*ruleJSON
+			ruleChange
+		}{encoded, change})
 	}
-	text := fmt.Sprintf("retention under %q: %s\n", effective.Prefix, effective.Duration)
-	if preview != nil {
-		text += fmt.Sprintf("this removes about %d writes now (%s of the prefix's %s of cold data)\n",
-			preview.ExpiredWrites, formatSize(preview.ExpiredBytes), formatSize(preview.ColdBytes))
+	if preview := change.Preview; preview != nil {
+		text += fmt.Sprintf("this removes about %d writes now (%s of the %s's %s of cold data)\n",
+			preview.ExpiredWrites, formatSize(preview.ExpiredBytes), scope, formatSize(preview.ColdBytes))
 	}
-	if isDryRun {
+	if change.IsPaused {
+		text += pauseNotice
+	}
+	if change.IsDryRun {
 		text += "dry run: nothing was changed\n"
 	}
 	_, err := fmt.Fprint(current.output, text)
@@ -137,7 +187,10 @@ func newRetentionListCommand() *cobra.Command {
 			if current.isJSON {
 				return printJSON(current.output, encoded)
 			}
-			return printTable(current.output, rows)
+			if err = printTable(current.output, rows); err == nil && state.IsPaused {
+				_, err = fmt.Fprint(current.output, pauseNotice)
+			}
+			return err
 		})
 	}
 	return command

@@ -36,6 +36,10 @@ func (s *Status) checkRecoveryPoints(problems *problemList) {
 		problems.addProblem("recovery_point_stale", SeverityWarning, "Recovery point: "+s.DescribeRecoveryPoint()+".",
 			"Run `tierkv gc run` to see the error. No point is published during gc_paused.")
 	}
+	if s.State.Retention.IsPaused {
+		problems.addProblem("retention_paused", SeverityNotice, "The adopted retention rules remove nothing.",
+			"Check `tierkv retention resume --dry-run`, and then run `tierkv retention resume`.")
+	}
 	if pointID := s.State.Recovery.Pin.PointID; pointID != 0 && !s.State.Restore.IsRecovery {
 		problems.addProblem("recovery_in_progress", SeverityNotice, fmt.Sprintf("A recovery has pinned point %d.", pointID),
 			"If `tierkv recover` has stopped, run it again, or run `tierkv recover abort`.")

@@ -39,7 +39,12 @@ var argumentFormats = map[string]func(data []byte) string{
 	"range.split":            newFormat(formatFields[nodeapi.SplitRequest]),
 	"recovery.fence_source":  newFormat(keyspace.ClusterID.String),
 	"retention.change_rules": newFormat(func(c system.ChangeRetention) string {
-		if c.Change.Duration == 0 {
+		switch {
+		case c.EndsPause:
+			return "resume the rules"
+		case len(c.Adopted) > 0:
+			return fmt.Sprintf("adopt %d rules", len(c.Adopted))
+		case c.Change.Duration == 0:
 			return fmt.Sprintf("delete the rule of %q", c.Change.Prefix)
 		}
 		return fmt.Sprintf("set %q to %s", c.Change.Prefix, c.Change.Duration)

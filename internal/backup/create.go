@@ -103,7 +103,7 @@ func (c *creator) beginBackup() (*Summary, error) {
 		return nil, err
 	}
 	c.summary, summary.ClusterID, summary.Users = summary, state.ClusterID, state.Users
-	summary.Settings = state.Settings.ListAssignments()
+	summary.Settings, summary.RetentionRules = state.Settings.ListAssignments(), state.Retention.Rules
 	if summary.ID, err = chooseID(c.Location, c.scheduler.Random().Uint32()); err != nil {
 		return nil, err
 	}

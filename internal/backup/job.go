@@ -44,6 +44,8 @@ type Report struct {
 	CopiedBytes int64
 	// DirectCount is the part of CopiedCount that did not pass through this process.
 	DirectCount int
+	// RetentionNotice says what a restore has done with RetentionRules, if there are any.
+	RetentionNotice string
 }
 
 // job is one call of Create, Restore or Verify.

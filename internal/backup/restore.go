@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/rangewalk"
+	"github.com/curlew-grid/tierkv/internal/retention"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/system"
 	"github.com/curlew-grid/tierkv/internal/tiering"
@@ -165,6 +166,10 @@ func (s *restorer) restoreContent(options RestoreOptions) error {
 	}
 	s.beginPhase("loading manifests", len(s.ranges), 0)
 	err := s.runUntilError(len(s.ranges), rangeConcurrency, func(index int) error { return s.loadRange(s.ranges[index]) })
+	if err == nil {
+		s.report.RetentionNotice = retention.DescribeAdoption(s.state.Retention, s.RetentionRules)
+		err = retention.AdoptRules(s.router, s.RetentionRules, s.Deadline)
+	}
 	if err != nil || !options.ShouldRestoreUsers {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/recoverypoint"
+	"github.com/curlew-grid/tierkv/internal/retention"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
@@ -43,7 +44,7 @@ func (c Client) RecoverCluster(sourceID keyspace.ClusterID, pointID keyspace.GCE
 	if err != nil {
 		return err
 	}
-	if c.reportClusterLoss(source.selected); c.IsDryRun {
+	if c.reportClusterLoss(state, source.selected); c.IsDryRun {
 		return nil
 	}
 	if state, err = c.suspendService(state, sourceID, source.selected); err != nil {
@@ -99,7 +100,7 @@ func (c Client) readSource(sourceID keyspace.ClusterID, pointID keyspace.GCEpoch
 	return source, err
 }
 
-func (c Client) reportClusterLoss(summary *recoverypoint.Summary) {
+func (c Client) reportClusterLoss(state *system.State, summary *recoverypoint.Summary) {
 	point := summary.Point
 	completeUntil, missing := findCompleteUntil(point, summary.Entries)
 	c.reportLoss("Point %d of %s has %d ranges. Writes and deletions since about %s will be lost.",
@@ -108,8 +109,8 @@ func (c Client) reportClusterLoss(summary *recoverypoint.Summary) {
 		c.reportLoss("All keys of span %s will be lost: its range did not answer for this point.", span)
 	}
 	c.reportLoss("Settings, users and tokens return to that point, even if they were revoked later.")
-	if len(summary.State.Retention.Rules) > 0 {
-		c.reportLoss("Retention rules are not adopted; set them again.")
+	if sentence := retention.DescribeAdoption(state.Retention, summary.State.Retention.Rules); sentence != "" {
+		c.reportLoss("%s", sentence)
 	}
 	c.reportLoss("The source cluster will stop if it runs, and its data directories can never be used again.")
 	c.reportLoss("If it runs where it reaches clients but not the bucket, it serves old values and acknowledges " +
@@ -171,6 +172,9 @@ func (c *Client) loadCluster(
 	}
 	request := loadRequest{Pin: state.Recovery.Pin, Point: summary.Point, SetsBoundary: true}
 	if err := c.loadEntries(request, summary.Entries); err != nil {
+		return nil, err
+	}
+	if err := retention.AdoptRules(c.Router, summary.State.Retention.Rules, c.Deadline); err != nil {
 		return nil, err
 	}
 	c.waitForLeaseExpiry(fenceTime)

@@ -3,8 +3,10 @@ package retention
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/expiry"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -28,12 +30,33 @@ func GetRules(r *router.Router, deadline time.Time) (system.Retention, error) {
 	return current, nil
 }
 
-// ChangeRules sets or deletes one rule.
+// ChangeRules commits change.
 func ChangeRules(r *router.Router, change system.ChangeRetention, deadline time.Time) error {
 	if _, err := router.CallRange(r, changeRules, keyspace.SystemKey, change, deadline); err != nil {
-		return fmt.Errorf("change the retention of prefix %q: %w", change.Change.Prefix, err)
+		return fmt.Errorf("change the retention rules: %w", err)
 	}
 	return nil
+}
+
+// AdoptRules gives the rules of another cluster to one that has none. They are paused, since they would remove
+// the keys that have expired since the backup or recovery point, which may be the reason to restore it.
+func AdoptRules(r *router.Router, rules expiry.Rules, deadline time.Time) error {
+	current, err := GetRules(r, deadline)
+	if err != nil || len(rules) == 0 {
+		return err
+	}
+	return ChangeRules(r, system.ChangeRetention{Sequence: current.Sequence, Adopted: rules}, deadline)
+}
+
+// DescribeAdoption says what AdoptRules does to current. It returns the empty string if there are no rules.
+func DescribeAdoption(current system.Retention, rules expiry.Rules) string {
+	switch {
+	case len(rules) == 0:
+		return ""
+	case len(current.Rules) == 0 || current.IsPaused && slices.Equal(current.Rules, rules):
+		return "The source's retention rules are adopted, but remove nothing until `tierkv retention resume`."
+	}
+	return "The source's retention rules are not adopted: this cluster has its own, which apply to the adopted keys."
 }
 
 func registerMethods(s *nodeapi.Services) {

@@ -106,7 +106,7 @@ func (s *service) checkRanges(rules expiry.Rules) (blockedCount int) {
 	for batch := range slices.Chunk(edits, batchRangeCount) {
 		// The node's copy of the rules may lack a change that has been acknowledged.
 		current, err := GetRules(s.Router, s.Scheduler.Now().Add(stepTimeout))
-		if err != nil || !slices.Equal(current.Rules, rules) {
+		if err != nil || current.IsPaused || !slices.Equal(current.Rules, rules) {
 			break
 		}
 		s.commitEdits(batch)
