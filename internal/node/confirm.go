@@ -14,7 +14,8 @@ import (
 )
 
 // confirmationDelay is the time after a start in which most disks are confirmed without a survey.
-const confirmationDelay = 1500 * time.Millisecond
+// It includes the wait for an unavailable bucket, since each survey calls every node.
+const confirmationDelay = 2500 * time.Millisecond
 
 // RecordShutdown lets the next start confirm the disk without the other nodes, even after a reboot (I13).
 // The node must not serve afterwards.
