@@ -2,16 +2,19 @@
 //
 //	plot latency OUTPUT REPORT...   put latency against throughput, from runs with --rate-step or --then-rates
 //	plot failover OUTPUT REPORT...  put p99 over time, from runs with --fault
+//	plot scaling OUTPUT REPORT...   put p99 against throughput per node, from the phases "step" of `bench combine --json`
 //
 // The extension of OUTPUT, such as .svg or .png, selects the format.
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"image/color"
 	"os"
+	"slices"
 	"strconv"
 
 	"gonum.org/v1/plot"
@@ -21,7 +24,10 @@ import (
 	"gonum.org/v1/plot/vg/draw"
 )
 
-const targetP99Milliseconds = 20
+var charts = map[string]struct {
+	addData               func(*plot.Plot, []report) error
+	targetP99Milliseconds float64
+}{"latency": {addLatencyCurves, 20}, "failover": {addTimelines, 20}, "scaling": {addScalingCurves, 100}}
 
 // palette stays distinct under the common color vision deficiencies.
 var palette = []color.Color{color.RGBA{0, 114, 178, 255}, color.RGBA{213, 94, 0, 255}, color.RGBA{0, 158, 115, 255}}
@@ -36,8 +42,11 @@ type sample struct {
 
 type report struct {
 	sample
-	Windows []report `json:"windows"`
-	Fault   *struct {
+	Name      string   `json:"name"`
+	NodeCount int      `json:"nodes"`
+	Phases    []report `json:"phases"`
+	Windows   []report `json:"windows"`
+	Fault     *struct {
 		Kind         string   `json:"kind"`
 		FailedSecond float64  `json:"failed_second"`
 		ReturnSecond float64  `json:"return_second"`
@@ -60,9 +69,8 @@ func main() {
 }
 
 func runCommand(arguments []string) error {
-	charts := map[string]func(*plot.Plot, []report) error{"latency": addLatencyCurves, "failover": addTimelines}
-	if len(arguments) < 3 || charts[arguments[0]] == nil {
-		return errors.New("usage: plot latency|failover OUTPUT REPORT [REPORT...]")
+	if len(arguments) < 3 || charts[arguments[0]].addData == nil {
+		return errors.New("usage: plot latency|failover|scaling OUTPUT REPORT [REPORT...]")
 	}
 	reports := make([]report, len(arguments)-2)
 	for index, path := range arguments[2:] {
@@ -79,11 +87,14 @@ func runCommand(arguments []string) error {
 	p.Y.Scale, p.Y.Tick.Marker, p.Y.Min = plot.LogScale{}, plot.TickerFunc(listLatencyTicks), 1
 	p.Legend.Top, p.Legend.TextStyle.Font.Size, p.Legend.Padding = true, 10, 2
 	p.Add(&plotter.Grid{Horizontal: draw.LineStyle{Color: color.Gray{230}, Width: 0.5}})
-	if err := charts[arguments[0]](p, reports); err != nil {
+	chart := charts[arguments[0]]
+	if err := chart.addData(p, reports); err != nil {
 		return err
 	}
 	p.Y.Max *= 2
-	p.Legend.Add(fmt.Sprintf("p99 target, %d ms", targetP99Milliseconds), addGuide(p, plotter.XYs{{X: p.X.Min, Y: targetP99Milliseconds}, {X: p.X.Max, Y: targetP99Milliseconds}}, 5))
+	target := chart.targetP99Milliseconds
+	guide := addGuide(p, plotter.XYs{{X: p.X.Min, Y: target}, {X: p.X.Max, Y: target}}, 5)
+	p.Legend.Add(fmt.Sprintf("p99 target, %.0f ms", target), guide)
 	return p.Save(22*vg.Centimeter, 10*vg.Centimeter, arguments[1])
 }
 
@@ -136,13 +147,50 @@ func addLatencyCurves(p *plot.Plot, reports []report) error {
 			line := addSeries(p, samples, colorIndex, func(s sample) (float64, float64) {
 				return s.PutsPerSecond / 1000, [...]float64{s.PutP50, s.PutP99}[colorIndex]
 			})
-			p.Add(&plotter.Scatter{XYs: line.XYs, GlyphStyle: draw.GlyphStyle{Color: line.Color, Radius: 2.5, Shape: draw.CircleGlyph{}}})
+			addMarkers(p, line)
 			if index == 0 {
 				p.Legend.Add(name, line)
 			}
 		}
 	}
 	return nil
+}
+
+// addScalingCurves gives the runs of each cluster size one color.
+func addScalingCurves(p *plot.Plot, reports []report) error {
+	p.X.Label.Text, p.Y.Label.Text = "Acknowledged puts per second and node, in thousands", "Put p99 (ms)"
+	p.X.Min, p.Y.Min, p.Legend.Left = 0, 10, true
+	var nodeCounts []int
+	for index, r := range reports {
+		var samples []sample
+		for _, phase := range r.Phases {
+			if phase.Name == "step" {
+				samples = append(samples, phase.sample)
+			}
+		}
+		if len(samples) == 0 || r.Phases[0].NodeCount == 0 {
+			return fmt.Errorf(`report %d has no phase named "step", or no node count`, index+1)
+		}
+		slices.SortFunc(samples, func(a, b sample) int { return cmp.Compare(a.PutsPerSecond, b.PutsPerSecond) })
+		nodeCount := r.Phases[0].NodeCount
+		isNewSize := !slices.Contains(nodeCounts, nodeCount)
+		if isNewSize {
+			nodeCounts = append(nodeCounts, nodeCount)
+		}
+		line := addSeries(p, samples, slices.Index(nodeCounts, nodeCount), func(s sample) (float64, float64) {
+			return s.PutsPerSecond / float64(nodeCount) / 1000, s.PutP99
+		})
+		addMarkers(p, line)
+		if isNewSize {
+			p.Legend.Add(fmt.Sprintf("%d nodes", nodeCount), line)
+		}
+	}
+	return nil
+}
+
+func addMarkers(p *plot.Plot, line *plotter.Line) {
+	style := draw.GlyphStyle{Color: line.Color, Radius: 2.5, Shape: draw.CircleGlyph{}}
+	p.Add(&plotter.Scatter{XYs: line.XYs, GlyphStyle: style})
 }
 
 func addTimelines(p *plot.Plot, reports []report) error {
