@@ -76,7 +76,7 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 		"`size` of the process's memory; lowered to 90% of the machine's or the cgroup's")
 	flags.StringVar(&o.diskLimit, "disk-limit", "", "`size` of the data directory (default: the cluster setting disk_limit)")
 	flags.IntVar(&o.node.WorkerCount, "workers", 0, "`count` of Raft workers (default: derived from the usable cores)")
-	flags.DurationVar(&o.node.BatchInterval, "batch-interval", 0, "least `duration` between two batches of a Raft worker; trades latency for fewer syncs and packets")
+	flags.Duration("batch-interval", 0, "ignored, since batching follows the load")
 	flags.StringVar(&o.s3.Bucket, "s3-bucket", "", "`name` of the cluster's bucket (required)")
 	addS3Flags(flags, &o.s3)
 	flags.BoolVar(&o.node.Tuning.Tiering.DisablePacking, "disable-upload-packing", false, "give each range its own objects; only for measuring what packing saves")
@@ -118,8 +118,6 @@ func (o *nodeOptions) resolveValues(flags *pflag.FlagSet) error {
 		return fmt.Errorf("--user-cache-timeout is %s, expected 0 or at least %s", o.userCacheTimeout, minUserCacheTimeout)
 	case o.shutdownDelay < 0:
 		return fmt.Errorf("--shutdown-delay is %s, expected 0 or more", o.shutdownDelay)
-	case o.node.BatchInterval < 0 || o.node.BatchInterval > node.MaxBatchInterval:
-		return fmt.Errorf("--batch-interval is %s, expected 0 to %s", o.node.BatchInterval, node.MaxBatchInterval)
 	case o.node.WorkerCount < 0:
 		return fmt.Errorf("--workers is %d, expected 0 or more", o.node.WorkerCount)
 	}

@@ -34,6 +34,7 @@ zone: file
 memory_limit: 1GiB
 disk-limit: 256MiB
 s3-path-style: true
+batch-interval: 8ms
 address: 127.0.0.1:7402
 join: [127.0.0.1:7401, 127.0.0.1:7402]
 ---
@@ -53,7 +54,7 @@ func TestInvalidNodeSettingsNameTheirCause(t *testing.T) {
 	for line, expected := range map[string]string{
 		"zoen: a": `line 6: unknown setting "zoen"`, "insecure: maybe": `setting "insecure"`, "zone: [a, b]": `setting "zone"`, "data-dir: again": "already defined",
 		"memory-limit: 1MiB": "at least 128MiB", "disk-limit: big": "--disk-limit", "address: 7401": "HOST:PORT", "address: 0.0.0.0:7401": "--listen-address",
-		"join: a": "--join", "workers: -1": "--workers", "batch-interval: 1s": "--batch-interval", "no separator": "name: value",
+		"join: a": "--join", "workers: -1": "--workers", "no separator": "name: value",
 		"---\nzone: a": "line 6: a second YAML document", "---\n---\nzone: a": "second YAML document",
 		"disk-limit:": "no value", "zone: null": "no value", "join: [127.0.0.1:7401, ~]": "no value",
 		"data_dir: again": `already defined as "data-dir"`,

@@ -23,9 +23,7 @@ import (
 type Options struct {
 	NodeID      keyspace.NodeID
 	WorkerCount int
-	// BatchInterval is the least time between two batches of a worker.
-	BatchInterval time.Duration
-	MemoryLimit   int64
+	MemoryLimit int64
 	// DiskLimit overrides the cluster's setting if it is not zero.
 	DiskLimit int64
 	// RetiredBytes is the initial value for SetRetiredBytes.

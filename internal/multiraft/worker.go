@@ -129,20 +129,16 @@ func (w *worker) runLoop() {
 	}
 }
 
-// processEvents runs one or more batches, and then waits for the rest of Options.BatchInterval. It returns the result of the last batch.
+// processEvents runs one or more batches. It returns the result of the last batch.
 func (w *worker) processEvents(events inbox) (wakeAt time.Time) {
-	scheduler, interval := w.manager.Scheduler, w.manager.BatchInterval
+	scheduler := w.manager.Scheduler
 	startTime := scheduler.Now()
 	if !events.queuedAt.IsZero() {
-		w.manager.Admission.ObserveQueueDelay(startTime, startTime.Sub(events.queuedAt)-interval)
+		w.manager.Admission.ObserveQueueDelay(startTime, startTime.Sub(events.queuedAt))
 	}
 	for wakeAt = w.processBatch(events.takeBatch()); !events.isEmpty(); wakeAt = w.processBatch(events.takeBatch()) {
 		// The WAL writer and the senders that the batch woke are queued behind this task.
 		scheduler.Yield()
-	}
-	if interval > 0 {
-		// Abs bounds the sleep when the clock is set back.
-		scheduler.Sleep(max(0, interval-scheduler.Now().Sub(startTime).Abs()))
 	}
 	return wakeAt
 }

@@ -17,9 +17,6 @@ import (
 // DefaultMemoryLimit replaces a zero Config.MemoryLimit.
 const DefaultMemoryLimit = 4 << 30
 
-// MaxBatchInterval keeps the batches of an election or a leadership transfer well within their timeouts.
-const MaxBatchInterval = 20 * time.Millisecond
-
 // Config is what an operator chooses for one node.
 type Config struct {
 	// Address is where other nodes and clients reach this node.
@@ -34,11 +31,7 @@ type Config struct {
 	DiskLimit int64
 	// WorkerCount is the number of Raft workers. Zero selects three per four usable cores, which leaves cores for flushes and the network.
 	WorkerCount int
-	// BatchInterval is the least time between two batches of a Raft worker, and so bounds the rate of syncs and peer frames.
-	// It is zero by default, because it delays a write by about twice its length. Where syncs and packets saturate the CPU at a low
-	// rate, as on one-core virtual machines, 6 to 8 ms lowered put p99 by a fifth (journal/scale-out.md).
-	BatchInterval time.Duration
-	Tuning        Tuning
+	Tuning      Tuning
 }
 
 // Tuning holds the timeouts and sizes that only tests and the simulator change. A zero field selects its default.

@@ -35,8 +35,6 @@ type Options struct {
 	// LogLevel replaces slog.LevelWarn.
 	LogLevel slog.Leveler
 	Tuning   node.Tuning
-	// BatchInterval is node.Config.BatchInterval.
-	BatchInterval time.Duration
 	// MemoryLimit is node.Config.MemoryLimit.
 	MemoryLimit int64
 	// Settings holds NAME=VALUE assignments.
@@ -151,7 +149,7 @@ func (c *Cluster) StartNode(member *Member) {
 	started, err := node.Start(
 		node.Config{
 			Address: cmp.Or(member.AdvertisedAddress, member.Address), Zone: member.Zone, Join: join,
-			DiskLimit: member.DiskLimit, WorkerCount: 2, BatchInterval: c.options.BatchInterval, Tuning: c.options.Tuning,
+			DiskLimit: member.DiskLimit, WorkerCount: 2, Tuning: c.options.Tuning,
 			MemoryLimit: c.options.MemoryLimit,
 		},
 		node.Environment{Scheduler: process, FS: member.Disk, VolatileFS: member.volatile, Network: network{c, member}, Dialer: network{c, member}, ObjectStore: store, Logger: logger,
