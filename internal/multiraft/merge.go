@@ -137,6 +137,11 @@ func (s *slot) finishAbortedMerge(state *rangestate.State) error {
 }
 
 func (s *slot) setFrozen(target nodeapi.RangeTarget, request setFrozenRequest) (done kv.Empty, err error) {
+	descriptor := &target.State.Descriptor
+	if !request.IsFrozen && descriptor.ID != request.Attempt.RightID && descriptor.Epoch > request.Attempt.RightEpoch {
+		// `tierkv recover range` has replaced the right range, so there is nothing to unfreeze.
+		return done, nil
+	}
 	command := rangestate.Command{Unfreeze: &rangestate.Unfreeze{Attempt: request.Attempt}}
 	if request.IsFrozen {
 		if target.State.FrozenBy == request.Attempt {

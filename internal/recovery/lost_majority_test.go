@@ -7,6 +7,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -44,5 +45,31 @@ func TestLostNodesThatShareNoRangeWithTheSurvivorRetire(t *testing.T) {
 		requireRetired(t, c, lost)
 		c.RequireNoError(admin.WaitUntilReady(c.Router, len(c.Nodes), c.GetDeadline()))
 		c.RequireIntact()
+	})
+}
+
+func TestAbortedMergeEndsAfterRecoveryOfItsRightRange(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(5), func(c *nodetest.Cluster) {
+		survivors, lost := c.Nodes[:3], c.Nodes[3:]
+		c.SplitAt("m")
+		c.PutValue("value", "a", "m")
+		moveRange(c, keyspace.SystemKey, survivors...)
+		leftID, host := moveRange(c, "a", survivors...), survivors[0].GetHost()
+		right, _ := host.GetReplica(moveRange(c, "m", survivors...))
+		// The right range moves between the left leader's description of it and PrepareMerge.
+		moveRange(c, "m", c.Nodes[2:]...)
+		killNodes(c, lost...)
+		left, _ := host.GetReplica(leftID)
+		descriptor := left.State.Descriptor
+		_, err := host.Propose(leftID, &rangestate.Command{PrepareMerge: &rangestate.PrepareMerge{
+			Epoch: descriptor.Epoch, ConfigVersion: descriptor.ConfigVersion, Right: right.State.Descriptor,
+		}}).Wait(c.GetDeadline())
+		c.RequireNoError(err)
+		c.RequireNoError(newClient(c).RecoverRanges(nil))
+		c.WaitUntil("the left range has ended its merge", func() bool {
+			left, _ = host.GetReplica(leftID)
+			return !left.State.HasMerge()
+		})
+		c.RequireContents()
 	})
 }
