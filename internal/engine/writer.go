@@ -25,10 +25,11 @@ type writeBuffers struct {
 // A table whose source fails is left out, and the others stay valid. After a write error every call fails.
 type FileWriter struct {
 	*writeBuffers
-	store  *Store
-	file   *hotFile
-	handle vfs.File
-	tables []*hotTable
+	store    *Store
+	file     *hotFile
+	handle   vfs.File
+	appender *vfs.Appender
+	tables   []*hotTable
 }
 
 // NewFileWriter creates a file. The caller adds tables, calls Finish, adopts the references into Versions and calls Close.
@@ -55,9 +56,13 @@ func (s *Store) NewFileWriter() (*FileWriter, error) {
 	buffers.tableWriter.SetOmitsPrefixes(false)
 	share := s.options.Version1Share
 	buffers.tableWriter.SetVersion1(share > 0 && s.options.Scheduler.Random().Float64() < share)
-	buffers.output.Reset(fileAppender{s, file, vfs.NewAppender(handle)})
-	return &FileWriter{writeBuffers: buffers, store: s, file: file, handle: handle}, nil
+	appender := vfs.NewAppender(handle)
+	buffers.output.Reset(fileAppender{s, file, appender})
+	return &FileWriter{writeBuffers: buffers, store: s, file: file, handle: handle, appender: appender}, nil
 }
+
+// SetBypassesCache keeps the following tables out of the page cache, as far as they fill the write buffer.
+func (w *FileWriter) SetBypassesCache(bypassesCache bool) { w.appender.BypassesCache = bypassesCache }
 
 // SetYielder replaces the Yielder that the writer calls between blocks.
 func (w *FileWriter) SetYielder(yielder sched.Yielder) { w.yielder = yielder }

@@ -107,33 +107,42 @@ func (m *Manager) writeMemtables(jobs []*checkpointJob, yielder sched.Yielder) (
 	return nil, m.checkTableWrite("flush memtables", err)
 }
 
+// addMemtables writes all sealed memtables before all open ones. They are evicted an upload apart, so alternating them
+// would take a hole in the file for each replica.
 func (m *Manager) addMemtables(writer *engine.FileWriter, jobs []*checkpointJob, yielder sched.Yielder) error {
 	writer.SetYielder(yielder)
 	createdAt := m.Scheduler.Now().UnixNano()
-	var references []engine.Reference
-	for _, job := range jobs {
-		// Prefixes serve only scans, which a follower answers only after a change of leader.
-		writer.SetOmitsPrefixes(job.isFollower)
-		references = references[:0]
-		for i := range job.view.Memtables {
-			memtable := &job.view.Memtables[i]
-			memtable.SortInSteps(yielder.YieldIfDue)
-			span := job.view.State.Descriptor.Span
-			reference, isEmpty, err := writer.AddTable(memtable.SortEntries(span, table.Forward), memtable.GetGeneration(), span, createdAt)
-			if err != nil {
-				return err
+	for _, isSealed := range []bool{true, false} {
+		for _, job := range jobs {
+			for index := range slices.Backward(job.view.Memtables) {
+				memtable := &job.view.Memtables[index]
+				if (memtable.GetGeneration() < job.view.State.OpenGeneration) != isSealed {
+					continue
+				}
+				memtable.SortInSteps(yielder.YieldIfDue)
+				if err := job.addTable(writer, memtable, createdAt); err != nil {
+					return err
+				}
 			}
-			if !isEmpty {
-				reference.LastDeletion = job.hot.Deletions.GetLast()
-				references = append(references, reference)
-				m.metrics.flushBytes.Add(float64(reference.Bytes))
-			}
-		}
-		if len(references) > 0 {
-			job.setReferences(job.slot.references.PrependReferences(references, job.view.Hot.GetReferences()))
 		}
 	}
+	m.metrics.flushBytes.Add(float64(writer.GetSize()))
 	return writer.Finish()
+}
+
+// addTable writes memtable, and makes it the newest table of the job's hot list.
+func (j *checkpointJob) addTable(writer *engine.FileWriter, memtable *engine.MemtableSnapshot, createdAt int64) error {
+	// A follower reads its tables, and answers the scans that prefixes serve, only after a change of leader.
+	writer.SetOmitsPrefixes(j.isFollower)
+	writer.SetBypassesCache(j.isFollower)
+	span := j.view.State.Descriptor.Span
+	entries := memtable.SortEntries(span, table.Forward)
+	reference, isEmpty, err := writer.AddTable(entries, memtable.GetGeneration(), span, createdAt)
+	if err == nil && !isEmpty {
+		reference.LastDeletion = j.hot.Deletions.GetLast()
+		j.setReferences(j.slot.references.PrependReferences([]engine.Reference{reference}, j.hot.References))
+	}
+	return err
 }
 
 var changePool bytepool.Sized[checkpoint.Change]

@@ -127,7 +127,7 @@ var evictionPool bytepool.Sized[nodeapi.Eviction]
 func (m *Manager) evictTables(
 	windows retentionWindows, guard nodeapi.EvictionGuard, isSelected func(s *slot) bool,
 ) (evictedBytes int64, hasReachedAll bool) {
-	var slots, staleSlots []*slot
+	var candidates, staleCandidates []flushCandidate
 	var evictions []nodeapi.Eviction
 	m.visitSelectedSlots(isSelected, func(s *slot) {
 		if s.replica.GetState() == nil {
@@ -139,10 +139,10 @@ func (m *Manager) evictTables(
 			for _, reference := range references[len(references)-count:] {
 				eviction.Generation = max(eviction.Generation, reference.Generation)
 			}
-			slots, evictions = append(slots, s), evictionPool.Append(evictions, eviction)
+			candidates, evictions = append(candidates, newFlushCandidate(s)), evictionPool.Append(evictions, eviction)
 			// Only the durable state counts (I2), so an upload that no checkpoint records yet needs one first.
 			if countExpired(references, s.durableState, window) < count {
-				staleSlots = append(staleSlots, s)
+				staleCandidates = append(staleCandidates, newFlushCandidate(s))
 			}
 		}
 	})
@@ -150,16 +150,16 @@ func (m *Manager) evictTables(
 	if guard != nil {
 		for index, isHeld := range guard(evictions) {
 			if isHeld {
-				slots[index], hasReachedAll = nil, false
+				candidates[index].slot, hasReachedAll = nil, false
 			}
 		}
-		slots = slices.DeleteFunc(slots, func(s *slot) bool { return s == nil })
+		candidates = slices.DeleteFunc(candidates, func(c flushCandidate) bool { return c.slot == nil })
 	}
 	evictionPool.ClearAndRecycle(evictions)
-	for chunk := range slices.Chunk(staleSlots, maxFlushReplicaCount) {
+	for chunk := range slices.Chunk(listCandidateSlots(m.sortCandidates(staleCandidates)), maxFlushReplicaCount) {
 		hasReachedAll = m.tryFlush(chunk) && hasReachedAll
 	}
-	busy := m.editHotLists(slots, func(s *slot, record *hotRecord) bool {
+	busy := m.editHotLists(listCandidateSlots(m.sortCandidates(candidates)), func(s *slot, record *hotRecord) bool {
 		count := countExpired(record.References, s.durableState, windows.selectWindow(s))
 		evictedBytes += record.dropOldest(count)
 		return count > 0

@@ -14,14 +14,25 @@ type flushCandidate struct {
 	startKey      keyspace.Key
 }
 
-// listFlushCandidates returns the selected replicas in the order in which their leaders upload them. The tables of one file are then
-// uploaded and evicted together, so that the file is removed at once instead of being punched table by table.
+// newFlushCandidate runs under the worker's mutex.
+func newFlushCandidate(s *slot) flushCandidate {
+	return flushCandidate{
+		slot: s, memtableBytes: s.memtableBytes, leader: s.route.Leader, startKey: s.route.Descriptor.Span.Start,
+	}
+}
+
 func (m *Manager) listFlushCandidates(isSelected func(s *slot) bool, candidates []flushCandidate) []flushCandidate {
 	m.visitSlotFields(func(s *slot) {
 		if isSelected(s) {
-			candidates = append(candidates, flushCandidate{slot: s, memtableBytes: s.memtableBytes, leader: s.route.Leader, startKey: s.route.Descriptor.Span.Start})
+			candidates = append(candidates, newFlushCandidate(s))
 		}
 	})
+	return m.sortCandidates(candidates)
+}
+
+// sortCandidates puts replicas in the order in which their leaders upload them. The tables of one file are then
+// uploaded and evicted together, so that the file is removed at once instead of being punched table by table.
+func (m *Manager) sortCandidates(candidates []flushCandidate) []flushCandidate {
 	yielder := m.Scheduler.NewYielder()
 	comparisonCount := 0
 	slices.SortFunc(candidates, func(a, b flushCandidate) int {

@@ -80,26 +80,3 @@ func MeasureFiles(fileSystem FS, directory string) (total int64, err error) {
 	}
 	return total, nil
 }
-
-// writeBackBytes takes a fast disk about as long as one small sync.
-const writeBackBytes = 256 << 10
-
-// Appender writes a file from its start, and writes it back as it grows.
-type Appender struct {
-	file                   File
-	size, writtenBackBytes int64
-}
-
-// NewAppender returns an Appender for an empty file.
-func NewAppender(file File) *Appender { return &Appender{file: file} }
-
-// Write implements io.Writer.
-func (a *Appender) Write(data []byte) (int, error) {
-	length, err := a.file.WriteAt(data, a.size)
-	a.size += int64(length)
-	if end := a.size / BlockSize * BlockSize; err == nil && end-a.writtenBackBytes >= writeBackBytes {
-		err = a.file.WriteBack(a.writtenBackBytes, end-a.writtenBackBytes)
-		a.writtenBackBytes = end
-	}
-	return length, err
-}

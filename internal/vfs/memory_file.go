@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"slices"
@@ -143,6 +144,18 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 		return nil
 	})
 	return count, err
+}
+
+// WriteDirect has the faults of a buffered write, which include those of a direct one.
+func (f *memoryFile) WriteDirect(data []byte, offset int64, durability Durability) error {
+	_, err := f.WriteAt(data, offset)
+	if errors.Is(err, ErrNoSpace) {
+		return errors.ErrUnsupported
+	}
+	if err != nil || durability == Unsynced {
+		return err
+	}
+	return f.Sync()
 }
 
 func (f *memoryFile) Sync() error {

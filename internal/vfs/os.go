@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -50,7 +51,7 @@ func (o *OS) openFile(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	return osFile{file}, nil
+	return &osFile{File: file}, nil
 }
 
 // Create implements FS.
@@ -123,7 +124,7 @@ func SyncOSDirectory(path string) error {
 		return err
 	}
 	defer directory.Close()
-	return osFile{directory}.syncMetadata()
+	return (&osFile{File: directory}).syncMetadata()
 }
 
 // classifyError makes the error of a full disk or an exhausted quota wrap ErrNoSpace.
@@ -135,16 +136,29 @@ func classifyError(err error) error {
 }
 
 // WrapFile returns an open file of the operating system as a File.
-func WrapFile(file *os.File) File { return osFile{file} }
+func WrapFile(file *os.File) File { return &osFile{File: file} }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	// direct is the same file with O_DIRECT, or nil. The first WriteDirect opens it.
+	direct     *osFile
+	directOnce sync.Once
+}
 
-func (f osFile) WriteAt(data []byte, offset int64) (int, error) {
+func (f *osFile) Close() error {
+	f.directOnce.Do(func() {})
+	if f.direct == nil {
+		return f.File.Close()
+	}
+	return errors.Join(f.direct.Close(), f.File.Close())
+}
+
+func (f *osFile) WriteAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.WriteAt(data, offset)
 	return count, classifyError(err)
 }
 
-func (f osFile) GetSize() (int64, error) {
+func (f *osFile) GetSize() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err
@@ -152,7 +166,7 @@ func (f osFile) GetSize() (int64, error) {
 	return info.Size(), nil
 }
 
-func (f osFile) GetAllocatedBytes() (int64, error) {
+func (f *osFile) GetAllocatedBytes() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err
@@ -161,7 +175,7 @@ func (f osFile) GetAllocatedBytes() (int64, error) {
 }
 
 // appendZeros is Allocate for a file without holes on a file system without fallocate.
-func (f osFile) appendZeros(size int64) error {
+func (f *osFile) appendZeros(size int64) error {
 	currentSize, err := f.GetSize()
 	if err == nil && currentSize < size {
 		_, err = f.WriteAt(make([]byte, size-currentSize), currentSize)

@@ -13,7 +13,7 @@ import (
 const directReadBytes = 4 << 20
 
 // ReadSynced prefers O_DIRECT, since the kernel may ignore a request to evict pages.
-func (f osFile) ReadSynced(buffer []byte) error {
+func (f *osFile) ReadSynced(buffer []byte) error {
 	if err := readDirectly(f.Name(), buffer); !errors.Is(err, unix.EINVAL) {
 		return err
 	}
@@ -37,7 +37,7 @@ func readDirectly(path string, buffer []byte) error {
 	if err != nil {
 		return fmt.Errorf("allocate a buffer to read %s: %w", path, err)
 	}
-	err = osFile{file}.callWithDescriptor("read", func(descriptor int) error {
+	err = (&osFile{File: file}).callWithDescriptor("read", func(descriptor int) error {
 		return readChunks(descriptor, buffer, 0, chunk)
 	})
 	return errors.Join(err, unix.Munmap(chunk))

@@ -30,6 +30,15 @@ type FS interface {
 	GetSpace() (totalBytes, freeBytes int64, err error)
 }
 
+// Durability says whether a direct write includes a sync.
+type Durability bool
+
+// The values of Durability.
+const (
+	Unsynced Durability = false
+	Synced   Durability = true
+)
+
 // File is an open file. All methods are thread-safe.
 type File interface {
 	io.ReaderAt
@@ -44,6 +53,10 @@ type File interface {
 	// WriteBack sends an extent to the disk and waits, without making it durable. A large file that is written back piece by piece
 	// never puts a long queue in front of the WAL's syncs.
 	WriteBack(offset, length int64) error
+	// WriteDirect writes data to the disk without a copy in the page cache, and waits. After errors.ErrUnsupported the
+	// caller must write all of data with WriteAt. That is the result if the disk is full, or if the address, length or
+	// offset is not a multiple of its sector size.
+	WriteDirect(data []byte, offset int64, durability Durability) error
 	GetSize() (int64, error)
 	// GetAllocatedBytes returns the disk space that the file takes, which excludes its holes.
 	GetAllocatedBytes() (int64, error)
