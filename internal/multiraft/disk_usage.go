@@ -62,7 +62,8 @@ func (m *Manager) refreshDiskLimit() (ballastBytes int64, err error) {
 	m.disk.SetLimit(diskbudget.ChooseLimit(configured, m.getAllocatedBytes()+freeBytes, m.budget.retiredBytes.Load()))
 	usage := m.disk.MeasureUsage()
 	m.log.LimitSegmentSize(max(usage.Limit/128, diskbudget.MinSegmentBytes))
-	m.log.SetRecyclingLimit(m.getWALBudget(&usage))
+	// The log passes its budget before each truncation. Spares that are removed then would be created again at once.
+	m.log.SetRecyclingLimit(m.getWALBudget(&usage) * 9 / 8)
 	m.Checkpoints.LimitSegmentSize(max(usage.Limit/256, diskbudget.MinSegmentBytes))
 	return diskbudget.ChooseBallastSize(min(configured, totalBytes)), nil
 }

@@ -34,7 +34,10 @@ var plantedBugs = []struct {
 	}},
 	{"no WAL sync", []sourceEdit{
 		// The checkpoint store uses the same package, and keeps its syncs.
-		{"wal/writer.go", "return w.active.file.Sync()", `if w.log.options.Directory == "wal" { return nil }; return w.active.file.Sync()`},
+		{"wal/segment_write.go", "return s.file.Sync()", `if l.options.Directory == "wal" { return nil }; return s.file.Sync()`},
+	}},
+	{"no sync in a recycled WAL segment", []sourceEdit{
+		{"wal/segment_write.go", "vfs.Synced", `vfs.Durability(l.options.Directory != "wal")`},
 	}},
 	{"trust the page cache after a failed sync", []sourceEdit{
 		{"wal/recovery.go", "file.ReadSynced(p.data)", "func() error { _, err := file.ReadAt(p.data, 0); return err }()"},

@@ -85,16 +85,9 @@ func (w *writer) syncGroup(retained Sequence) error {
 	}
 	w.log.fileMutex.Lock()
 	defer w.log.fileMutex.Unlock()
-	end := w.offset + int64(len(w.sectors))
-	if growth := end - w.active.fileSize; growth > 0 {
-		w.active.fileSize = end
-		w.log.allocatedBytes.Add(growth)
-	}
-	if _, err := w.active.file.WriteAt(w.sectors, w.offset); err != nil {
-		return err
-	}
-	w.offset = end
-	return w.active.file.Sync()
+	offset := w.offset
+	w.offset += int64(len(w.sectors))
+	return w.log.writeSynced(w.active, w.sectors, offset)
 }
 
 func (w *writer) publishGroup(last Sequence) {
