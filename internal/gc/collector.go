@@ -300,6 +300,7 @@ func (c *collector) walkAndPublish(options cycleOptions) (*findings, *system.Sta
 	if err != nil {
 		return nil, nil, err
 	}
+	c.waitForProtectedJobs(state)
 	writer := c.points.NewWriter(state)
 	found := c.walkRanges(rangestate.AdvanceGCEpoch{Epoch: state.GCEpoch, PurgedEpoch: options.purgedEpoch}, writer)
 	state, err = c.publishPoint(state, writer, found.gaps, cmp.Or(options.pointCount, state.Settings.GetRecoveryPoints()))

@@ -17,7 +17,7 @@ var fuzzedMethods = strings.Fields(`
 	gc.advance_epoch gc.get_manifest gc.repair_objects gc.run_collection gc.select_released_files node.await_frozen node.evict_span node.flush_range node.get_routes node.get_status
 	node.initialize node.install_snapshot node.read_snapshot range.change_replicas range.describe range.merge range.repair_replica range.set_frozen
 	range.split range.transfer_leadership tiering.compact_range tiering.rebuild_reference tiering.reclaim_objects tiering.tier_range
-	backup.copy_object node.read_clock retention.change_rules retention.get_rules retention.preview_range
+	backup.copy_object node.read_clock retention.change_rules retention.get_rules retention.preview_range tiering.has_protected_job
 	ownership.describe_member ownership.get_status ownership.renew_token verify.check_range verify.get_digest
 	recovery.apply_fence recovery.check_source recovery.commit_command recovery.confirm_pin recovery.create_range
 	recovery.create_system_range recovery.extract_piece recovery.list_replicas recovery.load_entry recovery.read_summary

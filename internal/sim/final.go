@@ -42,7 +42,7 @@ func (c *client) runFinalChecks() error {
 		{"verification", func() error { return c.waitUntil(c.verifyCluster) }},
 		{"timed jobs", c.checkTimedJobs},
 		{"tiering", c.tierAllKeys},
-		{"collection", c.collectGarbageWithBackoff},
+		{"collection", func() error { return c.waitUntil(c.collectGarbage) }},
 		{"cold read-back", c.readAllKeys},
 		{"expiry", c.endRetention},
 		{"recoveries", c.checkRecoveries},
@@ -271,19 +271,6 @@ func (c *client) tierAllKeys() error {
 		_, err = tiering.CompactSpan(c.router, keyspace.UserSpan, c.getDeadline(progressTimeout))
 	}
 	return err
-}
-
-// collectGarbageWithBackoff retries collectGarbage until progressTimeout. A requested collection fences the objects
-// of all compaction steps in progress (I8), so at a fixed retry interval a longer step would never commit.
-func (c *client) collectGarbageWithBackoff() error {
-	const maxBackoff = 8 * time.Second
-	deadline := c.getDeadline(progressTimeout)
-	for backoff := 5 * pollInterval; ; backoff = min(2*backoff, maxBackoff) {
-		if err := c.collectGarbage(); err == nil || !c.process.Now().Before(deadline) {
-			return err
-		}
-		c.process.Sleep(min(backoff, deadline.Sub(c.process.Now())))
-	}
 }
 
 // collectGarbage fails unless the bucket then holds exactly the referenced objects. A concurrent compaction or a late put calls for another attempt.

@@ -61,6 +61,8 @@ type dispatcher struct {
 	// measureBacklog returns the argument of admission.Controller.SetBacklog for the next job.
 	measureBacklog func(tasks []*task) float64
 
+	fenceGuard fenceGuard
+
 	wakeup sched.Signal
 	// cursor is where the sweep over due ranges continues.
 	cursor keyspace.Key
@@ -71,6 +73,8 @@ type dispatcher struct {
 	queue   []*task
 	isBusy  map[keyspace.RangeID]bool
 	retryAt map[keyspace.RangeID]time.Time
+	// urgentRefusalCount is the number of jobs with a refused urgent task since the last that ignored urgency.
+	urgentRefusalCount int
 }
 
 func (d *dispatcher) startDispatching(concurrency int64) {
@@ -99,7 +103,9 @@ func (d *dispatcher) startDispatching(concurrency int64) {
 			busyShare := float64(d.Scheduler.Now().Sub(busySince)) / float64(fullBacklogDuration)
 			d.Admission.SetBacklog(d.class, max(busyShare, d.measureBacklog(tasks)))
 			d.Scheduler.Go(func() {
+				endJob := d.fenceGuard.beginJob(d.Host, tasks)
 				d.runJob(tasks)
+				endJob()
 				hasCommitted := slices.ContainsFunc(tasks, func(t *task) bool { return t.command != nil && t.err == nil })
 				d.finishTasks(tasks)
 				// A job whose proposals are refused ends without blocking and leaves its ranges due, so a backlog would be a busy loop.
@@ -146,12 +152,19 @@ func (d *dispatcher) takeBatch() (batch []*task, isBacklogged bool) {
 	nodeapi.StatusPool.ClearAndRecycle(leaders)
 	sortTasks(due)
 	next, _ := slices.BinarySearchFunc(due, d.cursor, func(t *task, key keyspace.Key) int { return cmp.Compare(t.state.Descriptor.Span.Start, key) })
-	// The second occurrence of an urgent task finds its range busy.
 	urgent := slices.DeleteFunc(slices.Clone(due), func(t *task) bool { return !t.isUrgent })
-	due = slices.Concat(urgent, due[next:], due[:next])
 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	// Urgent tasks get one immediate retry. Then a job follows the key order, since they may be refused indefinitely.
+	if d.urgentRefusalCount > 1 {
+		urgent, d.urgentRefusalCount = nil, 0
+		for _, t := range due {
+			t.isUrgent = false
+		}
+	}
+	// The second occurrence of an urgent task finds its range busy.
+	due = slices.Concat(urgent, due[next:], due[:next])
 	maps.DeleteFunc(d.retryAt, func(_ keyspace.RangeID, retryAt time.Time) bool { return !retryAt.After(now) })
 	isQueued := make(map[keyspace.RangeID]bool, len(d.queue))
 	for _, t := range d.queue {
@@ -234,6 +247,9 @@ func (d *dispatcher) finishTasks(tasks []*task) {
 		} else if t.done != nil {
 			t.done.Resolve(kv.Empty{}, t.err)
 		}
+	}
+	if slices.ContainsFunc(tasks, func(t *task) bool { return t.isUrgent && isTransient(t.err) }) {
+		d.urgentRefusalCount++
 	}
 	if len(failed) > 0 {
 		d.Logger.Warn("tiering job failed", "kind", d.kind, "range_count", len(failed), "first_range", failed[0].getRangeID(), "error", failed[0].err)

@@ -1,6 +1,7 @@
 package tiering
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/system"
 )
 
 // emptyHost is a host without replicas.
@@ -19,17 +21,25 @@ type emptyHost struct{ nodeapi.Host }
 func (emptyHost) CountSkippableScans() int                  { return 0 }
 func (emptyHost) ListNonFollowers() []nodeapi.ReplicaStatus { return nil }
 
-func TestBacklogOfJobsWithoutEditsIsNotBusyLoop(t *testing.T) {
-	const concurrency, duration = 2, time.Second
-	jobCount := 0
+func (emptyHost) GetSystemState() *system.State { return &system.State{} }
+
+func (emptyHost) GetReplica(keyspace.RangeID) (_ nodeapi.ReplicaStatus, isFound bool) { return }
+
+const dueRangeCount = 4
+
+// runDispatcher runs jobs of one range each for duration. All ranges stay due.
+func runDispatcher(
+	t *testing.T, concurrency int64, duration time.Duration, isUrgent func(keyspace.RangeID) bool, runJob func([]*task),
+) {
 	err := sched.NewSimulation(1).Run(func(process *sched.Process) {
 		s := &service{options: Options{ObjectSize: 1 << 20, DisablePacking: true}}
 		s.Services = &nodeapi.Services{Scheduler: process, Host: emptyHost{}, Admission: admission.NewController(process, 1, nil)}
 		s.metrics.edits = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "edits"}, []string{"kind", "outcome"})
-		d := &dispatcher{service: s, pollInterval: duration / 10, runJob: func([]*task) { jobCount++ }}
+		d := &dispatcher{service: s, pollInterval: duration / 10, runJob: runJob}
 		d.findDueTasks = func([]nodeapi.ReplicaStatus) (tasks []*task) {
-			for id := range keyspace.RangeID(2 * concurrency) {
-				tasks = append(tasks, &task{state: &rangestate.State{Descriptor: keyspace.Descriptor{ID: id}}})
+			for id := range keyspace.RangeID(dueRangeCount) {
+				descriptor := keyspace.Descriptor{ID: id, Span: keyspace.NewPrefixSpan(keyspace.Key(fmt.Sprint(id)))}
+				tasks = append(tasks, &task{state: &rangestate.State{Descriptor: descriptor}, isUrgent: isUrgent(id)})
 			}
 			return tasks
 		}
@@ -37,7 +47,28 @@ func TestBacklogOfJobsWithoutEditsIsNotBusyLoop(t *testing.T) {
 		d.startDispatching(concurrency)
 		process.Sleep(duration)
 	})
-	if maxJobCount := concurrency * int(duration/gatherDelay); err != nil || jobCount == 0 || jobCount > maxJobCount {
-		t.Errorf("%d jobs ran with error %v, expected 1 to %d", jobCount, err, maxJobCount)
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestBacklogOfJobsWithoutEditsIsNotBusyLoop(t *testing.T) {
+	const concurrency, duration = 2, time.Second
+	jobCount := 0
+	runDispatcher(t, concurrency, duration, func(keyspace.RangeID) bool { return false }, func([]*task) { jobCount++ })
+	if maxJobCount := concurrency * int(duration/gatherDelay); jobCount == 0 || jobCount > maxJobCount {
+		t.Errorf("%d jobs ran, expected 1 to %d", jobCount, maxJobCount)
+	}
+}
+
+func TestRefusedUrgentRangeDoesNotStarveOthers(t *testing.T) {
+	jobCounts := map[keyspace.RangeID]int{}
+	runDispatcher(t, 1, time.Second, func(id keyspace.RangeID) bool { return id == 0 }, func(tasks []*task) {
+		if jobCounts[tasks[0].getRangeID()]++; tasks[0].isUrgent {
+			tasks[0].err = rangestate.ErrRefused
+		}
+	})
+	if len(jobCounts) != dueRangeCount || jobCounts[0] <= jobCounts[1] {
+		t.Errorf("the job counts by range are %v, expected jobs for all ranges and most for range 0", jobCounts)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/cold"
 	"github.com/curlew-grid/tierkv/internal/expiry"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/quorumclock"
 	"github.com/curlew-grid/tierkv/internal/table"
@@ -102,6 +103,9 @@ func Start(services *nodeapi.Services, reader *cold.Reader, clock *quorumclock.C
 	uploads := startUploader(s, compactions)
 	nodeapi.RegisterRangeMethod(s.Methods, tierRange, uploads.serveTierRange)
 	nodeapi.RegisterRangeMethod(s.Methods, compactRange, compactions.serveCompactRange)
+	nodeapi.RegisterNodeMethod(s.Methods, HasProtectedJob, func(epoch keyspace.GCEpoch) (bool, error) {
+		return uploads.fenceGuard.hasProtectedJob(epoch) || compactions.fenceGuard.hasProtectedJob(epoch), nil
+	})
 	nodeapi.RegisterNodeMethod(s.Methods, ReclaimObjects, compactions.serveReclaimObjects)
 	nodeapi.RegisterNodeMethod(s.Methods, rebuildReference, startRebuilder(s).serveRebuildReference)
 }
