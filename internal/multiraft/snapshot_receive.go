@@ -18,6 +18,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 var errReplicaRemoved = errors.New("the replica was removed from this node")
@@ -102,7 +103,7 @@ func (s *slot) importSnapshot(offer *snapshotOffer, hot hotRecord, writer tableI
 	m := s.worker.manager
 	defer writer.Close()
 	paceChunk(len(offer.FirstChunk))
-	stream := &snapshotStream{manager: m, offer: offer, chunk: offer.FirstChunk, paceChunk: paceChunk}
+	stream := &snapshotStream{slot: s, offer: offer, chunk: offer.FirstChunk, paceChunk: paceChunk}
 	imported := make([]engine.Reference, len(hot.References))
 	for i, reference := range hot.References {
 		if engine.RepeatsTable(hot.References, i) {
@@ -222,7 +223,7 @@ func (s *slot) beginInstall(offer *snapshotOffer, hot hotRecord) (job *checkpoin
 
 // snapshotStream reads an offer's concatenated tables from its sender.
 type snapshotStream struct {
-	manager   *Manager
+	slot      *slot
 	offer     *snapshotOffer
 	chunk     []byte
 	offset    int64
@@ -232,10 +233,8 @@ type snapshotStream struct {
 }
 
 func (t *snapshotStream) Read(buffer []byte) (int, error) {
-	m := t.manager
 	if len(t.chunk) == 0 && t.err == nil {
-		request := snapshotChunkRequest{ID: t.offer.ID, Offset: t.offset}
-		t.chunk, t.err = router.CallNode(m.Router, readSnapshotMethod, t.offer.From, request, m.getDeadline(t.offer.getChunkTimeout()))
+		t.chunk, t.err = t.fetchChunk()
 		if t.err == nil && len(t.chunk) == 0 {
 			t.err = io.ErrUnexpectedEOF
 		}
@@ -244,6 +243,28 @@ func (t *snapshotStream) Read(buffer []byte) (int, error) {
 	length := copy(buffer, t.chunk)
 	t.chunk, t.offset = t.chunk[length:], t.offset+int64(length)
 	return length, t.err
+}
+
+// fetchChunk fails before the chunk's timeout if the sender is suspected or the snapshot is obsolete. The transfer
+// holds space or a permit that the next leader's snapshot needs, and may keep the node at its disk limit.
+func (t *snapshotStream) fetchChunk() ([]byte, error) {
+	m, offer := t.slot.worker.manager, t.offer
+	request, deadline := snapshotChunkRequest{ID: offer.ID, Offset: t.offset}, m.getDeadline(offer.getChunkTimeout())
+	chunk := sched.NewFuture[[]byte](m.Scheduler)
+	m.Scheduler.Go(func() { chunk.Resolve(router.CallNode(m.Router, readSnapshotMethod, offer.From, request, deadline)) })
+	for {
+		if _, _ = chunk.Wait(m.getDeadline(m.Tuning.MaintenanceInterval)); chunk.IsResolved() {
+			return chunk.Wait(deadline)
+		}
+		if !m.IsNodeAlive(offer.From) {
+			return nil, fmt.Errorf("node %d, which sends the snapshot, is suspected", offer.From)
+		}
+		var err error
+		t.slot.run(func(r *replica.Replica) { err = r.CheckSnapshot(offer.Applied, offer.State) })
+		if errors.Is(err, replica.ErrSnapshotUnneeded) {
+			return nil, err
+		}
+	}
 }
 
 // snapshotLimiter is shared by all incoming snapshots.
