@@ -73,6 +73,17 @@ func (s Segments) CountJoinable(runs []manifest.Run) int {
 	return len(runs)
 }
 
+// IsWindowClosed reports whether all references of runs lie in windows that end before writeTime, so that no later
+// upload can join them.
+func (s Segments) IsWindowClosed(runs []manifest.Run, writeTime manifest.UnixTime) bool {
+	for reference := range (manifest.Manifest{Runs: runs}).ListReferences() {
+		if segment, window := s.locateReference(reference); window >= segment.getWindow(writeTime) {
+			return false
+		}
+	}
+	return true
+}
+
 // ListTableBoundaries returns, in order, the keys at which a table that replaces joinable runs must end, so that it
 // expires whole and in time. A merge of ranges can put references of any two ages into one run.
 func (s Segments) ListTableBoundaries(runs ...manifest.Run) (boundaries []keyspace.Key) {

@@ -44,7 +44,7 @@ type Reference struct {
 	HadOverwrites bool `cbor:"5,keyasint,omitempty"`
 	// Level only guides compactions.
 	Level Level `cbor:"15,keyasint,omitempty"`
-	// OldestEpoch is the least GetOldestEpoch of the references that this one replaced, if any.
+	// OldestEpoch is the least GetOldestEpoch of the replaced references that lay above older data in Span, if any.
 	OldestEpoch keyspace.GCEpoch `cbor:"20,keyasint,omitempty"`
 	WriteTimes  WriteTimes       `cbor:"6,keyasint,omitzero"`
 	// NewestGeneration bounds the generations of the hot copies that expire with the reference.

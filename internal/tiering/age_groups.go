@@ -23,6 +23,28 @@ func (o Options) applyRetention(state *rangestate.State, segments expiry.Segment
 	return o
 }
 
+// planClosedWindow joins the runs of a retention window that gains no more. Their sizes differ too much for
+// findBestWindow, so they would count against the run limit until they expire, and leave the open window so few runs
+// that its data is rewritten again and again.
+func planClosedWindow(state *rangestate.State, usableCount int, options Options) compactionPlan {
+	runs := state.Manifest.Runs[:usableCount]
+	availableBytes, maxBytes := getRewriteBudget(state, options)
+	for first, groupEnd := 0, 0; first < len(runs); first = groupEnd {
+		groupEnd = first + options.segments.CountJoinable(runs[first:])
+		end, inputBytes := first, int64(0)
+		for ; end < min(groupEnd, first+maxInputRunCount) && inputBytes+runs[end].GetBytes() <= maxBytes; end++ {
+			inputBytes += runs[end].GetBytes()
+		}
+		inputs := runs[first:end]
+		if len(inputs) >= 2 && inputBytes <= availableBytes &&
+			options.segments.IsWindowClosed(inputs, runs[0][0].WriteTimes.Oldest) {
+			// Small tables do not widen the span, or an interrupted plan would repeat its finished steps.
+			return newPlan(state.Manifest, first, end, findRewriteSpan(inputs, 0))
+		}
+	}
+	return compactionPlan{}
+}
+
 // writeCompaction completes edit. It joins the inputs into one run, unless a retention rule needs their ages kept apart.
 func (p *packer) writeCompaction(
 	state *rangestate.State, source runSource, inputs *inputReader, edit *rangestate.CommitCompaction,

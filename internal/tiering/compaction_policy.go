@@ -51,6 +51,11 @@ func planCompaction(state *rangestate.State, usableCount int, options Options) c
 		return planFullCompaction(m, span)
 	}
 	smallBytes, isOverLimit := options.ObjectSize/8, len(m.Runs) > options.MaxRunCount
+	if isOverLimit && len(options.segments) > 0 {
+		if plan := planClosedWindow(state, usableCount, options); !plan.isEmpty() {
+			return plan
+		}
+	}
 	if usableCount >= options.FanIn || usableCount >= 2 && isOverLimit {
 		availableBytes, maxBytes := getRewriteBudget(state, options)
 		first, end, growth := findBestWindow(m.Runs[:usableCount], availableBytes, options.segments)

@@ -110,7 +110,7 @@ func (s *runSource) setAges(reference *manifest.Reference) {
 		bounds.AddReferences(run.SelectOverlapping(reference.Span))
 	}
 	if bounds.AssignTo(reference); !s.isAgeGroup {
-		reference.OldestEpoch = findOldestEpoch(s.replaced)
+		reference.OldestEpoch = findOldestEpoch(s.replaced, s.older.Runs, reference.Span)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/expiry"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -242,5 +243,38 @@ func TestExtentsStayWithinTheirBudget(t *testing.T) {
 	}
 	if total < defaultOptions.ObjectSize || total > 2*defaultOptions.ObjectSize {
 		t.Fatalf("the extents hold %d bytes", total)
+	}
+}
+
+func TestRunLimitJoinsAClosedRetentionWindowFirst(t *testing.T) {
+	const openCount, closedCount = 10, 3
+	sizes := append(slices.Repeat([]int64{mebibyte}, openCount), 2*mebibyte, 20*mebibyte, 200*mebibyte, 900*mebibyte)
+	state := newState(newManifest(sizes...))
+	for index, second := range append(slices.Repeat([]int64{250}, openCount), 170, 160, 150, 50) {
+		state.Manifest.Runs[index][0].WriteTimes = manifest.NewWriteTimes(time.Unix(second, 0))
+	}
+	for duration, expectedCount := range map[expiry.Duration]int{
+		expiry.WindowCount * expiry.Duration(100*time.Second): closedCount, expiry.Forever: openCount,
+	} {
+		options := defaultOptions.applyRetention(state, expiry.Segments{{Duration: duration}})
+		if plan := planCompaction(state, len(sizes), options); len(plan.inputs.Runs) != expectedCount {
+			t.Errorf("with a retention of %s the plan has %d runs, expected %d", duration, len(plan.inputs.Runs), expectedCount)
+		}
+	}
+}
+
+func TestOutputInheritsOnlyTheEpochsOfWritesThatCanHideAValue(t *testing.T) {
+	newRun := func(epoch keyspace.GCEpoch, start, end keyspace.Key) manifest.Run {
+		reference := newReference(1, 0, mebibyte, start, end)
+		reference.Table.Object.GCEpoch = epoch
+		return manifest.Run{reference}
+	}
+	inputs, older := []manifest.Run{newRun(9, "a", "z"), newRun(5, "f", "z")}, []manifest.Run{newRun(1, "a", "m")}
+	for span, expected := range map[keyspace.Span]keyspace.GCEpoch{
+		{Start: "a", End: "f"}: 9, {Start: "a", End: "g"}: 5, {Start: "l", End: "z"}: 5, {Start: "m", End: "z"}: 0,
+	} {
+		if epoch := findOldestEpoch(inputs, older, span); epoch != expected {
+			t.Errorf("a table in span %s has the oldest epoch %d, expected %d", span, epoch, expected)
+		}
 	}
 }

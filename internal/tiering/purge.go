@@ -2,6 +2,7 @@ package tiering
 
 import (
 	"math"
+	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -66,11 +67,16 @@ func findHiddenSpan(runs []manifest.Run, cutoff keyspace.GCEpoch) (span keyspace
 	return span, oldestEpoch
 }
 
-// findOldestEpoch returns Reference.OldestEpoch for a table that replaces runs, and zero if there are none.
-func findOldestEpoch(runs []manifest.Run) (oldestEpoch keyspace.GCEpoch) {
-	for reference := range (manifest.Manifest{Runs: runs}).ListReferences() {
-		if epoch := reference.GetOldestEpoch(); oldestEpoch == 0 || epoch < oldestEpoch {
-			oldestEpoch = epoch
+// findOldestEpoch returns Reference.OldestEpoch for a table that replaces runs in span. Only the references that can hide
+// a value of the older runs count, or the age of a few writes would spread to all outputs and start their purge early.
+func findOldestEpoch(runs, older []manifest.Run, span keyspace.Span) (oldestEpoch keyspace.GCEpoch) {
+	for _, run := range runs {
+		for _, reference := range run.SelectOverlapping(span) {
+			isHidden := func(run manifest.Run) bool { return len(run.SelectOverlapping(reference.Span.Intersect(span))) > 0 }
+			epoch := reference.GetOldestEpoch()
+			if (oldestEpoch == 0 || epoch < oldestEpoch) && slices.ContainsFunc(older, isHidden) {
+				oldestEpoch = epoch
+			}
 		}
 	}
 	return oldestEpoch

@@ -17,13 +17,14 @@ import (
 var (
 	retentionDayCount    = flag.Int("retention-days", 5, "retention of TestDailyRetentionLevelsOff")
 	retentionPeriodCount = flag.Int("retention-periods", 5, "its duration, as a multiple of the retention; at least 3")
+	purgeAge             = flag.Duration("purge-age", settings.GetDefaults().GetPurgeAge(), "its purge_age, before scaling")
 )
 
 // TestDailyRetentionLevelsOff compares the middle retention period with the later ones.
 // Under a short retention, the size of the state may still be rising in the second.
 func TestDailyRetentionLevelsOff(t *testing.T) {
 	options, retentionHours := newYearOptions(), *retentionDayCount*24
-	options.Settings = append(options.Settings, fmt.Sprint("purge_age=", settings.GetDefaults().GetPurgeAge()/timeDivisor))
+	options.Settings = append(options.Settings, fmt.Sprint("purge_age=", *purgeAge/timeDivisor))
 	// Write times are whole seconds, and so whole hours here. The hour of the writes themselves is the other one.
 	maxAgeHours := retentionHours*5/4 + int((*uploadAge+settings.GetDefaults().GCInterval)/time.Hour) + 2
 	getProbeKey := func(hour int) string { return getHistoryKey(hour*reportsPerHour+hour%meterCount) + "/probe" }
