@@ -41,8 +41,8 @@ func (s *slot) scanPage(request *kv.Request, view replica.View, memory readMemor
 		reader.direction = table.Reverse
 	}
 	page, lastKey, err := reader.readPage(span)
-	if reader.needsUpload {
-		s.run(func(*replica.Replica) { s.tombstoneGeneration = max(s.tombstoneGeneration, view.State.OpenGeneration) })
+	if reader.hasOnlyTombstones {
+		s.recordTombstonePage(&reader, span, lastKey)
 	}
 	response := kv.Response{Value: page}
 	switch {
@@ -58,6 +58,23 @@ func (s *slot) scanPage(request *kv.Request, view replica.View, memory readMemor
 	return response, err
 }
 
+// recordTombstonePage asks for the upload and the compaction that drop the tombstones of span up to lastKey.
+func (s *slot) recordTombstonePage(reader *pageReader, span keyspace.Span, lastKey []byte) {
+	if reader.direction == table.Reverse {
+		span.Start = keyspace.Key(lastKey)
+	} else {
+		span.End = keyspace.Key(lastKey) + "\x00"
+	}
+	var generation keyspace.Generation
+	if reader.hasPendingEntry(lastKey) {
+		generation = reader.view.State.OpenGeneration
+	}
+	s.run(func(*replica.Replica) {
+		s.tombstoneGeneration = max(s.tombstoneGeneration, generation)
+		s.tombstoneSpan = s.tombstoneSpan.AddPage(span, s.worker.manager.Scheduler.Now())
+	})
+}
+
 // pageReader reads one page of a scan.
 type pageReader struct {
 	manager   *Manager
@@ -70,8 +87,8 @@ type pageReader struct {
 	// isCold is set from the first read of a cold block on, and coldErr is the result of enterColdRead.
 	isCold  bool
 	coldErr error
-	// needsUpload is set if the page found only tombstones that no compaction can drop before they are uploaded.
-	needsUpload bool
+	// hasOnlyTombstones is set if the page ended early without a live entry.
+	hasOnlyTombstones bool
 }
 
 // readPage encodes live entries. lastKey is nil if span has no further entry.
@@ -93,7 +110,7 @@ func (r *pageReader) readPage(span keyspace.Span) (page, lastKey []byte, err err
 			page, lastKey = coldPage, coldLastKey
 		}
 	}
-	r.needsUpload = len(page) == 0 && lastKey != nil && r.hasPendingEntry(lastKey)
+	r.hasOnlyTombstones = len(page) == 0 && lastKey != nil
 	if err != nil && r.coldErr != nil {
 		err = r.coldErr
 	} else if errors.Is(err, table.ErrNotAdmitted) && r.pacer.isRefused {

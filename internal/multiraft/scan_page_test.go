@@ -87,6 +87,22 @@ func TestScanBehindTombstonesGetsThemDropped(t *testing.T) {
 	})
 }
 
+func TestScanGetsTombstonesDroppedInAMostlyLiveRange(t *testing.T) {
+	nodetest.Run(t, singleNode, func(c *nodetest.Cluster) {
+		const deletedCount = 70_000
+		keys := listNumberedKeys("queue/", 0, 2*deletedCount+10_000)
+		liveCount, options := len(keys)-deletedCount, router.ScanOptions{Span: keyspace.UserSpan, Limit: 1, IsReverse: true}
+		c.PutValue("v", keys...)
+		c.TierAll()
+		c.DeleteKeys(keys[liveCount:]...)
+		c.WaitUntil("a scan takes one page", func() bool {
+			c.Sleep(5 * time.Second)
+			return requireScannedKeys(t, c, options, keys[liveCount-1:liveCount]) == 1
+		})
+		requireScannedKeys(t, c, router.ScanOptions{Span: keyspace.UserSpan}, keys[:liveCount])
+	})
+}
+
 func TestSmallNodeBoundsItsColdReads(t *testing.T) {
 	options := singleNode
 	options.MemoryLimit = 128 << 20

@@ -59,6 +59,7 @@ type slot struct {
 	hasWaitingBacklog bool
 	// tombstoneGeneration is the newest generation whose tombstones may have filled a page of a scan.
 	tombstoneGeneration keyspace.Generation
+	tombstoneSpan       *nodeapi.TombstoneSpan
 	// learnerDeadline is when the leader stops waiting for the learners of a membership change.
 	learnerDeadline time.Time
 	// boundaryHoldUntil keeps splits and merges from starving manifest edits (I4).

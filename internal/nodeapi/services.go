@@ -99,6 +99,8 @@ type ReplicaStatus struct {
 	HasDiskPressure bool
 	// HasDenseTombstones is set if scans are slowed by tombstones that compaction can drop only after their upload.
 	HasDenseTombstones bool
+	// TombstoneSpan is where scans last met such tombstones, uploaded or not.
+	TombstoneSpan *TombstoneSpan
 	// HotBytes is all local data; it includes OpenBytes, of the open generation, and SealedBytes, of pending pairs.
 	HotBytes, OpenBytes, SealedBytes int64
 	// OpenSince is about when the open generation's oldest local data was written, or zero if it has none.

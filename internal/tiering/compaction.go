@@ -101,6 +101,9 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 		if plan.isEmpty() {
 			plan = planCompaction(state, usableCount, options)
 		}
+		if plan.isEmpty() && usableCount == len(runs) {
+			plan = planTombstoneRemoval(&leaders[i], now)
+		}
 		if plan.isEmpty() {
 			plan = planPurge(state, usableCount, schedule, c.options)
 		}

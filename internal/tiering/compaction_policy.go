@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/expiry"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
 
@@ -162,6 +164,25 @@ func isMostlyDeleted(m manifest.Manifest) bool {
 		entryCount += share * float64(reference.Table.Info.EntryCount)
 	}
 	return tombstoneCount > 0 && 3*tombstoneCount >= entryCount
+}
+
+// planTombstoneRemoval rewrites all runs where scans found only tombstones, once those are uploaded. It reads about
+// as much as one of those scans did.
+func planTombstoneRemoval(leader *nodeapi.ReplicaStatus, now time.Time) compactionPlan {
+	if leader.HasDenseTombstones || !leader.TombstoneSpan.IsCurrent(now) {
+		return compactionPlan{}
+	}
+	span := leader.TombstoneSpan.Span.Intersect(leader.State.Descriptor.Span)
+	if span.IsEmpty() {
+		return compactionPlan{}
+	}
+	plan := planFullCompaction(leader.State.Manifest, span)
+	for reference := range plan.inputs.ListReferences() {
+		if reference.Table.TombstoneCount > 0 && len(plan.inputs.Runs) <= maxInputRunCount {
+			return plan
+		}
+	}
+	return compactionPlan{}
 }
 
 // hasManyRangeDeletions counts only those that a rewrite would make needless. The others wait for an upload.
