@@ -26,6 +26,15 @@ func (a *Admitter) AdmitAppend(byteCount int64) bool {
 	return a.admitEntry(byteCount, peakLevel+margin)
 }
 
+// AdmitInherited reserves space for an entry of an earlier term that AdmitAppend keeps refusing.
+func (a *Admitter) AdmitInherited(byteCount int64) bool {
+	if usage := a.budget.MeasureUsage(); !usage.canHoldInherited(byteCount) {
+		return false
+	}
+	a.reserveEntry(byteCount)
+	return true
+}
+
 func (a *Admitter) admitEntry(byteCount, level int64) bool {
 	b := a.budget
 	limit, admittedBytes := b.GetLimit(), b.admittedBytes.Load()+a.unsharedBytes
@@ -37,12 +46,17 @@ func (a *Admitter) admitEntry(byteCount, level int64) bool {
 		b.refusal.setDuration(b.shortageDuration)
 		return false
 	}
+	a.reserveEntry(byteCount)
+	return true
+}
+
+func (a *Admitter) reserveEntry(byteCount int64) {
+	b := a.budget
 	// Updating the sum that all workers share costs more than a small write.
-	if a.unsharedBytes += byteCount; a.unsharedBytes > limit>>unsharedShift {
+	if a.unsharedBytes += byteCount; a.unsharedBytes > b.GetLimit()>>unsharedShift {
 		b.admittedBytes.Add(a.unsharedBytes)
 		a.sharedBytes, a.unsharedBytes = a.sharedBytes+a.unsharedBytes, 0
 	}
-	return true
 }
 
 // HasTailSpace reports whether a member with the given limit could store this node's unapplied entries and more.

@@ -24,7 +24,7 @@ type Budget struct {
 	shortageDuration time.Duration
 
 	// These are the fields of Usage.
-	limit, backlogBytes, evictableBytes                        atomic.Int64
+	limit, capacity, backlogBytes, evictableBytes              atomic.Int64
 	admittedBytes, unappliedBytes, reservedBytes, refusedBytes atomic.Int64
 	// fileBytes and state are from the last MeasureUsage, which is too slow for each write.
 	fileBytes atomic.Int64
@@ -44,6 +44,9 @@ func New(measureFiles func() Files, shortageDuration time.Duration) *Budget {
 // SetLimit sets the effective disk limit.
 func (b *Budget) SetLimit(byteCount int64) { b.limit.Store(byteCount) }
 
+// SetCapacity sets the limit that the file system alone imposes.
+func (b *Budget) SetCapacity(byteCount int64) { b.capacity.Store(byteCount) }
+
 // GetLimit returns the effective disk limit.
 func (b *Budget) GetLimit() int64 { return b.limit.Load() }
 
@@ -58,7 +61,7 @@ func (b *Budget) MeasureUsage() Usage {
 	usage := Usage{
 		Limit: b.GetLimit(), BacklogBytes: b.backlogBytes.Load(), EvictableBytes: b.evictableBytes.Load(),
 		AdmittedBytes: b.admittedBytes.Load(), UnappliedBytes: b.unappliedBytes.Load(),
-		ReservedBytes: b.reservedBytes.Load(), Files: b.measureFiles(),
+		ReservedBytes: b.reservedBytes.Load(), Capacity: b.capacity.Load(), Files: b.measureFiles(),
 	}
 	if b.refusal.isRunning() {
 		usage.RefusedBytes = b.refusedBytes.Load()

@@ -56,6 +56,8 @@ type Files struct {
 type Usage struct {
 	Files
 	Limit int64
+	// Capacity is what Limit would be if none were configured.
+	Capacity int64
 	// BacklogBytes is not uploaded, and EvictableBytes is.
 	BacklogBytes, EvictableBytes int64
 	// AdmittedBytes is the entries between admission and the WAL, and UnappliedBytes those between the WAL and apply.
@@ -163,4 +165,14 @@ func (u *Usage) canHoldSnapshot(byteCount, replacedBytes int64) bool {
 	// A snapshot that replaces more than it brings is how a full node frees space.
 	return u.getPeakBytes() <= u.getShare(peakLevel+2*margin) &&
 		(byteCount <= replacedBytes || u.getRetainedBytes()+u.ReservedBytes-replacedBytes <= u.getShare(retainedLevel))
+}
+
+// canHoldInherited lets the entries that a leader admitted under a former, higher limit exceed the current one, as
+// stored data does until it is uploaded. They commit only all together, and no upload can commit before them.
+func (u *Usage) canHoldInherited(byteCount int64) bool {
+	// Under a constant limit, leaders keep their entries within this share.
+	hasLimitFallen := u.UnappliedBytes > u.Limit/tailDivisor
+	canFreeSpace := u.TableBytes+u.ReservedBytes+u.GetFreeableWALBytes() > u.getShare(margin)
+	return hasLimitFallen && !canFreeSpace && u.GetState() != OutOfSpace &&
+		u.getPeakBytes()+admittedCopyCount*byteCount <= u.Capacity
 }

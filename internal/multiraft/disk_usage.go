@@ -59,7 +59,9 @@ func (m *Manager) refreshDiskLimit() (ballastBytes int64, err error) {
 		return 0, fmt.Errorf("read the disk's free space: %w", err)
 	}
 	configured := cmp.Or(m.DiskLimit, m.System.GetSystemState().Settings.DiskLimit, totalBytes)
-	m.disk.SetLimit(diskbudget.ChooseLimit(configured, m.getAllocatedBytes()+freeBytes, m.budget.retiredBytes.Load()))
+	usableBytes := m.getAllocatedBytes() + freeBytes
+	m.disk.SetLimit(diskbudget.ChooseLimit(configured, usableBytes, m.budget.retiredBytes.Load()))
+	m.disk.SetCapacity(diskbudget.ChooseLimit(totalBytes, usableBytes, 0))
 	usage := m.disk.MeasureUsage()
 	m.log.LimitSegmentSize(max(usage.Limit/128, diskbudget.MinSegmentBytes))
 	// The log passes its budget before each truncation. Spares that are removed then would be created again at once.

@@ -59,6 +59,11 @@ func (o *snapshotOffer) getChunkTimeout() time.Duration {
 	return snapshotIdleTimeout / 4
 }
 
+// AdmitInherited implements replica.Host.
+func (s *slot) AdmitInherited(byteCount int64) bool {
+	return s.worker.manager.budget.getMemoryState() != memoryExhausted && s.worker.admitter.AdmitInherited(byteCount)
+}
+
 // ReportStalledAppend implements replica.Host.
 func (s *slot) ReportStalledAppend(isCommitted bool) {
 	m := s.worker.manager

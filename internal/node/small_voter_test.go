@@ -32,6 +32,24 @@ func (c outageCluster) growLogTail(byteCount int, lostKind consensus.MessageKind
 	return restoreMessages
 }
 
+// restartWithLogTail restarts the leader with entries that the follower lacks, and requires that the two accept writes.
+func (c outageCluster) restartWithLogTail(offeredBytes int, setLimit func()) {
+	c.KillNode(c.third)
+	restoreMessages := c.growLogTail(offeredBytes, consensus.MessageAppend)
+	c.KillNode(c.leader)
+	c.KillNode(c.follower)
+	restoreMessages()
+	setLimit()
+	c.StartNode(c.follower)
+	c.StartNode(c.leader)
+	c.WaitUntil("a write succeeds", func() bool {
+		request := kv.Request{Kind: kv.KindDelete, Key: []byte("absent")}
+		return c.Router.Execute(request, c.Now().Add(time.Second)).Status == kv.StatusOK
+	})
+	c.DeleteRange(keyspace.NewPrefixSpan(tailPrefix))
+	c.RequireContents()
+}
+
 // After a restart the leader's entries are inherited, and commit only once the follower stores all of them.
 func TestSmallVoterStoresInheritedEntries(t *testing.T) {
 	t.Parallel()
@@ -43,23 +61,27 @@ func TestSmallVoterStoresInheritedEntries(t *testing.T) {
 			runDuringOutage(t, 128*followerDiskBytes, func(c outageCluster) {
 				c.Bucket.SetFaults(objstore.Faults{})
 				c.PutValue("value", "old")
-				c.KillNode(c.third)
-				restoreMessages := c.growLogTail(test.offeredBytes, consensus.MessageAppend)
-				c.KillNode(c.leader)
-				c.KillNode(c.follower)
-				restoreMessages()
-				enforceDiskLimit(t, c.follower, int64(test.finalDiskBytes))
-				c.StartNode(c.follower)
-				c.StartNode(c.leader)
-				c.WaitUntil("a write succeeds", func() bool {
-					request := kv.Request{Kind: kv.KindDelete, Key: []byte("absent")}
-					return c.Router.Execute(request, c.Now().Add(time.Second)).Status == kv.StatusOK
-				})
-				c.DeleteRange(keyspace.NewPrefixSpan(tailPrefix))
-				c.RequireContents()
+				c.restartWithLogTail(test.offeredBytes, func() { enforceDiskLimit(t, c.follower, int64(test.finalDiskBytes)) })
 			})
 		})
 	}
+}
+
+// The inherited entries alone are as large as the new limit.
+func TestLoweredLimitTakesEffectAfterInheritedEntries(t *testing.T) {
+	const finalDiskBytes = followerDiskBytes / 8
+	runDuringOutage(t, 128*followerDiskBytes, func(c outageCluster) {
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.KillNode(c.follower)
+		enforceDiskLimit(t, c.follower, 16*finalDiskBytes)
+		c.StartNode(c.follower)
+		c.Sleep(5 * time.Second)
+		c.PutValue("value", "old")
+		c.restartWithLogTail(finalDiskBytes, func() { c.follower.DiskLimit = finalDiskBytes })
+		c.WaitUntil("the follower is within its new limit", func() bool {
+			return c.follower.Disk.GetAllocatedBytes() <= finalDiskBytes
+		})
+	})
 }
 
 func measureDirectory(member *nodetest.Member, directory string) (byteCount int64) {

@@ -141,6 +141,11 @@ func (r *Replica) admitEntries(entries []consensus.Entry, commitIndex keyspace.L
 		if now := r.host.GetTime(); r.refused.index != entry.Index {
 			r.refused = refusedEntry{index: entry.Index, since: now}
 		} else if now.Sub(r.refused.since).Abs() >= stalledAppendDelay {
+			isInherited := entry.Index > commitIndex && entry.Term < r.GetTerm()
+			if isInherited && r.unappliedBytes > 0 && r.host.AdmitInherited(int64(len(entry.Data))) {
+				r.refused.index++
+				continue
+			}
 			r.host.ReportStalledAppend(entry.Index <= commitIndex)
 		}
 		return i

@@ -41,6 +41,8 @@ type Host interface {
 	// AdmitProposal and AdmitAppend claim memory and disk space for byteCount bytes of writes, from a client and from the leader, and report whether there is any.
 	AdmitProposal(byteCount int64) bool
 	AdmitAppend(byteCount int64) bool
+	// AdmitInherited is for an entry that AdmitAppend keeps refusing, and without which earlier ones cannot commit.
+	AdmitInherited(byteCount int64) bool
 	// AdmitBacklog counts byteCount bytes of committed entries for a member that is behind. If canWait is set it may refuse them, and then calls ResumeBacklog later.
 	AdmitBacklog(to keyspace.NodeID, byteCount int64, canWait bool) bool
 	// ReportStalledAppend reports an entry that AdmitAppend keeps refusing. Unless it is committed, the range cannot commit without this replica.
