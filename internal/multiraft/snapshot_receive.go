@@ -154,7 +154,10 @@ func (m *Manager) checkAbsorbable(overlapped []*slot, offer *snapshotOffer) erro
 			isAbsorbable = m.isLeftDurablyPast(state.FrozenBy)
 		}
 		if !isAbsorbable {
-			other.run(func(*replica.Replica) { other.isBlockingInstall = true })
+			other.run(func(r *replica.Replica) {
+				other.isBlockingInstall = true
+				r.CommitSplit(offer.State.Descriptor.ID)
+			})
 			return fmt.Errorf("the snapshot overlaps the replica of range %d", other.rangeID)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/node"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -68,5 +69,40 @@ func TestBurstOfSplitsCostsASlowFollowerNoSnapshot(t *testing.T) {
 		if addedCount := c.SumMetric("tierkv_snapshots_installed_total") - installedCount; addedCount != 0 {
 			t.Errorf("the splits caused %v snapshots, expected none", addedCount)
 		}
+	})
+}
+
+// One survivor has the split in its log but not its commit, and the other has only the child.
+// Each refuses the other's snapshot, which overlaps its own replica.
+func TestSurvivorsCompleteASplitThatOnlyTheLostLeaderApplied(t *testing.T) {
+	runCluster(t, nodetest.Options{Tuning: shortLog}, func(c testCluster) {
+		childHolder := c.findFollower()
+		restoreLeft := c.cutReplica(childHolder, leftID)
+		c.SplitAt("f")
+		c.Sleep(quietPeriod)
+		parent := c.describeRange("f")
+		c.KillNode(childHolder)
+		restoreParent := c.cutReplica(childHolder, parent.Descriptor.ID)
+		c.Sleep(quietPeriod)
+		restoreLeft()
+
+		var splitIndex keyspace.LogIndex
+		restoreCommit := c.AddFilter(func(message nodetest.RaftMessage) bool {
+			isSplit := func(command *rangestate.Command) bool { return command.Split != nil }
+			if splitIndex == 0 && carriesCommand(message, isSplit) {
+				splitIndex = message.Message.Index + 1
+			}
+			return splitIndex != 0 && message.RangeID == parent.Descriptor.ID && message.Message.Commit >= splitIndex
+		})
+		c.SplitAt(boundary)
+		c.StartNode(childHolder)
+		c.PutValue("in the child", rightKey)
+
+		leader := c.findMember(parent.Leader)
+		c.KillNode(leader)
+		restoreParent()
+		restoreCommit()
+		c.PutValue("without the leader", "f", rightKey)
+		c.StartNode(leader)
 	})
 }

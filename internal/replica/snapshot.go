@@ -51,6 +51,24 @@ func (r *Replica) commitEntry(position consensus.Position) {
 	r.host.ScheduleProcessing()
 }
 
+// CommitSplit commits the split that created the range childID, if the log has it. A child exists only after that one
+// entry has committed. Its members may refuse this wider range's snapshots, so no majority could commit it again.
+func (r *Replica) CommitSplit(childID keyspace.RangeID) {
+	_, entries := r.group.GetPersisted(r.group.GetStatus().Commit)
+	for _, entry := range entries {
+		position := consensus.Position{Index: entry.Index, Term: entry.Term}
+		if r.isSuspended || len(entry.Data) == 0 || rangestate.IsWriteBatch(entry.Data) || !r.hasEntry(position) {
+			continue
+		}
+		command, err := rangestate.DecodeCommand(entry.Data)
+		if r.requireSuccess(err); command.Split != nil && command.Split.ChildID == childID {
+			// A leader takes its commit index only from acknowledgements.
+			r.group.StepDown()
+			r.commitEntry(position)
+		}
+	}
+}
+
 // BeginSnapshotInstall suspends the replica and completes snapshot, which passed CheckSnapshot, with the local Raft state.
 func (r *Replica) BeginSnapshotInstall(snapshot *Checkpoint) {
 	r.Suspend()
