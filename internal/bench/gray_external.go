@@ -57,6 +57,7 @@ func (o ExternalGrayOptions) measureFault(ctx context.Context, store *liveCluste
 	fmt.Fprintf(o.Progress, "%s the load has started; wait at least %v, then start the fault\n",
 		startTime.Format(time.TimeOnly), grayReactionTime+o.Duration)
 	watcher.Go(func() {
+		_ = sleepFor(ctx, grayReactionTime+o.Duration) // watchStatus also notices a cancellation.
 		if finding = watchStatus(ctx, store, startTime, o.MaxDuration); finding.summary != "" {
 			load.secondCount.Store(int64(min(finding.second+grayReactionSeconds+int(o.Duration.Seconds()), maxSecondCount)))
 			fmt.Fprintf(o.Progress, "In second %d, the status said: %s\n", finding.second, finding.summary)

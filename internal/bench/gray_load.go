@@ -6,14 +6,17 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/fnv"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/curlew-grid/tierkv/client"
+	"github.com/curlew-grid/tierkv/internal/control"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/router"
 )
 
 // The kinds of request. Each has its own keys in every range.
@@ -77,18 +80,21 @@ func (l *grayLoad) isAcknowledged(number int) bool {
 	return number/grayShardCount < len(flags) && flags[number/grayShardCount].Load()
 }
 
-func getGrayKey(kind string, number int) []byte {
-	return fmt.Appendf(make([]byte, 0, 32), "g/%03d/%s/%09d", number%grayRangeCount, kind, number)
+func getGrayKey(kind string, number int) []byte { return appendGrayKey(nil, kind, number) }
+
+func appendGrayKey(buffer []byte, kind string, number int) []byte {
+	return fmt.Appendf(buffer, "g/%03d/%s/%09d", number%grayRangeCount, kind, number)
 }
 
 func getGrayPrefix(rangeIndex int) keyspace.Key {
 	return keyspace.Key(fmt.Sprintf("g/%03d/", rangeIndex))
 }
 
-func getGrayValue(key []byte, size int) []byte {
-	digest := fnv.New64a()
-	digest.Write(key)
-	random, value := rand.NewPCG(digest.Sum64(), 0), make([]byte, 0, size+8)
+func getGrayValue(key []byte, size int) []byte { return buildGrayValue(make([]byte, size+8), key, size) }
+
+// buildGrayValue reuses buffer, since the load generator's garbage collections would count as latency.
+func buildGrayValue(buffer, key []byte, size int) []byte {
+	random, value := rand.NewPCG(xxh3.Hash(key), 0), buffer[:0]
 	for len(value) < size {
 		value = binary.LittleEndian.AppendUint64(value, random.Uint64())
 	}
@@ -101,7 +107,18 @@ func (l *grayLoad) prepareData(ctx context.Context, duration time.Duration) erro
 	for index := 1; index < grayRangeCount; index++ {
 		boundaries = append(boundaries, getGrayPrefix(index))
 	}
-	if err := errors.Join(l.store.SplitAt(ctx, boundaries), l.store.WaitUntilBalanced(ctx)); err != nil {
+	if err := l.store.SplitAt(ctx, boundaries); err != nil {
+		return err
+	}
+	// Placement counts as settled until a node has reported the splits.
+	for status := (control.PlacementStatus{}); status.RangeCount <= grayRangeCount; {
+		var err error
+		status, err = router.CallRange(l.store.router, control.DescribePlacement, keyspace.SystemKey, nil, getDeadline(ctx))
+		if err = errors.Join(err, sleepFor(ctx, 100*time.Millisecond)); err != nil {
+			return err
+		}
+	}
+	if err := l.store.WaitUntilBalanced(ctx); err != nil {
 		return err
 	}
 	writer := l.store.NewWriter(client.WriterOptions{})
@@ -180,10 +197,13 @@ func (l *grayLoad) sendPuts(ctx context.Context, shardIndex int) {
 		l.recordResult(&shard.timeline, grayPut, l.getDueTime(int(result.Tag), l.rate), result.Err)
 		shard.isAcknowledged[result.Tag/grayShardCount].Store(result.Err == nil)
 	}})
+	var key, value []byte
 	for number := shardIndex; number < l.getSecondCount()*l.rate && ctx.Err() == nil; number += grayShardCount {
-		key, dueTime := getGrayKey(grayPut, number), l.getDueTime(number, l.rate)
+		key = appendGrayKey(key[:0], grayPut, number)
+		value = buildGrayValue(value, key, grayValueSize)
+		dueTime := l.getDueTime(number, l.rate)
 		time.Sleep(time.Until(dueTime))
-		if err := writer.Put(ctx, key, getGrayValue(key, grayValueSize), uint64(number)); err != nil {
+		if err := writer.Put(ctx, key, value, uint64(number)); err != nil {
 			l.recordResult(&shard.timeline, grayPut, dueTime, err)
 		}
 	}
