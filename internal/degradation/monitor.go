@@ -15,6 +15,9 @@ const (
 	// maxPauseSampleCount keeps one pause or clock jump, however long, from making a finding.
 	maxPauseSampleCount = 4
 	smoothingTicks      = 20
+	busyTimerCount      = 5
+	// maxCongestedSilence spans the gaps between the heartbeats that cross a congested link.
+	maxCongestedSilence = 3 * time.Second
 	// announcementTicks lets a heartbeat precede the first transfer, or placement would send the leaderships back.
 	announcementTicks = 2
 	// maxShedTicks is the longest interval between two attempts to shed. A transfer that fails interrupts its range.
@@ -28,6 +31,8 @@ type Link struct {
 	IsSuspected bool
 	// Delay is the longest round trip, wait for the link or wait for an overdue heartbeat since the previous tick.
 	Delay time.Duration
+	// Silence is the time since the peer's last heartbeat.
+	Silence time.Duration
 }
 
 // Sample holds a node's measurements at a tick.
@@ -97,17 +102,33 @@ func Start(options Options) {
 
 func (m *monitor) runLoop() {
 	for previousTime := m.Scheduler.Now(); ; {
-		dueTime := sched.AlignTick(m.Scheduler.Now(), tickInterval)
-		sched.SleepUntilTick(m.Scheduler, tickInterval)
+		lateness := m.sleepUntilTick()
 		now := m.Scheduler.Now()
 		sample := m.TakeSample()
-		m.recordDelays(&sample, now.Sub(dueTime))
+		m.recordDelays(&sample, lateness)
 		m.recordRates(&sample, max(now.Sub(previousTime), tickInterval))
 		m.runProbes(&sample)
 		m.updateVerdict()
 		m.shedIfDue()
 		previousTime = now
 	}
+}
+
+// sleepUntilTick returns the longest lateness of its timers. A stopped process reads no request, so only timers reveal
+// its wait, and one per tick sees on average less than half of it. An idle node saves the further wakeups.
+func (m *monitor) sleepUntilTick() (lateness time.Duration) {
+	now, timerCount := m.Scheduler.Now(), 1
+	if m.requestRate >= minLoadRate {
+		timerCount = busyTimerCount
+	}
+	for remaining := sched.AlignTick(now, tickInterval).Sub(now); remaining > 0 && timerCount > 0; timerCount-- {
+		duration, startTime := remaining/time.Duration(timerCount), now
+		m.Scheduler.Sleep(duration)
+		now = m.Scheduler.Now()
+		elapsed := max(now.Sub(startTime), duration)
+		lateness, remaining = max(lateness, elapsed-duration), remaining-elapsed
+	}
+	return lateness
 }
 
 // recordDelays takes the lateness of this tick's timer, which also reveals a slow processor on a node without requests.
@@ -120,7 +141,9 @@ func (m *monitor) recordDelays(sample *Sample, lateness time.Duration) {
 	}
 	m.peers, m.linkDelays = m.peers[:0], m.linkDelays[:0]
 	for _, link := range sample.Links {
-		if link.IsSuspected {
+		// A node behind a narrow link often suspects all its peers, which must not end its finding.
+		isCongested := m.verdict.GetActiveCause() == CauseNetwork && link.Silence < maxCongestedSilence
+		if link.IsSuspected && !isCongested {
 			continue
 		}
 		if m.links[link.NodeID] == nil {

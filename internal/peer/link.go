@@ -72,7 +72,8 @@ func (m *Manager) MeasureLinks(links []degradation.Link) []degradation.Link {
 		if peer.isMonitored && !peer.link.receivedAt.IsZero() {
 			links = append(links, degradation.Link{
 				NodeID: peer.id, Report: m.GetHealth(peer.id).Report, IsSuspected: peer.isSuspected.Load(),
-				Delay: max(peer.link.takeDelay(now, m.getMaxHoldTime()), m.GetSendDelay(peer.id), peer.sendDelay),
+				Delay:   max(peer.link.takeDelay(now, m.getMaxHoldTime()), m.GetSendDelay(peer.id), peer.sendDelay),
+				Silence: now.Sub(peer.link.receivedAt),
 			})
 		}
 	}
