@@ -90,7 +90,9 @@ func getGrayPrefix(rangeIndex int) keyspace.Key {
 	return keyspace.Key(fmt.Sprintf("g/%03d/", rangeIndex))
 }
 
-func getGrayValue(key []byte, size int) []byte { return buildGrayValue(make([]byte, size+8), key, size) }
+func getGrayValue(key []byte, size int) []byte {
+	return buildGrayValue(make([]byte, size+8), key, size)
+}
 
 // buildGrayValue reuses buffer, since the load generator's garbage collections would count as latency.
 func buildGrayValue(buffer, key []byte, size int) []byte {
