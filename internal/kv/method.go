@@ -36,4 +36,6 @@ type GetRoutesResponse struct {
 	CanRelay bool `cbor:"5,keyasint,omitempty"`
 	// NodeID is the node that answers.
 	NodeID keyspace.NodeID `cbor:"6,keyasint,omitempty"`
+	// CanDecompress is set if the node reads the results of CompressFrame.
+	CanDecompress bool `cbor:"7,keyasint,omitempty"`
 }

@@ -31,7 +31,7 @@ func (m *member) getRoutes(request kv.GetRoutesRequest) (kv.GetRoutesResponse, e
 	}
 	return kv.GetRoutesResponse{
 		ClusterID: m.identity.ClusterID, Routes: m.Directory.SelectRoutes(request),
-		Addresses: addresses, AddressDigest: digest, CanRelay: true, NodeID: m.identity.NodeID,
+		Addresses: addresses, AddressDigest: digest, CanRelay: true, CanDecompress: true, NodeID: m.identity.NodeID,
 	}, nil
 }
 

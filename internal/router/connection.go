@@ -63,6 +63,8 @@ type connection struct {
 	// clientID and sequence form operation IDs. They need not outlive the connection, since a retry keeps its ID.
 	clientID  uint64
 	hasFailed atomic.Bool
+	// isCompressing halves the bytes of small puts, which otherwise fill the link of a busy client.
+	isCompressing atomic.Bool
 	// failure explains why operations are not accepted. A successor inherits it without the mutex.
 	failure atomic.Pointer[string]
 	// rejection is failure if that is about the credentials or the release of either side, and otherwise nil.
@@ -239,6 +241,7 @@ func (c *connection) finishHandshake(response *kv.Response) {
 	case c.state == stateFailed:
 	case err == nil:
 		c.state, c.canRelay = stateReady, cluster.CanRelay
+		c.isCompressing.Store(cluster.CanDecompress && !c.isLocal && !isLoopback(c.address))
 	case c.state != stateReady:
 		c.setFailure(err)
 		c.state = stateUnverified

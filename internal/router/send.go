@@ -1,7 +1,9 @@
 package router
 
 import (
+	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -22,11 +24,16 @@ func (c *connection) sendRequests() error {
 		frame, sendTime := c.takeFrame()
 		if frame == nil {
 			c.sendable.Wait(sendTime)
-		} else if err := frame.sendAndRelease(stream); err != nil {
+		} else if err := frame.sendAndRelease(stream, c.isCompressing.Load()); err != nil {
 			return err
 		}
 	}
 	return errClosed
+}
+
+func isLoopback(address string) bool {
+	parsed, _ := netip.ParseAddrPort(address) // A host name gives the zero address.
+	return parsed.Addr().IsLoopback() || strings.HasPrefix(address, "localhost:")
 }
 
 func (c *connection) dialNode() (Stream, error) {

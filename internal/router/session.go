@@ -97,6 +97,13 @@ func (s *session) receiveRequests() error {
 
 // admitFrame decodes a frame's requests into calls and waits until the session has capacity for them.
 func (s *session) admitFrame(frame []byte, calls []*kv.Call) ([]*kv.Call, error) {
+	if kv.IsCompressedFrame(frame) {
+		var err error
+		if frame, err = kv.DecompressFrame(frame); err != nil {
+			return nil, err
+		}
+		defer bytepool.Recycle(frame)
+	}
 	_, reader, err := kv.OpenFrame(frame)
 	if err != nil {
 		return nil, err
@@ -235,7 +242,7 @@ func (s *session) sendFrame(calls []*sessionCall, size int) error {
 		sessionCalls.Put(call)
 	}
 	defer s.capacity.Release(weight)
-	err := frame.sendAndRelease(s.stream)
+	err := frame.sendAndRelease(s.stream, false)
 	if err == nil && len(memories) > 0 && size > responsebudget.MaxSmallSize {
 		// gRPC queues one message of any size, and blocks the next until that one has left.
 		err = s.sendFrame(nil, 0)

@@ -53,8 +53,15 @@ func beginFrame(now time.Time, size int) *frameBuffer {
 }
 
 // sendAndRelease finishes the frame, which the caller must not use again.
-func (f *frameBuffer) sendAndRelease(stream Stream) error {
-	err := stream.Send(kv.FinishFrame(f.data))
+func (f *frameBuffer) sendAndRelease(stream Stream, shouldCompress bool) error {
+	message := kv.FinishFrame(f.data)
+	if shouldCompress {
+		if compressed := kv.CompressFrame(message); compressed != nil {
+			defer bytepool.Recycle(compressed)
+			message = compressed
+		}
+	}
+	err := stream.Send(message)
 	f.data = bytepool.Reset(f.data)
 	frameBuffers.Put(f)
 	return err
