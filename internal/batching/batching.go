@@ -1,7 +1,7 @@
 // Package batching limits how often a node syncs its WAL and writes to each peer.
 //
 // Without a limit, batches form only while the CPU is saturated, so a light load costs nearly as much as a heavy one.
-// The limit is a multiple of the peers' round trip. A write takes at least one round trip, so a lone caller never
+// The limit is one batch per round trip to a peer. A write takes at least one round trip, so a lone caller never
 // reaches the limit. A node that lacks CPU has longer round trips, and so larger batches (journal/adaptive-batching.md).
 package batching
 
@@ -19,15 +19,13 @@ const (
 	burstCount = 4
 )
 
-// Intervals holds the least mean time between two batches of each kind. Zero means no limit.
-type Intervals struct{ PeerWrite, Sync time.Duration }
-
-// ComputeIntervals returns the intervals of a node whose nearest peer answers in roundTrip.
-func ComputeIntervals(roundTrip time.Duration) Intervals {
+// ComputeInterval returns the least mean time between two batches of a node whose nearest peer answers in roundTrip.
+// Zero means no limit.
+func ComputeInterval(roundTrip time.Duration) time.Duration {
 	if roundTrip < minRoundTrip {
-		return Intervals{}
+		return 0
 	}
-	return Intervals{PeerWrite: min(roundTrip/2, maxInterval), Sync: min(roundTrip, maxInterval)}
+	return min(roundTrip, maxInterval)
 }
 
 // RoundTripFilter is the median of a link's last round trips, which one pause of either process does not change.

@@ -24,24 +24,24 @@ func TestLimiterPausesOnlyAboveItsRate(t *testing.T) {
 	}
 }
 
-func TestIntervalsFollowOnlyLastingRoundTrips(t *testing.T) {
+func TestIntervalFollowsOnlyLastingRoundTrips(t *testing.T) {
 	var filter RoundTripFilter
 	for _, step := range []struct {
 		roundTrip   time.Duration
 		sampleCount int
-		expected    Intervals
+		expected    time.Duration
 	}{
-		{time.Millisecond, 7, Intervals{}},
-		{time.Second, 3, Intervals{}},
-		{time.Second, 1, Intervals{PeerWrite: maxInterval, Sync: maxInterval}},
-		{6 * time.Millisecond, 4, Intervals{PeerWrite: 3 * time.Millisecond, Sync: 6 * time.Millisecond}},
-		{-time.Second, 4, Intervals{}},
+		{time.Millisecond, 7, 0},
+		{time.Second, 3, 0},
+		{time.Second, 1, maxInterval},
+		{6 * time.Millisecond, 4, 6 * time.Millisecond},
+		{-time.Second, 4, 0},
 	} {
 		for range step.sampleCount {
 			filter.AddSample(step.roundTrip)
 		}
-		if actual := ComputeIntervals(filter.GetMedian()); actual != step.expected {
-			t.Errorf("after round trips of %v, the intervals are %+v, expected %+v", step.roundTrip, actual, step.expected)
+		if actual := ComputeInterval(filter.GetMedian()); actual != step.expected {
+			t.Errorf("after round trips of %v, the interval is %v, expected %v", step.roundTrip, actual, step.expected)
 		}
 	}
 }

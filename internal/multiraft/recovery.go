@@ -50,7 +50,7 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	m.log, err = wal.Open(wal.Options{
 		FS: m.Ballast, Directory: WALDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, MaxSpareCount: 2, OnSynced: m.notifySynced, OnFailure: m.OnFailure,
 		SegmentSize: m.Tuning.WALSegmentSize, Logger: m.Logger,
-		GetSyncInterval: func() time.Duration { return m.peers.GetBatchIntervals().Sync },
+		GetSyncInterval: func() time.Duration { return m.peers.GetBatchInterval() },
 		BeforePublish:   func(sequence wal.Sequence) error { return m.peers.RecordSync(uint64(sequence)) },
 	}, replay.addRecord)
 	if err == nil {

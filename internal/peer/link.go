@@ -93,9 +93,9 @@ func (m *Manager) updateMinRoundTrip() {
 	m.minRoundTrip.Store(int64(minimum))
 }
 
-// GetBatchIntervals returns the intervals for the nearest peer's round trip, which no replicated write can beat.
-func (m *Manager) GetBatchIntervals() batching.Intervals {
-	return batching.ComputeIntervals(time.Duration(m.minRoundTrip.Load()))
+// GetBatchInterval returns the interval for the nearest peer's round trip, which no replicated write can beat.
+func (m *Manager) GetBatchInterval() time.Duration {
+	return batching.ComputeInterval(time.Duration(m.minRoundTrip.Load()))
 }
 
 // HasFreshEcho reports whether a node's latest heartbeats are on time. It turns false well before a suspicion.
