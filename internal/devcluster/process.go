@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -68,7 +69,7 @@ func (p *Process) Start() error {
 	if p.InterceptsSyncs {
 		err = interceptSyncs(command.Start, func() time.Duration { return time.Duration(p.syncDelay.Load()) }, exited)
 	} else {
-		err = command.Start()
+		err = startOnPermanentThread(command)
 	}
 	if err != nil {
 		return fmt.Errorf("start %s: %w", p.Name, err)
@@ -76,6 +77,26 @@ func (p *Process) Start() error {
 	p.current = &processRun{process: command.Process, exited: exited}
 	go p.waitForExit(command, p.current)
 	return nil
+}
+
+// getStarter returns the queue of a thread that never ends.
+var getStarter = sync.OnceValue(func() chan<- func() {
+	tasks := make(chan func())
+	go func() {
+		runtime.LockOSThread()
+		for task := range tasks {
+			task()
+		}
+	}()
+	return tasks
+})
+
+// startOnPermanentThread is needed because the parent-death signal follows the end of the thread that started the
+// child, and interceptSyncs ends threads.
+func startOnPermanentThread(command *exec.Cmd) error {
+	result := make(chan error)
+	getStarter() <- func() { result <- command.Start() }
+	return <-result
 }
 
 // GetChildEnvironment returns the environment without its TIERKV_ variables, so that a shell configured for another

@@ -22,3 +22,21 @@ func TestDelayedSyncSucceedsLate(t *testing.T) {
 		t.Errorf("after %v: %v; expected status 0 after at least %v", time.Since(startTime), err, delay)
 	}
 }
+
+func TestEndOfInterceptionKillsNoOtherChild(t *testing.T) {
+	p, exits := newShellProcess(t, "sleep 0.3")
+	started := make(chan error)
+	go func() {
+		err := p.Start()
+		for range 50 {
+			_ = CheckSyncInterception() // It ends a thread even if it fails.
+		}
+		started <- err
+	}()
+	if err := <-started; err != nil {
+		t.Fatal(err)
+	}
+	if err := <-exits; !strings.Contains(err.Error(), "exit status 0") {
+		t.Error(err)
+	}
+}
