@@ -1,40 +1,59 @@
 package consensus
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/prefetch"
 )
 
 const (
+	// Buffer sizes are the first smallSizeCount multiples of bufferSizeStep, and then four for each doubling.
 	bufferSizeStep  = 64
-	bufferSizeCount = 16
+	smallSizeCount  = 16
+	maxSmallBytes   = smallSizeCount * bufferSizeStep
+	doublingCount   = 6
+	maxBufferBytes  = maxSmallBytes << doublingCount
+	bufferSizeCount = smallSizeCount + 4*doublingCount
 	// maxFreeBytes bounds the unused buffers of each size.
 	maxFreeBytes = 1 << 20
 	// prefetchDistance is how many calls ahead Take loads a buffer, which an earlier batch may have freed.
 	prefetchDistance = 2
 )
 
-// BufferPool reuses the memory of small entries among the groups of one thread.
+// BufferPool reuses the memory of entries among the groups of one thread.
 // Reuse halves what a write allocates. A nil pool only allocates.
 type BufferPool struct {
 	free [bufferSizeCount][][]byte
 }
 
+// findBufferSize returns the least buffer size that holds a positive size, and its index.
+func findBufferSize(size int) (sizeIndex, capacity int) {
+	if size <= maxSmallBytes {
+		sizeIndex = (size - 1) / bufferSizeStep
+		return sizeIndex, (sizeIndex + 1) * bufferSizeStep
+	}
+	doublingIndex := bits.Len(uint(size-1)/maxSmallBytes) - 1
+	step := maxSmallBytes / 4 << doublingIndex
+	stepCount := (size - 1) / step
+	return smallSizeCount + 4*doublingIndex + stepCount - 4, (stepCount + 1) * step
+}
+
 func isReusable(buffer []byte) bool {
-	return cap(buffer) > 0 && cap(buffer)%bufferSizeStep == 0 && cap(buffer) <= bufferSizeCount*bufferSizeStep
+	_, capacity := findBufferSize(cap(buffer))
+	return cap(buffer) == capacity && capacity <= maxBufferBytes
 }
 
 // Take returns an empty buffer with room for size bytes, or nil if size is zero.
 func (p *BufferPool) Take(size int) []byte {
-	sizeIndex := (size - 1) / bufferSizeStep
+	sizeIndex, capacity := findBufferSize(size)
 	switch {
 	case size == 0:
 		return nil
 	case p == nil || sizeIndex >= bufferSizeCount:
 		return make([]byte, 0, size)
 	case len(p.free[sizeIndex]) == 0:
-		return make([]byte, 0, (sizeIndex+1)*bufferSizeStep)
+		return make([]byte, 0, capacity)
 	}
 	// The list keeps its stale element: clearing it would cost a write barrier, and it holds at most maxFreeBytes.
 	last := len(p.free[sizeIndex]) - 1
@@ -48,7 +67,7 @@ func (p *BufferPool) Take(size int) []byte {
 
 // Grow returns buffer with room for size more bytes. If it has to move the contents, it reuses the old memory.
 func (p *BufferPool) Grow(buffer []byte, size int) []byte {
-	if total := len(buffer) + size; total <= cap(buffer) || total > bufferSizeCount*bufferSizeStep {
+	if total := len(buffer) + size; total <= cap(buffer) || total > maxBufferBytes {
 		return slices.Grow(buffer, size)
 	}
 	grown := append(p.Take(len(buffer)+size), buffer...)
@@ -57,10 +76,11 @@ func (p *BufferPool) Grow(buffer []byte, size int) []byte {
 }
 
 func (p *BufferPool) recycleBuffer(buffer []byte) {
-	if p == nil || !isReusable(buffer) {
+	sizeIndex, capacity := findBufferSize(cap(buffer))
+	if p == nil || cap(buffer) != capacity || sizeIndex >= bufferSizeCount {
 		return
 	}
-	if free := &p.free[cap(buffer)/bufferSizeStep-1]; len(*free)*cap(buffer) < maxFreeBytes {
+	if free := &p.free[sizeIndex]; len(*free)*cap(buffer) < maxFreeBytes {
 		*free = append(*free, buffer[:0])
 	}
 }
