@@ -80,7 +80,7 @@ func (m *monitor) inspectReplicas() {
 	m.backlog.AddSample(now, float64(load.BacklogBytes), backlogTimeConstant)
 	m.inflow.addSample(now, load.BacklogBytes, load.UploadCount)
 	reports := m.reports[:0]
-	hotSpotCount := 0
+	hotSpotCount, nodeLoad := 0, 0.0
 	var dueSplits []dueSplit
 	for i := range replicas {
 		replica := &replicas[i]
@@ -96,13 +96,14 @@ func (m *monitor) inspectReplicas() {
 		if report.Stats.HotSpot != (placement.HotSpot{}) {
 			hotSpotCount++
 		}
-		reports = append(reports, report)
+		reports, nodeLoad = append(reports, report), nodeLoad+report.Stats.Load
 	}
 	for id, monitored := range m.ranges {
 		if !monitored.seenAt.Equal(now) {
 			delete(m.ranges, id)
 		}
 	}
+	setSplitIntervals(dueSplits, nodeLoad, values.SplitDelay)
 	if m.splits.replaceSplits(now, dueSplits) {
 		m.Scheduler.Go(m.runSplits)
 	}
@@ -192,8 +193,10 @@ func (m *monitor) findHotMiddleKey(id keyspace.RangeID, epoch keyspace.Epoch) (k
 // runSplits returns when the queue is empty.
 func (m *monitor) runSplits() {
 	for split, isFound := m.beginSplit(); isFound; split, isFound = m.beginSplit() {
+		startTime := m.Scheduler.Now()
 		m.requestSplit(split)
 		m.finishSplit(split.monitored)
+		m.Scheduler.Sleep(max(split.interval-m.Scheduler.Now().Sub(startTime).Abs(), 0))
 	}
 }
 

@@ -12,6 +12,7 @@ const (
 	// A split that has run for slowSplitDuration is probably waiting for a member, so another starts beside it.
 	slowSplitDuration = time.Second
 	maxSplitTaskCount = 8
+	maxSplitInterval  = slowSplitDuration / 2
 )
 
 // dueSplit is an automatic split that has not started. findKey may read from disk.
@@ -21,6 +22,16 @@ type dueSplit struct {
 	reason    string
 	load      float64
 	findKey   func() (keyspace.Key, bool)
+	// interval is the least time from the start of this split to that of the next.
+	interval time.Duration
+}
+
+// setSplitIntervals spreads the splits of all ranges that a node leads, whose load is nodeLoad, over splitDelay.
+// A split flushes its range's share of the memtables, so an unpaced series would multiply the rate of flushes.
+func setSplitIntervals(splits []dueSplit, nodeLoad float64, splitDelay time.Duration) {
+	for i := range splits {
+		splits[i].interval = min(time.Duration(float64(splitDelay)*splits[i].load/max(nodeLoad, 1)), maxSplitInterval)
+	}
 }
 
 // splitQueue makes a node's splits run one after another, busiest range first. Ranges with an even load pass
