@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -93,6 +94,7 @@ func Start(services *nodeapi.Services, renewOwnership func(deadline time.Time) e
 		if target.State.IsFrozen() {
 			return RangeManifest{}, kv.NewError(kv.StatusRetry, "range %d is frozen for a merge", target.State.Descriptor.ID)
 		}
+		c.Admission.AwaitAllowance(admission.Maintenance, admission.EstimateTransfers(1, 0))
 		descriptor := &target.State.Descriptor
 		return RangeManifest{RangeID: descriptor.ID, Span: descriptor.Span, Manifest: target.State.Manifest, IsManualBoundary: descriptor.IsManualBoundary}, nil
 	})

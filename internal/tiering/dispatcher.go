@@ -23,6 +23,23 @@ const gatherDelay = 10 * time.Millisecond
 // fullBacklogDuration is the time without a gap between jobs after which they get their class's largest share.
 const fullBacklogDuration = time.Minute
 
+// A job proposes its entries, and answers its callers, chunkLength at a time and chunkInterval apart. Hundreds at once
+// would occupy the workers of every replica for many milliseconds.
+const (
+	chunkLength   = 8
+	chunkInterval = time.Millisecond
+)
+
+// visitPaced calls visit for each task. The caller holds no mutex.
+func (s *service) visitPaced(tasks []*task, visit func(index int, t *task)) {
+	for index, t := range tasks {
+		if index > 0 && index%chunkLength == 0 {
+			s.Scheduler.Sleep(chunkInterval)
+		}
+		visit(index, t)
+	}
+}
+
 // task is one range's part of a job.
 type task struct {
 	// state is the range's state when the task was created.
@@ -37,6 +54,8 @@ type task struct {
 	plan compactionPlan
 	// isUrgent puts a due task ahead of the key order.
 	isUrgent bool
+	// isOptional is set if no task was due when the job took this one, so that only callers wait for the job.
+	isOptional bool
 	// done is nil unless a caller waits for the task.
 	done *sched.Future[kv.Empty]
 
@@ -150,6 +169,7 @@ func (d *dispatcher) takeBatch() (batch []*task, isBacklogged bool) {
 	now := d.Scheduler.Now()
 	due := d.findDueTasks(leaders)
 	nodeapi.StatusPool.ClearAndRecycle(leaders)
+	hasDueTasks := len(due) > 0
 	sortTasks(due)
 	next, _ := slices.BinarySearchFunc(due, d.cursor, func(t *task, key keyspace.Key) int { return cmp.Compare(t.state.Descriptor.Span.Start, key) })
 	urgent := slices.DeleteFunc(slices.Clone(due), func(t *task) bool { return !t.isUrgent })
@@ -185,7 +205,7 @@ func (d *dispatcher) takeBatch() (batch []*task, isBacklogged bool) {
 			break
 		}
 		batch, batchBytes = append(batch, t), batchBytes+t.bytes
-		d.isBusy[t.getRangeID()], isTaken[t] = true, true
+		d.isBusy[t.getRangeID()], isTaken[t], t.isOptional = true, true, !hasDueTasks
 		if !isQueued[t.getRangeID()] && !t.isUrgent {
 			d.cursor = t.state.Descriptor.Span.End
 		}
@@ -207,15 +227,15 @@ func sortTasks(tasks []*task) {
 func (s *service) commitEdits(packer *packer, tasks []*task) {
 	storeErr := packer.storeObject()
 	futures := make([]*sched.Future[rangestate.Result], len(tasks))
-	for i, t := range tasks {
+	s.visitPaced(tasks, func(i int, t *task) {
 		if t.err = cmp.Or(t.err, storeErr); t.err != nil || t.command == nil {
-			continue
+			return
 		}
 		if edit := t.command.CommitCompaction; edit != nil {
 			s.refreshEpoch(t.getRangeID(), edit)
 		}
 		futures[i] = s.Host.Propose(t.getRangeID(), t.command)
-	}
+	})
 	deadline := s.Scheduler.Now().Add(nodeapi.CommitTimeout)
 	for i, future := range futures {
 		if future == nil {
@@ -228,6 +248,11 @@ func (s *service) commitEdits(packer *packer, tasks []*task) {
 }
 
 func (d *dispatcher) finishTasks(tasks []*task) {
+	d.visitPaced(d.releaseRanges(tasks), func(_ int, t *task) { t.done.Resolve(kv.Empty{}, t.err) })
+}
+
+// releaseRanges records the outcomes of a job's tasks, and returns the finished ones for which a caller waits.
+func (d *dispatcher) releaseRanges(tasks []*task) (awaited []*task) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var failed []*task
@@ -245,7 +270,7 @@ func (d *dispatcher) finishTasks(tasks []*task) {
 		if t.err == nil && t.hasMoreSteps {
 			d.queue = append(d.queue, t)
 		} else if t.done != nil {
-			t.done.Resolve(kv.Empty{}, t.err)
+			awaited = append(awaited, t)
 		}
 	}
 	if slices.ContainsFunc(tasks, func(t *task) bool { return t.isUrgent && isTransient(t.err) }) {
@@ -258,4 +283,5 @@ func (d *dispatcher) finishTasks(tasks []*task) {
 	if len(d.queue) > 0 || hasRefusal {
 		d.wakeup.Notify()
 	}
+	return awaited
 }

@@ -23,8 +23,8 @@ const uploadConcurrency = 2
 // Uploads get more CPU as the node's backlog grows between these parts of the size at which writes are refused.
 const usualBacklogShare, fullBacklogShare = 0.6, 0.9
 
-// sealRunTime estimates the CPU time of a Seal entry on all replicas.
-const sealRunTime = 100 * time.Microsecond
+// requestRunTime estimates the CPU time, on all replicas, of a call of tierRange and of its two log entries.
+const requestRunTime = 300 * time.Microsecond
 
 type uploader struct {
 	dispatcher
@@ -57,6 +57,10 @@ func (u *uploader) runUploads(tasks []*task) {
 	for i, t := range tasks {
 		rangeIDs[i], inputBytes = t.getRangeID(), inputBytes+t.bytes
 	}
+	class := admission.Upload
+	if tasks[0].isOptional {
+		class = admission.Maintenance
+	}
 	views, acquireErr := u.Host.AcquireSealed(rangeIDs)
 	viewByRange := make(map[keyspace.RangeID]nodeapi.View, len(views))
 	descriptors := make([]*keyspace.Descriptor, len(views))
@@ -65,7 +69,7 @@ func (u *uploader) runUploads(tasks []*task) {
 	}
 	// The clocks are read after the views, so their time follows every uploaded write.
 	clocks := u.clock.ReadClocks(descriptors)
-	packer := u.newPacker(objstore.PriorityUpload, u.metrics.uploadBytes, inputBytes, admission.Upload)
+	packer := u.newPacker(objstore.PriorityUpload, u.metrics.uploadBytes, inputBytes, class)
 	defer packer.releaseBuffer()
 	u.encoding.Lock()
 	for _, t := range tasks {
@@ -93,11 +97,10 @@ func (u *uploader) runUploads(tasks []*task) {
 // sealGenerations ignores failures: the upload then covers what was sealed before, and the range stays due.
 func (u *uploader) sealGenerations(tasks []*task) {
 	var futures []*sched.Future[rangestate.Result]
-	for _, t := range tasks {
-		if t.needsSeal {
-			futures = append(futures, u.Host.Propose(t.getRangeID(), &rangestate.Command{Seal: &rangestate.Seal{Generation: t.state.OpenGeneration}}))
-		}
-	}
+	u.visitPaced(slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool { return !t.needsSeal }), func(_ int, t *task) {
+		seal := &rangestate.Seal{Generation: t.state.OpenGeneration}
+		futures = append(futures, u.Host.Propose(t.getRangeID(), &rangestate.Command{Seal: seal}))
+	})
 	// One range without a quorum must not hold up the others for long.
 	deadline := u.Scheduler.Now().Add(2 * time.Second)
 	for _, future := range futures {
@@ -132,7 +135,7 @@ func (u *uploader) writeUpload(
 func (u *uploader) serveTierRange(target nodeapi.RangeTarget, _ kv.Empty) (tierResponse, error) {
 	rangeID, generation := target.State.Descriptor.ID, target.State.OpenGeneration
 	// A backup calls this for thousands of ranges at once.
-	u.Admission.AwaitAllowance(admission.Maintenance, sealRunTime)
+	u.Admission.AwaitAllowance(admission.Maintenance, requestRunTime)
 	if replica, isFound := u.Host.GetReplica(rangeID); isFound {
 		// An upload may have sealed the generation during the wait.
 		generation = max(generation, replica.State.OpenGeneration)
