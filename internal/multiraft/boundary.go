@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/deletion"
@@ -9,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 // applyBoundaryChange makes a committed split or merge durable on this node. Only this replica's apply waits for it.
@@ -18,11 +20,35 @@ func (s *slot) applyBoundaryChange(change *replica.BoundaryChange) {
 	}
 }
 
+// acquireLeaseUrgently is acquireLease for a task that requests wait for, and so for any flush that holds the lease.
+func (s *slot) acquireLeaseUrgently() {
+	s.worker.manager.Admission.RunUnpaced(admission.Flush, s.acquireLease)
+}
+
+// urgentRunTime covers the flush of what has arrived since a flush ahead.
+const urgentRunTime = 5 * time.Millisecond
+
+// urgentYielder first yields after urgentRunTime, since on a busy node each yield takes milliseconds.
+type urgentYielder struct {
+	scheduler sched.Scheduler
+	yielder   sched.Yielder
+	startTime time.Time
+}
+
+func (m *Manager) newUrgentYielder() sched.Yielder {
+	return &urgentYielder{scheduler: m.Scheduler, yielder: m.Scheduler.NewYielder(), startTime: m.Scheduler.Now()}
+}
+
+func (y *urgentYielder) YieldIfDue() {
+	if y.scheduler.Now().Sub(y.startTime).Abs() >= urgentRunTime {
+		y.yielder.YieldIfDue()
+	}
+}
+
 // tryBoundaryChange fails only if the disk is full.
 func (s *slot) tryBoundaryChange(change *replica.BoundaryChange) error {
 	m := s.worker.manager
-	// Requests now wait for any paced flush that holds the lease.
-	m.Admission.RunUnpaced(admission.Flush, s.acquireLease)
+	s.acquireLeaseUrgently()
 	defer s.releaseLease()
 	var job *checkpointJob
 	s.run(func(r *replica.Replica) {
@@ -34,7 +60,7 @@ func (s *slot) tryBoundaryChange(change *replica.BoundaryChange) error {
 		return nil
 	}
 	defer job.view.Release()
-	closeFile, err := m.writeMemtables([]*checkpointJob{job}, m.Scheduler.NewYielder())
+	closeFile, err := m.writeMemtables([]*checkpointJob{job}, m.newUrgentYielder())
 	if err != nil {
 		return err
 	}
@@ -115,7 +141,7 @@ func (m *Manager) applyMerge(left *checkpointJob, change *replica.BoundaryChange
 	rightSlot := m.findSlot(attempt.RightID)
 	var right *checkpointJob
 	if rightSlot != nil {
-		rightSlot.acquireLease()
+		rightSlot.acquireLeaseUrgently()
 		defer rightSlot.releaseLease()
 		rightSlot.run(func(*replica.Replica) { right = rightSlot.beginCheckpoint() })
 	}

@@ -184,8 +184,11 @@ func (m *Manager) awaitFrozen(request awaitFrozenRequest) (kv.Empty, error) {
 		state := right.getState()
 		return hasLeft && state != nil && state.FrozenBy == attempt
 	})
+	if isReady {
+		right.acquireLeaseUrgently()
+	}
 	isDurable := false
-	if isReady && m.flushReplicas(m.Scheduler.NewYielder(), right) == nil {
+	if isReady && m.flushLeased([]*slot{right}, m.newUrgentYielder()) == nil {
 		m.advanceWitnessedSequence()
 		right.run(func(*replica.Replica) { isDurable = right.durableState.FrozenBy == attempt })
 	}
