@@ -222,6 +222,10 @@ func (r *Replica) sendHeartbeats() {
 // prepareForPreVote handles what a pre-vote says about leadership. Without per-range heartbeats, it is the only sign that a member's view is stale.
 func (r *Replica) prepareForPreVote(message *consensus.Message) {
 	switch {
+	case message.Term > r.group.GetStatus().Term+1:
+		// The sender is in a later term already. If it joined since, the leader's heartbeats would never reach it.
+		r.group.StepDown()
+		r.forgetLeader()
 	case r.isLeader:
 		r.sendHeartbeats()
 	case r.leader == 0:
