@@ -184,6 +184,13 @@ func (c *compactor) prepareStep(t *task) (runSource, error) {
 	if !isFound || !replica.IsLeader {
 		return runSource{}, kv.NewError(kv.StatusRetry, "node %d no longer leads range %d", c.NodeID, t.getRangeID())
 	}
+	// The task may have waited for an automatic compaction of its range, which has replaced some of its inputs.
+	if state := replica.State; t.needsFullPlan && state.Descriptor.Span.ContainsSpan(t.plan.span) {
+		if plan := planFullCompaction(state.Manifest, t.plan.span); !plan.isEmpty() {
+			t.plan = plan
+		}
+	}
+	t.needsFullPlan = false
 	step, rest := t.plan.takeStep(c.options.getStepBytes())
 	t.state, t.plan, t.bytes, t.hasMoreSteps = replica.State, rest, rest.inputs.GetBytes(), !rest.isEmpty()
 	edit, source, err := prepareEdit(t.state, step)
@@ -257,7 +264,8 @@ func (c *compactor) serveCompactRange(target nodeapi.RangeTarget, request compac
 		return response, nil
 	}
 	if plan := planFullCompaction(state.Manifest, state.Descriptor.Span); !plan.isEmpty() {
-		if err := c.executeTask(&task{state: state, bytes: plan.inputs.GetBytes(), plan: plan}); err != nil {
+		t := &task{state: state, bytes: plan.inputs.GetBytes(), plan: plan, needsFullPlan: true}
+		if err := c.executeTask(t); err != nil {
 			return response, err
 		}
 		c.finishedRequests.Store(state.Descriptor.ID, finished)

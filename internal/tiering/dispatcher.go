@@ -52,6 +52,8 @@ type task struct {
 	needsSeal bool
 	// plan is what remains of a compaction.
 	plan compactionPlan
+	// needsFullPlan makes the first step plan again, from all runs in the plan's span.
+	needsFullPlan bool
 	// isUrgent puts a due task ahead of the key order.
 	isUrgent bool
 	// isOptional is set if no task was due when the job took this one, so that only callers wait for the job.
@@ -247,6 +249,14 @@ func (s *service) commitEdits(packer *packer, tasks []*task) {
 	}
 }
 
+// isSuperseded reports whether t is automatic and a caller waits for its range. Alternating steps would invalidate
+// each other's plans. It requires the mutex.
+func (d *dispatcher) isSuperseded(t *task) bool {
+	return t.done == nil && slices.ContainsFunc(d.queue, func(other *task) bool {
+		return other.done != nil && other.getRangeID() == t.getRangeID()
+	})
+}
+
 func (d *dispatcher) finishTasks(tasks []*task) {
 	d.visitPaced(d.releaseRanges(tasks), func(_ int, t *task) { t.done.Resolve(kv.Empty{}, t.err) })
 }
@@ -267,7 +277,7 @@ func (d *dispatcher) releaseRanges(tasks []*task) (awaited []*task) {
 			d.retryAt[t.getRangeID()] = d.Scheduler.Now().Add(2 * d.pollInterval)
 		}
 		d.metrics.edits.WithLabelValues(d.kind, outcome).Inc()
-		if t.err == nil && t.hasMoreSteps {
+		if t.err == nil && t.hasMoreSteps && !d.isSuperseded(t) {
 			d.queue = append(d.queue, t)
 		} else if t.done != nil {
 			awaited = append(awaited, t)
