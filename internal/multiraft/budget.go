@@ -147,3 +147,10 @@ func (m *Manager) getHeadroom(nodeID keyspace.NodeID) replica.Headroom {
 		return replica.HeadroomNormal
 	}
 }
+
+// ShouldTransferForSpace implements replica.Host. Under overload, equal nodes reach their limits in turn,
+// and each transfer would void the upload in progress that is about to free space on all of them.
+func (s *slot) ShouldTransferForSpace(to keyspace.NodeID) bool {
+	m := s.worker.manager
+	return !m.disk.IsFreeingSpace() || m.getNodeHealth(to).Disk == diskbudget.Normal
+}

@@ -120,6 +120,7 @@ func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 		IsAtDiskLimit: m.disk.GetState() >= diskbudget.AtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving, IsUnconfirmed: !m.peers.IsConfirmed(nil),
 		IsCatchingUp: !m.isCaughtUp.Load(), IsRolledBack: m.peers.GetObjection() != nil,
 		Degradation: health.Report.Verdict, UnreachablePeers: m.peers.ListUnreachablePeers(),
+		IsFreeingSpace:       health.IsFreeingSpace,
 		UploadCount:          m.disk.GetUploadCount(),
 		HasErasedCheckpoints: m.Checkpoints.IsErased(),
 	}

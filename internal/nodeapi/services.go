@@ -126,6 +126,8 @@ type NodeLoad struct {
 	BacklogLimit  int64 `cbor:"6,keyasint"`
 	IsAtDiskLimit bool  `cbor:"7,keyasint"`
 	IsDiskStalled bool  `cbor:"8,keyasint"`
+	// IsFreeingSpace is set while uploads reduce the backlog of a node under disk pressure.
+	IsFreeingSpace bool `cbor:"61,keyasint,omitempty"`
 	// IsLeaving is set once the node has begun to shut down.
 	IsLeaving bool `cbor:"9,keyasint"`
 	// IsUnconfirmed is set from a boot until there is evidence that the disk is current (I13). Some replicas may not vote yet.

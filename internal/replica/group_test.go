@@ -278,6 +278,8 @@ func (a hostAdapter) AdmitBacklog(_ keyspace.NodeID, _ int64, canWait bool) bool
 	return !canWait || !a.h.isBacklogRefused
 }
 
+func (hostAdapter) ShouldTransferForSpace(keyspace.NodeID) bool { return true }
+
 func (hostAdapter) AdmitInherited(int64) bool { return false }
 
 func (a hostAdapter) AdmitAppend(int64) bool {

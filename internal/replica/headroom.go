@@ -37,14 +37,16 @@ func (r *Replica) checkHeadroom(call *kv.Call) kv.Response {
 	case hasQuorum && r.host.GetHeadroom(r.options.NodeID) == HeadroomNormal:
 		return kv.Response{}
 	case hasQuorum:
+		message := diskLimitMessage
 		for i := range descriptor.Replicas {
 			// The order rotates, which spreads the node's leaderships.
 			member := descriptor.Replicas[(i+int(r.rangeID%60))%len(descriptor.Replicas)]
-			if r.hasHeadroom(member) && r.TransferLeadership(member) {
+			if r.hasHeadroom(member) && r.host.ShouldTransferForSpace(member.NodeID) && r.TransferLeadership(member) {
+				message = leaderChangeMessage
 				break
 			}
 		}
-		return kv.Response{Status: kv.StatusRetry, Message: leaderChangeMessage}
+		return kv.Response{Status: kv.StatusRetry, Message: message}
 	case call.IsAmbiguous && r.host.CanUseReserve() && descriptor.HasQuorum(r.canStoreWrites):
 		// It was probably admitted before a leader change, and a refusal would leave its outcome unknown.
 		return kv.Response{}

@@ -32,6 +32,8 @@ type Host interface {
 	CanUseReserve() bool
 	// IsFreeingSpace reports whether a node, local or remote, can expect uploads to give it headroom.
 	IsFreeingSpace(nodeID keyspace.NodeID) bool
+	// ShouldTransferForSpace reports whether this node, which has no headroom, should pass leadership to one that has.
+	ShouldTransferForSpace(to keyspace.NodeID) bool
 	// ReportUpload reports that the replica has applied an upload.
 	ReportUpload()
 	// IsConfirmed reports whether the local disk is known not to be behind what the voters saw of it (I11). Nil stands for any voters.
