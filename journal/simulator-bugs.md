@@ -26,6 +26,10 @@ Seeds are not given, since each belongs to one commit.
 | 20 | The same | Each worker had a fixed fraction of `snapshot_rate`, even while the others were idle. | Only workers with a backlog share it: 12 ranges of one worker took 23 s, and now take about 12. | `TestBacklogOfOneWorkerIsSentAtSnapshotRate` |
 | 21 | One router never reaches the ranges that one node leads | A node was paused between resolving an address and connecting, while two others swapped addresses. The connection to the wrong node was healthy, so it stayed. A stale DNS record has the same effect. | The handshake names the node, and the router replaces the connection. Peer connections, which the simulator does not run, had the same fault: the receiver now closes one after 2 s of frames for others only. | `TestConnectionToAnotherNodeThanItsAddressNamesIsReplaced`, `TestConnectionWithOnlyMisdirectedFramesIsClosed` |
 | 22 | A retired node fails at every start; found while testing a false alarm | The sync after the removal of `RETIRED` failed. The next process created new checkpoints, a power loss restored the marker, and the archive already had that directory. | A start without a marker syncs the data directory first. | `TestRetirementSurvivesFailedSyncsAndPowerLoss` |
+| 23 | A range is never repaired after `recover range` | It had an aborted merge, and the replacement of the right range refused `Unfreeze`. | A later range with another ID has nothing to unfreeze. | `TestAbortedMergeEndsAfterRecoveryOfItsRightRange` |
+| 24 | A range stays down with a live majority | Its new leader had a split in its log but not the commit. The other members had only the child, so they refused the wide snapshot, and no majority could commit. | The child's snapshot offer commits the split that names it. Taking the commit index from a follower would not help if the only node that knew it is lost. | `TestSurvivorsCompleteASplitThatOnlyTheLostLeaderApplied` |
+| 25 | The same | A paused leader missed a move. Of the members that it knew, one had dropped its replica and one was wiped, and it ignored the new member's pre-votes. | A pre-vote from a later term ends the leadership. | `TestLeaderThatMissedAMoveVotesForTheNewMember` |
+| 26 | A requested compaction never ends | Automatic purges and upgrades replaced its inputs before and between its steps. | It plans at its first step and ends the automatic one. In the test, 5 refused steps fell to 1 with the first change and to 0 with both. | `TestRequestedCompactionSupersedesAnAutomaticOne` |
 
 The restored disk broke I11, and the shrinking range endangered P1; the others were crashes, stalls, false errors or overruns of the disk limit. Only the requirement to recover after the faults exposes a stall.
 
@@ -56,6 +60,8 @@ A forked node now asks its join addresses whether it was removed (`TestLostNodes
 | `3cf15c2` | 40,454 | 6 | Below |
 | `0530f77` | 35,200 | 7 | Below |
 | `0530f77` | 26,315 | 5 | Below, the seeds from 8,100,000,000 |
+| `95fef60` | 18,681 | 1 | 8201500737: bug 23 |
+| `4a801c9` | 21,538 of 16 profiles | 2 | 8309720777 (`repeated-init`): bug 25. 8309430124 (`last-copy`): bug 26. |
 
 | Commit | Seeds | Failure |
 |---|---|---|
