@@ -36,19 +36,16 @@ const (
 // startHeapManager sets the garbage collector's limits, and manages the heap's pages until ctx ends.
 func startHeapManager(ctx context.Context, memoryLimit int64) {
 	softLimit := memoryLimit / 100 * runtimeMemoryPercent
-	ballast := make([]byte, memoryLimit/ballastDivisor) // It is never touched, so its pages are not resident.
+	ballast := make([]byte, memoryLimit/ballastDivisor) // It is never written, but may lie in the populated region.
 	region := requestHugePages(softLimit)
 	debug.SetMemoryLimit(softLimit)
 	debug.SetGCPercent(gcPercent)
-	go func() {
-		manageHeap(ctx, region)
-		runtime.KeepAlive(ballast)
-	}()
+	go manageHeap(ctx, region, ballast)
 }
 
 // manageHeap gives a busy node huge pages, and makes an idle one return its garbage to the system, until ctx ends.
 // Left alone, the runtime keeps a multiple of the live heap, and the kernel fills every partly used huge page.
-func manageHeap(ctx context.Context, region heapRegion) {
+func manageHeap(ctx context.Context, region heapRegion, ballast []byte) {
 	var populatedBytes int64
 	for idleCount := 0; ctx.Err() == nil; {
 		startCPU := cputime.GetTotal()
@@ -72,7 +69,8 @@ func manageHeap(ctx context.Context, region heapRegion) {
 		switch heap := measureHeap(); {
 		case isIdle && (idleCount == 0 || idleCount == flushedIdleCount):
 			region.adviseHugePages(false)
-			returnFreePages(populatedBytes)
+			returnFreePages(region, populatedBytes)
+			discardPages(ballast)
 			populatedBytes = 0
 		case isIdle && heap.mappedBytes-heap.liveBytes > maxIdleGarbageBytes:
 			debug.FreeOSMemory()
@@ -86,14 +84,20 @@ func manageHeap(ctx context.Context, region heapRegion) {
 }
 
 // returnFreePages returns garbage, and the free pages among the heap's first populatedBytes, to the system.
-func returnFreePages(populatedBytes int64) {
+func returnFreePages(region heapRegion, populatedBytes int64) {
 	runtime.GC() // A sync.Pool keeps its contents for one cycle.
 	debug.FreeOSMemory()
-	// The runtime returns only pages that it has used. It allocates the lowest free ones first, and does not touch those that it thinks are new.
-	const pieceBytes = 64 << 10
-	pieces := make([][]byte, max(populatedBytes-measureHeap().mappedBytes/2, 0)/pieceBytes)
-	for i := range pieces {
-		pieces[i] = make([]byte, pieceBytes)
+	// The runtime returns only pages that it has used, and allocates the lowest free ones first.
+	// Pieces of one page fill the gaps between live objects.
+	var pieces [][]byte
+	remainingBytes := populatedBytes
+	for _, pieceBytes := range []int64{128 << 10, 8 << 10} {
+		for ; remainingBytes > 0; remainingBytes -= pieceBytes {
+			piece := make([]byte, pieceBytes)
+			if pieces = append(pieces, piece); region.getOffset(piece) >= populatedBytes {
+				break
+			}
+		}
 	}
 	if runtime.KeepAlive(pieces); len(pieces) > 0 {
 		debug.FreeOSMemory()

@@ -42,3 +42,11 @@ func (r heapRegion) populatePages(start, end int64) {
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, r.address+offset, stepBytes, unix.MADV_POPULATE_WRITE)
 	}
 }
+
+// getOffset returns the position of buffer relative to the start of the region.
+func (r heapRegion) getOffset(buffer []byte) int64 {
+	return int64(uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))) - int64(r.address)
+}
+
+// discardPages unmaps a page-aligned buffer of zeros.
+func discardPages(buffer []byte) { _ = unix.Madvise(buffer, unix.MADV_DONTNEED) }
