@@ -92,10 +92,12 @@ func returnFreePages(region heapRegion, populatedBytes int64) {
 	var pieces [][]byte
 	remainingBytes := populatedBytes
 	for _, pieceBytes := range []int64{128 << 10, 8 << 10} {
-		for ; remainingBytes > 0; remainingBytes -= pieceBytes {
+		// Each processor first uses its own cache of free pages, which may lie anywhere.
+		cachedBytes := int64(runtime.GOMAXPROCS(0)) << 20
+		for ; remainingBytes > 0 && cachedBytes > 0; remainingBytes -= pieceBytes {
 			piece := make([]byte, pieceBytes)
 			if pieces = append(pieces, piece); region.getOffset(piece) >= populatedBytes {
-				break
+				cachedBytes -= pieceBytes
 			}
 		}
 	}
