@@ -30,7 +30,7 @@ const (
 	// flushedIdleCount intervals after its last write, a node has flushed its memtables.
 	flushedIdleCount = 17
 	// maxIdleGarbageBytes is the most memory beyond its live heap that an idle node keeps.
-	maxIdleGarbageBytes = 64 << 20
+	maxIdleGarbageBytes = 24 << 20
 )
 
 // startHeapManager sets the garbage collector's limits, and manages the heap's pages until ctx ends.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -20,6 +21,7 @@ const (
 	maxGenerationSize = 4 << 20
 	recentKeyOverhead = 64
 	recentKeyDegree   = 16
+	keyChunkBytes     = 8 << 10
 )
 
 // blockHit is a block that reads found in the cache, and the first key that they read in it.
@@ -46,6 +48,7 @@ type hitTracker struct {
 	recentMutex    sync.Mutex
 	generations    []*btree.BTreeG[recentKey] // newest first
 	generationSize int
+	keyChunk       strings.Builder
 }
 
 func (t *hitTracker) recordHit(block cachedExtent, key []byte) {
@@ -83,11 +86,23 @@ func (t *hitTracker) takeHits() []blockHit {
 			})
 			t.generations, t.generationSize = append([]*btree.BTreeG[recentKey]{newest}, t.generations[:min(len(t.generations), 1)]...), 0
 		}
-		if _, isReplaced := t.generations[0].ReplaceOrInsert(recentKey{hit.key, hit.block.Key}); !isReplaced {
+		if !t.generations[0].Has(recentKey{hit.key, hit.block.Key}) {
+			t.generations[0].ReplaceOrInsert(recentKey{t.packKey(hit.key), hit.block.Key})
 			t.generationSize += len(hit.key) + recentKeyOverhead
 		}
 	}
 	return hits
+}
+
+// packKey copies key into a shared chunk. Each small, long-lived allocation would keep a page of the heap resident.
+func (t *hitTracker) packKey(key keyspace.Key) keyspace.Key {
+	if t.keyChunk.Cap()-t.keyChunk.Len() < len(key) {
+		t.keyChunk.Reset()
+		t.keyChunk.Grow(max(keyChunkBytes, len(key)))
+	}
+	offset := t.keyChunk.Len()
+	t.keyChunk.WriteString(string(key))
+	return keyspace.Key(t.keyChunk.String()[offset:])
 }
 
 // listRecentKeys returns the recently hit keys in span, possibly with repeats.

@@ -64,9 +64,8 @@ func (m *Manager) runEvictor() {
 		if !m.evictionSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval)) && idle.ShouldSkip(m) {
 			continue
 		}
-		if reader := m.cold.Load(); reader != nil && m.CountSkippableScans() > 0 {
-			m.engine.DropCachedPages()
-			reader.DropCachedPages()
+		if m.CountSkippableScans() > 0 {
+			m.releaseIdleMemory()
 		}
 		now, retention := m.Scheduler.Now().UnixNano(), int64(m.System.GetSystemState().Settings.HotRetention)
 		window := retentionWindow{start: now - retention, end: now + min(retention, math.MaxInt64-now)}

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
@@ -37,6 +38,17 @@ func (m *Manager) CountSkippableScans() int {
 		}
 	}
 	return min(int(m.replicaCount.Load())/replicasPerSkippedScan, maxSkippedScanCount)
+}
+
+// releaseIdleMemory empties the caches of pages, and the pools of entries, which are scattered over the heap.
+func (m *Manager) releaseIdleMemory() {
+	m.engine.DropCachedPages()
+	if reader := m.cold.Load(); reader != nil {
+		reader.DropCachedPages()
+	}
+	for _, w := range m.workers {
+		w.runLocked(func() { w.pool = consensus.BufferPool{} })
+	}
 }
 
 // expireIdleRecords frees the deduplication records of the ranges whose writes have stopped.
