@@ -95,6 +95,13 @@ func TestScanGetsTombstonesDroppedInAMostlyLiveRange(t *testing.T) {
 		c.PutValue("v", keys...)
 		c.TierAll()
 		c.DeleteKeys(keys[liveCount:]...)
+		// A scan during the upload also asks for the upload of the next generation, which stays empty.
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		for range 2 {
+			requireScannedKeys(t, c, options, keys[liveCount-1:liveCount])
+			c.Sleep(5 * time.Second)
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
 		c.WaitUntil("a scan takes one page", func() bool {
 			c.Sleep(5 * time.Second)
 			return requireScannedKeys(t, c, options, keys[liveCount-1:liveCount]) == 1

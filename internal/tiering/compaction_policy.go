@@ -169,7 +169,7 @@ func isMostlyDeleted(m manifest.Manifest) bool {
 // planTombstoneRemoval rewrites all runs where scans found only tombstones, once those are uploaded. It reads about
 // as much as one of those scans did.
 func planTombstoneRemoval(leader *nodeapi.ReplicaStatus, now time.Time) compactionPlan {
-	if leader.HasDenseTombstones || !leader.TombstoneSpan.IsCurrent(now) {
+	if leader.HasDenseTombstones && leader.OpenBytes+leader.SealedBytes > 0 || !leader.TombstoneSpan.IsCurrent(now) {
 		return compactionPlan{}
 	}
 	span := leader.TombstoneSpan.Span.Intersect(leader.State.Descriptor.Span)
