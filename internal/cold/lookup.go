@@ -26,6 +26,7 @@ type runSearch struct {
 	manifest   manifest.Manifest
 	key        []byte
 	pages      pageSource
+	pageBuffer []byte
 	onDownload func() error
 }
 
@@ -49,7 +50,10 @@ func (r *Reader) searchRuns(
 	search.pages = pageSource{reader: r, deadline: deadline, onDownload: search.onDownload}
 	probe, pages := table.NewProbe(key), &search.pages
 	for reference := range m.FindReferences(key) {
-		pages.table = &reference.Table
+		// The root of a version 1 table can take megabytes, which each waiting get would keep.
+		if pages.table, pages.buffer = &reference.Table, nil; !pages.table.Info.IsVersion1() {
+			pages.buffer = &search.pageBuffer
+		}
 		block, isFound, err := pages.getMetadata().FindBlock(&probe)
 		if err != nil {
 			return nil, table.Absent, newReadError(reference, err)

@@ -16,6 +16,10 @@ import (
 // maxWholeDownloadSize is the size up to which a read downloads all metadata, which saves the GET of the root.
 const maxWholeDownloadSize = 16 << 10
 
+// A full memory cache takes one of missesPerCachedPage pages that gets read from disk. Frequent pages soon get in, and
+// uniform reads save the insertions and evictions, which cost as much as the read.
+const missesPerCachedPage = 8
+
 func getMetadataKey(t *manifest.Table) blockcache.Key {
 	return getCacheKey(t, t.Info.GetMetadataOffset())
 }
@@ -69,6 +73,8 @@ type pageSource struct {
 	deadline time.Time
 	// onDownload, if set, is called before each GET.
 	onDownload func() error
+	// buffer, if set, may hold a page until the next AcquirePage.
+	buffer *[]byte
 }
 
 func (s *pageSource) getMetadata() *table.Metadata {
@@ -99,8 +105,11 @@ func (s *pageSource) AcquirePage(page table.Block) (pagecache.Page, error) {
 
 // readRecord loads page into memory from a record of the metadata cache, whose value starts at offset in the table.
 func (s *pageSource) readRecord(key blockcache.Key, offset int64, page table.Block) (pagecache.Page, bool) {
-	r, buffer := s.reader, blockBuffers.Get().(*[]byte)
-	defer blockBuffers.Put(buffer)
+	r, buffer := s.reader, s.buffer
+	if buffer == nil {
+		buffer = blockBuffers.Get().(*[]byte)
+		defer blockBuffers.Put(buffer)
+	}
 	data, isFound := r.metadataCache.ReadPart(key, page.Offset-offset, page.Length, buffer)
 	if !isFound {
 		return pagecache.Page{}, false
@@ -109,6 +118,9 @@ func (s *pageSource) readRecord(key blockcache.Key, offset int64, page table.Blo
 	if err := page.Verify(data); err != nil {
 		r.discardRecord(r.metadataCache, key, err)
 		return pagecache.Page{}, false
+	}
+	if s.buffer != nil && r.pages.IsFull() && r.pageMissCount.Add(1)%missesPerCachedPage != 0 {
+		return pagecache.Page{Data: data}, true
 	}
 	return r.pages.Insert(getPageKey(s.table, page), data), true
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/blockcache"
@@ -56,6 +57,7 @@ type Reader struct {
 
 	blockCache, scanCache, metadataCache *blockcache.Cache
 	pages                                *pagecache.Cache[blockcache.Key]
+	pageMissCount                        atomic.Uint64
 	retainedBlocks                       retainedBlocks
 	readAhead                            readAheadBudget
 	hits                                 hitTracker

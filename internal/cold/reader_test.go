@@ -180,3 +180,27 @@ func TestUnreadableObjectIsAnErrorThatNamesObjectAndSpan(t *testing.T) {
 		})
 	}
 }
+
+func TestFullPageCacheAdmitsARepeatedlyReadPage(t *testing.T) {
+	runCluster(t, 1, func(c *testCluster) {
+		const meterCount, readingCount = 10, 5000
+		content, reader := newReadings(c.Random(), meterCount, 0, readingCount), c.nodes[1]
+		c.setManifest(c.state.Manifest.AddRun(c.uploadRun(content, 1, true, nil)))
+		requireReading := func(meter, reading int) {
+			c.requireValue(1, getReadingKey(meter, reading), content[getReadingKey(meter, reading)])
+		}
+		for index := 0; index < meterCount*readingCount; index += 500 {
+			// The root and the page are each admitted within missesPerCachedPage misses.
+			for range 2 * missesPerCachedPage {
+				requireReading(index/readingCount, index%readingCount)
+			}
+			missCount := reader.pageMissCount.Load()
+			if requireReading(index/readingCount, index%readingCount); reader.pageMissCount.Load() != missCount {
+				t.Fatalf("a page of key %d is still read from disk", index)
+			}
+		}
+		if reader.pageMissCount.Load() == 0 {
+			t.Error("the page cache never filled")
+		}
+	})
+}

@@ -131,8 +131,11 @@ func (c *Cache[K]) pinSlot(s slot) Page {
 }
 
 func (c *Cache[K]) isNearEviction(s slot) bool {
-	return c.getChunkIndex(s) < len(c.chunks)/4 && c.allocatedBytes.Load()+c.chunkSize > c.capacity
+	return c.getChunkIndex(s) < len(c.chunks)/4 && c.IsFull()
 }
+
+// IsFull reports whether another chunk would evict one.
+func (c *Cache[K]) IsFull() bool { return c.allocatedBytes.Load()+c.chunkSize > c.capacity }
 
 // Insert returns a copy of value, which the caller releases. The copy is cached unless it exceeds the capacity.
 // If key already has a value, that one may be kept and returned instead.

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/prefetch"
 )
 
 // A boundary list cuts the key space into intervals. Each boundary is the least key of an interval, which ends at the
@@ -111,8 +112,11 @@ func (l *boundaryList) newRestartReader(restartIndex int) boundaryReader {
 // seekRestart returns a reader before the last restart whose key is at most key.
 func seekRestart[K ~string | ~[]byte](l *boundaryList, key K) boundaryReader {
 	return l.newRestartReader(sort.Search(len(l.restarts)/restartRecordSize, func(i int) bool {
-		reader := l.newRestartReader(i)
-		return !reader.readBoundary() || string(reader.suffix) > string(key)
+		// A restart shares no bytes, and its block is not needed yet.
+		reader := codec.NewReader(l.data)
+		reader.ReadFixed(uint64(binary.LittleEndian.Uint32(l.restarts[i*restartRecordSize:])) + 1)
+		restartKey := reader.ReadFixed(reader.ReadUvarint() >> intervalKindBits)
+		return reader.GetError() != nil || string(restartKey) > string(key)
 	}) - 1)
 }
 
@@ -137,6 +141,9 @@ func (r *boundaryReader) readBoundary() bool {
 
 // findInterval returns the interval that contains key. Like blockDecoder.findKey, it builds no key.
 func (l *boundaryList) findInterval(key []byte) (kind intervalKind, block Block, err error) {
+	// Each step of the search would otherwise wait for its own cache miss.
+	prefetch.LoadAll(l.restarts[:min(len(l.restarts), maxPageSize)])
+	prefetch.LoadAll(l.data[:min(len(l.data), maxPageSize)])
 	reader := seekRestart(l, key)
 	for matchLength := uint64(0); reader.readBoundary(); kind, block = reader.kind, reader.block {
 		if reader.sharedLength > matchLength {
