@@ -26,6 +26,8 @@ latest ten readings. Every answer is checked. The directory needs --size and 2 G
 	size := flags.String("size", "1GB", "the range's cold `bytes`, which set the number of meters")
 	flags.IntVar(&options.Rate, "rate", 8000, "`gets` per second; the scans run at fixed shares of it")
 	flags.DurationVar(&options.Duration, "duration", 10*time.Second, "length of each measurement")
+	flags.IntVar(&options.NodeCoreCount, "node-cores", 0,
+		"pin each node to this `number` of CPUs; the reference node has 1 (default: all processes share all CPUs)")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data and the reads (default random)")
 	flags.StringVar(&options.ParentDirectory, "data-dir", "",
 		"parent `directory` of the cluster's temporary one (default $TMPDIR)")

@@ -31,6 +31,8 @@ const (
 	maxDepthSize       = 40_000_000_000
 	latestReadingCount = 10
 	daysPerMonth       = 30
+	// depthOtherCoreCount is the fewest cores for s3sim and the load generator beside pinned nodes.
+	depthOtherCoreCount = objectStoreCoreCount + 1
 	// Month scans run at this share of the gets' rate.
 	monthScanDivisor = 1000
 	warmingTimeout   = 5 * time.Minute
@@ -50,6 +52,8 @@ type DepthOptions struct {
 	// Rate is the gets per second, and Duration the length of each measurement.
 	Rate     int
 	Duration time.Duration
+	// NodeCoreCount, if positive, pins each node to that many CPUs.
+	NodeCoreCount int
 	// Seed is random if it is 0.
 	Seed     uint64
 	Progress io.Writer
@@ -106,6 +110,7 @@ type depthJob struct {
 func RunDepth(ctx context.Context, options DepthOptions) (*DepthReport, error) {
 	err := errors.Join(checkBounds("size", int(options.Size), minDepthSize, maxDepthSize),
 		checkBounds("rate", options.Rate, monthScanDivisor, maxColdRate),
+		checkBounds("node cores", options.NodeCoreCount, 0, maxNodeCoreCount),
 		checkBounds("duration", options.Duration, time.Second, maxColdPhase))
 	if err != nil {
 		return nil, err
@@ -123,6 +128,11 @@ func RunDepth(ctx context.Context, options DepthOptions) (*DepthReport, error) {
 			{Name: "disk_limit", Value: depthDiskLimit}, {Name: "block_cache_size", Value: depthBlockCacheSize},
 			{Name: "auto_split", Value: "false"},
 		},
+	}
+	if options.NodeCoreCount > 0 {
+		if err := assignCPUs(&clusterOptions, coldNodeCount*options.NodeCoreCount, depthOtherCoreCount); err != nil {
+			return nil, err
+		}
 	}
 	useCluster := func(ctx context.Context, cluster *devcluster.Cluster) error {
 		return useLiveCluster(ctx, cluster.GetEndpoints(), cluster.GetRootCredentials(), func(store *liveCluster) error {

@@ -113,20 +113,22 @@ func (o LayoutOptions) newClusterOptions(chosen layout) (clusterOptions devclust
 		NodeArguments: append([]string{"--memory-limit", "4GiB"}, o.NodeArguments...),
 	}
 	if !o.IsUnpinned {
-		err = assignCPUs(&clusterOptions, cmp.Or(chosen.coreCount, serverCoreCount))
+		if err = assignCPUs(&clusterOptions, cmp.Or(chosen.coreCount, serverCoreCount), minOtherCoreCount); err != nil {
+			err = fmt.Errorf("%w; use --unpinned", err)
+		}
 	}
 	return clusterOptions, err
 }
 
 // assignCPUs divides the CPUs that this process may use, and moves this process onto its own share.
-func assignCPUs(clusterOptions *devcluster.Options, coreCount int) error {
+func assignCPUs(clusterOptions *devcluster.Options, coreCount, otherCoreCount int) error {
 	cpus, err := listAllowedCPUs()
 	if err != nil {
 		return err
 	}
-	if len(cpus) < coreCount+minOtherCoreCount {
-		return fmt.Errorf("%w: a pinned layout needs %d CPUs and this process has %d; use --unpinned",
-			ErrInvalidOptions, coreCount+minOtherCoreCount, len(cpus))
+	if len(cpus) < coreCount+otherCoreCount {
+		return fmt.Errorf("%w: a pinned layout needs %d CPUs and this process has %d",
+			ErrInvalidOptions, coreCount+otherCoreCount, len(cpus))
 	}
 	for nodeCPUs := range slices.Chunk(cpus[:coreCount], coreCount/clusterOptions.NodeCount) {
 		clusterOptions.NodeCPUs = append(clusterOptions.NodeCPUs, formatCPUList(nodeCPUs))
