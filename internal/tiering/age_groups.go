@@ -29,7 +29,8 @@ func (o Options) applyRetention(state *rangestate.State, segments expiry.Segment
 func planClosedWindow(state *rangestate.State, usableCount int, options Options) compactionPlan {
 	runs := state.Manifest.Runs[:usableCount]
 	availableBytes, maxBytes := getRewriteBudget(state, options)
-	for first, groupEnd := 0, 0; first < len(runs); first = groupEnd {
+	var groupEnd int
+	for first := 0; first < len(runs); first = groupEnd {
 		groupEnd = first + options.segments.CountJoinable(runs[first:])
 		end, inputBytes := first, int64(0)
 		for ; end < min(groupEnd, first+maxInputRunCount) && inputBytes+runs[end].GetBytes() <= maxBytes; end++ {

@@ -6,6 +6,7 @@ package growth_test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -46,7 +47,8 @@ func runAtBothSizes(t *testing.T, usualSize int, run func(c *cluster, size int))
 	}
 	for _, size := range []int{usualSize, 10 * usualSize} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			c, err := &cluster{t: t}, error(nil)
+			var err error
+			c := &cluster{t: t}
 			c.Cluster, err = devcluster.Start(t.Context(), devcluster.Options{
 				Program: *program, DataDirectory: t.TempDir(), NodeCount: 1, NodeArguments: []string{"--memory-limit", "4GiB"},
 				Settings: []settings.Assignment{
@@ -144,7 +146,7 @@ func (c *cluster) measureCalls(name string, callerCount int, duration time.Durat
 		callers.Go(func() error {
 			for isFirst := true; isFirst || time.Since(startTime) < duration; isFirst = false {
 				callTime := time.Now()
-				if err := call(ctx); err == io.EOF {
+				if err := call(ctx); errors.Is(err, io.EOF) {
 					break
 				} else if err != nil {
 					return err
