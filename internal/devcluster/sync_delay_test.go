@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -23,20 +24,20 @@ func TestDelayedSyncSucceedsLate(t *testing.T) {
 	}
 }
 
-func TestEndOfInterceptionKillsNoOtherChild(t *testing.T) {
-	p, exits := newShellProcess(t, "sleep 0.3")
-	started := make(chan error)
-	go func() {
-		err := p.Start()
-		for range 50 {
-			_ = CheckSyncInterception() // It ends a thread even if it fails.
+func TestChildOutlivesTheCallersThread(t *testing.T) {
+	// One attempt can get the main thread, which never ends.
+	for range 2 {
+		p, exits := newShellProcess(t, "sleep 0.3")
+		started := make(chan error)
+		go func() {
+			runtime.LockOSThread() // The thread ends with the goroutine, as in interceptSyncs.
+			started <- p.Start()
+		}()
+		if err := <-started; err != nil {
+			t.Fatal(err)
 		}
-		started <- err
-	}()
-	if err := <-started; err != nil {
-		t.Fatal(err)
-	}
-	if err := <-exits; !strings.Contains(err.Error(), "exit status 0") {
-		t.Error(err)
+		if err := <-exits; !strings.Contains(err.Error(), "exit status 0") {
+			t.Error(err)
+		}
 	}
 }
