@@ -5,12 +5,16 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/degradation"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
 // maxCatchUpSendDelay is the wait for a link above which members that are behind get no more of its bandwidth.
 // Otherwise their catch-up would fill the link's queue, and the dropped frames would put more members behind.
 const maxCatchUpSendDelay = 5 * time.Millisecond
+
+// minQueueingDelay is a round trip that distance does not explain.
+const minQueueingDelay degradation.Milliseconds = 500
 
 // deferredAppends spreads a worker's appends to members that are behind over time, so that the node sends them within snapshot_rate.
 type deferredAppends struct {
@@ -36,6 +40,11 @@ func (w *worker) hasBacklogAllowance() bool { return w.backlog.limiter.GetWait(w
 // isCongested reports whether more data for a node would only lengthen a queue, here or in its workers.
 func (m *Manager) isCongested(to keyspace.NodeID) bool {
 	return m.getNodeHealth(to).IsBacklogged || m.peers.GetSendDelay(to) > maxCatchUpSendDelay
+}
+
+func (s *slot) HasNarrowLink(nodeID keyspace.NodeID) bool {
+	verdict := s.worker.manager.getNodeHealth(nodeID).Report.Verdict
+	return verdict.GetActiveCause() == degradation.CauseNetwork && verdict.Finding.Delay >= minQueueingDelay
 }
 
 func (m *Manager) getTransferDuration(byteCount int64) time.Duration {

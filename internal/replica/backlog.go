@@ -17,7 +17,9 @@ func isBacklogAppend(message *consensus.Message) bool {
 // A stream that the host has admitted continues. One that it has not follows the late acknowledgement of a paused node, and becomes a probe again.
 func (r *Replica) admitBacklogAppend(to keyspace.ReplicaID, byteCount int64) bool {
 	member, isMember := r.state.Descriptor.FindReplica(to)
-	canWait := isMember && r.rangeID != keyspace.SystemRangeID && (r.group.IsProbing(member.ID) || !r.hasSentBacklog) &&
+	// A node behind a narrow link returns every few seconds, and cannot receive the window of appends that follows.
+	isPaced := r.group.IsProbing(member.ID) || !r.hasSentBacklog || r.host.HasNarrowLink(member.NodeID)
+	canWait := isMember && r.rangeID != keyspace.SystemRangeID && isPaced &&
 		!r.group.GetStatus().IsTransferring && !r.NeedsForQuorum(member)
 	isAdmitted := r.host.AdmitBacklog(member.NodeID, byteCount, canWait)
 	r.deferredMembers = slices.DeleteFunc(r.deferredMembers, func(id keyspace.ReplicaID) bool { return id == to })

@@ -86,3 +86,18 @@ func TestUnappliedCommandCountsAgainstTheDiskLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestAdmittedStreamIsPacedOnlyBehindNarrowLink(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		g.deferBacklog()
+		g.a.isBacklogRefused = false
+		g.a.ResumeBacklog()
+		g.runUntilIdle()
+		if g.a.isBacklogRefused = true; !g.a.admitBacklogAppend(3, 1) {
+			t.Error("the stream was interrupted on an ordinary link")
+		}
+		if g.a.narrowLinkNode = 3; g.a.admitBacklogAppend(3, 1) {
+			t.Error("the stream continued on a narrow link although the host refused it")
+		}
+	})
+}

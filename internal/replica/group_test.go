@@ -53,6 +53,7 @@ type fakeHost struct {
 	isFullAfterAppend bool
 	isTicking         bool
 	suspectedNode     keyspace.NodeID
+	narrowLinkNode    keyspace.NodeID
 }
 
 func newTestState() *rangestate.State {
@@ -277,6 +278,8 @@ func (a hostAdapter) AdvanceStamp(minimum kv.Stamp) kv.Stamp {
 func (a hostAdapter) AdmitBacklog(_ keyspace.NodeID, _ int64, canWait bool) bool {
 	return !canWait || !a.h.isBacklogRefused
 }
+
+func (a hostAdapter) HasNarrowLink(nodeID keyspace.NodeID) bool { return nodeID == a.h.narrowLinkNode }
 
 func (hostAdapter) ShouldTransferForSpace(keyspace.NodeID) bool { return true }
 

@@ -47,6 +47,8 @@ type Host interface {
 	AdmitInherited(byteCount int64) bool
 	// AdmitBacklog counts byteCount bytes of committed entries for a member that is behind. If canWait is set it may refuse them, and then calls ResumeBacklog later.
 	AdmitBacklog(to keyspace.NodeID, byteCount int64, canWait bool) bool
+	// HasNarrowLink reports whether a node has found that its messages wait long for the network.
+	HasNarrowLink(nodeID keyspace.NodeID) bool
 	// ReportStalledAppend reports an entry that AdmitAppend keeps refusing. Unless it is committed, the range cannot commit without this replica.
 	ReportStalledAppend(isCommitted bool)
 
