@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -70,6 +71,7 @@ func (f *scheduleFlags) runShare(command *cobra.Command, flags *clientFlags, job
 		return newUsageError("--recording: %w", err)
 	}
 	defer file.Close()
+	defer runtime.KeepAlive(reserveGeneratorHeap(options.GetPeakRate()))
 	return runBenchClient(command, flags, func(ctx context.Context, current invocation) error {
 		recording, err := bench.RunShareOnCluster(ctx, current.router.GetEndpoints(), current.credentials, options)
 		if recording == nil {

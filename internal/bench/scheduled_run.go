@@ -34,6 +34,12 @@ func (o ShareOptions) Validate() error {
 	return o.checkStartTime()
 }
 
+// GetPeakRate returns the highest rate of a mean share.
+func (o ShareOptions) GetPeakRate() int {
+	peakRate, _ := o.Schedule.getLoad()
+	return peakRate / int(o.Share.Count)
+}
+
 func (o ShareOptions) checkStartTime() error {
 	if delay := time.Since(o.StartTime); delay > 0 {
 		return fmt.Errorf("%w: start time %s passed %v ago", ErrInvalidOptions, o.StartTime.Format(time.RFC3339), delay.Round(time.Millisecond))
@@ -81,8 +87,8 @@ type scheduledRun struct {
 }
 
 func newScheduledRun(j *job, options ShareOptions) *scheduledRun {
-	peakRate, putCount := options.Schedule.getLoad()
-	l := j.newLoad(peakRate / int(options.Share.Count))
+	_, putCount := options.Schedule.getLoad()
+	l := j.newLoad(options.GetPeakRate())
 	// The sum keeps the monotonic clock, so that a later step of the wall clock has no effect.
 	l.startTime = l.startTime.Add(options.StartTime.Sub(l.startTime))
 	l.sampleProbability = float64(max(targetSampleSize, minShareSampleSize*options.Share.Count)) / putCount
