@@ -140,18 +140,28 @@ func WrapFile(file *os.File) File { return &osFile{File: file} }
 
 type osFile struct {
 	*os.File
-	// direct is the same file with O_DIRECT, or nil. The first WriteDirect opens it.
-	direct     *osFile
-	directOnce sync.Once
+	direct, directSynced directHandle
+}
+
+// directHandle is the same file with O_DIRECT. The first WriteDirect opens it, and leaves file nil if that fails.
+type directHandle struct {
+	file *osFile
+	once sync.Once
+}
+
+func (h *directHandle) closeHandle() error {
+	if h.once.Do(func() {}); h.file == nil {
+		return nil
+	}
+	return h.file.Close()
 }
 
 func (f *osFile) Close() error {
-	f.directOnce.Do(func() {})
-	if f.direct == nil {
-		return f.File.Close()
-	}
-	return errors.Join(f.direct.Close(), f.File.Close())
+	return errors.Join(f.direct.closeHandle(), f.directSynced.closeHandle(), f.File.Close())
 }
+
+// Truncate needs space for metadata on some file systems.
+func (f *osFile) Truncate(size int64) error { return classifyError(f.File.Truncate(size)) }
 
 func (f *osFile) WriteAt(data []byte, offset int64) (int, error) {
 	count, err := f.File.WriteAt(data, offset)

@@ -13,8 +13,7 @@ import (
 
 // aioRequest is the kernel's struct iocb on a little-endian machine.
 type aioRequest struct {
-	_                      uint64
-	_, writeFlags          uint32
+	_, _                   uint64
 	command, _             uint16
 	descriptor             uint32
 	address, length        uint64
@@ -65,8 +64,8 @@ func (c *aioContext) releaseContext() {
 	idleAIOContexts.list = append(idleAIOContexts.list, c)
 }
 
-// writeAt writes data, which is not empty, with the flags of pwritev2.
-func (c *aioContext) writeAt(descriptor int, data []byte, offset int64, writeFlags uint32) error {
+// writeAt writes data, which is not empty.
+func (c *aioContext) writeAt(descriptor int, data []byte, offset int64) error {
 	// These are IOCB_CMD_PWRITE and IOCB_FLAG_RESFD.
 	const writeCommand, eventFlag = 1, 1
 	var pinner runtime.Pinner
@@ -74,7 +73,7 @@ func (c *aioContext) writeAt(descriptor int, data []byte, offset int64, writeFla
 	defer pinner.Unpin()
 	request := &c.request
 	*request = aioRequest{
-		command: writeCommand, writeFlags: writeFlags, descriptor: uint32(descriptor),
+		command: writeCommand, descriptor: uint32(descriptor),
 		address: uint64(getAddress(data)), length: uint64(len(data)), offset: offset,
 		flags: eventFlag, eventDescriptor: uint32(c.eventDescriptor),
 	}

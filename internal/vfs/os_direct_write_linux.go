@@ -13,8 +13,8 @@ func (f *osFile) WriteDirect(data []byte, offset int64, durability Durability) e
 	if len(data) == 0 || (getAddress(data)|uintptr(len(data))|uintptr(offset))%SectorSize != 0 {
 		return errors.ErrUnsupported
 	}
-	f.directOnce.Do(f.openDirect)
-	if f.direct == nil {
+	direct := f.getDirectFile(durability)
+	if direct == nil {
 		return errors.ErrUnsupported
 	}
 	context, err := acquireAIOContext()
@@ -22,12 +22,8 @@ func (f *osFile) WriteDirect(data []byte, offset int64, durability Durability) e
 		return errors.ErrUnsupported
 	}
 	defer context.releaseContext()
-	var writeFlags uint32
-	if durability == Synced {
-		writeFlags = unix.RWF_DSYNC
-	}
-	err = f.direct.callWithDescriptor("write", func(descriptor int) error {
-		return context.writeAt(descriptor, data, offset, writeFlags)
+	err = direct.callWithDescriptor("write", func(descriptor int) error {
+		return context.writeAt(descriptor, data, offset)
 	})
 	// EINVAL comes from a disk with larger sectors. A buffered write tells a full file system from a failed sync.
 	if errors.Is(err, unix.EINVAL) || errors.Is(err, ErrNoSpace) || errors.Is(err, io.ErrShortWrite) {
@@ -36,14 +32,22 @@ func (f *osFile) WriteDirect(data []byte, offset int64, durability Durability) e
 	return err
 }
 
-// openDirect sets f.direct if the file system has O_DIRECT. The file's name may lead to another file by now.
-func (f *osFile) openDirect() {
-	_ = f.callWithDescriptor("open", func(descriptor int) error {
-		path := fmt.Sprintf("/proc/self/fd/%d", descriptor)
-		direct, err := unix.Open(path, unix.O_WRONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
-		if err == nil {
-			f.direct = &osFile{File: os.NewFile(uintptr(direct), f.Name())}
-		}
-		return err
+// getDirectFile returns nil if the file system lacks O_DIRECT.
+func (f *osFile) getDirectFile(durability Durability) *osFile {
+	handle, flags := &f.direct, unix.O_WRONLY|unix.O_DIRECT|unix.O_CLOEXEC
+	if durability == Synced {
+		// RWF_DSYNC would need no second descriptor, but gVisor's io_submit ignores it without an error.
+		handle, flags = &f.directSynced, flags|unix.O_DSYNC
+	}
+	handle.once.Do(func() {
+		_ = f.callWithDescriptor("open", func(descriptor int) error {
+			// The file's name may lead to another file by now.
+			direct, err := unix.Open(fmt.Sprintf("/proc/self/fd/%d", descriptor), flags, 0)
+			if err == nil {
+				handle.file = &osFile{File: os.NewFile(uintptr(direct), f.Name())}
+			}
+			return err
+		})
 	})
+	return handle.file
 }
