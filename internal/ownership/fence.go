@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"time"
@@ -17,17 +18,25 @@ const (
 	maxRecordRetryDelay = 250 * time.Millisecond
 )
 
+var errDamagedRecord = errors.New("the stored object is damaged")
+
 // fetchRecord bypasses the object client, whose limiter and breaker can fail a request to an available bucket.
-func (g *Guard) fetchRecord() (record ownerRecord, _ error) {
+func (g *Guard) fetchRecord(timeout time.Duration) (record ownerRecord, _ error) {
 	scheduler, name := g.options.Scheduler, GetObjectName(g.options.GetSystemState().ClusterID)
 	startTime := scheduler.Now()
+	var previous *[]byte
 	for delay := minRecordRetryDelay; ; delay = min(2*delay, maxRecordRetryDelay) {
 		now := scheduler.Now()
-		data, err := g.options.ObjectStore.Get(name, 0, -1, now.Add(recordTimeout-now.Sub(startTime).Abs()))
+		data, err := g.options.ObjectStore.Get(name, 0, -1, now.Add(timeout-now.Sub(startTime).Abs()))
 		if err == nil {
 			record, err = decodeRecord(data)
+			// Two equal bodies were not damaged in transit.
+			if objstore.IsDamage(err) && previous != nil && bytes.Equal(data, *previous) {
+				return ownerRecord{}, errDamagedRecord
+			}
+			previous = &data
 		}
-		if err == nil || errors.Is(err, objstore.ErrNotFound) || scheduler.Now().Sub(startTime).Abs()+delay >= recordTimeout {
+		if err == nil || errors.Is(err, objstore.ErrNotFound) || scheduler.Now().Sub(startTime).Abs()+delay >= timeout {
 			return record, err
 		}
 		scheduler.Sleep(delay)

@@ -53,7 +53,7 @@ func (r *renewer) runRecordChecks() {
 		if !isFound || r.recordCheck.getAge(startTime) < maxRecordAge {
 			continue
 		}
-		if record, err := r.guard.fetchRecord(); err != nil {
+		if record, err := r.guard.fetchRecord(recordTimeout); err != nil {
 			r.recordCheck.advanceTo(startTime, r.Scheduler.Now())
 		} else {
 			// After an error, the next request for a lease repeats the check.

@@ -93,6 +93,8 @@ type Guard struct {
 	options    Options
 	isOwner    atomic.Bool
 	leaseStart checkTime
+	// leaderFailure and bucketFailure are nil if the last renewal from that source succeeded.
+	leaderFailure, bucketFailure atomic.Pointer[error]
 	// isForked is the system leader's last verdict.
 	isForked atomic.Bool
 	// pendingEpoch and isMoved are those of the locationRecord.
@@ -129,7 +131,9 @@ func (g *Guard) Start(services *nodeapi.Services, peers Peers) {
 	services.Scheduler.Go(r.watchForBucketCopy)
 	services.Scheduler.Go(r.runRecordChecks)
 	services.Scheduler.Go(g.pollStatus)
-	services.Scheduler.Go(leaseHolder{g, peers, services.Objects}.runRenewals)
+	h := &leaseHolder{Guard: g, peers: peers, objects: services.Objects, fallbackSignal: services.Scheduler.NewSignal()}
+	services.Scheduler.Go(h.runLeaderRenewals)
+	services.Scheduler.Go(h.runBucketRenewals)
 }
 
 // IsOwner reports whether this process has learned that its history owns the cluster's objects.

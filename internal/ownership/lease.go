@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
@@ -21,8 +23,11 @@ const (
 	FenceDelay      = leaseDuration + time.Second
 	leaseRenewalAge = leaseDuration / 3
 
-	// The timeout of a call to the system leader doubles while no lease results, so that a slow link yields one.
-	minGrantTimeout, maxGrantTimeout = 2 * time.Second, 8 * time.Second
+	// The timeout of a renewal doubles while no lease results, so that a slow link or bucket yields one.
+	minRenewalTimeout, maxRenewalTimeout = 2 * time.Second, 8 * time.Second
+	// A damaged record counts as missing after minDamagedFetchCount fetches, which are a tick apart. A running owner,
+	// whose record may fence this node, replaces it sooner.
+	minDamagedFetchCount = takeoverTicks
 )
 
 var errNoLease = errors.New("neither the system range nor the bucket has recently confirmed that this node is " +
@@ -64,38 +69,59 @@ func (g *Guard) CheckLease() error {
 	return nil
 }
 
-// leaseHolder renews the lease of one node.
+// DescribeLeaseFailure tells an operator why CheckLease fails. It returns "" if the node has a lease.
+func (g *Guard) DescribeLeaseFailure() string {
+	if g.CheckLease() == nil {
+		return ""
+	}
+	if err := cmp.Or(g.bucketFailure.Load(), g.leaderFailure.Load()); err != nil {
+		return (*err).Error()
+	}
+	return "the system leader has not answered yet"
+}
+
+// leaseHolder renews the lease of one node. Each source has its own task, so that a slow one never delays the other.
 type leaseHolder struct {
 	*Guard
 	peers   Peers
 	objects *objstore.Client
+	// isLeaderUnreachable is set if the last call failed. fallbackSignal follows each such call.
+	isLeaderUnreachable atomic.Bool
+	fallbackSignal      sched.Signal
+	// damagedFetchCount counts the consecutive fetches of a damaged record. It belongs to runBucketRenewals.
+	damagedFetchCount int
 }
 
-func (h leaseHolder) runRenewals() {
-	scheduler, timeout, isReported := h.options.Scheduler, minGrantTimeout, false
+func (h *leaseHolder) isRenewalDue() bool {
+	return h.leaseStart.getAge(h.options.Scheduler.Now()) >= leaseRenewalAge
+}
+
+func (h *leaseHolder) runLeaderRenewals() {
+	scheduler, timeout, isReported := h.options.Scheduler, minRenewalTimeout, false
 	// failingSince is the time of the first attempt since the last success.
 	var failingSince time.Time
 	for {
-		interval, startTime := h.getPollInterval(), scheduler.Now()
-		if h.leaseStart.getAge(startTime) < leaseRenewalAge {
+		if !h.isRenewalDue() && !h.isLeaderUnreachable.Load() {
 			scheduler.Sleep(tickInterval)
 			continue
 		}
-		err := h.renewLease(timeout)
+		interval, startTime := h.getPollInterval(), scheduler.Now()
+		err := h.renewLeaseFromLeader(timeout)
 		if err == nil {
-			timeout, failingSince, isReported = minGrantTimeout, time.Time{}, false
+			h.leaderFailure.Store(nil)
+			timeout, failingSince, isReported = minRenewalTimeout, time.Time{}, false
 			scheduler.Sleep(interval)
 			continue
 		}
-		if failingSince.IsZero() {
+		if h.leaderFailure.Store(&err); failingSince.IsZero() {
 			failingSince = startTime
 		}
 		if scheduler.Now().Sub(startTime) >= timeout {
-			timeout = min(2*timeout, maxGrantTimeout)
+			timeout = min(2*timeout, maxRenewalTimeout)
 		}
 		failureDuration := scheduler.Now().Sub(failingSince).Abs()
-		if !isReported && failureDuration >= leaseDuration-leaseRenewalAge {
-			h.options.Logger.Warn("this node has no lease, and refuses requests", "error", err)
+		if !isReported && failureDuration >= leaseDuration-leaseRenewalAge && h.CheckLease() != nil {
+			h.options.Logger.Warn("this node has no lease, and refuses requests", "error", h.DescribeLeaseFailure())
 			isReported = true
 		}
 		// A starting node waits for its first lease, so the delay is a fraction of the time that it has waited.
@@ -103,16 +129,38 @@ func (h leaseHolder) runRenewals() {
 	}
 }
 
-// renewLease prefers the system leader, since only that can compare the stored token with the cluster's history.
-func (h leaseHolder) renewLease(timeout time.Duration) error {
+// runBucketRenewals is only a fallback, since only the system leader can compare the stored token with the history.
+func (h *leaseHolder) runBucketRenewals() {
+	for scheduler := h.options.Scheduler; ; h.fallbackSignal.Wait(time.Time{}) {
+		for timeout := minRenewalTimeout; h.isLeaderUnreachable.Load(); scheduler.Sleep(tickInterval) {
+			if !h.isRenewalDue() {
+				continue
+			}
+			startTime := scheduler.Now()
+			err := h.renewLeaseFromBucket(timeout)
+			if err == nil {
+				h.bucketFailure.Store(nil)
+				continue
+			}
+			h.bucketFailure.Store(new(fmt.Errorf("the system range does not answer; owner record: %w", err)))
+			if scheduler.Now().Sub(startTime) >= timeout {
+				timeout = min(2*timeout, maxRenewalTimeout)
+			}
+		}
+		h.damagedFetchCount = 0
+		h.bucketFailure.Store(nil)
+	}
+}
+
+func (h *leaseHolder) renewLeaseFromLeader(timeout time.Duration) error {
 	startTime := h.options.Scheduler.Now()
 	request := leaseRequest{NodeID: h.options.NodeID, Position: h.peers.EncodePosition()}
 	grant, err := router.CallRange(h.options.Router, grantLease, keyspace.SystemKey, request, startTime.Add(timeout))
+	h.isLeaderUnreachable.Store(err != nil)
 	switch {
 	case err != nil:
-		if bucketErr := h.renewLeaseFromBucket(); bucketErr != nil {
-			return fmt.Errorf("call the system range: %w; check the owner record: %w", err, bucketErr)
-		}
+		h.fallbackSignal.Notify()
+		return fmt.Errorf("call the system range: %w", err)
 	case grant.IsLost:
 		h.stopLostNode("the system range")
 	case grant.IsForked:
@@ -129,12 +177,15 @@ func (h leaseHolder) renewLease(timeout time.Duration) error {
 	return nil
 }
 
-func (h leaseHolder) renewLeaseFromBucket() error {
+func (h *leaseHolder) renewLeaseFromBucket(timeout time.Duration) error {
 	startTime := h.options.Scheduler.Now()
-	record, err := h.fetchRecord()
-	if errors.Is(err, objstore.ErrNotFound) {
+	record, err := h.fetchRecord(timeout)
+	if h.damagedFetchCount++; !errors.Is(err, errDamagedRecord) {
+		h.damagedFetchCount = 0
+	}
+	if errors.Is(err, objstore.ErrNotFound) || h.damagedFetchCount >= minDamagedFetchCount {
 		// The absence of a fence is evidence only in the cluster's own bucket (I13).
-		err = h.objects.CheckLabel(objstore.PriorityProbe, h.options.Scheduler.Now().Add(recordTimeout))
+		err = h.objects.CheckLabel(objstore.PriorityProbe, h.options.Scheduler.Now().Add(timeout))
 	}
 	state := h.options.GetSystemState()
 	switch {
@@ -157,7 +208,7 @@ func (h leaseHolder) renewLeaseFromBucket() error {
 		h.leaseStart.Store(nil)
 		return err
 	}
-	h.leaseStart.Store(&startTime)
+	h.leaseStart.advanceTo(startTime, h.options.Scheduler.Now())
 	return nil
 }
 

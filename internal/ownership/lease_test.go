@@ -1,6 +1,7 @@
 package ownership_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/ownership"
+	"github.com/curlew-grid/tierkv/internal/router"
 )
 
 func requireHotKeyStatus(t *testing.T, c *nodetest.Cluster, timeout time.Duration, expected kv.Status) {
@@ -78,6 +81,70 @@ func TestEitherSystemRangeOrBucketGrantsLeases(t *testing.T) {
 				killNodes(c, c.Nodes...)
 				startNodes(c, c.Nodes...)
 				requireHotKeyStatus(t, c, 3*time.Second, kv.StatusOK)
+			})
+		})
+	}
+}
+
+// requireLeases fails unless every running node keeps its lease for duration.
+func requireLeases(c *nodetest.Cluster, duration time.Duration) {
+	for endTime := c.Now().Add(duration); c.Now().Before(endTime); c.Sleep(100 * time.Millisecond) {
+		for _, member := range c.Nodes {
+			if member.Node != nil {
+				c.RequireNoError(member.CheckServing())
+			}
+		}
+	}
+}
+
+// A node forwards the requests of its Redis and gRPC clients through its router.
+func TestLeaseRenewalDoesNotWaitBehindForwardedRequests(t *testing.T) {
+	// These reads exceed a connection's limit on the bytes in flight.
+	const readCount = 8000
+	runWithData(t, func(c *nodetest.Cluster) {
+		key := strings.Repeat("k", kv.MaxKeySize)
+		c.PutValue("value", key)
+		c.EvictAll()
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: time.Hour})
+		forwarder := c.Nodes[1].GetRouter()
+		submitRead := func(operation *router.Operation) {
+			c.GoAfter(100*time.Millisecond, func() {
+				operation.Deadline = c.Now().Add(10 * time.Second)
+				forwarder.Submit(operation)
+			})
+		}
+		request := kv.Request{Kind: kv.KindGet, Key: []byte(key)}
+		for range readCount {
+			submitRead(&router.Operation{Request: request, Completer: router.CompleterFunc(submitRead)})
+			c.Sleep(time.Millisecond)
+		}
+		requireLeases(c, 30*time.Second)
+	})
+}
+
+func TestImpairedBucketGrantsLeasesWithoutSystemRange(t *testing.T) {
+	for name, impairBucket := range map[string]func(c *nodetest.Cluster, objectName string){
+		"deleted record": func(c *nodetest.Cluster, objectName string) {
+			c.RequireNoError(c.Bucket.Delete([]string{objectName}, c.GetDeadline()))
+		},
+		"damaged record": func(c *nodetest.Cluster, objectName string) {
+			c.RequireNoError(c.Bucket.Put(objectName, []byte("truncated"), c.GetDeadline()))
+			c.Bucket.SetFaults(objstore.Faults{LatencyP50: 30 * time.Millisecond, LatencyP99: 150 * time.Millisecond})
+		},
+		"slow answers": func(c *nodetest.Cluster, _ string) {
+			c.Bucket.SetFaults(objstore.Faults{LatencyP50: 2500 * time.Millisecond})
+		},
+		"errors": func(c *nodetest.Cluster, _ string) {
+			c.Bucket.SetFaults(objstore.Faults{ErrorRate: 0.5, PartialWriteRate: 0.3, Throttle: 5})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithData(t, func(c *nodetest.Cluster) {
+				objectName := ownership.GetObjectName(c.ReadSystemState().ClusterID)
+				c.StopRanges(keyspace.SystemRangeID)
+				c.Sleep(time.Second)
+				impairBucket(c, objectName)
+				requireLeases(c, time.Minute)
 			})
 		})
 	}
