@@ -8,6 +8,8 @@ type Method[Request, Response any] struct {
 	Name string
 	// IsReadOnly marks a method without effects, whose timeout is StatusRetry and never StatusUnknown.
 	IsReadOnly bool
+	// IsUrgent marks a small and rare method, which a router sends before its queue and beyond its limit in flight.
+	IsUrgent bool
 }
 
 // Empty is the request or response of a method that needs none.

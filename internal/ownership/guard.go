@@ -38,8 +38,8 @@ var ErrCopy = errors.New("the data directory is a copy (see docs/copies.md); its
 var (
 	getStatus  = kv.Method[kv.Empty, status]{Name: "ownership.get_status", IsReadOnly: true}
 	renewToken = kv.Method[kv.Empty, kv.Empty]{Name: "ownership.renew_token", IsReadOnly: true}
-	getHistory = kv.Method[kv.Empty, system.Ownership]{Name: "ownership.get_history", IsReadOnly: true}
-	grantLease = kv.Method[leaseRequest, leaseGrant]{Name: "ownership.grant_lease", IsReadOnly: true}
+	getHistory = kv.Method[kv.Empty, system.Ownership]{Name: "ownership.get_history", IsReadOnly: true, IsUrgent: true}
+	grantLease = kv.Method[leaseRequest, leaseGrant]{Name: "ownership.grant_lease", IsReadOnly: true, IsUrgent: true}
 )
 
 // status is zero while the system leader does not know whether its history is the owner.

@@ -118,7 +118,7 @@ func TestLeaseRenewalDoesNotWaitBehindForwardedRequests(t *testing.T) {
 			submitRead(&router.Operation{Request: request, Completer: router.CompleterFunc(submitRead)})
 			c.Sleep(time.Millisecond)
 		}
-		requireLeases(c, 30*time.Second)
+		requireLeases(c, 12*time.Second)
 	})
 }
 

@@ -55,6 +55,7 @@ func CallAddress[Request, Response any](r *Router, method kv.Method[Request, Res
 
 func callMethod[Request, Response any](r *Router, method kv.Method[Request, Response], request Request, operation *Operation) (response Response, err error) {
 	operation.Request.Method, operation.Request.Value, operation.isReadOnly = method.Name, codec.Marshal(request), method.IsReadOnly
+	operation.isUrgent = method.IsUrgent
 	if !operation.isAddressed() {
 		r.mutex.RLock()
 		operation.Request.ClusterID = r.clusterID

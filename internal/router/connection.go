@@ -190,7 +190,9 @@ func (c *connection) drainIntake() {
 	for chunk := range slices.Chunk(added, prefetchCount) {
 		prefetchOperations(chunk)
 		for _, operation := range chunk {
-			if c.recordDeadline(operation); operation.attempts.isAmbiguous {
+			if c.recordDeadline(operation); operation.isUrgent {
+				c.queued = slices.Insert(c.queued, 0, operation)
+			} else if operation.attempts.isAmbiguous {
 				ambiguous = append(ambiguous, operation)
 			} else {
 				c.queued = append(c.queued, operation)
@@ -198,9 +200,8 @@ func (c *connection) drainIntake() {
 		}
 	}
 	if len(ambiguous) > 0 {
-		// Behind a long queue, their deduplication window would end and leave their outcomes unknown.
 		index := 0
-		for index < len(c.queued) && c.queued[index].attempts.isAmbiguous {
+		for index < len(c.queued) && c.queued[index].overtakesQueue() {
 			index++
 		}
 		c.queued = slices.Insert(c.queued, index, ambiguous...)

@@ -23,6 +23,7 @@ type Operation struct {
 
 	address     string // if set, the only node that may serve the operation; it need not be a member of the cluster
 	isReadOnly  bool   // a method without effects
+	isUrgent    bool   // see kv.Method
 	isProbe     bool   // any response completes the operation
 	isRelayed   bool   // one attempt on behalf of another router
 	isCancelled atomic.Bool
@@ -64,6 +65,9 @@ func (o *Operation) isMethod() bool {
 
 // isAddressed reports whether the operation names its node, and so needs no proof that the node belongs to the router's cluster.
 func (o *Operation) isAddressed() bool { return o.address != "" || o.isProbe }
+
+// overtakesQueue includes ambiguous writes, whose deduplication window would end behind a long queue.
+func (o *Operation) overtakesQueue() bool { return o.isUrgent || o.attempts.isAmbiguous }
 
 func (o *Operation) isExpired(now time.Time) bool {
 	return o.isCancelled.Load() || !o.Deadline.IsZero() && !now.Before(o.Deadline)

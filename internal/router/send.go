@@ -57,7 +57,12 @@ func (c *connection) takeFrame() (frame *frameBuffer, sendTime time.Time) {
 		return frame, now
 	}
 	c.drainIntake()
-	if c.state == stateConnecting || c.inFlight.weight >= maxInFlightWeight {
+	switch {
+	case c.state == stateConnecting:
+		return nil, time.Time{}
+	case len(c.queued) > 0 && c.queued[0].isUrgent:
+		return c.encodeFrame(now, 1), now
+	case c.inFlight.weight >= maxInFlightWeight:
 		return nil, time.Time{}
 	}
 	wakeCount := 1
@@ -73,14 +78,14 @@ func (c *connection) takeFrame() (frame *frameBuffer, sendTime time.Time) {
 		}
 		return nil, sendTime
 	}
-	return c.encodeFrame(now), now
+	return c.encodeFrame(now, maxFrameRequestCount), now
 }
 
 // encodeFrame requires the mutex.
-func (c *connection) encodeFrame(now time.Time) *frameBuffer {
+func (c *connection) encodeFrame(now time.Time, maxRequestCount int) *frameBuffer {
 	c.activeTick = c.tick
 	count, size := 0, 0
-	for ; count < min(len(c.queued), maxFrameRequestCount); count++ {
+	for ; count < min(len(c.queued), maxRequestCount); count++ {
 		if count%prefetchCount == 0 {
 			prefetchOperations(c.queued[count:min(count+prefetchCount, len(c.queued))])
 		}
