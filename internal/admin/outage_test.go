@@ -2,10 +2,12 @@ package admin_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -26,6 +28,25 @@ func TestBucketOutageOfIdleClusterIsReportedWhileItLasts(t *testing.T) {
 		}
 		c.Bucket.SetFaults(objstore.Faults{})
 		c.WaitUntil("the cluster is healthy", func() bool { return c.GetStatus().GetHealth() == admin.HealthOK })
+	})
+}
+
+func TestMissingLeasesMakeClusterUnavailable(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.StopRanges(keyspace.SystemRangeID)
+		c.Sleep(20 * time.Second)
+		if status := c.GetStatus(); status.GetHealth() == admin.HealthUnavailable || hasProblem(status, "lease_missing") {
+			t.Errorf("with the bucket, the health is %s and the problems are %+v", status.GetHealth(), status.ListProblems())
+		}
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.Sleep(20 * time.Second)
+		status := c.GetStatus()
+		if first := status.ListProblems()[0]; status.GetHealth() != admin.HealthUnavailable ||
+			first.Code != "lease_missing" || !strings.Contains(first.Summary, "owner record") {
+			t.Errorf("without it, the health is %s and the problems are %+v", status.GetHealth(), status.ListProblems())
+		}
+		c.StopRanges()
+		c.WaitUntil("all nodes have leases", func() bool { return !hasProblem(c.GetStatus(), "lease_missing") })
 	})
 }
 

@@ -53,6 +53,7 @@ func (l *problemList) addProblem(code string, severity Severity, summary, action
 func (s *Status) ListProblems() []Problem {
 	problems := problemList{}
 	s.checkQuorums(&problems)
+	s.checkLeases(&problems)
 	s.checkDisks(&problems)
 	s.checkStorage(&problems)
 	s.checkBucket(&problems)
@@ -93,8 +94,17 @@ func (s *Status) checkQuorums(problems *problemList) {
 		if voters == nil {
 			voters = downNodes
 		}
-		problems.addProblem("system_range_unavailable", SeverityWarning, "System range: no leader. Joins, settings and repairs wait; other ranges do not depend on it.",
+		problems.addProblem("system_range_unavailable", SeverityWarning, "System range: no leader. Joins, settings and repairs wait; other ranges now need the bucket.",
 			getQuorumAction(downNodes, listBlockingNodes(nonVotingNodes, voters)))
+	}
+}
+
+func (s *Status) checkLeases(problems *problemList) {
+	if nodeIDs := s.listNodesWithoutLease(); len(nodeIDs) > 0 {
+		cause := keyspace.AbbreviateText(s.findNode(nodeIDs[0]).LeaseFailure, maxErrorTextLength)
+		problems.addProblem("lease_missing", SeverityCritical,
+			"Requests are refused on "+formatIDs("node", nodeIDs)+" for lack of a lease: "+cause,
+			"Restore the system range or the bucket, or the path to either. docs/copies.md has the other causes.")
 	}
 }
 

@@ -68,6 +68,8 @@ func describeUnreadyNode(node *NodeInfo) string {
 		return "waits for the confirmation of its disk"
 	case node.Load.IsCatchingUp:
 		return "is catching up after its start"
+	case node.LeaseFailure != "":
+		return "has no lease"
 	default:
 		return ""
 	}

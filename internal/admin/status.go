@@ -74,6 +74,8 @@ type NodeInfo struct {
 	// ObjectStoreFailure is the latest error while the node's requests to the bucket keep failing.
 	ObjectStoreFailure string
 	ReadinessObstacle  string
+	// LeaseFailure is set while the node refuses requests for lack of a lease.
+	LeaseFailure string
 	// IsOutdated is set if another node has a higher ClusterVersion.
 	ClusterVersion int
 	IsOutdated     bool
@@ -92,6 +94,7 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 			info.IsLive, info.Load, info.BacklogGrowth = true, description.Load, description.BacklogGrowth
 			info.ObjectStoreFailure, info.BacklogInflow = description.ObjectStoreFailure, description.BacklogInflow
 			info.ClusterVersion, info.ReadinessObstacle = description.ClusterVersion, description.ReadinessObstacle
+			info.LeaseFailure = description.LeaseFailure
 			status.Divergences = append(status.Divergences, description.Divergences...)
 		}
 		if node.State != system.NodeDecommissioned {
@@ -171,11 +174,12 @@ const (
 	HealthUnavailable Health = "unavailable"
 )
 
-// GetHealth returns HealthUnavailable if any user range has no leader or refuses writes, and during a restore.
+// GetHealth returns HealthUnavailable if any user range has no leader or refuses requests, and during a restore.
 func (s *Status) GetHealth() Health {
 	isImpaired := func(node NodeInfo) bool { return node.GetHealth().IsImpaired() }
 	switch {
-	case !s.IsComplete || len(s.UnavailableRanges)+len(s.ReadOnlyRanges) > 0 || s.State.Restore.IsActive():
+	case !s.IsComplete || len(s.UnavailableRanges)+len(s.ReadOnlyRanges) > 0 || s.State.Restore.IsActive() ||
+		s.hasLeaderWithoutLease():
 		return HealthUnavailable
 	case !s.IsSystemAvailable || s.UnderReplicatedCount > 0 || len(s.Divergences) > 0 ||
 		slices.ContainsFunc(s.Nodes, isImpaired) || len(s.listCutLinks()) > 0:
@@ -185,6 +189,15 @@ func (s *Status) GetHealth() Health {
 	}
 }
 
+func (s *Status) listNodesWithoutLease() []keyspace.NodeID {
+	return s.selectNodes(func(node *NodeInfo) bool { return node.LeaseFailure != "" })
+}
+
+func (s *Status) hasLeaderWithoutLease() bool {
+	nodeIDs := s.listNodesWithoutLease()
+	return slices.ContainsFunc(s.Ranges, func(info RangeInfo) bool { return slices.Contains(nodeIDs, info.Leader) })
+}
+
 // NodeHealth is a one-word summary of a NodeInfo.
 type NodeHealth string
 
@@ -192,6 +205,7 @@ type NodeHealth string
 const (
 	NodeDown          NodeHealth = "down"
 	NodeOutdated      NodeHealth = "outdated"
+	NodeWithoutLease  NodeHealth = "no-lease"
 	NodeDiskStalled   NodeHealth = "disk-stalled"
 	NodeAtDiskLimit   NodeHealth = "at-disk-limit"
 	NodeBucketFailing NodeHealth = "bucket-failing"
@@ -209,6 +223,8 @@ func (n *NodeInfo) GetHealth() NodeHealth {
 		return NodeDown
 	case n.IsOutdated:
 		return NodeOutdated
+	case n.LeaseFailure != "":
+		return NodeWithoutLease
 	case n.Load.IsDiskStalled:
 		return NodeDiskStalled
 	case n.Load.IsAtDiskLimit:

@@ -114,6 +114,8 @@ type NodeDescription struct {
 	Divergences        []nodeapi.Divergence `cbor:"11,keyasint,omitempty"`
 	// ReadinessObstacle is the error of Readiness.CheckCluster.
 	ReadinessObstacle string `cbor:"12,keyasint,omitempty"`
+	// LeaseFailure is set while the node refuses requests for lack of a lease.
+	LeaseFailure string `cbor:"13,keyasint,omitempty"`
 }
 
 // RangeReport comes from a range's leader. While a replica knows of no leader, it reports too, with a zero Route.Leader and only sizes in Stats.

@@ -43,8 +43,9 @@ type service struct {
 	reporter *reporter
 	routes   *routeReplicator
 
-	readiness       *Readiness
-	listDivergences func() []nodeapi.Divergence
+	readiness            *Readiness
+	listDivergences      func() []nodeapi.Divergence
+	describeLeaseFailure func() string
 
 	mutex sync.Mutex
 	// coordinator is that of the last term in which this node led the system range.
@@ -58,7 +59,9 @@ type metrics struct {
 }
 
 // Start registers the package's methods and starts its tasks.
-func Start(services *nodeapi.Services, listDivergences func() []nodeapi.Divergence) *Readiness {
+func Start(
+	services *nodeapi.Services, listDivergences func() []nodeapi.Divergence, describeLeaseFailure func() string,
+) *Readiness {
 	factory := promauto.With(services.Metrics)
 	s := &service{Services: services, metrics: metrics{
 		operations: factory.NewCounterVec(prometheus.CounterOpts{
@@ -72,7 +75,7 @@ func Start(services *nodeapi.Services, listDivergences func() []nodeapi.Divergen
 		}),
 	}}
 	s.monitor, s.reporter, s.routes = newMonitor(s), newReporter(s), newRouteReplicator(s)
-	s.readiness, s.listDivergences = newReadiness(), listDivergences
+	s.readiness, s.listDivergences, s.describeLeaseFailure = newReadiness(), listDivergences, describeLeaseFailure
 	s.registerMethods()
 	s.Scheduler.Go(s.monitor.runLoop)
 	s.Scheduler.Go(s.reporter.runLoop)

@@ -165,7 +165,7 @@ func (n *Node) startServices(m *member) error {
 		StoreRun: tiering.NewRunStore(services, coldReader, tuning.Tiering).StoreRun,
 	})
 	backup.Start(services, n.config.MemoryLimit, environment.OpenBucket)
-	m.readiness = control.Start(services, divergence.Start(services).ListFindings)
+	m.readiness = control.Start(services, divergence.Start(services).ListFindings, m.guard.DescribeLeaseFailure)
 	m.discovery = discovery.Start(services, discovery.Options{
 		JoinAddresses: n.config.Join, IsSystemReachable: m.readiness.IsSystemReachable, OnChange: m.changed.Notify,
 	})
