@@ -25,6 +25,10 @@ func (c outageCluster) growLogTail(byteCount int, lostKind consensus.MessageKind
 	})
 	writeCount := byteCount / valueSize
 	c.RequireNoError(sched.RunParallel(c, writeCount, writeCount, func(index int) error {
+		if lostKind == consensus.MessageAppendResponse {
+			// After a reordering the leader waits for an acknowledgement, and no majority would get the rest.
+			c.Sleep(time.Duration(index) * 2 * time.Millisecond)
+		}
 		put := kv.Request{Kind: kv.KindPut, Key: fmt.Append(nil, tailPrefix, index), Value: getValue(index)}
 		c.Router.Execute(put, c.Now().Add(time.Second))
 		return nil
