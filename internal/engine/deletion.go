@@ -101,3 +101,22 @@ func pickFragments(list []Reference, minInputCount int) []Reference {
 	}
 	return nil
 }
+
+// ListUnderestimatedReferences returns the references whose Bytes a split has halved although they kept every entry.
+func (v *Version) ListUnderestimatedReferences() (underestimated []Reference) {
+	for _, reference := range v.references {
+		if reference.Bytes == reference.Info.Size || reference.File.IsOverflow() {
+			continue
+		}
+		mayHaveEntry := func(span keyspace.Span) bool {
+			outside := reference
+			outside.Span = span
+			entries := v.store.NewIterator([]Reference{outside}, deletion.Map{}, span, table.Forward)
+			return entries.Next() || entries.GetError() != nil
+		}
+		if !slices.ContainsFunc(keyspace.Span{}.ListGaps([]keyspace.Span{reference.Span}), mayHaveEntry) {
+			underestimated = append(underestimated, reference)
+		}
+	}
+	return underestimated
+}

@@ -10,6 +10,7 @@ import (
 
 // dropEmptyReferences removes the references in which a split or range deletion has left no key.
 // They count as backlog and keep their tables, and a leader that has none of its own never seals their generation.
+// The other side of such a split gets back the whole size of the table, or it would look small enough to merge.
 func (m *Manager) dropEmptyReferences() {
 	isAtLimit := m.disk.GetState() >= diskbudget.AtLimit
 	isCandidate := func(s *slot) bool {
@@ -27,9 +28,11 @@ func (m *Manager) dropEmptyReferences() {
 	})
 	m.saveDeletions(unsaved)
 	pacer := m.Admission.NewPacer(admission.Compaction)
+	underestimatedLists := map[*slot][]engine.Reference{}
 	for _, s := range candidates {
 		pacer.YieldIfDue()
-		if emptyLists[s] = versions[s].ListEmptyReferences(); emptyLists[s] != nil {
+		underestimatedLists[s] = versions[s].ListUnderestimatedReferences()
+		if emptyLists[s] = versions[s].ListEmptyReferences(); emptyLists[s] != nil || underestimatedLists[s] != nil {
 			slots = append(slots, s)
 		}
 		defer versions[s].Release()
@@ -37,7 +40,13 @@ func (m *Manager) dropEmptyReferences() {
 	busy := m.editHotLists(slots, func(s *slot, record *hotRecord) bool {
 		previousCount := len(record.References)
 		record.References = slices.DeleteFunc(slices.Clone(record.References), func(r engine.Reference) bool { return slices.Contains(emptyLists[s], r) })
-		return len(record.References) < previousCount
+		isChanged := len(record.References) < previousCount
+		for index, reference := range record.References {
+			if slices.Contains(underestimatedLists[s], reference) {
+				record.References[index].Bytes, isChanged = reference.Info.Size, true
+			}
+		}
+		return isChanged
 	})
 	for _, s := range busy {
 		s.worker.runLocked(func() { s.mayHaveEmptyReferences = true })
