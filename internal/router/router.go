@@ -50,6 +50,9 @@ type Router struct {
 	isRerouting        atomic.Bool
 	isClosed           atomic.Bool
 
+	relayGroupSize atomic.Uint64
+	relayOffset    uint64
+
 	observeEffect    func(*kv.Request)
 	forwardingBudget *responsebudget.Budget
 
@@ -74,6 +77,7 @@ func New(options Options) *Router {
 	if r.directory == nil {
 		r.directory = directory.New()
 	}
+	r.relayOffset = options.Scheduler.Random().Uint64()
 	r.rebuildAddresses()
 	r.scheduler.Go(r.runMonitor)
 	return r
