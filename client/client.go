@@ -41,8 +41,6 @@ type Config struct {
 	CertificateFile, KeyFile string
 	// Token authenticates a user instead of a certificate. It needs CAFile, and has precedence if both are set.
 	Token string
-	// RelayGroupSize, if positive, sends the requests for each group of that many nodes through one of them.
-	RelayGroupSize int
 }
 
 // Client is a connection to a cluster. It is safe for any number of goroutines, and keeps no argument after a call returns.
@@ -72,7 +70,6 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		err = clusterRouter.LoadRoutes(keyspace.UserSpan, deadline)
 	}
 	if isStillOpen := stop(); err == nil && isStillOpen {
-		clusterRouter.SetRelayGroupSize(max(config.RelayGroupSize, 0))
 		return &Client{router: clusterRouter}, nil
 	}
 	clusterRouter.Close()

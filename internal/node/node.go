@@ -223,8 +223,6 @@ func (n *Node) Submit(calls []*kv.Call) {
 			call.Complete(kv.NewErrorResponse(err))
 		} else if leaseErr != nil && ownership.RequiresLease(&call.Request) {
 			call.Complete(kv.Response{Status: kv.StatusRetry, Message: leaseErr.Error()})
-		} else if call.BypassedLeader != 0 && call.RangeID == 0 {
-			n.router.ForwardCall(call)
 		} else if call.Kind != kv.KindNodeMethod {
 			if call.BypassedLeader != 0 {
 				n.router.EnableRelay(call, m.GetPeers().HasFreshEcho)

@@ -85,9 +85,6 @@ func (r *Router) enqueueOperation(operation *Operation, now time.Time) bool {
 		return r.enqueueAtAnyNode(operation, now)
 	}
 	request.RangeID, request.BypassedLeader, operation.attempts.routeTerm = route.Descriptor.ID, 0, route.Term
-	if r.enqueueAtGroupRelay(route.Leader, operation, now) {
-		return true
-	}
 	if route.Leader != 0 && !r.wasRefusedBy(operation, route.Leader) && r.enqueueAtNode(route.Leader, operation, now) {
 		return true
 	}

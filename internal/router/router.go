@@ -50,9 +50,6 @@ type Router struct {
 	isRerouting        atomic.Bool
 	isClosed           atomic.Bool
 
-	relayGroupSize atomic.Uint64
-	relayOffset    uint64
-
 	observeEffect    func(*kv.Request)
 	forwardingBudget *responsebudget.Budget
 
@@ -77,7 +74,6 @@ func New(options Options) *Router {
 	if r.directory == nil {
 		r.directory = directory.New()
 	}
-	r.relayOffset = options.Scheduler.Random().Uint64()
 	r.rebuildAddresses()
 	r.scheduler.Go(r.runMonitor)
 	return r
