@@ -20,6 +20,8 @@ const (
 	minExtremeReference Milliseconds = 8
 	// saturatedCPUPercent is the utilization that a peer must stay below with its part of the node's requests.
 	saturatedCPUPercent = 80
+	// saturatedDelay, in milliseconds, does the same for its projected wait for a processor.
+	saturatedDelay = 80
 	// maxLoadFactor is how many times its peers' request rate a node may serve and still count as slow, not as
 	// overloaded. Load follows the leaderships, so shedding them would only overload the next node.
 	maxLoadFactor = 1.5
@@ -44,13 +46,8 @@ func FindDegradation(self Report, peers []Report) Finding {
 		finding, betterCount := Finding{Cause: cause}, 0
 		for peer := range slices.Values(peers) {
 			delay, peerDelay, isOutlier := compareReports(cause, &self, &peer)
-			hasCapacity := float64(peer.CPUPercent)*(1+loadGrowth) < saturatedCPUPercent && peer.CPU.High < minCPUDelay
-			// Batching keeps the utilization high at half of the peak, so it cannot decide alone.
-			isExtreme := float64(delay) >= extremeFactor*loadGrowth*float64(max(peerDelay, peer.CPU.High, minExtremeReference))
-			if cause == CauseCPU {
-				isExtreme = float64(self.CPUPercent) < starvedCPUShare*float64(peer.CPUPercent)
-			}
-			if isOutlier && (hasCapacity || isExtreme) && peer.Verdict.GetActiveCause() != cause {
+			if isOutlier && isWorthShedding(Finding{cause, delay, peerDelay}, &self, &peer, loadGrowth) &&
+				peer.Verdict.GetActiveCause() != cause {
 				finding.Delay, finding.PeerDelay = delay, max(finding.PeerDelay, peerDelay)
 				betterCount++
 			}
@@ -60,6 +57,20 @@ func FindDegradation(self Report, peers []Report) Finding {
 		}
 	}
 	return Finding{}
+}
+
+// isWorthShedding weighs a finding against the risk of overloading peer, whose load would grow by loadGrowth.
+func isWorthShedding(finding Finding, self, peer *Report, loadGrowth float64) bool {
+	projectDelay := func(delay Milliseconds) float64 { return extremeFactor * loadGrowth * float64(delay) }
+	if float64(peer.CPUPercent)*(1+loadGrowth) < saturatedCPUPercent && projectDelay(peer.CPU.High) < saturatedDelay {
+		return true
+	}
+	// Batching keeps the utilization high at half of the peak, so it cannot decide alone.
+	if finding.Cause != CauseCPU {
+		return float64(finding.Delay) >= projectDelay(max(finding.PeerDelay, peer.CPU.High, minExtremeReference))
+	}
+	return float64(self.CPUPercent) < starvedCPUShare*float64(peer.CPUPercent) &&
+		float64(finding.Delay) >= projectDelay(max(peer.CPU.Typical, minExtremeReference))
 }
 
 func compareReports(cause Cause, self, peer *Report) (delay, peerDelay Milliseconds, isOutlier bool) {

@@ -39,6 +39,9 @@ func TestFindDegradation(t *testing.T) {
 	batching := Report{CPU: Delay{Typical: 4, High: 10}, CPUPercent: 75, RequestRate: 133_000}
 	starved := Report{CPU: Delay{Typical: 80, High: 90}, CPUPercent: 40, RequestRate: 133_000}
 	waiting := Report{CPU: Delay{Typical: 12, High: 24}, CPUPercent: 55, RequestRate: 133_000}
+	overloaded := Report{CPU: Delay{Typical: 5, High: 16}, CPUPercent: 50, RequestRate: 133_000}
+	mostOverloaded := Report{CPU: Delay{Typical: 50, High: 70}, CPUPercent: 35, RequestRate: 133_000}
+	waitingLongest := Report{CPU: Delay{Typical: 73, High: 90}, CPUPercent: 60, RequestRate: 133_000}
 	slowDisk, silent, responsive := Report{Disk: slow}, Report{BucketSilence: 2000}, Report{IsBucketResponsive: true}
 	for name, test := range map[string]struct {
 		self     Report
@@ -58,7 +61,8 @@ func TestFindDegradation(t *testing.T) {
 		"a disk beats an overload":    {busyWithSlowDisk, []Report{busy, busy}, CauseNone},
 		"five busy peers beat a disk": {busyWithSlowDisk, slices.Repeat([]Report{batching}, 5), CauseDisk},
 		"starved beside busy peers":   {starved, slices.Repeat([]Report{batching}, 5), CauseCPU},
-		"the peers wait too":          {slowCPU, slices.Repeat([]Report{waiting}, 5), CauseNone},
+		"the peers wait too":          {waitingLongest, slices.Repeat([]Report{waiting}, 5), CauseNone},
+		"three overloaded nodes":      {mostOverloaded, []Report{overloaded, overloaded}, CauseNone},
 		"one peer":                    {slowDisk, []Report{healthy}, CauseNone},
 		"no path to the bucket":       {silent, []Report{responsive, responsive}, CauseBucket},
 		"peers have not probed yet":   {silent, []Report{healthy, healthy}, CauseNone},
