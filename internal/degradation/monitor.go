@@ -78,9 +78,10 @@ type monitor struct {
 	verdict                 Verdict
 	shedTicks, nextShedTick int
 
-	// peers and linkDelays describe the responding peers at this tick.
-	peers      []Report
-	linkDelays []Delay
+	// The rest describe the responding peers at this tick.
+	peers       []Report
+	linkDelays  []Delay
+	linkWindows []*window
 }
 
 // Start runs a node's monitor until its scheduler stops.
@@ -139,7 +140,7 @@ func (m *monitor) recordDelays(sample *Sample, lateness time.Duration) {
 	if sample.HasSynced {
 		m.disk.addSample(sample.SyncLatency)
 	}
-	m.peers, m.linkDelays = m.peers[:0], m.linkDelays[:0]
+	m.peers, m.linkDelays, m.linkWindows = m.peers[:0], m.linkDelays[:0], m.linkWindows[:0]
 	for _, link := range sample.Links {
 		// A node behind a narrow link often suspects all its peers, which must not end its finding.
 		isCongested := m.verdict.GetActiveCause() == CauseNetwork && link.Silence < maxCongestedSilence
@@ -150,6 +151,9 @@ func (m *monitor) recordDelays(sample *Sample, lateness time.Duration) {
 			m.links[link.NodeID] = new(window)
 		}
 		m.links[link.NodeID].addSample(link.Delay)
+		if link.Report.Verdict.State != StateDegraded {
+			m.linkWindows = append(m.linkWindows, m.links[link.NodeID])
+		}
 		m.peers, m.linkDelays = append(m.peers, link.Report), append(m.linkDelays, m.links[link.NodeID].summarizeSamples())
 	}
 }
@@ -176,8 +180,10 @@ func (m *monitor) runProbes(sample *Sample) {
 }
 
 func (m *monitor) updateVerdict() {
+	median, sporadic := selectMedian(m.linkDelays), summarizeSporadicDelay(m.linkWindows)
 	report := Report{
-		CPU: m.cpu.summarizeSamples(), Disk: m.disk.summarizeSamples(), Network: selectMedian(m.linkDelays),
+		CPU: m.cpu.summarizeSamples(), Disk: m.disk.summarizeSamples(),
+		Network:    Delay{Typical: max(median.Typical, sporadic.Typical), High: max(median.High, sporadic.High)},
 		CPUPercent: uint8(100 * m.cpuShare), RequestRate: uint32(m.requestRate),
 		BucketSilence: m.bucket.getSilence(), IsBucketResponsive: m.bucket.isResponsive(), Verdict: m.verdict,
 	}

@@ -73,3 +73,27 @@ func TestNetworkFindingLastsWhileSuspectedPeersAreHeard(t *testing.T) {
 		}
 	})
 }
+
+func TestSporadicDelayNeedsRepeatedStallsOnMostLinks(t *testing.T) {
+	for name, test := range map[string]struct {
+		isStalled func(link, tick int) bool
+		expected  Milliseconds
+	}{
+		"each link in turn":         {func(link, tick int) bool { return tick/2%5 == link }, 200},
+		"two slow peers":            {func(link, _ int) bool { return link < 2 }, 0},
+		"a slow peer and one pause": {func(link, tick int) bool { return link == 3 || tick < 4 }, 0},
+	} {
+		links := make([]*window, 5)
+		for link := range links {
+			links[link] = new(window)
+			for tick := range 12 {
+				if test.isStalled(link, tick) {
+					links[link].samples[tick] = 200
+				}
+			}
+		}
+		if actual := summarizeSporadicDelay(links).Typical; actual != test.expected {
+			t.Errorf("%s: the delay is %d ms, expected %d", name, actual, test.expected)
+		}
+	}
+}

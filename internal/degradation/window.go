@@ -43,3 +43,38 @@ func selectMedian(delays []Delay) (median Delay) {
 	median.High = delays[index].High
 	return median
 }
+
+// summarizeSporadicDelay finds stalls that move between most of a node's links, as retransmission timeouts do, long
+// before any one link has had enough of them. It takes the worst quarter of the links at each recent tick. The worst
+// link of all is left out, since that may be the other node's fault. It reorders links.
+func summarizeSporadicDelay(links []*window) Delay {
+	const minLinkCount = 3
+	if len(links) < minLinkCount {
+		return Delay{}
+	}
+	delays := make([]Milliseconds, 0, 16)
+	for _, link := range links {
+		delays = append(delays, slices.Max(link.samples[:shortSampleCount]))
+	}
+	slices.Sort(delays)
+	medianPeak := delays[(len(delays)-1)/2]
+	worstIndex := slices.Index(links, slices.MaxFunc(links, func(a, b *window) int { return a.sumRecent() - b.sumRecent() }))
+	links[0], links[worstIndex] = links[worstIndex], links[0]
+	var combined window
+	for tick := range shortSampleCount {
+		delays = delays[:0]
+		for _, link := range links[1:] {
+			delays = append(delays, link.samples[tick])
+		}
+		slices.Sort(delays)
+		combined.samples[tick] = min(delays[len(delays)*3/4], medianPeak)
+	}
+	return combined.summarizeSamples()
+}
+
+func (w *window) sumRecent() (total int) {
+	for _, sample := range w.samples[:shortSampleCount] {
+		total += int(sample)
+	}
+	return total
+}
