@@ -272,7 +272,8 @@ func (c *coordinator) getSilenceStart(node *nodeRecord) time.Time {
 }
 
 func isImpaired(load nodeapi.NodeLoad) bool {
-	return load.IsLeaving || load.IsUnconfirmed || load.IsDiskStalled || load.IsAtDiskLimit
+	// Transfers would void the uploads with which a node at its limit frees space.
+	return load.IsLeaving || load.IsUnconfirmed || load.IsDiskStalled || load.IsAtDiskLimit && !load.IsFreeingSpace
 }
 
 func (c *coordinator) holdRanges(request HoldRequest) (kv.Empty, error) {

@@ -28,3 +28,22 @@ func TestWritesWaitAtDiskLimitOnlyWhileUploadsProgress(t *testing.T) {
 		l.Bucket.SetFaults(objstore.Faults{})
 	})
 }
+
+// The first node reaches its limit shortly before the others, which have no lasting space either.
+func TestLeadersStayWhileSimilarDisksWaitForUploads(t *testing.T) {
+	const diskLimit = 8 * mebibyte
+	limitDisk := func(nodeIndex int, member *nodetest.Member) {
+		enforceDiskLimit(t, member, diskLimit+int64(nodeIndex)*diskLimit/20)
+	}
+	runWithLoad(t, limitDisk, func(l *diskLoad) {
+		l.waitForWrites(diskLimit / 2)
+		l.Bucket.SetFaults(objstore.Faults{LatencyP50: time.Second})
+		l.WaitUntil("the writes outrun the uploads", func() bool { return l.Nodes[0].GetHost().GetNodeLoad().IsAtDiskLimit })
+		l.waitForWrites(2 * diskLimit)
+		l.requireNoFailure()
+		if count := l.SumMetric("tierkv_tiering_edits_total", "upload", "refused"); count > 0 {
+			t.Errorf("%v uploads were refused, expected none", count)
+		}
+		l.Bucket.SetFaults(objstore.Faults{})
+	})
+}
