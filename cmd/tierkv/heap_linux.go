@@ -48,5 +48,8 @@ func (r heapRegion) getOffset(buffer []byte) int64 {
 	return int64(uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))) - int64(r.address)
 }
 
-// discardPages unmaps a page-aligned buffer of zeros.
-func discardPages(buffer []byte) { _ = unix.Madvise(buffer, unix.MADV_DONTNEED) }
+// discardPages unmaps a page-aligned buffer of zeros. The kernel rounds the length up, which would erase the next
+// objects on a machine whose pages are larger than the runtime's.
+func discardPages(buffer []byte) {
+	_ = unix.Madvise(buffer[:len(buffer)-len(buffer)%unix.Getpagesize()], unix.MADV_DONTNEED)
+}

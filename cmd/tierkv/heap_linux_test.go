@@ -52,3 +52,18 @@ func TestPopulatedGapsBetweenLiveObjectsAreReturned(t *testing.T) {
 	}
 	runtime.KeepAlive(objects)
 }
+
+func TestDiscardPagesKeepsTheRestOfTheLastPage(t *testing.T) {
+	pageSize := unix.Getpagesize()
+	memory, err := unix.Mmap(-1, 0, 2*pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		t.Fatal(err)
+	}
+	memory[pageSize+1] = 1
+	if discardPages(memory[:pageSize+1]); memory[pageSize+1] != 1 {
+		t.Error("the byte after the buffer was erased")
+	}
+	if err := unix.Munmap(memory); err != nil {
+		t.Error(err)
+	}
+}
