@@ -41,6 +41,21 @@ With the bucket up, the difference is the wait for the system range's first answ
 - A backup test began to fail, and I blamed a missing owner record. The test dropped whole frames, with the messages of a healthy range, and failed on 9 of 30 seeds without the lease too.
 - Making the machine's record wait 2 s for the bucket crossed the 1.5 s after which an unconfirmed node surveys the cluster: 600 nodes each called all others. That delay is now 2.5 s.
 
+## Leases that were lost needlessly
+
+A review found four faults. Each was shown in simulated time, and has a directed test.
+
+| Fault | Change |
+|---|---|
+| During a bucket outage, forwarded cold reads filled a node's connection to the system leader, and its renewals timed out in the queue. 200 Redis connections with 1,000 pipelined reads each did not cause that on real processes. | `kv.Method.IsUrgent`. A second router would cost the leader another connection per node. |
+| Without the system range, a bucket latency of 2.5 s stopped every node: reads had 2 s, and alternated with calls of up to 8 s. | Each source has its own task and its own doubling timeout. |
+| Without the system range, a damaged record stopped every node, although a deleted one did not. | It counts as missing after 6 s. Doing so at once would give removed voters a lease after one truncated PUT. |
+| `status` did not show that nodes refused every request. | `lease_missing` |
+
+Three real processes, before these changes, kept their leases through an upgrade from `bc0087f` with the bucket down and, under load, through a corrupt or deleted record,
+1 request/s, a median latency of 2 s, a hanging bucket with each node paused in turn, and 403s with one node down, full disks and a restart of the others.
+A paused leader seemed to end all leases in simulated time, but `PauseNode` alone leaves a node's streams answering heartbeats.
+
 ## The old machine of a moved node
 
 A directed test showed the stale read. It needs an operator's confirmation of the moved node, since after the voters' confirmation every majority has a witness.
