@@ -14,8 +14,8 @@ import (
 const (
 	// runtimeMemoryPercent of --memory-limit is Go's soft limit. The rest covers the executable and the overshoot of a collection cycle.
 	runtimeMemoryPercent = 90
-	// gcPercent lets the heap grow to five times its live size, within the soft limit. With 12,000 replicas a cycle slows requests for 250 ms,
-	// so p99 depends on cycles being more than 25 s apart (journal/write-path.md).
+	// gcPercent lets the heap grow to five times its live size, within the soft limit. With 12,000 replicas a cycle slows requests for
+	// up to a second, so p99 depends on cycles being more than 100 s apart (journal/heap.md).
 	gcPercent = 400
 	// ballastDivisor sets the least live size, as a fraction of --memory-limit. A smaller heap under load would be collected many times a second.
 	ballastDivisor = 128
@@ -40,13 +40,14 @@ func startHeapManager(ctx context.Context, memoryLimit int64) {
 	region := requestHugePages(softLimit)
 	debug.SetMemoryLimit(softLimit)
 	debug.SetGCPercent(gcPercent)
-	go manageHeap(ctx, region, ballast)
+	go manageHeap(ctx, region, ballast, softLimit)
 }
 
 // manageHeap gives a busy node huge pages, and makes an idle one return its garbage to the system, until ctx ends.
 // Left alone, the runtime keeps a multiple of the live heap, and the kernel fills every partly used huge page.
-func manageHeap(ctx context.Context, region heapRegion, ballast []byte) {
+func manageHeap(ctx context.Context, region heapRegion, ballast []byte, softLimit int64) {
 	var populatedBytes int64
+	currentPercent := gcPercent
 	for idleCount := 0; ctx.Err() == nil; {
 		startCPU := cputime.GetTotal()
 		for range heapCheckInterval / populateInterval {
@@ -65,6 +66,10 @@ func manageHeap(ctx context.Context, region heapRegion, ballast []byte) {
 			}
 		}
 		isIdle := cputime.GetTotal()-startCPU < maxIdleCPUTime
+		if percent := selectGCPercent(isIdle, measureHeap().liveBytes, softLimit); percent != currentPercent {
+			debug.SetGCPercent(percent)
+			currentPercent = percent
+		}
 		// The live size is out of date when the load has just ended, and again after the memtables' flush.
 		switch heap := measureHeap(); {
 		case isIdle && (idleCount == 0 || idleCount == flushedIdleCount):
@@ -81,6 +86,15 @@ func manageHeap(ctx context.Context, region heapRegion, ballast []byte) {
 			idleCount = 0
 		}
 	}
+}
+
+// selectGCPercent turns the percentage off while softLimit starts a busy node's cycles anyway.
+// The runtime then omits the cycle that it forces every two minutes.
+func selectGCPercent(isIdle bool, liveBytes, softLimit int64) int {
+	if !isIdle && liveBytes/100*(100+gcPercent) >= softLimit {
+		return -1
+	}
+	return gcPercent
 }
 
 // returnFreePages returns garbage, and the free pages among the heap's first populatedBytes, to the system.

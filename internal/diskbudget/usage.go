@@ -121,7 +121,8 @@ func (u *Usage) GetState() State {
 		state = Full
 	case retainedBytes >= u.getShare(retainedLevel) || unfreeableBytes >= u.getShare(peakLevel):
 		state = AtLimit
-	case u.BacklogBytes >= min(u.Limit*2/5, max(u.GetBacklogLimit()-uploadSlackBytes, u.Limit/8)):
+	// Every replica holds the backlog, so a larger one would displace the uploaded tables that leaders read.
+	case u.BacklogBytes >= min(u.Limit/4, max(u.GetBacklogLimit()-uploadSlackBytes, u.Limit/8)):
 		state = Pressure
 	}
 	return max(state, u.Shortage)

@@ -23,9 +23,9 @@ func (w retentionWindow) isExpired(createdAt int64) bool {
 	return createdAt <= w.start || createdAt > w.end
 }
 
-// leaderAgeShift makes a full disk keep a leader's uploaded tables four times as long as a follower's. Only leaders
+// leaderAgeShift makes a full disk keep a leader's uploaded tables eight times as long as a follower's. Only leaders
 // serve reads, and a follower needs just the recent data in order to take over (journal/eviction.md).
-const leaderAgeShift = 2
+const leaderAgeShift = 3
 
 // retentionWindows holds the window of followers, and that of all other replicas.
 type retentionWindows struct{ follower, leader retentionWindow }

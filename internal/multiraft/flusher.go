@@ -43,12 +43,11 @@ func (m *Manager) runFlusher() {
 }
 
 // measureFlushBacklog is positive if memtables or the WAL exceed their budget, and 1 if they exceed it by a quarter.
+// Memtables may go up to half if the memory allows, so that a flush need not compete with the queue that delayed it.
 func (m *Manager) measureFlushBacklog(usage *diskbudget.Usage) float64 {
-	getExcess := func(usedBytes, budgetBytes int64) float64 {
-		return float64(usedBytes-budgetBytes) / float64(budgetBytes/4+1)
-	}
-	return max(getExcess(usage.MemtableBytes, m.getMemtableBudget()),
-		getExcess(usage.GetFreeableWALBytes(), m.getWALBudget(usage)))
+	memtableBudget, walBudget := m.getMemtableBudget(), m.getWALBudget(usage)
+	return max(float64(usage.MemtableBytes-memtableBudget)/float64(min(memtableBudget/2, m.MemoryLimit/16)+1),
+		float64(usage.GetFreeableWALBytes()-walBudget)/float64(walBudget/4+1))
 }
 
 // listDueFlushes returns the replicas that must be flushed whatever the memory in use.

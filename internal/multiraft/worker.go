@@ -276,7 +276,8 @@ func (w *worker) submitBatch() {
 }
 
 func (w *worker) releaseSyncedBatches() {
-	const maxSpareCount = 16
+	// One slow sync releases this many batches.
+	const maxSpareCount = 256
 	syncedSequence := w.manager.log.GetSyncedSequence()
 	if len(w.unsynced) > 0 && w.unsynced[0].sequence <= syncedSequence {
 		w.manager.Admission.ObserveSyncLatency(w.now, w.now.Sub(w.unsynced[0].submittedAt))

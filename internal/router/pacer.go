@@ -5,6 +5,8 @@ import "time"
 const (
 	// batchDivisor sets the size that a batch waits for, as a fraction of the stream's outstanding requests.
 	batchDivisor = 8
+	// fullBatchCount records outweigh the cost of their frame. Waiting for more would prolong every spike of the latency.
+	fullBatchCount = 128
 	// maxBatchDelay bounds that wait when the outstanding requests are slow ones.
 	maxBatchDelay = 500 * time.Microsecond
 	// maxWriteBatchDelay replaces it when outstanding writes alone justify the wait. Unlike reads from the bucket, many writes are slow
@@ -25,7 +27,7 @@ func (p *pacer) needsSender(count int) bool { return count == 1 || count == p.ta
 
 // getSendTime returns when to send a batch of count records. outstandingCount includes writeCount.
 func (p *pacer) getSendTime(count, outstandingCount, writeCount int, now time.Time) time.Time {
-	p.targetCount = outstandingCount / batchDivisor
+	p.targetCount = min(outstandingCount/batchDivisor, fullBatchCount)
 	if count >= p.targetCount {
 		return now
 	}
