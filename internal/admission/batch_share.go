@@ -4,11 +4,11 @@ import "time"
 
 const (
 	// batchTargetDelay is the mean queue delay at which the share of batch jobs stops growing.
-	batchTargetDelay = 250 * time.Microsecond
+	batchTargetDelay = 125 * time.Microsecond
 	// rampDuration is the time in which the share grows from nothing to the whole node, without any delay.
 	rampDuration = 4 * time.Second
 	// restingShare is the share with which a batch job starts.
-	restingShare = 0.2
+	restingShare = 0.1
 	// The share grows only for demandTimeout after a batch job had to wait.
 	demandTimeout = 100 * time.Millisecond
 )

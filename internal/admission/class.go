@@ -52,8 +52,8 @@ type classState struct {
 	runSeconds, waitSeconds prometheus.Counter
 	isBatchJob              bool
 	lastWaitTime            time.Time
-	// yieldSlots bounds the tasks in YieldIfCongested that resume after one poll of the network.
-	yieldSlots *sched.Semaphore
+	// stepTurn is held between BeginStep and EndStep.
+	stepTurn *sched.Semaphore
 	// unpacedCount counts the calls of RunUnpaced in progress.
 	unpacedCount atomic.Int32
 }

@@ -68,7 +68,7 @@ func NewController(scheduler sched.Scheduler, workerCount int, metrics prometheu
 	for class, policy := range policies {
 		c.classes[class] = classState{
 			turn: sched.NewSemaphore(scheduler, 1), guaranteedCores: policy.minShare * c.coreCount,
-			isBatchJob: policy.isBatchJob,
+			isBatchJob: policy.isBatchJob, stepTurn: sched.NewSemaphore(scheduler, 1),
 			runSeconds: runSeconds.WithLabelValues(policy.name), waitSeconds: waitSeconds.WithLabelValues(policy.name),
 		}
 	}

@@ -1,17 +1,13 @@
 package admission
 
-import (
-	"time"
-
-	"github.com/curlew-grid/tierkv/internal/sched"
-)
+import "time"
 
 const (
 	// A transfer from the bucket or a peer costs about transferRunTime, and runTimePerByte for its copies and checksums.
 	transferRunTime = 150 * time.Microsecond
 	runTimePerByte  = 2 * time.Nanosecond
-	// maxYieldWait ends YieldIfCongested on a saturated node, which rarely polls the network.
-	maxYieldWait = 500 * time.Millisecond
+	// maxStepWait ends BeginStep on a saturated node, which rarely polls the network.
+	maxStepWait = 500 * time.Millisecond
 )
 
 // EstimateTransfers returns the CPU time of transferCount transfers that together carry byteCount bytes.
@@ -47,21 +43,22 @@ func (c *Controller) ChargeRunTime(class Class, runTime time.Duration) {
 	c.scheduler.YieldToNetwork()
 }
 
-// YieldIfCongested precedes a step that may turn out to belong to class. While that class waits for its allowance, such
-// steps start a few at a time, behind all requests. A thousand at once would delay those by the sum of their run times.
-func (c *Controller) YieldIfCongested(class Class) {
+// BeginStep precedes a step that may turn out to belong to class. While that class waits for its allowance, such steps
+// run one at a time, behind all requests. A thousand at once would delay those by the sum of their run times.
+// If it returns true, the caller calls EndStep before it next waits.
+func (c *Controller) BeginStep(class Class) (needsEnd bool) {
 	state, now := &c.classes[class], c.scheduler.Now()
 	c.mutex.Lock()
 	isCongested := now.Sub(state.lastWaitTime).Abs() < demandTimeout
-	if state.yieldSlots == nil {
-		state.yieldSlots = sched.NewSemaphore(c.scheduler, int64(c.workerCount))
-	}
 	c.mutex.Unlock()
-	if isCongested && state.yieldSlots.Acquire(1, now.Add(maxYieldWait)) {
+	if needsEnd = isCongested && state.stepTurn.Acquire(1, now.Add(maxStepWait)); needsEnd {
 		c.scheduler.YieldToNetwork()
-		state.yieldSlots.Release(1)
 	}
+	return needsEnd
 }
+
+// EndStep lets the next caller of BeginStep continue.
+func (c *Controller) EndStep(class Class) { c.classes[class].stepTurn.Release(1) }
 
 // NewTransferPacer returns a function that waits until class may transfer byteCount more bytes.
 func (c *Controller) NewTransferPacer(class Class) func(byteCount int64) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/bytepool"
@@ -22,6 +21,7 @@ const (
 	// A scan page ends at maxPageBytes, or after maxPageVisitCount keys, most of which may be tombstones.
 	maxPageBytes      = 1 << 20
 	maxPageVisitCount = 1 << 16
+	initialPageBytes  = 4 << 10
 	// A page that starts with manyTombstonesCount tombstones looks for a way around the rest.
 	manyTombstonesCount = 4096
 )
@@ -35,8 +35,11 @@ func (s *slot) scanPage(request *kv.Request, view replica.View, memory readMemor
 	}
 	reader := pageReader{manager: s.worker.manager, view: view, memory: memory, limit: request.Limit}
 	m := reader.manager
-	m.Admission.YieldIfCongested(admission.Scan)
+	isInStep := m.Admission.BeginStep(admission.Scan)
 	reader.pacer = pagePacer{controller: m.Admission, deadline: m.getDeadline(m.Tuning.ColdReadTimeout / 2)}
+	if reader.pacer.isInStep = isInStep; isInStep && memory.reservation != nil {
+		reader.memory.reservation = stepEndingMemory{memory.reservation, &reader.pacer}
+	}
 	if request.IsReverse {
 		reader.direction = table.Reverse
 	}
@@ -94,7 +97,7 @@ type pageReader struct {
 // readPage encodes live entries. lastKey is nil if span has no further entry.
 func (r *pageReader) readPage(span keyspace.Span) (page, lastKey []byte, err error) {
 	defer func() {
-		if r.isCold {
+		if r.pacer.endStep(); r.isCold {
 			r.manager.leaveColdRead()
 		}
 	}()
@@ -133,10 +136,10 @@ func (r *pageReader) mergeSources(span keyspace.Span, hot *engine.Version, runs 
 
 // admitColdBlock counts the page as a cold read only now, so that a slow bucket cannot hold up one that stays hot.
 func (r *pageReader) admitColdBlock(size int) bool {
-	if !r.isCold {
+	if r.pacer.endStep(); !r.isCold {
 		r.isCold, r.coldErr = true, r.manager.enterColdRead(r.memory)
 	}
-	return r.coldErr == nil && r.memory.admitColdBlock(size)
+	return r.coldErr == nil && (size == 0 || r.pacer.awaitColdBlocks(r.limit)) && r.memory.admitColdBlock(size)
 }
 
 // selectPendingTables returns the hot tables that an eviction would leave.
@@ -161,30 +164,31 @@ func (r *pageReader) isDroppedFromBucket(key []byte) bool {
 	return tombstoneCount < manyTombstonesCount && !r.hasPendingEntry(key)
 }
 
-var pageBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // readEntries is readPage for entries, which it closes. The page ends early before an entry for which there is no
 // memory, or if it starts with many tombstones and shouldStop, unless it is nil, accepts the last of them.
 func (r *pageReader) readEntries(
 	entries table.Iterator, shouldStop func(key []byte) bool,
 ) (page, lastKey []byte, err error) {
 	defer table.Close(entries)
-	// A page that grew by appending would leave several times its size as garbage.
-	buffer := pageBuffers.Get().(*[]byte)
-	page = (*buffer)[:0]
+	page = bytepool.Take(initialPageBytes)
 	defer func() {
-		*buffer, page = page, bytepool.Clone(page)
-		pageBuffers.Put(buffer)
+		// The response budget assumes that a large page has no spare capacity.
+		if cap(page) > maxPageBytes {
+			grown := page
+			page = bytes.Clone(page)
+			bytepool.Reset(grown)
+		}
 	}()
 	entryCount, lastOffset := 0, 0
 	for visitCount := 1; entries.Next(); visitCount++ {
 		key, value, isTombstone := entries.GetEntry()
 		if !isTombstone {
-			if !r.memory.admitPage(len(page)+len(key)+len(value)+2*binary.MaxVarintLen32, r.isCold) {
+			size := len(key) + len(value) + 2*binary.MaxVarintLen32
+			if !r.memory.admitPage(len(page)+size, r.isCold) {
 				return endPage(page, lastOffset, table.ErrNotAdmitted)
 			}
 			lastOffset = len(page)
-			page = codec.AppendBytes(codec.AppendBytes(page, key), value)
+			page = codec.AppendBytes(codec.AppendBytes(bytepool.Grow(page, size), key), value)
 			entryCount++
 		}
 		if r.limit > 0 && entryCount == r.limit || len(page) >= maxPageBytes || visitCount == maxPageVisitCount ||

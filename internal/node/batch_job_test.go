@@ -34,6 +34,13 @@ func TestBatchJobsAreChargedToTheirClass(t *testing.T) {
 		requireCharge("long hot scan", "scan", true, scanKeys(0))
 		c.EvictAll()
 		requireCharge("short cold scan", "scan", true, scanKeys(10))
+		requireCharge("short cached scan", "scan", false, scanKeys(10))
+		requireCharge("cached scan without a limit", "scan", true, func() {
+			request := kv.Request{Kind: kv.KindScan, Key: []byte(keys[0]), End: []byte(keys[10])}
+			response := c.Router.Execute(request, c.GetDeadline())
+			c.RequireNoError(response.GetError())
+		})
+		requireCharge("manifest walk", "maintenance", true, func() { c.GetManifest() })
 		requireCharge("verify", "maintenance", true, c.RequireIntact)
 		requireCharge("backup", "maintenance", true, func() {
 			options := backup.Options{Location: backup.DirectoryLocation(t.TempDir()), Concurrency: 1, Deadline: c.GetDeadline()}
