@@ -16,11 +16,18 @@ import (
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
 // confirmationCount is how often each chunk must be read the same again before its object, and not the transfer, counts as damaged.
 const confirmationCount = 3
+
+// An object is read in chunks whose responses fit a node's pooled buffers, chunkConcurrency at a time.
+const (
+	readChunkSize    = 1<<20 - 4<<10
+	chunkConcurrency = 4
+)
 
 type creator struct {
 	job
@@ -276,17 +283,25 @@ func (c *creator) copyObjects(objects []*object) error {
 // fetchVerifiedObject repairs bad transfers chunk by chunk, since every read of a large object may have one somewhere.
 func (c *creator) fetchVerifiedObject(o *object) ([]byte, error) {
 	data := make([]byte, o.size)
+	chunks := slices.Collect(slices.Chunk(data, readChunkSize))
+	var hasFailed atomic.Bool
 	for round := 0; ; round++ {
-		for offset := int64(0); offset < o.size; offset += chunkSize {
-			chunk := data[offset:min(offset+chunkSize, o.size)]
-			for isSettled := false; !isSettled; {
-				fetched, err := c.fetchChunk(o, offset, int64(len(chunk)))
+		err := sched.RunParallel(c.scheduler, len(chunks), chunkConcurrency, func(index int) error {
+			for chunk := chunks[index]; !hasFailed.Load(); {
+				fetched, err := c.fetchChunk(o, int64(index)*readChunkSize, int64(len(chunk)))
 				if err != nil {
-					return nil, err
+					hasFailed.Store(true)
+					return err
 				}
-				isSettled = round == 0 || bytes.Equal(chunk, fetched)
-				copy(chunk, fetched)
+				isSettled := round == 0 || bytes.Equal(chunk, fetched)
+				if copy(chunk, fetched); isSettled {
+					break
+				}
 			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
 		if err := o.verifyContent(data); err == nil || round == confirmationCount {
 			return data, err

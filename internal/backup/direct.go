@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -74,7 +75,8 @@ func (d *directCopier) openLocation(address BucketAddress) (*bucketLocation, err
 		if err != nil {
 			return nil, err
 		}
-		d.address, d.location = address, newBucketLocation(d.Scheduler, store, address.Directory)
+		pace := d.Admission.NewTransferPacer(admission.Maintenance)
+		d.address, d.location = address, newBucketLocation(d.Scheduler, store, address.Directory, pace)
 	}
 	return d.location, nil
 }
@@ -102,6 +104,7 @@ func (d *directCopier) serveCopy(_ nodeapi.RangeTarget, request directRequest) (
 		return false, fmt.Errorf("node %d cannot reach the location: %w", d.NodeID, err)
 	}
 	o := &object{id: request.Object, size: request.Size, tables: request.Tables}
+	o.pace = d.Admission.NewTransferPacer(admission.Maintenance)
 	if request.Restore.IsActive() {
 		return true, d.importObject(location, o, request)
 	}
@@ -125,8 +128,9 @@ func (d *directCopier) exportObject(location Location, o *object, isStored bool)
 			return false, err
 		}
 	}
+	// Transfers of this priority are paced.
 	data, err := d.Objects.Read(objstore.ReadRequest{
-		Priority: objstore.PriorityCollection, Name: d.GetObjectName(o.id), Length: o.size, Verify: o.verifyContent,
+		Priority: objstore.PriorityCompaction, Name: d.GetObjectName(o.id), Length: o.size, Verify: o.verifyContent,
 	}, d.getDeadline())
 	if err != nil {
 		return false, err

@@ -32,12 +32,15 @@ type bucketLocation struct {
 
 // NewBucketLocation returns the Location under a directory of a bucket, which may be empty.
 func NewBucketLocation(scheduler sched.Scheduler, store objstore.Store, directory string) Location {
-	return newBucketLocation(scheduler, store, directory)
+	return newBucketLocation(scheduler, store, directory, nil)
 }
 
-func newBucketLocation(scheduler sched.Scheduler, store objstore.Store, directory string) *bucketLocation {
+func newBucketLocation(
+	scheduler sched.Scheduler, store objstore.Store, directory string, pace objstore.PaceFunc,
+) *bucketLocation {
 	prefix := strings.TrimPrefix(strings.Trim(directory, "/")+"/", "/")
-	return &bucketLocation{scheduler: scheduler, client: objstore.NewClient(store, scheduler, nil, objstore.ClientOptions{}), prefix: prefix}
+	options := objstore.ClientOptions{Pacing: map[objstore.Priority]objstore.PaceFunc{locationPriority: pace}}
+	return &bucketLocation{scheduler: scheduler, client: objstore.NewClient(store, scheduler, nil, options), prefix: prefix}
 }
 
 // The client has no other users, so its requests take the priority that allows the most in flight.

@@ -3,12 +3,14 @@ package backup
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
@@ -19,6 +21,20 @@ type object struct {
 	// key is the first key that refers to the object.
 	key    keyspace.Key
 	tables map[int64]table.Info
+	// pace is set on a node, where verifyContent must give way to requests.
+	pace objstore.PaceFunc
+}
+
+type pacedReader struct {
+	reader io.ReaderAt
+	pace   objstore.PaceFunc
+}
+
+func (r pacedReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if r.pace != nil {
+		r.pace(int64(len(buffer)))
+	}
+	return r.reader.ReadAt(buffer, offset)
 }
 
 // listReferencedObjects returns each object once, in the order of the ranges.
@@ -50,7 +66,7 @@ func (o *object) verifyContent(data []byte) error {
 		return fmt.Errorf("%w: the object has %d bytes, expected %d", codec.ErrCorrupt, len(data), o.size)
 	}
 	for _, offset := range slices.Sorted(maps.Keys(o.tables)) {
-		if err := table.VerifyTable(o.tables[offset], bytes.NewReader(data[min(offset, o.size):])); err != nil {
+		if err := table.VerifyTable(o.tables[offset], pacedReader{bytes.NewReader(data[min(offset, o.size):]), o.pace}); err != nil {
 			return fmt.Errorf("table at offset %d: %w", offset, err)
 		}
 	}
