@@ -13,6 +13,8 @@ const (
 	maxCompactionBytes      = 64 << 20
 	// A compaction's output is at least minCompactionGrowth times its largest input, which bounds how often a byte is rewritten.
 	minCompactionGrowth = 3
+	// maxListGrowth bounds, as a multiple of a compaction's inputs, a list whose references do not all overlap.
+	maxListGrowth = 4
 )
 
 // FileID names a file of hot tables within one Store.
@@ -89,6 +91,10 @@ func PickCompaction(list []Reference, minInputCount int) []Reference {
 	if index := slices.IndexFunc(list, isOverflowReference); index >= 0 {
 		list = list[:index]
 	}
+	// A merge joins two lists, but no read consults more tables than before, so a rewrite would gain nothing.
+	if len(list) >= minInputCount && len(list) < maxListGrowth*minInputCount && measureDepth(list) < minInputCount {
+		return pickFragments(list, max(minInputCount, 2))
+	}
 	for start := 0; start+minInputCount <= len(list); start++ {
 		var totalBytes, largestBytes int64
 		inputCount := 0
@@ -106,6 +112,20 @@ func PickCompaction(list []Reference, minInputCount int) []Reference {
 		}
 	}
 	return pickFragments(list, max(minInputCount, 2))
+}
+
+// measureDepth returns the most references that contain one key.
+func measureDepth(list []Reference) (maxDepth int) {
+	for i := 0; i < len(list) && maxDepth < len(list); i++ {
+		depth := 0
+		for j := range list {
+			if list[j].Span.ContainsKey(list[i].Span.Start) {
+				depth++
+			}
+		}
+		maxDepth = max(maxDepth, depth)
+	}
+	return maxDepth
 }
 
 // ReplaceReferences replaces inputs with output, or only removes them if output is the zero Reference of an empty table.

@@ -95,3 +95,23 @@ func TestCompactionBoundsTableCountAndRewrites(t *testing.T) {
 		t.Fatalf("final list is %+v", list)
 	}
 }
+
+func TestMergedListIsCompactedByDepthOrAtFourTimesTheLength(t *testing.T) {
+	const inputCount = 4
+	var list []Reference
+	for rangeIndex := 0; len(list) < maxListGrowth*inputCount; rangeIndex++ {
+		if inputs := PickCompaction(list, inputCount); inputs != nil {
+			t.Fatalf("%d of %d references are compacted, expected none at depth %d", len(inputs), len(list), inputCount-1)
+		}
+		start, end := keyspace.Key(rune('a'+rangeIndex)), keyspace.Key(rune('b'+rangeIndex))
+		for range inputCount - 1 {
+			list = append(list, newReference(FileID(len(list)+1), 1, start, end))
+		}
+		if PickCompaction(append([]Reference{newReference(99, 1, "a", end)}, list...), inputCount) == nil {
+			t.Fatalf("%d references are not compacted at depth %d", len(list)+1, inputCount)
+		}
+	}
+	if PickCompaction(list, inputCount) == nil {
+		t.Fatalf("a list of %d references is not compacted", len(list))
+	}
+}
