@@ -88,11 +88,12 @@ func (r *IsolationReport) measureJobs(
 			return err
 		}
 		current := IsolationWindow{JobName: kind.name, Unit: kind.unit}
+		runner.options.Duration = kind.windowFactor * duration
 		err := current.measureLoad(ctx, runner.job, saveProfile, func(ctx context.Context) (err error) {
-			current.JobRate, _, err = runner.measureJobRates(ctx, kind, duration)
+			current.JobRate, _, err = runner.measureJobRates(ctx, kind, runner.options.Duration)
 			return err
 		})
-		if err != nil {
+		if runner.options.Duration = duration; err != nil {
 			return err
 		}
 		if _, current.IdleJobRate, err = runner.measureJobRates(ctx, kind, duration/idleDurationDivisor); err != nil {

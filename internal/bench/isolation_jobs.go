@@ -31,15 +31,17 @@ const (
 type batchJobKind struct {
 	name, unit  string
 	callerCount int
-	runStep     func(*batchRunner, context.Context) error
+	// windowFactor lengthens the job's window, so that it includes every phase of a step.
+	windowFactor time.Duration
+	runStep      func(*batchRunner, context.Context) error
 }
 
 var batchJobKinds = []batchJobKind{
-	{"scans", "scans", 1000, (*batchRunner).scanNextMeter},
-	{"verify", "ranges", 1, (*batchRunner).verifyNextRanges},
-	{"backup", "MiB", 1, (*batchRunner).createBackup},
+	{"scans", "scans", 1000, 1, (*batchRunner).scanNextMeter},
+	{"verify", "ranges", 1, 1, (*batchRunner).verifyNextRanges},
+	{"backup", "MiB", 1, 2, (*batchRunner).createBackup},
 	// These come last, since the rewrites that they cause continue after them.
-	{"deletions", "deletions", 256, (*batchRunner).expireNextMeter},
+	{"deletions", "deletions", 256, 1, (*batchRunner).expireNextMeter},
 }
 
 // ListBatchJobNames returns the names that IsolationOptions.JobNames accepts.

@@ -59,6 +59,8 @@ type PeakInterval struct {
 	MoveCount     int     `json:"moves"`
 	TransferCount int     `json:"transfers"`
 	ServerCores   float64 `json:"server_cores_used"`
+	// GeneratorCores shows whether the load generator, and not the cluster, was the limit.
+	GeneratorCores float64 `json:"generator_cores"`
 }
 
 // RunPeak applies a load that rises and falls to a temporary cluster, and then to one with auto_split=false.
@@ -142,6 +144,7 @@ func (p *PeakRun) measureLoad(ctx context.Context, store Store, options PeakOpti
 		p.Intervals = append(p.Intervals, PeakInterval{
 			OfferedRate:    schedule[index].Rate,
 			LatencyReport:  summarizeSeconds(seconds, peakInterval, w.mergeDistributions(index)),
+			GeneratorCores: recording.Phases[index].GeneratorCores,
 			UnsentPutCount: recording.Phases[index].UnsentPutCount,
 			RangeCount:     options.RangeCount + int(addedRangeCount),
 			MoveCount:      int(after.getIncrease(before, metricPlacementOperations, `kind="move"`)),
@@ -161,18 +164,20 @@ func (r *PeakReport) GetWrongAnswerCount() int64 {
 func (r *PeakReport) String() string {
 	var text strings.Builder
 	fmt.Fprintln(&text, "Each pair is with automatic splits / with auto_split=false. Times are in ms.")
-	fmt.Fprintf(&text, "%6s %8s %6s %5s %9s %15s %15s %6s %13s %13s\n",
-		"second", "puts/s", "ranges", "moves", "transfers", "put p50", "put p99", "ratio", "range stall", "cores")
+	fmt.Fprintf(&text, "%6s %8s %6s %5s %9s %15s %15s %6s %13s %13s %15s\n",
+		"second", "puts/s", "ranges", "moves", "transfers", "put p50", "put p99", "ratio", "range stall", "cores",
+		"generator cores")
 	maxRangeCount, lastRangeCount := r.InitialRangeCount, r.InitialRangeCount
 	var worstRatio, worstStall float64
 	var unsentCount int64
 	for index, current := range r.Splitting.Intervals {
 		baseline := r.Baseline.Intervals[index]
 		ratio := current.PutP99 / baseline.PutP99
-		fmt.Fprintf(&text, "%6.0f %8d %6d %5d %9d %6.1f / %6.1f %6.1f / %6.1f %6.2f %5.0f / %5.0f %5.1f / %5.1f\n",
+		fmt.Fprintf(&text, "%6.0f %8d %6d %5d %9d %6.1f / %6.1f %6.1f / %6.1f %6.2f %5.0f / %5.0f %5.1f / %5.1f",
 			float64(index+1)*peakInterval.Seconds(), current.OfferedRate, current.RangeCount, current.MoveCount,
 			current.TransferCount, current.PutP50, baseline.PutP50, current.PutP99, baseline.PutP99, ratio,
 			current.WorstRangeStall, baseline.WorstRangeStall, current.ServerCores, baseline.ServerCores)
+		fmt.Fprintf(&text, " %6.1f / %6.1f\n", current.GeneratorCores, baseline.GeneratorCores)
 		worstRatio, worstStall = max(worstRatio, ratio), max(worstStall, current.WorstRangeStall)
 		maxRangeCount, lastRangeCount = max(maxRangeCount, current.RangeCount), current.RangeCount
 		unsentCount += current.UnsentPutCount + baseline.UnsentPutCount
