@@ -22,3 +22,18 @@ func TestCompactedBuffersAreReusedButPersistedEntriesAreNot(t *testing.T) {
 		t.Errorf("detached entry holds %q, expected %q", detached[0].Data, "first")
 	}
 }
+
+func TestEverySizeIsReusedWithBoundedSpareCapacity(t *testing.T) {
+	var pool BufferPool
+	for size := 1; size <= 64<<10; size++ {
+		buffer := pool.Take(size)[:size]
+		if spareBytes := cap(buffer) - size; spareBytes > max(size/4, bufferSizeStep) {
+			t.Fatalf("a buffer for %d bytes has %d spare bytes", size, spareBytes)
+		}
+		pool.recycleBuffer(buffer)
+		if reused := pool.Take(size)[:size]; &reused[0] != &buffer[0] || !isReusable(buffer) {
+			t.Fatalf("a buffer for %d bytes was not reused", size)
+		}
+		pool.recycleBuffer(buffer)
+	}
+}

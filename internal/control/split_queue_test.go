@@ -22,3 +22,13 @@ func TestSplitsRunInOrderOfLoadAndPassOnlyASlowOne(t *testing.T) {
 		t.Fatal("a slow split blocks the queue")
 	}
 }
+
+func TestSplitsOfAnEvenLoadAreSpreadOverSplitDelay(t *testing.T) {
+	splits := []dueSplit{{load: 1000}, {load: 50_000}, {load: 0}}
+	setSplitIntervals(splits, 100_000, 10*time.Second)
+	for index, expected := range []time.Duration{100 * time.Millisecond, maxSplitInterval, 0} {
+		if split := splits[index]; split.interval != expected {
+			t.Errorf("the interval at load %.0f is %s, expected %s", split.load, split.interval, expected)
+		}
+	}
+}

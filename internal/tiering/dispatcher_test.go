@@ -72,3 +72,39 @@ func TestRefusedUrgentRangeDoesNotStarveOthers(t *testing.T) {
 		t.Errorf("the job counts by range are %v, expected jobs for all ranges and most for range 0", jobCounts)
 	}
 }
+
+// proposalCounter counts the proposals of each instant, and commits them at once.
+type proposalCounter struct {
+	emptyHost
+	scheduler sched.Scheduler
+	counts    map[time.Time]int
+}
+
+func (h proposalCounter) Propose(keyspace.RangeID, *rangestate.Command) *sched.Future[rangestate.Result] {
+	h.counts[h.scheduler.Now()]++
+	future := sched.NewFuture[rangestate.Result](h.scheduler)
+	future.Resolve(rangestate.Result{}, nil)
+	return future
+}
+
+func TestJobSpreadsItsSealsAndEdits(t *testing.T) {
+	const taskCount = 500
+	counts := map[time.Time]int{}
+	err := sched.NewSimulation(1).Run(func(process *sched.Process) {
+		s := &service{Services: &nodeapi.Services{Scheduler: process, Host: proposalCounter{scheduler: process, counts: counts}}}
+		tasks := make([]*task, taskCount)
+		for index := range tasks {
+			tasks[index] = &task{state: &rangestate.State{}, needsSeal: true, command: &rangestate.Command{}}
+		}
+		(&uploader{dispatcher: dispatcher{service: s}}).sealGenerations(tasks)
+		process.Sleep(time.Second)
+		s.commitEdits(&packer{}, tasks)
+	})
+	totalCount, maxCount := 0, 0
+	for _, count := range counts {
+		totalCount, maxCount = totalCount+count, max(maxCount, count)
+	}
+	if err != nil || totalCount != 2*taskCount || maxCount > chunkLength {
+		t.Errorf("%d proposals, %d at once, error %v; expected %d and %d", totalCount, maxCount, err, 2*taskCount, chunkLength)
+	}
+}
