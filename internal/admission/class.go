@@ -25,6 +25,9 @@ const (
 	Maintenance
 	// RangeDeletion applies clients' range deletions.
 	RangeDeletion
+	// RequestedUpload encodes the uploads that only a caller waits for, such as a backup. Uploads that become due wait
+	// for such a job, so it must not queue behind Maintenance.
+	RequestedUpload
 	classCount
 )
 
@@ -35,12 +38,13 @@ var policies = [classCount]struct {
 	// A batch job is not limited on a node without puts and gets, where all delay is its own.
 	isBatchJob bool
 }{
-	Flush:         {"flush", 0.1, 1, false},
-	Upload:        {"upload", 0.03, 0.5, false},
-	Compaction:    {"compaction", 0.02, 0.25, false},
-	Scan:          {"scan", 0.05, 0.05, true},
-	Maintenance:   {"maintenance", 0.02, 0.02, true},
-	RangeDeletion: {"range_deletion", 0.05, 0.05, true},
+	Flush:           {"flush", 0.1, 1, false},
+	Upload:          {"upload", 0.03, 0.5, false},
+	Compaction:      {"compaction", 0.02, 0.25, false},
+	Scan:            {"scan", 0.05, 0.05, true},
+	Maintenance:     {"maintenance", 0.02, 0.02, true},
+	RangeDeletion:   {"range_deletion", 0.05, 0.05, true},
+	RequestedUpload: {"requested_upload", 0.05, 0.05, true},
 }
 
 type classState struct {

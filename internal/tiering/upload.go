@@ -59,7 +59,7 @@ func (u *uploader) runUploads(tasks []*task) {
 	}
 	class := admission.Upload
 	if tasks[0].isOptional {
-		class = admission.Maintenance
+		class = admission.RequestedUpload
 	}
 	views, acquireErr := u.Host.AcquireSealed(rangeIDs)
 	viewByRange := make(map[keyspace.RangeID]nodeapi.View, len(views))
