@@ -106,7 +106,7 @@ func (d *dispatcher) startDispatching(concurrency int64) {
 		var busySince time.Time
 		for isBacklogged := false; ; {
 			if !isBacklogged && d.wakeup.Wait(d.Scheduler.Now().Add(d.pollInterval)) {
-				d.Scheduler.Sleep(gatherDelay)
+				d.gatherRequests()
 			} else if !isBacklogged && idle.ShouldSkip(d.Host) {
 				continue
 			}
@@ -137,6 +137,21 @@ func (d *dispatcher) startDispatching(concurrency int64) {
 			})
 		}
 	})
+}
+
+// gatherRequests waits while the queue grows, for at most pollInterval, since a busy node admits requests slowly.
+func (d *dispatcher) gatherRequests() {
+	previousLength := 0
+	for elapsed := time.Duration(0); elapsed < d.pollInterval; elapsed += gatherDelay {
+		d.mutex.Lock()
+		length := len(d.queue)
+		d.mutex.Unlock()
+		if elapsed > 0 && length == previousLength {
+			return
+		}
+		previousLength = length
+		d.Scheduler.Sleep(gatherDelay)
+	}
 }
 
 func (d *dispatcher) isIdle() bool {
