@@ -59,7 +59,7 @@ func TestClassGetsItsShareAndTheSpareCapacity(t *testing.T) {
 		{"half a backlog", Compaction, 1, 0.5, 5 * targetDelay, 0.31},
 		{"excessive backlog", Upload, 8, 3, 5 * targetDelay, 2},
 		{"many tasks share one allowance", Scan, 1000, 0, 5 * targetDelay, 0.2},
-		{"half the target delay", Flush, 1000, 0, targetDelay / 2, 1.4},
+		{"half the target delay", Flush, 1000, 0, targetDelay / 2, 1.2},
 		{"batch job above its target delay", Scan, 1000, 0, 2 * batchTargetDelay, 0.2},
 	} {
 		cores := measureCores(t, test.class, test.taskCount, test.backlog, test.queueDelay)

@@ -38,7 +38,7 @@ var policies = [classCount]struct {
 	// A batch job is not limited on a node without puts and gets, where all delay is its own.
 	isBatchJob bool
 }{
-	Flush:           {"flush", 0.1, 1, false},
+	Flush:           {"flush", 0.05, 1, false},
 	Upload:          {"upload", 0.03, 0.5, false},
 	Compaction:      {"compaction", 0.02, 0.25, false},
 	Scan:            {"scan", 0.05, 0.05, true},

@@ -19,11 +19,11 @@ import (
 
 const (
 	// targetDelay is the mean queue delay at which no capacity is spare.
-	targetDelay = time.Millisecond
+	targetDelay = time.Millisecond / 3
 	// delayTimeConstant is short against a garbage collection or a stall of the host, so jobs give way during one.
 	delayTimeConstant = 20 * time.Millisecond
-	// maxDelay lets the mean return to the target within two time constants.
-	maxDelay = 7 * targetDelay
+	// maxDelay lets the mean return to the target within three time constants.
+	maxDelay = 7 * time.Millisecond
 	// usualSyncCount is the number of syncs over which their usual latency is averaged.
 	usualSyncCount = 4096
 	// minTransferShare is the part of a transfer's configured rate that needs no spare capacity.
