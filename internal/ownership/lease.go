@@ -88,7 +88,7 @@ type leaseHolder struct {
 	// isLeaderUnreachable is set if the last call failed. fallbackSignal follows each such call.
 	isLeaderUnreachable atomic.Bool
 	fallbackSignal      sched.Signal
-	// damagedFetchCount counts the consecutive fetches of a damaged record. It belongs to runBucketRenewals.
+	// damagedFetchCount counts the damaged records since the last intact one. It belongs to runBucketRenewals.
 	damagedFetchCount int
 }
 
@@ -180,10 +180,13 @@ func (h *leaseHolder) renewLeaseFromLeader(timeout time.Duration) error {
 func (h *leaseHolder) renewLeaseFromBucket(timeout time.Duration) error {
 	startTime := h.options.Scheduler.Now()
 	record, err := h.fetchRecord(timeout)
-	if h.damagedFetchCount++; !errors.Is(err, errDamagedRecord) {
+	isDamaged := errors.Is(err, errDamagedRecord)
+	if isDamaged {
+		h.damagedFetchCount++
+	} else if err == nil {
 		h.damagedFetchCount = 0
 	}
-	if errors.Is(err, objstore.ErrNotFound) || h.damagedFetchCount >= minDamagedFetchCount {
+	if errors.Is(err, objstore.ErrNotFound) || isDamaged && h.damagedFetchCount >= minDamagedFetchCount {
 		// The absence of a fence is evidence only in the cluster's own bucket (I13).
 		err = h.objects.CheckLabel(objstore.PriorityProbe, h.options.Scheduler.Now().Add(timeout))
 	}

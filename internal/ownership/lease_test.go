@@ -134,6 +134,11 @@ func TestImpairedBucketGrantsLeasesWithoutSystemRange(t *testing.T) {
 		"slow answers": func(c *nodetest.Cluster, _ string) {
 			c.Bucket.SetFaults(objstore.Faults{LatencyP50: 2500 * time.Millisecond})
 		},
+		"damaged record, then slow answers": func(c *nodetest.Cluster, objectName string) {
+			c.RequireNoError(c.Bucket.Put(objectName, []byte("truncated"), c.GetDeadline()))
+			c.Sleep(20 * time.Second)
+			c.Bucket.SetFaults(objstore.Faults{LatencyP50: 1200 * time.Millisecond})
+		},
 		"errors": func(c *nodetest.Cluster, _ string) {
 			c.Bucket.SetFaults(objstore.Faults{ErrorRate: 0.5, PartialWriteRate: 0.3, Throttle: 5})
 		},
