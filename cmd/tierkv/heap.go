@@ -27,8 +27,10 @@ const (
 	heapCheckInterval = 5 * time.Second
 	// A node is idle while it uses less than maxIdleCPUTime in an interval.
 	maxIdleCPUTime = heapCheckInterval / 8
-	// flushedIdleCount intervals after its last write, a node has flushed its memtables.
-	flushedIdleCount = 17
+	// It begins to populate its heap once it has used minBusyCPUTime in an interval.
+	minBusyCPUTime = heapCheckInterval / 2
+	// After these numbers of idle intervals, a node has emptied its caches, and flushed its memtables.
+	uncachedIdleCount, flushedIdleCount = 6, 17
 	// maxIdleGarbageBytes is the most memory beyond its live heap that an idle node keeps.
 	maxIdleGarbageBytes = 24 << 20
 )
@@ -53,9 +55,9 @@ func manageHeap(ctx context.Context, region heapRegion, ballast []byte, softLimi
 		for range heapCheckInterval / populateInterval {
 			previousCPU := cputime.GetTotal()
 			time.Sleep(time.Until(sched.AlignTick(time.Now(), populateInterval)))
-			// A garbage collection of an idle node also keeps one interval busy.
+			// The background jobs of an idle node also keep some intervals busy.
 			if now := cputime.GetTotal(); now-previousCPU < populateInterval/2 ||
-				idleCount > 0 && now-startCPU < maxIdleCPUTime {
+				populatedBytes == 0 && now-startCPU < minBusyCPUTime {
 				continue
 			}
 			heap := measureHeap()
@@ -70,17 +72,15 @@ func manageHeap(ctx context.Context, region heapRegion, ballast []byte, softLimi
 			debug.SetGCPercent(percent)
 			currentPercent = percent
 		}
-		// The live size is out of date when the load has just ended, and again after the memtables' flush.
+		// The live size is out of date when the load has just ended, and again after caches or memtables are freed.
 		switch heap := measureHeap(); {
-		case isIdle && (idleCount == 0 || idleCount == flushedIdleCount):
+		case isIdle && (idleCount == 0 || idleCount == uncachedIdleCount || idleCount == flushedIdleCount):
 			region.adviseHugePages(false)
 			returnFreePages(region, populatedBytes)
 			discardPages(ballast)
 			populatedBytes = 0
 		case isIdle && heap.mappedBytes-heap.liveBytes > maxIdleGarbageBytes:
 			debug.FreeOSMemory()
-		case !isIdle && idleCount > 0:
-			region.adviseHugePages(true)
 		}
 		if idleCount++; !isIdle {
 			idleCount = 0
