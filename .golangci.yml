@@ -34,7 +34,7 @@ linters:
     rules:
       # The clock ban covers the packages that contain no operating system adapter.
       - linters: [forbidigo]
-        path-except: ^internal/(admission|backup|blockcache|bootstrap|checkpoint|cold|consensus|control|degradation|deletion|directory|diskbudget|discovery|divergence|engine|expiry|explain|gc|keyspace|manifest|node|pagecache|ownership|peer|placement|quorumclock|rangestate|retention|recovery|recoverypoint|replica|responsebudget|retirement|router|settings|statesync|system|table|telemetry|tiering|verify|wal)/
+        path-except: ^internal/(admission|backup|blockcache|bootstrap|checkpoint|cold|consensus|control|degradation|deletion|directory|diskbudget|discovery|divergence|engine|expiry|explain|gc|keyspace|leaderbalance|manifest|node|pagecache|ownership|peer|placement|quorumclock|rangestate|retention|recovery|recoverypoint|replica|responsebudget|retirement|router|settings|statesync|system|table|telemetry|tiering|verify|wal)/
       - linters: [forbidigo]
         path: _test\.go$
 

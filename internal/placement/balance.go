@@ -49,7 +49,7 @@ func (p *Planner) markLastingOverloads(m *model) {
 	previous := p.overloadSince
 	p.overloadSince = map[keyspace.NodeID]time.Time{}
 	for _, n := range m.nodes {
-		if n.usage[dimensionLoad] > m.scales[dimensionLoad].limit {
+		if n.getUtilization(dimensionLoad) > m.scales[dimensionLoad].limit {
 			p.overloadSince[n.ID] = cmp.Or(previous[n.ID], m.Now)
 			n.hasLastingOverload = m.Now.Sub(p.overloadSince[n.ID]) >= overloadDelayFactor*m.Settings.SplitDelay
 		}

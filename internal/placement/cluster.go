@@ -40,6 +40,10 @@ type Node struct {
 	WithheldShare float64
 	// ShedShare is the part that it must not be given because it was busier than its peers.
 	ShedShare float64
+	// IsReportOutdated is set if the node has lost a leadership since its last report, so ShedShare may have risen.
+	IsReportOutdated bool
+	// Derating is the part of an ordinary node's capacity for load that this one lacks.
+	Derating float64
 }
 
 // CanReceive reports whether the node may be given replicas and leadership.

@@ -58,8 +58,11 @@ func (r *rangeModel) addUsage(sign float64) {
 	}
 }
 
-// normalizeWeight converts a weight to utilization. Only disks differ in capacity.
+// normalizeWeight converts a weight to utilization.
 func (n *nodeModel) normalizeWeight(d dimension, weight float64) float64 {
+	if d == dimensionLoad {
+		return weight / (1 - n.Derating)
+	}
 	if d != dimensionDisk {
 		return weight
 	}

@@ -24,7 +24,8 @@ func (n *nodeModel) isRecovering() bool {
 	if withheldShare > 0 && n.usage[dimensionLeaders] >= leaderLimit {
 		return true
 	}
-	return n.wasDiskImpaired || float64(n.laggingCount) > max(1, catchUpFraction*n.usage[dimensionReplicas])
+	return n.wasDiskImpaired || n.IsReportOutdated ||
+		float64(n.laggingCount) > max(1, catchUpFraction*n.usage[dimensionReplicas])
 }
 
 // selectFollower returns the least utilized member of r that could lead it, or nil.

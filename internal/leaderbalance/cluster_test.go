@@ -1,0 +1,103 @@
+package leaderbalance_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+)
+
+const (
+	rangeCount = 30
+	usualCost  = 500 * time.Microsecond
+)
+
+// fixture is three nodes under load. Simulated tasks take no time, so every 100 ms it pauses each node for that
+// node's cost times its leader count.
+type fixture struct {
+	*nodetest.Cluster
+	costs [3]time.Duration
+}
+
+func runFixture(t *testing.T, test func(f *fixture)) {
+	t.Parallel()
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		f := &fixture{Cluster: c, costs: [3]time.Duration{usualCost, usualCost, usualCost}}
+		for index := 1; index < rangeCount; index++ {
+			c.SplitAt(keyspace.Key(fmt.Sprintf("k%02d", index)))
+		}
+		c.RequireNoError(admin.WaitUntilBalanced(c.Router, c.GetDeadline()))
+		for index := range rangeCount {
+			key := fmt.Sprintf("k%02d", index)
+			c.PutValue(key, key)
+			c.GoAfter(time.Duration(index)*usualCost, func() {
+				for ; ; c.Sleep(rangeCount*usualCost/2 + time.Duration(c.Random().Int64N(int64(rangeCount*usualCost)))) {
+					if response := c.GetKey(key); response.Status != kv.StatusOK || string(response.Value) != key {
+						t.Errorf("get of key %q returned %+v", key, response)
+						return
+					}
+				}
+			})
+		}
+		for index, member := range c.Nodes {
+			c.Go(func() {
+				for {
+					pause := f.costs[index] * time.Duration(f.countLeaders(index))
+					c.PauseNode(member)
+					c.Sleep(pause)
+					c.ResumeNode(member)
+					c.Sleep(90*time.Millisecond - pause)
+				}
+			})
+		}
+		c.Sleep(4 * time.Second)
+		test(f)
+	})
+}
+
+func (f *fixture) countLeaders(nodeIndex int) int {
+	return f.Nodes[nodeIndex].GetHost().GetNodeLoad().LeaderCount
+}
+
+func (f *fixture) countTransfers(duration time.Duration) float64 {
+	sumTransfers := func() float64 {
+		return f.SumMetric("tierkv_leaders_balanced_total") + f.SumMetric("tierkv_placement_operations_total", "transfer")
+	}
+	initialCount := sumTransfers()
+	f.Sleep(duration)
+	return sumTransfers() - initialCount
+}
+
+func TestBusyNodeShedsLeadersWithoutOscillation(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		initialCount := f.countLeaders(1)
+		f.costs[1] = 3 * usualCost
+		if f.Sleep(2 * time.Second); f.countLeaders(1) >= initialCount {
+			t.Fatalf("after 2 s, the busy node still leads %d ranges", f.countLeaders(1))
+		}
+		f.Sleep(4 * time.Second)
+		// Five leaders would be an exact balance.
+		if count := f.countTransfers(12 * time.Second); count > 1 || f.countLeaders(1) < 4 || f.countLeaders(1) > 7 {
+			t.Fatalf("%.0f further transfers left it %d leaders, expected at most 1, and 4 to 7", count, f.countLeaders(1))
+		}
+		f.costs[1] = usualCost
+		f.WaitUntil("the node has its leaders back", func() bool { return f.countLeaders(1) >= initialCount-1 })
+	})
+}
+
+func TestCommonOrBriefOverloadMovesNoLeader(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.costs[1] = 3 * usualCost
+		count := f.countTransfers(600 * time.Millisecond)
+		f.costs[1] = usualCost
+		count += f.countTransfers(2 * time.Second)
+		f.costs = [3]time.Duration{3 * usualCost, 3 * usualCost, 3 * usualCost}
+		if count += f.countTransfers(4 * time.Second); count != 0 {
+			t.Fatalf("%.0f transfers, expected none", count)
+		}
+	})
+}
