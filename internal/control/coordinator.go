@@ -22,7 +22,9 @@ const (
 	minPlanPause      = 10 * time.Millisecond
 	planPausePerRange = 5 * time.Microsecond
 	// planPauseFactor times the duration of a plan also follows it, so that planning leaves most of a core to the node's ranges.
-	planPauseFactor = 3
+	planPauseFactor = 12
+	// maxPlanDurationPerRange bounds what a pause of the process or a step of its clock adds to that duration.
+	maxPlanDurationPerRange = 20 * time.Microsecond
 	// idlePauseFactor lengthens the pause when nothing has happened.
 	idlePauseFactor = 15
 	// changeHoldTime lets a series of splits, or someone else's move, finish before balancing touches the range.
@@ -67,6 +69,11 @@ type nodeRecord struct {
 	// noticedAt is when the coordinator first knew of the node.
 	noticedAt      time.Time
 	diskImpairedAt time.Time
+	// hasLostLeader is set from a plan that finds that a range has left this leader by itself, until the next report.
+	hasLostLeader bool
+	capacity      placement.CapacityEstimator
+	// restartedAt is when a new process last began to report with an unconfirmed disk.
+	restartedAt time.Time
 	// firstReport and lastReport came from the process processID.
 	processID               uint64
 	firstReport, lastReport reportNumber
@@ -77,7 +84,8 @@ type rangeRecord struct {
 	stats      placement.RangeStats
 	statsEpoch keyspace.Epoch
 	statsTerm  keyspace.Term
-	// epoch and configVersion are those of the last plan.
+	// leader, epoch and configVersion are those of the last plan.
+	leader        keyspace.NodeID
 	epoch         keyspace.Epoch
 	configVersion keyspace.ConfigVersion
 	seenAt        time.Time
@@ -120,8 +128,9 @@ func (c *coordinator) runLoop() {
 		pause := minPlanPause + time.Duration(len(cluster.Ranges))*planPausePerRange
 		rangePool.ClearAndRecycle(cluster.Ranges)
 		now := c.Scheduler.Now()
-		idlePause := pause * idlePauseFactor
-		pause = min(max(pause, planPauseFactor*now.Sub(cluster.Now)), idlePause)
+		costPause := planPauseFactor * min(now.Sub(cluster.Now), time.Duration(len(cluster.Ranges))*maxPlanDurationPerRange)
+		idlePause := max(pause*idlePauseFactor, 2*costPause)
+		pause = max(pause, costPause)
 		deadline := now.Add(idlePause + time.Duration(c.Host.CountSkippableScans())*monitorInterval)
 		c.Scheduler.Sleep(pause)
 		c.wakeup.Wait(deadline)
@@ -164,7 +173,7 @@ func (c *coordinator) handleReport(request reportRequest) (reportResponse, error
 		} else if node.State == system.NodeReplaced {
 			c.reinstateNode(node, state)
 		}
-		c.recordReport(&request, getDownTimeout(state))
+		c.recordReport(&request, state)
 	}
 	response := reportResponse{Term: c.term, RouteSource: c.findRouteSource(request.NodeID, state)}
 	response.Redundancy = c.getRedundancy(request.NodeID)
@@ -203,23 +212,27 @@ func (c *coordinator) findRouteSource(id keyspace.NodeID, state *system.State) k
 	return cmp.Or(c.routeSources[id], c.NodeID)
 }
 
-func (c *coordinator) recordReport(request *reportRequest, downTimeout time.Duration) {
+func (c *coordinator) recordReport(request *reportRequest, state *system.State) {
 	now := c.Scheduler.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	node := c.ensureNodeRecord(request.NodeID, now)
-	wasDown := now.Sub(c.getSilenceStart(node)) >= downTimeout
+	wasDown := now.Sub(c.getSilenceStart(node)) >= getDownTimeout(state)
 	if wasDown {
 		node.returnedAt = now
 	}
 	c.lastReport++
 	if node.lastReport = c.lastReport; node.processID != request.ProcessID {
 		node.processID, node.firstReport = request.ProcessID, c.lastReport
+		if request.Load.IsUnconfirmed {
+			node.restartedAt = now
+		}
 	}
 	if wasDown || node.reportedAt.IsZero() || isImpaired(node.load) != isImpaired(request.Load) {
 		c.wakeup.Notify()
 	}
-	node.load, node.reportedAt = request.Load, now
+	node.load, node.reportedAt, node.hasLostLeader = request.Load, now, false
+	node.capacity.AddSample(now, float64(request.Load.ShedShare), &state.Settings)
 	if request.Load.IsDiskStalled || request.Load.IsAtDiskLimit {
 		node.diskImpairedAt = now
 	}

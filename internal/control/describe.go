@@ -23,6 +23,15 @@ func (c *coordinator) describeCluster() (*placement.Cluster, bool) {
 	defer c.mutex.Unlock()
 	cluster := &placement.Cluster{Now: now, Settings: state.Settings, Nodes: make([]placement.Node, len(state.Nodes))}
 	cluster.IsBalancingPaused = now.Before(c.balancingPausedUntil)
+	c.routeBuffer = c.Directory.AppendAll(c.routeBuffer[:0])
+	cluster.Ranges = rangePool.Take(len(c.routeBuffer))
+	for _, route := range c.routeBuffer {
+		record := c.ensureRangeRecord(route.Descriptor.ID)
+		if route.Leader != record.leader && route.Leader != record.targetLeader && c.nodes[record.leader] != nil {
+			c.nodes[record.leader].hasLostLeader = true
+		}
+		cluster.Ranges = append(cluster.Ranges, record.describeRange(route, now))
+	}
 	isInformed, downTimeout := true, getDownTimeout(state)
 	for i, node := range state.Nodes {
 		cluster.Nodes[i] = c.describeMember(node, now, downTimeout)
@@ -30,11 +39,7 @@ func (c *coordinator) describeCluster() (*placement.Cluster, bool) {
 			isInformed = false
 		}
 	}
-	c.routeBuffer = c.Directory.AppendAll(c.routeBuffer[:0])
-	cluster.Ranges = rangePool.Take(len(c.routeBuffer))
-	for _, route := range c.routeBuffer {
-		cluster.Ranges = append(cluster.Ranges, c.ensureRangeRecord(route.Descriptor.ID).describeRange(route, now))
-	}
+	c.pauseDuringMassRestart(cluster, downTimeout)
 	if len(c.ranges) > len(cluster.Ranges) {
 		for id, record := range c.ranges {
 			if !record.seenAt.Equal(now) && !record.isRunning {
@@ -48,12 +53,34 @@ func (c *coordinator) describeCluster() (*placement.Cluster, bool) {
 	return cluster, isInformed
 }
 
+// pauseDuringMassRestart leaves leaders where they were elected while many nodes start. The first nodes win most
+// elections, and thousands of transfers would compete with the remaining ones for a view that is about to change.
+func (c *coordinator) pauseDuringMassRestart(cluster *placement.Cluster, downTimeout time.Duration) {
+	const minRestartCount, minRestartDivisor = 8, 10
+	restartCount := 0
+	for _, node := range cluster.Nodes {
+		if cluster.Now.Sub(c.nodes[node.ID].restartedAt).Abs() < 2*downTimeout {
+			restartCount++
+		}
+	}
+	if restartCount < max(minRestartCount, len(cluster.Nodes)/minRestartDivisor) {
+		return
+	}
+	cluster.IsBalancingPaused = true
+	for i, node := range cluster.Nodes {
+		load := c.nodes[node.ID].load
+		load.IsUnconfirmed = false
+		cluster.Nodes[i].IsImpaired = isImpaired(load)
+	}
+}
+
 func (c *coordinator) describeMember(node system.Node, now time.Time, downTimeout time.Duration) placement.Node {
 	record := c.ensureNodeRecord(node.ID, now)
 	member := placement.Node{
 		ID: node.ID, Zone: node.Zone, State: node.State, DiskLimit: record.load.DiskLimit, IsImpaired: isImpaired(record.load),
 		IsLive: now.Sub(record.reportedAt) < downTimeout, LivenessChangedAt: record.returnedAt, DiskImpairedAt: record.diskImpairedAt,
 		WithheldShare: float64(record.load.Degradation.WithheldShare), ShedShare: float64(record.load.ShedShare),
+		IsReportOutdated: record.hasLostLeader, Derating: record.capacity.GetDerating(),
 	}
 	if !member.IsLive {
 		// The repair delay runs from the moment at which the node counts as down, so it is never shorter than downTimeout.
@@ -71,7 +98,7 @@ func (r *rangeRecord) describeRange(route *kv.Route, now time.Time) placement.Ra
 	if !r.isRunning && r.targetLeader != 0 && (route.Leader == r.targetLeader || !now.Before(r.busyUntil)) {
 		r.targetLeader, r.busyUntil = 0, time.Time{}
 	}
-	r.seenAt = now
+	r.seenAt, r.leader = now, route.Leader
 	described := placement.Range{
 		Descriptor: *descriptor, Leader: route.Leader, TargetLeader: r.targetLeader, TargetNodes: r.targetNodes,
 		IsBusy: r.isRunning || now.Before(r.busyUntil), IsHeld: now.Before(r.heldUntil), LastError: r.lastError,
@@ -100,6 +127,9 @@ func (c *coordinator) describePlacement(nodeIDs []keyspace.NodeID) (PlacementSta
 	if status.IsComplete && !isChanging && !cluster.IsBalancingPaused {
 		for i := range cluster.Ranges {
 			cluster.Ranges[i].IsHeld, cluster.Ranges[i].Stats.LaggingNodes = false, nil
+		}
+		for i := range cluster.Nodes {
+			cluster.Nodes[i].IsReportOutdated = false
 		}
 		status.IsSettled = len(new(placement.Planner).PlanOperations(cluster)) == 0
 	}

@@ -16,6 +16,9 @@ const (
 	maxRoutePageSize = 8192
 	// recentRoutesAge is how stale a node's directory may be for a new source to send it only recent changes.
 	recentRoutesAge = 30 * time.Second
+	// A process's first copies do not wait for its reports. After a restart of all nodes, no directory is complete, and
+	// each level of the tree would add a report interval to the wait of a client without routes.
+	earlyCopyCount, earlyCopyInterval = 25, 600 * time.Millisecond
 )
 
 // routeReplicator copies directory changes from the source that the coordinator names, and serves them to other nodes.
@@ -63,11 +66,16 @@ func (r *routeReplicator) startCopy(source keyspace.NodeID) {
 }
 
 func (r *routeReplicator) runLoop() {
-	for {
-		r.wakeup.Wait(time.Time{})
+	r.wakeup.Wait(time.Time{})
+	for copyCount := 0; ; copyCount++ {
 		if err := r.copyPage(); err != nil {
 			r.Logger.Debug("cannot copy routes", "error", err)
 		}
+		var deadline time.Time
+		if copyCount < earlyCopyCount {
+			deadline = r.Scheduler.Now().Add(earlyCopyInterval)
+		}
+		r.wakeup.Wait(deadline)
 	}
 }
 

@@ -18,7 +18,10 @@ import (
 
 const (
 	roundInterval = time.Second
-	callTimeout   = 3 * time.Second
+	// intervalPerNode stretches the rounds of a large cluster, in which every message lists all nodes, and every node
+	// begins with the same join addresses.
+	intervalPerNode = 20 * time.Millisecond
+	callTimeout     = 3 * time.Second
 	// partnerCount is the number of nodes that one round calls.
 	partnerCount = 3
 	// maxHintAge is in rounds. It is several times what a hint needs to reach 1,000 nodes.
@@ -81,7 +84,7 @@ func (s *Service) GetAddresses(state *system.State) map[keyspace.NodeID]string {
 
 func (s *Service) runLoop() {
 	for wasActive := true; ; {
-		s.Scheduler.Sleep(roundInterval)
+		s.Scheduler.Sleep(max(roundInterval, time.Duration(len(s.Host.GetSystemState().Nodes))*intervalPerNode))
 		s.expireHints()
 		isActive := !s.options.IsSystemReachable()
 		if isActive {

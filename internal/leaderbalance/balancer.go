@@ -1,8 +1,8 @@
 // Package leaderbalance moves leaderships from a busy node to the less busy nodes with which it shares ranges.
 //
 // Placement evens out counts and request rates, as if machines were equal, and takes seconds. Here each node compares
-// its measured queue delay with those in its peers' heartbeats, and needs no system leader. It then withholds a share
-// of its usual leaderships from placement, so that the two do not undo each other's transfers.
+// its measured queue delay with those in its peers' heartbeats, and needs no system leader. It then limits the
+// leaderships that placement may give it, so that the two do not undo each other's transfers.
 package leaderbalance
 
 import (
@@ -19,7 +19,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/peer"
-	"github.com/curlew-grid/tierkv/internal/placement"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -30,7 +29,11 @@ const (
 	roundTicks = 5
 	// measurementTicks is the time before a round in which the ranges' requests are counted.
 	measurementTicks = 2
-	transferTimeout  = 3 * time.Second
+	// overloadRounds bridges the gaps between the rounds in which a slow machine is busier than its peers.
+	overloadRounds = 20
+	// fewLeadersShare leaves a node half of its usual leaderships.
+	fewLeadersShare = 5.0 / 6
+	transferTimeout = 3 * time.Second
 )
 
 // Peers is what a Balancer needs of the node's peer connections.
@@ -46,7 +49,8 @@ type Balancer struct {
 	transferCount prometheus.Counter
 	runningCount  atomic.Int32
 	// shedShare holds the bits of a float32.
-	shedShare atomic.Uint32
+	shedShare               atomic.Uint32
+	remainingOverloadRounds atomic.Int32
 }
 
 // Start runs a node's balancer until its scheduler stops.
@@ -62,8 +66,15 @@ func Start(services *nodeapi.Services, peers Peers) *Balancer {
 	return b
 }
 
-// GetShedShare returns the part of its usual leaderships that placement must not give to this node.
-func (b *Balancer) GetShedShare() float32 { return math.Float32frombits(b.shedShare.Load()) }
+// GetShedShare returns this node's placement.Node.ShedShare.
+func (b *Balancer) GetShedShare() float32 {
+	if b.remainingOverloadRounds.Load() > 0 && b.loadShedShare() >= fewLeadersShare {
+		return 1
+	}
+	return b.loadShedShare()
+}
+
+func (b *Balancer) loadShedShare() float32 { return math.Float32frombits(b.shedShare.Load()) }
 
 func (b *Balancer) setShedShare(share float32) { b.shedShare.Store(math.Float32bits(max(share, 0))) }
 
@@ -81,10 +92,12 @@ func (b *Balancer) runLoop() {
 		if receivers := listReceivers(self, peers); counts != nil && len(receivers) > 0 && b.runningCount.Load() == 0 {
 			elapsed := max(b.Scheduler.Now().Sub(startTime), admission.DelayTickInterval)
 			b.startTransfers(planTransfers(b.measureRanges(counts, elapsed), receivers, roundIndex))
+			b.remainingOverloadRounds.Store(overloadRounds)
 			continue
 		}
+		b.remainingOverloadRounds.Store(max(b.remainingOverloadRounds.Load()-1, 0))
 		if roundIndex = -1; canAcceptLeaders(self, peers) {
-			b.setShedShare(b.GetShedShare() - recoveryStep)
+			b.setShedShare(b.loadShedShare() - recoveryStep)
 		}
 	}
 }
@@ -152,9 +165,8 @@ func (b *Balancer) startTransfers(transfers []transfer) {
 		return
 	}
 	load := b.Host.GetNodeLoad()
-	usualCount := placement.UsualLeaderShare * float32(max(load.ReplicaCount, 1))
 	// The half keeps rounding from admitting one more.
-	b.setShedShare(min(1-(float32(load.LeaderCount-len(transfers))-0.5)/usualCount, 1))
+	b.setShedShare(min(1-(float32(load.LeaderCount-len(transfers))-0.5)/float32(max(load.ReplicaCount, 1)), 1-recoveryStep))
 	b.runningCount.Add(int32(len(transfers)))
 	for _, t := range transfers {
 		b.Scheduler.Go(func() {

@@ -80,9 +80,14 @@ func TestBusyNodeShedsLeadersWithoutOscillation(t *testing.T) {
 			t.Fatalf("after 2 s, the busy node still leads %d ranges", f.countLeaders(1))
 		}
 		f.Sleep(4 * time.Second)
-		// Five leaders would be an exact balance.
-		if count := f.countTransfers(12 * time.Second); count > 1 || f.countLeaders(1) < 4 || f.countLeaders(1) > 7 {
-			t.Fatalf("%.0f further transfers left it %d leaders, expected at most 1, and 4 to 7", count, f.countLeaders(1))
+		// Five leaders would be an exact balance. Placement may correct an overshoot, but must cause no new shedding.
+		shedCount := -f.SumMetric("tierkv_leaders_balanced_total")
+		transferCount := f.countTransfers(12 * time.Second)
+		if shedCount += f.SumMetric("tierkv_leaders_balanced_total"); shedCount > 1 || transferCount > 3 {
+			t.Fatalf("the node started %.0f of %.0f further transfers, expected at most 1 of 3", shedCount, transferCount)
+		}
+		if count := f.countLeaders(1); count < 4 || count > 7 {
+			t.Fatalf("the busy node leads %d ranges, expected 4 to 7", count)
 		}
 		f.costs[1] = usualCost
 		f.WaitUntil("the node has its leaders back", func() bool { return f.countLeaders(1) >= initialCount-1 })

@@ -23,8 +23,8 @@ const (
 	// The limit on the transfers of one round doubles while an imbalance lasts. A node with thousands of small ranges
 	// therefore reaches minStepShare only after seconds, which a flush or a garbage collection does not last.
 	initialTransferCount, maxDoublingCount = 4, 4
-	// recoveryStep is the part of its usual leaderships that a node accepts again after each round without overload.
-	recoveryStep = 0.025
+	// recoveryStep is the part of its replicas that a node may lead again after each round in which it can accept more.
+	recoveryStep = 0.01
 )
 
 // nodeLoad describes this node, or a peer that may lead.

@@ -10,6 +10,10 @@ import (
 	"github.com/curlew-grid/tierkv/internal/peer"
 )
 
+// Above largeNodeCount, a node sheds the system range only after systemShedTicks of degradation without a break. That
+// leadership is then itself a load, and its successor must first take a connection and a full report from every node.
+const largeNodeCount, systemShedTicks = 32, 300
+
 // startHandover begins a transfer to the fittest voter and reports whether there is one. It runs under the worker's
 // mutex, on a leader.
 func (s *slot) startHandover() bool {
@@ -37,11 +41,13 @@ func (s *slot) startHandoverIf(isAcceptable func(*peer.Health) bool, transferCou
 }
 
 // startHandovers calls startHandoverIf for each leader, and returns the number of transfers, and of new ones.
-func (m *Manager) startHandovers(isAcceptable func(*peer.Health) bool) (transferCount, newCount int) {
+func (m *Manager) startHandovers(
+	keepsSystemRange bool, isAcceptable func(*peer.Health) bool,
+) (transferCount, newCount int) {
 	transferCounts := map[keyspace.NodeID]int{}
 	m.visitSlots(func(s *slot) {
 		switch {
-		case s.replica.GetLeaderNode() != m.NodeID:
+		case s.replica.GetLeaderNode() != m.NodeID, keepsSystemRange && s.rangeID == keyspace.SystemRangeID:
 		case s.replica.IsTransferring():
 			transferCount++
 		case s.startHandoverIf(isAcceptable, transferCounts):
@@ -58,7 +64,7 @@ func (m *Manager) HandOverLeadership(deadline time.Time) {
 	// and a leader that does not know yet would refuse writes for TransferTimeout.
 	m.Scheduler.Sleep(4 * m.Tuning.TickInterval)
 	m.waitUntil(deadline.Sub(m.Scheduler.Now()), func() bool {
-		transferCount, _ := m.startHandovers(func(*peer.Health) bool { return true })
+		transferCount, _ := m.startHandovers(false, func(*peer.Health) bool { return true })
 		return transferCount == 0
 	})
 	// The new leaders need this node's votes, and its clients their redirects.
@@ -82,11 +88,18 @@ func (m *Manager) ConnectMonitor(options degradation.Options) degradation.Option
 			m.log.Append(nil)
 		}
 	}
-	options.PublishReport = func(report degradation.Report) { m.report.Store(&report) }
+	degradedTicks := 0
+	options.PublishReport = func(report degradation.Report) {
+		if degradedTicks++; report.Verdict.State != degradation.StateDegraded {
+			degradedTicks = 0
+		}
+		m.report.Store(&report)
+	}
 	options.ShedLeaders = func() int {
 		state := m.getReport().Verdict.State
+		keepsSystemRange := len(m.System.GetSystemState().Nodes) > largeNodeCount && degradedTicks < systemShedTicks
 		// A successor without headroom would hand the range back.
-		_, newCount := m.startHandovers(func(h *peer.Health) bool {
+		_, newCount := m.startHandovers(keepsSystemRange, func(h *peer.Health) bool {
 			return h.Report.Verdict.State < state && h.Disk < diskbudget.AtLimit
 		})
 		return newCount

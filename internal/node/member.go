@@ -17,6 +17,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/gc"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/leaderbalance"
 	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -46,9 +47,19 @@ type member struct {
 	objects  *objstore.Client
 	requests *telemetry.RequestRecorder
 
+	systemCalls *sched.Queue[*kv.Call]
+
 	stateSync *statesync.Service
 	readiness *control.Readiness
 	discovery *discovery.Service
+	balancer  *leaderbalance.Balancer
+}
+
+// GetNodeLoad implements nodeapi.Host.
+func (m *member) GetNodeLoad() nodeapi.NodeLoad {
+	load := m.Manager.GetNodeLoad()
+	load.ShedShare = m.balancer.GetShedShare()
+	return load
 }
 
 // systemCache holds the newest system state that the node has seen, so that it can work and restart without the system range.
@@ -95,6 +106,8 @@ func (n *Node) startMember(records map[string][]byte, isNew bool) error {
 	if err := n.startServices(m); err != nil {
 		return err
 	}
+	m.systemCalls = sched.NewQueue[*kv.Call](m.Scheduler)
+	m.Scheduler.Go(m.submitSystemCalls)
 	n.member.Store(m)
 	n.environment.Scheduler.Go(func() { n.followSystemState(m, state) })
 	n.environment.Scheduler.Go(func() { n.deleteRetiredFiles(m) })
@@ -149,6 +162,7 @@ func (n *Node) startServices(m *member) error {
 		Objects: m.objects, Engine: m.GetEngine(), Router: n.router, Directory: n.router.GetDirectory(), Methods: m.methods, Host: m,
 		GetAddressEpoch: m.guard.GetAddressEpoch,
 	}
+	m.balancer = leaderbalance.Start(services, m.GetPeers())
 	coldReader, err := cold.Start(services, tuning.Cold)
 	if err != nil {
 		return fmt.Errorf("open the block cache: %w", err)

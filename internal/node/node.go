@@ -227,7 +227,11 @@ func (n *Node) Submit(calls []*kv.Call) {
 			if call.BypassedLeader != 0 {
 				n.router.EnableRelay(call, m.GetPeers().HasFreshEcho)
 			}
-			rangeCalls = append(rangeCalls, call)
+			if m.isBatchedSystemCall(call) {
+				m.systemCalls.Push(call)
+			} else {
+				rangeCalls = append(rangeCalls, call)
+			}
 		} else {
 			methods := n.startupMethods
 			if m != nil {

@@ -13,6 +13,8 @@ const networkDelay = 200 * time.Microsecond
 // Traffic is a node's use of the network, for peer frames and streams together.
 type Traffic struct {
 	SentBytes, ReceivedBytes int64
+	// ReceivedFrameCount counts peer frames, which are heartbeats and Raft messages.
+	ReceivedFrameCount int
 	// StreamCount is the number of open streams that the node dialed or accepted.
 	StreamCount int
 }
@@ -63,6 +65,7 @@ func (n network) sendFrame(address string, header, payload []byte, isUrgent bool
 		delay += l.queueFrame(n.cluster.Now(), len(frame))
 	}
 	recordFrame(&n.sender.Traffic, &member.Traffic, frame)
+	member.Traffic.ReceivedFrameCount++
 	member.process.GoAfter(delay, func() { receiver.HandleFrame(frame) })
 }
 

@@ -7,9 +7,8 @@ import (
 )
 
 const (
-	// A node that sheds lastingShedShare of its leaderships for deratingDelayFactor times split_delay is a slow machine,
-	// and not one with a passing hot spot. Its work as a follower must fall too.
-	lastingShedShare    = 0.5
+	// A node whose ShedShare is 1 for deratingDelayFactor times split_delay is a slow machine, and not one with a
+	// passing hot spot. Its work as a follower must fall too.
 	deratingDelayFactor = 6
 	// Each step multiplies the load that the node may hold by deratingStep.
 	deratingStep = 0.85
@@ -21,14 +20,14 @@ const (
 // CapacityEstimator derives Node.Derating from a node's reports. Its zero value is ready for use.
 type CapacityEstimator struct {
 	derating float64
-	// sheddingSince is zero unless the last share was at least lastingShedShare.
+	// sheddingSince is zero unless the last share was 1.
 	sheddingSince, sampledAt time.Time
 }
 
 // AddSample records Node.ShedShare at now.
 func (e *CapacityEstimator) AddSample(now time.Time, shedShare float64, values *settings.Settings) {
 	switch {
-	case shedShare < lastingShedShare:
+	case shedShare < 1:
 		e.sheddingSince = time.Time{}
 	case e.sheddingSince.IsZero():
 		e.sheddingSince = now

@@ -17,7 +17,7 @@ func TestSlowNodeShedsReplicasAndRegainsThemSlowly(t *testing.T) {
 		node, initialCount := c.getNode(5), c.copyCount
 		for range duration / c.Settings.SplitDelay {
 			if node.ShedShare = 0; c.sumByNode(countReplica)[4] > maxReplicaCount {
-				node.ShedShare = 0.8
+				node.ShedShare = 1
 			}
 			c.advanceTime(c.Settings.SplitDelay)
 			estimator.AddSample(c.Now, node.ShedShare, &c.Settings)

@@ -38,7 +38,8 @@ type Node struct {
 	DiskImpairedAt time.Time
 	// WithheldShare is the part of its usual leaderships that a node must not be given, during and after a degradation.
 	WithheldShare float64
-	// ShedShare is the part that it must not be given because it was busier than its peers.
+	// ShedShare is the part of its replicas that it must not lead, because it was busier than its peers.
+	// It is 1 only while the node stays busier although it leads few.
 	ShedShare float64
 	// IsReportOutdated is set if the node has lost a leadership since its last report, so ShedShare may have risen.
 	IsReportOutdated bool

@@ -10,18 +10,18 @@ import (
 // maxTransferCount bounds the leadership transfers of one plan, so that they run while its view of the cluster is current.
 const maxTransferCount = 2048
 
-// UsualLeaderShare is the part of a node's replicas to which WithheldShare and ShedShare refer.
-const UsualLeaderShare = 1.0 / 3
-
 // mustShedLeaders reports whether the node should lead nothing.
 func (n *nodeModel) mustShedLeaders() bool { return n.State != system.NodeActive || n.IsImpaired }
 
 // isRecovering reports whether the node is still replaying what it missed, its disk was impaired a moment ago,
 // or it leads all that it may after a degradation. It then gets no new leadership, but keeps what it has.
 func (n *nodeModel) isRecovering() bool {
-	withheldShare := max(n.WithheldShare, n.ShedShare)
-	leaderLimit := (1 - withheldShare) * UsualLeaderShare * n.usage[dimensionReplicas]
-	if withheldShare > 0 && n.usage[dimensionLeaders] >= leaderLimit {
+	if n.ShedShare > 0 && n.usage[dimensionLeaders] >= (1-n.ShedShare)*n.usage[dimensionReplicas] {
+		return true
+	}
+	const usualLeaderShare = 1.0 / 3
+	leaderLimit := (1 - n.WithheldShare) * usualLeaderShare * n.usage[dimensionReplicas]
+	if n.WithheldShare > 0 && n.usage[dimensionLeaders] >= leaderLimit {
 		return true
 	}
 	return n.wasDiskImpaired || n.IsReportOutdated ||
