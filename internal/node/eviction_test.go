@@ -20,7 +20,7 @@ func TestFullDiskKeepsMoreOfTheRangesThatItLeads(t *testing.T) {
 		c.SplitAt(prefixes[1:]...)
 		c.Sleep(time.Minute)
 		var leaderBytes, followerBytes int64
-		for round := range 32 {
+		for round := range 48 {
 			for _, prefix := range prefixes {
 				c.PutValue(drawRandomValue(c, 32<<10), fmt.Sprint(string(prefix), round))
 			}
