@@ -30,6 +30,7 @@ const (
 	// measurementTicks is the time before a round in which the ranges' requests are counted.
 	measurementTicks = 2
 	// overloadRounds bridges the gaps between the rounds in which a slow machine is busier than its peers.
+	// The limit on its leaderships stays for that long.
 	overloadRounds = 20
 	// fewLeadersShare leaves a node half of its usual leaderships.
 	fewLeadersShare = 5.0 / 6
@@ -91,12 +92,12 @@ func (b *Balancer) runLoop() {
 		self, peers := b.describeNodes()
 		if receivers := listReceivers(self, peers); counts != nil && len(receivers) > 0 && b.runningCount.Load() == 0 {
 			elapsed := max(b.Scheduler.Now().Sub(startTime), admission.DelayTickInterval)
-			b.startTransfers(planTransfers(b.measureRanges(counts, elapsed), receivers, roundIndex))
+			b.startTransfers(planTransfers(self, b.measureRanges(counts, elapsed), receivers, roundIndex))
 			b.remainingOverloadRounds.Store(overloadRounds)
 			continue
 		}
 		b.remainingOverloadRounds.Store(max(b.remainingOverloadRounds.Load()-1, 0))
-		if roundIndex = -1; canAcceptLeaders(self, peers) {
+		if roundIndex = -1; b.remainingOverloadRounds.Load() == 0 && canAcceptLeaders(self, peers) {
 			b.setShedShare(b.loadShedShare() - recoveryStep)
 		}
 	}

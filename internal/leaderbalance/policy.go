@@ -20,11 +20,13 @@ const (
 	minRate = 500
 	// One round moves between these shares of a node's load. Less would not change its delay.
 	minStepShare, maxStepShare = 0.025, 0.2
+	// From backlogDelay on, a queue is growing and every further round would wait in it, so steps are larger.
+	backlogDelay, backlogStepShare = 50 * time.Millisecond, 0.6
 	// The limit on the transfers of one round doubles while an imbalance lasts. A node with thousands of small ranges
 	// therefore reaches minStepShare only after seconds, which a flush or a garbage collection does not last.
 	initialTransferCount, maxDoublingCount = 4, 4
 	// recoveryStep is the part of its replicas that a node may lead again after each round in which it can accept more.
-	recoveryStep = 0.01
+	recoveryStep = 0.005
 )
 
 // nodeLoad describes this node, or a peer that may lead.
@@ -86,7 +88,11 @@ func computeMeanRate(nodes []nodeLoad) (mean float64) {
 
 // planTransfers selects the busiest ranges that fit in one step. A range above a step stays, since it would only
 // take the overload to its receiver. roundIndex counts the preceding rounds of this imbalance. It reorders ranges.
-func planTransfers(ranges []rangeLoad, receivers []nodeLoad, roundIndex int) (transfers []transfer) {
+func planTransfers(self nodeLoad, ranges []rangeLoad, receivers []nodeLoad, roundIndex int) (transfers []transfer) {
+	stepShare := maxStepShare
+	if self.delay.Low >= backlogDelay && len(receivers) > 0 && receivers[len(receivers)/2].delay.High < backlogDelay/2 {
+		stepShare, roundIndex = backlogStepShare, roundIndex+2
+	}
 	var ownRate, movedRate float64
 	for _, r := range ranges {
 		ownRate += r.rate
@@ -104,7 +110,7 @@ func planTransfers(ranges []rangeLoad, receivers []nodeLoad, roundIndex int) (tr
 				best = index
 			}
 		}
-		if best >= 0 && movedRate+r.rate <= maxStepShare*referenceRate && addedRates[best] < maxStepShare/2*referenceRate {
+		if best >= 0 && movedRate+r.rate <= stepShare*referenceRate && addedRates[best] < stepShare/2*referenceRate {
 			transfers = append(transfers, transfer{start: r.start, receiver: receivers[best].id})
 			movedRate, addedRates[best] = movedRate+r.rate, addedRates[best]+r.rate
 		}

@@ -144,7 +144,7 @@ type NodeLoad struct {
 	Degradation degradation.Verdict `cbor:"45,keyasint,omitzero"`
 	// UnreachablePeers share a range with the node and do not answer it.
 	UnreachablePeers []keyspace.NodeID `cbor:"46,keyasint,omitempty"`
-	// ShedShare is the part of its usual leaderships that the node has given to less busy peers.
+	// ShedShare is the part of its replicas that the node must not lead, because it was busier than its peers.
 	ShedShare float32 `cbor:"17,keyasint,omitempty"`
 }
 
