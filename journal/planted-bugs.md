@@ -39,6 +39,19 @@ A fifteenth bug makes a full follower refuse the snapshot that a majority needs.
 | 98e55e4, 7c1749f | 1, 1, 2, 3, 14, 2, 1, 5, 6, 1, 19, 1, 16, 22, 11 |
 | 102d15e | 1, 1, 2, 1, 21, 2, 1, 5, 9, 1, 3, 1, 29, 22, 4 |
 
+At `3100157` there were 36 bugs, and all were found from seed 1. These needed more than 20 seeds:
+
+| Bug | Seeds |
+|---|---|
+| Retention leaves hot copies visible | 98 |
+| Trust any disk on a machine that did not reboot | 95 |
+| Truncate past an unsettled split | 88 |
+| Widen a reference at merge | 44 |
+| Trust the page cache after a failed sync | 43 |
+| `init` without an answer | 37 |
+| Ready before the repair; start a copy beside its original | 34 |
+| Delete without the ownership token | 27 |
+
 ## What the survivors needed
 
 **A forgotten vote** gives a wrong answer only if a second candidate of the same term asks the same replica and both then lead. The simulator now decodes Raft frames and records
