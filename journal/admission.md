@@ -21,4 +21,4 @@ The first aged run on separate machines saturated after 140 million puts, at 400
 Its profile showed hot compaction at 4% of a node: uploads now sweep less often, so ranges reached 16 hot tables just before each upload.
 With 28, and with [followers evicting first](eviction.md), put p99 of the first six 120 s windows was 151, 96, 122, 124, 103 and 69 ms, against 73, 348, 1,606, 10,813, 14,549 and 10,027. One run each, on hosts of varying speed.
 
-`O_DIRECT` for the WAL saved 20 to 55 of 130 µs of CPU per 40 KB sync in a small test program, about 1.5% of a node. It was not built.
+`O_DIRECT` for the WAL saved 20 to 55 of 130 µs of CPU per 40 KB sync in a small test program, about 1.5% of a node. It was [built later](direct-writes.md), for its latency.

@@ -22,3 +22,7 @@ One run each on [separate machines](peer-links.md) at 400,000 puts/s, GET/s for 
 | Followers first (`96eed00`) | 1,375 | 2,528 | 5,196 | 5,662 | 5,771 | 5,888 |
 
 The gain is a quarter of all GETs, not the 40% that the arithmetic gave. It had underestimated the data that awaits upload, which no replica can evict: leaders' tables grew only from 1.2 to 1.5 GB.
+
+## A smaller backlog
+Uploads now start at 25% of the disk instead of 40%, and followers' tables age eight times as fast. In the dense job at 620,000 to 667,000 puts/s on one machine, one run each,
+GETs fell from 8,600 to 10,300 a second to about 4,000 after 120 million puts, and were 6,700 after 600 million. The two changes were not separated. A range gets 1.6 times as many runs, each smaller.
