@@ -88,7 +88,7 @@ func (r *IsolationReport) measureJobs(
 			return err
 		}
 		current := IsolationWindow{JobName: kind.name, Unit: kind.unit}
-		runner.options.Duration = kind.windowFactor * duration
+		runner.options.Duration = time.Duration(kind.windowFactor) * duration
 		err := current.measureLoad(ctx, runner.job, saveProfile, func(ctx context.Context) (err error) {
 			current.JobRate, _, err = runner.measureJobRates(ctx, kind, runner.options.Duration)
 			return err

@@ -32,7 +32,7 @@ type batchJobKind struct {
 	name, unit  string
 	callerCount int
 	// windowFactor lengthens the job's window, so that it includes every phase of a step.
-	windowFactor time.Duration
+	windowFactor int
 	runStep      func(*batchRunner, context.Context) error
 }
 
