@@ -135,6 +135,10 @@ func assignCPUs(clusterOptions *devcluster.Options, coreCount, otherCoreCount in
 	}
 	otherCPUs := cpus[coreCount:]
 	clusterOptions.ObjectStoreCPUs = formatCPUList(otherCPUs[:objectStoreCoreCount])
+	if len(otherCPUs) == otherCoreCount {
+		// Without a spare CPU the load generator would saturate first, so it also uses those of s3sim.
+		return pinCurrentProcess(otherCPUs)
+	}
 	return pinCurrentProcess(otherCPUs[objectStoreCoreCount:])
 }
 
