@@ -90,14 +90,23 @@ func formatKey(key []byte) string {
 	return quoted[1 : len(quoted)-1]
 }
 
+// findSubjectKey returns the boundary of a merge, whose routing key is only the longest key before that boundary.
+func findSubjectKey(request *kv.Request) []byte {
+	var merge nodeapi.MergeRequest
+	if request.Method == nodeapi.MergeRange.Name && codec.Unmarshal(request.Value, &merge) == nil && merge.Boundary != "" {
+		return []byte(merge.Boundary)
+	}
+	return request.Key
+}
+
 // describeRequest returns the fields of a log record.
 func describeRequest(request *kv.Request) []any {
 	if request.Kind == kv.KindDeleteRange {
 		return []any{"action", "delete_range", "start", formatKey(request.Key), "end", formatKey(request.End)}
 	}
 	fields := []any{"action", truncateText(request.Method)}
-	if len(request.Key) > 0 {
-		fields = append(fields, "key", formatKey(request.Key))
+	if key := findSubjectKey(request); len(key) > 0 {
+		fields = append(fields, "key", formatKey(key))
 	}
 	if format := argumentFormats[request.Method]; format != nil {
 		fields = append(fields, "arguments", truncateText(format(request.Value)))
