@@ -50,3 +50,14 @@ The first was not examined. Both ran on the overloaded cores; the full-size runs
 ## Metadata distribution
 Every replica fetching each new table's metadata from the bucket would be three GETs per table, and a dense node uploads thousands of tables at a time, which would break G6.
 So the uploader keeps the metadata and the others copy it in batches. When nobody had it, all three replicas at first downloaded it a round apart; a follower now asks its leader twice more before it tries the bucket.
+
+## The aged cluster
+[docs/object-storage.md](../docs/object-storage.md#on-an-aged-cluster) has two runs, of `1889e89`. During the aging, the job sent about 7,000 GETs a second and had no error, and the windows' put p99 was 171 to 7,176 ms.
+A first run had 1.13 GETs per get and 5.23 per scan; its failover is void, because a second benchmark started during it. Three more ended because the node was not failed in time.
+The SIGKILL run came four minutes after another node's restart.
+
+The scans are no fault of the filters. `explain` on all readings of 12 meters found each day in 1 to 12 objects, 5.25 on average, most of which held under ten corrected readings.
+Reaching 3 GETs would need corrections in the local metadata, which is a new format, or a rewrite of the oldest run for every few of them. Neither is built.
+
+A `bench depth --size 33GB` run on a busy machine had 0.129 bytes per reading, and 1.10 GETs and 0.35 ms per get. Its scans (11.3 GETs per month, 0.02 for the latest ten) are void:
+five stray uploads put the range over its run limit, and `s3sim` counts a compaction's GETs too.

@@ -52,6 +52,25 @@ The two changes were measured only together.
 
 With 30 days and sliding windows that last figure was 3.35 when `purge_age` never came due (3 periods), and 5.88 with one of half the retention (5 periods).
 
+### Where the rewrites came from
+
+A log of every compaction step showed two causes besides the purge itself.
+
+- **Leftover runs.** A window ends with runs of very different sizes, which never have the best growth factor. They kept most of the 13 runs, and the open window was rewritten in the few that remained. A range at its limit now joins a closed window first.
+- **Purges out of phase.** All outputs of a compaction inherited the oldest epoch of any input, so a part that one purge had skipped started the next one early: twice as many as `purge_age` needs. An output now inherits only from inputs in its span that lie above older data.
+
+| 3 × 365 days, one run each | Before | Both changes |
+|---|---|---|
+| `purge_age` of 180 days | 8.05 | 7.75 |
+| `purge_age` of 730 days, where only the first change acts | 7.25 | 5.63 |
+
+Another run of the first row stood at 7.2 when it was stopped on day 885, so its gain is within the noise. Starting purges at 29/32 of `purge_age` and extending them to the range's end gave 7.7 on day 870.
+
+A throwaway model on run sizes compared binomial, sum and entropy rules, lazy joins, and limits of 13 to 15 runs. In steady state they reached 4.6 without purges, and none less than 6.8 with them.
+Purges cost 2.5 to 2.7 there: data lives for 400 days, and at the job's rate of corrections every table hides a value. Skipping unchanged tables would help only in the test, which has a thousandth of the corrections.
+
+A three-year run takes about 15 minutes, and with `GOGC=400` it took 20 GB of memory.
+
 ## Planted bugs
 
 A fifth of the simulator's seeds set rules. It found visible hot copies after 322 seeds, the removal of the newest run after 2, and trust in stepped clocks after 3.

@@ -93,3 +93,11 @@ and a whole flush about 13% more CPU. Blocks of 8 KiB and the Snappy encoder won
 A get through ten hot tables takes about 7 instead of 4 µs, for page lookups and for blocks in which only the head matches.
 
 The simulator writes 40% of its files and objects in version 1 in half of its seeds, through `Writer.SetVersion1`.
+
+### Both formats under faults
+
+| Check | Result |
+|---|---|
+| 1,500 fresh simulator seeds | All passed. In 757, one manifest held both formats at once; `-coverage` counts that. |
+| Fault scenarios on real processes, built with `-tags mixedformats` | All passed, on two commits. |
+| Three runs of random faults whose history began with 15 s on `bc0087f`, ended by SIGKILL of all nodes | All passed. Compaction soon rewrites so few old tables, which is why the build tag exists. |

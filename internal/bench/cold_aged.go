@@ -20,7 +20,7 @@ const (
 	failureTimeTolerance = 250 * time.Millisecond
 )
 
-// RunColdOnCluster is RunCold on the history that an earlier run of the main job, such as an aged one, left on a cluster.
+// RunColdOnCluster is RunCold on the history that an earlier run of the main job left on a cluster.
 // The operator fails the node that a progress line names.
 func RunColdOnCluster(
 	ctx context.Context, endpoints []string, credentials rpc.Credentials, objectStoreEndpoints []string,
@@ -97,7 +97,7 @@ func (j *job) adoptTieredDay(ctx context.Context, meter uint32) error {
 	return err
 }
 
-// readTieredDay returns the run that wrote the meter's tiered day, and the version of each present reading by its index.
+// readTieredDay returns the run that wrote the meter's tiered day, and the version of each present reading.
 func (j *job) readTieredDay(ctx context.Context, meter uint32) (runID uint64, versions map[uint32]version, err error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()

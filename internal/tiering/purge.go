@@ -67,8 +67,8 @@ func findHiddenSpan(runs []manifest.Run, cutoff keyspace.GCEpoch) (span keyspace
 	return span, oldestEpoch
 }
 
-// findOldestEpoch returns Reference.OldestEpoch for a table that replaces runs in span. Only the references that can hide
-// a value of the older runs count, or the age of a few writes would spread to all outputs and start their purge early.
+// findOldestEpoch returns Reference.OldestEpoch for a table that replaces runs in span. Only references that can
+// hide a value of the older runs count, or the age of a few writes would start an early purge of all outputs.
 func findOldestEpoch(runs, older []manifest.Run, span keyspace.Span) (oldestEpoch keyspace.GCEpoch) {
 	for _, run := range runs {
 		for _, reference := range run.SelectOverlapping(span) {
