@@ -77,6 +77,31 @@ a slow leader causes no timeouts in it. Three loops fed the overload.
 They were measured only together. With the system range on one-core machines and 595 processes on six others, all joined in 5 s with 621 proposals. That setup has fewer tunnel peers than 600 machines, and no run of the old code was made on it.
 The price is slower control: at 600 nodes a node counts as down after 14 s instead of 7, simulated bulk splits take 22 s instead of 10, and directories follow a failover in 24 s instead of 12. Failover itself does not use reports.
 
+## A one-core leader, and the restart of all nodes
+
+The system range ran on five one-core machines, and 595 processes on seven of 8 cores. One client wrote to each of the 12,000 ranges. Every figure is one run; the first build was `1889e89`.
+
+| Finding | Change | Before | After |
+|---|---|---|---|
+| Each report, and later each lease, had a ReadIndex round of eight frames | Above 32 nodes, calls of the system range are submitted every 70 ms | 2,772 Raft messages in 4 s on 36 simulated nodes | Under 600 |
+| Planning was the largest part of the profile during the splits | The pause is 12 times a plan's duration instead of 3 | 13% of a core | 6%, in another phase: the transfers after a restart |
+| The load of 595 joins made each system leader degraded in turn | It sheds the system range only after 30 s | All five nodes led during the joins | Simulated only |
+| Heartbeats for every silent peer went to every join address, which hold the system range | Only up to 16 nodes | 4,126 frames in 4 s on 36 simulated nodes | About 480 or fewer |
+| Placement evicted the leaders of unconfirmed nodes, and balanced those that had started first | It pauses while many nodes start | 13,344 transfers, of which 298 failed | 5,134 afterwards, and none failed |
+
+Discovery's rounds now grow with the cluster, and a new process copies routes every 600 ms at first. Neither was measured by itself.
+Together, at 3,000 puts/s, the leader's process fell from 29% of a core to 21% and its machine from 58% to 44%, although leases were added in between. The two leaders were different machines.
+
+The 59 s stall did not recur, even with the first build, so its cause remains unproven. The heartbeats to the join addresses are a candidate.
+With a client that retried throughout, the last range served about 15 s after the last process was launched with the first build, and 20 s with all changes but the pause.
+That client shared two cores with the bucket, whose timeouts delayed most starts by 3 s. With the pause and a client that started afterwards, it took 12 s, which was 4 s after the last node had recovered.
+The last two runs differ in both respects, so they do not isolate the pause.
+
+After a power loss, a range needs all its voters and not a majority (I13). In simulated time it serves 60 ms after the last one starts; after a kill, 2.1 s after the second.
+
+Exempting reports from ReadIndex was built first. It was dropped when leases arrived, which need the round: batching covers every caller and relaxes nothing.
+The leader still has a connection from every node, every plan still visits every range, and a node that stays unconfirmed may survey all others.
+
 ## The run that did not fit
 
 1,000 nodes with 100,000 ranges hold 100 million routes in one process. Two attempts were abandoned for the fixes that a profile and a smaller run suggested. The third finished the splits after 25 minutes, with 57 GB, and was stopped
