@@ -16,17 +16,17 @@ const (
 	usualCost  = 500 * time.Microsecond
 )
 
-// fixture is three nodes under load. Simulated tasks take no time, so every 100 ms it pauses each node for that
-// node's cost times its leader count.
+// fixture is a cluster under load. Simulated tasks take no time, so every 90 ms it pauses each node for that
+// node's cost times its leader count, plus its replica cost times its replica count.
 type fixture struct {
 	*nodetest.Cluster
-	costs [3]time.Duration
+	costs, replicaCosts [4]time.Duration
 }
 
-func runFixture(t *testing.T, test func(f *fixture)) {
+func runFixture(t *testing.T, options nodetest.Options, test func(f *fixture)) {
 	t.Parallel()
-	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
-		f := &fixture{Cluster: c, costs: [3]time.Duration{usualCost, usualCost, usualCost}}
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
+		f := &fixture{Cluster: c, costs: [4]time.Duration{usualCost, usualCost, usualCost, usualCost}}
 		for index := 1; index < rangeCount; index++ {
 			c.SplitAt(keyspace.Key(fmt.Sprintf("k%02d", index)))
 		}
@@ -35,7 +35,7 @@ func runFixture(t *testing.T, test func(f *fixture)) {
 			key := fmt.Sprintf("k%02d", index)
 			c.PutValue(key, key)
 			c.GoAfter(time.Duration(index)*usualCost, func() {
-				for ; ; c.Sleep(rangeCount*usualCost/2 + time.Duration(c.Random().Int64N(int64(rangeCount*usualCost)))) {
+				for ; ; c.Sleep(usualCost + time.Duration(c.Random().Int64N(int64(rangeCount*usualCost)))) {
 					if response := c.GetKey(key); response.Status != kv.StatusOK || string(response.Value) != key {
 						t.Errorf("get of key %q returned %+v", key, response)
 						return
@@ -47,6 +47,7 @@ func runFixture(t *testing.T, test func(f *fixture)) {
 			c.Go(func() {
 				for {
 					pause := f.costs[index] * time.Duration(f.countLeaders(index))
+					pause += f.replicaCosts[index] * time.Duration(f.countReplicas(index))
 					c.PauseNode(member)
 					c.Sleep(pause)
 					c.ResumeNode(member)
@@ -63,6 +64,10 @@ func (f *fixture) countLeaders(nodeIndex int) int {
 	return f.Nodes[nodeIndex].GetHost().GetNodeLoad().LeaderCount
 }
 
+func (f *fixture) countReplicas(nodeIndex int) int {
+	return f.Nodes[nodeIndex].GetHost().GetNodeLoad().ReplicaCount
+}
+
 func (f *fixture) countTransfers(duration time.Duration) float64 {
 	sumTransfers := func() float64 {
 		return f.SumMetric("tierkv_leaders_balanced_total") + f.SumMetric("tierkv_placement_operations_total", "transfer")
@@ -73,7 +78,7 @@ func (f *fixture) countTransfers(duration time.Duration) float64 {
 }
 
 func TestBusyNodeShedsLeadersWithoutOscillation(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runFixture(t, nodetest.Options{}, func(f *fixture) {
 		initialCount := f.countLeaders(1)
 		f.costs[1] = 3 * usualCost
 		if f.Sleep(2 * time.Second); f.countLeaders(1) >= initialCount {
@@ -95,14 +100,26 @@ func TestBusyNodeShedsLeadersWithoutOscillation(t *testing.T) {
 }
 
 func TestCommonOrBriefOverloadMovesNoLeader(t *testing.T) {
-	runFixture(t, func(f *fixture) {
+	runFixture(t, nodetest.Options{}, func(f *fixture) {
 		f.costs[1] = 3 * usualCost
 		count := f.countTransfers(600 * time.Millisecond)
 		f.costs[1] = usualCost
 		count += f.countTransfers(2 * time.Second)
-		f.costs = [3]time.Duration{3 * usualCost, 3 * usualCost, 3 * usualCost}
+		f.costs = [4]time.Duration{3 * usualCost, 3 * usualCost, 3 * usualCost}
 		if count += f.countTransfers(4 * time.Second); count != 0 {
 			t.Fatalf("%.0f transfers, expected none", count)
+		}
+	})
+}
+
+func TestSlowFollowerShedsReplicas(t *testing.T) {
+	runFixture(t, nodetest.Options{NodeCount: 4, Settings: []string{"split_delay=1s", "split_load=400"}}, func(f *fixture) {
+		initialCount := f.countReplicas(1)
+		f.replicaCosts[1] = usualCost
+		f.Sleep(15 * time.Second)
+		moveCount := f.SumMetric("tierkv_placement_operations_total", "move", "load")
+		if count := f.countReplicas(1); moveCount == 0 || count >= initialCount {
+			t.Fatalf("%.0f moves left the slow node %d replicas, expected under %d", moveCount, count, initialCount)
 		}
 	})
 }
