@@ -61,3 +61,29 @@ Reaching 3 GETs would need corrections in the local metadata, which is a new for
 
 A `bench depth --size 33GB` run on a busy machine had 0.129 bytes per reading, and 1.10 GETs and 0.35 ms per get. Its scans (11.3 GETs per month, 0.02 for the latest ten) are void:
 five stray uploads put the range over its run limit, and `s3sim` counts a compaction's GETs too.
+
+## Runs of `bench cold`
+
+`tierkv bench cold` starts three nodes and `s3sim` (p50 30 ms, p99 150 ms) and preloads the main job's history: 12,000 ranges, and a day of 24,000 meters in three runs.
+It measures gets and scans with the block cache off. Then it reads history at 5,000 gets a second, Zipf over the meters, and after a minute kills the node that serves the most reads,
+or with `--pause` stops it. `s3sim` counts the GETs, and every answer is checked. "Off" adds `--set hedge_reads=false --set warm_replicas=false`.
+
+Each column is one run of about 3 minutes, with all processes on 10 cores of a busy 32-core AMD EPYC machine. No run had a wrong answer or an error.
+
+| | Target | SIGKILL | SIGKILL, off | SIGSTOP | SIGSTOP, off |
+|---|---|---|---|---|---|
+| G7: GETs per uncached get | 1.2 | 1.10 | 1.00 | 1.11 | 1.00 |
+| G7: its p99 | 150 ms | 118 ms | 159 ms | 115 ms | 152 ms |
+| G7: GETs per meter-day scan | 3 | 3.00 | 3.00 | 3.00 | 3.00 |
+| Hit ratio before the failure | 90-95% | 91.8% | 94.4% | 92.0% | 94.7% |
+| GETs a second before | | 439 | 270 | 440 | 268 |
+| G8: worst second from the failure on | 1.5x | 1.13x | 5.12x | 1.19x | 5.64x |
+| Worst one-second window at any offset | | 1.20x | 5.68x | 1.37x | 7.68x |
+| Read p99 before | | 68 ms | 59 ms | 71 ms | 59 ms |
+| G8: worst second's p99 from the first new leader's first answer | 2x | 1.14x | 2.00x | 1.61x | 2.83x |
+| G8: GETs for 24,000 hot keys after the failover | 0 | 0 | 0 | 0 | 0 |
+
+The p99 includes reads that wait for the elections of other ranges, so it can pass 2x when the nodes are short of CPU, as in a later SIGKILL run with 2.37x, whose GET figures met their targets.
+
+The capacity of `s3sim`: with client and server sharing 4 cores of an AMD EPYC machine, `go test ./internal/objstore -run '^$' -bench S3sim -cpu 4` gives 910 MB/s of 16 MiB PUTs,
+3.9 GB/s of 8 MiB GETs, and 6,700 GETs of 16 KiB a second.

@@ -36,3 +36,13 @@ No container engine or kubelet was available. The manifest went through a real k
 variables were run with `chroot` in the image's files, as user 65532, in three network namespaces with a hosts file for DNS.
 `init` with the node's certificate formed the cluster. Under `bench meters --rate 2000`, each pod was stopped and started on a new IP address:
 0 errors, 0 wrong answers, longest put 1.9 s on an overloaded machine. Each took 5.5 s to become ready, probably because Go caches the hosts file for 5 s.
+
+## What has been run
+
+| Part | Run | Not run |
+|---|---|---|
+| Archive, `go install`, the client in another module | `.ci/install`, on amd64, with a local git URL | The arm64 binary; installation from the public URL |
+| Rolling restart | `go test ./test -run RollingRestart`: the Go client, grpc-go and go-redis under load, with both ways of waiting | Other client libraries |
+| systemd unit | `systemd-analyze verify` (252), and its command and `node.yaml` as a plain process | The unit under systemd, and so its sandbox options |
+| Dockerfile | Built by Buildah 1.28, with a local Go 1.26 image in place of `golang:1.26` | Docker; that base image |
+| StatefulSet | kube-apiserver 1.34 accepts it under the `restricted` pod security level, and its controller creates the pods. Their arguments and variables, run from the image's files in one network namespace each, formed a cluster and survived a restart on new IP addresses under load, without an error. | A kubelet, so probes, volumes, cluster DNS and the services' routing |
