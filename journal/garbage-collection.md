@@ -29,3 +29,16 @@ Only the last was built. Three details were decided while building it:
 | Collection cycles; objects deleted | 132; 925 |
 
 Afterwards `verify` passed and the bucket held exactly the referenced objects.
+
+## Starved jobs
+
+With PUTs of 5 s, no upload committed in five simulated minutes beside a loop of `gc run`, or with `gc_interval=1s`.
+
+| Option | Verdict |
+|---|---|
+| Name a retry's objects with a future epoch | Recovery points and purges assume that no object is newer than the cycle that sees it. |
+| A cycle waits for all jobs in progress | Every `gc run` would wait for the slowest compaction. |
+| A cycle waits for the jobs of ranges whose last job spanned two epochs | Chosen, and the only one built. It costs one call per node and cycle, and the first attempt. |
+
+The wait follows the issue of the epoch, so jobs that start meanwhile do not prolong it. The fence is unchanged.
+Separately, an urgent range that was always refused took 90 of 90 jobs. After two such refusals, one job now follows the key order.

@@ -74,3 +74,17 @@ A snapshot that is never released would leak, where today it only keeps chunks f
   Use two profiles with `?gc=1`, or `go_memstats_alloc_bytes_total`.
 - **The evictor's 3% is its scan.** The scan is a fifth of that. The rest encodes hot lists and flushes the replicas whose upload no checkpoint records.
   Caching each replica's evictable bytes and searching a file's tables without loading them took the evictor from 2.7 s to 2.3 s in 47 s. The dispatchers stayed at 0.8 s.
+
+## Idle memory after a full load
+
+Three VMs of four cores, after the [overload runs](overload.md), with 3.5 GiB resident. The live heap was only about 270 MiB; the rest was fragmentation and pages that the runtime did not know to be mapped.
+Each row is one run. The runs left different numbers of tables, so the differences are not the changes' alone.
+
+| Code | Resident MiB |
+|---|---|
+| `1889e89` | 712 to 734 |
+| Populated gaps below 64 KiB and the ballast are returned | 558 to 588, after three minutes |
+| Entry pools are dropped, recent keys are packed, and 24 MiB of garbage stay instead of 64 | 399 to 614; 1,090 during a collection cycle |
+| Background jobs no longer populate the heap (`4952cdc`) | 403 to 423 |
+
+A count of spans by size class found what heap profiles hide: 12 MiB of pooled entries kept 47 MiB resident, and 3 MiB of recent keys kept 23. The runtime's own metadata stays at about 70 MiB.

@@ -107,3 +107,18 @@ Both are older than the packing.
 | During an outage, a node refused writes as overloaded for two minutes (bug 9). | A follower's refusal of a snapshot expired while its PUT waited, and the leader counted on any follower that was not full. It kept writes that could not commit, and they took the node's call budget. | The follower renews its refusal. The leader does not count on a member that needs a snapshot and has no headroom. The first change alone did not pass the test. | `TestWritesGetDiskLimitWhileSnapshotWaitsForBucket` |
 
 The second cause was inferred from logs and goroutine dumps; the directed test then gave the same error. At `3e4d62a`, 300 simulator seeds and 150 of `full-voter` passed.
+
+## A stopped sender, and a lowered limit
+
+**Seed 1032928441280 at `1889e89`.** A voter with 218 KB of 768 KiB in use reported its disk limit for a minute. The sums were right. A snapshot into the bucket renewed the shortage
+while it waited a minute for a chunk from a stopped node. A receiver now gives up once the sender is suspected or the snapshot is unneeded (`TestSnapshotFromStoppedSenderDoesNotKeepReceiverAtDiskLimit`).
+
+**Inherited entries above a lowered limit** can be as large as that limit, and may have been acknowledged.
+
+| Option | Verdict |
+|---|---|
+| Count fewer copies of them | Only moves the threshold. |
+| Store log entries in the bucket | Keeps I12 exact, but a start would wait for the bucket (I5). Not built. |
+| Exceed the new limit until they are uploaded, as stored data does | Chosen, for a follower that has nothing left to free and whose file system has the space (`TestLoweredLimitTakesEffectAfterInheritedEntries`). |
+
+A file system with less free space than three times those entries still stops the range. With both changes, 6,115 fresh seeds and 1,517 of `full-voter` passed.
