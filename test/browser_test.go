@@ -8,9 +8,16 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admin/admintest"
 	"github.com/curlew-grid/tierkv/internal/console"
+	"github.com/curlew-grid/tierkv/internal/degradation"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/telemetry"
 )
 
 // markupKey would create an element if the page parsed it.
@@ -43,4 +50,66 @@ func TestBrowserShowsLargeCluster(t *testing.T) {
 	server := httptest.NewServer(console.NewHandler(source))
 	defer server.Close()
 	checkPage(t, "large", server.URL+"/", "")
+}
+
+// A restarted node is up, but has lost its samples.
+func TestBrowserMarksHistoryOfRestartedNode(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	c.killNodes(c.Nodes[2])
+	time.Sleep(2 * telemetry.Interval)
+	c.restartNodes(c.Nodes[2])
+	checkPage(t, "restart", "http://"+c.Nodes[0].HTTPAddress+"/", "")
+}
+
+// impairedSource adds the member count to each sample, and gives the split of node 1 the last range's start.
+type impairedSource struct{ admintest.Source }
+
+func (s *impairedSource) GetActivity(
+	nodeID keyspace.NodeID, request telemetry.ActivityRequest,
+) (telemetry.Activity, error) {
+	activity, err := s.Source.GetActivity(nodeID, request)
+	for i := range activity.Samples {
+		activity.Samples[i].MemberCount = len(s.Status.Nodes)
+	}
+	if nodeID == 1 && request.AfterChange == 0 {
+		last := s.Status.Ranges[len(s.Status.Ranges)-1].Descriptor
+		activity.Changes = []nodeapi.RangeChange{{
+			Stamp: kv.NewStamp(time.Now().Add(time.Hour)), Kind: nodeapi.ChangeSplit,
+			RangeID: last.ID, Boundary: last.Span.Start,
+		}}
+	}
+	return activity, err
+}
+
+// newImpairedSource extends admintest.AddFailures by a degraded node 2, a node 3 without a lease, long errors,
+// paused retention, a stale recovery point, and two bounds of the maximum size that differ only in the last byte.
+func newImpairedSource() *impairedSource {
+	status := admintest.NewStatus(600, 12000)
+	admintest.AddFailures(status, markupKey)
+	status.Nodes[1].Load.Degradation = degradation.Verdict{
+		State: degradation.StateDegraded, Finding: degradation.Finding{Cause: degradation.CauseDisk, Delay: 250},
+	}
+	errorPrefix := strings.Repeat("request failed: ", 20) + markupKey
+	status.Nodes[2].LeaseFailure = errorPrefix + ": access denied"
+	status.Nodes[400].ObjectStoreFailure = errorPrefix + ": connection refused"
+	status.Time, status.State.Retention.IsPaused = time.Now(), true
+	status.State.Recovery.Points = []system.RecoveryPoint{{
+		Time: status.Time.Add(-30 * time.Hour).UnixNano(), CompleteUntil: status.Time.Add(-36 * time.Hour).UnixNano(),
+	}}
+	for index, suffix := range map[int]string{11998: "a", 11999: "b"} {
+		bound := keyspace.Key("z" + strings.Repeat("\xff", kv.MaxKeySize-2) + suffix)
+		status.Ranges[index-1].Descriptor.Span.End, status.Ranges[index].Descriptor.Span.Start = bound, bound
+	}
+	return &impairedSource{admintest.Source{Status: status}}
+}
+
+func TestBrowserInteraction(t *testing.T) {
+	server := httptest.NewServer(console.NewHandler(newImpairedSource()))
+	t.Cleanup(server.Close)
+	for _, scenario := range []string{
+		"focus", "text_selection", "range_details", "keyboard", "phone", "long_keys", "url", "invalid_query",
+		"partial_data", "causes", "states",
+	} {
+		t.Run(scenario, func(t *testing.T) { checkPage(t, scenario, server.URL+"/", "") })
+	}
 }

@@ -29,7 +29,17 @@ const (
 type snapshot struct {
 	overview overviewJSON
 	ranges   []admin.RangeInfo
+	changes  []nodeapi.RangeChange
 }
+
+// clusterSample is the sum of the samples of nodeCount nodes.
+type clusterSample struct {
+	telemetry.Sample
+	nodeCount int
+}
+
+// isPartial reports whether a member's sample is missing, as after its failure or restart.
+func (s *clusterSample) isPartial() bool { return s.nodeCount < s.MemberCount }
 
 // collector refreshes on demand, so a cluster whose page nobody has open does no work for it.
 type collector struct {
@@ -41,12 +51,16 @@ type collector struct {
 	latest      *snapshot
 	err         error
 	cursors     map[keyspace.NodeID]telemetry.ActivityRequest
-	samples     map[telemetry.IntervalIndex]*telemetry.Sample
+	samples     map[telemetry.IntervalIndex]*clusterSample
 	changes     []nodeapi.RangeChange
 }
 
 func newCollector(source Source) *collector {
-	return &collector{source: source, cursors: map[keyspace.NodeID]telemetry.ActivityRequest{}, samples: map[telemetry.IntervalIndex]*telemetry.Sample{}}
+	return &collector{
+		source:  source,
+		cursors: map[keyspace.NodeID]telemetry.ActivityRequest{},
+		samples: map[telemetry.IntervalIndex]*clusterSample{},
+	}
 }
 
 func (c *collector) getSnapshot() (*snapshot, error) {
@@ -67,17 +81,18 @@ func (c *collector) collectSnapshot() (*snapshot, error) {
 	now := time.Now()
 	c.fetchActivity(status.Nodes)
 	openIndex := telemetry.FindInterval(now.Add(-settleTime))
-	maps.DeleteFunc(c.samples, func(index telemetry.IntervalIndex, _ *telemetry.Sample) bool {
+	maps.DeleteFunc(c.samples, func(index telemetry.IntervalIndex, _ *clusterSample) bool {
 		return index < openIndex-telemetry.HistoryLength || index > openIndex+telemetry.HistoryLength
 	})
-	var history []*telemetry.Sample
+	var history []*clusterSample
 	for _, index := range slices.Sorted(maps.Keys(c.samples)) {
 		if index < openIndex {
 			history = append(history, c.samples[index])
 		}
 	}
 	c.trimChanges()
-	return &snapshot{overview: newOverviewJSON(now, status, history, c.changes), ranges: status.Ranges}, nil
+	overview := newOverviewJSON(now, status, history)
+	return &snapshot{overview: overview, ranges: status.Ranges, changes: slices.Clone(c.changes)}, nil
 }
 
 // fetchActivity adds what is new on each live node. A node that does not answer keeps its cursor, so a later refresh fills the gap.
@@ -103,9 +118,10 @@ func (c *collector) mergeActivity(nodeID keyspace.NodeID, activity *telemetry.Ac
 	for i := range activity.Samples {
 		sample := &activity.Samples[i]
 		if c.samples[sample.Index] == nil {
-			c.samples[sample.Index] = &telemetry.Sample{Index: sample.Index}
+			c.samples[sample.Index] = &clusterSample{Sample: telemetry.Sample{Index: sample.Index}}
 		}
 		c.samples[sample.Index].AddSample(sample)
+		c.samples[sample.Index].nodeCount++
 		cursor.AfterInterval = sample.Index
 	}
 	for _, change := range activity.Changes {

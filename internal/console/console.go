@@ -31,7 +31,8 @@ func NewHandler(source Source) http.Handler {
 
 type pageJSON struct {
 	overviewJSON
-	KeyMap keyMapJSON `json:"key_map"`
+	KeyMap  keyMapJSON   `json:"key_map"`
+	Changes []changeJSON `json:"changes"`
 }
 
 func (c *collector) serveStatus(w http.ResponseWriter, request *http.Request) {
@@ -46,6 +47,7 @@ func (c *collector) serveStatus(w http.ResponseWriter, request *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
+	changes := newChangesJSON(latest.changes, request.URL.Query().Get("change"))
 	// An error means that the browser has left.
-	_ = json.NewEncoder(w).Encode(pageJSON{latest.overview, newKeyMapJSON(latest.ranges, &query)})
+	_ = json.NewEncoder(w).Encode(pageJSON{latest.overview, newKeyMapJSON(latest.ranges, &query), changes})
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"sync"
 	"testing"
@@ -15,6 +16,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/admin/admintest"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/telemetry"
 )
 
@@ -90,6 +93,10 @@ func TestKeyMapWindows(t *testing.T) {
 		"?range=12&count=5":                     {10, 5},
 		"?range=1000&count=9223372036854775807": {998, 3},
 		"?range=5000&count=5":                   {0, 1001},
+		"?center=502&count=10":                  {495, 10},
+		"?center=1002":                          {1001 - searchWindowSize, searchWindowSize},
+		"?center=9&count=9223372036854775807":   {0, 1001},
+		"?range=12&count=5&selected=18":         {12, 5},
 		"?key=a":                                {0, searchWindowSize},
 		"?key=m/00500/x":                        {488, searchWindowSize},
 	} {
@@ -98,9 +105,50 @@ func TestKeyMapWindows(t *testing.T) {
 		}
 	}
 	page, _ := getPage(t, handler, "?key=z")
-	if last := page.KeyMap.Cells[len(page.KeyMap.Cells)-1]; !last.HasKey || !strings.HasPrefix(last.Start, `"m/01000/\xffk`) || len(last.Start) > 2*maxKeyLength {
-		t.Errorf("the last cell is %+v, expected the key and an escaped, abbreviated start", last)
+	expected := keyspace.FormatText(string(status.Ranges[1000].Descriptor.Span.Start))
+	if last := page.KeyMap.Cells[len(page.KeyMap.Cells)-1]; !last.IsSelected || last.Start != expected {
+		t.Errorf("the last cell is %+v, expected the selection and the whole escaped start", last)
 	}
+	page, _ = getPage(t, handler, "?center=1002")
+	start := page.KeyMap.Cells[len(page.KeyMap.Cells)-1].Start
+	if !strings.HasPrefix(start, `"m/01000/\xffk`) || len(start) > 2*maxTextLength {
+		t.Errorf("the unselected cell starts at %s, expected an escaped, abbreviated key", start)
+	}
+}
+
+func TestCostLeavesOutPartialIntervals(t *testing.T) {
+	newSample := func(nodeCount int) *clusterSample {
+		sample := &clusterSample{Sample: telemetry.Sample{MemberCount: 4}, nodeCount: nodeCount}
+		sample.ObjectRequests[objstore.OperationPut] = uint64(nodeCount) * uint64(telemetry.Interval/time.Second)
+		return sample
+	}
+	for _, test := range []struct {
+		nodeCounts   []int
+		expectedRate float64
+		isPartial    bool
+	}{{nil, 0, false}, {[]int{2, 4, 2}, 4, false}, {[]int{2, 2}, 2, true}} {
+		overview := newOverviewJSON(time.Now(), admintest.NewStatus(4, 1), convertAll(test.nodeCounts, newSample))
+		if rate := *overview.Costs[0].Rate; rate != test.expectedRate || overview.IsCostPartial != test.isPartial {
+			t.Errorf("the PUT rate is %g and IsCostPartial is %t, expected %+v", rate, overview.IsCostPartial, test)
+		}
+	}
+}
+
+func FuzzKeyMapQuery(f *testing.F) {
+	for _, seed := range []string{"range=3&count=4&cells=2", "center=9&selected=9", `key="\xff"`, "\"\xff"} {
+		f.Add(seed)
+	}
+	ranges := admintest.NewStatus(3, 40).Ranges
+	f.Fuzz(func(t *testing.T, text string) {
+		key, err := parseKey(keyspace.FormatText(text))
+		if len(text) <= kv.MaxKeySize && (err != nil || string(key) != text) {
+			t.Errorf("the displayed form of %q parses as %q, with error %v", text, key, err)
+		}
+		values, _ := url.ParseQuery(text)
+		if query, err := parseKeyMapQuery(values); err == nil && len(newKeyMapJSON(ranges, &query).Cells) == 0 {
+			t.Errorf("query %q selects no range", text)
+		}
+	})
 }
 
 type failingSource struct{ Source }

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -26,11 +27,19 @@ type costJSON struct {
 	MonthlyDollars float64  `json:"monthly_dollars"`
 }
 
+// selectCostSamples leaves out the partial samples, which would lower the mean, unless there are no others.
+func selectCostSamples(history []*clusterSample) (samples []*clusterSample, isPartial bool) {
+	if complete := slices.DeleteFunc(slices.Clone(history), (*clusterSample).isPartial); len(complete) > 0 {
+		return complete, false
+	}
+	return history, len(history) > 0
+}
+
 // estimateCosts extrapolates the mean request rates of history to a month. coldBytes leaves out garbage that awaits collection.
-func estimateCosts(history []*telemetry.Sample, coldBytes int64) (costs []costJSON) {
+func estimateCosts(history []*clusterSample, coldBytes int64) (costs []costJSON) {
 	var total telemetry.Sample
 	for _, sample := range history {
-		total.AddSample(sample)
+		total.AddSample(&sample.Sample)
 	}
 	for operation, count := range total.ObjectRequests {
 		rate := float64(count) / (float64(max(len(history), 1)) * telemetry.Interval.Seconds())

@@ -1,21 +1,14 @@
 package console
 
 import (
-	"fmt"
-	"net/url"
+	"cmp"
 	"slices"
-	"strconv"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
-const (
-	// maxCellCount makes the size of a response independent of the number of ranges.
-	maxCellCount = 200
-	// searchWindowSize is the number of ranges shown around a key.
-	searchWindowSize = 25
-)
+const busiestRangeCount = 8
 
 // keyMapJSON is a window of consecutive ranges, in cells of about equal range counts.
 type keyMapJSON struct {
@@ -23,6 +16,8 @@ type keyMapJSON struct {
 	FirstIndex int        `json:"first_index"`
 	RangeCount int        `json:"range_count"`
 	Cells      []cellJSON `json:"cells"`
+	// IsFound is false if a range that the query names, or the range of its key, is missing.
+	IsFound bool `json:"is_found"`
 }
 
 // cellJSON sums consecutive ranges. RangeID, Leader and Replicas are those of the first.
@@ -39,68 +34,55 @@ type cellJSON struct {
 	HotBytes        int64             `json:"hot_bytes"`
 	PendingBytes    int64             `json:"pending_bytes"`
 	ColdBytes       int64             `json:"cold_bytes"`
-	// HasKey is set if the cell contains the searched key.
-	HasKey bool `json:"has_key,omitempty"`
-}
-
-// keyMapQuery selects the ranges around key, or else rangeCount ranges from firstRange on. The zero value selects all.
-// A range ID names the window's start because it survives the splits and merges of other ranges.
-type keyMapQuery struct {
-	key        keyspace.Key
-	firstRange keyspace.RangeID
-	rangeCount int
-}
-
-func parseKeyMapQuery(values url.Values) (keyMapQuery, error) {
-	query := keyMapQuery{key: keyspace.Key(values.Get("key"))}
-	if !values.Has("range") {
-		return query, nil
-	}
-	id, idErr := strconv.ParseUint(values.Get("range"), 10, 64)
-	count, countErr := strconv.Atoi(values.Get("count"))
-	if idErr != nil || countErr != nil || count < 1 {
-		return query, fmt.Errorf("range is %q and count is %q, expected a range ID and a positive number", values.Get("range"), values.Get("count"))
-	}
-	query.firstRange, query.rangeCount = keyspace.RangeID(id), count
-	return query, nil
-}
-
-// selectWindow returns all ranges if the query's range or key is not among them.
-func (q *keyMapQuery) selectWindow(ranges []admin.RangeInfo) (first, end int) {
-	if index := slices.IndexFunc(ranges, q.containsKey); index >= 0 {
-		first = max(index-searchWindowSize/2, 0)
-		return first, min(first+searchWindowSize, len(ranges))
-	}
-	if first = slices.IndexFunc(ranges, func(info admin.RangeInfo) bool { return info.Descriptor.ID == q.firstRange }); first >= 0 {
-		return first, first + min(q.rangeCount, len(ranges)-first)
-	}
-	return 0, len(ranges)
-}
-
-func (q *keyMapQuery) containsKey(info admin.RangeInfo) bool {
-	return q.key != "" && info.Descriptor.Span.ContainsKey(q.key)
+	// IsSelected is set if the cell contains the selected range. Only then are Start and End never abbreviated.
+	IsSelected bool `json:"is_selected,omitempty"`
 }
 
 func newKeyMapJSON(ranges []admin.RangeInfo, query *keyMapQuery) keyMapJSON {
-	first, end := query.selectWindow(ranges)
-	window := ranges[first:end]
-	cells := make([]cellJSON, min(len(window), maxCellCount))
-	for i := range cells {
-		members := window[i*len(window)/len(cells) : (i+1)*len(window)/len(cells)]
-		cells[i] = newCellJSON(members)
-		cells[i].HasKey = slices.ContainsFunc(members, query.containsKey)
+	first, end, isFound := query.selectWindow(ranges)
+	rangeCount, selectedIndex := end-first, query.findSelection(ranges)
+	if selectedIndex >= 0 {
+		// Splits must not push the selected range out of the window.
+		first = min(max(first, selectedIndex+1-rangeCount), selectedIndex)
 	}
-	return keyMapJSON{FirstIndex: first, RangeCount: len(window), Cells: cells}
+	cells := make([]cellJSON, min(rangeCount, query.cellCount))
+	for i := range cells {
+		cellStart, cellEnd := first+i*rangeCount/len(cells), first+(i+1)*rangeCount/len(cells)
+		cells[i] = newCellJSON(ranges[cellStart:cellEnd], cellStart <= selectedIndex && selectedIndex < cellEnd)
+	}
+	isFound = isFound && (selectedIndex >= 0 || query.selectedRange == 0)
+	return keyMapJSON{FirstIndex: first, RangeCount: rangeCount, Cells: cells, IsFound: isFound}
 }
 
-func newCellJSON(members []admin.RangeInfo) cellJSON {
+// listBusiestRanges returns a cell for each of the ranges with the highest load. Equal loads are in key order.
+func listBusiestRanges(ranges []admin.RangeInfo) []cellJSON {
+	indexes := make([]int, len(ranges))
+	for i := range indexes {
+		indexes[i] = i
+	}
+	slices.SortFunc(indexes, func(a, b int) int {
+		return cmp.Or(cmp.Compare(ranges[b].Stats.Load, ranges[a].Stats.Load), a-b)
+	})
+	return convertAll(indexes[:min(len(indexes), busiestRangeCount)], func(index int) cellJSON {
+		return newCellJSON(ranges[index:index+1], false)
+	})
+}
+
+func newCellJSON(members []admin.RangeInfo, isSelected bool) cellJSON {
 	first := &members[0]
-	cell := cellJSON{RangeID: first.Descriptor.ID, Leader: first.Leader, Replicas: first.ListVoters(), RangeCount: len(members), Start: "(min)", End: "(max)"}
+	cell := cellJSON{
+		RangeID: first.Descriptor.ID, Leader: first.Leader, Replicas: first.ListVoters(), RangeCount: len(members),
+		Start: "(min)", End: "(max)", IsSelected: isSelected,
+	}
+	formatKey := abbreviateText
+	if isSelected {
+		formatKey = keyspace.FormatText
+	}
 	if start := first.Descriptor.Span.Start; start != keyspace.MinKey {
-		cell.Start = formatText(start)
+		cell.Start = formatKey(string(start))
 	}
 	if end := members[len(members)-1].Descriptor.Span.End; end != "" {
-		cell.End = formatText(end)
+		cell.End = formatKey(string(end))
 	}
 	for i := range members {
 		stats := &members[i].Stats

@@ -37,12 +37,15 @@ type Sample struct {
 	ObjectRequests objstore.RequestCounts `cbor:"4,keyasint,omitzero"`
 	// BacklogShare is the backlog at the end of the interval as a fraction of its limit; of several nodes, the highest.
 	BacklogShare float64 `cbor:"5,keyasint,omitempty"`
+	// MemberCount is the number of nodes that should have a sample of this interval; of several nodes, the highest.
+	MemberCount int `cbor:"6,keyasint,omitempty"`
 }
 
 // AddSample merges another node's sample of the same interval.
 func (s *Sample) AddSample(other *Sample) {
 	s.combineCounts(other, func(a, b uint64) uint64 { return a + b })
 	s.BacklogShare = max(s.BacklogShare, other.BacklogShare)
+	s.MemberCount = max(s.MemberCount, other.MemberCount)
 }
 
 func (s *Sample) combineCounts(other *Sample, combine func(a, b uint64) uint64) {
@@ -103,8 +106,19 @@ func (s *service) runLoop() {
 		sample := totals
 		sample.combineCounts(&previous, func(total, earlier uint64) uint64 { return total - earlier })
 		sample.Index, sample.BacklogShare, previous = index, measurement.GetBacklogShare(), totals
+		sample.MemberCount = s.countMembers()
 		s.appendSample(&sample)
 	}
+}
+
+// countMembers leaves out decommissioned and replaced nodes, which are not expected to answer.
+func (s *service) countMembers() (memberCount int) {
+	for _, node := range s.Host.GetSystemState().Nodes {
+		if node.HasAddress() {
+			memberCount++
+		}
+	}
+	return memberCount
 }
 
 func (s *service) readTotals() Sample {

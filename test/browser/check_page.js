@@ -1,20 +1,11 @@
 // Drives the status page in Chromium. browser_test.go starts the server, and passes the scenario, the URL and a key that looks like markup.
 /** @import { Page } from "playwright-core" */
 import assert from "node:assert/strict";
-import path from "node:path";
 import { chromium } from "playwright-core";
+import { saveScreenshot, waitForBounds, waitForText } from "./actions.js";
+import { interactionScenarios } from "./interaction.js";
 
 const [scenario, url, markupKey] = process.argv.slice(2);
-
-/** @param {Page} page @param {string} selector @param {string | RegExp} text @returns {Promise<void>} */
-function waitForText(page, selector, text) {
-  return page.locator(selector, { hasText: text }).first().waitFor();
-}
-
-/** @param {Page} page @param {string} name @returns {Promise<void>} */
-async function saveScreenshot(page, name) {
-  if (process.env.SCREENSHOT_DIRECTORY) await page.screenshot({ path: path.join(process.env.SCREENSHOT_DIRECTORY, `${name}.png`), fullPage: true });
-}
 
 /** @param {Page} page @returns {Promise<void>} */
 async function checkRealCluster(page) {
@@ -26,7 +17,8 @@ async function checkRealCluster(page) {
   await waitForText(page, "#changes tr", /merge.*operator/);
   await waitForText(page, "#changes .key", markupKey);
   await page.fill("#key-search", markupKey);
-  await waitForText(page, "#key-detail", `from ${markupKey} to (max)`);
+  await waitForBounds(page, markupKey, "(max)");
+  await waitForText(page, "#busiest .key", markupKey);
   await saveScreenshot(page, "real");
 
   await page.context().setOffline(true);
@@ -60,11 +52,12 @@ async function checkLargeCluster(page) {
   await waitForText(page, "#key-window", "ranges 61 to 120 of 12,000");
   assert.equal(await page.locator("#key-map .leaderless").count(), 3);
   await page.locator("#key-map .leaderless").first().hover();
-  await waitForText(page, "#key-detail", /Range 102 from m\/00100\/ to m\/00101\/.*no leader/);
+  await waitForText(page, "#key-detail", /Range 102.*no leader/s);
+  await waitForBounds(page, "m/00100/", "m/00101/");
   await page.click("#key-reset");
   await waitForText(page, "#key-window", /^12,000 ranges/);
   await page.fill("#key-search", "m/07000/x");
-  await waitForText(page, "#key-detail", /Range 7002 .* 9\.4K requests/);
+  await waitForText(page, "#key-detail", /Range 7002\s.*Load9\.4K requests/s);
 
   await page.getByRole("button", { name: "Backlog" }).click();
   assert.match(await page.locator("#nodes tbody tr").first().innerText(), /^201\s.*at-disk-limit/s);
@@ -84,19 +77,41 @@ async function checkLargeCluster(page) {
   await saveScreenshot(page, "large-narrow");
 }
 
+/** @param {Page} page @returns {Promise<void>} */
+async function checkRestartedNode(page) {
+  await waitForText(page, "#tiles", "3 of 3");
+  await waitForText(page, "#request-chart .legend", "partial");
+  await waitForText(page, "#cost-note", /Leaves out .* of partial data/);
+  await waitForText(page, ".tile", /^Bucket cost\$/);
+}
+
+/** @type {Record<string, (page: Page) => Promise<void>>} */
+const scenarios = {
+  real: checkRealCluster, large: checkLargeCluster, restart: checkRestartedNode, ...interactionScenarios,
+};
+const expectedError = scenario === "invalid_query" ? "status of 400" : "ERR_INTERNET_DISCONNECTED";
+const isPhone = scenario === "phone";
+
 // Playwright's default arguments already turn off Chromium's background requests.
 const browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args: ["--disable-gpu", "--disable-quic"] });
 try {
   const token = process.env.TIERKV_TOKEN;
-  const page = await browser.newPage({ viewport: { width: 1440, height: 900 }, ignoreHTTPSErrors: true, httpCredentials: token ? { username: "any", password: token } : undefined });
+  const page = await browser.newPage({
+    viewport: { width: isPhone ? 390 : 1440, height: 900 }, hasTouch: isPhone, ignoreHTTPSErrors: true,
+    httpCredentials: token ? { username: "any", password: token } : undefined,
+  });
   page.setDefaultTimeout(60_000);
   /** @type {string[]} */
   const errors = [];
   page.on("pageerror", (error) => errors.push(String(error)));
-  page.on("console", (message) => message.type() === "error" && !message.text().includes("ERR_INTERNET_DISCONNECTED") && errors.push(message.text()));
+  page.on("console", (message) => {
+    if (message.type() === "error" && !message.text().includes(expectedError)) errors.push(message.text());
+  });
   page.on("request", (request) => request.url().startsWith(url) || errors.push(`outside request: ${request.url()}`));
   await page.goto(url);
-  await (scenario === "large" ? checkLargeCluster(page) : checkRealCluster(page));
+  await page.locator("main").waitFor();
+  await scenarios[scenario](page);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
   assert.equal(await page.locator("#injected").count(), 0);
   assert.deepEqual(errors, []);
 } finally {

@@ -1,6 +1,9 @@
 /** @import { Change, Status } from "./types.js" */
-import { createElement, getElement, getInput, renderTable } from "./dom.js";
+import { addClickListener, createElement, getInput, setAttributes } from "./dom.js";
 import { formatTime } from "./format.js";
+import { updateContent } from "./patch.js";
+import { renderTable } from "./table.js";
+import { getViewParameter, updateView } from "./view.js";
 
 /** @type {Record<string, string | undefined>} by kind and reason, or by reason alone */
 const reasonTexts = {
@@ -21,21 +24,32 @@ const kindColors = { split: "write", merge: "scan", move: "cold" };
 /** @param {Change} change @returns {HTMLElement} */
 function createDetail(change) {
   const removal = change.removed_nodes ? `, off ${change.removed_nodes.join(", ")}` : "";
-  const detail = change.boundary ? createElement("span", "key", change.boundary) : createElement("span", "", `on nodes ${change.nodes?.join(", ")}${removal}`);
-  detail.title = detail.textContent ?? "";
-  return detail;
+  if (!change.boundary) return createElement("span", "", `on nodes ${change.nodes?.join(", ")}${removal}`);
+  // With a new identity, the expanded key replaces an abbreviation that is selected.
+  const key = setAttributes(createElement("span", "key", change.boundary), { "data-id": change.boundary.length });
+  if (!change.is_long) return key;
+  const isExpanded = change.id === getViewParameter("change");
+  const button = createElement("button", "link", isExpanded ? "Collapse" : "Expand");
+  return createElement("span", "", key, " ", setAttributes(button, { "aria-expanded": String(isExpanded) }));
 }
 
 /** @param {Status} status @returns {void} */
 export function renderChanges(status) {
   const kind = getInput("change-filter").value;
   const changes = status.changes.filter((change) => !kind || change.kind === kind);
+  const isPartial = status.nodes.some((node) => node.health === "down");
+  updateContent("change-note", isPartial ? "Partial: changes by nodes that are down may be missing." : "");
+  if (changes.length === 0) {
+    updateContent("changes", createElement("caption", "muted", "None since the nodes started."));
+    return;
+  }
   renderTable("changes", [
     { title: "Time", className: "muted", renderCell: (change) => formatTime(change.time) },
     { title: "Kind", renderCell: (change) => createElement("span", `badge ${kindColors[change.kind]}`, change.kind) },
-    { title: "Range", className: "number", renderCell: (change) => String(change.range) },
+    { title: "Range", className: "number labelled", renderCell: (change) => String(change.range) },
     { title: "Reason", renderCell: (change) => reasonTexts[`${change.kind} ${change.reason}`] ?? reasonTexts[change.reason] ?? change.reason },
     { title: "Boundary or nodes", className: "elastic", renderCell: createDetail },
-  ], changes);
-  if (changes.length === 0) getElement("changes").replaceChildren(createElement("caption", "muted", "None since the nodes started."));
+  ], changes, (change) => change.id);
 }
+
+addClickListener("changes", "button", (id) => updateView({ change: id === getViewParameter("change") ? "" : id }));

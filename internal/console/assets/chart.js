@@ -1,6 +1,7 @@
 /** @import { Point, Status } from "./types.js" */
 import { createElement, createShape, getElement } from "./dom.js";
-import { formatTime } from "./format.js";
+import { formatCount, formatTime } from "./format.js";
+import { updateContent } from "./patch.js";
 
 /**
  * @typedef {object} Series
@@ -14,6 +15,9 @@ import { formatTime } from "./format.js";
 const height = 140;
 const margin = { left: 50, right: 4, top: 6, bottom: 18 };
 const minWindowMilliseconds = 60_000;
+
+/** @type {Map<Chart, number>} the horizontal offset of the pointer, while it is over a chart */
+const pointerOffsets = new Map();
 
 /** @param {number} maximum @returns {number[]} round values from 0 to at least maximum */
 function listTicks(maximum) {
@@ -48,6 +52,13 @@ function createLegendItems(chart, point) {
   });
 }
 
+/** @param {Point[]} points @returns {HTMLElement[]} a legend item if any point lacks samples */
+function createPartialItems(points) {
+  const missingCount = Math.max(0, ...points.map((point) => point.missing_node_count ?? 0));
+  const text = `partial: ${points.length > 1 ? "up to " : ""}${formatCount(missingCount, "node")} missing`;
+  return missingCount > 0 ? [createElement("span", "partial", text)] : [];
+}
+
 /** @param {Chart} chart @param {Status} status @returns {void} */
 export function renderChart(chart, status) {
   const container = getElement(chart.id);
@@ -61,6 +72,11 @@ export function renderChart(chart, status) {
   const getY = (/** @type {number} */ value) => bottom - ((bottom - margin.top) * value) / (ticks.at(-1) || 1);
 
   const svg = createShape("svg", { width, height, role: "img", "aria-label": chart.series.map((series) => series.label).join(", ") });
+  const partialBands = history.filter((point) => point.missing_node_count).map(({ time }) => {
+    const left = getX(Math.max(time - status.interval_seconds * 1000, startTime));
+    return `M${left},${margin.top}H${getX(time)}V${bottom}H${left}Z`;
+  });
+  if (partialBands.length > 0) svg.append(createShape("path", { class: "partial", d: partialBands.join("") }));
   for (const tick of ticks) {
     svg.append(
       createShape("line", { class: "gridline", x1: margin.left, x2: width - margin.right, y1: getY(tick), y2: getY(tick) }),
@@ -80,24 +96,26 @@ export function renderChart(chart, status) {
     }
   }
 
-  const legend = createElement("div", "legend", ...createLegendItems(chart, history.at(-1)));
-  const cursor = createShape("g", {});
-  svg.append(cursor);
-  svg.addEventListener("pointermove", (event) => {
-    const pointerX = event.clientX - svg.getBoundingClientRect().left;
-    const point = history.toSorted((a, b) => Math.abs(getX(a.time) - pointerX) - Math.abs(getX(b.time) - pointerX)).at(0);
-    if (!point) return;
-    const x = getX(point.time);
-    const isLeftHalf = x < width / 2;
-    cursor.replaceChildren(
+  const pointerOffset = pointerOffsets.get(chart);
+  const getDistance = (/** @type {Point} */ point) => Math.abs(getX(point.time) - (pointerOffset ?? 0));
+  const [hovered] = pointerOffset === undefined ? [] : history.toSorted((a, b) => getDistance(a) - getDistance(b));
+  if (hovered) {
+    const x = getX(hovered.time);
+    const position = x < width / 2 ? { x: x + 5, "text-anchor": "start" } : { x: x - 5, "text-anchor": "end" };
+    svg.append(
       createShape("line", { class: "cursor", x1: x, x2: x, y1: margin.top, y2: bottom }),
-      createShape("text", { class: "title", x: x + (isLeftHalf ? 5 : -5), y: margin.top + 12, "text-anchor": isLeftHalf ? "start" : "end" }, formatTime(point.time)),
+      createShape("text", { class: "title", y: margin.top + 12, ...position }, formatTime(hovered.time)),
     );
-    legend.replaceChildren(...createLegendItems(chart, point));
-  });
-  svg.addEventListener("pointerleave", () => {
-    cursor.replaceChildren();
-    legend.replaceChildren(...createLegendItems(chart, history.at(-1)));
-  });
-  container.replaceChildren(svg, legend);
+  }
+  const items = createLegendItems(chart, hovered ?? history.at(-1));
+  const partialItems = createPartialItems(hovered?.missing_node_count ? [hovered] : history);
+  updateContent(chart.id, svg, createElement("div", "legend", ...items, ...partialItems));
+  container.onpointermove = (event) => {
+    pointerOffsets.set(chart, event.clientX - container.getBoundingClientRect().left);
+    renderChart(chart, status);
+  };
+  container.onpointerleave = () => {
+    pointerOffsets.delete(chart);
+    renderChart(chart, status);
+  };
 }

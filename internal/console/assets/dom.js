@@ -20,22 +20,28 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
-/** @param {string} tag @param {Record<string, string | number>} attributes @param {...Content} children @returns {SVGElement} */
+/** @typedef {Record<string, string | number>} Attributes */
+
+/** @template {Element} T @param {T} element @param {Attributes} attributes @returns {T} */
+export function setAttributes(element, attributes) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  return element;
+}
+
+/** @param {string} tag @param {Attributes} attributes @param {...Content} children @returns {SVGElement} */
 export function createShape(tag, attributes, ...children) {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, String(value));
   shape.append(...children);
-  return shape;
+  return setAttributes(shape, attributes);
 }
 
 /**
- * @template Row
- * @typedef {{title: Content, className?: string, renderCell: (row: Row) => Content}} Column
+ * Calls listener with the nearest data-id when a descendant of the container that matches selector is clicked.
+ * @param {string} containerID @param {string} selector @param {(id: string) => void} listener @returns {void}
  */
-
-/** @template Row @param {string} id @param {Column<Row>[]} columns @param {Row[]} rows @returns {void} */
-export function renderTable(id, columns, rows) {
-  const heading = createElement("tr", "", ...columns.map((column) => createElement("th", column.className ?? "", column.title)));
-  const body = rows.map((row) => createElement("tr", "", ...columns.map((column) => createElement("td", column.className ?? "", column.renderCell(row)))));
-  getElement(id).replaceChildren(createElement("thead", "", heading), createElement("tbody", "", ...body));
+export function addClickListener(containerID, selector, listener) {
+  getElement(containerID).addEventListener("click", (event) => {
+    const id = /** @type {Element} */ (event.target).closest(selector)?.closest("[data-id]")?.getAttribute("data-id");
+    if (id) listener(id);
+  });
 }

@@ -1,6 +1,7 @@
-/** @import { Cell, Status } from "./types.js" */
-import { createElement, createShape, getElement } from "./dom.js";
-import { formatCount, formatInteger, formatRate, formatSize } from "./format.js";
+/** @import { Cell } from "./types.js" */
+import { createShape, getElement } from "./dom.js";
+import { formatRate, formatSize } from "./format.js";
+import { updateContent } from "./patch.js";
 
 /**
  * One row of bars. Values are per range. The solid bar is drawn over the faint one, which is never lower.
@@ -27,76 +28,73 @@ const lanes = [
   { title: "Cold bytes", note: "", color: "cold", formatValue: formatSize, getFaint: () => 0, getSolid: (cell) => cell.cold_bytes / cell.range_count },
 ];
 
-const laneHeight = 46;
-const laneGap = 9;
-const labelWidth = 128;
-const axisHeight = 14;
-const keyLabelWidth = 230;
-const maxKeyLabelLength = 24;
-
-/** @param {Cell} cell @returns {void} */
-function renderDetail(cell) {
-  const subject = cell.range_count === 1 ? `Range ${cell.range}` : formatCount(cell.range_count, "range");
-  const facts = [`${formatRate(cell.load)} requests/s`, `${formatSize(cell.hot_bytes)} hot`, `${formatSize(cell.pending_bytes)} not uploaded`, `${formatSize(cell.cold_bytes)} cold`];
-  if (cell.range_count === 1) facts.push(`on nodes ${cell.replicas.join(", ")}`, cell.leader ? `leader ${cell.leader}` : "no leader");
-  else if (cell.leaderless_count > 0) facts.push(`${cell.leaderless_count} without a leader`);
-  getElement("key-detail").replaceChildren(`${subject} from `, createElement("span", "key", cell.start), " to ", createElement("span", "key", cell.end), `: ${facts.join(" · ")}`);
-}
+const laneHeight = 42;
+const titleHeight = 24;
+const axisHeight = 22;
+const minKeyLabelWidth = 160;
+const keyLabelGap = 16;
+const keyCharacterWidth = 7.3;
 
 /** @param {Lane} lane @param {number} top @param {Cell[]} cells @param {number} cellWidth @returns {SVGElement[]} */
 function createLane(lane, top, cells, cellWidth) {
   const maximum = Math.max(0, ...cells.map(lane.getFaint), ...cells.map(lane.getSolid));
   // A hot spot's bar is clipped, so that it does not flatten all the others.
   const ceiling = lane.maxFaintRatio ? Math.min(maximum, lane.maxFaintRatio * Math.max(0, ...cells.map(lane.getSolid))) : maximum;
-  const bottom = top + laneHeight;
+  const bottom = top + titleHeight + laneHeight;
   const barWidth = cellWidth > 3 ? cellWidth - 1 : cellWidth;
   /** @param {string} className @param {(cell: Cell) => number} getValue @returns {SVGElement} */
   const createBars = (className, getValue) => {
     const bars = cells.map((cell, index) => {
       const barHeight = getValue(cell) > 0 ? Math.max(laneHeight * Math.min(getValue(cell) / ceiling, 1), 1) : 0;
-      return `M${labelWidth + index * cellWidth},${bottom}v${-barHeight}h${barWidth}V${bottom}Z`;
+      return `M${index * cellWidth},${bottom}v${-barHeight}h${barWidth}V${bottom}Z`;
     });
     return createShape("path", { class: `${className} ${lane.color}`, d: bars.join("") });
   };
+  const note = cells.some((cell) => lane.getFaint(cell) > lane.getSolid(cell)) ? ` · ${lane.note}` : "";
+  const scale = createShape("tspan", { dx: 8 }, `up to ${lane.formatValue(maximum)}${note}`);
   return [
-    createShape("text", { class: "title", x: 0, y: top + 13 }, lane.title),
-    createShape("text", { x: 0, y: top + 28 }, `up to ${lane.formatValue(maximum)}`),
-    createShape("text", { x: 0, y: top + 42 }, lane.note),
-    createShape("line", { class: "gridline", x1: labelWidth, x2: labelWidth + cells.length * cellWidth, y1: bottom, y2: bottom }),
+    createShape("rect", { class: "lane-heading", y: top + 1, width: "100%", height: titleHeight - 2 }),
+    createShape("text", { y: top + titleHeight - 6 }, createShape("tspan", { class: "title" }, lane.title), scale),
+    createShape("line", { class: "gridline", x2: cells.length * cellWidth, y1: bottom, y2: bottom }),
     createBars("bar faint", lane.getFaint),
     createBars("bar", lane.getSolid),
   ];
 }
 
-/** @param {Status} status @param {(cell: Cell) => void} zoomToCell @returns {void} */
-export function renderKeyMap(status, zoomToCell) {
-  const container = getElement("key-map");
-  const { cells, first_index: firstIndex, range_count: rangeCount } = status.key_map;
-  const isZoomed = rangeCount < status.range_count;
-  const isGrouped = cells.length < rangeCount;
-  const extent = isZoomed ? `ranges ${formatInteger(firstIndex + 1)} to ${formatInteger(firstIndex + rangeCount)} of ${formatInteger(status.range_count)}` : formatCount(rangeCount, "range");
-  getElement("key-window").textContent = `${extent} in key order; bars are per range`;
-  getElement("key-reset").hidden = !isZoomed;
+/** Omits the middle of a longer key. @param {string} key @param {number} maxLength @returns {string} */
+function abbreviateKey(key, maxLength) {
+  const [characters, partLength] = [[...key], Math.max(Math.floor((maxLength - 1) / 2), 1)];
+  if (characters.length <= maxLength) return key;
+  return characters.toSpliced(partLength, characters.length - 2 * partLength, "…").join("");
+}
 
-  const [width, lanesHeight] = [container.clientWidth, lanes.length * (laneHeight + laneGap)];
-  const cellWidth = Math.max(width - labelWidth, 1) / Math.max(cells.length, 1);
-  const svg = createShape("svg", { width, height: lanesHeight + axisHeight, role: "img", "aria-label": "Load, hot bytes and cold bytes by key" });
-  lanes.forEach((lane, index) => svg.append(...createLane(lane, index * (laneHeight + laneGap), cells, cellWidth)));
-  const labelStep = Math.ceil(keyLabelWidth / cellWidth);
-  cells.forEach((cell, index) => {
-    const x = labelWidth + index * cellWidth;
-    const classNames = ["cell", cell.range_count > 1 && "zoomable", cell.has_key && "match", cell.leaderless_count > 0 && "leaderless"];
-    const target = createShape("rect", { class: classNames.filter(Boolean).join(" "), x, width: cellWidth, height: lanesHeight - laneGap });
-    target.addEventListener("pointerenter", () => renderDetail(cell));
-    if (cell.range_count > 1) target.addEventListener("click", () => zoomToCell(cell));
-    svg.append(target);
-    if (index % labelStep === 0 && x + keyLabelWidth / 2 < width) {
-      svg.append(createShape("text", { class: "key", x, y: lanesHeight + axisHeight - 6 }, cell.start.length > maxKeyLabelLength ? `${cell.start.slice(0, maxKeyLabelLength)}…` : cell.start));
-    }
+/** @param {Cell[]} cells @param {number} top @param {number} cellWidth @returns {SVGElement[]} */
+function createAxis(cells, top, cellWidth) {
+  const step = Math.max(Math.round(minKeyLabelWidth / cellWidth), 1);
+  const maxLength = Math.floor((step * cellWidth - keyLabelGap) / keyCharacterWidth);
+  return cells.flatMap((cell, index) => {
+    if (index % step !== 0 || index + step > cells.length) return [];
+    const x = index * cellWidth + 0.5;
+    return [
+      createShape("line", { class: "tick", x1: x, x2: x, y1: top, y2: top + axisHeight - 4 }),
+      createShape("text", { class: "key", x: x + 4, y: top + axisHeight - 6 }, abbreviateKey(cell.start, maxLength)),
+    ];
   });
-  container.replaceChildren(svg);
+}
 
-  const match = cells.find((cell) => cell.has_key);
-  if (match) renderDetail(match);
-  else getElement("key-detail").textContent = isGrouped ? "Point at a column for its keys and sizes. Click it to see its ranges." : "Point at a range for its keys, sizes and nodes.";
+/** @param {Cell[]} cells @param {number} selectedIndex @returns {void} */
+export function renderKeyMap(cells, selectedIndex) {
+  const [width, lanesHeight] = [getElement("key-map").clientWidth, lanes.length * (titleHeight + laneHeight)];
+  const cellWidth = Math.max(width, 1) / Math.max(cells.length, 1);
+  const columns = cells.map((cell, index) => {
+    const bounds = { x: index * cellWidth, y: titleHeight, width: cellWidth, height: lanesHeight - titleHeight };
+    const column = createShape("rect", { class: "cell", ...bounds });
+    column.classList.toggle("zoomable", cell.range_count > 1);
+    column.classList.toggle("selected", index === selectedIndex);
+    column.classList.toggle("leaderless", cell.leaderless_count > 0);
+    return column;
+  });
+  const bars = lanes.flatMap((lane, index) => createLane(lane, index * (titleHeight + laneHeight), cells, cellWidth));
+  const shapes = [...columns, ...bars, ...createAxis(cells, lanesHeight, cellWidth)];
+  updateContent("key-map", createShape("svg", { width, height: lanesHeight + axisHeight }, ...shapes));
 }

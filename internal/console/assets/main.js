@@ -2,14 +2,20 @@
 /** @import { Chart } from "./chart.js" */
 import { renderChanges } from "./changes.js";
 import { renderChart } from "./chart.js";
-import { getElement, getInput } from "./dom.js";
+import { getElement } from "./dom.js";
 import { formatLatency, formatRate, formatShare, formatTime } from "./format.js";
-import { renderKeyMap } from "./keymap.js";
-import { renderNodes } from "./nodes.js";
+import { renderKeySpace } from "./keyspace.js";
+import { addNodeListeners, renderNodes } from "./nodes.js";
+import { getTextSelection, updateContent } from "./patch.js";
 import { renderHealth, renderSummary } from "./summary.js";
+import { encodeView, saveView } from "./view.js";
 
 const pollMilliseconds = 5000;
+const debounceMilliseconds = 80;
 const requestTimeoutMilliseconds = 20_000;
+// The narrow layout of style.css has fewer columns in the key map, so that each can be tapped.
+const narrowLayout = matchMedia("(max-width: 640px)");
+const narrowCellCount = 25;
 
 /** @type {Chart[]} */
 const charts = [
@@ -42,7 +48,6 @@ const charts = [
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 /** @type {Status | undefined} */
 let status;
-let keyMapQuery = new URLSearchParams();
 let latestRequestNumber = 0;
 let pollTimer = 0;
 
@@ -50,7 +55,8 @@ let pollTimer = 0;
 function renderPage() {
   if (!status) return;
   main.hidden = false;
-  getElement("cluster").textContent = `cluster ${status.cluster_id} · ${formatTime(status.time)}`;
+  updateContent("cluster", "cluster ", status.cluster_id);
+  updateContent("update-time", formatTime(status.time));
   renderSummary(status);
   renderNodes(status);
   renderChanges(status);
@@ -61,21 +67,17 @@ function renderPage() {
 function renderDrawings() {
   if (!status) return;
   for (const chart of charts) renderChart(chart, status);
-  renderKeyMap(status, (cell) => selectKeyWindow({ range: String(cell.range), count: String(cell.range_count) }));
+  renderKeySpace(status);
 }
 
-/** @param {Record<string, string>} parameters @returns {void} */
-function selectKeyWindow(parameters) {
-  getInput("key-search").value = parameters.key ?? "";
-  keyMapQuery = new URLSearchParams(parameters);
-  refreshPage();
-}
-
-/** @returns {Promise<Status>} */
-async function fetchStatus() {
-  const response = await fetch(`status.json?${keyMapQuery}`, { signal: AbortSignal.timeout(requestTimeoutMilliseconds) });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+/** An invalid query must not hide the cluster's status. @param {string} query @returns {Promise<Status>} */
+async function fetchStatus(query) {
+  const url = `status.json?${narrowLayout.matches ? `cells=${narrowCellCount}&` : ""}${query}`;
+  const response = await fetch(url, { signal: AbortSignal.timeout(requestTimeoutMilliseconds) });
+  if (response.ok) return response.json();
+  const message = (await response.text()).trim() || `HTTP status ${response.status}`;
+  if (response.status === 400 && query) return { ...(await fetchStatus("")), query_error: message };
+  throw new Error(message);
 }
 
 /** A hidden tab does not poll, so a forgotten one costs the cluster nothing. @returns {Promise<void>} */
@@ -83,12 +85,14 @@ async function refreshPage() {
   clearTimeout(pollTimer);
   if (document.hidden) return;
   const requestNumber = ++latestRequestNumber;
-  const result = await fetchStatus().catch((/** @type {Error} */ error) => error);
+  saveView();
+  const result = await fetchStatus(encodeView()).catch((/** @type {Error} */ error) => error);
   if (requestNumber !== latestRequestNumber) return;
   pollTimer = window.setTimeout(refreshPage, pollMilliseconds);
   getElement("error").hidden = !main.classList.toggle("stale", result instanceof Error);
   if (result instanceof Error) {
-    getElement("error").textContent = `No status from this node: ${result.message}`;
+    updateContent("error-age", status ? `The data below is from ${formatTime(status.time)}.` : "");
+    updateContent("error-cause", result.message);
     renderHealth("unknown", "notice");
   } else {
     status = result;
@@ -96,9 +100,21 @@ async function refreshPage() {
   }
 }
 
-getElement("key-search").addEventListener("input", () => selectKeyWindow({ key: getInput("key-search").value }));
-getElement("key-reset").addEventListener("click", () => selectKeyWindow({}));
-getElement("node-filter").addEventListener("input", () => status && renderNodes(status));
+window.addEventListener("viewchange", () => {
+  // A response that is in flight belongs to the previous view.
+  latestRequestNumber++;
+  clearTimeout(pollTimer);
+  pollTimer = window.setTimeout(refreshPage, debounceMilliseconds);
+  if (status) renderKeySpace(status);
+});
+document.addEventListener("selectionchange", () => {
+  const note = getElement("selection-note");
+  const hadSelection = !note.hidden;
+  note.hidden = !getTextSelection();
+  if (hadSelection && note.hidden && getElement("error").hidden) renderPage();
+});
+narrowLayout.addEventListener("change", refreshPage);
+addNodeListeners(() => status && renderNodes(status));
 getElement("change-filter").addEventListener("input", () => status && renderChanges(status));
 window.addEventListener("resize", renderDrawings);
 document.addEventListener("visibilitychange", refreshPage);

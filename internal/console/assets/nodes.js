@@ -1,7 +1,9 @@
 /** @import { Member, Status } from "./types.js" */
-/** @import { Column } from "./dom.js" */
-import { createElement, getElement, getInput, renderTable } from "./dom.js";
+/** @import { Column } from "./table.js" */
+import { addClickListener, createElement, getElement, getInput, setAttributes } from "./dom.js";
 import { formatInteger, formatRate, formatShare, formatSize } from "./format.js";
+import { updateContent } from "./patch.js";
+import { renderTable } from "./table.js";
 
 /** @typedef {Column<Member> & {getSortKey: (node: Member) => number | string}} NodeColumn */
 
@@ -20,6 +22,14 @@ function describeHealth(node) {
   return node.state === "active" ? node.health : `${node.health}, ${node.state}`;
 }
 
+/** @param {Member} node @returns {HTMLElement} */
+function createHealth(node) {
+  const health = createElement("span", "", createElement("span", `badge ${getColor(node)}`, describeHealth(node)));
+  const evidence = node.degradation?.replace(`${node.health}: `, "");
+  if (evidence) health.append(createElement("small", "evidence", evidence));
+  return health;
+}
+
 /** @param {number} byteCount @param {number} limit @param {string} color @returns {HTMLElement | string} */
 function createMeter(byteCount, limit, color) {
   if (limit === 0) return "–";
@@ -32,23 +42,30 @@ function createMeter(byteCount, limit, color) {
 
 /** @param {string} title @param {(node: Member) => number} getValue @param {(value: number) => string} formatValue @returns {NodeColumn} */
 function createNumberColumn(title, getValue, formatValue) {
-  return { title, className: "number", renderCell: (node) => (node.health === "down" ? "–" : formatValue(getValue(node))), getSortKey: getValue };
+  const renderCell = (/** @type {Member} */ node) => (node.health === "down" ? "–" : formatValue(getValue(node)));
+  return { title, className: "number labelled", renderCell, getSortKey: getValue };
 }
 
 /** @type {NodeColumn[]} */
 const columns = [
-  { title: "ID", renderCell: (node) => String(node.id), getSortKey: (node) => node.id },
+  { title: "ID", className: "identifier", renderCell: (node) => String(node.id), getSortKey: (node) => node.id },
   { title: "Address", renderCell: (node) => node.address, getSortKey: (node) => node.address },
   { title: "Zone", renderCell: (node) => node.zone, getSortKey: (node) => node.zone },
   {
-    title: "Health", renderCell: (node) => createElement("span", `badge ${getColor(node)}`, describeHealth(node)),
+    title: "Health", className: "line-end", renderCell: createHealth,
     getSortKey: (node) => ["critical", "warning", "notice", "ok"].indexOf(getColor(node)),
   },
   createNumberColumn("Replicas", (node) => node.replicas, formatInteger),
   createNumberColumn("Leaders", (node) => node.leaders, formatInteger),
   createNumberColumn("Req/s", (node) => node.load, formatRate),
-  { title: "Disk", renderCell: (node) => createMeter(node.disk_bytes, node.disk_limit, "notice"), getSortKey: (node) => node.disk_bytes / (node.disk_limit || 1) },
-  { title: "Backlog", renderCell: (node) => createMeter(node.backlog_bytes, node.backlog_limit, "hot"), getSortKey: (node) => node.backlog_bytes / (node.backlog_limit || 1) },
+  {
+    title: "Disk", className: "labelled", getSortKey: (node) => node.disk_bytes / (node.disk_limit || 1),
+    renderCell: (node) => createMeter(node.disk_bytes, node.disk_limit, "notice"),
+  },
+  {
+    title: "Backlog", className: "labelled", getSortKey: (node) => node.backlog_bytes / (node.backlog_limit || 1),
+    renderCell: (node) => createMeter(node.backlog_bytes, node.backlog_limit, "hot"),
+  },
 ];
 
 const order = { columnIndex: columns.findIndex((column) => column.title === "Health"), isDescending: false };
@@ -67,17 +84,12 @@ function matchesFilter(node, filter) {
 /** @param {Status} status @returns {void} */
 function renderGrid(status) {
   const maxLoad = Math.max(1, ...status.nodes.map((node) => node.load));
-  const grid = getElement("node-grid");
-  grid.hidden = status.nodes.length < minGridNodeCount;
-  grid.replaceChildren(...status.nodes.map((node) => {
+  getElement("node-grid").hidden = status.nodes.length < minGridNodeCount;
+  updateContent("node-grid", ...status.nodes.map((node) => {
     const square = createElement("i", getColor(node));
     square.title = `Node ${node.id}, ${node.address}: ${describeHealth(node)}, ${formatRate(node.load)} requests/s`;
     if (getColor(node) === "ok") square.style.opacity = String(0.25 + (0.75 * node.load) / maxLoad);
-    square.addEventListener("click", () => {
-      getInput("node-filter").value = String(node.id);
-      renderNodes(status);
-    });
-    return square;
+    return setAttributes(square, { "data-id": node.id });
   }));
 }
 
@@ -85,15 +97,26 @@ function renderGrid(status) {
 export function renderNodes(status) {
   const filter = getInput("node-filter").value.trim();
   const nodes = status.nodes.filter((node) => matchesFilter(node, filter)).sort(compareNodes);
-  getElement("node-count").textContent = filter ? `${nodes.length} of ${status.nodes.length}` : String(nodes.length);
+  updateContent("node-count", filter ? `${nodes.length} of ${status.nodes.length}` : String(nodes.length));
   renderGrid(status);
-  renderTable("nodes", columns.map((column, columnIndex) => {
-    const button = createElement("button", "", column.title);
-    button.addEventListener("click", () => {
-      Object.assign(order, { columnIndex, isDescending: order.columnIndex !== columnIndex || !order.isDescending });
-      renderNodes(status);
-    });
-    return { ...column, title: button };
-  }), nodes);
-  getElement("nodes").querySelectorAll("th")[order.columnIndex].ariaSort = order.isDescending ? "descending" : "ascending";
+  const sortableColumns = columns.map((column, columnIndex) => {
+    const heading = createElement("th", column.className ?? "", createElement("button", "", column.title));
+    if (columnIndex === order.columnIndex) heading.ariaSort = order.isDescending ? "descending" : "ascending";
+    return { ...column, heading: setAttributes(heading, { "data-id": columnIndex }) };
+  });
+  renderTable("nodes", sortableColumns, nodes, (node) => node.id);
+}
+
+/** @param {() => void} onChange is called when the order or the filter has changed @returns {void} */
+export function addNodeListeners(onChange) {
+  getElement("node-filter").addEventListener("input", onChange);
+  addClickListener("node-grid", "i", (nodeID) => {
+    getInput("node-filter").value = nodeID;
+    onChange();
+  });
+  addClickListener("nodes", "th button", (id) => {
+    const columnIndex = Number(id);
+    Object.assign(order, { columnIndex, isDescending: order.columnIndex !== columnIndex || !order.isDescending });
+    onChange();
+  });
 }

@@ -1,4 +1,4 @@
-// The response of /status.json. overview.go, cost.go and keymap.go describe the fields.
+// The response of /status.json. overview.go, problems.go, cost.go and keymap.go describe the fields.
 
 /**
  * @typedef {object} Status
@@ -11,6 +11,8 @@
  * @property {number} hot_bytes
  * @property {number} pending_bytes
  * @property {number} cold_bytes
+ * @property {boolean} has_all_ranges
+ * @property {number} leaderless_range_count
  * @property {number} refusing_node
  * @property {number} seconds_until_writes_refused
  * @property {number} interval_seconds
@@ -18,13 +20,30 @@
  * @property {Cost[]} costs
  * @property {Member[]} nodes
  * @property {Change[]} changes
- * @property {{first_index: number, range_count: number, cells: Cell[]}} key_map
+ * @property {{first_index: number, range_count: number, cells: Cell[], is_found: boolean}} key_map
+ * @property {Cell[]} busiest_ranges
+ * @property {number} cost_seconds
+ * @property {boolean} is_cost_partial
+ * @property {{age_seconds: number, loss_seconds?: number}} [recovery_point]
+ * @property {string} [query_error] set by the page if the server refused the parameters of the view
  */
 
-/** @typedef {{code: string, severity: string, summary: string, action: string}} Problem */
+/** @typedef {{code: string, severity: string, summary: string, action: string, cause?: string}} Problem */
 /** @typedef {{item: string, rate?: number, stored_bytes: number, monthly_dollars: number}} Cost */
-/** @typedef {{time: number, kind: string, range: number, reason: string, boundary?: string, nodes?: number[], removed_nodes?: number[]}} Change */
 /** @typedef {"write" | "hot_get" | "cold_get" | "scan"} RequestClass */
+
+/**
+ * @typedef {object} Change
+ * @property {string} id
+ * @property {number} time
+ * @property {string} kind
+ * @property {number} range
+ * @property {string} reason
+ * @property {string} [boundary]
+ * @property {boolean} [is_long]
+ * @property {number[]} [nodes]
+ * @property {number[]} [removed_nodes]
+ */
 
 /**
  * @typedef {object} Point
@@ -35,6 +54,7 @@
  * @property {number} failure_rate
  * @property {Record<"put" | "get" | "head" | "list" | "delete", number>} object_rates
  * @property {number} backlog_share
+ * @property {number} [missing_node_count]
  */
 
 /**
@@ -51,6 +71,7 @@
  * @property {number} disk_limit
  * @property {number} backlog_bytes
  * @property {number} backlog_limit
+ * @property {string} [degradation]
  */
 
 /**
@@ -67,7 +88,7 @@
  * @property {number} hot_bytes
  * @property {number} pending_bytes
  * @property {number} cold_bytes
- * @property {boolean} [has_key]
+ * @property {boolean} [is_selected]
  */
 
 export {};
