@@ -45,3 +45,23 @@ The CPU cost is below the noise. The p99 was 1.3 to 2.2 ms higher in three of fo
 - In a very narrow window, the key map's columns had negative widths. The browser test caught it, because it fails on any console error.
 
 A planted bug that inserts strings as HTML fails the browser test.
+
+## Refreshing without losing the viewer's state
+
+Each refresh replaced the content of every panel, and with it the focus, the text selection and the range details.
+
+| Option | Verdict |
+|---|---|
+| Save the focus and the selection, and restore them | Not built. Offsets mean nothing once rows change their order. |
+| Stop refreshing while text is selected | Not built. A forgotten selection would hide an outage. |
+| Patch the document, and match rows by ID | Chosen. Siblings move around a focused or selected row, and only the selected text goes stale. |
+
+A redraw of unchanged data for 600 nodes took 48 and 58 ms. The 150 to 380 ms of the former code are from another day's load, so the two do not compare.
+Only the selected column and one expanded change carry whole keys, which keeps the response at 277 kB.
+
+## Partial sums
+
+With three of five nodes down, the sum of the others gave a cost of $10.45 a month, where the complete intervals had given $22.26.
+Marking the page only while a node is down would miss a restarted node, which is up but has lost its samples. Comparing with the current member count would mark 15 minutes after every join.
+So each sample carries the member count of its own time, and the serving node counts the samples that it adds.
+Scaling a partial sum up was rejected: the survivors take over the leaderships, so their sum may already be the whole load.
