@@ -77,3 +77,28 @@ that the submitter shares with the receiving goroutines. With 130,000 writes pen
 
 Now only submitters touch the table: a finished write is marked, and leaves the table when its memory is reused. With lock-free address lookups and prefetched responses,
 the client's share of the generator fell from about 5.5 to 3.6 µs per put, in one run each. Taking the mutex once per frame of responses was not tried; locks are still 14% of the generator's CPU.
+
+## Every operation on each interface
+
+These figures come from 12 of those cores while other jobs kept them busy. Single runs differ from the medians of three by a factor of two or three, so compare only within a row.
+
+```sh
+go test ./test -run '^$' -bench Operations -benchtime 8x
+```
+
+Milliseconds for one caller, with values of 128 B / 1 MiB. A batch or scan has 1,000 small values or 8 large ones. The command line's times include starting the process and connecting.
+
+| Operation | Go | gRPC | RESP | Command line |
+|---|---|---|---|---|
+| Get | 0.9 / 5.4 | 1.4 / 10 | 1.1 / 7.0 | 32 / 55 |
+| Put | 3.0 / 17 | 3.4 / 21 | 3.5 / 16 | 52 / 68 |
+| Compare-and-swap | 2.3 / 17 | 4.6 / 18 | 3.5 / 21 | 46 / 137 |
+| Delete | 2.5 / 3.6 | 3.6 / 3.9 | 4.0 / 3.4 | 45 / 52 |
+| Batch get | 6.9 / 44 | 11 / 83 | 4.8 / 36 | 49 / 199 |
+| Batch write | 17 / 96 | 21 / 103 | 15 / 116 | 88 / 347 |
+| Scan | 3.4 / 50 | 4.6 / 134 |  | 56 / 226 |
+
+## The client alone
+
+The client path alone, against nodes that only acknowledge and that share its 8 cores, takes 460,000 puts/s from one `Writer` and 1,010,000 from four
+(`go test ./client -run '^$' -bench Writer -benchtime 3000000x -cpu 8`; 128-byte values, 12,000 ranges).

@@ -134,3 +134,37 @@ had the survivors rewritten. The first model had no collector and showed 0.87 in
 ## Size estimates
 A split gives each half 50% of a table that it cuts. Interpolating between keys was rejected because decimal digits use 10 of 256 byte values:
 `0200` would count as 99.6% of the way from `0190` to `0210`. An object is rewritten below 70% live, so a wrong 50% errs towards an extra rewrite, not a leak.
+
+## The triggers and the rewrite budget as built
+
+Keys that start with a device ID make every run overlap every other, so compaction is size-tiered. Among all sets of up to 16 adjacent runs it takes
+the one whose total size is the greatest multiple of its largest run. It starts in these cases:
+
+- That multiple is at least 5.
+- The range has more than 13 runs.
+- A **sweep** reaches the range. This replaces the first case for ranges of 64 KiB to 256 MiB on a node that leads at least 8, which would otherwise all become due at once.
+  The sweep advances in key order, by one range per 10 uploads, and joins its uploaded runs. A second one joins those results, and advances by one range per 6 of them.
+- Splits and merges have left more than 32 references beyond one per 8 MiB. The run with the most is then rewritten alone.
+- Tombstones are a third of the range's entries, or it has many [range deletions](../docs/tiering.md#range-deletions). All runs are then rewritten.
+- In the last minute, a scan found 65,536 tombstones in a row. All runs are then rewritten in that span.
+- A table has format version 1, and the range has spent at most a quarter of its rewrite budget. A node starts about 12 MiB of these, or one larger table, every 4 s.
+- An automatic collection cycle found an object that is less than 70% referenced and at least one cycle old. Only the references to it are rewritten.
+
+The inputs of a compaction stay in the bucket until they are collected, so a range with more than 64 MiB of cold data has a **rewrite budget**:
+40% of its bytes, less what it wrote in the last two GC epochs, and at least 64 MiB. Sets of runs above the budget are not considered. The exceptions:
+
+| Case | Limit |
+|---|---|
+| Over half of the range was written in those two epochs, as in a bulk load or a long `gc_paused` | 40% |
+| The range has more than 13 runs and no pair fits the budget | 40%; none if damage leaves no such pair |
+| Half of the set's bytes come from compactions that dropped at least 10% of their entries | None, since waiting would keep overwritten values longer |
+| A fragmented run above 40%, sweeps, tombstones, range deletions, mostly dead objects, `range compact` | None |
+
+`range compact` therefore doubles the bucket space of its ranges until the next collection.
+
+A tombstone is dropped only if no older run has a reference that covers its key. Overwritten values stay until their runs are compacted;
+use `range compact` to remove them at once.
+
+A large compaction advances in steps of about 256 MiB of input, streams its tables, and commits after each step. Small compactions of
+many ranges share a job: their outputs share an object, and inputs that lie close together in an object are read with one request.
+A node runs one compaction job at a time.

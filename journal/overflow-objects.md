@@ -108,6 +108,7 @@ Both are older than the packing.
 
 The second cause was inferred from logs and goroutine dumps; the directed test then gave the same error. At `3e4d62a`, 300 simulator seeds and 150 of `full-voter` passed.
 
+<<<<<<< Updated upstream
 ## A stopped sender, and a lowered limit
 
 **Seed 1032928441280 at `1889e89`.** A voter with 218 KB of 768 KiB in use reported its disk limit for a minute. The sums were right. A snapshot into the bucket renewed the shortage
@@ -122,3 +123,29 @@ while it waited a minute for a chunk from a stopped node. A receiver now gives u
 | Exceed the new limit until they are uploaded, as stored data does | Chosen, for a follower that has nothing left to free and whose file system has the space (`TestLoweredLimitTakesEffectAfterInheritedEntries`). |
 
 A file system with less free space than three times those entries still stops the range. With both changes, 6,115 fresh seeds and 1,517 of `full-voter` passed.
+=======
+## The mechanism as built
+
+Only an upload frees a full disk, and an upload needs a majority to commit. If that majority needs a voter whose disk is full, the voter keeps hot tables in the bucket instead.
+
+| The voter lacks | It stores in the bucket |
+|---|---|
+| Committed entries | All tables of the leader's snapshot, if the snapshot does not fit and the leader marks it as required for a majority |
+| Only uncommitted entries, for 2 s | Its own largest tables that are not uploaded, a tenth of the disk limit or one full object at a time, until the entries fit |
+
+Each object belongs to one node, whose checkpoint refers to it as to a local file. The replica stays complete: it votes, leads, splits and merges, and reads those tables from the bucket.
+It never compacts them, and evicts each as soon as its data is uploaded. A node receives at most two such snapshots at a time, regardless of `snapshot_rate`.
+
+A throttled bucket delays each request by seconds, whatever its size. An object therefore takes tables until it has 32 MiB, and transfers move whole objects:
+
+| Transfer | Requests | Memory |
+|---|---|---|
+| Storing a snapshot | A PUT and a HEAD for each object, four objects at a time | Five objects |
+| Uploading overflow tables | One GET for each object; above 256 MiB, several for each table | 256 MiB |
+| Sending them in a snapshot that a majority needs | One GET for each object | One object |
+
+Entries that are not committed stay on the disk, and count three times. Leaders [bound them](../docs/architecture.md#memory-and-disk-budgets) by the smallest member's limit.
+
+A collection cycle deletes the overflow objects of which their node has released every table, and all those of a removed node. It keeps those of a node that does not answer.
+A missing or damaged one counts as a corrupt hot table, so a snapshot replaces the replica's data. `tierkv_overflow_bytes_total` counts the bytes stored this way.
+>>>>>>> Stashed changes

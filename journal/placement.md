@@ -66,3 +66,70 @@ The times are therefore upper bounds, and the eight closed-loop workers made few
 | Ten compressed days | 6 nodes, `split_load=60` | Each day 8 ranges on at least 5 nodes within 7 to 18 s, and 1 again within 6 to 9 s; no leftover replica | 52,600 |
 | Five replicas in three zones | 12 nodes, about 600 ranges | Restored 6.9 s after two nodes died, and 11.2 s after a zone of four | 8,787 |
 | System range without a majority | 6 nodes, about 600 ranges | Each remaining node was killed and restarted in turn | 5,485 |
+
+## The rules as built
+
+Each node reports its changes to the leader of the system range twice a second (less often beyond 125 nodes or 2,000 led ranges),
+and gets changed settings back. Routes and the list of nodes spread through a tree in which each node copies from one other. The system leader plans moves, merges and leadership transfers. Each range's leader decides its own splits.
+Without the system range, reads, writes and failover continue [while the bucket answers](../docs/copies.md#leases). Joins, setting changes and placement wait, and so do splits once a node
+has used its block of 64 range IDs. The system range has five replicas in a cluster of five or more nodes, and otherwise three.
+
+The rules, from the highest priority:
+
+| Rule | Acts when |
+|---|---|
+| Repair | A range has the wrong replica count, a replica on a node that is decommissioning, replaced or down for `repair_delay`, or more replicas in one zone than necessary. Ranges nearest to losing their quorum go first. |
+| Leader eviction | A leader's node is draining, stopping, stalled, or at its disk limit while uploads fail. |
+| Merge | See below. |
+| Copysets | A node shares ranges with more than 24 others, or is in more than 12 distinct replica sets. |
+| Disk | The hot data of a node's ranges exceeds half its disk limit and 1.25 times the mean share. |
+| Load | The requests to a node's ranges, or to those it leads, exceed 1.25 times the mean and exceed it by half of `split_load`. Leaders move only after that has lasted for `split_delay`, and replicas after three times as long. |
+| Counts | Two nodes differ by over 10% of the mean in replicas, or 4% in leaders, plus one, plus the most ranges of a node that are about to split or merge. |
+
+`auto_balance=false` turns off the last four. A move copies hot data only. A node receives at most 32 moves, or 4 s of `snapshot_rate`, at once.
+A move for balance or a merge waits if it would give a node more than 30 Raft peers, unless the node that it relieves has over 1.25 times the mean replica count.
+Ranges with a replica that is down or behind are not balanced. A node gets no leaders while it is behind in over 5% of its ranges,
+or for 30 s after its disk was stalled or at its limit.
+
+**Busy nodes.** Each node also compares its workers' queue delay with that of its peers, twice a second and without the system leader. `auto_balance=false` turns this off too.
+
+| Step | Condition | Effect |
+|---|---|---|
+| Shed leaders | For most of a second, its delay is at least 3 ms and 1.5 times that of over a third of its peers, which use under 80% of their CPU. Nodes serve at least 500 requests/s. | Its busiest ranges go to those peers, up to a fifth of its load in each round, or three fifths from a delay of 50 ms. A single range above that stays. |
+| Limit | It has shed leaders | Placement returns them only gradually, and only while the node is no busier than half of its peers. |
+| Shed replicas | It stays busier for nine times `split_delay`, although it leads under a sixth of its replicas | The Load rule lowers its load by up to 15%, and again after each six times `split_delay`. It regains its capacity within two hours, or with a new system leader. |
+
+**Restart of many nodes.** After a tenth of the nodes, and at least eight, have started with unconfirmed disks, balancing pauses for twelve report intervals: 6 s, or 29 s at 600 nodes.
+
+**Failures.** A node counts as down after six missed reports, and its repair delay starts then. A new system leader restarts the delay.
+While more than half of a zone's nodes, and at least two, are down or have just returned, `zone_repair_delay` applies instead, so a brief zone outage copies nothing.
+A replica with no node to go to stays in its range.
+
+**Zones.** Spreading over zones outranks balance, so give zones equal capacity: with three zones and three replicas, each zone holds every range,
+however few nodes it has. Nodes without `--zone` share one zone.
+
+**Copysets.** Ranges share a few sets of nodes, about four per node, and neighbouring ranges mostly share one. A node therefore has
+few Raft peers in a cluster of any size, and most merges need no move.
+
+**Bulk splits.** `range split` with 128 or more keys in one range of under 1 MiB stripes the new ranges over the copysets of the nodes that are up,
+so a busy span of keys reaches many nodes and balancing has nothing left to move. Start all nodes first.
+
+### Splits and merges
+
+| Change | Condition | Where |
+|---|---|---|
+| Split by load | Above `split_load` for `split_delay` | At the median of sampled request keys, if each side gets at least 20% of both the earlier and the later samples |
+| Split by size | Above `split_size` hot or `split_cold_size` cold | At the middle of the data |
+| Merge | Two neighbours together stay under half of all three thresholds for `merge_delay`, and the boundary is not manual | The smaller one moves to the other's nodes first |
+
+A node splits one range at a time, the busiest first, and spreads the splits of an even load over `split_delay`. It takes part in two merges at a time.
+A merged range must double before it splits again, so the two do not alternate. Load that no boundary would divide is left alone, and is named
+in `status`, in `range list --json` and in the leader's log:
+
+```
+Hot spot: range 12 takes 9400 requests/s, most of them for key m/0042/00001337/state
+Hot spot: range 31 takes 5100 requests/s on keys that keep advancing, now near events/20270106T153112
+```
+
+Only a different [key design](../docs/key-design.md#spreading-load) spreads either kind.
+

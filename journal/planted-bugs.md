@@ -78,7 +78,7 @@ The two merge bugs are caught by an assertion in the product, not by a check of 
 
 ## The directed tests
 
-Twenty one-line mutations were run against the tests of [races.md](../docs/races.md) in `replica`, `multiraft` and `gc`. Two survived at first, both of which turn one checkpoint commit into two:
+Twenty one-line mutations were run against the tests of [races.md](races.md) in `replica`, `multiraft` and `gc`. Two survived at first, both of which turn one checkpoint commit into two:
 
 - A snapshot that first destroys the absorbed replica was repaired by the next snapshot. The test now checks right after recovery that every key is in exactly one local replica.
 - A split that commits the child first was missed because each power-loss run had its own seed. The disk operations shifted between runs, and the sweep skipped the one that mattered.

@@ -238,3 +238,82 @@ Two conditions each keep a later leader of the parent from inheriting a split's 
 | `TestRequestsAreRelayedAroundCutLink` | Slightly weaker: `status` must name the cut link, but may also name others. |
 | `TestDegradedNodeLosesAndRegainsLeaders`: pauses of 280 ms instead of 400 ms | **Not justified.** Of 20 seeds, 2 fail with the old pauses and 3 with the new: leaderships move 24 to 30 times, above the test's bound. No write failed. |
 | Other tests in `cold`, `consensus`, `degradation`, `node`, `peer`, `tiering` and `transport` | Refactored or stricter |
+
+## Each promise and its tests
+
+The fault test below is `TestPromisesHoldUnderFaults`. It and the [simulator](../docs/simulator.md) check all five promises; the other tests are directed at one.
+
+### P1: an acknowledged write is durable
+
+A write is acknowledged only once a majority of its range's replicas has synced it. It outlives the crash of any minority, and a restart or
+power loss of the whole cluster.
+
+| | |
+|---|---|
+| Limits | With `replicas=1` the majority is one disk. A disk restored from a copy can go [undetected](../docs/failure-detection.md#limits) in a few combinations of failures; start a node with an empty directory instead. |
+| Check | Keys that are written only once are all read back, so no later write can hide a loss. |
+| Tests | [Power loss on separate machines](../docs/guarantees.md#separate-machines), `TestClusterServesAfterFullCrash`, `TestDataSurvivesWipingEveryNodeInTurn`, `TestDamagedDiskServesNoStaleValue` |
+
+### P2: each key is linearizable
+
+Every get, put, delete and conditional write of a key takes effect at one instant between its call and its return, also while the key's range splits, merges or moves.
+
+| | |
+|---|---|
+| Limits | There is no order or atomicity across keys, except that a range deletion is atomic within a range. A scan is ordered and reads each key linearizably, but is not a snapshot. |
+| Check | [Porcupine](https://github.com/anishathalye/porcupine) checks each key's history as a register. A scan counts as a read of every key that it returned or skipped, and a batch or `DeleteRange` as one operation on each of its keys. |
+| Tests | `TestHistoryIsLinearizableDuringRangeChangesAndLeaderKills`, `TestScansAgreeAcrossRangesAndTiers` |
+
+### P3: boundary changes give no wrong answer
+
+During a split, merge or move, a request may be refused with a retryable error. It is never served by a range that does not own its key, and never answered with stale data.
+
+| | |
+|---|---|
+| Limits | Clients retry the refusal themselves, so a caller sees `ErrUnavailable` only if its deadline passes first. A merge needs every replica of both ranges, so none completes while one is down. |
+| Check | The P2 check, on keys that are the split points, through clients whose route caches are stale. |
+| Tests | `TestBoundaryChangesWithTieringAndCollection`, `TestThreeChildrenShareAnObjectAndMergeBack` |
+
+### P4: tiered data reads like hot data
+
+A read of a tiered key returns exactly what a hot read would. No upload, compaction, merge or collection brings back a deleted or overwritten value.
+
+| | |
+|---|---|
+| Limits | While the bucket is down, a read or conditional write that needs an uncached block fails; it never reports a missing key. Removed values stay in the bucket for a [bounded time](../docs/tiering.md#when-removed-values-leave-the-bucket). |
+| Check | Keys are read, overwritten and deleted after their eviction. At the end all data is evicted, compacted and collected with no grace, and then read and verified again. |
+| Tests | `TestStorageMatchesMap`, `TestTombstonesStayUntilNoOlderRunHoldsTheirKey`, `TestCollectionDuringSplitsMergesAndCompactionsLosesNothing`, `TestDamageWithoutAHotCopyIsAnErrorAndNeverNotFound` |
+
+### P5: a bucket outage refuses writes and drops none
+
+While object storage is down, writes continue until the nodes near `disk_limit`. They then fail with `ErrDiskLimit` within 5 s, and resume by themselves after the outage.
+If uploads are only slower than the clients, writes wait instead. A bucket that answers but takes no uploads gives `ErrDiskLimit` after about 20 s.
+
+| | |
+|---|---|
+| Limits | The limit covers every file of a node, so refusals start [before values fill it](../docs/architecture.md#memory-and-disk-budgets). Deletes are refused too. A cluster that restarts without some of its nodes after a clean shutdown [needs the bucket](../docs/failure-detection.md#restored-disks-i11) to serve again. |
+| Check | Puts continue during an outage until they are refused, and a node is killed at the limit. Acknowledged puts must then be present, and refused ones absent. |
+| Tests | `TestWritesStopAtDiskLimitAndResume`, `TestWritesWaitAtDiskLimitOnlyWhileUploadsProgress`, `TestBurstLargerThanDiskStaysWithinLimit`, `TestFailoverAtLimitLeavesNoOutcomeUnknown`, `TestRangeRecoversWhenBacklogExceedsFollowerDisk` |
+
+### Errors mean what they say
+
+[api.md](../docs/api.md#outcomes) maps these to gRPC, RESP and exit codes.
+
+| Error of a write | Promise |
+|---|---|
+| `ErrInvalidArgument`, `ErrUnavailable`, `ErrDiskLimit` | It had no effect and never will. |
+| `ErrConditionFailed` | It had no effect, and the condition was false at some instant during the call. |
+| `ErrOutcomeUnknown` | It takes effect at most once, possibly after the call has returned. |
+
+The history check applies these rules to every write through the Go client and gRPC; it does not use RESP or TLS. `TestErrorsWithoutQuorumMatchWhatHappened` and
+`TestStatusMatchesEffectUnderRandomFaults` are directed at them. A call that the application repeats is a new write.
+
+### Other promises
+
+| Promise | Check | Tests |
+|---|---|---|
+| A `Writer` applies one key's writes in [call order](../docs/api.md#asynchronous-writes) | After a burst of overlapping writes, a key must hold the last acknowledged one, or one with an unknown outcome. | The fault test |
+| A [backup](../docs/backup.md#what-a-backup-contains) holds, for each key, a value from the time of the command | Each restored key counts as a read that spans the backup. | `TestBackupsAreConsistentUnderFaults` (needs `-full`), `TestBackupUnderLoadRestoresIntoNewCluster` |
+| A [rolling restart](../docs/deployment.md#rolling-restart) gives no caller an error | The Go client's history is checked. gRPC and RESP clients create keys conditionally, so a repeated write fails. | `TestRollingRestartGivesNoErrorOnAnyProtocol` |
+| A RESP pipeline keeps each key's order | Each pipeline has one legal list of replies, while leaders are stopped. | `TestForwardedPipelinesSurviveEveryKindOfStop` |
+| A range that needs a full voter recovers through overflow objects | Writes must succeed once the bucket is back, even throttled, with a minority down. | The simulator's profile `full-voter`, `TestSnapshotOfManyTablesIsStoredInThrottledBucket`, `TestFollowerWithOverflowTablesIsCompleteReplica`, `TestLostOverflowObjectIsReplacedBySnapshot` |

@@ -74,3 +74,27 @@ A three-year run takes about 15 minutes, and with `GOGC=400` it took 20 GB of me
 ## Planted bugs
 
 A fifth of the simulator's seeds set rules. It found visible hot copies after 322 seeds, the removal of the newest run after 2, and trust in stepped clocks after 3.
+
+## The mechanism as built
+
+Each [reference](../docs/tiering.md#the-manifest) bounds the times at which its entries were first uploaded. A leader checks its ranges every minute, or 20 times in a shorter duration,
+confirms the rules with the system range, and proposes `ExpireData`. That cuts the prefix out of each expired reference that has no older one below it.
+It also hides the hot copies: reads of the prefix skip the generations up to the newest expired one.
+
+Compaction ends a table where the duration changes, and joins runs only within fixed windows of a fifth of it. At the run limit, it first joins the runs of a window that has ended. After a merge of ranges, `AlignRuns` regroups the references by window.
+A rewrite of all runs, such as `range compact`, leaves one run for each window, without overwritten values or tombstones.
+
+## Three years
+
+The [G9 workload](../docs/tiering.md#measured-cost) for three years with one year's retention, in simulated time:
+`go test ./internal/tiering -run DailyRetention -v -timeout 0 -retention-days 365 -retention-periods 3`. It also checks both bounds above every hour.
+
+| Peak, at 1/1,000 of the size | Year 1 | Year 2 | Year 3 |
+|---|---|---|---|
+| Bucket, with garbage | 72 MB | 87 MB | 85 MB |
+| Replicated state, with the manifest | 223 kB | 279 kB | 258 kB |
+| Indexes and filters | 1.29 MB | 1.56 MB | 1.54 MB |
+| Runs | 14 | 14 | 14 |
+
+In this one run, each byte was uploaded 7.75 times, above G9's target of 6, because the default `purge_age` of 180 days rewrites data two or three times before it expires.
+With `-purge-age 17520h` the figure is 5.63. If deleted and overwritten values may stay until they expire, set `purge_age` to twice the longest retention.

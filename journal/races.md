@@ -1,7 +1,7 @@
 # Races
 
 Systems that combine many Raft groups with shared object storage are prone to the races below. Each row gives the defence and the tests that force the race.
-Tests are named without their `Test` prefix, after their package under `internal/`; `test` is the process-level suite. I1 to I12 are the [invariants](architecture.md#invariants).
+Tests are named without their `Test` prefix, after their package under `internal/`; `test` is the process-level suite. I1 to I16 are the [invariants](../docs/architecture.md#invariants).
 
 ```sh
 go test ./internal/replica ./internal/multiraft ./internal/gc
@@ -9,7 +9,7 @@ go test ./internal/multiraft -run TestLeaderFailsAtEachStepOfAMergeAbort -v
 ```
 
 `replica` tests step three replicas through a fake host, with explicit delivery and syncs. `multiraft` and `gc` tests run real nodes in simulated time;
-`nodetest.Cluster.AddFilter` lets them lose one range's messages from a chosen log command on. The [simulator](simulator.md) covers combinations.
+`nodetest.Cluster.AddFilter` lets them lose one range's messages from a chosen log command on. The [simulator](../docs/simulator.md) covers combinations.
 
 ## Failures at every step
 
@@ -44,7 +44,7 @@ go test ./internal/multiraft -run TestLeaderFailsAtEachStepOfAMergeAbort -v
 | A left replica without data gets a snapshot from before the merge, after its right replica was collected. | A merge commits only if every left replica has data. | multiraft: `MergeWaitsForALeftReplicaWithoutData` |
 | A merge and a split at the same key restore the old bounds, and a stale command or replica looks current. | Commands name an `Epoch`. A new member starts from a snapshot that lists it, so it replays no earlier merge. | multiraft: `CommandsFromBeforeAMergeAndASplitAtTheSameKeyChangeNothing`, `SnapshotAbsorbsAMergedReplicaAfterASplitAtTheSameKey`; rangestate: `UnfinishedChangesBlockOtherChanges` |
 | A frozen replica finds no record of its merge and takes that for an abort. | It never asks: the left range sends the `Unfreeze`. | multiraft: `FrozenReplicaOutlivesItsRangeUntilTheLocalMergeApplies` |
-| A forced recovery revives the right range while the left holds an unapplied commit. | Cannot occur: no command revives a range that has lost its majority. | |
+| A forced recovery revives the right range while the left holds an unapplied commit. | No command revives a range: `recover range` rebuilds its keys under a new ID, from the replica with the newest bounds and log. | |
 
 ## Membership, snapshots and disks
 
@@ -60,7 +60,7 @@ go test ./internal/multiraft -run TestLeaderFailsAtEachStepOfAMergeAbort -v
 | The applied index and the data diverge in a crash, or entries apply during a snapshot's install. | One checkpoint holds both, and the replica is suspended for the install. | checkpoint: `CommitsAreAtomicAndDurableDuringCompaction`; replica: `RepairSnapshotKeepsLaterEntriesAndNothingAppliesDuringItsInstall` |
 | The log overtakes a snapshot in transit, which would discard acknowledged entries. | The snapshot is checked again before its install. | replica: `DelayedSnapshotDiscardsNoAcknowledgedEntry` |
 | Full followers refuse every append, so reads hang and nothing frees space. | Only writes are refused, and the last share of the limit is for votes and commands. | replica: `FullFollowersStoreCommandsAndConfirmReads`; node: `UploadsResumeAfterMajorityFillsWithWritesInFlight` |
-| A majority needs a full follower, which can store neither the log nor a snapshot until that majority commits an upload. | The follower uses [overflow objects](tiering.md#overflow-objects). | node: `RangeRecoversWhenSnapshotDoesNotFitBesideOldCopy`, `RangeRecoversWhenUncommittedWriteDoesNotFit`, `LogKeptForDownMemberDoesNotPreventSnapshot`, `FollowerWithOverflowTablesIsCompleteReplica`, `LostOverflowObjectIsReplacedBySnapshot` |
+| A majority needs a full follower, which can store neither the log nor a snapshot until that majority commits an upload. | The follower uses [overflow objects](../docs/tiering.md#overflow-objects). | node: `RangeRecoversWhenSnapshotDoesNotFitBesideOldCopy`, `RangeRecoversWhenUncommittedWriteDoesNotFit`, `LogKeptForDownMemberDoesNotPreventSnapshot`, `FollowerWithOverflowTablesIsCompleteReplica`, `LostOverflowObjectIsReplacedBySnapshot` |
 
 ## Reads and retries
 
@@ -79,7 +79,7 @@ go test ./internal/multiraft -run TestLeaderFailsAtEachStepOfAMergeAbort -v
 | Race | Defence | Tests |
 |---|---|---|
 | The range or replica that wrote an object goes away and takes the object with it, or a lost "shared" flag lets a sibling delete it. | Objects have no owner or flag. Only the collector deletes, by reachability from all ranges. | multiraft: `RemovingReplicasAndRangesDeletesNoObject`; gc: `SharedObjectLivesUntilItsLastHolderDropsIt` |
-| A range that does not answer, or a missing record, counts as "no references". | A cycle that has not covered every key deletes nothing, and leaves names that it does not know. | gc: `NothingIsDeletedUnlessEveryRangeAnswers`, `OrphansAreDeletedAndForeignObjectsAreNot` |
+| A range that does not answer, or a missing record, counts as "no references". | A cycle keeps every object with a table in such a range's span, and leaves names that it does not know. | gc: `SilentRangeKeepsItsObjectsAndOthersAreCollected`, `OrphansAreDeletedAndForeignObjectsAreNot` |
 | A split or merge moves a reference past the collector's scan. | The scan covers keys, not a list of ranges. | rangewalk: `EveryKeyIsCoveredWhileRangesSplitAndMerge`; gc: `CollectionDuringSplitsMergesAndCompactionsLosesNothing` |
 | An object is collected between its upload and its commit. | The commit names the object's GC epoch and is refused (I4). | gc: `ObjectDeletedBetweenUploadAndCommitIsRefused`, `AutomaticCycleSparesAnUploadInProgress` |
 | A read uses a manifest whose object has been compacted and collected. | It retries on the current manifest, and never answers "not found" (I5). | gc: `ReadWhoseObjectIsCollectedRetriesOnTheNewManifest`; cold: `UnreadableObjectIsAnErrorThatNamesObjectAndSpan` |
