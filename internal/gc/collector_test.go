@@ -127,7 +127,8 @@ func commitCommand(c *nodetest.Cluster, key keyspace.Key, newCommand func(keyspa
 }
 
 func TestSilentRangeKeepsItsObjectsAndOthersAreCollected(t *testing.T) {
-	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+	// A leader transfer during an upload would leave an orphan, which the counts below do not include.
+	nodetest.Run(t, nodetest.Options{Settings: []string{"auto_balance=false"}}, func(c *nodetest.Cluster) {
 		shared := createGarbage(c)
 		c.SplitAt("m")
 		// No recovery point names the objects that the right range commits here.
