@@ -40,8 +40,9 @@ func TestFullDiskKeepsMoreOfTheRangesThatItLeads(t *testing.T) {
 				}
 			}
 		}
-		if leaderBytes < 3*followerBytes || leaderBytes > 6*followerBytes {
-			t.Errorf("leaders hold %d hot bytes and a set of followers %d, expected about four to one", leaderBytes, followerBytes)
+		// Age ratios of 4, 8 and 16 give about 3.2, 5.5 and 8.7.
+		if leaderBytes < 4*followerBytes || leaderBytes > 6*followerBytes {
+			t.Errorf("leaders hold %d hot bytes and a set of followers %d, expected a ratio of 4 to 6", leaderBytes, followerBytes)
 		}
 		c.RequireContents()
 	})
