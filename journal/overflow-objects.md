@@ -108,7 +108,6 @@ Both are older than the packing.
 
 The second cause was inferred from logs and goroutine dumps; the directed test then gave the same error. At `3e4d62a`, 300 simulator seeds and 150 of `full-voter` passed.
 
-<<<<<<< Updated upstream
 ## A stopped sender, and a lowered limit
 
 **Seed 1032928441280 at `1889e89`.** A voter with 218 KB of 768 KiB in use reported its disk limit for a minute. The sums were right. A snapshot into the bucket renewed the shortage
@@ -123,7 +122,7 @@ while it waited a minute for a chunk from a stopped node. A receiver now gives u
 | Exceed the new limit until they are uploaded, as stored data does | Chosen, for a follower that has nothing left to free and whose file system has the space (`TestLoweredLimitTakesEffectAfterInheritedEntries`). |
 
 A file system with less free space than three times those entries still stops the range. With both changes, 6,115 fresh seeds and 1,517 of `full-voter` passed.
-=======
+
 ## The mechanism as built
 
 Only an upload frees a full disk, and an upload needs a majority to commit. If that majority needs a voter whose disk is full, the voter keeps hot tables in the bucket instead.
@@ -148,4 +147,3 @@ Entries that are not committed stay on the disk, and count three times. Leaders 
 
 A collection cycle deletes the overflow objects of which their node has released every table, and all those of a removed node. It keeps those of a node that does not answer.
 A missing or damaged one counts as a corrupt hot table, so a snapshot replaces the replica's data. `tierkv_overflow_bytes_total` counts the bytes stored this way.
->>>>>>> Stashed changes
