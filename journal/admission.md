@@ -22,3 +22,21 @@ Its profile showed hot compaction at 4% of a node: uploads now sweep less often,
 With 28, and with [followers evicting first](eviction.md), put p99 of the first six 120 s windows was 151, 96, 122, 124, 103 and 69 ms, against 73, 348, 1,606, 10,813, 14,549 and 10,027. One run each, on hosts of varying speed.
 
 `O_DIRECT` for the WAL saved 20 to 55 of 130 µs of CPU per 40 KB sync in a small test program, about 1.5% of a node. It was [built later](direct-writes.md), for its latency.
+
+## The shares as built
+
+One controller per node (`admission`) paces everything but requests. A job computes for 250 µs, lets all runnable tasks and arrived packets go first, and waits if its class has used its allowance.
+The allowance is a guaranteed share of the cores, plus an equal part of the spare capacity. That falls from the whole node to nothing as the workers' mean queue delay rises to 333 µs, or as syncs become slower than usual.
+
+| Class | Guaranteed share | It grows with |
+|---|---|---|
+| Flush | 5% to 100% | Memtables or WAL beyond their budget |
+| Upload | 3% to 50% | The data that awaits upload, and the time since uploads were last idle |
+| Compaction | 2% to 25% | Runs beyond the limit, and the time since compaction was last idle |
+| Scans; range deletions; uploads that only a command waits for; warming, backups and `verify` | A few percent each | |
+
+The last four are **batch jobs**. They start with a tenth of the spare capacity, get all of it within 4 s while the mean delay stays under 125 µs, and lose it above that.
+On a node without puts and gets they have no limit. A page of a scan counts as one from its first GET or its 256th key on, or from its first cold block unless its limit is under 256 keys. It waits once for its turn, and gets a retryable refusal after 1.75 s.
+An upload or compaction of many ranges proposes their entries eight per millisecond.
+
+`tierkv_spare_capacity_ratio`, `tierkv_background_run_seconds_total` and `tierkv_background_wait_seconds_total` show its decisions.

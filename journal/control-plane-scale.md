@@ -106,3 +106,68 @@ The leader still has a connection from every node, every plan still visits every
 
 1,000 nodes with 100,000 ranges hold 100 million routes in one process. Two attempts were abandoned for the fixes that a profile and a smaller run suggested. The third finished the splits after 25 minutes, with 57 GB, and was stopped
 when the machine ran short of memory. The two dimensions were then run separately.
+
+## The simulated life cycle by phase
+
+The nodes are in three zones and have no client load. Each cell is the phase's simulated time, and the running time of the system leader's tasks on a busy AMD EPYC machine as a share of it.
+CPU delays nothing in a simulation, so a share above 100% means that a real phase would take longer.
+
+```sh
+go test ./internal/control -run LifeCycle -v -timeout 0 -nodes 600 -ranges 12000    # 9 minutes, 12 GB
+```
+
+| Nodes; ranges | 600; 12,000 | 1,000; 20,000 | 120; 100,000 |
+|---|---|---|---|
+| All nodes join | 2.7 s | 4.3 s | 0.6 s |
+| Splitting one range into all | 22 s, 10% | 33 s, 9% | 6 s, 274% |
+| Then, until balanced | 6 s, 14% | 8 s, 25% | 17 s, 40% |
+| Idle | 3% | 3% | 3% |
+| 6% more ranges, each moved to another copyset | 15 s, 12% | 22 s, 13% | 4 s, 323% |
+| Their merges, until balanced | 27 s, 13% | 43 s, 15% | 113 s, 41% |
+| Loss of the system leader, until every directory is current | 24 s, 2% | 37 s, 3% | 6 s, 11% |
+| Loss of its zone, the same | 24 s, 3% | 37 s, 6% | 6 s, 32% |
+| Restart of all nodes, until every range has a leader | 1.2 s | 1.2 s | 0.7 s |
+| The same, until balanced | 10 s, 11% | 20 s, 10% | 4 s, 107% |
+| Replicas per node after the merges | 57 to 62 | 58 to 64 | 2,459 to 2,544 |
+| Most Raft peers then | 12 | 24 | 8 |
+| System leader's traffic, idle | 64 kB/s | 62 kB/s | 71 kB/s |
+| Its traffic in the full restart | 41 MB | 71 MB | 324 MB |
+| A new client: routes loaded; CPU on both sides | 0.7 MB; 15 ms | 1.2 MB; 48 ms | 5.3 MB; 150 ms |
+
+With 1,000 nodes and 100,000 ranges together, the splits took 25 s at 116%, and the leader sent 221 MB. The run then needed over 57 GB and was stopped, so its later phases are not measured.
+That run and the last column predate the present limit on reports, which halves their rate above 250 nodes.
+
+A stale directory costs a redirect, not an outage. A change of a setting sends the list of nodes to every node: 17 MB in all at 600 nodes, and 46 MB at 1,000.
+
+## The planner alone
+
+The planner alone, on a model that starts with all ranges on three or five nodes and applies each plan at once
+(`go test ./internal/placement -run GrowthBalances -full -v -bench Plan`, one AMD EPYC core of a shared machine):
+
+| Nodes | Ranges | Replicas | Copies over the minimum | Replicas per node | Most peers | Neighbours on the same nodes | One plan, settled |
+|---|---|---|---|---|---|---|---|
+| 600 | 12,000 | 3 | 0.1% | 59 to 66 | 11 | 83% | 6 ms |
+| 600 | 12,000 | 5 | 0% | 98 to 110 | 16 | 89% | not measured |
+| 1,000 | 100,000 | 3 | 0.1% | 298 to 329 | 14 | 92% | 70 ms |
+
+Measured with 12,000 empty ranges, on 12 cores of that machine while other jobs were using them, one run each
+(`tierkv dev --nodes N`, then `tierkv range split $(seq -f k%05g 11999)` and `tierkv node list`):
+
+| Nodes | Event | Time |
+|---|---|---|
+| 3 | 11,999 splits, with leaders balanced meanwhile to within 3% of the mean | 9.5 s |
+| 3 | Refilling a wiped node | 41 s |
+
+## Sizes at 400 TB
+
+Simulated: 12,000 ranges with synthetic references to 6.03 million objects (`go test ./internal/gc -run LargeManifests -v -timeout 0 -ranges 12000`; 3 minutes, 14 GB).
+
+| Item | Size |
+|---|---|
+| One manifest | 504 references in 12 runs; 101 kB in memory |
+| One replica's state in a checkpoint | 70 kB, encoded in 0.4 ms; 4.2 MB for a node's 60 |
+| A collection cycle's memory on the system leader | 168 MB, scaled from 112 MB at 16 bytes a reference |
+| Its CPU | 24 s, including the work of the ranges that this node led |
+| Its requests | 6,093 listings in sequence, which is 10 minutes at 100 ms each (extrapolated) |
+
+The collector's memory and listing time grow in proportion to the cold data.

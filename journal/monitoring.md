@@ -65,3 +65,15 @@ With three of five nodes down, the sum of the others gave a cost of $10.45 a mon
 Marking the page only while a node is down would miss a restarted node, which is up but has lost its samples. Comparing with the current member count would mark 15 minutes after every join.
 So each sample carries the member count of its own time, and the serving node counts the samples that it adds.
 Scaling a partial sum up was rejected: the survivors take over the leaderships, so their sum may already be the whole load.
+
+## The measured load of an open page
+
+Data is collected only while a page is visible. The serving node then makes two calls to every node, at most once in 4 s however many browsers watch,
+over connections that carry no client traffic. The system leader does no more than any other node.
+These figures are from a shared AMD EPYC virtual machine, one run each:
+
+| Cluster | Cost of an open page | Command |
+|---|---|---|
+| 3 nodes on 12 cores, 12,000 ranges, 150,000 puts/s | A refresh takes 90 to 280 ms. Over four 15 s windows each, the nodes use 129 to 134 CPU-seconds with the page and 131 to 136 without; write p99 is 9.6 to 15.9 ms and 9.9 to 14.5 ms. | `tierkv dev`, `tierkv bench meters --tiered-meters 600 --rate 150000`, and a GET of `/status.json` every 5 s |
+| 600 simulated nodes, 12,000 ranges | Under 5 ms of CPU per refresh on each answering node, the system leader included | `go test ./internal/control -run LifeCycle -v -nodes 600 -ranges 12000` |
+| Generated data of 600 nodes and 12,000 ranges | A response of 277 kB, which Chromium redraws, if it is unchanged, in 48 to 58 ms (two runs) | `go test ./internal/console -v`, `.ci/monitoring -v` |

@@ -100,3 +100,37 @@ repeated entries that use up the follower's admission, and a stale address table
 
 An open-ended write multiplies porcupine's search. A put that some read returned is closed at that read. The other unknown writes are only counted in the model's state,
 and one is spent when an operation has no other explanation. The price is that an unknown conditional write that nobody read is treated as unconditional.
+
+## Large batches and their coverage
+
+Each virtual machine M, counted from 0, had eight cores and ran `-seed S -count 100000 -duration D -coverage`.
+
+| Commit | Machines | S | D | Seeds | Simulated hours | Failures |
+|---|---|---|---|---|---|---|
+| `7c1749f` | 16 | 400,000,000 + 100,000 M | `14m` | 108,448 | 933 | 2 |
+| `102d15e`, which fixes both | 4 | 420,000,000 + 100,000 M | `390s` | 12,899 | 111 | 0 |
+| `102d15e` | 1, with 32 cores | 920,000,000 | `11m` | 15,368 | 133 | 0 |
+| `3cf15c2` | 12 | 7,400,000,000 + 100,000 M | `9m` | 40,454 | 484 | 6 |
+
+No failure was a lost write or a wrong answer. [The journal](simulator-bugs.md#later-batches) lists those of `3cf15c2`. At `7c1749f`, a requested compaction timed out, and a node exceeded a 3 MiB disk limit by 1.2%.
+[The journal](promise-check.md#bugs) has their causes. These counts are from the 108,448 seeds:
+
+| Event | Count | Seeds |
+|---|---|---|
+| Acknowledged writes | 156,101,167 | 108,448 |
+| Writes with an unknown outcome | 1,895,033 | 101,467 |
+| Writes refused at the disk limit | 210,569 | 7,567 |
+| Splits | 2,298,604 | 108,151 |
+| Merges | 1,720,343 | 105,688 |
+| Aborted merges | 324,684 | 67,803 |
+| Snapshots installed | 4,357,653 | 108,448 |
+| Snapshots stored as overflow objects | 34,703 | 6,546 |
+| Local tables moved to overflow objects | 12,955 | 708 |
+| Snapshots refused for a split in the log | 9,705 | 6,426 |
+| Replicas absorbed by a snapshot | 35,117 | 20,276 |
+| Uploads refused at apply | 1,132,638 | 97,118 |
+| Objects deleted | 10,780,568 | 107,968 |
+| Replicas with a corrupt table | 8,821 | 3,986 |
+| Nodes retired | 24,679 | 18,223 |
+
+No fault damages a committed object, so the repair of one from hot copies never runs here. Backup and restore do not run either.
