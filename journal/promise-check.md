@@ -109,6 +109,8 @@ A power loss killed the processes and dropped every write that was not synced.
 The last three had the fault test's settings, but a `disk_limit` of 2 GiB. The checks allow errors during faults. In the last two runs the main job got 5,006 and 3 with three replicas,
 and 1 and 3,432 with five. The guess is timeouts behind the capped disks; they were not analyzed.
 
+At `50033c9`, one three-replica cluster on five such servers passed 7 minutes with 18 power losses of one server, one of all, two partitions and seven slow disks.
+
 ## Runs of the simulator
 
 | Commit | First seed | Seeds | Result |
@@ -252,7 +254,7 @@ power loss of the whole cluster.
 |---|---|
 | Limits | With `replicas=1` the majority is one disk. A disk restored from a copy can go [undetected](../docs/failure-detection.md#limits) in a few combinations of failures; start a node with an empty directory instead. |
 | Check | Keys that are written only once are all read back, so no later write can hide a loss. |
-| Tests | [Power loss on separate machines](../docs/guarantees.md#separate-machines), `TestClusterServesAfterFullCrash`, `TestDataSurvivesWipingEveryNodeInTurn`, `TestDamagedDiskServesNoStaleValue` |
+| Tests | [Power loss on separate machines](../docs/testing.md#separate-machines), `TestClusterServesAfterFullCrash`, `TestDataSurvivesWipingEveryNodeInTurn`, `TestDamagedDiskServesNoStaleValue` |
 
 ### P2: each key is linearizable
 
