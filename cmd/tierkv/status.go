@@ -99,7 +99,8 @@ func printStatus(output io.Writer, status *admin.Status) error {
 		rows = append(rows, nil)
 	}
 	for _, problem := range problems[:min(len(problems), maxListedProblemCount)] {
-		rows = append(rows, []any{strings.ToUpper(string(problem.Severity)), problem.Summary}, []any{"  Next:", problem.Action})
+		text := strings.TrimSpace(problem.Summary + " " + problem.Cause)
+		rows = append(rows, []any{strings.ToUpper(string(problem.Severity)), text}, []any{"  Next:", problem.Action})
 	}
 	if len(problems) > maxListedProblemCount {
 		rows = append(rows, []any{"", fmt.Sprintf("%d more problems: `tierkv status --json`", len(problems)-maxListedProblemCount)})

@@ -42,7 +42,7 @@ func TestMissingLeasesMakeClusterUnavailable(t *testing.T) {
 		c.Sleep(20 * time.Second)
 		status := c.GetStatus()
 		if first := status.ListProblems()[0]; status.GetHealth() != admin.HealthUnavailable ||
-			first.Code != "lease_missing" || !strings.Contains(first.Summary, "owner record") {
+			first.Code != "lease_missing" || !strings.Contains(first.Cause, "owner record") {
 			t.Errorf("without it, the health is %s and the problems are %+v", status.GetHealth(), status.ListProblems())
 		}
 		c.StopRanges()

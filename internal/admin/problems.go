@@ -13,10 +13,9 @@ import (
 
 const (
 	// These bound the length of a Problem, whatever the size of the cluster.
-	maxListedIDCount   = 6
-	maxHotSpotCount    = 3
-	maxKeyLength       = 40
-	maxErrorTextLength = 160
+	maxListedIDCount = 6
+	maxHotSpotCount  = 3
+	maxKeyLength     = 40
 	// A backlog is reported once it is past backlogWarningShare of its limit and will reach it within backlogWarningTime.
 	// Disk pressure starts uploads at about half the limit, so growth up to a little beyond that is normal.
 	backlogWarningShare = 0.7
@@ -39,6 +38,8 @@ type Problem struct {
 	Code     string   `json:"code"`
 	Severity Severity `json:"severity"`
 	Summary  string   `json:"summary"`
+	// Cause is the error behind Summary, if there is one.
+	Cause string `json:"cause,omitempty"`
 	// Action tells the operator what to do next.
 	Action string `json:"action"`
 }
@@ -47,6 +48,12 @@ type problemList []Problem
 
 func (l *problemList) addProblem(code string, severity Severity, summary, action string) {
 	*l = append(*l, Problem{Code: code, Severity: severity, Summary: summary, Action: action})
+}
+
+// addFailure adds a critical problem with the whole text of its error, which ends with the root cause.
+func (l *problemList) addFailure(code, summary, cause, action string) {
+	l.addProblem(code, SeverityCritical, summary, action)
+	(*l)[len(*l)-1].Cause = keyspace.FormatText(cause)
 }
 
 // ListProblems returns what is wrong, most severe first. The result is not nil.
@@ -101,9 +108,8 @@ func (s *Status) checkQuorums(problems *problemList) {
 
 func (s *Status) checkLeases(problems *problemList) {
 	if nodeIDs := s.listNodesWithoutLease(); len(nodeIDs) > 0 {
-		cause := keyspace.AbbreviateText(s.findNode(nodeIDs[0]).LeaseFailure, maxErrorTextLength)
-		problems.addProblem("lease_missing", SeverityCritical,
-			"Requests are refused on "+formatIDs("node", nodeIDs)+" for lack of a lease: "+cause,
+		problems.addFailure("lease_missing", "Requests are refused on "+formatIDs("node", nodeIDs)+" for lack of a lease.",
+			s.findNode(nodeIDs[0]).LeaseFailure,
 			"Restore the system range or the bucket, or the path to either. docs/copies.md has the other causes.")
 	}
 }
@@ -134,8 +140,8 @@ func (s *Status) checkStorage(problems *problemList) {
 	spaceAction := "Run `tierkv range tier --evict`, or raise the limit with `tierkv config set disk_limit SIZE`."
 	if len(failingNodes) > 0 {
 		spaceAction = "Restore access to the bucket, or raise the limit with `tierkv config set disk_limit SIZE`."
-		problems.addProblem("object_store_failing", SeverityCritical,
-			"Object requests fail on "+formatIDs("node", failingNodes)+": "+keyspace.AbbreviateText(s.findNode(failingNodes[0]).ObjectStoreFailure, maxErrorTextLength),
+		problems.addFailure("object_store_failing", "Object requests fail on "+formatIDs("node", failingNodes)+".",
+			s.findNode(failingNodes[0]).ObjectStoreFailure,
 			"Check the bucket and the nodes' --s3-* flags. Uploads and uncached cold reads wait for it.")
 	}
 	remaining, fullestID := s.EstimateTimeUntilRefusal()
@@ -171,6 +177,8 @@ func (s *Status) checkRedundancy(problems *problemList) {
 		action = fmt.Sprintf("Start or add nodes (`tierkv node --join ...`): replicas=%d, with %s up and active.", values.Replicas, formatCount(activeCount, "node"))
 	} else if !s.IsSystemAvailable {
 		action = "Restore the system range, whose leader runs repairs."
+	} else if len(s.UnavailableRanges) > 0 {
+		action = "Restore the unavailable ranges first: only a range with a majority can be repaired."
 	}
 	problems.addProblem("under_replicated", SeverityWarning, "Too few live replicas in "+formatCount(s.UnderReplicatedCount, "range")+", counting the system range.", action)
 }

@@ -15,15 +15,15 @@ import (
 
 // overviewJSON and the types in it are mirrored by assets/types.js. Times are Unix milliseconds.
 type overviewJSON struct {
-	Time         int64         `json:"time"`
-	ClusterID    string        `json:"cluster_id"`
-	Health       admin.Health  `json:"health"`
-	Problems     []problemJSON `json:"problems"`
-	RangeCount   int           `json:"range_count"`
-	ReplicaCount int           `json:"replicas"`
-	HotBytes     int64         `json:"hot_bytes"`
-	PendingBytes int64         `json:"pending_bytes"`
-	ColdBytes    int64         `json:"cold_bytes"`
+	Time         int64           `json:"time"`
+	ClusterID    string          `json:"cluster_id"`
+	Health       admin.Health    `json:"health"`
+	Problems     []admin.Problem `json:"problems"`
+	RangeCount   int             `json:"range_count"`
+	ReplicaCount int             `json:"replicas"`
+	HotBytes     int64           `json:"hot_bytes"`
+	PendingBytes int64           `json:"pending_bytes"`
+	ColdBytes    int64           `json:"cold_bytes"`
 	// HasAllRanges is false if the count and the sizes lack the ranges of which no replica answers.
 	HasAllRanges    bool `json:"has_all_ranges"`
 	LeaderlessCount int  `json:"leaderless_range_count"`
@@ -96,7 +96,7 @@ func newOverviewJSON(now time.Time, status *admin.Status, history []*clusterSamp
 	costSamples, isCostPartial := selectCostSamples(history)
 	return overviewJSON{
 		Time: now.UnixMilli(), ClusterID: status.State.ClusterID.String(),
-		Health: status.GetHealth(), Problems: newProblemsJSON(status),
+		Health: status.GetHealth(), Problems: status.ListProblems(),
 		RangeCount: status.RangeCount, ReplicaCount: status.State.Settings.Replicas,
 		HotBytes: status.HotBytes, PendingBytes: status.PendingBytes, ColdBytes: status.ColdBytes,
 		HasAllRanges: status.IsComplete, LeaderlessCount: len(status.UnavailableRanges),
