@@ -16,8 +16,9 @@ const (
 	maxBasePort   = 65536 - portBlockSize
 
 	// Free blocks are taken below the ephemeral range, so no outgoing connection takes a killed node's port.
-	firstFreeBasePort = 12000
-	freeBlockCount    = 200
+	// That range starts at 32768 by default, but at about 16000 in some sandboxes and virtual machines.
+	firstFreeBasePort = 10000
+	freeBlockCount    = 60
 )
 
 // portBlock assigns the ports that start at a base port: the object store first, then MaxNodeCount ports for each of
