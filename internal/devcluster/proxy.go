@@ -62,20 +62,20 @@ type activeFault struct {
 // fail. It needs Linux's /proc.
 type ProxyNetwork struct {
 	cluster *Cluster
-	proc    procfs.FS
+	sources *sourceTable
 	closers []io.Closer
 	fault   atomic.Pointer[activeFault]
-	// searchMutex keeps the early searches for connections' sources on one core.
-	searchMutex sync.Mutex
 }
 
 // StartProxyNetwork restarts the nodes behind proxies, which take over their addresses. They use another block of
 // ports, which basePort selects as in Options. The caller must Close the result, also after an error.
 func (c *Cluster) StartProxyNetwork(basePort int) (n *ProxyNetwork, err error) {
 	n = &ProxyNetwork{cluster: c}
-	if n.proc, err = procfs.NewDefaultFS(); err != nil {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
 		return n, err
 	}
+	n.sources = newSourceTable(func() map[portPair]*Process { return c.listSocketOwners(proc) })
 	if basePort == 0 {
 		var reservation io.Closer
 		if basePort, reservation, err = ReserveBasePort(); err != nil {
@@ -155,13 +155,10 @@ func (n *ProxyNetwork) forwardConnection(incoming net.Conn, targetAddress string
 		return
 	}
 	defer outgoing.Close()
-	// The search is slow. Many at the start of a fault would stall the healthy links too.
-	findSource := sync.OnceValue(func() *Process { return n.findSourceProcess(incoming) })
-	defer time.AfterFunc(time.Second, func() {
-		n.searchMutex.Lock()
-		defer n.searchMutex.Unlock()
-		findSource()
-	}).Stop()
+	ports := portPair{incoming.RemoteAddr().(*net.TCPAddr).Port, incoming.LocalAddr().(*net.TCPAddr).Port}
+	findSource := n.sources.newLookup(ports)
+	// A scan is slow, and at the start of a fault it would stall the healthy links too.
+	defer time.AfterFunc(time.Second, func() { findSource() }).Stop()
 	ended, markEnded := context.WithCancel(context.Background())
 	copyBytes := func(destination, source net.Conn, getLink func() Link) {
 		defer markEnded()
@@ -248,32 +245,4 @@ func (w *delayedWriter) flushAndClose() {
 		close(w.queue)
 		w.running.Wait()
 	}
-}
-
-// findSourceProcess returns the node that opened a connection, or nil. It asks the kernel and not the protocol, so it
-// covers peer, gRPC and S3 connections alike.
-func (n *ProxyNetwork) findSourceProcess(connection net.Conn) *Process {
-	sourcePort, proxyPort := connection.RemoteAddr().(*net.TCPAddr).Port, connection.LocalAddr().(*net.TCPAddr).Port
-	// The kernel's table can skip a socket while others close.
-	for range 3 {
-		sockets, _ := n.proc.NetTCP() //nolint:staticcheck // Netlink is faster, but this is rare. A failed read finds no socket.
-		for _, socket := range sockets {
-			if int(socket.LocalPort) == sourcePort && int(socket.RemPort) == proxyPort {
-				return n.findSocketOwner(socket.Inode)
-			}
-		}
-	}
-	return nil
-}
-
-func (n *ProxyNetwork) findSocketOwner(inode uint64) *Process {
-	for _, node := range n.cluster.Nodes {
-		if process, err := n.proc.Proc(node.GetPID()); err == nil {
-			// A process that has just ended has no files.
-			if targets, _ := process.FileDescriptorTargets(); slices.Contains(targets, fmt.Sprintf("socket:[%d]", inode)) {
-				return node.Process
-			}
-		}
-	}
-	return nil
 }
