@@ -14,7 +14,7 @@ PROFILE ?=
 DATA_DIR ?= bin
 BENCH_FLAGS ?=
 
-.PHONY: build release fixture schema test test-large test-race simulate planted-bugs fuzz lint check demo bench bench-aged clean
+.PHONY: build release fixture schema test test-large test-race test-external simulate planted-bugs fuzz lint check demo bench bench-aged clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/tierkv ./cmd/tierkv
@@ -32,8 +32,9 @@ fixture:
 schema:
 	go test ./internal/rangestate -count=1 -run '^TestSchemaChanges' -write-schema
 
+# A plain `go test` skips the long tests and runs fewer seeds.
 test:
-	go test -timeout 30m ./...
+	LONG_TESTS=1 go test -timeout 30m ./...
 
 # The variants of -full that CI runs. The last fills two 1 GiB disks.
 test-large:
@@ -42,7 +43,14 @@ test-large:
 # The tests under test/ run the nodes as separate processes, which the race detector does not instrument.
 # Each test of internal/node is one simulation, whose tasks never run in parallel, and the detector would make it ten times slower.
 test-race:
-	go test -race -timeout 45m $$(go list ./... | grep -vE '/tierkv/(test|internal/node)$$')
+	LONG_TESTS=1 go test -race -pgo=off -timeout 45m $$(go list ./... | grep -vE '/tierkv/(test|internal/node)$$')
+
+# The checks that install other programs.
+test-external:
+	.ci/install
+	.ci/monitoring
+	.ci/s3-contract
+	.ci/stock-clients
 
 lint: $(GOLANGCI_LINT)
 	go mod tidy -diff

@@ -70,6 +70,7 @@ func (c *testCluster) writeStaticKeys(prefix string) map[string]string {
 }
 
 func TestBackupUnderLoadRestoresIntoNewCluster(t *testing.T) {
+	skipUnlessLong(t)
 	const splitterCount, backupCount = 4, 3
 	eagerCollection := []string{"gc_interval=1s", "gc_grace=0s"}
 	source := startCluster(t, clusterOptions{settings: append([]string{"auto_split=false", "auto_merge=false", "upload_age=300ms", "hot_retention=1s"}, eagerCollection...)})
@@ -174,6 +175,7 @@ func (r commandResult) requireFailure(t *testing.T, exitCode int, message string
 }
 
 func TestKilledBackupAndRestoreResume(t *testing.T) {
+	skipUnlessLong(t)
 	source := startCluster(t, clusterOptions{settings: []string{"auto_merge=false"}})
 	target := startAdditionalCluster(t, clusterOptions{})
 	directory := t.TempDir()

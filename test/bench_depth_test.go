@@ -9,6 +9,7 @@ import (
 )
 
 func TestBenchDepthReadsRestoredHistoryFromBucket(t *testing.T) {
+	skipUnlessLong(t)
 	acquireClusterSlot(t)
 	output := runProgram(t, nil, "bench", "depth", "--json", "--data-dir", makeTestDirectory(t),
 		"--size", "40MB", "--rate", "1000", "--duration", "1s", "--seed", "1").requireSuccess(t)

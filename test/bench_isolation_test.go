@@ -9,6 +9,7 @@ import (
 )
 
 func TestBenchIsolationRunsEveryJob(t *testing.T) {
+	skipUnlessLong(t)
 	acquireClusterSlot(t)
 	output := runProgram(t, nil, "bench", "isolation", "--json", "--unpinned", "--data-dir", makeTestDirectory(t),
 		"--meters", "2000", "--ranges", "6", "--tiered-meters", "12", "--rate", "2000", "--warmup", "0s",

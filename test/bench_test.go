@@ -9,6 +9,7 @@ import (
 )
 
 func TestBenchPartitionStallsRangesUntilTheyFailOver(t *testing.T) {
+	skipUnlessLong(t)
 	acquireClusterSlot(t)
 	output := runProgram(t, nil, "bench", "layout", "dense", "--json", "--unpinned", "--data-dir", makeTestDirectory(t), "--meters", "2000", "--ranges", "24",
 		"--rate", "2000", "--warmup", "0s", "--duration", "7s", "--fault", "partition", "--downtime", "3s").requireSuccess(t)

@@ -30,6 +30,7 @@ func (c *testCluster) waitForStatusText(text string) {
 }
 
 func TestEvidenceForDisksWhileMinorityIsDown(t *testing.T) {
+	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{})
 	model, majority := newKeyModel(c), slices.Clone(c.Nodes[:2])
 	c.Nodes[2].Kill()

@@ -48,6 +48,7 @@ func startCopies(t *testing.T, commands [][]string, expectedText string) (waitFo
 }
 
 func TestCopiesOfClusterStopAndLeaveOriginalIntact(t *testing.T) {
+	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{})
 	model := newKeyModel(c)
 	model.putKeys(1, "before the copy")

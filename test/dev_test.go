@@ -123,6 +123,7 @@ func TestDevRunsASingleNode(t *testing.T) {
 }
 
 func TestDemoVerifiesItsAnswersAndCleansUp(t *testing.T) {
+	skipUnlessLong(t)
 	acquireClusterSlot(t)
 	directory := makeTestDirectory(t)
 	result := runProgram(t, []string{"TMPDIR=" + directory}, "demo", "--json")

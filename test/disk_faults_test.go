@@ -123,6 +123,7 @@ func (m *keyModel) probeKeys() {
 
 // Nodes A and B acknowledge writes while C is down. B's disk then loses them, A stops, and B and C start.
 func TestDamagedDiskServesNoStaleValue(t *testing.T) {
+	skipUnlessLong(t)
 	t.Parallel()
 	for name, fault := range diskFaults {
 		t.Run(name, func(t *testing.T) {

@@ -115,6 +115,7 @@ func (o *bucketOutage) endOutage() {
 }
 
 func TestWritesStopAtDiskLimitAndResume(t *testing.T) {
+	skipUnlessLong(t)
 	t.Parallel()
 	t.Run("equal disks", func(t *testing.T) { runWithDataShapes(t, checkEqualDisks) })
 	if *isFullSize {

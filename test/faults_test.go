@@ -35,6 +35,7 @@ var faultSettings = []string{
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	skipUnlessLong(t)
 	startFaultCluster(t).checkUnderFaults(nil)
 }
 

@@ -229,6 +229,7 @@ func scanOverGRPC(t *testing.T, service tierkvv1.KVClient, request *tierkvv1.Sca
 
 // Each pipeline has exactly one right answer, which a write that a failover repeats or reorders would change.
 func TestForwardedPipelinesSurviveEveryKindOfStop(t *testing.T) {
+	skipUnlessLong(t)
 	cluster := startCluster(t, clusterOptions{})
 	cluster.runCommand("range", "split", "2", "4", "6")
 	ctx, redisClient := newOperationContext(t), dialRedis(t, cluster.Nodes[0])

@@ -62,7 +62,7 @@ func buildProgram() (string, error) {
 	// go test caches a result until a file that the test inspected changes, and does not see what go build reads.
 	err := filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
 		switch {
-		case err == nil && (entry.Name() == ".git" || entry.Name() == "bin"):
+		case err == nil && (entry.Name() == ".git" || entry.Name() == "bin" || entry.Name() == "node_modules"):
 			return filepath.SkipDir
 		case err == nil && strings.HasSuffix(path, ".go"):
 			_, err = os.Stat(path)
@@ -86,6 +86,14 @@ func getProgram(t *testing.T) string {
 	program, err := buildProgramOnce()
 	requireNoError(t, err)
 	return program
+}
+
+// skipUnlessLong also lets the test run with -full.
+func skipUnlessLong(t *testing.T) {
+	t.Helper()
+	if !*isFullSize {
+		testcheck.SkipUnlessLong(t)
+	}
 }
 
 // acquireClusterSlot makes the test parallel, and blocks until the machine has cores for one more cluster.

@@ -42,6 +42,7 @@ func (l *recordedLoad) runAtRate(periodIndex, callsPerSecond int) (stop func()) 
 }
 
 func TestBusyRegionSplitsSpreadsAndMergesBack(t *testing.T) {
+	skipUnlessLong(t)
 	const nodeCount, dayRate, nightRate = 6, 600, 10
 	c := startCluster(t, clusterOptions{nodeCount: nodeCount, settings: []string{"split_load=60", "split_delay=500ms", "merge_delay=500ms"}})
 	regionEnd := string(keyspace.NewPrefixSpan(loadPrefix).End)

@@ -44,6 +44,7 @@ func (c *testCluster) waitForFiveReplicas(zones [][]*devcluster.Node, maxPerZone
 }
 
 func TestFiveReplicasSurviveTwoNodesAndAZone(t *testing.T) {
+	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{settings: []string{"auto_split=false", "repair_delay=1s", "zone_repair_delay=3s"}})
 	c.splitLoadKeys(selectSize(16, 600))
 	load := c.startLoad(loadOptions{})
@@ -85,6 +86,7 @@ func TestFiveReplicasSurviveTwoNodesAndAZone(t *testing.T) {
 }
 
 func TestRangesServeAndFailOverWithoutSystemRange(t *testing.T) {
+	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{nodeCount: 6, settings: []string{"auto_split=false", "auto_balance=false"}})
 	c.splitLoadKeys(selectSize(8, 600))
 	// Without balancing, all user ranges stay on three nodes. The other three hold at least two of the five system replicas.

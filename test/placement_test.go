@@ -117,6 +117,7 @@ func (c *testCluster) listReferencedObjects() (objects []manifest.ObjectID) {
 }
 
 func TestClusterGrowsAndShrinksWithoutErrorsOrColdCopies(t *testing.T) {
+	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{settings: []string{"auto_split=false"}, isExitAllowed: true})
 	coldKeyCount, coldRangeCount, ctx := selectSize(4000, 100_000), selectSize(16, 100), t.Context()
 	c.visitColdKeys(coldKeyCount, func(index int) error { return c.client.Put(ctx, getColdKey(index), getColdValue(index)) })

@@ -157,6 +157,7 @@ func TestWrongRangeDeletionIsRecoveredUnderLoad(t *testing.T) {
 }
 
 func TestLostMajorityIsRecoveredUnderLoad(t *testing.T) {
+	skipUnlessLong(t)
 	for name, nodeCount := range map[string]int{"system range": 3, "user range": 5} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, clusterOptions{nodeCount: nodeCount, settings: recoverySettings})
@@ -201,6 +202,7 @@ func (c *testCluster) replaceAllDisks() (lostID string) {
 }
 
 func TestLossOfAllDisksIsRecoveredFromTheBucket(t *testing.T) {
+	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{settings: recoverySettings})
 	model := c.newVersionedKeys()
 	stop := model.startLoad(0)

@@ -29,6 +29,7 @@ func reserveAddress(t *testing.T) string {
 
 // The repair delay is above operationTimeout, so only an immediate repair passes.
 func TestWipedNodeIsRefilledAtSnapshotRateWithoutColdData(t *testing.T) {
+	skipUnlessLong(t)
 	const hotBytes, coldBytes, snapshotRate, chunkBytes = 12 * mebibyte, 24 * mebibyte, 4 * mebibyte, mebibyte
 	c := startCluster(t, clusterOptions{settings: []string{"repair_delay=1h", "snapshot_rate=4MiB", "auto_split=false"}})
 	data := c.newBulkData("data/", 8<<10)

@@ -112,6 +112,7 @@ func (c *testCluster) startThinClients() (stopAndCheck func()) {
 
 // The two procedures of docs/deployment.md: a script waits with `node wait-ready`, and Kubernetes with the restarted node's /readyz.
 func TestRollingRestartGivesNoErrorOnAnyProtocol(t *testing.T) {
+	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{nodeArguments: []string{"--shutdown-delay", "200ms"}})
 	c.splitLoadKeys(16)
 	load, stopThinClients, data := c.startLoad(loadOptions{}), c.startThinClients(), c.newBulkData("data/", 32<<10)

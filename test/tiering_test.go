@@ -127,6 +127,7 @@ func (c *testCluster) listMaintenanceActions() []func() error {
 }
 
 func TestBoundaryChangesWithTieringAndCollection(t *testing.T) {
+	skipUnlessLong(t)
 	const splitterCount = 4
 	c := startCluster(t, clusterOptions{settings: []string{
 		"auto_split=false", "auto_merge=false", "upload_age=300ms", "hot_retention=1s", "gc_interval=1s", "gc_grace=0s",
@@ -201,6 +202,7 @@ func (c *testCluster) putAll(entries map[string]string) {
 
 // Only automatic compaction runs. A day adds 8 runs and cuts every run at 3 new keys, so a manifest that kept any of that would pass the limit in days.
 func TestTenDaysOfOverwritesSplitsAndMergesDoNotGrowManifests(t *testing.T) {
+	skipUnlessLong(t)
 	const dayCount, uploadsPerDay, keyCount, maxReferenceCount = 10, 8, 200, 32
 	c := startCluster(t, clusterOptions{settings: []string{"auto_split=false", "auto_merge=false", "gc_interval=1s", "gc_grace=0s"}})
 	random, expected := rand.New(rand.NewPCG(3, 0)), map[string]string{}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 // shadowedGroup gives every call to the core and to the library, and fails when they disagree on anything but the pacing of appends:
@@ -112,7 +113,7 @@ func summarizeOutput(output *Output) Output {
 }
 
 func runSchedules(t *testing.T, newFactory func(t *testing.T) func(Config) Group) {
-	for seed := range uint64(*scheduleCount) {
+	for seed := range testcheck.LimitSeedCount(uint64(*scheduleCount)) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomSchedule(t, newFactory(t), seed)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 var scheduleCount = flag.Int("schedules", 300, "number of seeds in TestRandomSchedules")
@@ -201,7 +202,7 @@ func runRandomSchedule(t *testing.T, newGroup func(Config) Group, seed uint64) *
 
 func TestRandomSchedules(t *testing.T) {
 	runOnAllCores(t, func(t *testing.T, newGroup func(Config) Group) {
-		for seed := range uint64(*scheduleCount) {
+		for seed := range testcheck.LimitSeedCount(uint64(*scheduleCount)) {
 			t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 				t.Parallel()
 				cluster := runRandomSchedule(t, newGroup, seed)

@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 const largeNodeCount = 36
@@ -23,6 +24,7 @@ func runLargeCluster(t *testing.T, test func(*nodetest.Cluster)) {
 }
 
 func TestRangesServeSoonAfterRestartOfAllNodes(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runLargeCluster(t, func(c *nodetest.Cluster) {
 		splitIntoRanges(c)
 		restartAllNodes(t, c, c.KillNode, 2)
@@ -120,6 +122,7 @@ func TestLargeClusterKeepsBrieflyDegradedSystemLeader(t *testing.T) {
 }
 
 func TestLeadersStayWhileManyNodesStart(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runLargeCluster(t, func(c *nodetest.Cluster) {
 		splitIntoRanges(c)
 		c.RequireNoError(admin.WaitUntilBalanced(c.Router, c.GetDeadline()))

@@ -17,6 +17,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -73,7 +74,7 @@ var actions = []action{
 // TestStorageMatchesMap checks P4: through any sequence of the actions, gets and scans return what a plain map would.
 func TestStorageMatchesMap(t *testing.T) {
 	eventCounts := map[string]int{}
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+testcheck.LimitSeedCount(*seedCount); seed++ {
 		t.Run(fmt.Sprintf("-model.seed=%d", seed), func(t *testing.T) {
 			err := sched.NewSimulation(seed).Run(func(process *sched.Process) { newModel(t, process, eventCounts).runSteps() })
 			if err != nil {

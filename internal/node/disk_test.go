@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -176,6 +177,7 @@ func TestNodesOutlastDiskThatStaysFull(t *testing.T) {
 
 // The large node keeps admitting writes until heartbeats say that the small ones are full, and must not keep a log that they cannot store.
 func TestUploadsResumeAfterMajorityFillsWithWritesInFlight(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	limitDisks := func(nodeIndex int, member *nodetest.Member) {
 		if nodeIndex > 0 {
 			enforceDiskLimit(t, member, smallDiskBytes)
@@ -196,6 +198,7 @@ func TestUploadsResumeAfterMajorityFillsWithWritesInFlight(t *testing.T) {
 }
 
 func TestBurstLargerThanDiskStaysWithinLimit(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	limitDisk := func(_ int, member *nodetest.Member) { enforceDiskLimit(t, member, smallDiskBytes) }
 	runWithLoad(t, limitDisk, func(l *diskLoad) {
 		const burstCount = 2 * smallDiskBytes / valueSize

@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/curlew-grid/tierkv/internal/testcheck"
+)
 
 // maxSearchSeedCount bounds the search from a saved seed. With its profile, at least a quarter of all seeds reach each event.
 const maxSearchSeedCount = 50
@@ -33,6 +37,7 @@ var regressionSeeds = []struct {
 
 // A change to the code gives a seed another schedule, so the test continues with the next seeds until one reaches the event. All must pass.
 func TestRegressionSeedsReachTheirPaths(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, saved := range regressionSeeds {
 		t.Run(saved.name, func(t *testing.T) {
 			t.Parallel()

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"testing"
+
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 func TestSeedsKeepPromises(t *testing.T) {
-	const seedCount = 8
+	seedCount := testcheck.LimitSeedCount(8)
 	for seed := uint64(1); seed <= seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -18,6 +18,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/settings"
 	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 var (
@@ -209,6 +210,7 @@ func (n *agedNode) measureManifests() (meanRunCount float64, maxRunCount int, sp
 
 // TestAgedMainJobCompactsEvenly counts the work of the compaction policy over 1.2 billion puts, and checks G6.
 func TestAgedMainJobCompactsEvenly(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	err := sched.NewSimulation(*agedSeed).Run(func(process *sched.Process) {
 		n := newAgedNode(process)
 		var readRatios, requestRates, putRates []float64

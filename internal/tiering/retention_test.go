@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 var (
@@ -23,6 +24,7 @@ var (
 // TestDailyRetentionLevelsOff compares the middle retention period with the later ones.
 // Under a short retention, the size of the state may still be rising in the second.
 func TestDailyRetentionLevelsOff(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	options, retentionHours := newYearOptions(), *retentionDayCount*24
 	options.Settings = append(options.Settings, fmt.Sprint("purge_age=", *purgeAge/timeDivisor))
 	// Write times are whole seconds, and so whole hours here. The hour of the writes themselves is the other one.

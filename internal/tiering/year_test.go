@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
@@ -97,6 +98,7 @@ func (s deleteObserver) Delete(names []string, deadline time.Time) error {
 
 // TestDailySplitAndMergeStaysCheap measures G9 on three nodes.
 func TestDailySplitAndMergeStaysCheap(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	options, onDelete := newYearOptions(), func() {}
 	options.WrapStore = func(store objstore.Store) objstore.Store { return deleteObserver{store, &onDelete} }
 	nodetest.Run(t, options, func(c *nodetest.Cluster) {
