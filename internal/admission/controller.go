@@ -20,6 +20,8 @@ import (
 const (
 	// targetDelay is the mean queue delay at which no capacity is spare.
 	targetDelay = time.Millisecond / 3
+	// transferTargetDelay replaces it for transfers, which restore redundancy.
+	transferTargetDelay = time.Millisecond
 	// delayTimeConstant is short against a garbage collection or a stall of the host, so jobs give way during one.
 	delayTimeConstant = 20 * time.Millisecond
 	// maxDelay lets the mean return to the target within three time constants.
@@ -135,7 +137,12 @@ func (c *Controller) computeDelay(now time.Time) float64 {
 }
 
 func (c *Controller) computeSpareShare(now time.Time) float64 {
-	headroom := max(1-c.computeDelay(now)/float64(targetDelay), 0)
+	return c.computeShareBelow(targetDelay, now)
+}
+
+// computeShareBelow falls from 1 to 0 as the delay rises to limit.
+func (c *Controller) computeShareBelow(limit time.Duration, now time.Time) float64 {
+	headroom := max(1-c.computeDelay(now)/float64(limit), 0)
 	return headroom * headroom
 }
 
@@ -148,7 +155,10 @@ func (c *Controller) getSpareShare() float64 {
 // GetTransferDuration returns the time over which to spread byteCount bytes of a background transfer, whose rate on an
 // idle node is bytesPerSecond.
 func (c *Controller) GetTransferDuration(byteCount, bytesPerSecond int64) time.Duration {
-	rate := float64(bytesPerSecond) * (minTransferShare + (1-minTransferShare)*c.getSpareShare())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	spareShare := c.computeShareBelow(transferTargetDelay, c.scheduler.Now())
+	rate := float64(bytesPerSecond) * (minTransferShare + (1-minTransferShare)*spareShare)
 	return time.Duration(float64(byteCount) / rate * float64(time.Second))
 }
 
