@@ -66,6 +66,8 @@ type nodeRecord struct {
 	reportedAt time.Time
 	// returnedAt is when the node last reported after being down.
 	returnedAt time.Time
+	// replacedAt is when a plan first found the node replaced, or zero.
+	replacedAt time.Time
 	// noticedAt is when the coordinator first knew of the node.
 	noticedAt      time.Time
 	diskImpairedAt time.Time
@@ -147,8 +149,30 @@ func (c *coordinator) detectPause(expectedAt time.Time) {
 	}
 }
 
+// findSettledNodes excludes the nodes that were replaced so recently that a move to one may not be reported yet.
+// Its removal would make its successor ready before the repair.
+func (c *coordinator) findSettledNodes(cluster *placement.Cluster) map[keyspace.NodeID]bool {
+	isSettled, downTimeout := map[keyspace.NodeID]bool{}, getDownTimeout(c.Host.GetSystemState())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, node := range cluster.Nodes {
+		record := c.nodes[node.ID]
+		if node.State != system.NodeReplaced {
+			record.replacedAt = time.Time{}
+		} else if record.replacedAt.IsZero() {
+			record.replacedAt = cluster.Now
+		}
+		isSettled[node.ID] = cluster.Now.Sub(record.replacedAt).Abs() >= downTimeout
+	}
+	return isSettled
+}
+
 func (c *coordinator) removeEvacuatedNodes(cluster *placement.Cluster) {
+	isSettled := c.findSettledNodes(cluster)
 	for _, id := range placement.ListEvacuatedNodes(cluster) {
+		if !isSettled[id] {
+			continue
+		}
 		if _, _, err := c.proposeCommand(system.Command{RemoveNode: &system.RemoveNode{ID: id}}); err != nil {
 			c.Logger.Warn("cannot remove an evacuated node", "member", id, "error", err)
 			return
