@@ -128,14 +128,16 @@ func (s *State) applyCommitUpload(upload *CommitUpload) error {
 }
 
 func (s *State) applyCommitCompaction(compaction *CommitCompaction) (err error) {
-	for edit := compaction; edit != nil && err == nil; edit = edit.Next {
+	for _, edit := range append([]CommitCompaction{*compaction}, compaction.Older...) {
 		if err := s.checkEdit(compaction.Epoch, edit.Span, edit.Output); err != nil {
 			return err
 		}
-		s.Manifest, err = s.Manifest.ReplaceRuns(edit.Span, edit.Inputs, edit.Output, edit.Depth)
+		if s.Manifest, err = s.Manifest.ReplaceRuns(edit.Span, edit.Inputs, edit.Output, edit.Depth); err != nil {
+			return err
+		}
 	}
 	s.pruneDeletions()
-	return err
+	return nil
 }
 
 // checkEdit holds the checks that all manifest edits share (I4).

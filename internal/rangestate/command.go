@@ -66,8 +66,8 @@ type CommitCompaction struct {
 	Output manifest.Run   `cbor:"4,keyasint,omitempty"`
 	// Depth selects the run that Output joins: see manifest.Manifest.ReplaceRuns.
 	Depth int `cbor:"5,keyasint,omitempty"`
-	// Next replaces older runs, atomically with this edit and under its Epoch.
-	Next *CommitCompaction `cbor:"6,keyasint,omitempty"`
+	// Older replaces older runs, atomically with this edit and under its Epoch. Its elements have no Older.
+	Older []CommitCompaction `cbor:"7,keyasint,omitempty"`
 }
 
 // AdvanceGCEpoch raises the range's GCEpoch. Afterwards the range refuses new objects with an epoch below Epoch-1.

@@ -183,10 +183,16 @@ func (r *Replica) ProposeCommand(command *rangestate.Command, callback CommandCa
 		callback(rangestate.Result{}, kv.NewError(kv.StatusNotLeader, "range %d", r.rangeID))
 		return
 	}
+	data := rangestate.EncodeCommand(command)
+	// An entry that exceeds a limit of the decoder would stop every replica, at each start.
+	if _, err := rangestate.DecodeCommand(data); err != nil {
+		callback(rangestate.Result{}, kv.NewError(kv.StatusFailed, "range %d cannot log a command: %v", r.rangeID, err))
+		return
+	}
 	r.proposeBatch()
 	var position consensus.Position
 	var isProposed bool
-	if data := rangestate.EncodeCommand(command); command.ChangeReplicas == nil {
+	if command.ChangeReplicas == nil {
 		position, isProposed = r.group.Propose(data)
 	} else if _, err := rangestate.Apply(r.state, command, r.applied.Index+1, r.term); err != nil {
 		// The core must not see a target that is illegal for the current members.

@@ -71,10 +71,13 @@ func (p *packer) writeAgeGroups(
 	openRuns := func(runs []manifest.Run) table.Iterator {
 		return inputs.newMergedIterator(runs, state.Manifest.Deletions, new(int64))
 	}
+	// The packer keeps a pointer to each output, so the list must never be reallocated.
+	command := edit
+	command.Older = make([]rangestate.CommitCompaction, 0, len(runs))
 	for first := 0; first < len(runs); {
 		if first > 0 {
-			edit.Next = &rangestate.CommitCompaction{Span: edit.Span}
-			edit = edit.Next
+			command.Older = append(command.Older, rangestate.CommitCompaction{Span: edit.Span})
+			edit = &command.Older[len(command.Older)-1]
 		}
 		end := first + segments.CountJoinable(runs[first:])
 		// The greatest depth puts each output where its oldest input was.
