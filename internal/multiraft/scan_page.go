@@ -90,6 +90,8 @@ type pageReader struct {
 	// isCold is set from the first read of a cold block on, and coldErr is the result of enterColdRead.
 	isCold  bool
 	coldErr error
+	// isLate ends a page that has used half of its timeout. A retry would read the same blocks, and time out too.
+	isLate bool
 	// hasOnlyTombstones is set if the page ended early without a live entry.
 	hasOnlyTombstones bool
 }
@@ -139,6 +141,7 @@ func (r *pageReader) admitColdBlock(size int) bool {
 	if r.pacer.endStep(); !r.isCold {
 		r.isCold, r.coldErr = true, r.manager.enterColdRead(r.memory)
 	}
+	r.isLate = r.manager.Scheduler.Now().After(r.pacer.deadline)
 	return r.coldErr == nil && (size == 0 || r.pacer.awaitColdBlocks(r.limit)) && r.memory.admitColdBlock(size)
 }
 
@@ -192,7 +195,7 @@ func (r *pageReader) readEntries(
 			entryCount++
 		}
 		if r.limit > 0 && entryCount == r.limit || len(page) >= maxPageBytes || visitCount == maxPageVisitCount ||
-			visitCount == manyTombstonesCount && entryCount == 0 && shouldStop != nil && shouldStop(key) {
+			r.isLate || visitCount == manyTombstonesCount && entryCount == 0 && shouldStop != nil && shouldStop(key) {
 			return page, bytes.Clone(key), nil
 		}
 		if visitCount%pacedVisitCount == 0 && (!r.pacer.awaitVisits(visitCount) || r.memory.isAbandoned()) {
