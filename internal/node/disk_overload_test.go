@@ -7,9 +7,11 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 func TestWritesWaitAtDiskLimitOnlyWhileUploadsProgress(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	const diskLimit = 8 * mebibyte
 	limitDisk := func(_ int, member *nodetest.Member) { enforceDiskLimit(t, member, diskLimit) }
 	runWithLoad(t, limitDisk, func(l *diskLoad) {
@@ -31,6 +33,7 @@ func TestWritesWaitAtDiskLimitOnlyWhileUploadsProgress(t *testing.T) {
 
 // The first node reaches its limit shortly before the others, which have no lasting space either.
 func TestLeadersStayWhileSimilarDisksWaitForUploads(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	const diskLimit = 8 * mebibyte
 	limitDisk := func(nodeIndex int, member *nodetest.Member) {
 		enforceDiskLimit(t, member, diskLimit+int64(nodeIndex)*diskLimit/20)

@@ -25,6 +25,7 @@ func fillDisk(member *nodetest.Member) {
 }
 
 func TestStalledDiskGivesUpLeadership(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runWithLoad(t, keepDefaults, func(l *diskLoad) {
 		stalled := l.Nodes[1]
 		l.waitForWrites(mebibyte)
@@ -150,6 +151,7 @@ func TestOneSuddenlyFullDiskCausesNoError(t *testing.T) {
 }
 
 func TestSuddenlyFullDisksEvictUploadedTables(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	limitDisk := func(_ int, member *nodetest.Member) { member.DiskLimit = smallDiskBytes }
 	runWithLoad(t, limitDisk, func(l *diskLoad) {
 		l.waitForWrites(smallDiskBytes)

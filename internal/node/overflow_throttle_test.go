@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 const (
@@ -54,6 +55,7 @@ func (c outageCluster) requireThrottledRecovery(t *testing.T) {
 }
 
 func TestSnapshotOfManyTablesIsStoredInThrottledBucket(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runWithSmallTables(t, func(c outageCluster) {
 		putRandomValues(c.Cluster, "bulk", 2*followerDiskBytes)
 		c.KillNode(c.third)
@@ -97,6 +99,7 @@ func TestLeaderUploadsOverflowTablesFromThrottledBucket(t *testing.T) {
 }
 
 func TestLeaderSendsOverflowTablesFromThrottledBucket(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runWithSmallTables(t, func(c outageCluster) {
 		c.overflowFollower()
 		c.Sleep(30 * time.Second)
