@@ -71,6 +71,7 @@ func TestEvidenceForDisksWhileMinorityIsDown(t *testing.T) {
 }
 
 func TestDirectoryThatWasLeftByMoveIsNotConfirmed(t *testing.T) {
+	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{})
 	moved, lagging, witness := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	c.runCommand("put", "key", "old")

@@ -137,6 +137,7 @@ func TestDemoVerifiesItsAnswersAndCleansUp(t *testing.T) {
 }
 
 func TestBenchMetersRunsTwiceOnOneCluster(t *testing.T) {
+	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{})
 	for range 2 {
 		output := c.runCommand("bench", "meters", "--json", "--meters", "2000", "--ranges", "8", "--rate", "2000", "--warmup", "0s", "--duration", "2s", "--seed", "1")

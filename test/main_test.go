@@ -73,8 +73,9 @@ func buildProgram() (string, error) {
 		return "", err
 	}
 	program := filepath.Join(programDirectory, "tierkv")
-	// Profile-guided optimization would compile every dependency a second time.
-	if output, err := exec.Command("go", "build", "-pgo=off", "-o", program, "../cmd/tierkv").CombinedOutput(); err != nil {
+	// Profile-guided optimization would compile every dependency a second time, and DWARF slows the linker.
+	command := exec.Command("go", "build", "-pgo=off", "-ldflags=-w", "-o", program, "../cmd/tierkv")
+	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build tierkv: %w\n%s", err, output)
 	}
 	return program, nil

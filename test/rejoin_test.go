@@ -126,6 +126,7 @@ func TestRollingRestartGivesNoError(t *testing.T) {
 }
 
 func TestRestartedNodeCatchesUpBeforeItLeads(t *testing.T) {
+	skipUnlessLong(t)
 	// The retained log is an eighth of the memory limit, so the node needs a snapshot, which takes seconds.
 	const missedBytes = 48 * mebibyte
 	c := startCluster(t, clusterOptions{settings: []string{"snapshot_rate=16MiB", "auto_split=false"}, nodeArguments: []string{"--memory-limit", "256MiB"}})

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 func TestReferenceRangeStaysWholeUntilItOutgrowsSplitColdSize(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	const hotBytes, coldBytes, valueSize = 170e6, 33e9, 1e6
 	options := nodetest.Options{NodeCount: 1, Settings: []string{"replicas=1", "auto_split=true", "warm_replicas=false", "upload_size=1GiB"}}
 	options.Tuning.Tiering.DisableCompaction = true

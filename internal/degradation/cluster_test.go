@@ -17,6 +17,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -178,6 +179,7 @@ var (
 )
 
 func TestDegradedNodeLosesAndRegainsLeaders(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	const second, millisecond = time.Second, time.Millisecond
 	for name, test := range map[string]struct {
 		inject        fault

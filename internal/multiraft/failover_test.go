@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 // commandProgress is how far a command gets before its leader fails.
@@ -140,6 +141,7 @@ func selectMembers(isSelected func(descriptor *keyspace.Descriptor, last keyspac
 }
 
 func TestLeaderFailsAtEachStepOfAMove(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	steps := map[string]commandSelector{
 		"add the learner":               selectMembers(func(_ *keyspace.Descriptor, last keyspace.Replica) bool { return last.Role == keyspace.RoleLearner }),
 		"enter the joint configuration": selectMembers(func(next *keyspace.Descriptor, _ keyspace.Replica) bool { return next.IsJoint() }),

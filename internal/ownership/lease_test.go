@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/ownership"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 func requireHotKeyStatus(t *testing.T, c *nodetest.Cluster, timeout time.Duration, expected kv.Status) {
@@ -99,6 +100,7 @@ func requireLeases(c *nodetest.Cluster, duration time.Duration) {
 
 // A node forwards the requests of its Redis and gRPC clients through its router.
 func TestLeaseRenewalDoesNotWaitBehindForwardedRequests(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	// These reads exceed a connection's limit on the bytes in flight.
 	const readCount = 8000
 	runWithData(t, func(c *nodetest.Cluster) {

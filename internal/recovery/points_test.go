@@ -18,6 +18,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/recovery"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
@@ -69,6 +70,7 @@ func runRandomSteps(c *nodetest.Cluster, stepCount int) {
 }
 
 func TestSpansReturnToRandomPoints(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for seed := range uint64(4) {
 		nodetest.Run(t, nodetest.Options{Seed: seed, Settings: []string{"recovery_points=4"}}, func(c *nodetest.Cluster) {
 			var pointIDs []keyspace.GCEpoch
