@@ -16,6 +16,8 @@ const (
 	extremeFactor = 20
 	// starvedCPUShare is the part of a peer's utilization below which a node's wait for a processor is not its own work.
 	starvedCPUShare = 0.75
+	// minReference raises the least delay of a finding to 50 ms in a cluster of three, where a shed costs most.
+	minReference Milliseconds = 5
 	// minExtremeReference keeps a delay that costs less than an overload from counting as extreme.
 	minExtremeReference Milliseconds = 8
 	// saturatedCPUPercent is the utilization that a peer must stay below with its part of the node's requests.
@@ -63,7 +65,7 @@ func FindDegradation(self Report, peers []Report) Finding {
 func isWorthShedding(finding Finding, self, peer *Report, loadGrowth float64) bool {
 	projectDelay := func(delay Milliseconds) float64 { return extremeFactor * loadGrowth * float64(delay) }
 	if float64(peer.CPUPercent)*(1+loadGrowth) < saturatedCPUPercent && projectDelay(peer.CPU.High) < saturatedDelay {
-		return true
+		return float64(finding.Delay) >= projectDelay(minReference)
 	}
 	// Batching keeps the utilization high at half of the peak, so it cannot decide alone.
 	if finding.Cause != CauseCPU {

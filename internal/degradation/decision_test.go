@@ -42,6 +42,7 @@ func TestFindDegradation(t *testing.T) {
 	overloaded := Report{CPU: Delay{Typical: 5, High: 16}, CPUPercent: 50, RequestRate: 133_000}
 	mostOverloaded := Report{CPU: Delay{Typical: 50, High: 70}, CPUPercent: 35, RequestRate: 133_000}
 	waitingLongest := Report{CPU: Delay{Typical: 73, High: 90}, CPUPercent: 60, RequestRate: 133_000}
+	mild := Report{CPU: Delay{Typical: 23, High: 30}, CPUPercent: 50, RequestRate: 100_000}
 	slowDisk, silent, responsive := Report{Disk: slow}, Report{BucketSilence: 2000}, Report{IsBucketResponsive: true}
 	for name, test := range map[string]struct {
 		self     Report
@@ -63,6 +64,8 @@ func TestFindDegradation(t *testing.T) {
 		"starved beside busy peers":   {starved, slices.Repeat([]Report{batching}, 5), CauseCPU},
 		"the peers wait too":          {waitingLongest, slices.Repeat([]Report{waiting}, 5), CauseNone},
 		"three overloaded nodes":      {mostOverloaded, []Report{overloaded, overloaded}, CauseNone},
+		"a mild wait, two peers":      {mild, []Report{healthy, healthy}, CauseNone},
+		"a mild wait, five peers":     {mild, slices.Repeat([]Report{healthy}, 5), CauseCPU},
 		"one peer":                    {slowDisk, []Report{healthy}, CauseNone},
 		"no path to the bucket":       {silent, []Report{responsive, responsive}, CauseBucket},
 		"peers have not probed yet":   {silent, []Report{healthy, healthy}, CauseNone},
