@@ -161,7 +161,7 @@ func getProblemText(c *nodetest.Cluster) (text string) {
 	status, err := admin.GetStatus(c.Router, c.GetDeadline())
 	c.RequireNoError(err)
 	for _, problem := range status.ListProblems() {
-		text += problem.Summary
+		text += problem.Summary + " " + problem.Cause
 	}
 	return text
 }
