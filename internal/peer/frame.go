@@ -54,6 +54,9 @@ type heartbeat struct {
 	Timestamps timestamps `cbor:"20,keyasint,omitzero"`
 	// SendDelay is how long the sender's oldest message for the receiver has waited for the link.
 	SendDelay time.Duration `cbor:"21,keyasint,omitempty"`
+	// LogicalTime is the sender's logical clock in Unix nanoseconds. A node that stayed behind would issue stamps that
+	// expire as soon as another node takes over its ranges.
+	LogicalTime int64 `cbor:"22,keyasint,omitempty"`
 	// IsReceiverLost is the only field of the answer to a node for which Options.IsLost holds.
 	IsReceiverLost bool `cbor:"80,keyasint,omitempty"`
 }

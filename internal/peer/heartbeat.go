@@ -124,6 +124,7 @@ func (m *Manager) buildHeartbeat(peer *peerState, addresses ...string) outgoingH
 func (m *Manager) sendHeartbeats(heartbeats ...outgoingHeartbeat) {
 	for _, outgoing := range heartbeats {
 		outgoing.message.Health, outgoing.message.SendDelay = m.options.GetHealth(), m.GetSendDelay(outgoing.to)
+		outgoing.message.LogicalTime = m.options.Scheduler.GetLogicalClock().GetTime(m.options.Scheduler.Now()).UnixNano()
 		payload := codec.Marshal(&outgoing.message)
 		for _, address := range outgoing.addresses {
 			m.sendFrame(frameHeartbeat, outgoing.to, address, payload)
@@ -160,6 +161,7 @@ func (m *Manager) recordHeartbeat(peer *peerState, message *heartbeat) {
 		return
 	}
 	peer.receivedTick = message.Tick
+	m.options.Scheduler.GetLogicalClock().AdvanceTime(m.options.Scheduler.Now(), time.Unix(0, message.LogicalTime))
 	peer.health.Store(new(message.Health))
 	peer.advertisedAddress.Store(new(message.Address))
 	if message.NeedsHeartbeats {
