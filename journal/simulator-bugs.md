@@ -30,6 +30,10 @@ Seeds are not given, since each belongs to one commit.
 | 24 | A range stays down with a live majority | Its new leader had a split in its log but not the commit. The other members had only the child, so they refused the wide snapshot, and no majority could commit. | The child's snapshot offer commits the split that names it. Taking the commit index from a follower would not help if the only node that knew it is lost. | `TestSurvivorsCompleteASplitThatOnlyTheLostLeaderApplied` |
 | 25 | The same | A paused leader missed a move. Of the members that it knew, one had dropped its replica and one was wiped, and it ignored the new member's pre-votes. | A pre-vote from a later term ends the leadership. | `TestLeaderThatMissedAMoveVotesForTheNewMember` |
 | 26 | A requested compaction never ends | Automatic purges and upgrades replaced its inputs before and between its steps. | It plans at its first step and ends the automatic one. In the test, 5 refused steps fell to 1 with the first change and to 0 with both. | `TestRequestedCompactionSupersedesAnAutomaticOne` |
+| 27 | A replica panics on a committed entry | A requested compaction under retention nested one edit for each age group, past the decoder's 32 levels. | The groups are a list, and a leader refuses a command that it cannot decode. | `TestCompactionOfManyAgeGroups`, `TestUndecodableCommandIsRefusedBeforeItEntersTheLog` |
+| 28 | A wiped node's successor is ready before the repair | The old node was removed before the report of a move to it arrived. | A replaced node stays until each node has had time to report or counts as down. | `TestSuccessorWaitsForTheRepairOfAnUnreportedMove` |
+| 29 | A cold scan fails at every attempt | One page of many small tables took longer than its 3.5 s, and no cache kept the progress. | A page ends after half of that time. | `TestScanPageEndsBeforeASlowBucketExhaustsItsTimeout` |
+| 30 | A put has an unknown outcome 19 s after a clock error | The old leader's logical clock was still ten years behind that of its successor. | Heartbeats carry the logical time. | `TestHeartbeatsAlignLogicalClocksWithoutDrift` |
 
 The restored disk broke I11, and the shrinking range endangered P1; the others were crashes, stalls, false errors or overruns of the disk limit. Only the requirement to recover after the faults exposes a stall.
 
@@ -62,6 +66,8 @@ A forked node now asks its join addresses whether it was removed (`TestLostNodes
 | `0530f77` | 26,315 | 5 | Below, the seeds from 8,100,000,000 |
 | `95fef60` | 18,681 | 1 | 8201500737: bug 23 |
 | `4a801c9` | 21,538 of 16 profiles | 2 | 8309720777 (`repeated-init`): bug 25. 8309430124 (`last-copy`): bug 26. |
+| `3100157` | 23,258 | 0 | |
+| `ed08304` | 104,631 | 5 | 8500501006: bug 27. 8501500144: bug 28. 8500501757: bug 29. 8500200886: bug 30. 8502002379: while one node was delayed, a put took 3 s and outlived a deduplication window of 2 s. |
 
 | Commit | Seeds | Failure |
 |---|---|---|
