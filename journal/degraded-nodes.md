@@ -107,3 +107,9 @@ Seeds 7501500976, 7500401424, 7500500623 and 7500901079 of `0530f77` ended a put
 - **An unnegotiated relay bit.** Nodes of `bc0087f` closed the stream, which gave a first baseline a million errors. The handshake now offers the relay.
 - **The benchmark's proxy** looked up all connections' owners when a fault began, which stalled every link and caused over 200 elections.
 - **Time until refusal.** A 30 s mean that spans uploads is near zero when an outage begins. Growth since the lowest recent value was no better (90 minutes predicted, 26 left). It now counts from the last upload.
+
+## An election beside a slow node
+
+In seed 8502002379 at `ed08304`, a range had no leader for 2 s. A voter with a short log had raised its term while the slow node was taking over. Each of the three others then spent a campaign on learning that term, and backed off.
+The slow node campaigned at last, and its own timer discarded its first vote. A pre-vote in a stale term now causes no backoff, and a vote restarts the timer.
+With the first change applied to that range alone, the seed's put takes 1.5 s instead of failing after 3.1 s.

@@ -197,6 +197,12 @@ func (r *Replica) postponeElection() {
 	r.election.campaignAt = r.host.GetTime().Add(backoff + r.host.GetJitter(backoff))
 }
 
+// resetBackoff follows a campaign that could not succeed, because its term was stale.
+func (r *Replica) resetBackoff() {
+	r.election.campaignCount = 0
+	r.postponeElection()
+}
+
 func (r *Replica) getElectionRank() int {
 	if r.state == nil {
 		return 0

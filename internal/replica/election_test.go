@@ -164,3 +164,40 @@ func TestLastMessageOfSuspectedLeaderDoesNotRestoreIt(t *testing.T) {
 		}
 	})
 }
+
+func TestPreVoteInStaleTermIsRepeatedWithoutBackoff(t *testing.T) {
+	runGroup(t, func(g *testGroup) {
+		g.isolateHost(g.a)
+		g.a.Campaign()
+		g.runUntilIdle()
+		g.a.receiveMessage(consensus.Message{
+			Kind: consensus.MessagePreVoteResponse, From: g.b.id, To: g.a.id, Term: g.a.term + 1, IsRejected: true,
+		})
+		g.runUntilIdle()
+		g.now = g.now.Add(g.a.options.ElectionStagger)
+		g.a.Tick()
+		g.runUntilIdle()
+		if count := g.a.countSent(consensus.MessagePreVote, false); count != 4 {
+			t.Errorf("the replica sent %d pre-votes, expected two rounds of 2", count)
+		}
+	})
+}
+
+func TestSlowPreVoteLeavesTimeForTheVote(t *testing.T) {
+	runGroup(t, func(g *testGroup) {
+		g.isolateHost(g.a)
+		g.a.Campaign()
+		g.runUntilIdle()
+		g.now = g.a.election.campaignAt
+		g.a.receiveMessage(consensus.Message{
+			Kind: consensus.MessagePreVoteResponse, From: g.b.id, To: g.a.id, Term: g.a.term + 1,
+		})
+		g.runUntilIdle()
+		g.a.Tick()
+		g.runUntilIdle()
+		preVoteCount, voteCount := g.a.countSent(consensus.MessagePreVote, false), g.a.countSent(consensus.MessageVote, false)
+		if preVoteCount != 2 || voteCount != 2 {
+			t.Errorf("the replica sent %d pre-votes and %d votes, expected 2 of each", preVoteCount, voteCount)
+		}
+	})
+}

@@ -44,6 +44,10 @@ func (r *Replica) HandleMessage(from keyspace.NodeID, envelope *Envelope) {
 		return
 	case consensus.MessagePreVote:
 		r.prepareForPreVote(message)
+	case consensus.MessagePreVoteResponse:
+		if message.IsRejected && message.Term > r.term {
+			r.resetBackoff()
+		}
 	case consensus.MessageAppend:
 		if !r.admitAppend(message) {
 			return
@@ -127,7 +131,8 @@ func (r *Replica) findNode(id keyspace.ReplicaID) keyspace.NodeID {
 
 func (r *Replica) sendMessage(message *consensus.Message, afterSync bool) {
 	isVoteResponse := message.Kind == consensus.MessagePreVoteResponse || message.Kind == consensus.MessageVoteResponse
-	if isVoteResponse && !message.IsRejected {
+	// The replica's own vote needs time too, of which a slow pre-vote may have left none.
+	if isVoteResponse && !message.IsRejected || message.Kind == consensus.MessageVote {
 		r.postponeElection()
 	}
 	if nodeID := r.findNode(message.To); nodeID != 0 {
