@@ -1,6 +1,6 @@
 # From 6 to 600 machines
 
-[docs/scaling.md](../docs/scaling.md) has the machines, the method and the final figures. Every comparison here is one run of 10 to 20 s per variant unless it says otherwise,
+The [last sections](#machines-and-method) have the machines, the method and the final figures. Every comparison here is one run of 10 to 20 s per variant unless it says otherwise,
 not the three alternating runs that a small difference needs.
 
 ## Packets and syncs, not puts
@@ -39,7 +39,7 @@ That limit exists because outstanding cold reads say nothing about load. Outstan
 | 12,500 | Not sustained | 14 s, and failures | 60 s, and failures |
 
 16 ms was chosen for the sparser streams of 600 nodes. The third column is no better than the second, and one run each cannot say whether that is the change or the seed,
-which places the busy ranges. The docs report the third, since it is the code that was kept.
+which places the busy ranges. The final figures are the third, since it is the code that was kept.
 
 In the collapse, single nodes logged up to 300 suspicions in two minutes, nearly all withdrawn. A wrongly suspected peer now gets a longer timeout for 30 s (f578c35). Its gain was not measured by itself.
 It does not cure the overload: a node that was 4 s behind got every request again, and stayed saturated until the callers gave up. See the next section.
@@ -106,7 +106,7 @@ The machines were available for 21 minutes. Starting them took 7, and two failed
    and about 30 nodes started. Restarting the waiting nodes at 30 a second made it worse, since each took a new ID and the removal of every old one changed the state again.
 2. **Staggered joins, each node paused until all had joined.** That worked, but under the reports and the first splits the leader stayed saturated. Its profile was mostly the encoding of responses,
    among them the 600 addresses of each handshake. Splitting nearly stopped at 3,300 ranges, presumably for lack of range IDs.
-3. **The system range on five-core machines**, taken from the load generators. This is the run in the docs.
+3. **The system range on five-core machines**, taken from the load generators. This is the run reported below.
 
 The wrong guess was to trust the simulation, which puts the leader at 3% to 20% of a core. It does not charge for packets or gRPC, and no task in it is slow enough to cause a timeout.
 96 nodes had shown nothing either, since the cost is quadratic. d91d79a addresses the joins, the state's distribution and the handshakes, and has not run on 600 machines.
@@ -115,3 +115,81 @@ The second wrong guess was the size of the load machines. One had sent 100,000 p
 The hold's latency and the burst's rate therefore say more about the load machines than about the nodes. A repeat needs about three times as many, or a trial of one against 600 listeners first.
 
 After the restart of all nodes, the slowest range took 59 s. The coordinator's moves, which took one node to 112 peers, are the likely cause; the nodes' logs were not kept, so that is not confirmed.
+
+## Machines and method
+
+The nodes ran on AMD EPYC virtual machines with one core and 4 GiB, in three zones. Single machines differ in speed by up to a factor of two.
+Their network is a user-space tunnel and their disk a loop device, both of which run on that core. Under load, **a node's process got about 0.3 cores**;
+packets, syncs and the hypervisor took the rest. The figures therefore measure the cost of packets on this network more than that of puts.
+
+Each node has 20 ranges, 66,667 meters and 40 tiered meters, as in the full layout. `s3sim` answers with p50 30 ms and p99 150 ms.
+
+```sh
+tierkv s3sim serve --address 0.0.0.0:7400 --data-dir bucket        # on each bucket machine
+tierkv s3sim fault --latency-p50 30ms --latency-p99 150ms
+tierkv node --data-dir data --address HOST:7401 --listen-address 0.0.0.0:7401 --insecure --zone ZONE --join SIX_NODES \
+  --memory-limit 3GiB --batch-interval 8ms --s3-endpoint ALL_BUCKET_URLS --s3-bucket tierkv --s3-path-style --s3-access-key dev --s3-secret-key dev
+tierkv init --set disk_limit=6GiB
+tierkv bench preload --meters METERS --ranges RANGES --tiered-meters TIERED
+```
+
+The load then comes from [several machines](../docs/benchmark.md#several-load-machines). `--batch-interval` is for machines like these: on 24 of them at 1,111 puts/s per node,
+put p99 was 86 ms without it and, in a second run, 73 to 79 ms with 6 to 11 ms. Leave it at 0 where a node has idle CPU.
+
+## Puts per node (G12)
+
+The offered rate rises by 2,500 puts/s per node every 15 s. A step is sustained if 99% of its puts are acknowledged in time, none fails, and p99 is under 1 s.
+The runs are too short for uploads to start. The 6-node runs began at 12,500 and ended at 25,000, and the others began at 5,000.
+The build was commit bf55d00 with the change of a56a326; the 24-node runs used the slightly older efab65b with those of d8b2337 and f578c35.
+
+| Nodes | Load machines of 4 cores | `s3sim` machines | Put p99 at 1,111 puts/s per node | Highest sustained step, per node | Of the 6-node median |
+|---|---|---|---|---|---|
+| 6, three runs | 1 | 1 | 40, 41 and 50 ms | 20,000, 20,000 and 25,000 | |
+| 24, three runs | 3 | 1 | 68, 78 and 86 ms | 10,000, 10,000 and 12,500 | 50% |
+| 96, one run | 12 | 6 | 103 ms | 7,500 | 38% |
+
+The load machines were at most 70% busy in the sustained steps at 96 nodes, and the `s3sim` machines 32%. The limit is the busiest node. A larger cluster has more
+client streams and peers per node, and so smaller frames. The job also sends 19% of its puts to 2% of the ranges, and a step is too short to move them.
+
+**Overload.** At 15,000 puts/s per node, the 96 nodes still acknowledged 14,100 each, but a few fell many seconds behind.
+The measured build retried every request after a fixed 4 s, which kept those nodes saturated, and 2.7% of the step's puts failed.
+The router's [timeout follows a node's backlog](../docs/api.md#routing-and-retries); that is tested in simulation (`go test ./internal/router -run Backlogged`) and not measured on these machines.
+
+## 600 nodes (G11)
+
+One run of the same build as on 96 nodes, with 12,000 ranges and 40 million meters. 595 nodes had one core, and the five that held the system range had five.
+There were 19 load machines of five cores, and 32 `s3sim` machines of two, which stayed under 35% busy.
+`--set upload_age=30s --set hot_retention=2m` started the background jobs early.
+
+```sh
+tierkv bench meters --share I/19 --seed SEED --start-time TIME --recording share-I --schedule \
+warm:200000:10s,hold:667000:60s,burst:3000000:60s,evening:667000:15s,night:667000:15s,leader:667000:12s,node:667000:10s,zone:667000:35s,restart:667000:45s
+```
+
+The nodes were started at 50 a second, and all had joined 18 s after `init`. The 11,999 splits took 27 s and balancing 8 s more, after which every node had 60 or 61 replicas.
+The preload took 46 s.
+
+| Phase | Puts/s | Put p50, p99 | Worst range stall | Object requests/s | System leader's cores: mean, peak | Raft peers at most |
+|---|---|---|---|---|---|---|
+| Hold | 665,900 | 122, 309 ms | 2.1 s | 1,460, of which 30 PUT | 0.76, 0.86 | 9 |
+| Burst | 2,032,800 | 7.6, 28 s | 6.1 s | 1,070 | 0.89, 1.15 | 11 |
+| Evening: 1,217 splits, and the end of the burst's queue | 956,500 | 138, 2,196 ms | 2.5 s | 1,300 | 1.01, 1.07 | 9 |
+| Night: 1,216 merges | 667,200 | 122, 354 ms | 2.9 s | 2,720 | 0.88, 1.00 | 9 |
+| Power loss of the system leader, for 7 s | 666,800 | 124, 285 ms | 1.5 s | 3,010 | 0.72, 0.77 | 9 |
+| Power loss of one node, for 4 s | 666,100 | 122, 311 ms | 1.8 s | 3,170 | 0.68, 0.75 | 9 |
+| Power loss of a zone of 200 nodes, for about 20 s | 667,400 | 111, 465 ms | 3.2 s | 2,280 | 0.78, 1.09 | 25 |
+| Power loss and restart of all nodes | 618,100 | 0.6, 19 s | 59 s | 3,790, with a peak of 20,900 | 1.07, 1.46 | 112 |
+
+- **Checks.** 254 million puts were acknowledged. After the restart, a sample of 312,261 was read back. No read was wrong.
+- **Faults.** A power loss drops unsynced writes. In the first three, the one-core machines and the system leader also stopped answering on the network.
+  The bucket was down for a minute, from the start of the evening into the zone's outage; its failed attempts count as requests. Reads that waited for it for 60 s failed, and no put did.
+- **Restart.** The machines lost power over about 5 s and restarted about 10 s later. The offered rate was back 17 s after the first loss, but the slowest range took 59 s.
+  1.95 million puts returned an error, the only ones of the run. The outage exceeded the 10 s for which a range can resolve a write in doubt.
+- **Round trips.** ICMP between nodes took 2.4 ms (p99 6 ms) before the load, and 2.6 ms (p99 30 ms) in the hold. From the load machines, each of which sends a packet to one of 600 nodes
+  for nearly every put, it took 81 ms (p99 229 ms) in the hold and 148 ms in the burst. They were then 91% busy and the median node 86%, and 30% of the burst's puts were never sent.
+  With load machines that were not saturated, 96 nodes had p50 36 ms and p99 117 ms at the hold's rate per node, and sustained the burst's at a p99 of 490 ms.
+- **Connections.** In the hold, the median node had 106 and the system leader 774. The most on any node was 1,954, after the restart.
+- **Status.** At 667,000 puts/s, `tierkv status` took 2.7 s, of which it waits 2 s for the node that was down. The status page's 246 kB of data took 2.4 s the first time and 0.24 s the second.
+
+The hold is half as long as [steady state](../docs/benchmark.md#steady-state) requires. It uploaded 2.6 GiB and compacted 605 MiB of cold data, and eviction began only later.
+Stalls were measured in a way that could miss the wait of a retried put, and the load machines' delays add to them.
