@@ -59,6 +59,14 @@ The SIGKILL run came four minutes after another node's restart.
 The scans are no fault of the filters. `explain` on all readings of 12 meters found each day in 1 to 12 objects, 5.25 on average, most of which held under ten corrected readings.
 Reaching 3 GETs would need corrections in the local metadata, which is a new format, or a rewrite of the oldest run for every few of them. Neither is built.
 
+More eager sweeps were tried in the count model of `TestAgedMainJobCompactsEvenly`, at 600 million puts, with corrections as a Poisson process. None reaches 3, so the fan-ins stay.
+
+| `sweepFanIns` | 10, 6 | 6, 4 | 4, 3 | 3, 2 | 2, 2, 2, 2 | 2, then 1 |
+|---|---|---|---|---|---|---|
+| GETs per day scan | 5.7 | 4.7 | 4.2 | 4.2 | 3.7 | 3.6 |
+| Bytes compacted per byte uploaded | 0.47 | 0.74 | 1.03 | 1.35 | 1.90 | 1.96 |
+| Bucket bytes per live byte | 1.52 | 1.62 | 1.75 | 1.99 | 2.20 | 2.09 |
+
 A `bench depth --size 33GB` run on a busy machine had 0.129 bytes per reading, and 1.10 GETs and 0.35 ms per get. Its scans (11.3 GETs per month, 0.02 for the latest ten) are void:
 five stray uploads put the range over its run limit, and `s3sim` counts a compaction's GETs too.
 
