@@ -68,6 +68,7 @@ A forked node now asks its join addresses whether it was removed (`TestLostNodes
 | `4a801c9` | 21,538 of 16 profiles | 2 | 8309720777 (`repeated-init`): bug 25. 8309430124 (`last-copy`): bug 26. |
 | `3100157` | 23,258 | 0 | |
 | `ed08304` | 104,631 | 5 | 8500501006: bug 27. 8501500144: bug 28. 8500501757: bug 29. 8500200886: bug 30. 8502002379: while one node was delayed, a put took 3 s and outlived a deduplication window of 2 s. |
+| `ab86b7c` | 15,245 | 0 | It has a fix for each of those five; `2c906cf` is that of the last. |
 
 | Commit | Seeds | Failure |
 |---|---|---|
