@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -176,7 +177,11 @@ func TestLostMajorityIsRecoveredUnderLoad(t *testing.T) {
 			if result := c.tryCommand("recover", "range", fmt.Sprint(first.ID)); result.exitCode != 2 {
 				t.Fatalf("without --accept-data-loss the result is %+v", result)
 			}
-			t.Log(c.runCommand("recover", "range", fmt.Sprint(first.ID), "--accept-data-loss"))
+			result := c.tryCommand("recover", "range", fmt.Sprint(first.ID), "--accept-data-loss")
+			t.Log(result.requireSuccess(t))
+			if expected := "waiting: the leases of the lost nodes"; !strings.Contains(result.errorOutput, expected) {
+				t.Errorf("standard error is %q, expected it to contain %q", result.errorOutput, expected)
+			}
 			for _, node := range slices.DeleteFunc(lost, (*devcluster.Node).IsRunning) {
 				requireNoError(t, node.Start())
 			}

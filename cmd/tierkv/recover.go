@@ -83,6 +83,7 @@ func (f recoveryFlags) runRecovery(command *cobra.Command, run func(recovery.Cli
 			// The last write reports a failure of the output.
 			_, _ = fmt.Fprintln(lossOutput, sentence)
 		}
+		client.ReportWait = func(reason string) { command.PrintErrf("waiting: %s\n", reason) }
 		if err := run(client); err != nil {
 			return fmt.Errorf("recover %s: %w", command.Name(), err)
 		}

@@ -28,6 +28,8 @@ type Client struct {
 	ReportLoss func(sentence string)
 	// IsDryRun ends a command after those reports.
 	IsDryRun bool
+	// ReportWait, if set, receives the reason for each wait of several seconds, before the wait begins.
+	ReportWait func(reason string)
 
 	// nodeID is the node that accesses the bucket for the command, or zero for any.
 	nodeID keyspace.NodeID
@@ -36,6 +38,12 @@ type Client struct {
 func (c Client) reportLoss(format string, arguments ...any) {
 	if c.ReportLoss != nil {
 		c.ReportLoss(fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c Client) reportWait(format string, arguments ...any) {
+	if c.ReportWait != nil {
+		c.ReportWait(fmt.Sprintf(format, arguments...))
 	}
 }
 
@@ -98,7 +106,11 @@ func (c Client) releasePin(state *system.State) error {
 func (c *Client) waitForLeaseExpiry(fenceTime time.Time) {
 	scheduler := c.Router.GetScheduler()
 	delay := ownership.FenceDelay - max(scheduler.Now().Sub(fenceTime), 0)
-	if scheduler.Sleep(max(delay, 0)); delay > 0 && !c.Deadline.IsZero() {
+	if delay <= 0 {
+		return
+	}
+	c.reportWait("the leases of the lost nodes expire in %s", delay.Round(time.Second))
+	if scheduler.Sleep(delay); !c.Deadline.IsZero() {
 		c.Deadline = c.Deadline.Add(delay)
 	}
 }

@@ -66,6 +66,7 @@ func (s *survey) hasUnknownMember() bool {
 
 // addStoredState updates the survivors' state, which may be hours old, from the bucket and from their replicas.
 func (c Client) addStoredState(s *survey) error {
+	c.reportWait("checking that no lost node still renews the ownership token in the bucket")
 	if _, err := router.CallNode(c.Router, checkOwnerStopped, c.nodeID, kv.Empty{}, c.Deadline); err != nil {
 		return err
 	}

@@ -115,6 +115,7 @@ func (c Client) findAnyState() (*system.State, error) {
 
 // findSurvivors asks every member, including those that only another member knows of.
 func (c Client) findSurvivors() (*survey, error) {
+	c.reportWait("each node has %s to answer before it counts as lost", silenceTimeout)
 	first, err := c.findAnyState()
 	if err != nil {
 		return nil, err
