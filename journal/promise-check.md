@@ -236,6 +236,8 @@ Two conditions each keep a later leader of the parent from inheriting a split's 
 | `TestSilentRangeKeepsItsObjectsAndOthersAreCollected` | As strict for the silent range. It fails without the directory check. |
 | `TestSurvivorOfThreeNodesKeepsAllWrites` | The wait is right, since P1 promises only a majority. It fails if unapplied entries are ignored. |
 | `TestFullDiskKeepsMoreOfTheRangesThatItLeads` | As strict: the same bounds over eight rounds. It fails with a ratio of two. |
+| The same test over 24 rounds, with an age ratio of 8 | The rounds are as strict, but the bounds had become **weaker**: they accepted age ratios of 4 and 8, which give 3.2 and 5.5. The lower bound is now 4. |
+| `growLogTail` spaces its writes by 2 ms | As strict: both versions catch four planted bugs in the log tail on 6 of 6 seeds, and only the old one fails without a bug, on 2. |
 | `TestStalledDiskGivesUpLeadership` | As strict: leaders now leave before the stall timeout, and readiness is checked 200 ms after it. |
 | `TestRequestsAreRelayedAroundCutLink` | Slightly weaker: `status` must name the cut link, but may also name others. |
 | `TestDegradedNodeLosesAndRegainsLeaders`: pauses of 280 ms instead of 400 ms | **Not justified.** Of 20 seeds, 2 fail with the old pauses and 3 with the new: leaderships move 24 to 30 times, above the test's bound. No write failed. |

@@ -1,5 +1,7 @@
 # The time of `go test ./...`
 
+## First attempt: scheduling
+
 The suite took about 8 minutes on two cores, and the goal was 4. **The goal is not shown to be met.** All figures come from a machine
 whose 12 shared CPUs had a load average of 25 to 90, while the suite was growing.
 
@@ -22,3 +24,35 @@ The first guess was that waits dominate. They do in the short tests, but with fo
 What is left: the disk limit test (78 s of CPU before the sampler change), the fault test (33 s), the simulator's seeds (29 s) and the five-replica test (27 s).
 
 The final suite passed on two CPUs of that machine in 10 min 13 s with an empty build cache, of which `test/` took 267 s. Temporary files were in memory, and the other CPUs were partly busy.
+
+## Second attempt: long tests only in `make test`
+
+The suite then grew to over 15 minutes. These runs used two virtual machines with two AMD EPYC cores each, of which the second was slower.
+
+| `go test ./...` | First | Second |
+|---|---|---|
+| Before, empty build cache; one port collision added a two-minute wait to one test | 15:23 | Stopped |
+| After, empty build cache | 8:32 | 10:06 |
+| After, empty build cache, `-pgo=off` | 6:03 | 7:26 |
+| After, full build cache, `-count=1` | 2:38 | 3:30 |
+
+**The goal of 5 minutes is met only with a full build cache.** Compiling and vetting take about 6 minutes, of which 2.5 are a second
+compilation of every dependency with `cmd/tierkv/default.pgo`. The file stays there, since `go install` would otherwise not use it.
+With a full cache, `test/` takes 76 to 84 s, `internal/node` 18 to 32 s and `internal/multiraft` 10 to 16 s.
+
+| Change | Gain by itself |
+|---|---|
+| 45 of about 1,030 tests need `LONG_TESTS=1` or `-run`, and five run a quarter of their seeds without it | Nearly all of the above. On a busy machine the disk limit test took 118 s of CPU, and the regression seeds 60 s. |
+| The tested binary has no DWARF, and the race detector's build no PGO | Not measured |
+| `GOGC=400` in simulations (rejected) | `internal/node` took 32 s of CPU instead of 34, and the same wall time |
+
+`-full` could not select these tests, because it also enlarges them, and CI must keep the default sizes too.
+On eight cores, `make test` takes 6 minutes, `make test-large` 4 and `make test-race` 9 to 10. The first and last also passed concurrently there, in 12.
+
+## Failures of the harness
+
+| Failure | Cause and fix |
+|---|---|
+| Four tests: `address already in use` | The machines' ephemeral ports began at 16384, among the port blocks. The blocks now end at 15999. |
+| The fault test, once, with two threads and a load average above 35 on eight cores: no write for two minutes while one node's bucket connections were reset | All links stalled, not only the faulty one. The proxy read `/proc/net/tcp` for each new connection, which was 39% of the test's CPU even in a good run. Connections now share scans. The cause is inferred: four forced runs of the old code on a quiet machine passed. |
+| The fault test passed once after two extra minutes on one core | **Not explained.** The linearizability search is the suspect, but no key took over 0.3 s in 32 further runs. |
