@@ -3,6 +3,7 @@
 A model that had written none of the product listed the promises ([guarantees.md](../docs/guarantees.md)), built the fault test and
 ran it. It changed no product code; it reported each failure, and others fixed it.
 Another such model repeated the check from `98e55e4` on. It wrote the fixes of bugs 10 and 12, so its check of those two is not independent.
+A third repeated it from `7897728` on. It added two tests and changed no product code.
 
 ## Design
 
@@ -31,6 +32,8 @@ Each bug was planted with `go build -overlay`, with the edits of the simulator's
 | Widen a reference at merge | **Survived**, also a run of 5 minutes. Only the simulator finds it. The guess is that the operator compacts too often for a table to outlive two splits and merges. |
 | Acknowledge before sync (six machines, 300 IOPS, 8 power losses of all) | 21 keys with three replicas, 40 with five |
 | Never sync the WAL or checkpoints (six machines, 1 power loss of all) | The nodes lose their identity, and no write succeeds again |
+| Expire keys 4 s early (`TestRetentionHoldsUnderFaults`, 30 s) | A key expired early |
+| Serve without a lease (`TestPausedMajorityServesNothingAfterRecovery`) | Both removed nodes returned the old value and acknowledged a write |
 
 ## Runs on one machine
 
@@ -85,6 +88,7 @@ From here on, "Faults" leaves out the degraded bucket that accompanies half of t
 | `7c1749f` | 5 | 30 min | 315 | 4,581,576 | Passed |
 | `7c1749f` with backups | 3 | 8 min | 98 | 2,355,529 | Passed; 168 backups finished |
 | `f599165` | 3; 5 | 2 × 5 min | 75; 54 | 1,356,956; 927,974 | Passed |
+| `7897728` | 3; 5 | 2 × 25 min | 313; 294 | 5,175,183; 3,310,726 | Passed |
 
 From `98e55e4` on, all but the run with `-race` used the profile-guided binary of `make build`. The budget did not allow the long runs or the backup test again after the fixes of bugs 10 to 12.
 
@@ -105,9 +109,13 @@ A power loss killed the processes and dropped every write that was not synced.
 | `98e55e4` | 5 min | 7, 7; all at 300 IOPS | 4 partitions | 114,051; 95,523 | Passed |
 | `7c1749f` | 13 min | 22, 13; 21 at 300 IOPS | 15 partitions, 5 slow disks (20 IOPS), 2 lossy networks | 450,706; 417,705 | Passed; no node lost its ID. The logs showed **bug 12**. |
 | `f599165` | 270 s | 7, 7; all at 300 IOPS | 4 partitions | 65,019; 53,635 | Passed; no node lost its ID, and all 110 starts finished |
+| `7897728` | 11 min | 11, 1; 8 at 300 IOPS | | 883,190; 823,543 | Passed; no node lost its ID, and all 144 starts finished |
 
-The last three had the fault test's settings, but a `disk_limit` of 2 GiB. The checks allow errors during faults. In the last two runs the main job got 5,006 and 3 with three replicas,
+From `98e55e4` to `f599165`, they had the fault test's settings, but a `disk_limit` of 2 GiB. The checks allow errors during faults. In the last two of those the main job got 5,006 and 3 with three replicas,
 and 1 and 3,432 with five. The guess is timeouts behind the capped disks; they were not analyzed.
+
+The run of `7897728` had 384 MiB, so that WAL segments were recycled: a node of the three-replica cluster went through about 100, and `/proc` showed them open with `O_DIRECT|O_DSYNC`.
+These machines' power loss keeps every direct write, so the run tests the recovery of such segments, but **cannot show a missing `O_DSYNC`**. Only the simulator drops direct writes, and it does not run that system call.
 
 At `50033c9`, one three-replica cluster on five such servers passed 7 minutes with 18 power losses of one server, one of all, two partitions and seven slow disks.
 
@@ -120,6 +128,7 @@ At `50033c9`, one three-replica cluster on five such servers passed 7 minutes wi
 | `7c1749f` | 400,000,000 | 108,448 | **Bug 10** (seed 400,800,538) and **bug 11** (seed 400,606,933) |
 | `7c1749f` with the change of `1b34637` | 410,000,000 | 2,494 | Passed |
 | `102d15e` | 420,000,000 | 12,899 | Passed |
+| `ab86b7c`, overwriting each recycled entry buffer, with values of up to 3,000 bytes | 7,257,000,000 and five more, a million apart | 1,561 | Passed |
 
 Each bug struck once in 108,448 seeds, so the later seeds are too few to show that it is gone. The replays and the directed tests are the evidence for that.
 
@@ -167,6 +176,7 @@ No run of unmodified code lost an acknowledged write or gave a wrong answer. Bug
 3. The first run of the backup test reported 10 keys as not linearizable. The five that were inspected were a `Writer`'s keys, which a backup had read in the middle of a burst,
    and whose intermediate writes the history omits. Such a read is now skipped, only if the backup began before the burst ended.
 4. On a machine with a load average near 100, one partition made nodes outside it suspect each other for 40 s. The guess is the proxy, which reads a table of 5,000 sockets for each connection.
+5. The first run of the fence test timed out after its checks of the fence had passed. The harness starts the first node with only its own address in `--join`, so it could not rejoin once removed. The test now restarts it first.
 
 ## Review of changes to the fault tests
 
@@ -242,6 +252,34 @@ Two conditions each keep a later leader of the parent from inheriting a split's 
 | `TestRequestsAreRelayedAroundCutLink` | Slightly weaker: `status` must name the cut link, but may also name others. |
 | `TestDegradedNodeLosesAndRegainsLeaders`: pauses of 280 ms instead of 400 ms | **Not justified.** Of 20 seeds, 2 fail with the old pauses and 3 with the new: leaderships move 24 to 30 times, above the test's bound. No write failed. |
 | Other tests in `cold`, `consensus`, `degradation`, `node`, `peer`, `tiering` and `transport` | Refactored or stricter |
+
+## Review of the changes up to `ab86b7c`
+
+The third model read the changes to protocols and storage, and found no lost write or wrong answer.
+
+| Change | Why it is safe |
+|---|---|
+| Batched calls to the system range | They are only delayed before submission, so each ReadIndex round still begins after its calls. |
+| A child's snapshot commits its split | Each attempt takes a new range ID, so only one entry can name the child. |
+| An aborted merge ends if its right range was replaced | The shortcut unfreezes nothing, and needs another range ID and a later epoch. |
+| Inherited entries exceed a lowered limit | They are synced like any other, and stay within the file system's capacity. |
+| A late answer completes an abandoned write | All attempts share an ID, and only a success or failed condition is used. |
+| Sealed memtables are flushed before open ones | Each replica's tables keep their order, and a failed flush discards its jobs. |
+| Compaction of a span of tombstones | Its inputs are all runs of that span. |
+
+A lease is checked when a request arrives, not when it is answered, so paused nodes can acknowledge earlier writes after their removal. recovery.md said that they answer no client, and was corrected.
+
+| Changed test | Verdict |
+|---|---|
+| A plain `go test` skips long tests and runs a quarter of the seeds | **Weaker** by itself. `make test` and CI run them all. |
+| `FuzzDecodeRecord` compares encodings instead of records | Slightly weaker: it would miss a field that the encoder omits. |
+| `TestSilentRangeKeepsItsObjectsAndOthersAreCollected` without the balancer | The same counts, but no longer with a leader transfer during an upload |
+| An unknown write may follow an expiry until it is read | As strict: such a write may take effect late, and a test covers the read that is too early. |
+| The simulator confirms voters without data, and allows a rename that a power loss undid | As strict: it still confirms only where no witness can, and the WAL must still exist. |
+| `TestUnansweredAttemptTimesOutAmongAnsweredOnes` keeps its leader | As strict: a new leader would now end the wait before the timeout. All four cases fail with a timeout that is 250 ms longer. |
+| Two tests of `status` read a problem's `Cause` | As strict: the same text in its new field |
+| `growLogTail` spaces its writes | As strict: the next leader may discard entries that no majority has. |
+| `TestFullDiskKeepsMoreOfTheRangesThatItLeads`, the degradation tests, the simulator's final collection | Stricter: a narrower ratio, the former pauses and bounds, and no backoff |
 
 ## Each promise and its tests
 
@@ -321,3 +359,9 @@ The history check applies these rules to every write through the Go client and g
 | A [rolling restart](../docs/deployment.md#rolling-restart) gives no caller an error | The Go client's history is checked. gRPC and RESP clients create keys conditionally, so a repeated write fails. | `TestRollingRestartGivesNoErrorOnAnyProtocol` |
 | A RESP pipeline keeps each key's order | Each pipeline has one legal list of replies, while leaders are stopped. | `TestForwardedPipelinesSurviveEveryKindOfStop` |
 | A range that needs a full voter recovers through overflow objects | Writes must succeed once the bucket is back, even throttled, with a minority down. | The simulator's profile `full-voter`, `TestSnapshotOfManyTablesIsStoredInThrottledBucket`, `TestFollowerWithOverflowTablesIsCompleteReplica`, `TestLostOverflowObjectIsReplacedBySnapshot` |
+| A key [expires](../docs/retention.md#when-a-key-goes) no sooner than its rule says, and no older value reappears | A register whose value may disappear 8 s after its write. At the end every key must go. | `TestRetentionHoldsUnderFaults` (needs `-full`) |
+| A node that a recovery [removed](../docs/recovery.md#the-fence) accepts no request while it reaches the bucket | The removed majority resumes while the survivor is paused. | `TestPausedMajorityServesNothingAfterRecovery`, `TestFencedClusterServesNothing` |
+| Either the system range or the bucket grants [leases](../docs/copies.md#leases) | Writes must succeed during bucket outages. | The fault test, `TestEitherSystemRangeOrBucketGrantsLeases` |
+| A [recovery](../docs/recovery.md) loses nothing that its point holds | Each key's version lies between the point's and the last one sent. | `TestLostMajorityIsRecoveredUnderLoad`, `TestLossOfAllDisksIsRecoveredFromTheBucket`, `TestWrongRangeDeletionIsRecoveredUnderLoad` |
+| A [copy](../docs/copies.md) never displaces a running original | The copies must exit, and the original keep its data. | `TestCopiesOfClusterStopAndLeaveOriginalIntact` |
+| A [restored disk](../docs/failure-detection.md#restored-disks-i11) neither votes nor serves | Its node must retire, and the history stay linearizable. | The fault test, `TestEvidenceForDisksWhileMinorityIsDown` |
