@@ -7,6 +7,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
@@ -70,6 +71,23 @@ func TestAbortedMergeEndsAfterRecoveryOfItsRightRange(t *testing.T) {
 			left, _ = host.GetReplica(leftID)
 			return !left.State.HasMerge()
 		})
+		c.RequireContents()
+	})
+}
+
+func TestReplacementsMayJoinTheSystemRangeDuringItsRecovery(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+		c.PutValue("value", "a")
+		publishAll(c)
+		killNodes(c, c.Nodes[1:]...)
+		for _, member := range c.Nodes[1:] {
+			member.Disk = vfs.NewMemory(c.Process)
+			c.StartNode(member)
+		}
+		// The replacements become voters while the command stores its fence.
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: time.Second, LatencyP99: time.Second})
+		c.RequireNoError(newClient(c).RecoverRanges(nil))
+		c.Bucket.SetFaults(objstore.Faults{})
 		c.RequireContents()
 	})
 }

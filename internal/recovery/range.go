@@ -196,7 +196,8 @@ func (c Client) rebuildUserRanges(s *survey, reported []lostSpan) (err error) {
 		_, err = router.CallNode(c.Router, storeFence, c.nodeID, kv.Empty{}, c.Deadline)
 	}
 	if err == nil {
-		err = c.collectReplicas(s)
+		// The system range serves by now, and may have moved to new nodes.
+		err = c.collectReplicas(s, keyspace.UserSpan)
 	}
 	if err != nil {
 		return err

@@ -36,7 +36,8 @@ func (s nodeSet) hasQuorum(descriptor *keyspace.Descriptor) bool {
 }
 
 type listRequest struct {
-	Survivors nodeSet `cbor:"1,keyasint"`
+	Survivors nodeSet       `cbor:"1,keyasint"`
+	Span      keyspace.Span `cbor:"2,keyasint"`
 }
 
 // knownReplica is a descriptor that a surviving node has applied or cached.
@@ -58,6 +59,9 @@ func (s *service) serveListReplicas(request listRequest) (response nodeReplicas,
 		return response, fmt.Errorf("its disk is not confirmed; run `tierkv node confirm-disk %d` first", s.NodeID)
 	}
 	for _, status := range s.Host.ListReplicas() {
+		if !status.State.Descriptor.Span.Overlaps(request.Span) {
+			continue
+		}
 		known := knownReplica{Descriptor: status.State.Descriptor, NodeID: s.NodeID, GCEpoch: status.State.GCEpoch}
 		if !request.Survivors.hasQuorum(&known.Descriptor) {
 			if status.IsLeader || status.Leader != 0 && !request.Survivors.containsNode(status.Leader) {
@@ -68,7 +72,7 @@ func (s *service) serveListReplicas(request listRequest) (response nodeReplicas,
 		}
 		response.Replicas = append(response.Replicas, known)
 	}
-	for _, route := range s.Directory.List(keyspace.Span{}) {
+	for _, route := range s.Directory.List(request.Span) {
 		if !request.Survivors.hasQuorum(&route.Descriptor) {
 			response.Replicas = append(response.Replicas, knownReplica{Descriptor: route.Descriptor})
 		}
@@ -146,7 +150,7 @@ func (c Client) findSurvivors() (*survey, error) {
 	if s.classifyNodes(); len(s.survivors) == 0 {
 		return nil, errNoSurvivor
 	}
-	return s, c.collectReplicas(s)
+	return s, c.collectReplicas(s, keyspace.Span{})
 }
 
 // classifyNodes makes survivors and lost a division of the members of state.
@@ -162,10 +166,11 @@ func (s *survey) classifyNodes() {
 	}
 }
 
-func (c Client) collectReplicas(s *survey) error {
+func (c Client) collectReplicas(s *survey, span keyspace.Span) error {
+	request := listRequest{Survivors: s.survivors, Span: span}
 	lists := make([][]knownReplica, len(s.survivors))
 	err := c.runUntilError(len(lists), func(index int) error {
-		response, err := router.CallNode(c.Router, listReplicas, s.survivors[index], listRequest{s.survivors}, c.Deadline)
+		response, err := router.CallNode(c.Router, listReplicas, s.survivors[index], request, c.Deadline)
 		if lists[index] = response.Replicas; err != nil {
 			return fmt.Errorf("list the replicas of node %d: %w", s.survivors[index], err)
 		}
