@@ -233,6 +233,7 @@ func TestAdministrationNeedsAdminRights(t *testing.T) {
 	for _, command := range []string{
 		"status", "config get", "config set auto_split false", "range list", "range split n", "range merge n", "range tier --evict", "range compact",
 		"verify", "gc run", "node list", "node drain 3", "node undrain 3", "user list", "user create other", "user grant tenant admin --all-keys", "token create tenant",
+		"node wait-ready",
 	} {
 		tenant.checkCommandFails(3, "permission denied", strings.Fields(command)...)
 		if !strings.HasPrefix(command, "user grant") {

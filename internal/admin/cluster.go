@@ -149,11 +149,13 @@ func limitDeadline(r *router.Router, deadline time.Time, timeout time.Duration) 
 	return deadline
 }
 
-// pollUntil calls check until it succeeds. At the deadline, or when the router is closed, it returns the last error.
+// pollUntil calls check until it succeeds. After a denial, at the deadline, or when the router is closed,
+// it returns the last error.
 func pollUntil(r *router.Router, deadline time.Time, check func() error) error {
 	for scheduler := r.GetScheduler(); ; scheduler.Sleep(pollInterval) {
 		err := check()
-		if err == nil || r.IsClosed() || !deadline.IsZero() && scheduler.Now().Add(2*pollInterval).After(deadline) {
+		if err == nil || kv.GetStatus(err) == kv.StatusDenied || r.IsClosed() ||
+			!deadline.IsZero() && scheduler.Now().Add(2*pollInterval).After(deadline) {
 			return err
 		}
 	}
