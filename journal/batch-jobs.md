@@ -29,3 +29,37 @@ Only scan pages of over 1,024 keys were paced, and a meter's day has 720. `verif
 
 Nodes stayed at 3.6 of 4 GiB. Backups miss the target. They first seal, flush and upload all 12,000 ranges, outside the batch classes, and the baseline is too young to have uploads of its own.
 The seals have been paced since, which is not measured. The commits of one upload still arrive together, and the feedback still does not see the queues of followers.
+
+## Bursts
+A trace of every second showed that single seconds decide a window's p99. The first row was measured by itself, the others only together.
+
+| Finding | Change |
+|---|---|
+| A backup's uploads ran outside the batch classes, and each proposed hundreds of commits at once. Its walk over the manifests was not paced. | They are batch jobs, and a job proposes eight entries a millisecond. At 250,000 puts/s, the put and get ratios fell from 3.42 and 2.62 to 1.30 and 1.65. |
+| The first second of the scans had a p99 of 14 to 44 ms, and most later ones 4 to 9 ms. Three nodes allocated 500 MB in it, mostly pages that grew by appending and then waited. | A page waits before its first cold block, pays for a whole page, and grows in pooled buffers. Pages start one at a time. |
+| With a `batchTargetDelay` of 140 instead of 250 µs, put p99 beside scans was 5.7 instead of 11.7 ms, at no lower scan rate. One run each. | 125 µs, and a job starts with a tenth of the spare capacity. |
+| A backup's 4 MiB responses bypassed the buffer pools. Copies between buckets were not paced at all. | Reads of under 1 MiB, four at a time. Direct copies are paced, which no benchmark covers. |
+| **The benchmark was wrong again:** its 10 s ended before a backup had copied much. | The backup's window is 20 s. |
+
+- Requested uploads first shared the class of `verify`. By the code, one 250 µs slice would then wait behind each whole table, while due uploads wait for the job, so they have their own class.
+- Paced requests made more and smaller objects, which `TestRangesShareObjectsAndReads` found. A job now waits while its queue grows.
+- A backup of the idle cluster fell from 248 to 268 MiB/s to 172 to 187, in runs with different data. The smaller reads or the paced proposals may be the cause.
+
+## Three runs against `bc0087f`
+`bench isolation --rate 333000`, alternately with `--node-program` of each commit, on an otherwise unused 32-CPU virtual machine. Cells are as above. No run had a wrong answer or an error, and no node exceeded 3.6 GiB.
+
+| Commit | Put p99 of the four baselines, ms | Scans | `verify` | Backup | Deletions | CPUs waited for the host |
+|---|---|---|---|---|---|---|
+| `bc0087f` | 5.3, 4.6, 6.2, 750 | 53, 73, 5,909/s | 1.23, 1.19, 80/s | 2.60, 2.34, 74 MiB/s | 112, 156, 2,206/s | 5 s |
+| `7897728` | 4.8, 4.6, 4.5, 5.5 | 1.70, 1.70, 1,422/s | 0.73, 0.80, 121/s | 1.39, 1.44, 108 MiB/s | 1.11, 1.11, 4,431/s | 8 s |
+| `bc0087f` | 10, 14, 11, 5.8 | 32, 50, 5,461/s | 0.50, 0.53, 40/s | 2.09, 2.34, 108 MiB/s | 49, 79, 2,503/s | 36 s |
+| `7897728` | 6.8, 5.4, 6.1, 3.8 | 2.36, 1.89, 1,948/s | 0.69, 1.03, 141/s | 1.09, 1.14, 75 MiB/s | 0.91, 1.10, 3,362/s | 3 s |
+| `bc0087f` | 5.2, 4.9, 8.0, 1,081 | 22, 39, 7,474/s | 0.87, 0.98, 80/s | 1.63, 1.76, 108 MiB/s | 219, 388, 1,120/s | 147 s |
+| `7897728` | 48, 14, 17, 631 | 0.55, 0.50, 1,030/s | 7.25, 8.79, 121/s | 0.72, 0.69, 0 MiB/s | 0.37, 0.35, 1,392/s | 540 s |
+
+The last run measures the host. **Scans miss the target** in the other two. Those runs had no trace, so whether the first second is still the cause is unknown.
+The scanners also share a process with the load generator.
+
+## Cost to G1
+In a 60 s CPU profile of one aged dense node at 667,000 puts/s, reporting delays and backlogs took 0.22%, the waits and yields of all background jobs 1.0%, those of scans 0.10%, and the paced proposals 0.05%.
+The profile precedes the last four rows of [Bursts](#bursts).
