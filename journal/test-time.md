@@ -34,6 +34,7 @@ The suite then grew to over 15 minutes. These runs used two virtual machines wit
 | Before, empty build cache; one port collision added a two-minute wait to one test | 15:23 | Stopped |
 | After, empty build cache | 8:32 | 10:06 |
 | After, empty build cache, `-pgo=off` | 6:03 | 7:26 |
+| After, following `go run ./cmd/tierkv demo`, which took 1:34 and 1:57 with an empty cache | 7:26 | 8:28 |
 | After, full build cache, `-count=1` | 2:38 | 3:30 |
 
 **The goal of 5 minutes is met only with a full build cache.** Compiling and vetting take about 6 minutes, of which 2.5 are a second
