@@ -366,3 +366,20 @@ func TestForeignTokenFencesRunningOwner(t *testing.T) {
 		requireStopped(t, name, c.Nodes...)
 	})
 }
+
+func TestDamagedRecordBarelyDelaysMovedCluster(t *testing.T) {
+	runWithData(t, func(c *nodetest.Cluster) {
+		name := getOwnerName(c)
+		killNodes(c, c.Nodes...)
+		c.RequireNoError(c.Bucket.Put(name, []byte("damaged"), c.GetDeadline()))
+		moved := c.CopyCluster(nodetest.CopyOptions{})
+		startNodes(moved, moved.Nodes...)
+		for _, isDamageExpected := range []bool{true, false} {
+			c.Sleep(30 * time.Second)
+			record, err := c.Bucket.Get(name, 0, -1, c.GetDeadline())
+			if c.RequireNoError(err); (string(record) == "damaged") != isDamageExpected {
+				t.Fatalf("the owner record is %q, expected its replacement after 30 to 60 s", record)
+			}
+		}
+	})
+}

@@ -55,7 +55,9 @@ type renewer struct {
 	// unchangedCount is the number of consecutive ticks that found seenVersion.
 	seenVersion    objstore.Version
 	unchangedCount int
-	failureCount   int
+	// damagedCount is the number of consecutive reads that found no intact record.
+	damagedCount int
+	failureCount int
 }
 
 func (r *renewer) runLoop() {
@@ -121,7 +123,7 @@ func (r *renewer) renewToken(history system.Ownership) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	startTime := r.Scheduler.Now()
-	stored, storedVersion, err := r.readRecord(r.written, r.getDeadline)
+	stored, storedVersion, err := r.readForRenewal()
 	// A record that this process has stored shows that the bucket is the same as at the last check of its label.
 	if last := r.lastStored.Load(); err == nil && (stored == nil || last == nil || stored.Token != last.Token) {
 		err = r.Objects.CheckLabel(objstore.PriorityProbe, r.getDeadline())
@@ -160,6 +162,23 @@ func (r *renewer) renewToken(history system.Ownership) error {
 		r.Objects.SetUncompared(false)
 	}
 	return err
+}
+
+// readForRenewal is readRecord, except in the middle of a moved node's takeover. It does not read a version then that
+// was damaged throughout an ordinary takeover, since the retries of each read would quadruple the wait.
+func (r *renewer) readForRenewal() (*ownerRecord, objstore.Version, error) {
+	isWaiting := !r.guard.IsOwner() && r.unchangedCount < r.guard.getTakeoverTicks()
+	if isWaiting && min(r.damagedCount, r.unchangedCount) >= takeoverTicks {
+		attributes, err := r.Objects.GetAttributes(objstore.PriorityProbe, GetObjectName(r.ClusterID), r.getDeadline())
+		if err == nil && attributes.Version == r.seenVersion {
+			return nil, r.seenVersion, nil
+		}
+	}
+	stored, version, err := r.readRecord(r.written, r.getDeadline)
+	if r.damagedCount++; stored != nil || err != nil {
+		r.damagedCount = 0
+	}
+	return stored, version, err
 }
 
 // readRecord returns a nil record for an object that is absent or damaged, which is no evidence of another owner.
