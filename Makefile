@@ -89,7 +89,7 @@ bench: build
 
 # The main job on an old cluster. The short collection intervals keep the bucket within 80 GB.
 AGE ?= 600000000
-bench-aged: RATE = 500000
+bench-aged: RATE = 667000
 bench-aged: override SET := gc_interval=1m gc_grace=10s recovery_points=1 $(SET)
 bench-aged: override BENCH_FLAGS += --age $(AGE)
 bench-aged: bench

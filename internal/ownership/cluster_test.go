@@ -372,6 +372,7 @@ func TestDamagedRecordBarelyDelaysMovedCluster(t *testing.T) {
 		name := getOwnerName(c)
 		killNodes(c, c.Nodes...)
 		c.RequireNoError(c.Bucket.Put(name, []byte("damaged"), c.GetDeadline()))
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: 45 * time.Millisecond, LatencyP99: 220 * time.Millisecond})
 		moved := c.CopyCluster(nodetest.CopyOptions{})
 		startNodes(moved, moved.Nodes...)
 		for _, isDamageExpected := range []bool{true, false} {
