@@ -89,6 +89,9 @@ From here on, "Faults" leaves out the degraded bucket that accompanies half of t
 | `7c1749f` with backups | 3 | 8 min | 98 | 2,355,529 | Passed; 168 backups finished |
 | `f599165` | 3; 5 | 2 × 5 min | 75; 54 | 1,356,956; 927,974 | Passed |
 | `7897728` | 3; 5 | 2 × 25 min | 313; 294 | 5,175,183; 3,310,726 | Passed |
+| `ab86b7c` with backups | 3 | 7 min | 70 | 2,502,762 | Passed; 149 backups finished |
+| `ab86b7c` with retention | 3 | 7 min | 66 | 1,555,774 | Passed, with 329,234 more calls on expiring keys |
+| `a460d66` | 3; 5 | 2 × 8 min | 104; 91 | 1,760,164; 1,292,385 | Passed |
 
 From `98e55e4` on, all but the run with `-race` used the profile-guided binary of `make build`. The budget did not allow the long runs or the backup test again after the fixes of bugs 10 to 12.
 
@@ -115,7 +118,7 @@ From `98e55e4` to `f599165`, they had the fault test's settings, but a `disk_lim
 and 1 and 3,432 with five. The guess is timeouts behind the capped disks; they were not analyzed.
 
 The run of `7897728` had 384 MiB, so that WAL segments were recycled: a node of the three-replica cluster went through about 100, and `/proc` showed them open with `O_DIRECT|O_DSYNC`.
-These machines' power loss keeps every direct write, so the run tests the recovery of such segments, but **cannot show a missing `O_DSYNC`**. Only the simulator drops direct writes, and it does not run that system call.
+These machines' power loss keeps every direct write, so the run tests the recovery of such segments, but **cannot show a missing `O_DSYNC`**. Only the simulator drops direct writes, and it does not run that system call. `TestSyncedDirectWriteUsesSynchronousDescriptor` checks the flag.
 
 At `50033c9`, one three-replica cluster on five such servers passed 7 minutes with 18 power losses of one server, one of all, two partitions and seven slow disks.
 
@@ -253,7 +256,7 @@ Two conditions each keep a later leader of the parent from inheriting a split's 
 | `TestDegradedNodeLosesAndRegainsLeaders`: pauses of 280 ms instead of 400 ms | **Not justified.** Of 20 seeds, 2 fail with the old pauses and 3 with the new: leaderships move 24 to 30 times, above the test's bound. No write failed. |
 | Other tests in `cold`, `consensus`, `degradation`, `node`, `peer`, `tiering` and `transport` | Refactored or stricter |
 
-## Review of the changes up to `ab86b7c`
+## Review of the changes up to `88a08a4`
 
 The third model read the changes to protocols and storage, and found no lost write or wrong answer.
 
@@ -266,6 +269,8 @@ The third model read the changes to protocols and storage, and found no lost wri
 | A late answer completes an abandoned write | All attempts share an ID, and only a success or failed condition is used. |
 | Sealed memtables are flushed before open ones | Each replica's tables keep their order, and a failed flush discards its jobs. |
 | Compaction of a span of tombstones | Its inputs are all runs of that span. |
+| Heartbeats advance the logical clock | Apply refuses every stamp below the replicated horizon, so a jump causes at most an unknown outcome. |
+| A takeover skips reads of a damaged owner record | The read before its conditional PUT is never skipped. |
 
 A lease is checked when a request arrives, not when it is answered, so paused nodes can acknowledge earlier writes after their removal. recovery.md said that they answer no client, and was corrected.
 
