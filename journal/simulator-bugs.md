@@ -69,6 +69,8 @@ A forked node now asks its join addresses whether it was removed (`TestLostNodes
 | `3100157` | 23,258 | 0 | |
 | `ed08304` | 104,631 | 5 | 8500501006: bug 27. 8501500144: bug 28. 8500501757: bug 29. 8500200886: bug 30. 8502002379: while one node was delayed, a put took 3 s and outlived a deduplication window of 2 s. |
 | `ab86b7c` | 15,245 | 0 | It has a fix for each of those five; `2c906cf` is that of the last. |
+| `7a8db9f` | 52,617 | 0 | |
+| `a460d66` | 31,854 | 1 | 9254001719: a moved cluster confirmed the damage of its owner record 60 times, so its takeover took 2 minutes. Fixed in `df51687`. |
 
 | Commit | Seeds | Failure |
 |---|---|---|
