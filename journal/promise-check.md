@@ -92,6 +92,7 @@ From here on, "Faults" leaves out the degraded bucket that accompanies half of t
 | `ab86b7c` with backups | 3 | 7 min | 70 | 2,502,762 | Passed; 149 backups finished |
 | `ab86b7c` with retention | 3 | 7 min | 66 | 1,555,774 | Passed, with 329,234 more calls on expiring keys |
 | `a460d66` | 3; 5 | 2 × 8 min | 104; 91 | 1,760,164; 1,292,385 | Passed |
+| `88a08a4` | 3; 5 | 2 × 4 min | 53; 42 | 1,100,471; 777,727 | Passed |
 
 From `98e55e4` on, all but the run with `-race` used the profile-guided binary of `make build`. The budget did not allow the long runs or the backup test again after the fixes of bugs 10 to 12.
 
