@@ -39,7 +39,7 @@ An earlier run on those machines, at `bca6601`, also fell 22 s behind in its fir
 - At 667,000 puts/s the nodes use 10 of 12 cores, and p99 was 34 ms at `fd51915` (9.6 and 17.2 ms at 333,000 and 500,000). [Direct writes](direct-writes.md) followed.
 - The last window of run 3 of `docs/performance.md` had 30,000 to 75,000 puts outstanding for about 20 s, and no suspicion. The nodes' CPUs lost 3.9 s to the host in those 30 s, against 0.3 to 1.4 s in the three minutes before. Not profiled.
 - In run 2, nodes were suspected six times without a fault, five of them in its slow windows. A direct write completes on a kernel worker of the disk's interrupt CPU, which the load generator shared. Run 3 left that CPU free, and also had a suspicion.
-- On separate machines at `473eeb0`, p99 and GETs (2,400 to 5,600 a second) rose through the hour. At `50033c9`, on unpinned nodes, the windows had 119, 183, 58, 43, 67, 35, 39, 52, 39, 44, 46 and 48 ms. That cold metadata displaces hot tables is a guess.
+- On separate machines at `473eeb0`, p99 and GETs (2,400 to 5,600 a second) rose through the hour. At `50033c9`, the windows had 119, 183, 58, 43, 67, 35, 39, 52, 39, 44, 46 and 48 ms. That cold metadata displaces hot tables is a guess.
 
 ## Simulator runs
 They are in [simulator-bugs.md](simulator-bugs.md#later-batches).

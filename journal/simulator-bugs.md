@@ -71,6 +71,7 @@ A forked node now asks its join addresses whether it was removed (`TestLostNodes
 | `ab86b7c` | 15,245 | 0 | It has a fix for each of those five; `2c906cf` is that of the last. |
 | `7a8db9f` | 52,617 | 0 | |
 | `a460d66` | 31,854 | 1 | 9254001719: a moved cluster confirmed the damage of its owner record 60 times, so its takeover took 2 minutes. Fixed in `df51687`. |
+| `df51687` | 31,933 | 1 | 9353001496: "stamp expired" while one node is degraded. Not diagnosed. |
 
 | Commit | Seeds | Failure |
 |---|---|---|
