@@ -35,7 +35,7 @@ With the first version of [degraded-node detection](degraded-nodes.md), one of t
 An earlier run on those machines, at `bca6601`, also fell 22 s behind in its first minutes and then recovered. Its cause was not found.
 
 ## Open points
-- A young cluster at 500,000 puts/s is slower than with `bc0087f`: a median p99 of 23 ms against 17. It compacts 215 to 290 MiB in that window where the old one did nothing. Not profiled.
+- At `50033c9`, a young cluster at 500,000 puts/s was slower than with `bc0087f`: a median p99 of 23 ms against 17. It compacts 215 to 290 MiB in that window where the old one did nothing. Not profiled.
 - At 667,000 puts/s the nodes use 10 of 12 cores, and p99 was 34 ms at `fd51915` (9.6 and 17.2 ms at 333,000 and 500,000). [Direct writes](direct-writes.md) followed.
 - The last window of run 3 of `docs/performance.md` had 30,000 to 75,000 puts outstanding for about 20 s, and no suspicion. The nodes' CPUs lost 3.9 s to the host in those 30 s, against 0.3 to 1.4 s in the three minutes before. Not profiled.
 - In run 2, nodes were suspected six times without a fault, five of them in its slow windows. A direct write completes on a kernel worker of the disk's interrupt CPU, which the load generator shared. Run 3 left that CPU free, and also had a suspicion.
