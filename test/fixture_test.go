@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -26,6 +27,7 @@ import (
 const (
 	fixtureDirectory    = "testdata/fixtures"
 	fixtureContentsName = "contents.json"
+	fixtureBackupName   = "backup"
 	// fixtureBasePort is stored in the fixture with the nodes' addresses. It lies below the blocks that other tests use.
 	fixtureBasePort = 11900
 )
@@ -43,6 +45,9 @@ type fixtureContents struct {
 	// ReaderToken may read the model keys, and nothing else.
 	ReaderToken  string `json:"reader_token"`
 	RevokedToken string `json:"revoked_token"`
+	// PublishedValues is Values at the time of the backup and of the recovery point PointID. Releases without points have neither.
+	PublishedValues map[string]string `json:"published_values,omitempty"`
+	PointID         string            `json:"point_id,omitempty"`
 }
 
 func openFixtureCluster(t *testing.T, dataDirectory string) *secureCluster {
@@ -76,8 +81,8 @@ func (c *secureCluster) describeMetadata(contents fixtureContents) fixtureConten
 	return contents
 }
 
-// writeFixtureData leaves the newest version of some keys in each of the bucket, the block cache, uploaded and pending hot tables, and the WAL.
-func (c *secureCluster) writeFixtureData() *keyModel {
+// writeUploadedData leaves the newest version of some keys in each of the bucket, the block cache and uploaded hot tables.
+func (c *secureCluster) writeUploadedData() *keyModel {
 	model, runCommand := newKeyModel(c.testCluster), c.root.runCommand
 	model.putKeys(1, "first object")
 	runCommand("range", "tier", "--evict")
@@ -93,6 +98,11 @@ func (c *secureCluster) writeFixtureData() *keyModel {
 	model.putKeys(5, "uploaded hot table")
 	model.deleteKeys(7)
 	runCommand("range", "tier")
+	return model
+}
+
+// writePendingData leaves the newest version of other keys in pending hot tables and in the WAL.
+func (c *secureCluster) writePendingData(model *keyModel) {
 	requireNoError(c.t, c.client.DeleteRange(newOperationContext(c.t), []byte(getModelKey(1000)), []byte(getModelKey(1100))))
 	maps.DeleteFunc(model.values, func(key, _ string) bool { return key >= getModelKey(1000) && key < getModelKey(1100) })
 
@@ -104,7 +114,6 @@ func (c *secureCluster) writeFixtureData() *keyModel {
 	}
 	model.putKeys(17, "log")
 	model.deleteKeys(19)
-	return model
 }
 
 func TestWriteFixture(t *testing.T) {
@@ -117,11 +126,25 @@ func TestWriteFixture(t *testing.T) {
 	for name, value := range contents.Settings {
 		c.root.runCommand("config", "set", name, value)
 	}
+	model := c.writeUploadedData()
+	contents.PublishedValues = maps.Clone(model.values)
+	contents.PointID = fmt.Sprint(decodeJSON[map[string]any](t, c.root.runCommand("gc", "run", "--json"))["recovery_point"])
+	c.root.runCommand("backup", "create", "--to", "file://"+filepath.Join(directory, fixtureBackupName))
+	contents = c.describeMetadata(contents)
+
+	// The release that opens the fixture must apply the following entries on this node, with the result that they had on the others.
+	c.Nodes[2].Kill()
 	_, reader := c.createUser("reader", "read", "key/")
 	_, revoked := c.createUser("deleted", "read", "key/")
 	c.root.runCommand("user", "delete", "deleted")
-	contents.ReaderToken, contents.RevokedToken, contents.Values = reader.Token, revoked.Token, c.writeFixtureData().values
-	encoded, err := json.Marshal(c.describeMetadata(contents))
+	c.root.runCommand("retention", "set", "--prefix", "other/", "36500d")
+	contents.Settings["recovery_points"] = "100"
+	c.root.runCommand("config", "set", "recovery_points", "100")
+	c.root.runCommand("range", "split", getModelKey(1500))
+	contents.RangeStarts = append(contents.RangeStarts, getModelKey(1500))
+	c.writePendingData(model)
+	contents.ReaderToken, contents.RevokedToken, contents.Values = reader.Token, revoked.Token, model.values
+	encoded, err := json.Marshal(contents)
 	requireNoError(t, err)
 	c.Kill()
 
@@ -148,19 +171,38 @@ func TestStoredClustersOpen(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) { checkFixture(t, path) })
+		t.Run(filepath.Base(path)+" backup and point", func(t *testing.T) { checkPublishedData(t, path) })
 	}
 }
 
-func checkFixture(t *testing.T, path string) {
+func extractFixture(t *testing.T, path string) (directory string, contents fixtureContents) {
 	archive, err := zip.OpenReader(path)
 	requireNoError(t, err)
 	defer archive.Close()
-	directory := makeTestDirectory(t)
+	directory = makeTestDirectory(t)
 	requireNoError(t, os.CopyFS(directory, archive))
 	encoded, err := os.ReadFile(filepath.Join(directory, fixtureContentsName))
 	requireNoError(t, err)
-	expected := decodeJSON[fixtureContents](t, string(encoded))
+	return directory, decodeJSON[fixtureContents](t, string(encoded))
+}
 
+func checkPublishedData(t *testing.T, path string) {
+	directory, expected := extractFixture(t, path)
+	if expected.PointID == "" {
+		t.Skip("the fixture has neither a backup nor a recovery point")
+	}
+	target, url := startAdditionalCluster(t, clusterOptions{}), "file://"+filepath.Join(directory, fixtureBackupName)
+	target.runCommand("backup", "verify", "--to", url)
+	target.runCommand("restore", "--from", url)
+	(&keyModel{cluster: target, values: expected.PublishedValues}).checkKeys()
+
+	c := openFixtureCluster(t, directory)
+	c.root.runCommand("recover", "span", "--prefix", "key/", "--point", expected.PointID)
+	(&keyModel{cluster: c.testCluster, values: expected.PublishedValues}).checkKeys()
+}
+
+func checkFixture(t *testing.T, path string) {
+	directory, expected := extractFixture(t, path)
 	c := openFixtureCluster(t, directory)
 	model := &keyModel{cluster: c.testCluster, values: maps.Clone(expected.Values)}
 	model.checkKeys()
