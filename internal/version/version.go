@@ -14,14 +14,14 @@ const (
 	Client = 1
 	// Cluster covers log entries, replicated state and the rules that apply the one to the other.
 	// Nodes that differ in it exchange no Raft messages, since their replicas would diverge.
-	Cluster = 2
+	Cluster = 3
 	// Peer covers peer frames with their Raft messages.
 	Peer = 2
 	// Witness covers the saved boot history and the witness objects.
 	Witness = 1
 	// DataDirectory covers the contents of checkpoint and WAL records. It also changes with Cluster and with every
 	// other format of a data directory except the cache, so that an older release refuses the directory at start.
-	DataDirectory = 2
+	DataDirectory = 3
 	// Log covers the files of the WAL and of the checkpoint store.
 	Log           = 1
 	Checkpoint    = 1
