@@ -43,6 +43,8 @@ var methodScopes = map[string]methodScope{
 	"control.set_restore":          scopeClusterAdmin,
 	"control.set_settings":         scopeClusterAdmin,
 	"control.wait_system_version":  scopeClusterAdmin,
+	"fencing.cancel_attempts":      scopeClusterAdmin,
+	"fencing.get_sequence":         scopeClusterAdmin,
 	"gc.get_manifest":              scopeClusterAdmin,
 	"gc.run_collection":            scopeClusterAdmin,
 	"gc.run_full_collection":       scopeClusterAdmin,

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/control"
+	"github.com/curlew-grid/tierkv/internal/fencing"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -105,7 +106,7 @@ func SetSettings(r *router.Router, assignments []settings.Assignment, deadline t
 	if _, err := settings.GetDefaults().ApplyAssignments(assignments); err != nil {
 		return settings.Settings{}, kv.NewError(kv.StatusInvalid, "%v", err)
 	}
-	state, err := router.CallRange(r, control.SetSettings, keyspace.SystemKey, system.SetSettings{Assignments: assignments}, deadline)
+	state, err := fencing.CallSystemRange(r, control.SetSettings, system.SetSettings{Assignments: assignments}, deadline)
 	if err != nil {
 		return settings.Settings{}, fmt.Errorf("change settings: %w", err)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/control"
+	"github.com/curlew-grid/tierkv/internal/fencing"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/placement"
@@ -35,7 +36,7 @@ func UndrainNodes(r *router.Router, nodeIDs []keyspace.NodeID, deadline time.Tim
 
 // SetNodeState changes the nodes' state without waiting for its effect. It refuses a change that could never finish.
 func SetNodeState(r *router.Router, nodeIDs []keyspace.NodeID, state system.NodeState, deadline time.Time) error {
-	if _, err := router.CallRange(r, control.SetNodeState, keyspace.SystemKey, system.SetNodeState{IDs: nodeIDs, State: state}, deadline); err != nil {
+	if _, err := fencing.CallSystemRange(r, control.SetNodeState, system.SetNodeState{IDs: nodeIDs, State: state}, deadline); err != nil {
 		return fmt.Errorf("make nodes %v %s: %w", nodeIDs, state, err)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/access"
 	"github.com/curlew-grid/tierkv/internal/control"
+	"github.com/curlew-grid/tierkv/internal/fencing"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/router"
 )
@@ -24,7 +25,7 @@ func DistributeUserChange(
 		// The operator's clock is the one that is likeliest to have dated the user's certificates.
 		change.RevokedUntil = access.IssueTime(r.GetScheduler().Now().UnixNano())
 	}
-	state, err := router.CallRange(r, control.ChangeUser, keyspace.SystemKey, change, deadline)
+	state, err := fencing.CallSystemRange(r, control.ChangeUser, change, deadline)
 	if err != nil {
 		return nil, nil, fmt.Errorf("change user %q: %w", change.Name, err)
 	}

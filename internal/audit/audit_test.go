@@ -7,11 +7,12 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/access"
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/fencing"
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
 func FuzzRecordIsOneBoundedLine(f *testing.F) {
-	f.Add([]byte("a\nb\x1b\xff"), codec.Marshal(access.Change{Name: "x\ny", IsCreate: true}))
+	f.Add([]byte("a\nb\x1b\xff"), codec.Marshal(fencing.Request[access.Change]{Change: access.Change{Name: "x\ny", IsCreate: true}}))
 	f.Add(make([]byte, 1<<20), []byte{0xa0})
 	f.Fuzz(func(t *testing.T, key, arguments []byte) {
 		for method := range argumentFormats {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/access"
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/fencing"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -31,14 +32,14 @@ func isAudited(request *kv.Request) bool {
 
 // argumentFormats lists the methods whose arguments are recorded. Those of others may hold users' values.
 var argumentFormats = map[string]func(data []byte) string{
-	"control.change_user":    newFormat(formatUserChange),
-	"control.set_node_state": newFormat(formatFields[system.SetNodeState]),
+	"control.change_user":    newFencedFormat(formatUserChange),
+	"control.set_node_state": newFencedFormat(formatFields[system.SetNodeState]),
 	"control.set_restore":    newFormat(formatFields[system.Restore]),
-	"control.set_settings":   newFormat(func(c system.SetSettings) string { return formatFields(c.Assignments) }),
+	"control.set_settings":   newFencedFormat(func(c system.SetSettings) string { return formatFields(c.Assignments) }),
 	"range.change_replicas":  newFormat(formatFields[nodeapi.ChangeReplicasRequest]),
 	"range.split":            newFormat(formatFields[nodeapi.SplitRequest]),
 	"recovery.fence_source":  newFormat(keyspace.ClusterID.String),
-	"retention.change_rules": newFormat(func(c system.ChangeRetention) string {
+	"retention.change_rules": newFencedFormat(func(c system.ChangeRetention) string {
 		switch {
 		case c.EndsPause:
 			return "resume the rules"
@@ -59,6 +60,10 @@ func newFormat[Request any](format func(Request) string) func([]byte) string {
 		}
 		return format(request)
 	}
+}
+
+func newFencedFormat[Change any](format func(Change) string) func([]byte) string {
+	return newFormat(func(request fencing.Request[Change]) string { return format(request.Change) })
 }
 
 func formatFields[Request any](request Request) string { return fmt.Sprintf("%+v", request) }

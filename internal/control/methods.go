@@ -5,6 +5,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/access"
 	"github.com/curlew-grid/tierkv/internal/directory"
+	"github.com/curlew-grid/tierkv/internal/fencing"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -21,11 +22,11 @@ var (
 	// GetSystemState reads the system state linearizably.
 	GetSystemState = kv.Method[kv.Empty, *system.State]{Name: "control.get_system_state", IsReadOnly: true}
 	// SetSettings changes settings and returns the new state.
-	SetSettings = kv.Method[system.SetSettings, *system.State]{Name: "control.set_settings"}
+	SetSettings = kv.Method[fencing.Request[system.SetSettings], *system.State]{Name: "control.set_settings"}
 	// SetNodeState starts or cancels a drain or decommission and returns the new state.
-	SetNodeState = kv.Method[system.SetNodeState, *system.State]{Name: "control.set_node_state"}
+	SetNodeState = kv.Method[fencing.Request[system.SetNodeState], *system.State]{Name: "control.set_node_state"}
 	// ChangeUser edits a user and returns the new state.
-	ChangeUser = kv.Method[access.Change, *system.State]{Name: "control.change_user"}
+	ChangeUser = kv.Method[fencing.Request[access.Change], *system.State]{Name: "control.change_user"}
 	// SetRestore begins, advances or ends a restore and returns the new state.
 	SetRestore = kv.Method[system.Restore, *system.State]{Name: "control.set_restore"}
 	// DescribePlacement returns the coordinator's remaining work, in detail for the given nodes.

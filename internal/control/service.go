@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/curlew-grid/tierkv/internal/access"
+	"github.com/curlew-grid/tierkv/internal/fencing"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -96,18 +97,19 @@ func (s *service) registerMethods() {
 		}
 		return target.State.System, nil
 	})
-	nodeapi.RegisterRangeMethod(s.Methods, SetSettings, func(_ nodeapi.RangeTarget, request system.SetSettings) (*system.State, error) {
-		if _, err := settings.GetDefaults().ApplyAssignments(request.Assignments); err != nil {
+	fencing.RegisterMethods(s.Services)
+	nodeapi.RegisterRangeMethod(s.Methods, SetSettings, func(_ nodeapi.RangeTarget, request fencing.Request[system.SetSettings]) (*system.State, error) {
+		if _, err := settings.GetDefaults().ApplyAssignments(request.Change.Assignments); err != nil {
 			return nil, kv.NewError(kv.StatusInvalid, "%v", err)
 		}
-		request.IsValidated = true
-		return s.changeState(system.Command{SetSettings: &request})
+		request.Change.IsValidated = true
+		return s.commitOperatorCommand(request.Ticket, system.Command{SetSettings: &request.Change})
 	})
-	nodeapi.RegisterRangeMethod(s.Methods, SetNodeState, func(_ nodeapi.RangeTarget, request system.SetNodeState) (*system.State, error) {
-		return s.changeState(system.Command{SetNodeState: &request})
+	nodeapi.RegisterRangeMethod(s.Methods, SetNodeState, func(_ nodeapi.RangeTarget, request fencing.Request[system.SetNodeState]) (*system.State, error) {
+		return s.commitOperatorCommand(request.Ticket, system.Command{SetNodeState: &request.Change})
 	})
-	nodeapi.RegisterRangeMethod(s.Methods, ChangeUser, func(_ nodeapi.RangeTarget, request access.Change) (*system.State, error) {
-		return s.changeState(system.Command{ChangeUser: &request})
+	nodeapi.RegisterRangeMethod(s.Methods, ChangeUser, func(_ nodeapi.RangeTarget, request fencing.Request[access.Change]) (*system.State, error) {
+		return s.commitOperatorCommand(request.Ticket, system.Command{ChangeUser: &request.Change})
 	})
 	nodeapi.RegisterRangeMethod(s.Methods, SetRestore, func(_ nodeapi.RangeTarget, request system.Restore) (*system.State, error) {
 		return s.changeState(system.Command{SetRestore: &request})
@@ -193,11 +195,21 @@ func (s *service) checkAddressOwner(node *system.JoinNode) error {
 
 // changeState commits a command that the coordinator should act on at once.
 func (s *service) changeState(command system.Command) (*system.State, error) {
+	defer s.notifyCoordinator()
 	state, _, err := s.proposeCommand(command)
+	return state, err
+}
+
+// commitOperatorCommand is changeState under a ticket.
+func (s *service) commitOperatorCommand(ticket system.Ticket, command system.Command) (*system.State, error) {
+	defer s.notifyCoordinator()
+	return fencing.CommitCommand(s.Services, ticket, command)
+}
+
+func (s *service) notifyCoordinator() {
 	if c := s.ensureCoordinator(); c != nil {
 		c.wakeup.Notify()
 	}
-	return state, err
 }
 
 func (s *service) proposeCommand(command system.Command) (*system.State, system.Result, error) {

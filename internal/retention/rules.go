@@ -7,18 +7,18 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/expiry"
+	"github.com/curlew-grid/tierkv/internal/fencing"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
 var (
 	getRules    = kv.Method[kv.Empty, system.Retention]{Name: "retention.get_rules", IsReadOnly: true}
-	changeRules = kv.Method[system.ChangeRetention, kv.Empty]{Name: "retention.change_rules"}
+	changeRules = kv.Method[fencing.Request[system.ChangeRetention], kv.Empty]{Name: "retention.change_rules"}
 )
 
 // GetRules reads the rules linearizably.
@@ -32,7 +32,7 @@ func GetRules(r *router.Router, deadline time.Time) (system.Retention, error) {
 
 // ChangeRules commits change.
 func ChangeRules(r *router.Router, change system.ChangeRetention, deadline time.Time) error {
-	if _, err := router.CallRange(r, changeRules, keyspace.SystemKey, change, deadline); err != nil {
+	if _, err := fencing.CallSystemRange(r, changeRules, change, deadline); err != nil {
 		return fmt.Errorf("change the retention rules: %w", err)
 	}
 	return nil
@@ -67,16 +67,10 @@ func registerMethods(s *nodeapi.Services) {
 		return target.State.System.Retention, nil
 	}
 	nodeapi.RegisterRangeMethod(s.Methods, getRules, serveGet)
-	serveChange := func(target nodeapi.RangeTarget, change system.ChangeRetention) (kv.Empty, error) {
-		command := &rangestate.Command{System: &system.Command{ChangeRetention: &change}}
-		proposal := s.Host.Propose(target.State.Descriptor.ID, command)
-		result, err := proposal.Wait(s.Scheduler.Now().Add(nodeapi.CommitTimeout))
-		if errors.Is(err, rangestate.ErrRefused) {
+	serveChange := func(_ nodeapi.RangeTarget, request fencing.Request[system.ChangeRetention]) (kv.Empty, error) {
+		_, err := fencing.CommitCommand(s, request.Ticket, system.Command{ChangeRetention: &request.Change})
+		if errors.Is(err, rangestate.ErrRefused) && !errors.Is(err, system.ErrTicketUnknown) {
 			err = kv.NewError(kv.StatusInvalid, "%v", err)
-		} else if errors.Is(err, sched.ErrTimeout) {
-			err = kv.NewError(kv.StatusUnknown, "commit to the system range: %v", err)
-		} else if err == nil {
-			s.Host.SetSystemState(result.State.System)
 		}
 		return kv.Empty{}, err
 	}

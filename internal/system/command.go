@@ -16,7 +16,7 @@ import (
 // MaxRangeIDCount is the most range IDs that one command allocates.
 const MaxRangeIDCount = 1 << 20
 
-// Command changes the system state. Exactly one field is set.
+// Command changes the system state. Exactly one field other than Ticket is set.
 type Command struct {
 	JoinNode         *JoinNode         `cbor:"1,keyasint,omitempty"`
 	UpdateNode       *UpdateNode       `cbor:"2,keyasint,omitempty"`
@@ -40,6 +40,11 @@ type Command struct {
 	ChangeRetention *ChangeRetention `cbor:"90,keyasint,omitempty"`
 
 	Recovery *RecoveryCommand `cbor:"80,keyasint,omitempty"`
+
+	// Ticket is set in an operator's command. One that has been accepted makes the command succeed without an effect.
+	Ticket *Ticket `cbor:"100,keyasint,omitempty"`
+	// IsEmpty only uses up Ticket.
+	IsEmpty bool `cbor:"101,keyasint,omitempty"`
 }
 
 // JoinNode adds a node, or finds the one that has joined with Token. A member at the same address becomes NodeReplaced.
@@ -104,7 +109,16 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 	next := *state
 	var result Result
 	var err error
+	if ticket := command.Ticket; ticket != nil {
+		if isAccepted, err := state.Commands.CheckTicket(*ticket); err != nil {
+			return nil, Result{}, err
+		} else if isAccepted {
+			return state, Result{}, nil
+		}
+		next.Commands = state.Commands.addCommand(ticket.ID)
+	}
 	switch {
+	case command.IsEmpty:
 	case command.JoinNode != nil:
 		result.NodeID, err = next.joinNode(command.JoinNode)
 	case command.UpdateNode != nil:

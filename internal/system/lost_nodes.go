@@ -35,6 +35,7 @@ func (s *State) RebuildWithout(lostIDs []keyspace.NodeID) *State {
 	next := *s
 	next.excludeNodes(lostIDs)
 	next.Version = Version(s.CountRebuilds()+1) << rebuildVersionBits
+	next.Commands = CommandHistory{Sequence: CommandSequence(next.Version)}
 	next.NextNodeID, next.NextRangeID = s.NextNodeID+skippedNodeIDCount, s.NextRangeID+skippedRangeIDCount
 	return &next
 }
