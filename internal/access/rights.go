@@ -26,6 +26,7 @@ var methodScopes = map[string]methodScope{
 	"tiering.compact_range": scopeKeyAdmin,
 
 	"backup.copy_object":           scopeClusterAdmin,
+	"backup.fence_range":           scopeClusterAdmin,
 	"backup.list_objects":          scopeClusterAdmin,
 	"backup.load_manifest":         scopeClusterAdmin,
 	"backup.measure_range":         scopeClusterAdmin,
@@ -53,6 +54,7 @@ var methodScopes = map[string]methodScope{
 	"node.get_status":              scopeClusterAdmin,
 	"node.initialize":              scopeClusterAdmin,
 	"range.change_replicas":        scopeClusterAdmin,
+	"range.fence":                  scopeClusterAdmin,
 	"range.merge":                  scopeClusterAdmin,
 	"range.transfer_leadership":    scopeClusterAdmin,
 	"retention.change_rules":       scopeClusterAdmin,

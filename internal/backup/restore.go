@@ -11,13 +11,10 @@ import (
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
-	"github.com/curlew-grid/tierkv/internal/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/retention"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/system"
-	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
 const rangeConcurrency = 256
@@ -104,45 +101,23 @@ func (s *restorer) beginRestore(options RestoreOptions) (err error) {
 }
 
 func (s *restorer) setRestore(backupID string, isLoading bool) error {
-	state, err := admin.SetRestore(s.router, system.Restore{Sequence: s.state.Restore.Sequence + 1, BackupID: backupID, IsLoading: isLoading}, s.Deadline)
+	next := system.Restore{Sequence: s.state.Restore.Sequence + 1, BackupID: backupID, IsLoading: isLoading}
+	next.IssuesGCEpoch = !s.state.Restore.IsActive()
+	state, err := admin.SetRestore(s.router, next, s.Deadline)
 	if err == nil {
 		s.state = state
 	}
 	return err
 }
 
-// CheckEmpty fails if a range holds any entry. Even a tombstone would hide a restored key.
-func CheckEmpty(r *router.Router, deadline time.Time) error {
-	var notEmpty error
-	options := rangewalk.Options{Span: keyspace.UserSpan, Concurrency: rangeConcurrency, Deadline: deadline}
-	err := rangewalk.CallAll(r, measureRange, kv.Empty{}, options, func(size rangeSize) {
-		if !size.IsEmpty {
-			notEmpty = fmt.Errorf("%w, and the range %s holds data", ErrNotEmpty, size.Span)
-		}
-	})
-	return cmp.Or(err, notEmpty)
-}
-
-// EnsureEmpty empties the ranges of a cluster whose keys have all been deleted. Unlike a range deletion, it cannot destroy a concurrent write.
-func EnsureEmpty(r *router.Router, deadline time.Time) error {
-	if err := CheckEmpty(r, deadline); !errors.Is(err, ErrNotEmpty) {
-		return err
-	}
-	execute := func(request kv.Request) kv.Response { return r.Execute(request, deadline) }
-	for entry, err := range router.Scan(router.ScanOptions{Span: keyspace.UserSpan, Limit: 1}, execute) {
-		return cmp.Or(err, fmt.Errorf("%w, and this one holds key %.80q", ErrNotEmpty, entry.Key))
-	}
-	if _, err := tiering.TierSpan(r, keyspace.UserSpan, true, deadline); err != nil {
-		return err
-	}
-	if _, err := tiering.CompactSpan(r, keyspace.UserSpan, deadline); err != nil {
-		return err
-	}
-	return CheckEmpty(r, deadline)
-}
-
 // restoreContent may be repeated from its start.
 func (s *restorer) restoreContent(options RestoreOptions) error {
+	if !s.state.Restore.IsLoading {
+		// A write may have arrived since the first check, at a node that had not learned of the restore.
+		if err := FenceEmptyCluster(s.router, s.state.Restore, s.Deadline); err != nil {
+			return err
+		}
+	}
 	if options.ShouldRestoreSettings {
 		if _, err := admin.SetSettings(s.router, s.Settings, s.Deadline); err != nil {
 			return err
@@ -156,10 +131,6 @@ func (s *restorer) restoreContent(options RestoreOptions) error {
 		return err
 	}
 	if !s.state.Restore.IsLoading {
-		// A write may have arrived between the first check and the start of the restore.
-		if err := CheckEmpty(s.router, s.Deadline); err != nil {
-			return err
-		}
 		if err := s.setRestore(s.ID, true); err != nil {
 			return err
 		}
@@ -230,8 +201,7 @@ func (s *restorer) loadRange(source Range) error {
 	// The clipped range has its own references.
 	rest := source.clipToSpan(source.Span)
 	for reference := range rest.Manifest.ListReferences() {
-		// No replica has hot copies from which it could rebuild the table, and generation 0 says so.
-		reference.Table.Object, reference.Table.OldestGeneration = s.getTargetID(reference.Table.Object), 0
+		reference.Table.Object = s.getTargetID(reference.Table.Object)
 	}
 	for {
 		loaded, err := router.CallRange(s.router, loadManifest, rest.Span.Start, loadRequest{Restore: s.state.Restore, Range: rest}, s.Deadline)

@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rangefence"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -32,6 +33,8 @@ var (
 	readObject   = kv.Method[readRequest, readResponse]{Name: "backup.read_object", IsReadOnly: true}
 	writeObject  = kv.Method[writeRequest, writeResponse]{Name: "backup.write_object"}
 	measureRange = kv.Method[kv.Empty, rangeSize]{Name: "backup.measure_range", IsReadOnly: true}
+	// fenceRange is measureRange after the range has logged that the given restore is in progress.
+	fenceRange = kv.Method[system.Restore, rangeSize]{Name: "backup.fence_range"}
 	// loadManifest returns the span that it has loaded: the part of the request that the range owns.
 	loadManifest = kv.Method[loadRequest, keyspace.Span]{Name: "backup.load_manifest"}
 	// getRestore is routed by keyspace.SystemKey. Unlike control.GetSystemState, its cost does not grow with the cluster.
@@ -68,8 +71,9 @@ type loadRequest struct {
 }
 
 type restoreStatus struct {
-	Restore system.Restore   `cbor:"1,keyasint"`
-	GCEpoch keyspace.GCEpoch `cbor:"2,keyasint"`
+	Restore system.Restore          `cbor:"1,keyasint"`
+	GCEpoch keyspace.GCEpoch        `cbor:"2,keyasint"`
+	Fence   rangestate.RestoreFence `cbor:"3,keyasint"`
 }
 
 type objectPage struct {
@@ -94,9 +98,11 @@ func Start(services *nodeapi.Services, memoryLimit int64, openBucket BucketOpene
 	})
 	nodeapi.RegisterRangeMethod(s.Methods, writeObject, receiver.serveWriteObject)
 	nodeapi.RegisterRangeMethod(s.Methods, measureRange, s.serveMeasureRange)
+	nodeapi.RegisterRangeMethod(s.Methods, fenceRange, s.serveFenceRange)
 	nodeapi.RegisterRangeMethod(s.Methods, loadManifest, s.serveLoadManifest)
 	nodeapi.RegisterRangeMethod(s.Methods, getRestore, serveGetRestore)
 	nodeapi.RegisterNodeMethod(s.Methods, listObjects, s.serveListObjects)
+	rangefence.RegisterMethod(services)
 }
 
 func (s service) getDeadline() time.Time { return s.Scheduler.Now().Add(requestTimeout) }
@@ -122,25 +128,26 @@ func serveGetRestore(target nodeapi.RangeTarget, _ kv.Empty) (restoreStatus, err
 	if target.State.System == nil {
 		return restoreStatus{}, kv.NewError(kv.StatusInvalid, "range %d is not the system range", target.State.Descriptor.ID)
 	}
-	return restoreStatus{target.State.System.Restore, target.State.System.GCEpoch}, nil
+	state := target.State.System
+	return restoreStatus{state.Restore, state.GCEpoch, rangestate.NewRestoreFence(state)}, nil
 }
 
-// confirmRestore returns the cluster's GC epoch, and fails unless expected is the restore in progress. The node's copy of the system state may be stale.
-func (s service) confirmRestore(expected system.Restore) (keyspace.GCEpoch, error) {
+// confirmRestore fails unless expected is the restore in progress. The node's copy of the system state may be stale.
+func (s service) confirmRestore(expected system.Restore) (restoreStatus, error) {
 	status, err := router.CallRange(s.Router, getRestore, keyspace.SystemKey, kv.Empty{}, s.getDeadline())
 	if err == nil && (status.Restore != expected || !expected.IsActive()) {
 		err = kv.NewError(kv.StatusFailed, "another command has advanced, completed or aborted the restore of backup %q", expected.BackupID)
 	}
-	return status.GCEpoch, err
+	return status, err
 }
 
 func (s service) storeRestoredObject(restore system.Restore, id manifest.ObjectID, data []byte) error {
-	epoch, err := s.confirmRestore(restore)
+	status, err := s.confirmRestore(restore)
 	if err != nil {
 		return err
 	}
-	if id.GCEpoch != epoch {
-		return kv.NewError(kv.StatusInvalid, "object %s does not have GC epoch %d", id, epoch)
+	if id.GCEpoch != status.GCEpoch {
+		return kv.NewError(kv.StatusInvalid, "object %s does not have GC epoch %d", id, status.GCEpoch)
 	}
 	return s.Objects.PutVerified(objstore.PriorityUpload, id.GetName(s.ClusterID), data, s.getDeadline())
 }
@@ -160,7 +167,23 @@ func (s service) serveMeasureRange(target nodeapi.RangeTarget, _ kv.Empty) (rang
 	if err != nil {
 		return rangeSize{}, err
 	}
-	return rangeSize{Span: replica.State.Descriptor.Span, IsEmpty: replica.HotBytes == 0 && len(replica.State.Manifest.Runs) == 0}, nil
+	// Uploaded hot data holds no visible key that the manifest lacks (I2).
+	isEmpty := replica.OpenBytes+replica.SealedBytes == 0 && len(replica.State.Manifest.Runs) == 0
+	return rangeSize{Span: replica.State.Descriptor.Span, IsEmpty: isEmpty}, nil
+}
+
+func (s service) serveFenceRange(target nodeapi.RangeTarget, restore system.Restore) (rangeSize, error) {
+	if target.State.System != nil {
+		return rangeSize{}, kv.NewError(kv.StatusInvalid, "a restore does not fence the system range")
+	}
+	status, err := s.confirmRestore(restore)
+	if err == nil {
+		_, err = s.CommitCommand(target.State.Descriptor.ID, &rangestate.Command{Fence: &rangestate.Fence{Restore: status.Fence}})
+	}
+	if err != nil {
+		return rangeSize{}, err
+	}
+	return s.serveMeasureRange(target, kv.Empty{})
 }
 
 // serveLoadManifest examines the range before it confirms the restore, so every entry up to PreviousIndex precedes the restore's end.
@@ -176,11 +199,15 @@ func (s service) serveLoadManifest(target nodeapi.RangeTarget, request loadReque
 		return keyspace.Span{}, err
 	}
 	descriptor := &replica.State.Descriptor
-	if replica.HotBytes > 0 {
+	// A range lacks the fence if an earlier release began the restore, or if a recovery has rebuilt it.
+	if !replica.State.RestoreFence.IsActive && replica.HotBytes > 0 {
 		return keyspace.Span{}, kv.NewError(kv.StatusFailed, "range %d %s has been written to during the restore", descriptor.ID, descriptor.Span)
 	}
 	owned := request.Range.clipToSpan(descriptor.Span)
-	load := &rangestate.LoadManifest{PreviousIndex: replica.AppliedIndex, Span: owned.Span, Manifest: owned.Manifest, IsManualBoundary: owned.IsManualBoundary}
+	load := &rangestate.LoadManifest{
+		PreviousIndex: replica.AppliedIndex, Span: owned.Span, Manifest: owned.Manifest,
+		IsManualBoundary: owned.IsManualBoundary, ReplacesHotData: true,
+	}
 	_, err = s.CommitCommand(descriptor.ID, &rangestate.Command{LoadManifest: load})
 	return owned.Span, err
 }

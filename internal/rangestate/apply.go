@@ -53,6 +53,8 @@ func Apply(state *State, command *Command, index keyspace.LogIndex, term keyspac
 		err = next.applyLoadManifest(command.LoadManifest, index)
 	case command.RecoverSpan != nil:
 		err = next.applyRecoverSpan(command.RecoverSpan)
+	case command.Fence != nil:
+		next.applyFence(command.Fence)
 	case command.ExpireData != nil:
 		next.applyExpireData(command.ExpireData)
 	case command.AlignRuns != nil:

@@ -40,8 +40,19 @@ type Command struct {
 	ExpireData     *ExpireData     `cbor:"90,keyasint,omitempty"`
 	FillWriteTimes *FillWriteTimes `cbor:"91,keyasint,omitempty"`
 	AlignRuns      *AlignRuns      `cbor:"92,keyasint,omitempty"`
-	// After an accepted RecoverSpan, the caller must delete its span from the memtables and hot tables.
-	RecoverSpan *RecoverSpan `cbor:"80,keyasint,omitempty"`
+	RecoverSpan    *RecoverSpan    `cbor:"80,keyasint,omitempty"`
+	Fence          *Fence          `cbor:"81,keyasint,omitempty"`
+}
+
+// FindReplacedSpan returns the span that an accepted command deletes from the memtables and hot tables, if any.
+func (c *Command) FindReplacedSpan() (_ keyspace.Span, isFound bool) {
+	switch {
+	case c.RecoverSpan != nil:
+		return c.RecoverSpan.Span, true
+	case c.LoadManifest != nil && c.LoadManifest.ReplacesHotData:
+		return c.LoadManifest.Span, true
+	}
+	return keyspace.Span{}, false
 }
 
 // Seal closes Generation, which must be the open one, and makes it pending.

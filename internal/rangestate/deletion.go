@@ -44,7 +44,7 @@ func ApplyDeleteRange(state *State, deduplicator *Deduplicator, command *DeleteR
 	case !descriptor.Span.ContainsKey(command.Span.Start):
 		// The owner of the first key keeps the record.
 		return kv.StatusWrongRange, nil
-	case state.IsFrozen():
+	case state.IsFrozen() || state.RestoreFence.IsActive:
 		return kv.StatusRetry, nil
 	case command.Stamp < deduplicator.horizon:
 		return kv.StatusStampExpired, nil

@@ -65,8 +65,9 @@ type State struct {
 	// GenerationFloors gives keys with expired data the first generation that reads may take from the hot tier.
 	// All lower ones are uploaded.
 	GenerationFloors deletion.Map `cbor:"90,keyasint,omitzero"`
-	// RecoveryCount counts the accepted RecoverSpan commands.
-	RecoveryCount uint64 `cbor:"80,keyasint,omitempty"`
+	// RecoveryCount counts the accepted RecoverSpan and Fence commands.
+	RecoveryCount uint64       `cbor:"80,keyasint,omitempty"`
+	RestoreFence  RestoreFence `cbor:"81,keyasint,omitzero"`
 }
 
 // UnmarshalCBOR refuses unknown fields, in a checkpoint or a snapshot.
@@ -151,6 +152,7 @@ func Merge(left, right *State) *State {
 	merged.Manifest = manifest.Merge(left.Manifest, right.Manifest)
 	merged.GenerationFloors = deletion.Concatenate(left.GenerationFloors, right.GenerationFloors)
 	merged.Purges = mergePurges(left.Purges, right.Purges)
+	merged.RestoreFence = left.RestoreFence.SelectNewer(right.RestoreFence)
 	merged.Merge, merged.Erasures = MergeState{}, ErasureLog{}
 	return &merged
 }

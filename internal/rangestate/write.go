@@ -35,14 +35,18 @@ type Sink interface {
 
 // WriteScope is the part of a State that decides the fate of a write, in one piece of memory.
 type WriteScope struct {
-	Span       keyspace.InlineSpan
-	Generation keyspace.Generation
-	IsFrozen   bool
+	Span        keyspace.InlineSpan
+	Generation  keyspace.Generation
+	IsFrozen    bool
+	IsRestoring bool
 }
 
 // GetWriteScope returns the scope of the writes that are applied in this state.
 func (s *State) GetWriteScope() WriteScope {
-	return WriteScope{Span: keyspace.NewInlineSpan(s.Descriptor.Span), Generation: s.OpenGeneration, IsFrozen: s.IsFrozen()}
+	return WriteScope{
+		Span: keyspace.NewInlineSpan(s.Descriptor.Span), Generation: s.OpenGeneration,
+		IsFrozen: s.IsFrozen(), IsRestoring: s.RestoreFence.IsActive,
+	}
 }
 
 // IsWriteBatch reports whether the data of a log entry is a write batch.
@@ -99,7 +103,7 @@ func ApplyWriteBatch(scope *WriteScope, deduplicator *Deduplicator, data []byte,
 		case reader.GetError() != nil:
 		case !scope.Span.Contains(write.Key):
 			statuses = append(statuses, kv.StatusWrongRange)
-		case scope.IsFrozen:
+		case scope.IsFrozen || scope.IsRestoring:
 			statuses = append(statuses, kv.StatusRetry)
 		default:
 			statuses = append(statuses, applyWrite(deduplicator, &write, sink))

@@ -135,7 +135,7 @@ func (c Client) suspendService(
 		return state, err
 	}
 	// A write may have arrived since the first check.
-	if err := backup.CheckEmpty(c.Router, c.Deadline); err != nil {
+	if err := backup.FenceEmptyCluster(c.Router, restore, c.Deadline); err != nil {
 		_, abortErr := admin.SetRestore(c.Router, system.Restore{Sequence: restore.Sequence + 1}, c.Deadline)
 		return nil, errors.Join(err, abortErr)
 	}

@@ -91,8 +91,8 @@ func (r *Replica) applyCommand(position consensus.Position, data []byte) {
 	default:
 		r.setState(result.State)
 		r.markApplied(position, nil)
-		if command.RecoverSpan != nil {
-			r.deleteLocalSpan(command.RecoverSpan.Span)
+		if span, isFound := command.FindReplacedSpan(); isFound {
+			r.deleteLocalSpan(span)
 		}
 		r.host.NotifyChange()
 		if command.CommitUpload != nil && len(command.CommitUpload.Run) > 0 {

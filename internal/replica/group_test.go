@@ -54,6 +54,7 @@ type fakeHost struct {
 	isTicking         bool
 	suspectedNode     keyspace.NodeID
 	narrowLinkNode    keyspace.NodeID
+	restoreFence      rangestate.RestoreFence
 }
 
 func newTestState() *rangestate.State {
@@ -255,6 +256,7 @@ func (a hostAdapter) IsAlive(nodeID keyspace.NodeID) bool          { return node
 func (hostAdapter) IsDegraded() bool                               { return false }
 func (hostAdapter) CanCampaign() bool                              { return true }
 func (hostAdapter) CanUseReserve() bool                            { return true }
+func (a hostAdapter) GetRestoreFence() rangestate.RestoreFence     { return a.h.restoreFence }
 func (hostAdapter) GetRequiredVoterCount() int                     { return 3 }
 func (a hostAdapter) ScheduleTicks()                               { a.h.isTicking = true }
 func (a hostAdapter) ContinueTicks()                               { a.h.isTicking = true }

@@ -40,6 +40,8 @@ type Host interface {
 	IsConfirmed(voters []keyspace.NodeID) bool
 	// GetRequiredVoterCount returns the number of voters below which a range refuses writes.
 	GetRequiredVoterCount() int
+	// GetRestoreFence returns what the node's copy of the system state says of a restore.
+	GetRestoreFence() rangestate.RestoreFence
 	// AdmitProposal and AdmitAppend claim memory and disk space for byteCount bytes of writes, from a client and from the leader, and report whether there is any.
 	AdmitProposal(byteCount int64) bool
 	AdmitAppend(byteCount int64) bool

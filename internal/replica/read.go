@@ -82,6 +82,8 @@ func (r *Replica) serveRead(call *kv.Call) {
 		r.host.StartMethod(call, r.state)
 	case r.scope.IsFrozen:
 		r.refuseCall(call, kv.StatusRetry, frozenMessage)
+	case r.scope.IsRestoring:
+		r.refuseCall(call, kv.StatusRetry, restoreMessage)
 	case call.Kind == kv.KindScan:
 		r.host.StartRead(call, r.AcquireView())
 	default:

@@ -91,6 +91,8 @@ type Replica struct {
 	deferredMembers []keyspace.ReplicaID
 	// hasSentBacklog is set once the host admits a backlog, until a peer or the leader changes.
 	hasSentBacklog bool
+	// fencedCalls wait for the proposed entry that ends the restore fence.
+	fencedCalls []*kv.Call
 }
 
 // Scratch is memory that the replicas of one worker share.
@@ -166,6 +168,8 @@ func (r *Replica) HandleCall(call *kv.Call) {
 	case !r.isLeader || r.isSuspended:
 		r.refuseCall(call, kv.StatusNotLeader, "")
 		r.probeLeader()
+	case r.scope.IsRestoring && call.Kind != kv.KindRangeMethod:
+		r.handleFencedCall(call)
 	case call.Kind.IsWrite():
 		r.load.recordOperation(call.Key)
 		r.handleWrite(call)

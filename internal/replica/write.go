@@ -206,8 +206,8 @@ func (r *Replica) ProposeCommand(command *rangestate.Command, callback CommandCa
 		return
 	}
 	r.writes.proposals = append(r.writes.proposals, proposal{position: position, callback: callback})
-	if command.RecoverSpan != nil {
-		r.restartLatches(command.RecoverSpan.Span)
+	if span, isFound := command.FindReplacedSpan(); isFound {
+		r.restartLatches(span)
 	}
 	if command.ExpireData != nil {
 		r.restartLatches(keyspace.UserSpan)

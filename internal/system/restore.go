@@ -14,6 +14,8 @@ type Restore struct {
 	BackupID string `cbor:"2,keyasint,omitempty"`
 	// IsLoading is set once the cluster has been found empty. From then on, all its data comes from the backup.
 	IsLoading bool `cbor:"3,keyasint,omitempty"`
+	// IssuesGCEpoch, in the record that begins a restore, gives its objects names that no earlier restore has used.
+	IssuesGCEpoch bool `cbor:"4,keyasint,omitempty"`
 	// IsRecovery means that the data comes from a recovery point, and that BackupID is the ID of its cluster.
 	IsRecovery bool `cbor:"80,keyasint,omitempty"`
 }
@@ -39,6 +41,9 @@ func (s *State) setRestore(next Restore) error {
 	// A cluster with a part of the adopted references would collect the only copy of the rest (I15).
 	if next != s.Restore && s.Restore.IsRecovery && s.Restore.IsLoading {
 		return errors.New("`tierkv recover cluster` cannot be aborted; run it again, here or in another new cluster")
+	}
+	if next.IssuesGCEpoch && !s.Restore.IsActive() && next.IsActive() {
+		s.GCEpoch++
 	}
 	s.Restore = next
 	return nil
