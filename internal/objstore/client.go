@@ -1,7 +1,6 @@
 package objstore
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -119,7 +118,8 @@ func (c *call) retryAttempt(attempt func() error) error {
 	for attemptCount := 1; ; attemptCount++ {
 		err := attempt()
 		switch {
-		case err == nil || IsDamage(err) || errors.Is(err, ErrMisconfigured) || errors.Is(err, errSuperseded):
+		case err == nil || IsDamage(err) || errors.Is(err, ErrMisconfigured) || errors.Is(err, errSuperseded),
+			errors.Is(err, errPendingPut):
 			return err
 		case errors.Is(err, errUnverified):
 			client.failureCounts.WithLabelValues("verification").Inc()
@@ -189,50 +189,6 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 	}
 	client.limiter.releaseSlot(c.priority, windowChange)
 	return err
-}
-
-// PutVerified stores data and confirms the stored size and checksum. It also replaces a damaged object of that name.
-// Every put is conditional on the version last seen, so an abandoned attempt that lands late cannot overwrite the verified object.
-func (c *Client) PutVerified(priority Priority, name string, data []byte, deadline time.Time) error {
-	call, version, needsPut := c.beginCall(priority, deadline), VersionAbsent, true
-	if err := c.CheckLabel(priority, call.deadline); err != nil {
-		return fmt.Errorf("put object %q: %w", name, err)
-	}
-	err := call.retryAttempt(func() error {
-		if needsPut {
-			err := call.sendRequest(OperationPut, int64(len(data)), func(deadline time.Time) error {
-				return c.pacedStores[priority].PutIfVersion(name, data, version, deadline)
-			})
-			if err != nil && !errors.Is(err, ErrConflict) {
-				return err
-			}
-		}
-		var err error
-		version, err = call.verifyObject(name, data)
-		needsPut = errors.Is(err, errUnverified)
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("put object %q: %w", name, err)
-	}
-	return nil
-}
-
-// verifyObject returns the stored version, and errUnverified if the object is absent or differs from data.
-func (c *call) verifyObject(name string, data []byte) (Version, error) {
-	attributes, err := c.getAttributes(name)
-	isEqual := attributes.Size == int64(len(data))
-	if err == nil && isEqual && attributes.HasChecksum {
-		isEqual = attributes.Checksum == codec.ComputeChecksum(data)
-	} else if err == nil && isEqual {
-		var stored []byte
-		stored, err = c.getExtent(ReadRequest{Name: name, Length: attributes.Size})
-		isEqual = bytes.Equal(stored, data)
-	}
-	if IsDamage(err) || err == nil && !isEqual {
-		err = fmt.Errorf("%w: sent %d bytes, the store holds %d", errUnverified, len(data), attributes.Size)
-	}
-	return attributes.Version, err
 }
 
 func (c *call) getAttributes(name string) (attributes Attributes, err error) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 )
@@ -28,6 +29,10 @@ type Faults struct {
 	PartialWriteRate float64 `json:"partial_write_rate"`
 	// Throttle is the number of requests per second above which requests are refused. Zero means no limit.
 	Throttle int `json:"throttle"`
+	// CorruptedNamePart, if set, flips the same bit in every get of each object whose name contains it.
+	CorruptedNamePart string `json:"corrupted_name_part,omitempty"`
+	// OmitsChecksums leaves the CRC-32C out of an object's attributes, as some servers do.
+	OmitsChecksums bool `json:"omits_checksums,omitempty"`
 }
 
 // Validate returns an error that names the first value out of range.
@@ -72,6 +77,8 @@ const (
 type Decision struct {
 	Latency time.Duration
 	Outcome Outcome
+	// OmitsChecksum is Faults.OmitsChecksums.
+	OmitsChecksum bool
 	// fraction, in [0, 1), selects the damaged offset or the landing delay.
 	fraction float64
 }
@@ -119,12 +126,12 @@ func (f *FaultInjector) GetRequestCounts() Stats {
 	return Stats{Put: counts[OperationPut], Get: counts[OperationGet], Head: counts[OperationHead], List: counts[OperationList], Delete: counts[OperationDelete]}
 }
 
-// DecideRequest counts a request that arrived at now and returns its treatment.
-func (f *FaultInjector) DecideRequest(operation Operation, now time.Time, random *rand.Rand) Decision {
+// DecideRequest counts a request that arrived at now and returns its treatment. name is the object of a get.
+func (f *FaultInjector) DecideRequest(operation Operation, name string, now time.Time, random *rand.Rand) Decision {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.requestCounts[operation]++
-	decision := Decision{Latency: f.faults.LatencyP50, fraction: random.Float64()}
+	decision := Decision{Latency: f.faults.LatencyP50, OmitsChecksum: f.faults.OmitsChecksums, fraction: random.Float64()}
 	if f.faults.LatencyP99 > f.faults.LatencyP50 {
 		sigma := math.Log(float64(f.faults.LatencyP99)/float64(f.faults.LatencyP50)) / normalP99
 		decision.Latency = time.Duration(float64(f.faults.LatencyP50) * math.Exp(sigma*random.NormFloat64()))
@@ -137,6 +144,8 @@ func (f *FaultInjector) DecideRequest(operation Operation, now time.Time, random
 		decision.Outcome = OutcomeThrottled
 	case random.Float64() < f.faults.ErrorRate:
 		decision.Outcome = OutcomeError
+	case operation == OperationGet && f.faults.CorruptedNamePart != "" && strings.Contains(name, f.faults.CorruptedNamePart):
+		decision.Outcome, decision.fraction = OutcomeCorruptBody, 0.5
 	case isPartial && operation == OperationPut:
 		decision.Outcome = OutcomeTruncatedObject + Outcome(random.IntN(3))
 	case isPartial && operation == OperationGet:

@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -32,11 +33,10 @@ type Memory struct {
 type memoryBucket struct {
 	FaultInjector
 	// clock times throttling and late landings, since the clocks of simulated processes differ.
-	clock       sched.Scheduler
-	mutex       sync.Mutex
-	objects     map[string]memoryObject
-	latePuts    []memoryPut
-	lastVersion int
+	clock    sched.Scheduler
+	mutex    sync.Mutex
+	objects  map[string]memoryObject
+	latePuts []memoryPut
 }
 
 type memoryObject struct {
@@ -98,7 +98,7 @@ func (m *Memory) PutIfVersion(name string, data []byte, expected Version, deadli
 
 func (m *Memory) putObject(put memoryPut, deadline time.Time) error {
 	startTime := m.clock.Now()
-	decision, err := m.beginRequest(OperationPut, deadline)
+	decision, err := m.beginRequest(OperationPut, put.name, deadline)
 	if decision.Outcome == OutcomeTruncatedObject {
 		put.data = put.data[:decision.GetDamageOffset(int64(len(put.data)))]
 	}
@@ -127,8 +127,8 @@ func (b *memoryBucket) storeObject(put memoryPut) bool {
 	if put.expected != nil && *put.expected != b.objects[put.name].version {
 		return false
 	}
-	b.lastVersion++
-	b.objects[put.name] = memoryObject{data: put.data, version: Version(strconv.Itoa(b.lastVersion))}
+	// As on real servers, a put of the same content keeps the version.
+	b.objects[put.name] = memoryObject{data: put.data, version: Version(fmt.Sprintf("%016x", xxh3.Hash(put.data)))}
 	return true
 }
 
@@ -156,7 +156,7 @@ func (b *memoryBucket) findObject(name string) (memoryObject, error) {
 
 // Get implements Store.
 func (m *Memory) Get(name string, offset, length int64, deadline time.Time) ([]byte, error) {
-	decision, err := m.beginRequest(OperationGet, deadline)
+	decision, err := m.beginRequest(OperationGet, name, deadline)
 	if err != nil {
 		return nil, err
 	}
@@ -185,19 +185,24 @@ func (m *Memory) Get(name string, offset, length int64, deadline time.Time) ([]b
 
 // GetAttributes implements Store.
 func (m *Memory) GetAttributes(name string, deadline time.Time) (Attributes, error) {
-	if _, err := m.beginRequest(OperationHead, deadline); err != nil {
+	decision, err := m.beginRequest(OperationHead, name, deadline)
+	if err != nil {
 		return Attributes{}, err
 	}
 	object, err := m.findObject(name)
 	if err != nil {
 		return Attributes{}, err
 	}
-	return Attributes{Size: int64(len(object.data)), Version: object.version, Checksum: codec.ComputeChecksum(object.data), HasChecksum: true}, nil
+	attributes := Attributes{Size: int64(len(object.data)), Version: object.version}
+	if !decision.OmitsChecksum {
+		attributes.Checksum, attributes.HasChecksum = codec.ComputeChecksum(object.data), true
+	}
+	return attributes, nil
 }
 
 // List implements Store.
 func (m *Memory) List(prefix, token string, deadline time.Time) ([]ObjectInfo, string, error) {
-	if _, err := m.beginRequest(OperationList, deadline); err != nil {
+	if _, err := m.beginRequest(OperationList, "", deadline); err != nil {
 		return nil, "", err
 	}
 	objects := slices.DeleteFunc(m.ListObjects(prefix), func(object ObjectInfo) bool { return object.Name <= token })
@@ -212,7 +217,7 @@ func (m *Memory) Delete(names []string, deadline time.Time) error {
 	if len(names) > MaxDeleteCount {
 		return fmt.Errorf("delete of %d objects exceeds the limit of %d", len(names), MaxDeleteCount)
 	}
-	if _, err := m.beginRequest(OperationDelete, deadline); err != nil {
+	if _, err := m.beginRequest(OperationDelete, "", deadline); err != nil {
 		return err
 	}
 	m.mutex.Lock()
@@ -225,8 +230,8 @@ func (m *Memory) Delete(names []string, deadline time.Time) error {
 }
 
 // beginRequest waits out the request's latency and returns the error of an outcome that has no effect.
-func (m *Memory) beginRequest(operation Operation, deadline time.Time) (Decision, error) {
-	decision := m.DecideRequest(operation, m.clock.Now(), m.scheduler.Random())
+func (m *Memory) beginRequest(operation Operation, name string, deadline time.Time) (Decision, error) {
+	decision := m.DecideRequest(operation, name, m.clock.Now(), m.scheduler.Random())
 	if remaining := deadline.Sub(m.scheduler.Now()); !deadline.IsZero() && remaining < decision.Latency {
 		m.scheduler.Sleep(max(remaining, 0))
 		return decision, sched.ErrTimeout

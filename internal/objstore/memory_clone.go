@@ -7,6 +7,6 @@ func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	clone := NewMemory(m.clock)
-	clone.objects, clone.lastVersion = maps.Clone(m.objects), m.lastVersion
+	clone.objects = maps.Clone(m.objects)
 	return clone
 }

@@ -25,6 +25,9 @@ type ReadRequest struct {
 	Offset   int64
 	// Length is negative for the rest of the object.
 	Length int64
+	// IsWholeObject says that Length is the object's size, as does a negative Length at Offset 0.
+	// The object's attributes then tell a corrupt transfer from a corrupt object.
+	IsWholeObject bool
 	// Buffer, if set, has Length bytes. A Read that is not hedged may return the extent in it.
 	Buffer []byte
 	// IsHedged allows a second GET when the first is slow. It suits small reads that a user waits for.
@@ -69,6 +72,9 @@ func (c *call) readVerified(request ReadRequest, sendGet func() ([]byte, error))
 				return fmt.Errorf("%w: %s", errUnverified, cause.Error())
 			}
 			if identicalCount++; identicalCount >= countConfirmingReads(len(data)) {
+				if err := c.checkTransfer(request, data); err != nil {
+					return err
+				}
 				return fmt.Errorf("%w in %d identical reads: %w", codec.ErrCorrupt, identicalCount, cause)
 			}
 		}
@@ -81,6 +87,19 @@ func (c *call) readVerified(request ReadRequest, sendGet func() ([]byte, error))
 		return nil, fmt.Errorf("read object %q at offset %d, length %d: %w", request.Name, request.Offset, request.Length, err)
 	}
 	return data, nil
+}
+
+// checkTransfer fails if the store's attributes show that it does not hold body. A faulty proxy or network card
+// damages every transfer in the same way.
+func (c *call) checkTransfer(request ReadRequest, body []byte) error {
+	if request.Offset != 0 || request.Length >= 0 && !request.IsWholeObject {
+		return nil
+	}
+	attributes, err := c.getAttributes(request.Name)
+	if err == nil && attributes.ContradictsBody(body) {
+		err = fmt.Errorf("%w: the body of %d bytes lacks the size or checksum that the store reports", errUnverified, len(body))
+	}
+	return err
 }
 
 func (c call) getExtent(request ReadRequest) (data []byte, err error) {

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math/bits"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -14,6 +16,12 @@ import (
 
 // shardLabelName is the object in which each shard records its index and the shard count.
 const shardLabelName = "tierkv-shard"
+
+// maxShardLabelAttemptCount exceeds countConfirmingReads for a label.
+const maxShardLabelAttemptCount = 20
+
+// shardLabelPattern matches "1 of 2", which may be the label of another list although it is a prefix of "1 of 20".
+var shardLabelPattern = regexp.MustCompile(`^\d+ of \d+$`)
 
 // Sharded is a Store that spreads one bucket over several Stores by a hash of the object name.
 // Every user of the bucket must list the same shards in the same order.
@@ -52,18 +60,42 @@ func (s *Sharded) runOnShards(run func(index int, shard Store) error) error {
 // because objects would then be looked for in the wrong shards.
 func (s *Sharded) CheckBucket(deadline time.Time) error {
 	return s.runOnShards(func(index int, shard Store) error {
-		expected := fmt.Sprintf("%d of %d", index+1, len(s.shards))
-		label, err := shard.Get(shardLabelName, 0, -1, deadline)
-		if errors.Is(err, ErrNotFound) {
-			if err = shard.PutIfVersion(shardLabelName, []byte(expected), VersionAbsent, deadline); err == nil || errors.Is(err, ErrConflict) {
-				label, err = shard.Get(shardLabelName, 0, -1, deadline)
+		return checkShardLabel(shard, fmt.Sprintf("%d of %d", index+1, len(s.shards)), deadline)
+	})
+}
+
+// checkShardLabel stores expected in place of an absent or truncated label. It believes another label only after
+// repeated reads that agree with each other and with the object's attributes.
+func checkShardLabel(shard Store, expected string, deadline time.Time) error {
+	previous, identicalCount := "", 0
+	for range maxShardLabelAttemptCount {
+		// The version is read first, so a label that is replaced in between fails the conditional put.
+		attributes, err := shard.GetAttributes(shardLabelName, deadline)
+		var body []byte
+		if err == nil || errors.Is(err, ErrNotFound) {
+			// Only the response to a GET tells a missing object from a missing bucket.
+			body, err = shard.Get(shardLabelName, 0, -1, deadline)
+		}
+		switch label := string(body); {
+		case err != nil && !errors.Is(err, ErrNotFound):
+			return err
+		case label == expected:
+			return nil
+		case attributes.ContradictsBody(body):
+		case strings.HasPrefix(expected, label) && !shardLabelPattern.MatchString(label):
+			err := shard.PutIfVersion(shardLabelName, []byte(expected), attributes.Version, deadline)
+			if err != nil && !errors.Is(err, ErrConflict) {
+				return err
+			}
+		case label != previous:
+			previous, identicalCount = label, 1
+		default:
+			if identicalCount++; attributes.HasChecksum || identicalCount >= countConfirmingReads(len(label)) {
+				return fmt.Errorf("%w: object %q says that this endpoint is shard %.40q; list the endpoints in their original order", ErrMisconfigured, shardLabelName, label)
 			}
 		}
-		if err == nil && string(label) != expected {
-			return fmt.Errorf("%w: object %q says that this endpoint is shard %.40q; list the endpoints in their original order", ErrMisconfigured, shardLabelName, label)
-		}
-		return err
-	})
+	}
+	return fmt.Errorf("object %q: %w in %d attempts", shardLabelName, errUnverified, maxShardLabelAttemptCount)
 }
 
 // Put implements Store.

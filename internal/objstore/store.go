@@ -3,8 +3,13 @@
 package objstore
 
 import (
+	"crypto/md5"
+	"encoding/hex"
 	"errors"
+	"strings"
 	"time"
+
+	"github.com/curlew-grid/tierkv/internal/codec"
 )
 
 var (
@@ -44,6 +49,18 @@ type Attributes struct {
 	HasChecksum bool
 	// IsVersioned means that the bucket had versioning when the object was written, so a deletion keeps its bytes.
 	IsVersioned bool
+}
+
+// ContradictsBody reports whether body is provably not the whole content of the object.
+// Without a checksum, a version that has the form of an MD5 digest is taken for one.
+func (a Attributes) ContradictsBody(body []byte) bool {
+	if a.Size != int64(len(body)) {
+		return true
+	} else if a.HasChecksum {
+		return a.Checksum != codec.ComputeChecksum(body)
+	}
+	digest, err := hex.DecodeString(strings.Trim(string(a.Version), `"`))
+	return err == nil && len(digest) == md5.Size && [md5.Size]byte(digest) != md5.Sum(body)
 }
 
 // Store makes single attempts, each bounded by its deadline. A failed Put may still land. Methods are thread-safe and block.

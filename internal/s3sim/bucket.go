@@ -2,7 +2,6 @@ package s3sim
 
 import (
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"hash/maphash"
 	"io"
@@ -13,7 +12,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/vfs"
@@ -38,6 +38,7 @@ type bucket struct {
 	// nameLocks make a condition check and its rename atomic. They are never held during a transfer or a sync.
 	nameLocks [nameLockCount]sync.Mutex
 	lockSeed  maphash.Seed
+	etags     etagCache
 }
 
 func openBucket(dataDirectory, name string) (*bucket, error) {
@@ -67,11 +68,6 @@ func (b *bucket) getNameLock(name string) *sync.Mutex {
 	return &b.nameLocks[maphash.String(b.lockSeed, name)%nameLockCount]
 }
 
-// getETag does not look like an MD5 digest, so that clients do not compare it with one.
-func getETag(info fs.FileInfo) string {
-	return fmt.Sprintf(`"%x-%x-%x"`, info.Sys().(*syscall.Stat_t).Ino, info.ModTime().UnixNano(), info.Size())
-}
-
 // isSameETag ignores quotes, as Amazon S3 does.
 func isSameETag(a, b string) bool { return strings.Trim(a, `"`) == strings.Trim(b, `"`) }
 
@@ -89,6 +85,7 @@ type stagedObject struct {
 	file     *os.File
 	size     int64
 	checksum string
+	etag     string
 }
 
 func (b *bucket) stageObject(body io.Reader) (*stagedObject, error) {
@@ -96,12 +93,22 @@ func (b *bucket) stageObject(body io.Reader) (*stagedObject, error) {
 	if err != nil {
 		return nil, err
 	}
-	staged := &stagedObject{file: file}
-	if staged.size, staged.checksum, err = copyWithChecksum(vfs.NewAppender(vfs.WrapFile(file)), body); err != nil {
+	staged, digest := &stagedObject{file: file}, xxh3.New()
+	destination := io.MultiWriter(vfs.NewAppender(vfs.WrapFile(file)), digest)
+	if staged.size, staged.checksum, err = copyWithChecksum(destination, body); err != nil {
 		staged.discardFile()
 		return nil, err
 	}
+	staged.etag = formatETag(digest)
 	return staged, nil
+}
+
+func (s *stagedObject) truncateFile(size int64) (err error) {
+	if err := s.file.Truncate(size); err != nil {
+		return err
+	}
+	s.etag, err = computeETag(s.file, size)
+	return err
 }
 
 // discardFile closes the file and removes it unless it was published.
@@ -128,21 +135,35 @@ func (b *bucket) publishObject(name string, staged *stagedObject, condition putC
 	if err := b.renameIfMatching(name, staged.file.Name(), condition); err != nil {
 		return "", err
 	}
-	return getETag(info), vfs.SyncOSDirectory(b.directory)
+	b.etags.storeETag(name, info, staged.etag)
+	return staged.etag, vfs.SyncOSDirectory(b.directory)
 }
 
 func (b *bucket) renameIfMatching(name, stagedPath string, condition putCondition) error {
 	lock := b.getNameLock(name)
 	lock.Lock()
 	defer lock.Unlock()
-	current, err := os.Stat(b.getPath(name))
+	currentETag, err := b.readETag(name)
 	switch {
 	case err != nil && (condition.expectedETag != "" || !errors.Is(err, fs.ErrNotExist)):
 		return err
-	case err == nil && (condition.mustBeAbsent || condition.expectedETag != "" && !isSameETag(condition.expectedETag, getETag(current))):
+	case err == nil && (condition.mustBeAbsent || condition.expectedETag != "" && !isSameETag(condition.expectedETag, currentETag)):
 		return errPreconditionFailed
 	}
 	return os.Rename(stagedPath, b.getPath(name))
+}
+
+func (b *bucket) readETag(name string) (string, error) {
+	file, err := os.Open(b.getPath(name))
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return "", err
+	}
+	return b.etags.getETag(name, file, info)
 }
 
 // deleteObjects durably removes the named objects that exist.
@@ -152,6 +173,7 @@ func (b *bucket) deleteObjects(names []string) error {
 		lock.Lock()
 		err := os.Remove(b.getPath(name))
 		lock.Unlock()
+		b.etags.entries.Delete(name)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -45,7 +45,7 @@ func (s *Server) putObject(e exchange) error {
 	}
 	defer staged.discardFile()
 	if e.decision.Outcome == objstore.OutcomeTruncatedObject {
-		if err := staged.file.Truncate(e.decision.GetDamageOffset(staged.size)); err != nil {
+		if err := staged.truncateFile(e.decision.GetDamageOffset(staged.size)); err != nil {
 			return err
 		}
 	}
@@ -80,6 +80,10 @@ func (s *Server) getObject(e exchange) error {
 	if err != nil {
 		return err
 	}
+	etag, err := s.bucket.etags.getETag(e.name, file, info)
+	if err != nil {
+		return err
+	}
 	header := e.writer.Header()
 	offset, length, isRanged := parseRange(e.request.Header.Get("Range"), info.Size())
 	status := http.StatusOK
@@ -89,7 +93,7 @@ func (s *Server) getObject(e exchange) error {
 	case isRanged:
 		status = http.StatusPartialContent
 		header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", offset, offset+length-1, info.Size()))
-	case e.request.Header.Get("X-Amz-Checksum-Mode") == "ENABLED":
+	case e.request.Header.Get("X-Amz-Checksum-Mode") == "ENABLED" && !e.decision.OmitsChecksum:
 		_, checksum, err := copyWithChecksum(io.Discard, file)
 		if err != nil {
 			return err
@@ -101,7 +105,7 @@ func (s *Server) getObject(e exchange) error {
 	}
 	header.Set("Content-Type", "application/octet-stream")
 	header.Set("Content-Length", strconv.FormatInt(length, 10))
-	header.Set("ETag", getETag(info))
+	header.Set("ETag", etag)
 	header.Set("Last-Modified", info.ModTime().UTC().Format(http.TimeFormat))
 	e.writer.WriteHeader(status)
 	if e.request.Method == http.MethodGet && length > 0 {
@@ -164,7 +168,6 @@ type listResult struct {
 type listEntry struct {
 	Key          string
 	LastModified time.Time
-	ETag         string
 	Size         int64
 }
 
@@ -188,7 +191,7 @@ func (s *Server) listObjects(e exchange) error {
 	}
 	for _, object := range objects {
 		modified := object.info.ModTime().UTC().Truncate(time.Millisecond)
-		result.Contents = append(result.Contents, listEntry{Key: object.name, LastModified: modified, ETag: getETag(object.info), Size: object.info.Size()})
+		result.Contents = append(result.Contents, listEntry{Key: object.name, LastModified: modified, Size: object.info.Size()})
 	}
 	result.KeyCount = len(objects)
 	writeXML(e.writer, http.StatusOK, result)

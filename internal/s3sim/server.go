@@ -106,7 +106,7 @@ func (s *Server) serveS3(writer http.ResponseWriter, request *http.Request) erro
 	if handle == nil {
 		return newError(http.StatusNotImplemented, "NotImplemented", "s3sim does not implement %s %q", request.Method, request.URL.RequestURI())
 	}
-	decision := s.injector.DecideRequest(operation, time.Now(), s.random)
+	decision := s.injector.DecideRequest(operation, name, time.Now(), s.random)
 	if decision.Latency > 0 && !s.waitUnlessClosed(decision.Latency) {
 		decision.Outcome = objstore.OutcomeDown
 	}
