@@ -32,9 +32,15 @@ func ConfirmDisks(r *router.Router, nodeIDs []keyspace.NodeID, acceptsDataLoss b
 				"start the other nodes, or add --accept-data-loss", id)
 		}
 	}
-	request, failures := nodeapi.ConfirmDiskRequest{AcceptsDataLoss: acceptsDataLoss}, make([]error, len(nodeIDs))
+	failures := make([]error, len(nodeIDs))
 	_ = sched.RunParallel(r.GetScheduler(), len(nodeIDs), len(nodeIDs), func(index int) error {
-		if _, err := router.CallNode(r, nodeapi.ConfirmDisk, nodeIDs[index], request, deadline); err != nil {
+		// The node has just answered. A longer wait could reach a process that has started since.
+		status, err := router.CallNode(r, nodeapi.GetNodeStatus, nodeIDs[index], kv.Empty{}, limitDeadline(r, deadline, nodeTimeout))
+		if err == nil {
+			request := nodeapi.ConfirmDiskRequest{AcceptsDataLoss: acceptsDataLoss, ProcessID: status.ProcessID}
+			_, err = router.CallNode(r, nodeapi.ConfirmDisk, nodeIDs[index], request, deadline)
+		}
+		if err != nil {
 			failures[index] = fmt.Errorf("confirm the disk of node %d: %w", nodeIDs[index], err)
 		}
 		return nil

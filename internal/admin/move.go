@@ -87,7 +87,7 @@ func countInZone(state *system.State, nodeIDs []keyspace.NodeID, zone string) in
 func ExecuteMove(r *router.Router, move Move, onWait func(reason error), deadline time.Time) error {
 	descriptor := &move.Range.Descriptor
 	holdRanges(r, moveHoldTime, deadline, descriptor.ID)
-	request := nodeapi.ChangeReplicasRequest{RangeID: descriptor.ID, Nodes: move.Nodes}
+	request := nodeapi.NewChangeReplicasRequest(descriptor, move.Nodes)
 	for {
 		callDeadline := limitDeadline(r, deadline, moveCallTimeout)
 		_, err := router.CallRange(r, nodeapi.ChangeReplicas, descriptor.Span.Start, request, callDeadline)

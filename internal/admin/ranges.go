@@ -97,7 +97,7 @@ func MergeAt(r *router.Router, key keyspace.Key, deadline time.Time) error {
 		return err
 	}
 	var err error
-	for attempt := range maxMergeAttemptCount {
+	for attempt, failureCount := 0, 0; failureCount < maxMergeAttemptCount; attempt++ {
 		left, right, describeErr := describeNeighbours(r, key, deadline)
 		isColocated := slices.Equal(left.ListNodes(), right.ListNodes())
 		switch {
@@ -109,12 +109,17 @@ func MergeAt(r *router.Router, key keyspace.Key, deadline time.Time) error {
 			return nil
 		case !isColocated:
 			holdRanges(r, mergeHoldTime, deadline, left.ID, right.ID)
-			_, err = router.CallRange(r, nodeapi.ChangeReplicas, key, nodeapi.ChangeReplicasRequest{RangeID: right.ID, Nodes: left.ListNodes()}, deadline)
+			var moved kv.Route
+			moved, err = router.CallRange(r, nodeapi.ChangeReplicas, key, nodeapi.NewChangeReplicasRequest(&right, left.ListNodes()), deadline)
+			right = moved.Descriptor
 		}
 		if isColocated || err == nil {
-			_, err = router.CallRange(r, nodeapi.MergeRange, getPrecedingKey(key), nodeapi.MergeRequest{Boundary: key, IsManual: true}, deadline)
+			request := nodeapi.MergeRequest{Boundary: key, IsManual: true, RightEpoch: right.Epoch, RightConfigVersion: right.ConfigVersion}
+			_, err = router.CallRange(r, nodeapi.MergeRange, getPrecedingKey(key), request, deadline)
 		}
-		if kv.GetStatus(err) != kv.StatusFailed {
+		if status := kv.GetStatus(err); status == kv.StatusFailed {
+			failureCount++
+		} else if status != kv.StatusConditionFailed {
 			break
 		}
 		r.GetScheduler().Sleep(pollInterval)

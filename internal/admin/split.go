@@ -116,7 +116,7 @@ func (s *splitter) bisectKeys(keys []keyspace.Key) error {
 // splitAndContinue splits at key, and then runs divideLeft and divideRight in parallel.
 func (s *splitter) splitAndContinue(key keyspace.Key, divideLeft, divideRight func() error) error {
 	s.slots.Acquire(1, time.Time{})
-	_, err := router.CallRange(s.router, nodeapi.SplitRange, key, nodeapi.SplitRequest{IsManual: true}, s.deadline)
+	err := s.splitAt(key)
 	s.slots.Release(1)
 	if err != nil {
 		return fmt.Errorf("split at %q: %w", key, err)
@@ -129,6 +129,20 @@ func (s *splitter) splitAndContinue(key keyspace.Key, divideLeft, divideRight fu
 	return cmp.Or(leftErr, rightErr)
 }
 
+// splitAt repeats the split for as long as other boundary changes come first.
+func (s *splitter) splitAt(key keyspace.Key) error {
+	for {
+		route, err := router.CallRange(s.router, nodeapi.DescribeRange, key, kv.Empty{}, s.deadline)
+		if err != nil {
+			return err
+		}
+		request := nodeapi.SplitRequest{IsManual: true, Epoch: route.Descriptor.Epoch}
+		if _, err := router.CallRange(s.router, nodeapi.SplitRange, key, request, s.deadline); kv.GetStatus(err) != kv.StatusConditionFailed {
+			return err
+		}
+	}
+}
+
 // moveRange tries to move the range that owns key.
 func (s *splitter) moveRange(key keyspace.Key, nodeIDs []keyspace.NodeID) {
 	s.slots.Acquire(1, time.Time{})
@@ -136,7 +150,7 @@ func (s *splitter) moveRange(key keyspace.Key, nodeIDs []keyspace.NodeID) {
 	deadline := limitDeadline(s.router, s.deadline, stripeCallTimeout)
 	route, err := router.CallRange(s.router, nodeapi.DescribeRange, key, kv.Empty{}, deadline)
 	if err == nil {
-		route, err = router.CallRange(s.router, nodeapi.ChangeReplicas, key, nodeapi.ChangeReplicasRequest{RangeID: route.Descriptor.ID, Nodes: nodeIDs}, deadline)
+		route, err = router.CallRange(s.router, nodeapi.ChangeReplicas, key, nodeapi.NewChangeReplicasRequest(&route.Descriptor, nodeIDs), deadline)
 	}
 	if err == nil {
 		s.router.GetDirectory().Update(route)

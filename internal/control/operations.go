@@ -78,7 +78,8 @@ func (c *coordinator) transferLeadership(operation *placement.Operation) error {
 
 // moveRange resumes the move in short calls, so that it can abort as soon as the plan behind it is obsolete.
 func (c *coordinator) moveRange(descriptor *keyspace.Descriptor, nodes []keyspace.NodeID, reason placement.Reason, timeout time.Duration) error {
-	request := nodeapi.ChangeReplicasRequest{RangeID: descriptor.ID, Nodes: nodes, Reason: string(reason)}
+	request := nodeapi.NewChangeReplicasRequest(descriptor, nodes)
+	request.Reason = string(reason)
 	for deadline := c.Scheduler.Now().Add(timeout); ; {
 		route, err := router.CallRange(c.Router, nodeapi.ChangeReplicas, descriptor.Span.Start, request, c.Scheduler.Now().Add(moveCallTimeout))
 		if err == nil {

@@ -265,8 +265,8 @@ func (c *Cluster) confirmDisks(members []nodeapi.NodeStatus, deadline time.Time)
 	if err != nil || description.State.Settings.Replicas > 1 {
 		return err
 	}
-	var request nodeapi.ConfirmDiskRequest
 	for _, member := range members {
+		request := nodeapi.ConfirmDiskRequest{ProcessID: member.ProcessID}
 		if _, err := router.CallAddress(c.router, nodeapi.ConfirmDisk, member.Address, request, deadline); err != nil {
 			return fmt.Errorf("confirm the disk of node %d: %w", member.NodeID, err)
 		}

@@ -21,7 +21,7 @@ type ReplicaID uint32
 // Epoch counts changes of a range's bounds. Of two overlapping descriptors, the one with the higher Epoch is newer.
 type Epoch uint64
 
-// ConfigVersion counts changes of a range's membership, and aborted merges.
+// ConfigVersion counts changes of a range's membership, aborted merges, and manual splits at its start.
 type ConfigVersion uint64
 
 // Generation numbers the writes of a range between two Seal entries.

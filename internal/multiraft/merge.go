@@ -68,6 +68,9 @@ func (s *slot) prepareMerge(request nodeapi.MergeRequest) (*rangestate.State, er
 	}
 	left, right := &state.Descriptor, &route.Descriptor
 	switch {
+	case request.RightEpoch != 0 && (right.Epoch != request.RightEpoch || right.ConfigVersion != request.RightConfigVersion):
+		return nil, kv.NewError(kv.StatusConditionFailed, "the range at %q has epoch %d and config version %d, not %d and %d",
+			request.Boundary, right.Epoch, right.ConfigVersion, request.RightEpoch, request.RightConfigVersion)
 	case right.IsManualBoundary && !request.IsManual:
 		return nil, fmt.Errorf("boundary %q was set by an operator", request.Boundary)
 	case left.HasOnlyVoters() && right.HasOnlyVoters() && !slices.Equal(left.ListNodes(), right.ListNodes()):

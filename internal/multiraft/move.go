@@ -25,6 +25,9 @@ func (s *slot) changeReplicas(_ nodeapi.RangeTarget, request nodeapi.ChangeRepli
 	for {
 		state, err := s.waitForLeaderState(func(r *replica.Replica) bool { return !r.GetState().HasUnsettledSplit() })
 		if err == nil {
+			err = checkVoters(&state.Descriptor, request.VoterIDs, nodeIDs)
+		}
+		if err == nil {
 			err = s.checkNewMembers(&state.Descriptor, nodeIDs)
 		}
 		if err != nil {
@@ -35,8 +38,8 @@ func (s *slot) changeReplicas(_ nodeapi.RangeTarget, request nodeapi.ChangeRepli
 		switch members := planLearners(descriptor, nodeIDs); {
 		case descriptor.IsJoint():
 			err = s.leaveJoint(descriptor)
-		case len(nodeIDs) < min(voterCount, s.GetRequiredVoterCount()):
-			// A move or merge that was planned while a new cluster had one replica must not take the others away again.
+		case len(nodeIDs) < min(voterCount, s.getMinMoveNodeCount()):
+			// A move or merge that was planned while the range needed fewer replicas must not take the others away again.
 			err = fmt.Errorf("nodes %v are too few for range %d, which has %d voters", nodeIDs, s.rangeID, voterCount)
 		case !slices.Equal(members, descriptor.Replicas):
 			err = s.commitMembers(descriptor, members)
@@ -49,6 +52,24 @@ func (s *slot) changeReplicas(_ nodeapi.RangeTarget, request nodeapi.ChangeRepli
 			return kv.Route{}, err
 		}
 	}
+}
+
+// getMinMoveNodeCount is lower for the system range, whose replica count follows the number of nodes.
+func (s *slot) getMinMoveNodeCount() int {
+	if s.rangeID == keyspace.SystemRangeID {
+		return s.GetRequiredVoterCount()
+	}
+	return s.worker.manager.System.GetSystemState().Settings.Replicas
+}
+
+// checkVoters fails if another move has replaced the voters that a request starts from.
+func checkVoters(descriptor *keyspace.Descriptor, expectedIDs []keyspace.ReplicaID, nodeIDs []keyspace.NodeID) error {
+	voters := keyspace.Descriptor{Replicas: rangestate.ListVotersAfterJoint(descriptor.Replicas)}
+	hasID := func(voter keyspace.Replica, id keyspace.ReplicaID) bool { return voter.ID == id }
+	if len(expectedIDs) == 0 || slices.EqualFunc(voters.Replicas, expectedIDs, hasID) || slices.Equal(voters.ListNodes(), nodeIDs) {
+		return nil
+	}
+	return fmt.Errorf("another change has moved range %d to nodes %v", descriptor.ID, voters.ListNodes())
 }
 
 // checkNewMembers keeps the learners of a request for another LearnerTimeout, unless one of their nodes has left the cluster or stays down.

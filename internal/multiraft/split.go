@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -51,11 +52,18 @@ func (s *slot) splitRange(target nodeapi.RangeTarget, request nodeapi.SplitReque
 	if len(target.Key) == 0 || len(target.Key) > kv.MaxKeySize {
 		return done, kv.NewError(kv.StatusInvalid, "split key has %d bytes, expected 1 to %d", len(target.Key), kv.MaxKeySize)
 	}
-	if descriptor := &target.State.Descriptor; target.Key == descriptor.Span.Start {
-		// A frozen range is about to lose this boundary, so it refuses the command and the caller tries again.
-		if request.IsManual && !descriptor.IsManualBoundary || target.State.IsFrozen() {
-			_, err = s.commitCommand(rangestate.Command{SetManualBoundary: &rangestate.SetManualBoundary{IsManual: true}})
-		}
+	descriptor := &target.State.Descriptor
+	isBoundary, isObsolete := target.Key == descriptor.Span.Start, request.Epoch != 0 && request.Epoch != descriptor.Epoch
+	// A frozen range is about to lose this boundary, so it refuses the command and the caller tries again.
+	isDone := isBoundary && (descriptor.IsManualBoundary || !request.IsManual) && !target.State.IsFrozen()
+	switch {
+	case isDone && (isObsolete || !request.IsManual):
+		return done, nil
+	case isObsolete:
+		return done, kv.NewError(kv.StatusConditionFailed, "range %d has epoch %d, not %d", s.rangeID, descriptor.Epoch, request.Epoch)
+	case isBoundary:
+		// A boundary that is already manual needs the entry too, against the delayed attempt of an earlier merge.
+		_, err = s.commitCommand(rangestate.Command{SetManualBoundary: &rangestate.SetManualBoundary{IsManual: true, FencesMerges: true}})
 		return done, err
 	}
 	state, err := s.prepareBoundaryChange(flushAheadTimeout)
@@ -68,7 +76,7 @@ func (s *slot) splitRange(target nodeapi.RangeTarget, request nodeapi.SplitReque
 	childID, err := s.worker.manager.takeRangeID()
 	if err == nil {
 		_, err = s.commitCommand(rangestate.Command{Split: &rangestate.Split{
-			Epoch: state.Descriptor.Epoch, Key: target.Key, ChildID: childID, IsManual: request.IsManual,
+			Epoch: cmp.Or(request.Epoch, state.Descriptor.Epoch), Key: target.Key, ChildID: childID, IsManual: request.IsManual,
 		}})
 	}
 	return done, err

@@ -30,7 +30,10 @@ func (n *Node) RecordShutdown(deadline time.Time) {
 	}
 }
 
-func (m *member) confirmDisk(request nodeapi.ConfirmDiskRequest) (done kv.Empty, _ error) {
+func (m *member) confirmDisk(request nodeapi.ConfirmDiskRequest, processID uint64) (done kv.Empty, _ error) {
+	if request.ProcessID != 0 && request.ProcessID != processID {
+		return done, kv.NewError(kv.StatusFailed, "node %d has restarted since the command began; check its disk again", m.NodeID)
+	}
 	peers := m.GetPeers()
 	if err := peers.GetObjection(); err != nil && !request.AcceptsDataLoss {
 		return done, kv.NewError(kv.StatusFailed, "%v; start the other nodes, or add --accept-data-loss", err)

@@ -188,7 +188,9 @@ func (n *Node) startServices(m *member) error {
 	m.requests = telemetry.Start(services)
 	n.registerMethods(m.methods)
 	nodeapi.RegisterNodeMethod(m.methods, kv.GetRoutes, m.getRoutes)
-	nodeapi.RegisterNodeMethod(m.methods, nodeapi.ConfirmDisk, m.confirmDisk)
+	nodeapi.RegisterNodeMethod(m.methods, nodeapi.ConfirmDisk, func(request nodeapi.ConfirmDiskRequest) (kv.Empty, error) {
+		return m.confirmDisk(request, n.getProcessID())
+	})
 	m.Start(coldReader, m.methods)
 	n.startDegradationMonitor(m)
 	return nil

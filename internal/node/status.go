@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"fmt"
 	"strings"
 
@@ -35,8 +36,11 @@ func (m *member) getRoutes(request kv.GetRoutesRequest) (kv.GetRoutesResponse, e
 	}, nil
 }
 
+func (n *Node) getProcessID() uint64 { return binary.LittleEndian.Uint64(n.token[:]) }
+
 func (n *Node) getStatus(kv.Empty) (nodeapi.NodeStatus, error) {
 	status := nodeapi.NodeStatus{Address: n.config.Address, Zone: n.config.Zone, Build: version.GetBuild(), Metrics: map[string]float64{}}
+	status.ProcessID = n.getProcessID()
 	if m := n.member.Load(); m != nil {
 		status.ClusterID, status.NodeID, status.Load = m.identity.ClusterID, m.identity.NodeID, m.GetNodeLoad()
 	}

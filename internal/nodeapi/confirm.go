@@ -10,4 +10,6 @@ var ConfirmDisk = kv.Method[ConfirmDiskRequest, kv.Empty]{Name: "node.confirm_di
 type ConfirmDiskRequest struct {
 	// AcceptsDataLoss also confirms a disk that its machine knows to be rolled back.
 	AcceptsDataLoss bool `cbor:"1,keyasint"`
+	// ProcessID, unless zero, is from NodeStatus. Any other process refuses the request, since it may have another disk.
+	ProcessID uint64 `cbor:"2,keyasint,omitempty"`
 }

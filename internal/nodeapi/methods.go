@@ -3,12 +3,15 @@ package nodeapi
 import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/settings"
 	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 // Range methods. Each returns when its change has taken effect, and succeeds at once if it already has.
 // A transient obstacle, such as a merge in progress, is kv.StatusRetry; a lasting one is kv.StatusFailed.
+// A request names the versions that its caller has read, so that a delayed attempt cannot undo a later change. A split
+// or merge with obsolete versions is kv.StatusConditionFailed, and its caller reads them again.
 var (
 	// DescribeRange returns the route of the range that owns the key, linearizably.
 	DescribeRange = kv.Method[kv.Empty, kv.Route]{Name: "range.describe", IsReadOnly: true}
@@ -41,6 +44,8 @@ type SplitRequest struct {
 	IsManual bool `cbor:"1,keyasint"`
 	// Reason is shown to operators. Empty means that one asked for the change.
 	Reason string `cbor:"2,keyasint,omitempty"`
+	// Epoch, unless zero, is the expected epoch of the range that owns the routing key.
+	Epoch keyspace.Epoch `cbor:"3,keyasint,omitempty"`
 }
 
 // MergeRequest is the request of MergeRange. Both ranges must already be on the same nodes.
@@ -51,6 +56,9 @@ type MergeRequest struct {
 	IsManual bool `cbor:"2,keyasint"`
 	// Reason is as in SplitRequest.
 	Reason string `cbor:"3,keyasint,omitempty"`
+	// RightEpoch, unless zero, and RightConfigVersion are the expected versions of the range that starts at Boundary.
+	RightEpoch         keyspace.Epoch         `cbor:"4,keyasint,omitempty"`
+	RightConfigVersion keyspace.ConfigVersion `cbor:"5,keyasint,omitempty"`
 }
 
 // ChangeReplicasRequest is the request of ChangeReplicas.
@@ -60,6 +68,18 @@ type ChangeReplicasRequest struct {
 	Nodes   []keyspace.NodeID `cbor:"2,keyasint"`
 	// Reason is as in SplitRequest.
 	Reason string `cbor:"3,keyasint,omitempty"`
+	// VoterIDs, unless empty, are the voters that the move starts from. It fails once the range has others, except Nodes.
+	// A move changes ConfigVersion by its own steps, and node IDs can return, but replica IDs never do.
+	VoterIDs []keyspace.ReplicaID `cbor:"4,keyasint,omitempty"`
+}
+
+// NewChangeReplicasRequest returns the request that moves a range from the voters of descriptor to nodeIDs.
+func NewChangeReplicasRequest(descriptor *keyspace.Descriptor, nodeIDs []keyspace.NodeID) ChangeReplicasRequest {
+	request := ChangeReplicasRequest{RangeID: descriptor.ID, Nodes: nodeIDs}
+	for _, voter := range rangestate.ListVotersAfterJoint(descriptor.Replicas) {
+		request.VoterIDs = append(request.VoterIDs, voter.ID)
+	}
+	return request
 }
 
 // TransferRequest is the request of TransferLeadership.
@@ -97,4 +117,6 @@ type NodeStatus struct {
 	// Metrics holds every counter and gauge, under keys such as `tierkv_object_requests_total{operation="get"}`.
 	Metrics map[string]float64 `cbor:"6,keyasint"`
 	Build   version.Build      `cbor:"20,keyasint"`
+	// ProcessID changes with each start of the node.
+	ProcessID uint64 `cbor:"100,keyasint,omitempty"`
 }

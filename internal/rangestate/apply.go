@@ -70,7 +70,7 @@ func Apply(state *State, command *Command, index keyspace.LogIndex, term keyspac
 	case command.SettleSplit != nil:
 		err = next.applySettleSplit(command.SettleSplit)
 	case command.SetManualBoundary != nil:
-		next.Descriptor.IsManualBoundary = command.SetManualBoundary.IsManual
+		next.applySetManualBoundary(command.SetManualBoundary)
 	case command.PrepareMerge != nil:
 		err = next.applyPrepareMerge(command.PrepareMerge, index)
 	case command.Freeze != nil:

@@ -68,6 +68,13 @@ func (s *State) applySettleSplit(settle *SettleSplit) error {
 	return nil
 }
 
+func (s *State) applySetManualBoundary(command *SetManualBoundary) {
+	s.Descriptor.IsManualBoundary = command.IsManual
+	if command.FencesMerges {
+		s.Descriptor.ConfigVersion++
+	}
+}
+
 func (s *State) applyPrepareMerge(prepare *PrepareMerge, index keyspace.LogIndex) error {
 	if err := s.checkBoundaryChange(prepare.Epoch); err != nil {
 		return err

@@ -104,6 +104,8 @@ type SettleSplit struct {
 // SetManualBoundary sets Descriptor.IsManualBoundary.
 type SetManualBoundary struct {
 	IsManual bool `cbor:"1,keyasint,omitempty"`
+	// FencesMerges raises ConfigVersion, so that the range refuses the Freeze of any merge that was planned earlier.
+	FencesMerges bool `cbor:"2,keyasint,omitempty"`
 }
 
 // PrepareMerge starts an attempt to absorb Right. Epoch and ConfigVersion are the expected versions of the left range.

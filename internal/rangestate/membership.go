@@ -83,3 +83,8 @@ func ListMembersAfterJoint(replicas []keyspace.Replica) []keyspace.Replica {
 	}
 	return members
 }
+
+// ListVotersAfterJoint is ListMembersAfterJoint without the learners.
+func ListVotersAfterJoint(replicas []keyspace.Replica) []keyspace.Replica {
+	return removeLearners(ListMembersAfterJoint(replicas))
+}
