@@ -37,7 +37,7 @@ func (s *Status) checkRecoveryPoints(problems *problemList) {
 			"Run `tierkv gc run` to see the error. No point is published during gc_paused.")
 	}
 	if s.State.Retention.IsPaused {
-		problems.addProblem("retention_paused", SeverityNotice, "The adopted retention rules remove nothing.",
+		problems.addProblem("retention_paused", SeverityNotice, "The retention rules are paused, and remove nothing.",
 			"Check `tierkv retention resume --dry-run`, and then run `tierkv retention resume`.")
 	}
 	if pointID := s.State.Recovery.Pin.PointID; pointID != 0 && !s.State.Restore.IsRecovery {

@@ -117,6 +117,8 @@ type NodeDescription struct {
 	ReadinessObstacle string `cbor:"12,keyasint,omitempty"`
 	// LeaseFailure is set while the node refuses requests for lack of a lease.
 	LeaseFailure string `cbor:"13,keyasint,omitempty"`
+	// NodeID tells a caller that knows only an address which node has answered.
+	NodeID keyspace.NodeID `cbor:"80,keyasint,omitempty"`
 }
 
 // RangeReport comes from a range's leader. While a replica knows of no leader, it reports too, with a zero Route.Leader and only sizes in Stats.

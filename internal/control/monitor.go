@@ -244,7 +244,7 @@ func (m *monitor) visitMeasurements(visit func(reports []RangeReport, load nodea
 func (m *monitor) describeNode(request DescribeNodeRequest) (NodeDescription, error) {
 	description := NodeDescription{Load: m.Host.GetNodeLoad(), State: m.getStateIfNewer(request.SystemVersion)}
 	description.ClusterVersion, description.Divergences = version.Cluster, m.listDivergences()
-	description.LeaseFailure = m.describeLeaseFailure()
+	description.NodeID, description.LeaseFailure = m.NodeID, m.describeLeaseFailure()
 	if err := m.readiness.CheckCluster(); err != nil {
 		description.ReadinessObstacle = err.Error()
 	}

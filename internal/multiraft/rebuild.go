@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"maps"
+
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
@@ -17,6 +19,15 @@ func (m *Manager) CaptureReplica(rangeID keyspace.RangeID) (capture replica.Capt
 		})
 	}
 	return capture, isFound
+}
+
+// CopyTombstones implements recovery.Replicas.
+func (m *Manager) CopyTombstones() map[keyspace.RangeID]keyspace.ReplicaID {
+	tombstones := map[keyspace.RangeID]keyspace.ReplicaID{}
+	for _, w := range m.workers {
+		w.runLocked(func() { maps.Copy(tombstones, w.tombstones) })
+	}
+	return tombstones
 }
 
 // InstallRange implements recovery.Replicas, with a snapshot that has no hot tables.

@@ -20,21 +20,6 @@ func readOwnRecord(services *nodeapi.Services, deadline time.Time) (ownerRecord,
 	return record, err
 }
 
-// CheckOwnerStopped watches the stored token for two renewals, and fails if a system leader replaces it.
-func CheckOwnerStopped(services *nodeapi.Services, deadline time.Time) error {
-	first, err := readOwnRecord(services, deadline)
-	if err != nil {
-		return err
-	}
-	services.Scheduler.Sleep(time.Duration(2*renewalTicks) * tickInterval)
-	second, err := readOwnRecord(services, deadline)
-	if err == nil && second.Token != first.Token {
-		err = fmt.Errorf("the system range has a running leader, node %d at %q; repair the network instead",
-			second.NodeID, second.Address)
-	}
-	return err
-}
-
 // ContinueStoredHistory returns a history that includes the stored token, and no later token of that token's history.
 func ContinueStoredHistory(services *nodeapi.Services, deadline time.Time) (system.Ownership, error) {
 	record, err := readOwnRecord(services, deadline)

@@ -101,8 +101,7 @@ func (c Client) releasePin(state *system.State) error {
 	return err
 }
 
-// waitForLeaseExpiry returns once no node can serve on a lease from before fenceTime. No deadline shortens the wait,
-// and it does not count towards Deadline, since every repetition of a command would then time out too.
+// waitForLeaseExpiry returns once no node can serve on a lease from before fenceTime.
 func (c *Client) waitForLeaseExpiry(fenceTime time.Time) {
 	scheduler := c.Router.GetScheduler()
 	delay := ownership.FenceDelay - max(scheduler.Now().Sub(fenceTime), 0)
@@ -110,7 +109,12 @@ func (c *Client) waitForLeaseExpiry(fenceTime time.Time) {
 		return
 	}
 	c.reportWait("the leases of the lost nodes expire in %s", delay.Round(time.Second))
-	if scheduler.Sleep(delay); !c.Deadline.IsZero() {
+	c.sleepOutsideDeadline(delay)
+}
+
+// sleepOutsideDeadline postpones Deadline by delay, since every repetition of a command would otherwise time out too.
+func (c *Client) sleepOutsideDeadline(delay time.Duration) {
+	if c.Router.GetScheduler().Sleep(delay); !c.Deadline.IsZero() {
 		c.Deadline = c.Deadline.Add(delay)
 	}
 }

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/recoverypoint"
@@ -51,7 +52,7 @@ func (s *survey) findLostSpans(span keyspace.Span) (lost []lostSpan) {
 	}
 	for index, part := range parts {
 		switch part.span = (keyspace.Span{Start: starts[index], End: ends[index]}); {
-		case part.owner != nil && s.survivors.hasQuorum(&part.owner.Descriptor):
+		case part.owner != nil && s.getVoters().hasQuorum(&part.owner.Descriptor):
 		case index > 0 && parts[index-1] == parts[index]:
 			lost[len(lost)-1].span.End = part.span.End
 		default:
@@ -66,6 +67,8 @@ type piece struct {
 	Entry   recoverypoint.Entry `cbor:"1,keyasint"`
 	NodeID  keyspace.NodeID     `cbor:"2,keyasint,omitempty"`
 	RangeID keyspace.RangeID    `cbor:"3,keyasint,omitempty"`
+	// sourceStart is the start key of that replica. Only the command uses it.
+	sourceStart keyspace.Key
 }
 
 // groupPieces returns the pieces of each new range. A replica is destroyed as soon as a new range holds its start key,
@@ -75,7 +78,9 @@ func groupPieces(lost []lostSpan, summary *recoverypoint.Summary) (groups [][]pi
 		var group []piece
 		source := cmp.Or(part.source, &knownReplica{Descriptor: keyspace.Descriptor{Span: part.span}})
 		for _, entry := range summary.ClipEntries(part.span) {
-			group = append(group, piece{Entry: entry, NodeID: source.NodeID, RangeID: source.Descriptor.ID})
+			group = append(group, piece{
+				Entry: entry, NodeID: source.NodeID, RangeID: source.Descriptor.ID, sourceStart: source.Descriptor.Span.Start,
+			})
 		}
 		if part.source == nil {
 			groups = slices.AppendSeq(groups, slices.Chunk(group, 1))
@@ -92,4 +97,59 @@ func groupPieces(lost []lostSpan, summary *recoverypoint.Summary) (groups [][]pi
 
 func getGroupSpan(group []piece) keyspace.Span {
 	return keyspace.Span{Start: group[0].Entry.Span.Start, End: group[len(group)-1].Entry.Span.End}
+}
+
+// rangePlan says where and when a new range is created.
+type rangePlan struct {
+	pieces []piece
+	nodeID keyspace.NodeID
+	// stage is above those of the ranges that read a replica which this one destroys (I15).
+	stage int
+}
+
+// planRanges returns the new ranges in key order.
+func (s *survey) planRanges(lost []lostSpan, summary *recoverypoint.Summary) []rangePlan {
+	groups := groupPieces(lost, summary)
+	plans := make([]rangePlan, len(groups))
+	for index, group := range slices.Backward(groups) {
+		plans[index].pieces, plans[index].nodeID = group, s.chooseNode(group, index)
+		for _, part := range group {
+			holder := sort.Search(index, func(i int) bool { return getGroupSpan(groups[i]).End > part.sourceStart })
+			if part.NodeID != 0 && holder < index && getGroupSpan(groups[holder]).ContainsKey(part.sourceStart) {
+				plans[holder].stage = max(plans[holder].stage, plans[index].stage+1)
+			}
+		}
+	}
+	return plans
+}
+
+// chooseNode avoids the nodes whose replica starts before the new range and overlaps it, since the installation would
+// wait until that replica is destroyed. A replica of the healthy range on the left shows that its node has none.
+func (s *survey) chooseNode(group []piece, index int) keyspace.NodeID {
+	start, first := getGroupSpan(group).Start, index%len(s.survivors)
+	if group[0].NodeID == 0 {
+		return s.survivors[first]
+	}
+	if group[0].sourceStart == start {
+		return group[0].NodeID
+	}
+	for _, nodeID := range slices.Concat(s.survivors[first:], s.survivors[:first]) {
+		if !slices.ContainsFunc(s.replicas, func(known knownReplica) bool {
+			return known.NodeID == nodeID && known.Descriptor.Span.Start < start && known.Descriptor.Span.ContainsKey(start)
+		}) {
+			return nodeID
+		}
+	}
+	return group[0].NodeID
+}
+
+// listStages returns the indexes of the plans of each stage.
+func listStages(plans []rangePlan) (stages [][]int) {
+	for index, plan := range plans {
+		for len(stages) <= plan.stage {
+			stages = append(stages, nil)
+		}
+		stages[plan.stage] = append(stages[plan.stage], index)
+	}
+	return stages
 }

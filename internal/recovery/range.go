@@ -4,14 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/control"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/ownership"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
+
+const tokenPollInterval = time.Second
 
 // RecoverRanges permanently removes every node that does not answer, and replaces the ranges that this leaves without
 // a majority by new ones. It refuses if a range is lost through other nodes than the voters of rangeIDs, unless that is
@@ -19,20 +22,15 @@ import (
 //
 // The fence is on nodes, since only the lost replicas know which splits, merges and moves they have committed.
 func (c Client) RecoverRanges(rangeIDs []keyspace.RangeID) error {
+	c.reportWait("each node has %s to answer before it counts as lost", silenceTimeout)
 	s, err := c.findSurvivors()
-	if err != nil {
-		return err
-	}
-	c.nodeID = s.survivors[0]
-	isSystemLost := len(s.findLostSpans(keyspace.SystemSpan)) > 0
-	if isSystemLost {
-		err = c.addStoredState(s)
-	} else if s.state, err = admin.GetSystemState(c.Router, c.Deadline); err == nil && s.hasUnknownMember() {
-		err = errors.New("a node has joined meanwhile; run the command again")
+	if err == nil && s.isSystemLost() {
+		s, err = c.confirmSystemLoss(s)
 	}
 	if err != nil {
 		return err
 	}
+	isSystemLost := s.isSystemLost()
 	lost := s.findLostSpans(keyspace.UserSpan)
 	if err := s.checkConsent(rangeIDs); err != nil {
 		return err
@@ -58,35 +56,34 @@ func (c Client) RecoverRanges(rangeIDs []keyspace.RangeID) error {
 	return nil
 }
 
-func (s *survey) hasUnknownMember() bool {
-	return slices.ContainsFunc(s.state.Nodes, func(node system.Node) bool {
-		return node.HasAddress() && !s.survivors.containsNode(node.ID) && !s.lost.containsNode(node.ID)
-	})
-}
-
-// addStoredState updates the survivors' state, which may be hours old, from the bucket and from their replicas.
-func (c Client) addStoredState(s *survey) error {
-	c.reportWait("checking that no lost node still renews the ownership token in the bucket")
-	if _, err := router.CallNode(c.Router, checkOwnerStopped, c.nodeID, kv.Empty{}, c.Deadline); err != nil {
-		return err
+// confirmSystemLoss fails if a system leader renews the ownership token. It repeats the survey at the end of that wait,
+// since nodes may have returned.
+func (c *Client) confirmSystemLoss(s *survey) (*survey, error) {
+	observerID := c.nodeID
+	observeToken := func() (ownership.TokenObservation, error) {
+		return router.CallNode(c.Router, checkOwnerStopped, observerID, kv.Empty{}, c.Deadline)
 	}
-	state := *s.state
-	source, err := c.readSource(state.ClusterID, 0)
-	if err != nil && !errors.Is(err, errNoPoint) {
-		return err
+	first, err := observeToken()
+	if err == nil && first.RemainingWait > 0 {
+		c.reportWait("checking for %s that no lost node still renews the ownership token in the bucket",
+			first.RemainingWait.Round(time.Second))
 	}
-	if err == nil && source.selected.State.Version > state.Version {
-		state = source.selected.State
+	needsSurvey := first.RemainingWait > silenceTimeout
+	for current := first; err == nil && s.isSystemLost() && (needsSurvey || current.RemainingWait > 0); {
+		if needsSurvey && current.RemainingWait <= silenceTimeout {
+			needsSurvey = false
+			s, err = c.findSurvivors()
+		} else {
+			c.sleepOutsideDeadline(min(current.RemainingWait, tokenPollInterval))
+		}
+		if err == nil {
+			current, err = observeToken()
+		}
+		if err == nil {
+			err = current.CheckUnchanged(first)
+		}
 	}
-	state.Recovery.Points = source.adoption.Points
-	for _, known := range s.replicas {
-		state.GCEpoch, state.NextRangeID = max(state.GCEpoch, known.GCEpoch), max(state.NextRangeID, known.Descriptor.ID+1)
-	}
-	s.state = &state
-	if s.classifyNodes(); len(s.survivors) == 0 {
-		return errNoSurvivor
-	}
-	return nil
+	return s, err
 }
 
 // checkConsent accepts the ID of a range that no longer exists, since a repeated command has replaced it.
@@ -105,11 +102,15 @@ func (s *survey) checkConsent(rangeIDs []keyspace.RangeID) error {
 		}
 	}
 	mayReturn := func(member keyspace.Replica) bool {
-		return s.survivors.containsNode(member.NodeID) ||
-			s.lost.containsNode(member.NodeID) && !slices.Contains(acceptedNodes, member.NodeID)
+		return s.lost.containsNode(member.NodeID) && !slices.Contains(acceptedNodes, member.NodeID)
+	}
+	mayRegainQuorum := func(descriptor *keyspace.Descriptor) bool {
+		return descriptor.HasQuorum(func(member keyspace.Replica) bool {
+			return s.getVoters().containsReplica(descriptor.ID, member) || mayReturn(member)
+		})
 	}
 	for _, part := range lost {
-		if len(rangeIDs) > 0 && len(s.lost) > 0 && (part.owner == nil || part.owner.Descriptor.HasQuorum(mayReturn)) {
+		if len(rangeIDs) > 0 && len(s.lost) > 0 && (part.owner == nil || mayRegainQuorum(&part.owner.Descriptor)) {
 			return fmt.Errorf("span %s lacks a majority too, since nodes %v do not answer; start those that are not "+
 				"permanently lost, or use --all", part.span, s.lost)
 		}
@@ -138,6 +139,9 @@ func (c Client) reportRangeLoss(s *survey, lost []lostSpan, isSystemLost bool) e
 	}
 	if isSystemLost {
 		c.reportLoss("The system range will lose the changes of settings and users that no surviving node has learned.")
+		if len(s.state.Retention.Rules) > 0 {
+			c.reportLoss("The retention rules may be outdated, and will remove nothing until `tierkv retention resume`.")
+		}
 		c.reportLoss("If its old majority runs where it reaches clients, but neither the bucket nor a surviving node, " +
 			"the removed nodes serve old values and acknowledge writes that are lost. Keep them off such a network.")
 	}
@@ -207,7 +211,7 @@ func (c Client) rebuildUserRanges(s *survey, reported []lostSpan) (err error) {
 		return errors.New("more ranges lack a majority than were reported")
 	}
 	c.waitForLeaseExpiry(c.Router.GetScheduler().Now())
-	if err := c.createRanges(s, point, groupPieces(lost, summary)); err != nil {
+	if err := c.createRanges(s, point, s.planRanges(lost, summary)); err != nil {
 		return err
 	}
 	return c.releasePin(s.state)
@@ -221,25 +225,25 @@ func listOtherSpans(lost []lostSpan) []keyspace.Span {
 	return keyspace.UserSpan.ListGaps(spans)
 }
 
-func (c Client) createRanges(s *survey, point system.RecoveryPoint, groups [][]piece) error {
-	if len(groups) == 0 {
+func (c Client) createRanges(s *survey, point system.RecoveryPoint, plans []rangePlan) error {
+	if len(plans) == 0 {
 		return nil
 	}
-	firstID, err := router.CallRange(c.Router, control.AllocateRangeIDs, keyspace.SystemKey, len(groups), c.Deadline)
-	if err != nil {
-		return err
+	firstID, err := router.CallRange(c.Router, control.AllocateRangeIDs, keyspace.SystemKey, len(plans), c.Deadline)
+	for _, indexes := range listStages(plans) {
+		if err != nil {
+			break
+		}
+		err = c.runUntilError(len(indexes), func(i int) error {
+			plan := &plans[indexes[i]]
+			request := createRequest{
+				Pin: s.state.Recovery.Pin, Point: point, ID: firstID + keyspace.RangeID(indexes[i]), Pieces: plan.pieces,
+			}
+			if _, err := router.CallNode(c.Router, createRange, plan.nodeID, request, c.Deadline); err != nil {
+				return fmt.Errorf("rebuild span %s on node %d: %w", getGroupSpan(plan.pieces), plan.nodeID, err)
+			}
+			return nil
+		})
 	}
-	return c.runUntilError(len(groups), func(index int) error {
-		group, nodeID := groups[index], groups[index][0].NodeID
-		if nodeID == 0 {
-			nodeID = s.survivors[index%len(s.survivors)]
-		}
-		request := createRequest{
-			Pin: s.state.Recovery.Pin, Point: point, ID: firstID + keyspace.RangeID(index), Pieces: group,
-		}
-		if _, err := router.CallNode(c.Router, createRange, nodeID, request, c.Deadline); err != nil {
-			return fmt.Errorf("rebuild span %s on node %d: %w", getGroupSpan(group), nodeID, err)
-		}
-		return nil
-	})
+	return err
 }

@@ -22,7 +22,9 @@ const installRetryInterval = 100 * time.Millisecond
 
 // Node methods.
 var (
-	checkOwnerStopped = kv.Method[kv.Empty, kv.Empty]{Name: "recovery.check_owner_stopped", IsReadOnly: true}
+	checkOwnerStopped = kv.Method[kv.Empty, ownership.TokenObservation]{
+		Name: "recovery.check_owner_stopped", IsReadOnly: true,
+	}
 	applyFence        = kv.Method[*system.State, kv.Empty]{Name: "recovery.apply_fence"}
 	storeFence        = kv.Method[kv.Empty, kv.Empty]{Name: "recovery.store_fence", IsReadOnly: true}
 	createSystemRange = kv.Method[*system.State, kv.Empty]{Name: "recovery.create_system_range"}
@@ -36,8 +38,8 @@ type createRequest struct {
 	Pieces []piece              `cbor:"4,keyasint"`
 }
 
-func (s *service) serveCheckOwnerStopped(kv.Empty) (kv.Empty, error) {
-	return kv.Empty{}, ownership.CheckOwnerStopped(s.Services, s.getDeadline())
+func (s *service) serveCheckOwnerStopped(kv.Empty) (ownership.TokenObservation, error) {
+	return s.tokenWatch.ObserveToken(s.Services, s.getDeadline())
 }
 
 func (s *service) checkState(state *system.State) error {

@@ -68,6 +68,8 @@ type loadRequest struct {
 type Replicas interface {
 	// CaptureReplica returns a replica's data and unapplied entries. The caller releases the view.
 	CaptureReplica(keyspace.RangeID) (replica.Capture, bool)
+	// CopyTombstones returns, for each range of which the node has removed a replica, the lowest ID that it may still hold.
+	CopyTombstones() map[keyspace.RangeID]keyspace.ReplicaID
 	// InstallRange durably creates the only replica of a range, and destroys the replicas that it supersedes.
 	// It fails while another overlaps it.
 	InstallRange(*rangestate.State, consensus.Position) error
@@ -88,6 +90,7 @@ type service struct {
 	extractionPermits *sched.Semaphore
 	// installMutex orders the creation of a range and the fence of a later command.
 	installMutex *sched.Mutex
+	tokenWatch   ownership.TokenWatch
 }
 
 // Start registers the methods that the commands call.

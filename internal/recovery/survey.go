@@ -3,101 +3,46 @@ package recovery
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/control"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 // silenceTimeout is how long a node must fail to answer before it counts as lost. No deadline shortens it.
 const silenceTimeout = 5 * time.Second
 
-var listReplicas = kv.Method[listRequest, nodeReplicas]{Name: "recovery.list_replicas", IsReadOnly: true}
-
 var errNoSurvivor = errors.New("no node that answers is a member any more; use `tierkv recover cluster`")
-
-// nodeSet is sorted.
-type nodeSet []keyspace.NodeID
-
-func (s nodeSet) containsNode(id keyspace.NodeID) bool {
-	_, isFound := slices.BinarySearch(s, id)
-	return isFound
-}
-
-func (s nodeSet) hasQuorum(descriptor *keyspace.Descriptor) bool {
-	return descriptor.HasQuorum(func(member keyspace.Replica) bool { return s.containsNode(member.NodeID) })
-}
-
-type listRequest struct {
-	Survivors nodeSet       `cbor:"1,keyasint"`
-	Span      keyspace.Span `cbor:"2,keyasint"`
-}
-
-// knownReplica is a descriptor that a surviving node has applied or cached.
-type knownReplica struct {
-	Descriptor keyspace.Descriptor `cbor:"1,keyasint"`
-	// NodeID is zero for a cached route, which has no data.
-	NodeID keyspace.NodeID `cbor:"2,keyasint,omitempty"`
-	// LogEnd is set only if the survivors are no quorum of Descriptor.
-	LogEnd  consensus.Position `cbor:"3,keyasint,omitzero"`
-	GCEpoch keyspace.GCEpoch   `cbor:"4,keyasint,omitempty"`
-}
-
-type nodeReplicas struct {
-	Replicas []knownReplica `cbor:"1,keyasint"`
-}
-
-func (s *service) serveListReplicas(request listRequest) (response nodeReplicas, _ error) {
-	if s.Host.GetNodeLoad().IsUnconfirmed {
-		return response, fmt.Errorf("its disk is not confirmed; run `tierkv node confirm-disk %d` first", s.NodeID)
-	}
-	for _, status := range s.Host.ListReplicas() {
-		if !status.State.Descriptor.Span.Overlaps(request.Span) {
-			continue
-		}
-		known := knownReplica{Descriptor: status.State.Descriptor, NodeID: s.NodeID, GCEpoch: status.State.GCEpoch}
-		if !request.Survivors.hasQuorum(&known.Descriptor) {
-			if status.IsLeader || status.Leader != 0 && !request.Survivors.containsNode(status.Leader) {
-				return response, fmt.Errorf("range %d has a leader, so some of the nodes %v run although this command "+
-					"cannot reach them", known.Descriptor.ID, known.Descriptor.ListNodes())
-			}
-			known.LogEnd = s.findLogEnd(known.Descriptor.ID)
-		}
-		response.Replicas = append(response.Replicas, known)
-	}
-	for _, route := range s.Directory.List(request.Span) {
-		if !request.Survivors.hasQuorum(&route.Descriptor) {
-			response.Replicas = append(response.Replicas, knownReplica{Descriptor: route.Descriptor})
-		}
-	}
-	return response, nil
-}
-
-func (s *service) findLogEnd(rangeID keyspace.RangeID) consensus.Position {
-	capture, isFound := s.options.Replicas.CaptureReplica(rangeID)
-	if isFound {
-		capture.View.Release()
-	}
-	if entries := capture.Checkpoint.Entries; len(entries) > 0 {
-		return consensus.Position{Index: entries[len(entries)-1].Index, Term: entries[len(entries)-1].Term}
-	}
-	return capture.Checkpoint.Applied
-}
 
 // survey is what the nodes that answer know. It needs no quorum.
 type survey struct {
-	// state is the newest that any of them has.
+	// state is the newest that any of them, or the bucket, has.
 	state           *system.State
 	survivors, lost nodeSet
 	replicas        []knownReplica
+	// removed is as in voterSet.
+	removed []replicaKey
+
+	isAsked     map[callTarget]bool
+	hasAnswered map[keyspace.NodeID]bool
 }
+
+// callTarget is a member with the address that a state gave it or, if nodeID is zero, any node at address.
+type callTarget struct {
+	nodeID  keyspace.NodeID
+	address string
+}
+
+func (s *survey) getVoters() voterSet { return voterSet{Survivors: s.survivors, Removed: s.removed} }
+
+func (s *survey) isSystemLost() bool { return len(s.findLostSpans(keyspace.SystemSpan)) > 0 }
 
 // findAnyState asks all endpoints at once, since lost and wiped nodes may never answer.
 func (c Client) findAnyState() (*system.State, error) {
@@ -117,48 +62,112 @@ func (c Client) findAnyState() (*system.State, error) {
 	return first.Wait(time.Time{})
 }
 
-// findSurvivors asks every member, including those that only another member knows of.
-func (c Client) findSurvivors() (*survey, error) {
-	c.reportWait("each node has %s to answer before it counts as lost", silenceTimeout)
+// findSurvivors asks every endpoint and every member, including those that only another member or the newest recovery
+// point knows of. It sets c.nodeID.
+func (c *Client) findSurvivors() (*survey, error) {
 	first, err := c.findAnyState()
 	if err != nil {
 		return nil, err
 	}
-	s, scheduler, hasAnswered := &survey{state: first}, c.Router.GetScheduler(), map[keyspace.NodeID]bool{}
-	for {
-		nodes := slices.DeleteFunc(slices.Clone(s.state.Nodes), func(node system.Node) bool {
-			_, isAsked := hasAnswered[node.ID]
-			return isAsked || !node.HasAddress()
-		})
-		if len(nodes) == 0 {
-			break
+	s := &survey{state: first, isAsked: map[callTarget]bool{}, hasAnswered: map[keyspace.NodeID]bool{}}
+	for addresses := c.Router.GetEndpoints(); ; {
+		if err := c.askNodes(s, addresses); err != nil {
+			return nil, err
 		}
-		states, deadline := make([]*system.State, len(nodes)), scheduler.Now().Add(silenceTimeout)
-		_ = sched.RunParallel(scheduler, len(nodes), len(nodes), func(i int) error {
-			answer, err := router.CallNode(c.Router, control.DescribeNode, nodes[i].ID, control.DescribeNodeRequest{}, deadline)
-			states[i] = answer.State
+		if s.classifyNodes(); len(s.survivors) == 0 {
+			return nil, errNoSurvivor
+		}
+		c.nodeID = s.survivors[0]
+		if err := c.collectReplicas(s, keyspace.Span{}); err != nil {
+			return nil, err
+		}
+		previous := s.state
+		if s.isSystemLost() {
+			err = c.addStoredState(s)
+		} else {
+			s.state, err = admin.GetSystemState(c.Router, c.Deadline)
+		}
+		if err != nil {
+			return nil, err
+		}
+		addresses = listNewAddresses(previous, s.state)
+		surveyed := s.survivors
+		if s.classifyNodes(); len(s.listUnasked(addresses)) == 0 && slices.Equal(surveyed, s.survivors) {
+			return s, nil
+		}
+	}
+}
+
+// listNewAddresses returns those that no survivor could have given the router. It omits the addresses from before a
+// move or copy of the cluster, where an original may run (I14).
+func listNewAddresses(previous, next *system.State) (addresses []string) {
+	for _, node := range next.Nodes {
+		known, _ := previous.FindNode(node.ID)
+		if node.HasAddress() && node.Address != known.Address && node.AddressEpoch+1 >= previous.GetNextAddressEpoch() {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}
+
+func (s *survey) listUnasked(addresses []string) (targets []callTarget) {
+	for _, address := range addresses {
+		targets = append(targets, callTarget{address: address})
+	}
+	for _, node := range s.state.Nodes {
+		if node.HasAddress() && !s.hasAnswered[node.ID] {
+			targets = append(targets, callTarget{node.ID, node.Address})
+		}
+	}
+	return slices.DeleteFunc(targets, func(target callTarget) bool { return s.isAsked[target] })
+}
+
+// askNodes returns once the nodes at addresses and all members of the newest state have answered or timed out.
+func (c Client) askNodes(s *survey, addresses []string) error {
+	scheduler := c.Router.GetScheduler()
+	for targets := s.listUnasked(addresses); len(targets) > 0; targets = s.listUnasked(nil) {
+		answers, deadline := make([]control.NodeDescription, len(targets)), scheduler.Now().Add(silenceTimeout)
+		err := sched.RunParallel(scheduler, len(targets), len(targets), func(i int) (err error) {
+			answers[i], err = c.describeNode(targets[i], deadline)
 			return err
 		})
-		for i, state := range states {
-			if hasAnswered[nodes[i].ID] = state != nil; state != nil && state.Version > s.state.Version {
-				s.state = state
+		if err != nil {
+			return err
+		}
+		for i, answer := range answers {
+			if s.isAsked[targets[i]] = true; answer.State == nil || answer.State.ClusterID != s.state.ClusterID {
+				continue
+			}
+			if answer.ClusterVersion != version.Cluster {
+				return kv.NewError(kv.StatusInvalid, "the node at %s has cluster version %d, expected %d; use the command of "+
+					"its release", targets[i].address, answer.ClusterVersion, version.Cluster)
+			}
+			if s.hasAnswered[answer.NodeID] = true; answer.State.Version > s.state.Version {
+				s.state = answer.State
 			}
 		}
 	}
-	maps.DeleteFunc(hasAnswered, func(_ keyspace.NodeID, hasAnswered bool) bool { return !hasAnswered })
-	s.survivors = slices.Sorted(maps.Keys(hasAnswered))
-	if s.classifyNodes(); len(s.survivors) == 0 {
-		return nil, errNoSurvivor
+	return nil
+}
+
+// describeNode returns the zero description if target does not answer. A refusal is an error, since that node runs.
+func (c Client) describeNode(target callTarget, deadline time.Time) (answer control.NodeDescription, err error) {
+	if request := (control.DescribeNodeRequest{}); target.nodeID != 0 {
+		answer, err = router.CallNode(c.Router, control.DescribeNode, target.nodeID, request, deadline)
+	} else {
+		answer, err = router.CallAddress(c.Router, control.DescribeNode, target.address, request, deadline)
 	}
-	return s, c.collectReplicas(s, keyspace.Span{})
+	if status := kv.GetStatus(err); err == nil || status == kv.StatusRetry || status == kv.StatusUnknown {
+		return answer, nil
+	}
+	return answer, fmt.Errorf("the node at %s runs, but refuses the command: %w", target.address, err)
 }
 
 // classifyNodes makes survivors and lost a division of the members of state.
 func (s *survey) classifyNodes() {
-	answered := s.survivors
 	s.survivors, s.lost = nil, nil
 	for _, node := range s.state.Nodes {
-		if answered.containsNode(node.ID) && node.HasAddress() {
+		if s.hasAnswered[node.ID] && node.HasAddress() {
 			s.survivors = append(s.survivors, node.ID)
 		} else if node.State != system.NodeDecommissioned {
 			s.lost = append(s.lost, node.ID)
@@ -166,16 +175,20 @@ func (s *survey) classifyNodes() {
 	}
 }
 
-func (c Client) collectReplicas(s *survey, span keyspace.Span) error {
-	request := listRequest{Survivors: s.survivors, Span: span}
-	lists := make([][]knownReplica, len(s.survivors))
-	err := c.runUntilError(len(lists), func(index int) error {
-		response, err := router.CallNode(c.Router, listReplicas, s.survivors[index], request, c.Deadline)
-		if lists[index] = response.Replicas; err != nil {
-			return fmt.Errorf("list the replicas of node %d: %w", s.survivors[index], err)
-		}
-		return nil
-	})
-	s.replicas = slices.Concat(lists...)
-	return err
+// addStoredState updates the survivors' state, which may be hours old, from the bucket and from their replicas.
+func (c Client) addStoredState(s *survey) error {
+	state := *s.state
+	source, err := c.readSource(state.ClusterID, 0)
+	if err != nil && !errors.Is(err, errNoPoint) {
+		return err
+	}
+	if err == nil && source.selected.State.Version > state.Version {
+		state = source.selected.State
+	}
+	state.Recovery.Points = source.adoption.Points
+	for _, known := range s.replicas {
+		state.GCEpoch, state.NextRangeID = max(state.GCEpoch, known.GCEpoch), max(state.NextRangeID, known.Descriptor.ID+1)
+	}
+	s.state = &state
+	return nil
 }

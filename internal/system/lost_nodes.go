@@ -37,5 +37,8 @@ func (s *State) RebuildWithout(lostIDs []keyspace.NodeID) *State {
 	next.Version = Version(s.CountRebuilds()+1) << rebuildVersionBits
 	next.Commands = CommandHistory{Sequence: CommandSequence(next.Version)}
 	next.NextNodeID, next.NextRangeID = s.NextNodeID+skippedNodeIDCount, s.NextRangeID+skippedRangeIDCount
+	// The lost majority may have lengthened or deleted a rule.
+	next.Retention.IsPaused = len(s.Retention.Rules) > 0
+	next.Retention.Sequence += 1 << rebuildVersionBits
 	return &next
 }

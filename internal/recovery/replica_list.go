@@ -1,0 +1,153 @@
+package recovery
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/version"
+)
+
+var listReplicas = kv.Method[listRequest, nodeReplicas]{Name: "recovery.list_replicas", IsReadOnly: true}
+
+// nodeSet is sorted.
+type nodeSet []keyspace.NodeID
+
+func (s nodeSet) containsNode(id keyspace.NodeID) bool {
+	_, isFound := slices.BinarySearch(s, id)
+	return isFound
+}
+
+type replicaKey struct {
+	RangeID   keyspace.RangeID   `cbor:"1,keyasint"`
+	ReplicaID keyspace.ReplicaID `cbor:"2,keyasint"`
+}
+
+// voterSet holds the replicas that can vote. One that its node does not report counts, since it votes without data.
+type voterSet struct {
+	Survivors nodeSet `cbor:"1,keyasint"`
+	// Removed holds replicas that have a tombstone, although a stale descriptor names them.
+	Removed []replicaKey `cbor:"2,keyasint,omitempty"`
+}
+
+func (v voterSet) containsReplica(rangeID keyspace.RangeID, member keyspace.Replica) bool {
+	_, isRemoved := slices.BinarySearchFunc(v.Removed, replicaKey{rangeID, member.ID}, compareReplicaKeys)
+	return v.Survivors.containsNode(member.NodeID) && !isRemoved
+}
+
+func compareReplicaKeys(a, b replicaKey) int {
+	return cmp.Or(cmp.Compare(a.RangeID, b.RangeID), cmp.Compare(a.ReplicaID, b.ReplicaID))
+}
+
+func (v voterSet) hasQuorum(descriptor *keyspace.Descriptor) bool {
+	return descriptor.HasQuorum(func(member keyspace.Replica) bool { return v.containsReplica(descriptor.ID, member) })
+}
+
+type listRequest struct {
+	Span   keyspace.Span `cbor:"2,keyasint"`
+	Voters voterSet      `cbor:"3,keyasint"`
+	// ClusterVersion is that of the command, which would drop the fields of the system state that it does not know.
+	ClusterVersion int `cbor:"4,keyasint"`
+}
+
+// knownReplica is a descriptor that a surviving node has applied or cached.
+type knownReplica struct {
+	Descriptor keyspace.Descriptor `cbor:"1,keyasint"`
+	// NodeID is zero for a cached route, which has no data.
+	NodeID keyspace.NodeID `cbor:"2,keyasint,omitempty"`
+	// LogEnd is set only if the survivors are no quorum of Descriptor.
+	LogEnd  consensus.Position `cbor:"3,keyasint,omitzero"`
+	GCEpoch keyspace.GCEpoch   `cbor:"4,keyasint,omitempty"`
+}
+
+type nodeReplicas struct {
+	Replicas   []knownReplica                          `cbor:"1,keyasint"`
+	Tombstones map[keyspace.RangeID]keyspace.ReplicaID `cbor:"2,keyasint,omitempty"`
+}
+
+func (s *service) serveListReplicas(request listRequest) (response nodeReplicas, _ error) {
+	if request.ClusterVersion != version.Cluster {
+		return response, kv.NewError(kv.StatusInvalid, "it has cluster version %d; use the command of its release", version.Cluster)
+	}
+	if s.Host.GetNodeLoad().IsUnconfirmed {
+		return response, fmt.Errorf("its disk is not confirmed; run `tierkv node confirm-disk %d` first", s.NodeID)
+	}
+	for _, status := range s.Host.ListReplicas() {
+		if !status.State.Descriptor.Span.Overlaps(request.Span) {
+			continue
+		}
+		known := knownReplica{Descriptor: status.State.Descriptor, NodeID: s.NodeID, GCEpoch: status.State.GCEpoch}
+		if !request.Voters.hasQuorum(&known.Descriptor) {
+			if status.IsLeader || status.Leader != 0 && !request.Voters.Survivors.containsNode(status.Leader) {
+				return response, fmt.Errorf("range %d has a leader, so some of the nodes %v run although this command "+
+					"cannot reach them", known.Descriptor.ID, known.Descriptor.ListNodes())
+			}
+			known.LogEnd = s.findLogEnd(known.Descriptor.ID)
+		}
+		response.Replicas = append(response.Replicas, known)
+	}
+	for _, route := range s.Directory.List(request.Span) {
+		if !request.Voters.hasQuorum(&route.Descriptor) {
+			response.Replicas = append(response.Replicas, knownReplica{Descriptor: route.Descriptor})
+		}
+	}
+	response.Tombstones = s.options.Replicas.CopyTombstones()
+	return response, nil
+}
+
+func (s *service) findLogEnd(rangeID keyspace.RangeID) consensus.Position {
+	capture, isFound := s.options.Replicas.CaptureReplica(rangeID)
+	if isFound {
+		capture.View.Release()
+	}
+	if entries := capture.Checkpoint.Entries; len(entries) > 0 {
+		return consensus.Position{Index: entries[len(entries)-1].Index, Term: entries[len(entries)-1].Term}
+	}
+	return capture.Checkpoint.Applied
+}
+
+// collectReplicas lists again after it has found a tombstone that takes a quorum from a descriptor. If that range is
+// alive, the later list has its newer descriptor.
+func (c Client) collectReplicas(s *survey, span keyspace.Span) error {
+	for {
+		request := listRequest{Span: span, Voters: s.getVoters(), ClusterVersion: version.Cluster}
+		responses := make([]nodeReplicas, len(s.survivors))
+		err := c.runUntilError(len(responses), func(index int) (err error) {
+			if responses[index], err = router.CallNode(c.Router, listReplicas, s.survivors[index], request, c.Deadline); err != nil {
+				return fmt.Errorf("list the replicas of node %d: %w", s.survivors[index], err)
+			}
+			return nil
+		})
+		s.replicas = nil
+		for _, response := range responses {
+			s.replicas = append(s.replicas, response.Replicas...)
+		}
+		if err != nil || !s.addRemovedReplicas(responses) {
+			return err
+		}
+	}
+}
+
+// addRemovedReplicas takes a response from each survivor, and reports whether a descriptor has lost its quorum.
+func (s *survey) addRemovedReplicas(responses []nodeReplicas) bool {
+	var added []replicaKey
+	for i := range s.replicas {
+		descriptor, remaining := &s.replicas[i].Descriptor, voterSet{Survivors: s.survivors}
+		for _, member := range descriptor.Replicas {
+			index, isSurvivor := slices.BinarySearch(s.survivors, member.NodeID)
+			if isSurvivor && member.ID < responses[index].Tombstones[descriptor.ID] {
+				remaining.Removed = append(remaining.Removed, replicaKey{descriptor.ID, member.ID})
+			}
+		}
+		slices.SortFunc(remaining.Removed, compareReplicaKeys)
+		if s.getVoters().hasQuorum(descriptor) && !remaining.hasQuorum(descriptor) {
+			added = append(added, remaining.Removed...)
+		}
+	}
+	s.removed = slices.SortedFunc(slices.Values(slices.Concat(s.removed, added)), compareReplicaKeys)
+	return len(added) > 0
+}
