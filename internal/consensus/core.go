@@ -35,8 +35,10 @@ type Core struct {
 	replacedLog []Entry
 
 	inlineMembers [5]keyspace.Replica
-	// inlineLeadership is last, so that a follower does not load it.
+	// inlineLeadership follows the fields that a follower loads.
 	inlineLeadership leadership
+	// floor matters only in elections.
+	floor Floor
 }
 
 // Reset makes c a follower that knows no leader.

@@ -19,7 +19,7 @@ type election struct {
 
 // canCampaign is false while a committed membership change is unapplied, because the replica would count the wrong quorum.
 func (c *Core) canCampaign() bool {
-	return c.role != RoleLeader && c.isVoter(c.id) && !c.log.hasMembershipChange(c.applied, c.state.Commit)
+	return c.role != RoleLeader && c.isVoter(c.id) && !c.HasUnappliedMembers() && !c.IsBelowFloor()
 }
 
 func (c *Core) Campaign() {
@@ -73,9 +73,9 @@ func (c *Core) learnCommit(committed Position) {
 
 // handleVoteRequest answers whatever the local configuration is: a learner or a replica without data may be a voter in a newer one.
 func (c *Core) handleVoteRequest(request *Message) {
-	isPreVote, last := request.Kind == MessagePreVote, c.log.getLastPosition()
+	isPreVote, candidateLast := request.Kind == MessagePreVote, Position{Index: request.Index, Term: request.LogTerm}
 	isFree := c.state.Vote == request.From || c.state.Vote == 0 && c.leader == 0 || isPreVote && request.Term > c.state.Term
-	isUpToDate := request.LogTerm > last.Term || request.LogTerm == last.Term && request.Index >= last.Index
+	isUpToDate := !candidateLast.isBefore(c.log.getLastPosition()) && !candidateLast.isBefore(c.floor.Last)
 	response := Message{Kind: MessageVoteResponse, To: request.From, IsRejected: !isFree || !isUpToDate}
 	if !response.IsRejected {
 		response.Term = request.Term

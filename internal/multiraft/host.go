@@ -117,8 +117,9 @@ func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 	usage, health := m.disk.MeasureUsage(), m.getHealth()
 	load := nodeapi.NodeLoad{
 		DiskLimit: usage.Limit, DiskBytes: m.getAllocatedBytes(), BacklogBytes: usage.BacklogBytes, BacklogLimit: usage.GetBacklogLimit(),
-		IsAtDiskLimit: m.disk.GetState() >= diskbudget.AtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving, IsUnconfirmed: !m.peers.IsConfirmed(nil),
-		IsCatchingUp: !m.isCaughtUp.Load(), IsRolledBack: m.peers.GetObjection() != nil,
+		IsAtDiskLimit: m.disk.GetState() >= diskbudget.AtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving,
+		IsUnconfirmed: !m.peers.IsConfirmed(nil) || m.floors.isWaiting.Load(),
+		IsCatchingUp:  !m.isCaughtUp.Load(), IsRolledBack: m.peers.GetObjection() != nil,
 		Degradation: health.Report.Verdict, UnreachablePeers: m.peers.ListUnreachablePeers(),
 		IsFreeingSpace:       health.IsFreeingSpace,
 		UploadCount:          m.disk.GetUploadCount(),

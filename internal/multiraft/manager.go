@@ -72,6 +72,7 @@ type Manager struct {
 	overflowPermits           *sched.Semaphore
 	deletionQueue             deletionQueue
 	retainedLogs              retainedLogs
+	floors                    floorKeeper
 
 	mutex sync.Mutex
 	// peerCounts gives the number of ranges that this node shares with each other node.
@@ -93,7 +94,7 @@ func (m *Manager) Start(coldReader *cold.Reader, methods *nodeapi.Registry) {
 	for _, w := range m.workers {
 		m.Scheduler.Go(w.runLoop)
 	}
-	for _, task := range []func(){m.monitorSpace, m.monitorHealth, m.runFlusher, m.runEvictor, m.runHotCompactor, m.runReplicaCollector, m.awaitCatchUp, m.runOverflowMover} {
+	for _, task := range []func(){m.monitorSpace, m.monitorHealth, m.runFlusher, m.runEvictor, m.runHotCompactor, m.runReplicaCollector, m.awaitCatchUp, m.runOverflowMover, m.runFloorKeeper} {
 		m.Scheduler.Go(task)
 	}
 }

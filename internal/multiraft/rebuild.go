@@ -32,6 +32,8 @@ func (m *Manager) CopyTombstones() map[keyspace.RangeID]keyspace.ReplicaID {
 
 // InstallRange implements recovery.Replicas, with a snapshot that has no hot tables.
 func (m *Manager) InstallRange(state *rangestate.State, position consensus.Position) error {
+	// The operator has given up the entries that only lost voters had.
+	m.dropFloors(func(rangeID keyspace.RangeID, _ *slot) bool { return rangeID == state.Descriptor.ID })
 	_, err := m.installSnapshot(snapshotOffer{
 		From: m.NodeID, To: state.Descriptor.Replicas[0].ID, State: state, Applied: position,
 		Deduplication: new(rangestate.Deduplicator).AppendEncoded(nil),

@@ -46,6 +46,9 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	if err != nil {
 		return nil, err
 	}
+	if err := m.loadFloors(records); err != nil {
+		return nil, fmt.Errorf("checkpoint record %q: %w", floorsKey, err)
+	}
 	replay := newParallelReplay(m.Scheduler, recovered, len(m.workers))
 	m.log, err = wal.Open(wal.Options{
 		FS: m.Ballast, Directory: WALDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, MaxSpareCount: 2, OnSynced: m.notifySynced, OnFailure: m.OnFailure,
@@ -87,6 +90,7 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	peerOptions.RecoveredSequence = uint64(m.log.GetLastSequence())
 	peerOptions.GetSyncedSequence = func() uint64 { return uint64(m.log.GetSyncedSequence()) }
 	peerOptions.GetHealth, peerOptions.OnMessages, peerOptions.OnChange = m.getHealth, m.dispatchMessages, m.handlePeerEvent
+	peerOptions.AdoptFloors = m.adoptFloors
 	if m.peers, err = peer.Start(peerOptions); err != nil {
 		return nil, err
 	}
@@ -114,6 +118,7 @@ func newManager(options Options) *Manager {
 		lookups:     newLookupBudget(&options),
 		flushSignal: scheduler.NewSignal(), evictionSignal: scheduler.NewSignal(),
 		overflowSignal: scheduler.NewSignal(), overflowPermits: sched.NewSemaphore(scheduler, maxOverflowSnapshotCount),
+		floors:            floorKeeper{mutex: sched.NewMutex(scheduler), signal: scheduler.NewSignal()},
 		rangeIDs:          rangeIDPool{mutex: sched.NewMutex(scheduler)},
 		outgoingSnapshots: outgoingSnapshots{permits: sched.NewSemaphore(scheduler, maxOutgoingSnapshotCount), sources: map[snapshotID]*snapshotSource{}},
 		replicaOptions: replica.Options{

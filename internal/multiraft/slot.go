@@ -77,6 +77,7 @@ func (w *worker) addSlot(checkpoint *replica.Checkpoint, hot replica.HotTier) *s
 	}
 	s.replica = &s.inlineReplica
 	s.replica.Initialize(s, &m.replicaOptions, &w.pool, checkpoint, hot)
+	s.replica.SetFloor(w.floors[s.rangeID])
 	w.slots.addSlot(s)
 	index, _ := slices.BinarySearchFunc(w.sortedSlots, s, compareSlots)
 	if index == len(w.sortedSlots) {

@@ -65,6 +65,8 @@ type worker struct {
 	sortedSlots []*slot
 	// tombstones give the lowest replica ID that may still be created in a range.
 	tombstones map[keyspace.RangeID]keyspace.ReplicaID
+	// floors holds those that are not reached yet, also of ranges without a local replica.
+	floors     map[keyspace.RangeID]consensus.Floor
 	dirty      []*slot
 	applying   []*slot
 	ticking    []*slot
@@ -99,6 +101,7 @@ func newWorker(m *Manager) *worker {
 		manager: m, signal: m.Scheduler.NewSignal(), now: m.Scheduler.Now(), current: &syncBatch{},
 		admitter: m.disk.NewAdmitter(),
 		slots:    newSlotIndex(m.WorkerCount), tombstones: map[keyspace.RangeID]keyspace.ReplicaID{},
+		floors: map[keyspace.RangeID]consensus.Floor{},
 	}
 }
 

@@ -45,6 +45,7 @@ func (m *member) confirmDisk(request nodeapi.ConfirmDiskRequest, processID uint6
 	if peers.ConfirmByOperator(); !peers.IsConfirmed(nil) {
 		return done, kv.NewError(kv.StatusRetry, "node %d is still asking its peers for their records", m.NodeID)
 	}
+	m.DiscardFloors()
 	return done, nil
 }
 

@@ -49,6 +49,30 @@ func (m *Manager) IsConfirmed(voters []keyspace.NodeID) bool {
 	return confirmedCount > 0 && len(voters)-confirmedCount <= len(voters)/2
 }
 
+// acceptWitness counts a peer that has recorded this boot. It requires mutex.
+func (m *Manager) acceptWitness(peer *peerState) {
+	if m.options.AdoptFloors == nil || m.machineState != recordUnconfirmed || m.isConfirmed.Load() {
+		m.markConfirmedBy(peer)
+		return
+	}
+	m.options.Scheduler.Go(func() {
+		for !m.isConfirmed.Load() && !m.isRetired.Load() && m.options.AdoptFloors(peer.id) != nil {
+			m.options.Scheduler.Sleep(m.options.HeartbeatInterval)
+		}
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.markConfirmedBy(peer)
+	})
+}
+
+// markConfirmedBy requires mutex.
+func (m *Manager) markConfirmedBy(peer *peerState) {
+	if peer.hasConfirmed.Store(true); !m.isConfirmed.Load() {
+		m.queueEvent(peer.id, Confirmed)
+		m.updateConfirmation()
+	}
+}
+
 func (m *Manager) isConfirmedBy(id keyspace.NodeID) bool {
 	peer := m.findPeer(id)
 	return peer != nil && peer.hasConfirmed.Load()

@@ -176,9 +176,9 @@ func (m *Manager) recordHeartbeat(peer *peerState, message *heartbeat) {
 			peer.lastEchoTick = m.tick
 			peer.isDisconnected = peer.isDisconnected && message.EchoedTick <= peer.disconnectTick
 		}
-		if message.IsWitnessSaved && !peer.hasConfirmed.Swap(true) && !m.isConfirmed.Load() {
-			m.queueEvent(peer.id, Confirmed)
-			m.updateConfirmation()
+		if message.IsWitnessSaved && !peer.hasSavedBoot {
+			peer.hasSavedBoot = true
+			m.acceptWitness(peer)
 		}
 	}
 	m.updateSuspicion(peer)

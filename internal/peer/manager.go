@@ -73,10 +73,12 @@ type peerState struct {
 	health            atomic.Pointer[Health]
 	advertisedAddress atomic.Pointer[string]
 	hasTraffic        atomic.Bool
-	// hasConfirmed is set once the peer has durably recorded this node's current boot.
+	// hasConfirmed follows hasSavedBoot, once this node has the floors that it needs from the peer.
 	hasConfirmed atomic.Bool
 
-	sharesRange bool
+	// hasSavedBoot is set once the peer has durably recorded this node's current boot.
+	hasSavedBoot bool
+	sharesRange  bool
 	liveness
 	witness
 }

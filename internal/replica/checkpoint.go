@@ -184,7 +184,9 @@ func (r *Replica) loadCheckpoint(checkpoint *Checkpoint, hot HotTier) {
 		config.Members = r.state.Descriptor.Replicas
 	}
 	r.persistedIndex, r.unappliedBytes = checkpoint.Applied.Index+keyspace.LogIndex(len(checkpoint.Entries)), sumDataBytes(checkpoint.Entries)
+	floor := r.group.GetFloor()
 	r.group.Reset(config)
+	r.group.SetFloor(floor)
 	r.groupNumber++
 	r.term, r.leader, r.isLeader = config.HardState.Term, 0, false
 	// The range probably has a leader, or one is campaigning; give it time to be heard.
