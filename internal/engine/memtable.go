@@ -115,6 +115,7 @@ type Memtable struct {
 	slots         []uint64
 	usedSlots     int
 	generation    keyspace.Generation
+	oldestWriteAt int64
 	// deletions numbers each range deletion with the location that follows all earlier records.
 	deletions deletion.Map
 	// sortedRuns is shared with snapshots, which read and extend it from other tasks.
@@ -133,6 +134,12 @@ func (m *Memtable) SetExpectedBytes(byteCount int64) {
 
 // GetGeneration returns the generation of all writes in the memtable.
 func (m *Memtable) GetGeneration() keyspace.Generation { return m.generation }
+
+// SetOldestWriteTime records the time of the first write, in Unix nanoseconds.
+func (m *Memtable) SetOldestWriteTime(writeTime int64) { m.oldestWriteAt = writeTime }
+
+// GetOldestWriteTime returns the argument of SetOldestWriteTime.
+func (m *Memtable) GetOldestWriteTime() int64 { return m.oldestWriteAt }
 
 // GetSize returns the estimated memory in use. Only Put and Delete change it, and it is zero before the first of them.
 func (m *Memtable) GetSize() int64 { return m.chunkBytes + int64(m.recordCount)*indexBytesPerRecord }

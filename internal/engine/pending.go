@@ -16,6 +16,13 @@ func CountEvictable(list []Reference, durable *rangestate.State) int {
 	return count
 }
 
+// MergeReferences is InterleaveReferences with all evictable references at the old end, where eviction can reach them.
+func MergeReferences(left, right []Reference, merged *rangestate.State) []Reference {
+	leftCount, rightCount := len(left)-CountEvictable(left, merged), len(right)-CountEvictable(right, merged)
+	pending := InterleaveReferences(left[:leftCount], right[:rightCount])
+	return append(pending, InterleaveReferences(left[leftCount:], right[rightCount:])...)
+}
+
 func isUploaded(reference *Reference, state *rangestate.State) bool {
 	// A state from before a merge says nothing about the absorbed span.
 	return state.Descriptor.Span.ContainsSpan(reference.Span) && state.IsUploaded(reference.Generation, reference.Span)

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/deletion"
@@ -32,9 +33,14 @@ type Reference struct {
 	Bytes int64 `cbor:"6,keyasint"`
 	// CreatedAt is the time of the table's newest data, in Unix nanoseconds.
 	CreatedAt int64 `cbor:"7,keyasint"`
+	// OldestWriteAt is the time of the table's oldest write, in Unix nanoseconds. Data directories before version 3 lack it.
+	OldestWriteAt int64 `cbor:"8,keyasint,omitempty"`
 	// LastDeletion is the last range deletion of the hot tier before the table was written. Later ones hide its keys.
 	LastDeletion deletion.Number `cbor:"15,keyasint,omitempty"`
 }
+
+// GetOldestWriteTime returns OldestWriteAt or its best substitute, which is never zero.
+func (r *Reference) GetOldestWriteTime() int64 { return cmp.Or(r.OldestWriteAt, r.CreatedAt, 1) }
 
 // SumBytes returns the total of the references' Bytes.
 func SumBytes(list []Reference) (total int64) {

@@ -25,11 +25,15 @@ type sortedRun struct {
 
 // MemtableSnapshot is a memtable at one instant. It is thread-safe, also while the memtable takes writes. The zero value is empty.
 type MemtableSnapshot struct {
-	arena      arena
-	memtable   *Memtable
-	generation keyspace.Generation
-	deletions  deletion.Map
+	arena         arena
+	memtable      *Memtable
+	generation    keyspace.Generation
+	deletions     deletion.Map
+	oldestWriteAt int64
 }
+
+// GetOldestWriteTime is as for Memtable.
+func (s MemtableSnapshot) GetOldestWriteTime() int64 { return s.oldestWriteAt }
 
 // GetGeneration returns the generation of all writes in the snapshot.
 func (s MemtableSnapshot) GetGeneration() keyspace.Generation { return s.generation }
@@ -37,7 +41,7 @@ func (s MemtableSnapshot) GetGeneration() keyspace.Generation { return s.generat
 // Snapshot returns the current contents in constant time.
 func (m *Memtable) Snapshot() MemtableSnapshot {
 	m.snapshotCount.Add(1)
-	return MemtableSnapshot{arena: m.arena, memtable: m, generation: m.generation, deletions: m.deletions}
+	return MemtableSnapshot{arena: m.arena, memtable: m, generation: m.generation, deletions: m.deletions, oldestWriteAt: m.oldestWriteAt}
 }
 
 // NewIterator iterates over the newest write of each key in span. The sort is deferred to the first call of Next.

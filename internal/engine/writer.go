@@ -120,16 +120,18 @@ func (w *FileWriter) AddTable(iterator table.Iterator, generation keyspace.Gener
 // It keeps tombstones, because older tables and the cold tier may hold their keys (I3).
 func (w *FileWriter) CompactTables(inputs []Reference, deletions deletion.Map) (_ Reference, isEmpty bool, _ error) {
 	generation, span, createdAt := inputs[0].Generation, inputs[0].Span, inputs[0].CreatedAt
+	oldestWriteAt := inputs[0].GetOldestWriteTime()
 	for _, input := range inputs[1:] {
 		if input.Generation != generation {
 			return Reference{}, false, fmt.Errorf("compaction inputs have generations %d and %d", generation, input.Generation)
 		}
 		span, createdAt = span.Enclose(input.Span), max(createdAt, input.CreatedAt)
+		oldestWriteAt = min(oldestWriteAt, input.GetOldestWriteTime())
 	}
 	entries := w.store.NewIterator(inputs, deletions, span, table.Forward)
 	output, isEmpty, err := w.AddTable(entries, generation, span, createdAt)
 	if !isEmpty {
-		output.LastDeletion = deletions.GetLast()
+		output.LastDeletion, output.OldestWriteAt = deletions.GetLast(), oldestWriteAt
 	}
 	return output, isEmpty, err
 }

@@ -213,15 +213,20 @@ func (c *collector) getDeadline() time.Time { return c.Scheduler.Now().Add(reque
 
 // serveAdvanceEpoch answers from the state at the AdvanceGCEpoch entry. An earlier state could miss a commit that the fence still let through.
 func (c *collector) serveAdvanceEpoch(target nodeapi.RangeTarget, advance rangestate.AdvanceGCEpoch) (advanceResponse, error) {
+	// An upload may commit right after the entry, so a later measurement could miss writes that the manifest lacks.
+	completeUntil := c.getOldestWriteTime(target.State.Descriptor.ID)
 	result, err := c.CommitCommand(target.State.Descriptor.ID, &rangestate.Command{AdvanceGCEpoch: &advance})
 	if err != nil {
 		return advanceResponse{}, err
 	}
 	state := result.State
+	if !target.State.Descriptor.Span.ContainsSpan(state.Descriptor.Span) {
+		return advanceResponse{}, kv.NewError(kv.StatusRetry, "range %d has absorbed another range", state.Descriptor.ID)
+	}
 	return advanceResponse{
 		Span: state.Descriptor.Span, Nodes: state.Descriptor.ListNodes(), Uses: listObjectUses(state.Manifest), Purges: state.Purges,
 		Content: recoverypoint.EncodeContent(state), IsManualBoundary: state.Descriptor.IsManualBoundary,
-		CompleteUntil: c.estimateCompleteUntil(state), Leader: c.NodeID,
+		CompleteUntil: completeUntil, Leader: c.NodeID,
 	}, nil
 }
 

@@ -53,7 +53,7 @@ func (g *evictionGuard) selectHeldEvictions(evictions []nodeapi.Eviction) []bool
 	for index, eviction := range evictions {
 		for reference := range eviction.State.Manifest.ListReferences() {
 			t := &reference.Table
-			if t.OldestGeneration <= eviction.PreviousGeneration || t.OldestGeneration > eviction.Generation {
+			if !eviction.PreventsRebuild(reference) {
 				continue
 			}
 			if g.checks[t.Object] == nil {

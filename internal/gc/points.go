@@ -40,27 +40,13 @@ func (c *collector) registerPointMetrics() {
 		func(point system.RecoveryPoint) int64 { return point.CompleteUntil })
 }
 
-// estimateCompleteUntil returns about the time of the oldest write that the manifest of state lacks.
-func (c *collector) estimateCompleteUntil(state *rangestate.State) int64 {
-	now, rangeID := c.Scheduler.Now(), state.Descriptor.ID
-	oldest := now.UnixNano()
-	if replica, _ := c.Host.GetReplica(rangeID); !replica.OpenSince.IsZero() {
-		oldest = replica.OpenSince.UnixNano()
+// getOldestWriteTime returns the time of the oldest write that the range has not uploaded, or else the current time.
+func (c *collector) getOldestWriteTime(rangeID keyspace.RangeID) int64 {
+	now := c.Scheduler.Now().UnixNano()
+	if replica, _ := c.Host.GetReplica(rangeID); !replica.OldestWriteAt.IsZero() {
+		return min(now, replica.OldestWriteAt.UnixNano())
 	}
-	if len(state.Pending) == 0 {
-		return oldest
-	}
-	// Sealed memtables expose no time. Tables can be older than upload_age after an outage of the bucket.
-	oldest = min(oldest, now.Add(-c.Host.GetSystemState().Settings.UploadAge).UnixNano())
-	if view, isFound := c.Host.AcquireView(rangeID); isFound {
-		defer view.Release()
-		for _, reference := range view.Hot.GetReferences() {
-			if reference.CreatedAt != 0 && !state.IsUploaded(reference.Generation, reference.Span) {
-				oldest = min(oldest, reference.CreatedAt)
-			}
-		}
-	}
-	return oldest
+	return now
 }
 
 func addToPoint(writer *recoverypoint.Writer, epoch keyspace.GCEpoch, response advanceResponse) {

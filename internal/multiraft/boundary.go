@@ -84,12 +84,13 @@ func (m *Manager) applySplit(parent *checkpointJob, change *replica.BoundaryChan
 		child.checkpoint.State, child.checkpoint.Applied, child.checkpoint.Deduplication = childState, replica.InitialPosition, parent.checkpoint.Deduplication
 		child.setReferences(engine.ClipReferences(parent.hot.References, childState.Descriptor.Span))
 		child.hot.Deletions = parent.hot.Deletions.Clip(childState.Descriptor.Span)
-		child.hot.EvictedGeneration = parent.hot.EvictedGeneration
+		child.hot.EvictedGenerations = parent.hot.EvictedGenerations.Clip(childState.Descriptor.Span)
 		jobs, entries = append(jobs, child), append(entries, spanEntry{span: childState.Descriptor.Span, slot: child.slot})
 	}
 	parent.checkpoint.AdvancePast(change, parentState)
 	parent.setReferences(engine.ClipReferences(parent.hot.References, parentState.Descriptor.Span))
 	parent.hot.Deletions = parent.hot.Deletions.Clip(parentState.Descriptor.Span)
+	parent.hot.EvictedGenerations = parent.hot.EvictedGenerations.Clip(parentState.Descriptor.Span)
 	m.commitCheckpoints(jobs)
 	m.spans.replaceSpans(nil, entries...)
 
@@ -149,12 +150,14 @@ func (m *Manager) applyMerge(left *checkpointJob, change *replica.BoundaryChange
 		panic(fmt.Sprintf("node %d lacks the flushed right replica of merge %+v", m.NodeID, attempt))
 	}
 	defer right.view.Release()
-	merged := rangestate.Merge(left.checkpoint.State, right.checkpoint.State)
+	leftState, rightState := left.checkpoint.State, right.checkpoint.State
+	merged := rangestate.Merge(leftState, rightState)
 	left.checkpoint.AdvancePast(change, merged)
 	m.haltOnError("merge deduplication records", left.checkpoint.MergeDeduplication(&right.checkpoint))
-	left.setReferences(engine.InterleaveReferences(left.hot.References, right.hot.References))
+	left.setReferences(engine.MergeReferences(left.hot.References, right.hot.References, merged))
 	left.hot.Deletions = deletion.Concatenate(left.hot.Deletions, right.hot.Deletions)
-	left.hot.EvictedGeneration = max(left.hot.EvictedGeneration, right.hot.EvictedGeneration)
+	left.hot.EvictedGenerations = deletion.Concatenate(
+		left.hot.EvictedGenerations.Clip(leftState.Descriptor.Span), right.hot.EvictedGenerations.Clip(rightState.Descriptor.Span))
 	m.commitCheckpoints([]*checkpointJob{left}, listRemovalChanges(attempt.RightID, mergedTombstone)...)
 	m.spans.replaceSpans([]keyspace.Key{right.checkpoint.State.Descriptor.Span.Start}, spanEntry{span: merged.Descriptor.Span, slot: left.slot})
 	left.slot.run(func(r *replica.Replica) {

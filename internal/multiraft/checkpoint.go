@@ -47,7 +47,7 @@ func (s *slot) beginCheckpoint() *checkpointJob {
 	job := checkpointJobs.Get().(*checkpointJob)
 	*job = checkpointJob{
 		slot: s, checkpoint: capture.Checkpoint, view: capture.View, sequence: s.worker.lastSequence, previousState: s.durableState,
-		hot: newHotRecord(capture.View.Hot, capture.View.EvictedGeneration), hasNewHot: s.replica.HasUnsavedDeletions(),
+		hot: newHotRecord(capture.View.Hot, capture.View.EvictedGenerations), hasNewHot: s.replica.HasUnsavedDeletions(),
 		tailSequence: tailSequence, isFollower: s.isFollower(),
 	}
 	return job
@@ -87,7 +87,7 @@ func (j *checkpointJob) markDurable() replica.HotTier {
 
 func (m *Manager) newHotTier(record hotRecord) replica.HotTier {
 	version := m.engine.NewVersion(record.References).AttachDeletions(record.Deletions)
-	return replica.HotTier{Version: version, EvictedGeneration: record.EvictedGeneration}
+	return replica.HotTier{Version: version, EvictedGenerations: record.getEvictedGenerations()}
 }
 
 // writeMemtables writes the jobs' memtables into one synced file and adds the tables to the jobs' hot lists.
@@ -139,7 +139,7 @@ func (j *checkpointJob) addTable(writer *engine.FileWriter, memtable *engine.Mem
 	entries := memtable.SortEntries(span, table.Forward)
 	reference, isEmpty, err := writer.AddTable(entries, memtable.GetGeneration(), span, createdAt)
 	if err == nil && !isEmpty {
-		reference.LastDeletion = j.hot.Deletions.GetLast()
+		reference.LastDeletion, reference.OldestWriteAt = j.hot.Deletions.GetLast(), memtable.GetOldestWriteTime()
 		j.setReferences(j.slot.references.PrependReferences([]engine.Reference{reference}, j.hot.References))
 	}
 	return err

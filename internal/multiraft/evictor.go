@@ -134,10 +134,10 @@ func (m *Manager) evictTables(
 		}
 		references, window := s.replica.GetHot().Version.GetReferences(), windows.selectWindow(s)
 		if count := countExpired(references, s.replica.GetState(), window); count > 0 {
-			eviction := nodeapi.Eviction{State: s.replica.GetState(), PreviousGeneration: s.replica.GetHot().EvictedGeneration}
-			for _, reference := range references[len(references)-count:] {
-				eviction.Generation = max(eviction.Generation, reference.Generation)
-			}
+			record := newHotRecord(s.replica.GetHot().Version, s.replica.GetHot().EvictedGenerations)
+			eviction := nodeapi.Eviction{State: s.replica.GetState(), Before: record.EvictedGenerations}
+			record.dropOldest(count)
+			eviction.After = record.EvictedGenerations
 			candidates, evictions = append(candidates, newFlushCandidate(s)), evictionPool.Append(evictions, eviction)
 			// Only the durable state counts (I2), so an upload that no checkpoint records yet needs one first.
 			if countExpired(references, s.durableState, window) < count {

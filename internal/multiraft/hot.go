@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replica"
@@ -23,7 +24,7 @@ func (m *Manager) editHotLists(slots []*slot, edit func(s *slot, record *hotReco
 		records, previous := make([]*hotRecord, len(leased)), make([]*engine.Version, len(leased))
 		runOnSlots(leased, func(index int, s *slot) {
 			hot := s.replica.GetDurableHot()
-			if record := newHotRecord(hot.Version, hot.EvictedGeneration); edit(s, &record) {
+			if record := newHotRecord(hot.Version, hot.EvictedGenerations); edit(s, &record) {
 				// Creating and releasing a Version costs cache misses for each table, so both happen outside the worker's mutex.
 				records[index], previous[index] = &record, hot.Version.Acquire()
 			}
@@ -69,8 +70,12 @@ func releaseVersions(versions ...*engine.Version) {
 	}
 }
 
-func newHotRecord(version *engine.Version, evicted keyspace.Generation) hotRecord {
-	return hotRecord{References: version.GetReferences(), Deletions: version.GetDeletions(), EvictedGeneration: evicted}
+func newHotRecord(version *engine.Version, evicted deletion.Map) hotRecord {
+	return hotRecord{References: version.GetReferences(), Deletions: version.GetDeletions(), EvictedGenerations: evicted}
+}
+
+func (r *hotRecord) getEvictedGenerations() deletion.Map {
+	return r.EvictedGenerations.Raise(keyspace.Span{}, deletion.Number(r.EvictedGeneration))
 }
 
 func (r *hotRecord) pruneDeletions() { r.Deletions = engine.PruneDeletions(r.Deletions, r.References) }
@@ -79,7 +84,7 @@ func (r *hotRecord) pruneDeletions() { r.Deletions = engine.PruneDeletions(r.Del
 func (r *hotRecord) dropOldest(count int) (byteCount int64) {
 	keptCount := len(r.References) - count
 	for _, reference := range r.References[keptCount:] {
-		r.EvictedGeneration = max(r.EvictedGeneration, reference.Generation)
+		r.EvictedGenerations = r.EvictedGenerations.Raise(reference.Span, deletion.Number(reference.Generation))
 		byteCount += reference.Bytes
 	}
 	r.References = r.References[:keptCount]

@@ -45,8 +45,11 @@ type raftRecord struct {
 }
 
 type hotRecord struct {
-	References        []engine.Reference  `cbor:"1,keyasint,omitempty"`
+	References []engine.Reference `cbor:"1,keyasint,omitempty"`
+	// EvictedGeneration applies to all keys. Only data directories before version 3 have it.
 	EvictedGeneration keyspace.Generation `cbor:"2,keyasint,omitempty"`
+	// EvictedGenerations is as in replica.HotTier.
+	EvictedGenerations deletion.Map `cbor:"3,keyasint,omitzero"`
 	// Deletions is numbered by this replica, independently of the manifest's.
 	Deletions deletion.Map `cbor:"15,keyasint,omitzero"`
 }

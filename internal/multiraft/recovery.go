@@ -142,7 +142,7 @@ func (m *Manager) restoreReplica(recovered *recoveredReplica, version *engine.Ve
 	w.runLocked(func() {
 		w.lastSequence = m.log.GetLastSequence()
 		version = version.AttachDeletions(recovered.hot.Deletions)
-		s := w.addSlot(recovered.checkpoint, replica.HotTier{Version: version, EvictedGeneration: recovered.hot.EvictedGeneration})
+		s := w.addSlot(recovered.checkpoint, replica.HotTier{Version: version, EvictedGenerations: recovered.hot.getEvictedGenerations()})
 		s.oldestSequence, s.recentSequence = recovered.oldestSequence, recovered.oldestSequence
 		if appliedIndex := recovered.checkpoint.Applied.Index; !recovered.hasStoredTail {
 			s.tail.addMark(tailMark{appliedIndex + 1, recovered.oldestSequence}, appliedIndex)

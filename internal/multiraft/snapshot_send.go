@@ -131,7 +131,7 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 	offer := snapshotOffer{
 		ID: snapshotID(m.Scheduler.Random().Uint64()), From: m.NodeID, To: to.ID, IsRequired: isRequired,
 		Applied: capture.Checkpoint.Applied, State: capture.Checkpoint.State, Deduplication: capture.Checkpoint.Deduplication,
-		Hot: hotRecord{References: source.references, EvictedGeneration: capture.View.EvictedGeneration},
+		Hot: hotRecord{References: source.references, EvictedGenerations: capture.View.EvictedGenerations},
 	}
 	offer.Hot.Deletions = capture.View.Hot.GetDeletions()
 	if offer.waitsForBucket() {
@@ -204,7 +204,7 @@ func (m *Manager) newSnapshotSource(view replica.View, yielder sched.Yielder) (*
 			// The offset only tells tables with equal contents apart, which would otherwise pass for parts of one table.
 			Offset: int64(len(source.references)),
 			Info:   info, Generation: memtable.GetGeneration(), Span: span, Bytes: info.Size, CreatedAt: m.Scheduler.Now().UnixNano(),
-			LastDeletion: view.Hot.GetDeletions().GetLast(),
+			LastDeletion: view.Hot.GetDeletions().GetLast(), OldestWriteAt: memtable.GetOldestWriteTime(),
 		})
 	}
 	source.references = append(source.references, view.Hot.GetReferences()...)

@@ -66,7 +66,7 @@ func (s *slot) measureStatus() nodeapi.ReplicaStatus {
 	usage := r.GetUsage()
 	status := nodeapi.ReplicaStatus{
 		State: r.GetState(), Leader: r.GetLeaderNode(), Term: r.GetTerm(), AppliedIndex: r.GetApplied().Index, IsLeader: r.IsLeader(),
-		HotBytes: usage.HotBytes, OpenBytes: usage.OpenBytes, SealedBytes: usage.SealedBytes, OpenSince: usage.OpenSince, OperationCount: usage.OperationCount,
+		HotBytes: usage.HotBytes, OpenBytes: usage.OpenBytes, SealedBytes: usage.SealedBytes, OldestWriteAt: usage.OldestWriteAt, OperationCount: usage.OperationCount,
 	}
 	status.TombstoneSpan = s.tombstoneSpan
 	status.HasDenseTombstones = s.tombstoneGeneration != 0 &&

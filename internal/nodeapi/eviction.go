@@ -1,15 +1,22 @@
 package nodeapi
 
 import (
-	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/deletion"
+	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
 
-// Eviction is a replica's plan to drop hot tables. Afterwards it cannot rebuild the cold tables whose OldestGeneration
-// is above PreviousGeneration and at most Generation.
+// Eviction is a replica's plan to drop hot tables.
 type Eviction struct {
-	State                          *rangestate.State
-	PreviousGeneration, Generation keyspace.Generation
+	State *rangestate.State
+	// Before and After are the replica's evicted generations.
+	Before, After deletion.Map
+}
+
+// PreventsRebuild reports whether the replica has the hot copies of a cold reference before the eviction, but not after it.
+func (e *Eviction) PreventsRebuild(reference *manifest.Reference) bool {
+	oldest := deletion.Number(reference.Table.OldestGeneration)
+	return oldest > 0 && !e.Before.OverlapsSpan(reference.Span, oldest-1) && e.After.OverlapsSpan(reference.Span, oldest-1)
 }
 
 // EvictionGuard reports, for each eviction, whether it must wait. It may block for about a second.

@@ -103,8 +103,8 @@ type ReplicaStatus struct {
 	TombstoneSpan *TombstoneSpan
 	// HotBytes is all local data; it includes OpenBytes, of the open generation, and SealedBytes, of pending pairs.
 	HotBytes, OpenBytes, SealedBytes int64
-	// OpenSince is about when the open generation's oldest local data was written, or zero if it has none.
-	OpenSince time.Time
+	// OldestWriteAt is the time of the oldest write in OpenBytes and SealedBytes, or zero if there is none.
+	OldestWriteAt time.Time
 	// OperationCount counts the reads and writes that this replica served as leader since its last split or merge, or since the node started.
 	OperationCount uint64
 }

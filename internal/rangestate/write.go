@@ -57,6 +57,12 @@ func BeginWriteBatch(buffer []byte, horizon kv.Stamp) []byte {
 	return binary.AppendVarint(append(buffer, entryKindWriteBatch), int64(horizon))
 }
 
+// GetBatchHorizon returns the horizon in the header of a write batch.
+func GetBatchHorizon(batch []byte) kv.Stamp {
+	horizon, _ := binary.Varint(batch[1:])
+	return kv.Stamp(horizon)
+}
+
 // AppendWrite appends a write to a batch.
 func AppendWrite(buffer []byte, write Write) []byte {
 	buffer = binary.LittleEndian.AppendUint64(append(buffer, byte(write.Kind)), write.ID.Client)

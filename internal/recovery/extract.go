@@ -117,9 +117,8 @@ func (s *service) chooseSources(
 func (s *service) findDamagedCopy(
 	view replica.View, tail *logTail, cold manifest.Manifest,
 ) (*tiering.DamageError, error) {
-	evicted := view.GetIncompleteGeneration()
 	for reference := range cold.ListReferences() {
-		oldest := reference.Table.OldestGeneration
+		oldest, evicted := reference.Table.OldestGeneration, view.GetIncompleteGeneration(reference.Span)
 		if max(oldest, reference.NewestGeneration) <= evicted || oldest > tail.state.OpenGeneration {
 			continue
 		}

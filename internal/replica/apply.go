@@ -40,7 +40,10 @@ func (r *Replica) markApplied(position consensus.Position, members []keyspace.Re
 }
 
 func (r *Replica) applyWrites(position consensus.Position, data []byte, scratch *Scratch) {
-	memtable := r.memtables.getMutable(r.scope.Generation, r.host.GetTime(), r.flushedBytes)
+	memtable := r.memtables.getMutable(r.scope.Generation, r.flushedBytes)
+	if memtable.GetDataBytes() == 0 {
+		memtable.SetOldestWriteTime(r.estimateProposalTime(data).UnixNano())
+	}
 	statuses, err := rangestate.ApplyWriteBatch(&r.scope, &r.deduplicator, data, memtable.Memtable, scratch.statuses[:0])
 	r.requireSuccess(err)
 	scratch.statuses = statuses

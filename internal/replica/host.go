@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -119,15 +120,16 @@ type View struct {
 	State     *rangestate.State
 	Memtables []engine.MemtableSnapshot
 	Hot       *engine.Version
-	// EvictedGeneration is as in HotTier.
-	EvictedGeneration keyspace.Generation
+	// EvictedGenerations is as in HotTier.
+	EvictedGenerations deletion.Map
 }
 
 // HotTier is a replica's durable hot tables.
 type HotTier struct {
 	Version *engine.Version
-	// EvictedGeneration is the highest generation of which the replica evicted a table, or never received one. It has all data of later generations.
-	EvictedGeneration keyspace.Generation
+	// EvictedGenerations gives each key the highest generation of which the replica evicted a table, or never received one.
+	// It has all data of later generations. One number would not do, since the generations of ranges that merge are unrelated.
+	EvictedGenerations deletion.Map
 }
 
 // Release drops the view's hold on its hot tables and memtables.

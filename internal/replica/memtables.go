@@ -6,12 +6,13 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
 type memtable struct {
 	*engine.Memtable
-	createdAt time.Time
 	// accountedBytes is the size that the host was told of.
 	accountedBytes int64
 	// isCaptured is set once a checkpoint is flushing the memtable, which then takes no more writes.
@@ -23,12 +24,20 @@ type memtable struct {
 // memtableList is newest first. Each memtable holds writes of one generation, all inside the replica's span.
 type memtableList []memtable
 
-func (l *memtableList) getMutable(generation keyspace.Generation, now time.Time, expectedBytes int64) *memtable {
+func (l *memtableList) getMutable(generation keyspace.Generation, expectedBytes int64) *memtable {
 	if len(*l) == 0 || (*l)[0].isCaptured || (*l)[0].GetGeneration() != generation {
-		*l = slices.Insert(*l, 0, memtable{Memtable: engine.NewMemtable(generation), createdAt: now})
+		*l = slices.Insert(*l, 0, memtable{Memtable: engine.NewMemtable(generation)})
 		(*l)[0].SetExpectedBytes(expectedBytes)
 	}
 	return &(*l)[0]
+}
+
+// estimateProposalTime returns when the leader proposed a write batch, on this node's wall clock. A replay after a
+// restart, or a follower that catches up, applies the batch much later.
+func (r *Replica) estimateProposalTime(batch []byte) time.Time {
+	proposalStamp := rangestate.GetBatchHorizon(batch) + kv.Stamp(r.options.DeduplicationWindow.Milliseconds())
+	age := max(r.host.AdvanceStamp(0)-proposalStamp, 0)
+	return r.host.GetTime().Add(-time.Duration(age) * time.Millisecond)
 }
 
 func (r *Replica) searchMemtables(key []byte) ([]byte, table.Presence) {

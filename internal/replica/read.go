@@ -133,5 +133,5 @@ func (r *Replica) AcquireTables() View {
 	if r.state != nil {
 		hot = hot.AttachFloors(r.state.GenerationFloors)
 	}
-	return View{State: r.state, Hot: hot, EvictedGeneration: r.hot.EvictedGeneration}
+	return View{State: r.state, Hot: hot, EvictedGenerations: r.hot.EvictedGenerations}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -44,8 +43,8 @@ func (r *Replica) TakeSampleKeys() []keyspace.Key {
 type Usage struct {
 	// HotBytes is all local data; it includes OpenBytes, of the open generation, and SealedBytes, of pending pairs.
 	HotBytes, OpenBytes, SealedBytes int64
-	// OpenSince is about when the open generation's oldest local data was written, or zero if it has none.
-	OpenSince time.Time
+	// OldestWriteAt is the time of the oldest write in OpenBytes and SealedBytes, or zero if there is none.
+	OldestWriteAt time.Time
 	// OperationCount counts the reads and writes that the replica served as leader since its last split or merge, or since the node started.
 	OperationCount uint64
 }
@@ -59,28 +58,30 @@ func (r *Replica) GetUsage() Usage {
 			if reference.IsDeletedBy(r.hot.Version.GetDeletions()) {
 				continue
 			}
-			r.tableUsage.addSource(r.state, reference.Generation, reference.Span, reference.Bytes, time.Unix(0, reference.CreatedAt))
+			r.tableUsage.addSource(r.state, reference.Generation, reference.Span, reference.Bytes, reference.GetOldestWriteTime())
 		}
 	}
 	usage := r.tableUsage
 	usage.OperationCount = r.load.operationCount
 	for _, memtable := range r.memtables {
 		byteCount := memtable.GetDataBytes() - memtable.deletedBytes
-		usage.addSource(r.state, memtable.GetGeneration(), r.state.Descriptor.Span, byteCount, memtable.createdAt)
-	}
-	if r.tableUsage.OpenBytes > 0 {
-		usage.OpenSince = r.tableUsage.OpenSince
+		usage.addSource(r.state, memtable.GetGeneration(), r.state.Descriptor.Span, byteCount, memtable.GetOldestWriteTime())
 	}
 	return usage
 }
 
-// addSource adds a table or memtable. Of those in the open generation, the last one gives OpenSince.
-func (u *Usage) addSource(state *rangestate.State, generation keyspace.Generation, span keyspace.Span, byteCount int64, createdAt time.Time) {
+// addSource adds a table or memtable.
+func (u *Usage) addSource(state *rangestate.State, generation keyspace.Generation, span keyspace.Span, byteCount, oldestWriteAt int64) {
 	u.HotBytes += byteCount
-	isPending := func(pair rangestate.Pair) bool { return pair.Generation == generation && pair.Span.Overlaps(span) }
-	if generation == state.OpenGeneration && byteCount > 0 {
-		u.OpenBytes, u.OpenSince = u.OpenBytes+byteCount, createdAt
-	} else if slices.ContainsFunc(state.Pending, isPending) {
+	if byteCount == 0 || state.IsUploaded(generation, span) {
+		return
+	}
+	if generation == state.OpenGeneration {
+		u.OpenBytes += byteCount
+	} else {
 		u.SealedBytes += byteCount
+	}
+	if u.OldestWriteAt.IsZero() || oldestWriteAt < u.OldestWriteAt.UnixNano() {
+		u.OldestWriteAt = time.Unix(0, oldestWriteAt)
 	}
 }

@@ -18,16 +18,17 @@ func (v *View) OpenMemtables(span keyspace.Span, direction table.Direction) (ite
 	return iterators
 }
 
-// GetIncompleteGeneration returns the highest generation of which reads of the hot tier may miss a write.
-func (v *View) GetIncompleteGeneration() keyspace.Generation {
-	return max(v.EvictedGeneration, v.State.GetHiddenGeneration())
+// GetIncompleteGeneration returns the highest generation of which reads of the hot tier may miss a write in span.
+func (v *View) GetIncompleteGeneration(span keyspace.Span) keyspace.Generation {
+	hidden := max(v.State.GenerationFloors.FindMax(span), 1) - 1
+	return keyspace.Generation(max(v.EvictedGenerations.FindMax(span), hidden))
 }
 
 // SelectEvictedRuns returns the view's manifest without the newest runs whose entries are all still in its hot tier.
 func (v *View) SelectEvictedRuns() manifest.Manifest {
-	selected, incomplete := v.State.Manifest, v.GetIncompleteGeneration()
+	selected := v.State.Manifest
 	isEvicted := func(reference manifest.Reference) bool {
-		return reference.Table.OldestGeneration <= incomplete
+		return reference.Table.OldestGeneration <= v.GetIncompleteGeneration(reference.Span)
 	}
 	for len(selected.Runs) > 0 && !slices.ContainsFunc(selected.Runs[0], isEvicted) {
 		selected.Runs = selected.Runs[1:]

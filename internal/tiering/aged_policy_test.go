@@ -259,7 +259,7 @@ func BenchmarkDispatcherScan(b *testing.B) {
 				host := listingHost{}
 				for _, index := range n.random.Perm(len(n.leaders)) {
 					leader := n.leaders[index]
-					leader.OpenBytes, leader.OpenSince, leader.HasDiskPressure = n.backlog[index].getBytes(), process.Now(), true
+					leader.OpenBytes, leader.OldestWriteAt, leader.HasDiskPressure = n.backlog[index].getBytes(), process.Now(), true
 					host.leaders = append(host.leaders, leader)
 				}
 				d, policy := &n.compactor.dispatcher, uploadPolicy{options: defaultOptions}

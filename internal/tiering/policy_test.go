@@ -22,7 +22,7 @@ var (
 )
 
 func newLeader(id keyspace.RangeID, openBytes int64, openSince time.Time) nodeapi.ReplicaStatus {
-	return nodeapi.ReplicaStatus{State: rangestate.NewState(keyspace.Descriptor{ID: id}), OpenBytes: openBytes, OpenSince: openSince}
+	return nodeapi.ReplicaStatus{State: rangestate.NewState(keyspace.Descriptor{ID: id}), OpenBytes: openBytes, OldestWriteAt: openSince}
 }
 
 func sealLeader(leader *nodeapi.ReplicaStatus) {
@@ -60,7 +60,7 @@ func TestFailedUploadStaysDueWithoutSealingAgain(t *testing.T) {
 		t.Fatal("the first upload does not seal")
 	}
 	sealLeader(&leaders[0])
-	leaders[0].OpenBytes, leaders[0].OpenSince = 10, testStart.Add(age)
+	leaders[0].OpenBytes, leaders[0].OldestWriteAt = 10, testStart.Add(age)
 	if requireDue(t, policy, leaders, age+time.Second, 2)[0].needsSeal {
 		t.Fatal("the retry seals 10 bytes on top of 1,000")
 	}

@@ -136,7 +136,7 @@ func (r *rebuilder) runRebuilds(tasks []*task) {
 // writeReplacement writes the replica's hot data in the reference's span, from the damaged table's oldest generation on.
 // A newer entry does no harm there. Leaving one out could: it may be a tombstone that an upload dropped because no run held its key then.
 func writeReplacement(packer *packer, view nodeapi.View, damaged manifest.Reference) (*rangestate.CommitCompaction, error) {
-	if view.GetIncompleteGeneration() >= damaged.Table.OldestGeneration {
+	if view.GetIncompleteGeneration(damaged.Span) >= damaged.Table.OldestGeneration {
 		return nil, errors.New("the hot copies have been evicted")
 	}
 	state := view.State

@@ -1,6 +1,7 @@
 package tiering
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -65,7 +66,11 @@ func (u *uploader) runUploads(tasks []*task) {
 	viewByRange := make(map[keyspace.RangeID]nodeapi.View, len(views))
 	descriptors := make([]*keyspace.Descriptor, len(views))
 	for i, view := range views {
-		viewByRange[view.State.Descriptor.ID], descriptors[i] = view, &view.State.Descriptor
+		// An upload can wait long for the bucket, and must not keep evicted tables on the disk meanwhile.
+		pending := u.Engine.NewVersion(engine.SelectPending(view.Hot.GetReferences(), view.State.Pending))
+		viewByRange[view.State.Descriptor.ID] = nodeapi.View{State: view.State, Hot: pending.AttachDeletions(view.Hot.GetDeletions())}
+		descriptors[i] = &view.State.Descriptor
+		view.Release()
 	}
 	// The clocks are read after the views, so their time follows every uploaded write.
 	clocks := u.clock.ReadClocks(descriptors)
@@ -108,7 +113,7 @@ func (u *uploader) sealGenerations(tasks []*task) {
 	}
 }
 
-// writeUpload returns a nil command if nothing is pending.
+// writeUpload takes a view of the pending tables. It returns a nil command if nothing is pending.
 func (u *uploader) writeUpload(
 	packer *packer, view nodeapi.View, clocks quorumclock.Readings,
 ) (*rangestate.Command, error) {
@@ -117,18 +122,36 @@ func (u *uploader) writeUpload(
 		return nil, nil
 	}
 	upload := &rangestate.CommitUpload{Epoch: state.Descriptor.Epoch, Pairs: state.Pending, ErasureCount: state.Erasures.Count}
-	references := engine.SelectPending(view.Hot.GetReferences(), state.Pending)
-	entries := u.Engine.NewIterator(references, view.Hot.GetDeletions(), state.Descriptor.Span, table.Forward)
-	source := runSource{entries: entries, older: state.Manifest, oldestGeneration: state.Pending[0].Generation}
-	source.newestGeneration = state.Pending[len(state.Pending)-1].Generation
+	source := runSource{older: state.Manifest, newestGeneration: state.Pending[len(state.Pending)-1].Generation}
 	if now, isFound := clocks.FindAgreement(&state.Descriptor); isFound {
 		source.writeTimes = manifest.NewWriteTimes(time.Unix(0, now.Latest))
 	}
-	err := packer.writeRun(state, source, &upload.Run)
-	if readErr := entries.GetError(); readErr != nil {
-		u.Host.ReportHotError(state.Descriptor.ID, readErr)
+	// The two sides of a merge get tables of their own. With the other side's OldestGeneration, a table would seem to have lost its hot copies.
+	for _, pair := range listOldestPairs(state.Pending) {
+		source.entries = u.Engine.NewIterator(view.Hot.GetReferences(), view.Hot.GetDeletions(), pair.Span, table.Forward)
+		source.oldestGeneration = pair.Generation
+		err := packer.writeRun(state, source, &upload.Run)
+		if readErr := source.entries.GetError(); readErr != nil {
+			u.Host.ReportHotError(state.Descriptor.ID, readErr)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	return &rangestate.Command{CommitUpload: upload}, err
+	return &rangestate.Command{CommitUpload: upload}, nil
+}
+
+// listOldestPairs returns disjoint pairs, in key order, with the oldest generation of each key in pending.
+func listOldestPairs(pending []rangestate.Pair) (oldest []rangestate.Pair) {
+	var covered []keyspace.Span
+	for _, pair := range pending {
+		for _, span := range pair.Span.ListGaps(covered) {
+			oldest = append(oldest, rangestate.Pair{Generation: pair.Generation, Span: span})
+		}
+		covered = append(covered, pair.Span)
+	}
+	slices.SortFunc(oldest, func(a, b rangestate.Pair) int { return cmp.Compare(a.Span.Start, b.Span.Start) })
+	return oldest
 }
 
 // serveTierRange returns once every write that the range had applied before the call is in the manifest.

@@ -19,7 +19,7 @@ const (
 // The Raft log already makes writes durable, so it waits as long as it can, for large objects and few runs.
 type uploadPolicy struct {
 	options Options
-	// oldestWriteAt outlives the seal that resets ReplicaStatus.OpenSince, so a failed upload stays due.
+	// oldestWriteAt gives an age to pending pairs without data, which have no ReplicaStatus.OldestWriteAt.
 	oldestWriteAt map[pendingKey]time.Time
 	// spareMap is the memory of the next oldestWriteAt.
 	spareMap map[pendingKey]time.Time
@@ -61,7 +61,7 @@ func (p *uploadPolicy) findDueUploads(leaders []nodeapi.ReplicaStatus, values se
 	return tasks
 }
 
-// measureAges returns the age of each range's oldest data that is not uploaded. Sealed data counts from when this leader first saw it.
+// measureAges returns the age of each range's oldest data that is not uploaded. Empty pairs count from when this leader first saw them.
 func (p *uploadPolicy) measureAges(leaders []nodeapi.ReplicaStatus, now time.Time) (ages []time.Duration, maxAge time.Duration) {
 	previous := p.oldestWriteAt
 	if clear(p.spareMap); p.spareMap == nil {
@@ -70,11 +70,11 @@ func (p *uploadPolicy) measureAges(leaders []nodeapi.ReplicaStatus, now time.Tim
 	p.ages = append(p.ages[:0], make([]time.Duration, len(leaders))...)
 	p.oldestWriteAt, p.spareMap, ages = p.spareMap, previous, p.ages
 	for i := range leaders {
-		state, since := leaders[i].State, leaders[i].OpenSince
+		state, since := leaders[i].State, leaders[i].OldestWriteAt
 		key := pendingKey{state.Descriptor.ID, state.OpenGeneration}
 		if len(state.Pending) > 0 {
 			key.generation = state.Pending[0].Generation
-			if known, isKnown := previous[key]; isKnown {
+			if known, isKnown := previous[key]; isKnown && (since.IsZero() || known.Before(since)) {
 				since = known
 			} else if since.IsZero() {
 				since = now

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -23,13 +24,19 @@ type digest struct {
 	StateHash uint64 `cbor:"1,keyasint"`
 	// Unuploaded covers the pending pairs and then the open generation, which every replica must hold.
 	Unuploaded []contentHash `cbor:"2,keyasint"`
-	// Uploaded covers the generations that are in the manifest and of which this replica still has a complete hot copy.
-	Uploaded          []contentHash       `cbor:"3,keyasint"`
-	EvictedGeneration keyspace.Generation `cbor:"4,keyasint"`
+	// Uploaded covers the generations that are in the manifest in each span in which this replica still has a complete hot copy.
+	Uploaded           []contentHash `cbor:"3,keyasint"`
+	EvictedGenerations deletion.Map  `cbor:"7,keyasint,omitzero"`
+	Span               keyspace.Span `cbor:"8,keyasint"`
 	// ReadError is set if the replica could not read its hot tables.
 	ReadError string `cbor:"5,keyasint,omitempty"`
 	// IsBucketError is set if ReadError says nothing about those tables, because the bucket did not answer for one that overflowed.
 	IsBucketError bool `cbor:"6,keyasint,omitempty"`
+}
+
+// listCompleteSpans returns the spans in which the replica has evicted nothing of generation.
+func (d *digest) listCompleteSpans(generation keyspace.Generation) []keyspace.Span {
+	return d.EvictedGenerations.ListSpansBelow(d.Span, deletion.Number(generation))
 }
 
 // contentHash covers the newest write of each key of a pair.
@@ -42,7 +49,7 @@ type contentHash struct {
 // computeDigest also verifies the checksums of every hot table in the view.
 func computeDigest(store *engine.Store, view nodeapi.View, yield func()) (digest, error) {
 	state := view.State
-	result := digest{StateHash: xxh3.Hash(codec.Marshal(state)), EvictedGeneration: view.EvictedGeneration}
+	result := digest{StateHash: xxh3.Hash(codec.Marshal(state)), EvictedGenerations: view.EvictedGenerations, Span: state.Descriptor.Span}
 	hasData := map[keyspace.Generation]bool{}
 	// Range deletions can leave hundreds of references to one overflow table.
 	isVerified := map[engine.TablePosition]bool{}
@@ -68,16 +75,18 @@ func computeDigest(store *engine.Store, view nodeapi.View, yield func()) (digest
 		result.Unuploaded = append(result.Unuploaded, content)
 	}
 	for _, generation := range slices.Sorted(maps.Keys(hasData)) {
-		if generation <= view.EvictedGeneration || !state.IsUploaded(generation, span) {
-			continue
-		}
-		content, err := hashContent(store, view, rangestate.Pair{Generation: generation, Span: span}, yield)
-		if err != nil {
-			return digest{}, err
-		}
-		// After a split, a generation can have a table but no key in the span.
-		if content.EntryCount > 0 {
-			result.Uploaded = append(result.Uploaded, content)
+		for _, complete := range result.listCompleteSpans(generation) {
+			if !state.IsUploaded(generation, complete) {
+				continue
+			}
+			content, err := hashContent(store, view, rangestate.Pair{Generation: generation, Span: complete}, yield)
+			if err != nil {
+				return digest{}, err
+			}
+			// After a split, a generation can have a table but no key in the span.
+			if content.EntryCount > 0 {
+				result.Uploaded = append(result.Uploaded, content)
+			}
 		}
 	}
 	return result, nil
@@ -113,11 +122,13 @@ func findDifference(a, b digest) string {
 	if a.StateHash != b.StateHash {
 		return "the replicated state differs"
 	}
-	evicted := max(a.EvictedGeneration, b.EvictedGeneration)
-	listComparable := func(d digest) []contentHash {
-		return append(slices.DeleteFunc(slices.Clone(d.Uploaded), func(c contentHash) bool { return c.Pair.Generation <= evicted }), d.Unuploaded...)
+	listComparable := func(own, other digest) []contentHash {
+		isUnhashed := func(c contentHash) bool {
+			return !slices.Contains(other.listCompleteSpans(c.Pair.Generation), c.Pair.Span)
+		}
+		return append(slices.DeleteFunc(slices.Clone(own.Uploaded), isUnhashed), own.Unuploaded...)
 	}
-	first, second := listComparable(a), listComparable(b)
+	first, second := listComparable(a, b), listComparable(b, a)
 	for _, content := range slices.Concat(first, second) {
 		if !slices.Contains(first, content) || !slices.Contains(second, content) {
 			return fmt.Sprintf("the writes of generation %d in %s differ", content.Pair.Generation, content.Pair.Span)

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -22,7 +23,7 @@ type source struct {
 }
 
 // computeTestDigest digests a replica whose generation 1 is uploaded, 2 is pending and 3 is open.
-func computeTestDigest(t *testing.T, process *sched.Process, evicted keyspace.Generation, newestFirst []source) digest {
+func computeTestDigest(t *testing.T, process *sched.Process, evicted deletion.Map, newestFirst []source) digest {
 	t.Helper()
 	store, _, err := engine.OpenStore(engine.Options{FS: vfs.NewMemory(process), Directory: "hot", Scheduler: process}, nil)
 	requireNoError(t, err)
@@ -30,7 +31,7 @@ func computeTestDigest(t *testing.T, process *sched.Process, evicted keyspace.Ge
 	requireNoError(t, err)
 	defer writer.Close()
 	span := keyspace.UserSpan
-	view := nodeapi.View{EvictedGeneration: evicted, State: &rangestate.State{
+	view := nodeapi.View{EvictedGenerations: evicted, State: &rangestate.State{
 		Descriptor: keyspace.Descriptor{Span: span}, OpenGeneration: 3, Pending: []rangestate.Pair{{Generation: 2, Span: span}},
 	}}
 	var references []engine.Reference
@@ -77,9 +78,10 @@ func TestDigestsDependOnWritesAndNotOnTables(t *testing.T) {
 		"lost uploaded table":  {0, []source{open, pending}, "generation 1"},
 	}
 	requireNoError(t, sched.NewSimulation(1).Run(func(process *sched.Process) {
-		reference := computeTestDigest(t, process, 0, []source{open, pending, uploaded})
+		reference := computeTestDigest(t, process, deletion.Map{}, []source{open, pending, uploaded})
 		for name, test := range tests {
-			actual := findDifference(reference, computeTestDigest(t, process, test.evicted, test.sources))
+			evicted := deletion.Map{}.Raise(keyspace.UserSpan, deletion.Number(test.evicted))
+			actual := findDifference(reference, computeTestDigest(t, process, evicted, test.sources))
 			if !strings.Contains(actual, test.expected) || (actual == "") != (test.expected == "") {
 				t.Errorf("%s: the difference is %q, expected %q", name, actual, test.expected)
 			}
@@ -87,6 +89,18 @@ func TestDigestsDependOnWritesAndNotOnTables(t *testing.T) {
 		other := reference
 		if other.StateHash++; findDifference(reference, other) == "" {
 			t.Error("different states compare equal")
+		}
+	}))
+}
+
+func TestDigestsCoverKeysThatMergedWithEvictedOnes(t *testing.T) {
+	evicted := deletion.Map{}.Raise(keyspace.Span{Start: "m"}, 1)
+	requireNoError(t, sched.NewSimulation(1).Run(func(process *sched.Process) {
+		reference := computeTestDigest(t, process, evicted, []source{{1, true, "d=3"}})
+		for writes, isEqual := range map[string]bool{"d=3 z=1": true, "d=4": false} {
+			if actual := findDifference(reference, computeTestDigest(t, process, evicted, []source{{1, true, writes}})); (actual == "") != isEqual {
+				t.Errorf("the difference between d=3 and %s is %q, expected isEqual %t", writes, actual, isEqual)
+			}
 		}
 	}))
 }

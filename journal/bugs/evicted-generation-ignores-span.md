@@ -1,0 +1,19 @@
+# After a merge or an expiry, a missing object was not rebuilt from its hot copies
+
+**Found by** a model-run check of the storage engine.
+
+**How it showed.** A range with hot, uploaded keys merged with one that had evicted a higher generation. When the first range's object was deleted, `gc run` reported it as lost, and `range tier --evict` then dropped the last copies. The expiry of an unrelated key blocked the rebuild too.
+
+**Cause.** One number per replica stood for the evicted generations of all keys, although the generations of two ranges are unrelated. The hidden generation of expiries was a maximum over all spans as well.
+
+**Fix.** The hot record keeps evicted generations in a `deletion.Map`. The repair, the eviction guard, `recover range` and the digests of `verify` compare generations within the span in question.
+`Map.Raise` keeps the maximum per key; `AddNumbered` would not do, since evictions after a merge come in any order.
+
+**The same mistake elsewhere.** The first upload after a merge wrote one table with the lower side's `OldestGeneration`, so it seemed evicted from the start. Each side now gets its own table.
+
+**Limit.** A cold compaction that joins tables of both sides keeps the lower `OldestGeneration`. If the other side has evicted that number, the output counts as evicted, like any output with an evicted input.
+Cutting it at the old boundary would keep merged ranges fragmented for ever.
+
+**Cost.** A new field in the hot record and the snapshot offer; the old number still applies to all keys. One more table per merge.
+
+**Tests.** `TestMissingObjectIsRebuiltDespiteEvictionsOfOtherKeys` in internal/gc, `TestDigestsCoverKeysThatMergedWithEvictedOnes` in internal/verify, and `TestRaiseKeepsMaximumOfEachKey` in internal/deletion.
