@@ -101,7 +101,14 @@ func changeRule(current invocation, change expiry.Rule, isDryRun bool) error {
 	if err != nil {
 		return newUsageError("%w", err)
 	}
+	command := system.ChangeRetention{Sequence: before.Sequence, Change: change}
 	if change.Duration == 0 && slices.Equal(rules, before.Rules) {
+		// An earlier command with an unknown outcome could still set the rule, or has deleted it and not fenced the ranges.
+		if !isDryRun {
+			if err := retention.ChangeRules(current.router, command, current.deadline); err != nil {
+				return err
+			}
+		}
 		return newCheckError("no retention rule has the prefix %q", change.Prefix)
 	}
 	effective := expiry.Rule{Prefix: change.Prefix, Duration: rules.FindDuration(change.Prefix)}
@@ -115,7 +122,6 @@ func changeRule(current invocation, change expiry.Rule, isDryRun bool) error {
 		preview = &estimate
 	}
 	if !isDryRun {
-		command := system.ChangeRetention{Sequence: before.Sequence, Change: change}
 		if err := retention.ChangeRules(current.router, command, current.deadline); err != nil {
 			return err
 		}

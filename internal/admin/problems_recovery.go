@@ -40,8 +40,12 @@ func (s *Status) checkRecoveryPoints(problems *problemList) {
 		problems.addProblem("retention_paused", SeverityNotice, "The retention rules are paused, and remove nothing.",
 			"Check `tierkv retention resume --dry-run`, and then run `tierkv retention resume`.")
 	}
-	if pointID := s.State.Recovery.Pin.PointID; pointID != 0 && !s.State.Restore.IsRecovery {
-		problems.addProblem("recovery_in_progress", SeverityNotice, fmt.Sprintf("A recovery has pinned point %d.", pointID),
+	if pin := s.State.Recovery.Pin; pin.IsActive() && !s.State.Restore.IsRecovery {
+		summary := fmt.Sprintf("A recovery has pinned point %d.", pin.PointID)
+		if pin.PointID == 0 {
+			summary = fmt.Sprintf("A recovery may still change span %s.", pin.UnfencedSpan)
+		}
+		problems.addProblem("recovery_in_progress", SeverityNotice, summary,
 			"If `tierkv recover` has stopped, run it again, or run `tierkv recover abort`.")
 	}
 }

@@ -56,7 +56,7 @@ func Apply(state *State, command *Command, index keyspace.LogIndex, term keyspac
 	case command.Fence != nil:
 		next.applyFence(command.Fence)
 	case command.ExpireData != nil:
-		next.applyExpireData(command.ExpireData)
+		err = next.applyExpireData(command.ExpireData)
 	case command.AlignRuns != nil:
 		next.Manifest = command.AlignRuns.Segments.AlignRuns(state.Manifest)
 	case command.FillWriteTimes != nil:

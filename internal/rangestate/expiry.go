@@ -13,6 +13,10 @@ import (
 // ExpireData removes what has expired from the manifest, and hides its hot copies. It may be delayed or repeated.
 type ExpireData struct {
 	Cutoffs []manifest.Cutoff `cbor:"1,keyasint"`
+	// Epoch and RecoveryCount are from before the leader read the rules, so the Fence that follows a change of the
+	// rules refuses the command. Cluster version 2 left Epoch zero, and compared neither.
+	Epoch         keyspace.Epoch `cbor:"2,keyasint,omitempty"`
+	RecoveryCount uint64         `cbor:"3,keyasint,omitempty"`
 }
 
 // AlignRuns applies expiry.Segments.AlignRuns, which changes no value.
@@ -27,7 +31,11 @@ type FillWriteTimes struct {
 	Times          manifest.WriteTimes `cbor:"2,keyasint"`
 }
 
-func (s *State) applyExpireData(command *ExpireData) {
+func (s *State) applyExpireData(command *ExpireData) error {
+	if command.Epoch != 0 && (command.Epoch != s.Descriptor.Epoch || command.RecoveryCount != s.RecoveryCount) {
+		return fmt.Errorf("the expiry expects epoch %d and recovery count %d, not %d and %d",
+			command.Epoch, command.RecoveryCount, s.Descriptor.Epoch, s.RecoveryCount)
+	}
 	for _, cutoff := range command.Cutoffs {
 		remaining, removed := s.Manifest.ExpireReferences(cutoff)
 		var newest keyspace.Generation
@@ -44,6 +52,7 @@ func (s *State) applyExpireData(command *ExpireData) {
 		}
 	}
 	s.pruneDeletions()
+	return nil
 }
 
 // GetHiddenGeneration returns the highest generation of which GenerationFloors hides any hot data, or zero.

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/ownership"
@@ -86,21 +85,6 @@ func (c Client) commitCommand(command system.RecoveryCommand) (*system.State, er
 	return router.CallRange(c.Router, commitCommand, keyspace.SystemKey, command, c.Deadline)
 }
 
-// replacePin fences the command that set the pin of state.
-func (c Client) replacePin(state *system.State, pin system.RecoveryPin) (*system.State, error) {
-	return c.commitCommand(system.RecoveryCommand{SetPin: c.numberPin(state, pin)})
-}
-
-func (c Client) numberPin(state *system.State, pin system.RecoveryPin) *system.RecoveryPin {
-	pin.Sequence, pin.Nonce = state.Recovery.Pin.Sequence+1, c.Router.GetScheduler().Random().Uint64()
-	return &pin
-}
-
-func (c Client) releasePin(state *system.State) error {
-	_, err := c.replacePin(state, system.RecoveryPin{})
-	return err
-}
-
 // waitForLeaseExpiry returns once no node can serve on a lease from before fenceTime.
 func (c *Client) waitForLeaseExpiry(fenceTime time.Time) {
 	scheduler := c.Router.GetScheduler()
@@ -146,18 +130,6 @@ func (c Client) loadEntries(request loadRequest, entries []recoverypoint.Entry) 
 			rest.Entry = rest.Entry.ClipToSpan(keyspace.Span{Start: loaded.End})
 		}
 	})
-}
-
-// AbortRecovery releases the point of an interrupted RecoverSpan or RecoverRanges, and reports whether there was one.
-func (c Client) AbortRecovery() (bool, error) {
-	state, err := admin.GetSystemState(c.Router, c.Deadline)
-	if err == nil && state.Restore.IsRecovery {
-		err = state.Restore.CheckInactive()
-	}
-	if err != nil || state.Recovery.Pin.PointID == 0 {
-		return false, err
-	}
-	return true, c.releasePin(state)
 }
 
 // findCompleteUntil returns the earliest CompleteUntil of the entries that are not missing, and the others' spans.

@@ -37,7 +37,8 @@ func (c Client) RecoverSpan(span keyspace.Span, pointID keyspace.GCEpoch) error 
 	if c.IsDryRun {
 		return nil
 	}
-	if state, err = c.replacePin(state, system.RecoveryPin{PointID: pointID}); err != nil {
+	pin := system.RecoveryPin{PointID: pointID, UnfencedSpan: span.Intersect(keyspace.UserSpan)}
+	if state, err = c.replacePin(state, pin); err != nil {
 		return err
 	}
 	if err := c.loadEntries(loadRequest{Pin: state.Recovery.Pin, Point: point}, entries); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/rangefence"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -30,10 +31,19 @@ func GetRules(r *router.Router, deadline time.Time) (system.Retention, error) {
 	return current, nil
 }
 
-// ChangeRules commits change.
+// ChangeRules commits change, and returns once no range can expire a key under the earlier rules.
 func ChangeRules(r *router.Router, change system.ChangeRetention, deadline time.Time) error {
 	if _, err := fencing.CallSystemRange(r, changeRules, change, deadline); err != nil {
 		return fmt.Errorf("change the retention rules: %w", err)
+	}
+	if change.EndsPause || len(change.Adopted) > 0 {
+		// No rule was in force before.
+		return nil
+	}
+	// A change without an effect needs the fence too, since it may repeat one that failed here.
+	if err := rangefence.FenceSpan(r, keyspace.NewPrefixSpan(change.Change.Prefix), deadline); err != nil {
+		return kv.NewError(kv.StatusUnknown, "the rule is changed, but a range that did not answer may remove what the "+
+			"earlier rules had made due, until this command succeeds: %v", err)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@
 package retention
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type service struct {
 	clock         *quorumclock.Clock
 	expiredBytes  prometheus.Counter
 	blockedRanges prometheus.Gauge
+	// hasRefusedEdit makes the next check due at once. The fence after a change of the rules can also refuse an edit under the new ones.
+	hasRefusedEdit bool
 }
 
 // Start registers the retention methods and starts the task that expires data.
@@ -63,10 +66,10 @@ func (s *service) runChecks() {
 	for checkedAt, wasBlocked := s.Scheduler.Now(), false; ; {
 		s.Scheduler.Sleep(min(getCheckInterval(s.Host.GetSystemState()), time.Second))
 		state, now := s.Host.GetSystemState(), s.Scheduler.Now()
-		if state.Retention.Sequence == checkedSequence && now.Sub(checkedAt).Abs() < getCheckInterval(state) {
+		if !s.hasRefusedEdit && state.Retention.Sequence == checkedSequence && now.Sub(checkedAt).Abs() < getCheckInterval(state) {
 			continue
 		}
-		checkedAt, checkedSequence = now, state.Retention.Sequence
+		checkedAt, checkedSequence, s.hasRefusedEdit = now, state.Retention.Sequence, false
 		blockedCount := s.checkRanges(state.Retention.Rules)
 		if s.blockedRanges.Set(float64(blockedCount)); blockedCount > 0 && !wasBlocked {
 			s.Logger.Warn("retention waits for a majority of clocks to agree with this node's; "+
@@ -142,7 +145,9 @@ func planCommand(state *rangestate.State, segments expiry.Segments, now quorumcl
 	})
 	switch {
 	case len(cutoffs) > 0:
-		return &rangestate.Command{ExpireData: &rangestate.ExpireData{Cutoffs: cutoffs}}
+		return &rangestate.Command{ExpireData: &rangestate.ExpireData{
+			Cutoffs: cutoffs, Epoch: state.Descriptor.Epoch, RecoveryCount: state.RecoveryCount,
+		}}
 	case state.Manifest.HasUnknownWriteTimes():
 		return &rangestate.Command{FillWriteTimes: &rangestate.FillWriteTimes{
 			OpenGeneration: state.OpenGeneration, Times: manifest.NewWriteTimes(time.Unix(0, now.Latest)),
@@ -161,7 +166,9 @@ func (s *service) commitEdits(edits []edit) {
 	}
 	deadline := s.Scheduler.Now().Add(stepTimeout)
 	for i, e := range edits {
-		if result, err := futures[i].Wait(deadline); err == nil && e.command.ExpireData != nil {
+		if result, err := futures[i].Wait(deadline); errors.Is(err, rangestate.ErrRefused) {
+			s.hasRefusedEdit = true
+		} else if err == nil && e.command.ExpireData != nil {
 			s.expiredBytes.Add(float64(max(0, e.state.Manifest.GetBytes()-result.State.Manifest.GetBytes())))
 		}
 	}

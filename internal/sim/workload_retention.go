@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/expiry"
@@ -22,10 +23,10 @@ func drawRetentionRules(random *rand.Rand) expiry.Rules {
 	}
 }
 
-// setRetentionRules keeps trying until the final checks, since faults may have begun.
+// setRetentionRules keeps trying until the final checks, since faults may have begun. It sets the exceptions first.
 func (c *client) setRetentionRules() {
-	for index, rule := range c.retentionRules {
-		change := system.ChangeRetention{Sequence: system.RetentionSequence(index), Change: rule}
+	for index, rule := range slices.Backward(c.retentionRules) {
+		change := system.ChangeRetention{Sequence: system.RetentionSequence(len(c.retentionRules) - 1 - index), Change: rule}
 		for retention.ChangeRules(c.router, change, c.getDeadline(progressTimeout)) != nil {
 			c.process.Sleep(time.Second)
 		}
@@ -70,8 +71,6 @@ func (c *client) endRetention() error {
 		deleteRule := func() error { return retention.ChangeRules(c.router, change, c.getDeadline(progressTimeout)) }
 		err = cmp.Or(err, c.waitUntil(deleteRule))
 	}
-	// An entry that was proposed under the rules may still be applied.
-	c.process.Sleep(time.Second)
 	err = cmp.Or(err, c.readAllKeys())
 	c.recordLifetimes()
 	c.retentionRules = nil

@@ -42,7 +42,12 @@ type RecoveryPin struct {
 	PointID keyspace.GCEpoch `cbor:"3,keyasint,omitempty"`
 	// IsForRanges is set while a command replaces ranges that have lost their majority.
 	IsForRanges bool `cbor:"4,keyasint,omitempty"`
+	// UnfencedSpan, unless zero, encloses the spans in which a range may still commit a load under this or an earlier pin.
+	UnfencedSpan keyspace.Span `cbor:"5,keyasint,omitzero"`
 }
+
+// IsActive reports whether a recovery has begun, and has been neither completed nor aborted.
+func (p RecoveryPin) IsActive() bool { return p.PointID != 0 || p.UnfencedSpan != (keyspace.Span{}) }
 
 // Recovery is the part of the state that recovery points and recoveries change.
 type Recovery struct {

@@ -1,0 +1,83 @@
+package recovery_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/recovery"
+)
+
+// runWithDelayedLoad recovers the span of key "a", and stalls a duplicate of its load after that has confirmed the pin.
+// If finish is set, the command is interrupted at that moment, and finish takes its place. A later write must survive.
+func runWithDelayedLoad(t *testing.T, finish func(*nodetest.Cluster, keyspace.GCEpoch)) {
+	var hook func()
+	nodetest.Run(t, newHookedOptions("recovery/", &hook), func(c *nodetest.Cluster) {
+		c.SplitAt("m")
+		c.PutValue("old", "a", "m")
+		pointID, _ := publishAll(c)
+		isStalled, isResumed, r := c.NewSignal(), c.NewSignal(), c.NewRouter()
+		r.ObserveEffects(func(request *kv.Request) {
+			if request.Method != "recovery.load_entry" {
+				return
+			}
+			hook = func() {
+				isStalled.Notify()
+				isResumed.Wait(time.Time{})
+			}
+			duplicate := kv.Request{Kind: request.Kind, Method: request.Method, Key: slices.Clone(request.Key), Value: slices.Clone(request.Value)}
+			c.Go(func() { c.Router.Execute(duplicate, c.GetDeadline()) })
+			if !isStalled.Wait(c.GetDeadline()) {
+				t.Error("the duplicate has not read the point")
+			}
+			if finish != nil {
+				r.Close()
+			}
+		})
+		err := recovery.Client{Router: r}.RecoverSpan(keyspace.NewPrefixSpan("a"), pointID)
+		if (err == nil) != (finish == nil) {
+			t.Fatalf("RecoverSpan returned %v", err)
+		} else if finish != nil {
+			finish(c, pointID)
+		}
+		c.PutValue("new", "a")
+		isResumed.Notify()
+		c.Sleep(5 * time.Second)
+		c.RequireContents()
+		if pin := c.ReadSystemState().Recovery.Pin; pin.IsActive() {
+			t.Errorf("the pin is %+v, expected none", pin)
+		}
+	})
+}
+
+func TestDelayedLoadDoesNotFollowSuccess(t *testing.T) { runWithDelayedLoad(t, nil) }
+
+func TestDelayedLoadDoesNotFollowRecoveryOfAnotherSpan(t *testing.T) {
+	runWithDelayedLoad(t, func(c *nodetest.Cluster, pointID keyspace.GCEpoch) {
+		c.RequireNoError(newClient(c).RecoverSpan(keyspace.NewPrefixSpan("m"), pointID))
+	})
+}
+
+func TestDelayedLoadDoesNotFollowAbort(t *testing.T) {
+	runWithDelayedLoad(t, func(c *nodetest.Cluster, _ keyspace.GCEpoch) {
+		if isAborted, err := newClient(c).AbortRecovery(); !isAborted || err != nil {
+			t.Errorf("AbortRecovery returned %t and %v", isAborted, err)
+		}
+	})
+}
+
+func TestAbortFailsUntilEveryRangeIsFenced(t *testing.T) {
+	runWithDelayedLoad(t, func(c *nodetest.Cluster, _ keyspace.GCEpoch) {
+		c.StopRanges(c.ListRanges()[0].Descriptor.ID)
+		if _, err := (recovery.Client{Router: c.Router, Deadline: c.Now().Add(5 * time.Second)}).AbortRecovery(); err == nil {
+			t.Error("AbortRecovery succeeded although the range has no quorum")
+		}
+		c.StopRanges()
+		if isAborted, err := newClient(c).AbortRecovery(); !isAborted || err != nil {
+			t.Errorf("the second AbortRecovery returned %t and %v", isAborted, err)
+		}
+	})
+}

@@ -1,0 +1,54 @@
+package recovery
+
+import (
+	"fmt"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/rangefence"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// replacePin keeps the command that set the pin of state from beginning another load.
+// The new pin inherits that command's UnfencedSpan, whose ranges may lack a quorum now.
+func (c Client) replacePin(state *system.State, pin system.RecoveryPin) (*system.State, error) {
+	if inherited := state.Recovery.Pin.UnfencedSpan; pin.UnfencedSpan == (keyspace.Span{}) {
+		pin.UnfencedSpan = inherited
+	} else if inherited != (keyspace.Span{}) {
+		pin.UnfencedSpan = pin.UnfencedSpan.Enclose(inherited)
+	}
+	return c.commitCommand(system.RecoveryCommand{SetPin: c.numberPin(state, pin)})
+}
+
+func (c Client) numberPin(state *system.State, pin system.RecoveryPin) *system.RecoveryPin {
+	pin.Sequence, pin.Nonce = state.Recovery.Pin.Sequence+1, c.Router.GetScheduler().Random().Uint64()
+	return &pin
+}
+
+// releasePin returns once no load under the pin of state, or an earlier one, can take effect.
+// A leader reads its RecoveryCount before it confirms a pin, so a fence after the release refuses all such loads.
+func (c Client) releasePin(state *system.State) error {
+	span := state.Recovery.Pin.UnfencedSpan
+	state, err := c.replacePin(state, system.RecoveryPin{})
+	if err != nil || span == (keyspace.Span{}) {
+		return err
+	}
+	if err := rangefence.FenceSpan(c.Router, span, c.Deadline); err != nil {
+		return fmt.Errorf("%w; span %s may still return to a recovery point, until `tierkv recover abort` succeeds", err, span)
+	}
+	_, err = c.commitCommand(system.RecoveryCommand{SetPin: c.numberPin(state, system.RecoveryPin{})})
+	return err
+}
+
+// AbortRecovery releases the point of an interrupted RecoverSpan or RecoverRanges, and reports whether there was one.
+// An interrupted RecoverSpan undoes no write that starts after AbortRecovery has succeeded.
+func (c Client) AbortRecovery() (bool, error) {
+	state, err := admin.GetSystemState(c.Router, c.Deadline)
+	if err == nil && state.Restore.IsRecovery {
+		err = state.Restore.CheckInactive()
+	}
+	if err != nil || !state.Recovery.Pin.IsActive() {
+		return false, err
+	}
+	return true, c.releasePin(state)
+}
