@@ -3,9 +3,9 @@ package recovery
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -48,78 +48,136 @@ func (s *service) serveExtractPiece(request extractRequest) (recoverypoint.Conte
 	if !isFound || !capture.View.State.Descriptor.Span.ContainsSpan(entry.Span) {
 		return content, fmt.Errorf("the replica of range %d on node %d has changed", request.Piece.RangeID, s.NodeID)
 	}
-	tail := newLogTail(capture.View.State)
-	defer tail.memtable.Release()
+	tail := &logTail{state: capture.View.State, entry: entry, point: content.Manifest}
+	defer tail.releaseMemtables()
 	if err := tail.applyEntries(&capture.Checkpoint); err != nil {
 		return content, err
 	}
-	content, hot, err := s.chooseSources(capture.View, tail, entry, content)
-	if hot == nil || err != nil {
-		return content, err
+	var extracted recoverypoint.Content
+	for _, state := range append(tail.children, tail.state) {
+		if !state.Descriptor.Span.Overlaps(entry.Span) {
+			continue
+		}
+		part := entry.ClipToSpan(state.Descriptor.Span)
+		sources, err := s.chooseSources(capture.View, state, tail, part, content.ClipToSpan(part.Span))
+		if err == nil && sources.view != nil {
+			sources.cold.Manifest, err = s.addHotWrites(sources, tail, part.Span)
+		}
+		if err != nil {
+			return content, err
+		}
+		extracted.Manifest = extracted.Manifest.RecoverSpan(part.Span, sources.cold.Manifest)
+		extracted.Purges = addPurges(extracted.Purges, sources.cold.Purges, part.Span)
 	}
-	content.Manifest = tail.editManifest(content.Manifest).Clip(entry.Span)
-	base := &rangestate.State{Descriptor: keyspace.Descriptor{Span: entry.Span}, Manifest: content.Manifest}
-	snapshot := tail.memtable.Snapshot()
-	defer snapshot.Release()
-	sources := append(capture.View.OpenMemtables(entry.Span, table.Forward), hot.NewIterator(entry.Span, table.Forward))
-	applied := tail.deletions.Filter(table.Merge(table.Forward, sources...), entry.Span, 0, table.Forward)
-	unapplied := snapshot.NewIterator(entry.Span, table.Forward)
-	run, err := s.options.StoreRun(base, table.Merge(table.Forward, unapplied, applied))
-	content.Manifest = content.Manifest.AddRun(run)
-	return content, err
+	return extracted, nil
 }
 
-// chooseSources returns the cold data to build on, and the hot tables with all applied writes that it lacks (I2).
-// hot is nil if point, the content of entry, holds all writes of the replica, and later ones.
+// addPurges returns list with the parts of added that lie in span.
+func addPurges(list, added rangestate.PurgeList, span keyspace.Span) rangestate.PurgeList {
+	for _, purge := range added {
+		if purge.Span.Overlaps(span) {
+			list = list.AddSpan(purge.Span.Intersect(span))
+		}
+	}
+	return list
+}
+
+// sources is cold data, and the hot data with all writes that it lacks (I2).
+type sources struct {
+	cold recoverypoint.Content
+	// view is nil if cold holds all writes of the replica, and later ones.
+	view *replica.View
+	// firstGeneration omits the memtables whose writes cold holds, unless a later entry has removed them.
+	firstGeneration keyspace.Generation
+}
+
+// addHotWrites stores the visible hot writes of span, and returns the cold data with their run.
+func (s *service) addHotWrites(from sources, tail *logTail, span keyspace.Span) (manifest.Manifest, error) {
+	openMemtables := func(memtables []engine.MemtableSnapshot) []table.Iterator {
+		view := *from.view
+		view.Memtables = slices.DeleteFunc(slices.Clone(memtables), func(memtable engine.MemtableSnapshot) bool {
+			return memtable.GetGeneration() < from.firstGeneration
+		})
+		return view.OpenMemtables(span, table.Forward)
+	}
+	applied := append(openMemtables(from.view.Memtables), from.view.Hot.NewIterator(span, table.Forward))
+	visible := tail.deletions.Filter(table.Merge(table.Forward, applied...), span, 0, table.Forward)
+	cold := from.cold.Manifest.Clip(span)
+	base := &rangestate.State{Descriptor: keyspace.Descriptor{Span: span}, Manifest: cold}
+	run, err := s.options.StoreRun(base, table.Merge(table.Forward, append(openMemtables(tail.snapshots), visible)...))
+	return cold.AddRun(run), err
+}
+
+// chooseSources builds on state, which is that of entry's keys after the tail, or on point, the content of entry.
+// The objects that only state names are safe from collection only if the point does not follow it.
 func (s *service) chooseSources(
-	view replica.View, tail *logTail, entry recoverypoint.Entry, point recoverypoint.Content,
-) (_ recoverypoint.Content, hot *engine.Version, _ error) {
-	state := view.State
-	own := recoverypoint.Content{Manifest: state.Manifest.Clip(entry.Span), Purges: tail.state.Purges}
-	pending := view.Hot.OmitOldest(engine.CountEvictable(view.Hot.GetReferences(), state))
+	applied replica.View, state *rangestate.State, tail *logTail, entry recoverypoint.Entry, point recoverypoint.Content,
+) (sources, error) {
+	view := applied
+	view.State, view.Hot = state, applied.Hot.AttachFloors(state.GenerationFloors)
+	own := sources{cold: recoverypoint.NewContent(state).ClipToSpan(entry.Span), view: &view}
 	// This alone does not make the replica current: a cycle may have advanced the epoch twice, around a compaction.
-	hasPointEpoch := state.GCEpoch >= entry.Epoch
+	hasPointEpoch := applied.State.GCEpoch >= entry.Epoch || state.GCEpoch > entry.Epoch ||
+		state.GCEpoch == entry.Epoch && tail.hasPointEntry
 	if hasPointEpoch {
-		damage, err := s.findDamagedCopy(view, tail, own.Manifest)
+		damage, err := s.findDamagedCopy(view, state.OpenGeneration, own.cold.Manifest)
 		if err != nil {
-			return own, nil, err
+			return own, err
 		}
-		if isStored, err := s.hasAllObjects(own.Manifest, point.Manifest); isStored && damage == nil || err != nil {
-			return own, pending, err
+		if isStored, err := s.hasAllObjects(own.cold.Manifest, point.Manifest); isStored && damage == nil || err != nil {
+			view.Hot = view.Hot.OmitOldest(engine.CountEvictable(view.Hot.GetReferences(), state))
+			return own, err
 		}
 	}
-	pointDamage, err := s.findDamagedCopy(view, tail, point.Manifest)
+	pointDamage, err := s.findDamagedCopy(applied, state.OpenGeneration, point.Manifest)
 	if err != nil {
-		return point, nil, err
+		return own, err
 	}
-	isNewer := state.GCEpoch > entry.Epoch || hasPointEpoch && state.GetNextUploadGeneration() > point.NextGeneration
-	if !isNewer && tail.state.OpenGeneration < point.NextGeneration {
+	isNewer := state.GCEpoch > entry.Epoch || hasPointEpoch && own.cold.NextGeneration > point.NextGeneration
+	if !isNewer && state.OpenGeneration < point.NextGeneration {
 		if pointDamage != nil {
 			err = fmt.Errorf("%w; node %d may hold the last copy of some of its keys. Restore the object or, to recover "+
 				"without them, stop that node and keep its directory", pointDamage, s.NodeID)
 		}
-		return point, nil, err
+		return sources{cold: point}, err
 	}
 	if hasPointEpoch || pointDamage != nil {
 		// Hot copies replace the objects that the bucket has lost. Without one, reads fail and revive no value (I5).
-		own.Manifest = view.SelectEvictedRuns().Clip(entry.Span)
-		if isStored, err := s.hasAllObjects(own.Manifest, point.Manifest); isStored || isNewer || err != nil {
-			return own, view.Hot, err
+		own.cold.Manifest = view.SelectEvictedRuns().Clip(entry.Span)
+		if isStored, err := s.hasAllObjects(own.cold.Manifest, point.Manifest); isStored || isNewer || err != nil {
+			return own, err
 		}
 	}
-	if pointDamage != nil {
-		return point, view.Hot, nil
+	// The tail's uploads may never have been committed, so only the point says which generations it holds.
+	combined := sources{cold: point, view: &applied}
+	if pointDamage == nil {
+		combined.firstGeneration = point.NextGeneration
+		applied.Hot = omitGenerationsBefore(applied.Hot, point.NextGeneration, entry.Span)
 	}
-	return point, pending, nil
+	combined.cold.Manifest = tail.editPoint(point.Manifest, combined.firstGeneration)
+	combined.cold.Purges = addPurges(point.Purges, state.Purges, entry.Span)
+	return combined, nil
+}
+
+// omitGenerationsBefore omits the oldest tables, up to the first that has keys of span in generation first or later.
+func omitGenerationsBefore(hot *engine.Version, first keyspace.Generation, span keyspace.Span) *engine.Version {
+	count := 0
+	for _, reference := range slices.Backward(hot.GetReferences()) {
+		if reference.Generation >= first && reference.Span.Overlaps(span) {
+			break
+		}
+		count++
+	}
+	return hot.OmitOldest(count)
 }
 
 // findDamagedCopy reads the tables of cold that may share writes with the hot tier, which a recovery discards (I15).
 func (s *service) findDamagedCopy(
-	view replica.View, tail *logTail, cold manifest.Manifest,
+	view replica.View, openGeneration keyspace.Generation, cold manifest.Manifest,
 ) (*tiering.DamageError, error) {
 	for reference := range cold.ListReferences() {
 		oldest, evicted := reference.Table.OldestGeneration, view.GetIncompleteGeneration(reference.Span)
-		if max(oldest, reference.NewestGeneration) <= evicted || oldest > tail.state.OpenGeneration {
+		if max(oldest, reference.NewestGeneration) <= evicted || oldest > openGeneration {
 			continue
 		}
 		err := tiering.CheckReference(s.Services, *reference, requestTimeout)
@@ -150,77 +208,4 @@ func (s *service) hasAllObjects(own, pointManifest manifest.Manifest) (bool, err
 		}
 	}
 	return true, nil
-}
-
-// logTail is the effect of the entries that a replica holds but has not applied. A lost leader may have acknowledged
-// any of them.
-type logTail struct {
-	// state decides which writes take effect.
-	state    *rangestate.State
-	memtable *engine.Memtable
-	// deletions hides applied writes, and manifestEdits hide the same spans of cold data.
-	deletions     deletion.Map
-	manifestEdits []manifestEdit
-}
-
-type manifestEdit func(manifest.Manifest) manifest.Manifest
-
-func newLogTail(applied *rangestate.State) *logTail {
-	return &logTail{state: applied, memtable: engine.NewMemtable(applied.OpenGeneration)}
-}
-
-// applyEntries needs no other range's keys. A leader accepts the keys of a merge only once it has applied it, and
-// sends its commit index with them.
-func (t *logTail) applyEntries(checkpoint *replica.Checkpoint) error {
-	deduplicator, err := rangestate.DecodeDeduplicator(checkpoint.Deduplication)
-	if err != nil {
-		return err
-	}
-	for _, entry := range checkpoint.Entries {
-		if len(entry.Data) == 0 {
-			continue
-		}
-		if scope := t.state.GetWriteScope(); rangestate.IsWriteBatch(entry.Data) {
-			if _, err := rangestate.ApplyWriteBatch(&scope, deduplicator, entry.Data, t.memtable, nil); err != nil {
-				return err
-			}
-			continue
-		}
-		command, err := rangestate.DecodeCommand(entry.Data)
-		if err != nil {
-			return err
-		}
-		if command.DeleteRange != nil {
-			t.applyDeleteRange(deduplicator, command.DeleteRange)
-			continue
-		}
-		result, refusal := rangestate.Apply(t.state, command, entry.Index, entry.Term)
-		if recovered := command.RecoverSpan; refusal == nil && recovered != nil {
-			t.replaceSpan(recovered.Span, func(m manifest.Manifest) manifest.Manifest {
-				return m.RecoverSpan(recovered.Span, recovered.Manifest)
-			})
-		}
-		t.state = result.State
-	}
-	return nil
-}
-
-func (t *logTail) applyDeleteRange(deduplicator *rangestate.Deduplicator, command *rangestate.DeleteRange) {
-	if _, next := rangestate.ApplyDeleteRange(t.state, deduplicator, command); next != nil {
-		t.state = next
-		t.replaceSpan(command.Span, func(m manifest.Manifest) manifest.Manifest { return m.DeleteSpan(command.Span, false) })
-	}
-}
-
-// replaceSpan hides all earlier writes of span, which then has only the keys that edit leaves.
-func (t *logTail) replaceSpan(span keyspace.Span, edit manifestEdit) {
-	t.deletions, t.manifestEdits = t.deletions.Add(span), append(t.manifestEdits, edit)
-	t.memtable.DeleteSpan(span)
-}
-
-func (t *logTail) editManifest(m manifest.Manifest) manifest.Manifest {
-	for _, edit := range t.manifestEdits {
-		m = edit(m)
-	}
-	return m
 }

@@ -127,11 +127,7 @@ func (s *service) serveCreateRange(request createRequest) (kv.Empty, error) {
 			return kv.Empty{}, err
 		}
 		state.Manifest = state.Manifest.RecoverSpan(part.Entry.Span, content.Manifest)
-		for _, purge := range content.Purges {
-			if purge.Span.Overlaps(part.Entry.Span) {
-				state.Purges = state.Purges.AddSpan(purge.Span.Intersect(part.Entry.Span))
-			}
-		}
+		state.Purges = addPurges(state.Purges, content.Purges, part.Entry.Span)
 	}
 	// Until now every cycle has kept all objects of these keys, since no range has answered for them.
 	state.GCEpoch = s.Host.GetSystemState().GCEpoch

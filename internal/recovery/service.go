@@ -5,8 +5,6 @@
 package recovery
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/consensus"
@@ -124,50 +122,6 @@ func (s *service) serveReadSummaryChunk(request chunkRequest) ([]byte, error) {
 	data, err := s.points.ReadEncodedSummary(request.Point)
 	data = data[min(int(request.Offset), len(data)):]
 	return data[:min(chunkSize, len(data))], err
-}
-
-func (s *service) serveCheckSource(source keyspace.ClusterID) (kv.Empty, error) {
-	return kv.Empty{}, s.followSuccessors(source, func(id keyspace.ClusterID) (keyspace.ClusterID, error) {
-		return ownership.FindSuccessor(s.Objects, id, s.getDeadline())
-	})
-}
-
-func (s *service) serveFenceSource(source keyspace.ClusterID) (kv.Empty, error) {
-	return kv.Empty{}, s.followSuccessors(source, func(id keyspace.ClusterID) (keyspace.ClusterID, error) {
-		return ownership.FenceCluster(s.Objects, id, s.ClusterID, s.getDeadline())
-	})
-}
-
-// followSuccessors visits source and the clusters of unfinished recoveries from it, which would collect its objects.
-func (s *service) followSuccessors(
-	source keyspace.ClusterID, getSuccessor func(keyspace.ClusterID) (keyspace.ClusterID, error),
-) error {
-	if source == s.ClusterID {
-		return kv.NewError(kv.StatusInvalid, "%s is the ID of this cluster; use `tierkv recover span`", source)
-	}
-	for visited := []keyspace.ClusterID{{}, s.ClusterID, source}; ; {
-		successor, err := getSuccessor(visited[len(visited)-1])
-		if err != nil || slices.Contains(visited, successor) {
-			return err
-		}
-		if hasAdopted, err := s.hasAdoptedObjects(successor); err != nil {
-			return err
-		} else if hasAdopted {
-			return fmt.Errorf("cluster %s has been recovered as cluster %s; if that is lost too, give its ID to --from",
-				source, successor)
-		}
-		visited = append(visited, successor)
-	}
-}
-
-// hasAdoptedObjects reports whether a cluster has published a point since it recovered another one.
-func (s *service) hasAdoptedObjects(clusterID keyspace.ClusterID) (bool, error) {
-	points, err := s.points.ListPoints()
-	if points = selectClusterPoints(points, clusterID); len(points) == 0 {
-		return false, err
-	}
-	summary, err := s.points.ReadSummary(points[len(points)-1])
-	return err == nil && len(summary.State.Recovery.Ancestors) > 0, err
 }
 
 func (s *service) serveCommitCommand(target nodeapi.RangeTarget, change system.RecoveryCommand) (*system.State, error) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
@@ -50,7 +51,11 @@ func recoverWithoutNewestObject(c *nodetest.Cluster, uploadAll func()) {
 }
 
 func hasCommand(message nodetest.RaftMessage, isSelected func(*rangestate.Command) bool) bool {
-	for _, entry := range message.Message.Entries {
+	return hasCommandEntry(message.Message.Entries, isSelected)
+}
+
+func hasCommandEntry(entries []consensus.Entry, isSelected func(*rangestate.Command) bool) bool {
+	for _, entry := range entries {
 		if command, err := rangestate.DecodeCommand(entry.Data); err == nil && isSelected(command) {
 			return true
 		}

@@ -36,6 +36,29 @@ type Content struct {
 	Purges   rangestate.PurgeList `cbor:"2,keyasint,omitempty"`
 	// NextGeneration is the oldest generation of which Manifest may lack a write.
 	NextGeneration keyspace.Generation `cbor:"3,keyasint"`
+	// Pending and OpenGeneration let a reader raise NextGeneration for a part of the range. After a merge, one side can
+	// have uploaded generations above those that the other has pending.
+	Pending        []rangestate.Pair   `cbor:"4,keyasint,omitempty"`
+	OpenGeneration keyspace.Generation `cbor:"5,keyasint,omitempty"`
+}
+
+// NewContent returns the cold data of a range.
+func NewContent(state *rangestate.State) Content {
+	return Content{
+		Manifest: state.Manifest, Purges: state.Purges, NextGeneration: state.GetNextUploadGeneration(),
+		Pending: state.Pending, OpenGeneration: state.OpenGeneration,
+	}
+}
+
+// ClipToSpan returns the content of the keys in span. It keeps all purges.
+func (c Content) ClipToSpan(span keyspace.Span) Content {
+	c.Manifest = c.Manifest.Clip(span)
+	if index := slices.IndexFunc(c.Pending, func(pair rangestate.Pair) bool { return pair.Span.Overlaps(span) }); index >= 0 {
+		c.NextGeneration = c.Pending[index].Generation
+	} else if c.OpenGeneration != 0 {
+		c.NextGeneration = c.OpenGeneration
+	}
+	return c
 }
 
 // Extent locates an encoded Content. It is zero if the point has none for the keys.
@@ -111,10 +134,7 @@ func DecodeSummary(data []byte) (*Summary, error) {
 }
 
 // EncodeContent returns the extent of a range.
-func EncodeContent(state *rangestate.State) []byte {
-	content := Content{Manifest: state.Manifest, Purges: state.Purges, NextGeneration: state.GetNextUploadGeneration()}
-	return encodeRecord(content)
-}
+func EncodeContent(state *rangestate.State) []byte { return encodeRecord(NewContent(state)) }
 
 func decodeContent(data []byte, span keyspace.Span) (content Content, _ error) {
 	if err := decodeRecord(data, &content); err != nil {
@@ -123,8 +143,7 @@ func decodeContent(data []byte, span keyspace.Span) (content Content, _ error) {
 	if err := content.Manifest.Validate(keyspace.Span{}); err != nil {
 		return content, fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
 	}
-	content.Manifest = content.Manifest.Clip(span)
-	return content, nil
+	return content.ClipToSpan(span), nil
 }
 
 func encodeRecord(value any) []byte {

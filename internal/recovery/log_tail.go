@@ -1,0 +1,161 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/deletion"
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/recoverypoint"
+	"github.com/curlew-grid/tierkv/internal/replica"
+)
+
+// logTail is the effect of the entries that a replica holds but has not applied. A lost leader may have acknowledged
+// any of them, or a later leader may have replaced them.
+type logTail struct {
+	// entry and point are what the newest recovery point has of the keys.
+	entry recoverypoint.Entry
+	point manifest.Manifest
+
+	// state follows the last entry, and children are the ranges that its splits have created.
+	state    *rangestate.State
+	children []*rangestate.State
+	// memtables has the writes of each generation, newest first, and snapshots is its final content.
+	memtables []*engine.Memtable
+	snapshots []engine.MemtableSnapshot
+	// deletions hides applied writes.
+	deletions deletion.Map
+	// hasPointEntry is set if the point was taken at one of the entries.
+	hasPointEntry bool
+	pointEdits    []pointEdit
+}
+
+// pointEdit carries an entry over to the point's manifest.
+type pointEdit struct {
+	// generation was open at the entry.
+	generation   keyspace.Generation
+	editManifest func(manifest.Manifest) manifest.Manifest
+}
+
+// applyEntries needs no other range's keys. A leader accepts the keys of a merge only once it has applied it, and
+// sends its commit index with them.
+func (t *logTail) applyEntries(checkpoint *replica.Checkpoint) error {
+	deduplicator, err := rangestate.DecodeDeduplicator(checkpoint.Deduplication)
+	for index, isReplaced := 0, false; err == nil && !isReplaced && index < len(checkpoint.Entries); index++ {
+		switch entry := checkpoint.Entries[index]; {
+		case len(entry.Data) == 0:
+		case rangestate.IsWriteBatch(entry.Data):
+			scope := t.state.GetWriteScope()
+			_, err = rangestate.ApplyWriteBatch(&scope, deduplicator, entry.Data, t.getOpenMemtable(), nil)
+		default:
+			isReplaced, err = t.applyCommand(deduplicator, entry)
+		}
+	}
+	for _, memtable := range t.memtables {
+		t.snapshots = append(t.snapshots, memtable.Snapshot())
+	}
+	return err
+}
+
+func (t *logTail) getOpenMemtable() *engine.Memtable {
+	if len(t.memtables) == 0 || t.memtables[0].GetGeneration() != t.state.OpenGeneration {
+		t.memtables = slices.Insert(t.memtables, 0, engine.NewMemtable(t.state.OpenGeneration))
+	}
+	return t.memtables[0]
+}
+
+func (t *logTail) releaseMemtables() {
+	for _, snapshot := range t.snapshots {
+		snapshot.Release()
+	}
+	for _, memtable := range t.memtables {
+		memtable.Release()
+	}
+}
+
+// applyCommand does nothing if the point proves that a later leader has replaced entry, and so all that follow.
+func (t *logTail) applyCommand(deduplicator *rangestate.Deduplicator, entry consensus.Entry) (isReplaced bool, _ error) {
+	command, err := rangestate.DecodeCommand(entry.Data)
+	if err != nil {
+		return false, err
+	}
+	if deleted := command.DeleteRange; deleted != nil {
+		if _, next := rangestate.ApplyDeleteRange(t.state, deduplicator, deleted); next != nil {
+			t.state = next
+			t.replaceSpan(deleted.Span, func(m manifest.Manifest) manifest.Manifest { return m.DeleteSpan(deleted.Span, false) })
+		}
+		return false, nil
+	}
+	result, refusal := rangestate.Apply(t.state, command, entry.Index, entry.Term)
+	switch next := result.State; {
+	case refusal != nil:
+	case command.RecoverSpan != nil:
+		isReplaced = !t.tryLoadSpan(command.RecoverSpan.Span, command.RecoverSpan.Manifest, next)
+	case command.LoadManifest != nil:
+		// The leader had no hot data, so even an entry without ReplacesHotData leaves only the loaded keys.
+		isReplaced = !t.tryLoadSpan(command.LoadManifest.Span, command.LoadManifest.Manifest, next)
+	case command.ExpireData != nil && next.GCEpoch >= t.entry.Epoch:
+		t.addPointEdit(func(m manifest.Manifest) manifest.Manifest {
+			for _, cutoff := range command.ExpireData.Cutoffs {
+				m, _ = m.ExpireReferences(cutoff)
+			}
+			return m
+		})
+	case command.AdvanceGCEpoch != nil && next.GCEpoch == t.entry.Epoch && next.Descriptor.Span.Overlaps(t.entry.Span):
+		span := next.Descriptor.Span.Intersect(t.entry.Span)
+		t.hasPointEntry = t.hasPointEntry || haveSameTables(next.Manifest.Clip(span), t.point.Clip(span))
+	case result.Child != nil:
+		t.children = append(t.children, result.Child)
+	}
+	if !isReplaced {
+		t.state = result.State
+	}
+	return isReplaced, nil
+}
+
+func haveSameTables(a, b manifest.Manifest) bool {
+	isSame := func(a, b *manifest.Reference) bool { return a.Table.Object == b.Table.Object && a.Span == b.Span }
+	return slices.EqualFunc(slices.Collect(a.ListReferences()), slices.Collect(b.ListReferences()), isSame)
+}
+
+// tryLoadSpan records an entry that gives span the content loaded, and results in next. It returns false if the point
+// is later and lacks the entry's range deletion.
+func (t *logTail) tryLoadSpan(span keyspace.Span, loaded manifest.Manifest, next *rangestate.State) bool {
+	number := next.Manifest.Deletions.GetLast()
+	isPointLater, hasNumber := t.entry.Epoch > next.GCEpoch, t.point.Deletions.GetLast() >= number
+	if isPointLater && !hasNumber {
+		return false
+	}
+	if isPointLater || t.entry.Epoch == next.GCEpoch && hasNumber && number > t.state.Manifest.Deletions.GetLast() {
+		// The objects of loaded may have been compacted and collected since.
+		loaded = t.point
+	}
+	t.replaceSpan(span, func(m manifest.Manifest) manifest.Manifest { return m.RecoverSpan(span, loaded) })
+	return true
+}
+
+// replaceSpan hides all earlier writes of span, which then has only the keys that edit leaves.
+func (t *logTail) replaceSpan(span keyspace.Span, edit func(manifest.Manifest) manifest.Manifest) {
+	t.deletions = t.deletions.Add(span)
+	for _, memtable := range t.memtables {
+		memtable.DeleteSpan(span)
+	}
+	t.addPointEdit(edit)
+}
+
+func (t *logTail) addPointEdit(edit func(manifest.Manifest) manifest.Manifest) {
+	t.pointEdits = append(t.pointEdits, pointEdit{t.state.OpenGeneration, edit})
+}
+
+// editPoint omits the entries before firstGeneration, since point holds their effect and the writes that followed.
+func (t *logTail) editPoint(point manifest.Manifest, firstGeneration keyspace.Generation) manifest.Manifest {
+	for _, edit := range t.pointEdits {
+		if edit.generation >= firstGeneration {
+			point = edit.editManifest(point)
+		}
+	}
+	return point
+}
