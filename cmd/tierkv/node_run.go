@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -143,6 +144,8 @@ func openNodeListeners(options *nodeOptions, certificates *certificate.Source) (
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit); err != nil {
 		return listeners, fmt.Errorf("read the limit of open files: %w", err)
 	}
+	// Hot tables get half of the descriptors that the listeners leave.
+	options.node.MaxOpenTableFiles = int(min(fileLimit.Cur/4, math.MaxInt32))
 	for _, current := range []struct {
 		flagName, address string
 		listener          *net.Listener

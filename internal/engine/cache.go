@@ -25,7 +25,7 @@ type openFile struct {
 
 func (f *openFile) releaseReference() {
 	if f.holdCount.Add(-1) == 0 {
-		_ = f.Close() // no data is written through this descriptor
+		_ = f.Close() // a sync has reported whether the data is durable
 	}
 }
 
@@ -56,12 +56,20 @@ func (c *fileCache) acquireFile(file *hotFile) (*openFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	entry := &openFile{File: handle, id: file.id}
+	return c.addFile(file.id, handle), nil
+}
+
+// adoptFile takes over a descriptor, in place of any other of that file.
+func (c *fileCache) adoptFile(id FileID, handle vfs.File) { c.addFile(id, handle).releaseReference() }
+
+// addFile is adoptFile for a caller that keeps a reference.
+func (c *fileCache) addFile(id FileID, handle vfs.File) *openFile {
+	entry := &openFile{File: handle, id: id}
 	entry.holdCount.Store(2)
 	if displaced := c.insertEntry(entry); displaced != nil {
 		displaced.releaseReference()
 	}
-	return entry, nil
+	return entry
 }
 
 // insertEntry returns the entry that made room: one that a concurrent miss inserted, or the least recently used.

@@ -38,6 +38,8 @@ func (s *Store) runReclaimLoop() {
 // reclaimDirtyFiles frees dead extents, and reports whether it freed all. A file that fails stays queued.
 // Nothing is synced: whatever a crash restores, OpenStore frees again.
 func (s *Store) reclaimDirtyFiles() bool {
+	s.reclaimMutex.Lock()
+	defer s.reclaimMutex.Unlock()
 	s.mutex.Lock()
 	files := s.dirtyFiles
 	s.dirtyFiles = nil
@@ -63,12 +65,12 @@ func (s *Store) reclaimFile(file *hotFile) error {
 	s.mutex.Lock()
 	defer s.releasedBytes.Add(-file.releasedBytes)
 	file.isDirty, file.releasedBytes = false, 0
-	isDead, gaps := len(file.tables) == 0, file.listGaps()
+	isDead, isDamaged, gaps := len(file.tables) == 0, file.isDamaged, file.listGaps()
 	if isDead {
 		delete(s.files, file.id)
 	}
 	s.mutex.Unlock()
-	if file.id.IsOverflow() {
+	if file.id.IsOverflow() || isDamaged && !isDead {
 		return nil
 	}
 	if !isDead {

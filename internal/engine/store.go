@@ -19,7 +19,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/pagecache"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
@@ -55,11 +54,13 @@ type Options struct {
 
 // Store owns the files of hot tables. It is thread-safe.
 type Store struct {
-	options        Options
-	openFiles      fileCache
-	pages          *pagecache.Cache[pageKey]
-	writeBuffers   sync.Pool
-	reclaimSignal  sched.Signal
+	options       Options
+	openFiles     fileCache
+	pages         *pagecache.Cache[pageKey]
+	writeBuffers  sync.Pool
+	reclaimSignal sched.Signal
+	// reclaimMutex lets RestoreFiles stand in for the reclaim task.
+	reclaimMutex   *sched.Mutex
 	allocatedBytes atomic.Int64
 	liveBytes      atomic.Int64
 	writingBytes   atomic.Int64
@@ -80,8 +81,12 @@ type hotFile struct {
 	allocatedBytes int64
 
 	// Guarded by Store.mutex.
-	tables  []locatedTable // live, by offset
-	isDirty bool           // in Store.dirtyFiles, or still being written
+	tables         []locatedTable // live, by offset
+	isDirty        bool           // in Store.dirtyFiles, or still being written
+	isBeingWritten bool
+	// isDamaged is set if the bytes from intactSize on are lost.
+	isDamaged  bool
+	intactSize int64
 	// unusedTables is the rest of the last allocation.
 	unusedTables []hotTable
 	// releasedBytes is the size of the tables that were released since the reclaim task last took the file.
@@ -107,7 +112,7 @@ type hotTable struct {
 }
 
 // OpenStore returns a Version for each list, and frees everything in the directory that no list refers to.
-// A referenced file that is missing or too short gives an error that wraps codec.ErrCorrupt, and nothing is freed.
+// CheckReferences reports a referenced file that is missing or too short.
 func OpenStore(options Options, lists [][]Reference) (*Store, []*Version, error) {
 	store := newStore(options)
 	if err := store.registerReferences(slices.Concat(lists...)); err != nil {
@@ -135,6 +140,7 @@ func newStore(options Options) *Store {
 		openFiles:     fileCache{fs: options.FS, capacity: cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles), entries: map[FileID]*openFile{}},
 		pages:         pagecache.New[pageKey](cmp.Or(options.MetadataCacheBytes, defaultMetadataCacheBytes)),
 		reclaimSignal: options.Scheduler.NewSignal(),
+		reclaimMutex:  sched.NewMutex(options.Scheduler),
 		files:         map[FileID]*hotFile{},
 	}
 }
@@ -167,12 +173,12 @@ func (s *Store) registerReferences(references []Reference) error {
 		} else if file == nil {
 			file = s.newHotFile(reference.File)
 			s.files[file.id], s.lastFileID = file, file.id
-			if err := s.measureFile(file); err != nil {
+			if err := s.measureFile(file); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return fmt.Errorf("open hot table file %q: %w", file.name, err)
 			}
 		}
-		if end := reference.Offset + reference.Info.Size; end > file.size {
-			return fmt.Errorf("%w: hot table file %q has %d bytes, expected at least %d", codec.ErrCorrupt, file.name, file.size, end)
+		if reference.Offset+reference.Info.Size > file.size {
+			file.markDamaged(file.size)
 		}
 		s.registerTable(file, reference.Offset, reference.Info, 0)
 	}
@@ -204,7 +210,7 @@ func (s *Store) removeUnreferencedFiles() error {
 	for _, name := range names {
 		digits, hasSuffix := strings.CutSuffix(name, fileSuffix)
 		id, err := strconv.ParseUint(digits, 16, 64)
-		if !hasSuffix || err != nil || s.files[FileID(id)] != nil {
+		if name != restoredFileName && (!hasSuffix || err != nil || s.files[FileID(id)] != nil) {
 			continue
 		}
 		s.lastFileID = max(s.lastFileID, FileID(id))

@@ -2,8 +2,10 @@ package engine
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -37,10 +39,10 @@ func (s *Store) NewFileWriter() (*FileWriter, error) {
 	s.mutex.Lock()
 	s.lastFileID++
 	file := s.newHotFile(s.lastFileID)
-	s.files[file.id] = file
+	s.files[file.id], file.isBeingWritten = file, true
 	s.mutex.Unlock()
 
-	handle, err := s.options.FS.Create(file.name)
+	handle, err := s.createFile(file.name)
 	if err != nil {
 		s.closeFile(file)
 		return nil, fmt.Errorf("create hot table file %q: %w", file.name, err)
@@ -61,6 +63,15 @@ func (s *Store) NewFileWriter() (*FileWriter, error) {
 	return &FileWriter{writeBuffers: buffers, store: s, file: file, handle: handle, appender: appender}, nil
 }
 
+// createFile also creates the directory, if another process has deleted it.
+func (s *Store) createFile(name string) (vfs.File, error) {
+	handle, err := s.options.FS.Create(name)
+	if errors.Is(err, fs.ErrNotExist) && s.options.FS.CreateDirectory(s.options.Directory) == nil {
+		return s.options.FS.Create(name)
+	}
+	return handle, err
+}
+
 // SetBypassesCache keeps the following tables out of the page cache, as far as they fill the write buffer.
 func (w *FileWriter) SetBypassesCache(bypassesCache bool) { w.appender.BypassesCache = bypassesCache }
 
@@ -76,6 +87,7 @@ func (w *FileWriter) SetOmitsPrefixes(omitsPrefixes bool) {
 func (s *Store) closeFile(file *hotFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	file.isBeingWritten = false
 	s.enqueueFile(file)
 }
 
@@ -180,7 +192,19 @@ func (w *FileWriter) Close() {
 	w.writeBuffers = nil
 	w.store.writingBytes.Add(-w.file.size)
 	w.store.releaseTables(w.tables)
+	w.keepFileOpen()
 	w.store.closeFile(w.file)
+}
+
+// keepFileOpen leaves a descriptor in the cache, from which RestoreFiles can copy a deleted file.
+// It prefers a new one, since the writer's handle holds a second descriptor for direct writes.
+func (w *FileWriter) keepFileOpen() {
+	opened, err := w.store.openFiles.acquireFile(w.file)
+	if err != nil {
+		w.store.openFiles.adoptFile(w.file.id, w.handle)
+		return
+	}
+	opened.releaseReference()
 	_ = w.handle.Close() // Finish has reported whether the data is durable
 }
 

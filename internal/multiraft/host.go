@@ -107,11 +107,6 @@ func (m *Manager) AcquireView(rangeID keyspace.RangeID) (view nodeapi.View, isFo
 	return view, isFound
 }
 
-// RestoreLogFiles writes the files of the WAL and the checkpoints again that another process has deleted.
-func (m *Manager) RestoreLogFiles() error {
-	return errors.Join(m.log.RestoreFiles(), m.Checkpoints.RestoreFiles())
-}
-
 // GetNodeLoad implements nodeapi.Host.
 func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 	usage, health := m.disk.MeasureUsage(), m.getHealth()

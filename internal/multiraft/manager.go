@@ -94,7 +94,7 @@ func (m *Manager) Start(coldReader *cold.Reader, methods *nodeapi.Registry) {
 	for _, w := range m.workers {
 		m.Scheduler.Go(w.runLoop)
 	}
-	for _, task := range []func(){m.monitorSpace, m.monitorHealth, m.runFlusher, m.runEvictor, m.runHotCompactor, m.runReplicaCollector, m.awaitCatchUp, m.runOverflowMover, m.runFloorKeeper} {
+	for _, task := range []func(){m.monitorSpace, m.monitorHealth, m.runFlusher, m.runEvictor, m.runHotCompactor, m.runReplicaCollector, m.awaitCatchUp, m.runOverflowMover, m.runFloorKeeper, m.monitorTableFiles} {
 		m.Scheduler.Go(task)
 	}
 }

@@ -26,6 +26,8 @@ type Options struct {
 	MemoryLimit int64
 	// DiskLimit overrides the cluster's setting if it is not zero.
 	DiskLimit int64
+	// MaxOpenTableFiles is engine.Options.MaxOpenFiles.
+	MaxOpenTableFiles int
 	// RetiredBytes is the initial value for SetRetiredBytes.
 	RetiredBytes int64
 	Tuning       Tuning

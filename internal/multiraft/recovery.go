@@ -78,7 +78,7 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	m.engine, versions, err = engine.OpenStore(engine.Options{
 		FS: m.FS, Directory: TableDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, Logger: m.Logger,
 		MetadataCacheBytes: m.MemoryLimit / 16, BlockSize: m.Tuning.HotBlockSize, Overflow: m.Overflow,
-		Version1Share: m.Tuning.Version1Share,
+		Version1Share: m.Tuning.Version1Share, MaxOpenFiles: m.MaxOpenTableFiles,
 	}, hotLists)
 	if err != nil {
 		return nil, fmt.Errorf("open the hot tables: %w", err)

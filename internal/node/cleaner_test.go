@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -39,7 +40,7 @@ func cleanFiles(c *nodetest.Cluster, prefix, suffix string, clean fileCleaner) {
 }
 
 func TestRunningNodesSurviveLogCleaner(t *testing.T) {
-	removeDirectory := func(disk vfs.FS, _ string) error { return disk.RemoveAll("wal") }
+	removeDirectory := func(disk vfs.FS, name string) error { return disk.RemoveAll(path.Dir(name)) }
 	for _, test := range []struct {
 		name, prefix, suffix string
 		clean                fileCleaner
@@ -51,9 +52,15 @@ func TestRunningNodesSurviveLogCleaner(t *testing.T) {
 		{name: "deleted WAL directory", prefix: "wal/", clean: removeDirectory},
 		{name: "rotated segments", suffix: ".log", clean: rotateFile},
 		{name: "truncated WAL", prefix: "wal/", clean: truncateFile},
+		{name: "truncated WAL before shutdown", prefix: "wal/", clean: truncateFile, isShutDownAtOnce: true},
+		{name: "deleted tables", prefix: "tables/", clean: vfs.FS.Remove},
+		{name: "deleted tables before shutdown", prefix: "tables/", clean: vfs.FS.Remove, isShutDownAtOnce: true},
+		{name: "deleted table directory", prefix: "tables/", clean: removeDirectory},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+				// A split writes a table on every replica.
+				c.PutValue("flushed", "d")
 				c.SplitAt("b")
 				c.PutValue("before", "a", "b")
 				cleanFiles(c, test.prefix, test.suffix, test.clean)
@@ -71,6 +78,28 @@ func TestRunningNodesSurviveLogCleaner(t *testing.T) {
 				}
 				c.RequireIntact()
 			})
+		})
+	}
+}
+
+func TestLostTableFileIsRepairedWithoutRetirement(t *testing.T) {
+	for _, clean := range []fileCleaner{vfs.FS.Remove, truncateFile} {
+		nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+			c.PutValue("flushed", "a", "c")
+			c.SplitAt("b")
+			// Nothing reads the keys, so only the check at the start can find the damage before the last copy is gone.
+			for _, member := range c.Nodes {
+				c.Sleep(5 * time.Second)
+				c.KillNode(member)
+				for _, file := range member.Disk.ListFiles() {
+					if strings.HasPrefix(file.Name, "tables/") {
+						c.RequireNoError(clean(member.Disk, file.Name))
+					}
+				}
+				c.StartNode(member)
+			}
+			c.Sleep(5 * time.Second)
+			c.RequireIntact()
 		})
 	}
 }

@@ -29,6 +29,8 @@ type Config struct {
 	MemoryLimit int64
 	// DiskLimit overrides the cluster's setting if it is not zero.
 	DiskLimit int64
+	// MaxOpenTableFiles bounds the hot table files that stay open, and so can be restored after a deletion. Zero selects a default.
+	MaxOpenTableFiles int
 	// WorkerCount is the number of Raft workers. Zero selects three per four usable cores, which leaves cores for flushes and the network.
 	WorkerCount int
 	Tuning      Tuning

@@ -21,10 +21,12 @@ const confirmationDelay = 2500 * time.Millisecond
 // The node must not serve afterwards.
 func (n *Node) RecordShutdown(deadline time.Time) {
 	if m := n.member.Load(); m != nil {
-		if err := m.RestoreLogFiles(); err != nil {
-			m.Logger.Error("cannot restore the deleted files of the logs", "error", err)
+		// The deadline is for the bucket.
+		timeout := deadline.Sub(m.Scheduler.Now())
+		if err := m.RestoreFiles(); err != nil {
+			m.Logger.Error("cannot restore the deleted files of the data directory", "error", err)
 		}
-		if err := m.GetPeers().RecordShutdown(deadline); err != nil {
+		if err := m.GetPeers().RecordShutdown(n.getDeadline(timeout)); err != nil {
 			m.Logger.Warn("cannot record the shutdown; after a reboot, this node will need its peers", "error", err)
 		}
 	}

@@ -134,7 +134,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 	m.objects = objstore.NewClient(environment.ObjectStore, environment.Scheduler, n.metrics, objectOptions)
 	m.Manager, err = multiraft.Open(multiraft.Options{
 		NodeID: m.identity.NodeID, WorkerCount: config.WorkerCount,
-		Admission:   controller,
+		Admission: controller, MaxOpenTableFiles: config.MaxOpenTableFiles,
 		MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
 		Scheduler: environment.Scheduler, FS: environment.FS, Ballast: n.ballast, Checkpoints: n.checkpoints, Router: n.router, Directory: n.router.GetDirectory(),
 		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.reportFailure, RetiredBytes: retiredBytes,
