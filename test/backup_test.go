@@ -117,7 +117,7 @@ func TestBackupUnderLoadRestoresIntoNewCluster(t *testing.T) {
 		result := source.tryCommand(append([]string{"backup", "create", "--to", url, "--concurrency", "1"}, s3Flags...)...)
 		created, endTime = decodeJSON[backupReport](t, result.requireSuccess(t)), load.getTime()
 		unchangedMetrics = slices.DeleteFunc(unchangedMetrics, func(name string) bool { return source.sumMetric(name) > valuesBefore[name] })
-		t.Logf("%+v in %d rounds", created, strings.Count(result.errorOutput, "reading manifests\n"))
+		t.Logf("%+v in %d rounds", created, strings.Count(result.errorOutput, "uploading ranges\n"))
 	}
 	remainingCount.Store(0)
 	requireNoError(t, group.Wait())

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,13 +38,19 @@ While a later backup is running or was interrupted, the objects stay until the n
 		if selection.KeptCount < 1 {
 			return newUsageError("--keep is %d, expected at least 1", selection.KeptCount)
 		}
-		return runWithLocation(command, flags, location, func(scheduler sched.Scheduler, options backup.Options) error {
+		var mayHaveEffect atomic.Bool
+		selection.OnDeletion = func() { mayHaveEffect.Store(true) }
+		err := runWithLocation(command, flags, location, func(scheduler sched.Scheduler, options backup.Options) error {
 			report, err := backup.Expire(options.Location, selection, scheduler.Random().Uint64())
 			if err != nil {
 				return err
 			}
 			return printExpireReport(command.OutOrStdout(), flags.isJSON, selection.IsDryRun, report)
 		})
+		if getExitCode(err) == exitUnavailable && mayHaveEffect.Load() {
+			return &exitError{fmt.Errorf("%w\nSome backups may have been deleted", err), exitOutcomeUnknown}
+		}
+		return err
 	}
 	return command
 }

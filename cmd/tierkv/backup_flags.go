@@ -72,8 +72,10 @@ func (f *locationFlags) openLocation(scheduler sched.Scheduler) (backup.Location
 		return nil, errors.New("the URL takes no credentials, query or fragment; use the --s3 flags, and write ? and # in a name as %3F and %23")
 	case parsed.Scheme == "file" && parsed.Host == "" && filepath.IsAbs(parsed.Path):
 		// A mistyped path or an unmounted disk must not look like a location without backups.
-		if _, err := os.Stat(parsed.Path); err != nil && !f.canCreateDirectory {
+		if info, err := os.Stat(parsed.Path); err != nil && (!f.canCreateDirectory || !errors.Is(err, os.ErrNotExist)) {
 			return nil, err
+		} else if err == nil && !info.IsDir() {
+			return nil, fmt.Errorf("%s is not a directory", parsed.Path)
 		}
 		return backup.DirectoryLocation(parsed.Path), nil
 	case parsed.Scheme != "s3":

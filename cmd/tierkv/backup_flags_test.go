@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"os"
 	"strings"
 	"testing"
 )
@@ -19,6 +20,7 @@ func TestBackupRejectsBadLocations(t *testing.T) {
 		"--to=s3:///prefix":                      "bucket name is empty",
 		"--to=s3://bucket/prefix":                "needs both an access key and a secret key",
 		"--to=file://" + t.TempDir() + "/absent": "no such file or directory",
+		"--to=file://" + os.DevNull:              "is not a directory",
 		"--concurrency=0":                        "--concurrency is 0",
 	} {
 		var errorOutput strings.Builder

@@ -25,6 +25,7 @@ var methodScopes = map[string]methodScope{
 	"tiering.tier_range":    scopeKeyAdmin,
 	"tiering.compact_range": scopeKeyAdmin,
 
+	"backup.check_version":         scopeClusterAdmin,
 	"backup.copy_object":           scopeClusterAdmin,
 	"backup.fence_range":           scopeClusterAdmin,
 	"backup.list_objects":          scopeClusterAdmin,
@@ -72,6 +73,7 @@ var methodScopes = map[string]methodScope{
 	"recovery.load_entry":          scopeClusterAdmin,
 	"recovery.read_summary":        scopeClusterAdmin,
 	"recovery.store_fence":         scopeClusterAdmin,
+	"tiering.export_range":         scopeClusterAdmin,
 	"verify.check_range":           scopeClusterAdmin,
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/control"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -28,27 +29,27 @@ func (c *creator) isUnavailable(err error) bool {
 	return hasTimeLeft && (status == kv.StatusRetry || status == kv.StatusUnknown)
 }
 
-// walkAvailable covers spans, except for the keys of ranges without a quorum, which it returns.
-func (c *creator) walkAvailable(spans []keyspace.Span, walk spanWalker) (missing []keyspace.Span, _ error) {
+// walkAvailable covers spans, except for the keys of ranges without a quorum.
+func (c *creator) walkAvailable(spans []keyspace.Span, walk spanWalker) error {
 	probe := func(options rangewalk.Options, onCovered func(keyspace.Span)) error {
-		return rangewalk.CallAll(c.router, measureRange, kv.Empty{}, options, func(size rangeSize) { onCovered(size.Span) })
+		return rangewalk.CallAll(c.router, measureRange, nodeapi.GetCallerVersion(), options, func(size rangeSize) { onCovered(size.Span) })
 	}
 	// A range that answers the probe is only slow, and gets more time.
 	for timeout := quorumTimeout; len(spans) > 0; timeout *= 2 {
 		gaps, err := c.findGaps(spans, timeout, walk)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		unavailable, err := c.findGaps(gaps, probeTimeout, probe)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		missing, spans = append(missing, unavailable...), nil
+		spans = nil
 		for _, gap := range gaps {
 			spans = append(spans, gap.ListGaps(unavailable)...)
 		}
 	}
-	return missing, nil
+	return nil
 }
 
 // findGaps returns the parts of spans in which a call timed out.

@@ -60,6 +60,22 @@ func TestCatalogOfSeveralParts(t *testing.T) {
 	}
 }
 
+func TestLongKeysEndAPart(t *testing.T) {
+	ranges, start := []Range{}, keyspace.MinKey
+	for index := range 2000 {
+		end := keyspace.Key(fmt.Sprintf("%04000d", index))
+		ranges, start = append(ranges, newRange(start, end, 1)), end
+	}
+	ranges = append(ranges, newRange(start, "", 1))
+	location := DirectoryLocation(t.TempDir())
+	if err := writeCatalog(location, &Summary{ID: "00000001-0000abcd"}, ranges); err != nil {
+		t.Fatal(err)
+	}
+	if c, err := readCatalog(location, ""); err != nil || len(c.Parts) != 2 || !reflect.DeepEqual(c.ranges, ranges) {
+		t.Fatalf("the catalog of 32 MB does not have the same ranges in 2 parts (error: %v)", err)
+	}
+}
+
 func TestNewerFormatIsNotReportedAsDamage(t *testing.T) {
 	location := DirectoryLocation(t.TempDir())
 	if err := location.WriteFile("backups/00000001-0000abcd", appendChecksum(append([]byte(fileMagic), version.Backup+1))); err != nil {

@@ -245,7 +245,7 @@ func TestCollectionDuringBackup(t *testing.T) {
 		})
 		roundCount := 0
 		options.OnProgress = func(progress backup.Progress) {
-			if progress == (backup.Progress{Phase: "reading manifests"}) {
+			if progress == (backup.Progress{Phase: "uploading ranges"}) {
 				roundCount++
 			}
 		}

@@ -16,7 +16,8 @@ const maxFailureSurplus = 4
 func (j *job) delegateObjects(
 	r *router.Router, nodeCount int, objects []*object, newRequest func(*object) directRequest,
 ) (remaining []*object) {
-	if j.Address == (BucketAddress{}) || len(objects) == 0 {
+	bucket, isBucket := j.Location.(*bucketLocation)
+	if j.Address == (BucketAddress{}) || len(objects) == 0 || isBucket && bucket.isSharded {
 		return objects
 	}
 	// Neighbouring objects belong to one range, and so to one node.

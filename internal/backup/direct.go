@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -49,6 +50,9 @@ type directRequest struct {
 	Restore system.Restore `cbor:"7,keyasint,omitzero"`
 	// IsStored says that the location has a copy, which may be damaged.
 	IsStored bool `cbor:"8,keyasint,omitempty"`
+	// CopyID names the object in the location, in a copy from the cluster.
+	CopyID          manifest.ObjectID `cbor:"9,keyasint,omitzero"`
+	ChecksAllTables bool              `cbor:"10,keyasint,omitempty"`
 }
 
 // directCopier copies objects between the node's bucket and a location.
@@ -78,6 +82,9 @@ func (d *directCopier) openLocation(address BucketAddress) (*bucketLocation, err
 		pace := d.Admission.NewTransferPacer(admission.Maintenance)
 		d.address, d.location = address, newBucketLocation(d.Scheduler, store, address.Directory, pace)
 	}
+	if d.location.isSharded {
+		return nil, errors.New("the node has several endpoints")
+	}
 	return d.location, nil
 }
 
@@ -103,7 +110,10 @@ func (d *directCopier) serveCopy(_ nodeapi.RangeTarget, request directRequest) (
 	if err != nil {
 		return false, fmt.Errorf("node %d cannot reach the location: %w", d.NodeID, err)
 	}
-	o := &object{id: request.Object, size: request.Size, tables: request.Tables}
+	o := &object{
+		id: request.Object, copyID: cmp.Or(request.CopyID, request.Object), size: request.Size,
+		tables: request.Tables, checksAllTables: request.ChecksAllTables,
+	}
 	o.pace = d.Admission.NewTransferPacer(admission.Maintenance)
 	if request.Restore.IsActive() {
 		return true, d.importObject(location, o, request)

@@ -91,3 +91,6 @@ func (l DirectoryLocation) DeleteFiles(directory string, names []string) error {
 	}
 	return vfs.SyncOSDirectory(l.getPath(directory))
 }
+
+// CountFailedDeletions implements Location. A deletion in a directory has ended when DeleteFiles returns.
+func (DirectoryLocation) CountFailedDeletions() int64 { return 0 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -34,7 +35,10 @@ func FenceEmptyCluster(r *router.Router, restore system.Restore, deadline time.T
 
 // EnsureEmpty empties the ranges of a cluster whose keys have all been deleted. Unlike a range deletion, it cannot destroy a concurrent write.
 func EnsureEmpty(r *router.Router, deadline time.Time) error {
-	if err := checkEmpty(r, measureRange, kv.Empty{}, deadline); !errors.Is(err, ErrNotEmpty) {
+	if err := checkClusterVersion(r, deadline); err != nil {
+		return err
+	}
+	if err := checkEmpty(r, measureRange, nodeapi.GetCallerVersion(), deadline); !errors.Is(err, ErrNotEmpty) {
 		return err
 	}
 	execute := func(request kv.Request) kv.Response { return r.Execute(request, deadline) }
@@ -47,5 +51,5 @@ func EnsureEmpty(r *router.Router, deadline time.Time) error {
 	if _, err := tiering.CompactSpan(r, keyspace.UserSpan, deadline); err != nil {
 		return err
 	}
-	return checkEmpty(r, measureRange, kv.Empty{}, deadline)
+	return checkEmpty(r, measureRange, nodeapi.GetCallerVersion(), deadline)
 }

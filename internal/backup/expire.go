@@ -9,52 +9,11 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 )
 
-// Create and Expire exclude each other without a clock. Each writes a file and then lists those of the other, so at
-// least one sees the other: Create writes a marker, and Expire the list of the objects that it will delete.
-
-// maxListedNameCount keeps such a list near 40 MB.
+// maxListedNameCount keeps a list of objects to delete near 40 MB.
 const maxListedNameCount = 1 << 20
-
-func getMarkerDirectory(clusterID keyspace.ClusterID) string { return "started/" + clusterID.String() }
-
-func getDeletionDirectory(clusterID keyspace.ClusterID) string {
-	return "deleting/" + clusterID.String()
-}
-
-func (s *Summary) getMarkerName() string { return getMarkerDirectory(s.ClusterID) + "/" + s.ID }
-
-// announceBackup writes the marker, and returns the names of the objects that an expiry may delete all the same.
-func announceBackup(location Location, summary *Summary) (isBeingDeleted map[string]bool, _ error) {
-	if err := location.WriteFile(summary.getMarkerName(), encodeFile(summary.ID)); err != nil {
-		return nil, describeFileError(summary.getMarkerName(), err)
-	}
-	directory, isBeingDeleted := getDeletionDirectory(summary.ClusterID), map[string]bool{}
-	sizes, err := location.ListFiles(directory)
-	for _, name := range slices.Sorted(maps.Keys(sizes)) {
-		var objectNames []string
-		if err := readCatalogFile(location, directory+"/"+name, sizes[name], verifyFile, &objectNames); err != nil {
-			// An expiry deletes its list last.
-			if current, listErr := location.ListFiles(directory); listErr != nil || current[name] != 0 {
-				return nil, err
-			}
-		}
-		for _, objectName := range objectNames {
-			isBeingDeleted[objectName] = true
-		}
-	}
-	return isBeingDeleted, err
-}
-
-// checkMarker fails if an expiry has cancelled the backup.
-func checkMarker(location Location, summary *Summary) error {
-	sizes, err := location.ListFiles(getMarkerDirectory(summary.ClusterID))
-	if err == nil && sizes[summary.ID] == 0 {
-		err = fmt.Errorf("`tierkv backup expire` has cancelled backup %s; run the command again", summary.ID)
-	}
-	return err
-}
 
 // ExpireOptions selects the backups that Expire deletes.
 type ExpireOptions struct {
@@ -68,6 +27,8 @@ type ExpireOptions struct {
 	// before the newest complete backup ended.
 	ShouldCancelUnfinished bool
 	IsDryRun               bool
+	// OnDeletion, if set, is called before the first change of the location.
+	OnDeletion func()
 }
 
 // ExpireReport describes what Expire deleted.
@@ -87,6 +48,8 @@ type expirer struct {
 	clusterID keyspace.ClusterID
 	// newestSequence is that of the newest complete backup.
 	newestSequence int
+	// cancelledIDs names the summaries that cancelled backups have left.
+	cancelledIDs []string
 }
 
 // Expire deletes old backups of one cluster, and the objects that no other backup needs. It may be interrupted.
@@ -100,8 +63,13 @@ func Expire(location Location, options ExpireOptions, nonce uint64) (ExpireRepor
 		return ExpireReport{}, fmt.Errorf("nothing was deleted, since a backup that would stay is unusable: %w", err)
 	}
 	if !e.IsDryRun {
+		if e.OnDeletion != nil {
+			e.OnDeletion()
+		}
 		names := slices.Sorted(maps.Keys(unused))
-		err = e.deleteBackups()
+		if err = e.deleteBackups(); err == nil {
+			err = e.deleteDamagedLists()
+		}
 		for first := 0; first <= len(names) && err == nil; first += maxListedNameCount {
 			err = e.deleteObjects(names[first:min(first+maxListedNameCount, len(names))], nonce+uint64(first))
 		}
@@ -115,7 +83,7 @@ func Expire(location Location, options ExpireOptions, nonce uint64) (ExpireRepor
 }
 
 func (e *expirer) selectBackups() error {
-	summaries, err := List(e.location)
+	summaries, cancelled, err := listSummaries(e.location)
 	if err != nil {
 		return fmt.Errorf("nothing was deleted, since any object may belong to a backup that cannot be read: %w", err)
 	}
@@ -136,6 +104,11 @@ func (e *expirer) selectBackups() error {
 	}
 	if e.ExpiredIDs, e.KeptIDs = ids[:firstKept], ids[firstKept:]; completeCount == 0 {
 		return fmt.Errorf("the location has %w of the cluster", ErrNoBackup)
+	}
+	for _, summary := range cancelled {
+		if summary.ClusterID == e.clusterID {
+			e.cancelledIDs = append(e.cancelledIDs, summary.ID)
+		}
 	}
 	return nil
 }
@@ -168,19 +141,52 @@ func (e *expirer) deleteBackups() error {
 	if err != nil {
 		return err
 	}
-	cancelledIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(markers)), func(id string) bool {
+	removedIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(markers)), func(id string) bool {
 		return slices.Contains(e.KeptIDs, id) || getSequence(id) > e.newestSequence && !e.ShouldCancelUnfinished
 	})
-	if err := e.location.DeleteFiles(summaryDirectory, e.ExpiredIDs); err != nil {
+	deletedIDs := slices.Concat(e.ExpiredIDs, e.cancelledIDs)
+	if err := e.location.DeleteFiles(summaryDirectory, deletedIDs); err != nil {
 		return err
 	}
-	for _, id := range e.ExpiredIDs {
+	for _, id := range deletedIDs {
 		parts, err := e.location.ListFiles(getPartDirectory(id))
 		if err = errors.Join(err, e.location.DeleteFiles(getPartDirectory(id), slices.Sorted(maps.Keys(parts)))); err != nil {
 			return err
 		}
 	}
-	return e.location.DeleteFiles(getMarkerDirectory(e.clusterID), cancelledIDs)
+	if err := e.recordCancellations(removedIDs); err != nil {
+		return err
+	}
+	return e.location.DeleteFiles(getMarkerDirectory(e.clusterID), removedIDs)
+}
+
+// recordCancellations keeps a record only of the IDs that follow the oldest kept backup. A late summary of an earlier
+// one is never the newest, and the next expiry deletes it.
+func (e *expirer) recordCancellations(ids []string) error {
+	directory := getCancellationDirectory(e.clusterID)
+	needsRecord := func(id string) bool { return id > e.KeptIDs[0] }
+	for _, id := range ids {
+		if needsRecord(id) {
+			if err := e.location.WriteFile(directory+"/"+id, encodeFile(id)); err != nil {
+				return err
+			}
+		}
+	}
+	records, err := e.location.ListFiles(directory)
+	if err != nil {
+		return err
+	}
+	return e.location.DeleteFiles(directory, slices.DeleteFunc(slices.Sorted(maps.Keys(records)), needsRecord))
+}
+
+// deleteDamagedLists removes the lists whose write was interrupted, so that no deletion followed it.
+func (e *expirer) deleteDamagedLists() error {
+	directory := getDeletionDirectory(e.clusterID)
+	sizes, err := e.location.ListFiles(directory)
+	damaged := slices.DeleteFunc(slices.Sorted(maps.Keys(sizes)), func(name string) bool {
+		return !errors.Is(readCatalogFile(e.location, directory+"/"+name, sizes[name], verifyFile, new([]string)), ErrDamaged)
+	})
+	return errors.Join(err, e.location.DeleteFiles(directory, damaged))
 }
 
 // findUnfinished sets UnfinishedID. It reads the summaries last, since a cancelled Create may have just succeeded.
@@ -201,19 +207,30 @@ func (e *expirer) findUnfinished() error {
 
 func (e *expirer) deleteObjects(names []string, nonce uint64) error {
 	// This first check only spares a Create the sight of a list that would come to nothing.
-	if err := e.findUnfinished(); err != nil || e.UnfinishedID != "" {
+	if err := e.findUnfinished(); err != nil || e.UnfinishedID != "" || len(names) == 0 {
 		return err
 	}
 	directory, listName := getDeletionDirectory(e.clusterID), fmt.Sprintf("%016x", nonce)
-	earlierLists, err := e.location.ListFiles(directory)
-	if err = errors.Join(err, e.location.WriteFile(directory+"/"+listName, encodeFile(names))); err != nil {
+	if err := e.location.WriteFile(directory+"/"+listName, encodeFile(names)); err != nil {
 		return err
 	}
 	if err := e.findUnfinished(); err != nil || e.UnfinishedID != "" {
 		return errors.Join(err, e.location.DeleteFiles(directory, []string{listName}))
 	}
-	if err := e.location.DeleteFiles(getObjectDirectory(e.clusterID), names); err != nil {
-		return err
+	var unsettledNames []string
+	for batch := range slices.Chunk(names, objstore.MaxDeleteCount) {
+		failureCount := e.location.CountFailedDeletions()
+		if err := e.location.DeleteFiles(getObjectDirectory(e.clusterID), batch); err != nil {
+			return err
+		}
+		if e.location.CountFailedDeletions() > failureCount {
+			unsettledNames = append(unsettledNames, batch...)
+		}
 	}
-	return e.location.DeleteFiles(directory, append(slices.Sorted(maps.Keys(earlierLists)), listName))
+	if len(unsettledNames) > 0 {
+		if err := e.location.WriteFile(directory+"/"+listName+"-unsettled", encodeFile(unsettledNames)); err != nil {
+			return err
+		}
+	}
+	return e.location.DeleteFiles(directory, []string{listName})
 }

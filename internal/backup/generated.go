@@ -12,12 +12,12 @@ var generatedClusterID = keyspace.ClusterID{1}
 
 // WriteGeneratedObject stores one object of a generated backup.
 func WriteGeneratedObject(location Location, id manifest.ObjectID, data []byte) error {
-	return location.WriteFile(getObjectName(generatedClusterID, &object{id: id}), data)
+	return location.WriteFile(getObjectName(generatedClusterID, &object{copyID: id}), data)
 }
 
 // WriteGeneratedCatalog completes a generated backup, which has one range with manifest m.
 func WriteGeneratedCatalog(location Location, m manifest.Manifest) error {
-	id, err := chooseID(location, 0)
+	id, err := chooseID(location, generatedClusterID, 0)
 	if err != nil {
 		return err
 	}

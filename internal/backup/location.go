@@ -3,6 +3,7 @@ package backup
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -22,12 +23,32 @@ type Location interface {
 	WriteFile(name string, data []byte) error
 	// DeleteFiles durably removes those of a directory's files that exist.
 	DeleteFiles(directory string, names []string) error
+	// CountFailedDeletions counts the requests of DeleteFiles that have failed. Each may still take effect, after its retry.
+	CountFailedDeletions() int64
 }
 
 type bucketLocation struct {
 	scheduler sched.Scheduler
 	client    *objstore.Client
 	prefix    string
+	// deletionClient sends its requests through deletions.
+	deletionClient *objstore.Client
+	deletions      *deletionCounter
+	// isSharded rules out copies on the nodes: one file does not prove that two lists of endpoints are the same.
+	isSharded bool
+}
+
+type deletionCounter struct {
+	objstore.Store
+	failureCount atomic.Int64
+}
+
+func (c *deletionCounter) Delete(names []string, deadline time.Time) error {
+	err := c.Store.Delete(names, deadline)
+	if err != nil {
+		c.failureCount.Add(1)
+	}
+	return err
 }
 
 // NewBucketLocation returns the Location under a directory of a bucket, which may be empty.
@@ -40,7 +61,12 @@ func newBucketLocation(
 ) *bucketLocation {
 	prefix := strings.TrimPrefix(strings.Trim(directory, "/")+"/", "/")
 	options := objstore.ClientOptions{Pacing: map[objstore.Priority]objstore.PaceFunc{locationPriority: pace}}
-	return &bucketLocation{scheduler: scheduler, client: objstore.NewClient(store, scheduler, nil, options), prefix: prefix}
+	deletions := &deletionCounter{Store: store}
+	_, isSharded := store.(*objstore.Sharded)
+	return &bucketLocation{
+		scheduler: scheduler, client: objstore.NewClient(store, scheduler, nil, options), prefix: prefix,
+		deletionClient: objstore.NewClient(deletions, scheduler, nil, options), deletions: deletions, isSharded: isSharded,
+	}
 }
 
 // The client has no other users, so its requests take the priority that allows the most in flight.
@@ -68,12 +94,14 @@ func (l *bucketLocation) DeleteFiles(directory string, names []string) error {
 		for i := range chunk {
 			chunk[i] = l.prefix + directory + "/" + chunk[i]
 		}
-		if err := l.client.Delete(locationPriority, chunk, l.scheduler.Now().Add(requestTimeout)); err != nil {
+		if err := l.deletionClient.Delete(locationPriority, chunk, l.scheduler.Now().Add(requestTimeout)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+func (l *bucketLocation) CountFailedDeletions() int64 { return l.deletions.failureCount.Load() }
 
 // collectSizes returns the size of each object of a listing, by its name without prefix.
 func collectSizes(prefix string, listPage func(token string) (objectPage, error)) (map[string]int64, error) {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -16,11 +17,15 @@ import (
 
 // object is a data object, with the tables in it that some ranges refer to.
 type object struct {
-	id   manifest.ObjectID
-	size int64
+	id manifest.ObjectID
+	// copyID names the object in the location. It differs from id only during Create.
+	copyID manifest.ObjectID
+	size   int64
 	// key is the first key that refers to the object.
 	key    keyspace.Key
 	tables map[int64]table.Info
+	// checksAllTables makes verifyContent include the tables that only other backups may refer to.
+	checksAllTables bool
 	// pace is set on a node, where verifyContent must give way to requests.
 	pace objstore.PaceFunc
 }
@@ -44,7 +49,7 @@ func listReferencedObjects(ranges []Range) (objects []*object) {
 		for reference := range r.Manifest.ListReferences() {
 			t := &reference.Table
 			if byID[t.Object] == nil {
-				byID[t.Object] = &object{id: t.Object, size: t.ObjectSize, key: reference.Span.Start, tables: map[int64]table.Info{}}
+				byID[t.Object] = &object{id: t.Object, copyID: t.Object, size: t.ObjectSize, key: reference.Span.Start, tables: map[int64]table.Info{}}
 				objects = append(objects, byID[t.Object])
 			}
 			byID[t.Object].tables[t.Offset] = t.Info
@@ -65,8 +70,20 @@ func (o *object) verifyContent(data []byte) error {
 	if int64(len(data)) != o.size {
 		return fmt.Errorf("%w: the object has %d bytes, expected %d", codec.ErrCorrupt, len(data), o.size)
 	}
-	for _, offset := range slices.Sorted(maps.Keys(o.tables)) {
-		if err := table.VerifyTable(o.tables[offset], pacedReader{bytes.NewReader(data[min(offset, o.size):]), o.pace}); err != nil {
+	tables := o.tables
+	if o.checksAllTables {
+		entries, err := manifest.DecodeDirectory(data)
+		if err != nil && !errors.Is(err, manifest.ErrNoDirectory) {
+			return err
+		}
+		tables = map[int64]table.Info{}
+		for _, entry := range entries {
+			tables[entry.Offset] = entry.Info
+		}
+		maps.Copy(tables, o.tables)
+	}
+	for _, offset := range slices.Sorted(maps.Keys(tables)) {
+		if err := table.VerifyTable(tables[offset], pacedReader{bytes.NewReader(data[min(offset, o.size):]), o.pace}); err != nil {
 			return fmt.Errorf("table at offset %d: %w", offset, err)
 		}
 	}

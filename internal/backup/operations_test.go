@@ -163,11 +163,11 @@ func TestBackupReusesNoObjectThatIsBeingDeleted(t *testing.T) {
 		_, err := tryBackup(c, hookObject(options.Location, 1, func() error { return errInterrupted }))
 		requireError(t, err, errInterrupted, "")
 		expireBackups(c, deletionHook{options.Location, func() {
-			_, err := tryBackup(c, options)
-			requireError(t, err, nil, "is being deleted")
+			createBackup(c, options)
 		}}, backup.ExpireOptions{ShouldCancelUnfinished: true})
-		createBackup(c, options)
 		requireIntactBackups(t, c, options.Location, 2)
+		createBackup(c, options)
+		requireIntactBackups(t, c, options.Location, 3)
 	})
 }
 

@@ -17,8 +17,11 @@ import (
 
 const (
 	summaryDirectory = "backups"
-	// maxPartReferenceCount ends a part at about 8 MiB.
+	// A part ends with the range at which it reaches either limit.
 	maxPartReferenceCount = 1 << 16
+	maxPartSize           = 16 << 20
+	// maxReadablePartSize admits the parts of earlier releases, which only maxPartReferenceCount ended.
+	maxReadablePartSize = 1 << 36
 )
 
 var (
@@ -44,7 +47,7 @@ func getPartName(id string, index int) string {
 func getObjectDirectory(clusterID keyspace.ClusterID) string { return "objects/" + clusterID.String() }
 
 func getObjectName(clusterID keyspace.ClusterID, o *object) string {
-	return getObjectDirectory(clusterID) + "/" + o.id.String()
+	return getObjectDirectory(clusterID) + "/" + o.copyID.String()
 }
 
 // describeFileError adds the name of the file, and ErrDamaged where it applies.
@@ -73,32 +76,55 @@ func getSequence(id string) int {
 	return sequence
 }
 
-// chooseID returns an ID that sorts after those of all finished backups, whatever the clock says.
-func chooseID(location Location, suffix uint32) (string, error) {
+// chooseID returns an ID that sorts after those of all finished backups, and of those that the cluster has begun,
+// whatever the clock says. Two backups get one sequence number only if each began before the other read a manifest.
+func chooseID(location Location, clusterID keyspace.ClusterID, suffix uint32) (string, error) {
+	markers, err := location.ListFiles(getMarkerDirectory(clusterID))
+	if err != nil {
+		return "", fmt.Errorf("list the unfinished backups: %w", err)
+	}
 	ids, _, err := listIDs(location)
 	sequence := 0
-	if len(ids) > 0 {
-		sequence = getSequence(ids[len(ids)-1])
+	for _, id := range slices.AppendSeq(ids, maps.Keys(markers)) {
+		if idPattern.MatchString(id) {
+			sequence = max(sequence, getSequence(id))
+		}
 	}
 	return fmt.Sprintf("%08d-%08x", sequence+1, suffix), err
 }
 
 // List returns the finished backups, oldest first. With an error it still returns those that it could read.
-func List(location Location) (summaries []*Summary, _ error) {
-	ids, sizes, err := listIDs(location)
-	errs := []error{err}
-	for _, id := range ids {
-		summary, err := readSummary(location, id, sizes[id])
-		if errs = append(errs, err); err == nil {
-			summaries = append(summaries, summary)
-		}
-	}
-	return summaries, errors.Join(errs...)
+func List(location Location) ([]*Summary, error) {
+	summaries, _, err := listSummaries(location)
+	return summaries, err
 }
 
+func listSummaries(location Location) (finished, cancelled []*Summary, _ error) {
+	ids, sizes, err := listIDs(location)
+	errs, records := []error{err}, newCancellations(location)
+	for _, id := range ids {
+		summary, err := readSummary(location, id, sizes[id])
+		if errs = append(errs, err); err != nil {
+			continue
+		}
+		isCancelled, err := records.isCancelled(summary)
+		if errs = append(errs, err); isCancelled {
+			cancelled = append(cancelled, summary)
+		} else {
+			finished = append(finished, summary)
+		}
+	}
+	return finished, cancelled, errors.Join(errs...)
+}
+
+// readCatalogFile reads a file whose size comes from a listing.
 func readCatalogFile(location Location, name string, size int64, verify func([]byte) error, content any) error {
-	if size < 1 || size > maxObjectSize {
-		return describeFileError(name, fmt.Errorf("%w: its size is %d, expected 1 to %d", codec.ErrCorrupt, size, maxObjectSize))
+	return readBoundedFile(location, name, size, maxObjectSize, verify, content)
+}
+
+func readBoundedFile(location Location, name string, size, maxSize int64, verify func([]byte) error, content any) error {
+	if size < 1 || size > maxSize {
+		return describeFileError(name, fmt.Errorf("%w: its size is %d, expected 1 to %d", codec.ErrCorrupt, size, maxSize))
 	}
 	data, err := location.ReadFile(name, size, verify)
 	if err == nil {
@@ -138,10 +164,16 @@ func selectBackup(location Location, selector string) (*Summary, error) {
 	}
 	var newest []*Summary
 	var choices []string
+	records := newCancellations(location)
 	for _, id := range slices.Backward(ids) {
 		summary, err := readSummary(location, id, sizes[id])
 		if err != nil {
 			return nil, fmt.Errorf("%w; select another backup with --backup", err)
+		}
+		if isCancelled, err := records.isCancelled(summary); err != nil {
+			return nil, err
+		} else if isCancelled {
+			continue
 		}
 		if summary.ClusterID.String() == selector {
 			return summary, nil
@@ -152,6 +184,8 @@ func selectBackup(location Location, selector string) (*Summary, error) {
 		}
 	}
 	switch {
+	case len(newest) == 0:
+		return nil, fmt.Errorf("the location has %w, only cancelled ones", ErrNoBackup)
 	case selector != "":
 		return nil, fmt.Errorf("the location has %w with ID %q; its newest is %s", ErrNoBackup, selector, ids[len(ids)-1])
 	case len(newest) > 1:
@@ -161,14 +195,19 @@ func selectBackup(location Location, selector string) (*Summary, error) {
 }
 
 // readCatalog reads the backup that selectBackup selects.
-func readCatalog(location Location, selector string) (_ *catalog, err error) {
-	c := new(catalog)
-	if c.Summary, err = selectBackup(location, selector); err != nil {
+func readCatalog(location Location, selector string) (*catalog, error) {
+	summary, err := selectBackup(location, selector)
+	if err != nil {
 		return nil, err
 	}
+	return readParts(location, summary)
+}
+
+func readParts(location Location, summary *Summary) (*catalog, error) {
+	c := &catalog{Summary: summary}
 	for index, part := range c.Parts {
 		var ranges []Range
-		if err := readCatalogFile(location, getPartName(c.ID, index), part.Size, part.verifyContent, &ranges); err != nil {
+		if err := readBoundedFile(location, getPartName(c.ID, index), part.Size, maxReadablePartSize, part.verifyContent, &ranges); err != nil {
 			return nil, err
 		}
 		c.ranges = append(c.ranges, ranges...)
@@ -190,8 +229,9 @@ func (p partInfo) verifyContent(data []byte) error {
 
 // writeCatalog completes a backup whose objects are stored. It fills in summary.Parts.
 func writeCatalog(location Location, summary *Summary, ranges []Range) error {
-	for first, end, referenceCount := 0, 1, 0; end <= len(ranges); end++ {
-		if referenceCount += ranges[end-1].Manifest.CountReferences() + 1; referenceCount < maxPartReferenceCount && end < len(ranges) {
+	for first, end, referenceCount, size := 0, 1, 0, 0; end <= len(ranges); end++ {
+		referenceCount, size = referenceCount+ranges[end-1].Manifest.CountReferences()+1, size+len(codec.Marshal(ranges[end-1]))
+		if referenceCount < maxPartReferenceCount && size < maxPartSize && end < len(ranges) {
 			continue
 		}
 		name, data := getPartName(summary.ID, len(summary.Parts)), encodeFile(ranges[first:end])
@@ -199,19 +239,30 @@ func writeCatalog(location Location, summary *Summary, ranges []Range) error {
 			return describeFileError(name, err)
 		}
 		summary.Parts = append(summary.Parts, partInfo{Size: int64(len(data)), Checksum: getStoredChecksum(data)})
-		first, referenceCount = end, 0
+		first, referenceCount, size = end, 0, 0
 	}
-	name := summaryDirectory + "/" + summary.ID
-	return describeFileError(name, location.WriteFile(name, encodeFile(summary)))
+	name, data := summaryDirectory+"/"+summary.ID, encodeFile(summary)
+	if len(data) > maxObjectSize {
+		return fmt.Errorf("the summary has %d bytes, expected at most %d", len(data), maxObjectSize)
+	}
+	return describeFileError(name, location.WriteFile(name, data))
 }
 
 // checkObjectSizes finds, with one listing, whether an object is missing or truncated.
 func (c *catalog) checkObjectSizes(location Location) error {
-	sizes, err := location.ListFiles(getObjectDirectory(c.ClusterID))
+	sizes, err := c.listObjectSizes(location)
 	if err != nil {
-		return fmt.Errorf("list the objects of the backup: %w", err)
+		return err
 	}
 	return c.compareObjectSizes(sizes)
+}
+
+func (s *Summary) listObjectSizes(location Location) (map[string]int64, error) {
+	sizes, err := location.ListFiles(getObjectDirectory(s.ClusterID))
+	if err != nil {
+		return nil, fmt.Errorf("list the objects of the backup: %w", err)
+	}
+	return sizes, nil
 }
 
 func (c *catalog) compareObjectSizes(sizes map[string]int64) error {

@@ -25,7 +25,7 @@ var ErrNotEmpty = errors.New("a restore needs an empty cluster")
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
 	Options
-	// BackupID is empty for the backup whose restore was interrupted, or else the newest. A cluster ID selects its newest.
+	// BackupID is empty for the backup whose restore was interrupted, or else the newest. A cluster ID selects likewise among its backups.
 	BackupID string
 	// ShouldRestoreSettings replaces the cluster's settings. ShouldRestoreUsers adds the backup's users, rights and tokens to the cluster's.
 	ShouldRestoreSettings, ShouldRestoreUsers bool
@@ -72,12 +72,21 @@ func AbortRestore(r *router.Router, deadline time.Time) (system.Restore, error) 
 
 // beginRestore makes the checks that are quick, and then takes the cluster out of service.
 func (s *restorer) beginRestore(options RestoreOptions) (err error) {
+	if err := checkClusterVersion(s.router, s.Deadline); err != nil {
+		return err
+	}
 	if s.state, err = admin.GetSystemState(s.router, s.Deadline); err != nil {
 		return err
 	}
-	interrupted := s.state.Restore
+	interrupted, selector := s.state.Restore, cmp.Or(options.BackupID, s.state.Restore.BackupID)
+	if interrupted.IsActive() && selector != interrupted.BackupID {
+		// The source cluster may have added a backup since the interruption.
+		if summary, err := selectBackup(s.Location, interrupted.BackupID); err == nil && summary.ClusterID.String() == selector {
+			selector = interrupted.BackupID
+		}
+	}
 	s.beginPhase("reading the backup's manifests", 0, 0)
-	if s.catalog, err = readCatalog(s.Location, cmp.Or(options.BackupID, interrupted.BackupID)); err != nil {
+	if s.catalog, err = readCatalog(s.Location, selector); err != nil {
 		return errors.Join(err, interrupted.CheckInactive())
 	}
 	if interrupted.IsActive() && s.ID != interrupted.BackupID {

@@ -39,8 +39,8 @@ func TestRestoreKeepsWriteOfCutOffRange(t *testing.T) {
 	location, _ := prepareBackup(t)
 	options := nodetest.Options{Seed: 2, NodeCount: 5, Settings: []string{"auto_balance=false", "upload_age=1s", "hot_retention=1s"}}
 	nodetest.Run(t, options, func(c *nodetest.Cluster) {
-		c.SplitAt("m")
-		descriptor := c.ListRanges()[1].Descriptor
+		c.SplitAt("k0200", "k0400", "k0600", "m")
+		descriptor := c.ListRanges()[4].Descriptor
 		voterIDs := descriptor.ListNodes()
 		var majority, minority []*nodetest.Member
 		for _, member := range c.Nodes {

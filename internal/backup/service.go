@@ -6,6 +6,7 @@
 package backup
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
@@ -19,6 +20,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/version"
 )
 
 const (
@@ -32,13 +34,15 @@ const (
 var (
 	readObject   = kv.Method[readRequest, readResponse]{Name: "backup.read_object", IsReadOnly: true}
 	writeObject  = kv.Method[writeRequest, writeResponse]{Name: "backup.write_object"}
-	measureRange = kv.Method[kv.Empty, rangeSize]{Name: "backup.measure_range", IsReadOnly: true}
+	measureRange = kv.Method[nodeapi.CallerVersion, rangeSize]{Name: "backup.measure_range", IsReadOnly: true}
 	// fenceRange is measureRange after the range has logged that the given restore is in progress.
 	fenceRange = kv.Method[system.Restore, rangeSize]{Name: "backup.fence_range"}
 	// loadManifest returns the span that it has loaded: the part of the request that the range owns.
 	loadManifest = kv.Method[loadRequest, keyspace.Span]{Name: "backup.load_manifest"}
 	// getRestore is routed by keyspace.SystemKey. Unlike control.GetSystemState, its cost does not grow with the cluster.
 	getRestore = kv.Method[kv.Empty, restoreStatus]{Name: "backup.get_restore", IsReadOnly: true}
+	// checkVersion is a node method. Nodes before cluster version 3 lack it.
+	checkVersion = kv.Method[nodeapi.CallerVersion, kv.Empty]{Name: "backup.check_version", IsReadOnly: true}
 	// listObjects is a node method that takes a continuation token.
 	listObjects = kv.Method[string, objectPage]{Name: "backup.list_objects", IsReadOnly: true}
 )
@@ -102,7 +106,19 @@ func Start(services *nodeapi.Services, memoryLimit int64, openBucket BucketOpene
 	nodeapi.RegisterRangeMethod(s.Methods, loadManifest, s.serveLoadManifest)
 	nodeapi.RegisterRangeMethod(s.Methods, getRestore, serveGetRestore)
 	nodeapi.RegisterNodeMethod(s.Methods, listObjects, s.serveListObjects)
+	nodeapi.RegisterNodeMethod(s.Methods, checkVersion, func(caller nodeapi.CallerVersion) (kv.Empty, error) {
+		return kv.Empty{}, caller.CheckEqual()
+	})
 	rangefence.RegisterMethod(services)
+}
+
+// checkClusterVersion fails unless the nodes have the cluster version of this binary.
+func checkClusterVersion(r *router.Router, deadline time.Time) error {
+	_, err := router.CallNode(r, checkVersion, 0, nodeapi.GetCallerVersion(), deadline)
+	if kv.GetStatus(err) == kv.StatusInvalid {
+		return fmt.Errorf("the nodes do not have this binary's cluster version %d; use theirs: %w", version.Cluster, err)
+	}
+	return err
 }
 
 func (s service) getDeadline() time.Time { return s.Scheduler.Now().Add(requestTimeout) }
@@ -162,7 +178,11 @@ func (s service) getLeader(target nodeapi.RangeTarget) (nodeapi.ReplicaStatus, e
 	return replica, nil
 }
 
-func (s service) serveMeasureRange(target nodeapi.RangeTarget, _ kv.Empty) (rangeSize, error) {
+func (s service) serveMeasureRange(target nodeapi.RangeTarget, caller nodeapi.CallerVersion) (rangeSize, error) {
+	// Every release begins a restore with this method.
+	if err := caller.CheckEqual(); err != nil {
+		return rangeSize{}, err
+	}
 	replica, err := s.getLeader(target)
 	if err != nil {
 		return rangeSize{}, err
@@ -183,7 +203,7 @@ func (s service) serveFenceRange(target nodeapi.RangeTarget, restore system.Rest
 	if err != nil {
 		return rangeSize{}, err
 	}
-	return s.serveMeasureRange(target, kv.Empty{})
+	return s.serveMeasureRange(target, nodeapi.GetCallerVersion())
 }
 
 // serveLoadManifest examines the range before it confirms the restore, so every entry up to PreviousIndex precedes the restore's end.

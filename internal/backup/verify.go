@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -14,7 +15,17 @@ func Verify(scheduler sched.Scheduler, id string, options Options) (_ *Summary, 
 		return nil, nil, err
 	}
 	j := &job{Options: options, scheduler: scheduler}
+	sizes, err := c.listObjectSizes(options.Location)
+	if err != nil {
+		return nil, nil, err
+	}
 	damages, err = j.checkObjects(c.Summary, c.objects)
+	for index, o := range c.objects {
+		// A read does not notice bytes after the expected size.
+		if size := sizes[o.id.String()]; size != o.size && damages[index] == nil {
+			damages[index] = fmt.Errorf("%w: file %s has %d bytes, expected %d", ErrDamaged, getObjectName(c.ClusterID, o), size, o.size)
+		}
+	}
 	return c.Summary, slices.DeleteFunc(damages, func(damage error) bool { return damage == nil }), err
 }
 

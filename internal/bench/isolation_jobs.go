@@ -143,6 +143,8 @@ func (l *discardLocation) WriteFile(name string, data []byte) error {
 
 func (*discardLocation) DeleteFiles(string, []string) error { return errors.ErrUnsupported }
 
+func (*discardLocation) CountFailedDeletions() int64 { return 0 }
+
 func (*discardLocation) ReadFile(string, int64, func([]byte) error) ([]byte, error) {
 	return nil, fs.ErrNotExist
 }

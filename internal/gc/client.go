@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -19,7 +20,7 @@ var (
 	// runFullCollection is runCollection without a grace period, and keeps no earlier recovery point.
 	runFullCollection = kv.Method[kv.Empty, Report]{Name: "gc.run_full_collection"}
 	advanceEpoch      = kv.Method[rangestate.AdvanceGCEpoch, advanceResponse]{Name: "gc.advance_epoch"}
-	getManifest       = kv.Method[kv.Empty, RangeManifest]{Name: "gc.get_manifest", IsReadOnly: true}
+	getManifest       = kv.Method[nodeapi.CallerVersion, RangeManifest]{Name: "gc.get_manifest", IsReadOnly: true}
 )
 
 type advanceResponse struct {
@@ -101,17 +102,12 @@ func (m RangeManifest) GetSpan() keyspace.Span { return m.Span }
 // VisitManifests passes the manifest of each user range to visit, one at a time. They are not read at one instant, so they overlap if ranges merge meanwhile.
 func VisitManifests(r *router.Router, deadline time.Time, visit func(RangeManifest)) error {
 	options := rangewalk.Options{Span: keyspace.UserSpan, Concurrency: walkConcurrency, Deadline: deadline}
-	return WalkManifests(r, options, visit)
-}
-
-// WalkManifests is VisitManifests with options.
-func WalkManifests(r *router.Router, options rangewalk.Options, visit func(RangeManifest)) error {
 	type identity struct {
 		rangeID keyspace.RangeID
 		span    keyspace.Span
 	}
 	isVisited := map[identity]bool{}
-	return rangewalk.CallAll(r, getManifest, kv.Empty{}, options, func(m RangeManifest) {
+	return rangewalk.CallAll(r, getManifest, nodeapi.GetCallerVersion(), options, func(m RangeManifest) {
 		if key := (identity{m.RangeID, m.Span}); !isVisited[key] {
 			isVisited[key] = true
 			visit(m)

@@ -89,7 +89,11 @@ func Start(services *nodeapi.Services, renewOwnership func(deadline time.Time) e
 	nodeapi.RegisterRangeMethod(c.Methods, runCollection, c.serveRunCollection)
 	nodeapi.RegisterRangeMethod(c.Methods, runFullCollection, c.serveRunFullCollection)
 	nodeapi.RegisterRangeMethod(c.Methods, advanceEpoch, c.serveAdvanceEpoch)
-	nodeapi.RegisterRangeMethod(c.Methods, getManifest, func(target nodeapi.RangeTarget, _ kv.Empty) (RangeManifest, error) {
+	nodeapi.RegisterRangeMethod(c.Methods, getManifest, func(target nodeapi.RangeTarget, caller nodeapi.CallerVersion) (RangeManifest, error) {
+		// Earlier releases take their backups through this method.
+		if err := caller.CheckEqual(); err != nil {
+			return RangeManifest{}, err
+		}
 		// A frozen range may already be part of another one, whose manifest is newer.
 		if target.State.IsFrozen() {
 			return RangeManifest{}, kv.NewError(kv.StatusRetry, "range %d is frozen for a merge", target.State.Descriptor.ID)

@@ -7,6 +7,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
@@ -45,6 +46,10 @@ func (m *Manager) Propose(rangeID keyspace.RangeID, command *rangestate.Command)
 func (s *slot) propose(command *rangestate.Command) *sched.Future[rangestate.Result] {
 	future := sched.NewFuture[rangestate.Result](s.worker.manager.Scheduler)
 	isPresent := s.run(func(r *replica.Replica) {
+		if command.ExpireData != nil && s.expiryHoldCount > 0 {
+			future.Resolve(rangestate.Result{}, kv.NewError(kv.StatusRetry, "range %d is being exported for a backup", s.rangeID))
+			return
+		}
 		r.ProposeCommand(command, func(result rangestate.Result, err error) {
 			if command.CommitUpload != nil || command.CommitCompaction != nil {
 				s.updateBoundaryHold(err)

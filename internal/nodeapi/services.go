@@ -61,6 +61,8 @@ type Host interface {
 	ListRangeChanges() []RangeChange
 	// Propose commits a command through the local leader and resolves when it is applied, or when leadership is lost. It never blocks.
 	Propose(rangeID keyspace.RangeID, command *rangestate.Command) *sched.Future[rangestate.Result]
+	// HoldExpiry makes Propose refuse ExpireData for a range until release is called. It returns the replica's term, or zero.
+	HoldExpiry(rangeID keyspace.RangeID) (term keyspace.Term, release func())
 	// AcquireSealed returns, for each range, a state and a hot version that holds all the data of that state's pending pairs.
 	// It first flushes sealed memtables, packed together. Ranges without a local replica are left out. The caller releases each version.
 	// On a full disk it returns the views that need no flush, and an error.

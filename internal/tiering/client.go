@@ -82,12 +82,6 @@ func TierSpan(r *router.Router, span keyspace.Span, shouldEvict bool, deadline t
 	})
 }
 
-// UploadRanges is TierSpan without eviction. It calls onUploaded, one call at a time, as each range finishes.
-func UploadRanges(r *router.Router, options rangewalk.Options, onUploaded func(keyspace.Span)) error {
-	options.Concurrency = walkConcurrency
-	return rangewalk.CallAll(r, tierRange, kv.Empty{}, options, func(response tierResponse) { onUploaded(response.Span) })
-}
-
 // evictOnNode also succeeds if the node leaves the cluster first, since its copies will never be read.
 func evictOnNode(r *router.Router, nodeID keyspace.NodeID, request nodeapi.EvictRequest, deadline time.Time) error {
 	scheduler := r.GetScheduler()

@@ -102,6 +102,7 @@ func Start(services *nodeapi.Services, reader *cold.Reader, clock *quorumclock.C
 	compactions := startCompactor(s)
 	uploads := startUploader(s, compactions)
 	nodeapi.RegisterRangeMethod(s.Methods, tierRange, uploads.serveTierRange)
+	nodeapi.RegisterRangeMethod(s.Methods, exportRange, uploads.serveExportRange)
 	nodeapi.RegisterRangeMethod(s.Methods, compactRange, compactions.serveCompactRange)
 	nodeapi.RegisterNodeMethod(s.Methods, HasProtectedJob, func(epoch keyspace.GCEpoch) (bool, error) {
 		return uploads.fenceGuard.hasProtectedJob(epoch) || compactions.fenceGuard.hasProtectedJob(epoch), nil

@@ -1,0 +1,49 @@
+package tiering
+
+import (
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/rangewalk"
+	"github.com/curlew-grid/tierkv/internal/router"
+)
+
+var exportRange = kv.Method[nodeapi.CallerVersion, ExportedRange]{Name: "tiering.export_range"}
+
+// ExportedRange gives each key of Span a value or absence that a get could have returned during the export.
+type ExportedRange struct {
+	Span             keyspace.Span     `cbor:"1,keyasint"`
+	Manifest         manifest.Manifest `cbor:"2,keyasint"`
+	IsManualBoundary bool              `cbor:"3,keyasint,omitempty"`
+}
+
+// GetSpan implements rangewalk.Response.
+func (r ExportedRange) GetSpan() keyspace.Span { return r.Span }
+
+// ExportRanges uploads the ranges that overlap options.Span, and passes each to visit, one call at a time.
+func ExportRanges(r *router.Router, options rangewalk.Options, visit func(ExportedRange)) error {
+	options.Concurrency = walkConcurrency
+	return rangewalk.CallAll(r, exportRange, nodeapi.GetCallerVersion(), options, visit)
+}
+
+// serveExportRange admits no expiry between the seal and the manifest that it returns. One could remove a key's old
+// value while its new one is only hot.
+func (u *uploader) serveExportRange(target nodeapi.RangeTarget, caller nodeapi.CallerVersion) (ExportedRange, error) {
+	if err := caller.CheckEqual(); err != nil {
+		return ExportedRange{}, err
+	}
+	rangeID := target.State.Descriptor.ID
+	term, release := u.Host.HoldExpiry(rangeID)
+	defer release()
+	if _, err := u.serveTierRange(target, kv.Empty{}); err != nil {
+		return ExportedRange{}, err
+	}
+	// The hold binds neither another leader, nor another range that has owned some of the keys.
+	replica, isFound := u.Host.GetReplica(rangeID)
+	if !isFound || replica.Term != term || replica.State.Descriptor.Epoch != target.State.Descriptor.Epoch {
+		return ExportedRange{}, kv.NewError(kv.StatusRetry, "the leader or the bounds of range %d have changed", rangeID)
+	}
+	descriptor := &replica.State.Descriptor
+	return ExportedRange{descriptor.Span, replica.State.Manifest, descriptor.IsManualBoundary}, nil
+}
