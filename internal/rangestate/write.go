@@ -3,6 +3,7 @@ package rangestate
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -55,6 +56,15 @@ func IsWriteBatch(data []byte) bool { return len(data) > 0 && data[0] == entryKi
 // BeginWriteBatch appends the header of a write batch, which raises the range's deduplication horizon. A batch may hold no write.
 func BeginWriteBatch(buffer []byte, horizon kv.Stamp) []byte {
 	return binary.AppendVarint(append(buffer, entryKindWriteBatch), int64(horizon))
+}
+
+// LimitBatchHorizon lowers the horizon in the header of a write batch to at most limit.
+func LimitBatchHorizon(batch []byte, limit kv.Stamp) []byte {
+	horizon, length := binary.Varint(batch[1:])
+	if kv.Stamp(horizon) <= limit {
+		return batch
+	}
+	return slices.Replace(batch, 1, 1+length, binary.AppendVarint(nil, int64(limit))...)
 }
 
 // GetBatchHorizon returns the horizon in the header of a write batch.

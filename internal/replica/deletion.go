@@ -12,7 +12,7 @@ import (
 func (r *Replica) proposeDeleteRange(call *kv.Call) {
 	command := &rangestate.DeleteRange{
 		Span: call.GetSpan(), Epoch: call.Epoch, ID: call.ID, Stamp: call.Stamp, IsNumbered: true, ShouldPurge: true,
-		Horizon: r.getNextHorizon(),
+		Horizon: min(r.getNextHorizon(), call.Stamp),
 	}
 	r.ProposeCommand(&rangestate.Command{DeleteRange: command}, func(_ rangestate.Result, err error) {
 		switch status := kv.GetStatus(err); status {

@@ -134,6 +134,29 @@ func TestRetryAfterItsRecordExpiredIsNotApplied(t *testing.T) {
 	})
 }
 
+func TestRetryIsNotExpiredByItsOwnEntry(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		oldest := g.newPut("a", "retried")
+		g.now = g.now.Add(time.Second)
+		requests := []kv.Request{g.newPut("b", "retried"), oldest}
+		for _, request := range requests {
+			g.a.submitRequest(request)
+		}
+		g.now = g.now.Add(time.Minute)
+		// Both retries share one entry, whose horizon must not pass the second.
+		var calls []*kv.Call
+		for _, request := range requests {
+			call := &kv.Call{Request: request, Response: kv.Response{Status: statusPending}}
+			g.a.HandleCall(call)
+			calls = append(calls, call)
+		}
+		g.runUntilIdle()
+		for _, call := range calls {
+			g.requireResponse(call, kv.StatusOK, "")
+		}
+	})
+}
+
 func TestLookupThatAWriteOvertookIsDiscarded(t *testing.T) {
 	runLedGroup(t, func(g *testGroup) {
 		request := g.newPut("k", "conditional")

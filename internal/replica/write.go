@@ -143,7 +143,8 @@ func (r *Replica) addToBatch(call *kv.Call, kind rangestate.WriteKind) {
 		horizon := r.getNextHorizon()
 		writes.batch = rangestate.BeginWriteBatch(writes.batch, horizon)
 	}
-	writes.batch = rangestate.AppendWrite(writes.batch, write)
+	// A late retry is admitted while the range still has its record, so its own entry must not expire it.
+	writes.batch = rangestate.AppendWrite(rangestate.LimitBatchHorizon(writes.batch, call.Stamp), write)
 	writes.batchCount++
 	writes.calls = append(writes.calls, call)
 	if len(writes.batch) >= maxBatchBytes {
