@@ -44,8 +44,9 @@ func (c *client) runFinalChecks() error {
 		{"tiering", c.tierAllKeys},
 		{"collection", func() error { return c.waitUntil(c.collectGarbage) }},
 		{"cold read-back", c.readAllKeys},
-		{"expiry", c.endRetention},
 		{"recoveries", c.checkRecoveries},
+		// A recovery of the cluster replaces the auditor.
+		{"expiry", func() error { return c.auditor.endRetention() }},
 	} {
 		c.logger.Debug("final check", "step", step.name)
 		if err := step.run(); err != nil {

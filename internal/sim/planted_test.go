@@ -78,6 +78,10 @@ var plantedBugs = []struct {
 	{"keep hot data in a recovered span", []sourceEdit{
 		{"replica/apply.go", "r.deleteLocalSpan(command.RecoverSpan.Span)", ""},
 	}},
+	{"drop an unapplied expiry in a recovery", []sourceEdit{
+		{"recovery/log_tail.go", "	if deleted := command.DeleteRange; deleted != nil {",
+			"	if command.ExpireData != nil { return false, nil }; if deleted := command.DeleteRange; deleted != nil {"},
+	}},
 	{"skip the GC epoch check", []sourceEdit{
 		{"rangestate/apply.go", "object.GCEpoch+1 < s.GCEpoch", "false"},
 	}},

@@ -41,6 +41,10 @@ var profiles = []profile{
 	{name: "recovery", faults: []string{"kill", "node isolation", "partial objects"}, adjust: func(s *scenario) {
 		s.HasRecoveries, s.HasRetention, s.FaultPhaseDuration = true, false, 10*time.Second
 	}},
+	{name: "recovery-with-retention", faults: []string{"kill", "node isolation"}, adjust: func(s *scenario) {
+		s.HasRecoveries, s.HasRetention, s.FaultPhaseDuration = true, true, 10*time.Second
+		s.Settings.UploadAge = min(s.Settings.UploadAge, 2*time.Second)
+	}},
 	{name: "failed-sync", faults: []string{"failed syncs", "full thin volume"}},
 }
 

@@ -74,10 +74,12 @@ func (c *client) checkRecoveries() error {
 	// Neither I6 nor the survival of node IDs holds from here on.
 	c.hasBootstrapped = false
 	for _, step := range []action[*client]{
-		{"span", (*client).recoverSpan}, {"range", (*client).recoverMajority}, {"cluster", (*client).recoverCluster},
+		{"span", (*client).recoverSpan}, {"range", (*client).recoverMajority},
+		{"range after an expiry", (*client).recoverMajorityAfterExpiry}, {"cluster", (*client).recoverCluster},
 	} {
 		c.logger.Info("fault: recovery of a " + step.name)
 		step.run(c)
+		c.requireSuccess("resuming retention", c.waitUntil(c.auditor.resumeRetention))
 		c.requireSuccess("read-back", c.auditor.readAllKeys())
 		c.requireSuccess("verification", c.waitUntil(c.auditor.verifyCluster))
 	}
@@ -145,6 +147,7 @@ func (c *client) recoverSpan() {
 		for _, key := range c.workload.keys {
 			for count := 0; count < maxLoadCount && span.ContainsKey(keyspace.Key(key)); count++ {
 				c.recordOperation(key, history.Operation{IsWrite: true, Value: values[key], Start: start, End: c.takeInstant()})
+				c.allowExpiry(key, start)
 			}
 		}
 	})
@@ -153,15 +156,54 @@ func (c *client) recoverSpan() {
 
 func (c *client) recoverMajority() {
 	_, values := c.publishAllKeys()
-	start, lost := c.takeInstant(), c.shuffleOtherMachines(nil)
-	lost = lost[:len(lost)-1-c.random.IntN(len(lost)-1-c.scenario.Settings.Replicas/2)]
-	c.lostMachines = lost
+	start := c.takeInstant()
+	c.drawLostMachines()
 	var restartLost func()
-	c.runUnderLoad(func() { restartLost = c.holdMachines(lost) })
+	c.runUnderLoad(func() { restartLost = c.holdMachines(c.lostMachines) })
+	c.recoverRanges(values, start, restartLost)
+}
+
+// recoverMajorityAfterExpiry restarts the survivors, which then do not know that their last entries are committed.
+// They have received all entries, so only a key without a surviving replica may return to the point.
+func (c *client) recoverMajorityAfterExpiry() {
+	if c.retentionRules == nil {
+		return
+	}
+	c.runUnderLoad(func() {})
+	_, values := c.publishAllKeys()
+	c.requireSuccess("expiry", c.waitUntil(c.checkExpiry))
+	c.requireSuccess("replication", c.compareReplicas())
+	start, survivors := c.takeInstant(), c.drawLostMachines()
+	for _, m := range survivors {
+		for _, status := range m.listReplicas() {
+			for _, key := range c.workload.keys {
+				if !isChanging(status.State) && status.State.Descriptor.Span.ContainsKey(keyspace.Key(key)) {
+					values[key] = c.workload.lastSeen[key]
+				}
+			}
+		}
+	}
+	restartLost := c.holdMachines(c.lostMachines)
+	for _, m := range survivors {
+		m.holdNode(false)()
+	}
+	c.process.Sleep(5 * time.Second)
+	c.recoverRanges(values, start, restartLost)
+}
+
+// drawLostMachines sets lostMachines to a majority of a range's replicas or more, and returns the others.
+func (c *client) drawLostMachines() (survivors []*machine) {
+	machines := c.shuffleOtherMachines(nil)
+	lostCount := len(machines) - 1 - c.random.IntN(len(machines)-1-c.scenario.Settings.Replicas/2)
+	c.lostMachines = machines[:lostCount]
+	return machines[lostCount:]
+}
+
+func (c *client) recoverRanges(values map[string]history.ValueID, start history.Instant, restartLost func()) {
 	// A new command has the current addresses. The only survivor may have changed its own.
 	c.requireSuccess("the command", c.addClient("recoverer").newRecoveryClient().RecoverRanges(nil))
 	c.acceptRecoveredValues(values, start)
-	for _, m := range lost {
+	for _, m := range c.lostMachines {
 		if c.random.IntN(4) == 0 {
 			m.attachDisk(vfs.NewMemory(c.cluster.process))
 		}
@@ -191,7 +233,7 @@ func (c *client) recoverCluster() {
 }
 
 // acceptRecoveredValues requires each key to have its value in a point, or one written after start, which followed
-// that point. The history continues from there.
+// that point. A key under a retention rule may also be absent. The history continues from there.
 func (c *client) acceptRecoveredValues(values map[string]history.ValueID, start history.Instant) {
 	keys := c.workload.keys
 	c.requireSuccess("reading", sched.RunParallel(c.process, len(keys), 32, func(index int) error {
@@ -206,11 +248,13 @@ func (c *client) acceptRecoveredValues(values map[string]history.ValueID, start 
 			return o.IsWrite && o.Value == found.Value && o.Start.Order > start.Order &&
 				(o.Status == kv.StatusOK || o.Status == kv.StatusUnknown)
 		}
-		if found.Value != values[key] && !slices.ContainsFunc(c.workload.history[key], isSource) {
+		mayHaveExpired := found.Value == history.ValueAbsent && c.hasFiniteRule(key)
+		if found.Value != values[key] && !mayHaveExpired && !slices.ContainsFunc(c.workload.history[key], isSource) {
 			return fmt.Errorf("key %q has value %d, expected %d or a later one", key, found.Value, values[key])
 		}
 		found.End = c.takeInstant()
 		c.recordOperation(key, found)
+		c.allowExpiry(key, found.Start)
 		return nil
 	}))
 }

@@ -68,7 +68,7 @@ func drawScenario(random *rand.Rand) scenario {
 		s.Faults = append(s.Faults, "bucket outage", drawItem(random, "bucket outage", "full voter"))
 	}
 	s.HasRetention = random.IntN(5) == 0
-	s.HasRecoveries, s.Settings.RecoveryPoints = !s.HasRetention && random.IntN(8) == 0, drawItem(random, 1, 2, 4)
+	s.HasRecoveries, s.Settings.RecoveryPoints = random.IntN(8) == 0, drawItem(random, 1, 2, 4)
 	return s
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/expiry"
 	"github.com/curlew-grid/tierkv/internal/history"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/retention"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
@@ -59,16 +60,41 @@ func (c *cluster) recordLifetimes() {
 	}
 }
 
-// endRetention waits for all due keys to expire and deletes the rules, so that later checks need not allow for expiry.
+func (c *cluster) hasFiniteRule(key string) bool {
+	return c.retentionRules.FindDuration(keyspace.Key(key)) != expiry.Forever
+}
+
+// allowExpiry records a delete with an unknown outcome, since a recovered value is older than its write in the history.
+func (c *client) allowExpiry(key string, start history.Instant) {
+	if c.hasFiniteRule(key) {
+		c.recordOperation(key, history.Operation{IsWrite: true, Status: kv.StatusUnknown, Start: start, End: c.takeInstant()})
+	}
+}
+
+// resumeRetention ends the pause that a recovery may have begun.
+func (c *client) resumeRetention() error {
+	if c.retentionRules == nil {
+		return nil
+	}
+	return c.changeRules(system.ChangeRetention{EndsPause: true})
+}
+
+func (c *client) changeRules(change system.ChangeRetention) error {
+	current, err := retention.GetRules(c.router, c.getDeadline(progressTimeout))
+	if change.Sequence = current.Sequence; err != nil {
+		return err
+	}
+	return retention.ChangeRules(c.router, change, c.getDeadline(progressTimeout))
+}
+
+// endRetention waits for all due keys to expire, and deletes the rules.
 func (c *client) endRetention() error {
 	if c.retentionRules == nil {
 		return nil
 	}
 	err := c.waitUntil(c.checkExpiry)
-	for index, rule := range c.retentionRules {
-		change := system.ChangeRetention{Sequence: system.RetentionSequence(len(c.retentionRules) + index)}
-		change.Change.Prefix = rule.Prefix
-		deleteRule := func() error { return retention.ChangeRules(c.router, change, c.getDeadline(progressTimeout)) }
+	for _, rule := range c.retentionRules {
+		deleteRule := func() error { return c.changeRules(system.ChangeRetention{Change: expiry.Rule{Prefix: rule.Prefix}}) }
 		err = cmp.Or(err, c.waitUntil(deleteRule))
 	}
 	err = cmp.Or(err, c.readAllKeys())
@@ -80,7 +106,7 @@ func (c *client) endRetention() error {
 // checkExpiry fails while a key under a rule has a value.
 func (c *client) checkExpiry() error {
 	for _, key := range c.workload.keys {
-		if c.hasHadWrongMajority || c.retentionRules.FindDuration(keyspace.Key(key)) == expiry.Forever {
+		if c.hasHadWrongMajority || !c.hasFiniteRule(key) {
 			continue
 		}
 		if value, err := c.readKey(key, progressTimeout); err != nil || value != history.ValueAbsent {
