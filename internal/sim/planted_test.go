@@ -76,7 +76,7 @@ var plantedBugs = []struct {
 			"c.selectGarbage(found, state.Recovery.Points[min(1, len(state.Recovery.Points)-1):])"},
 	}},
 	{"keep hot data in a recovered span", []sourceEdit{
-		{"replica/apply.go", "r.deleteLocalSpan(command.RecoverSpan.Span)", ""},
+		{"replica/apply.go", "r.deleteLocalSpan(span)", "_ = span"},
 	}},
 	{"drop an unapplied expiry in a recovery", []sourceEdit{
 		{"recovery/log_tail.go", "	if deleted := command.DeleteRange; deleted != nil {",
