@@ -25,6 +25,9 @@ var (
 	cancelAttempts = kv.Method[Request[kv.Empty], kv.Empty]{Name: "fencing.cancel_attempts"}
 )
 
+// ErrNoTicket refuses a request of an earlier release.
+var ErrNoTicket = kv.NewError(kv.StatusInvalid, "the request has no ticket; use the `tierkv` command of the cluster's release")
+
 // Request is the request of a fenced method. Its keys differ from those of any Change, so that a bare Change, as an
 // earlier release sends it, decodes as a request without a ticket.
 type Request[Change any] struct {
@@ -80,7 +83,7 @@ func serveGetSequence(target nodeapi.RangeTarget, _ kv.Empty) (system.CommandSeq
 // It also succeeds if an earlier attempt has committed. A handler returns its errors as they are.
 func CommitCommand(s *nodeapi.Services, ticket system.Ticket, command system.Command) (*system.State, error) {
 	if ticket.ID == 0 {
-		return nil, kv.NewError(kv.StatusInvalid, "the request has no ticket; use the `tierkv` command of the cluster's release")
+		return nil, ErrNoTicket
 	}
 	command.Ticket = &ticket
 	proposal := s.Host.Propose(keyspace.SystemRangeID, &rangestate.Command{System: &command})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/fencing"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -18,7 +19,7 @@ var (
 	// runCollection takes the grace period, and is routed by keyspace.SystemKey.
 	runCollection = kv.Method[time.Duration, Report]{Name: "gc.run_collection"}
 	// runFullCollection is runCollection without a grace period, and keeps no earlier recovery point.
-	runFullCollection = kv.Method[kv.Empty, Report]{Name: "gc.run_full_collection"}
+	runFullCollection = kv.Method[fencing.Request[kv.Empty], Report]{Name: "gc.run_full_collection"}
 	advanceEpoch      = kv.Method[rangestate.AdvanceGCEpoch, advanceResponse]{Name: "gc.advance_epoch"}
 	getManifest       = kv.Method[nodeapi.CallerVersion, RangeManifest]{Name: "gc.get_manifest", IsReadOnly: true}
 )
@@ -77,7 +78,7 @@ type Report struct {
 // RunCollection is PublishPoint, except that a grace of zero also drops the earlier recovery points.
 func RunCollection(r *router.Router, grace time.Duration, deadline time.Time) (Report, error) {
 	if grace == 0 {
-		return router.CallRange(r, runFullCollection, keyspace.SystemKey, kv.Empty{}, deadline)
+		return fencing.CallSystemRange(r, runFullCollection, kv.Empty{}, deadline)
 	}
 	return PublishPoint(r, grace, deadline)
 }

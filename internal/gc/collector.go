@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/fencing"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -103,7 +104,7 @@ func Start(services *nodeapi.Services, renewOwnership func(deadline time.Time) e
 		return RangeManifest{RangeID: descriptor.ID, Span: descriptor.Span, Manifest: target.State.Manifest, IsManualBoundary: descriptor.IsManualBoundary}, nil
 	})
 	nodeapi.RegisterNodeMethod(c.Methods, selectReleasedFiles, c.serveSelectReleasedFiles)
-	c.Scheduler.Go(c.runAutomaticCycles)
+	c.Scheduler.Go(newCycleRunner(c).runCycles)
 }
 
 // getSystemState prefers the local replica of the system range, which learns of a pause before the node's cached copy does.
@@ -114,72 +115,28 @@ func (c *collector) getSystemState() *system.State {
 	return c.Host.GetSystemState()
 }
 
-func (c *collector) runAutomaticCycles() {
-	purges := purger{Services: c.Services}
-	for lastCheck := c.Scheduler.Now(); ; {
-		// A fixed rate keeps the duration of a cycle from lengthening a short gc_interval.
-		c.Scheduler.Sleep(pollInterval - c.Scheduler.Now().Sub(lastCheck).Abs()%pollInterval)
-		replica, isFound := c.Host.GetReplica(keyspace.SystemRangeID)
-		if !isFound || !replica.IsLeader || replica.State.System.Restore.IsActive() {
-			continue
-		}
-		var err error
-		switch state, now := replica.State.System, c.Scheduler.Now(); {
-		case !state.Settings.GCPaused:
-			err = c.runCycleIfDue(state, &purges)
-			lastCheck = time.Unix(0, c.getSystemState().GCEpochIssuedAt)
-		case now.Sub(lastCheck).Abs() >= state.Settings.GCInterval:
-			// Eviction continues during a pause, so missing objects are still repaired. Epoch 0 fences nothing.
-			lastCheck = now
-			err = c.inspectBucket(state, c.walkRanges(rangestate.AdvanceGCEpoch{}, nil))
-		}
-		if err != nil && !errors.Is(err, errBusy) {
-			c.Logger.Warn("garbage collection cycle failed", "error", err)
-		}
-	}
-}
-
-func (c *collector) runCycleIfDue(state *system.State, purges *purger) error {
-	age, minInterval := c.Scheduler.Now().Sub(time.Unix(0, state.GCEpochIssuedAt)), state.Settings.GCInterval
-	if age.Abs() < minInterval {
-		return nil
-	}
-	// The last epoch was issued in the future, so that clock or this one is wrong.
-	if age < 0 {
-		minInterval = 0
-	}
-	found, err := c.runCycle(cycleOptions{
-		epochCount: 1, minInterval: minInterval, purgedEpoch: purges.purgedEpoch,
-		getGrace: func() time.Duration { return c.getSystemState().Settings.GCGrace },
-	})
-	// Without all references, no part of an object is known to be dead.
-	if err != nil || len(found.gaps) > 0 {
-		return err
-	}
-	purged, err := purges.selectObjects(found, tiering.NewPurgeSchedule(state.Settings).ObjectAge)
-	c.announceRewrites(found, purged)
-	return err
-}
-
 type cycleOptions struct {
 	epochCount  int
 	minInterval time.Duration
 	purgedEpoch keyspace.GCEpoch
-	// pointCount, if set, replaces the setting recovery_points.
-	pointCount int
-	getGrace   func() time.Duration
+	isRequested bool
+	// dropTicket, if set, is the ticket under which the cycle drops all earlier points.
+	dropTicket *system.Ticket
 }
 
 func (c *collector) serveRunCollection(target nodeapi.RangeTarget, grace time.Duration) (Report, error) {
-	return c.runRequestedCycle(target, grace, 0)
+	return c.runRequestedCycle(target, grace, nil)
 }
 
-func (c *collector) serveRunFullCollection(target nodeapi.RangeTarget, _ kv.Empty) (Report, error) {
-	return c.runRequestedCycle(target, 0, 1)
+func (c *collector) serveRunFullCollection(target nodeapi.RangeTarget, request fencing.Request[kv.Empty]) (Report, error) {
+	if request.Ticket.ID == 0 {
+		return Report{}, fencing.ErrNoTicket
+	}
+	return c.runRequestedCycle(target, 0, &request.Ticket)
 }
 
 // runRequestedCycle issues two epochs, which puts every existing object below E-1, so one walk is enough.
-func (c *collector) runRequestedCycle(target nodeapi.RangeTarget, grace time.Duration, pointCount int) (Report, error) {
+func (c *collector) runRequestedCycle(target nodeapi.RangeTarget, grace time.Duration, dropTicket *system.Ticket) (Report, error) {
 	if target.State.System == nil || grace < 0 {
 		return Report{}, kv.NewError(kv.StatusInvalid, "a collection needs the system key and a grace of 0 or more, not key %q and grace %s", target.Key, grace)
 	}
@@ -189,20 +146,32 @@ func (c *collector) runRequestedCycle(target nodeapi.RangeTarget, grace time.Dur
 	if err := target.State.System.Restore.CheckInactive(); err != nil {
 		return Report{}, err
 	}
-	options := cycleOptions{epochCount: 2, pointCount: pointCount, getGrace: func() time.Duration { return grace }}
-	found, err := c.runCycle(options)
-	if errors.Is(err, errBusy) {
-		return Report{}, err
-	} else if err != nil {
-		// The status of the cause would make the caller repeat the cycle without end.
-		return Report{}, kv.NewError(kv.StatusFailed, "%v", err)
+	var found *findings
+	var err error
+	if dropTicket != nil {
+		_, err = target.State.System.Commands.CheckTicket(*dropTicket)
 	}
-	return found.report, nil
+	if err == nil {
+		if found, err = c.findGarbage(cycleOptions{epochCount: 2, isRequested: true, dropTicket: dropTicket}); err == nil {
+			err = c.deleteAfterGrace(found, func() time.Duration { return grace })
+		}
+		c.countCycle(err)
+	}
+	switch {
+	case err == nil:
+		return found.report, nil
+	case errors.Is(err, errBusy):
+		return Report{}, err
+	case errors.Is(err, system.ErrTicketSuperseded):
+		return Report{}, kv.NewError(kv.StatusConditionFailed, "%v", err)
+	}
+	// The status of the cause would make the caller repeat the cycle without end.
+	return Report{}, kv.NewError(kv.StatusFailed, "%v", err)
 }
 
 func (c *collector) issueEpochs(options cycleOptions) (state *system.State, _ error) {
 	for range options.epochCount {
-		issue := &system.IssueGCEpoch{IssuedAt: c.Scheduler.Now().UnixNano(), MinInterval: options.minInterval}
+		issue := &system.IssueGCEpoch{IssuedAt: c.Scheduler.Now().UnixNano(), MinInterval: options.minInterval, IsRequested: options.isRequested}
 		command := &rangestate.Command{System: &system.Command{IssueGCEpoch: issue}}
 		result, err := c.CommitCommand(keyspace.SystemRangeID, command)
 		if err != nil {
@@ -261,21 +230,20 @@ type sparseObject struct {
 	liveShare float64
 }
 
-func (c *collector) runCycle(options cycleOptions) (*findings, error) {
-	found, err := c.findGarbage(options)
-	if err == nil && len(found.garbage) > 0 {
-		// The wait only spares a slow reader its retry on the current manifest.
-		for start := c.Scheduler.Now(); c.Scheduler.Now().Sub(start) < options.getGrace(); {
-			c.Scheduler.Sleep(min(pollInterval, options.getGrace()))
-		}
-		err = c.deleteGarbage(found)
+// deleteAfterGrace waits only to spare a slow reader its retry on the current manifest.
+func (c *collector) deleteAfterGrace(found *findings, getGrace func() time.Duration) error {
+	for start := c.Scheduler.Now(); len(found.garbage) > 0 && c.Scheduler.Now().Sub(start) < getGrace(); {
+		c.Scheduler.Sleep(min(pollInterval, getGrace()))
 	}
+	return c.deleteGarbage(found)
+}
+
+func (c *collector) countCycle(err error) {
 	if err == nil {
 		c.cycles.WithLabelValues("completed").Inc()
-	} else if !errors.Is(err, errBusy) {
+	} else if !errors.Is(err, errBusy) && !errors.Is(err, system.ErrTicketSuperseded) {
 		c.cycles.WithLabelValues("failed").Inc()
 	}
-	return found, err
 }
 
 func (c *collector) findGarbage(options cycleOptions) (*findings, error) {
@@ -292,7 +260,7 @@ func (c *collector) findGarbage(options cycleOptions) (*findings, error) {
 	}
 	if err == nil && found.report.RepairedObjects > 0 {
 		// The cycle's point names the objects that were missing.
-		_, state, err = c.walkAndPublish(cycleOptions{epochCount: 1, pointCount: options.pointCount})
+		_, state, err = c.walkAndPublish(cycleOptions{epochCount: 1, isRequested: true})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("no data object was deleted: %w", err)
@@ -314,7 +282,7 @@ func (c *collector) walkAndPublish(options cycleOptions) (*findings, *system.Sta
 	c.waitForProtectedJobs(state)
 	writer := c.points.NewWriter(state)
 	found := c.walkRanges(rangestate.AdvanceGCEpoch{Epoch: state.GCEpoch, PurgedEpoch: options.purgedEpoch}, writer)
-	state, err = c.publishPoint(state, writer, found.gaps, cmp.Or(options.pointCount, state.Settings.GetRecoveryPoints()))
+	state, err = c.publishPoint(state, writer, found.gaps, options.dropTicket)
 	return found, state, err
 }
 

@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -45,6 +46,13 @@ func (c *collector) serveRepairObjects(target nodeapi.RangeTarget, missing []fin
 	for reference := range state.Manifest.ListReferences() {
 		object := reference.Table.Object
 		if !slices.Contains(missing, object.GetFingerprint()) {
+			continue
+		}
+		// A listing can end early, so only a request for the object proves that it is missing.
+		attributes, err := c.Objects.GetAttributes(objstore.PriorityCollection, c.GetObjectName(object), c.getDeadline())
+		if err != nil && !errors.Is(err, objstore.ErrNotFound) {
+			return response, kv.NewError(kv.StatusFailed, "%v", err)
+		} else if attributes.Size >= reference.Table.ObjectSize {
 			continue
 		}
 		switch err := tiering.RepairReference(c.Services, state, *reference); {

@@ -60,26 +60,53 @@ func addToPoint(writer *recoverypoint.Writer, epoch keyspace.GCEpoch, response a
 
 // publishPoint completes the cycle's point, deletes the points that this drops, and returns the new state.
 func (c *collector) publishPoint(
-	state *system.State, writer *recoverypoint.Writer, gaps []keyspace.Span, keptCount int,
+	state *system.State, writer *recoverypoint.Writer, gaps []keyspace.Span, dropTicket *system.Ticket,
 ) (*system.State, error) {
 	// If the command is accepted, no later cycle has begun, so the listing holds no point in progress.
 	names, err := c.points.ListObjectNames(state)
 	if err != nil {
 		return nil, err
 	}
-	point, err := writer.Finish(gaps, keptCount)
+	point, err := writer.Finish(gaps)
 	if err != nil {
 		return nil, fmt.Errorf("store recovery point %d: %w", point.ID, err)
 	}
-	add := &system.RecoveryCommand{AddPoint: &system.AddRecoveryPoint{Point: point, KeptCount: keptCount}}
-	result, err := c.CommitCommand(keyspace.SystemRangeID, &rangestate.Command{System: &system.Command{Recovery: add}})
+	state, ticketErr, err := c.addPoint(point, dropTicket)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errBusy, err)
 	}
-	if state = result.State.System; state.Settings.GCPaused {
+	if err := c.points.Publish(state.Recovery.Points); err != nil {
+		return nil, fmt.Errorf("publish recovery point %d: %w", point.ID, err)
+	}
+	if ticketErr != nil {
+		return nil, ticketErr
+	}
+	if c.getSystemState().Settings.GCPaused {
 		return nil, errPaused
 	}
 	return state, c.points.DeleteDropped(names, state.Recovery.Points)
+}
+
+// addPoint commits point. With a current dropTicket it drops all earlier points, and otherwise those that the settings
+// do not keep. ticketErr is set if no attempt with the ticket is known to have dropped them.
+func (c *collector) addPoint(point system.RecoveryPoint, dropTicket *system.Ticket) (_ *system.State, ticketErr, _ error) {
+	add := &system.AddRecoveryPoint{Point: point}
+	command := &system.Command{Recovery: &system.RecoveryCommand{AddPoint: add}}
+	if dropTicket != nil {
+		var isAccepted bool
+		if isAccepted, ticketErr = c.getSystemState().Commands.CheckTicket(*dropTicket); !isAccepted && ticketErr == nil {
+			command.Ticket, add.KeptCount = dropTicket, 1
+		}
+	}
+	result, err := c.CommitCommand(keyspace.SystemRangeID, &rangestate.Command{System: command})
+	if err != nil {
+		return nil, nil, err
+	}
+	// A ticket that was accepted meanwhile makes the command succeed without an effect.
+	if newest, _ := result.State.System.Recovery.GetNewestPoint(); newest != point {
+		return nil, nil, fmt.Errorf("point %d was not added", point.ID)
+	}
+	return result.State.System, ticketErr, nil
 }
 
 // selectGarbage moves to found.garbage the unreferenced objects that neither a point nor a silent range can need.

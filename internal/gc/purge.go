@@ -150,7 +150,7 @@ func addParts(parts map[manifest.ObjectID][]referencedPart, m manifest.Manifest)
 }
 
 // findDeadSpans returns spans that include every key of an object that none of its references makes visible.
-// An object's tables are in key order, so the visible keys on both sides of a dead part bound its keys.
+// An object's tables are in key order unless IsOutOfOrder is set, so the visible keys on both sides of a dead part bound its keys.
 func findDeadSpans(parts []referencedPart) (deadSpans []keyspace.Span) {
 	if len(parts) == 0 {
 		return nil
@@ -158,21 +158,24 @@ func findDeadSpans(parts []referencedPart) (deadSpans []keyspace.Span) {
 	slices.SortFunc(parts, func(a, b referencedPart) int {
 		return cmp.Or(cmp.Compare(a.Table.Offset, b.Table.Offset), cmp.Compare(a.Span.Start, b.Span.Start))
 	})
-	// Cuts conserve Bytes, so a table has lost its first or last key only if its references sum to less than its size.
-	referencedBytes := map[int64]int64{}
+	// Cuts conserve Bytes, so a table has lost its last key only if its references sum to less than its size.
+	referencedBytes, hasFirstKey := map[int64]int64{}, map[int64]bool{}
 	for _, part := range parts {
 		referencedBytes[part.Table.Offset] += part.Bytes
+		hasFirstKey[part.Table.Offset] = hasFirstKey[part.Table.Offset] || !part.LacksFirstKey()
 	}
 	var previous referencedPart
 	isWhole := func(t manifest.Table) bool { return referencedBytes[t.Offset] >= t.Info.Size }
 	endsAt := func(t manifest.Table, offset int64) bool { return isWhole(t) && t.Offset+t.Info.Size == offset }
 	for _, part := range parts {
 		isSameTable, gap := part.Table == previous.Table, keyspace.Span{Start: previous.Span.End, End: part.Span.Start}
-		switch isContiguous := endsAt(previous.Table, part.Table.Offset) && isWhole(part.Table); {
-		case !gap.IsEmpty() && (isSameTable || !isContiguous):
+		isContiguous := endsAt(previous.Table, part.Table.Offset) && isWhole(part.Table) && hasFirstKey[part.Table.Offset]
+		isOrdered := !previous.Table.IsOutOfOrder && !part.Table.IsOutOfOrder
+		switch {
+		case !gap.IsEmpty() && (isSameTable || !isContiguous && isOrdered):
 			deadSpans = append(deadSpans, gap)
 		case !isSameTable && !isContiguous:
-			// Two ranges merged during the job that wrote the object, so its tables overlap.
+			// The tables are age groups, or overlap because two ranges merged during the job that wrote them.
 			deadSpans = append(deadSpans, keyspace.UserSpan)
 		}
 		if previous = part; part.hasErasedKeys {
@@ -180,6 +183,9 @@ func findDeadSpans(parts []referencedPart) (deadSpans []keyspace.Span) {
 		}
 	}
 	if !endsAt(previous.Table, previous.Table.GetTablesSize()) {
+		if previous.Table.IsOutOfOrder {
+			return append(deadSpans, keyspace.UserSpan)
+		}
 		deadSpans = append(deadSpans, keyspace.Span{Start: previous.Span.End})
 	}
 	return deadSpans

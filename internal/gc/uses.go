@@ -44,7 +44,7 @@ func listObjectUses(m manifest.Manifest) (uses []objectUse) {
 		t := &reference.Table
 		uses = append(uses, objectUse{
 			Object: t.Object, ObjectSize: t.ObjectSize, Bytes: reference.Bytes * t.ObjectSize / max(t.GetTablesSize(), 1),
-			IsPartlyErased: m.HasDeletedKeys(reference), IsPartial: reference.Bytes < t.GetTablesSize(),
+			IsPartlyErased: m.HasDeletedKeys(reference), IsPartial: reference.Bytes < t.GetTablesSize() || reference.LacksFirstKey(),
 		})
 	}
 	return uses

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/table"
@@ -24,6 +25,10 @@ type Table struct {
 	LastDeletion deletion.Number `cbor:"15,keyasint,omitempty"`
 	// DirectorySize is the length of the directory that ends the object, or 0 if it has none.
 	DirectorySize int64 `cbor:"7,keyasint,omitempty"`
+	// FirstKeyChecksum is the CRC-32C of the table's first key, or 0 if that is unknown.
+	FirstKeyChecksum uint32 `cbor:"8,keyasint,omitempty"`
+	// IsOutOfOrder is set if the table's keys need not lie between those of its neighbours in the object.
+	IsOutOfOrder bool `cbor:"9,keyasint,omitempty"`
 }
 
 // GetTablesSize returns the total size of all tables in the object.
@@ -55,6 +60,11 @@ type Reference struct {
 func (r *Reference) GetOldestEpoch() keyspace.GCEpoch {
 	// A restored reference has the OldestEpoch of another cluster.
 	return min(cmp.Or(r.OldestEpoch, r.Table.Object.GCEpoch), r.Table.Object.GCEpoch)
+}
+
+// LacksFirstKey reports whether the start of the table was cut off. Bytes does not show it, since repeated cuts leave a first part of 0 bytes.
+func (r *Reference) LacksFirstKey() bool {
+	return r.Table.FirstKeyChecksum != 0 && r.Table.FirstKeyChecksum != codec.ComputeChecksum([]byte(r.Span.Start))
 }
 
 // clipToSpan returns the part of the reference inside span, which must overlap it.

@@ -1,7 +1,8 @@
 // Package recoverypoint stores, in the bucket, the manifests that a collection cycle has read from all ranges.
 //
 // A point consists of parts, which pack one extent per range; the set of the data objects that it names; and a
-// summary. The summary is stored last, and proves that the extents cover all keys.
+// summary. The summary is stored last, and proves that the extents cover all keys. Once the system range has accepted
+// the point, a publication record lists the points that are kept.
 package recoverypoint
 
 import (
@@ -92,7 +93,7 @@ func (e Entry) ClipToSpan(span keyspace.Span) Entry {
 // Summary is the object whose presence makes a point complete.
 type Summary struct {
 	Point system.RecoveryPoint `cbor:"1,keyasint"`
-	// State is from the start of the cycle, without the points that the cycle drops.
+	// State is from the start of the cycle. Which of its points the cycle drops is decided later.
 	State system.State `cbor:"2,keyasint"`
 	// Entries divide the user keys among them, in order.
 	Entries []Entry `cbor:"3,keyasint"`

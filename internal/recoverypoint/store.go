@@ -1,12 +1,10 @@
 package recoverypoint
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"path"
-	"regexp"
 	"slices"
 	"time"
 
@@ -25,8 +23,6 @@ const (
 	// requestTimeout bounds one request to the bucket, with its retries.
 	requestTimeout = time.Minute
 )
-
-var summaryPattern = regexp.MustCompile(`^` + summaryPrefix + `[0-9a-f]{32}/[0-9]{20}-[0-9a-f]{16}$`)
 
 // formatPoint has a fixed width, so that names sort by ID.
 func formatPoint(point system.RecoveryPoint) string {
@@ -61,7 +57,15 @@ func (s Store) getDeadline() time.Time { return s.Scheduler.Now().Add(requestTim
 
 func (s Store) readRecord(name string, offset, length int64) ([]byte, error) {
 	request := objstore.ReadRequest{Priority: s.Priority, Name: name, Offset: offset, Length: length, Verify: verifyRecord}
-	return s.Objects.Read(request, s.getDeadline())
+	data, err := s.Objects.Read(request, s.getDeadline())
+	if isUnreadable(err) {
+		err = fmt.Errorf("%w; if the object stays unreadable, delete it so that an earlier point takes its place", err)
+	}
+	return data, err
+}
+
+func isUnreadable(err error) bool {
+	return errors.Is(err, codec.ErrCorrupt) || errors.Is(err, objstore.ErrTruncated)
 }
 
 // ReadEncodedSummary returns the input of DecodeSummary.
@@ -114,52 +118,10 @@ func (s Store) listNames(prefix string) (names []string, err error) {
 	return names, err
 }
 
-// ListPoints returns the points of all clusters in the bucket, oldest first.
-func (s Store) ListPoints() ([]system.RecoveryPoint, error) {
-	for deadline := s.getDeadline(); ; {
-		// A running cluster may replace its newest summary between the listing and the read.
-		points, err := s.tryListPoints()
-		if !errors.Is(err, objstore.ErrNotFound) || s.Scheduler.Now().After(deadline) {
-			return points, err
-		}
-	}
-}
-
-// tryListPoints leaves out a summary that its cluster's newest one does not list. Its point is being deleted, or a
-// late put or a superseded cycle has stored it.
-func (s Store) tryListPoints() ([]system.RecoveryPoint, error) {
-	names, err := s.listNames(summaryPrefix)
-	if err != nil {
-		return nil, err
-	}
-	slices.Sort(names)
-	var points []system.RecoveryPoint
-	isListed := map[string]bool{}
-	for _, name := range slices.Backward(names) {
-		if isListed[path.Dir(name)] || !summaryPattern.MatchString(name) {
-			continue
-		}
-		newest, err := s.readSummary(name)
-		if errors.Is(err, codec.ErrCorrupt) || errors.Is(err, objstore.ErrTruncated) {
-			// A cycle that ended during its last put has dropped no point.
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		isListed[path.Dir(name)] = true
-		earlier := slices.DeleteFunc(newest.State.Recovery.Points, func(point system.RecoveryPoint) bool {
-			return point.ClusterID != newest.Point.ClusterID || !slices.Contains(names, getSummaryName(point))
-		})
-		points = append(append(points, earlier...), newest.Point)
-	}
-	slices.SortStableFunc(points, func(a, b system.RecoveryPoint) int { return cmp.Compare(a.Time, b.Time) })
-	return points, nil
-}
-
 // ListObjectNames returns the objects of all points, complete or not, of a cluster and its ancestors.
 func (s Store) ListObjectNames(state *system.State) (names []string, _ error) {
 	for _, clusterID := range state.ListObjectClusters() {
-		for _, prefix := range []string{getSummaryPrefix(clusterID), getPartPrefix(clusterID)} {
+		for _, prefix := range []string{getSummaryPrefix(clusterID), getPublicationPrefix(clusterID), getPartPrefix(clusterID)} {
 			listed, err := s.listNames(prefix)
 			if err != nil {
 				return nil, err
@@ -174,7 +136,7 @@ func (s Store) ListObjectNames(state *system.State) (names []string, _ error) {
 func (s Store) DeleteDropped(names []string, kept []system.RecoveryPoint) error {
 	isKept := map[string]bool{}
 	for _, point := range kept {
-		isKept[getSummaryName(point)], isKept[getPartDirectory(point)] = true, true
+		isKept[getSummaryName(point)], isKept[getPublicationName(point)], isKept[getPartDirectory(point)] = true, true, true
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return isKept[name] || isKept[path.Dir(name)] })
 	return s.Objects.Delete(s.Priority, names, s.getDeadline())

@@ -3,6 +3,8 @@ package recoverypoint
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -31,7 +33,7 @@ type Writer struct {
 // NewWriter begins the point of the cycle that has issued the epoch of state.
 func (s Store) NewWriter(state *system.State) *Writer {
 	point := system.RecoveryPoint{
-		ClusterID: state.ClusterID, ID: state.GCEpoch, Nonce: s.Scheduler.Random().Uint64(), Time: state.GCEpochIssuedAt,
+		ClusterID: state.ClusterID, ID: state.GCEpoch, Nonce: s.Scheduler.Random().Uint64(), CompleteUntil: s.Scheduler.Now().UnixNano(),
 	}
 	return &Writer{store: s, summary: Summary{Point: point, State: *state}}
 }
@@ -63,15 +65,21 @@ func (w *Writer) AddObject(id manifest.ObjectID) {
 	w.fingerprints = binary.LittleEndian.AppendUint64(w.fingerprints, uint64(id.GetFingerprint()))
 }
 
-// Finish takes the keys of gaps, for which no range was added, from the previous point, and stores the summary.
-func (w *Writer) Finish(gaps []keyspace.Span, keptCount int) (system.RecoveryPoint, error) {
+// Finish takes the keys of gaps, for which no range was added, from earlier points, and stores the summary.
+func (w *Writer) Finish(gaps []keyspace.Span) (system.RecoveryPoint, error) {
 	summary := &w.summary
 	previous, _ := summary.State.Recovery.GetNewestPoint()
-	summary.State.Recovery.Points = summary.State.ListKeptPoints(keptCount)
-	if err := w.carryForward(previous, gaps); err != nil {
-		return summary.Point, err
+	summary.Point.Time = w.store.Scheduler.Now().UnixNano()
+	for _, point := range slices.Backward(summary.State.Recovery.Points) {
+		var err error
+		if gaps, err = w.carryForward(point, gaps); err != nil {
+			return summary.Point, fmt.Errorf("point %d has the last manifest of a range that did not answer: %w", point.ID, err)
+		}
 	}
-	summary.Entries, summary.Point.CompleteUntil = removeOverlaps(summary.Entries), summary.Point.Time
+	for _, gap := range gaps {
+		w.AddRange(Entry{Span: gap}, nil)
+	}
+	summary.Entries = removeOverlaps(summary.Entries)
 	for i := range summary.Entries {
 		entry := &summary.Entries[i]
 		if !entry.IsMissing() {
@@ -86,29 +94,31 @@ func (w *Writer) Finish(gaps []keyspace.Span, keptCount int) (system.RecoveryPoi
 	return summary.Point, w.err
 }
 
-// carryForward adds a missing entry for the keys whose previous content is absent or damaged.
-func (w *Writer) carryForward(point system.RecoveryPoint, gaps []keyspace.Span) error {
-	previous := &Summary{Entries: []Entry{{Span: keyspace.UserSpan}}}
-	if len(gaps) > 0 && point.ID != 0 {
-		if summary, err := w.store.ReadSummary(point); err == nil {
-			previous = summary
-		} else if !objstore.IsDamage(err) {
-			return err
-		}
+// carryForward adds the content that point has for gaps, and returns the spans for which it has none.
+// An unreadable record fails it: the transfer may be at fault, and all later points would lack the content.
+func (w *Writer) carryForward(point system.RecoveryPoint, gaps []keyspace.Span) (remaining []keyspace.Span, _ error) {
+	if len(gaps) == 0 {
+		return nil, nil
+	}
+	previous, err := w.store.ReadSummary(point)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return gaps, nil
+	} else if err != nil {
+		return nil, err
 	}
 	var entries []Entry
 	for _, gap := range gaps {
 		entries = append(entries, previous.ClipEntries(gap)...)
 	}
 	mutex := sched.NewMutex(w.store.Scheduler)
-	return sched.RunParallel(w.store.Scheduler, len(entries), carryConcurrency, func(index int) error {
+	err = sched.RunParallel(w.store.Scheduler, len(entries), carryConcurrency, func(index int) error {
 		entry := entries[index]
 		content, err := w.store.ReadContent(point, entry)
 		mutex.Lock()
 		defer mutex.Unlock()
 		switch {
-		case entry.IsMissing() || objstore.IsDamage(err):
-			w.AddRange(Entry{Span: entry.Span}, nil)
+		case entry.IsMissing() || errors.Is(err, objstore.ErrNotFound):
+			remaining = append(remaining, entry.Span)
 		case err != nil:
 			return err
 		default:
@@ -119,6 +129,7 @@ func (w *Writer) carryForward(point system.RecoveryPoint, gaps []keyspace.Span) 
 		}
 		return nil
 	})
+	return remaining, err
 }
 
 // removeOverlaps gives each key to the first entry that holds it. Manifests of different times must never be mixed.

@@ -95,6 +95,8 @@ type SetSettings struct {
 type IssueGCEpoch struct {
 	IssuedAt    int64         `cbor:"1,keyasint"` // Unix nanoseconds
 	MinInterval time.Duration `cbor:"2,keyasint"`
+	// IsRequested leaves a nonzero State.GCEpochIssuedAt as it is, so that the next automatic cycle is not postponed.
+	IsRequested bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Result holds the output of JoinNode, AllocateRangeIDs or IssueGCEpoch.
@@ -296,6 +298,8 @@ func (s *State) issueGCEpoch(command *IssueGCEpoch) (keyspace.GCEpoch, error) {
 		return 0, fmt.Errorf("GC epoch %d is %s old, less than the interval of %s", s.GCEpoch, age, command.MinInterval)
 	}
 	s.GCEpoch++
-	s.GCEpochIssuedAt = command.IssuedAt
+	if !command.IsRequested || s.GCEpochIssuedAt == 0 {
+		s.GCEpochIssuedAt = command.IssuedAt
+	}
 	return s.GCEpoch, nil
 }

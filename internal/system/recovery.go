@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +16,7 @@ type RecoveryPoint struct {
 	ID keyspace.GCEpoch `cbor:"2,keyasint"`
 	// Nonce keeps object names unique after a return to old copies of all disks, which repeats epochs.
 	Nonce uint64 `cbor:"3,keyasint"`
-	// Time is the start of the cycle, in Unix nanoseconds.
+	// Time is the end of the cycle's walk, in Unix nanoseconds. The point holds no later change.
 	Time int64 `cbor:"4,keyasint"`
 	// CompleteUntil is about the time of the oldest write that the point lacks.
 	CompleteUntil int64 `cbor:"5,keyasint"`
@@ -77,8 +78,9 @@ type ExcludeNodes struct {
 // AddRecoveryPoint ends the walk of a cycle, and drops the points beyond the newest KeptCount.
 // It is refused once a later cycle has begun, since each of the two could delete what the other's point names.
 type AddRecoveryPoint struct {
-	Point     RecoveryPoint `cbor:"1,keyasint"`
-	KeptCount int           `cbor:"2,keyasint"`
+	Point RecoveryPoint `cbor:"1,keyasint"`
+	// KeptCount is zero for the count that the settings give at this entry, which an operator may have just raised.
+	KeptCount int `cbor:"2,keyasint"`
 }
 
 // AdoptCluster takes over the points and objects of a fenced cluster, whose newest point is the last of Points.
@@ -106,6 +108,12 @@ func (r *Recovery) GetNewestPoint() (RecoveryPoint, bool) {
 		return RecoveryPoint{}, false
 	}
 	return r.Points[len(r.Points)-1], true
+}
+
+// HasDroppedPoint reports whether the cluster can no longer return to a point of its own or of an ancestor.
+func (s *State) HasDroppedPoint(point RecoveryPoint) bool {
+	newest, _ := s.Recovery.GetNewestPoint()
+	return point.ID < newest.ID && s.Recovery.findPointIndex(point.ID) < 0 && slices.Contains(s.ListObjectClusters(), point.ClusterID)
 }
 
 // GetObjectCluster returns the cluster ID in the names of the data objects of an epoch.
@@ -152,7 +160,11 @@ func (s *State) addRecoveryPoint(command *AddRecoveryPoint) error {
 	if newest, _ := s.Recovery.GetNewestPoint(); command.Point.ID != s.GCEpoch || command.Point.ID <= newest.ID {
 		return fmt.Errorf("the cycle of epoch %d was superseded: the GC epoch is %d", command.Point.ID, s.GCEpoch)
 	}
-	s.Recovery.Points = append(s.ListKeptPoints(command.KeptCount), command.Point)
+	keptCount := cmp.Or(command.KeptCount, s.Settings.GetRecoveryPoints())
+	if command.KeptCount == 0 && s.Settings.GCPaused {
+		keptCount = len(s.Recovery.Points) + 1
+	}
+	s.Recovery.Points = append(s.ListKeptPoints(keptCount), command.Point)
 	return nil
 }
 

@@ -74,7 +74,7 @@ type State struct {
 	NextRangeID keyspace.RangeID  `cbor:"5,keyasint"`
 	Settings    settings.Settings `cbor:"6,keyasint"`
 	GCEpoch     keyspace.GCEpoch  `cbor:"7,keyasint"`
-	// GCEpochIssuedAt is in Unix nanoseconds, and zero until the first IssueGCEpoch.
+	// GCEpochIssuedAt is the start of the last automatic cycle in Unix nanoseconds, and zero until the first IssueGCEpoch.
 	GCEpochIssuedAt int64              `cbor:"8,keyasint"`
 	Users           access.Users       `cbor:"9,keyasint,omitempty"`
 	Restore         Restore            `cbor:"20,keyasint,omitzero"`

@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/expiry"
+	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -192,6 +193,7 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 func (p *packer) finishTable(reference manifest.Reference, lastKey []byte, source *runSource, run *manifest.Run) {
 	reference.Table.Info, p.err = p.writer.Finish()
 	reference.Span.End, reference.Bytes = keyspace.Key(lastKey)+"\x00", reference.Table.Info.Size
+	reference.Table.FirstKeyChecksum, reference.Table.IsOutOfOrder = codec.ComputeChecksum([]byte(reference.Span.Start)), source.isAgeGroup
 	source.setAges(&reference)
 	p.unstored = append(p.unstored, unstoredTable{run, len(*run), source.replaced})
 	*run = append(*run, reference)
