@@ -269,3 +269,19 @@ func TestShortListingHidesNoPointAndLosesNoObject(t *testing.T) {
 		requireListedPoints(t, c)
 	})
 }
+
+func TestListOmitsPointAsSoonAsItIsDropped(t *testing.T) {
+	runWithFaults(t, []string{"recovery_points=1"}, func(c *nodetest.Cluster, faults *storeFaults) {
+		faults.beforePut = func(name string) error {
+			if strings.Contains(name, "/published/") {
+				return objstore.ErrMisconfigured
+			}
+			return nil
+		}
+		if _, err := gc.PublishPoint(c.Router, 0, c.GetDeadline()); err == nil {
+			t.Fatal("the cycle succeeded without its publication record")
+		}
+		c.Sleep(3 * time.Second)
+		requireListedPoints(t, c)
+	})
+}

@@ -5,6 +5,7 @@
 package recovery
 
 import (
+	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/consensus"
@@ -106,7 +107,9 @@ func Start(services *nodeapi.Services, options Options) {
 	nodeapi.RegisterNodeMethod(s.Methods, createRange, s.serveCreateRange)
 	nodeapi.RegisterNodeMethod(s.Methods, extractPiece, s.serveExtractPiece)
 	nodeapi.RegisterNodeMethod(s.Methods, listPoints, func(kv.Empty) ([]system.RecoveryPoint, error) {
-		return s.points.ListPoints()
+		// The bucket learns of a dropped point only after the system range.
+		points, err := s.points.ListPoints()
+		return slices.DeleteFunc(points, s.Host.GetSystemState().HasDroppedPoint), err
 	})
 	nodeapi.RegisterNodeMethod(s.Methods, readSummaryChunk, s.serveReadSummaryChunk)
 	nodeapi.RegisterNodeMethod(s.Methods, checkSource, s.serveCheckSource)
