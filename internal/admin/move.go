@@ -93,6 +93,8 @@ func ExecuteMove(r *router.Router, move Move, onWait func(reason error), deadlin
 		_, err := router.CallRange(r, nodeapi.ChangeReplicas, descriptor.Span.Start, request, callDeadline)
 		switch status := kv.GetStatus(err); {
 		case err == nil:
+			// The move may have taken long, or begun without the system range.
+			holdRanges(r, moveHoldTime, deadline, descriptor.ID)
 			return nil
 		case status != kv.StatusRetry && status != kv.StatusUnknown:
 			return fmt.Errorf("move range %d to nodes %v: %w", descriptor.ID, move.Nodes, err)

@@ -313,14 +313,24 @@ func isImpaired(load nodeapi.NodeLoad) bool {
 	return load.IsLeaving || load.IsUnconfirmed || load.IsDiskStalled || load.IsAtDiskLimit && !load.IsFreeingSpace
 }
 
+// holdRanges also stores the holds, for the coordinators of later terms.
 func (c *coordinator) holdRanges(request HoldRequest) (kv.Empty, error) {
-	heldUntil := c.Scheduler.Now().Add(request.Duration)
+	var holds []system.RangeHold
+	for _, id := range request.RangeIDs {
+		holds = append(holds, system.RangeHold{RangeID: id, StartTime: c.Scheduler.Now().UnixNano(), Duration: request.Duration})
+	}
+	c.adoptHolds(holds)
+	_, _, err := c.proposeCommand(system.Command{AddRangeHolds: holds})
+	return kv.Empty{}, err
+}
+
+func (c *coordinator) adoptHolds(holds []system.RangeHold) {
+	now := c.Scheduler.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, id := range request.RangeIDs {
-		c.ensureRangeRecord(id).extendHold(heldUntil)
+	for _, hold := range holds {
+		c.ensureRangeRecord(hold.RangeID).extendHold(now.Add(hold.GetRemaining(now.UnixNano())))
 	}
-	return kv.Empty{}, nil
 }
 
 func (c *coordinator) pauseBalancing(duration time.Duration) (kv.Empty, error) {

@@ -42,7 +42,8 @@ func (c *coordinator) describeCluster() (*placement.Cluster, bool) {
 	c.pauseDuringMassRestart(cluster, downTimeout)
 	if len(c.ranges) > len(cluster.Ranges) {
 		for id, record := range c.ranges {
-			if !record.seenAt.Equal(now) && !record.isRunning {
+			// A new coordinator knows the stored holds before their ranges.
+			if !record.seenAt.Equal(now) && !record.isRunning && !now.Before(record.heldUntil) {
 				delete(c.ranges, id)
 			}
 		}

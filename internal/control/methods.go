@@ -31,7 +31,8 @@ var (
 	SetRestore = kv.Method[system.Restore, *system.State]{Name: "control.set_restore"}
 	// DescribePlacement returns the coordinator's remaining work, in detail for the given nodes.
 	DescribePlacement = kv.Method[[]keyspace.NodeID, PlacementStatus]{Name: "control.describe_placement", IsReadOnly: true}
-	// HoldRanges keeps the coordinator from moving ranges for the sake of balance, until it loses leadership or the duration passes.
+	// HoldRanges keeps the coordinator from moving ranges for the sake of balance, until the duration passes.
+	// It changes no key, range or setting, so it counts as read-only.
 	HoldRanges = kv.Method[HoldRequest, kv.Empty]{Name: "control.hold_ranges", IsReadOnly: true}
 	// PauseBalancing suspends auto_balance for a duration of at most a minute, or until the coordinator loses leadership.
 	PauseBalancing = kv.Method[time.Duration, kv.Empty]{Name: "control.pause_balancing", IsReadOnly: true}

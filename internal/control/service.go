@@ -148,6 +148,7 @@ func (s *service) ensureCoordinator() *coordinator {
 	defer s.mutex.Unlock()
 	if s.coordinator == nil || s.coordinator.term < replica.Term {
 		s.coordinator = newCoordinator(s, replica.Term)
+		s.coordinator.adoptHolds(replica.State.System.RangeHolds)
 		s.Scheduler.Go(s.coordinator.runLoop)
 	}
 	return s.coordinator

@@ -41,6 +41,8 @@ type Command struct {
 
 	Recovery *RecoveryCommand `cbor:"80,keyasint,omitempty"`
 
+	AddRangeHolds []RangeHold `cbor:"102,keyasint,omitempty"`
+
 	// Ticket is set in an operator's command. One that has been accepted makes the command succeed without an effect.
 	Ticket *Ticket `cbor:"100,keyasint,omitempty"`
 	// IsEmpty only uses up Ticket.
@@ -143,6 +145,8 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 		next.Users, err = state.Users.ApplyChange(change)
 	case command.ChangeRetention != nil:
 		err = next.changeRetention(command.ChangeRetention)
+	case len(command.AddRangeHolds) > 0:
+		next.addRangeHolds(command.AddRangeHolds)
 	case command.SetRestore != nil:
 		err = next.setRestore(*command.SetRestore)
 	case command.SetBucketLabel != nil:

@@ -87,8 +87,9 @@ type State struct {
 	BucketFindings BucketFindings `cbor:"40,keyasint,omitzero"`
 	Retention      Retention      `cbor:"90,keyasint,omitzero"`
 	Recovery       Recovery       `cbor:"80,keyasint,omitzero"`
-	// Commands is current only in a replica of the system range.
-	Commands CommandHistory `cbor:"100,keyasint,omitzero"`
+	// Commands and RangeHolds are current only in a replica of the system range.
+	Commands   CommandHistory `cbor:"100,keyasint,omitzero"`
+	RangeHolds []RangeHold    `cbor:"101,keyasint,omitempty"`
 }
 
 // NewState returns the state of a new cluster. A zero firstNode.ID means FirstNodeID.
