@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/expiry"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/retention"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
@@ -94,6 +95,10 @@ func newRuleChangeCommand(command *cobra.Command) *cobra.Command {
 
 func changeRule(current invocation, change expiry.Rule, isDryRun bool) error {
 	before, err := retention.GetRules(current.router, current.deadline)
+	if kv.GetStatus(err) == kv.StatusDenied && !isDryRun {
+		// The change is denied too, and its audit record says what was attempted.
+		return retention.ChangeRules(current.router, system.ChangeRetention{Change: change}, current.deadline)
+	}
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,9 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/access"
 	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/fencing"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
 func newUserCommand() *cobra.Command {
@@ -43,8 +45,10 @@ func newUserCreateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "create NAME", Short: "Create a user without rights", Args: cobra.ExactArgs(1)}
 	flags := addClientFlags(command, shortTimeout)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.runWithRouter(command, func(current invocation) error {
+		return runUserCommand(command, flags, func(current invocation) error {
 			switch _, isFound, err := findUser(current, arguments[0]); {
+			case kv.GetStatus(err) == kv.StatusDenied:
+				// The change is denied too, and its audit record says what was attempted.
 			case err != nil:
 				return err
 			case isFound:
@@ -129,11 +133,31 @@ func findUser(current invocation, name string) (user access.User, isFound bool, 
 	return user, isFound, nil
 }
 
-// runWithUser is runWithRouter for a command on a user that must exist.
-func runWithUser(command *cobra.Command, flags *clientFlags, name string, run func(invocation, access.User) error) error {
+// runUserCommand is runWithRouter, except that a failed check counts only once no earlier command can change its result.
+// Otherwise `user revoke` could report that there is no grant, just before a `user grant` with an unknown outcome adds it.
+func runUserCommand(command *cobra.Command, flags *clientFlags, run func(invocation) error) error {
 	return flags.runWithRouter(command, func(current invocation) error {
+		if err := run(current); getExitCode(err) != exitCheckFailed {
+			return err
+		}
+		if err := fencing.CancelAttempts(current.router, current.deadline); err != nil {
+			return err
+		}
+		return run(current)
+	})
+}
+
+// runWithUser is runUserCommand for a command on a user that must exist.
+func runWithUser(command *cobra.Command, flags *clientFlags, name string, run func(invocation, access.User) error) error {
+	return runUserCommand(command, flags, func(current invocation) error {
 		user, isFound, err := findUser(current, name)
 		switch {
+		case kv.GetStatus(err) == kv.StatusDenied:
+			// The change is denied too, and its audit record says what was attempted.
+			if runErr := run(current, access.User{Name: name}); getExitCode(runErr) != exitCheckFailed {
+				return runErr
+			}
+			return err
 		case err != nil:
 			return err
 		case !isFound:

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
@@ -12,13 +13,20 @@ const (
 	scopeNodes        methodScope = iota
 	scopeClusterAdmin             // RightAdmin on all keys
 	scopeKeyAdmin                 // RightAdmin on the routing key of a range method
+	scopeSpanAdmin                // RightAdmin on the span of a spanRequest
 	scopeUsers                    // any authenticated user
 )
+
+// spanRequest is the part of a request that scopeSpanAdmin needs.
+type spanRequest struct {
+	Span keyspace.Span `cbor:"1,keyasint"`
+}
 
 // methodScopes lists the methods that users may call. Any other method, such as a join, a snapshot or a merge step, is for nodes only.
 var methodScopes = map[string]methodScope{
 	kv.GetRoutes.Name: scopeUsers,
 
+	"node.evict_span":       scopeSpanAdmin,
 	"range.describe":        scopeKeyAdmin,
 	"range.explain_key":     scopeKeyAdmin,
 	"range.split":           scopeKeyAdmin,
@@ -51,7 +59,6 @@ var methodScopes = map[string]methodScope{
 	"gc.run_collection":            scopeClusterAdmin,
 	"gc.run_full_collection":       scopeClusterAdmin,
 	"node.confirm_disk":            scopeClusterAdmin,
-	"node.evict_span":              scopeClusterAdmin,
 	"node.get_status":              scopeClusterAdmin,
 	"node.initialize":              scopeClusterAdmin,
 	"range.change_replicas":        scopeClusterAdmin,
@@ -209,6 +216,13 @@ func (p *Principal) authorizeMethod(request *kv.Request) error {
 		return nil
 	case scope == scopeKeyAdmin && request.Kind == kv.KindRangeMethod:
 		return p.authorizeKey(p.administered, RightAdmin, request.Key)
+	case scope == scopeSpanAdmin:
+		var arguments spanRequest
+		if codec.Unmarshal(request.Value, &arguments) != nil {
+			return p.AuthorizeClusterAdmin()
+		}
+		bounds := &kv.Request{Key: []byte(arguments.Span.Start), End: []byte(arguments.Span.End)}
+		return p.authorizeSpan(p.administered, RightAdmin, bounds)
 	default:
 		return p.AuthorizeClusterAdmin()
 	}

@@ -32,7 +32,7 @@ type Recorder struct {
 // RecordRequest must precede the request's execution, so that a crash cannot leave an effect without a record.
 // userName is empty without TLS, and denial is the result of authorization.
 func (r Recorder) RecordRequest(request *kv.Request, userName string, denial error) {
-	if r.Logger == nil || !isAudited(request) {
+	if r.Logger == nil || !isAudited(request, denial) {
 		return
 	}
 	record := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
@@ -63,7 +63,7 @@ func (h *recordingHandler) GetResponseBudget() *responsebudget.Budget {
 // Submit implements kv.Handler.
 func (h *recordingHandler) Submit(calls []*kv.Call) {
 	for _, call := range calls {
-		if isAudited(&call.Request) {
+		if isMethod(&call.Request) || call.Kind == kv.KindDeleteRange {
 			userName, denial := h.authorize(&call.Request)
 			h.recorder.RecordRequest(&call.Request, userName, denial)
 		}

@@ -21,13 +21,18 @@ const maxTextLength = kv.MaxKeySize
 // unauditedVerbs start the names of the methods without a lasting effect. Any other method is audited.
 var unauditedVerbs = strings.Fields("check describe explain get hold list measure pause plan preview read wait")
 
-func isAudited(request *kv.Request) bool {
-	if request.Kind != kv.KindRangeMethod && request.Kind != kv.KindNodeMethod {
+func isMethod(request *kv.Request) bool {
+	return request.Kind == kv.KindRangeMethod || request.Kind == kv.KindNodeMethod
+}
+
+// isAudited includes every denied method, because a command that is denied its first read sends no change.
+func isAudited(request *kv.Request, denial error) bool {
+	if !isMethod(request) {
 		return request.Kind == kv.KindDeleteRange
 	}
 	_, name, _ := strings.Cut(request.Method, ".")
 	verb, _, _ := strings.Cut(name, "_")
-	return !slices.Contains(unauditedVerbs, verb)
+	return denial != nil || !slices.Contains(unauditedVerbs, verb)
 }
 
 // argumentFormats lists the methods whose arguments are recorded. Those of others may hold users' values.

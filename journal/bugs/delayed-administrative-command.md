@@ -10,6 +10,7 @@ right then returned. So did revoked tokens, old settings, a cancelled decommissi
 **Fix.** Commands of the system range carry a ticket: the command sequence that the caller has read, and a random ID. Apply accepts one ticket per sequence, and keeps
 the last 256 IDs, so a retry learns that it has succeeded and a loser of a race can safely take a new ticket. Splits, merges and moves name the versions of their range,
 since they must work without the system range. A move also keeps `replicas` voters instead of three. `node confirm-disk` names the node's process.
+A command that fails its check, such as `user revoke` without a grant, first commits an empty ticket and checks again, since an earlier command may still be under way.
 
 **Rejected.** A sequence that only real changes raise, as the retention rules had: setting the old value again after an unknown outcome would not cancel the attempt.
 `ConfigVersion` for moves: a move raises it itself, so a retry could not resume. Node IDs for moves: moving a replica back restores them, whereas replica IDs are never reused.
@@ -18,4 +19,4 @@ Leadership transfers and automatic splits stay unfenced, since the cluster makes
 **Cost.** One more round trip per command and per split key. Concurrent commands retry with a random backoff. The system state grows by at most 2.3 KB (cluster version 3).
 The command line of an earlier release is refused for these changes of the system range.
 
-**Tests.** `internal/fencing/fencing_test.go`, `internal/system/ticket_test.go` and `internal/admin/delayed_attempts_test.go`.
+**Tests.** `internal/fencing/fencing_test.go`, `internal/system/ticket_test.go`, `internal/admin/delayed_attempts_test.go` and `TestFailedRevocationCancelsDelayedGrant`.
