@@ -55,6 +55,18 @@ func (d *Directory) Update(route kv.Route) bool {
 	return d.applyRoute(route)
 }
 
+// Replace stores route, and removes the routes that it overlaps whatever their versions.
+func (d *Directory) Replace(route kv.Route) {
+	if route.Descriptor.Span.IsEmpty() {
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	first, end := d.findOverlap(route.Descriptor.Span)
+	d.entries = slices.Delete(d.entries, first, end)
+	d.applyRoute(route)
+}
+
 // UpdateAll is Update for each route. If they are in key order, it moves every entry once, instead of once for each new range.
 func (d *Directory) UpdateAll(routes []kv.Route) {
 	var needed []*kv.Route

@@ -18,6 +18,8 @@ const (
 	anyNodePeriod = 4
 	// maxRedirectCount bounds the retries without a backoff, since nodes with stale hints can redirect to each other.
 	maxRedirectCount = 3
+	// wrongRangeTimeout is how long an operation fails before a refusal's route replaces a cached one of a higher version.
+	wrongRangeTimeout = time.Second
 	// The backoff is a fraction of the time since the first failure, so it prolongs an outage by at most that fraction.
 	backoffDivisor = 4
 	minBackoff     = 2 * time.Millisecond
@@ -212,7 +214,9 @@ func (r *Router) handleResponse(operation *Operation, source *connection, now ti
 	response, attempts := &operation.Response, &operation.attempts
 	// An addressed node may belong to another cluster.
 	if response.Route != nil && !operation.isAddressed() {
-		r.directory.Update(*response.Route)
+		if !r.directory.Update(*response.Route) && r.isCachedRouteRefuted(operation, now) {
+			r.directory.Replace(*response.Route)
+		}
 	}
 	if operation.isProbe {
 		*response = kv.Response{}
@@ -250,6 +254,25 @@ func (r *Router) handleResponse(operation *Operation, source *connection, now ti
 	default:
 		operation.complete()
 	}
+}
+
+// isCachedRouteRefuted reports whether a client must prefer the response's route to its own of a higher version, as after
+// a return to snapshots of all disks. A node's directory returns with its disk, and serves as proof of removals.
+func (r *Router) isCachedRouteRefuted(operation *Operation, now time.Time) bool {
+	request, status, offered := &operation.Request, operation.Response.Status, &operation.Response.Route.Descriptor
+	if r.options.Local != nil || status != kv.StatusWrongRange && status != kv.StatusConditionFailed {
+		return false
+	}
+	cached := r.directory.FindForRequest(request)
+	if cached == nil || !request.IsOwnedBy(offered.Span) {
+		return false
+	}
+	if status == kv.StatusConditionFailed {
+		// The range has applied the deletion at a lower epoch than the one that was cached before it.
+		return request.Epoch == cached.Descriptor.Epoch && request.Epoch > offered.Epoch
+	}
+	failureTime := operation.attempts.firstFailureTime
+	return !failureTime.IsZero() && now.Sub(failureTime) >= wrongRangeTimeout
 }
 
 // handleRedirect retries at once if the directory now names another range or another leader.
