@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/expiry"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/settings"
 	"github.com/curlew-grid/tierkv/internal/version"
 )
@@ -78,12 +79,17 @@ type Range struct {
 	Span             keyspace.Span     `cbor:"1,keyasint"`
 	Manifest         manifest.Manifest `cbor:"2,keyasint"`
 	IsManualBoundary bool              `cbor:"3,keyasint,omitempty"`
+	// Purges may extend beyond Span.
+	Purges rangestate.PurgeList `cbor:"4,keyasint,omitempty"`
 }
 
 // clipToSpan returns the part of the range inside span, which must overlap it.
 func (r Range) clipToSpan(span keyspace.Span) Range {
 	span = r.Span.Intersect(span)
-	return Range{Span: span, Manifest: r.Manifest.Clip(span), IsManualBoundary: r.IsManualBoundary && span.Start == r.Span.Start}
+	return Range{
+		Span: span, Manifest: r.Manifest.Clip(span), IsManualBoundary: r.IsManualBoundary && span.Start == r.Span.Start,
+		Purges: r.Purges,
+	}
 }
 
 func validateTable(t manifest.Table) error {

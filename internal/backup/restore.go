@@ -103,6 +103,12 @@ func (s *restorer) beginRestore(options RestoreOptions) (err error) {
 		s.state, err = admin.SetRestore(s.router, interrupted, s.Deadline)
 		return err
 	}
+	if options.ShouldRestoreSettings {
+		command := &system.Command{SetSettings: &system.SetSettings{Assignments: s.Settings, IsValidated: true}}
+		if _, _, err := system.Apply(s.state, command); err != nil {
+			return fmt.Errorf("the cluster cannot take the backup's settings: %w", err)
+		}
+	}
 	if err := EnsureEmpty(s.router, s.Deadline); err != nil {
 		return err
 	}

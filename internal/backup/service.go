@@ -226,7 +226,7 @@ func (s service) serveLoadManifest(target nodeapi.RangeTarget, request loadReque
 	owned := request.Range.clipToSpan(descriptor.Span)
 	load := &rangestate.LoadManifest{
 		PreviousIndex: replica.AppliedIndex, Span: owned.Span, Manifest: owned.Manifest,
-		IsManualBoundary: owned.IsManualBoundary, ReplacesHotData: true,
+		IsManualBoundary: owned.IsManualBoundary, ReplacesHotData: true, Purges: owned.Purges,
 	}
 	_, err = s.CommitCommand(descriptor.ID, &rangestate.Command{LoadManifest: load})
 	return owned.Span, err

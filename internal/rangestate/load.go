@@ -19,6 +19,8 @@ type LoadManifest struct {
 	// ReplacesHotData makes the command act like RecoverSpan: every replica deletes its hot data of Span, and no upload
 	// or compaction from before it changes a loaded key. Entries before cluster version 3 lack it.
 	ReplacesHotData bool `cbor:"5,keyasint,omitempty"`
+	// Purges lists the erased spans whose bytes the backup's objects may hold.
+	Purges PurgeList `cbor:"6,keyasint,omitempty"`
 }
 
 // EditManifest returns m with the content of the command's span replaced.
@@ -43,6 +45,7 @@ func (s *State) applyLoadManifest(load *LoadManifest, index keyspace.LogIndex) e
 		s.Pending = nil
 	}
 	s.Manifest = load.EditManifest(s.Manifest)
+	s.adoptPurges(load.Purges, load.Span)
 	if load.Span.Start == s.Descriptor.Span.Start {
 		s.Descriptor.IsManualBoundary = load.IsManualBoundary
 	}

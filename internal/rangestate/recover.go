@@ -33,13 +33,18 @@ func (s *State) applyRecoverSpan(command *RecoverSpan) error {
 	if len(s.Pending) > 0 || len(s.Manifest.Clip(command.Span).Runs) > 0 {
 		s.Purges = s.Purges.AddSpan(command.Span)
 	}
-	for _, purge := range command.Purges.clipToSpan(command.Span) {
-		s.Purges = s.Purges.AddSpan(purge.Span)
-	}
+	s.adoptPurges(command.Purges, command.Span)
 	if command.IsManualBoundary != nil {
 		s.Descriptor.IsManualBoundary = *command.IsManualBoundary
 	}
 	s.RecoveryCount, s.GCEpoch = s.RecoveryCount+1, max(s.GCEpoch, command.GCEpoch)
 	s.Manifest = s.Manifest.RecoverSpan(command.Span, command.Manifest)
 	return s.Manifest.Validate(s.Descriptor.Span)
+}
+
+// adoptPurges begins those purges of another time or cluster again that lie in span.
+func (s *State) adoptPurges(purges PurgeList, span keyspace.Span) {
+	for _, purge := range purges.clipToSpan(span) {
+		s.Purges = s.Purges.AddSpan(purge.Span)
+	}
 }

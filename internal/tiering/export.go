@@ -5,6 +5,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/router"
 )
@@ -13,9 +14,10 @@ var exportRange = kv.Method[nodeapi.CallerVersion, ExportedRange]{Name: "tiering
 
 // ExportedRange gives each key of Span a value or absence that a get could have returned during the export.
 type ExportedRange struct {
-	Span             keyspace.Span     `cbor:"1,keyasint"`
-	Manifest         manifest.Manifest `cbor:"2,keyasint"`
-	IsManualBoundary bool              `cbor:"3,keyasint,omitempty"`
+	Span             keyspace.Span        `cbor:"1,keyasint"`
+	Manifest         manifest.Manifest    `cbor:"2,keyasint"`
+	IsManualBoundary bool                 `cbor:"3,keyasint,omitempty"`
+	Purges           rangestate.PurgeList `cbor:"4,keyasint,omitempty"`
 }
 
 // GetSpan implements rangewalk.Response.
@@ -45,5 +47,5 @@ func (u *uploader) serveExportRange(target nodeapi.RangeTarget, caller nodeapi.C
 		return ExportedRange{}, kv.NewError(kv.StatusRetry, "the leader or the bounds of range %d have changed", rangeID)
 	}
 	descriptor := &replica.State.Descriptor
-	return ExportedRange{descriptor.Span, replica.State.Manifest, descriptor.IsManualBoundary}, nil
+	return ExportedRange{descriptor.Span, replica.State.Manifest, descriptor.IsManualBoundary, replica.State.Purges}, nil
 }

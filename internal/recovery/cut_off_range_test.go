@@ -1,0 +1,53 @@
+package recovery_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/backup"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+)
+
+// The target's last range has its majority on two nodes that are cut off from the system range.
+func TestClusterRecoveryKeepsWriteOfCutOffRange(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{NodeCount: 5}, func(c *nodetest.Cluster) {
+		c.PutValue("value", "a")
+		publishAll(c)
+		sourceID := c.ReadSystemState().ClusterID
+		killNodes(c, c.Nodes...)
+		next := c.StartEmptyCluster("next-")
+		next.SetSetting("auto_balance", "false")
+		next.SplitAt("m")
+		descriptor := next.ListRanges()[1].Descriptor
+		voterIDs := descriptor.ListNodes()
+		var majority, minority []*nodetest.Member
+		for _, member := range next.Nodes {
+			if slices.Contains(voterIDs, member.GetNodeID()) {
+				majority = append(majority, member)
+				continue
+			}
+			c.RequireNoError(admin.MoveReplica(next.Router, descriptor.ID, voterIDs[len(minority)], member.GetNodeID(), c.GetDeadline()))
+			minority = append(minority, member)
+		}
+		setCut := func(isCut bool) {
+			for _, member := range minority {
+				c.SetLinkFaults(nodetest.LinkFaults{IsCut: isCut}, member, majority...)
+			}
+		}
+		setCut(true)
+		c.Sleep(5 * time.Second)
+		var put kv.Response
+		c.GoAfter(20*time.Second, func() {
+			put = next.Router.Execute(kv.Request{Kind: kv.KindPut, Key: []byte("z"), Value: []byte("kept")}, c.Now().Add(5*time.Second))
+			setCut(false)
+		})
+		err := newClient(next).RecoverCluster(sourceID, 0)
+		if c.RequireNoError(put.GetError()); !errors.Is(err, backup.ErrNotEmpty) || string(next.GetKey("z").Value) != "kept" {
+			t.Errorf("the recovery returned %v and z=%q, expected %v and the value kept", err, next.GetKey("z").Value, backup.ErrNotEmpty)
+		}
+	})
+}
