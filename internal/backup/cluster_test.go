@@ -340,10 +340,15 @@ func TestInterruptedRestoreBlocksClientsAndCollection(t *testing.T) {
 			if progress.Phase == "copying objects" && progress.TotalCount != len(listFiles(t, location, "objects/*/*"))-3 {
 				t.Errorf("the restore copies %d objects, expected all but 3", progress.TotalCount)
 			}
-			if progress.Phase == "loading manifests" && progress.DoneCount == 1 {
+			if progress.Phase == "loading manifests" && progress.DoneCount == 0 {
+				// Otherwise all loads may end at one instant.
+				ranges := c.ListRanges()
+				c.StopRanges(ranges[len(ranges)-1].Descriptor.ID)
+			} else if progress.Phase == "loading manifests" && progress.DoneCount == 1 {
 				interruptible.Close()
 			}
 		}}})
+		c.StopRanges()
 		requireError(t, err, nil, "load the manifest")
 		c.MergeAt("k0200", "k0400")
 		c.SplitAt("k0300")

@@ -61,20 +61,28 @@ func TestSharedObjectLivesUntilItsLastHolderDropsIt(t *testing.T) {
 type pausingStore struct {
 	objstore.Store
 	onVerified *func(name string)
+	// verified, if set, gives the other nodes the answers that they would have had before the pause.
+	verified map[string]objstore.Attributes
 }
 
 func (s pausingStore) GetAttributes(name string, deadline time.Time) (objstore.Attributes, error) {
+	if attributes, isVerified := s.verified[name]; isVerified {
+		return attributes, nil
+	}
 	attributes, err := s.Store.GetAttributes(name, deadline)
 	if pause := *s.onVerified; err == nil && pause != nil && strings.Contains(name, "/data/") {
 		*s.onVerified = nil
-		pause(name)
+		if pause(name); s.verified != nil {
+			s.verified[name] = attributes
+		}
 	}
 	return attributes, err
 }
 
 func TestObjectDeletedBetweenUploadAndCommitIsRefused(t *testing.T) {
 	var onVerified func(string)
-	wrapStore := func(store objstore.Store) objstore.Store { return pausingStore{store, &onVerified} }
+	verified := map[string]objstore.Attributes{}
+	wrapStore := func(store objstore.Store) objstore.Store { return pausingStore{store, &onVerified, verified} }
 	nodetest.Run(t, nodetest.Options{WrapStore: wrapStore}, func(c *nodetest.Cluster) {
 		c.PutValue("value", "a", "z")
 		for kind, run := range []func(){c.EvictAll, func() { c.CompactSpan(keyspace.UserSpan) }} {
@@ -94,7 +102,7 @@ func TestObjectDeletedBetweenUploadAndCommitIsRefused(t *testing.T) {
 
 func TestAutomaticCycleSparesAnUploadInProgress(t *testing.T) {
 	var onVerified func(string)
-	wrapStore := func(store objstore.Store) objstore.Store { return pausingStore{store, &onVerified} }
+	wrapStore := func(store objstore.Store) objstore.Store { return pausingStore{store, &onVerified, nil} }
 	nodetest.Run(t, nodetest.Options{WrapStore: wrapStore, Settings: []string{"gc_interval=10s", "gc_grace=0s"}}, func(c *nodetest.Cluster) {
 		waitForCycle := func(string) {
 			count := c.SumMetric("tierkv_gc_cycles_total", "completed")

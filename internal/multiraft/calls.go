@@ -70,10 +70,17 @@ func (s *slot) CompleteCall(call *kv.Call, response kv.Response) {
 	call.Response, w.completed = response, append(w.completed, call)
 }
 
-func (w *worker) notifyCompleters() {
-	for _, call := range w.completed {
+func (m *Manager) deliverResponses(calls ...*kv.Call) {
+	if m.RevokeAnswers != nil && len(calls) > 0 {
+		m.RevokeAnswers(calls)
+	}
+	for _, call := range calls {
 		call.Completer.CompleteCall(call)
 	}
+}
+
+func (w *worker) notifyCompleters() {
+	w.manager.deliverResponses(w.completed...)
 	clear(w.completed)
 	w.completed = w.completed[:0]
 }

@@ -52,7 +52,8 @@ func (s *slot) runMethod(call *kv.Call, state *rangestate.State) {
 	if response.Status == kv.StatusNotLeader {
 		response.Route = m.Directory.Find(call.Key)
 	}
-	call.Complete(response)
+	call.Response = response
+	m.deliverResponses(call)
 }
 
 // RunMethod runs the handler of a method call. It blocks.

@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/directory"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -46,6 +47,8 @@ type Options struct {
 	System      SystemCache
 	// AllocateRangeIDs reserves count consecutive IDs.
 	AllocateRangeIDs func(count int, deadline time.Time) (keyspace.RangeID, error)
+	// RevokeAnswers, if set, may replace the responses of calls just before they are delivered. It must not block.
+	RevokeAnswers func([]*kv.Call)
 	// OnFailure reports an error after which the node must stop.
 	OnFailure func(error)
 }

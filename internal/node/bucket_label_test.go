@@ -118,7 +118,7 @@ func TestNodeWithCopyOfBucketUploadsNothing(t *testing.T) {
 	})
 }
 
-// During an outage of the cluster's bucket no new token is stored, so the comparison has no result.
+// During an outage of the cluster's bucket the comparison has no result.
 func TestNodeWithUncomparedBucketCompactsNothing(t *testing.T) {
 	options := nodetest.Options{Settings: []string{"auto_balance=false"}}
 	options.Tuning.Tiering.MaxRunCount = 4
@@ -136,7 +136,9 @@ func TestNodeWithUncomparedBucketCompactsNothing(t *testing.T) {
 		c.RequireNoError(err)
 		for _, key := range []string{"b", "c", "d", "e", "f"} {
 			c.PutValue("hot", "0", key)
-			c.TierAll()
+			if _, err := tiering.TierSpan(c.Router, keyspace.UserSpan, false, c.Now().Add(time.Minute)); err == nil {
+				t.Error("an upload to the copy was committed")
+			}
 		}
 		c.Sleep(time.Minute)
 		c.Bucket = clusterBucket

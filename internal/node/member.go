@@ -126,7 +126,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 	controller := admission.NewController(environment.Scheduler, config.WorkerCount, n.metrics)
 	objectOptions := config.Tuning.Objects
 	objectOptions.GetLabelName = func() string { return m.GetSystemState().GetBucketLabelName() }
-	objectOptions.AuthorizeDelete = m.guard.RenewToken
+	objectOptions.AuthorizeDelete = m.guard.AuthorizeDelete
 	objectOptions.Pacing = map[objstore.Priority]objstore.PaceFunc{
 		objstore.PriorityUpload:     controller.NewTransferPacer(admission.Upload),
 		objstore.PriorityCompaction: controller.NewTransferPacer(admission.Compaction),
@@ -138,14 +138,15 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 		MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
 		Scheduler: environment.Scheduler, FS: environment.FS, Ballast: n.ballast, Checkpoints: n.checkpoints, Router: n.router, Directory: n.router.GetDirectory(),
 		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.reportFailure, RetiredBytes: retiredBytes,
-		Overflow: &overflow.Store{ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Objects: m.objects, Scheduler: environment.Scheduler, MemoryLimit: config.MemoryLimit},
+		RevokeAnswers: m.guard.RevokeAnswers,
+		Overflow:      &overflow.Store{ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Objects: m.objects, Scheduler: environment.Scheduler, MemoryLimit: config.MemoryLimit},
 		AllocateRangeIDs: func(count int, deadline time.Time) (keyspace.RangeID, error) {
 			return router.CallRange(n.router, control.AllocateRangeIDs, keyspace.SystemKey, count, deadline)
 		},
 	}, records, peer.Options{
 		Scheduler: environment.Scheduler, Network: environment.Network, ObjectStore: environment.ObjectStore, Logger: logger, Metrics: n.metrics,
 		ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Address: config.Address, JoinAddresses: config.Join,
-		IgnoresSavedAddresses: m.guard.IsDetached(), IsOwner: m.guard.IsOwner,
+		IgnoresSavedAddresses: m.guard.IsDetached(), IsOwner: m.guard.IsOwner, IsMoved: m.guard.IsMoved(), OnDisplaced: m.guard.StopDisplacedNode,
 		IsLost:            func(id keyspace.NodeID) bool { return m.GetSystemState().IsLost(id) },
 		HeartbeatInterval: config.Tuning.HeartbeatInterval, SuspicionTimeout: config.Tuning.SuspicionTimeout,
 		VolatileFS: environment.VolatileFS,

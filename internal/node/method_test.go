@@ -19,7 +19,7 @@ var fuzzedMethods = strings.Fields(`
 	range.split range.transfer_leadership tiering.compact_range tiering.rebuild_reference tiering.reclaim_objects tiering.tier_range
 	backup.copy_object node.read_clock retention.change_rules retention.get_rules retention.preview_range tiering.has_protected_job
 	ownership.describe_member ownership.get_status ownership.renew_token verify.check_range verify.get_digest
-	ownership.get_history ownership.grant_lease recovery.store_fence
+	ownership.get_history ownership.grant_lease ownership.get_object_version recovery.store_fence
 	recovery.apply_fence recovery.check_source recovery.commit_command recovery.confirm_pin recovery.create_range
 	recovery.create_system_range recovery.extract_piece recovery.list_replicas recovery.load_entry recovery.read_summary
 	backup.check_version tiering.export_range backup.fence_range range.fence backup.get_restore backup.list_objects backup.load_manifest backup.measure_range backup.read_object backup.write_object

@@ -39,7 +39,7 @@ type ClientOptions struct {
 	MaxBackoff time.Duration
 	// GetLabelName, if set, returns the name of an object that the store must have before it receives data, or "" if there is none yet.
 	GetLabelName func() string
-	// AuthorizeDelete, if set, must succeed before each batch of deletions (I14).
+	// AuthorizeDelete, if set, must succeed before each request that deletes (I14).
 	AuthorizeDelete func(deadline time.Time) error
 	// Pacing spreads the transfers of the listed priorities over time.
 	Pacing map[Priority]PaceFunc
@@ -231,14 +231,18 @@ func (c *Client) List(priority Priority, prefix, token string, deadline time.Tim
 func (c *Client) Delete(priority Priority, names []string, deadline time.Time) error {
 	call := c.beginCall(priority, deadline)
 	for batch := range slices.Chunk(names, MaxDeleteCount) {
-		if c.options.AuthorizeDelete != nil {
-			if err := c.options.AuthorizeDelete(call.deadline); err != nil {
-				return err
-			}
-		}
+		var refusal error
 		err := call.retryAttempt(func() error {
+			if c.options.AuthorizeDelete != nil {
+				if refusal = c.options.AuthorizeDelete(call.deadline); refusal != nil {
+					return nil
+				}
+			}
 			return call.sendRequest(OperationDelete, 0, func(deadline time.Time) error { return c.store.Delete(batch, deadline) })
 		})
+		if refusal != nil {
+			return refusal
+		}
 		if err != nil {
 			return fmt.Errorf("delete %d objects starting with %q: %w", len(batch), batch[0], err)
 		}

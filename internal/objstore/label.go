@@ -13,10 +13,12 @@ type labelState struct {
 	// absence is set while the store is known to lack the object that ClientOptions.GetLabelName names.
 	absence atomic.Pointer[error]
 	// conflict is set while the store is known to differ from another node's, although both have that object.
-	conflict atomic.Pointer[error]
-	// isUncompared is set while the store may yet turn out to differ.
-	isUncompared atomic.Bool
+	conflict    atomic.Pointer[error]
+	checkUpload atomic.Pointer[UploadCheck]
 }
+
+// UploadCheck fails unless the cluster's bucket has an object that this node's store holds with the given version.
+type UploadCheck func(name string, version Version, deadline time.Time) error
 
 // CheckLabel returns an error that wraps ErrMisconfigured if the store is not the cluster's bucket.
 // A success is not cached, since a server that restarts without its disk serves an empty bucket at the same endpoint.
@@ -25,6 +27,11 @@ func (c *Client) CheckLabel(priority Priority, deadline time.Time) error {
 	if err := c.label.conflict.Load(); err != nil {
 		return *err
 	}
+	return c.FindLabel(priority, deadline)
+}
+
+// FindLabel is CheckLabel without the effect of SetBucketConflict.
+func (c *Client) FindLabel(priority Priority, deadline time.Time) error {
 	if c.options.GetLabelName == nil {
 		return nil
 	}
@@ -55,14 +62,11 @@ func (c *Client) SetBucketConflict(reason error) {
 	c.label.conflict.Store(conflict)
 }
 
-// SetUncompared records whether the comparison with the other nodes' store is still to come.
-func (c *Client) SetUncompared(isUncompared bool) { c.label.isUncompared.Store(isUncompared) }
-
-// IsUncompared returns the last value given to SetUncompared.
-func (c *Client) IsUncompared() bool { return c.label.isUncompared.Load() }
+// SetUploadCheck makes check the last step of PutVerified.
+func (c *Client) SetUploadCheck(check UploadCheck) { c.label.checkUpload.Store(&check) }
 
 func (l *labelState) getMismatch() error {
-	if err := cmp.Or(l.conflict.Load(), l.absence.Load()); err != nil {
+	if err := cmp.Or(l.absence.Load(), l.conflict.Load()); err != nil {
 		return *err
 	}
 	return nil

@@ -41,6 +41,9 @@ func (c *Client) PutVerified(priority Priority, name string, data []byte, deadli
 		}
 		return err
 	})
+	if check := c.label.checkUpload.Load(); err == nil && check != nil {
+		err = (*check)(name, version, call.deadline)
+	}
 	if err != nil {
 		return fmt.Errorf("put object %q: %w", name, err)
 	}

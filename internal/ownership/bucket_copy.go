@@ -2,56 +2,180 @@ package ownership
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
-// watchForBucketCopy compares this node's bucket with the system leader's after the start, and after each term in
-// which this node stored tokens, since a node with another bucket may have succeeded it before its own comparison.
-func (r *renewer) watchForBucketCopy() {
-	for {
-		r.compareBuckets()
-		for last := r.lastStored.Load(); r.lastStored.Load() == last; {
-			r.Scheduler.Sleep(renewalInterval)
-		}
-	}
+// A copy of the bucket has the label too, and an endpoint can begin to lead to one at any time. So the cluster's bucket
+// is the one that most of its first members use, and an upload counts only once these witnesses have found it there.
+const (
+	// maxWitnessCount replaces minWitnessCount if too few of those reach their bucket.
+	minWitnessCount, maxWitnessCount = 3, 9
+	maxWitnessTimeout                = 30 * time.Second
+)
+
+// getObjectVersion is the node method that looks for an object in that node's bucket.
+var getObjectVersion = kv.Method[versionRequest, objstore.Version]{
+	Name: "ownership.get_object_version", IsReadOnly: true, IsUrgent: true,
 }
 
-// compareBuckets returns once a new token of another node has appeared in this node's bucket. While that bucket holds
-// an older token, one of the two is a copy, which the label cannot show, and this node stores no data.
-func (r *renewer) compareBuckets() {
-	getDeadline := func() time.Time { return r.Scheduler.Now().Add(retryTimeout) }
-	// A recent copy may hold the first token that the leader reports.
-	var firstSequence system.OwnerSequence
-	for delay := renewalInterval; ; delay = min(delay+tickInterval, retryTimeout) {
-		for !r.guard.IsOwner() || r.isSystemLeader() {
-			r.Scheduler.Sleep(tickInterval)
+type versionRequest struct {
+	Name    string        `cbor:"1,keyasint"`
+	Timeout time.Duration `cbor:"2,keyasint"`
+}
+
+var errOtherBucket = errors.New("use different copies of the bucket; restart both with one bucket")
+
+// bucketComparer runs on every node.
+type bucketComparer struct {
+	*nodeapi.Services
+	guard *Guard
+	peers Peers
+	// probeSignal follows an upload that a witness did not find.
+	probeSignal sched.Signal
+}
+
+func startBucketComparer(services *nodeapi.Services, guard *Guard, peers Peers) {
+	c := &bucketComparer{services, guard, peers, services.Scheduler.NewSignal()}
+	nodeapi.RegisterNodeMethod(services.Methods, getObjectVersion, c.serveGetObjectVersion)
+	services.Objects.SetUploadCheck(c.checkUpload)
+	services.Scheduler.Go(c.runProbes)
+}
+
+func (c *bucketComparer) checkUpload(name string, version objstore.Version, deadline time.Time) error {
+	err := c.askWitnesses(name, version, deadline)
+	if errors.Is(err, errOtherBucket) {
+		c.probeSignal.Notify()
+		if actual, ownErr := c.serveGetObjectVersion(versionRequest{name, firstTimeout}); ownErr == nil && actual != version {
+			return kv.NewError(kv.StatusRetry, "the object was collected or replaced after its upload")
 		}
-		// After an error, expected or actual is nil, which is no evidence.
-		response, _ := router.CallRange(r.Router, getStatus, keyspace.SystemKey, kv.Empty{}, getDeadline())
-		if expected := response.Stored; expected != nil && expected.NodeID != r.NodeID {
-			firstSequence = cmp.Or(firstSequence, expected.Token.Sequence)
-			switch actual, _, err := r.readRecord(ownerRecord{}, getDeadline); {
-			case err != nil || actual == nil:
-			case actual.Token.Sequence < expected.Token.Sequence:
-				r.Objects.SetBucketConflict(fmt.Errorf("nodes %d and %d use different copies of the bucket; "+
-					"restart both with one bucket", r.NodeID, expected.NodeID))
-			case expected.Token.Sequence > firstSequence:
-				r.Objects.SetBucketConflict(nil)
-				r.Objects.SetUncompared(false)
-				return
+	}
+	return err
+}
+
+func (c *bucketComparer) serveGetObjectVersion(request versionRequest) (objstore.Version, error) {
+	deadline := c.Scheduler.Now().Add(min(request.Timeout, maxWitnessTimeout))
+	attributes, err := c.Objects.GetAttributes(objstore.PriorityWarming, request.Name, deadline)
+	if errors.Is(err, objstore.ErrNotFound) {
+		return objstore.VersionAbsent, nil
+	}
+	return attributes.Version, err
+}
+
+// listWitnesses returns the members by ID, those that are suspected last, and the number of the others.
+func (c *bucketComparer) listWitnesses() (nodeIDs []keyspace.NodeID, aliveCount int) {
+	var suspectedIDs []keyspace.NodeID
+	for _, node := range c.Host.GetSystemState().Nodes {
+		if !node.HasAddress() {
+			continue
+		} else if c.peers.IsAlive(node.ID) {
+			nodeIDs = append(nodeIDs, node.ID)
+		} else {
+			suspectedIDs = append(suspectedIDs, node.ID)
+		}
+	}
+	slices.Sort(nodeIDs)
+	return append(nodeIDs, suspectedIDs...), len(nodeIDs)
+}
+
+// askWitnesses returns nil once a majority of the witnesses has found the object with the version that this node saw.
+func (c *bucketComparer) askWitnesses(name string, version objstore.Version, deadline time.Time) error {
+	nodeIDs, aliveCount := c.listWitnesses()
+	getTimeout := func() time.Duration { return min(deadline.Sub(c.Scheduler.Now()), maxWitnessTimeout) }
+	first, timeout := nodeIDs[:min(len(nodeIDs), minWitnessCount)], getTimeout()
+	if aliveCount > minWitnessCount {
+		timeout /= 2
+	}
+	isOutvoted, err := c.countVotes(first, versionRequest{name, timeout}, version)
+	if err != nil && !isOutvoted && aliveCount > minWitnessCount {
+		_, err = c.countVotes(nodeIDs[:min(aliveCount, maxWitnessCount)], versionRequest{name, getTimeout()}, version)
+	}
+	return err
+}
+
+// countVotes asks nodeIDs in parallel, and returns as soon as a majority has found the object, or has not.
+func (c *bucketComparer) countVotes(
+	nodeIDs []keyspace.NodeID, request versionRequest, expected objstore.Version,
+) (isOutvoted bool, _ error) {
+	votes, deadline := sched.NewQueue[error](c.Scheduler), c.Scheduler.Now().Add(request.Timeout)
+	for _, nodeID := range nodeIDs {
+		if nodeID == c.NodeID {
+			votes.Push(nil)
+			continue
+		}
+		c.Scheduler.Go(func() {
+			actual, err := router.CallNode(c.Router, getObjectVersion, nodeID, request, deadline)
+			if err != nil {
+				// The cause is not wrapped, since its status would be taken for that of the upload.
+				err = fmt.Errorf("node %d cannot confirm that its bucket has the object: %s", nodeID, err.Error())
+			} else if actual != expected {
+				err = fmt.Errorf("nodes %d and %d %w", c.NodeID, nodeID, errOtherBucket)
+			}
+			votes.Push(err)
+		})
+	}
+	var denial, failure error
+	for foundCount, deniedCount, voteCount := 0, 0, 0; voteCount < len(nodeIDs); {
+		for _, vote := range votes.TakeAll(nil, time.Time{}) {
+			if voteCount++; vote == nil {
+				foundCount++
+			} else if errors.Is(vote, errOtherBucket) {
+				denial, deniedCount = vote, deniedCount+1
+			} else {
+				failure = vote
 			}
 		}
-		r.Scheduler.Sleep(delay)
+		if foundCount > len(nodeIDs)/2 {
+			return false, nil
+		} else if deniedCount > len(nodeIDs)/2 {
+			return true, denial
+		}
+	}
+	return false, cmp.Or(denial, failure)
+}
+
+// runProbes compares the buckets after the start, and after a witness has not found an upload, which a collection may
+// also cause. While they differ, this node stores no data, and status reports it.
+func (c *bucketComparer) runProbes() {
+	for ; ; c.probeSignal.Wait(time.Time{}) {
+		for !c.guard.IsOwner() {
+			c.Scheduler.Sleep(tickInterval)
+		}
+		for delay := renewalInterval; ; delay = min(delay+tickInterval, retryTimeout) {
+			err := c.probeBucket()
+			if err == nil || errors.Is(err, errOtherBucket) {
+				c.Objects.SetBucketConflict(err)
+			}
+			if err == nil {
+				break
+			}
+			c.Scheduler.Sleep(delay)
+		}
 	}
 }
 
-func (r *renewer) isSystemLeader() bool {
-	replica, isFound := r.Host.GetReplica(keyspace.SystemRangeID)
-	return isFound && replica.IsLeader
+// probeBucket stores an object that no earlier copy of the bucket has.
+func (c *bucketComparer) probeBucket() error {
+	name, deadline := fmt.Sprintf("%s/probe-%d", c.ClusterID, c.NodeID), c.Scheduler.Now().Add(maxWitnessTimeout)
+	if err := c.Objects.FindLabel(objstore.PriorityCollection, deadline); err != nil {
+		return err
+	}
+	if err := c.guard.options.ObjectStore.Put(name, codec.Marshal(c.Scheduler.Random().Uint64()), deadline); err != nil {
+		return err
+	}
+	attributes, err := c.guard.options.ObjectStore.GetAttributes(name, deadline)
+	if err != nil {
+		return err
+	}
+	return c.askWitnesses(name, attributes.Version, deadline)
 }

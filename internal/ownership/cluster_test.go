@@ -218,7 +218,9 @@ func TestMovedClusterTakesOwnership(t *testing.T) {
 		killNodes(c, c.Nodes...)
 		moved := c.CopyCluster(nodetest.CopyOptions{})
 		startNodes(moved, moved.Nodes...)
-		moved.PutValue("written during the outage", "hot")
+		if deleteHotKey(moved) == nil {
+			t.Error("the moved cluster accepted a write before it owned the bucket")
+		}
 		c.Sleep(time.Minute)
 		c.Bucket.SetFaults(objstore.Faults{})
 		requireOwner(t, moved)
@@ -283,12 +285,13 @@ func TestStatusReportsOutageOfIdleCluster(t *testing.T) {
 	}
 }
 
+// Each of the 30 renewals stores the record and its backup.
 func TestIdleRequestRateIsIndependentOfNodeCount(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{NodeCount: 9}, func(c *nodetest.Cluster) {
 		c.Sleep(10 * time.Second)
 		before := c.Bucket.GetStats()
 		c.Sleep(time.Minute)
-		if after := c.Bucket.GetStats(); after.Put-before.Put > 30 || after.Head-before.Head > 30 || after.Get > before.Get {
+		if after := c.Bucket.GetStats(); after.Put-before.Put > 2*30 || after.Head-before.Head > 30 || after.Get > before.Get {
 			t.Errorf("an idle minute changed the request counts from %+v to %+v", before, after)
 		}
 	})

@@ -2,8 +2,12 @@ package ownership
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -11,36 +15,67 @@ import (
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
+// Each fence is an object whose name is its content, so no truncated put or corrupt body can hide it, and no renewal
+// replaces it. It is stored before the owner record repeats it, so only a reader without an intact record lists them.
 const (
-	// recordTimeout is how long the bucket must fail to return the owner record before it counts as unavailable.
-	recordTimeout       = 2 * time.Second
-	minRecordRetryDelay = 10 * time.Millisecond
-	maxRecordRetryDelay = 250 * time.Millisecond
+	successorFencePrefix = "successor-"
+	lostNodeFenceFormat  = "lost-%d"
+	rebuildFenceFormat   = "rebuild-%d"
 )
 
-var errDamagedRecord = errors.New("the stored object is damaged")
+// GetFencePrefix returns the prefix of a cluster's fences. They are beside the nodes' records, since a return to
+// snapshots of all disks deletes both.
+func GetFencePrefix(clusterID keyspace.ClusterID) string {
+	return "nodes/" + clusterID.String() + "/fence-"
+}
 
-// fetchRecord bypasses the object client, whose limiter and breaker can fail a request to an available bucket.
-func (g *Guard) fetchRecord(timeout time.Duration) (record ownerRecord, _ error) {
-	scheduler, name := g.options.Scheduler, GetObjectName(g.options.GetSystemState().ClusterID)
-	startTime := scheduler.Now()
-	var previous *[]byte
-	for delay := minRecordRetryDelay; ; delay = min(2*delay, maxRecordRetryDelay) {
-		now := scheduler.Now()
-		data, err := g.options.ObjectStore.Get(name, 0, -1, now.Add(timeout-now.Sub(startTime).Abs()))
-		if err == nil {
-			record, err = decodeRecord(data)
-			// Two equal bodies were not damaged in transit.
-			if objstore.IsDamage(err) && previous != nil && bytes.Equal(data, *previous) {
-				return ownerRecord{}, errDamagedRecord
-			}
-			previous = &data
-		}
-		if err == nil || errors.Is(err, objstore.ErrNotFound) || scheduler.Now().Sub(startTime).Abs()+delay >= timeout {
-			return record, err
-		}
-		scheduler.Sleep(delay)
+// listFenceNames returns the names of the record's fences, without GetFencePrefix.
+func (r *ownerRecord) listFenceNames() (names []string) {
+	if r.Successor != (keyspace.ClusterID{}) {
+		names = append(names, successorFencePrefix+r.Successor.String())
 	}
+	for _, nodeID := range r.LostNodes {
+		names = append(names, fmt.Sprintf(lostNodeFenceFormat, nodeID))
+	}
+	if r.RebuildCount > 0 {
+		names = append(names, fmt.Sprintf(rebuildFenceFormat, r.RebuildCount))
+	}
+	return names
+}
+
+// addFence is the inverse of listFenceNames. Of two concurrent recoveries, it selects the lower successor.
+func (r *ownerRecord) addFence(name string) {
+	var nodeID keyspace.NodeID
+	var rebuildCount uint32
+	if text, isSuccessor := strings.CutPrefix(name, successorFencePrefix); isSuccessor {
+		id, err := hex.DecodeString(text)
+		if err == nil && len(id) == len(r.Successor) &&
+			(r.Successor == keyspace.ClusterID{} || bytes.Compare(id, r.Successor[:]) < 0) {
+			r.Successor = keyspace.ClusterID(id)
+		}
+	} else if _, err := fmt.Sscanf(name, lostNodeFenceFormat, &nodeID); err == nil {
+		r.LostNodes = append(r.LostNodes, nodeID)
+	} else if _, err := fmt.Sscanf(name, rebuildFenceFormat, &rebuildCount); err == nil {
+		r.RebuildCount = max(r.RebuildCount, rebuildCount)
+	}
+}
+
+// storeFences stores those fences of record that the bucket lacks.
+func (s clientSource) storeFences(clusterID keyspace.ClusterID, record ownerRecord) error {
+	stored, err := readFences(s, clusterID)
+	if err != nil {
+		return err
+	}
+	storedNames := stored.listFenceNames()
+	for _, name := range record.listFenceNames() {
+		if slices.Contains(storedNames, name) {
+			continue
+		}
+		if err := s.objects.PutVerified(s.priority, GetFencePrefix(clusterID)+name, []byte{0}, s.getDeadline()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // FindSuccessor returns the cluster that has fenced clusterID, or zero.
@@ -51,17 +86,13 @@ func FindSuccessor(
 	return record.Successor, err
 }
 
-// readStoredRecord returns the zero record for an object that is absent or damaged.
+func newRecoverySource(objects *objstore.Client, deadline time.Time) clientSource {
+	return clientSource{objects, objstore.PriorityUpload, func() time.Time { return deadline }}
+}
+
+// readStoredRecord returns a substitute for a record that is absent or damaged.
 func readStoredRecord(objects *objstore.Client, clusterID keyspace.ClusterID, deadline time.Time) (ownerRecord, error) {
-	data, err := objects.Read(objstore.ReadRequest{
-		Priority: objstore.PriorityUpload, Name: GetObjectName(clusterID), Length: -1, Verify: verifyChecksum,
-	}, deadline)
-	if objstore.IsDamage(err) {
-		return ownerRecord{}, nil
-	} else if err != nil {
-		return ownerRecord{}, err
-	}
-	return decodeRecord(data)
+	return readRecordOrSubstitute(newRecoverySource(objects, deadline), clusterID)
 }
 
 // FenceCluster stores a token that is foreign to every history of clusterID, which then deletes nothing and stops.
@@ -69,18 +100,26 @@ func readStoredRecord(objects *objstore.Client, clusterID keyspace.ClusterID, de
 func FenceCluster(
 	objects *objstore.Client, clusterID, successor keyspace.ClusterID, deadline time.Time,
 ) (keyspace.ClusterID, error) {
-	name := GetObjectName(clusterID)
-	fence := encodeRecord(ownerRecord{Token: system.OwnerToken{Sequence: math.MaxUint64}, Successor: successor})
+	source, name := newRecoverySource(objects, deadline), GetObjectName(clusterID)
 	for {
 		// The version is read first, so a record that is replaced in between fails the conditional put.
-		attributes, err := objects.GetAttributes(objstore.PriorityUpload, name, deadline)
+		attributes, err := objects.GetAttributes(source.priority, name, deadline)
 		if err != nil && !errors.Is(err, objstore.ErrNotFound) {
 			return keyspace.ClusterID{}, err
 		}
-		if stored, err := FindSuccessor(objects, clusterID, deadline); err != nil || stored != (keyspace.ClusterID{}) {
-			return stored, err
+		stored, err := readRecordOrSubstitute(source, clusterID)
+		if err != nil {
+			return keyspace.ClusterID{}, err
 		}
-		err = objects.PutIfVersion(objstore.PriorityUpload, name, fence, attributes.Version, deadline)
+		fence := ownerRecord{Token: system.OwnerToken{Sequence: math.MaxUint64}, Successor: successor}
+		isFenced := stored.Successor != keyspace.ClusterID{}
+		if isFenced {
+			fence.Successor = stored.Successor
+		}
+		if err := source.storeFences(clusterID, fence); err != nil || isFenced && !stored.isSubstitute {
+			return stored.Successor, err
+		}
+		err = objects.PutIfVersion(source.priority, name, encodeRecord(fence), attributes.Version, deadline)
 		if err != nil && !errors.Is(err, objstore.ErrConflict) {
 			return keyspace.ClusterID{}, err
 		}

@@ -1,22 +1,31 @@
 package ownership
 
 import (
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
-// maxRecordAge is the age of the leader's last read of the owner record at which it no longer waits for a renewal of
-// the token to make the next one.
-const maxRecordAge = renewalInterval + 2*tickInterval
+const (
+	// maxRecordAge is the age of the leader's last read of the owner record at which it no longer waits for a renewal
+	// of the token to make the next one.
+	maxRecordAge = renewalInterval + 2*tickInterval
+	// maxSlowRecordAge is the age at which even a bucket that answers counts as unavailable, so that no lease expires.
+	maxSlowRecordAge = leaseDuration - 2*recordTimeout
+	// slowReadTimeout bounds a read that continues after recordTimeout.
+	slowReadTimeout = time.Minute
+)
 
 type leaseRequest struct {
 	NodeID keyspace.NodeID `cbor:"1,keyasint"`
 	// Position is the result of Peers.EncodePosition.
 	Position []byte `cbor:"2,keyasint,omitempty"`
+	IsMoved  bool   `cbor:"3,keyasint,omitempty"`
 }
 
 type leaseGrant struct {
@@ -24,6 +33,8 @@ type leaseGrant struct {
 	Age      time.Duration `cbor:"1,keyasint,omitempty"`
 	IsLost   bool          `cbor:"2,keyasint,omitempty"`
 	IsForked bool          `cbor:"3,keyasint,omitempty"`
+	// IsContested refuses the lease until the cluster has stored a token.
+	IsContested bool `cbor:"4,keyasint,omitempty"`
 }
 
 func (r *renewer) serveGrantLease(target nodeapi.RangeTarget, request leaseRequest) (leaseGrant, error) {
@@ -35,6 +46,8 @@ func (r *renewer) serveGrantLease(target nodeapi.RangeTarget, request leaseReque
 		Age: r.recordCheck.getAge(r.Scheduler.Now()), IsLost: state.IsLost(request.NodeID),
 		IsForked: state.Ownership.IsForked || r.foreign.Load() != nil,
 	}
+	r.isUnmoved.Store(request.NodeID, !request.IsMoved)
+	grant.IsContested = !r.guard.IsOwner() && (r.isContested.Load() || r.isClusterMoved(&target.State.Descriptor))
 	if grant.Age >= maxRecordAge {
 		r.checkSignal.Notify()
 	}
@@ -47,17 +60,42 @@ func (r *renewer) serveGrantLease(target nodeapi.RangeTarget, request leaseReque
 // runRecordChecks keeps leases available while renewals of the token fail or are slow. The majority of the system
 // range is the only evidence during an outage of the bucket (P5).
 func (r *renewer) runRecordChecks() {
+	// lastSlowAnswer is the end of the last read that succeeded after recordTimeout.
+	var lastSlowAnswer checkTime
 	for ; ; r.checkSignal.Wait(time.Time{}) {
-		startTime := r.Scheduler.Now()
+		start := r.beginRead()
 		replica, isFound := r.Host.GetReplica(keyspace.SystemRangeID)
-		if !isFound || r.recordCheck.getAge(startTime) < maxRecordAge {
+		if !isFound || r.recordCheck.getAge(start.time) < maxRecordAge {
 			continue
 		}
-		if record, err := r.guard.fetchRecord(recordTimeout); err != nil {
-			r.recordCheck.advanceTo(startTime, r.Scheduler.Now())
-		} else {
+		// The read outlives the wait for it, since a slow bucket may hold a fence.
+		read := sched.NewFuture[struct{}](r.Scheduler)
+		r.Scheduler.Go(func() {
+			source := directSource{&r.guard.options, recordTimeout, slowReadTimeout}
+			record, err := readRecordOrSubstitute(source, r.ClusterID)
+			if err == nil {
+				err = r.guard.checkAnnouncement(source, &record)
+			}
+			isContested := errors.Is(err, errContested)
+			if err != nil && !isContested {
+				read.Resolve(struct{}{}, err)
+				return
+			}
+			r.isContested.Store(isContested)
+			if now := r.Scheduler.Now(); now.Sub(start.time) > recordTimeout {
+				lastSlowAnswer.Store(&now)
+			}
+			read.Resolve(struct{}{}, nil)
 			// After an error, the next request for a lease repeats the check.
-			_, _ = r.compareWithHistory(&record, replica.State.System.Ownership, startTime)
+			if r.checkForFork(&record, replica.State.System, start) == nil {
+				r.recordCheck.advanceTo(start.time, r.Scheduler.Now())
+			}
+		})
+		_, err := read.Wait(start.time.Add(recordTimeout))
+		// While a slow bucket answers, leases rest on its answers, so that they expire within FenceDelay of a fence.
+		now := r.Scheduler.Now()
+		if err != nil && (lastSlowAnswer.getAge(now) >= leaseRenewalAge || r.recordCheck.getAge(now) >= maxSlowRecordAge) {
+			r.recordCheck.advanceTo(start.time, now)
 		}
 	}
 }
@@ -77,14 +115,14 @@ func (t *positionTable) addPosition(nodeID keyspace.NodeID, position []byte) {
 	t.reported[nodeID] = position
 }
 
-// takePositions returns the newest position of each member of state. stored may be nil.
+// takePositions returns the newest position of each member of state.
 func (t *positionTable) takePositions(state *system.State, stored *ownerRecord) map[keyspace.NodeID][]byte {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	positions := map[keyspace.NodeID][]byte{}
 	for _, node := range state.Nodes {
 		position := t.reported[node.ID]
-		if position == nil && stored != nil {
+		if position == nil {
 			position = stored.Positions[node.ID]
 		}
 		if position != nil {

@@ -4,6 +4,7 @@
 //   - A node that starts at a new location first asks whether its original runs (probe.go).
 //   - If its --join list names no recorded member, it stops using the recorded addresses (location.go).
 //   - The system leader renews a token in the bucket. A cluster that finds a foreign one stops (renewer.go).
+//     Fences and a backup stand in for a record that is damaged (fence.go), and a moved cluster waits (takeover.go).
 //   - A node serves only while it has a lease, which rests on a recent read of that token (lease.go, grantor.go).
 package ownership
 
@@ -37,7 +38,7 @@ var ErrCopy = errors.New("the data directory is a copy (see docs/copies.md); its
 // Range methods of the system range.
 var (
 	getStatus  = kv.Method[kv.Empty, status]{Name: "ownership.get_status", IsReadOnly: true}
-	renewToken = kv.Method[kv.Empty, kv.Empty]{Name: "ownership.renew_token", IsReadOnly: true}
+	renewToken = kv.Method[kv.Empty, renewal]{Name: "ownership.renew_token", IsReadOnly: true}
 	getHistory = kv.Method[kv.Empty, system.Ownership]{Name: "ownership.get_history", IsReadOnly: true, IsUrgent: true}
 	grantLease = kv.Method[leaseRequest, leaseGrant]{Name: "ownership.grant_lease", IsReadOnly: true, IsUrgent: true}
 )
@@ -47,8 +48,11 @@ type status struct {
 	IsOwner bool `cbor:"1,keyasint,omitempty"`
 	// Foreign is the record for which the cluster stops.
 	Foreign *ownerRecord `cbor:"4,keyasint,omitempty"`
-	// Stored is the last record that the leader's process has stored.
-	Stored *storedToken `cbor:"3,keyasint,omitempty"`
+}
+
+// renewal describes the system state after a new token was committed.
+type renewal struct {
+	IsGCPaused bool `cbor:"1,keyasint,omitempty"`
 }
 
 // Options configures a Guard.
@@ -84,6 +88,7 @@ type Options struct {
 type Peers interface {
 	GetAddress(keyspace.NodeID) string
 	IsResponding(keyspace.NodeID) bool
+	IsAlive(keyspace.NodeID) bool
 	EncodePosition() []byte
 	VerifyPosition(encoded []byte, witness string) error
 }
@@ -114,7 +119,7 @@ func Open(options Options) (*Guard, error) {
 // Start registers the Guard's methods and starts its tasks.
 func (g *Guard) Start(services *nodeapi.Services, peers Peers) {
 	r := &renewer{Services: services, guard: g, mutex: sched.NewMutex(services.Scheduler)}
-	r.checkSignal = services.Scheduler.NewSignal()
+	r.checkSignal, r.backupSignal = services.Scheduler.NewSignal(), services.Scheduler.NewSignal()
 	if g.IsOwner() {
 		r.recordCheck.Store(new(services.Scheduler.Now()))
 		g.leaseStart.Store(r.recordCheck.Load())
@@ -126,9 +131,9 @@ func (g *Guard) Start(services *nodeapi.Services, peers Peers) {
 	nodeapi.RegisterNodeMethod(services.Methods, describeMember, func(caller keyspace.NodeID) (memberView, error) {
 		return g.buildView(peers, caller), nil
 	})
-	services.Objects.SetUncompared(true)
+	startBucketComparer(services, g, peers)
 	services.Scheduler.Go(r.runLoop)
-	services.Scheduler.Go(r.watchForBucketCopy)
+	services.Scheduler.Go(r.runBackups)
 	services.Scheduler.Go(r.runRecordChecks)
 	services.Scheduler.Go(g.pollStatus)
 	h := &leaseHolder{Guard: g, peers: peers, objects: services.Objects, fallbackSignal: services.Scheduler.NewSignal()}
@@ -140,12 +145,37 @@ func (g *Guard) Start(services *nodeapi.Services, peers Peers) {
 // Until then, the node must store nothing in the bucket that is evidence about a node ID.
 func (g *Guard) IsOwner() bool { return g.isOwner.Load() }
 
-// RenewToken returns nil once this history has stored a token that it issued after the call. It precedes a deletion.
+// RenewToken returns nil once this history has stored a token that it issued after the call.
 func (g *Guard) RenewToken(deadline time.Time) error {
-	if _, err := router.CallRange(g.options.Router, renewToken, keyspace.SystemKey, kv.Empty{}, deadline); err != nil {
-		return fmt.Errorf("renew the ownership token: %w", err)
+	_, err := g.requestRenewal(deadline)
+	return err
+}
+
+// AuthorizeDelete is RenewToken, and also fails during gc_paused, of which the caller's system state may not know yet.
+func (g *Guard) AuthorizeDelete(deadline time.Time) error {
+	response, err := g.requestRenewal(deadline)
+	if response.IsGCPaused {
+		return errors.New("garbage collection is paused by the setting gc_paused")
 	}
-	return nil
+	return err
+}
+
+func (g *Guard) requestRenewal(deadline time.Time) (renewal, error) {
+	response, err := router.CallRange(g.options.Router, renewToken, keyspace.SystemKey, kv.Empty{}, deadline)
+	if err != nil {
+		return response, fmt.Errorf("renew the ownership token: %w", err)
+	}
+	return response, nil
+}
+
+// StopDisplacedNode stops a node whose data directory was copied to another location, where the copy became the owner.
+func (g *Guard) StopDisplacedNode(evidence error) {
+	g.isForked.Store(true)
+	g.leaseStart.Store(nil)
+	reason := fmt.Errorf("%w: %w. If that node is permanently gone, follow \"Returning to snapshots of all disks\" "+
+		"in docs/runbooks.md, or empty this directory to join as a new node", ErrCopy, evidence)
+	g.options.Logger.Error("stopping", "reason", reason)
+	g.options.OnFork(reason)
 }
 
 // pollStatus asks the system leader while ownership is in doubt, and stops the node of a fork.
@@ -187,11 +217,4 @@ func (g *Guard) stopForkedNode(foreign *ownerRecord) {
 
 func (g *Guard) getPollInterval() time.Duration {
 	return max(tickInterval, time.Duration(len(g.options.GetSystemState().Nodes))*pollIntervalPerNode)
-}
-
-func (g *Guard) getTakeoverTicks() int {
-	if g.isMoved.Load() {
-		return movedTakeoverTicks
-	}
-	return takeoverTicks
 }

@@ -25,8 +25,8 @@ const (
 
 	// The timeout of a renewal doubles while no lease results, so that a slow link or bucket yields one.
 	minRenewalTimeout, maxRenewalTimeout = 2 * time.Second, 8 * time.Second
-	// A damaged record counts as missing after minDamagedFetchCount fetches, which are a tick apart. A running owner,
-	// whose record may fence this node, replaces it sooner.
+	// A damaged record without a backup counts as missing after minDamagedFetchCount fetches, which are a tick apart.
+	// A running owner, whose record may show that this disk is old, replaces it sooner.
 	minDamagedFetchCount = takeoverTicks
 )
 
@@ -67,6 +67,21 @@ func (g *Guard) CheckLease() error {
 		return errNoLease
 	}
 	return nil
+}
+
+// RevokeAnswers makes the outcomes of calls unknown unless the node still has a lease. A process that was paused after
+// it accepted a write may commit it among nodes that a recovery has replaced since.
+func (g *Guard) RevokeAnswers(calls []*kv.Call) {
+	err := g.CheckLease()
+	if err == nil {
+		return
+	}
+	for _, call := range calls {
+		mayHaveEffect := call.Kind.IsWrite() || call.Kind == kv.KindRangeMethod && RequiresLease(&call.Request)
+		if mayHaveEffect && call.Response.Status <= kv.StatusConditionFailed {
+			call.Response = kv.Response{Status: kv.StatusUnknown, Message: err.Error()}
+		}
+	}
 }
 
 // DescribeLeaseFailure tells an operator why CheckLease fails. It returns "" if the node has a lease.
@@ -154,7 +169,7 @@ func (h *leaseHolder) runBucketRenewals() {
 
 func (h *leaseHolder) renewLeaseFromLeader(timeout time.Duration) error {
 	startTime := h.options.Scheduler.Now()
-	request := leaseRequest{NodeID: h.options.NodeID, Position: h.peers.EncodePosition()}
+	request := leaseRequest{NodeID: h.options.NodeID, Position: h.peers.EncodePosition(), IsMoved: h.IsMoved()}
 	grant, err := router.CallRange(h.options.Router, grantLease, keyspace.SystemKey, request, startTime.Add(timeout))
 	h.isLeaderUnreachable.Store(err != nil)
 	switch {
@@ -168,6 +183,8 @@ func (h *leaseHolder) renewLeaseFromLeader(timeout time.Duration) error {
 		h.isOwner.Store(false)
 		h.isForked.Store(true)
 		return system.ErrForked
+	case grant.IsContested:
+		return errContested
 	case grant.Age >= leaseDuration:
 		return errors.New("the system leader has not read the owner record")
 	default:
@@ -179,18 +196,8 @@ func (h *leaseHolder) renewLeaseFromLeader(timeout time.Duration) error {
 
 func (h *leaseHolder) renewLeaseFromBucket(timeout time.Duration) error {
 	startTime := h.options.Scheduler.Now()
-	record, err := h.fetchRecord(timeout)
-	isDamaged := errors.Is(err, errDamagedRecord)
-	if isDamaged {
-		h.damagedFetchCount++
-	} else if err == nil {
-		h.damagedFetchCount = 0
-	}
-	if errors.Is(err, objstore.ErrNotFound) || isDamaged && h.damagedFetchCount >= minDamagedFetchCount {
-		// The absence of a fence is evidence only in the cluster's own bucket (I13).
-		err = h.objects.CheckLabel(objstore.PriorityProbe, h.options.Scheduler.Now().Add(timeout))
-	}
-	state := h.options.GetSystemState()
+	source, state := directSource{&h.options, timeout, timeout}, h.options.GetSystemState()
+	record, err := readRecordOrSubstitute(source, state.ClusterID)
 	switch {
 	case err != nil:
 		return err
@@ -211,8 +218,27 @@ func (h *leaseHolder) renewLeaseFromBucket(timeout time.Duration) error {
 		h.leaseStart.Store(nil)
 		return err
 	}
+	if err := h.checkRecordSuffices(source, &record); err != nil {
+		return err
+	}
 	h.leaseStart.advanceTo(startTime, h.options.Scheduler.Now())
 	return nil
+}
+
+// checkRecordSuffices fails unless record, which has no evidence against this node, is evidence for it.
+func (h *leaseHolder) checkRecordSuffices(source directSource, record *ownerRecord) error {
+	if record.hasToken() {
+		h.damagedFetchCount = 0
+	} else if h.damagedFetchCount++; !record.isAbsent && h.damagedFetchCount < minDamagedFetchCount {
+		return errors.New("the stored object is damaged")
+	} else if err := h.objects.CheckLabel(objstore.PriorityProbe, h.options.Scheduler.Now().Add(source.timeout)); err != nil {
+		// The absence of a fence is evidence only in the cluster's own bucket (I13).
+		return err
+	}
+	if h.IsMoved() {
+		return errContested
+	}
+	return h.checkAnnouncement(source, record)
 }
 
 func (g *Guard) stopLostNode(source string) {

@@ -17,6 +17,9 @@ const checksumSize = 8
 // GetObjectName returns the name of the object that holds a cluster's newest ownership token.
 func GetObjectName(clusterID keyspace.ClusterID) string { return clusterID.String() + "/owner" }
 
+// getBackupName returns the name of the object that repeats the last stored record, whose put may have been truncated.
+func getBackupName(clusterID keyspace.ClusterID) string { return GetObjectName(clusterID) + "-backup" }
+
 // ownerRecord is the content of that object. NodeID and Address are those of its writer, for error messages.
 type ownerRecord struct {
 	Token   system.OwnerToken `cbor:"1,keyasint"`
@@ -29,13 +32,13 @@ type ownerRecord struct {
 	RebuildCount uint32            `cbor:"12,keyasint,omitempty"`
 	// Positions lets such a node find that its disk is an old copy. The values are results of Peers.EncodePosition.
 	Positions map[keyspace.NodeID][]byte `cbor:"13,keyasint,omitempty"`
+
+	// isSubstitute is set if the object is damaged or absent, and isAbsent in the second case.
+	isSubstitute, isAbsent bool
 }
 
-// storedToken identifies a record without the fields whose size grows with the cluster.
-type storedToken struct {
-	Token  system.OwnerToken `cbor:"1,keyasint"`
-	NodeID keyspace.NodeID   `cbor:"2,keyasint"`
-}
+// hasToken is false for a substitute without a backup.
+func (r *ownerRecord) hasToken() bool { return r.Token != system.OwnerToken{} }
 
 // describeFork says why a cluster for which the record is foreign stops.
 func (r *ownerRecord) describeFork(clusterID keyspace.ClusterID) string {
@@ -43,9 +46,16 @@ func (r *ownerRecord) describeFork(clusterID keyspace.ClusterID) string {
 		return fmt.Sprintf("`tierkv recover cluster` has given its objects to cluster %s. "+
 			"Never start it again, and keep object %q", r.Successor, GetObjectName(clusterID))
 	}
-	return fmt.Sprintf("object %q holds token %d of node %d at %q, which this cluster did not issue. "+
-		"If that cluster is permanently gone, delete the object and start this one again",
+	evidence := fmt.Sprintf("object %q holds token %d of node %d at %q, which this cluster did not issue",
 		GetObjectName(clusterID), r.Token.Sequence, r.NodeID, r.Address)
+	if !r.hasToken() {
+		evidence = "`tierkv recover range` has rebuilt the system range without this cluster"
+	}
+	deleted := "the object"
+	if len(r.listFenceNames()) > 0 {
+		deleted = fmt.Sprintf("the object %q and those that start with %q,", GetObjectName(clusterID), GetFencePrefix(clusterID))
+	}
+	return fmt.Sprintf("%s. If that cluster is permanently gone, delete %s and start this one again", evidence, deleted)
 }
 
 // encodeRecord does not use CRC-32C, because the store would then report one CRC-32C for all records.

@@ -2,6 +2,8 @@ package ownership
 
 import (
 	"errors"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +13,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
-	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
@@ -23,7 +24,7 @@ const (
 	renewalTicks    = int(renewalInterval / tickInterval)
 	// takeoverTicks is how long a cluster that has just started must see no renewal before it stores a token.
 	takeoverTicks = 3 * renewalTicks
-	// movedTakeoverTicks replaces it on a moved node, so that an original that starts soon after its copy still wins.
+	// movedTakeoverTicks replaces it in a moved cluster, so that an original that starts soon after its copy still wins.
 	movedTakeoverTicks = 15 * renewalTicks
 
 	// firstTimeout reports an outage early, and retryTimeout lets the next renewal succeed on a slow bucket.
@@ -39,25 +40,31 @@ var errTakeoverPending = errors.New("the cluster has not confirmed since its sta
 type renewer struct {
 	*nodeapi.Services
 	guard *Guard
-	// foreign is the last record that this process read, if that was foreign.
+	// foreign is the last record that this process read, if that was foreign. Each read stores another pointer.
 	foreign atomic.Pointer[ownerRecord]
+	// isContested is set if the last check of the record found the announcement of a takeover.
+	isContested atomic.Bool
+	// isUnmoved maps a node's ID to the negation of IsMoved in its last request for a lease.
+	isUnmoved sync.Map
 	// recordCheck is the source of leaseGrant.Age. checkSignal wakes runRecordChecks.
 	recordCheck checkTime
 	checkSignal sched.Signal
 	positions   positionTable
-	// lastStored is the last record that the bucket accepted from this process.
-	lastStored atomic.Pointer[storedToken]
+	// lastStored is the last record that the bucket accepted from this process. backupSignal follows each.
+	lastStored   atomic.Pointer[ownerRecord]
+	backupSignal sched.Signal
 
 	// mutex is held during a renewal, and guards the rest.
 	mutex *sched.Mutex
 	// written is the last record that this process tried to store.
 	written ownerRecord
-	// unchangedCount is the number of consecutive ticks that found seenVersion.
+	// storedFenceNames are known to be in the bucket.
+	storedFenceNames []string
+	// unchangedCount is the number of consecutive ticks that found seenVersion, which was read as seenRecord.
 	seenVersion    objstore.Version
+	seenRecord     ownerRecord
 	unchangedCount int
-	// damagedCount is the number of consecutive reads that found no intact record.
-	damagedCount int
-	failureCount int
+	failureCount   int
 }
 
 func (r *renewer) runLoop() {
@@ -68,28 +75,33 @@ func (r *renewer) runLoop() {
 			r.unchangedCount = 0
 			r.recordProbe(nil)
 			r.mutex.Unlock()
-		} else if remainingTicks--; remainingTicks <= 0 && r.renewToken(replica.State.System.Ownership) == nil {
+		} else if remainingTicks--; remainingTicks <= 0 && r.renewToken(replica.State) == nil {
 			remainingTicks = renewalTicks
 		}
 	}
 }
 
-func (r *renewer) serveRenewToken(target nodeapi.RangeTarget, _ kv.Empty) (kv.Empty, error) {
+func (r *renewer) serveRenewToken(target nodeapi.RangeTarget, _ kv.Empty) (renewal, error) {
 	if err := checkSystemRange(target); err != nil {
-		return kv.Empty{}, err
+		return renewal{}, err
 	}
 	// Only runLoop may count towards a takeover.
 	err := errTakeoverPending
 	if r.guard.IsOwner() {
-		err = r.renewToken(target.State.System.Ownership)
+		err = r.renewToken(target.State)
 	}
 	switch {
 	case err == nil:
-		return kv.Empty{}, nil
+		// The setting may have changed during a slow renewal.
+		state := r.Host.GetSystemState()
+		if state.Version < target.State.System.Version {
+			state = target.State.System
+		}
+		return renewal{IsGCPaused: state.Settings.GCPaused}, nil
 	case r.foreign.Load() != nil:
-		return kv.Empty{}, kv.NewError(kv.StatusFailed, "%v", system.ErrForked)
+		return renewal{}, kv.NewError(kv.StatusFailed, "%v", system.ErrForked)
 	default:
-		return kv.Empty{}, kv.NewError(kv.StatusRetry, "%v", err)
+		return renewal{}, kv.NewError(kv.StatusRetry, "%v", err)
 	}
 }
 
@@ -98,7 +110,7 @@ func (r *renewer) serveGetStatus(target nodeapi.RangeTarget, _ kv.Empty) (status
 		return status{}, err
 	}
 	if !target.State.System.Ownership.IsForked {
-		return status{IsOwner: r.guard.IsOwner(), Stored: r.lastStored.Load()}, nil
+		return status{IsOwner: r.guard.IsOwner()}, nil
 	}
 	// IsForked alone stops no node: the operator may have deleted the record since.
 	return status{Foreign: r.foreign.Load()}, nil
@@ -118,129 +130,111 @@ func checkSystemRange(target nodeapi.RangeTarget) error {
 	return nil
 }
 
-// renewToken returns nil if it has stored a new token in place of one that is not foreign. history may be stale.
-func (r *renewer) renewToken(history system.Ownership) error {
+// renewToken returns nil if it has stored a new token in place of one that is not foreign. current may be stale.
+func (r *renewer) renewToken(current *rangestate.State) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	startTime := r.Scheduler.Now()
+	start := r.beginRead()
 	stored, storedVersion, err := r.readForRenewal()
 	// A record that this process has stored shows that the bucket is the same as at the last check of its label.
-	if last := r.lastStored.Load(); err == nil && (stored == nil || last == nil || stored.Token != last.Token) {
+	if last := r.lastStored.Load(); err == nil && (last == nil || stored.Token != last.Token) {
+		r.storedFenceNames = nil
 		err = r.Objects.CheckLabel(objstore.PriorityProbe, r.getDeadline())
 	}
 	if err != nil {
 		r.recordProbe(err)
 		return err
 	}
-	if err := r.checkForFork(stored, history, startTime); err != nil {
+	if err := r.checkForFork(&stored, current.System, start); err != nil {
 		r.unchangedCount = 0
 		r.recordProbe(nil)
 		return err
 	}
-	if storedVersion != r.seenVersion {
-		r.seenVersion, r.unchangedCount = storedVersion, 0
+	// A history that a rebuild has replaced cannot postpone the takeover.
+	if storedVersion != r.seenVersion && (stored.isSubstitute || stored.RebuildCount >= current.System.CountRebuilds()) {
+		r.unchangedCount = 0
 	}
-	r.unchangedCount++
-	if !r.guard.IsOwner() && r.unchangedCount <= r.guard.getTakeoverTicks() {
-		r.Objects.SetProbeFailure(nil)
-		return errTakeoverPending
+	r.seenVersion, r.seenRecord = storedVersion, stored
+	if r.guard.IsOwner() {
+		r.recordCheck.advanceTo(start.time, r.Scheduler.Now())
+	} else if err := r.countTakeoverTick(&stored, r.isClusterMoved(&current.Descriptor)); err != nil {
+		return err
+	}
+	// The fence of a rebuild precedes the first token of the new history, as isSuperseded requires.
+	if err := r.storeNewFences(current.System); err != nil {
+		return err
 	}
 	state, err := r.commitCommand(system.Command{IssueOwnerToken: &r.guard.options.ProcessToken})
+	if err == nil {
+		err = r.storeNewFences(state)
+	}
 	if err != nil {
 		return err
 	}
 	r.written = ownerRecord{
 		Token: state.Ownership.GetNewestToken(), NodeID: r.NodeID, Address: r.Address,
 		LostNodes: state.Recovery.LostNodes, RebuildCount: state.CountRebuilds(),
-		Positions: r.positions.takePositions(state, stored),
+		Positions: r.positions.takePositions(state, &stored),
 	}
 	name := GetObjectName(r.ClusterID)
 	err = r.Objects.PutIfVersion(objstore.PriorityProbe, name, encodeRecord(r.written), storedVersion, r.getDeadline())
 	if r.recordProbe(err); err == nil {
 		r.guard.isOwner.Store(true)
-		r.lastStored.Store(&storedToken{Token: r.written.Token, NodeID: r.NodeID})
-		r.Objects.SetUncompared(false)
+		r.recordCheck.advanceTo(start.time, r.Scheduler.Now())
+		r.lastStored.Store(new(r.written))
+		r.backupSignal.Notify()
 	}
 	return err
 }
 
-// readForRenewal is readRecord, except in the middle of a moved node's takeover. It does not read a version then that
-// was damaged throughout an ordinary takeover, since the retries of each read would quadruple the wait.
-func (r *renewer) readForRenewal() (*ownerRecord, objstore.Version, error) {
-	isWaiting := !r.guard.IsOwner() && r.unchangedCount < r.guard.getTakeoverTicks()
-	if isWaiting && min(r.damagedCount, r.unchangedCount) >= takeoverTicks {
-		attributes, err := r.Objects.GetAttributes(objstore.PriorityProbe, GetObjectName(r.ClusterID), r.getDeadline())
-		if err == nil && attributes.Version == r.seenVersion {
-			return nil, r.seenVersion, nil
-		}
-	}
-	stored, version, err := r.readRecord(r.written, r.getDeadline)
-	if r.damagedCount++; stored != nil || err != nil {
-		r.damagedCount = 0
-	}
-	return stored, version, err
+func (r *renewer) newSource() clientSource {
+	return clientSource{r.Objects, objstore.PriorityProbe, r.getDeadline}
 }
 
-// readRecord returns a nil record for an object that is absent or damaged, which is no evidence of another owner.
-// The version is read first, so a record that is replaced in between fails the conditional put.
-// If the object has the checksum of expected, it costs no GET.
-func (r *renewer) readRecord(
-	expected ownerRecord, getDeadline func() time.Time,
-) (*ownerRecord, objstore.Version, error) {
-	name, written := GetObjectName(r.ClusterID), encodeRecord(expected)
-	attributes, err := r.Objects.GetAttributes(objstore.PriorityProbe, name, getDeadline())
-	data := written
-	if err == nil && (!attributes.HasChecksum || attributes.Checksum != codec.ComputeChecksum(written)) {
-		request := objstore.ReadRequest{Priority: objstore.PriorityProbe, Name: name, Length: -1, Verify: verifyChecksum}
-		data, err = r.Objects.Read(request, getDeadline())
+func (r *renewer) storeNewFences(state *system.State) error {
+	fences := ownerRecord{LostNodes: state.Recovery.LostNodes, RebuildCount: state.CountRebuilds()}
+	names := fences.listFenceNames()
+	if slices.Equal(names, r.storedFenceNames) {
+		return nil
 	}
-	if objstore.IsDamage(err) {
-		return nil, attributes.Version, nil
-	} else if err != nil {
-		return nil, "", err
-	}
-	record, err := decodeRecord(data)
-	return &record, attributes.Version, err
-}
-
-// compareWithHistory records whether stored, whose read began at readTime, is foreign. It returns the history that
-// decided that.
-func (r *renewer) compareWithHistory(
-	stored *ownerRecord, history system.Ownership, readTime time.Time,
-) (_ system.Ownership, err error) {
-	if stored != nil && history.IsForeign(stored.Token) {
-		// A later leader of this history may have stored the token.
-		deadline := r.Scheduler.Now().Add(firstTimeout)
-		if history, err = router.CallRange(r.Router, getHistory, keyspace.SystemKey, kv.Empty{}, deadline); err != nil {
-			return history, err
-		}
-		if history.IsForeign(stored.Token) {
-			r.guard.isOwner.Store(false)
-			r.foreign.Store(stored)
-			return history, nil
-		}
-	}
-	r.foreign.Store(nil)
-	r.recordCheck.advanceTo(readTime, r.Scheduler.Now())
-	return history, nil
-}
-
-// checkForFork returns system.ErrForked if stored is foreign, and keeps Ownership.IsForked current.
-func (r *renewer) checkForFork(stored *ownerRecord, history system.Ownership, readTime time.Time) error {
-	history, err := r.compareWithHistory(stored, history, readTime)
-	if err != nil {
+	if err := r.newSource().storeFences(r.ClusterID, fences); err != nil {
+		r.recordProbe(err)
 		return err
 	}
-	isForked := stored != nil && history.IsForeign(stored.Token)
-	if isForked != history.IsForked {
-		if _, err := r.commitCommand(system.Command{SetForked: &isForked}); err != nil {
-			return err
+	r.storedFenceNames = names
+	return nil
+}
+
+// runBackups repeats each stored record. It has its own task, so that a slow bucket does not prolong a renewal.
+func (r *renewer) runBackups() {
+	for {
+		r.backupSignal.Wait(time.Time{})
+		if record := r.lastStored.Load(); record != nil {
+			// The next renewal repeats a failed put.
+			_ = r.guard.options.ObjectStore.Put(getBackupName(r.ClusterID), encodeRecord(*record), r.Scheduler.Now().Add(retryTimeout))
 		}
 	}
-	if isForked {
-		return system.ErrForked
+}
+
+// readForRenewal reads the version first, so a record that is replaced in between fails the conditional put.
+// The record that this process has written costs no GET. Neither does, in the middle of a moved cluster's takeover,
+// one that was damaged throughout an ordinary takeover, since the retries of each read would quadruple the wait.
+func (r *renewer) readForRenewal() (ownerRecord, objstore.Version, error) {
+	attributes, err := r.Objects.GetAttributes(objstore.PriorityProbe, GetObjectName(r.ClusterID), r.getDeadline())
+	isWaiting := !r.guard.IsOwner() && r.unchangedCount > takeoverTicks && r.unchangedCount < movedTakeoverTicks
+	switch {
+	case err != nil && !errors.Is(err, objstore.ErrNotFound):
+		return ownerRecord{}, "", err
+	case err != nil:
+		stored, err := readSubstitute(r.newSource(), r.ClusterID, true)
+		return stored, objstore.VersionAbsent, err
+	case attributes.HasChecksum && attributes.Checksum == codec.ComputeChecksum(encodeRecord(r.written)):
+		return r.written, attributes.Version, nil
+	case isWaiting && r.seenRecord.isSubstitute && attributes.Version == r.seenVersion && r.foreign.Load() == nil:
+		return r.seenRecord, r.seenVersion, nil
 	}
-	return nil
+	stored, err := readRecordOrSubstitute(r.newSource(), r.ClusterID)
+	return stored, attributes.Version, err
 }
 
 func (r *renewer) commitCommand(command system.Command) (*system.State, error) {

@@ -18,7 +18,9 @@ import (
 // A witness object holds the last position of the node that another node, or the node itself, saw while one of its peers was down.
 // It exposes a rollback within one boot after that witness has gone down too. It is overwritten, so it may be stale but is never wrong.
 const (
-	bootNameFormat    = "boot-%010d-%016x"
+	bootNameFormat = "boot-%010d-%016x"
+	// A move object precedes the boot object of a data directory that runs at a new location.
+	moveNameFormat    = "move-%010d-%016x"
 	witnessNamePrefix = "witness-"
 	witnessObjectSize = envelopeSize + positionSize
 
@@ -84,6 +86,11 @@ func (m *Manager) recordBoot() bool {
 			return false
 		}
 	}
+	if err := m.checkMoves(objects, prefix); err != nil {
+		m.isRetired.Store(true)
+		m.options.OnDisplaced(err)
+		return false
+	}
 	var records shutdownRecords
 	for _, object := range objects {
 		if err := records.addName(strings.TrimPrefix(object.Name, prefix), m.history); err != nil {
@@ -103,8 +110,28 @@ func (m *Manager) recordBoot() bool {
 	}
 	m.waitUntilOwner()
 	return m.retryBucketOperation("record this boot in the bucket", func() error {
+		if m.options.IsMoved {
+			if err := m.putName(fmt.Sprintf(moveNameFormat, m.boot.Number, m.boot.ID), m.getBucketDeadline()); err != nil {
+				return err
+			}
+		}
 		return m.putName(fmt.Sprintf(bootNameFormat, m.boot.Number, m.boot.ID), m.getBucketDeadline())
 	})
+}
+
+// checkMoves fails if this directory has stayed where it was, and a copy of it has continued at another location.
+func (m *Manager) checkMoves(objects []objstore.ObjectInfo, prefix string) error {
+	if m.options.IsMoved || m.options.OnDisplaced == nil {
+		return nil
+	}
+	for _, object := range objects {
+		var moved boot
+		_, err := fmt.Sscanf(object.Name, prefix+moveNameFormat, &moved.Number, &moved.ID)
+		if err == nil && !m.history.containsBoot(moved) {
+			return fmt.Errorf("object %q records that node %d has continued at another location", object.Name, m.options.NodeID)
+		}
+	}
+	return nil
 }
 
 func (m *Manager) verifyRecord(object objstore.ObjectInfo, prefix string) error {
@@ -125,8 +152,15 @@ func (m *Manager) readRecord(object objstore.ObjectInfo, baseName string) (posit
 		return position{}, nil
 	}
 	data, err := m.options.ObjectStore.Get(object.Name, 0, -1, m.getBucketDeadline())
-	// A truncated upload can have replaced the object since it was listed, and no retry would then succeed.
-	if err != nil || len(data) != witnessObjectSize {
+	if err != nil {
+		return position{}, err
+	}
+	if len(data) != witnessObjectSize {
+		// A truncated upload can have replaced the object since it was listed, and no retry would then succeed.
+		attributes, err := m.options.ObjectStore.GetAttributes(object.Name, m.getBucketDeadline())
+		if err == nil && attributes.Size == witnessObjectSize {
+			err = fmt.Errorf("the body has %d of %d bytes", len(data), attributes.Size)
+		}
 		return position{}, err
 	}
 	return decodeWitnessObject(data)

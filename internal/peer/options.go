@@ -81,6 +81,10 @@ type Options struct {
 	IgnoresSavedAddresses bool
 	// IsOwner, if set, delays records in the bucket until it returns true (I14). It must not block.
 	IsOwner func() bool
+	// IsMoved is set if the data directory runs at a new location.
+	IsMoved bool
+	// OnDisplaced, if set, replaces OnRetired for a directory that a move has left behind. Its data may be the only copy.
+	OnDisplaced func(evidence error)
 	// IsLost, if set, reports whether a recovery has removed a node. It must not block.
 	IsLost func(keyspace.NodeID) bool
 

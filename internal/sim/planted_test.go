@@ -124,7 +124,7 @@ var plantedBugs = []struct {
 		{"system/address_epoch.go", "node.AddressEpoch < epoch", "node.AddressEpoch < 0"},
 	}},
 	{"take ownership without a delay", []sourceEdit{
-		{"ownership/renewer.go", "r.unchangedCount <= r.guard.getTakeoverTicks()", "false"},
+		{"ownership/takeover.go", "r.unchangedCount > movedTakeoverTicks", "true"},
 	}},
 	{"delete without the ownership token", []sourceEdit{
 		{"objstore/client.go", "c.options.AuthorizeDelete != nil", "false"},

@@ -69,8 +69,7 @@ func (c *compactor) measureRunExcess(tasks []*task) (excess float64) {
 }
 
 func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks []*task) {
-	// Unlike an upload, an output that went to a copy of the bucket may have no hot copy from which to repair it.
-	if c.options.DisableCompaction || c.Objects.IsUncompared() {
+	if c.options.DisableCompaction {
 		return nil
 	}
 	now := c.Scheduler.Now()

@@ -1,0 +1,38 @@
+package ownership_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/ownership"
+)
+
+func TestFenceStopsMajorityWithSlowBucket(t *testing.T) {
+	for _, latency := range []time.Duration{3 * time.Second, 8 * time.Second, 20 * time.Second} {
+		runWithData(t, func(c *nodetest.Cluster) {
+			// The copy differs from the bucket only by the fence.
+			clusterID, fenced := c.ReadSystemState().ClusterID, c.Bucket.Clone()
+			objects := objstore.NewClient(fenced, c.Process, nil, objstore.ClientOptions{})
+			_, err := ownership.FenceCluster(objects, clusterID, [16]byte{1}, c.GetDeadline())
+			c.RequireNoError(err)
+			name := ownership.GetObjectName(clusterID)
+			fence, err := fenced.Get(name, 0, -1, c.GetDeadline())
+			c.RequireNoError(err)
+
+			slowBucket := objstore.Faults{LatencyP50: latency}
+			c.Bucket.SetFaults(slowBucket)
+			requireLeases(c, time.Minute)
+			for _, member := range c.Nodes {
+				member.IsStopAllowed = true
+			}
+			c.Bucket.SetFaults(objstore.Faults{})
+			c.RequireNoError(c.Bucket.Put(name, fence, c.GetDeadline()))
+			c.Bucket.SetFaults(slowBucket)
+			c.Sleep(max(ownership.FenceDelay, latency+10*time.Second))
+			requireNoLeases(t, c, 30*time.Second, c.Nodes...)
+			requireStopped(t, "recover cluster", c.Nodes...)
+		})
+	}
+}

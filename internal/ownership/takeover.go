@@ -1,0 +1,72 @@
+package ownership
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+)
+
+// Two sets of data directories can continue from one token, and the first to replace it wins. The other must have
+// acknowledged nothing. So moved directories serve only once they have won, and announce their takeover early enough
+// that the directories that stayed either win before it, or see the announcement and wait too.
+
+var errContested = errors.New("the cluster, or a copy of it, has moved to new addresses or directories; " +
+	"it serves once it has stored its ownership token, within about 30 s if the bucket works")
+
+func getAnnouncementName(clusterID keyspace.ClusterID, record *ownerRecord) string {
+	return fmt.Sprintf("%s/takeover-%d", clusterID, record.Token.Sequence)
+}
+
+// checkAnnouncement returns errContested if a moved cluster waits to replace record.
+func (g *Guard) checkAnnouncement(source directSource, record *ownerRecord) error {
+	if g.IsOwner() || record.isAbsent {
+		return nil
+	}
+	name := getAnnouncementName(g.options.GetSystemState().ClusterID, record)
+	err := source.retryRequest(func(deadline time.Time) (bool, error) {
+		_, err := source.ObjectStore.GetAttributes(name, deadline)
+		return false, err
+	})
+	if errors.Is(err, objstore.ErrNotFound) {
+		return nil
+	} else if err == nil {
+		return errContested
+	}
+	return err
+}
+
+// countTakeoverTick returns nil once stored has been unchanged for long enough. It requires renewer.mutex.
+func (r *renewer) countTakeoverTick(stored *ownerRecord, isMoved bool) error {
+	// Without a record, no other directories are known to have a claim.
+	isAnnounced := isMoved && !stored.isAbsent
+	if r.unchangedCount++; r.unchangedCount > movedTakeoverTicks || r.unchangedCount > takeoverTicks && !isAnnounced {
+		return nil
+	}
+	// A running owner would have replaced the record by now.
+	if r.unchangedCount == takeoverTicks+1 {
+		name := getAnnouncementName(r.ClusterID, stored)
+		err := r.Objects.PutIfVersion(objstore.PriorityProbe, name, []byte{0}, objstore.VersionAbsent, r.getDeadline())
+		if err != nil && !errors.Is(err, objstore.ErrConflict) {
+			r.unchangedCount--
+			r.Objects.SetProbeFailure(err)
+			return err
+		}
+	}
+	r.Objects.SetProbeFailure(nil)
+	return errTakeoverPending
+}
+
+// isClusterMoved is false once a majority of the system range is known to run where it last knew itself the owner.
+// No other set of data directories can then have one.
+func (r *renewer) isClusterMoved(descriptor *keyspace.Descriptor) bool {
+	return !descriptor.HasQuorum(func(replica keyspace.Replica) bool {
+		if replica.NodeID == r.NodeID {
+			return !r.guard.IsMoved()
+		}
+		isUnmoved, _ := r.isUnmoved.Load(replica.NodeID)
+		return isUnmoved == true
+	})
+}
