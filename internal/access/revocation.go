@@ -2,6 +2,7 @@ package access
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 )
 
@@ -39,4 +40,22 @@ func (r Revocations) ApplyChange(change Change) (Revocations, *Change) {
 		next[0].Name = ""
 	}
 	return next, &change
+}
+
+// AdoptRevocations adds the revocations of another cluster to own, and applies them to the users of those names.
+func AdoptRevocations(own Revocations, users Users, adopted Revocations) (Revocations, Users, error) {
+	if len(adopted) > maxRevocationCount {
+		return nil, nil, fmt.Errorf("there are %d revocations, expected at most %d", len(adopted), maxRevocationCount)
+	}
+	users = slices.Clone(users)
+	for _, revocation := range adopted {
+		if err := ValidateUserName(revocation.Name); err != nil && revocation.Name != "" {
+			return nil, nil, fmt.Errorf("revoked user %w", err)
+		}
+		own, _ = own.ApplyChange(Change{Name: revocation.Name, IsDelete: true, RevokedUntil: revocation.RevokedUntil})
+		if index, isFound := users.findIndex(revocation.Name); isFound {
+			users[index].RevokedUntil = max(users[index].RevokedUntil, revocation.RevokedUntil)
+		}
+	}
+	return own, users, nil
 }

@@ -124,6 +124,8 @@ type Change struct {
 	RemoveToken *TokenHash `cbor:"7,keyasint,omitempty"`
 	// RevokedUntil, with IsCreate or IsDelete, invalidates the name's certificates that were issued up to that time.
 	RevokedUntil IssueTime `cbor:"8,keyasint,omitempty"`
+	// AdoptedRevocations, if set, replaces all other fields: see AdoptRevocations.
+	AdoptedRevocations Revocations `cbor:"9,keyasint,omitempty"`
 }
 
 // ApplyChange returns a copy of the list with the change.

@@ -76,6 +76,8 @@ func formatFields[Request any](request Request) string { return fmt.Sprintf("%+v
 // formatUserChange tests the variants in the order of access.Users.ApplyChange.
 func formatUserChange(c access.Change) string {
 	switch {
+	case len(c.AdoptedRevocations) > 0:
+		return fmt.Sprintf("adopt the revocations of %d deleted users", len(c.AdoptedRevocations))
 	case c.IsCreate:
 		return "create " + c.Name
 	case c.IsDelete:

@@ -44,8 +44,9 @@ type Summary struct {
 	// MissingSpans holds the keys of the ranges that had no quorum. The parts list them as empty.
 	MissingSpans []keyspace.Span `cbor:"11,keyasint,omitempty"`
 	// HasUnconfirmedSettings is set if the system range had no quorum, so that Settings and Users are one node's copy.
-	HasUnconfirmedSettings bool         `cbor:"12,keyasint,omitempty"`
-	RetentionRules         expiry.Rules `cbor:"20,keyasint,omitempty"`
+	HasUnconfirmedSettings bool               `cbor:"12,keyasint,omitempty"`
+	RetentionRules         expiry.Rules       `cbor:"20,keyasint,omitempty"`
+	Revocations            access.Revocations `cbor:"21,keyasint,omitempty"`
 }
 
 // CheckComplete returns an error that wraps ErrIncomplete and says what the backup lacks, if anything.

@@ -103,7 +103,7 @@ func (c *creator) beginBackup() error {
 	if err := state.Restore.CheckInactive(); err != nil {
 		return err
 	}
-	c.summary, summary.ClusterID, summary.Users = summary, state.ClusterID, state.Users
+	c.summary, summary.ClusterID, summary.Users, summary.Revocations = summary, state.ClusterID, state.Users, state.Revocations
 	summary.Settings, summary.RetentionRules = state.Settings.ListAssignments(), state.Retention.Rules
 	if summary.ID, err = chooseID(c.Location, summary.ClusterID, c.scheduler.Random().Uint32()); err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/retention"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/settings"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
@@ -104,7 +105,7 @@ func (s *restorer) beginRestore(options RestoreOptions) (err error) {
 		return err
 	}
 	if options.ShouldRestoreSettings {
-		command := &system.Command{SetSettings: &system.SetSettings{Assignments: s.Settings, IsValidated: true}}
+		command := &system.Command{SetSettings: &system.SetSettings{Assignments: s.listRestoredSettings(), IsValidated: true}}
 		if _, _, err := system.Apply(s.state, command); err != nil {
 			return fmt.Errorf("the cluster cannot take the backup's settings: %w", err)
 		}
@@ -134,7 +135,7 @@ func (s *restorer) restoreContent(options RestoreOptions) error {
 		}
 	}
 	if options.ShouldRestoreSettings {
-		if _, err := admin.SetSettings(s.router, s.Settings, s.Deadline); err != nil {
+		if _, err := admin.SetSettings(s.router, s.listRestoredSettings(), s.Deadline); err != nil {
 			return err
 		}
 	}
@@ -160,7 +161,12 @@ func (s *restorer) restoreContent(options RestoreOptions) error {
 		return err
 	}
 	s.beginPhase("adding users", 0, 0)
-	return AddUsers(s.router, s.Users, s.Deadline)
+	return AddUsers(s.router, s.Users, s.Revocations, s.Deadline)
+}
+
+// listRestoredSettings omits gc_paused, which may have been set for the backup itself, and stops recovery points.
+func (s *restorer) listRestoredSettings() []settings.Assignment {
+	return slices.DeleteFunc(slices.Clone(s.Settings), func(a settings.Assignment) bool { return a.Name == "gc_paused" })
 }
 
 func (s *restorer) splitRanges() error {
@@ -231,8 +237,8 @@ func (s *restorer) loadRange(source Range) error {
 	}
 }
 
-// AddUsers adds users, with their rights and tokens, to those of a cluster. It may be repeated.
-func AddUsers(r *router.Router, users access.Users, deadline time.Time) error {
+// AddUsers adds users, with their rights and tokens, and the revocations of deleted ones to those of a cluster. It may be repeated.
+func AddUsers(r *router.Router, users access.Users, revocations access.Revocations, deadline time.Time) error {
 	for _, user := range users {
 		changes := []access.Change{{Name: user.Name, IsCreate: true, RevokedUntil: user.RevokedUntil}}
 		for _, grant := range user.Grants {
@@ -247,5 +253,10 @@ func AddUsers(r *router.Router, users access.Users, deadline time.Time) error {
 			}
 		}
 	}
-	return nil
+	if len(revocations) == 0 {
+		return nil
+	}
+	// These come last, since the revocation without a name would apply to the users above.
+	_, err := admin.ChangeUser(r, access.Change{AdoptedRevocations: revocations}, deadline)
+	return err
 }

@@ -50,3 +50,13 @@ func TestErasedBytesLeaveTheRestoredBucket(t *testing.T) {
 		}
 	})
 }
+
+func TestRestoredSettingsDoNotPauseCollection(t *testing.T) {
+	options := backup.Options{Location: backup.DirectoryLocation(t.TempDir())}
+	nodetest.Run(t, nodetest.Options{Settings: []string{"gc_paused=true"}}, func(c *nodetest.Cluster) { createBackup(c, options) })
+	nodetest.Run(t, targetOptions, func(c *nodetest.Cluster) {
+		_, err := backup.Restore(c.Router, backup.RestoreOptions{Options: options, ShouldRestoreSettings: true})
+		c.RequireNoError(err)
+		c.CollectGarbage()
+	})
+}

@@ -178,5 +178,5 @@ func (c *Client) loadCluster(
 		return nil, err
 	}
 	c.waitForLeaseExpiry(fenceTime)
-	return state, backup.AddUsers(c.Router, summary.State.Users, c.Deadline)
+	return state, backup.AddUsers(c.Router, summary.State.Users, summary.State.Revocations, c.Deadline)
 }

@@ -139,6 +139,8 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 		err = next.setSettings(command.SetSettings)
 	case command.IssueGCEpoch != nil:
 		result.GCEpoch, err = next.issueGCEpoch(command.IssueGCEpoch)
+	case command.ChangeUser != nil && len(command.ChangeUser.AdoptedRevocations) > 0:
+		next.Revocations, next.Users, err = access.AdoptRevocations(state.Revocations, state.Users, command.ChangeUser.AdoptedRevocations)
 	case command.ChangeUser != nil:
 		var change *access.Change
 		next.Revocations, change = state.Revocations.ApplyChange(*command.ChangeUser)
