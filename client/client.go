@@ -66,7 +66,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		deadline = time.Now().Add(defaultConnectTimeout)
 	}
 	stop := context.AfterFunc(ctx, clusterRouter.Close)
-	if err = clusterRouter.CompareEndpoints(); err == nil {
+	if err = clusterRouter.CompareEndpoints(deadline); err == nil {
 		err = clusterRouter.LoadRoutes(keyspace.UserSpan, deadline)
 	}
 	if isStillOpen := stop(); err == nil && isStillOpen {

@@ -213,6 +213,28 @@ func TestWriterBlocksAtItsLimitAndReportsFailures(t *testing.T) {
 	requireError(t, writer.Close(), nil)
 }
 
+func TestEveryConcurrentFlushReportsFailedWrite(t *testing.T) {
+	const flushCount = 4
+	client, cluster := connectToModel(t)
+	heldCalls := make(chan *kv.Call, 100)
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) { heldCalls <- call })
+	writer, results := client.NewWriter(WriterOptions{Timeout: time.Hour}), make(chan error)
+	requireError(t, writer.Put(t.Context(), []byte("a"), nil, 0), nil)
+	for range flushCount {
+		go func() { results <- writer.Flush(t.Context()) }()
+	}
+	for waitingCount := 0; waitingCount < flushCount; time.Sleep(time.Millisecond) {
+		writer.mutex.Lock()
+		waitingCount = len(writer.flushes)
+		writer.mutex.Unlock()
+	}
+	(<-heldCalls).Complete(kv.Response{Status: kv.StatusInvalid})
+	for range flushCount {
+		requireError(t, <-results, ErrInvalidArgument)
+	}
+	requireError(t, writer.Close(), nil)
+}
+
 // BenchmarkWriter measures the writer, the router, gRPC and the server's session together, with nodes that only acknowledge, in groups, after 1 ms.
 func BenchmarkWriter(b *testing.B) {
 	client, cluster := connectToModel(b)

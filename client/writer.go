@@ -81,6 +81,8 @@ type flush struct {
 	sequence       uint64
 	remainingCount int
 	finished       chan struct{}
+	// firstErr is the flush's own copy, since a concurrent Flush clears the Writer's.
+	firstErr error
 }
 
 // wakeDivisor sets the fraction of the pending writes that must finish before a blocked caller continues.
@@ -175,8 +177,11 @@ func (p *pendingWrite) CompleteOperation(operation *router.Operation) {
 	if successor != nil {
 		successor.predecessor = nil
 	}
-	if w.firstErr == nil {
-		w.firstErr = err
+	if err != nil {
+		w.firstErr = cmp.Or(w.firstErr, err)
+		for _, flush := range w.flushes {
+			flush.firstErr = cmp.Or(flush.firstErr, err)
+		}
 	}
 	for write := oldest; write != nil; {
 		write = w.releaseWrite(write)
@@ -221,12 +226,13 @@ func (w *Writer) releaseWrite(write *pendingWrite) *pendingWrite {
 }
 
 // Flush waits until every write that was accepted before the call has had its result, and returns the first error of any write
-// since the previous Flush. If ctx ends first, it returns ErrOutcomeUnknown and the writes continue.
+// since the last Flush that returned before this one began. If ctx ends first, it returns ErrOutcomeUnknown and the writes continue.
 func (w *Writer) Flush(ctx context.Context) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	current := &flush{sequence: w.sequence, remainingCount: w.pendingCount, firstErr: w.firstErr}
 	if w.pendingCount > 0 {
-		current := &flush{sequence: w.sequence, remainingCount: w.pendingCount, finished: make(chan struct{})}
+		current.finished = make(chan struct{})
 		w.flushes = append(w.flushes, current)
 		w.mutex.Unlock()
 		select {
@@ -239,9 +245,8 @@ func (w *Writer) Flush(ctx context.Context) error {
 			return convertError(ctx, kv.NewError(kv.StatusUnknown, "%d writes are still pending", current.remainingCount))
 		}
 	}
-	err := w.firstErr
 	w.firstErr = nil
-	return err
+	return current.firstErr
 }
 
 // Close refuses further writes and then flushes, which WriterOptions.Timeout bounds.

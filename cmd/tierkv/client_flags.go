@@ -101,10 +101,10 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 		router: clusterRouter, credentials: credentials, isJSON: f.isJSON,
 		output: command.OutOrStdout(), errorOutput: command.ErrOrStderr(),
 	}
-	if err := clusterRouter.CompareEndpoints(); err != nil {
+	connectDeadline := time.Now().Add(cmp.Or(f.timeout, connectTimeout))
+	if err := clusterRouter.CompareEndpoints(connectDeadline); err != nil {
 		return err
 	}
-	connectDeadline := time.Now().Add(cmp.Or(f.timeout, connectTimeout))
 	if f.timeout != noTimeout {
 		current.deadline = connectDeadline
 	}

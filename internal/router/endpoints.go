@@ -1,6 +1,7 @@
 package router
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -8,28 +9,26 @@ import (
 )
 
 const (
-	// maxComparedEndpointCount bounds the connections that a client of a large cluster opens at its start.
+	// maxComparedEndpointCount bounds the connections to known members that a client of a large cluster opens at its start.
 	maxComparedEndpointCount = 8
-	// comparisonTimeout is what an endpoint that neither answers nor refuses adds to the start of a client.
+	// comparisonTimeout is what a known member that neither answers nor refuses adds to the start of a client.
 	comparisonTimeout      = 100 * time.Millisecond
 	comparisonPollInterval = time.Millisecond
 )
 
 // CompareEndpoints returns a kv.StatusInvalid error if two endpoints answer as members of different clusters,
 // since the router would otherwise use whichever answers first. It must precede all other calls.
-func (r *Router) CompareEndpoints() error {
-	var connections []*connection
-	for _, address := range r.options.Endpoints[:min(len(r.options.Endpoints), maxComparedEndpointCount)] {
-		if c := r.getConnection(address, r.scheduler.Now()); c != nil {
-			connections = append(connections, c)
-		}
+// It waits for each endpoint that the first cluster to answer does not list, for at most half the time until deadline.
+func (r *Router) CompareEndpoints(deadline time.Time) error {
+	endpoints, startTime := r.options.Endpoints, r.scheduler.Now()
+	if len(endpoints) < 2 {
+		return nil
 	}
-	for range comparisonTimeout / comparisonPollInterval {
-		if len(connections) < 2 || !slices.ContainsFunc(connections, (*connection).isConnecting) {
-			break
-		}
-		r.scheduler.Sleep(comparisonPollInterval)
-	}
+	deadline = startTime.Add(deadline.Sub(startTime) / 2)
+	firstCount := min(len(endpoints), maxComparedEndpointCount)
+	connections := r.awaitHandshakes(endpoints[:firstCount], deadline)
+	unlisted := slices.DeleteFunc(slices.Clone(endpoints[firstCount:]), r.isMemberAddress)
+	connections = append(connections, r.awaitHandshakes(unlisted, deadline)...)
 	connections = slices.DeleteFunc(connections, func(c *connection) bool { return c.clusterID.Load() == nil })
 	for _, c := range connections {
 		if expected, actual := *connections[0].clusterID.Load(), *c.clusterID.Load(); actual != expected {
@@ -40,8 +39,37 @@ func (r *Router) CompareEndpoints() error {
 	return nil
 }
 
-func (c *connection) isConnecting() bool {
+// awaitHandshakes connects to addresses, and returns once each has answered or failed, or is a member that has had comparisonTimeout.
+func (r *Router) awaitHandshakes(addresses []string, deadline time.Time) (connections []*connection) {
+	startTime := r.scheduler.Now()
+	for _, address := range addresses {
+		if c := r.getConnection(address, startTime); c != nil {
+			connections = append(connections, c)
+		}
+	}
+	for now := startTime; now.Before(deadline); now = r.scheduler.Now() {
+		if !slices.ContainsFunc(connections, func(c *connection) bool {
+			return c.isUnanswered() && (now.Sub(startTime) < comparisonTimeout || !r.isMemberAddress(c.address))
+		}) {
+			break
+		}
+		r.scheduler.Sleep(comparisonPollInterval)
+	}
+	return connections
+}
+
+func (r *Router) isMemberAddress(address string) bool {
+	for listed := range maps.Values(*r.nodeAddresses.Load()) {
+		if listed == address {
+			return true
+		}
+	}
+	return false
+}
+
+// isUnanswered holds until the first handshake has ended, or connectTicks have passed.
+func (c *connection) isUnanswered() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.state == stateConnecting
+	return c.state == stateConnecting || c.state == stateSuspected
 }
