@@ -235,8 +235,22 @@ func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners,
 			return resp.Serve(respContext, listeners.resp, running.GetRouter(), resp.DefaultTimeout, authenticator)
 		})
 	}
+	drainRequests := func() {
+		drainRESP()
+		drains.Go(grpcServer.Drain)
+		drained, markDrained := context.WithTimeout(context.Background(), drainTimeout)
+		go func() {
+			drains.Wait()
+			markDrained()
+		}()
+		<-drained.Done()
+	}
 	select {
 	case err := <-failures:
+		if errors.Is(err, node.ErrDecommissioned) {
+			// This stop is graceful too, so forwarded requests get their replies.
+			drainRequests()
+		}
 		return err
 	case <-ctx.Done():
 	}
@@ -244,14 +258,7 @@ func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners,
 	drainTime := time.Now().Add(options.shutdownDelay)
 	running.HandOverLeadership(time.Now().Add(handoverTimeout))
 	time.Sleep(time.Until(drainTime))
-	drainRESP()
-	drains.Go(grpcServer.Drain)
-	drained, markDrained := context.WithTimeout(context.Background(), drainTimeout)
-	go func() {
-		drains.Wait()
-		markDrained()
-	}()
-	<-drained.Done()
+	drainRequests()
 	running.RecordShutdown(time.Now().Add(bucketCheckTimeout))
 	return nil
 }

@@ -27,6 +27,8 @@ type step struct {
 	operation router.Operation
 	// round orders the steps: those of one round run concurrently, and no two of their operations have one key.
 	round int
+	// commandIndex is the position of the step's command in the batch.
+	commandIndex int
 	// isValueNeeded is not set for a get that only tests for presence.
 	isValueNeeded bool
 	// source is an earlier get of the key whose response this get shares. Run concurrently, the later one could return
@@ -55,18 +57,21 @@ type batch struct {
 	seed      maphash.Seed
 	ordered   []*step
 	submitted []*router.Operation
+	// getStopDeadline returns zero until the node stops.
+	getStopDeadline func() time.Time
 }
 
 func newBatch(clusterRouter *router.Router, account *responsebudget.Account, timeout time.Duration) *batch {
 	return &batch{
 		Group:   rpc.Group{Router: clusterRouter, Reservation: account.NewReservation()},
 		timeout: timeout, window: rpc.NewWindow(), lastSteps: map[uint64]*step{}, seed: maphash.MakeSeed(),
+		getStopDeadline: func() time.Time { return time.Time{} },
 	}
 }
 
 func (b *batch) isFull() bool { return b.getCount >= int(b.window) || len(b.steps) >= maxBatchLength }
 
-func (b *batch) addStep(request kv.Request, isValueNeeded bool) {
+func (b *batch) addStep(request kv.Request, commandIndex int, isValueNeeded bool) {
 	if request.Kind == kv.KindGet {
 		b.getCount++
 	}
@@ -77,7 +82,7 @@ func (b *batch) addStep(request kv.Request, isValueNeeded bool) {
 	}
 	added, hash := b.steps[index], maphash.Bytes(b.seed, request.Key)
 	*added = step{
-		operation: router.Operation{Request: request, Completer: added}, isValueNeeded: isValueNeeded, group: &b.Group,
+		operation: router.Operation{Request: request, Completer: added}, commandIndex: commandIndex, isValueNeeded: isValueNeeded, group: &b.Group,
 	}
 	if last := b.lastSteps[hash]; last != nil && isSameGet(&last.operation.Request, &request) {
 		added.round, added.source = last.round, last
@@ -93,17 +98,36 @@ func isSameGet(x, y *kv.Request) bool {
 	return x.Kind == kv.KindGet && y.Kind == kv.KindGet && bytes.Equal(x.Key, y.Key)
 }
 
-// runSteps gives every step its response.
-func (b *batch) runSteps() {
+// stoppingResponse is the result of an operation that could not start before the stop deadline.
+var stoppingResponse = kv.Response{Status: kv.StatusRetry, Message: "the node is stopping"}
+
+// limitDeadline returns the earlier of deadline and the stop deadline, and whether an operation may still start.
+func (b *batch) limitDeadline(deadline time.Time) (_ time.Time, mayStart bool) {
+	stopDeadline := b.getStopDeadline()
+	if stopDeadline.IsZero() {
+		return deadline, true
+	} else if stopDeadline.Before(deadline) {
+		deadline = stopDeadline
+	}
+	return deadline, time.Now().Before(stopDeadline)
+}
+
+// runSteps gives a response to every step of the first startedCount commands. The others are not executed, which only a stop causes.
+// Rounds ignore the order of commands, so the commands before a started one must still run, or be refused.
+func (b *batch) runSteps() (startedCount int) {
 	b.ordered = append(b.ordered[:0], b.steps...)
 	slices.SortStableFunc(b.ordered, func(x, y *step) int { return cmp.Compare(x.round, y.round) })
 	deadline, replySize := time.Now().Add(b.timeout), 0
 	for remaining := b.ordered; len(remaining) > 0; {
+		if !b.getStopDeadline().IsZero() {
+			remaining = slices.DeleteFunc(remaining, func(s *step) bool { return s.commandIndex >= startedCount })
+		}
 		count, getCount := 0, 0
 		for ; count < min(len(remaining), maxBatchLength) && getCount < int(b.window) && remaining[count].round == remaining[0].round; count++ {
 			if remaining[count].operation.Request.Kind == kv.KindGet {
 				getCount++
 			}
+			startedCount = max(startedCount, remaining[count].commandIndex+1)
 		}
 		size, hasFailed := b.runWindow(remaining[:count], getCount, deadline, replySize > maxReplySize)
 		remaining, replySize = remaining[count:], replySize+size
@@ -112,13 +136,17 @@ func (b *batch) runSteps() {
 			deadline = time.Now().Add(b.timeout)
 		}
 	}
+	return startedCount
 }
 
 // runWindow runs steps concurrently and returns the size of the values that it keeps.
 func (b *batch) runWindow(steps []*step, getCount int, deadline time.Time, isReplyFull bool) (replySize int, hasFailed bool) {
 	b.submitted = b.submitted[:0]
+	deadline, mayStart := b.limitDeadline(deadline)
 	for _, step := range steps {
-		if step.isValueNeeded && isReplyFull {
+		if !mayStart {
+			step.operation.Response = stoppingResponse
+		} else if step.isValueNeeded && isReplyFull {
 			step.operation.Response = kv.Response{Status: kv.StatusInvalid, Message: fmt.Sprintf("the replies have more than %d bytes", maxReplySize)}
 			step.source = nil
 		} else if step.source == nil {

@@ -69,7 +69,7 @@ const (
 var refusals = map[string]string{
 	"SETEX": noExpiry, "PSETEX": noExpiry, "EXPIRE": noExpiry, "PEXPIRE": noExpiry, "EXPIREAT": noExpiry, "GETEX": noExpiry,
 	"MSET": noAtomicity, "MSETNX": noAtomicity, "RENAME": noAtomicity,
-	"MULTI": noTransactions + "; commands are refused until DISCARD", "EXEC": noTransactions, "DISCARD": noTransactions, "WATCH": noTransactions,
+	"MULTI": noTransactions, "EXEC": noTransactions, "DISCARD": noTransactions, "WATCH": noTransactions,
 }
 
 // convertToUpper converts a keyword to upper case in place.
@@ -91,11 +91,18 @@ func (s *session) addCommand(arguments [][]byte) {
 	name, arguments := convertToUpper(arguments[0]), arguments[1:]
 	command, isKnown := commands[string(name)]
 	switch {
+	case string(name) == "MULTI" && !s.isInTransaction:
+		// After an error for MULTI, go-redis reads none of the other replies, and takes them for those of later commands.
+		s.isInTransaction = true
+		s.addOK()
+	case s.isInTransaction && string(name) == "EXEC":
+		s.isInTransaction = false
+		s.addLiteral(redcon.AppendError(nil, "EXECABORT Transaction discarded: "+noTransactions))
 	case !s.admitCommand(name):
 	case !isKnown:
 		s.addUnknownCommand(name)
 	case s.isInTransaction && string(name) != "QUIT":
-		s.addError("%s was not run: it follows a refused MULTI; send DISCARD", name)
+		s.addError("%s was not run: it follows MULTI, and %s; send DISCARD", name, noTransactions)
 	case len(arguments) < command.minCount || len(arguments) > command.maxCount:
 		s.addError("wrong number of arguments for '%s' command", strings.ToLower(string(name)))
 	default:
@@ -105,10 +112,6 @@ func (s *session) addCommand(arguments [][]byte) {
 
 func (s *session) addUnknownCommand(name []byte) {
 	switch string(name) {
-	case "MULTI":
-		s.isInTransaction = true
-	case "EXEC":
-		s.isInTransaction = false
 	case "DISCARD":
 		if s.isInTransaction {
 			s.isInTransaction = false
@@ -150,7 +153,7 @@ func (s *session) addRequests(kind replyKind, request kv.Request, keys [][]byte)
 		}
 	}
 	for _, request.Key = range keys {
-		s.batch.addStep(request, request.Kind == kv.KindGet && kind != replyCount)
+		s.batch.addStep(request, len(s.replies), request.Kind == kv.KindGet && kind != replyCount)
 	}
 	s.replies = append(s.replies, reply{kind: kind, stepCount: len(keys), isRESP3: s.isRESP3})
 }

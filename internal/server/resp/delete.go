@@ -36,13 +36,16 @@ func (s *session) deleteSpan(prefix, start, end []byte) {
 	if !span.IsEmpty() && !s.authorizeRequest(&kv.Request{Kind: kv.KindDeleteRange, Key: []byte(span.Start), End: []byte(span.End)}) {
 		return
 	}
-	if s.writeReplies() != nil {
+	if s.writeReplies() != nil || !s.batch.getStopDeadline().IsZero() {
 		s.isClosing = true
 		return
 	}
 	clusterRouter := s.batch.Router
 	err = clusterRouter.DeleteRange(span, func(request kv.Request) kv.Response {
-		return clusterRouter.Execute(request, time.Now().Add(s.batch.timeout))
+		if deadline, mayStart := s.batch.limitDeadline(time.Now().Add(s.batch.timeout)); mayStart {
+			return clusterRouter.Execute(request, deadline)
+		}
+		return stoppingResponse
 	})
 	if err != nil {
 		s.addLiteral(redcon.AppendError(nil, getErrorCode(kv.GetStatus(err))+err.Error()))

@@ -1,12 +1,14 @@
 package resp
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -38,7 +40,7 @@ type limiter interface {
 	tryReserveBuffer(size int) bool
 }
 
-// limitedConnection implements limiter. When ctx ends, its reads fail and its writes get shutdownTimeout.
+// limitedConnection implements limiter. When ctx ends, its reads fail, its commands get shutdownTimeout, and their replies lingerTimeout more.
 type limitedConnection struct {
 	net.Conn
 	ctx             context.Context //nolint:containedctx // Read and Write take no context.
@@ -46,6 +48,17 @@ type limitedConnection struct {
 	budget          *semaphore.Weighted
 	reservedSize    int
 	readTimeout     time.Duration
+	stopOnce        sync.Once
+	stopDeadline    time.Time
+}
+
+// getStopDeadline returns the time by which all commands must end, or zero until ctx has ended.
+func (c *limitedConnection) getStopDeadline() time.Time {
+	if c.ctx.Err() == nil {
+		return time.Time{}
+	}
+	c.stopOnce.Do(func() { c.stopDeadline = time.Now().Add(c.shutdownTimeout) })
+	return c.stopDeadline
 }
 
 func (c *limitedConnection) setReadTimeout(timeout time.Duration) {
@@ -58,7 +71,7 @@ func (c *limitedConnection) setReadTimeout(timeout time.Duration) {
 
 func (c *limitedConnection) interruptTransfers() {
 	_ = c.SetReadDeadline(time.Now())
-	_ = c.SetWriteDeadline(time.Now().Add(c.shutdownTimeout))
+	_ = c.SetWriteDeadline(c.getStopDeadline().Add(lingerTimeout))
 }
 
 // Read names only the timeout of an incomplete command. A pooled client would take a message on an idle connection for its next reply.
@@ -83,7 +96,9 @@ func (c *limitedConnection) reserveBuffer(size int) error {
 	} else if size > c.reservedSize {
 		ctx, cancel := context.WithTimeout(c.ctx, DefaultTimeout)
 		defer cancel()
-		if c.budget.Acquire(ctx, int64(size-c.reservedSize)) != nil {
+		if err := c.budget.Acquire(ctx, int64(size-c.reservedSize)); err != nil && c.ctx.Err() != nil {
+			return err
+		} else if err != nil {
 			return limitError(fmt.Sprintf("the node is already receiving %d bytes of large commands", largeBufferBudget))
 		}
 	}
@@ -99,13 +114,21 @@ func (c *limitedConnection) tryReserveBuffer(size int) bool {
 	return isReserved
 }
 
-// discardInput ends the output and then reads until the client closes, for at most lingerTimeout.
+// discardInput ends the output and then reads until the client closes, for at least lingerTimeout. A closed socket answers
+// input with a reset, which discards replies. So it continues while some are undelivered, and at a stop also while the client sends.
 func (c *limitedConnection) discardInput() {
 	if halfCloser, canClose := c.Conn.(interface{ CloseWrite() error }); canClose {
 		_ = halfCloser.CloseWrite()
 	}
-	_ = c.SetReadDeadline(time.Now().Add(lingerTimeout))
-	_, _ = io.Copy(io.Discard, c.Conn)
+	for startTime := time.Now(); ; {
+		_ = c.SetReadDeadline(time.Now().Add(lingerTimeout))
+		count, err := io.Copy(io.Discard, c.Conn)
+		deadline := c.getStopDeadline()
+		isActive := count > 0 && !deadline.IsZero() || hasUndeliveredOutput(c.Conn)
+		if !errors.Is(err, os.ErrDeadlineExceeded) || !isActive || time.Now().After(cmp.Or(deadline, startTime.Add(transferTimeout))) {
+			return
+		}
+	}
 }
 
 // refuseConnection answers a connection above maxConnectionCount as Redis does.

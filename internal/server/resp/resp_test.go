@@ -1,12 +1,14 @@
 package resp
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"regexp"
 	"strings"
 	"testing"
@@ -57,7 +59,7 @@ var scripts = map[string]string{
 	`SET a "";SET z 2;MGET a i z;EXISTS a a i z;UNLINK a z`:                            `\+OK \+OK \*3 \$0  \$-1 \$1 2 :3 :2`,
 	"SET a 1 EX 5;SET a 1 GET;SET a 1 NX XX;SET a 1 IFEQ;MSET a 1;SETEX a 5 1;GET a":   `(-ERR [^-]+ ){6}\$-1`,
 	`SET a 1;DEL a "";GET;GET a b;NOPE;GET a`:                                          `\+OK -ERR key has 0 bytes[^-]+(-ERR wrong number[^-]+){2}-ERR unknown command "NOPE" \$1 1`,
-	"MULTI;SET a 1;EXEC;GET a;MULTI;SET a 1;DISCARD;GET a":                             `(-ERR [^-]+ ){3}\$-1 (-ERR [^-]+ ){2}\+OK \$-1`,
+	"MULTI;SET a 1;EXEC;GET a;MULTI;SET a 1;DISCARD;GET a":                             `\+OK -ERR [^-]+ -EXECABORT [^-]+ \$-1 \+OK -ERR [^-]+ \+OK \$-1`,
 	"PING;;PING x;ECHO y;SELECT 0;SELECT 1;QUIT;PING":                                  `\+PONG \$1 x \$1 y \+OK -ERR [^-]+ \+OK`,
 	"GET a;HELLO 3 AUTH default x SETNAME n;GET a;CLIENT GETNAME;HELLO 2;GET a":        `\$-1 %6 .*proto :3 .* _ \$1 n \*12 .*proto :2 .* \$-1`,
 	"HELLO 4;HELLO 3 AUTH alice x;AUTH x;AUTH alice x;AUTH default x;GET a":            `(-ERR [^-]+ ){4}\+OK \$-1`,
@@ -175,6 +177,31 @@ func TestGoRedisConnectsWithBothProtocols(t *testing.T) {
 	cancel()
 	if err := <-served; err != nil {
 		t.Error(err)
+	}
+}
+
+// go-redis stops reading at an error for MULTI, and would take the remaining replies for those of later commands.
+func TestRefusedTransactionLeavesNoReplyUnread(t *testing.T) {
+	clusterRouter := rpctest.StartCluster(t).NewRouter(t)
+	// A pipe has no buffer, so the client cannot notice that more replies follow.
+	dialPipe := func(context.Context, string, string) (net.Conn, error) {
+		clientEnd, serverEnd := net.Pipe()
+		input, output := io.Pipe()
+		go func() { _, _ = io.Copy(output, bufio.NewReaderSize(serverEnd, 1<<20)) }()
+		go newSession(struct {
+			io.Reader
+			io.Writer
+		}{iotest.OneByteReader(input), serverEnd}, noLimiter{}, newTestBatch(clusterRouter, time.Minute)).serveCommands()
+		return clientEnd, nil
+	}
+	client := redis.NewClient(&redis.Options{Dialer: dialPipe, PoolSize: 1, MaxRetries: -1, ReadTimeout: time.Minute})
+	defer client.Close()
+	_, err := client.TxPipelined(t.Context(), func(pipeline redis.Pipeliner) error { return pipeline.Set(t.Context(), "a", "1", 0).Err() })
+	if err == nil {
+		t.Fatal("the transaction succeeded")
+	}
+	if reply, err := client.Echo(t.Context(), "own").Result(); reply != "own" || err != nil {
+		t.Errorf("the next command got the reply %q and error %v", reply, err)
 	}
 }
 

@@ -46,7 +46,7 @@ type session struct {
 
 	name    string
 	isRESP3 bool
-	// isInTransaction is set from a refused MULTI to its EXEC or DISCARD. Clients pipeline the commands between them, which must not run one by one.
+	// isInTransaction is set from a MULTI to its EXEC or DISCARD. Clients pipeline the commands between them, which must not run one by one.
 	isInTransaction bool
 	isClosing       bool
 }
@@ -95,9 +95,13 @@ func (s *session) writeReplies() error {
 	if len(s.replies) == 0 {
 		return nil
 	}
-	s.batch.runSteps()
-	steps := s.batch.steps
-	for _, reply := range s.replies {
+	startedCount, steps := s.batch.runSteps(), s.batch.steps
+	for index, reply := range s.replies {
+		if index >= startedCount && reply.stepCount > 0 {
+			// The node is stopping, and the client may resend the commands without a reply.
+			s.isClosing = true
+			break
+		}
 		s.writeReply(reply, steps[:reply.stepCount])
 		steps = steps[reply.stepCount:]
 	}
