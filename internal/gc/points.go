@@ -67,6 +67,13 @@ func (c *collector) publishPoint(
 	if err != nil {
 		return nil, err
 	}
+	// The walk may have met objects of a later epoch, which a recovery from this summary would not adopt.
+	current, err := c.CommitCommand(keyspace.SystemRangeID, &rangestate.Command{System: &system.Command{IsEmpty: true}})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errBusy, err)
+	} else if current.State.System.GCEpoch != state.GCEpoch {
+		return nil, errBusy
+	}
 	point, err := writer.Finish(gaps)
 	if err != nil {
 		return nil, fmt.Errorf("store recovery point %d: %w", point.ID, err)

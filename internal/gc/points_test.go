@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/recovery"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -282,6 +283,38 @@ func TestListOmitsPointAsSoonAsItIsDropped(t *testing.T) {
 			t.Fatal("the cycle succeeded without its publication record")
 		}
 		c.Sleep(3 * time.Second)
+		requireListedPoints(t, c)
+	})
+}
+
+func TestPointWithEarlierManifestStatesItsAge(t *testing.T) {
+	runWithFaults(t, nil, func(c *nodetest.Cluster, _ *storeFaults) {
+		c.PutValue("value", "a")
+		writtenAt := c.Now()
+		c.TierAll()
+		c.Sleep(time.Minute)
+		publishPoint(c)
+		c.RequireNoError(c.Bucket.Delete([]string{getSummaryName(getNewestPoint(c))}, c.GetDeadline()))
+		c.StopRanges(c.ListRanges()[0].Descriptor.ID)
+		publishPoint(c)
+		if excess := time.Unix(0, getNewestPoint(c).CompleteUntil).Sub(writtenAt); excess > 0 {
+			t.Fatalf("CompleteUntil is %s after a write that the point lacks", excess)
+		}
+	})
+}
+
+// A successor adopts only the epochs up to the ID of the newest point in the bucket.
+func TestSupersededCycleStoresNoSummaryWithLaterObjects(t *testing.T) {
+	runWithFaults(t, nil, func(c *nodetest.Cluster, _ *storeFaults) {
+		c.PutValue("value", "a")
+		c.StopRanges(c.ListRanges()[0].Descriptor.ID)
+		c.Go(func() { _, _ = gc.PublishPoint(c.Router, 0, c.Now().Add(time.Second)) })
+		c.Sleep(2 * time.Second)
+		issue := &rangestate.Command{System: &system.Command{IssueGCEpoch: &system.IssueGCEpoch{IsRequested: true}}}
+		_, err := c.FindSystemLeader().GetHost().Propose(keyspace.SystemRangeID, issue).Wait(c.GetDeadline())
+		c.RequireNoError(err)
+		c.StopRanges()
+		c.Sleep(20 * time.Second)
 		requireListedPoints(t, c)
 	})
 }

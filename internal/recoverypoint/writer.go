@@ -82,7 +82,8 @@ func (w *Writer) Finish(gaps []keyspace.Span) (system.RecoveryPoint, error) {
 	summary.Entries = removeOverlaps(summary.Entries)
 	for i := range summary.Entries {
 		entry := &summary.Entries[i]
-		if !entry.IsMissing() {
+		// An entry that was carried forward may be older than the previous point.
+		if entry.Epoch == summary.Point.ID {
 			entry.CompleteUntil = min(max(entry.CompleteUntil, previous.CompleteUntil), summary.Point.Time)
 		}
 		summary.Point.CompleteUntil = min(summary.Point.CompleteUntil, entry.CompleteUntil)
