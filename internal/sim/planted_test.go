@@ -96,6 +96,12 @@ var plantedBugs = []struct {
 	{"no deduplication", []sourceEdit{
 		{"rangestate/write.go", "case !isNew:", "case !isNew && false:"},
 	}},
+	{"accept an obsolete ticket", []sourceEdit{
+		{"system/command.go", "ticket != nil {", "ticket != nil && false {"},
+	}},
+	{"split at an obsolete epoch", []sourceEdit{
+		{"admin/split.go", "Epoch: route.Descriptor.Epoch}", "Epoch: 0 * route.Descriptor.Epoch}"},
+	}},
 	{"forget a vote at split", []sourceEdit{
 		{"replica/checkpoint.go", "current.HardState, _ = r.group.GetPersisted(0)", "current.HardState = consensus.HardState{}"},
 	}},

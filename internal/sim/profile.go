@@ -28,6 +28,7 @@ var profiles = []profile{
 	{name: "retention", faults: []string{"wrong clocks", "clock jump", "kill", "node isolation"}, adjust: func(s *scenario) {
 		s.HasRetention, s.Settings.UploadAge = true, min(s.Settings.UploadAge, 2*time.Second)
 	}},
+	{name: "delayed-commands", faults: []string{"kill", "pause"}, adjust: func(s *scenario) { s.HasDelayedCommands = true }},
 	{name: "late-upload", faults: []string{"collection before a commit", "partial objects"}},
 	{name: "old-disk", faults: []string{"rolled-back disk"}},
 	{name: "unwitnessed-rollback", faults: []string{"rolled-back disk without witnesses"}},

@@ -22,6 +22,7 @@ var regressionSeeds = []struct {
 	{"snapshot that absorbs a replica", "lagging-replicas", 1, "counter: replicas_absorbed_total"},
 	{"snapshot without half of a split", "unsettled-split", 1, "log: applying a split instead of the narrower snapshot"},
 	{"upload that the collector overtook", "late-upload", 1, "log: fault: collection before a commit"},
+	{"command that arrives after its retry", "delayed-commands", 1, "fault: stalled command"},
 	{"restored disk", "old-disk", 1, "log: retiring this node; it will rejoin with a new ID"},
 	{"restored disk beside a lagging one", "unwitnessed-rollback", 1, "log: fault: rolled-back disk without witnesses"},
 	{"retirement without a majority", "last-copy", 1, "log: fault: damaged disk without a majority"},

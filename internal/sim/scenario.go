@@ -27,6 +27,7 @@ type scenario struct {
 	DeleteRangePercent                  int
 	HasRetention                        bool
 	HasRecoveries                       bool
+	HasDelayedCommands                  bool
 	HasCounter                          bool
 	MaxThinkTime                        time.Duration
 	OperatorCount                       int
@@ -69,6 +70,7 @@ func drawScenario(random *rand.Rand) scenario {
 	}
 	s.HasRetention = random.IntN(5) == 0
 	s.HasRecoveries, s.Settings.RecoveryPoints = random.IntN(8) == 0, drawItem(random, 1, 2, 4)
+	s.HasDelayedCommands = random.IntN(4) == 0
 	return s
 }
 

@@ -156,6 +156,9 @@ func (c *cluster) runPhases() error {
 	tasks = append(tasks, func() {
 		operator.runTasks(c.scenario.OperatorCount, operator.runAdminOperation, c.scenario.MaxAdminPause)
 	})
+	if c.scenario.HasDelayedCommands {
+		tasks = append(tasks, c.addClient("administrator").runDelayedCommands)
+	}
 	// A task that never ends is a liveness bug, such as a call that ignores its deadline.
 	finished := sched.NewFuture[struct{}](c.process)
 	c.process.Go(func() {

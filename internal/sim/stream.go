@@ -30,6 +30,8 @@ type streamEnd struct {
 	inTransit, received [][]byte
 	isClosed            bool
 	isRetransmitting    bool
+	// stalledUntil is the elapsed time before which nothing that this end sends arrives.
+	stalledUntil time.Duration
 }
 
 // Dial implements router.Dialer.
@@ -85,7 +87,8 @@ func (e *streamEnd) deliverFrame() {
 		return
 	}
 	count := 1
-	for e.host.isPoweredOff || !e.host.canReach(e.remote.host) {
+	simulation := e.host.network.process.GetSimulation()
+	for e.host.isPoweredOff || !e.host.canReach(e.remote.host) || simulation.GetElapsedTime() < e.stalledUntil {
 		e.isRetransmitting = true
 		e.host.network.process.Sleep(retransmitInterval)
 		count = len(e.inTransit)

@@ -15,8 +15,11 @@ A command that fails its check, such as `user revoke` without a grant, first com
 **Rejected.** A sequence that only real changes raise, as the retention rules had: setting the old value again after an unknown outcome would not cancel the attempt.
 `ConfigVersion` for moves: a move raises it itself, so a retry could not resume. Node IDs for moves: moving a replica back restores them, whereas replica IDs are never reused.
 Leadership transfers and automatic splits stay unfenced, since the cluster makes them at any time by itself.
+A delayed report of a node's earlier process can still record its old address; in a trial, the next report corrected that within 0.5 s.
 
 **Cost.** One more round trip per command and per split key. Concurrent commands retry with a random backoff. The system state grows by at most 2.3 KB (cluster version 3).
 The command line of an earlier release is refused for these changes of the system range.
 
 **Tests.** `internal/fencing/fencing_test.go`, `internal/system/ticket_test.go`, `internal/admin/delayed_attempts_test.go` and `TestFailedRevocationCancelsDelayedGrant`.
+The simulator now stalls such commands. It found an ignored ticket after 7 seeds, and a split without an epoch after 18. Stalling at random found the latter in none of 150:
+the second command of a pair must be left unimpaired.
