@@ -23,6 +23,7 @@ var fuzzedMethods = strings.Fields(`
 	recovery.apply_fence recovery.check_source recovery.commit_command recovery.confirm_pin recovery.create_range
 	recovery.create_system_range recovery.extract_piece recovery.list_replicas recovery.load_entry recovery.read_summary
 	backup.check_version tiering.export_range backup.fence_range range.fence backup.get_restore backup.list_objects backup.load_manifest backup.measure_range backup.read_object backup.write_object
+	fencing.cancel_attempts fencing.get_sequence
 	control.list_route_changes control.pause_balancing control.plan_stripes control.set_restore node.list_lags range.explain_key telemetry.get_activity`)
 
 // The target passes one request to every method, as a node method and as a range method of both first ranges. No node may panic or stop.
@@ -31,6 +32,7 @@ func FuzzMethodRequest(f *testing.F) {
 	for _, request := range []any{
 		nil, -1, emptyMap, []any{nil}, map[int]any{1: emptyMap}, map[int]any{1: []any{nil}}, map[int]any{1: []any{emptyMap}},
 		map[int]any{1: 2, 2: []any{}}, map[int]any{1: 2, 2: []any{emptyMap}}, map[int]any{1: 2, 2: emptyMap}, map[int]any{1: 1, 2: -1},
+		map[int]any{100: map[int]any{2: 1}, 101: map[int]any{1: []any{emptyMap}}},
 	} {
 		f.Add(codec.Marshal(request))
 	}
