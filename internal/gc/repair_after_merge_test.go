@@ -41,6 +41,21 @@ func TestMissingObjectIsRebuiltDespiteEvictionsOfOtherKeys(t *testing.T) {
 			c.MergeAt("m")
 			c.TierAll()
 		},
+		"compaction after a merge": func(c *nodetest.Cluster) {
+			c.SplitAt("m")
+			putRandomValues(c, "y", 100)
+			evictRightGenerations(c)
+			_, err := tiering.CompactSpan(c.Router, keyspace.Span{Start: "m"}, c.GetDeadline())
+			c.RequireNoError(err)
+			c.PutValue("hot", "a", "zz")
+			c.MergeAt("m")
+			for range 8 {
+				c.TierAll()
+				putRandomValues(c, "zz", 1)
+			}
+			c.WaitUntil("the hot runs are compacted", func() bool { return len(c.GetManifest().Runs) < 8 })
+			c.TierAll()
+		},
 		"expiry": func(c *nodetest.Cluster) {
 			c.SetRetention("z", 5*time.Second)
 			c.Sleep(5 * time.Second)

@@ -83,7 +83,6 @@ func (p *packer) writeAgeGroups(
 		// The greatest depth puts each output where its oldest input was.
 		edit.Inputs, edit.Depth = runs[first:end], math.MaxInt32
 		source.replaced, source.isAgeGroup = edit.Inputs, true
-		source.oldestGeneration = findOldestGeneration(edit.Inputs)
 		if source.entries = openRuns(edit.Inputs); first > 0 {
 			source.entries = newDifferenceIterator(source.entries, openRuns(runs[:first]))
 		}

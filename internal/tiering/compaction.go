@@ -194,7 +194,23 @@ func (c *compactor) prepareStep(t *task) (runSource, error) {
 	t.state, t.plan, t.bytes, t.hasMoreSteps = replica.State, rest, rest.inputs.GetBytes(), !rest.isEmpty()
 	edit, source, err := prepareEdit(t.state, step)
 	t.command = &rangestate.Command{CommitCompaction: edit}
+	// The rewrite of a single run must be able to join its fragments, or it would be planned again and again.
+	if len(source.replaced) > 1 {
+		source.boundaries = c.listHotBoundaries(t.getRangeID())
+	}
 	return source, err
+}
+
+// listHotBoundaries returns the bounds of the range's hot tables, which include those of the ranges that it has absorbed.
+// A table that spans both sides of a merge gets the lower OldestGeneration, which the other side may have evicted.
+func (c *compactor) listHotBoundaries(rangeID keyspace.RangeID) (boundaries []keyspace.Key) {
+	if view, isFound := c.Host.AcquireView(rangeID); isFound {
+		defer view.Release()
+		for _, reference := range view.Hot.GetReferences() {
+			boundaries = append(boundaries, reference.Span.Start, reference.Span.End)
+		}
+	}
+	return boundaries
 }
 
 // prepareEdit checks that the plan's inputs are still in state. It returns the edit without its output, and the source without its entries.
@@ -206,14 +222,15 @@ func prepareEdit(state *rangestate.State, plan compactionPlan) (*rangestate.Comm
 		return nil, runSource{}, fmt.Errorf("%w: %w", rangestate.ErrRefused, err)
 	}
 	source := runSource{older: older, replaced: plan.inputs.Runs}
-	source.oldestGeneration = findOldestGeneration(source.replaced)
 	return &rangestate.CommitCompaction{Epoch: state.Descriptor.Epoch, Span: span, Inputs: plan.inputs.Runs, Depth: plan.depth}, source, nil
 }
 
-func findOldestGeneration(runs []manifest.Run) keyspace.Generation {
+func findOldestGeneration(runs []manifest.Run, span keyspace.Span) keyspace.Generation {
 	oldest := keyspace.Generation(math.MaxUint64)
-	for reference := range (manifest.Manifest{Runs: runs}).ListReferences() {
-		oldest = min(oldest, reference.Table.OldestGeneration)
+	for _, run := range runs {
+		for _, reference := range run.SelectOverlapping(span) {
+			oldest = min(oldest, reference.Table.OldestGeneration)
+		}
 	}
 	return oldest
 }

@@ -89,9 +89,11 @@ type runSource struct {
 	// entries respects exactly the range deletions of the state that is passed to writeRun.
 	entries table.Iterator
 	// older holds the runs below the new one. A tombstone is kept only if they can hold its key (I3).
-	older            manifest.Manifest
+	older manifest.Manifest
+	// boundaries holds further keys, in any order, at which a new table begins.
+	boundaries []keyspace.Key
+	// writeTimes, oldestGeneration and newestGeneration are those of an upload.
 	oldestGeneration keyspace.Generation
-	// writeTimes and newestGeneration are those of an upload.
 	writeTimes       manifest.WriteTimes
 	newestGeneration keyspace.Generation
 	// isAgeGroup marks an output of writeAgeGroups. It hides no value in the others, so its purge_age starts anew.
@@ -104,8 +106,10 @@ type runSource struct {
 func (s *runSource) setAges(reference *manifest.Reference) {
 	if s.replaced == nil {
 		reference.WriteTimes, reference.NewestGeneration = s.writeTimes, s.newestGeneration
+		reference.Table.OldestGeneration = s.oldestGeneration
 		return
 	}
+	reference.Table.OldestGeneration = findOldestGeneration(s.replaced, reference.Span)
 	var bounds manifest.WriteBounds
 	for _, run := range s.replaced {
 		bounds.AddReferences(run.SelectOverlapping(reference.Span))
@@ -148,6 +152,8 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 	var open manifest.Reference
 	var lastKey []byte
 	boundaries := p.segments.SelectOverlapping(state.Descriptor.Span).ListTableBoundaries(source.replaced...)
+	boundaries = append(boundaries, source.boundaries...)
+	slices.Sort(boundaries)
 	for p.err == nil && source.entries.Next() {
 		key, value, isTombstone := source.entries.GetEntry()
 		if isTombstone && !source.older.MayContain(key) {
@@ -160,7 +166,7 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 		}
 		if p.writer.GetEntryCount() == 0 {
 			open = manifest.Reference{
-				Table: manifest.Table{Offset: int64(p.buffer.Len()), OldestGeneration: source.oldestGeneration},
+				Table: manifest.Table{Offset: int64(p.buffer.Len())},
 				Span:  keyspace.Span{Start: keyspace.Key(key)},
 			}
 			p.writer.SetSource(source.entries)

@@ -9,11 +9,11 @@
 **Fix.** The hot record keeps evicted generations in a `deletion.Map`. The repair, the eviction guard, `recover range` and the digests of `verify` compare generations within the span in question.
 `Map.Raise` keeps the maximum per key; `AddNumbered` would not do, since evictions after a merge come in any order.
 
-**The same mistake elsewhere.** The first upload after a merge wrote one table with the lower side's `OldestGeneration`, so it seemed evicted from the start. Each side now gets its own table.
+**The same mistake elsewhere.** An upload or a compaction after a merge wrote one table with the lower side's `OldestGeneration`, so it seemed evicted from the start. Each side now gets its own table, and each table the oldest generation of the inputs in its span.
+A compaction takes the old boundary from the leader's hot tables, so the cut ends with their eviction; cutting by generations alone would keep merged ranges fragmented for ever.
 
-**Limit.** A cold compaction that joins tables of both sides keeps the lower `OldestGeneration`. If the other side has evicted that number, the output counts as evicted, like any output with an evicted input.
-Cutting it at the old boundary would keep merged ranges fragmented for ever.
+**Limit.** The rewrite of a single run still joins both sides, since it would otherwise be planned again and again. So does a leader that has evicted what a follower still has. The output then counts as evicted, like any output with an evicted input.
 
-**Cost.** A new field in the hot record and the snapshot offer; the old number still applies to all keys. One more table per merge.
+**Cost.** A new field in the hot record and the snapshot offer; the old number still applies to all keys. One more table per run and merge, while hot copies from before the merge exist.
 
 **Tests.** `TestMissingObjectIsRebuiltDespiteEvictionsOfOtherKeys` in internal/gc, `TestDigestsCoverKeysThatMergedWithEvictedOnes` in internal/verify, and `TestRaiseKeepsMaximumOfEachKey` in internal/deletion.
