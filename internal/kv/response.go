@@ -60,6 +60,9 @@ type Route struct {
 	Term       keyspace.Term       `cbor:"3,keyasint,omitempty"`
 }
 
+// GetSpan implements rangewalk.Response.
+func (r Route) GetSpan() keyspace.Span { return r.Descriptor.Span }
+
 // Response is the result of one attempt.
 type Response struct {
 	Status Status

@@ -35,7 +35,7 @@ func (m *Manager) InstallRange(state *rangestate.State, position consensus.Posit
 	// The operator has given up the entries that only lost voters had.
 	m.dropFloors(func(rangeID keyspace.RangeID, _ *slot) bool { return rangeID == state.Descriptor.ID })
 	_, err := m.installSnapshot(snapshotOffer{
-		From: m.NodeID, To: state.Descriptor.Replicas[0].ID, State: state, Applied: position,
+		From: m.NodeID, To: state.Descriptor.Replicas[0].ID, State: state, Applied: position, IsRequired: true,
 		Deduplication: new(rangestate.Deduplicator).AppendEncoded(nil),
 	})
 	return err

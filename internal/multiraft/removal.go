@@ -21,13 +21,20 @@ const (
 )
 
 // startRemoval destroys, on a new task, a replica that is proven to be obsolete. It runs under the worker's mutex.
-func (s *slot) startRemoval(nextID keyspace.ReplicaID) {
+// provenSpans are the keys for which the proof names the owner. The replica stays while checkDisposable fails for its others.
+func (s *slot) startRemoval(nextID keyspace.ReplicaID, provenSpans ...keyspace.Span) {
 	if s.isBeingRemoved {
 		return
 	}
 	s.isBeingRemoved = true
 	m := s.worker.manager
 	m.Scheduler.Go(func() {
+		if err := s.checkDisposable(provenSpans...); err != nil {
+			m.Logger.Debug("keeping an obsolete replica", "error", err)
+			m.Scheduler.Sleep(m.Tuning.TickInterval)
+			s.run(func(*replica.Replica) { s.isBeingRemoved = false })
+			return
+		}
 		s.acquireLease()
 		defer s.releaseLease()
 		var removed []keyspace.Key
@@ -72,6 +79,7 @@ func (m *Manager) runReplicaCollector() {
 		}
 		directoryVersion = m.markRerouted(directoryVersion)
 		var merged, orphans []*slot
+		var absorbingSpans []keyspace.Span
 		m.visitSelectedSlots(func(s *slot) bool { return s.needsScan(scanRemoval) }, func(s *slot) {
 			state := s.replica.GetState()
 			s.setScanFlag(scanRemoval, s.replica.GetLeaderNode() == 0)
@@ -85,18 +93,18 @@ func (m *Manager) runReplicaCollector() {
 			}
 			switch {
 			case replica.IsRemovedBy(proof, s.replica.GetID(), state):
-				s.startRemoval(s.replica.GetID() + 1)
+				s.startRemoval(s.replica.GetID()+1, proof.Span)
 			case replica.IsMergedAwayBy(proof, state):
-				merged = append(merged, s)
+				merged, absorbingSpans = append(merged, s), append(absorbingSpans, proof.Span)
 				s.setScanFlag(scanRemoval, true)
 			case s.isBlockingInstall || s.replica.GetLeaderlessDuration() > orphanAge:
 				s.isBlockingInstall = false
 				orphans = append(orphans, s)
 			}
 		})
-		for _, s := range merged {
+		for i, s := range merged {
 			if state := s.getState(); state != nil && m.isLeftDurablyPast(state.FrozenBy) {
-				s.run(func(*replica.Replica) { s.startRemoval(mergedTombstone) })
+				s.run(func(*replica.Replica) { s.startRemoval(mergedTombstone, absorbingSpans[i]) })
 			}
 		}
 		m.queryOwners(orphans)

@@ -56,6 +56,8 @@ type slot struct {
 	hasDriver         bool
 	isBeingRemoved    bool
 	isBlockingInstall bool
+	// isBlockingQuorum is set once a range that needs this node has offered keys of this replica.
+	isBlockingQuorum  bool
 	hasWaitingBacklog bool
 	// tombstoneGeneration is the newest generation whose tombstones may have filled a page of a scan.
 	tombstoneGeneration keyspace.Generation

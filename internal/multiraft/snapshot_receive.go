@@ -71,7 +71,7 @@ func (s *slot) receiveSnapshot(offer *snapshotOffer) error {
 	if err != nil {
 		return err
 	}
-	if err := m.checkAbsorbable(m.spans.listOverlapping(offer.State.Descriptor.Span, s), offer); err != nil {
+	if err := cmp.Or(m.checkAbsorbable(m.spans.listOverlapping(offer.State.Descriptor.Span, s), offer), m.checkReplaceable(offer)); err != nil {
 		return err
 	}
 	hot, err := m.reserveSnapshot(offer, localBytes)
@@ -199,7 +199,10 @@ func (s *slot) commitSnapshot(offer *snapshotOffer, hot hotRecord) error {
 	m.commitCheckpoints([]*checkpointJob{job}, removals...)
 	m.advanceWitnessedSequence()
 	m.spans.replaceSpans(removedKeys, spanEntry{span: span, slot: s})
-	s.run(func(r *replica.Replica) { r.InstallCheckpoint(&job.checkpoint, job.markDurable()) })
+	s.run(func(r *replica.Replica) {
+		s.isBlockingQuorum = false
+		r.InstallCheckpoint(&job.checkpoint, job.markDurable())
+	})
 	for _, other := range absorbed {
 		other.destroyReplica(mergedTombstone)
 		m.metrics.absorbedReplicas.Inc()

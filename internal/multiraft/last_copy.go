@@ -1,0 +1,45 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/rangewalk"
+	"github.com/curlew-grid/tierkv/internal/replica"
+)
+
+// checkDisposable fails unless a majority serves each key of the replica that is outside the spans of successors.
+// A replica that missed a split can be the last copy of the other half, about which news of its own range says nothing (I15).
+func (s *slot) checkDisposable(successors ...keyspace.Span) error {
+	var otherSpans []keyspace.Span
+	s.run(func(r *replica.Replica) {
+		if state := r.GetState(); state != nil && !s.isBlockingQuorum {
+			otherSpans = state.Descriptor.Span.ListGaps(successors)
+		}
+	})
+	for _, span := range otherSpans {
+		options := rangewalk.Options{Span: span, Concurrency: maxOwnerQueryCount, CallTimeout: stepTimeout}
+		if err := rangewalk.CallAll(s.worker.manager.Router, nodeapi.DescribeRange, kv.Empty{}, options, func(kv.Route) {}); err != nil {
+			return fmt.Errorf("the replica of range %d may be the last copy of %s: %w", s.rangeID, span, err)
+		}
+	}
+	return nil
+}
+
+// checkReplaceable is checkDisposable for each replica that an offer overlaps. A range that cannot commit without this
+// node goes first, since the others may well be down only for a while.
+func (m *Manager) checkReplaceable(offer *snapshotOffer) error {
+	span := offer.State.Descriptor.Span
+	for _, s := range m.spans.listOverlapping(span, nil) {
+		if offer.IsRequired {
+			s.run(func(*replica.Replica) { s.isBlockingQuorum = true })
+		} else if state := s.getState(); state != nil && state.Descriptor.Span.Start >= span.Start {
+			if err := s.checkDisposable(span); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,19 @@
+# A returning node that had missed a split deleted the last copy of the child
+
+**Found by** a model-run check of recovery.
+
+**How it showed.** A node stopped, its range split, and a repair replaced it in the left half. Then the other two voters of the right half were lost.
+The runbook started the node, which learned of its removal and deleted its unsplit replica. `recover range` then found no replica of the right half.
+
+**Cause.** A descriptor proves something about its own span, but it was taken as a reason to destroy the whole replica.
+
+**The same mistake elsewhere.** Three more paths lost the same keys in a directed test: the left half was merged away, the node was added to it again, or it sent the node a narrower snapshot.
+
+**Fix.** Before a replica is removed or replaced, a leader with a majority must answer for each of its keys outside the proof or snapshot. Until then the replica stays, and recovery can read it.
+
+**Limit.** A snapshot that a range needs for its majority is still accepted, since a node holds one replica for each key, and the other half may only be down for a while. Refusing it would stop a range that has a live majority.
+Keeping both would take a second store for replicas outside any range.
+
+**Cost.** A replica that missed a split makes one call for each range that now holds its other keys. While one of those has no majority, the node cannot catch up in the others, unless they need it.
+
+**Tests.** `TestSurvivorThatMissedSplitKeepsRightHalf` and `TestSurvivorThatMissedSplitServesLeftHalfThatNeedsIt` in internal/recovery.
