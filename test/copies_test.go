@@ -1,6 +1,7 @@
 package test
 
 import (
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -60,7 +61,16 @@ func TestCopiesOfClusterStopAndLeaveOriginalIntact(t *testing.T) {
 	waitForEarlyCopies := startCopies(t, earlyCopies, "/owner")
 	for _, arguments := range earlyCopies {
 		address := arguments[slices.Index(arguments, "--address")+1]
-		c.runCommand("delete-range", "--prefix", "key/", "--endpoints", address, "--timeout", operationTimeout.String())
+		waitUntil(t, func() error {
+			connection, err := net.Dial("tcp", address)
+			if err == nil {
+				err = connection.Close()
+			}
+			return err
+		})
+		if c.tryCommand("delete-range", "--prefix", "key/", "--endpoints", address, "--timeout", "2s").exitCode == 0 {
+			t.Error("a copy acknowledged a deletion before it owned the bucket")
+		}
 	}
 	c.restartNodes(c.Nodes...)
 	model.putKeys(2, "after the copy")

@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,12 +15,15 @@ import (
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
-// A copy of the bucket has the label too, and an endpoint can begin to lead to one at any time. So the cluster's bucket
-// is the one that most of its first members use, and an upload counts only once these witnesses have found it there.
+// A copy of the bucket has the label too, and an endpoint can begin to lead to one at any time. So an upload counts only
+// once most of the cluster's first members have found it in their bucket. One that finds the label without it has a
+// veto, since the nodes that use the copy may be the majority.
 const (
 	// maxWitnessCount replaces minWitnessCount if too few of those reach their bucket.
 	minWitnessCount, maxWitnessCount = 3, 9
 	maxWitnessTimeout                = 30 * time.Second
+	// After a majority, the others get as long again, and at least minVetoDelay. A later veto stops the next uploads.
+	minVetoDelay = 100 * time.Millisecond
 )
 
 // getObjectVersion is the node method that looks for an object in that node's bucket.
@@ -34,7 +36,7 @@ type versionRequest struct {
 	Timeout time.Duration `cbor:"2,keyasint"`
 }
 
-var errOtherBucket = errors.New("use different copies of the bucket; restart both with one bucket")
+var errOtherBucket = errors.New("use different copies of the bucket; restart the one that uses the copy with the right bucket")
 
 // bucketComparer runs on every node.
 type bucketComparer struct {
@@ -53,9 +55,8 @@ func startBucketComparer(services *nodeapi.Services, guard *Guard, peers Peers) 
 }
 
 func (c *bucketComparer) checkUpload(name string, version objstore.Version, deadline time.Time) error {
-	err := c.askWitnesses(name, version, deadline)
+	err := c.askWitnesses(name, version, deadline, false)
 	if errors.Is(err, errOtherBucket) {
-		c.probeSignal.Notify()
 		if actual, ownErr := c.serveGetObjectVersion(versionRequest{name, firstTimeout}); ownErr == nil && actual != version {
 			return kv.NewError(kv.StatusRetry, "the object was collected or replaced after its upload")
 		}
@@ -67,7 +68,8 @@ func (c *bucketComparer) serveGetObjectVersion(request versionRequest) (objstore
 	deadline := c.Scheduler.Now().Add(min(request.Timeout, maxWitnessTimeout))
 	attributes, err := c.Objects.GetAttributes(objstore.PriorityWarming, request.Name, deadline)
 	if errors.Is(err, objstore.ErrNotFound) {
-		return objstore.VersionAbsent, nil
+		// A bucket without the label is evidently wrong, and has no veto.
+		return objstore.VersionAbsent, c.Objects.FindLabel(objstore.PriorityWarming, deadline)
 	}
 	return attributes.Version, err
 }
@@ -88,60 +90,68 @@ func (c *bucketComparer) listWitnesses() (nodeIDs []keyspace.NodeID, aliveCount 
 	return append(nodeIDs, suspectedIDs...), len(nodeIDs)
 }
 
-// askWitnesses returns nil once a majority of the witnesses has found the object with the version that this node saw.
-func (c *bucketComparer) askWitnesses(name string, version objstore.Version, deadline time.Time) error {
+// askWitnesses returns nil if a majority of the witnesses has found the object with the version that this node saw, and
+// none has objected. A probe waits for all that are not suspected.
+func (c *bucketComparer) askWitnesses(name string, version objstore.Version, deadline time.Time, isProbe bool) error {
 	nodeIDs, aliveCount := c.listWitnesses()
 	getTimeout := func() time.Duration { return min(deadline.Sub(c.Scheduler.Now()), maxWitnessTimeout) }
-	first, timeout := nodeIDs[:min(len(nodeIDs), minWitnessCount)], getTimeout()
+	timeout, count := getTimeout(), min(len(nodeIDs), minWitnessCount)
 	if aliveCount > minWitnessCount {
 		timeout /= 2
 	}
-	isOutvoted, err := c.countVotes(first, versionRequest{name, timeout}, version)
-	if err != nil && !isOutvoted && aliveCount > minWitnessCount {
-		_, err = c.countVotes(nodeIDs[:min(aliveCount, maxWitnessCount)], versionRequest{name, getTimeout()}, version)
+	err := c.countVotes(nodeIDs[:min(count, max(aliveCount, count/2+1))], count, versionRequest{name, timeout}, version, isProbe)
+	if err != nil && !errors.Is(err, errOtherBucket) && aliveCount > minWitnessCount {
+		count = min(aliveCount, maxWitnessCount)
+		err = c.countVotes(nodeIDs[:count], count, versionRequest{name, getTimeout()}, version, isProbe)
 	}
 	return err
 }
 
-// countVotes asks nodeIDs in parallel, and returns as soon as a majority has found the object, or has not.
+// countVotes asks nodeIDs in parallel, and requires a majority of witnessCount.
 func (c *bucketComparer) countVotes(
-	nodeIDs []keyspace.NodeID, request versionRequest, expected objstore.Version,
-) (isOutvoted bool, _ error) {
-	votes, deadline := sched.NewQueue[error](c.Scheduler), c.Scheduler.Now().Add(request.Timeout)
+	nodeIDs []keyspace.NodeID, witnessCount int, request versionRequest, expected objstore.Version, isProbe bool,
+) (failure error) {
+	votes, startTime := sched.NewQueue[error](c.Scheduler), c.Scheduler.Now()
 	for _, nodeID := range nodeIDs {
 		if nodeID == c.NodeID {
 			votes.Push(nil)
 			continue
 		}
 		c.Scheduler.Go(func() {
-			actual, err := router.CallNode(c.Router, getObjectVersion, nodeID, request, deadline)
+			actual, err := router.CallNode(c.Router, getObjectVersion, nodeID, request, startTime.Add(request.Timeout))
 			if err != nil {
 				// The cause is not wrapped, since its status would be taken for that of the upload.
 				err = fmt.Errorf("node %d cannot confirm that its bucket has the object: %s", nodeID, err.Error())
 			} else if actual != expected {
-				err = fmt.Errorf("nodes %d and %d %w", c.NodeID, nodeID, errOtherBucket)
+				if err = fmt.Errorf("nodes %d and %d %w", c.NodeID, nodeID, errOtherBucket); !isProbe {
+					c.probeSignal.Notify()
+				}
 			}
 			votes.Push(err)
 		})
 	}
-	var denial, failure error
-	for foundCount, deniedCount, voteCount := 0, 0, 0; voteCount < len(nodeIDs); {
-		for _, vote := range votes.TakeAll(nil, time.Time{}) {
-			if voteCount++; vote == nil {
-				foundCount++
-			} else if errors.Is(vote, errOtherBucket) {
-				denial, deniedCount = vote, deniedCount+1
-			} else {
+	var vetoDeadline time.Time
+	foundCount := 0
+	for voteCount := 0; voteCount < len(nodeIDs); {
+		received := votes.TakeAll(nil, vetoDeadline)
+		if len(received) == 0 {
+			break
+		}
+		for _, vote := range received {
+			if voteCount++; errors.Is(vote, errOtherBucket) {
+				return vote
+			} else if vote != nil {
 				failure = vote
+			} else if foundCount++; foundCount == witnessCount/2+1 && !isProbe {
+				now := c.Scheduler.Now()
+				vetoDeadline = now.Add(min(max(now.Sub(startTime), minVetoDelay), request.Timeout))
 			}
 		}
-		if foundCount > len(nodeIDs)/2 {
-			return false, nil
-		} else if deniedCount > len(nodeIDs)/2 {
-			return true, denial
-		}
 	}
-	return false, cmp.Or(denial, failure)
+	if foundCount > witnessCount/2 {
+		return nil
+	}
+	return failure
 }
 
 // runProbes compares the buckets after the start, and after a witness has not found an upload, which a collection may
@@ -177,5 +187,5 @@ func (c *bucketComparer) probeBucket() error {
 	if err != nil {
 		return err
 	}
-	return c.askWitnesses(name, attributes.Version, deadline)
+	return c.askWitnesses(name, attributes.Version, deadline, true)
 }

@@ -71,6 +71,23 @@ func TestNothingIsCommittedOrCollectedInCopyOfBucket(t *testing.T) {
 	}
 }
 
+func TestMajorityWithCopyOfBucketCommitsNothing(t *testing.T) {
+	runWithEndpoints(t, 3, func(c *nodetest.Cluster, endpoints []*switchedStore) {
+		request := nodeapi.TransferRequest{NodeID: c.Nodes[2].GetNodeID()}
+		_, err := router.CallRange(c.Router, nodeapi.TransferLeadership, "a", request, c.GetDeadline())
+		c.RequireNoError(err)
+		copied, originals := c.Bucket.Clone(), []objstore.Store{endpoints[1].Store, endpoints[2].Store}
+		endpoints[1].Store, endpoints[2].Store = copied, copied
+		if _, err := tiering.CompactSpan(c.Router, keyspace.UserSpan, c.Now().Add(time.Minute)); err == nil {
+			t.Error("a compaction was committed")
+		}
+		endpoints[1].Store, endpoints[2].Store = originals[0], originals[1]
+		c.Sleep(time.Minute)
+		c.EvictAll()
+		c.RequireIntact()
+	})
+}
+
 func TestUploadsContinueWhileFirstMembersLackBucket(t *testing.T) {
 	runWithEndpoints(t, 5, func(c *nodetest.Cluster, endpoints []*switchedStore) {
 		unavailable := c.Bucket.Clone()
