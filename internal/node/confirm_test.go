@@ -178,6 +178,7 @@ func TestOldMachineDoesNotConfirmDirectoryThatWasMoved(t *testing.T) {
 		}
 		c.Bucket.SetFaults(objstore.Faults{})
 		c.RequireNoError(admin.ConfirmDisks(c.NewRouter(), nodeIDs, false, c.GetDeadline()))
+		c.PutValue("current", "key")
 		c.KillNode(moved)
 		c.KillNode(witness)
 

@@ -2,6 +2,7 @@
 package overflow
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -63,6 +64,17 @@ func (s *Store) ReadFile(id engine.FileID, buffer []byte, offset int64, isBackgr
 	request.Offset, request.Length = findPages(offset, int64(len(buffer)))
 	request.Verify = func(pages []byte) error { return decodePages(buffer, pages, offset%payloadSize) }
 	_, err := s.Objects.Read(request, deadline)
+	if errors.Is(err, codec.ErrCorrupt) {
+		// The verdict discards a replica, and only for a whole object can the client rule out corrupt transfers.
+		whole := objstore.ReadRequest{Priority: request.Priority, Name: request.Name, Length: -1}
+		whole.Verify = func(data []byte) error {
+			if end := request.Offset + request.Length; end <= int64(len(data)) {
+				return request.Verify(data[request.Offset:end])
+			}
+			return objstore.ErrTruncated
+		}
+		_, err = s.Objects.Read(whole, deadline)
+	}
 	if objstore.IsDamage(err) {
 		return fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
 	}

@@ -64,6 +64,11 @@ func TestOnlyStoredDamageIsCorruption(t *testing.T) {
 			t.Fatal(err)
 		}
 		requireError("a changed byte", true)
+		if err := store.PutFile(testFileID, []byte("table")); err != nil {
+			t.Fatal(err)
+		}
+		bucket.SetFaults(objstore.Faults{CorruptedNamePart: "/"})
+		requireError("identical corrupt bodies", false)
 		bucket.SetFaults(objstore.Faults{IsDown: true})
 		requireError("an outage", false)
 	})

@@ -118,7 +118,7 @@ func Open(options Options) (*Guard, error) {
 
 // Start registers the Guard's methods and starts its tasks.
 func (g *Guard) Start(services *nodeapi.Services, peers Peers) {
-	r := &renewer{Services: services, guard: g, mutex: sched.NewMutex(services.Scheduler)}
+	r := &renewer{Services: services, guard: g, peers: peers, mutex: sched.NewMutex(services.Scheduler)}
 	r.checkSignal, r.backupSignal = services.Scheduler.NewSignal(), services.Scheduler.NewSignal()
 	if g.IsOwner() {
 		r.recordCheck.Store(new(services.Scheduler.Now()))

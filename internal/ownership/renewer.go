@@ -40,6 +40,7 @@ var errTakeoverPending = errors.New("the cluster has not confirmed since its sta
 type renewer struct {
 	*nodeapi.Services
 	guard *Guard
+	peers Peers
 	// foreign is the last record that this process read, if that was foreign. Each read stores another pointer.
 	foreign atomic.Pointer[ownerRecord]
 	// isContested is set if the last check of the record found the announcement of a takeover.

@@ -59,14 +59,20 @@ func (r *renewer) countTakeoverTick(stored *ownerRecord, isMoved bool) error {
 	return errTakeoverPending
 }
 
-// isClusterMoved is false once a majority of the system range is known to run where it last knew itself the owner.
-// No other set of data directories can then have one.
+// isClusterMoved reports whether a majority of the system range may have moved, and left old directories that form one
+// too. If only a minority has, the disk confirmation keeps its old directories from serving (I13).
 func (r *renewer) isClusterMoved(descriptor *keyspace.Descriptor) bool {
-	return !descriptor.HasQuorum(func(replica keyspace.Replica) bool {
+	hasUnmovedVoter := false
+	hasMovedMajority := descriptor.HasQuorum(func(replica keyspace.Replica) bool {
+		isUnmoved, isKnown := r.isUnmoved.Load(replica.NodeID)
 		if replica.NodeID == r.NodeID {
-			return !r.guard.IsMoved()
+			isUnmoved, isKnown = !r.guard.IsMoved(), true
 		}
-		isUnmoved, _ := r.isUnmoved.Load(replica.NodeID)
-		return isUnmoved == true
+		if !isKnown {
+			return r.peers.IsResponding(replica.NodeID)
+		}
+		hasUnmovedVoter = hasUnmovedVoter || isUnmoved == true
+		return isUnmoved == false
 	})
+	return hasMovedMajority || !hasUnmovedVoter
 }
