@@ -12,8 +12,10 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/node"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
 	"github.com/curlew-grid/tierkv/internal/tiering"
@@ -166,6 +168,7 @@ func TestSnapshotSendsFragmentedTableOnce(t *testing.T) {
 	nodetest.Run(t, options, func(c *nodetest.Cluster) {
 		putReadings(c, 0)
 		c.TierAll()
+		flusher := nodeapi.TransferRequest{NodeID: c.ListRanges()[0].Leader}
 		for _, household := range []int{3, 7} {
 			span := getHouseholdSpan(household)
 			c.SplitAt(span.Start, span.End)
@@ -175,6 +178,9 @@ func TestSnapshotSendsFragmentedTableOnce(t *testing.T) {
 			c.MergeAt(span.Start)
 			c.MergeAt(span.End)
 		}
+		// A split or merge may have moved the leadership.
+		_, err := router.CallRange(c.Router, nodeapi.TransferLeadership, "h", flusher, c.GetDeadline())
+		c.RequireNoError(err)
 		view, _ := replaceFollower(c).GetHost().AcquireView(keyspace.FirstUserRangeID)
 		defer view.Release()
 		references := view.Hot.GetReferences()
