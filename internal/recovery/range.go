@@ -184,6 +184,8 @@ func (c Client) rebuildSystemRange(s *survey) error {
 
 // rebuildUserRanges decides again behind the fence, and so replaces only keys that two surveys have found lost.
 func (c Client) rebuildUserRanges(s *survey, reported []lostSpan) (err error) {
+	// Replacements join as soon as the system range serves, and healthy ranges may then move to them.
+	s.firstJoinedID = s.state.NextNodeID
 	exclusion := system.RecoveryCommand{ExcludeNodes: &system.ExcludeNodes{IDs: s.lost}}
 	if s.state, err = c.commitCommand(exclusion); err != nil {
 		return err

@@ -32,11 +32,17 @@ type voterSet struct {
 	Survivors nodeSet `cbor:"1,keyasint"`
 	// Removed holds replicas that have a tombstone, although a stale descriptor names them.
 	Removed []replicaKey `cbor:"2,keyasint,omitempty"`
+	// FirstJoinedID, if set, is the lowest ID of the nodes that have joined since the survey. They count as survivors.
+	FirstJoinedID keyspace.NodeID `cbor:"3,keyasint,omitempty"`
+}
+
+func (v voterSet) containsNode(id keyspace.NodeID) bool {
+	return v.Survivors.containsNode(id) || v.FirstJoinedID != 0 && id >= v.FirstJoinedID
 }
 
 func (v voterSet) containsReplica(rangeID keyspace.RangeID, member keyspace.Replica) bool {
 	_, isRemoved := slices.BinarySearchFunc(v.Removed, replicaKey{rangeID, member.ID}, compareReplicaKeys)
-	return v.Survivors.containsNode(member.NodeID) && !isRemoved
+	return v.containsNode(member.NodeID) && !isRemoved
 }
 
 func compareReplicaKeys(a, b replicaKey) int {
@@ -82,7 +88,7 @@ func (s *service) serveListReplicas(request listRequest) (response nodeReplicas,
 		}
 		known := knownReplica{Descriptor: status.State.Descriptor, NodeID: s.NodeID, GCEpoch: status.State.GCEpoch}
 		if !request.Voters.hasQuorum(&known.Descriptor) {
-			if status.IsLeader || status.Leader != 0 && !request.Voters.Survivors.containsNode(status.Leader) {
+			if status.IsLeader || status.Leader != 0 && !request.Voters.containsNode(status.Leader) {
 				return response, fmt.Errorf("range %d has a leader, so some of the nodes %v run although this command "+
 					"cannot reach them", known.Descriptor.ID, known.Descriptor.ListNodes())
 			}
@@ -136,7 +142,7 @@ func (c Client) collectReplicas(s *survey, span keyspace.Span) error {
 func (s *survey) addRemovedReplicas(responses []nodeReplicas) bool {
 	var added []replicaKey
 	for i := range s.replicas {
-		descriptor, remaining := &s.replicas[i].Descriptor, voterSet{Survivors: s.survivors}
+		descriptor, remaining := &s.replicas[i].Descriptor, voterSet{Survivors: s.survivors, FirstJoinedID: s.firstJoinedID}
 		for _, member := range descriptor.Replicas {
 			index, isSurvivor := slices.BinarySearch(s.survivors, member.NodeID)
 			if isSurvivor && member.ID < responses[index].Tombstones[descriptor.ID] {

@@ -27,8 +27,9 @@ type survey struct {
 	state           *system.State
 	survivors, lost nodeSet
 	replicas        []knownReplica
-	// removed is as in voterSet.
-	removed []replicaKey
+	// removed and firstJoinedID are as in voterSet.
+	removed       []replicaKey
+	firstJoinedID keyspace.NodeID
 
 	isAsked     map[callTarget]bool
 	hasAnswered map[keyspace.NodeID]bool
@@ -40,7 +41,9 @@ type callTarget struct {
 	address string
 }
 
-func (s *survey) getVoters() voterSet { return voterSet{Survivors: s.survivors, Removed: s.removed} }
+func (s *survey) getVoters() voterSet {
+	return voterSet{Survivors: s.survivors, Removed: s.removed, FirstJoinedID: s.firstJoinedID}
+}
 
 func (s *survey) isSystemLost() bool { return len(s.findLostSpans(keyspace.SystemSpan)) > 0 }
 

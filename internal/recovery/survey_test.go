@@ -160,3 +160,29 @@ func TestRebuiltSystemRangePausesRetention(t *testing.T) {
 		c.RequireContents()
 	})
 }
+
+func TestHealthyRangeMayMoveToReplacementsDuringARecovery(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(5), func(c *nodetest.Cluster) {
+		lost := c.Nodes[2:]
+		c.SplitAt("m")
+		moveRange(c, "a", c.Nodes[:3]...)
+		moveRange(c, "z", c.Nodes[1:4]...)
+		moveRange(c, keyspace.SystemKey, c.Nodes[1:4]...)
+		c.PutValue("value", "a", "z")
+		c.Sleep(time.Second)
+		killNodes(c, lost...)
+		for _, member := range lost {
+			member.Disk = vfs.NewMemory(c.Process)
+			c.StartNode(member)
+		}
+		// The move ends while the command stores its fence.
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: 1500 * time.Millisecond})
+		c.Go(func() {
+			c.WaitUntil("the replacements join", func() bool { return lost[0].GetNodeID()*lost[1].GetNodeID() != 0 })
+			moveRange(c, "a", c.Nodes[0], lost[0], lost[1])
+		})
+		c.RequireNoError(newClient(c).RecoverRanges(nil))
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.RequireContents()
+	})
+}
