@@ -64,9 +64,10 @@ func Restore(r *router.Router, options RestoreOptions) (_ Report, err error) {
 // If that has IsLoading set, the cluster may hold a part of the backup.
 func AbortRestore(r *router.Router, deadline time.Time) (system.Restore, error) {
 	state, err := admin.GetSystemState(r, deadline)
-	if err != nil || !state.Restore.IsActive() {
+	if err != nil {
 		return system.Restore{}, err
 	}
+	// Even without a restore, the new sequence refuses the delayed first request of an interrupted one.
 	_, err = admin.SetRestore(r, system.Restore{Sequence: state.Restore.Sequence + 1}, deadline)
 	return state.Restore, err
 }

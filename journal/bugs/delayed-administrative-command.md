@@ -11,6 +11,7 @@ right then returned. So did revoked tokens, old settings, a cancelled decommissi
 the last 256 IDs, so a retry learns that it has succeeded and a loser of a race can safely take a new ticket. Splits, merges and moves name the versions of their range,
 since they must work without the system range. A move also keeps `replicas` voters instead of three. `node confirm-disk` names the node's process.
 A command that fails its check, such as `user revoke` without a grant, first commits an empty ticket and checks again, since an earlier command may still be under way.
+For the same reason `restore --abort` raises the restore's sequence even if it finds none (`TestDelayedRestoreDoesNotBeginAfterAbort`).
 
 **Rejected.** A sequence that only real changes raise, as the retention rules had: setting the old value again after an unknown outcome would not cancel the attempt.
 `ConfigVersion` for moves: a move raises it itself, so a retry could not resume. Node IDs for moves: moving a replica back restores them, whereas replica IDs are never reused.
@@ -21,5 +22,4 @@ A delayed report of a node's earlier process can still record its old address; i
 The command line of an earlier release is refused for these changes of the system range.
 
 **Tests.** `internal/fencing/fencing_test.go`, `internal/system/ticket_test.go`, `internal/admin/delayed_attempts_test.go` and `TestFailedRevocationCancelsDelayedGrant`.
-The simulator now stalls such commands. It found an ignored ticket after 7 seeds, and a split without an epoch after 18. Stalling at random found the latter in none of 150:
-the second command of a pair must be left unimpaired.
+The simulator now stalls such commands. It found an ignored ticket after 7 seeds, and a split without an epoch after 18. Stalling at random found the latter in none of 150: the second command of a pair must be left unimpaired.
