@@ -7,6 +7,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/backup"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 )
 
@@ -58,5 +59,31 @@ func TestRestoredSettingsDoNotPauseCollection(t *testing.T) {
 		_, err := backup.Restore(c.Router, backup.RestoreOptions{Options: options, ShouldRestoreSettings: true})
 		c.RequireNoError(err)
 		c.CollectGarbage()
+	})
+}
+
+func TestExpiryOfRestoredKeysLeavesNewerHotCopies(t *testing.T) {
+	options := backup.Options{Location: backup.DirectoryLocation(t.TempDir())}
+	nodetest.Run(t, sourceOptions, func(c *nodetest.Cluster) {
+		for range 4 {
+			c.PutValue("old", "m/old")
+			c.TierAll()
+		}
+		createBackup(c, options)
+	})
+	nodetest.Run(t, targetOptions, func(c *nodetest.Cluster) {
+		_, err := restoreBackup(c, options)
+		c.RequireNoError(err)
+		c.Sleep(50 * time.Second)
+		c.PutValue("new", "m/new")
+		c.TierAll()
+		c.SetRetention("m/", 40*time.Second)
+		c.WaitUntil("the expiry", func() bool { return c.GetKey("m/old").Status == kv.StatusNotFound })
+		for _, object := range c.ListDataObjects() {
+			c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+		}
+		if problems := c.FindProblems(); len(problems) != 1 || !problems[0].IsRepaired {
+			t.Errorf("verify found %v, expected one repaired object", problems)
+		}
 	})
 }

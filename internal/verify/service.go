@@ -16,6 +16,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -208,10 +209,24 @@ func (s *service) compareReplicas(rangeID keyspace.RangeID) (state *rangestate.S
 	return result.State, problems, nil
 }
 
+// checkLastByte finds an object that is truncated after the table. The collector and backups treat it as damaged.
+func (s *service) checkLastByte(reference manifest.Reference) error {
+	stored := reference.Table
+	name := s.GetObjectName(stored.Object)
+	_, err := s.Objects.Get(objstore.PriorityCollection, name, stored.ObjectSize-1, 1, s.Scheduler.Now().Add(objectTimeout))
+	if objstore.IsDamage(err) {
+		return &tiering.DamageError{Reference: reference, ObjectName: name, Cause: err}
+	}
+	return err
+}
+
 // checkReference returns an error if the bucket is unavailable or the range must be checked again.
 func (s *service) checkReference(state *rangestate.State, reference manifest.Reference) (problems []Problem, err error) {
 	s.Admission.AwaitAllowance(admission.Maintenance, admission.EstimateTransfers(1, reference.Bytes))
 	checkErr := tiering.CheckReference(s.Services, reference, objectTimeout)
+	if checkErr == nil {
+		checkErr = s.checkLastByte(reference)
+	}
 	if checkErr == nil {
 		return nil, nil
 	}
