@@ -66,10 +66,10 @@ func (c *bucketComparer) checkUpload(name string, version objstore.Version, dead
 
 func (c *bucketComparer) serveGetObjectVersion(request versionRequest) (objstore.Version, error) {
 	deadline := c.Scheduler.Now().Add(min(request.Timeout, maxWitnessTimeout))
-	attributes, err := c.Objects.GetAttributes(objstore.PriorityWarming, request.Name, deadline)
+	attributes, err := c.Objects.GetAttributes(objstore.PriorityRead, request.Name, deadline)
 	if errors.Is(err, objstore.ErrNotFound) {
 		// A bucket without the label is evidently wrong, and has no veto.
-		return objstore.VersionAbsent, c.Objects.FindLabel(objstore.PriorityWarming, deadline)
+		return objstore.VersionAbsent, c.Objects.FindLabel(objstore.PriorityRead, deadline)
 	}
 	return attributes.Version, err
 }

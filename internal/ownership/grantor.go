@@ -71,25 +71,11 @@ func (r *renewer) runRecordChecks() {
 		// The read outlives the wait for it, since a slow bucket may hold a fence.
 		read := sched.NewFuture[struct{}](r.Scheduler)
 		r.Scheduler.Go(func() {
-			source := directSource{&r.guard.options, recordTimeout, slowReadTimeout}
-			record, err := readRecordOrSubstitute(source, r.ClusterID)
-			if err == nil {
-				err = r.guard.checkAnnouncement(source, &record)
-			}
-			isContested := errors.Is(err, errContested)
-			if err != nil && !isContested {
-				read.Resolve(struct{}{}, err)
-				return
-			}
-			r.isContested.Store(isContested)
-			if now := r.Scheduler.Now(); now.Sub(start.time) > recordTimeout {
+			err := r.checkRecord(replica.State.System, start)
+			if now := r.Scheduler.Now(); err == nil && now.Sub(start.time) > recordTimeout {
 				lastSlowAnswer.Store(&now)
 			}
-			read.Resolve(struct{}{}, nil)
-			// After an error, the next request for a lease repeats the check.
-			if r.checkForFork(&record, replica.State.System, start) == nil {
-				r.recordCheck.advanceTo(start.time, r.Scheduler.Now())
-			}
+			read.Resolve(struct{}{}, err)
 		})
 		_, err := read.Wait(start.time.Add(recordTimeout))
 		// While a slow bucket answers, leases rest on its answers, so that they expire within FenceDelay of a fence.
@@ -98,6 +84,23 @@ func (r *renewer) runRecordChecks() {
 			r.recordCheck.advanceTo(start.time, now)
 		}
 	}
+}
+
+// checkRecord advances recordCheck unless the record is foreign. It fails only if the bucket does.
+func (r *renewer) checkRecord(state *system.State, start readStart) error {
+	source := directSource{&r.guard.options, recordTimeout, slowReadTimeout}
+	record, err := readRecordOrSubstitute(source, r.ClusterID)
+	// If the comparison fails, the next request for a lease repeats the check.
+	if err != nil || r.checkForFork(&record, state, start) != nil {
+		return err
+	}
+	err = r.guard.checkAnnouncement(source, &record)
+	if err != nil && !errors.Is(err, errContested) {
+		return err
+	}
+	r.isContested.Store(err != nil)
+	r.recordCheck.advanceTo(start.time, r.Scheduler.Now())
+	return nil
 }
 
 // positionTable holds the positions that nodes have reported since the last record was built. It is thread-safe.
