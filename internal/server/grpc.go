@@ -60,7 +60,7 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 	}
 	acceptor := connectionAcceptor{insecure.NewCredentials(), node.GetRouter().GetForwardingBudget(), authenticator != nil}
 	options := []grpc.ServerOption{
-		grpc.Creds(acceptor), grpc.ChainUnaryInterceptor(reserveResponseMemory, auditCall),
+		grpc.Creds(acceptor), grpc.ChainUnaryInterceptor(reserveResponseMemory, limitCallTime, auditCall),
 		grpc.InTapHandle(admitCall), grpc.UnaryInterceptor(handleReceivedCall), grpc.StreamInterceptor(server.serveStreamUntilDrained),
 		grpc.ForceServerCodecV2(newBatchCodec()), grpc.MaxConcurrentStreams(maxConcurrentCalls), grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(transferTimeout),
 	}

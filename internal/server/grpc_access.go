@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -29,19 +30,35 @@ func authenticateCall(ctx context.Context, info *tap.Info, authenticator *auth.A
 	return auth.NewContext(ctx, caller), nil
 }
 
+// authorizeCall checks the rights for as long as the call lasts, since the node retries it under its own certificate.
 func authorizeCall(ctx context.Context, message any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	caller, isFound := auth.FindCaller(ctx)
 	if !isFound {
 		return nil, status.Error(codes.Unauthenticated, "the call was not authenticated")
 	}
-	principal, err := caller.Authenticate()
-	if err == nil {
-		err = authorizeMessage(principal, message)
+	var authorized atomic.Pointer[access.Principal]
+	checkRights := func() error {
+		principal, err := caller.Authenticate()
+		if err == nil && principal != authorized.Load() {
+			if err = authorizeMessage(principal, message); err == nil {
+				authorized.Store(principal)
+			}
+		}
+		return err
 	}
-	if err != nil {
+	if err := checkRights(); err != nil {
 		return nil, convertError(err, codes.Unavailable)
 	}
-	return handle(ctx, message)
+	ctx, stopWatch := auth.WatchRights(ctx, checkRights)
+	defer stopWatch()
+	response, err := handle(ctx, message)
+	// A read may have seen a value that was written after a revocation. A write that may have had an effect keeps its outcome.
+	if isRead(message) || status.Code(err) == refusedWriteCode {
+		if denial := checkRights(); denial != nil {
+			return nil, convertError(denial, codes.Unavailable)
+		}
+	}
+	return response, err
 }
 
 // authorizeMessage denies a message without a case, because the node forwards unary calls under its own certificate.

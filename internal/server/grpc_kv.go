@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -119,12 +120,22 @@ func (s *kvService) Scan(ctx context.Context, request *tierkvv1.ScanRequest) (*t
 	return response, nil
 }
 
-func getDeadline(ctx context.Context) time.Time {
-	deadline, hasDeadline := ctx.Deadline()
-	if !hasDeadline {
-		return time.Now().Add(defaultCallTimeout)
+// limitCallTime ends the call's context shortly before its deadline. A router notices that at once, but a deadline only at its next tick.
+func limitCallTime(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	timeout := defaultCallTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = time.Until(deadline)
+		timeout -= min(timeout/10, maxDeadlineMargin)
 	}
-	return deadline.Add(-min(time.Until(deadline)/10, maxDeadlineMargin))
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return handle(ctx, request)
+}
+
+// getDeadline returns the deadline that limitCallTime has set.
+func getDeadline(ctx context.Context) time.Time {
+	deadline, _ := ctx.Deadline()
+	return deadline
 }
 
 // convertError returns the gRPC form of a router's error, or nil.

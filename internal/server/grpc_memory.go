@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -28,13 +29,37 @@ type deliveryPool struct {
 
 func (p deliveryPool) Put(*[]byte) { p.endDelivery() }
 
+// deliveryBuffer also ends its delivery if the stream was reset before the response was queued: gRPC then drops the
+// buffer without returning it. A later reset makes gRPC return it.
+type deliveryBuffer struct {
+	mem.Buffer
+	pool           deliveryPool
+	getStreamError func() error
+	isQueued       atomic.Bool
+}
+
+// Free is first called after the attempt to queue the response and before the call ends, so an error then means a reset.
+func (b *deliveryBuffer) Free() {
+	if !b.isQueued.Swap(true) && b.getStreamError() != nil {
+		b.pool.endDelivery()
+	}
+	b.Buffer.Free()
+}
+
+func isRead(request any) bool {
+	switch request.(type) {
+	case *tierkvv1.GetRequest, *tierkvv1.BatchGetRequest, *tierkvv1.ScanRequest:
+		return true
+	default:
+		return false
+	}
+}
+
 // reserveResponseMemory gives a read a reservation, which lasts until its response is sent.
 func reserveResponseMemory(
 	ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler,
 ) (any, error) {
-	switch request.(type) {
-	case *tierkvv1.GetRequest, *tierkvv1.BatchGetRequest, *tierkvv1.ScanRequest:
-	default:
+	if !isRead(request) {
 		return handle(ctx, request)
 	}
 	reservation := getConnection(ctx).account.NewReservation()
@@ -48,7 +73,7 @@ func reserveResponseMemory(
 		return response, err
 	}
 	pool := deliveryPool{endDelivery: reservation.BeginDelivery(len(encoded))}
-	return encodedResponse{mem.NewBuffer(&encoded, pool)}, nil
+	return encodedResponse{&deliveryBuffer{Buffer: mem.NewBuffer(&encoded, pool), pool: pool, getStreamError: ctx.Err}}, nil
 }
 
 // executeReads runs gets or scans within the call's reservation.

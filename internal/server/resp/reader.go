@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"strconv"
 	"time"
 
@@ -26,12 +25,7 @@ const (
 	maxArgumentCount = 2 * maxKeyCount
 	// maxCommandSize admits a SET with both a value and an IFEQ operand of the largest size, and a clear error for somewhat more.
 	maxCommandSize = 4 * kv.MaxValueSize
-	// maxInlineSize is small because redcon allocates the rest of the line for each argument of an inline command.
-	maxInlineSize = 16 << 10
 )
-
-// inlinePattern matches the inline commands whose escapes redcon reads as Redis does. It would read "\x41" as x41.
-var inlinePattern = regexp.MustCompile(`^([^"']|"([^"\\]|\\[^xab])*"|'([^'\\]|\\')*')*$`)
 
 // commandReader parses commands in place, in a buffer of bounded size. redcon's own Reader copies each command and has no bound.
 type commandReader struct {
@@ -126,23 +120,17 @@ func (r *commandReader) parseCommand(spare [][]byte) (arguments [][]byte, isComp
 			isComplete, err = false, errors.New("protocol error: invalid bulk length")
 		}
 	}()
-	if len(r.unparsed) > maxInlineSize && r.unparsed[0] != '*' && bytes.IndexByte(r.unparsed[:maxInlineSize], '\n') < 0 {
-		return nil, false, fmt.Errorf("protocol error: inline command has more than %d bytes", maxInlineSize)
+	if len(r.unparsed) > 0 && r.unparsed[0] != '*' {
+		isComplete, arguments, r.unparsed, err = parseInlineCommand(r.unparsed, spare[:0])
+	} else {
+		isComplete, arguments, _, r.unparsed, err = redcon.ReadNextCommand(r.unparsed, spare)
 	}
-	input := r.unparsed
-	isComplete, arguments, _, r.unparsed, err = redcon.ReadNextCommand(input, spare)
 	if isComplete {
-		if r.isTimed = false; input[0] != '*' && hasUnsupportedEscape(input[:len(input)-len(r.unparsed)]) {
-			err = errors.New(`protocol error: inline commands have only the escapes \n \r \t \\ \" in double quotes`)
-		}
+		r.isTimed = false
 	} else if err == nil {
 		r.neededSize, err = measureCommand(r.unparsed)
 	}
 	return arguments, isComplete && err == nil, err
-}
-
-func hasUnsupportedEscape(line []byte) bool {
-	return bytes.IndexByte(line, '\\') >= 0 && !inlinePattern.Match(line)
 }
 
 // measureCommand returns a lower bound of an incomplete command's size, and refuses it as soon as a declared length exceeds a limit.

@@ -74,6 +74,8 @@ func (s *session) serveCommands() {
 		if hasCapacity && (isComplete || len(s.batch.steps) > 0 && s.reader.waitForMoreInput()) {
 			continue
 		}
+		// An idle connection must not keep the arguments, which alias earlier buffers.
+		spare = nil
 		if s.writeReplies() != nil || !isComplete && !s.isClosing && s.readMore() != nil {
 			return
 		}

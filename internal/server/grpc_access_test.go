@@ -1,0 +1,53 @@
+package server
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/auth"
+	"github.com/curlew-grid/tierkv/internal/auth/authtest"
+)
+
+func TestAcceptedCallEndsWithItsUsersRights(t *testing.T) {
+	get, put := &tierkvv1.GetRequest{Key: []byte("k")}, &tierkvv1.PutRequest{Key: []byte("k")}
+	for _, test := range []struct {
+		message any
+		// The handler returns handlerCode, at once or when its context ends.
+		isRetrying            bool
+		handlerCode, expected codes.Code
+	}{
+		{get, false, codes.OK, codes.Unauthenticated},
+		{get, false, codes.NotFound, codes.Unauthenticated},
+		{get, true, codes.Unavailable, codes.Unauthenticated},
+		{put, true, refusedWriteCode, codes.Unauthenticated},
+		{put, true, codes.Unknown, codes.Unknown},
+		{put, false, codes.OK, codes.OK},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var users authtest.Users
+			var hasTimedOut atomic.Bool
+			_, err := authorizeCall(auth.NewContext(t.Context(), users.NewCaller()), test.message, nil, func(ctx context.Context, _ any) (any, error) {
+				time.Sleep(time.Second)
+				if users.DeleteUser(); test.isRetrying {
+					select {
+					case <-ctx.Done():
+					case <-time.After(time.Second):
+						hasTimedOut.Store(true)
+					}
+				}
+				return nil, status.Error(test.handlerCode, "result")
+			})
+			if status.Code(err) != test.expected || hasTimedOut.Load() {
+				t.Errorf("%+v gave %v, and hasTimedOut is %t", test, err, hasTimedOut.Load())
+			}
+			time.Sleep(time.Second)
+		})
+	}
+}
