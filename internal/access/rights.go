@@ -69,6 +69,7 @@ var methodScopes = map[string]methodScope{
 	"retention.get_rules":          scopeClusterAdmin,
 	"retention.preview_range":      scopeClusterAdmin,
 	"recovery.apply_fence":         scopeClusterAdmin,
+	"recovery.check_no_adoption":   scopeClusterAdmin,
 	"recovery.check_owner_stopped": scopeClusterAdmin,
 	"recovery.check_source":        scopeClusterAdmin,
 	"recovery.commit_command":      scopeClusterAdmin,

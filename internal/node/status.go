@@ -21,6 +21,8 @@ func (n *Node) registerMethods(methods *nodeapi.Registry) {
 
 func (m *member) getRoutes(request kv.GetRoutesRequest) (kv.GetRoutesResponse, error) {
 	addresses := m.GetSystemState().GetAddresses()
+	// A replaced node that has returned is in no list, and a recovery must reach it.
+	addresses[m.identity.NodeID] = ""
 	var digest uint64
 	for nodeID := range addresses {
 		// A node's heartbeats give its new address before the system range records it. A former address is empty.

@@ -35,7 +35,7 @@ func (c Client) RecoverCluster(sourceID keyspace.ClusterID, pointID keyspace.GCE
 		return err
 	}
 	if state.Restore.IsActive() && len(state.Recovery.Ancestors) > 0 {
-		pointID = cmp.Or(pointID, state.Recovery.Pin.PointID)
+		pointID = cmp.Or(pointID, state.Recovery.Pin.GetLoadPointID())
 	}
 	if _, err := router.CallNode(c.Router, checkSource, c.nodeID, sourceID, c.Deadline); err != nil {
 		return err
@@ -86,7 +86,7 @@ func (c Client) readSource(sourceID keyspace.ClusterID, pointID keyspace.GCEpoch
 	// The list includes the points that the source has adopted itself.
 	kept := system.Recovery{Points: append(newest.State.Recovery.Points, newest.Point)}
 	kept.Points = slices.DeleteFunc(kept.Points, func(point system.RecoveryPoint) bool {
-		return !slices.ContainsFunc(stored, func(other system.RecoveryPoint) bool { return other.Nonce == point.Nonce })
+		return !containsPoint(stored, point)
 	})
 	source.adoption = system.AdoptCluster{Points: kept.Points, Ancestors: newest.State.Recovery.Ancestors}
 	switch point, isKept := kept.FindPoint(cmp.Or(pointID, newest.Point.ID)); {

@@ -40,6 +40,22 @@ func (c Client) releasePin(state *system.State) error {
 	return err
 }
 
+// pinForRanges pins point, and keeps the point of a command that the loss of a majority has interrupted.
+func (c Client) pinForRanges(state *system.State, point system.RecoveryPoint) (*system.State, error) {
+	interrupted, _ := state.Recovery.FindPoint(state.Recovery.Pin.GetLoadPointID())
+	return c.replacePin(state, system.RecoveryPin{PointID: point.ID, IsForRanges: true, InterruptedPointID: interrupted.ID})
+}
+
+// releaseRangesPin undoes pinForRanges.
+func (c Client) releaseRangesPin(state *system.State) error {
+	pointID := state.Recovery.Pin.InterruptedPointID
+	if pointID == 0 {
+		return c.releasePin(state)
+	}
+	_, err := c.replacePin(state, system.RecoveryPin{PointID: pointID})
+	return err
+}
+
 // AbortRecovery releases the point of an interrupted RecoverSpan or RecoverRanges, and reports whether there was one.
 // An interrupted RecoverSpan undoes no write that starts after AbortRecovery has succeeded.
 func (c Client) AbortRecovery() (bool, error) {

@@ -67,6 +67,8 @@ type piece struct {
 	Entry   recoverypoint.Entry `cbor:"1,keyasint"`
 	NodeID  keyspace.NodeID     `cbor:"2,keyasint,omitempty"`
 	RangeID keyspace.RangeID    `cbor:"3,keyasint,omitempty"`
+	// SpareNodeIDs hold replicas of RangeID with the same log, in case that of NodeID is damaged.
+	SpareNodeIDs []keyspace.NodeID `cbor:"4,keyasint,omitempty"`
 	// sourceStart is the start key of that replica. Only the command uses it.
 	sourceStart keyspace.Key
 }
@@ -110,10 +112,16 @@ type rangePlan struct {
 // planRanges returns the new ranges in key order.
 func (s *survey) planRanges(lost []lostSpan, summary *recoverypoint.Summary) []rangePlan {
 	groups := groupPieces(lost, summary)
-	plans := make([]rangePlan, len(groups))
+	plans, replicasByID := make([]rangePlan, len(groups)), map[keyspace.RangeID][]*knownReplica{}
+	for i := range s.replicas {
+		if known := &s.replicas[i]; known.NodeID != 0 {
+			replicasByID[known.Descriptor.ID] = append(replicasByID[known.Descriptor.ID], known)
+		}
+	}
 	for index, group := range slices.Backward(groups) {
 		plans[index].pieces, plans[index].nodeID = group, s.chooseNode(group, index)
-		for _, part := range group {
+		for i, part := range group {
+			group[i].SpareNodeIDs = listEqualReplicas(replicasByID[part.RangeID], part.NodeID)
 			holder := sort.Search(index, func(i int) bool { return getGroupSpan(groups[i]).End > part.sourceStart })
 			if part.NodeID != 0 && holder < index && getGroupSpan(groups[holder]).ContainsKey(part.sourceStart) {
 				plans[holder].stage = max(plans[holder].stage, plans[index].stage+1)
@@ -121,6 +129,17 @@ func (s *survey) planRanges(lost []lostSpan, summary *recoverypoint.Summary) []r
 		}
 	}
 	return plans
+}
+
+// listEqualReplicas returns the other nodes whose replica, among those of one range, has the same log as that of nodeID.
+func listEqualReplicas(replicas []*knownReplica, nodeID keyspace.NodeID) (nodeIDs []keyspace.NodeID) {
+	index := slices.IndexFunc(replicas, func(known *knownReplica) bool { return known.NodeID == nodeID })
+	for _, known := range replicas {
+		if known.NodeID != nodeID && compareData(known, replicas[index]) == 0 {
+			nodeIDs = append(nodeIDs, known.NodeID)
+		}
+	}
+	return nodeIDs
 }
 
 // chooseNode avoids the nodes whose replica starts before the new range and overlaps it, since the installation would

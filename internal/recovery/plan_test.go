@@ -1,12 +1,15 @@
 package recovery_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 // The survivor missed the splits, and a healthy range lies between the lost ones for which it is the source.
@@ -44,6 +47,23 @@ func TestSourceOfSeparateSpansIsDestroyedLast(t *testing.T) {
 				c.WaitUntil("the command ends", func() bool { return isFinished })
 				c.Sleep(10 * time.Second)
 			}
+			c.RequireNoError(newClient(c).RecoverRanges(nil))
+			c.RequireContents()
+		})
+	}
+}
+
+func TestSurvivorWithTheSameLogReplacesADamagedOne(t *testing.T) {
+	for damagedIndex := 3; damagedIndex < 5; damagedIndex++ {
+		options := newRangeOptions(5)
+		options.Settings, options.Tuning.Raft.IdleFlushAge = append(options.Settings, "replicas=5"), time.Second
+		nodetest.Run(t, options, func(c *nodetest.Cluster) {
+			c.PutValue(strings.Repeat("value", 100), "a", "b")
+			c.Sleep(10 * time.Second)
+			killNodes(c, c.Nodes[:3]...)
+			damaged := c.Nodes[damagedIndex]
+			files := slices.DeleteFunc(damaged.Disk.ListFiles(), func(file vfs.FileInfo) bool { return !strings.HasPrefix(file.Name, "tables/") })
+			c.RequireNoError(damaged.Disk.FlipBit(files[0].Name, 80))
 			c.RequireNoError(newClient(c).RecoverRanges(nil))
 			c.RequireContents()
 		})

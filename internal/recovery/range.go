@@ -39,7 +39,7 @@ func (c Client) RecoverRanges(rangeIDs []keyspace.RangeID) error {
 		if c.reportLoss("Every range has a majority; nothing is lost."); c.IsDryRun || !s.state.Recovery.Pin.IsForRanges {
 			return nil
 		}
-		return c.releasePin(s.state)
+		return c.releaseRangesPin(s.state)
 	}
 	if err := c.reportRangeLoss(s, lost, isSystemLost); err != nil || c.IsDryRun {
 		return err
@@ -173,6 +173,12 @@ func (c Client) distributeFence(s *survey) error {
 
 func (c Client) rebuildSystemRange(s *survey) error {
 	s.state = s.state.RebuildWithout(s.lost)
+	for i, node := range s.state.Nodes {
+		// No system leader could reinstate a survivor whose disk has returned.
+		if node.State == system.NodeReplaced {
+			s.state.Nodes[i].State = system.NodeActive
+		}
+	}
 	if err := c.distributeFence(s); err != nil {
 		return err
 	}
@@ -191,7 +197,7 @@ func (c Client) rebuildUserRanges(s *survey, reported []lostSpan) (err error) {
 		return err
 	}
 	point, _ := s.state.Recovery.GetNewestPoint()
-	if s.state, err = c.replacePin(s.state, system.RecoveryPin{PointID: point.ID, IsForRanges: true}); err != nil {
+	if s.state, err = c.pinForRanges(s.state, point); err != nil {
 		return err
 	}
 	summary, err := c.readSummary(point)
@@ -216,7 +222,7 @@ func (c Client) rebuildUserRanges(s *survey, reported []lostSpan) (err error) {
 	if err := c.createRanges(s, point, s.planRanges(lost, summary)); err != nil {
 		return err
 	}
-	return c.releasePin(s.state)
+	return c.releaseRangesPin(s.state)
 }
 
 func listOtherSpans(lost []lostSpan) []keyspace.Span {

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/ownership"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/recoverypoint"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -121,8 +122,7 @@ func (s *service) serveCreateRange(request createRequest) (kv.Empty, error) {
 	state.Descriptor.Epoch = keyspace.Epoch(request.Pin.Sequence) << counterBits
 	state.Descriptor.IsManualBoundary = request.Pieces[0].Entry.IsManualBoundary
 	for _, part := range request.Pieces {
-		nodeID, deadline := cmp.Or(part.NodeID, s.NodeID), s.Scheduler.Now().Add(extractionTimeout)
-		content, err := router.CallNode(s.Router, extractPiece, nodeID, extractRequest{request.Point, part}, deadline)
+		content, err := s.fetchPiece(request.Point, part)
 		if err != nil {
 			return kv.Empty{}, err
 		}
@@ -133,4 +133,17 @@ func (s *service) serveCreateRange(request createRequest) (kv.Empty, error) {
 	state.GCEpoch = s.Host.GetSystemState().GCEpoch
 	isCurrent := func() bool { return s.Host.GetSystemState().Recovery.Pin == request.Pin }
 	return kv.Empty{}, s.installRange(state, replica.InitialPosition, isCurrent)
+}
+
+// fetchPiece tries each of the piece's sources, and returns the first one's error if all fail.
+func (s *service) fetchPiece(point system.RecoveryPoint, part piece) (_ recoverypoint.Content, firstErr error) {
+	for _, nodeID := range append([]keyspace.NodeID{cmp.Or(part.NodeID, s.NodeID)}, part.SpareNodeIDs...) {
+		deadline := s.Scheduler.Now().Add(extractionTimeout)
+		content, err := router.CallNode(s.Router, extractPiece, nodeID, extractRequest{point, part}, deadline)
+		if err == nil {
+			return content, nil
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return recoverypoint.Content{}, firstErr
 }

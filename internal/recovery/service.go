@@ -37,7 +37,9 @@ var (
 	readSummaryChunk = kv.Method[chunkRequest, []byte]{Name: "recovery.read_summary", IsReadOnly: true}
 	// checkSource fails where fenceSource would.
 	checkSource = kv.Method[keyspace.ClusterID, kv.Empty]{Name: "recovery.check_source", IsReadOnly: true}
-	fenceSource = kv.Method[keyspace.ClusterID, kv.Empty]{Name: "recovery.fence_source"}
+	// checkNoAdoption fails if this cluster has begun to recover another, and has published no point since.
+	checkNoAdoption = kv.Method[kv.Empty, kv.Empty]{Name: "recovery.check_no_adoption", IsReadOnly: true}
+	fenceSource     = kv.Method[keyspace.ClusterID, kv.Empty]{Name: "recovery.fence_source"}
 )
 
 // Range methods. The first two are routed by keyspace.SystemKey.
@@ -113,6 +115,9 @@ func Start(services *nodeapi.Services, options Options) {
 	})
 	nodeapi.RegisterNodeMethod(s.Methods, readSummaryChunk, s.serveReadSummaryChunk)
 	nodeapi.RegisterNodeMethod(s.Methods, checkSource, s.serveCheckSource)
+	nodeapi.RegisterNodeMethod(s.Methods, checkNoAdoption, func(kv.Empty) (kv.Empty, error) {
+		return kv.Empty{}, s.checkRecoveryFinished(s.ClusterID)
+	})
 	nodeapi.RegisterNodeMethod(s.Methods, fenceSource, s.serveFenceSource)
 	nodeapi.RegisterRangeMethod(s.Methods, commitCommand, s.serveCommitCommand)
 	nodeapi.RegisterRangeMethod(s.Methods, confirmPin, serveConfirmPin)

@@ -91,7 +91,7 @@ func (s *service) checkRecoveryFinished(source keyspace.ClusterID) error {
 	}
 	if origin != source {
 		return kv.NewError(kv.StatusInvalid, "cluster %s has stored no point since it began to recover cluster %s, "+
-			"so its points are empty; use --from %s", source, origin, origin)
+			"so its points are empty; run `tierkv recover cluster --from %s` in a new cluster", source, origin, origin)
 	}
 	return nil
 }

@@ -118,8 +118,13 @@ func (s *survey) listUnasked(addresses []string) (targets []callTarget) {
 		targets = append(targets, callTarget{address: address})
 	}
 	for _, node := range s.state.Nodes {
-		if node.HasAddress() && !s.hasAnswered[node.ID] {
+		switch {
+		case s.hasAnswered[node.ID]:
+		case node.HasAddress():
 			targets = append(targets, callTarget{node.ID, node.Address})
+		case node.State == system.NodeReplaced && node.AddressEpoch+1 >= s.state.GetNextAddressEpoch():
+			// Its disk may have returned, and the router has no address for it.
+			targets = append(targets, callTarget{address: node.Address})
 		}
 	}
 	return slices.DeleteFunc(targets, func(target callTarget) bool { return s.isAsked[target] })
@@ -170,28 +175,12 @@ func (c Client) describeNode(target callTarget, deadline time.Time) (answer cont
 func (s *survey) classifyNodes() {
 	s.survivors, s.lost = nil, nil
 	for _, node := range s.state.Nodes {
-		if s.hasAnswered[node.ID] && node.HasAddress() {
+		switch {
+		case node.State == system.NodeDecommissioned:
+		case s.hasAnswered[node.ID]:
 			s.survivors = append(s.survivors, node.ID)
-		} else if node.State != system.NodeDecommissioned {
+		default:
 			s.lost = append(s.lost, node.ID)
 		}
 	}
-}
-
-// addStoredState updates the survivors' state, which may be hours old, from the bucket and from their replicas.
-func (c Client) addStoredState(s *survey) error {
-	state := *s.state
-	source, err := c.readSource(state.ClusterID, 0)
-	if err != nil && !errors.Is(err, errNoPoint) {
-		return err
-	}
-	if err == nil && source.selected.State.Version > state.Version {
-		state = source.selected.State
-	}
-	state.Recovery.Points = source.adoption.Points
-	for _, known := range s.replicas {
-		state.GCEpoch, state.NextRangeID = max(state.GCEpoch, known.GCEpoch), max(state.NextRangeID, known.Descriptor.ID+1)
-	}
-	s.state = &state
-	return nil
 }

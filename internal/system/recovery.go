@@ -45,10 +45,22 @@ type RecoveryPin struct {
 	IsForRanges bool `cbor:"4,keyasint,omitempty"`
 	// UnfencedSpan, unless zero, encloses the spans in which a range may still commit a load under this or an earlier pin.
 	UnfencedSpan keyspace.Span `cbor:"5,keyasint,omitzero"`
+	// InterruptedPointID is the point of the command whose pin one with IsForRanges has replaced. It stays pinned.
+	InterruptedPointID keyspace.GCEpoch `cbor:"6,keyasint,omitempty"`
+}
+
+// GetLoadPointID returns the point of an unfinished recovery of a span or cluster, or zero.
+func (p RecoveryPin) GetLoadPointID() keyspace.GCEpoch {
+	if p.IsForRanges {
+		return p.InterruptedPointID
+	}
+	return p.PointID
 }
 
 // IsActive reports whether a recovery has begun, and has been neither completed nor aborted.
-func (p RecoveryPin) IsActive() bool { return p.PointID != 0 || p.UnfencedSpan != (keyspace.Span{}) }
+func (p RecoveryPin) IsActive() bool {
+	return p.PointID != 0 || p.InterruptedPointID != 0 || p.UnfencedSpan != (keyspace.Span{})
+}
 
 // Recovery is the part of the state that recovery points and recoveries change.
 type Recovery struct {
@@ -173,7 +185,8 @@ func (s *State) addRecoveryPoint(command *AddRecoveryPoint) error {
 func (s *State) ListKeptPoints(keptCount int) (kept []RecoveryPoint) {
 	for index, point := range s.Recovery.Points {
 		// Ranges accept a recovery's references for one more epoch, as they do a new object.
-		isPinned := point.ID == s.Recovery.Pin.PointID || point.UnpinnedEpoch+1 >= s.GCEpoch
+		isPinned := point.ID == s.Recovery.Pin.PointID || point.ID == s.Recovery.Pin.InterruptedPointID ||
+			point.UnpinnedEpoch+1 >= s.GCEpoch
 		if isPinned || len(s.Recovery.Points)-index < keptCount {
 			kept = append(kept, point)
 		}
