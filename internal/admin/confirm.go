@@ -57,6 +57,12 @@ func (s *Status) checkDisks(problems *problemList) {
 			"Keep log rotation away from the data directories. Then restart these nodes ONE AT A TIME, "+
 				"each after the previous one has rejoined and no range is under-replicated.")
 	}
+	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.HasServedAfterRollback }); len(nodes) > 0 {
+		problems.addProblem("writes_lost", SeverityWarning,
+			"The data directory of "+formatIDs("node", nodes)+" served from an old copy under an earlier ID, "+
+				"so writes that were acknowledged after that copy was taken may be lost.",
+			"Send those writes again, and run `tierkv verify`. Then delete the file ROLLBACK in that data directory.")
+	}
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.IsRolledBack }); len(nodes) > 0 {
 		problems.addProblem("disk_rolled_back", SeverityWarning,
 			"The data directory of "+formatIDs("node", nodes)+" is an old copy, and serves nothing.",

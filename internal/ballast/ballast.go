@@ -46,9 +46,11 @@ func Open(disk vfs.FS, scheduler sched.Scheduler, logger *slog.Logger) (*FS, err
 		return nil, fmt.Errorf("open the ballast file: %w", err)
 	}
 	defer file.Close()
-	size, err := file.GetSize()
-	b.size.Store(size)
-	return b, err
+	size, sizeErr := file.GetSize()
+	allocatedBytes, err := file.GetAllocatedBytes()
+	// A sparse copy of the file holds less space than its size, and Resize then allocates it again.
+	b.size.Store(min(size, allocatedBytes))
+	return b, errors.Join(sizeErr, err)
 }
 
 // GetSize returns the space that the ballast holds.

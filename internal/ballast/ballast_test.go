@@ -83,3 +83,17 @@ func TestFailedSyncIsNotRepeated(t *testing.T) {
 		}
 	})
 }
+
+func TestSparseCopyIsAllocatedAgain(t *testing.T) {
+	runOnFullDisk(t, func(process *sched.Process, disk *vfs.Memory, b *FS) {
+		disk.SetFaults(vfs.Faults{})
+		file, err := disk.Open(FileName)
+		if err == nil {
+			err = errors.Join(file.PunchHole(0, ballastSize), file.Close())
+		}
+		reopened, openErr := Open(disk, process, b.logger)
+		if err := errors.Join(err, openErr, reopened.Resize(ballastSize)); err != nil || disk.GetAllocatedBytes() != ballastSize {
+			t.Errorf("the disk holds %d bytes (error %v), expected a ballast of %d", disk.GetAllocatedBytes(), err, ballastSize)
+		}
+	})
+}

@@ -53,12 +53,14 @@ type member struct {
 	readiness *control.Readiness
 	discovery *discovery.Service
 	balancer  *leaderbalance.Balancer
+
+	hasRollbackRecord atomic.Bool
 }
 
 // GetNodeLoad implements nodeapi.Host.
 func (m *member) GetNodeLoad() nodeapi.NodeLoad {
 	load := m.Manager.GetNodeLoad()
-	load.ShedShare = m.balancer.GetShedShare()
+	load.ShedShare, load.HasServedAfterRollback = m.balancer.GetShedShare(), m.hasRollbackRecord.Load()
 	return load
 }
 
@@ -108,6 +110,7 @@ func (n *Node) startMember(records map[string][]byte, isNew bool) error {
 	}
 	m.systemCalls = sched.NewQueue[*kv.Call](m.Scheduler)
 	m.Scheduler.Go(m.submitSystemCalls)
+	m.Scheduler.Go(m.watchRollbackRecord)
 	n.member.Store(m)
 	n.environment.Scheduler.Go(func() { n.followSystemState(m, state) })
 	n.environment.Scheduler.Go(func() { n.deleteRetiredFiles(m) })

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/multiraft"
+	"github.com/curlew-grid/tierkv/internal/peer"
 	"github.com/curlew-grid/tierkv/internal/retirement"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
@@ -55,7 +56,11 @@ func (n *Node) retireIdentity(reason error) {
 	name := fmt.Sprintf("%s-%x", n.environment.Scheduler.Now().UTC().Format("20060102T150405Z"), n.token[:4])
 	n.joinMutex.Lock()
 	defer n.joinMutex.Unlock()
-	if err := retirement.BeginRetirement(n.ballast, name, reason); err != nil {
+	var err error
+	if errors.Is(reason, peer.ErrServedAfterRollback) {
+		err = retirement.RecordRollback(n.ballast, reason)
+	}
+	if err := errors.Join(err, retirement.BeginRetirement(n.ballast, name, reason)); err != nil {
 		n.reportFailure(fmt.Errorf("record the node's retirement (%w): %w", reason, err))
 		return
 	}

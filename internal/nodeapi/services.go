@@ -136,6 +136,8 @@ type NodeLoad struct {
 	IsUnconfirmed bool `cbor:"10,keyasint"`
 	// IsRolledBack is set, with IsUnconfirmed, if the machine has recorded a later position than the disk holds.
 	IsRolledBack bool `cbor:"30,keyasint,omitempty"`
+	// HasServedAfterRollback is set if an earlier node in this data directory was exposed as an old copy only after it had served.
+	HasServedAfterRollback bool `cbor:"32,keyasint,omitempty"`
 	// HasErasedCheckpoints is set if another process has emptied a checkpoint file, so a restart retires the node.
 	HasErasedCheckpoints bool `cbor:"31,keyasint,omitempty"`
 	// IsCatchingUp is set from a boot until the node holds the writes that it missed.

@@ -13,6 +13,12 @@ const objectionTimeouts = 2
 // bucketTimeouts is how long the machine's record waits for a bucket that has not answered, in suspicion timeouts.
 const bucketTimeouts = 4
 
+// The evidence that no rollback can pass.
+const (
+	evidenceOfPeers  = "all peers"
+	evidenceOfVoters = "the voters of each of its ranges"
+)
+
 // objection is the machine's proof that the disk is behind. Unlike a peer's or the bucket's, it does not retire the
 // node by itself, since an operator may have restored the whole cluster. It blocks every confirmation but theirs.
 type objection struct {
@@ -46,7 +52,12 @@ func (m *Manager) IsConfirmed(voters []keyspace.NodeID) bool {
 		}
 	}
 	// Every majority contains one of the confirming voters if the others, this node included, are fewer than a majority.
-	return confirmedCount > 0 && len(voters)-confirmedCount <= len(voters)/2
+	if confirmedCount == 0 || len(voters)-confirmedCount > len(voters)/2 {
+		return false
+	}
+	// markUnused does the same in the opposite order, so at least one of them sees the other's flag.
+	m.hasConfirmedRange.Store(true)
+	return !m.isStopping.Load()
 }
 
 // acceptWitness counts a peer that has recorded this boot. It requires mutex.
@@ -84,7 +95,7 @@ func (m *Manager) HasWitnessInEveryMajority(descriptor *keyspace.Descriptor) boo
 }
 
 // ConfirmByVoters confirms the disk. The caller has checked HasWitnessInEveryMajority for all its current ranges.
-func (m *Manager) ConfirmByVoters() { m.addEvidence("the voters of each of its ranges") }
+func (m *Manager) ConfirmByVoters() { m.addEvidence(evidenceOfVoters) }
 
 // ConfirmByOperator confirms the disk despite any objection of the machine. Other proof still retires the node.
 func (m *Manager) ConfirmByOperator() {
@@ -115,7 +126,7 @@ func (m *Manager) findEvidence() string {
 	switch {
 	// Having no peers proves nothing: the disk may be a copy from before other nodes joined.
 	case m.hasPeerList && peerCount > 0 && len(silentPeers) == 0:
-		return "all peers"
+		return evidenceOfPeers
 	case m.tick <= objectionTimeouts*m.timeoutTicks || slices.ContainsFunc(silentPeers, mayObject):
 		return ""
 	case m.mayMachineRecordBeRevoked():
@@ -137,11 +148,13 @@ func (m *Manager) mayMachineRecordBeRevoked() bool {
 
 // updateConfirmation requires mutex.
 func (m *Manager) updateConfirmation() {
-	if m.isConfirmed.Load() || m.isRetired.Load() || m.objection.Load() != nil {
+	if m.isConfirmed.Load() || m.isRetired.Load() || m.objection.Load() != nil || m.outcome.IsUnused {
 		return
 	}
 	if source := m.findEvidence(); source != "" {
 		m.isConfirmed.Store(true)
+		m.outcome.IsUnwitnessed = source != evidenceOfPeers && source != evidenceOfVoters
+		m.saveSignal.Notify()
 		m.notifications.Push(func() {
 			m.machine.markCurrent()
 			m.options.Logger.Info("data directory is confirmed as current", "by", source)

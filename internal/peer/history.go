@@ -24,6 +24,28 @@ type historyEntry struct {
 	BootID uint64 `cbor:"1,keyasint"`
 	// RecoveredSequence is where this disk's copy of the previous boot ends.
 	RecoveredSequence uint64 `cbor:"2,keyasint"`
+	bootOutcome
+}
+
+// bootOutcome is what a boot has recorded about its own confirmation.
+type bootOutcome struct {
+	// IsUnwitnessed is set if other evidence than the voters' confirmed the disk.
+	IsUnwitnessed bool `cbor:"3,keyasint,omitempty"`
+	// IsUnused is set at a clean exit before which no replica was confirmed.
+	IsUnused bool `cbor:"4,keyasint,omitempty"`
+}
+
+// rollbackError wraps ErrRolledBack.
+type rollbackError struct {
+	error
+	// keptBootCount is the number of boots that may precede the rollback.
+	keptBootCount int
+}
+
+func (e rollbackError) Unwrap() error { return e.error }
+
+func newRollbackError(keptBootCount int, format string, arguments ...any) error {
+	return rollbackError{fmt.Errorf("%w: %s", ErrRolledBack, fmt.Sprintf(format, arguments...)), keptBootCount}
 }
 
 // bootHistory lists every boot of a data directory, the running one last.
@@ -44,6 +66,15 @@ func (h bootHistory) getPreviousBoot() boot {
 	return h[:len(h)-1].getCurrentBoot()
 }
 
+// getLastUsedNumber returns the number of the last boot before the current one that can have acknowledged anything.
+func (h bootHistory) getLastUsedNumber() uint32 {
+	number := len(h) - 1
+	for number > 0 && h[number-1].IsUnused {
+		number--
+	}
+	return uint32(number)
+}
+
 func (h bootHistory) containsBoot(b boot) bool {
 	return b.Number > 0 && int(b.Number) <= len(h) && h[b.Number-1].BootID == b.ID
 }
@@ -55,9 +86,9 @@ func (h bootHistory) verifyPosition(seen position, witness string) error {
 	case number == 0:
 		return nil
 	case !h.containsBoot(seen.Boot):
-		return fmt.Errorf("%w: %s recorded boot %d with ID %016x, which is not in the local boot history", ErrRolledBack, witness, number, seen.Boot.ID)
+		return newRollbackError(number-1, "%s recorded boot %d with ID %016x, which is not in the local boot history", witness, number, seen.Boot.ID)
 	case number < len(h) && seen.Sequence > h[number].RecoveredSequence:
-		return fmt.Errorf("%w: %s recorded WAL sequence %d in boot %d, but only %d was recovered", ErrRolledBack, witness, seen.Sequence, number, h[number].RecoveredSequence)
+		return newRollbackError(number, "%s recorded WAL sequence %d in boot %d, but only %d was recovered", witness, seen.Sequence, number, h[number].RecoveredSequence)
 	}
 	return nil
 }

@@ -36,6 +36,8 @@ type Manager struct {
 	isConfirmed atomic.Bool
 	isRetired   atomic.Bool
 	objection   atomic.Pointer[objection]
+	// hasConfirmedRange is set once voters may have confirmed a single replica, which they cannot after isStopping.
+	hasConfirmedRange, isStopping atomic.Bool
 	// nextVersionWarning is in Unix nanoseconds.
 	nextVersionWarning atomic.Int64
 	// minRoundTrip is in nanoseconds.
@@ -44,6 +46,8 @@ type Manager struct {
 	notifications *sched.Queue[func()]
 	saveSignal    sched.Signal
 	publishSignal sched.Signal
+	// unusedSignal reports that IsUnused is saved.
+	unusedSignal sched.Signal
 
 	raftPeerCount  prometheus.Gauge
 	suspectedCount prometheus.Gauge
@@ -55,6 +59,7 @@ type Manager struct {
 	// evidenceSource names the evidence for this disk that neither peers nor the machine gave, if there is any.
 	evidenceSource string
 	hasPeerList    bool
+	outcome        bootOutcome
 }
 
 type peerTable struct {
@@ -123,6 +128,7 @@ func newManager(options Options, saved *savedState) *Manager {
 		notifications: sched.NewQueue[func()](scheduler),
 		saveSignal:    scheduler.NewSignal(),
 		publishSignal: scheduler.NewSignal(),
+		unusedSignal:  scheduler.NewSignal(),
 		raftPeerCount: metrics.NewGauge(prometheus.GaugeOpts{
 			Name: "tierkv_raft_peers", Help: "Nodes that share a range with this one.",
 		}),

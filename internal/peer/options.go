@@ -23,6 +23,9 @@ import (
 // ErrRolledBack is wrapped by the reason given to Options.OnRetired.
 var ErrRolledBack = errors.New("the data directory has lost durable state")
 
+// ErrServedAfterRollback is also wrapped if the disk had been confirmed, while every witness was away.
+var ErrServedAfterRollback = errors.New("the node has served since, so acknowledged writes may be lost")
+
 // The values that replace a zero interval or timeout in Options.
 const (
 	DefaultHeartbeatInterval = 100 * time.Millisecond

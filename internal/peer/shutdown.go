@@ -56,7 +56,7 @@ func (m *Manager) resumeAfterShutdown(records shutdownRecords) bool {
 			m.queueEvent(peer.id, Confirmed)
 		}
 	}
-	isStopped := records.stoppedNumber > 0 && records.stoppedNumber == m.boot.Number-1
+	isStopped := records.stoppedNumber > 0 && records.stoppedNumber == m.history.getLastUsedNumber()
 	if !isStopped && m.machineState != recordStopped {
 		return true
 	}
@@ -77,9 +77,23 @@ func (m *Manager) putName(baseName string, deadline time.Time) error {
 	return m.options.ObjectStore.Put(m.formatPrefix(m.options.NodeID)+baseName, []byte{formatVersion}, deadline)
 }
 
+// markUnused forbids any confirmation of this boot, unless a replica may have one already. It reports whether it did.
+func (m *Manager) markUnused() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isStopping.Store(true)
+	m.outcome.IsUnused = !m.isConfirmed.Load() && !m.hasConfirmedRange.Load()
+	return m.outcome.IsUnused
+}
+
 // RecordShutdown stores the node's final position in the bucket, which confirms its disk after a reboot (I13).
 // The node may acknowledge nothing afterwards, even if there is an error, so the process must end.
 func (m *Manager) RecordShutdown(deadline time.Time) error {
+	if m.markUnused() {
+		// Whatever could have confirmed this boot also holds for the next.
+		m.saveSignal.Notify()
+		m.unusedSignal.Wait(deadline)
+	}
 	if !m.IsConfirmed(nil) {
 		return errors.New("the disk has not been confirmed since the start")
 	}

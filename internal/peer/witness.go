@@ -1,6 +1,10 @@
 package peer
 
-import "slices"
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
 
 // saveIntervalTicks bounds how much of a peer's progress within one boot this node forgets in a crash.
 const saveIntervalTicks = 2
@@ -41,14 +45,26 @@ func (m *Manager) recordPosition(peer *peerState, current, verified position) bo
 // retireNode silences this node at once.
 func (m *Manager) retireNode(reason error) {
 	if !m.isRetired.Swap(true) {
-		m.notifications.Push(func() { m.options.OnRetired(reason) })
+		m.notifications.Push(func() { m.options.OnRetired(m.explainRollback(reason)) })
 	}
 }
 
+// explainRollback adds ErrServedAfterRollback if a boot after the rollback was confirmed without the voters.
+func (m *Manager) explainRollback(reason error) error {
+	proof, isRollback := errors.AsType[rollbackError](reason)
+	history := m.captureState().History
+	laterBoots := history[min(proof.keptBootCount, len(history)-1):]
+	if isRollback && slices.ContainsFunc(laterBoots, func(entry historyEntry) bool { return entry.IsUnwitnessed }) {
+		return fmt.Errorf("%w; %w", reason, ErrServedAfterRollback)
+	}
+	return reason
+}
+
 func (m *Manager) captureState() savedState {
-	state := savedState{History: m.history, SyncedSequence: m.options.GetSyncedSequence()}
+	state := savedState{History: slices.Clone(m.history), SyncedSequence: m.options.GetSyncedSequence()}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	state.History[len(state.History)-1].bootOutcome = m.outcome
 	for _, peer := range m.listPeers() {
 		address := m.GetAddress(peer.id)
 		state.Peers = append(state.Peers, savedPeer{ID: peer.id, Address: address, Witnessed: peer.witnessed, SharesRange: peer.sharesRange})
@@ -62,13 +78,16 @@ func (m *Manager) runSaves() {
 	for {
 		m.saveSignal.Wait(m.options.Scheduler.Now().Add(saveIntervalTicks * m.options.HeartbeatInterval))
 		state := m.captureState()
-		if state.SyncedSequence == saved.SyncedSequence && slices.Equal(state.Peers, saved.Peers) {
+		if state.SyncedSequence == saved.SyncedSequence && slices.Equal(state.Peers, saved.Peers) && slices.Equal(state.History, saved.History) {
 			continue
 		}
 		if err := m.options.Save(encodeSavedState(&state)); err != nil {
 			m.options.Logger.Error("save peer records", "error", err)
 		} else {
 			saved = state
+			if state.History[len(state.History)-1].IsUnused {
+				m.unusedSignal.Notify()
+			}
 			m.sendHeartbeats(m.markSaved(state.Peers)...)
 		}
 	}

@@ -23,7 +23,7 @@ const (
 )
 
 // EntryNames lists the entries of the data directory that this package writes.
-var EntryNames = []string{markerName, retiredDirectory, ownerFileName}
+var EntryNames = []string{markerName, retiredDirectory, ownerFileName, RollbackFileName}
 
 // Pending is a retirement whose files are still in the data directory itself.
 type Pending struct {

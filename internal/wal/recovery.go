@@ -72,6 +72,8 @@ func (l *Log) replaySegment(
 	if err = parser.loadFile(file, number, mayBeUnsynced); err == nil {
 		s.fileSize = int64(len(parser.data))
 		s.nextSequence, err = parser.replayRecords(first, replay)
+	} else {
+		err = l.classifyReadError(file, err)
 	}
 	if err == nil && mayBeUnsynced {
 		s.fileSize = parser.replayedBytes
