@@ -39,6 +39,8 @@ func (b *Budget) MonitorBucket(scheduler sched.Scheduler, store objstore.Store, 
 			b.upload.setDuration(uploadTimeout)
 		}
 		if b.GetState() == Normal {
+			// No probe is unanswered, and a node can reach its limit before the first returns.
+			b.bucketResponse.setDuration(bucketTimeout)
 			continue
 		}
 		scheduler.Go(func() {

@@ -1,0 +1,33 @@
+package diskbudget
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
+)
+
+func TestWritesFailOnlyOnceProbeIsOverdue(t *testing.T) {
+	testcheck.RequireNoError(t, sched.NewSimulation(1).Run(func(process *sched.Process) {
+		var files Files
+		budget, bucket := newTestBudget(&files), objstore.NewMemory(process)
+		bucket.SetFaults(objstore.Faults{IsDown: true})
+		process.Go(func() { budget.MonitorBucket(process, bucket, "probe") })
+		advanceTime := func(duration time.Duration) {
+			for range duration / probeInterval {
+				process.Sleep(probeInterval)
+				budget.AdvanceTime(probeInterval)
+			}
+		}
+		advanceTime(time.Minute)
+		files.TableBytes = 80 * percentBytes
+		if budget.MeasureUsage(); budget.GetState() != AtLimit || !budget.IsFreeingSpace() {
+			t.Errorf("writes fail in state %d before the first probe can have returned", budget.GetState())
+		}
+		if advanceTime(bucketTimeout + probeInterval); budget.IsFreeingSpace() {
+			t.Errorf("writes still wait after %s without a response", bucketTimeout)
+		}
+	}))
+}
