@@ -155,7 +155,11 @@ func (c *cluster) forceSnapshotsDuringSplit() {
 	areOthersConnected = true
 	// The parent's log must grow past the split.
 	keyIndex, _ := slices.BinarySearch(c.workload.keys, string(t.command.Split.Key))
-	c.writeNewValue(c.workload.keys[max(keyIndex-1, 0)], phaseDuration)
+	if key := c.workload.keys[max(keyIndex-1, 0)]; key == counterKey {
+		c.auditor.incrementCounter()
+	} else {
+		c.writeNewValue(key, phaseDuration)
+	}
 	// The leader keeps its log for a while after the first snapshot.
 	c.process.Sleep(2 * phaseDuration)
 	areHoldersConnected = true
