@@ -11,7 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/recovery"
 )
 
-// runWithDelayedLoad recovers the span of key "a", and stalls a duplicate of its load after that has confirmed the pin.
+// runWithDelayedLoad recovers the ranges of "a" and "m", and stalls a duplicate of the first load after that has confirmed the pin.
 // If finish is set, the command is interrupted at that moment, and finish takes its place. A later write must survive.
 func runWithDelayedLoad(t *testing.T, finish func(*nodetest.Cluster, keyspace.GCEpoch)) {
 	var hook func()
@@ -20,11 +20,17 @@ func runWithDelayedLoad(t *testing.T, finish func(*nodetest.Cluster, keyspace.GC
 		c.PutValue("old", "a", "m")
 		pointID, _ := publishAll(c)
 		isStalled, isResumed, r := c.NewSignal(), c.NewSignal(), c.NewRouter()
+		hasStalled := false
 		r.ObserveEffects(func(request *kv.Request) {
 			if request.Method != "recovery.load_entry" {
 				return
 			}
+			if string(request.Key) != "a" {
+				c.WaitUntil("the duplicate has stalled", func() bool { return hasStalled })
+				return
+			}
 			hook = func() {
+				hasStalled = true
 				isStalled.Notify()
 				isResumed.Wait(time.Time{})
 			}
@@ -37,7 +43,7 @@ func runWithDelayedLoad(t *testing.T, finish func(*nodetest.Cluster, keyspace.GC
 				r.Close()
 			}
 		})
-		err := recovery.Client{Router: r}.RecoverSpan(keyspace.NewPrefixSpan("a"), pointID)
+		err := recovery.Client{Router: r}.RecoverSpan(keyspace.Span{Start: "a", End: "n"}, pointID)
 		if (err == nil) != (finish == nil) {
 			t.Fatalf("RecoverSpan returned %v", err)
 		} else if finish != nil {

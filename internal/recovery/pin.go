@@ -40,6 +40,17 @@ func (c Client) releasePin(state *system.State) error {
 	return err
 }
 
+// checkPinReplaceable fails unless a recovery of span repeats or covers the unfinished one, whose point it would release.
+func checkPinReplaceable(pin system.RecoveryPin, span keyspace.Span, pointID keyspace.GCEpoch) error {
+	pinnedID, unfinished := pin.GetLoadPointID(), pin.UnfencedSpan
+	if pinnedID == 0 || unfinished == (keyspace.Span{}) || span.ContainsSpan(unfinished) ||
+		pinnedID == pointID && span.Overlaps(unfinished) {
+		return nil
+	}
+	return fmt.Errorf("the recovery of span %s to point %d is unfinished; run it again, or run `tierkv recover abort`",
+		unfinished, pinnedID)
+}
+
 // pinForRanges pins point, and keeps the point of a command that the loss of a majority has interrupted.
 func (c Client) pinForRanges(state *system.State, point system.RecoveryPoint) (*system.State, error) {
 	interrupted, _ := state.Recovery.FindPoint(state.Recovery.Pin.GetLoadPointID())

@@ -23,6 +23,9 @@ func (c Client) RecoverSpan(span keyspace.Span, pointID keyspace.GCEpoch) error 
 	if !isKept {
 		return newUnknownPointError(state.ClusterID, pointID)
 	}
+	if err := checkPinReplaceable(state.Recovery.Pin, span, pointID); err != nil {
+		return err
+	}
 	summary, err := c.readSummary(point)
 	if err != nil {
 		return err

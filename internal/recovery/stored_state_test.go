@@ -171,3 +171,27 @@ func TestRangeRecoveryKeepsThePointOfAnInterruptedSpanRecovery(t *testing.T) {
 		}
 	})
 }
+
+func TestRecoveryOfAnotherSpanKeepsThePointOfAnInterruptedOne(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+		c.SplitAt("m")
+		left, right := keyspace.Span{Start: "a", End: "b"}, keyspace.Span{Start: "x", End: "z"}
+		c.PutValue("value", "a", "y")
+		pointID, expected := publishAll(c)
+		c.DeleteRange(keyspace.UserSpan)
+		c.StopRanges(moveRange(c, "a", c.Nodes...))
+		if (recovery.Client{Router: c.Router, Deadline: c.Now().Add(10 * time.Second)}).RecoverSpan(left, pointID) == nil {
+			t.Fatal("the recovery succeeded without a majority")
+		}
+		c.StopRanges()
+		if err := newClient(c).RecoverSpan(right, pointID); !strings.Contains(fmt.Sprint(err), "recover abort") {
+			t.Errorf("the error is %v, expected a refusal", err)
+		}
+		c.CollectGarbage()
+		for _, span := range []keyspace.Span{left, right} {
+			c.RequireNoError(newClient(c).RecoverSpan(span, pointID))
+		}
+		c.RevertExpected(keyspace.UserSpan, expected)
+		c.RequireIntact()
+	})
+}
