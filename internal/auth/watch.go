@@ -3,10 +3,21 @@ package auth
 import (
 	"context"
 	"time"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
 // RightsCheckInterval is how often the rights of a request are checked while a node retries it under its own certificate.
 const RightsCheckInterval = 50 * time.Millisecond
+
+// Authorize returns an error unless the caller may send request now.
+func (c *Caller) Authorize(request *kv.Request) error {
+	principal, err := c.Authenticate()
+	if err != nil {
+		return err
+	}
+	return principal.Authorize(request)
+}
 
 // WatchRights returns a context that ends once checkRights fails, with that error as its cause. The caller calls stop.
 func WatchRights(ctx context.Context, checkRights func() error) (_ context.Context, stop func()) {

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/sched"
@@ -14,6 +15,8 @@ type Account struct {
 	budget          *Budget
 	available       [classCount]*sched.Semaphore
 	closeConnection func()
+	// heldSize is the sum over all classes, and waiterCount the reads that wait for the connection's share or the budget.
+	heldSize, waiterCount atomic.Int64
 
 	mutex sync.Mutex
 	// sendingSize is the bytes that wait for the connection, which last accepted a response at progressTime.
@@ -59,7 +62,7 @@ func (a *Account) Close() {
 // BeginDelivery gives up the reservation of a response of size bytes that enters the connection's queue.
 // It is released by endDelivery or by the account's Close, since a transport that fails forgets its queue.
 func (r *Reservation) BeginDelivery(size int) (endDelivery func()) {
-	r.BeginSend(size)
+	r.beginSend(size)
 	a := r.account
 	a.mutex.Lock()
 	element := a.deliveries.PushBack(nil)
@@ -85,24 +88,45 @@ func (a *Account) tryAcquire(class class, size int64) bool {
 	isAcquired := a.budget.available[class].TryAcquire(size)
 	if !isAcquired {
 		a.available[class].Release(size)
+		return false
 	}
-	return isAcquired
+	a.heldSize.Add(size)
+	return true
+}
+
+// HasWaiters reports whether a read waits for memory that the connection may hold.
+func (a *Account) HasWaiters() bool {
+	a.budget.mutex.Lock()
+	defer a.budget.mutex.Unlock()
+	return a.budget.waiterCount > 0 || a.waiterCount.Load() > 0
 }
 
 func (a *Account) acquireSize(class class, size int64, deadline time.Time) bool {
+	a.waiterCount.Add(1)
+	defer a.waiterCount.Add(-1)
 	if !a.available[class].Acquire(size, deadline) {
 		return false
 	}
 	isAcquired := a.budget.acquireShared(a.budget.available[class], size, deadline)
 	if !isAcquired {
 		a.available[class].Release(size)
+		return false
 	}
-	return isAcquired
+	a.heldSize.Add(size)
+	return true
 }
 
 func (a *Account) releaseSize(class class, size int64) {
+	a.heldSize.Add(-size)
 	a.budget.available[class].Release(size)
 	a.available[class].Release(size)
+}
+
+// SetSendingSize is for a connection with blocking writes and no deliveries. It precedes each write, and follows it with zero.
+func (a *Account) SetSendingSize(size int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.sendingSize, a.progressTime = int64(size), a.budget.scheduler.Now()
 }
 
 // recordTransfer records that the connection has accepted sentSize bytes and has been given addedSize more.
@@ -119,5 +143,5 @@ func (a *Account) isStalled() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	timeout := sendTimeout + time.Duration(a.sendingSize)*time.Second/minSendRate
-	return a.sendingSize > 0 && a.budget.scheduler.Now().Sub(a.progressTime) > timeout
+	return a.sendingSize > 0 && a.heldSize.Load() > 0 && a.budget.scheduler.Now().Sub(a.progressTime) > timeout
 }

@@ -37,7 +37,8 @@ const (
 
 // Budget is the memory for one stage of a node's responses. It is thread-safe.
 type Budget struct {
-	scheduler sched.Scheduler
+	scheduler   sched.Scheduler
+	memoryLimit int64
 	// accountCapacity is the half of a class that one connection may hold.
 	accountCapacity int64
 	available       [classCount]*sched.Semaphore
@@ -53,13 +54,16 @@ type Budget struct {
 
 // New returns a Budget in which each class has 1/32 of memoryLimit. A response is copied up to twice on its way.
 func New(scheduler sched.Scheduler, memoryLimit int64) *Budget {
-	b := &Budget{scheduler: scheduler, accountCapacity: max(memoryLimit/64, kv.MaxValueSize) + 2*MaxSmallSize}
+	b := &Budget{scheduler: scheduler, memoryLimit: memoryLimit, accountCapacity: max(memoryLimit/64, kv.MaxValueSize) + 2*MaxSmallSize}
 	for class := range classCount {
 		b.available[class] = sched.NewSemaphore(scheduler, 2*b.accountCapacity)
 		b.overdrafts[class] = sched.NewSemaphore(scheduler, 1)
 	}
 	return b
 }
+
+// GetMemoryLimit returns the argument of New.
+func (b *Budget) GetMemoryLimit() int64 { return b.memoryLimit }
 
 // acquireShared waits for one of the budget's semaphores, and meanwhile has stalled connections closed.
 func (b *Budget) acquireShared(semaphore *sched.Semaphore, count int64, deadline time.Time) bool {

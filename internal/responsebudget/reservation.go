@@ -39,6 +39,13 @@ func (r *Reservation) AddValue(size int) bool {
 	return size <= MaxUnreservedSize || r.addSize(selectClass(size, false), int64(size))
 }
 
+// TryAddValue is AddValue for a caller that will not wait for this size. The caller of AddValue or of an overdraft bounds the sum of its values.
+func (r *Reservation) TryAddValue(size int, mayUseOverdraft bool) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return size <= MaxUnreservedSize || r.tryAddSize(selectClass(size, false), int64(size), mayUseOverdraft)
+}
+
 // Reserve is AddValue for a single read, whose memory is that of its largest block or of its result.
 // isCold says that the read will wait for the bucket. A Reservation is used with only one of the two methods.
 func (r *Reservation) Reserve(size int, isCold bool) bool {
@@ -87,15 +94,22 @@ func selectClass(size int, isCold bool) class {
 func (r *Reservation) addSize(class class, size int64) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	isAdded := r.tryAddSize(class, size, true)
+	if !isAdded {
+		r.holdings[class].refusedSize += size
+	}
+	return isAdded
+}
+
+func (r *Reservation) tryAddSize(class class, size int64, mayUseOverdraft bool) bool {
 	h := &r.holdings[class]
 	switch missingSize := h.usedSize + size - h.heldSize; {
 	case missingSize <= 0 || h.hasOverdraft || r.holdings[classLarge].hasOverdraft:
 	case r.account.tryAcquire(class, missingSize):
 		h.heldSize += missingSize
-	case h.heldSize > 0 && r.account.budget.overdrafts[class].TryAcquire(1):
+	case mayUseOverdraft && h.heldSize > 0 && r.account.budget.overdrafts[class].TryAcquire(1):
 		h.hasOverdraft = true
 	default:
-		h.refusedSize += size
 		return false
 	}
 	h.usedSize += size
@@ -141,8 +155,8 @@ func (r *Reservation) acquireOverdraft(class class, deadline time.Time) bool {
 	return h.hasOverdraft
 }
 
-// BeginSend records that the connection has accepted the response so far, and is given its next size bytes.
-func (r *Reservation) BeginSend(size int) {
+// beginSend records that the connection has accepted the response so far, and is given its next size bytes.
+func (r *Reservation) beginSend(size int) {
 	if !r.IsEmpty() {
 		r.account.recordTransfer(r.sendingSize, int64(size))
 		r.sendingSize = int64(size)
@@ -154,7 +168,7 @@ func (r *Reservation) IsEmpty() bool { return r.holdings == [classCount]holding{
 
 // Release returns the memory to the budget.
 func (r *Reservation) Release() {
-	r.BeginSend(0)
+	r.beginSend(0)
 	r.peakSize = 0
 	for class := range classCount {
 		h := &r.holdings[class]

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"context"
+	"sync"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -12,37 +13,33 @@ import (
 // ExecuteBatch is Execute for requests that run concurrently. It returns their responses in order.
 // A key is read once however often it is repeated, since a later get could otherwise return an older value.
 func ExecuteBatch(ctx context.Context, r *router.Router, requests []kv.Request, deadline time.Time) []kv.Response {
-	return (&Group{Router: r}).ExecuteBatch(ctx, requests, deadline)
-}
-
-// ExecuteBatch is the function ExecuteBatch within the group's reservation.
-func (g *Group) ExecuteBatch(ctx context.Context, requests []kv.Request, deadline time.Time) []kv.Response {
+	var inFlight sync.WaitGroup
+	completer := router.CompleterFunc(func(*router.Operation) { inFlight.Done() })
 	operations, submitted := make([]router.Operation, len(requests)), make([]*router.Operation, 0, len(requests))
 	sourceIndexes := findSourceIndexes(requests)
 	for i := range operations {
 		if operation := &operations[i]; sourceIndexes[i] == i {
-			operation.Request, operation.Completer = requests[i], g
+			operation.Request, operation.Deadline, operation.Completer, operation.Response = requests[i], deadline, completer, unsentResponse
 			submitted = append(submitted, operation)
 		}
 	}
-	g.RunOperations(ctx, submitted, deadline)
+	if ctx.Err() == nil {
+		inFlight.Add(len(submitted))
+		r.Submit(submitted...)
+		defer context.AfterFunc(ctx, func() {
+			for _, operation := range submitted {
+				r.Cancel(operation)
+			}
+		})()
+		inFlight.Wait()
+	}
 	responses := make([]kv.Response, len(requests))
 	for i, sourceIndex := range sourceIndexes {
 		if responses[i] = operations[sourceIndex].Response; sourceIndex != i {
-			responses[i] = g.copyResponse(responses[i], deadline)
+			responses[i].Value = bytes.Clone(responses[i].Value)
 		}
 	}
 	return responses
-}
-
-func (g *Group) copyResponse(response kv.Response, deadline time.Time) kv.Response {
-	for g.Reservation != nil && !g.Reservation.AddValue(len(response.Value)) {
-		if !g.Reservation.WaitForRefused(deadline) {
-			return noMemoryResponse
-		}
-	}
-	response.Value = bytes.Clone(response.Value)
-	return response
 }
 
 // findSourceIndexes returns for each get the index of the first get of its key, and for each other request its own.

@@ -37,28 +37,21 @@ func (s *kvService) BatchGet(ctx context.Context, batch *tierkvv1.BatchGetReques
 	if err := checkBatch(requests); err != nil {
 		return nil, err
 	}
-	results := make([]*tierkvv1.Result, 0, len(requests))
-	deadline, window, size := getDeadline(ctx), rpc.NewWindow(), 0
-	for len(results) < len(requests) && size <= kv.MaxBatchSize {
-		next := requests[len(results):min(len(results)+int(window), len(requests))]
-		largestSize := 0
-		for _, response := range s.executeReads(ctx, deadline, next...) {
-			if size += len(response.Value); size > kv.MaxBatchSize {
-				break
-			}
-			result := newResult(convertError(response.GetError(), codes.Unavailable))
-			result.Value, largestSize = response.Value, max(largestSize, len(response.Value))
-			results = append(results, result)
+	results := make([]*tierkvv1.Result, len(requests))
+	for i, response := range s.executeReads(ctx, kv.Request{Kind: kv.KindGet}, batch.GetKeys()...) {
+		if response.Message == oversizeResponse.Message {
+			results[i] = &tierkvv1.Result{Code: int32(codes.ResourceExhausted), Message: response.Message}
+			continue
 		}
-		window.Adjust(len(next), largestSize)
-	}
-	for len(results) < len(requests) {
-		results = append(results, &tierkvv1.Result{Code: int32(codes.ResourceExhausted), Message: responseFullMessage})
+		results[i] = newResult(convertError(response.GetError(), codes.Unavailable))
+		results[i].Value = response.Value
 	}
 	return &tierkvv1.BatchGetResponse{Results: results}, nil
 }
 
-var responseFullMessage = fmt.Sprintf("the values have more than %d bytes; request this key again", kv.MaxBatchSize)
+var oversizeResponse = kv.Response{
+	Status: kv.StatusInvalid, Message: fmt.Sprintf("the values have more than %d bytes; request this key again", kv.MaxBatchSize),
+}
 
 func (s *kvService) BatchWrite(ctx context.Context, batch *tierkvv1.BatchWriteRequest) (*tierkvv1.BatchWriteResponse, error) {
 	if err := kv.ValidateBatchCount(len(batch.GetWrites())); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/rpc"
 )
@@ -24,6 +25,8 @@ const (
 	// A scan page stays below the 4 MiB that gRPC clients accept by default, unless its only entry is larger.
 	maxPageSize       = 1 << 20
 	maxPageEntryCount = 10_000
+	// pageExtensionTimeout bounds how long the entries of a page hold memory while more are fetched.
+	pageExtensionTimeout = 250 * time.Millisecond
 	// refusedWriteCode is not UNAVAILABLE, with which gRPC itself reports a broken connection, and which so cannot promise that a write had no effect.
 	refusedWriteCode = codes.Aborted
 )
@@ -35,7 +38,7 @@ type kvService struct {
 }
 
 func (s *kvService) Get(ctx context.Context, request *tierkvv1.GetRequest) (*tierkvv1.GetResponse, error) {
-	response := s.executeReads(ctx, getDeadline(ctx), kv.Request{Kind: kv.KindGet, Key: request.GetKey()})[0]
+	response := s.executeReads(ctx, kv.Request{Kind: kv.KindGet}, request.GetKey())[0]
 	return &tierkvv1.GetResponse{Value: response.Value}, convertError(response.GetError(), codes.Unavailable)
 }
 
@@ -95,11 +98,21 @@ func (s *kvService) Scan(ctx context.Context, request *tierkvv1.ScanRequest) (*t
 	if limit := request.GetLimit(); limit > 0 {
 		options.Limit = int(min(limit, maxPageEntryCount))
 	}
-	deadline := getDeadline(ctx)
-	fetchPage := func(request kv.Request) kv.Response { return s.executeReads(ctx, deadline, request)[0] }
-	response, size := &tierkvv1.ScanResponse{}, 0
+	response, size, isInterrupted := &tierkvv1.ScanResponse{}, 0, false
+	fetchPage := func(request kv.Request) kv.Response {
+		if size <= responsebudget.MaxUnreservedSize {
+			return s.executeReads(ctx, request, request.Key)[0]
+		}
+		pageContext, cancel := context.WithTimeout(ctx, pageExtensionTimeout)
+		defer cancel()
+		page := s.executeReads(pageContext, request, request.Key)[0]
+		isInterrupted = page.Status == kv.StatusRetry
+		return page
+	}
 	for entry, err := range router.Scan(options, fetchPage) {
-		if err != nil {
+		if isInterrupted {
+			break
+		} else if err != nil {
 			return nil, convertError(err, codes.Unavailable)
 		}
 		if size += len(entry.Key) + len(entry.Value); size > maxPageSize && len(response.Entries) > 0 {
@@ -111,7 +124,7 @@ func (s *kvService) Scan(ctx context.Context, request *tierkvv1.ScanRequest) (*t
 			break
 		}
 	}
-	if size >= maxPageSize || len(response.Entries) == options.Limit {
+	if isInterrupted || size >= maxPageSize || len(response.Entries) == options.Limit {
 		response.ResumeKey = response.Entries[len(response.Entries)-1].Key
 		if !options.IsReverse {
 			response.ResumeKey = append(slices.Clip(response.ResumeKey), 0)

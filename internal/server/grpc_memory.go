@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
@@ -13,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/server/pipeline"
 )
 
 type reservationKey struct{}
@@ -76,8 +76,20 @@ func reserveResponseMemory(
 	return encodedResponse{&deliveryBuffer{Buffer: mem.NewBuffer(&encoded, pool), pool: pool, getStreamError: ctx.Err}}, nil
 }
 
-// executeReads runs gets or scans within the call's reservation.
-func (s *kvService) executeReads(ctx context.Context, deadline time.Time, requests ...kv.Request) []kv.Response {
-	group := rpc.Group{Router: s.router, Reservation: ctx.Value(reservationKey{}).(*responsebudget.Reservation)}
-	return group.ExecuteBatch(ctx, requests, deadline)
+// executeReads runs a get or scan for each key, within the call's reservation.
+func (s *kvService) executeReads(ctx context.Context, request kv.Request, keys ...[]byte) []kv.Response {
+	responses := make([]kv.Response, len(keys))
+	reads := pipeline.New(pipeline.Options{
+		Router: s.router, Account: getConnection(ctx).account, Reservation: ctx.Value(reservationKey{}).(*responsebudget.Reservation),
+		Window: new(rpc.NewWindow()), MaxValuesSize: kv.MaxBatchSize, OversizeResponse: oversizeResponse,
+		Deliver: func(steps []*pipeline.Step) {
+			for index, step := range steps {
+				responses[index] = step.Response
+			}
+		},
+	})
+	defer reads.Close()
+	reads.AddCommand(request, keys, true)
+	reads.Run(ctx)
+	return responses
 }

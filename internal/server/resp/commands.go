@@ -152,10 +152,8 @@ func (s *session) addRequests(kind replyKind, request kv.Request, keys [][]byte)
 			return
 		}
 	}
-	for _, request.Key = range keys {
-		s.batch.addStep(request, len(s.replies), request.Kind == kv.KindGet && kind != replyCount)
-	}
-	s.replies = append(s.replies, reply{kind: kind, stepCount: len(keys), isRESP3: s.isRESP3})
+	s.batch.addCommand(request, keys, kind == replyValue || kind == replyValues)
+	s.replies = append(s.replies, reply{kind: kind, isRESP3: s.isRESP3})
 }
 
 func (s *session) addSet(arguments [][]byte) {

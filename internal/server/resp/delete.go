@@ -1,12 +1,16 @@
 package resp
 
 import (
+	"context"
 	"time"
 
 	"github.com/tidwall/redcon"
 
+	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/server/pipeline"
 )
 
 // addDeleteIfEqual serves Valkey's DELIFEQ key value.
@@ -36,20 +40,34 @@ func (s *session) deleteSpan(prefix, start, end []byte) {
 	if !span.IsEmpty() && !s.authorizeRequest(&kv.Request{Kind: kv.KindDeleteRange, Key: []byte(span.Start), End: []byte(span.End)}) {
 		return
 	}
-	if s.writeReplies() != nil || !s.batch.getStopDeadline().IsZero() {
+	if s.writeReplies() != nil || !s.batch.GetStopDeadline().IsZero() {
 		s.isClosing = true
 		return
 	}
-	clusterRouter := s.batch.Router
-	err = clusterRouter.DeleteRange(span, func(request kv.Request) kv.Response {
-		if deadline, mayStart := s.batch.limitDeadline(time.Now().Add(s.batch.timeout)); mayStart {
-			return clusterRouter.Execute(request, deadline)
-		}
-		return stoppingResponse
-	})
+	err = s.batch.Router.DeleteRange(span, s.executeDeletion)
 	if err != nil {
 		s.addLiteral(redcon.AppendError(nil, getErrorCode(kv.GetStatus(err))+err.Error()))
 		return
 	}
 	s.addOK()
+}
+
+// executeDeletion runs the part of a range deletion that one range holds.
+func (s *session) executeDeletion(request kv.Request) kv.Response {
+	deadline, mayStart := s.batch.limitDeadline(time.Now().Add(s.batch.Timeout))
+	if !mayStart {
+		return pipeline.StoppingResponse
+	}
+	ctx := context.Background()
+	if s.login != nil {
+		caller := s.login.caller
+		checkRights := func() error { return caller.Authorize(&request) }
+		if err := checkRights(); err != nil {
+			return kv.NewErrorResponse(err)
+		}
+		var stopWatch func()
+		ctx, stopWatch = auth.WatchRights(ctx, checkRights)
+		defer stopWatch()
+	}
+	return rpc.Execute(ctx, s.batch.Router, request, deadline)
 }

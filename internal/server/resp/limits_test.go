@@ -13,13 +13,15 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 // startSession serves an in-memory connection that can run only commands without keys.
 func startSession(t *testing.T, budget *semaphore.Weighted) net.Conn {
 	clientEnd, serverEnd := net.Pipe()
-	go serveConnection(&limitedConnection{Conn: serverEnd, ctx: t.Context(), budget: budget}, newBatch(nil, nil, time.Minute), nil)
+	go serveConnection(&limitedConnection{Conn: serverEnd, ctx: t.Context(), budget: budget}, newBatch(nil, responsebudget.New(sched.NewReal(), 0).OpenAccount(nil), time.Minute), nil)
 	t.Cleanup(func() { _ = clientEnd.Close() })
 	return clientEnd
 }

@@ -59,6 +59,7 @@ func (s *session) serveWithAuthentication(connection net.Conn, authenticator *au
 	}
 	s.login = &login{source: s.reader.source, caller: authenticator.NewCaller(new(secured.ConnectionState())), timer: timer}
 	s.reader.source = s.login
+	s.setCaller(s.login.caller)
 	// A valid certificate lifts the limits at once. Otherwise the first command reports the error.
 	_ = s.login.refreshPrincipal()
 	s.serveCommands()
@@ -106,8 +107,17 @@ func (s *session) authenticateToken(userName, token []byte) bool {
 	if !s.checkAccess("WRONGPASS", err) {
 		return false
 	}
-	s.login.caller = caller
+	// The commands of a batch have one caller.
+	if s.writeReplies() != nil || s.isClosing {
+		s.isClosing = true
+		return false
+	}
+	s.setCaller(caller)
 	return s.authenticateSession()
+}
+
+func (s *session) setCaller(caller *auth.Caller) {
+	s.login.caller, s.batch.Authorize = caller, caller.Authorize
 }
 
 func (s *session) checkAccess(code string, err error) bool {

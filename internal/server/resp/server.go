@@ -66,7 +66,7 @@ func serveConnection(connection *limitedConnection, commands *batch, authenticat
 		connection.interruptTransfers()
 		close(isInterrupted)
 	})
-	commands.getStopDeadline = connection.getStopDeadline
+	commands.GetStopDeadline = connection.getStopDeadline
 	s := newSession(connection, connection, commands)
 	s.recorder = audit.Recorder{
 		Logger: audit.FindLogger(connection.ctx), Protocol: "resp", RemoteAddress: connection.RemoteAddr().String(),

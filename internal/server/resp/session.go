@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/audit"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/server/pipeline"
 )
 
 const writeBufferSize = 16 << 10
@@ -28,17 +29,17 @@ const (
 
 // reply is the answer to one command, which waits for the batch to run.
 type reply struct {
-	kind      replyKind
-	literal   []byte
-	stepCount int
-	isRESP3   bool
+	kind    replyKind
+	literal []byte
+	isRESP3 bool
 }
 
 // session is one client connection.
 type session struct {
-	reader  commandReader
-	writer  *bufio.Writer
-	batch   *batch
+	reader commandReader
+	writer *bufio.Writer
+	batch  *batch
+	// replies has those that are not yet written.
 	replies []reply
 	// login is nil on a listener without TLS.
 	login    *login
@@ -52,10 +53,12 @@ type session struct {
 }
 
 func newSession(connection io.ReadWriter, limits limiter, commands *batch) *session {
-	return &session{
+	s := &session{
 		reader: commandReader{source: connection, limiter: limits},
 		writer: bufio.NewWriterSize(connection, writeBufferSize), batch: commands,
 	}
+	commands.Deliver, commands.Flush = s.deliverReply, func() { _ = s.flushOutput() }
+	return s
 }
 
 func (s *session) serveCommands() {
@@ -70,8 +73,8 @@ func (s *session) serveCommands() {
 			s.addCommand(arguments)
 			spare = arguments
 		}
-		hasCapacity := !s.isClosing && !s.batch.isFull() && len(s.replies) < maxBatchLength
-		if hasCapacity && (isComplete || len(s.batch.steps) > 0 && s.reader.waitForMoreInput()) {
+		hasCapacity := !s.isClosing && max(s.batch.getStepCount(), len(s.replies)) < maxBatchLength
+		if hasCapacity && (isComplete || s.batch.getStepCount() > 0 && s.reader.waitForMoreInput()) {
 			continue
 		}
 		// An idle connection must not keep the arguments, which alias earlier buffers.
@@ -97,40 +100,50 @@ func (s *session) writeReplies() error {
 	if len(s.replies) == 0 {
 		return nil
 	}
-	startedCount, steps := s.batch.runSteps(), s.batch.steps
-	for index, reply := range s.replies {
-		if index >= startedCount && reply.stepCount > 0 {
-			// The node is stopping, and the client may resend the commands without a reply.
-			s.isClosing = true
-			break
-		}
-		s.writeReply(reply, steps[:reply.stepCount])
-		steps = steps[reply.stepCount:]
+	s.writeLiterals()
+	// Replies remain only if the node is stopping, and the client may resend their commands.
+	if s.batch.runCommands(); len(s.replies) > 0 {
+		s.isClosing = true
 	}
-	s.batch.clearSteps()
-	clear(s.replies)
-	s.replies = s.replies[:0]
+	s.replies = nil
+	return s.flushOutput()
+}
+
+// deliverReply writes the reply of the next command with steps, and the literal ones that follow it.
+func (s *session) deliverReply(steps []*pipeline.Step) {
+	s.writeReply(s.replies[0], steps)
+	s.replies = s.replies[1:]
+	s.writeLiterals()
+}
+
+func (s *session) writeLiterals() {
+	for ; len(s.replies) > 0 && s.replies[0].kind == replyLiteral; s.replies = s.replies[1:] {
+		s.writeBytes(s.replies[0].literal)
+	}
+}
+
+func (s *session) flushOutput() error {
+	s.batch.Account.SetSendingSize(s.writer.Buffered())
+	defer s.batch.Account.SetSendingSize(0)
 	return s.writer.Flush()
 }
 
-func (s *session) writeReply(reply reply, steps []*step) {
+func (s *session) writeReply(reply reply, steps []*pipeline.Step) {
 	buffer := s.writer.AvailableBuffer()
 	if message := describeFailure(steps); message != "" {
 		s.writeBytes(redcon.AppendError(buffer, message))
 		return
 	}
 	switch reply.kind {
-	case replyLiteral:
-		s.writeBytes(reply.literal)
 	case replyValues:
 		s.writeBytes(redcon.AppendArray(buffer, len(steps)))
 		fallthrough
 	case replyValue:
 		for _, step := range steps {
-			s.writeValue(&step.operation.Response, reply.isRESP3)
+			s.writeValue(&step.Response, reply.isRESP3)
 		}
 	case replyLength:
-		s.writeBytes(redcon.AppendInt(buffer, int64(len(steps[0].operation.Response.Value))))
+		s.writeBytes(redcon.AppendInt(buffer, int64(steps[0].ValueSize)))
 	case replyOK:
 		if countSuccesses(steps) == 0 {
 			s.writeBytes(appendNull(buffer, reply.isRESP3))
@@ -157,7 +170,8 @@ func (s *session) writeValue(response *kv.Response, isRESP3 bool) {
 // writeBytes leaves errors to Flush, since a bufio.Writer keeps its first one.
 func (s *session) writeBytes(data []byte) {
 	if len(data) > s.writer.Available() {
-		s.batch.Reservation.BeginSend(len(data))
+		s.batch.Account.SetSendingSize(len(data))
+		defer s.batch.Account.SetSendingSize(0)
 	}
 	_, _ = s.writer.Write(data)
 }
@@ -169,9 +183,9 @@ func appendNull(buffer []byte, isRESP3 bool) []byte {
 	return redcon.AppendNull(buffer)
 }
 
-func countSuccesses(steps []*step) (count int) {
+func countSuccesses(steps []*pipeline.Step) (count int) {
 	for _, step := range steps {
-		if step.operation.Response.Status == kv.StatusOK {
+		if step.Response.Status == kv.StatusOK {
 			count++
 		}
 	}
@@ -180,15 +194,15 @@ func countSuccesses(steps []*step) (count int) {
 
 // describeFailure returns the error reply of a command, or "" if none of its steps failed.
 // Only UNKNOWN admits an effect, so it also covers a DEL that removed some keys and failed on others.
-func describeFailure(steps []*step) string {
+func describeFailure(steps []*pipeline.Step) string {
 	var failure *kv.Response
 	mayHaveEffect := false
 	for _, step := range steps {
-		response := &step.operation.Response
+		response := &step.Response
 		if failure == nil && isFailure(response.Status) {
 			failure = response
 		}
-		if step.operation.Request.Kind.IsWrite() && (response.Status == kv.StatusOK || response.Status == kv.StatusUnknown) {
+		if step.Request.Kind.IsWrite() && (response.Status == kv.StatusOK || response.Status == kv.StatusUnknown) {
 			mayHaveEffect = true
 		}
 	}
@@ -212,6 +226,10 @@ func getErrorCode(status kv.Status) string {
 		return "UNKNOWN "
 	case kv.StatusDiskLimit:
 		return "DISKLIMIT "
+	case kv.StatusUnauthenticated:
+		return "NOAUTH "
+	case kv.StatusDenied:
+		return "NOPERM "
 	case kv.StatusInvalid:
 		return "ERR "
 	default:

@@ -1,0 +1,74 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+
+	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+// startColdKeyServer serves valueSize bytes for every key but those with the prefix "cold", which are retried.
+func startColdKeyServer(t *testing.T, valueSize int) tierkvv1.KVClient {
+	connection, cluster, _ := startServer(t)
+	value := make([]byte, valueSize)
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+		if response := serve(); strings.HasPrefix(string(call.Key), "cold") {
+			call.Complete(kv.Response{Status: kv.StatusRetry})
+		} else if response.Status == kv.StatusNotFound {
+			call.Complete(kv.Response{Value: value})
+		} else {
+			call.Complete(response)
+		}
+	})
+	return tierkvv1.NewKVClient(connection)
+}
+
+// checkColdBatch reads coldCount cold keys and then hotCount others, of which each must succeed.
+func checkColdBatch(t *testing.T, service tierkvv1.KVClient, coldCount, hotCount int, timeout time.Duration) {
+	batch := &tierkvv1.BatchGetRequest{}
+	for index := range coldCount + hotCount {
+		batch.Keys = append(batch.Keys, fmt.Append(nil, map[bool]string{true: "cold", false: "hot"}[index < coldCount], index))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	response, err := service.BatchGet(ctx, batch, grpc.MaxCallRecvMsgSize(kv.MaxBatchSize))
+	if err != nil {
+		t.Error(err)
+	}
+	for index, result := range response.GetResults() {
+		if (codes.Code(result.GetCode()) == codes.OK) != (index >= coldCount) {
+			t.Errorf("key %s has code %d: %s", batch.Keys[index], result.GetCode(), result.GetMessage())
+			return
+		}
+	}
+}
+
+func TestColdKeysDoNotFailTheOtherKeysOfABatch(t *testing.T) {
+	t.Parallel()
+	checkColdBatch(t, startColdKeyServer(t, 10), 100, 200, 3*time.Second)
+}
+
+func TestBatchesThatWaitForAColdKeyDoNotBlockOtherReads(t *testing.T) {
+	t.Parallel()
+	service := startColdKeyServer(t, 40_000)
+	var batches sync.WaitGroup
+	defer batches.Wait()
+	// Together they need more than the connection's share of memory.
+	for range 5 {
+		batches.Go(func() { checkColdBatch(t, service, 1, 30, 6*time.Second) })
+	}
+	time.Sleep(time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := service.Get(ctx, &tierkvv1.GetRequest{Key: []byte("hot")})
+	requireCode(t, err, codes.OK)
+}

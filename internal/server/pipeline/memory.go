@@ -1,0 +1,130 @@
+package pipeline
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/responsebudget"
+)
+
+const (
+	// yieldTickCount is how long a slow step may keep the values behind it in memory while other reads wait.
+	yieldTickCount = 5
+	// maxRereadDuration is the most that slow steps give up of a shared deadline, so that dropped values can be read again.
+	maxRereadDuration = time.Second
+)
+
+var noMemoryResponse = kv.Response{Status: kv.StatusRetry, Message: responsebudget.RefusalMessage}
+
+func (s *Step) getNeededSize() int { return s.keptSize * s.copyCount }
+
+func (s *Step) needsReservation() bool { return s.getNeededSize() > responsebudget.MaxUnreservedSize }
+
+func (s *Step) isReserved() bool { return !s.needsReservation() || s.getNeededSize() <= s.reservedSize }
+
+// recordValueSize counts the step's value, and ends the command before the first step that exceeds MaxValuesSize.
+func (p *Pipeline) recordValueSize(s *Step) {
+	c := s.command
+	if s.index >= c.limitIndex {
+		s.Response = p.options.OversizeResponse
+	}
+	c.valuesSize += (len(s.Response.Value) - s.keptSize) * s.copyCount
+	for s.keptSize = len(s.Response.Value); c.valuesSize > p.options.MaxValuesSize; {
+		c.limitIndex--
+		excluded := c.steps[c.limitIndex]
+		c.valuesSize -= excluded.source.keptSize
+		if excluded.source.copyCount--; excluded.state == stateDone {
+			excluded.Response = p.options.OversizeResponse
+		} else if excluded.state == stateInFlight {
+			p.options.Router.Cancel(&excluded.Operation)
+		}
+	}
+}
+
+func (p *Pipeline) getReservation(c *command) *responsebudget.Reservation {
+	if c.reservation == nil {
+		c.reservation = p.options.Account.NewReservation()
+	}
+	return c.reservation
+}
+
+// reserveValue never waits. Only the first undelivered command may use an overdraft, so MaxValuesSize bounds that.
+func (p *Pipeline) reserveValue(s *Step) bool {
+	if s.isReserved() {
+		return true
+	}
+	head := p.commands[p.headIndex]
+	if p.isWaitingForMemory || head.hasYielded && head.unattemptedCount > 0 ||
+		!p.getReservation(s.command).TryAddValue(s.getNeededSize(), s.command == head) {
+		return false
+	}
+	s.reservedSize = s.getNeededSize()
+	return true
+}
+
+func (p *Pipeline) dropValue(s *Step) {
+	s.Response = kv.Response{}
+	s.command.pendingCount++
+	p.markReady(s)
+}
+
+func (p *Pipeline) releaseMemory(c *command) {
+	if c.reservation != nil {
+		c.reservation.Release()
+	}
+}
+
+// dropValues releases the memory of commands, whose values will be read again.
+func (p *Pipeline) dropValues(commands []*command) {
+	for _, c := range commands {
+		for _, s := range c.steps {
+			if s.reservedSize == 0 {
+				continue
+			}
+			p.releaseMemory(c)
+			if s.reservedSize = 0; s.state == stateDone && s.needsReservation() {
+				p.dropValue(s)
+			}
+		}
+	}
+}
+
+// yieldMemory keeps values that wait for a slow key from blocking other reads.
+func (p *Pipeline) yieldMemory(head *command) {
+	if p.isHeadSlow && !head.hasYielded && head.unattemptedCount > 0 && !p.isRereadDue() && p.options.Account.HasWaiters() {
+		head.hasYielded = true
+		p.dropValues(p.commands[p.headIndex:])
+	}
+}
+
+func (p *Pipeline) isRereadDue() bool {
+	return !p.rereadTime.IsZero() && time.Now().After(p.rereadTime)
+}
+
+// isDelayingReads reports whether a value waits to be read again, or holds memory for which other reads wait.
+func (p *Pipeline) isDelayingReads() bool {
+	hasWaiters := p.options.Account.HasWaiters()
+	return slices.ContainsFunc(p.steps, func(s *Step) bool {
+		return s.state == stateReady && s.needsReservation() || hasWaiters && s.reservedSize > 0
+	})
+}
+
+// waitForMemory reserves for all dropped values of the first undelivered command. The later ones must hold nothing
+// meanwhile, since they are released only after it.
+func (p *Pipeline) waitForMemory(head *command, deadline time.Time) {
+	p.dropValues(p.commands[p.headIndex+1:])
+	for reservation := p.getReservation(head); !head.hasWaitFailed; {
+		for _, s := range head.steps {
+			if s.state == stateReady && !s.isReserved() && reservation.AddValue(s.getNeededSize()) {
+				s.reservedSize = s.getNeededSize()
+			}
+		}
+		if !reservation.HasRefusals() {
+			return
+		}
+		p.isWaitingForMemory = true
+		p.runUnlocked(func() { head.hasWaitFailed = !reservation.WaitForRefused(deadline) })
+		p.isWaitingForMemory = false
+	}
+}

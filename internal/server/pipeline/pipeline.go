@@ -1,0 +1,195 @@
+// Package pipeline runs the commands that a node forwards for one caller, and delivers their results in order.
+//
+// A command has one step for each key. A step waits only for the earlier steps of its key, so each has its own outcome.
+// A value for which there is no memory is dropped and read again; until it is delivered, the later steps of its key wait.
+package pipeline
+
+import (
+	"bytes"
+	"hash/maphash"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+)
+
+// maxPooledStepCount keeps the steps of a very long command out of the pool.
+const maxPooledStepCount = 8192
+
+// Options configures a Pipeline. Router, Account, Window, MaxValuesSize and Deliver are required.
+type Options struct {
+	Router  *router.Router
+	Account *responsebudget.Account
+	// Reservation, if set, covers the values of the only command, and the caller releases it.
+	Reservation *responsebudget.Reservation
+	// Window bounds the reads in flight. It can outlive the pipeline.
+	Window *rpc.Window
+	// MaxValuesSize bounds the values of one command. The steps from the first that exceeds it get OversizeResponse.
+	MaxValuesSize    int
+	OversizeResponse kv.Response
+	// Timeout bounds each step from its start. Without it, all steps share the deadline of Run's context.
+	Timeout time.Duration
+	// GetStopDeadline returns zero until the node stops. Then only the commands up to the last started one run, until that time.
+	GetStopDeadline func() time.Time
+	// Authorize is called concurrently, for as long as a step lasts.
+	Authorize func(request *kv.Request) error
+	// Deliver gets the steps of each command in order. Flush is called when the next command is slow.
+	Deliver func(steps []*Step)
+	Flush   func()
+}
+
+type stepState uint8
+
+const (
+	stateBlocked stepState = iota // by the previous step of its key
+	stateReady
+	stateInFlight
+	stateDone
+)
+
+// Step is one operation of a command.
+type Step struct {
+	router.Operation
+	// ValueSize is set even if the command keeps no values.
+	ValueSize int
+
+	command *command
+	index   int
+	keyHash uint64
+	// next is the following step of the key.
+	next *Step
+	// source is the first get of the key in the command, which may be this step. copyCount steps within the limit have it as theirs.
+	source    *Step
+	copyCount int
+	// keptSize is the size of the value that the step has or has dropped, and reservedSize the memory for all its copies.
+	keptSize, reservedSize int
+	failures               *keyFailures
+	startTick              int
+	state                  stepState
+	// hasResult is set once the first attempt has ended, isInWindow while an attempt is not yet slow, and isFinal once next may start.
+	hasResult, isInWindow, isFinal bool
+}
+
+type command struct {
+	pipeline    *Pipeline
+	index       int
+	steps       []*Step
+	keepsValues bool
+	reservation *responsebudget.Reservation
+	// valuesSize is the known size of the values of the first limitIndex steps.
+	valuesSize, limitIndex int
+	// Of the steps that are their own source, pendingCount are not done, and unattemptedCount of those have had no result.
+	pendingCount, unattemptedCount int
+	// hasYielded is set once the pipeline has dropped its values because this command is slow.
+	hasYielded, hasWaitFailed bool
+}
+
+// Pipeline is used by one goroutine: New, AddCommand, Run and Close.
+type Pipeline struct {
+	options   Options
+	commands  []*command // the elements beyond its length are reused, as are those of steps
+	steps     []*Step
+	lastSteps map[uint64]*Step // by the hash of the key; a collision only orders independent steps
+	submitted []*router.Operation
+	wakeup    chan struct{}
+	timer     *time.Timer
+
+	// mutex guards the fields below, and the commands and steps during Run.
+	mutex sync.Mutex
+	ready stepHeap
+	runState
+}
+
+var (
+	hashSeed  = maphash.MakeSeed()
+	pipelines = sync.Pool{New: func() any { return &Pipeline{lastSteps: map[uint64]*Step{}, wakeup: make(chan struct{}, 1)} }}
+)
+
+// New returns an empty Pipeline.
+func New(options Options) *Pipeline {
+	p := pipelines.Get().(*Pipeline)
+	p.options = options
+	return p
+}
+
+// GetStepCount returns the number of steps of all commands.
+func (p *Pipeline) GetStepCount() int { return len(p.steps) }
+
+// extendSlice appends an element, and reuses the one beyond the slice's length if there is one.
+func extendSlice[Element any](elements *[]*Element) *Element {
+	index := len(*elements)
+	if *elements = slices.Grow(*elements, 1)[:index+1]; (*elements)[index] == nil {
+		(*elements)[index] = new(Element)
+	}
+	return (*elements)[index]
+}
+
+// AddCommand adds a command that sends request for each key. Unless keepsValues is set, its steps have only a ValueSize.
+func (p *Pipeline) AddCommand(request kv.Request, keys [][]byte, keepsValues bool) {
+	c, firstIndex := extendSlice(&p.commands), len(p.steps)
+	*c = command{pipeline: p, index: len(p.commands) - 1, keepsValues: keepsValues, limitIndex: len(keys), reservation: p.options.Reservation}
+	for index, key := range keys {
+		s := extendSlice(&p.steps)
+		s.Request, s.command, s.index, s.source = request, c, index, s
+		s.Request.Key, s.keyHash = key, maphash.Bytes(hashSeed, key)
+		s.Completer = (*stepCompleter)(s)
+		last := p.lastSteps[s.keyHash]
+		if last != nil && last.command == c && isSameGet(last, s) {
+			s.source = last
+		} else {
+			if p.lastSteps[s.keyHash] = s; last != nil {
+				last.next = s
+			} else {
+				p.markReady(s)
+			}
+			c.pendingCount++
+		}
+		s.source.copyCount++
+	}
+	c.steps, c.unattemptedCount = p.steps[firstIndex:], c.pendingCount
+}
+
+func isSameGet(x, y *Step) bool {
+	return x.Request.Kind == kv.KindGet && y.Request.Kind == kv.KindGet && bytes.Equal(x.Request.Key, y.Request.Key)
+}
+
+// Close invalidates the pipeline and its steps. The values of the responses stay valid.
+func (p *Pipeline) Close() {
+	if len(p.steps) > maxPooledStepCount {
+		return
+	}
+	for _, s := range p.steps {
+		delete(p.lastSteps, s.keyHash)
+		*s = Step{}
+	}
+	p.options, p.commands, p.steps, p.ready = Options{}, p.commands[:0], p.steps[:0], p.ready[:0]
+	pipelines.Put(p)
+}
+
+// stepHeap has the ready steps by command. Within a command, first attempts precede repeated reads.
+type stepHeap []*Step
+
+func (h *stepHeap) Len() int      { return len(*h) }
+func (h *stepHeap) Swap(i, j int) { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *stepHeap) Push(s any)    { *h = append(*h, s.(*Step)) }
+
+func (h *stepHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+func (h *stepHeap) Less(i, j int) bool {
+	switch x, y := (*h)[i], (*h)[j]; {
+	case x.command != y.command:
+		return x.command.index < y.command.index
+	case x.hasResult != y.hasResult:
+		return y.hasResult
+	default:
+		return x.index < y.index
+	}
+}

@@ -1,0 +1,248 @@
+package pipeline
+
+import (
+	"container/heap"
+	"context"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/auth"
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+const (
+	tickInterval = auth.RightsCheckInterval
+	// A step leaves the window after slowTickCount ticks, so that keys that are being retried do not hold back the others.
+	slowTickCount = 2
+	// maxWriteCount bounds the writes in the window. Their responses are small.
+	maxWriteCount = 4096
+)
+
+var (
+	// StoppingResponse is the result of an operation that could not start before the stop deadline.
+	StoppingResponse = kv.Response{Status: kv.StatusRetry, Message: "the node is stopping"}
+	expiredResponse  = kv.Response{Status: kv.StatusRetry, Message: "the request was not sent before the deadline"}
+)
+
+type runState struct {
+	isRunning bool
+	// headIndex is that of the first undelivered command. No step has started in the commands from startedCount on.
+	headIndex, startedCount int
+	readCount, writeCount   int // in the window
+	// finishedCount reads have left the window since it was adjusted, with values of up to largestSize bytes.
+	finishedCount, largestSize int
+	tickCount                  int
+	// isHeadSlow is set while a first attempt of the first undelivered command has lasted yieldTickCount ticks.
+	isHeadSlow, needsFlush, isWaitingForMemory bool
+	// rereadTime, unless it is zero, is when the slow steps must end, so that dropped values can be read before the shared deadline.
+	rereadTime time.Time
+}
+
+// Run delivers every command, or at a stop all up to the last that has started. The others have no effect.
+func (p *Pipeline) Run(ctx context.Context) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.runState = runState{isRunning: true}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		p.rereadTime = deadline.Add(-min(time.Until(deadline)/4, maxRereadDuration) - tickInterval)
+	}
+	if p.timer == nil {
+		p.timer = time.AfterFunc(tickInterval, p.runTick)
+	} else {
+		p.timer.Reset(tickInterval)
+	}
+	for done := ctx.Done(); p.headIndex < len(p.commands); {
+		head := p.commands[p.headIndex]
+		if head.pendingCount == 0 {
+			p.deliverCommand(head)
+			continue
+		}
+		deadline, isStopping := p.getDeadline(ctx)
+		if isStopping && p.headIndex >= p.startedCount {
+			break
+		}
+		p.yieldMemory(head)
+		needsMemory := p.startSteps(ctx, deadline, isStopping)
+		switch {
+		case len(p.submitted) > 0:
+			p.runUnlocked(func() { p.options.Router.Submit(p.submitted...) })
+			p.submitted = p.submitted[:0]
+		case needsMemory:
+			p.waitForMemory(head, deadline)
+		case head.pendingCount == 0:
+		case p.needsFlush && p.options.Flush != nil:
+			p.needsFlush = false
+			p.runUnlocked(p.options.Flush)
+		default:
+			p.mutex.Unlock()
+			select {
+			case <-p.wakeup:
+				p.mutex.Lock()
+			case <-done:
+				done = nil
+				p.mutex.Lock()
+				p.cancelSteps(p.steps)
+			}
+		}
+	}
+	for _, c := range p.commands[p.headIndex:] {
+		p.releaseMemory(c)
+	}
+	p.isRunning = false
+	p.timer.Stop()
+}
+
+func (p *Pipeline) runUnlocked(run func()) {
+	p.mutex.Unlock()
+	defer p.mutex.Lock()
+	run()
+}
+
+func (p *Pipeline) notifyRun() {
+	select {
+	case p.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// getDeadline returns the deadline of a step that starts now.
+func (p *Pipeline) getDeadline(ctx context.Context) (deadline time.Time, isStopping bool) {
+	if deadline, _ = ctx.Deadline(); p.options.Timeout != 0 {
+		deadline = time.Now().Add(p.options.Timeout)
+	}
+	if p.options.GetStopDeadline == nil {
+		return deadline, false
+	}
+	stopDeadline := p.options.GetStopDeadline()
+	if !stopDeadline.IsZero() && stopDeadline.Before(deadline) {
+		deadline = stopDeadline
+	}
+	return deadline, !stopDeadline.IsZero()
+}
+
+// startSteps moves ready steps to submitted, and reports whether it ended at a value of the first command that needs memory.
+func (p *Pipeline) startSteps(ctx context.Context, deadline time.Time, isStopping bool) (needsMemory bool) {
+	isExpired := ctx.Err() != nil || !time.Now().Before(deadline)
+	for len(p.ready) > 0 {
+		s := p.ready[0]
+		c, isWrite := s.command, s.Request.Kind.IsWrite()
+		var refusal *kv.Response
+		switch {
+		case isStopping && c.index >= p.startedCount:
+			return false
+		case s.index >= c.limitIndex:
+			refusal = &p.options.OversizeResponse
+		case s.hasResult && !s.isReserved() && (isExpired || c.hasWaitFailed):
+			refusal = &noMemoryResponse
+		case isExpired && isStopping:
+			refusal = &StoppingResponse
+		case isExpired:
+			refusal = &expiredResponse
+		case isWrite && p.writeCount >= maxWriteCount, !isWrite && p.readCount >= int(*p.options.Window):
+			return false
+		case s.hasResult && c.unattemptedCount > 0:
+			// The memory would be held for as long as the command's slowest key takes.
+			return false
+		case !p.reserveValue(s):
+			return c.index == p.headIndex
+		default:
+			refusal = p.findDenial(s)
+		}
+		heap.Pop(&p.ready)
+		if refusal != nil {
+			s.Response = *refusal
+			p.acceptResponse(s)
+			continue
+		}
+		s.state, s.Deadline, s.startTick, s.isInWindow = stateInFlight, deadline, p.tickCount, true
+		if isWrite {
+			p.writeCount++
+		} else {
+			p.readCount++
+		}
+		p.startedCount = max(p.startedCount, c.index+1)
+		p.submitted = append(p.submitted, &s.Operation)
+	}
+	return false
+}
+
+func (p *Pipeline) findDenial(s *Step) *kv.Response {
+	if p.options.Authorize == nil {
+		return nil
+	} else if err := p.options.Authorize(&s.Request); err != nil {
+		return new(kv.NewErrorResponse(err))
+	}
+	return nil
+}
+
+func (p *Pipeline) cancelSteps(steps []*Step) {
+	for _, s := range steps {
+		if s.state == stateInFlight {
+			p.options.Router.Cancel(&s.Operation)
+		}
+	}
+}
+
+func (p *Pipeline) leaveWindow(s *Step, valueSize int) {
+	if !s.Request.Kind.IsWrite() {
+		window := p.options.Window
+		p.finishedCount, p.largestSize = p.finishedCount+1, max(p.largestSize, valueSize)
+		if isComplete := p.finishedCount >= int(*window); isComplete {
+			window.Adjust(p.finishedCount, p.largestSize)
+			p.finishedCount, p.largestSize = 0, 0
+		} else {
+			window.Adjust(0, p.largestSize)
+		}
+	}
+	if s.isInWindow && s.Request.Kind.IsWrite() {
+		p.writeCount--
+	} else if s.isInWindow {
+		p.readCount--
+	}
+	s.isInWindow = false
+}
+
+// runTick has its own goroutine, since Run may be blocked by the caller's connection.
+func (p *Pipeline) runTick() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isRunning {
+		return
+	}
+	p.tickCount++
+	p.isHeadSlow, p.needsFlush = false, true
+	mustEndSlowSteps := p.isRereadDue() && p.isDelayingReads()
+	for _, s := range p.steps {
+		if s.state != stateInFlight {
+			continue
+		}
+		age := p.tickCount - s.startTick
+		if age >= slowTickCount && s.isInWindow {
+			p.leaveWindow(s, 0)
+		}
+		if mustEndSlowSteps && !s.hasResult && !s.isInWindow || p.findDenial(s) != nil {
+			p.options.Router.Cancel(&s.Operation)
+		}
+		p.isHeadSlow = p.isHeadSlow || age >= yieldTickCount && !s.hasResult && s.command.index == p.headIndex
+	}
+	p.notifyRun()
+	p.timer.Reset(tickInterval)
+}
+
+func (p *Pipeline) deliverCommand(c *command) {
+	for index, s := range c.steps {
+		if index >= c.limitIndex {
+			s.Response = p.options.OversizeResponse
+		} else if s.source != s {
+			s.Response, s.ValueSize = s.source.Response, s.source.ValueSize
+		}
+	}
+	p.runUnlocked(func() { p.options.Deliver(c.steps) })
+	if p.options.Reservation == nil {
+		p.releaseMemory(c)
+	}
+	p.headIndex, p.isHeadSlow = p.headIndex+1, false
+	for _, s := range c.steps {
+		p.finalizeStep(s)
+		s.Response.Value = nil
+	}
+}

@@ -1,0 +1,57 @@
+package resp
+
+import (
+	"bytes"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/auth/authtest"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+)
+
+func TestAcceptedCommandsEndWithTheirUsersRights(t *testing.T) {
+	for _, test := range []struct {
+		input string
+		// The user is deleted during the first request, and every request gets status.
+		status          kv.Status
+		expectedOKCount int
+	}{
+		{strings.Repeat("SET a 1\n", 100), kv.StatusOK, 1},
+		{"SET a 1\nDELPREFIX a\n", kv.StatusOK, 1},
+		{"GET a\n", kv.StatusOK, 0},
+		{"GET a\n", kv.StatusRetry, 0},
+		{"SET a 1\n", kv.StatusRetry, 0},
+	} {
+		var users authtest.Users
+		var okCount atomic.Int64
+		cluster := rpctest.StartCluster(t)
+		cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+			if users.DeleteUser(); test.status != kv.StatusOK {
+				call.Complete(kv.Response{Status: test.status})
+				return
+			}
+			response := serve()
+			if call.Kind.IsWrite() && response.Status == kv.StatusOK {
+				okCount.Add(1)
+			}
+			call.Complete(response)
+		})
+		var output bytes.Buffer
+		s := newSession(struct {
+			io.Reader
+			io.Writer
+		}{strings.NewReader(test.input), &output}, noLimiter{}, newTestBatch(cluster.NewRouter(t), time.Hour))
+		s.login = &login{}
+		s.setCaller(users.NewCaller())
+		s.serveCommands()
+		replies := output.String()
+		if int(okCount.Load()) != test.expectedOKCount || strings.Count(replies, "-NOAUTH") != strings.Count(test.input, "\n")-test.expectedOKCount {
+			t.Errorf("%.30q executed %d writes and replied %.200q", test.input, okCount.Load(), replies)
+		}
+	}
+}

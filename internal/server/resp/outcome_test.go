@@ -1,0 +1,94 @@
+package resp
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
+)
+
+func TestFailingKeyDoesNotFailOtherCommands(t *testing.T) {
+	for script, pattern := range map[string]string{
+		"GET cold;SET hot 1;SET hot 2;GET hot":            `^-UNAVAILABLE [^-]+ \+OK \+OK \$1 2$`,
+		"GET cold;SETNX cold 1;SET cold 2;SET cold 3":     `^(-UNAVAILABLE [^-]+ ){2}\+OK \+OK$`,
+		"SET lost 1;SET lost 2;DEL lost;GET lost;GET hot": `^-UNKNOWN [^-]+ (-UNAVAILABLE not sent[^-]+ ){2}\$-1 \$-1$`,
+		// One timeout for each of these would exceed the test's.
+		strings.Repeat("SETNX cold 1;", 4000) + "SET hot 1": `^(-UNAVAILABLE [^-]+ )+\+OK$`,
+	} {
+		t.Run(script[:20], func(t *testing.T) {
+			t.Parallel()
+			cluster := rpctest.StartCluster(t)
+			cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+				switch {
+				case string(call.Key) == "cold" && (call.Kind == kv.KindGet || call.Condition != kv.ConditionNone):
+					call.Complete(kv.Response{Status: kv.StatusRetry})
+				case string(call.Key) == "lost" && call.Kind.IsWrite():
+					call.Complete(kv.Response{Status: kv.StatusUnknown})
+				default:
+					call.Complete(serve())
+				}
+			})
+			actual := runSession(cluster.NewRouter(t), strings.NewReader(encodeScript(script)), 2*time.Second)
+			if !regexp.MustCompile(pattern).MatchString(actual) {
+				t.Errorf("replied %.300s, expected %s", actual, pattern)
+			}
+		})
+	}
+}
+
+func TestReplyLimitAppliesToEachCommand(t *testing.T) {
+	clusterRouter := rpctest.StartCluster(t).NewRouter(t)
+	input := encodeCommand("SET", "large", strings.Repeat("v", kv.MaxValueSize)) + "MGET"
+	for index := range 200 {
+		input += fmt.Sprint(" absent", index)
+	}
+	input += "\n" + strings.Repeat("STRLEN large\n", 40) + "SET small 1\nGET small\n"
+	if actual := runSession(clusterRouter, strings.NewReader(input), time.Minute); !strings.HasSuffix(actual, ":4194304 +OK $1 1") {
+		t.Errorf("the replies end in %q", actual[len(actual)-80:])
+	}
+}
+
+// The values exceed the connection's share of memory, so some are dropped and read again.
+func TestRepeatedReadsKeepTheOrderOfEachKey(t *testing.T) {
+	const keyCount, valueSize = 24, 500_000
+	cluster := rpctest.StartCluster(t)
+	var getCount atomic.Int64
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+		if call.Kind == kv.KindGet && getCount.Add(1) > 0 && string(call.Key) == "slow" {
+			time.AfterFunc(300*time.Millisecond, func() { call.Complete(serve()) })
+		} else {
+			call.Complete(serve())
+		}
+	})
+	connection := connectToServer(t.Context(), t, cluster, time.Minute)
+	replies := bufio.NewReader(connection)
+	requireReplies := func(input, expected string) {
+		_, err := io.WriteString(connection, input)
+		actual := make([]byte, len(expected))
+		_, readErr := io.ReadFull(replies, actual)
+		if testcheck.RequireNoError(t, err, readErr); string(actual) != expected {
+			t.Fatalf("the replies to %.40q differ from those of sequential commands", input)
+		}
+	}
+	input, expected := "GET slow\n", "$-1\r\n"
+	for index := range keyCount {
+		key := string(rune('a' + index))
+		requireReplies(encodeCommand("SET", key, strings.Repeat(key, valueSize)), "+OK\r\n")
+		bulk := fmt.Sprintf("$%d\r\n%s\r\n", valueSize, strings.Repeat(key, valueSize))
+		input += strings.ReplaceAll("GET @\nSTRLEN @\nMGET @ @\nSET @ 1\nGET @\n", "@", key)
+		expected += fmt.Sprintf("%s:%d\r\n*2\r\n%s%s+OK\r\n$1\r\n1\r\n", bulk, valueSize, bulk, bulk)
+	}
+	requireReplies(input, expected)
+	if count := getCount.Load(); count <= 3*keyCount+1 {
+		t.Errorf("there were only %d gets, so all values were in memory together", count)
+	}
+}
