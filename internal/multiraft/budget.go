@@ -118,14 +118,14 @@ func (m *Manager) refreshBudget() {
 }
 
 func (m *Manager) getHealth() peer.Health {
-	diskState := m.disk.GetState()
+	diskState, isFreeingSpace := m.disk.GetState(), m.disk.IsFreeingSpace()
 	if m.Checkpoints != nil && m.Checkpoints.IsErased() {
 		// A write needs a majority without this node, and uploads begin, but its replicas can still be copied.
-		diskState = max(diskState, diskbudget.AtLimit)
+		diskState, isFreeingSpace = max(diskState, diskbudget.AtLimit), false
 	}
 	return peer.Health{
 		IsDiskStalled: m.isDiskStalled.Load(), IsLeaving: m.isLeaving.Load(), IsBacklogged: m.isBacklogged(),
-		Disk: diskState, DiskLimit: m.disk.GetLimit(), IsFreeingSpace: m.disk.IsFreeingSpace(),
+		Disk: diskState, DiskLimit: m.disk.GetLimit(), IsFreeingSpace: isFreeingSpace,
 		Report: m.getReport(), QueueDelay: m.Admission.Delays.GetRange(),
 	}
 }
