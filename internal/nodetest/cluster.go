@@ -78,6 +78,8 @@ type Member struct {
 	Join              []string
 	// DiskLimit applies from the next start, and may be below the smallest setting.
 	DiskLimit int64
+	// InitialClockError is the error of the wall clock from the next start on.
+	InitialClockError time.Duration
 	// IsStopAllowed makes a fatal error cut the node's power and set StopError, instead of failing the test.
 	IsStopAllowed bool
 	StopError     error
@@ -134,6 +136,7 @@ func (c *Cluster) listAddresses() (addresses []string) {
 func (c *Cluster) StartNode(member *Member) {
 	c.t.Helper()
 	process := c.GetSimulation().NewProcess(member.Address)
+	process.SetWallClockError(member.InitialClockError)
 	var store objstore.Store = c.Bucket.WithScheduler(process)
 	if c.options.WrapStore != nil {
 		store = c.options.WrapStore(store)

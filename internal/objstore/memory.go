@@ -193,7 +193,7 @@ func (m *Memory) GetAttributes(name string, deadline time.Time) (Attributes, err
 	if err != nil {
 		return Attributes{}, err
 	}
-	attributes := Attributes{Size: int64(len(object.data)), Version: object.version}
+	attributes := Attributes{Size: int64(len(object.data)), Version: object.version, ServerTime: m.clock.Now().Truncate(time.Second)}
 	if !decision.OmitsChecksum {
 		attributes.Checksum, attributes.HasChecksum = codec.ComputeChecksum(object.data), true
 	}

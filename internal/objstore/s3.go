@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	awsconfig "github.com/aws/aws-sdk-go-v2/config"
@@ -289,6 +290,7 @@ func (s *S3) GetAttributes(name string, deadline time.Time) (Attributes, error) 
 		return Attributes{}, s.classifyError(err)
 	}
 	attributes := Attributes{Size: aws.ToInt64(output.ContentLength), Version: Version(aws.ToString(output.ETag))}
+	attributes.ServerTime, _ = awsmiddleware.GetServerTime(output.ResultMetadata)
 	attributes.IsVersioned = cmp.Or(aws.ToString(output.VersionId), "null") != "null"
 	if checksum, err := base64.StdEncoding.DecodeString(aws.ToString(output.ChecksumCRC32C)); err == nil && len(checksum) == 4 {
 		attributes.Checksum, attributes.HasChecksum = binary.BigEndian.Uint32(checksum), true

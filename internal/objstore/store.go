@@ -49,6 +49,8 @@ type Attributes struct {
 	HasChecksum bool
 	// IsVersioned means that the bucket had versioning when the object was written, so a deletion keeps its bytes.
 	IsVersioned bool
+	// ServerTime is the server's clock at the response, rounded down to a second, or zero if it sent none.
+	ServerTime time.Time
 }
 
 // ContradictsBody reports whether body is provably not the whole content of the object.

@@ -3,7 +3,9 @@ package quorumclock
 
 import (
 	"maps"
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -38,6 +40,8 @@ func (i Interval) AgreesWith(other Interval) bool {
 type Clock struct {
 	services  *nodeapi.Services
 	startTime time.Time
+	// bucketCorrection takes the unstepped clock to the bucket's. It is nil until the bucket has answered.
+	bucketCorrection atomic.Pointer[time.Duration]
 }
 
 // Start serves the node's clock to the others. startTime is the start of the process: a step during the recovery
@@ -45,15 +49,24 @@ type Clock struct {
 func Start(services *nodeapi.Services, startTime time.Time) *Clock {
 	c := &Clock{services: services, startTime: startTime}
 	nodeapi.RegisterNodeMethod(services.Methods, readClock, func(kv.Empty) (Interval, error) { return c.readLocal(), nil })
+	services.Scheduler.Go(c.compareWithBucket)
 	return c
 }
 
-// readLocal encloses the wall clock with and without its steps since the start, as either may be the right one.
+func (c *Clock) getUnsteppedTime(now time.Time) int64 {
+	return c.startTime.UnixNano() + int64(now.Sub(c.startTime))
+}
+
+// readLocal encloses the wall clock with and without its steps since the start, and the bucket's, as any may be the right one.
 // A step thus widens the interval even if it happens on all nodes at once.
 func (c *Clock) readLocal() Interval {
-	now := c.services.Scheduler.Now()
-	stepped, unstepped := now.UnixNano(), c.startTime.UnixNano()+int64(now.Sub(c.startTime))
-	return Interval{min(stepped, unstepped), max(stepped, unstepped)}
+	now, correction := c.services.Scheduler.Now(), c.bucketCorrection.Load()
+	if correction == nil {
+		return Interval{Latest: math.MaxInt64}
+	}
+	stepped, unstepped := now.UnixNano(), c.getUnsteppedTime(now)
+	corrected := unstepped + int64(*correction)
+	return Interval{min(stepped, unstepped, corrected), max(stepped, unstepped, corrected)}
 }
 
 // Readings holds the clocks of the nodes that answered.
