@@ -1,6 +1,10 @@
 package deletion
 
-import "github.com/curlew-grid/tierkv/internal/keyspace"
+import (
+	"iter"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
 
 // Raise returns the map in which each key of span has at least number. Unlike AddNumbered, it takes numbers in any order.
 func (m Map) Raise(span keyspace.Span, number Number) Map {
@@ -30,4 +34,15 @@ func (m Map) ListSpansBelow(span keyspace.Span, limit Number) []keyspace.Span {
 		excluded = append(excluded, leaf.span)
 	}
 	return span.ListGaps(excluded)
+}
+
+// ListSpans yields the disjoint spans and their numbers, in key order.
+func (m Map) ListSpans() iter.Seq2[keyspace.Span, Number] {
+	return func(yield func(keyspace.Span, Number) bool) {
+		for _, leaf := range m.root.appendLeaves(nil, keyspace.Span{}, 0) {
+			if !yield(leaf.span, leaf.maxNumber) {
+				return
+			}
+		}
+	}
 }

@@ -105,3 +105,26 @@ func (s Segments) ListTableBoundaries(runs ...manifest.Run) (boundaries []keyspa
 	slices.Sort(boundaries)
 	return boundaries
 }
+
+// ListNewerGaps returns a key in each gap of inputs where a reference of deeperRuns has a later window than the input
+// before it. A merge of ranges can order runs so, and a table across that gap would expire only after that reference.
+func (s Segments) ListNewerGaps(inputs, deeperRuns []manifest.Run) (boundaries []keyspace.Key) {
+	for deeper := range (manifest.Manifest{Runs: deeperRuns}).ListReferences() {
+		segment, window := s.locateReference(deeper)
+		if window == 0 {
+			continue
+		}
+		isInGap, followsOlder := true, false
+		for _, run := range inputs {
+			isInGap = isInGap && len(run.SelectOverlapping(deeper.Span)) == 0
+			if before := run.SelectOverlapping(keyspace.Span{Start: segment.Span.Start, End: deeper.Span.Start}); len(before) > 0 {
+				_, previousWindow := s.locateReference(&before[len(before)-1])
+				followsOlder = followsOlder || previousWindow < window
+			}
+		}
+		if isInGap && followsOlder {
+			boundaries = append(boundaries, deeper.Span.Start)
+		}
+	}
+	return boundaries
+}

@@ -20,8 +20,10 @@ var (
 	runCollection = kv.Method[time.Duration, Report]{Name: "gc.run_collection"}
 	// runFullCollection is runCollection without a grace period, and keeps no earlier recovery point.
 	runFullCollection = kv.Method[fencing.Request[kv.Empty], Report]{Name: "gc.run_full_collection"}
-	advanceEpoch      = kv.Method[rangestate.AdvanceGCEpoch, advanceResponse]{Name: "gc.advance_epoch"}
-	getManifest       = kv.Method[nodeapi.CallerVersion, RangeManifest]{Name: "gc.get_manifest", IsReadOnly: true}
+	// storePoint is routed by keyspace.SystemKey.
+	storePoint   = kv.Method[kv.Empty, kv.Empty]{Name: "gc.store_point"}
+	advanceEpoch = kv.Method[rangestate.AdvanceGCEpoch, advanceResponse]{Name: "gc.advance_epoch"}
+	getManifest  = kv.Method[nodeapi.CallerVersion, RangeManifest]{Name: "gc.get_manifest", IsReadOnly: true}
 )
 
 type advanceResponse struct {
@@ -87,6 +89,12 @@ func RunCollection(r *router.Router, grace time.Duration, deadline time.Time) (R
 // Uploads in progress are refused and repeated. A zero deadline never passes.
 func PublishPoint(r *router.Router, grace time.Duration, deadline time.Time) (Report, error) {
 	return router.CallRange(r, runCollection, keyspace.SystemKey, grace, deadline)
+}
+
+// StorePoint publishes a recovery point and deletes no data object. It does nothing under gc_paused or during a restore.
+func StorePoint(r *router.Router, deadline time.Time) error {
+	_, err := router.CallRange(r, storePoint, keyspace.SystemKey, kv.Empty{}, deadline)
+	return err
 }
 
 // RangeManifest is the manifest of one range.

@@ -87,6 +87,7 @@ func Start(services *nodeapi.Services, renewOwnership func(deadline time.Time) e
 		func() float64 { return float64(c.Host.GetSystemState().BucketFindings.LostObjectCount) })
 	nodeapi.RegisterRangeMethod(c.Methods, repairObjects, c.serveRepairObjects)
 	c.registerPointMetrics()
+	nodeapi.RegisterRangeMethod(c.Methods, storePoint, c.serveStorePoint)
 	nodeapi.RegisterRangeMethod(c.Methods, runCollection, c.serveRunCollection)
 	nodeapi.RegisterRangeMethod(c.Methods, runFullCollection, c.serveRunFullCollection)
 	nodeapi.RegisterRangeMethod(c.Methods, advanceEpoch, c.serveAdvanceEpoch)

@@ -11,7 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/recoverypoint"
@@ -56,6 +58,24 @@ func addToPoint(writer *recoverypoint.Writer, epoch keyspace.GCEpoch, response a
 	for _, use := range response.Uses {
 		writer.AddObject(use.Object)
 	}
+}
+
+func (c *collector) serveStorePoint(target nodeapi.RangeTarget, _ kv.Empty) (kv.Empty, error) {
+	state := target.State.System
+	if state == nil {
+		return kv.Empty{}, kv.NewError(kv.StatusInvalid, "a recovery point needs the system key, not key %q", target.Key)
+	}
+	if state.Settings.GCPaused || state.Restore.IsActive() {
+		return kv.Empty{}, nil
+	}
+	err := c.renewOwnership(c.getDeadline())
+	if err == nil {
+		_, _, err = c.walkAndPublish(cycleOptions{epochCount: 1, isRequested: true})
+	}
+	if err != nil && !errors.Is(err, errBusy) {
+		err = kv.NewError(kv.StatusFailed, "%v", err)
+	}
+	return kv.Empty{}, err
 }
 
 // publishPoint completes the cycle's point, deletes the points that this drops, and returns the new state.

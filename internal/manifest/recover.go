@@ -1,6 +1,9 @@
 package manifest
 
-import "github.com/curlew-grid/tierkv/internal/keyspace"
+import (
+	"github.com/curlew-grid/tierkv/internal/deletion"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
 
 // RecoverSpan is ReplaceSpan for a manifest from another time. It also records a range deletion that precedes the
 // recovered tables, and so hides only the keys of an upload in progress.
@@ -11,7 +14,7 @@ func (m Manifest) RecoverSpan(span keyspace.Span, recovered Manifest) Manifest {
 	for reference := range recovered.ListReferences() {
 		// No replica has hot copies of the table, and generation 0 says so.
 		reference.Table.LastDeletion, reference.Table.OldestGeneration = convert(reference.Table.LastDeletion), 0
-		reference.NewestGeneration = 0
+		reference.NewestGeneration, reference.RaisedGenerations = 0, deletion.Map{}
 	}
 	recovered.Deletions = deletions
 	return m.ReplaceSpan(span, recovered)

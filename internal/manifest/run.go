@@ -54,6 +54,9 @@ type Reference struct {
 	WriteTimes  WriteTimes       `cbor:"6,keyasint,omitzero"`
 	// NewestGeneration bounds the generations of the hot copies that expire with the reference.
 	NewestGeneration keyspace.Generation `cbor:"7,keyasint,omitempty"`
+	// RaisedGenerations replaces Table.OldestGeneration for the keys whose lower generations belong to other tables.
+	// The sides of a merge numbered their generations independently.
+	RaisedGenerations deletion.Map `cbor:"8,keyasint,omitzero"`
 }
 
 // GetOldestEpoch returns the GC epoch in which the table's oldest write entered the bucket.

@@ -15,8 +15,7 @@ type Eviction struct {
 
 // PreventsRebuild reports whether the replica has the hot copies of a cold reference before the eviction, but not after it.
 func (e *Eviction) PreventsRebuild(reference *manifest.Reference) bool {
-	oldest := deletion.Number(reference.Table.OldestGeneration)
-	return oldest > 0 && !e.Before.OverlapsSpan(reference.Span, oldest-1) && e.After.OverlapsSpan(reference.Span, oldest-1)
+	return reference.HasHotCopies(e.Before, deletion.Map{}) && !reference.HasHotCopies(e.After, deletion.Map{})
 }
 
 // EvictionGuard reports, for each eviction, whether it must wait. It may block for about a second.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -130,6 +131,11 @@ func (s *State) applyCommitUpload(upload *CommitUpload) error {
 }
 
 func (s *State) applyCommitCompaction(compaction *CommitCompaction) (err error) {
+	for input := range (manifest.Manifest{Runs: compaction.Inputs}).ListReferences() {
+		if compaction.IsRebuild && !input.HasHotCopies(deletion.Map{}, s.GenerationFloors) {
+			return fmt.Errorf("the table that was rebuilt for %s may hold keys that have expired since", input.Span)
+		}
+	}
 	for _, edit := range append([]CommitCompaction{*compaction}, compaction.Older...) {
 		if err := s.checkEdit(compaction.Epoch, edit.Span, edit.Output); err != nil {
 			return err

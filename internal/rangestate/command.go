@@ -79,6 +79,8 @@ type CommitCompaction struct {
 	Depth int `cbor:"5,keyasint,omitempty"`
 	// Older replaces older runs, atomically with this edit and under its Epoch. Its elements have no Older.
 	Older []CommitCompaction `cbor:"7,keyasint,omitempty"`
+	// IsRebuild means that Output holds the hot copies of Inputs. It is refused if an expiry has hidden any of those.
+	IsRebuild bool `cbor:"8,keyasint,omitempty"`
 }
 
 // AdvanceGCEpoch raises the range's GCEpoch. Afterwards the range refuses new objects with an epoch below Epoch-1.

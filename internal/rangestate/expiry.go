@@ -17,6 +17,8 @@ type ExpireData struct {
 	// rules refuses the command. Cluster version 2 left Epoch zero, and compared neither.
 	Epoch         keyspace.Epoch `cbor:"2,keyasint,omitempty"`
 	RecoveryCount uint64         `cbor:"3,keyasint,omitempty"`
+	// HasFloorsBySpan selects raiseFloors. Cluster version 2 gave each cutoff's span one floor.
+	HasFloorsBySpan bool `cbor:"4,keyasint,omitempty"`
 }
 
 // AlignRuns applies expiry.Segments.AlignRuns, which changes no value.
@@ -44,6 +46,11 @@ func (s *State) applyExpireData(command *ExpireData) error {
 			newest = max(newest, min(removed[i].NewestGeneration, s.OpenGeneration-1))
 		}
 		span := cutoff.Span.Intersect(s.Descriptor.Span)
+		if command.HasFloorsBySpan {
+			s.Manifest = remaining
+			s.raiseFloors(span, newest, removed)
+			continue
+		}
 		firstVisible := max(newest, s.GetHiddenGeneration()) + 1
 		// After a merge, one side's pending generation can be below those that the other side has uploaded.
 		wouldHide := func(pair Pair) bool { return pair.Generation < firstVisible && pair.Span.Overlaps(span) }
@@ -53,6 +60,40 @@ func (s *State) applyExpireData(command *ExpireData) error {
 	}
 	s.pruneDeletions()
 	return nil
+}
+
+// raiseFloors hides the hot copies of removed, which lay in span and had generations up to newest.
+func (s *State) raiseFloors(span keyspace.Span, newest keyspace.Generation, removed []manifest.Reference) {
+	if newest == 0 {
+		return
+	}
+	// The floor also covers the keys that have no live data below it, so that it replaces earlier ones and the map stays small.
+	var liveSpans []keyspace.Span
+	for reference := range s.Manifest.ListReferences() {
+		if reference.Table.OldestGeneration <= newest {
+			liveSpans = append(liveSpans, reference.Span)
+		}
+	}
+	for _, gap := range span.ListGaps(liveSpans) {
+		s.hideUploadedGenerations(gap, newest)
+	}
+	for i := range removed {
+		s.hideUploadedGenerations(removed[i].Span, min(removed[i].NewestGeneration, newest))
+	}
+}
+
+// hideUploadedGenerations hides the generations up to newest in span, but none from a key's oldest pending one on.
+// After a merge, that can be below those that the other side has uploaded.
+func (s *State) hideUploadedGenerations(span keyspace.Span, newest keyspace.Generation) {
+	var pendingSpans []keyspace.Span
+	for _, pair := range append(slices.Clip(s.Pending), s.getOpenPair()) {
+		for _, part := range span.ListGaps(pendingSpans) {
+			if part = part.Intersect(pair.Span); !part.IsEmpty() {
+				s.GenerationFloors = s.GenerationFloors.Raise(part, deletion.Number(min(newest+1, pair.Generation)))
+			}
+		}
+		pendingSpans = append(pendingSpans, pair.Span)
+	}
 }
 
 // GetHiddenGeneration returns the highest generation of which GenerationFloors hides any hot data, or zero.

@@ -117,12 +117,19 @@ func (c Client) runUntilError(count int, run func(index int) error) error {
 
 // loadEntries sends request, with each of entries, to all ranges that overlap the entry.
 func (c Client) loadEntries(request loadRequest, entries []recoverypoint.Entry) error {
+	return c.callForEntries(loadEntry, "load", request, entries)
+}
+
+// callForEntries calls method, which returns the span that it has covered, in each range that overlaps an entry.
+func (c Client) callForEntries(
+	method kv.Method[loadRequest, keyspace.Span], action string, request loadRequest, entries []recoverypoint.Entry,
+) error {
 	return c.runUntilError(len(entries), func(index int) error {
 		rest := request
 		for rest.Entry = entries[index]; ; {
-			loaded, err := router.CallRange(c.Router, loadEntry, rest.Entry.Span.Start, rest, c.Deadline)
+			loaded, err := router.CallRange(c.Router, method, rest.Entry.Span.Start, rest, c.Deadline)
 			if err != nil {
-				return fmt.Errorf("load span %s: %w", rest.Entry.Span, err)
+				return fmt.Errorf("%s span %s: %w", action, rest.Entry.Span, err)
 			}
 			if loaded.End == rest.Entry.Span.End {
 				return nil

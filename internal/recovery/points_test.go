@@ -167,9 +167,12 @@ func TestDelayedLoadDoesNotUndoLaterWrites(t *testing.T) {
 	nodetest.Run(t, newHookedOptions("/recovery/", &beforeLoad), func(c *nodetest.Cluster) {
 		c.PutValue("old", "a")
 		pointID, _ := publishAll(c)
+		// The first read of the point is the check of its tables, and the second the load.
 		beforeLoad = func() {
-			c.RequireNoError(newClient(c).RecoverSpan(keyspace.UserSpan, pointID))
-			c.PutValue("new", "a")
+			beforeLoad = func() {
+				c.RequireNoError(newClient(c).RecoverSpan(keyspace.UserSpan, pointID))
+				c.PutValue("new", "a")
+			}
 		}
 		if err := newClient(c).RecoverSpan(keyspace.UserSpan, pointID); err == nil {
 			t.Error("the superseded command succeeded")

@@ -121,6 +121,7 @@ func Start(services *nodeapi.Services, options Options) {
 	nodeapi.RegisterNodeMethod(s.Methods, fenceSource, s.serveFenceSource)
 	nodeapi.RegisterRangeMethod(s.Methods, commitCommand, s.serveCommitCommand)
 	nodeapi.RegisterRangeMethod(s.Methods, confirmPin, serveConfirmPin)
+	nodeapi.RegisterRangeMethod(s.Methods, checkEntry, s.serveCheckEntry)
 	nodeapi.RegisterRangeMethod(s.Methods, loadEntry, s.serveLoadEntry)
 }
 

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
@@ -37,12 +38,24 @@ func (c Client) RecoverSpan(span keyspace.Span, pointID keyspace.GCEpoch) error 
 	}
 	c.reportLoss("Span %s returns to point %d of %s. Its writes and deletions since about %s will be lost.",
 		span, pointID, FormatTime(point.Time), FormatTime(completeUntil))
+	checkEntries := func() error { return c.callForEntries(checkEntry, "check", loadRequest{Point: point}, entries) }
 	if c.IsDryRun {
-		return nil
+		return checkEntries()
 	}
+	previousPin := state.Recovery.Pin
 	pin := system.RecoveryPin{PointID: pointID, UnfencedSpan: span.Intersect(keyspace.UserSpan)}
 	if state, err = c.replacePin(state, pin); err != nil {
 		return err
+	}
+	if err := checkEntries(); kv.GetStatus(err) == kv.StatusFailed {
+		// Nothing was loaded, so only an earlier, interrupted command still needs a pin.
+		if !previousPin.IsActive() {
+			return errors.Join(err, c.releasePin(state))
+		}
+		_, pinErr := c.replacePin(state, previousPin)
+		return errors.Join(err, pinErr)
+	} else if err != nil {
+		return fmt.Errorf("%w; run the command again", err)
 	}
 	if err := c.loadEntries(loadRequest{Pin: state.Recovery.Pin, Point: point}, entries); err != nil {
 		return fmt.Errorf("%w; a part of the span may be recovered, so run the command again", err)

@@ -28,7 +28,7 @@ func (v *View) GetIncompleteGeneration(span keyspace.Span) keyspace.Generation {
 func (v *View) SelectEvictedRuns() manifest.Manifest {
 	selected := v.State.Manifest
 	isEvicted := func(reference manifest.Reference) bool {
-		return reference.Table.OldestGeneration <= v.GetIncompleteGeneration(reference.Span)
+		return !reference.HasHotCopies(v.EvictedGenerations, v.State.GenerationFloors)
 	}
 	for len(selected.Runs) > 0 && !slices.ContainsFunc(selected.Runs[0], isEvicted) {
 		selected.Runs = selected.Runs[1:]

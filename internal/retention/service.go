@@ -146,7 +146,7 @@ func planCommand(state *rangestate.State, segments expiry.Segments, now quorumcl
 	switch {
 	case len(cutoffs) > 0:
 		return &rangestate.Command{ExpireData: &rangestate.ExpireData{
-			Cutoffs: cutoffs, Epoch: state.Descriptor.Epoch, RecoveryCount: state.RecoveryCount,
+			Cutoffs: cutoffs, Epoch: state.Descriptor.Epoch, RecoveryCount: state.RecoveryCount, HasFloorsBySpan: true,
 		}}
 	case state.Manifest.HasUnknownWriteTimes():
 		return &rangestate.Command{FillWriteTimes: &rangestate.FillWriteTimes{

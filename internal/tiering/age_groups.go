@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/expiry"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -72,7 +73,7 @@ func (p *packer) writeAgeGroups(
 		return inputs.newMergedIterator(runs, state.Manifest.Deletions, new(int64))
 	}
 	// The packer keeps a pointer to each output, so the list must never be reallocated.
-	command := edit
+	command, deeperRuns := edit, source.deeperRuns
 	command.Older = make([]rangestate.CommitCompaction, 0, len(runs))
 	for first := 0; first < len(runs); {
 		if first > 0 {
@@ -83,6 +84,7 @@ func (p *packer) writeAgeGroups(
 		// The greatest depth puts each output where its oldest input was.
 		edit.Inputs, edit.Depth = runs[first:end], math.MaxInt32
 		source.replaced, source.isAgeGroup = edit.Inputs, true
+		source.deeperRuns = slices.Concat(runs[end:], deeperRuns)
 		if source.entries = openRuns(edit.Inputs); first > 0 {
 			source.entries = newDifferenceIterator(source.entries, openRuns(runs[:first]))
 		}

@@ -202,7 +202,7 @@ func (c *compactor) prepareStep(t *task) (runSource, error) {
 }
 
 // listHotBoundaries returns the bounds of the range's hot tables, which include those of the ranges that it has absorbed.
-// A table that spans both sides of a merge gets the lower OldestGeneration, which the other side may have evicted.
+// A table that spans both sides of a merge cannot be rebuilt once either side has evicted an input.
 func (c *compactor) listHotBoundaries(rangeID keyspace.RangeID) (boundaries []keyspace.Key) {
 	if view, isFound := c.Host.AcquireView(rangeID); isFound {
 		defer view.Release()
@@ -222,17 +222,9 @@ func prepareEdit(state *rangestate.State, plan compactionPlan) (*rangestate.Comm
 		return nil, runSource{}, fmt.Errorf("%w: %w", rangestate.ErrRefused, err)
 	}
 	source := runSource{older: older, replaced: plan.inputs.Runs}
+	runs := state.Manifest.Runs
+	source.deeperRuns = slices.Concat(older.Runs, runs[len(runs)-min(plan.depth, len(runs)):])
 	return &rangestate.CommitCompaction{Epoch: state.Descriptor.Epoch, Span: span, Inputs: plan.inputs.Runs, Depth: plan.depth}, source, nil
-}
-
-func findOldestGeneration(runs []manifest.Run, span keyspace.Span) keyspace.Generation {
-	oldest := keyspace.Generation(math.MaxUint64)
-	for _, run := range runs {
-		for _, reference := range run.SelectOverlapping(span) {
-			oldest = min(oldest, reference.Table.OldestGeneration)
-		}
-	}
-	return oldest
 }
 
 // refreshEpoch lets an edit survive the splits and merges that happened during its job, if they left its inputs as they were.

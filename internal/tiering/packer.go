@@ -96,6 +96,11 @@ type runSource struct {
 	oldestGeneration keyspace.Generation
 	writeTimes       manifest.WriteTimes
 	newestGeneration keyspace.Generation
+	// deeperRuns holds the runs below replaced, with their references outside its span. They may repeat.
+	deeperRuns []manifest.Run
+	// writeRun sets state and segments.
+	state    *rangestate.State
+	segments expiry.Segments
 	// isAgeGroup marks an output of writeAgeGroups. It hides no value in the others, so its purge_age starts anew.
 	isAgeGroup bool
 	// replaced lists the runs that the new one replaces, so that the block cache can follow.
@@ -109,7 +114,7 @@ func (s *runSource) setAges(reference *manifest.Reference) {
 		reference.Table.OldestGeneration = s.oldestGeneration
 		return
 	}
-	reference.Table.OldestGeneration = findOldestGeneration(s.replaced, reference.Span)
+	reference.SetOldestGenerations(s.replaced, s.findNewestExcluded(reference.Span))
 	var bounds manifest.WriteBounds
 	for _, run := range s.replaced {
 		bounds.AddReferences(run.SelectOverlapping(reference.Span))
@@ -117,6 +122,24 @@ func (s *runSource) setAges(reference *manifest.Reference) {
 	if bounds.AssignTo(reference); !s.isAgeGroup {
 		reference.OldestEpoch = findOldestEpoch(s.replaced, s.older.Runs, reference.Span)
 	}
+}
+
+// findNewestExcluded bounds the generations of the older writes in span, expired ones included, that are not in replaced.
+func (s *runSource) findNewestExcluded(span keyspace.Span) keyspace.Generation {
+	newest := keyspace.Generation(max(s.state.GenerationFloors.FindMax(span), 1) - 1)
+	// An evicted hot table can be wider than its cold one.
+	for _, segment := range s.segments.SelectOverlapping(span) {
+		span = span.Enclose(segment.Span)
+	}
+	for _, run := range s.deeperRuns {
+		for _, reference := range run.SelectOverlapping(span) {
+			// A higher generation is of the cluster that a backup came from.
+			if reference.NewestGeneration < s.state.OpenGeneration {
+				newest = max(newest, reference.NewestGeneration)
+			}
+		}
+	}
+	return newest
 }
 
 // newPacker returns a packer for about inputBytes of input.
@@ -152,7 +175,8 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 	var open manifest.Reference
 	var lastKey []byte
 	boundaries := p.segments.SelectOverlapping(state.Descriptor.Span).ListTableBoundaries(source.replaced...)
-	boundaries = append(boundaries, source.boundaries...)
+	boundaries = slices.Concat(boundaries, source.boundaries, p.segments.ListNewerGaps(source.replaced, source.deeperRuns))
+	source.state, source.segments = state, p.segments
 	slices.Sort(boundaries)
 	for p.err == nil && source.entries.Next() {
 		key, value, isTombstone := source.entries.GetEntry()

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
-	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -136,7 +135,7 @@ func (r *rebuilder) runRebuilds(tasks []*task) {
 // writeReplacement writes the replica's hot data in the reference's span, from the damaged table's oldest generation on.
 // A newer entry does no harm there. Leaving one out could: it may be a tombstone that an upload dropped because no run held its key then.
 func writeReplacement(packer *packer, view nodeapi.View, damaged manifest.Reference) (*rangestate.CommitCompaction, error) {
-	if view.GetIncompleteGeneration(damaged.Span) >= damaged.Table.OldestGeneration {
+	if !damaged.HasHotCopies(view.EvictedGenerations, view.State.GenerationFloors) {
 		return nil, errors.New("the hot copies have been evicted")
 	}
 	state := view.State
@@ -152,7 +151,7 @@ func writeReplacement(packer *packer, view nodeapi.View, damaged manifest.Refere
 		return nil, err
 	}
 	// An older entry would outlast its own reference, and reappear after it has expired (I16).
-	floors := deletion.Map{}.AddNumbered(damaged.Span, deletion.Number(damaged.Table.OldestGeneration))
-	source.entries = view.Hot.AttachFloors(floors).NewIterator(damaged.Span, table.Forward)
+	edit.IsRebuild = true
+	source.entries = view.Hot.AttachFloors(damaged.GetOldestGenerations()).NewIterator(damaged.Span, table.Forward)
 	return edit, packer.writeRun(state, source, &edit.Output)
 }

@@ -2,10 +2,12 @@ package verify
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/gc"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/rangewalk"
@@ -94,6 +96,12 @@ func CheckSpan(r *router.Router, span keyspace.Span, deadline time.Time) (Report
 		var checked rangeReport
 		checked, err = router.CallRange(r, checkRange, keyspace.SystemKey, kv.Empty{}, deadline)
 		report.Problems = append(report.Problems, checked.Problems...)
+	}
+	// The newest recovery point may name the damaged objects.
+	if slices.ContainsFunc(report.Problems, func(p Problem) bool { return p.IsRepaired }) {
+		if pointErr := gc.StorePoint(r, deadline); pointErr != nil {
+			err = errors.Join(err, fmt.Errorf("no recovery point has the repaired tables, so run `tierkv gc run`: %w", pointErr))
+		}
 	}
 	slices.SortStableFunc(report.Problems, func(a, b Problem) int { return cmp.Compare(a.Span.Start, b.Span.Start) })
 	return report, err

@@ -12,8 +12,10 @@
 **The same mistake elsewhere.** An upload or a compaction after a merge wrote one table with the lower side's `OldestGeneration`, so it seemed evicted from the start. Each side now gets its own table, and each table the oldest generation of the inputs in its span.
 A compaction takes the old boundary from the leader's hot tables, so the cut ends with their eviction; cutting by generations alone would keep merged ranges fragmented for ever.
 
-**Limit.** The rewrite of a single run still joins both sides, since it would otherwise be planned again and again. So does a leader that has evicted what a follower still has. The output then counts as evicted, like any output with an evicted input.
+The rewrite of a single run still joins both sides, and so does a leader that has evicted. Their output records the oldest generation by span in `RaisedGenerations`, capped at one above the deeper runs' newest, so a range without merges records nothing.
+
+**Limit.** An output with any evicted input counts as evicted. So does one whose other side evicted only writes that have left the manifest through deletions, or that needs over 256 spans.
 
 **Cost.** A new field in the hot record and the snapshot offer; the old number still applies to all keys. One more table per run and merge, while hot copies from before the merge exist.
 
-**Tests.** `TestMissingObjectIsRebuiltDespiteEvictionsOfOtherKeys` in internal/gc, `TestDigestsCoverKeysThatMergedWithEvictedOnes` in internal/verify, and `TestRaiseKeepsMaximumOfEachKey` in internal/deletion.
+**Tests.** `TestMissingObjectIsRebuiltDespiteEvictionsOfOtherKeys` and `TestTableThatJoinsMergedRangesIsRebuilt` in internal/gc, `TestDigestsCoverKeysThatMergedWithEvictedOnes` in internal/verify, and `TestRaiseKeepsMaximumOfEachKey` in internal/deletion.
