@@ -1,6 +1,9 @@
 package table
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // Merge yields each key of its inputs once, with the entry of the first input that has it. Tombstones are kept.
 // All inputs must run in the given direction. The first error of any input ends the iteration.
@@ -76,6 +79,10 @@ func (it *mergeIterator) buildHeap() {
 			it.heap = append(it.heap, i)
 		}
 	}
+	it.orderHeap()
+}
+
+func (it *mergeIterator) orderHeap() {
 	for i := len(it.heap)/2 - 1; i >= 0; i-- {
 		it.siftDown(i)
 	}
@@ -83,7 +90,7 @@ func (it *mergeIterator) buildHeap() {
 
 func (it *mergeIterator) advanceInput(input *mergeInput) bool {
 	if input.position = input.stepIterator(); input.position == AtEnd {
-		it.err = input.iterator.GetError()
+		input.key, input.value, it.err = nil, nil, input.iterator.GetError()
 		return false
 	}
 	input.key, input.value, input.isTombstone = input.iterator.GetEntry()
@@ -91,12 +98,29 @@ func (it *mergeIterator) advanceInput(input *mergeInput) bool {
 }
 
 func (it *mergeIterator) advanceRoot() {
-	if !it.advanceInput(&it.inputs[it.heap[0]]) {
+	root := &it.inputs[it.heap[0]]
+	if !it.advanceInput(root) {
 		last := len(it.heap) - 1
 		it.heap[0] = it.heap[last]
 		it.heap = it.heap[:last]
+	} else if root.position == AtEntry && len(root.value) > maxSharedValueSize {
+		it.skipOverwrittenEntry()
 	}
 	it.siftDown(0)
+}
+
+// skipOverwrittenEntry advances the older input if another one is at the root's key. Bounds are not exact,
+// so all inputs could otherwise load their version of a large value before the first is returned.
+func (it *mergeIterator) skipOverwrittenEntry() {
+	for _, other := range it.heap[1:] {
+		if input := &it.inputs[other]; input.position == AtEntry && bytes.Equal(input.key, it.inputs[it.heap[0]].key) {
+			if older := max(other, it.heap[0]); !it.advanceInput(&it.inputs[older]) {
+				it.heap = slices.DeleteFunc(it.heap, func(index int) bool { return index == older })
+			}
+			it.orderHeap()
+			return
+		}
+	}
 }
 
 func (it *mergeIterator) isBefore(a, b int) bool {

@@ -69,6 +69,11 @@ func (it *tableIterator) Step() Position {
 	if it.isClosed {
 		return AtEnd
 	}
+	// A merge can have any number of inputs, so none keeps the buffer of a large block that it has passed.
+	if it.decoder != nil && cap(it.decoder.data) > maxReadSize {
+		it.decoder.returnToPool()
+		it.decoder = nil
+	}
 	if !it.isStarted {
 		if it.isStarted = true; GetBound(it.cursor.span, it.cursor.direction) != "" {
 			return it.stopBefore(it.cursor.span)
@@ -152,10 +157,18 @@ type readAhead struct {
 
 func (r *readAhead) ReadBlock(cursor *Cursor) ([]byte, error) {
 	block := cursor.PeekBlock(0).Block
+	if block.Length > maxReadSize {
+		stored := make([]byte, block.Length)
+		return stored, ReadExtent(r.reader, stored, block.Offset)
+	}
 	if block.Offset < r.offset || block.Offset+block.Length > r.offset+int64(len(r.data)) {
 		r.Release()
 		r.readSize = min(max(2*r.readSize, initialReadSize), maxReadSize)
 		offset, length := cursor.PeekBlocks(0, r.readSize).GetExtent()
+		if length > 2*maxReadSize {
+			// The extent ends with a large block.
+			offset, length = block.Offset, block.Length
+		}
 		r.data, r.offset = readBuffers.Take(int(max(length, initialReadSize)))[:length], offset
 		if err := ReadExtent(r.reader, r.data, offset); err != nil {
 			return nil, err
