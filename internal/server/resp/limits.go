@@ -19,8 +19,10 @@ const (
 	// idleTimeout is the longest wait for a command's first byte, and transferTimeout for the rest of it, or for the client to accept a part of a reply.
 	idleTimeout     = 10 * time.Minute
 	transferTimeout = 30 * time.Second
-	// largeBufferBudget bounds the read buffers above pipelineBufferSize of all connections together.
+	// largeBufferBudget bounds the read buffers above pipelineBufferSize of all connections together, as does an eighth of the memory limit.
 	largeBufferBudget = 512 << 20
+	// maxBacklogSize bounds the backlogs of all connections together, as does a sixteenth of the memory limit.
+	maxBacklogSize = 256 << 20
 	// lingerTimeout lets a client finish sending after a refusal or a shutdown, since closing a socket with unread input discards the replies.
 	lingerTimeout = time.Second
 )
@@ -46,6 +48,13 @@ type limitedConnection struct {
 	ctx             context.Context //nolint:containedctx // Read and Write take no context.
 	shutdownTimeout time.Duration
 	budget          *semaphore.Weighted
+	// overdraft lets one connection's buffer grow beyond budget. Otherwise each could hold a part of it and wait for more.
+	overdraft    *semaphore.Weighted
+	hasOverdraft bool
+	// backlog is the input that arrived while a write blocked. It is read only once isAuthenticated returns true.
+	backlog         [][]byte
+	backlogBudget   *semaphore.Weighted
+	isAuthenticated func() bool
 	reservedSize    int
 	readTimeout     time.Duration
 	stopOnce        sync.Once
@@ -76,7 +85,7 @@ func (c *limitedConnection) interruptTransfers() {
 
 // Read names only the timeout of an incomplete command. A pooled client would take a message on an idle connection for its next reply.
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
+	count, err := c.readInput(buffer)
 	if errors.Is(err, os.ErrDeadlineExceeded) && c.readTimeout == transferTimeout && c.ctx.Err() == nil {
 		err = limitError(fmt.Sprintf("the command did not arrive within %s", transferTimeout))
 	}
@@ -87,27 +96,42 @@ func (c *limitedConnection) Write(data []byte) (int, error) {
 	if c.ctx.Err() == nil {
 		_ = c.SetWriteDeadline(time.Now().Add(transferTimeout))
 	}
-	return c.Conn.Write(data)
+	if c.backlogBudget == nil || !c.isAuthenticated() {
+		return c.Conn.Write(data)
+	}
+	return c.writeWithBacklog(data)
 }
 
 func (c *limitedConnection) reserveBuffer(size int) error {
-	if size < c.reservedSize {
-		c.budget.Release(int64(c.reservedSize - size))
-	} else if size > c.reservedSize {
-		ctx, cancel := context.WithTimeout(c.ctx, DefaultTimeout)
-		defer cancel()
-		if err := c.budget.Acquire(ctx, int64(size-c.reservedSize)); err != nil && c.ctx.Err() != nil {
-			return err
-		} else if err != nil {
-			return limitError(fmt.Sprintf("the node is already receiving %d bytes of large commands", largeBufferBudget))
+	if size <= c.reservedSize {
+		if c.hasOverdraft {
+			c.overdraft.Release(1)
 		}
+		if size < c.reservedSize {
+			c.budget.Release(int64(c.reservedSize - size))
+		}
+		c.reservedSize, c.hasOverdraft = size, false
+		return nil
+	} else if c.hasOverdraft || c.tryReserveBuffer(size) {
+		return nil
 	}
-	c.reservedSize = size
-	return nil
+	ctx, cancel := context.WithTimeout(c.ctx, DefaultTimeout)
+	defer cancel()
+	var err error
+	if c.reservedSize > 0 {
+		err = c.overdraft.Acquire(ctx, 1)
+		c.hasOverdraft = err == nil
+	} else if err = c.budget.Acquire(ctx, int64(size)); err == nil {
+		c.reservedSize = size
+	}
+	if err != nil && c.ctx.Err() == nil {
+		return limitError("the node's memory for large commands is in use")
+	}
+	return err
 }
 
 func (c *limitedConnection) tryReserveBuffer(size int) bool {
-	isReserved := c.budget.TryAcquire(int64(size - c.reservedSize))
+	isReserved := !c.hasOverdraft && c.budget.TryAcquire(int64(size-c.reservedSize))
 	if isReserved {
 		c.reservedSize = size
 	}

@@ -17,7 +17,6 @@ const (
 	// A connection reads into readBufferSize bytes, and into pipelineBufferSize while that fills, so that one read yields a whole window of small commands.
 	readBufferSize     = 16 << 10
 	pipelineBufferSize = 128 << 10
-	bufferGrowthFactor = 8
 	// One batch gathers input for at most gatherTimeout, and in at most maxGatheredSize bytes of buffers.
 	gatherTimeout   = 5 * time.Millisecond
 	maxGatheredSize = 16 << 20
@@ -94,9 +93,9 @@ func (r *commandReader) prepareBuffer() error {
 	switch {
 	case len(r.unparsed) == 0 && len(r.buffer) < readBufferSize:
 		size = readBufferSize
-	case len(r.unparsed) == size:
-		// A declared length alone allocates little.
-		size = max(min(bufferGrowthFactor*size, max(r.neededSize+readBufferSize, size+size/4)), pipelineBufferSize)
+	case len(r.unparsed) == size && size >= pipelineBufferSize:
+		// A declared length alone allocates nothing. Growing in one step, a connection seldom waits for memory while it holds some.
+		size = max(r.neededSize+readBufferSize, size+size/4)
 	case r.neededSize < pipelineBufferSize && size > pipelineBufferSize, len(r.buffer) == size && size < pipelineBufferSize:
 		size = pipelineBufferSize
 	}

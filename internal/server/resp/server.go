@@ -31,7 +31,8 @@ const (
 func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Router, timeout time.Duration, authenticator *auth.Authenticator) error {
 	var sessions sync.WaitGroup
 	var sessionCount atomic.Int64
-	budget := semaphore.NewWeighted(largeBufferBudget)
+	budget, overdraft := semaphore.NewWeighted(max(getMemoryShare(clusterRouter, 8, largeBufferBudget), maxCommandSize)), semaphore.NewWeighted(1)
+	backlogBudget := semaphore.NewWeighted(getMemoryShare(clusterRouter, 16, maxBacklogSize))
 	defer sessions.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	for {
@@ -46,7 +47,9 @@ func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Rou
 				// Closing a TLS connection can block.
 				account := clusterRouter.GetForwardingBudget().OpenAccount(func() { go connection.Close() })
 				defer account.Close()
-				limited := &limitedConnection{Conn: connection, ctx: ctx, shutdownTimeout: timeout, budget: budget}
+				limited := &limitedConnection{
+					Conn: connection, ctx: ctx, shutdownTimeout: timeout, budget: budget, overdraft: overdraft, backlogBudget: backlogBudget,
+				}
 				serveConnection(limited, newBatch(clusterRouter, account, timeout), authenticator)
 			})
 		case ctx.Err() != nil:
@@ -68,6 +71,7 @@ func serveConnection(connection *limitedConnection, commands *batch, authenticat
 	})
 	commands.GetStopDeadline = connection.getStopDeadline
 	s := newSession(connection, connection, commands)
+	connection.isAuthenticated = func() bool { return s.login == nil || s.login.timer == nil }
 	s.recorder = audit.Recorder{
 		Logger: audit.FindLogger(connection.ctx), Protocol: "resp", RemoteAddress: connection.RemoteAddr().String(),
 	}
@@ -79,6 +83,9 @@ func serveConnection(connection *limitedConnection, commands *batch, authenticat
 	isShuttingDown := !stopInterrupt()
 	if isShuttingDown {
 		<-isInterrupted
+	}
+	for len(connection.backlog) > 0 {
+		connection.releaseChunk()
 	}
 	if _ = connection.reserveBuffer(0); s.isClosing || isShuttingDown {
 		connection.discardInput()

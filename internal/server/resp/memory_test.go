@@ -1,0 +1,141 @@
+package resp
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
+)
+
+// startLimitedServer returns a function that connects to a server with a memory limit of 128 MiB.
+func startLimitedServer(t *testing.T, cluster *rpctest.Cluster) (connect func() net.Conn) {
+	clusterRouter := router.New(router.Options{Scheduler: sched.NewReal(), Dialer: rpc.Dialer{}, Endpoints: cluster.Addresses, MemoryLimit: 128 << 20})
+	listener, served := rpctest.Listen(t), make(chan error)
+	ctx, stop := context.WithCancel(t.Context())
+	go func() { served <- Serve(ctx, listener, clusterRouter, time.Minute, nil) }()
+	t.Cleanup(func() {
+		stop()
+		testcheck.RequireNoError(t, <-served)
+		clusterRouter.Close()
+	})
+	return func() net.Conn {
+		connection, err := net.Dial("tcp", listener.Addr().String())
+		testcheck.RequireNoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		return connection
+	}
+}
+
+func readReplyLine(connection net.Conn, input string) string {
+	// WriteString would copy all of a large input.
+	_, _ = io.Copy(connection, io.LimitReader(strings.NewReader(input), int64(len(input))))
+	line, _ := bufio.NewReader(connection).ReadString('\n')
+	return strings.TrimSpace(line)
+}
+
+func measureLiveHeap() int64 {
+	var statistics runtime.MemStats
+	// The second cycle empties the pools.
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+func listKeys(prefix string, count int) (keys []string) {
+	for index := range count {
+		keys = append(keys, fmt.Sprint(prefix, index))
+	}
+	return keys
+}
+
+func TestIdleConnectionsKeepNothingOfTheirLastBatch(t *testing.T) {
+	const connectionCount = 20
+	connect := startLimitedServer(t, rpctest.StartCluster(t))
+	command, initialSize := encodeCommand(append([]string{"EXISTS"}, listKeys("k", 4000)...)...), measureLiveHeap()
+	for range connectionCount {
+		if reply := readReplyLine(connect(), command); reply != ":0" {
+			t.Fatalf("EXISTS replied %q", reply)
+		}
+	}
+	if size := (measureLiveHeap() - initialSize) / connectionCount; size > 1<<20 {
+		t.Errorf("each idle connection holds %d bytes", size)
+	}
+}
+
+func TestValuesOfACommandAreBoundedAfterSmallOnes(t *testing.T) {
+	cluster, value := rpctest.StartCluster(t), make([]byte, 1<<20)
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+		if response := serve(); response.Status == kv.StatusNotFound && call.Key[0] == 'b' {
+			call.Complete(kv.Response{Value: value})
+		} else {
+			call.Complete(response)
+		}
+	})
+	command := encodeCommand(append(append([]string{"MGET"}, listKeys("a", 160)...), listKeys("b", 50)...)...)
+	if reply := readReplyLine(startLimitedServer(t, cluster)(), command); reply != "-ERR the replies have more than 33554432 bytes" {
+		t.Errorf("MGET replied %q", reply)
+	}
+}
+
+func TestLargeCommandsInProgressAreBoundedByTheMemoryLimit(t *testing.T) {
+	cluster, value := rpctest.StartCluster(t), strings.Repeat("v", 2<<20)
+	var measure sync.Once
+	command, initialSize := encodeCommand("SET", "a", value, "IFEQ", value), measureLiveHeap()
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) {
+		go func() {
+			measure.Do(func() {
+				time.Sleep(time.Second)
+				if size := measureLiveHeap() - initialSize; size > 100<<20 {
+					t.Errorf("the commands in progress hold %d bytes", size)
+				}
+			})
+			call.Complete(kv.Response{})
+		}()
+	})
+	connect := startLimitedServer(t, cluster)
+	var clients sync.WaitGroup
+	for range 32 {
+		// The buffer of such a command grows twice, and those that hold a part of the budget must not wait for each other.
+		connection := connect()
+		clients.Go(func() {
+			if reply := readReplyLine(connection, command); reply != "+OK" {
+				t.Errorf("SET replied %q", reply)
+			}
+		})
+	}
+	clients.Wait()
+}
+
+func TestClientMaySendAWholePipelineBeforeItReads(t *testing.T) {
+	connection := connectToServer(t.Context(), t, rpctest.StartCluster(t), time.Minute)
+	var input, expected strings.Builder
+	for index := range 4000 {
+		value := fmt.Sprintf("%010000d", index)
+		input.WriteString(encodeCommand("ECHO", value))
+		fmt.Fprintf(&expected, "$%d\r\n%s\r\n", len(value), value)
+	}
+	_, err := io.WriteString(connection, input.String())
+	actual := make([]byte, expected.Len())
+	_, readErr := io.ReadFull(connection, actual)
+	if testcheck.RequireNoError(t, err, readErr); string(actual) != expected.String() {
+		t.Error("the replies differ from the arguments")
+	}
+	if reply := readReplyLine(connection, "PING\n"); reply != "+PONG" {
+		t.Errorf("the next command got %q", reply)
+	}
+}
