@@ -2,6 +2,7 @@ package leaderbalance_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,11 +115,13 @@ func TestCommonOrBriefOverloadMovesNoLeader(t *testing.T) {
 
 func TestSlowFollowerShedsReplicas(t *testing.T) {
 	runFixture(t, nodetest.Options{NodeCount: 4, Settings: []string{"split_delay=1s", "split_load=400"}}, func(f *fixture) {
-		initialCount := f.countReplicas(1)
-		f.replicaCosts[1] = usualCost
+		// A node with fewer replicas than the mean can already be within its lowered capacity.
+		slowIndex := slices.MaxFunc([]int{0, 1, 2, 3}, func(a, b int) int { return f.countReplicas(a) - f.countReplicas(b) })
+		initialCount := f.countReplicas(slowIndex)
+		f.replicaCosts[slowIndex] = usualCost
 		f.Sleep(15 * time.Second)
 		moveCount := f.SumMetric("tierkv_placement_operations_total", "move", "load")
-		if count := f.countReplicas(1); moveCount == 0 || count >= initialCount {
+		if count := f.countReplicas(slowIndex); moveCount == 0 || count >= initialCount {
 			t.Fatalf("%.0f moves left the slow node %d replicas, expected under %d", moveCount, count, initialCount)
 		}
 	})
