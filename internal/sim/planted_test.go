@@ -54,7 +54,7 @@ var plantedBugs = []struct {
 		{"sim/workload_retention.go", "} else if c.hasHadWrongMajority {", "} else {"},
 	}},
 	{"retention trusts stepped clocks", []sourceEdit{
-		{"quorumclock/quorumclock.go", "Interval{min(stepped, unstepped), max(stepped, unstepped)}", "Interval{stepped, stepped + 0*unstepped}"},
+		{"quorumclock/quorumclock.go", "Interval{min(stepped, unstepped, corrected), max(stepped, unstepped, corrected)}", "Interval{stepped, stepped + 0*corrected}"},
 	}},
 	{"read without ReadIndex", []sourceEdit{
 		{"replica/read.go", "readRound{id: reads.lastRound, calls: reads.queued}", "readRound{id: reads.lastRound, calls: reads.queued, index: r.applied.Index}"},
