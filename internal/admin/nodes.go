@@ -3,6 +3,7 @@ package admin
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/placement"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
@@ -52,6 +54,9 @@ func evacuateNodes(r *router.Router, nodeIDs []keyspace.NodeID, state system.Nod
 		if err != nil {
 			return err
 		}
+		if state == system.NodeDraining {
+			refreshLeaderCounts(r, status.Nodes, deadline)
+		}
 		if onProgress != nil {
 			onProgress(status.Nodes)
 		}
@@ -73,11 +78,26 @@ func evacuateNodes(r *router.Router, nodeIDs []keyspace.NodeID, state system.Nod
 	return nil
 }
 
+// refreshLeaderCounts asks the nodes themselves once the coordinator, whose reports lag, knows of no leadership on them.
+// A node that does not answer is down.
+func refreshLeaderCounts(r *router.Router, progresses []placement.Progress, deadline time.Time) {
+	if slices.ContainsFunc(progresses, func(progress placement.Progress) bool { return progress.LeaderCount > 0 }) {
+		return
+	}
+	_ = sched.RunParallel(r.GetScheduler(), len(progresses), len(progresses), func(i int) error {
+		request := control.DescribeNodeRequest{SystemVersion: math.MaxUint64}
+		if description, err := router.CallNode(r, control.DescribeNode, progresses[i].NodeID, request, limitDeadline(r, deadline, nodeTimeout)); err == nil {
+			progresses[i].LeaderCount = description.Load.LeaderCount
+		}
+		return nil
+	})
+}
+
 func isEvacuated(progress placement.Progress, state system.NodeState) bool {
 	if state == system.NodeDraining {
 		return progress.LeaderCount == 0
 	}
-	return progress.State == system.NodeDecommissioned || progress.State == system.NodeReplaced && progress.ReplicaCount == 0
+	return progress.State == system.NodeDecommissioned || progress.IsRemoved
 }
 
 // FormatProgress returns one line for each node, followed by one for each reason that blocks its ranges.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -40,6 +41,7 @@ type coordinator struct {
 	term          keyspace.Term
 	wakeup        sched.Signal
 	transferSlots *sched.Semaphore
+	isRemoving    atomic.Bool
 
 	mutex sync.Mutex
 	// startedAt is when the coordinator began to listen for reports; no node can have been seen down for longer.
@@ -66,8 +68,6 @@ type nodeRecord struct {
 	reportedAt time.Time
 	// returnedAt is when the node last reported after being down.
 	returnedAt time.Time
-	// replacedAt is when a plan first found the node replaced, or zero.
-	replacedAt time.Time
 	// noticedAt is when the coordinator first knew of the node.
 	noticedAt      time.Time
 	diskImpairedAt time.Time
@@ -125,7 +125,7 @@ func (c *coordinator) runLoop() {
 		cluster, isInformed := c.describeCluster()
 		if isInformed {
 			c.startOperations(planner.PlanOperations(cluster), cluster)
-			c.removeEvacuatedNodes(cluster)
+			c.startRemoval(cluster)
 		}
 		pause := minPlanPause + time.Duration(len(cluster.Ranges))*planPausePerRange
 		rangePool.ClearAndRecycle(cluster.Ranges)
@@ -146,38 +146,6 @@ func (c *coordinator) detectPause(expectedAt time.Time) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.startedAt = now
-	}
-}
-
-// findSettledNodes excludes the nodes that were replaced so recently that a move to one may not be reported yet.
-// Its removal would make its successor ready before the repair.
-func (c *coordinator) findSettledNodes(cluster *placement.Cluster) map[keyspace.NodeID]bool {
-	isSettled, downTimeout := map[keyspace.NodeID]bool{}, getDownTimeout(c.Host.GetSystemState())
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, node := range cluster.Nodes {
-		record := c.nodes[node.ID]
-		if node.State != system.NodeReplaced {
-			record.replacedAt = time.Time{}
-		} else if record.replacedAt.IsZero() {
-			record.replacedAt = cluster.Now
-		}
-		isSettled[node.ID] = cluster.Now.Sub(record.replacedAt).Abs() >= downTimeout
-	}
-	return isSettled
-}
-
-func (c *coordinator) removeEvacuatedNodes(cluster *placement.Cluster) {
-	isSettled := c.findSettledNodes(cluster)
-	for _, id := range placement.ListEvacuatedNodes(cluster) {
-		if !isSettled[id] {
-			continue
-		}
-		if _, _, err := c.proposeCommand(system.Command{RemoveNode: &system.RemoveNode{ID: id}}); err != nil {
-			c.Logger.Warn("cannot remove an evacuated node", "member", id, "error", err)
-			return
-		}
-		c.Logger.Info("node removed", "member", id)
 	}
 }
 
@@ -282,11 +250,15 @@ func (c *coordinator) recordRoutes(reports []RangeReport) {
 		routes = append(routes, reports[i].Route)
 	}
 	c.reportedRouteBuffer = routes
-	slices.SortStableFunc(routes, func(a, b kv.Route) int { return cmp.Compare(a.Descriptor.Span.Start, b.Descriptor.Span.Start) })
+	slices.SortStableFunc(routes, compareRouteStarts)
 	version := c.Directory.GetVersion()
 	if c.Directory.UpdateAll(routes); c.Directory.GetVersion() != version {
 		c.wakeup.Notify()
 	}
+}
+
+func compareRouteStarts(a, b kv.Route) int {
+	return cmp.Compare(a.Descriptor.Span.Start, b.Descriptor.Span.Start)
 }
 
 func (c *coordinator) ensureNodeRecord(id keyspace.NodeID, now time.Time) *nodeRecord {

@@ -145,6 +145,9 @@ func (s *slot) enterJoint(descriptor *keyspace.Descriptor, nodeIDs []keyspace.No
 	if err != nil || obstacle != nil {
 		return cmp.Or(err, obstacle)
 	}
+	if err := s.checkPromotion(descriptor); err != nil {
+		return err
+	}
 	isAttempted, err := s.commitJoint(descriptor, &joint)
 	if !isAttempted {
 		// Writes must get through between two attempts.

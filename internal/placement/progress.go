@@ -15,6 +15,8 @@ type Progress struct {
 	ReplicaCount int              `cbor:"3,keyasint"`
 	LeaderCount  int              `cbor:"4,keyasint"`
 	Blockers     []Blocker        `cbor:"5,keyasint"`
+	// IsRemoved is set once a replaced node is no member any more.
+	IsRemoved bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Blocker names a range that cannot leave a node at present.
@@ -30,6 +32,7 @@ func ComputeProgress(cluster *Cluster, nodeIDs []keyspace.NodeID) []Progress {
 	for i, id := range nodeIDs {
 		n, progress := m.getNode(id), &progresses[i]
 		*progress = Progress{NodeID: id, State: n.State}
+		progress.IsRemoved = !slices.Contains(m.nodes, n)
 		for j := range m.ranges {
 			r := &m.ranges[j]
 			if _, isMember := r.Descriptor.FindReplicaOnNode(id); !isMember {

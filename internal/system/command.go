@@ -79,6 +79,8 @@ type SetNodeState struct {
 // RemoveNode completes a decommission or deletes a replaced node. The proposer has checked that no range has a replica there.
 type RemoveNode struct {
 	ID keyspace.NodeID `cbor:"1,keyasint"`
+	// Version, unless zero, is the expected State.Version. The check is void if the node was active again meanwhile.
+	Version Version `cbor:"2,keyasint,omitempty"`
 }
 
 // AllocateRangeIDs reserves Count consecutive range IDs.
@@ -132,7 +134,7 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 	case command.SetNodeState != nil:
 		err = next.setNodeState(command.SetNodeState)
 	case command.RemoveNode != nil:
-		err = next.removeNode(command.RemoveNode.ID)
+		err = next.removeNode(command.RemoveNode)
 	case command.AllocateRangeIDs != nil:
 		result.FirstRangeID, err = next.allocateRangeIDs(command.AllocateRangeIDs.Count)
 	case command.SetSettings != nil:
@@ -249,7 +251,11 @@ func (s *State) setNodeState(command *SetNodeState) error {
 	return nil
 }
 
-func (s *State) removeNode(id keyspace.NodeID) error {
+func (s *State) removeNode(command *RemoveNode) error {
+	id := command.ID
+	if command.Version != 0 && command.Version != s.Version {
+		return fmt.Errorf("node %d was checked at version %d of the system state, which is now %d", id, command.Version, s.Version)
+	}
 	node, err := s.editNode(id)
 	if err != nil {
 		return err

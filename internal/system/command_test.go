@@ -83,17 +83,18 @@ func TestDecommissionIsFinal(t *testing.T) {
 func TestImpossibleCommandsAreRefused(t *testing.T) {
 	state, _ := requireApplied(t, newTestState(t, 4), Command{IssueGCEpoch: &IssueGCEpoch{IssuedAt: 100}})
 	for expected, command := range map[string]Command{
-		"no known variant":     {},
-		"nonzero token":        {JoinNode: &JoinNode{Address: "n9"}},
-		"only 2 nodes":         newStateCommand(NodeDecommissioning, 1, 2),
-		"no active node":       newStateCommand(NodeDraining, 1, 2, 3, 4),
-		"not a member":         newStateCommand(NodeDraining, 7),
-		"cannot be set":        newStateCommand(NodeReplaced, 1),
-		"cannot be removed":    {RemoveNode: &RemoveNode{ID: 1}},
-		"range ID count 0":     {AllocateRangeIDs: &AllocateRangeIDs{}},
-		"the cluster has 4":    {SetSettings: &SetSettings{Assignments: []settings.Assignment{{Name: "replicas", Value: "5"}}}},
-		"unknown name":         {SetSettings: &SetSettings{Assignments: []settings.Assignment{{Name: "x", Value: "5"}}}},
-		"than the interval of": {IssueGCEpoch: &IssueGCEpoch{IssuedAt: 200, MinInterval: time.Second}},
+		"no known variant":       {},
+		"nonzero token":          {JoinNode: &JoinNode{Address: "n9"}},
+		"only 2 nodes":           newStateCommand(NodeDecommissioning, 1, 2),
+		"no active node":         newStateCommand(NodeDraining, 1, 2, 3, 4),
+		"not a member":           newStateCommand(NodeDraining, 7),
+		"cannot be set":          newStateCommand(NodeReplaced, 1),
+		"was checked at version": {RemoveNode: &RemoveNode{ID: 1, Version: 1000}},
+		"cannot be removed":      {RemoveNode: &RemoveNode{ID: 1}},
+		"range ID count 0":       {AllocateRangeIDs: &AllocateRangeIDs{}},
+		"the cluster has 4":      {SetSettings: &SetSettings{Assignments: []settings.Assignment{{Name: "replicas", Value: "5"}}}},
+		"unknown name":           {SetSettings: &SetSettings{Assignments: []settings.Assignment{{Name: "x", Value: "5"}}}},
+		"than the interval of":   {IssueGCEpoch: &IssueGCEpoch{IssuedAt: 200, MinInterval: time.Second}},
 	} {
 		if _, _, err := Apply(state, &command); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected one that contains %q", err, expected)
