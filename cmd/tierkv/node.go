@@ -20,14 +20,15 @@ A flag that is left out is read from the environment (--data-dir from TIERKV_DAT
 		if err := options.resolveValues(command.Flags()); err != nil {
 			return newUsageError("%w", err)
 		}
-		logger, err := newLogger(command.ErrOrStderr(), options.logLevel, options.logFormat)
+		log, err := newNodeLog(command.ErrOrStderr(), options.logLevel, options.logFormat)
 		if err != nil {
 			return newUsageError("%w", err)
 		}
+		defer log.queue.flushRecords(logFlushTimeout)
 		if names := listUnknownVariables(command.Flags()); len(names) > 0 {
-			logger.Warn("ignoring environment variables that name no flag", "names", names)
+			log.logger.Warn("ignoring environment variables that name no flag", "names", names)
 		}
-		return runNode(command.Context(), &options, logger)
+		return runNode(command.Context(), &options, log)
 	}
 	command.AddCommand(newNodeAdminCommands()...)
 	return command

@@ -48,7 +48,8 @@ type nodeListeners struct {
 }
 
 // runNode serves until ctx ends or the node fails. It releases nothing: the node is crash-only, and the process ends next.
-func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) error {
+func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
+	logger := log.logger
 	ignoreHangups(logger)
 	certificates, err := openNodeCertificates(options, logger)
 	if err != nil {
@@ -115,11 +116,12 @@ func runNode(ctx context.Context, options *nodeOptions, logger *slog.Logger) err
 	logger.Info("listening", "address", options.listenAddress, "resp_address", options.respAddress, "http_address", options.httpAddress, "tls", listeners.hasTLS, "version", version.GetBuild().Release)
 
 	statusPage := newStatusPage(running, rpc.NewNodeDialer(certificates), options.node.Address)
-	switch err := serveNode(ctx, running, listeners, statusPage, options, logger); {
+	switch err := serveNode(ctx, running, listeners, statusPage, options, log); {
 	case errors.Is(err, node.ErrDecommissioned):
 		logger.Info("stopping", "reason", err)
 		return nil
 	case errors.Is(err, node.ErrRetired):
+		log.queue.flushRecords(logFlushTimeout)
 		return restartProcess()
 	default:
 		return err
@@ -201,7 +203,7 @@ func openObjectStore(config objstore.S3Config, hasStartedBefore bool, logger *sl
 }
 
 // serveNode returns the first failure of the node or a listener. When ctx ends, it hands over leadership, drains requests and returns nil.
-func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners, statusPage http.Handler, options *nodeOptions, logger *slog.Logger) error {
+func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners, statusPage http.Handler, options *nodeOptions, log *nodeLog) error {
 	failures := make(chan error, 4)
 	watchTask := func(task func() error) {
 		go func() {
@@ -217,16 +219,16 @@ func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners,
 	served := servedNode{running, authenticator}
 	httpServer := server.NewHTTP(running.GetMetrics(), served, statusPage)
 	if listeners.hasTLS {
-		server.RestrictHTTP(httpServer, authenticator, logger)
+		server.RestrictHTTP(httpServer, authenticator, log.logger)
 	}
-	grpcServer := server.NewGRPC(audit.NewContext(ctx, logger), served, authenticator)
+	grpcServer := server.NewGRPC(audit.NewContext(ctx, log.auditLogger), served, authenticator)
 	watchTask(running.Wait)
 	watchTask(func() error { return grpcServer.Serve(listeners.node) })
 	if listeners.http != nil {
 		watchTask(func() error { return httpServer.Serve(listeners.http) })
 	}
 	var drains sync.WaitGroup
-	respContext, drainRESP := context.WithCancel(audit.NewContext(context.Background(), logger))
+	respContext, drainRESP := context.WithCancel(audit.NewContext(context.Background(), log.auditLogger))
 	defer drainRESP()
 	if listeners.resp != nil {
 		drains.Add(1)
@@ -254,7 +256,7 @@ func serveNode(ctx context.Context, running *node.Node, listeners nodeListeners,
 		return err
 	case <-ctx.Done():
 	}
-	logger.Info("handing over leadership before stopping")
+	log.logger.Info("handing over leadership before stopping")
 	drainTime := time.Now().Add(options.shutdownDelay)
 	running.HandOverLeadership(time.Now().Add(handoverTimeout))
 	time.Sleep(time.Until(drainTime))
