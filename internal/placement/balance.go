@@ -174,6 +174,9 @@ func (m *model) appendCandidate(candidates []moveCandidate, source *copyset, tar
 
 func (m *model) rankCopyset(source, target nodeSet) copysetPreference {
 	if set := m.findCopyset(target); set != nil {
+		if set.isDissolving {
+			return preferenceForbidden
+		}
 		if float64(set.rangeCount) < m.getCopysetShare() {
 			return preferenceExistingWithRoom
 		}

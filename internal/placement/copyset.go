@@ -29,6 +29,10 @@ func (s nodeSet) sortByID() {
 
 func (s nodeSet) containsNode(n *nodeModel) bool { return slices.Contains(s, n) }
 
+func (s nodeSet) containsAnyID(ids []keyspace.NodeID) bool {
+	return slices.ContainsFunc(s, func(n *nodeModel) bool { return slices.Contains(ids, n.ID) })
+}
+
 func (s nodeSet) filterNodes(isKept func(*nodeModel) bool) nodeSet {
 	var result nodeSet
 	for _, n := range s {
@@ -104,6 +108,8 @@ type copyset struct {
 	rangeCount int
 	// isStable is set if the set has the configured size and all its members are up and staying.
 	isStable bool
+	// isDissolving keeps the balancing rules from refilling the set.
+	isDissolving bool
 }
 
 func (m *model) findCopyset(members nodeSet) *copyset {
@@ -217,6 +223,7 @@ func (m *model) dissolveCopysets() {
 			}
 		}
 		if smallest != nil {
+			smallest.isDissolving = true
 			m.dissolveCopyset(smallest)
 		}
 	}
