@@ -111,7 +111,7 @@ func TestExplainNamesEachTier(t *testing.T) {
 		t.Fatalf("explain during a bucket outage: %+v, expected exit code 3", result)
 	}
 	requireSubstrings(t, result.output, objectName)
-	c.waitForProblems("degraded", "object_store_failing")
+	c.waitForProblems("unavailable", "object_store_failing")
 	c.setObjectStoreFaults(objstore.Faults{})
 
 	c.runCommand("get", "meter")

@@ -45,6 +45,9 @@ func (s *Status) findRestartObstacle() error {
 	case s.LaggingCount > 0:
 		return fmt.Errorf("%d ranges have a replica that is behind", s.LaggingCount)
 	}
+	if links := s.listCutLinks(); len(links) > 0 {
+		return fmt.Errorf("running nodes cannot reach each other on %s", formatIDs("link", links))
+	}
 	// A load balancer must get the last node back before it loses the next.
 	for _, node := range s.Nodes {
 		if node.ReadinessObstacle != "" {

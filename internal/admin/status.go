@@ -51,7 +51,10 @@ type Status struct {
 
 	// systemRange is nil if none of its replicas answered.
 	systemRange *RangeInfo
-	fullNodes   []keyspace.NodeID
+	// writableNodes has the live nodes that are below their disk limit.
+	writableNodes map[keyspace.NodeID]bool
+	// hasUnreadableKeys is set if a leader that cannot use the bucket needs it for some keys.
+	hasUnreadableKeys bool
 }
 
 // ListAllRanges returns the system range and the user ranges, and false if no replica of some range answered.
@@ -87,7 +90,7 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	status, keeperCount := &Status{State: s.state, Time: r.GetScheduler().Now()}, 0
+	status, keeperCount := &Status{State: s.state, Time: r.GetScheduler().Now(), writableNodes: map[keyspace.NodeID]bool{}}, 0
 	for _, node := range s.state.Nodes {
 		info := NodeInfo{Node: node}
 		if description := s.descriptions[node.ID]; description != nil {
@@ -95,6 +98,8 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 			info.ObjectStoreFailure, info.BacklogInflow = description.ObjectStoreFailure, description.BacklogInflow
 			info.ClusterVersion, info.ReadinessObstacle = description.ClusterVersion, description.ReadinessObstacle
 			info.LeaseFailure = description.LeaseFailure
+			status.writableNodes[node.ID] = !description.Load.IsAtDiskLimit
+			status.hasUnreadableKeys = status.hasUnreadableKeys || description.HasUnreadableKeys
 			status.Divergences = append(status.Divergences, description.Divergences...)
 		}
 		if node.State != system.NodeDecommissioned {
@@ -105,7 +110,6 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 		}
 	}
 	status.markOutdatedNodes()
-	status.fullNodes = status.selectNodes(func(node *NodeInfo) bool { return node.Load.IsAtDiskLimit })
 	_, hasGap := findGap(s.listRanges(keyspace.UserSpan), keyspace.UserSpan)
 	status.IsComplete = !hasGap
 	for _, info := range s.listRanges(keyspace.Span{}) {
@@ -160,7 +164,7 @@ func (s *Status) addUserRange(info RangeInfo) {
 }
 
 func (s *Status) acceptsWrites(info *RangeInfo) bool {
-	hasSpace := func(member keyspace.Replica) bool { return !slices.Contains(s.fullNodes, member.NodeID) }
+	hasSpace := func(member keyspace.Replica) bool { return s.writableNodes[member.NodeID] }
 	return len(info.ListVoters()) >= s.State.Settings.GetRequiredVoterCount() && info.Descriptor.HasQuorum(hasSpace)
 }
 
@@ -174,12 +178,12 @@ const (
 	HealthUnavailable Health = "unavailable"
 )
 
-// GetHealth returns HealthUnavailable if any user range has no leader or refuses requests, and during a restore.
+// GetHealth returns HealthUnavailable if any user range has no leader or refuses requests, if cold keys cannot be read, and during a restore.
 func (s *Status) GetHealth() Health {
 	isImpaired := func(node NodeInfo) bool { return node.GetHealth().IsImpaired() }
 	switch {
 	case !s.IsComplete || len(s.UnavailableRanges)+len(s.ReadOnlyRanges) > 0 || s.State.Restore.IsActive() ||
-		s.hasLeaderWithoutLease():
+		s.hasLeaderWithoutLease() || s.hasUnreadableKeys || s.State.BucketFindings.LostObjectCount > 0:
 		return HealthUnavailable
 	case !s.IsSystemAvailable || s.UnderReplicatedCount > 0 || len(s.Divergences) > 0 ||
 		slices.ContainsFunc(s.Nodes, isImpaired) || len(s.listCutLinks()) > 0:

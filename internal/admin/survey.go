@@ -67,12 +67,12 @@ func surveyNodes(r *router.Router, span keyspace.Span, deadline time.Time, isSuf
 	}
 	answers, isAsked := sched.NewQueue[nodeAnswer](r.GetScheduler()), map[keyspace.NodeID]bool{}
 	for answerCount := 0; ; {
-		request := control.DescribeNodeRequest{Span: &span, SystemVersion: s.state.Version}
+		request := control.DescribeNodeRequest{Span: &span, SystemVersion: s.state.Version, IsPaged: true}
 		for _, node := range s.state.Nodes {
 			if node.HasAddress() && !isAsked[node.ID] {
 				isAsked[node.ID] = true
 				r.GetScheduler().Go(func() {
-					description, err := router.CallNode(r, control.DescribeNode, node.ID, request, limitDeadline(r, deadline, nodeTimeout))
+					description, err := describeNode(r, node.ID, request, deadline)
 					answers.Push(nodeAnswer{nodeID: node.ID, description: description, err: err})
 				})
 			}
@@ -85,6 +85,19 @@ func surveyNodes(r *router.Router, span keyspace.Span, deadline time.Time, isSuf
 				s.addDescription(answer.nodeID, &answer.description)
 			}
 		}
+	}
+}
+
+// describeNode joins the pages of a node's description.
+func describeNode(r *router.Router, nodeID keyspace.NodeID, request control.DescribeNodeRequest, deadline time.Time) (control.NodeDescription, error) {
+	var joined control.NodeDescription
+	for {
+		page, err := router.CallNode(r, control.DescribeNode, nodeID, request, limitDeadline(r, deadline, nodeTimeout))
+		page.Ranges, page.HasUnreadableKeys = append(joined.Ranges, page.Ranges...), joined.HasUnreadableKeys || page.HasUnreadableKeys
+		if joined = page; err != nil || page.NextKey == "" {
+			return joined, err
+		}
+		request.Span = &keyspace.Span{Start: page.NextKey, End: request.Span.End}
 	}
 }
 

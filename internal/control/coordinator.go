@@ -79,6 +79,11 @@ type nodeRecord struct {
 	// firstReport and lastReport came from the process processID.
 	processID               uint64
 	firstReport, lastReport reportNumber
+	// firstVotingReport is the report since which the node has been up and able to vote.
+	firstVotingReport reportNumber
+	// blockedAt is since when the node reports but does not answer at its address, or zero.
+	blockedAt time.Time
+	isProbing bool
 }
 
 type rangeRecord struct {
@@ -100,6 +105,8 @@ type rangeRecord struct {
 	busyUntil    time.Time
 	failureCount int
 	lastError    string
+	// unreachableNodes are the receivers that leader could not reach since the last successful operation.
+	unreachableNodes []keyspace.NodeID
 }
 
 func newCoordinator(s *service, term keyspace.Term) *coordinator {
@@ -214,6 +221,9 @@ func (c *coordinator) recordReport(request *reportRequest, state *system.State) 
 		node.returnedAt = now
 	}
 	c.lastReport++
+	if wasDown || !canVote(&node.load) {
+		node.firstVotingReport = c.lastReport
+	}
 	if node.lastReport = c.lastReport; node.processID != request.ProcessID {
 		node.processID, node.firstReport = request.ProcessID, c.lastReport
 		if request.Load.IsUnconfirmed {

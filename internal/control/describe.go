@@ -30,6 +30,7 @@ func (c *coordinator) describeCluster() (*placement.Cluster, bool) {
 		if route.Leader != record.leader && route.Leader != record.targetLeader && c.nodes[record.leader] != nil {
 			c.nodes[record.leader].hasLostLeader = true
 		}
+		c.recordUnreachableReceivers(record, route.Leader)
 		cluster.Ranges = append(cluster.Ranges, record.describeRange(route, now))
 	}
 	isInformed, downTimeout := true, getDownTimeout(state)
@@ -40,6 +41,7 @@ func (c *coordinator) describeCluster() (*placement.Cluster, bool) {
 		}
 	}
 	c.pauseDuringMassRestart(cluster, downTimeout)
+	c.probeBlockedNodes(cluster, state)
 	if len(c.ranges) > len(cluster.Ranges) {
 		for id, record := range c.ranges {
 			// A new coordinator knows the stored holds before their ranges.
@@ -87,6 +89,9 @@ func (c *coordinator) describeMember(node system.Node, now time.Time, downTimeou
 		// The repair delay runs from the moment at which the node counts as down, so it is never shorter than downTimeout.
 		member.LivenessChangedAt = c.getSilenceStart(record).Add(downTimeout)
 	}
+	if !record.blockedAt.IsZero() {
+		member.IsLive, member.LivenessChangedAt = false, record.blockedAt
+	}
 	return member
 }
 
@@ -103,6 +108,7 @@ func (r *rangeRecord) describeRange(route *kv.Route, now time.Time) placement.Ra
 	described := placement.Range{
 		Descriptor: *descriptor, Leader: route.Leader, TargetLeader: r.targetLeader, TargetNodes: r.targetNodes,
 		IsBusy: r.isRunning || now.Before(r.busyUntil), IsHeld: now.Before(r.heldUntil), LastError: r.lastError,
+		UnreachableNodes: r.unreachableNodes,
 	}
 	if r.statsEpoch == descriptor.Epoch && r.statsTerm != 0 {
 		described.Stats = r.stats

@@ -98,6 +98,8 @@ type DescribeNodeRequest struct {
 	Span *keyspace.Span `cbor:"1,keyasint,omitempty"`
 	// SystemVersion is the version of the system state that the caller has.
 	SystemVersion system.Version `cbor:"2,keyasint"`
+	// IsPaged bounds the size of NodeDescription.Ranges.
+	IsPaged bool `cbor:"3,keyasint,omitempty"`
 }
 
 // NodeDescription is the response of DescribeNode.
@@ -114,10 +116,14 @@ type NodeDescription struct {
 	ObjectStoreFailure string               `cbor:"5,keyasint,omitempty"`
 	ClusterVersion     int                  `cbor:"10,keyasint"`
 	Divergences        []nodeapi.Divergence `cbor:"11,keyasint,omitempty"`
-	// ReadinessObstacle is the error of Readiness.CheckCluster.
+	// ReadinessObstacle is the error of Readiness.CheckNode or Readiness.CheckCluster.
 	ReadinessObstacle string `cbor:"12,keyasint,omitempty"`
 	// LeaseFailure is set while the node refuses requests for lack of a lease.
 	LeaseFailure string `cbor:"13,keyasint,omitempty"`
+	// NextKey, unless empty, is the start of the span of the next page.
+	NextKey keyspace.Key `cbor:"14,keyasint,omitempty"`
+	// HasUnreadableKeys is set, with ObjectStoreFailure, if the node leads a range in Ranges that has keys only in the bucket.
+	HasUnreadableKeys bool `cbor:"15,keyasint,omitempty"`
 	// NodeID tells a caller that knows only an address which node has answered.
 	NodeID keyspace.NodeID `cbor:"80,keyasint,omitempty"`
 }

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +21,9 @@ const (
 	intervalPerRange = 250 * time.Microsecond
 	// backlogTimeConstant smooths the backlog's growth over several uploads.
 	backlogTimeConstant = 30 * time.Second
-	splitTimeout        = 15 * time.Second
+	// maxPageKeyBytes bounds the boundaries in one page of DescribeNode.
+	maxPageKeyBytes = 2 << 20
+	splitTimeout    = 15 * time.Second
 )
 
 // monitor measures the ranges that this node leads and splits them. It keeps running while the system range is unavailable.
@@ -245,7 +249,7 @@ func (m *monitor) describeNode(request DescribeNodeRequest) (NodeDescription, er
 	description := NodeDescription{Load: m.Host.GetNodeLoad(), State: m.getStateIfNewer(request.SystemVersion)}
 	description.ClusterVersion, description.Divergences = version.Cluster, m.listDivergences()
 	description.NodeID, description.LeaseFailure = m.NodeID, m.describeLeaseFailure()
-	if err := m.readiness.CheckCluster(); err != nil {
+	if err := cmp.Or(m.readiness.CheckNode(), m.readiness.CheckCluster()); err != nil {
 		description.ReadinessObstacle = err.Error()
 	}
 	if err := m.Objects.GetRecentFailure(); err != nil {
@@ -253,17 +257,20 @@ func (m *monitor) describeNode(request DescribeNodeRequest) (NodeDescription, er
 	}
 	var replicas []nodeapi.ReplicaStatus
 	if request.Span != nil {
-		replicas = m.Host.ListNonFollowers()
+		replicas = slices.DeleteFunc(m.Host.ListNonFollowers(), func(replica nodeapi.ReplicaStatus) bool {
+			return !isReportable(&replica) || !replica.State.Descriptor.Span.Overlaps(*request.Span)
+		})
 	}
+	if request.IsPaged {
+		replicas, description.NextKey = selectFirstPage(replicas)
+	}
+	description.HasUnreadableKeys = description.ObjectStoreFailure != "" && slices.ContainsFunc(replicas, m.leadsEvictedKeys)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	description.BacklogGrowth, _ = m.backlog.GetRate()
 	description.BacklogInflow = m.inflow.getRate()
 	for i := range replicas {
 		replica := &replicas[i]
-		if !isReportable(replica) || !replica.State.Descriptor.Span.Overlaps(*request.Span) {
-			continue
-		}
 		report := newRangeReport(replica)
 		if monitored := m.ranges[replica.State.Descriptor.ID]; monitored.isCurrent(replica) {
 			monitored.fillStats(&report.Stats)
@@ -271,4 +278,31 @@ func (m *monitor) describeNode(request DescribeNodeRequest) (NodeDescription, er
 		description.Ranges = append(description.Ranges, report)
 	}
 	return description, nil
+}
+
+// selectFirstPage sorts replicas by key. nextKey is empty if the page has all of them.
+func selectFirstPage(replicas []nodeapi.ReplicaStatus) (page []nodeapi.ReplicaStatus, nextKey keyspace.Key) {
+	slices.SortStableFunc(replicas, func(a, b nodeapi.ReplicaStatus) int {
+		return cmp.Compare(a.State.Descriptor.Span.Start, b.State.Descriptor.Span.Start)
+	})
+	keyBytes := 0
+	for i := range replicas {
+		span := replicas[i].State.Descriptor.Span
+		if keyBytes += len(span.Start) + len(span.End); keyBytes > maxPageKeyBytes {
+			return replicas[:i], span.Start
+		}
+	}
+	return replicas, ""
+}
+
+func (m *monitor) leadsEvictedKeys(replica nodeapi.ReplicaStatus) bool {
+	if !replica.IsLeader || replica.State.Manifest.GetBytes() == 0 {
+		return false
+	}
+	view, isFound := m.Host.AcquireView(replica.State.Descriptor.ID)
+	if !isFound {
+		return false
+	}
+	defer view.Release()
+	return len(view.SelectEvictedRuns().Runs) > 0
 }

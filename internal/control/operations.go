@@ -134,7 +134,7 @@ func (c *coordinator) finishOperation(operation *placement.Operation, records []
 			record.targetLeader, record.lastError, record.busyUntil = 0, err.Error(), now.Add(getBackoff(record.failureCount))
 			continue
 		}
-		record.failureCount, record.lastError = 0, ""
+		record.failureCount, record.lastError, record.unreachableNodes = 0, "", nil
 		if operation.Kind != placement.OperationMove {
 			record.busyUntil = reportedAt
 		}

@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
 // Readiness is what a node knows from its reports about the rest of the cluster. It is thread-safe.
 type Readiness struct {
-	mutex    sync.Mutex
-	obstacle error
+	mutex        sync.Mutex
+	obstacle     error
+	nodeObstacle error
 	// wasRedundant stays set, so that the failure of one node does not take all others out of a load balancer.
 	wasRedundant      bool
 	isSystemReachable bool
@@ -26,6 +29,13 @@ func (r *Readiness) CheckCluster() error {
 	return r.obstacle
 }
 
+// CheckNode fails while the coordinator finds that this node could not stand in for a peer that stops.
+func (r *Readiness) CheckNode() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.nodeObstacle
+}
+
 // IsSystemReachable reports whether the last report succeeded.
 func (r *Readiness) IsSystemReachable() bool {
 	r.mutex.Lock()
@@ -34,10 +44,16 @@ func (r *Readiness) IsSystemReachable() bool {
 }
 
 // recordReport takes the outcome of a report. verdict is nil if the coordinator has none yet.
-func (r *Readiness) recordReport(verdict *redundancy, err error) {
+func (r *Readiness) recordReport(nodeID keyspace.NodeID, verdict *redundancy, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isSystemReachable = err == nil
+	if verdict != nil && verdict.WeakestNode == nodeID {
+		r.nodeObstacle = errors.New(verdict.WeakestNodeObstacle)
+	} else if verdict != nil || err != nil {
+		// An outage of the system range must not keep a node that has recovered out of service.
+		r.nodeObstacle = nil
+	}
 	switch {
 	case err != nil:
 		r.obstacle = errors.New("the system range does not answer")

@@ -16,10 +16,13 @@ type reportNumber uint64
 // redundancy is the coordinator's verdict on all ranges. One pass serves every node, whereas a survey by each
 // would cost nodes times ranges.
 type redundancy struct {
-	// UnavailableCount counts the ranges without a majority on nodes that are up.
+	// UnavailableCount counts the ranges without a majority on nodes that are up and reach its possible leader.
 	UnavailableCount int `cbor:"1,keyasint,omitempty"`
 	// Obstacle is empty if any one node may be stopped or lose its disk.
 	Obstacle string `cbor:"2,keyasint,omitempty"`
+	// WeakestNode, unless zero, is up but cannot stand in for a peer. WeakestNodeObstacle says why.
+	WeakestNode         keyspace.NodeID `cbor:"3,keyasint,omitempty"`
+	WeakestNodeObstacle string          `cbor:"4,keyasint,omitempty"`
 
 	// oldestReport is the earliest of the last reports of the nodes that are up.
 	oldestReport reportNumber
@@ -42,17 +45,14 @@ func (c *coordinator) assessRedundancy(cluster *placement.Cluster) *redundancy {
 			keeperCount++
 		}
 	}
-	isUp := func(member keyspace.Replica) bool {
-		_, isUp := isVoting[member.NodeID]
-		return isUp
-	}
+	result.WeakestNode, result.WeakestNodeObstacle = c.findWeakestNode(cluster, isVoting)
 	deficientCount := 0
 	for i := range cluster.Ranges {
 		current, requiredCount := &cluster.Ranges[i], cluster.Settings.Replicas
 		if current.Descriptor.ID == keyspace.SystemRangeID {
 			requiredCount = placement.GetSystemReplicaCount(keeperCount)
 		}
-		if !current.Descriptor.HasQuorum(isUp) {
+		if !c.hasConnectedQuorum(&current.Descriptor, isVoting) {
 			result.UnavailableCount++
 		}
 		if countCurrentVoters(current, isVoting) < requiredCount {
@@ -65,6 +65,19 @@ func (c *coordinator) assessRedundancy(cluster *placement.Cluster) *redundancy {
 		result.Obstacle = "some ranges have not been reported"
 	}
 	return result
+}
+
+// hasConnectedQuorum reports whether some voter that is up reaches a majority that is up.
+func (c *coordinator) hasConnectedQuorum(descriptor *keyspace.Descriptor, isVoting map[keyspace.NodeID]bool) bool {
+	isUp := func(member keyspace.Replica) bool {
+		_, isUp := isVoting[member.NodeID]
+		return isUp
+	}
+	return slices.ContainsFunc(descriptor.Replicas, func(candidate keyspace.Replica) bool {
+		return candidate.Role != keyspace.RoleLearner && isUp(candidate) && descriptor.HasQuorum(func(member keyspace.Replica) bool {
+			return isUp(member) && (member.NodeID == candidate.NodeID || !c.isLinkCut(candidate.NodeID, member.NodeID))
+		})
+	})
 }
 
 // countCurrentVoters returns how many voters are up and caught up, on the worse side of a joint configuration.

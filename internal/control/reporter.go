@@ -103,7 +103,7 @@ func (r *reporter) exchangeReport() (bool, error) {
 		SystemVersion: r.Host.GetSystemState().Version, IsStateAwaited: r.isStateAwaited.Swap(false),
 		ProcessID: r.routes.streamID,
 	}, now.Add(reportTimeout))
-	r.readiness.recordReport(response.Redundancy, err)
+	r.readiness.recordReport(r.NodeID, response.Redundancy, err)
 	if err != nil {
 		return false, err
 	}

@@ -21,7 +21,8 @@ func (n *Node) CheckServing() error {
 			return fmt.Errorf("the replicas of node %d, which had this address, are not rebuilt yet", member.ID)
 		}
 	}
-	return cmp.Or(m.CheckServing(), m.guard.CheckLease())
+	// The node's own obstacles precede the coordinator's verdict.
+	return cmp.Or(m.CheckServing(), m.guard.CheckLease(), m.readiness.CheckNode())
 }
 
 // CheckReady fails unless this node can serve every key, and has seen since its start that the next may be stopped.

@@ -75,7 +75,10 @@ func TestEitherSystemRangeOrBucketGrantsLeases(t *testing.T) {
 					c.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, member, other)
 					requireService()
 					for _, checked := range c.Nodes {
-						c.RequireNoError(checked.CheckServing())
+						// The probe reports a cut link only after it has found a lease.
+						if err := checked.CheckServing(); err != nil && !strings.Contains(err.Error(), "cannot reach 1 running nodes") {
+							c.RequireNoError(err)
+						}
 					}
 					c.SetLinkFaults(nodetest.LinkFaults{}, member, other)
 				}

@@ -78,6 +78,8 @@ type Range struct {
 	IsHeld bool
 	// LastError is the error of the last operation, if it failed.
 	LastError string
+	// UnreachableNodes are the receivers of failed moves that Leader could not reach.
+	UnreachableNodes []keyspace.NodeID
 }
 
 // OperationKind selects what an Operation does.

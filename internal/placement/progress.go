@@ -76,7 +76,7 @@ func (m *model) explainReplica(r *rangeModel, n *nodeModel) string {
 		return fmt.Sprintf("no quorum: nodes %v of %v are down", members.filterNodes(func(n *nodeModel) bool { return !n.IsLive }).listIDs(), members.listIDs())
 	case r.leader == nil || !r.leader.IsLive:
 		return "the range has no leader"
-	case m.selectRepairTarget(r) == nil:
+	case m.selectRepairTarget(r, nil) == nil:
 		return fmt.Sprintf("no node can take the replica: all outside %v are down, not active or at their disk limit", members.listIDs())
 	default:
 		return r.explainFailure()

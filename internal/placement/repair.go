@@ -3,6 +3,8 @@ package placement
 import (
 	"cmp"
 	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
 // maxSystemReplicaCount is the replica count of the system range in a cluster with enough nodes.
@@ -33,13 +35,28 @@ func (m *model) repairRanges() {
 			if !r.isReady() || !m.canSendCopy(r.leader) {
 				continue
 			}
-			target := m.selectRepairTarget(r)
+			target := m.selectRepairTarget(r, nil)
 			if target == nil || !m.canReceiveCopies(target.subtractSet(set.members)) {
 				break
 			}
-			m.planMove(r, target, ReasonRepair)
+			m.planRepair(r, target)
 		}
 	}
+}
+
+// planRepair moves r to target. If the leader has failed to reach a receiver there, other receivers or another leader are tried.
+func (m *model) planRepair(r *rangeModel, target nodeSet) {
+	current := r.copyset.members
+	if target.subtractSet(current).containsAnyID(r.UnreachableNodes) {
+		other := m.selectRepairTarget(r, r.UnreachableNodes)
+		if len(other) == len(target) && other.getZonePenalty() <= target.getZonePenalty() && m.canReceiveCopies(other.subtractSet(current)) {
+			target = other
+		} else if successor := r.selectSuccessor(); successor != nil {
+			m.planTransfer(r, successor, ReasonRepair)
+			return
+		}
+	}
+	m.planMove(r, target, ReasonRepair)
 }
 
 func (m *model) needsRepair(set *copyset) bool {
@@ -64,8 +81,8 @@ func (m *model) isZoneCrowded(members nodeSet) bool {
 	})
 }
 
-// selectRepairTarget returns the nodes that r should move to, or nil if no move would help.
-func (m *model) selectRepairTarget(r *rangeModel) nodeSet {
+// selectRepairTarget returns the nodes that r should move to, or nil if no move would help. It adds none of excludedIDs.
+func (m *model) selectRepairTarget(r *rangeModel, excludedIDs []keyspace.NodeID) nodeSet {
 	current, replicaCount := r.copyset.members, m.getReplicaCount(r.copyset)
 	if current.getLiveMargin() <= 0 {
 		return nil
@@ -77,8 +94,8 @@ func (m *model) selectRepairTarget(r *rangeModel) nodeSet {
 	for len(kept) > replicaCount {
 		kept = kept.removeNode(selectSurplusMember(kept, r.leader))
 	}
-	target := m.extendSet(kept, replicaCount, dimensionReplicas, func(n *nodeModel) bool { return n.isReceiver })
-	if len(target) == replicaCount && !r.isSystem() {
+	target := m.extendSet(kept, replicaCount, dimensionReplicas, func(n *nodeModel) bool { return n.isReceiver && !slices.Contains(excludedIDs, n.ID) })
+	if len(target) == replicaCount && !r.isSystem() && len(excludedIDs) == 0 {
 		target = m.preferExistingCopyset(kept, target)
 	}
 	// A member without a replacement stays: it may return, and removing it would gain nothing.

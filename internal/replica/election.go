@@ -298,7 +298,12 @@ func (r *Replica) IsFollowing() bool { return r.leader != 0 && r.leader != r.id 
 // IsCaughtUp reports, on a leader, whether a member is alive, has data and is close to the end of the log.
 func (r *Replica) IsCaughtUp(member keyspace.Replica) bool {
 	match := r.group.GetProgress(member.ID).Match
-	return r.host.IsAlive(member.NodeID) && match > 0 && (match >= r.applied.Index || match+maxLagEntryCount >= r.applied.Index && !r.group.IsProbing(member.ID))
+	if !r.host.IsAlive(member.NodeID) || match == 0 {
+		return false
+	}
+	// A member that needs a snapshot is far behind, however few entries it lacks.
+	return match >= r.applied.Index ||
+		match+maxLagEntryCount >= r.applied.Index && !r.group.IsProbing(member.ID) && match >= r.group.GetStatus().CompactedIndex
 }
 
 // GetMatchIndex returns, on a leader, the last index that a member is known to have stored.
