@@ -166,7 +166,8 @@ func replaceFollower(c *nodetest.Cluster) *nodetest.Member {
 
 // The merge of an evicted range with its neighbours leaves parts of one table, as range deletions of release 1 did.
 func TestSnapshotSendsFragmentedTableOnce(t *testing.T) {
-	options := nodetest.Options{NodeCount: 4, Settings: []string{"repair_delay=1s", "zone_repair_delay=1s"}}
+	// A move for balance would replace the table with a copy.
+	options := nodetest.Options{NodeCount: 4, Settings: []string{"repair_delay=1s", "zone_repair_delay=1s", "auto_balance=false"}}
 	nodetest.Run(t, options, func(c *nodetest.Cluster) {
 		putReadings(c, 0)
 		c.TierAll()
