@@ -81,7 +81,8 @@ type connection struct {
 	spareIntake []*Operation
 	state       connectionState
 	stream      Stream
-	queued      []*Operation
+	queued      sendQueues
+	firstClass  requestClass // of the next frame; it rotates, so that no class starves
 	inFlight    inFlightTable
 	lateAnswers lateAnswers
 	pacer       pacer
@@ -169,7 +170,7 @@ func (c *connection) enqueueOperation(operation *Operation, now time.Time) bool 
 	}
 	c.mutex.Lock()
 	if c.state == stateReady || c.state == stateConnecting || c.state == stateUnverified && operation.isAddressed() {
-		c.queued = append(c.queued, operation)
+		c.queued.addOperation(operation)
 		c.recordDeadline(operation)
 		c.mutex.Unlock()
 		c.sendable.Notify()
@@ -186,26 +187,18 @@ func (c *connection) enqueueOperation(operation *Operation, now time.Time) bool 
 // drainIntake requires the mutex. It also makes the intake follow the state.
 func (c *connection) drainIntake() {
 	added := c.intake.exchangeBuffer(c.spareIntake, c.state == stateReady)
-	var ambiguous []*Operation
+	var ambiguous sendQueues
 	for chunk := range slices.Chunk(added, prefetchCount) {
 		prefetchOperations(chunk)
 		for _, operation := range chunk {
-			if c.recordDeadline(operation); operation.isUrgent {
-				c.queued = slices.Insert(c.queued, 0, operation)
-			} else if operation.attempts.isAmbiguous {
-				ambiguous = append(ambiguous, operation)
+			if c.recordDeadline(operation); operation.attempts.isAmbiguous {
+				ambiguous.addOperation(operation)
 			} else {
-				c.queued = append(c.queued, operation)
+				c.queued.addOperation(operation)
 			}
 		}
 	}
-	if len(ambiguous) > 0 {
-		index := 0
-		for index < len(c.queued) && c.queued[index].overtakesQueue() {
-			index++
-		}
-		c.queued = slices.Insert(c.queued, index, ambiguous...)
-	}
+	c.queued.prependAmbiguous(&ambiguous)
 	clear(added)
 	c.spareIntake = added[:0]
 }
@@ -257,13 +250,15 @@ func (c *connection) finishHandshake(response *kv.Response) {
 
 // takeQueued requires the mutex.
 func (c *connection) takeQueued(isSelected func(*Operation) bool) (selected []*Operation) {
-	c.queued = slices.DeleteFunc(c.queued, func(operation *Operation) bool {
-		if !isSelected(operation) {
-			return false
-		}
-		selected = append(selected, operation)
-		return true
-	})
+	for class, queue := range c.queued {
+		c.queued[class] = slices.DeleteFunc(queue, func(operation *Operation) bool {
+			if !isSelected(operation) {
+				return false
+			}
+			selected = append(selected, operation)
+			return true
+		})
+	}
 	return selected
 }
 
@@ -279,8 +274,8 @@ func (c *connection) closeWithError(cause error) {
 	c.hasFailed.Store(true)
 	c.drainIntake()
 	operations := c.inFlight.abandonAttempts(func(slot) bool { return true })
-	operations = append(operations, c.queued...)
-	c.queued, c.inFlight, c.lateAnswers = nil, inFlightTable{}, nil
+	operations = append(operations, slices.Concat(c.queued[:]...)...)
+	c.queued, c.inFlight, c.lateAnswers = sendQueues{}, inFlightTable{}, nil
 	c.mutex.Unlock()
 	c.closeStream()
 	c.sendable.Notify()

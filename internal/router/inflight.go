@@ -3,7 +3,7 @@ package router
 import "github.com/curlew-grid/tierkv/internal/prefetch"
 
 const (
-	// maxInFlightWeight stops a connection from sending more requests. It admits about 16,000 small ones.
+	// maxInFlightWeight stops a connection from sending more requests of one requestClass. It admits about 16,000 small ones.
 	maxInFlightWeight = 8 << 20
 	// slotBits is the width of the slot index in a tag. The weight limit keeps the slot count below 1<<slotBits.
 	slotBits = 18
@@ -17,7 +17,7 @@ type inFlightTable struct {
 	slots       []slot
 	freeIndexes []uint32
 	sequence    uint64
-	weight      int64
+	weights     [classCount]int64
 	writeCount  int
 	// sampleTag, unless zero, is a data request whose age stands for that of all, so that no tick searches the slots.
 	sampleTag uint64
@@ -28,6 +28,7 @@ type slot struct {
 	tag       uint64
 	sentTick  int
 	weight    int64
+	class     requestClass
 	isWrite   bool
 }
 
@@ -42,8 +43,11 @@ func (t *inFlightTable) addOperation(operation *Operation, tick int) (tag uint64
 	}
 	t.sequence++
 	tag = t.sequence<<slotBits | uint64(index)
-	t.slots[index] = slot{operation: operation, tag: tag, sentTick: tick, weight: getWeight(&operation.Request), isWrite: operation.Request.Kind.IsWrite()}
-	t.weight += t.slots[index].weight
+	t.slots[index] = slot{
+		operation: operation, tag: tag, sentTick: tick,
+		weight: getWeight(&operation.Request), class: operation.getClass(), isWrite: operation.Request.Kind.IsWrite(),
+	}
+	t.weights[t.slots[index].class] += t.slots[index].weight
 	if t.slots[index].isWrite {
 		t.writeCount++
 	}
@@ -80,7 +84,7 @@ func (t *inFlightTable) removeOperation(tag uint64) *Operation {
 		return nil
 	}
 	operation := s.operation
-	t.weight -= s.weight
+	t.weights[s.class] -= s.weight
 	if s.isWrite {
 		t.writeCount--
 	}

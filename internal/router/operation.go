@@ -66,9 +66,6 @@ func (o *Operation) isMethod() bool {
 // isAddressed reports whether the operation names its node, and so needs no proof that the node belongs to the router's cluster.
 func (o *Operation) isAddressed() bool { return o.address != "" || o.isProbe }
 
-// overtakesQueue includes ambiguous writes, whose deduplication window would end behind a long queue.
-func (o *Operation) overtakesQueue() bool { return o.isUrgent || o.attempts.isAmbiguous }
-
 func (o *Operation) isExpired(now time.Time) bool {
 	return o.isCancelled.Load() || !o.Deadline.IsZero() && !now.Before(o.Deadline)
 }

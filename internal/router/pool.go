@@ -69,7 +69,7 @@ func (c *connection) refuseIfIdle() bool {
 		return false
 	}
 	c.state = stateSuspected
-	if c.drainIntake(); len(c.queued) > 0 || c.inFlight.getCount() > 0 {
+	if c.drainIntake(); !c.queued.isEmpty() || c.inFlight.getCount() > 0 {
 		c.state = stateReady
 		c.drainIntake()
 		c.sendable.Notify()

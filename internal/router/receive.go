@@ -47,7 +47,6 @@ func (c *connection) receiveResponses(stream Stream) error {
 func (c *connection) matchAnswers(answers []answer, nodeStamp kv.Stamp, now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	wasFull := c.inFlight.weight >= maxInFlightWeight
 	c.nodeStamp, c.nodeStampTime, c.progressTick, c.hasAbandonedAttempts = nodeStamp, now, c.tick, false
 	if c.latencies.isMeasuring {
 		c.latencies.measureAnswers(answers, &c.inFlight, c.tick)
@@ -62,7 +61,7 @@ func (c *connection) matchAnswers(answers []answer, nodeStamp kv.Stamp, now time
 			}
 		}
 	}
-	if wasFull || len(c.queued) > 0 {
+	if !c.queued.isEmpty() {
 		c.sendable.Notify()
 	}
 }

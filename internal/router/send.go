@@ -57,19 +57,18 @@ func (c *connection) takeFrame() (frame *frameBuffer, sendTime time.Time) {
 		return frame, now
 	}
 	c.drainIntake()
-	switch {
-	case c.state == stateConnecting:
-		return nil, time.Time{}
-	case len(c.queued) > 0 && c.queued[0].isUrgent:
-		return c.encodeFrame(now, 1), now
-	case c.inFlight.weight >= maxInFlightWeight:
+	if c.state == stateConnecting {
 		return nil, time.Time{}
 	}
+	sendable, sendableCount := c.listSendable()
+	if len(sendable[classUrgent]) > 0 {
+		return c.encodeFrame(now, &sendQueues{classUrgent: sendable[classUrgent]}), now
+	}
 	wakeCount := 1
-	if len(c.queued) > 0 {
-		sendTime, wakeCount = c.pacer.getSendTime(len(c.queued), c.inFlight.getCount(), c.inFlight.writeCount, now), 0
+	if sendableCount > 0 {
+		sendTime, wakeCount = c.pacer.getSendTime(sendableCount, c.inFlight.getCount(), c.inFlight.writeCount, now), 0
 		if now.Before(sendTime) {
-			wakeCount = c.pacer.targetCount - len(c.queued)
+			wakeCount = c.pacer.targetCount - sendableCount
 		}
 	}
 	if wakeCount > 0 {
@@ -78,42 +77,50 @@ func (c *connection) takeFrame() (frame *frameBuffer, sendTime time.Time) {
 		}
 		return nil, sendTime
 	}
-	return c.encodeFrame(now, maxFrameRequestCount), now
+	return c.encodeFrame(now, &sendable), now
+}
+
+// trimToFrame shortens the queues of sendable to what one frame holds, and returns its size. It requires the mutex.
+func (c *connection) trimToFrame(sendable *sendQueues) (size int) {
+	totalCount := 0
+	c.firstClass = (c.firstClass + 1) % classCount
+	for offset := range classCount {
+		class := (c.firstClass + offset) % classCount
+		queue, count := sendable[class], 0
+		for ; count < len(queue) && totalCount < maxFrameRequestCount; count, totalCount = count+1, totalCount+1 {
+			if count%prefetchCount == 0 {
+				prefetchOperations(queue[count:min(count+prefetchCount, len(queue))])
+			}
+			requestSize := queue[count].Request.EstimateSize()
+			if totalCount > 0 && size+requestSize > targetFrameSize {
+				break
+			}
+			size += requestSize
+		}
+		sendable[class] = queue[:count]
+	}
+	return size
 }
 
 // encodeFrame requires the mutex.
-func (c *connection) encodeFrame(now time.Time, maxRequestCount int) *frameBuffer {
+func (c *connection) encodeFrame(now time.Time, sendable *sendQueues) *frameBuffer {
 	c.activeTick = c.tick
-	count, size := 0, 0
-	for ; count < min(len(c.queued), maxRequestCount); count++ {
-		if count%prefetchCount == 0 {
-			prefetchOperations(c.queued[count:min(count+prefetchCount, len(c.queued))])
-		}
-		requestSize := c.queued[count].Request.EstimateSize()
-		if count > 0 && size+requestSize > targetFrameSize {
-			break
-		}
-		size += requestSize
-	}
-	frame := beginFrame(now, size)
+	frame := beginFrame(now, c.trimToFrame(sendable))
 	stamp := c.nodeStamp + kv.Stamp(now.Sub(c.nodeStampTime).Milliseconds())
-	for chunk := range slices.Chunk(c.queued[:count], prefetchCount) {
-		for _, operation := range chunk {
-			prefetch.LoadSlice(operation.Request.Key)
-			prefetch.LoadSlice(operation.Request.Value)
+	for class := range classCount {
+		for chunk := range slices.Chunk(sendable[class], prefetchCount) {
+			for _, operation := range chunk {
+				prefetch.LoadSlice(operation.Request.Key)
+				prefetch.LoadSlice(operation.Request.Value)
+			}
+			for _, operation := range chunk {
+				c.beginAttempt(operation, stamp)
+				frame.data = kv.AppendRequest(frame.data, c.inFlight.addOperation(operation, c.tick), &operation.Request)
+			}
 		}
-		for _, operation := range chunk {
-			c.beginAttempt(operation, stamp)
-			frame.data = kv.AppendRequest(frame.data, c.inFlight.addOperation(operation, c.tick), &operation.Request)
-		}
+		c.queued.removeFirst(class, len(sendable[class]))
 	}
-	if len(c.queued) > 2*count {
-		clear(c.queued[:count])
-		c.queued = c.queued[count:]
-	} else {
-		c.queued = slices.Delete(c.queued, 0, count)
-	}
-	if len(c.queued) == 0 {
+	if _, remainingCount := c.listSendable(); remainingCount == 0 {
 		c.pacer = pacer{}
 	}
 	return frame

@@ -1,0 +1,83 @@
+package router
+
+import (
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+// requestClass selects a connection's queue and in-flight window. Each class has its own, so that requests that wait
+// at the node block neither unrelated requests nor those that would finish them.
+type requestClass uint8
+
+const (
+	classUrgent      requestClass = iota // see kv.Method
+	classMethod                          // may wait for other methods, but is too small to fill its window
+	classLargeMethod                     // such as a snapshot offer, which is answered after the whole transfer
+	classConditional                     // may wait for the bucket
+	classData
+	classCount
+)
+
+// maxSmallMethodSize is the largest request of classMethod, in bytes.
+const maxSmallMethodSize = 4 << 10
+
+func (o *Operation) getClass() requestClass {
+	switch {
+	case o.isUrgent:
+		return classUrgent
+	case o.isMethod() && len(o.Request.Value) > maxSmallMethodSize:
+		return classLargeMethod
+	case o.isMethod():
+		return classMethod
+	case o.Request.Condition != kv.ConditionNone:
+		return classConditional
+	default:
+		return classData
+	}
+}
+
+// sendQueues holds the unsent operations of each class, in sending order.
+type sendQueues [classCount][]*Operation
+
+func (q *sendQueues) addOperation(operation *Operation) {
+	queue := &q[operation.getClass()]
+	*queue = append(*queue, operation)
+}
+
+// prependAmbiguous puts operations behind earlier ambiguous ones, since their deduplication window would end behind a long queue.
+func (q *sendQueues) prependAmbiguous(operations *sendQueues) {
+	for class, added := range operations {
+		if len(added) == 0 {
+			continue
+		}
+		index := 0
+		for index < len(q[class]) && q[class][index].attempts.isAmbiguous {
+			index++
+		}
+		q[class] = slices.Insert(q[class], index, added...)
+	}
+}
+
+func (q *sendQueues) isEmpty() bool {
+	return !slices.ContainsFunc(q[:], func(queue []*Operation) bool { return len(queue) > 0 })
+}
+
+func (q *sendQueues) removeFirst(class requestClass, count int) {
+	if queue := q[class]; len(queue) > 2*count {
+		clear(queue[:count])
+		q[class] = queue[count:]
+	} else {
+		q[class] = slices.Delete(queue, 0, count)
+	}
+}
+
+// listSendable returns the queues whose windows are not full, and their total length. It requires the mutex.
+func (c *connection) listSendable() (sendable sendQueues, operationCount int) {
+	for class, queue := range c.queued {
+		if c.inFlight.weights[class] < maxInFlightWeight {
+			sendable[class], operationCount = queue, operationCount+len(queue)
+		}
+	}
+	return sendable, operationCount
+}
