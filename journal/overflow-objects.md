@@ -41,7 +41,7 @@ All nine were stalls; none gave a wrong answer. A seed that passes after a fix i
 
 Not solved, and found by reasoning only: entries that a new leader inherits commit all together, and count six times on the follower. A follower with under about a tenth of the leader's limit may have no space for them even when empty.
 
-A snapshot still copies whole tables, also where a split has left only part of one visible.
+A snapshot still copies whole overflow tables, also where a split has left only part of one visible.
 
 ## Process runs
 

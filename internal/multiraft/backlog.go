@@ -67,6 +67,11 @@ func (s *slot) AdmitBacklog(to keyspace.NodeID, byteCount int64, canWait bool) b
 	return true
 }
 
+func (s *slot) CreditBacklog(byteCount int64) {
+	w := s.worker
+	w.backlog.limiter.AddCost(w.now, -w.manager.getTransferDuration(byteCount*w.countBacklogSenders()))
+}
+
 // resumeBacklogs lets waiting replicas send for as long as the allowance lasts.
 func (w *worker) resumeBacklogs() {
 	for len(w.backlog.waiting) > 0 && w.hasBacklogAllowance() {

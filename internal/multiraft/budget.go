@@ -3,6 +3,7 @@ package multiraft
 import (
 	"cmp"
 	"sync/atomic"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/diskbudget"
@@ -152,5 +153,8 @@ func (m *Manager) getHeadroom(nodeID keyspace.NodeID) replica.Headroom {
 // and each transfer would void the upload in progress that is about to free space on all of them.
 func (s *slot) ShouldTransferForSpace(to keyspace.NodeID) bool {
 	m := s.worker.manager
-	return !m.disk.IsFreeingSpace() || m.getNodeHealth(to).Disk == diskbudget.Normal
+	// Such a node is briefly free of pressure after each eviction or snapshot.
+	const minReliefDuration = 5 * time.Second
+	hasLastingSpace := m.getNodeHealth(to).Disk == diskbudget.Normal && s.worker.now.Sub(s.worker.pressureTimes[to]) >= minReliefDuration
+	return !m.disk.IsFreeingSpace() || hasLastingSpace
 }

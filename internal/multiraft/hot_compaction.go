@@ -2,10 +2,12 @@ package multiraft
 
 import (
 	"slices"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replica"
 )
 
 // maxCompactionBytes ends a file of hot compaction outputs.
@@ -27,7 +29,7 @@ func (m *Manager) runHotCompactor() {
 		}
 		m.dropEmptyReferences()
 		jobs, reservedBytes := m.planHotCompactions()
-		hasFailed := len(jobs) > 0 && m.checkTableWrite("compact hot tables", m.compactHotTables(jobs)) != nil
+		hasFailed := len(jobs) > 0 && m.checkTableWrite("compact hot tables", m.compactHotTables(jobs, admission.Compaction, 0)) != nil
 		for _, job := range jobs {
 			job.version.Release()
 		}
@@ -73,13 +75,40 @@ func (m *Manager) saveDeletions(slots []*slot) {
 	}
 }
 
-func (m *Manager) compactHotTables(jobs []*hotCompaction) error {
+// trimSharedTables rewrites the tables of which the replica references only a part, as after a split.
+// A snapshot copies whole tables, so it would otherwise send the parent's data once for each child.
+func (s *slot) trimSharedTables() {
+	m := s.worker.manager
+	var version *engine.Version
+	if !s.run(func(r *replica.Replica) { version = r.GetDurableHot().Version.Acquire() }) {
+		return
+	}
+	defer version.Release()
+	shared := slices.DeleteFunc(slices.Clone(version.GetReferences()), func(reference engine.Reference) bool {
+		return reference.Bytes >= reference.Info.Size || reference.File.IsOverflow()
+	})
+	// Bytes is only an estimate, so the reservation covers the whole tables.
+	byteCount := sumTableSizes(shared)
+	if byteCount <= min(initialChunkSize, m.Tuning.SnapshotChunkSize) || !m.disk.ReserveOptional(byteCount) {
+		return
+	}
+	defer m.disk.ReleaseSpace(byteCount)
+	jobs := make([]*hotCompaction, len(shared))
+	for i := range shared {
+		jobs[i] = &hotCompaction{slot: s, version: version, inputs: shared[i : i+1]}
+	}
+	// After a failure, the snapshot sends the whole tables.
+	_ = m.checkTableWrite("trim hot tables", m.compactHotTables(jobs, admission.Flush, stepTimeout))
+}
+
+// compactHotTables discards the outputs of a replica whose lease is not free within leaseTimeout.
+func (m *Manager) compactHotTables(jobs []*hotCompaction, class admission.Class, leaseTimeout time.Duration) error {
 	writer, err := m.engine.NewFileWriter()
 	if err != nil {
 		return err
 	}
 	defer writer.Close()
-	writer.SetYielder(m.Admission.NewPacer(admission.Compaction))
+	writer.SetYielder(m.Admission.NewPacer(class))
 	var slots []*slot
 	jobsBySlot := map[*slot][]*hotCompaction{}
 	for _, job := range jobs {
@@ -97,12 +126,16 @@ func (m *Manager) compactHotTables(jobs []*hotCompaction) error {
 	if err := writer.Finish(); err != nil {
 		return err
 	}
-	m.editHotLists(slots, func(s *slot, record *hotRecord) (isChanged bool) {
+	replaceInputs := func(s *slot, record *hotRecord) (isChanged bool) {
 		for _, job := range jobsBySlot[s] {
 			references, isReplaced := engine.ReplaceReferences(record.References, job.inputs, job.output)
 			record.References, isChanged = references, isChanged || isReplaced
 		}
 		return isChanged
+	}
+	m.waitUntil(leaseTimeout, func() bool {
+		slots = m.editHotLists(slots, replaceInputs)
+		return len(slots) == 0 || leaseTimeout == 0
 	})
 	return nil
 }

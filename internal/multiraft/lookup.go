@@ -16,6 +16,8 @@ type lookupBudget struct {
 	values *responsebudget.Account
 	// coldCallBytes is the part of the budget for calls that may be waiting for the bucket.
 	coldCallBytes atomic.Int64
+	// waiterBytes is the part for calls that wait for the lookup of another.
+	waiterBytes atomic.Int64
 }
 
 func newLookupBudget(options *Options) *lookupBudget {
@@ -28,7 +30,9 @@ type lookupMemory struct {
 	*responsebudget.Reservation
 	budget                      *lookupBudget
 	callBytes, maxColdCallBytes int64
-	isCold                      bool
+	// waiterBytes is guarded by the worker's mutex until the lookup has finished.
+	waiterBytes int64
+	isCold      bool
 }
 
 func (l *lookupMemory) Reserve(size int, isCold bool) bool {
@@ -41,13 +45,24 @@ func (l *lookupMemory) Reserve(size int, isCold bool) bool {
 	return l.Reservation.Reserve(size, isCold)
 }
 
+// admitWaiter has a budget of its own, so that the waiters of one key do not keep other keys from their lookups.
+func (l *lookupMemory) admitWaiter(call *kv.Call) bool {
+	byteCount := getCallBytes(call)
+	if l.budget.waiterBytes.Add(byteCount) > l.maxColdCallBytes/2 {
+		l.budget.waiterBytes.Add(-byteCount)
+		return false
+	}
+	l.waiterBytes += byteCount
+	return true
+}
+
 func (l *lookupMemory) Release() {
 	if l.Reservation.Release(); l.isCold {
 		l.budget.coldCallBytes.Add(-l.callBytes)
 	}
 }
 
-func (s *slot) StartLookup(latch *replica.Latch, view replica.View) {
+func (s *slot) StartLookup(latch *replica.Latch, view replica.View) (admitWaiter func(*kv.Call) bool) {
 	m := s.worker.manager
 	memory := &lookupMemory{
 		Reservation: m.lookups.values.NewReservation(), budget: m.lookups,
@@ -55,6 +70,7 @@ func (s *slot) StartLookup(latch *replica.Latch, view replica.View) {
 	}
 	finishLookup := func(lookup kv.Response) {
 		s.run(func(r *replica.Replica) { r.FinishLookup(latch, lookup) })
+		m.lookups.waiterBytes.Add(-memory.waiterBytes)
 		memory.Release()
 	}
 	s.newReadTask(view).startRead(finishLookup, func() (kv.Response, error) {
@@ -65,6 +81,7 @@ func (s *slot) StartLookup(latch *replica.Latch, view replica.View) {
 			}
 		}
 	})
+	return memory.admitWaiter
 }
 
 func (*lookupMemory) IsAbandoned() bool { return false }

@@ -69,6 +69,7 @@ type Manager struct {
 	outgoingSnapshots         outgoingSnapshots
 	snapshotLimiter           snapshotLimiter
 	overflowSignal            sched.Signal
+	chunkPermits              *sched.Semaphore
 	overflowPermits           *sched.Semaphore
 	deletionQueue             deletionQueue
 	retainedLogs              retainedLogs

@@ -58,7 +58,11 @@ func (s *slot) mergeRange(target nodeapi.RangeTarget, request nodeapi.MergeReque
 
 func (s *slot) prepareMerge(request nodeapi.MergeRequest) (*rangestate.State, error) {
 	m := s.worker.manager
-	state, err := s.prepareBoundaryChange(flushAheadTimeout)
+	isBackingOff := false
+	if s.run(func(*replica.Replica) { isBackingOff = s.worker.now.Before(s.mergeBackoffUntil) }); isBackingOff {
+		return nil, kv.NewError(kv.StatusRetry, "range %d has just aborted a merge", s.rangeID)
+	}
+	state, err := s.prepareBoundaryChange(flushAheadTimeout, true)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +99,7 @@ func (m *Manager) requireLiveMembers(descriptor *keyspace.Descriptor) error {
 // since the right range serves nothing meanwhile.
 func (s *slot) decideMerge(state *rangestate.State) error {
 	m, attempt := s.worker.manager, state.Merge.Attempt
-	deadline := m.getDeadline(m.Tuning.MergeTimeout)
+	startTime, deadline := m.Scheduler.Now(), m.getDeadline(m.Tuning.MergeTimeout)
 	frozen := sched.NewFuture[kv.Empty](m.Scheduler)
 	m.Scheduler.Go(func() { frozen.Resolve(kv.Empty{}, m.freezeRight(state, deadline)) })
 	var err error
@@ -111,6 +115,8 @@ func (s *slot) decideMerge(state *rangestate.State) error {
 		return err
 	}
 	m.Logger.Info("aborting a merge", "left", attempt.LeftID, "right", attempt.RightID, "reason", err)
+	// Without a backoff, a repeated request would keep the right range frozen for as long as the cause lasts.
+	s.run(func(*replica.Replica) { s.mergeBackoffUntil = m.getDeadline(2 * m.Scheduler.Now().Sub(startTime)) })
 	if _, err = s.commitCommand(rangestate.Command{AbortMerge: &rangestate.AbortMerge{Attempt: attempt}}); err == nil {
 		m.metrics.mergeAborts.Inc()
 	}
@@ -150,7 +156,11 @@ func (s *slot) setFrozen(target nodeapi.RangeTarget, request setFrozenRequest) (
 		if target.State.FrozenBy == request.Attempt {
 			return done, nil
 		}
-		if _, err := s.prepareBoundaryChange(s.worker.manager.Tuning.MergeTimeout / 2); err != nil {
+		if _, err := s.prepareBoundaryChange(s.worker.manager.Tuning.MergeTimeout/2, true); err != nil {
+			return done, err
+		}
+		// Only this leader can send the entry, and the left one may reach a member that it does not.
+		if err := s.worker.manager.requireLiveMembers(descriptor); err != nil {
 			return done, err
 		}
 		// The range would stay frozen, serving nothing, until that member has caught up or the attempt times out.

@@ -1,8 +1,12 @@
 package multiraft
 
 import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/settings"
 )
 
 // nodeView caches a node's health, which every write consults for each member of its range.
@@ -10,7 +14,7 @@ type nodeView struct {
 	nodeID   keyspace.NodeID
 	isAlive  bool
 	headroom replica.Headroom
-	// diskLimit is zero until the node has reported it.
+	// diskLimit is the smallest possible one until the node has reported it.
 	diskLimit int64
 }
 
@@ -31,8 +35,16 @@ func (w *worker) getNodeView(nodeID keyspace.NodeID) *nodeView {
 
 func (w *worker) addNodeView(nodeID keyspace.NodeID) *nodeView {
 	view := nodeView{nodeID: nodeID, isAlive: w.manager.IsNodeAlive(nodeID), headroom: w.manager.getHeadroom(nodeID)}
-	view.diskLimit = w.manager.getNodeHealth(nodeID).DiskLimit
-	if view.diskLimit != 0 && (w.smallestDiskLimit == 0 || view.diskLimit < w.smallestDiskLimit) {
+	health := w.manager.getNodeHealth(nodeID)
+	if view.diskLimit = health.DiskLimit; health.Disk != diskbudget.Normal {
+		if w.pressureTimes == nil {
+			w.pressureTimes = map[keyspace.NodeID]time.Time{}
+		}
+		w.pressureTimes[nodeID] = w.now
+	}
+	if view.diskLimit == 0 {
+		view.diskLimit, w.unknownLimitTime = settings.MinDiskLimit, w.now
+	} else if w.smallestDiskLimit == 0 || view.diskLimit < w.smallestDiskLimit {
 		w.smallestDiskLimit = view.diskLimit
 	}
 	w.nodeViews = append(w.nodeViews, view)
@@ -42,6 +54,9 @@ func (w *worker) addNodeView(nodeID keyspace.NodeID) *nodeView {
 // hasSpaceForDeferredWrites keeps the unapplied entries far below the amount at which leaders refuse writes.
 func (w *worker) hasSpaceForDeferredWrites() bool {
 	const marginDivisor = 4
+	if w.now.Sub(w.unknownLimitTime) < stepTimeout && !w.admitter.HasTailSpace(settings.MinDiskLimit/marginDivisor) {
+		return false
+	}
 	return w.admitter.HasTailSpace(w.smallestDiskLimit / marginDivisor)
 }
 

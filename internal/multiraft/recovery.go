@@ -117,6 +117,7 @@ func newManager(options Options) *Manager {
 		Options: options, spans: newSpanIndex(), peerCounts: map[keyspace.NodeID]int{},
 		lookups:     newLookupBudget(&options),
 		flushSignal: scheduler.NewSignal(), evictionSignal: scheduler.NewSignal(),
+		chunkPermits:   sched.NewSemaphore(scheduler, maxChunkFetchCount),
 		overflowSignal: scheduler.NewSignal(), overflowPermits: sched.NewSemaphore(scheduler, maxOverflowSnapshotCount),
 		floors:            floorKeeper{mutex: sched.NewMutex(scheduler), signal: scheduler.NewSignal()},
 		rangeIDs:          rangeIDPool{mutex: sched.NewMutex(scheduler)},

@@ -66,6 +66,8 @@ type slot struct {
 	learnerDeadline time.Time
 	// boundaryHoldUntil keeps splits and merges from starving manifest edits (I4).
 	boundaryHoldUntil time.Time
+	// mergeBackoffUntil delays the attempt that follows an aborted merge.
+	mergeBackoffUntil time.Time
 	expiryHoldCount   int
 	// logHoldUntil keeps the entries that the receiver of a snapshot needs next. Without them it would need another snapshot, again and again.
 	logHoldUntil time.Time

@@ -17,8 +17,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 var errReplicaRemoved = errors.New("the replica was removed from this node")
@@ -103,7 +101,7 @@ func (s *slot) importSnapshot(offer *snapshotOffer, hot hotRecord, writer tableI
 	m := s.worker.manager
 	defer writer.Close()
 	paceChunk(len(offer.FirstChunk))
-	stream := &snapshotStream{slot: s, offer: offer, chunk: offer.FirstChunk, paceChunk: paceChunk}
+	stream := &snapshotStream{slot: s, offer: offer, chunk: offer.FirstChunk, chunkSize: initialChunkSize, paceChunk: paceChunk}
 	imported := make([]engine.Reference, len(hot.References))
 	for i, reference := range hot.References {
 		if engine.RepeatsTable(hot.References, i) {
@@ -225,52 +223,6 @@ func (s *slot) beginInstall(offer *snapshotOffer, hot hotRecord) (job *checkpoin
 		job.sequence, s.recentSequence = s.worker.lastSequence, 0
 	})
 	return job, err
-}
-
-// snapshotStream reads an offer's concatenated tables from its sender.
-type snapshotStream struct {
-	slot      *slot
-	offer     *snapshotOffer
-	chunk     []byte
-	offset    int64
-	paceChunk func(byteCount int)
-	// err keeps a failed transfer from being taken for a corrupt table.
-	err error
-}
-
-func (t *snapshotStream) Read(buffer []byte) (int, error) {
-	if len(t.chunk) == 0 && t.err == nil {
-		t.chunk, t.err = t.fetchChunk()
-		if t.err == nil && len(t.chunk) == 0 {
-			t.err = io.ErrUnexpectedEOF
-		}
-		t.paceChunk(len(t.chunk))
-	}
-	length := copy(buffer, t.chunk)
-	t.chunk, t.offset = t.chunk[length:], t.offset+int64(length)
-	return length, t.err
-}
-
-// fetchChunk fails before the chunk's timeout if the sender is suspected or the snapshot is obsolete. The transfer
-// holds space or a permit that the next leader's snapshot needs, and may keep the node at its disk limit.
-func (t *snapshotStream) fetchChunk() ([]byte, error) {
-	m, offer := t.slot.worker.manager, t.offer
-	request, deadline := snapshotChunkRequest{ID: offer.ID, Offset: t.offset}, m.getDeadline(offer.getChunkTimeout())
-	chunk := sched.NewFuture[[]byte](m.Scheduler)
-	m.Scheduler.Go(func() { chunk.Resolve(router.CallNode(m.Router, readSnapshotMethod, offer.From, request, deadline)) })
-	for {
-		if _, _ = chunk.Wait(m.getDeadline(m.Tuning.MaintenanceInterval)); chunk.IsResolved() {
-			return chunk.Wait(deadline)
-		}
-		if !m.IsNodeAlive(offer.From) {
-			return nil, fmt.Errorf("node %d, which sends the snapshot, is suspected", offer.From)
-		}
-		var err error
-		t.slot.run(func(r *replica.Replica) { err = r.CheckSnapshot(offer.Applied, offer.State) })
-		if errors.Is(err, replica.ErrSnapshotUnneeded) {
-			return nil, err
-		}
-	}
 }
 
 // snapshotLimiter is shared by all incoming snapshots.

@@ -27,7 +27,9 @@ const (
 	maxOutgoingSnapshotCount = 8
 	// snapshotIdleTimeout ends a snapshot whose receiver has stopped reading.
 	snapshotIdleTimeout = 20 * time.Second
-	// requiredIdleTimeout replaces it if the receiver may be writing a table to the bucket.
+	// snapshotSuspicionTimeout outlasts the brief suspicions on a saturated link, each of which would restart the transfer.
+	snapshotSuspicionTimeout = 3 * time.Second
+	// requiredIdleTimeout replaces snapshotIdleTimeout if the receiver may be writing a table to the bucket.
 	requiredIdleTimeout = 2 * time.Minute
 	// Each read of an overflow table is a request to the bucket, so a chunk takes many at once.
 	minOverflowChunkSize    = 256 << 10
@@ -66,6 +68,8 @@ type snapshotResult struct {
 type snapshotChunkRequest struct {
 	ID     snapshotID `cbor:"1,keyasint"`
 	Offset int64      `cbor:"2,keyasint"`
+	// MaxLength, unless zero, lowers the sender's chunk size.
+	MaxLength int64 `cbor:"3,keyasint,omitempty"`
 }
 
 type outgoingSnapshots struct {
@@ -91,6 +95,7 @@ func (s *slot) runSnapshot(to keyspace.Replica, term keyspace.Term) {
 	err := s.sendSnapshot(to, term)
 	if err != nil {
 		m.Logger.Debug("snapshot failed", "range", s.rangeID, "to", to.NodeID, "error", err)
+		s.commitProvenSplits(to.NodeID)
 		// The core asks again as soon as it hears of the failure.
 		backoff := 4 * m.Tuning.TickInterval
 		if m.getHeadroom(to.NodeID) != replica.HeadroomNormal {
@@ -109,10 +114,19 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 		defer m.outgoingSnapshots.permits.Release(1)
 	}
 	isRequired := false
+	var aliveUntil time.Time
 	isNeeded := func(r *replica.Replica) bool {
 		_, isMember := r.GetState().Descriptor.FindReplica(to.ID)
+		isAlive := m.IsNodeAlive(to.NodeID)
+		if isAlive && !isRequired {
+			aliveUntil = m.getDeadline(snapshotSuspicionTimeout)
+		}
+		isAlive = isAlive || !isRequired && m.Scheduler.Now().Before(aliveUntil)
 		// A leader that cannot commit steps down sooner than a large transfer ends, and committed state is valid in any term.
-		return isMember && (isRequired || r.GetTerm() == term && r.GetLeaderNode() == m.NodeID) && m.IsNodeAlive(to.NodeID)
+		return isMember && (isRequired || r.GetTerm() == term && r.GetLeaderNode() == m.NodeID) && isAlive
+	}
+	if isStillNeeded := false; s.run(func(r *replica.Replica) { isStillNeeded = isNeeded(r) }) && isStillNeeded {
+		s.trimSharedTables()
 	}
 	var capture *replica.Capture
 	s.run(func(r *replica.Replica) {
@@ -138,7 +152,7 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 		source.sequentialReader = m.engine.NewSequentialReader(source.references)
 	} else if m.getNodeHealth(to.NodeID).Disk == diskbudget.Normal {
 		// A receiver that is short of space refuses most offers, and their chunks would bypass the snapshot rate.
-		if offer.FirstChunk, err = m.readChunk(source, 0); err != nil {
+		if offer.FirstChunk, err = m.readChunk(source, 0, initialChunkSize); err != nil {
 			return err
 		}
 	}
@@ -159,7 +173,7 @@ func (m *Manager) offerSnapshot(to keyspace.NodeID, offer snapshotOffer, source 
 		idleTimeout = requiredIdleTimeout
 	}
 	// The call's deadline allows each chunk its whole timeout; the loop below ends a transfer that stops.
-	deadline := m.getDeadline(idleTimeout * time.Duration(1+sumTableSizes(source.references)/m.Tuning.SnapshotChunkSize))
+	deadline := m.getDeadline(idleTimeout * time.Duration(1+sumTableSizes(source.references)/min(minChunkSize, m.Tuning.SnapshotChunkSize)))
 	outcome := sched.NewFuture[snapshotResult](m.Scheduler)
 	m.Scheduler.Go(func() { outcome.Resolve(router.CallNode(m.Router, installSnapshotMethod, to, offer, deadline)) })
 	readCount, idleDeadline := int64(0), m.getDeadline(idleTimeout)
@@ -240,13 +254,15 @@ func (m *Manager) readSnapshot(request snapshotChunkRequest) ([]byte, error) {
 	}
 	defer source.version.Release()
 	source.readCount.Add(1)
-	return m.readChunk(source, max(request.Offset, 0))
+	return m.readChunk(source, max(request.Offset, 0), request.MaxLength)
 }
 
-func (m *Manager) readChunk(source *snapshotSource, offset int64) ([]byte, error) {
+func (m *Manager) readChunk(source *snapshotSource, offset, maxLength int64) ([]byte, error) {
 	chunkSize, concurrency := m.Tuning.SnapshotChunkSize, 1
 	if slices.ContainsFunc(source.references, func(reference engine.Reference) bool { return reference.File.IsOverflow() }) {
 		chunkSize, concurrency = max(chunkSize, minOverflowChunkSize), overflowReadConcurrency
+	} else if maxLength > 0 {
+		chunkSize = min(chunkSize, maxLength)
 	}
 	readTable := m.engine.ReadTable
 	if source.sequentialReader != nil {

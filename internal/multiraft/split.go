@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -66,7 +67,7 @@ func (s *slot) splitRange(target nodeapi.RangeTarget, request nodeapi.SplitReque
 		_, err = s.commitCommand(rangestate.Command{SetManualBoundary: &rangestate.SetManualBoundary{IsManual: true, FencesMerges: true}})
 		return done, err
 	}
-	state, err := s.prepareBoundaryChange(flushAheadTimeout)
+	state, err := s.prepareBoundaryChange(flushAheadTimeout, false)
 	if err == nil {
 		err = s.admitRecordCopy()
 	}
@@ -84,7 +85,8 @@ func (s *slot) splitRange(target nodeapi.RangeTarget, request nodeapi.SplitReque
 
 // prepareBoundaryChange waits for a good moment to split, merge or freeze, and flushes ahead so that little is left to flush while requests wait.
 // That also outwaits a background flush that holds the lease, and keeps the replicas out of the next ones.
-func (s *slot) prepareBoundaryChange(flushTimeout time.Duration) (*rangestate.State, error) {
+// It fails if full disks leave no majority that can apply the change, or with needsAllMembers if any disk is full.
+func (s *slot) prepareBoundaryChange(flushTimeout time.Duration, needsAllMembers bool) (*rangestate.State, error) {
 	m := s.worker.manager
 	var isHeld, hasMemtable bool
 	state, err := s.waitForLeaderState(func(r *replica.Replica) bool {
@@ -102,27 +104,48 @@ func (s *slot) prepareBoundaryChange(flushTimeout time.Duration) (*rangestate.St
 		// The change would pause apply, and with it reads, until its flush finds space.
 		return nil, kv.NewError(kv.StatusDiskLimit, "the disk of node %d, which leads range %d, is full", m.NodeID, s.rangeID)
 	}
-	if hasMemtable {
-		s.flushAhead(&state.Descriptor, m.getDeadline(flushTimeout))
+	descriptor := &state.Descriptor
+	fullNodeIDs := slices.DeleteFunc(descriptor.ListNodes(), func(nodeID keyspace.NodeID) bool {
+		return !m.IsNodeAlive(nodeID) || m.getNodeHealth(nodeID).Disk != diskbudget.OutOfSpace
+	})
+	// A follower can have a memtable although the leader has none.
+	hasShortage := slices.ContainsFunc(descriptor.ListNodes(), func(nodeID keyspace.NodeID) bool {
+		return m.IsNodeAlive(nodeID) && m.getHeadroom(nodeID) == replica.HeadroomNone
+	})
+	if hasMemtable || hasShortage {
+		fullNodeIDs = append(fullNodeIDs, s.flushAhead(descriptor, m.getDeadline(flushTimeout))...)
+	}
+	canApply := func(member keyspace.Replica) bool {
+		return m.IsNodeAlive(member.NodeID) && !slices.Contains(fullNodeIDs, member.NodeID)
+	}
+	if len(fullNodeIDs) > 0 && (needsAllMembers || !descriptor.HasQuorum(canApply)) {
+		return nil, kv.NewError(kv.StatusDiskLimit, "the disk of node %d, which range %d needs for the change, is full", fullNodeIDs[0], s.rangeID)
 	}
 	return state, nil
 }
 
-// flushAhead flushes the range on every live member. A failure only makes the flush at apply larger.
-func (s *slot) flushAhead(descriptor *keyspace.Descriptor, deadline time.Time) {
+// flushAhead flushes the range on every live member, and returns the nodes that had no space. Another failure only makes the flush at apply larger.
+func (s *slot) flushAhead(descriptor *keyspace.Descriptor, deadline time.Time) (fullNodeIDs []keyspace.NodeID) {
 	m := s.worker.manager
 	nodeIDs := slices.DeleteFunc(descriptor.ListNodes(), func(nodeID keyspace.NodeID) bool { return !m.IsNodeAlive(nodeID) })
 	for range maxFlushAheadCount {
-		err := sched.RunParallel(m.Scheduler, len(nodeIDs), len(nodeIDs), func(index int) error {
-			_, err := router.CallNode(m.Router, flushRangeMethod, nodeIDs[index], s.rangeID, deadline)
-			return err
+		errs := make([]error, len(nodeIDs))
+		_ = sched.RunParallel(m.Scheduler, len(nodeIDs), len(nodeIDs), func(index int) error {
+			_, errs[index] = router.CallNode(m.Router, flushRangeMethod, nodeIDs[index], s.rangeID, deadline)
+			return nil
 		})
+		for index, err := range errs {
+			if err != nil && kv.NewErrorResponse(err).Status == kv.StatusDiskLimit {
+				fullNodeIDs = append(fullNodeIDs, nodeIDs[index])
+			}
+		}
 		var remainingBytes int64
 		s.run(func(r *replica.Replica) { remainingBytes = r.GetMemtableBytes() })
-		if err != nil || remainingBytes <= maxPausedFlushBytes {
-			return
+		if cmp.Or(errs...) != nil || remainingBytes <= maxPausedFlushBytes {
+			break
 		}
 	}
+	return fullNodeIDs
 }
 
 // hasLaggingMember reports, on a leader, whether a member on a live node is behind. It requires the worker's mutex.
@@ -137,6 +160,36 @@ func (m *Manager) flushRange(rangeID keyspace.RangeID) (kv.Empty, error) {
 		return kv.Empty{}, m.flushReplicas(m.Admission.NewPacer(admission.Flush), s)
 	}
 	return kv.Empty{}, nil
+}
+
+// commitProvenSplits commits each split in the log whose child exists. A member that holds keys of the child refuses
+// this wider range's snapshot, and the child sends none to a node that it has left.
+func (s *slot) commitProvenSplits(receiverID keyspace.NodeID) {
+	m := s.worker.manager
+	var keys []keyspace.Key
+	s.run(func(r *replica.Replica) {
+		for _, split := range r.IterateUncommittedSplits {
+			keys = append(keys, split.Key)
+		}
+	})
+	if len(keys) == 0 {
+		return
+	}
+	// The receiver knows its own replica even if that has no leader. A failed query is repeated after the next snapshot.
+	known, _ := router.CallNode(m.Router, kv.GetRoutes, receiverID, kv.GetRoutesRequest{Keys: keys}, m.getDeadline(stepTimeout))
+	m.Directory.UpdateAll(known.Routes)
+	for _, key := range keys {
+		route := m.Directory.Find([]byte(key))
+		if route == nil || route.Descriptor.Span.Start != key {
+			// The receiver may hold only a later split's child.
+			described, err := m.describeRange(key)
+			if err != nil || described.Descriptor.Span.Start != key {
+				continue
+			}
+			route = &described
+		}
+		s.run(func(r *replica.Replica) { r.CommitSplit(route.Descriptor.ID) })
+	}
 }
 
 // settleSplit records that a majority holds the right half (I6). The child's leader answers only after it has committed an entry,

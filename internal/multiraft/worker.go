@@ -60,7 +60,11 @@ type worker struct {
 	nodeViews []nodeView
 	// smallestDiskLimit is the least that any node view has had, or zero.
 	smallestDiskLimit int64
-	slots             slotIndex
+	// unknownLimitTime is when a node view last lacked its disk limit.
+	unknownLimitTime time.Time
+	// pressureTimes holds when each node's view last showed disk pressure.
+	pressureTimes map[keyspace.NodeID]time.Time
+	slots         slotIndex
 	// sortedSlots is replaced, never modified, so that a scan can release the mutex between chunks.
 	sortedSlots []*slot
 	// tombstones give the lowest replica ID that may still be created in a range.

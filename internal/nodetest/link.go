@@ -9,6 +9,8 @@ type LinkFaults struct {
 	LossRate       float64
 	BytesPerSecond int
 	IsCut          bool
+	// ResponseBytesPerSecond limits the responses on streams.
+	ResponseBytesPerSecond int
 }
 
 // link is one direction between two nodes.

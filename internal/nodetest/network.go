@@ -77,6 +77,7 @@ func (n network) Dial(address string) (router.Stream, error) {
 	stream := &countedStream{Stream: router.DialLocal(n.cluster.Process, member.Node), dialer: new(Traffic), acceptor: &member.Traffic}
 	if n.sender != nil {
 		stream.dialer, stream.link = &n.sender.Traffic, n.sender.getLink(member)
+		stream.sleep = n.sender.process.Sleep
 	}
 	stream.dialer.StreamCount++
 	stream.acceptor.StreamCount++
@@ -97,6 +98,7 @@ type countedStream struct {
 	// link is nil for a client. A stream that has lost a frame to a cut stays silent.
 	link     *link
 	isSilent bool
+	sleep    func(time.Duration)
 }
 
 func (s *countedStream) Send(frame []byte) error {
@@ -109,6 +111,9 @@ func (s *countedStream) Send(frame []byte) error {
 
 func (s *countedStream) Receive() ([]byte, error) {
 	frame, err := s.Stream.Receive()
+	if s.link != nil && s.link.ResponseBytesPerSecond != 0 {
+		s.sleep(time.Duration(len(frame)) * time.Second / time.Duration(s.link.ResponseBytesPerSecond))
+	}
 	recordFrame(s.acceptor, s.dialer, frame)
 	return frame, err
 }

@@ -33,6 +33,14 @@ func (r *Replica) admitBacklogAppend(to keyspace.ReplicaID, byteCount int64) boo
 	return isAdmitted
 }
 
+// creditBacklog offsets the new entries that deferred members would have received unpaced, had they been current.
+// Otherwise each wait would lengthen the next, and the catch-up time would be exponential in the write rate.
+func (r *Replica) creditBacklog(entries []consensus.Entry) {
+	if len(r.deferredMembers) > 0 {
+		r.host.CreditBacklog(int64(len(r.deferredMembers)) * consensus.GetWireBytes(entries))
+	}
+}
+
 // ResumeBacklog tries again to send the appends that Host.AdmitBacklog refused.
 func (r *Replica) ResumeBacklog() {
 	for _, id := range r.deferredMembers {

@@ -20,6 +20,8 @@ type Latch struct {
 	isLookingUp bool
 	isOvertaken bool
 	waiters     []*kv.Call
+	// admitWaiter is nil until a lookup in the tables starts.
+	admitWaiter func(*kv.Call) bool
 }
 
 // GetKey returns the key to look up.
@@ -51,6 +53,14 @@ func (r *Replica) acquireLatch(call *kv.Call) {
 	r.host.ScheduleProcessing()
 }
 
+func (r *Replica) addWaiter(latch *Latch, call *kv.Call) {
+	if latch.admitWaiter == nil || latch.admitWaiter(call) {
+		latch.waiters = append(latch.waiters, call)
+	} else {
+		r.refuseCall(call, kv.StatusRetry, "too many writes are waiting for the lookups of conditional writes")
+	}
+}
+
 // bypassLatch logs an unconditional write ahead of the latch's, whose lookup may be waiting for the bucket, and repeats that lookup.
 // The key is then hot, so later writes can wait their turn and the conditional write does not starve.
 func (r *Replica) bypassLatch(latch *Latch, call *kv.Call) {
@@ -75,7 +85,11 @@ func (r *Replica) startLookups() {
 		if value, presence := r.searchMemtables(latch.key); presence != table.Absent {
 			r.FinishLookup(latch, NewGetResponse(value, presence))
 		} else {
-			r.host.StartLookup(latch, r.AcquireTables())
+			waiters := latch.waiters
+			latch.waiters, latch.admitWaiter = nil, r.host.StartLookup(latch, r.AcquireTables())
+			for _, call := range waiters {
+				r.addWaiter(latch, call)
+			}
 		}
 	}
 }

@@ -339,9 +339,12 @@ func (a hostAdapter) StartRead(call *kv.Call, view View) {
 	a.CompleteCall(call, kv.Response{Status: kv.StatusNotFound})
 }
 
-func (a hostAdapter) StartLookup(latch *Latch, view View) {
+func (hostAdapter) CreditBacklog(int64) {}
+
+func (a hostAdapter) StartLookup(latch *Latch, view View) func(*kv.Call) bool {
 	view.Release()
 	a.h.lookups = append(a.h.lookups, latch)
+	return func(*kv.Call) bool { return true }
 }
 
 func (a hostAdapter) StartSnapshot(to keyspace.Replica) {

@@ -50,6 +50,8 @@ type Host interface {
 	AdmitInherited(byteCount int64) bool
 	// AdmitBacklog counts byteCount bytes of committed entries for a member that is behind. If canWait is set it may refuse them, and then calls ResumeBacklog later.
 	AdmitBacklog(to keyspace.NodeID, byteCount int64, canWait bool) bool
+	// CreditBacklog lets AdmitBacklog admit byteCount more bytes.
+	CreditBacklog(byteCount int64)
 	// HasNarrowLink reports whether a node has found that its messages wait long for the network.
 	HasNarrowLink(nodeID keyspace.NodeID) bool
 	// ReportStalledAppend reports an entry that AdmitAppend keeps refusing. Unless it is committed, the range cannot commit without this replica.
@@ -77,7 +79,8 @@ type Host interface {
 	// StartRead answers a get or scan from view, and releases view. The view of a get or lookup has no memtables, since they lack the key.
 	StartRead(call *kv.Call, view View)
 	// StartLookup reads the latch's key from view, releases view and calls FinishLookup.
-	StartLookup(latch *Latch, view View)
+	// Until then, a write may wait for the latch only if admitWaiter accepts it.
+	StartLookup(latch *Latch, view View) (admitWaiter func(*kv.Call) bool)
 	// StartMethod runs a range method.
 	StartMethod(call *kv.Call, state *rangestate.State)
 	// StartDigest handles a ComputeDigest entry, and releases view.

@@ -235,6 +235,7 @@ func (r *Replica) dispatchOutput(scratch *Scratch) {
 	if output.MustPersist {
 		r.host.Persist(output.HardState, output.Entries)
 		r.countPersisted(output.Entries)
+		r.creditBacklog(output.Entries)
 	}
 	for _, packed := range output.PackedAppends {
 		if r.admitBacklogAppend(packed.To, packed.WireBytes) {

@@ -54,6 +54,17 @@ func (r *Replica) commitEntry(position consensus.Position) {
 // CommitSplit commits the split that created the range childID, if the log has it. A child exists only after that one
 // entry has committed. Its members may refuse this wider range's snapshots, so no majority could commit it again.
 func (r *Replica) CommitSplit(childID keyspace.RangeID) {
+	for position, split := range r.IterateUncommittedSplits {
+		if split.ChildID == childID {
+			// A leader takes its commit index only from acknowledgements.
+			r.group.StepDown()
+			r.commitEntry(position)
+		}
+	}
+}
+
+// IterateUncommittedSplits yields the splits in the log that the replica does not know to be committed.
+func (r *Replica) IterateUncommittedSplits(yield func(consensus.Position, *rangestate.Split) bool) {
 	_, entries := r.group.GetPersisted(r.group.GetStatus().Commit)
 	for _, entry := range entries {
 		position := consensus.Position{Index: entry.Index, Term: entry.Term}
@@ -61,10 +72,8 @@ func (r *Replica) CommitSplit(childID keyspace.RangeID) {
 			continue
 		}
 		command, err := rangestate.DecodeCommand(entry.Data)
-		if r.requireSuccess(err); command.Split != nil && command.Split.ChildID == childID {
-			// A leader takes its commit index only from acknowledgements.
-			r.group.StepDown()
-			r.commitEntry(position)
+		if r.requireSuccess(err); command.Split != nil && !yield(position, command.Split) {
+			return
 		}
 	}
 }

@@ -63,7 +63,7 @@ func (r *Replica) handleWrite(call *kv.Call) {
 	} else if latch := r.findLatch(call.Key); latch != nil && call.Condition == kv.ConditionNone && !latch.isOvertaken {
 		r.bypassLatch(latch, call)
 	} else if latch != nil {
-		latch.waiters = append(latch.waiters, call)
+		r.addWaiter(latch, call)
 	} else if call.Condition != kv.ConditionNone {
 		r.acquireLatch(call)
 	} else {
