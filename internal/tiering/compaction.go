@@ -39,13 +39,19 @@ type compactor struct {
 
 	// requestedRanges holds the ID of each range with a compactRange call in progress.
 	requestedRanges sync.Map
-	// finishedRequests maps a range's ID to its last finishedRequest.
-	finishedRequests sync.Map
+	// finishedRequests maps a range's ID to its last finishedRequest, and refusedRequests to a refusedRequest.
+	finishedRequests, refusedRequests sync.Map
 }
 
 type finishedRequest struct {
 	walkID uint64
 	span   keyspace.Span
+}
+
+// refusedRequest lets the retry of a request keep the steps before startKey.
+type refusedRequest struct {
+	request  finishedRequest
+	startKey keyspace.Key
 }
 
 func startCompactor(s *service) *compactor {
@@ -191,6 +197,9 @@ func (c *compactor) prepareStep(t *task) (runSource, error) {
 	}
 	t.needsFullPlan = false
 	step, rest := t.plan.takeStep(c.options.getStepBytes())
+	if t.stepStartKey = step.span.Start; t.isResumed {
+		step, rest = t.plan.shortenStepToSegment(step, rest, c.Host.GetSystemState().Retention.Rules.ListSegments())
+	}
 	t.state, t.plan, t.bytes, t.hasMoreSteps = replica.State, rest, rest.inputs.GetBytes(), !rest.isEmpty()
 	edit, source, err := prepareEdit(t.state, step)
 	t.command = &rangestate.Command{CommitCompaction: edit}
@@ -271,9 +280,19 @@ func (c *compactor) serveCompactRange(target nodeapi.RangeTarget, request compac
 	if previous, _ := c.finishedRequests.Load(state.Descriptor.ID); previous == finished && request.WalkID != 0 {
 		return response, nil
 	}
-	if plan := planFullCompaction(state.Manifest, state.Descriptor.Span); !plan.isEmpty() {
-		t := &task{state: state, bytes: plan.inputs.GetBytes(), plan: plan, needsFullPlan: true}
+	// An expiry or a range deletion can remove an input of a later step, more often than a whole pass takes.
+	span := state.Descriptor.Span
+	previous, _ := c.refusedRequests.Load(state.Descriptor.ID)
+	refused, isResumed := previous.(refusedRequest)
+	if isResumed = isResumed && refused.request == finished && request.WalkID != 0; isResumed {
+		span.Start = refused.startKey
+	}
+	if plan := planFullCompaction(state.Manifest, span); !plan.isEmpty() {
+		t := &task{state: state, bytes: plan.inputs.GetBytes(), plan: plan, needsFullPlan: true, isResumed: isResumed, stepStartKey: span.Start}
 		if err := c.executeTask(t); err != nil {
+			if errors.Is(t.err, rangestate.ErrRefused) && t.state.Descriptor.Epoch == state.Descriptor.Epoch {
+				c.refusedRequests.Store(state.Descriptor.ID, refusedRequest{request: finished, startKey: t.stepStartKey})
+			}
 			return response, err
 		}
 		c.finishedRequests.Store(state.Descriptor.ID, finished)

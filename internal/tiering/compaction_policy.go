@@ -251,6 +251,20 @@ func (p compactionPlan) takeStep(stepBytes int64) (step, rest compactionPlan) {
 	return p, compactionPlan{}
 }
 
+// shortenStepToSegment ends a step of p with the retention segment of its first input, so that the expiry of other
+// keys cannot refuse it.
+func (p compactionPlan) shortenStepToSegment(step, rest compactionPlan, segments expiry.Segments) (_, _ compactionPlan) {
+	for _, segment := range segments.SelectOverlapping(step.span) {
+		if key := segment.Span.End; key != "" && step.span.ContainsKey(key) {
+			first, second := p.clipPlan(keyspace.Span{Start: p.span.Start, End: key}), p.clipPlan(keyspace.Span{Start: key, End: p.span.End})
+			if !first.isEmpty() && !second.isEmpty() {
+				return first, second
+			}
+		}
+	}
+	return step, rest
+}
+
 func (p compactionPlan) clipPlan(span keyspace.Span) compactionPlan {
 	return compactionPlan{span: span, inputs: p.inputs.Clip(span), depth: p.depth}
 }

@@ -54,6 +54,9 @@ type task struct {
 	plan compactionPlan
 	// needsFullPlan makes the first step plan again, from all runs in the plan's span.
 	needsFullPlan bool
+	// stepStartKey is where the last step of a compaction began. isResumed marks a request's attempt after a refused step.
+	stepStartKey keyspace.Key
+	isResumed    bool
 	// isUrgent puts a due task ahead of the key order.
 	isUrgent bool
 	// isOptional is set if no task was due when the job took this one, so that only callers wait for the job.
