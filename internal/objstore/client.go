@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,6 +57,8 @@ type Client struct {
 	timeouts  timeoutEstimator
 	activity  activity
 	label     labelState
+	// putDoublingCount is how often the transfer time of puts has been doubled for a slow link.
+	putDoublingCount atomic.Int32
 	// pacedStores is store with the pacing of each priority.
 	pacedStores [priorityCount]Store
 	// Each priority has its own breaker, so that a store that refuses only uploads delays no read.
@@ -160,7 +163,10 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 		client.limiter.releaseSlot(c.priority, windowGrowth)
 		return err
 	}
-	transferEnd := client.scheduler.Now().Add(time.Duration(size) * (time.Second / minBytesPerSecond))
+	transferEnd := client.scheduler.Now().Add(getTransferTime(size))
+	if operation == OperationPut {
+		transferEnd = transferEnd.Add(client.GetExtraPutTime(size))
+	}
 	deadline := transferEnd.Add(max(c.timeout, client.timeouts.getTimeout()))
 	if deadline.After(c.deadline) {
 		deadline = c.deadline

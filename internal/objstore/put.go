@@ -27,7 +27,7 @@ func (c *Client) PutVerified(priority Priority, name string, data []byte, deadli
 	var pendingVersions []Version
 	err := call.retryAttempt(func() (err error) {
 		if needsPut {
-			err := call.sendRequest(OperationPut, int64(len(data)), func(deadline time.Time) error {
+			err := call.sendPut(name, int64(len(data)), func(deadline time.Time) error {
 				return c.pacedStores[priority].PutIfVersion(name, data, version, deadline)
 			})
 			if err != nil && !errors.Is(err, ErrConflict) {

@@ -252,7 +252,8 @@ func (p *packer) storeObject() error {
 	data := p.buffer.Bytes()
 	id := manifest.NewObjectID(max(p.gcEpoch, p.Host.GetSystemState().GCEpoch), p.Scheduler.Random())
 	name := id.GetName(p.ClusterID)
-	if err := p.Objects.PutVerified(p.priority, name, data, p.getTransferDeadline()); err != nil {
+	deadline := p.getTransferDeadline().Add(p.Objects.GetExtraPutTime(int64(len(data))))
+	if err := p.Objects.PutVerified(p.priority, name, data, deadline); err != nil {
 		return fmt.Errorf("store object %s of %d bytes: %w", name, len(data), err)
 	}
 	p.storedBytes.Add(float64(len(data)))
