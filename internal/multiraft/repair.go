@@ -43,6 +43,7 @@ func (m *Manager) ReportHotError(rangeID keyspace.RangeID, err error) {
 			m.Logger.Error("a hot table is corrupt; repairing the replica from its leader", "range", rangeID, "error", err)
 			m.metrics.damagedReplicas.Inc()
 			m.Scheduler.Go(s.runRepair)
+			m.Scheduler.Go(s.runCorruptEviction)
 		}
 	})
 }

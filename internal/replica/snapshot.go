@@ -107,6 +107,13 @@ func (r *Replica) MarkDamaged() bool {
 	return !wasDamaged
 }
 
+// ClearDamage undoes MarkDamaged, once the corrupt tables are evicted.
+func (r *Replica) ClearDamage() {
+	r.isDamaged = false
+	r.SetApplyPaused(false)
+	r.host.ScheduleTicks()
+}
+
 // IsDamaged reports whether the replica awaits repair.
 func (r *Replica) IsDamaged() bool { return r.isDamaged }
 

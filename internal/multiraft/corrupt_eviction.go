@@ -1,0 +1,71 @@
+package multiraft
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/replica"
+)
+
+// A damaged replica waits minCorruptEvictionDelay for a leader, whose snapshot would keep all hot copies.
+const minCorruptEvictionDelay, maxCorruptEvictionDelay = 5 * time.Second, time.Minute
+
+// runCorruptEviction lets a damaged replica lead again if its range has no leader and its corrupt tables are uploaded.
+// Its log may be the only one that can win an election.
+func (s *slot) runCorruptEviction() {
+	m := s.worker.manager
+	hasEvicted := false
+	for delay := minCorruptEvictionDelay; ; delay = min(2*delay, maxCorruptEvictionDelay) {
+		m.Scheduler.Sleep(delay)
+		var isDamaged, hasLeader bool
+		s.run(func(r *replica.Replica) {
+			isDamaged, hasLeader = r.IsDamaged(), s.isFollower() && m.IsNodeAlive(s.route.Leader)
+		})
+		if !isDamaged {
+			return
+		}
+		if hasLeader {
+			continue
+		}
+		window, hasCorruptTable, isEvictable := s.findCorruptTables()
+		if hasCorruptTable && isEvictable {
+			// The guard keeps the tables if one of their objects is missing.
+			m.evictTables(retentionWindows{window, window}, m.evictionGuard, func(other *slot) bool { return other == s })
+			hasEvicted = true
+			_, hasCorruptTable, _ = s.findCorruptTables()
+		}
+		if hasEvicted && !hasCorruptTable {
+			m.Logger.Warn("evicted corrupt hot tables whose data is uploaded", "range", s.rangeID)
+			s.run((*replica.Replica).ClearDamage)
+			return
+		}
+	}
+}
+
+// findCorruptTables returns a window that excludes the newest unreadable table and all older ones, and whether those are uploaded.
+func (s *slot) findCorruptTables() (window retentionWindow, isFound, isEvictable bool) {
+	m := s.worker.manager
+	view, hasData := m.AcquireView(s.rangeID)
+	if !hasData {
+		return window, true, false
+	}
+	defer view.Release()
+	references := view.Hot.GetReferences()
+	var err error
+	index := slices.IndexFunc(references, func(reference engine.Reference) bool {
+		if err = m.engine.CheckReferences([]engine.Reference{reference}); err == nil {
+			err = m.engine.VerifyTable(reference)
+		}
+		return err != nil
+	})
+	if index < 0 {
+		return window, false, false
+	}
+	window.end = math.MaxInt64
+	for _, reference := range references[index:] {
+		window.start = max(window.start, reference.CreatedAt)
+	}
+	return window, true, isTableDamage(err) && len(references)-index <= engine.CountEvictable(references, view.State)
+}
