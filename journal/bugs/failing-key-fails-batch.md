@@ -10,6 +10,6 @@ Found by a model-run check of histories and of the clients.
 
 **Rejected.** A new deadline for each round lets a write overtake an unknown one. A new one for each step makes an outage take 10 s for each command of a key, so steps of one kind share a failure.
 
-**Cost.** A heap operation for each step, and a copy of each value up to 1 MiB.
+**Cost.** A heap operation for each step, and a copy of each value up to 1 MiB. CPU time of one node for each command in pipelines of 1,000, with values of 128 B, in three alternating runs on a busy machine: `GET` 2.3 to 3.2 µs before and 3.5 to 4.0 µs after, `SET` 4.3 to 4.9 µs and 4.9 to 6.5 µs. Single commands did not change.
 
 **Tests.** `TestFailingKeyDoesNotFailOtherCommands`, `TestColdKeysDoNotFailTheOtherKeysOfABatch`.

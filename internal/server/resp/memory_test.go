@@ -139,3 +139,21 @@ func TestClientMaySendAWholePipelineBeforeItReads(t *testing.T) {
 		t.Errorf("the next command got %q", reply)
 	}
 }
+
+func TestClientsThatDoNotReadCannotKeepResponseMemory(t *testing.T) {
+	cluster, value := rpctest.StartCluster(t), make([]byte, kv.MaxValueSize)
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) {
+		call.Complete(kv.Response{Value: value})
+	})
+	connect := startLimitedServer(t, cluster)
+	// Each holds half of the budget, until transferTimeout unless the stall is detected.
+	for range 2 {
+		readReplyLine(connect(), strings.Repeat("GET a\n", 10))
+	}
+	time.Sleep(time.Second)
+	connection := connect()
+	testcheck.RequireNoError(t, connection.SetDeadline(time.Now().Add(transferTimeout*3/4)))
+	if reply := readReplyLine(connection, "GET a\n"); reply != "$4194304" {
+		t.Errorf("GET replied %q", reply)
+	}
+}
