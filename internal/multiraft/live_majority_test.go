@@ -84,16 +84,21 @@ func TestRepeatedMergeAbortsLeaveTheRightRangeServing(t *testing.T) {
 	})
 }
 
+// refuseTableFiles fails every flush for lack of space, while the WAL still has its ballast.
+func refuseTableFiles(member *nodetest.Member) {
+	member.Disk.SetFaults(vfs.Faults{BeforeOperation: func(operation vfs.Operation, name string) error {
+		if operation == vfs.OperationCreate && strings.HasPrefix(name, "tables/") {
+			return vfs.ErrNoSpace
+		}
+		return nil
+	}})
+}
+
 func TestSplitIsRefusedWhileTheFollowersDisksAreFull(t *testing.T) {
 	runCluster(t, nodetest.Options{}, func(c testCluster) {
 		followers := c.listFollowers(leftKey)
 		for _, member := range followers {
-			member.Disk.SetFaults(vfs.Faults{BeforeOperation: func(operation vfs.Operation, name string) error {
-				if operation == vfs.OperationCreate && strings.HasPrefix(name, "tables/") {
-					return vfs.ErrNoSpace
-				}
-				return nil
-			}})
+			refuseTableFiles(member)
 		}
 		err := admin.SplitKeys(c.Router, []keyspace.Key{boundary}, c.Now().Add(quietPeriod))
 		if err == nil || kv.NewErrorResponse(err).Status != kv.StatusDiskLimit {
