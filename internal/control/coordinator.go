@@ -71,6 +71,8 @@ type nodeRecord struct {
 	// noticedAt is when the coordinator first knew of the node.
 	noticedAt      time.Time
 	diskImpairedAt time.Time
+	// stalledSince begins an unbroken series of reports of a stalled disk, or is zero.
+	stalledSince time.Time
 	// hasLostLeader is set from a plan that finds that a range has left this leader by itself, until the next report.
 	hasLostLeader bool
 	capacity      placement.CapacityEstimator
@@ -235,6 +237,11 @@ func (c *coordinator) recordReport(request *reportRequest, state *system.State) 
 	}
 	node.load, node.reportedAt, node.hasLostLeader = request.Load, now, false
 	node.capacity.AddSample(now, float64(request.Load.ShedShare), &state.Settings)
+	if !request.Load.IsDiskStalled {
+		node.stalledSince = time.Time{}
+	} else if node.stalledSince.IsZero() {
+		node.stalledSince = now
+	}
 	if request.Load.IsDiskStalled || request.Load.IsAtDiskLimit {
 		node.diskImpairedAt = now
 	}

@@ -83,7 +83,7 @@ func (c *coordinator) describeMember(node system.Node, now time.Time, downTimeou
 		ID: node.ID, Zone: node.Zone, State: node.State, DiskLimit: record.load.DiskLimit, IsImpaired: isImpaired(record.load),
 		IsLive: now.Sub(record.reportedAt) < downTimeout, LivenessChangedAt: record.returnedAt, DiskImpairedAt: record.diskImpairedAt,
 		WithheldShare: float64(record.load.Degradation.WithheldShare), ShedShare: float64(record.load.ShedShare),
-		IsReportOutdated: record.hasLostLeader, Derating: record.capacity.GetDerating(),
+		IsReportOutdated: record.hasLostLeader, Derating: record.capacity.GetDerating(), StalledSince: record.stalledSince,
 	}
 	if !member.IsLive {
 		// The repair delay runs from the moment at which the node counts as down, so it is never shorter than downTimeout.

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 func findMember(c *nodetest.Cluster, id keyspace.NodeID) *nodetest.Member {
@@ -123,4 +124,21 @@ func TestRepairAvoidsReceiversThatLeaderCannotReach(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNodeWithStalledDiskIsRepairedAfterDelay(t *testing.T) {
+	runWithEmptyNodes(t, 0, func(c *nodetest.Cluster, holderIDs, _ []keyspace.NodeID) {
+		c.SetSetting("repair_delay", "30s")
+		isReplaced := func() bool {
+			route := describeFirstRange(c)
+			return !slices.Contains(route.Descriptor.ListNodes(), holderIDs[1])
+		}
+		findMember(c, holderIDs[1]).Disk.SetFaults(vfs.Faults{IsStalled: true})
+		c.PutValue("value", "key")
+		if c.Sleep(25 * time.Second); isReplaced() {
+			t.Error("the replica was replaced before repair_delay")
+		}
+		c.WaitUntil("the replica is replaced", isReplaced)
+		c.RequireContents()
+	})
 }

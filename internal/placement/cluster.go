@@ -36,6 +36,8 @@ type Node struct {
 	IsImpaired bool
 	// DiskImpairedAt is when the node last reported a stalled disk or one at its limit.
 	DiskImpairedAt time.Time
+	// StalledSince is when the disk stalled, or zero if it works.
+	StalledSince time.Time
 	// WithheldShare is the part of its usual leaderships that a node must not be given, during and after a degradation.
 	WithheldShare float64
 	// ShedShare is the part of its replicas that it must not lead, because it was busier than its peers.

@@ -133,7 +133,9 @@ func (m *model) addNodes() {
 		}
 	}
 	for _, n := range m.nodes {
-		n.mustEvacuate = !n.State.KeepsReplicas() || !n.IsLive && m.Now.Sub(n.LivenessChangedAt) >= m.getRepairDelay(n.zone)
+		delay := m.getRepairDelay(n.zone)
+		n.mustEvacuate = !n.State.KeepsReplicas() || !n.IsLive && m.Now.Sub(n.LivenessChangedAt) >= delay ||
+			!n.StalledSince.IsZero() && m.Now.Sub(n.StalledSince) >= delay
 	}
 }
 
