@@ -1,6 +1,14 @@
 package consensus
 
-import "github.com/curlew-grid/tierkv/internal/keyspace"
+import (
+	"cmp"
+	"math"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+// UnknownPosition is a Floor.Last that no log reaches. Only a leader can bring the replica to such a floor.
+var UnknownPosition = Position{Term: math.MaxUint64}
 
 // Floor bounds what a replica can have promised on a disk that was since rolled back: no vote after Term, and no committed entry after Last.
 type Floor struct {
@@ -16,25 +24,26 @@ func (f Floor) Merge(other Floor) Floor {
 	return f
 }
 
-// isBefore compares the ends of two logs as an election does.
-func (p Position) isBefore(other Position) bool {
-	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+// ComparePositions compares the ends of two logs as an election does.
+func ComparePositions(a, b Position) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
 }
 
+func (p Position) isBefore(other Position) bool { return ComparePositions(p, other) < 0 }
+
 // GetFloorForPeers returns this replica's share of another member's floor.
-// The shares of replicas that meet every majority include all that the member has helped to elect or commit.
-func (c *Core) GetFloorForPeers() Floor {
-	floor := Floor{Term: c.state.Term}
-	switch {
-	case c.role == RoleLeader:
+// The shares of voters that meet every majority include all that the member has helped to elect or commit.
+// A replica that cannot lead leaves out its uncommitted entries, which no candidate might ever have.
+func (c *Core) GetFloorForPeers(canLead bool) Floor {
+	lastIndex := c.log.getLastIndex()
+	if c.role == RoleLeader {
 		// Later entries are not committed, and would make the range wait for this replica if it failed.
-		floor.Last.Index = max(c.state.Commit, c.leadership.inheritedIndex)
-		floor.Last.Term, _ = c.log.getTerm(floor.Last.Index)
-	case c.isVoter(c.id) || c.HasUnappliedMembers():
-		// A learner is in no majority. It cannot campaign, so no candidate might ever reach the end of its log.
-		floor.Last = c.log.getLastPosition()
+		lastIndex = max(c.state.Commit, c.leadership.inheritedIndex)
+	} else if !canLead {
+		lastIndex = c.state.Commit
 	}
-	return floor
+	lastTerm, _ := c.log.getTerm(lastIndex)
+	return Floor{Term: c.state.Term, Last: Position{Index: lastIndex, Term: lastTerm}}
 }
 
 // HasUnappliedMembers reports whether a committed entry may have changed the result of GetMembers.
@@ -60,4 +69,8 @@ func (c *Core) SetFloor(floor Floor) {
 func (c *Core) GetFloor() Floor { return c.floor }
 
 // IsBelowFloor reports whether the log may still lack entries that this replica has acknowledged.
-func (c *Core) IsBelowFloor() bool { return c.log.getLastPosition().isBefore(c.floor.Last) }
+// An entry of the current leader's term follows all that earlier leaders committed, and that leader knows this disk's position.
+func (c *Core) IsBelowFloor() bool {
+	last := c.log.getLastPosition()
+	return last.isBefore(c.floor.Last) && (c.floor.Last != UnknownPosition || c.leader == 0 || last.Term != c.state.Term)
+}

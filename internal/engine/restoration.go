@@ -31,18 +31,30 @@ func (s *Store) CheckReferences(references []Reference) error {
 	return nil
 }
 
+// HasDamagedFiles reports whether CheckReferences can fail.
+func (s *Store) HasDamagedFiles() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, file := range s.files {
+		if file.isDamaged {
+			return true
+		}
+	}
+	return false
+}
+
 // RestoreFiles writes the files again that another process has deleted, from their open descriptors.
-// It reports whether it found one without a descriptor, which CheckReferences then reports.
+// CheckReferences then reports those without a descriptor.
 // checkDirectory precedes any write, and must fail if the data directory was moved or exchanged.
-func (s *Store) RestoreFiles(checkDirectory func() error) (hasNewDamage bool, err error) {
+func (s *Store) RestoreFiles(checkDirectory func() error) error {
 	s.reclaimMutex.Lock()
 	defer s.reclaimMutex.Unlock()
 	missing, err := s.listMissingFiles()
 	if len(missing) == 0 {
-		return false, err
+		return err
 	}
 	if err := checkDirectory(); err != nil {
-		return false, err
+		return err
 	}
 	for _, file := range missing {
 		handle, openErr := s.openFiles.acquireFile(file)
@@ -56,12 +68,11 @@ func (s *Store) RestoreFiles(checkDirectory func() error) (hasNewDamage bool, er
 			s.mutex.Lock()
 			file.markDamaged(0)
 			s.mutex.Unlock()
-			hasNewDamage = true
 		default:
 			err = errors.Join(err, openErr)
 		}
 	}
-	return hasNewDamage, err
+	return err
 }
 
 // listMissingFiles requires reclaimMutex, so that no listed file is removed meanwhile.

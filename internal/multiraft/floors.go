@@ -24,55 +24,93 @@ const floorsKey = "floors"
 type rangeFloor struct {
 	RangeID keyspace.RangeID `cbor:"1,keyasint"`
 	Floor   consensus.Floor  `cbor:"2,keyasint"`
-	// IsUnlisted is set if the sender's descriptor has no replica on the node that asked.
-	IsUnlisted bool `cbor:"3,keyasint,omitempty"`
 }
 
-// listFloorsMethod returns the receiver's evidence for the replicas of the given node.
-var listFloorsMethod = kv.Method[keyspace.NodeID, []rangeFloor]{Name: "node.list_floors", IsReadOnly: true, IsUrgent: true}
+// getEvidenceMethod returns the receiver's evidence for the floors of other nodes.
+var getEvidenceMethod = kv.Method[kv.Empty, peerEvidence]{Name: "node.get_evidence", IsReadOnly: true, IsUrgent: true}
 
 // floorKeeper coordinates the changes of the workers' floors.
 type floorKeeper struct {
-	// mutex orders each change with the write of floorsKey.
-	mutex  *sched.Mutex
 	signal sched.Signal
 	// isWaiting is set while a floor may be what keeps a range without a leader.
 	isWaiting atomic.Bool
+
+	// mutex guards the rest, and orders each change of a floor with the write of floorsKey.
+	mutex   *sched.Mutex
+	answers []peerEvidence
+	// inherited holds the floors that earlier boots left.
+	inherited map[keyspace.RangeID]consensus.Floor
 }
 
-func (m *Manager) listFloors(nodeID keyspace.NodeID) (floors []rangeFloor, _ error) {
-	m.visitSlots(func(s *slot) {
-		floor, mayBeMember := s.replica.GetFloorForNode(nodeID)
-		floors = append(floors, rangeFloor{RangeID: s.rangeID, Floor: floor, IsUnlisted: !mayBeMember})
+func (m *Manager) getEvidence(kv.Empty) (peerEvidence, error) {
+	answer := peerEvidence{NodeID: m.NodeID, Replicas: map[keyspace.RangeID]replicaEvidence{}}
+	// A node that has just started is still applying its logs.
+	m.waitUntil(stepTimeout/2, func() bool {
+		areMembersCurrent := true
+		m.visitSlots(func(s *slot) {
+			evidence := replicaEvidence{Floor: s.replica.GetFloorForPeers()}
+			if state := s.replica.GetState(); state != nil {
+				evidence.ConfigVersion, evidence.Members = state.Descriptor.ConfigVersion, state.Descriptor.Replicas
+			}
+			answer.Replicas[s.rangeID], areMembersCurrent = evidence, areMembersCurrent && !s.replica.HasUnappliedMembers()
+		})
+		return areMembersCurrent
 	})
+	answer.Tombstones = m.CopyTombstones()
 	// No candidate could reach a floor whose entries a crash of this node had erased.
-	return floors, m.log.WaitSynced(m.log.GetLastSequence())
+	return answer, m.log.WaitSynced(m.log.GetLastSequence())
 }
 
-// adoptFloors must succeed before a peer counts as a witness of this disk.
-func (m *Manager) adoptFloors(peerID keyspace.NodeID) error {
-	floors, err := router.CallNode(m.Router, listFloorsMethod, peerID, m.NodeID, m.getDeadline(stepTimeout))
+// adoptFloors implements peer.Options.AdoptFloors. An answer that is not required can still lower a floor.
+func (m *Manager) adoptFloors(peerID keyspace.NodeID, isRequired bool) error {
+	if !isRequired && len(m.listUnreachedFloors()) == 0 {
+		return nil
+	}
+	answer, err := router.CallNode(m.Router, getEvidenceMethod, peerID, kv.Empty{}, m.getDeadline(stepTimeout))
 	if err != nil {
 		return err
 	}
-	m.floors.mutex.Lock()
-	defer m.floors.mutex.Unlock()
-	if m.peers.IsConfirmed(nil) {
-		// Other evidence came first.
-		return nil
-	}
-	for _, received := range floors {
-		w := m.getWorker(received.RangeID)
+	keeper := &m.floors
+	keeper.mutex.Lock()
+	defer keeper.mutex.Unlock()
+	// Other evidence may have come first.
+	isRequired = isRequired && !m.peers.IsConfirmed(nil)
+	keeper.answers = append(keeper.answers, answer)
+	for _, rangeID := range m.listRangesInEvidence() {
+		w := m.getWorker(rangeID)
 		w.runLocked(func() {
-			// A rollback can also have erased a whole replica, which a vote request would create again.
-			if s := w.slots.findSlot(received.RangeID); s == nil && !received.IsUnlisted || s != nil && !s.replica.IsConfirmed() {
-				w.setFloor(received.RangeID, w.floors[received.RangeID].Merge(received.Floor))
+			var local keyspace.Descriptor
+			s := w.slots.findSlot(rangeID)
+			if s != nil && s.replica.GetState() != nil {
+				local = s.replica.GetState().Descriptor
+			}
+			floor, isSufficient := computeFloor(rangeID, local, keeper.answers)
+			_, hasFloor := w.floors[rangeID]
+			if isNeeded := isRequired && (s == nil || !s.replica.IsConfirmed()); isSufficient && (isNeeded || hasFloor) {
+				w.setFloor(rangeID, floor)
+			} else if isNeeded {
+				w.setFloor(rangeID, floor.Merge(keeper.inherited[rangeID]))
 			}
 		})
 	}
 	m.saveFloors()
-	m.floors.signal.Notify()
+	keeper.signal.Notify()
 	return nil
+}
+
+// listRangesInEvidence adds to the local ranges those in which an answer has a member on this node or may have one.
+// A rollback can have erased a whole replica, which a vote request would create again. It requires floors.mutex.
+func (m *Manager) listRangesInEvidence() (rangeIDs []keyspace.RangeID) {
+	m.visitSlotFields(func(s *slot) { rangeIDs = append(rangeIDs, s.rangeID) })
+	for _, answer := range m.floors.answers {
+		for rangeID, evidence := range answer.Replicas {
+			if evidence.Members == nil || slices.ContainsFunc(evidence.Members, func(member keyspace.Replica) bool { return member.NodeID == m.NodeID }) {
+				rangeIDs = append(rangeIDs, rangeID)
+			}
+		}
+	}
+	slices.Sort(rangeIDs)
+	return slices.Compact(rangeIDs)
 }
 
 // setFloor requires the worker's mutex.
@@ -115,7 +153,7 @@ func (m *Manager) loadFloors(records map[string][]byte) error {
 		}
 	}
 	for _, stored := range floors {
-		m.getWorker(stored.RangeID).floors[stored.RangeID] = stored.Floor
+		m.getWorker(stored.RangeID).floors[stored.RangeID], m.floors.inherited[stored.RangeID] = stored.Floor, stored.Floor
 	}
 	return nil
 }
@@ -131,6 +169,7 @@ func (m *Manager) dropFloors(shouldDrop func(keyspace.RangeID, *slot) bool) (kep
 		w.runLocked(func() {
 			if shouldDrop(kept.RangeID, w.slots.findSlot(kept.RangeID)) {
 				w.setFloor(kept.RangeID, consensus.Floor{})
+				delete(m.floors.inherited, kept.RangeID)
 			} else {
 				keptCount++
 			}
@@ -138,6 +177,9 @@ func (m *Manager) dropFloors(shouldDrop func(keyspace.RangeID, *slot) bool) (kep
 	}
 	if keptCount < len(floors) {
 		m.saveFloors()
+	}
+	if keptCount == 0 && m.peers.IsConfirmed(nil) {
+		m.floors.answers = nil
 	}
 	return keptCount
 }
@@ -152,9 +194,11 @@ func (m *Manager) DiscardFloors() {
 func (m *Manager) runFloorKeeper() {
 	for {
 		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval)
-		isWaiting := false
+		isWaiting, isDiskExact := false, m.peers.HasRecordOfShutdown()
 		keptCount := m.dropFloors(func(rangeID keyspace.RangeID, s *slot) bool {
-			if s == nil {
+			if _, isInherited := m.floors.inherited[rangeID]; isDiskExact && !isInherited {
+				return true
+			} else if s == nil {
 				return m.getWorker(rangeID).tombstones[rangeID] == mergedTombstone
 			}
 			isBelowFloor := s.replica.IsBelowFloor()
@@ -162,7 +206,7 @@ func (m *Manager) runFloorKeeper() {
 			// A dirty replica has not handed the floor's term to the WAL yet.
 			return !isBelowFloor && !s.isDirty
 		})
-		if m.floors.isWaiting.Store(isWaiting); keptCount == 0 {
+		if m.floors.isWaiting.Store(isWaiting); keptCount == 0 && m.peers.IsConfirmed(nil) {
 			m.floors.signal.Wait(time.Time{})
 		}
 	}

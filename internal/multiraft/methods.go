@@ -26,7 +26,7 @@ func (m *Manager) registerMethods() {
 	nodeapi.RegisterRangeMethod(m.methods, findLeavingNodeMethod, findLeavingNode)
 	nodeapi.RegisterNodeMethod(m.methods, nodeapi.EvictSpan, m.evictSpan)
 	nodeapi.RegisterNodeMethod(m.methods, listLagsMethod, m.listLags)
-	nodeapi.RegisterNodeMethod(m.methods, listFloorsMethod, m.listFloors)
+	nodeapi.RegisterNodeMethod(m.methods, getEvidenceMethod, m.getEvidence)
 	nodeapi.RegisterNodeMethod(m.methods, flushRangeMethod, m.flushRange)
 	nodeapi.RegisterNodeMethod(m.methods, awaitFrozenMethod, m.awaitFrozen)
 	nodeapi.RegisterNodeMethod(m.methods, installSnapshotMethod, m.installSnapshot)

@@ -82,6 +82,9 @@ func (m *Manager) awaitCatchUp() {
 		m.awaitCatchUpWithPeer(peerIDs[index])
 		return nil
 	})
+	for m.reportDamagedTables() {
+		m.Scheduler.Sleep(lagPollInterval)
+	}
 	m.isCaughtUp.Store(true)
 	m.Logger.Info("caught up with all leaders", "duration", m.Scheduler.Now().Sub(startTime))
 }

@@ -119,7 +119,7 @@ func newManager(options Options) *Manager {
 		flushSignal: scheduler.NewSignal(), evictionSignal: scheduler.NewSignal(),
 		chunkPermits:   sched.NewSemaphore(scheduler, maxChunkFetchCount),
 		overflowSignal: scheduler.NewSignal(), overflowPermits: sched.NewSemaphore(scheduler, maxOverflowSnapshotCount),
-		floors:            floorKeeper{mutex: sched.NewMutex(scheduler), signal: scheduler.NewSignal()},
+		floors:            floorKeeper{mutex: sched.NewMutex(scheduler), signal: scheduler.NewSignal(), inherited: map[keyspace.RangeID]consensus.Floor{}},
 		rangeIDs:          rangeIDPool{mutex: sched.NewMutex(scheduler)},
 		outgoingSnapshots: outgoingSnapshots{permits: sched.NewSemaphore(scheduler, maxOutgoingSnapshotCount), sources: map[snapshotID]*snapshotSource{}},
 		replicaOptions: replica.Options{

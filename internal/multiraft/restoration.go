@@ -19,36 +19,35 @@ func (m *Manager) RestoreFiles() error {
 		m.flushSignal.Notify()
 		m.Scheduler.Sleep(m.Tuning.TickInterval)
 	}
-	return errors.Join(err, m.restoreTableFiles())
+	return errors.Join(err, m.engine.RestoreFiles(m.log.RestoreFiles))
 }
 
 func (m *Manager) monitorTableFiles() {
-	for m.reportDamagedTables(); ; {
+	for {
 		sched.SleepUntilTick(m.Scheduler, tableCheckInterval)
-		if err := m.restoreTableFiles(); err != nil {
+		if err := m.engine.RestoreFiles(m.log.RestoreFiles); err != nil {
 			m.Logger.Error("cannot restore the deleted files of hot tables", "error", err)
 		}
-	}
-}
-
-func (m *Manager) restoreTableFiles() error {
-	hasNewDamage, err := m.engine.RestoreFiles(m.log.RestoreFiles)
-	if hasNewDamage {
 		m.reportDamagedTables()
 	}
-	return err
 }
 
 // reportDamagedTables starts the repair of the replicas that lack a file, while other members still have the data.
-func (m *Manager) reportDamagedTables() {
+// It is repeated, since a split or merge passes references on to other replicas. It reports whether one of them has a leader.
+func (m *Manager) reportDamagedTables() (isRepairing bool) {
+	if !m.engine.HasDamagedFiles() {
+		return false
+	}
 	var rangeIDs []keyspace.RangeID
 	var errs []error
 	m.visitSlots(func(s *slot) {
 		if err := m.engine.CheckReferences(s.replica.GetHot().Version.GetReferences()); err != nil {
 			rangeIDs, errs = append(rangeIDs, s.rangeID), append(errs, err)
+			isRepairing = isRepairing || s.replica.GetLeaderlessDuration() <= orphanAge
 		}
 	})
 	for i, rangeID := range rangeIDs {
 		m.ReportHotError(rangeID, errs[i])
 	}
+	return isRepairing
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/node"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
@@ -82,6 +83,52 @@ func TestRunningNodesSurviveLogCleaner(t *testing.T) {
 	}
 }
 
+func cleanTables(c *nodetest.Cluster, member *nodetest.Member, clean fileCleaner) {
+	for _, file := range member.Disk.ListFiles() {
+		if strings.HasPrefix(file.Name, "tables/") {
+			c.RequireNoError(clean(member.Disk, file.Name))
+		}
+	}
+}
+
+func TestChildOfMissedSplitIsRepairedBeforeNodeIsReady(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.PutValue("flushed", "a", "c", "e", "g")
+		c.SplitAt("z")
+		for index, member := range c.Nodes {
+			c.Sleep(time.Second)
+			c.KillNode(member)
+			c.SplitAt([]keyspace.Key{"f", "d", "b"}[index])
+			cleanTables(c, member, vfs.FS.Remove)
+			c.StartNode(member)
+			c.WaitUntil("the node has caught up", func() bool { return !member.GetHost().GetNodeLoad().IsCatchingUp })
+		}
+		c.RequireIntact()
+	})
+}
+
+func TestDamagedReplicaWithLongestLogBlocksNoElection(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.PutValue("flushed", "a")
+		c.SplitAt("z")
+		c.Sleep(time.Second)
+		leaderID := c.ListRanges()[0].Leader
+		removeFilter := c.AddFilter(func(nodetest.RaftMessage) bool { return true })
+		c.NewRouter().Execute(kv.Request{Kind: kv.KindDelete, Key: []byte("absent")}, c.Now().Add(200*time.Millisecond))
+		for _, member := range c.Nodes {
+			isLeader := member.GetNodeID() == leaderID
+			if c.CutPower(member); isLeader {
+				cleanTables(c, member, truncateFile)
+			}
+		}
+		removeFilter()
+		for _, member := range c.Nodes {
+			c.StartNode(member)
+		}
+		c.RequireContents()
+	})
+}
+
 func TestLostTableFileIsRepairedWithoutRetirement(t *testing.T) {
 	for _, clean := range []fileCleaner{vfs.FS.Remove, truncateFile} {
 		nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
@@ -91,11 +138,7 @@ func TestLostTableFileIsRepairedWithoutRetirement(t *testing.T) {
 			for _, member := range c.Nodes {
 				c.Sleep(5 * time.Second)
 				c.KillNode(member)
-				for _, file := range member.Disk.ListFiles() {
-					if strings.HasPrefix(file.Name, "tables/") {
-						c.RequireNoError(clean(member.Disk, file.Name))
-					}
-				}
+				cleanTables(c, member, clean)
 				c.StartNode(member)
 			}
 			c.Sleep(5 * time.Second)

@@ -19,6 +19,8 @@ const (
 	evidenceOfVoters = "the voters of each of its ranges"
 )
 
+const evidenceOfShutdown = "the record of a clean shutdown"
+
 // objection is the machine's proof that the disk is behind. Unlike a peer's or the bucket's, it does not retire the
 // node by itself, since an operator may have restored the whole cluster. It blocks every confirmation but theirs.
 type objection struct {
@@ -62,12 +64,16 @@ func (m *Manager) IsConfirmed(voters []keyspace.NodeID) bool {
 
 // acceptWitness counts a peer that has recorded this boot. It requires mutex.
 func (m *Manager) acceptWitness(peer *peerState) {
-	if m.options.AdoptFloors == nil || m.machineState != recordUnconfirmed || m.isConfirmed.Load() {
+	// The machine's record has the exact position.
+	isRequired := func() bool { return m.machineState == recordUnconfirmed && !m.isConfirmed.Load() }
+	if m.options.AdoptFloors == nil || !isRequired() {
 		m.markConfirmedBy(peer)
+	}
+	if m.options.AdoptFloors == nil || m.options.IsNew {
 		return
 	}
 	m.options.Scheduler.Go(func() {
-		for !m.isConfirmed.Load() && !m.isRetired.Load() && m.options.AdoptFloors(peer.id) != nil {
+		for !m.isRetired.Load() && m.options.AdoptFloors(peer.id, isRequired()) != nil {
 			m.options.Scheduler.Sleep(m.options.HeartbeatInterval)
 		}
 		m.mutex.Lock()
@@ -78,7 +84,7 @@ func (m *Manager) acceptWitness(peer *peerState) {
 
 // markConfirmedBy requires mutex.
 func (m *Manager) markConfirmedBy(peer *peerState) {
-	if peer.hasConfirmed.Store(true); !m.isConfirmed.Load() {
+	if !peer.hasConfirmed.Swap(true) && !m.isConfirmed.Load() {
 		m.queueEvent(peer.id, Confirmed)
 		m.updateConfirmation()
 	}
@@ -101,6 +107,13 @@ func (m *Manager) ConfirmByVoters() { m.addEvidence(evidenceOfVoters) }
 func (m *Manager) ConfirmByOperator() {
 	m.objection.Store(nil)
 	m.addEvidence("an operator")
+}
+
+// HasRecordOfShutdown reports whether the bucket has shown that the disk holds all that the last serving boot wrote.
+func (m *Manager) HasRecordOfShutdown() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.evidenceSource == evidenceOfShutdown
 }
 
 func (m *Manager) addEvidence(source string) {

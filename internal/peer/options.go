@@ -107,9 +107,9 @@ type Options struct {
 	GetSyncedSequence func() uint64
 	// GetHealth must not block.
 	GetHealth func() Health
-	// AdoptFloors, if set, must succeed before a peer confirms a disk whose exact position the machine has not recorded.
-	// It blocks, and covers the acknowledgements that came after the peer's record.
-	AdoptFloors func(peerID keyspace.NodeID) error
+	// AdoptFloors, if set, is called for each peer that has recorded this boot, until it succeeds. It blocks, and covers the
+	// acknowledgements that came after the peer's record. If isRequired is set, the peer confirms the disk only afterwards.
+	AdoptFloors func(peerID keyspace.NodeID, isRequired bool) error
 
 	// OnMessages receives a payload that a peer gave to Send, which is valid only during the call. It is called concurrently and must not block.
 	OnMessages func(from keyspace.NodeID, payload []byte)

@@ -63,7 +63,7 @@ func (m *Manager) resumeAfterShutdown(records shutdownRecords) bool {
 	if !m.retryBucketOperation("record this boot in the bucket", m.RecordResume) {
 		return false
 	}
-	m.addEvidence("the record of a clean shutdown")
+	m.addEvidence(evidenceOfShutdown)
 	return true
 }
 

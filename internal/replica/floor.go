@@ -1,17 +1,12 @@
 package replica
 
-import (
-	"github.com/curlew-grid/tierkv/internal/consensus"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-)
+import "github.com/curlew-grid/tierkv/internal/consensus"
 
-// GetFloorForNode returns this replica's evidence for the member on a restarted node, and reports whether there may be such a member.
-func (r *Replica) GetFloorForNode(nodeID keyspace.NodeID) (_ consensus.Floor, mayBeMember bool) {
-	if mayBeMember = r.state == nil || r.group.HasUnappliedMembers(); !mayBeMember {
-		_, mayBeMember = r.state.Descriptor.FindReplicaOnNode(nodeID)
-	}
-	return r.group.GetFloorForPeers(), mayBeMember
-}
+// GetFloorForPeers returns this replica's evidence for the member on a restarted node.
+func (r *Replica) GetFloorForPeers() consensus.Floor { return r.group.GetFloorForPeers(!r.isDamaged) }
+
+// HasUnappliedMembers reports whether a committed entry may have changed the members of GetState.
+func (r *Replica) HasUnappliedMembers() bool { return r.group.HasUnappliedMembers() }
 
 // SetFloor restricts the replica's votes to what the other voters' logs allow (I11). The zero floor ends that.
 func (r *Replica) SetFloor(floor consensus.Floor) {

@@ -12,8 +12,11 @@ A file without a descriptor damages only the replicas that use it, which are rep
 
 **Wrong guess.** That the cache of 512 descriptors held the recent files. It held only those that had been read. It now gets every new file, and a quarter of the process's limit.
 
+A model-run check of the first version found that it looked for lost files only at the start. The child of a split that the node had missed inherited them unnoticed, and the node reported itself ready.
+The check now repeats while any file is damaged, and readiness waits for the repairs.
+
 **Rejected.** A second hard link to each file: `cp` would double a copy's size, and a cleaner that selects by age deletes both.
 
 **Cost.** One directory listing every 2 s, and more open descriptors. A stop on a full disk with an emptied WAL waits until the supervisor kills it.
 
-**Tests.** `TestRunningNodesSurviveLogCleaner` and `TestLostTableFileIsRepairedWithoutRetirement` in internal/node.
+**Tests.** `TestRunningNodesSurviveLogCleaner`, `TestChildOfMissedSplitIsRepairedBeforeNodeIsReady` and `TestLostTableFileIsRepairedWithoutRetirement` in internal/node.

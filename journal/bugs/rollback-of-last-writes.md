@@ -18,12 +18,19 @@ Floors are kept by range, so they also bind a replica that the rollback erased a
 | Saving positions more often, or a second sync for each write | The leader's own sync is still unannounced when the client is answered. |
 | Retiring a node that is behind a voter's log | Every node that was down is. |
 | A leader's last entry as the floor | Its uncommitted tail would stop the range if it failed next. It sends its commit index. |
-| A learner's log as the floor | It cannot campaign, so no candidate might reach it. |
+| The tail of a learner or a damaged replica as the floor | It cannot campaign, so no candidate might reach it. |
 | Floors in memory, with the disk unconfirmed until all are reached | One orphaned replica would turn every later crash into a power loss. |
 
+**Mistakes of the first version,** which a model-run check of this fix showed on real processes:
+
+- It trusted the local descriptor. After a move within the rollback, the old voters confirmed the disk, and only the new one had the write. The answers now carry members and tombstones.
+  If they show newer members, the replica votes for nobody until enough of those have answered or a leader has brought it up to date.
+- It took the highest answer. With five replicas any three suffice, so the floor is now the lowest that a sufficient set gives, and later answers lower it.
+- A replica with a lost table file gave its uncommitted tail, and the range waited for ever.
+
 **Cost.** One call and three syncs for each peer after a reboot. If the voter with the longest log confirms and then fails before an election, the range waits for it; `status` then names `node confirm-disk`.
-The node cannot tell that case from a rollback. The checkpoint store has a new record (data directory version 3).
+Without further witnesses, the node cannot tell that case from a rollback. The checkpoint store has a new record (data directory version 3).
 
 **Not covered.** With five replicas, two disks restored together confirm each other. While the third holder of a write is away, that equals a power loss, after which four of five must serve.
 
-**Tests.** `TestRollbackWithinPeersRecordLosesNoWrite` and `TestOperatorEndsWaitForAbsentVotersLog` in internal/node.
+**Tests.** `TestFloorCoversEveryMajorityOfNewestMembers` in internal/multiraft; `TestRollbackWithinPeersRecordLosesNoWrite`, `TestDamagedReplicaWithLongestLogBlocksNoElection` and `TestOperatorEndsWaitForAbsentVotersLog` in internal/node.

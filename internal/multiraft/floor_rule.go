@@ -1,0 +1,71 @@
+package multiraft
+
+import (
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+// replicaEvidence is what one peer's replica says about its range.
+type replicaEvidence struct {
+	Floor consensus.Floor `cbor:"1,keyasint"`
+	// ConfigVersion and Members are those of the applied descriptor, or zero in a replica without data.
+	ConfigVersion keyspace.ConfigVersion `cbor:"2,keyasint,omitempty"`
+	Members       []keyspace.Replica     `cbor:"3,keyasint,omitempty"`
+}
+
+// peerEvidence is one peer's answer, given after it had stopped counting the acknowledgements of this node's earlier boots.
+type peerEvidence struct {
+	NodeID     keyspace.NodeID                         `cbor:"1,keyasint"`
+	Replicas   map[keyspace.RangeID]replicaEvidence    `cbor:"2,keyasint"`
+	Tombstones map[keyspace.RangeID]keyspace.ReplicaID `cbor:"3,keyasint"`
+}
+
+// computeFloor returns the floor of a range whose local descriptor may be empty.
+// isSufficient is set if the answers meet every majority of the newest known members, so that the floor replaces any other.
+func computeFloor(rangeID keyspace.RangeID, local keyspace.Descriptor, answers []peerEvidence) (floor consensus.Floor, isSufficient bool) {
+	newest := local
+	for _, answer := range answers {
+		evidence := answer.Replicas[rangeID]
+		if floor.Term = max(floor.Term, evidence.Floor.Term); evidence.ConfigVersion > newest.ConfigVersion {
+			newest.ConfigVersion, newest.Replicas = evidence.ConfigVersion, evidence.Members
+		}
+	}
+	isOutdated := !slices.Equal(newest.Replicas, local.Replicas)
+	// Any sufficient set of witnesses will do, and the lowest floor leaves the most candidates.
+	answers = slices.SortedStableFunc(slices.Values(answers), func(a, b peerEvidence) int {
+		return consensus.ComparePositions(a.Replicas[rangeID].Floor.Last, b.Replicas[rangeID].Floor.Last)
+	})
+	var witnesses []keyspace.NodeID
+	for _, answer := range answers {
+		switch member, isMember := newest.FindReplicaOnNode(answer.NodeID); {
+		case !isMember || member.Role == keyspace.RoleLearner:
+		case member.ID < answer.Tombstones[rangeID]:
+			isOutdated = true
+		default:
+			floor.Last, witnesses = answer.Replicas[rangeID].Floor.Last, append(witnesses, answer.NodeID)
+			if meetsEveryMajority(newest.Replicas, keyspace.RoleOutgoing, witnesses) && meetsEveryMajority(newest.Replicas, keyspace.RoleIncoming, witnesses) {
+				return floor, true
+			}
+		}
+	}
+	if isOutdated {
+		// The voters that confirm the local descriptor need not have seen what the later members committed.
+		floor.Last = consensus.UnknownPosition
+	}
+	return floor, false
+}
+
+// meetsEveryMajority tests one side of a joint configuration, since the range may have left it for that side alone.
+func meetsEveryMajority(members []keyspace.Replica, side keyspace.Role, witnesses []keyspace.NodeID) bool {
+	var voterCount, otherCount int
+	for _, member := range members {
+		if member.Role == keyspace.RoleVoter || member.Role == side {
+			if voterCount++; !slices.Contains(witnesses, member.NodeID) {
+				otherCount++
+			}
+		}
+	}
+	return otherCount <= voterCount/2
+}

@@ -1,0 +1,50 @@
+package multiraft
+
+import (
+	"testing"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+func TestFloorCoversEveryMajorityOfNewestMembers(t *testing.T) {
+	const rangeID = 2
+	listVoters := func(nodeIDs ...keyspace.NodeID) (members []keyspace.Replica) {
+		for _, id := range nodeIDs {
+			members = append(members, keyspace.Replica{ID: keyspace.ReplicaID(id), NodeID: id})
+		}
+		return members
+	}
+	newAnswer := func(id keyspace.NodeID, index keyspace.LogIndex, version keyspace.ConfigVersion, members []keyspace.Replica) peerEvidence {
+		floor := consensus.Floor{Term: 6, Last: consensus.Position{Term: 6, Index: index}}
+		return peerEvidence{NodeID: id, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {floor, version, members}}}
+	}
+	// The restarted node is node 1, and moves replace node 2 by node 4.
+	three, five, moved, joint := listVoters(1, 2, 3), listVoters(1, 2, 3, 4, 5), listVoters(1, 3, 4), listVoters(1, 2, 3, 4)
+	joint[1].Role, joint[3].Role = keyspace.RoleOutgoing, keyspace.RoleIncoming
+	tombstone := peerEvidence{NodeID: 2, Tombstones: map[keyspace.RangeID]keyspace.ReplicaID{rangeID: 3}}
+	const unknown = 0
+	for name, test := range map[string]struct {
+		local         []keyspace.Replica
+		answers       []peerEvidence
+		expectedIndex keyspace.LogIndex
+	}{
+		"both others": {three, []peerEvidence{newAnswer(2, 30, 1, three), newAnswer(3, 20, 1, three)}, 30},
+		"the longest log of five is not needed": {five, []peerEvidence{
+			newAnswer(2, 40, 1, five), newAnswer(3, 20, 1, five), newAnswer(4, 30, 1, five), newAnswer(5, 20, 1, five),
+		}, 30},
+		"a removed voter knows of the move": {three, []peerEvidence{newAnswer(2, 30, 3, moved), newAnswer(3, 20, 1, three)}, unknown},
+		"the move may have ended":           {three, []peerEvidence{newAnswer(2, 30, 2, joint), newAnswer(3, 30, 2, joint)}, unknown},
+		"a voter has destroyed its replica": {three, []peerEvidence{tombstone, newAnswer(3, 20, 1, three)}, unknown},
+		"the new voters answer":             {three, []peerEvidence{tombstone, newAnswer(3, 20, 1, three), newAnswer(4, 40, 3, moved)}, 40},
+	} {
+		expected := consensus.Position{Term: 6, Index: test.expectedIndex}
+		if test.expectedIndex == unknown {
+			expected = consensus.UnknownPosition
+		}
+		floor, isSufficient := computeFloor(rangeID, keyspace.Descriptor{ConfigVersion: 1, Replicas: test.local}, test.answers)
+		if floor.Last != expected || floor.Term != 6 || isSufficient != (test.expectedIndex != unknown) {
+			t.Errorf("%s: the floor is %+v (sufficient: %t), expected %+v", name, floor, isSufficient, expected)
+		}
+	}
+}
