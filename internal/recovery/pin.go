@@ -74,8 +74,9 @@ func (c Client) AbortRecovery() (bool, error) {
 	if err == nil && state.Restore.IsRecovery {
 		err = state.Restore.CheckInactive()
 	}
-	if err != nil || !state.Recovery.Pin.IsActive() {
+	if err != nil {
 		return false, err
 	}
-	return true, c.releasePin(state)
+	// Also without a pin, the release raises the sequence, so that a delayed request cannot set one.
+	return state.Recovery.Pin.IsActive(), c.releasePin(state)
 }
