@@ -25,7 +25,7 @@ const (
 	maxObjectSize = 256 << 20
 )
 
-// Summary is the small file that is written last in a backup.
+// Summary is the small file that is written after the objects and parts of a backup.
 type Summary struct {
 	// ID is a sequence number within the location, and a random suffix.
 	ID        string             `cbor:"1,keyasint"`
@@ -47,6 +47,8 @@ type Summary struct {
 	HasUnconfirmedSettings bool               `cbor:"12,keyasint,omitempty"`
 	RetentionRules         expiry.Rules       `cbor:"20,keyasint,omitempty"`
 	Revocations            access.Revocations `cbor:"21,keyasint,omitempty"`
+	// NeedsConfirmation is unset in the summaries of releases that wrote no confirmation.
+	NeedsConfirmation bool `cbor:"22,keyasint,omitempty"`
 }
 
 // CheckComplete returns an error that wraps ErrIncomplete and says what the backup lacks, if anything.
@@ -154,8 +156,8 @@ func decodeFile(data []byte, content any) error {
 	if err := verifyFile(data); err != nil {
 		return err
 	}
-	// Version 2 only adds fields to the manifests.
-	if found := int(data[len(fileMagic)]); found != 1 && found != version.Backup {
+	// Versions 2 and 3 only add fields. A release that ignored NeedsConfirmation could expire the last good backup.
+	if found := int(data[len(fileMagic)]); found < 1 || found > version.Backup {
 		return version.CheckFormat("the backup", found, version.Backup)
 	}
 	return codec.Unmarshal(data[len(fileMagic)+1:len(data)-checksumSize], content)

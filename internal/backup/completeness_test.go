@@ -172,15 +172,18 @@ func TestSummaryOfCancelledBackupIsNoBackup(t *testing.T) {
 		}}}
 		replaceObjects(c)
 		createBackup(c, backup.Options{Location: location})
-		// This backup has no object of its own, so the expiry does it no harm.
-		intact := createBackup(c, options)
-		replaceObjects(c)
+		intact := createBackup(c, backup.Options{Location: location})
+		// This backup has no object of its own, but the next one may reuse its sequence number.
 		_, err := tryBackup(c, options)
+		requireError(t, err, nil, "cancelled")
+		replaceObjects(c)
+		_, err = tryBackup(c, options)
 		requireError(t, err, nil, "cancelled")
 		requireIntactBackups(t, c, location, 1)
 		if newest, _, err := backup.Verify(c, "", backup.Options{Location: location}); err != nil || newest.ID != intact.ID {
 			t.Errorf("the newest backup is %+v with error %v, expected %s", newest, err, intact.ID)
 		}
+		intact = createBackup(c, backup.Options{Location: location})
 		if expireBackups(c, location, backup.ExpireOptions{}); len(listFiles(t, location, "backups/*")) != 1 {
 			t.Errorf("the summaries are %v, expected only that of %s", listFiles(t, location, "backups/*"), intact.ID)
 		}

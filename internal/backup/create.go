@@ -87,11 +87,11 @@ func (c *creator) finishBackup(ranges []Range) (Report, error) {
 	if err := writeCatalog(c.Location, summary, ranges); err != nil {
 		return c.report, err
 	}
-	return c.report, cmp.Or(content.confirmObjectsKept(c.Location), summary.CheckComplete())
+	return c.report, cmp.Or(confirmBackup(c.Location, summary), summary.CheckComplete())
 }
 
 func (c *creator) beginBackup() error {
-	summary := &Summary{StartedAt: c.scheduler.Now().UTC()}
+	summary := &Summary{StartedAt: c.scheduler.Now().UTC(), NeedsConfirmation: true}
 	if err := checkClusterVersion(c.router, c.Deadline); err != nil {
 		return err
 	}

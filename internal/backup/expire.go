@@ -48,8 +48,10 @@ type expirer struct {
 	clusterID keyspace.ClusterID
 	// newestSequence is that of the newest complete backup.
 	newestSequence int
-	// cancelledIDs names the summaries that cancelled backups have left.
-	cancelledIDs []string
+	// pending holds the unconfirmed summaries that follow the oldest kept backup. Each may still be confirmed.
+	pending []*Summary
+	// abandonedIDs names the earlier ones, which would be expired if they were confirmed.
+	abandonedIDs []string
 }
 
 // Expire deletes old backups of one cluster, and the objects that no other backup needs. It may be interrupted.
@@ -83,7 +85,7 @@ func Expire(location Location, options ExpireOptions, nonce uint64) (ExpireRepor
 }
 
 func (e *expirer) selectBackups() error {
-	summaries, cancelled, err := listSummaries(e.location)
+	summaries, unconfirmed, err := listSummaries(e.location)
 	if err != nil {
 		return fmt.Errorf("nothing was deleted, since any object may belong to a backup that cannot be read: %w", err)
 	}
@@ -105,15 +107,19 @@ func (e *expirer) selectBackups() error {
 	if e.ExpiredIDs, e.KeptIDs = ids[:firstKept], ids[firstKept:]; completeCount == 0 {
 		return fmt.Errorf("the location has %w of the cluster", ErrNoBackup)
 	}
-	for _, summary := range cancelled {
-		if summary.ClusterID == e.clusterID {
-			e.cancelledIDs = append(e.cancelledIDs, summary.ID)
+	for _, summary := range unconfirmed {
+		switch {
+		case summary.ClusterID != e.clusterID:
+		case summary.ID > e.KeptIDs[0]:
+			e.pending = append(e.pending, summary)
+		default:
+			e.abandonedIDs = append(e.abandonedIDs, summary.ID)
 		}
 	}
 	return nil
 }
 
-// findUnusedObjects returns the sizes of the objects that no kept backup names.
+// findUnusedObjects returns the sizes of the objects that no kept backup or pending summary names.
 func (e *expirer) findUnusedObjects() (map[string]int64, error) {
 	sizes, err := e.location.ListFiles(getObjectDirectory(e.clusterID))
 	if err != nil {
@@ -132,6 +138,17 @@ func (e *expirer) findUnusedObjects() (map[string]int64, error) {
 			delete(unused, o.id.String())
 		}
 	}
+	for _, summary := range e.pending {
+		content, err := readParts(e.location, summary)
+		if errors.Is(err, ErrDamaged) {
+			continue
+		} else if err != nil {
+			return nil, fmt.Errorf("backup %s: %w", summary.ID, err)
+		}
+		for _, o := range content.objects {
+			delete(unused, o.id.String())
+		}
+	}
 	return unused, nil
 }
 
@@ -144,7 +161,7 @@ func (e *expirer) deleteBackups() error {
 	removedIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(markers)), func(id string) bool {
 		return slices.Contains(e.KeptIDs, id) || getSequence(id) > e.newestSequence && !e.ShouldCancelUnfinished
 	})
-	deletedIDs := slices.Concat(e.ExpiredIDs, e.cancelledIDs)
+	deletedIDs := slices.Concat(e.ExpiredIDs, e.abandonedIDs)
 	if err := e.location.DeleteFiles(summaryDirectory, deletedIDs); err != nil {
 		return err
 	}
@@ -154,29 +171,21 @@ func (e *expirer) deleteBackups() error {
 			return err
 		}
 	}
-	if err := e.recordCancellations(removedIDs); err != nil {
+	if err := e.deleteConfirmations(); err != nil {
 		return err
 	}
 	return e.location.DeleteFiles(getMarkerDirectory(e.clusterID), removedIDs)
 }
 
-// recordCancellations keeps a record only of the IDs that follow the oldest kept backup. A late summary of an earlier
-// one is never the newest, and the next expiry deletes it.
-func (e *expirer) recordCancellations(ids []string) error {
-	directory := getCancellationDirectory(e.clusterID)
-	needsRecord := func(id string) bool { return id > e.KeptIDs[0] }
-	for _, id := range ids {
-		if needsRecord(id) {
-			if err := e.location.WriteFile(directory+"/"+id, encodeFile(id)); err != nil {
-				return err
-			}
-		}
-	}
-	records, err := e.location.ListFiles(directory)
+// deleteConfirmations removes those before the oldest kept backup, also any that arrived after its summary was deleted.
+func (e *expirer) deleteConfirmations() error {
+	directory := getConfirmationDirectory(e.clusterID)
+	sizes, err := e.location.ListFiles(directory)
 	if err != nil {
 		return err
 	}
-	return e.location.DeleteFiles(directory, slices.DeleteFunc(slices.Sorted(maps.Keys(records)), needsRecord))
+	isKept := func(id string) bool { return id >= e.KeptIDs[0] }
+	return e.location.DeleteFiles(directory, slices.DeleteFunc(slices.Sorted(maps.Keys(sizes)), isKept))
 }
 
 // deleteDamagedLists removes the lists whose write was interrupted, so that no deletion followed it.
@@ -189,13 +198,14 @@ func (e *expirer) deleteDamagedLists() error {
 	return errors.Join(err, e.location.DeleteFiles(directory, damaged))
 }
 
-// findUnfinished sets UnfinishedID. It reads the summaries last, since a cancelled Create may have just succeeded.
+// findUnfinished sets UnfinishedID. It reads the summaries last, since a Create may have checked its marker just before the removal.
 func (e *expirer) findUnfinished() error {
 	markers, markersErr := e.location.ListFiles(getMarkerDirectory(e.clusterID))
 	ids := slices.Sorted(maps.Keys(markers))
-	summaries, err := List(e.location)
-	for _, summary := range summaries {
-		if summary.ClusterID == e.clusterID {
+	finished, unconfirmed, err := listSummaries(e.location)
+	for _, summary := range slices.Concat(finished, unconfirmed) {
+		isPending := slices.ContainsFunc(e.pending, func(other *Summary) bool { return other.ID == summary.ID })
+		if summary.ClusterID == e.clusterID && !isPending {
 			ids = append(ids, summary.ID)
 		}
 	}

@@ -14,6 +14,9 @@ import (
 // Create and Expire exclude each other without a clock. Each writes a file and then lists those of the other, so at
 // least one sees the other: Create writes a marker and later a summary, and Expire the list of the objects that it
 // will delete. That list stays as long as a request to delete them may still arrive.
+//
+// A summary counts as a backup only with its confirmation, which Create writes if its marker has outlasted the write of
+// the summary. Every expiry that removes the marker later sees that summary, and keeps its objects.
 
 func getMarkerDirectory(clusterID keyspace.ClusterID) string { return "started/" + clusterID.String() }
 
@@ -21,8 +24,8 @@ func getDeletionDirectory(clusterID keyspace.ClusterID) string {
 	return "deleting/" + clusterID.String()
 }
 
-func getCancellationDirectory(clusterID keyspace.ClusterID) string {
-	return "cancelled/" + clusterID.String()
+func getConfirmationDirectory(clusterID keyspace.ClusterID) string {
+	return "confirmed/" + clusterID.String()
 }
 
 func (s *Summary) getMarkerName() string { return getMarkerDirectory(s.ClusterID) + "/" + s.ID }
@@ -78,51 +81,38 @@ func checkMarker(location Location, summary *Summary) error {
 	return err
 }
 
-// confirmObjectsKept follows the write of the summary. It returns errCancelled if an expiry that did not see the
-// summary has deleted one of the objects, or may still do so.
-func (c *catalog) confirmObjectsKept(location Location) error {
-	if err := checkMarker(location, c.Summary); !errors.Is(err, errCancelled) {
+// confirmBackup follows the write of the summary.
+func confirmBackup(location Location, summary *Summary) error {
+	if err := checkMarker(location, summary); err != nil {
 		return err
 	}
-	isBeingDeleted, err := readDeletionLists(location, c.ClusterID)
-	if err == nil {
-		err = c.checkObjectSizes(location)
-	}
-	if errors.Is(err, ErrDamaged) || slices.ContainsFunc(c.objects, func(o *object) bool { return isBeingDeleted[o.id.String()] }) {
-		return errCancelled
-	}
-	return err
+	name := getConfirmationDirectory(summary.ClusterID) + "/" + summary.ID
+	return describeFileError(name, location.WriteFile(name, encodeFile(summary.ID)))
 }
 
-// cancellations finds the summaries that a Create wrote after an expiry had cancelled it. They are no backups.
-type cancellations struct {
+// confirmations tells backups from the summaries of commands that were cancelled, were interrupted or still run.
+type confirmations struct {
 	location Location
-	// records caches the listing of each cluster's cancellation directory.
-	records map[keyspace.ClusterID]map[string]int64
+	// listings caches each cluster's confirmation directory.
+	listings map[keyspace.ClusterID]map[string]int64
 }
 
-func newCancellations(location Location) cancellations {
-	return cancellations{location, map[keyspace.ClusterID]map[string]int64{}}
+func newConfirmations(location Location) confirmations {
+	return confirmations{location, map[keyspace.ClusterID]map[string]int64{}}
 }
 
-// isCancelled also requires a missing object, since an expiry may record a Create that is just succeeding.
-func (c cancellations) isCancelled(summary *Summary) (bool, error) {
-	records, isListed := c.records[summary.ClusterID]
+func (c confirmations) isConfirmed(summary *Summary) (bool, error) {
+	if !summary.NeedsConfirmation {
+		return true, nil
+	}
+	listing, isListed := c.listings[summary.ClusterID]
 	if !isListed {
 		var err error
-		if records, err = c.location.ListFiles(getCancellationDirectory(summary.ClusterID)); err != nil {
-			return false, fmt.Errorf("list the cancelled backups: %w", err)
+		if listing, err = c.location.ListFiles(getConfirmationDirectory(summary.ClusterID)); err != nil {
+			return false, fmt.Errorf("list the confirmed backups: %w", err)
 		}
-		c.records[summary.ClusterID] = records
+		c.listings[summary.ClusterID] = listing
 	}
-	if _, isRecorded := records[summary.ID]; !isRecorded {
-		return false, nil
-	}
-	content, err := readParts(c.location, summary)
-	if err == nil {
-		if err = content.checkObjectSizes(c.location); errors.Is(err, ErrDamaged) {
-			return true, nil
-		}
-	}
-	return false, err
+	_, isFound := listing[summary.ID]
+	return isFound, nil
 }

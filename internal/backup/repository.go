@@ -61,7 +61,7 @@ func describeFileError(name string, err error) error {
 	return fmt.Errorf("file %s of the backup: %w", name, err)
 }
 
-// listIDs returns the finished backups, oldest first, and the sizes of their summaries.
+// listIDs returns the IDs of the summaries, oldest first, and their sizes.
 func listIDs(location Location) (ids []string, sizes map[string]int64, err error) {
 	if sizes, err = location.ListFiles(summaryDirectory); err != nil {
 		return nil, nil, fmt.Errorf("list the backups: %w", err)
@@ -77,7 +77,8 @@ func getSequence(id string) int {
 }
 
 // chooseID returns an ID that sorts after those of all finished backups, and of those that the cluster has begun,
-// whatever the clock says. Two backups get one sequence number only if each began before the other read a manifest.
+// whatever the clock says. Two backups get one sequence number only if each began before the other read a manifest,
+// or if one was cancelled and can never be confirmed.
 func chooseID(location Location, clusterID keyspace.ClusterID, suffix uint32) (string, error) {
 	markers, err := location.ListFiles(getMarkerDirectory(clusterID))
 	if err != nil {
@@ -99,22 +100,22 @@ func List(location Location) ([]*Summary, error) {
 	return summaries, err
 }
 
-func listSummaries(location Location) (finished, cancelled []*Summary, _ error) {
+func listSummaries(location Location) (finished, unconfirmed []*Summary, _ error) {
 	ids, sizes, err := listIDs(location)
-	errs, records := []error{err}, newCancellations(location)
+	errs, records := []error{err}, newConfirmations(location)
 	for _, id := range ids {
 		summary, err := readSummary(location, id, sizes[id])
 		if errs = append(errs, err); err != nil {
 			continue
 		}
-		isCancelled, err := records.isCancelled(summary)
-		if errs = append(errs, err); isCancelled {
-			cancelled = append(cancelled, summary)
-		} else {
+		isConfirmed, err := records.isConfirmed(summary)
+		if errs = append(errs, err); isConfirmed {
 			finished = append(finished, summary)
+		} else {
+			unconfirmed = append(unconfirmed, summary)
 		}
 	}
-	return finished, cancelled, errors.Join(errs...)
+	return finished, unconfirmed, errors.Join(errs...)
 }
 
 // readCatalogFile reads a file whose size comes from a listing.
@@ -160,22 +161,22 @@ func selectBackup(location Location, selector string) (*Summary, error) {
 		return nil, fmt.Errorf("the location has %w; check its URL, or run an interrupted `tierkv backup create` again", ErrNoBackup)
 	}
 	if slices.Contains(ids, selector) {
-		return readSummary(location, selector, sizes[selector])
+		ids = []string{selector}
 	}
 	var newest []*Summary
 	var choices []string
-	records := newCancellations(location)
+	records := newConfirmations(location)
 	for _, id := range slices.Backward(ids) {
 		summary, err := readSummary(location, id, sizes[id])
 		if err != nil {
 			return nil, fmt.Errorf("%w; select another backup with --backup", err)
 		}
-		if isCancelled, err := records.isCancelled(summary); err != nil {
+		if isConfirmed, err := records.isConfirmed(summary); err != nil {
 			return nil, err
-		} else if isCancelled {
+		} else if !isConfirmed {
 			continue
 		}
-		if summary.ClusterID.String() == selector {
+		if id == selector || summary.ClusterID.String() == selector {
 			return summary, nil
 		}
 		if !slices.ContainsFunc(newest, func(other *Summary) bool { return other.ClusterID == summary.ClusterID }) {
@@ -185,7 +186,7 @@ func selectBackup(location Location, selector string) (*Summary, error) {
 	}
 	switch {
 	case len(newest) == 0:
-		return nil, fmt.Errorf("the location has %w, only cancelled ones", ErrNoBackup)
+		return nil, fmt.Errorf("%w: `tierkv backup create` has not finished %s", ErrNoBackup, ids[len(ids)-1])
 	case selector != "":
 		return nil, fmt.Errorf("the location has %w with ID %q; its newest is %s", ErrNoBackup, selector, ids[len(ids)-1])
 	case len(newest) > 1:

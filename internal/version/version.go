@@ -28,7 +28,7 @@ const (
 	Deduplication = 1
 	Table         = 2
 	Cache         = 1
-	Backup        = 2
+	Backup        = 3
 	Overflow      = 1
 	Owner         = 1
 	RecoveryPoint = 1
