@@ -10,18 +10,10 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
-// expectFailure skips the test of a known issue while it shows, and fails it once it does not.
-func expectFailure(t *testing.T, hasFailed bool, symptom string) {
-	t.Helper()
-	if !hasFailed {
-		t.Fatalf("expected that %s; if that is fixed, remove the known issue from the README", symptom)
-	}
-	t.Skipf("expected failure: %s", symptom)
-}
-
-func TestRemovedMajorityWithoutBucketServesNothing(t *testing.T) {
+func TestKnownIssueRemovedMajorityServesWithoutBucket(t *testing.T) {
 	isAcknowledged := false
 	runWithData(t, func(c *nodetest.Cluster) {
 		lost := isolateMajority(c)
@@ -32,10 +24,10 @@ func TestRemovedMajorityWithoutBucketServesNothing(t *testing.T) {
 		resumeNodes()
 		isAcknowledged = c.NewRouter().Execute(kv.Request{Kind: kv.KindPut, Key: []byte("key")}, c.GetDeadline()).Status == kv.StatusOK
 	})
-	expectFailure(t, isAcknowledged, "the removed nodes acknowledge a write")
+	testcheck.ExpectFailure(t, isAcknowledged, "the removed nodes acknowledge a write")
 }
 
-func TestCopyOfStoppedClusterKeepsObjectsOfOriginal(t *testing.T) {
+func TestKnownIssueCopyCollectsObjectsOfStoppedCluster(t *testing.T) {
 	isCollected := false
 	runWithData(t, func(c *nodetest.Cluster) {
 		original := c.ListDataObjects()[0]
@@ -50,5 +42,5 @@ func TestCopyOfStoppedClusterKeepsObjectsOfOriginal(t *testing.T) {
 		copied.CollectGarbage()
 		isCollected = !slices.Contains(c.ListDataObjects(), original)
 	})
-	expectFailure(t, isCollected, "the copy collects an object of the original")
+	testcheck.ExpectFailure(t, isCollected, "the copy collects an object of the original")
 }

@@ -33,7 +33,7 @@ func (c meteredConnection) Write(data []byte) (int, error) {
 	return count, err
 }
 
-func TestWritesOfOneConnectionStayWithinMemoryLimit(t *testing.T) {
+func TestKnownIssueWritesOfOneConnectionExceedMemoryLimit(t *testing.T) {
 	const memoryLimit, valueSize = 128 << 20, 1 << 20
 	cluster, listener := rpctest.StartCluster(t), rpctest.Listen(t)
 	cluster.SetInterceptor(func(keyspace.NodeID, *kv.Call, func() kv.Response) {})
@@ -59,10 +59,9 @@ func TestWritesOfOneConnectionStayWithinMemoryLimit(t *testing.T) {
 		calls.Go(func() { _, _ = tierkvv1.NewKVClient(connection).Put(t.Context(), put) })
 	}
 	// No write ends, so the node holds all that was sent, apart from the socket buffers.
-	for deadline := time.Now().Add(transferTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		if writtenSize.Load() > memoryLimit*3/2 {
-			t.Skip("expected failure: the node accepts more writes of one connection than its memory limit holds")
-		}
+	isExceeded := false
+	for deadline := time.Now().Add(transferTimeout); !isExceeded && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		isExceeded = writtenSize.Load() > memoryLimit*3/2
 	}
-	t.Fatal("expected that the node exceeds its memory limit; if that is fixed, remove the known issue from the README")
+	testcheck.ExpectFailure(t, isExceeded, "the node accepts more writes of one connection than its memory limit holds")
 }

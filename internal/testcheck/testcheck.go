@@ -1,4 +1,4 @@
-// Package testcheck holds what the tests of many packages share: an assertion, and the selection of long tests.
+// Package testcheck holds what the tests of many packages share: an assertion, expected failures, and the selection of long tests.
 package testcheck
 
 import (

@@ -12,4 +12,4 @@ Found by a model-run check of the known bugs.
 
 **Cost.** One object for each moved node. The old directory of a moved node no longer rejoins by itself.
 
-**Tests.** `TestOnlyWinnerOfTakeoverAcknowledgesWrites`; `TestCopyOfStoppedClusterKeepsObjectsOfOriginal` is expected to fail.
+**Tests.** `TestOnlyWinnerOfTakeoverAcknowledgesWrites`; `TestKnownIssueCopyCollectsObjectsOfStoppedCluster` is expected to fail.

@@ -14,4 +14,4 @@ Found by a model-run check of the limits, of the clients and of storage.
 
 **Cost.** Below 512 MiB, a command may read less than 128 MiB. Blocks above 256 KiB are read without a pooled buffer.
 
-**Tests.** `TestValuesOfACommandAreBoundedAfterSmallOnes`, `TestIdleConnectionsKeepNothingOfTheirLastBatch`, `TestLargeCommandsInProgressAreBoundedByTheMemoryLimit`, `TestMergeKeepsNoBlocksOfOverwrittenValues`; `TestWritesOfOneConnectionStayWithinMemoryLimit` is expected to fail.
+**Tests.** `TestValuesOfACommandAreBoundedAfterSmallOnes`, `TestIdleConnectionsKeepNothingOfTheirLastBatch`, `TestLargeCommandsInProgressAreBoundedByTheMemoryLimit`, `TestMergeKeepsNoBlocksOfOverwrittenValues`; `TestKnownIssueWritesOfOneConnectionExceedMemoryLimit` is expected to fail.
