@@ -12,11 +12,10 @@ import (
 // A damaged replica waits minCorruptEvictionDelay for a leader, whose snapshot would keep all hot copies.
 const minCorruptEvictionDelay, maxCorruptEvictionDelay = 5 * time.Second, time.Minute
 
-// runCorruptEviction lets a damaged replica lead again if its range has no leader and its corrupt tables are uploaded.
+// runCorruptEviction lets a damaged replica lead again if its range has no leader and its corrupt tables are uploaded or readable again.
 // Its log may be the only one that can win an election.
 func (s *slot) runCorruptEviction() {
 	m := s.worker.manager
-	hasEvicted := false
 	for delay := minCorruptEvictionDelay; ; delay = min(2*delay, maxCorruptEvictionDelay) {
 		m.Scheduler.Sleep(delay)
 		var isDamaged, hasLeader bool
@@ -33,11 +32,10 @@ func (s *slot) runCorruptEviction() {
 		if hasCorruptTable && isEvictable {
 			// The guard keeps the tables if one of their objects is missing.
 			m.evictTables(retentionWindows{window, window}, m.evictionGuard, func(other *slot) bool { return other == s })
-			hasEvicted = true
 			_, hasCorruptTable, _ = s.findCorruptTables()
 		}
-		if hasEvicted && !hasCorruptTable {
-			m.Logger.Warn("evicted corrupt hot tables whose data is uploaded", "range", s.rangeID)
+		if !hasCorruptTable {
+			m.Logger.Warn("the damaged replica may lead again: its corrupt hot tables are evicted, or pass their checksums now", "range", s.rangeID)
 			s.run((*replica.Replica).ClearDamage)
 			return
 		}

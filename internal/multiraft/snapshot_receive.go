@@ -36,6 +36,7 @@ func (m *Manager) installSnapshot(offer snapshotOffer) (snapshotResult, error) {
 	case err == nil || errors.Is(err, replica.ErrSnapshotUnneeded):
 		return snapshotResult{}, nil
 	case errors.Is(err, codec.ErrCorrupt):
+		m.Logger.Warn("a snapshot's table is corrupt on this node's disk or the sender's", "range", s.rangeID, "sender", offer.From, "error", err)
 		return snapshotResult{Corruption: err.Error()}, nil
 	default:
 		if errors.Is(err, replica.ErrSplitInLog) {

@@ -61,7 +61,7 @@ type snapshotOffer struct {
 }
 
 type snapshotResult struct {
-	// Corruption describes a table that failed its checksums. Frames have their own, so the sender's copy is damaged.
+	// Corruption describes a table that failed its checksums. The receiver reads it back, so either node's disk may be at fault.
 	Corruption string `cbor:"1,keyasint,omitempty"`
 }
 
@@ -188,10 +188,24 @@ func (m *Manager) offerSnapshot(to keyspace.NodeID, offer snapshotOffer, source 
 	}
 	result, err := outcome.Wait(time.Time{})
 	if result.Corruption != "" {
-		err = fmt.Errorf("%w: reported by node %d: %s", codec.ErrCorrupt, to, result.Corruption)
-		m.ReportHotError(source.rangeID, err)
+		m.ReportHotError(source.rangeID, m.verifySource(source))
+		return fmt.Errorf("%w: reported by node %d: %s", codec.ErrCorrupt, to, result.Corruption)
 	}
 	return err
+}
+
+// verifySource checks the checksums of the stored tables of source.
+func (m *Manager) verifySource(source *snapshotSource) error {
+	references := source.version.GetReferences()
+	for i, reference := range references {
+		if engine.RepeatsTable(references, i) {
+			continue
+		}
+		if err := m.engine.VerifyTable(reference); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (m *Manager) newSnapshotSource(view replica.View, yielder sched.Yielder) (*snapshotSource, error) {

@@ -107,7 +107,7 @@ func (r *Replica) MarkDamaged() bool {
 	return !wasDamaged
 }
 
-// ClearDamage undoes MarkDamaged, once the corrupt tables are evicted.
+// ClearDamage undoes MarkDamaged, once no table is corrupt.
 func (r *Replica) ClearDamage() {
 	r.isDamaged = false
 	r.SetApplyPaused(false)
