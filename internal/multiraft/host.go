@@ -119,7 +119,7 @@ func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 		DiskLimit: usage.Limit, DiskBytes: m.getAllocatedBytes(), BacklogBytes: usage.BacklogBytes, BacklogLimit: usage.GetBacklogLimit(),
 		IsAtDiskLimit: m.disk.GetState() >= diskbudget.AtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving,
 		IsUnconfirmed: !m.peers.IsConfirmed(nil) || m.floors.isWaiting.Load(),
-		IsCatchingUp:  !m.isCaughtUp.Load(), IsRolledBack: m.peers.GetObjection() != nil,
+		IsCatchingUp:  m.isCatchingUp(), IsRolledBack: m.peers.GetObjection() != nil,
 		Degradation: health.Report.Verdict, UnreachablePeers: m.peers.ListUnreachablePeers(),
 		IsFreeingSpace:       health.IsFreeingSpace,
 		UploadCount:          m.disk.GetUploadCount(),

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -10,12 +11,34 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replica"
 )
 
+const (
+	// quorumNeedDelay is how long a range must need this node before a last copy yields. A new leader needs every member
+	// for a moment, until the others have answered.
+	quorumNeedDelay = 3 * time.Second
+	// maxOfferInterval exceeds the time between the offers of a leader that keeps being refused.
+	maxOfferInterval = 3 * stepTimeout
+)
+
+// quorumNeed is the latest series of required offers that overlap a replica.
+type quorumNeed struct{ firstOfferAt, lastOfferAt time.Time }
+
+func (n *quorumNeed) recordOffer(now time.Time) {
+	if now.Sub(n.lastOfferAt) > maxOfferInterval {
+		n.firstOfferAt = now
+	}
+	n.lastOfferAt = now
+}
+
+func (n *quorumNeed) isLasting(now time.Time) bool {
+	return now.Sub(n.lastOfferAt) <= maxOfferInterval && n.lastOfferAt.Sub(n.firstOfferAt) >= quorumNeedDelay
+}
+
 // checkDisposable fails unless a majority serves each key of the replica that is outside the spans of successors.
 // A replica that missed a split can be the last copy of the other half, about which news of its own range says nothing (I15).
 func (s *slot) checkDisposable(successors ...keyspace.Span) error {
 	var otherSpans []keyspace.Span
 	s.run(func(r *replica.Replica) {
-		if state := r.GetState(); state != nil && !s.isBlockingQuorum {
+		if state := r.GetState(); state != nil && !s.quorumNeed.isLasting(s.worker.now) {
 			otherSpans = state.Descriptor.Span.ListGaps(successors)
 		}
 	})
@@ -34,8 +57,10 @@ func (m *Manager) checkReplaceable(offer *snapshotOffer) error {
 	span := offer.State.Descriptor.Span
 	for _, s := range m.spans.listOverlapping(span, nil) {
 		if offer.IsRequired {
-			s.run(func(*replica.Replica) { s.isBlockingQuorum = true })
-		} else if state := s.getState(); state != nil && state.Descriptor.Span.Start >= span.Start {
+			s.run(func(*replica.Replica) { s.quorumNeed.recordOffer(s.worker.now) })
+		}
+		// A recovery makes its offers locally, and only after it has read what they replace.
+		if state := s.getState(); state != nil && state.Descriptor.Span.Start >= span.Start && offer.From != m.NodeID {
 			if err := s.checkDisposable(span); err != nil {
 				return err
 			}

@@ -46,15 +46,16 @@ type Manager struct {
 	evictionGuard  nodeapi.EvictionGuard
 	handleDigest   func(id rangestate.DigestID, view nodeapi.View)
 
-	budget           budget
-	disk             *diskbudget.Budget
-	flushSignal      sched.Signal
-	evictionSignal   sched.Signal
-	hasLargeMemtable atomic.Bool
-	isCaughtUp       atomic.Bool
-	isLeaving        atomic.Bool
-	isDiskStalled    atomic.Bool
-	report           atomic.Pointer[degradation.Report]
+	budget            budget
+	disk              *diskbudget.Budget
+	flushSignal       sched.Signal
+	evictionSignal    sched.Signal
+	hasLargeMemtable  atomic.Bool
+	isCaughtUp        atomic.Bool
+	isRepairingTables atomic.Bool
+	isLeaving         atomic.Bool
+	isDiskStalled     atomic.Bool
+	report            atomic.Pointer[degradation.Report]
 	// replicaCount and leaderCount are the last result of countReplicas.
 	replicaCount, leaderCount atomic.Int64
 	activeReadCount           atomic.Int64

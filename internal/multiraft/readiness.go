@@ -41,13 +41,15 @@ func (m *Manager) CheckServing() error {
 	case !m.peers.IsConfirmed(nil):
 		// A rolling restart that moved on would stop the peer that has to give the confirmation.
 		return errors.New("the disk is not confirmed")
-	case !m.isCaughtUp.Load():
+	case m.isCatchingUp():
 		return errors.New("the node is catching up")
 	case 2*silentCount > nodeCount:
 		return fmt.Errorf("%d of the %d nodes that share its ranges do not answer", silentCount, nodeCount)
 	}
 	return nil
 }
+
+func (m *Manager) isCatchingUp() bool { return !m.isCaughtUp.Load() || m.isRepairingTables.Load() }
 
 func (m *Manager) listPeerIDs() []keyspace.NodeID {
 	m.mutex.Lock()

@@ -28,7 +28,7 @@ func (m *Manager) monitorTableFiles() {
 		if err := m.engine.RestoreFiles(m.log.RestoreFiles); err != nil {
 			m.Logger.Error("cannot restore the deleted files of hot tables", "error", err)
 		}
-		m.reportDamagedTables()
+		m.isRepairingTables.Store(m.reportDamagedTables())
 	}
 }
 

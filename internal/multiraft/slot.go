@@ -56,12 +56,11 @@ type slot struct {
 	hasDriver         bool
 	isBeingRemoved    bool
 	isBlockingInstall bool
-	// isBlockingQuorum is set once a range that needs this node has offered keys of this replica.
-	isBlockingQuorum  bool
 	hasWaitingBacklog bool
 	// tombstoneGeneration is the newest generation whose tombstones may have filled a page of a scan.
 	tombstoneGeneration keyspace.Generation
 	tombstoneSpan       *nodeapi.TombstoneSpan
+	quorumNeed          quorumNeed
 	// learnerDeadline is when the leader stops waiting for the learners of a membership change.
 	learnerDeadline time.Time
 	// boundaryHoldUntil keeps splits and merges from starving manifest edits (I4).

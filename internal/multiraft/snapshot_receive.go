@@ -198,10 +198,7 @@ func (s *slot) commitSnapshot(offer *snapshotOffer, hot hotRecord) error {
 	m.commitCheckpoints([]*checkpointJob{job}, removals...)
 	m.advanceWitnessedSequence()
 	m.spans.replaceSpans(removedKeys, spanEntry{span: span, slot: s})
-	s.run(func(r *replica.Replica) {
-		s.isBlockingQuorum = false
-		r.InstallCheckpoint(&job.checkpoint, job.markDurable())
-	})
+	s.run(func(r *replica.Replica) { r.InstallCheckpoint(&job.checkpoint, job.markDurable()) })
 	for _, other := range absorbed {
 		other.destroyReplica(mergedTombstone)
 		m.metrics.absorbedReplicas.Inc()

@@ -19,6 +19,8 @@ import (
 func recoverFromTail(t *testing.T, c *nodetest.Cluster, isSelected func(*rangestate.Command) bool, run func()) {
 	t.Helper()
 	rangeID, survivor, hasEntry := moveRange(c, "a", c.Nodes...), c.Nodes[2], false
+	// A survivor that is behind would reject the only append with the command.
+	c.Sleep(time.Second)
 	removeFilter := c.AddFilter(func(message nodetest.RaftMessage) (isLost bool) {
 		if message.To == survivor && message.RangeID == rangeID {
 			isLost, hasEntry = hasEntry, hasEntry || hasCommand(message, isSelected)

@@ -10,11 +10,12 @@ import (
 
 // The survivor misses a split at "m", and then has the last copy of the right half. News of the left half must not destroy it.
 func TestSurvivorThatMissedSplitKeepsRightHalf(t *testing.T) {
-	for name, test := range map[string]struct{ isMember, isMerged, isAddedAgain bool }{
+	for name, test := range map[string]struct{ isMember, isMerged, isAddedAgain, changesLeader bool }{
 		"removed":           {},
 		"added again":       {isAddedAgain: true},
 		"merged":            {isMerged: true},
 		"narrower snapshot": {isMember: true},
+		"new leader":        {isMember: true, changesLeader: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.Run(t, newRangeOptions(6), func(c *nodetest.Cluster) {
@@ -41,6 +42,12 @@ func TestSurvivorThatMissedSplitKeepsRightHalf(t *testing.T) {
 				reconnect()
 				if c.StartNode(survivor); test.isAddedAgain {
 					_ = tryMove(c, "c", c.Now().Add(10*time.Second), leftMembers...)
+				}
+				if test.changesLeader {
+					c.Sleep(5 * time.Second)
+					// The new leader then offers its snapshot before it knows the other follower's log.
+					c.SetLinkFaults(nodetest.LinkFaults{Delay: 50 * time.Millisecond}, others[0], others[1])
+					moveRange(c, "c", others[1], others[0], survivor)
 				}
 				c.Sleep(30 * time.Second)
 				c.RequireNoError(newClient(c).RecoverRanges(nil))

@@ -18,8 +18,9 @@ import (
 )
 
 var damages = map[string]func(data []byte) []byte{
-	"missing":   func([]byte) []byte { return nil },
-	"truncated": func(data []byte) []byte { return data[:len(data)/2] },
+	"missing": func([]byte) []byte { return nil },
+	// A node that has cached the index needs only the first block, so that must be cut too.
+	"truncated": func(data []byte) []byte { return data[:8] },
 	"corrupt":   func(data []byte) []byte { data[3] ^= 1; return data },
 }
 
