@@ -38,6 +38,8 @@ type ClientOptions struct {
 	AttemptTimeout time.Duration
 	// MaxBackoff bounds the wait between attempts. The default is 2 s.
 	MaxBackoff time.Duration
+	// MaxRequestCount, unless it is zero, lowers the bound of 512 requests in flight. Each needs a file descriptor.
+	MaxRequestCount int
 	// GetLabelName, if set, returns the name of an object that the store must have before it receives data, or "" if there is none yet.
 	GetLabelName func() string
 	// AuthorizeDelete, if set, must succeed before each request that deletes (I14).
@@ -77,7 +79,7 @@ func NewClient(store Store, scheduler sched.Scheduler, metrics prometheus.Regist
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, labels)
 	}
 	client := &Client{
-		store: store, scheduler: scheduler, options: options, limiter: newLimiter(scheduler),
+		store: store, scheduler: scheduler, options: options, limiter: newLimiter(scheduler, options.MaxRequestCount),
 		timeouts:      timeoutEstimator{minimum: options.AttemptTimeout, timeout: options.AttemptTimeout},
 		requestCounts: newCounters("tierkv_object_requests_total", "Object requests sent, retries and hedges included.", "operation", "priority"),
 		byteCounts:    newCounters("tierkv_object_bytes_total", "Bytes moved by successful object requests.", "operation", "priority"),

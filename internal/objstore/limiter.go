@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -48,13 +49,15 @@ type limiter struct {
 	scheduler    sched.Scheduler
 	mutex        sync.Mutex
 	window       float64
+	windowLimit  float64
 	activeCount  int
 	activeCounts [priorityCount]int
 	waiters      [priorityCount][]sched.Signal
 }
 
-func newLimiter(scheduler sched.Scheduler) *limiter {
-	return &limiter{scheduler: scheduler, window: maxWindow}
+func newLimiter(scheduler sched.Scheduler, maxRequestCount int) *limiter {
+	limit := float64(min(cmp.Or(maxRequestCount, maxWindow), maxWindow))
+	return &limiter{scheduler: scheduler, window: limit, windowLimit: limit}
 }
 
 // acquireSlot reports false if deadline passes before the request is admitted.
@@ -100,7 +103,7 @@ func (l *limiter) takeSlot(priority Priority) bool {
 func (l *limiter) releaseSlot(priority Priority, windowChange float64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.window = min(max(l.window+windowChange, 1), maxWindow)
+	l.window = min(max(l.window+windowChange, 1), l.windowLimit)
 	l.activeCounts[priority]--
 	l.activeCount--
 	for class := range priorityCount {
