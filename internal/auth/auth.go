@@ -114,12 +114,7 @@ func (c *Caller) Authenticate() (*access.Principal, error) {
 	}
 	isCurrent := c.authenticator.HasCurrentUsers() || c.userName == access.RootUser
 	index := c.authenticator.getIndex()
-	var principal *access.Principal
-	if c.tokenHash != nil {
-		principal = index.FindByToken(*c.tokenHash)
-	} else {
-		principal = index.FindByName(c.userName)
-	}
+	principal := c.findPrincipal(index)
 	switch {
 	case !isCurrent && index.version != 0:
 		return nil, kv.NewError(kv.StatusRetry,
@@ -137,6 +132,23 @@ func (c *Caller) Authenticate() (*access.Principal, error) {
 	default:
 		return nil, kv.NewError(kv.StatusUnauthenticated, "user %q of the client certificate does not exist", c.userName)
 	}
+}
+
+// IsAwaitingConfirmation reports whether the caller is among the stored users of a node that has just started, and has
+// not confirmed them yet.
+func (c *Caller) IsAwaitingConfirmation() bool {
+	if _, isKnown := c.authenticator.source.GetSystemStateAge(); isKnown {
+		return false
+	}
+	_, err := c.Authenticate()
+	return kv.GetStatus(err) == kv.StatusRetry && c.findPrincipal(c.authenticator.getIndex()) != nil
+}
+
+func (c *Caller) findPrincipal(index *versionedIndex) *access.Principal {
+	if c.tokenHash != nil {
+		return index.FindByToken(*c.tokenHash)
+	}
+	return index.FindByName(c.userName)
 }
 
 // NewHandler returns a handler that passes to next only the calls that the caller may make.

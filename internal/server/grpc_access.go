@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -22,6 +23,10 @@ import (
 // authenticateCall runs in a tap. Unlike an interceptor, that precedes any message, so a caller without credentials cannot make the node buffer one.
 func authenticateCall(ctx context.Context, info *tap.Info, authenticator *auth.Authenticator) (context.Context, error) {
 	caller := authenticator.NewCaller(getConnection(ctx).tlsState).WithAuthorizationHeader(strings.Join(info.Header.Get(rpc.AuthorizationHeader), ","))
+	if caller.IsAwaitingConfirmation() {
+		// A tap must not block. Each later step authenticates the caller again.
+		return auth.NewContext(ctx, caller), nil
+	}
 	if _, err := caller.Authenticate(); kv.GetStatus(err) == kv.StatusUnauthenticated {
 		return nil, status.Error(codes.Unauthenticated, kv.NewErrorResponse(err).Message)
 	} else if err != nil {
@@ -30,12 +35,21 @@ func authenticateCall(ctx context.Context, info *tap.Info, authenticator *auth.A
 	return auth.NewContext(ctx, caller), nil
 }
 
+// waitForConfirmation holds a call that reaches a restarted node early, since a gRPC channel does not retry a refusal.
+func waitForConfirmation(ctx context.Context, caller *auth.Caller) {
+	const timeout, pollInterval = 10 * time.Second, 10 * time.Millisecond
+	for waited := time.Duration(0); caller.IsAwaitingConfirmation() && ctx.Err() == nil && waited < timeout; waited += pollInterval {
+		time.Sleep(pollInterval)
+	}
+}
+
 // authorizeCall checks the rights for as long as the call lasts, since the node retries it under its own certificate.
 func authorizeCall(ctx context.Context, message any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	caller, isFound := auth.FindCaller(ctx)
 	if !isFound {
 		return nil, status.Error(codes.Unauthenticated, "the call was not authenticated")
 	}
+	waitForConfirmation(ctx, caller)
 	var authorized atomic.Pointer[access.Principal]
 	checkRights := func() error {
 		principal, err := caller.Authenticate()
