@@ -139,21 +139,27 @@ func writeSignedPair(files Files, template *x509.Certificate, authority *tls.Cer
 	if err != nil {
 		return err
 	}
-	if err := replacePEMFile(files.Key, &pem.Block{Type: "PRIVATE KEY", Bytes: keyData}, 0o600); err != nil {
+	// Both files are synced first, so that they mismatch only between two renames.
+	keyPath, keyErr := stagePEMFile(files.Key, &pem.Block{Type: "PRIVATE KEY", Bytes: keyData}, 0o600)
+	defer os.Remove(keyPath)
+	certificatePath, err := stagePEMFile(files.Certificate, &pem.Block{Type: "CERTIFICATE", Bytes: certificateData}, 0o644)
+	defer os.Remove(certificatePath)
+	if keyErr != nil {
+		return keyErr
+	} else if err != nil {
 		return err
 	}
-	return replacePEMFile(files.Certificate, &pem.Block{Type: "CERTIFICATE", Bytes: certificateData}, 0o644)
+	if err := os.Rename(keyPath, files.Key); err != nil {
+		return err
+	}
+	return os.Rename(certificatePath, files.Certificate)
 }
 
-// replacePEMFile renames a new file into position, so a key never inherits the permissions of an older file.
-func replacePEMFile(path string, block *pem.Block, mode fs.FileMode) error {
+// stagePEMFile writes a new file beside path, so a key never inherits the permissions of an older file.
+func stagePEMFile(path string, block *pem.Block, mode fs.FileMode) (stagedPath string, _ error) {
 	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
 	if err != nil {
-		return err
+		return "", err
 	}
-	defer os.Remove(file.Name())
-	if err := errors.Join(pem.Encode(file, block), file.Chmod(mode), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return file.Name(), errors.Join(pem.Encode(file, block), file.Chmod(mode), file.Sync(), file.Close())
 }

@@ -82,8 +82,22 @@ func OpenClient(files Files) (*Source, error) {
 	return openSource(&Source{files: files, logger: slog.New(slog.DiscardHandler)})
 }
 
+// errMismatch is wrapped by the error for a certificate and a key that form no pair, as while both are being replaced.
+var errMismatch = errors.New("are no valid pair")
+
+const (
+	renewalTimeout      = time.Second
+	renewalPollInterval = 10 * time.Millisecond
+)
+
+// openSource waits briefly for a renewal in progress, since it has no earlier pair to use.
 func openSource(s *Source) (*Source, error) {
-	if err := s.reloadFiles(); err != nil {
+	err := s.reloadFiles()
+	for deadline := time.Now().Add(renewalTimeout); errors.Is(err, errMismatch) && time.Now().Before(deadline); {
+		time.Sleep(renewalPollInterval)
+		err = s.reloadFiles()
+	}
+	if err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -91,8 +105,19 @@ func openSource(s *Source) (*Source, error) {
 
 func (s *Source) reloadFiles() error {
 	data, err := s.files.readContents()
-	if err != nil || s.current != nil && data == s.current.contents {
-		return err
+	if err == nil {
+		err = s.loadContents(data)
+	}
+	if err != nil && s.current != nil {
+		// A new authority must not wait for a pair that is being replaced. If it is unusable too, the previous one stays.
+		_ = s.loadContents(contents{ca: data.ca, certificate: s.current.contents.certificate, key: s.current.contents.key})
+	}
+	return err
+}
+
+func (s *Source) loadContents(data contents) (err error) {
+	if s.current != nil && data == s.current.contents {
+		return nil
 	}
 	next := &material{contents: data, authorities: x509.NewCertPool()}
 	if !next.authorities.AppendCertsFromPEM([]byte(data.ca)) {
@@ -100,7 +125,7 @@ func (s *Source) reloadFiles() error {
 	}
 	if s.files.Certificate != "" {
 		if next.pair, err = tls.X509KeyPair([]byte(data.certificate), []byte(data.key)); err != nil {
-			return fmt.Errorf("%s and %s: %w", s.files.Certificate, s.files.Key, err)
+			return fmt.Errorf("%s and %s %w: %w", s.files.Certificate, s.files.Key, errMismatch, err)
 		}
 	}
 	if s.isNode {
