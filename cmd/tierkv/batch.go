@@ -33,6 +33,7 @@ Each output line has the key, the status and the value, separated by tabs.`,
 		Example: "  tierkv batch get a b c\n  tierkv batch get --file keys.txt --json",
 	}
 	b := addBatchFlags(command)
+	b.hasKeyLines = true
 	b.parseLine = func(line []byte) (request kv.Request, err error) {
 		request.Kind = kv.KindGet
 		request.Key, err = b.encoding.decodeArgument("key", string(line))
@@ -64,6 +65,8 @@ type batchRun struct {
 	ctx       context.Context //nolint:containedctx // A batchRun lasts for one command.
 	encoding  *hexFlag
 	parseLine func(line []byte) (kv.Request, error)
+	// hasKeyLines is set if a line is a key, in which white space and U+FEFF are significant.
+	hasKeyLines bool
 
 	lines     []batchLine
 	isWritten map[string]bool
@@ -100,7 +103,7 @@ func addBatchFlags(command *cobra.Command) *batchRun {
 		return flags.runWithRouter(command, func(current invocation) error {
 			output := bufio.NewWriterSize(current.output, 64<<10)
 			b.ctx, b.invocation, b.output = command.Context(), current, output
-			err := b.addInput(arguments, input)
+			err := b.addInput(arguments, &interruptibleReader{ctx: current.streamContext, reader: input})
 			return b.summarizeResults(cmp.Or(err, output.Flush()))
 		})
 	}
@@ -116,18 +119,25 @@ func (b *batchRun) addInput(arguments []string, input io.Reader) error {
 	}
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(make([]byte, 64<<10), maxLineSize)
-	for number := 1; len(arguments) == 0 && scanner.Scan(); number++ {
+	// After an error, Scan returns the truncated line.
+	for number := 1; len(arguments) == 0 && scanner.Scan() && scanner.Err() == nil; number++ {
+		line, isLiteral := scanner.Bytes(), b.hasKeyLines && !b.encoding.isSet
 		// Concatenated files have a byte-order mark on later lines too.
-		line := bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff"))
+		if number == 1 || !isLiteral {
+			line = bytes.TrimPrefix(line, []byte("\ufeff"))
+		}
 		if number == 1 && (bytes.HasPrefix(line, []byte("\xff\xfe")) || bytes.HasPrefix(line, []byte("\xfe\xff"))) {
 			return newUsageError("the input starts with the byte-order mark of UTF-16, expected UTF-8")
 		}
-		if len(bytes.TrimSpace(line)) == 0 {
+		if len(line) == 0 || !isLiteral && len(bytes.TrimSpace(line)) == 0 {
 			continue
 		}
 		if err := b.addLine(number, line); err != nil {
 			return err
 		}
+	}
+	if errors.Is(scanner.Err(), errBlocked) {
+		return fmt.Errorf("read the input: %w", scanner.Err())
 	}
 	if err := b.runLines(); err != nil || scanner.Err() == nil {
 		return err

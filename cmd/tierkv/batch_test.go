@@ -22,7 +22,7 @@ func TestBatchAndDeleteRangeCommands(t *testing.T) {
 		{"batch get a b", "", exitCheckFailed, "a\tok\t2\nb\tnot found\n"},
 		{"batch get --hex --json", "ff\r\n6a\r\n", exitSuccess, `{"key_hex":"ff","value":"","status":"ok"}` + "\n" + `{"key":"j","value":"\u0000","status":"ok"}` + "\n"},
 		{"batch get", "\xff\xfea\x00\n\x00", exitUsage, ""},
-		{"batch get", "\ufeffa\r\n\ufeffa\r\n", exitSuccess, "a\tok\t2\na\tok\t2\n"},
+		{"batch get", "\ufeffa\r\n\r\na\r\n", exitSuccess, "a\tok\t2\na\tok\t2\n"},
 		{"delete-range", "", exitUsage, ""},
 		{"delete-range --prefix= --end z", "", exitUsage, ""},
 		{"delete-range --prefix a --end=", "", exitUsage, ""},

@@ -35,6 +35,8 @@ type clientFlags struct {
 	timeout     time.Duration
 	isJSON      bool
 	credentials credentialFlags
+	// startTime is when the command first asked for its deadline.
+	startTime time.Time
 }
 
 // invocation is what a client command works with.
@@ -45,6 +47,8 @@ type invocation struct {
 	deadline            time.Time
 	isJSON              bool
 	output, errorOutput io.Writer
+	// streamContext ends the waits for input and output.
+	streamContext context.Context //nolint:containedctx // An invocation lasts for one command.
 }
 
 // addClientFlags adds --endpoints, --timeout, --json and the credentials to command.
@@ -97,11 +101,16 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 		}
 	})
 	defer context.AfterFunc(command.Context(), clusterRouter.Close)()
+	streamContext, cancel := f.newStreamContext(command)
+	defer cancel()
 	current := invocation{
-		router: clusterRouter, credentials: credentials, isJSON: f.isJSON,
-		output: command.OutOrStdout(), errorOutput: command.ErrOrStderr(),
+		router: clusterRouter, credentials: credentials, isJSON: f.isJSON, streamContext: streamContext,
+		output: &interruptibleWriter{ctx: streamContext, writer: command.OutOrStdout()}, errorOutput: command.ErrOrStderr(),
 	}
 	connectDeadline := time.Now().Add(cmp.Or(f.timeout, connectTimeout))
+	if deadline, isLimited := streamContext.Deadline(); isLimited {
+		connectDeadline = deadline
+	}
 	if err := clusterRouter.CompareEndpoints(connectDeadline); err != nil {
 		return err
 	}
@@ -122,6 +131,17 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 		return &exitError{fmt.Errorf("%w\nAll or part of the command may have taken effect", err), exitOutcomeUnknown}
 	}
 	return err
+}
+
+// newStreamContext returns a context that ends at a signal or an explicit --timeout. The default would cut off a pager.
+func (f *clientFlags) newStreamContext(command *cobra.Command) (context.Context, context.CancelFunc) {
+	if f.timeout <= 0 || !command.Flags().Changed("timeout") {
+		return context.WithCancel(command.Context())
+	}
+	if f.startTime.IsZero() {
+		f.startTime = time.Now()
+	}
+	return context.WithDeadline(command.Context(), f.startTime.Add(f.timeout))
 }
 
 // newDeadlineContext returns the command's context, limited by deadline unless that is zero.

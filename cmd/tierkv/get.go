@@ -34,7 +34,7 @@ func newGetCommand() *cobra.Command {
 				_, err = current.output.Write(value)
 			case *path != "":
 				err = os.WriteFile(*path, value, 0o666)
-			case encoding.isSet || isTerminal(current.output):
+			case encoding.isSet || isTerminal(command.OutOrStdout()):
 				_, err = fmt.Fprintln(current.output, encoding.formatBytes(value))
 			default:
 				_, err = fmt.Fprintf(current.output, "%s\n", value)

@@ -34,7 +34,9 @@ func newPutCommand() *cobra.Command {
 		case hasValue:
 			request.Value, err = encoding.decodeArgument("VALUE", arguments[1])
 		default:
-			request.Value, err = readValue(*path, command.InOrStdin())
+			ctx, cancel := flags.newStreamContext(command)
+			defer cancel()
+			request.Value, err = runInterruptibly(ctx, 0, func() ([]byte, error) { return readValue(*path, command.InOrStdin()) })
 		}
 		if err != nil {
 			return err

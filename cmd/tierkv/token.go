@@ -26,14 +26,16 @@ func newTokenCreateCommand() *cobra.Command {
 		return runWithUser(command, flags, arguments[0], func(current invocation, user access.User) error {
 			token := auth.NewToken()
 			hash := access.HashToken(token)
-			if _, err := admin.ChangeUser(current.router, access.Change{Name: user.Name, AddToken: &hash}, current.deadline); err != nil {
+			_, laggingIDs, err := admin.DistributeUserChange(current.router, access.Change{Name: user.Name, AddToken: &hash}, current.deadline)
+			if err != nil {
 				return err
 			}
+			warnOfLaggingNodes(current, laggingIDs)
 			if current.isJSON {
 				return printJSON(current.output, map[string]string{"user": user.Name, "id": hash.GetID(), "token": token})
 			}
 			command.PrintErrf("Created token %s of user %s\n", hash.GetID(), user.Name)
-			_, err := fmt.Fprintln(current.output, token)
+			_, err = fmt.Fprintln(current.output, token)
 			return err
 		})
 	}

@@ -173,10 +173,7 @@ func changeUser(current invocation, change access.Change) error {
 	if err != nil {
 		return err
 	}
-	if len(laggingIDs) > 0 {
-		fmt.Fprintf(current.errorOutput, "Warning: nodes %v did not acknowledge the change. One that is running but "+
-			"cut off may apply the old rights until its --user-cache-timeout ends.\n", laggingIDs)
-	}
+	warnOfLaggingNodes(current, laggingIDs)
 	user, isFound := users.Find(change.Name)
 	switch {
 	case current.isJSON && isFound:
@@ -187,6 +184,13 @@ func changeUser(current invocation, change access.Change) error {
 		return printUsers(current, access.Users{user})
 	default:
 		return nil
+	}
+}
+
+func warnOfLaggingNodes(current invocation, laggingIDs []keyspace.NodeID) {
+	if len(laggingIDs) > 0 {
+		fmt.Fprintf(current.errorOutput, "Warning: nodes %v did not acknowledge the change. One that is running but "+
+			"cut off may apply the old rights and tokens until its --user-cache-timeout ends.\n", laggingIDs)
 	}
 }
 
