@@ -73,6 +73,10 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		return &Client{router: clusterRouter}, nil
 	}
 	clusterRouter.Close()
+	if hasDeadline && !time.Now().Before(deadline) {
+		// The router's timer can fire before that of ctx, whose error the result must match.
+		<-ctx.Done()
+	}
 	if err == nil {
 		err = kv.NewError(kv.StatusRetry, "interrupted")
 	}

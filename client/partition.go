@@ -5,16 +5,23 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
-const maxPartitionCount = 1 << 20
+const (
+	maxPartitionCount  = 1 << 20
+	refreshConcurrency = 8
+	refreshTimeout     = 2 * time.Second
+)
 
 // PartitionMap divides the keys among the processes of an ingest tier, so that each sends to few nodes and fills its
 // frames. It lists spans in key order, and never changes. Encode it, for example as JSON, to share it.
@@ -48,15 +55,39 @@ func (c *Client) PlanPartitions(ctx context.Context, prefix []byte, partitionCou
 	if err != nil {
 		return nil, convertError(ctx, err)
 	}
+	addresses, err := c.loadRoutes(ctx, 0, span)
+	if err != nil {
+		return nil, convertError(ctx, err)
+	}
+	c.refreshRoutes(ctx, addresses, span)
+	if ctx.Err() != nil {
+		return nil, convertError(ctx, kv.NewError(kv.StatusRetry, "the routes were not refreshed"))
+	}
+	return partitionRoutes(c.router.GetDirectory().List(span), partitionCount), nil
+}
+
+// loadRoutes copies the routes that a node has cached for span. A nodeID of zero selects any node.
+func (c *Client) loadRoutes(ctx context.Context, nodeID keyspace.NodeID, span keyspace.Span) (addresses map[keyspace.NodeID]string, _ error) {
 	response := c.executeRequest(ctx, kv.Request{
-		Kind: kv.KindNodeMethod, Method: kv.GetRoutes.Name, Value: codec.Marshal(kv.GetRoutesRequest{Span: span}),
+		Kind: kv.KindNodeMethod, NodeID: nodeID, Method: kv.GetRoutes.Name, Value: codec.Marshal(kv.GetRoutesRequest{Span: span}),
 	})
 	var cluster kv.GetRoutesResponse
 	if err := cmp.Or(response.GetError(), codec.Unmarshal(response.Value, &cluster)); err != nil {
-		return nil, convertError(ctx, err)
+		return nil, err
 	}
 	c.router.GetDirectory().UpdateAll(cluster.Routes)
-	return partitionRoutes(c.router.GetDirectory().List(span), partitionCount), nil
+	return cluster.Addresses, nil
+}
+
+// refreshRoutes asks every node, since only a range's replicas know of its split at once. It skips one that does not answer.
+func (c *Client) refreshRoutes(ctx context.Context, addresses map[keyspace.NodeID]string, span keyspace.Span) {
+	nodeIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(addresses)), func(id keyspace.NodeID) bool { return addresses[id] == "" })
+	_ = sched.RunParallel(c.router.GetScheduler(), len(nodeIDs), refreshConcurrency, func(index int) error {
+		callContext, cancel := context.WithTimeout(ctx, refreshTimeout)
+		defer cancel()
+		_, _ = c.loadRoutes(callContext, nodeIDs[index], span)
+		return nil
+	})
 }
 
 // partitionRoutes takes routes in key order.

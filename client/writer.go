@@ -57,6 +57,7 @@ type Writer struct {
 	sequence     uint64
 	released     chan struct{} // not nil while a caller waits for capacity
 	wakeCount    int           // the pendingCount at which released is closed
+	wakeTimer    *time.Timer   // not nil once capacity is free for a waiting caller
 	flushes      []*flush
 	firstErr     error // since the last Flush
 	isClosed     bool
@@ -87,6 +88,9 @@ type flush struct {
 
 // wakeDivisor sets the fraction of the pending writes that must finish before a blocked caller continues.
 const wakeDivisor = 64
+
+// maxWakeDelay bounds how long a caller stays blocked below the limits, if the other pending writes are stalled.
+const maxWakeDelay = 5 * time.Millisecond
 
 // NewWriter returns a Writer that shares the client's connections.
 func (c *Client) NewWriter(options WriterOptions) *Writer {
@@ -191,13 +195,29 @@ func (p *pendingWrite) CompleteOperation(operation *router.Operation) {
 	}
 	// Waking a blocked caller for every single result would keep it and this goroutine contending for the mutex.
 	if w.released != nil && w.pendingCount <= w.wakeCount {
-		close(w.released)
-		w.released = nil
+		w.wakeCallers()
+	} else if w.released != nil && w.wakeTimer == nil {
+		w.wakeTimer = time.AfterFunc(maxWakeDelay, func() {
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			w.wakeCallers()
+		})
 	}
 	w.mutex.Unlock()
 	if successor != nil {
 		w.router.Submit(&successor.operation)
 	}
+}
+
+// wakeCallers requires the mutex.
+func (w *Writer) wakeCallers() {
+	if w.released != nil {
+		close(w.released)
+	}
+	if w.wakeTimer != nil {
+		w.wakeTimer.Stop()
+	}
+	w.released, w.wakeTimer = nil, nil
 }
 
 // reverseSuperseded turns the list that starts at p into the order of the calls, and returns its new head.

@@ -39,8 +39,36 @@ func (c *connection) receiveResponses(stream Stream) error {
 		for chunk := range slices.Chunk(answers, prefetchCount) {
 			c.deliverAnswers(chunk, now)
 		}
+		if err := c.drainIfRejected(answers); err != nil {
+			return err
+		}
 		clear(answers)
 	}
+}
+
+// drainIfRejected ends a client's connection whose credentials the node rejects, since only a new one reads a reissued
+// certificate. It returns the rejection once nothing is in flight, so that no write loses its outcome.
+func (c *connection) drainIfRejected(answers []answer) error {
+	if c.router.options.Local != nil {
+		return nil
+	}
+	for i := range answers {
+		if response := &answers[i].response; response.Status == kv.StatusUnauthenticated {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if c.state == stateFailed {
+				return nil
+			}
+			c.setFailure(response.GetError())
+			c.state = stateUnverified
+			if c.drainIntake(); c.inFlight.getCount() > 0 || !c.queued.isEmpty() {
+				c.sendable.Notify()
+				return nil
+			}
+			return response.GetError()
+		}
+	}
+	return nil
 }
 
 // matchAnswers takes the answered operations out of flight.

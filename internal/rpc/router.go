@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -27,7 +28,7 @@ func (d Dialer) NewRouter(endpoints []string) (*router.Router, error) {
 			return nil, fmt.Errorf("endpoint %w", err)
 		}
 	}
-	return router.New(router.Options{Scheduler: sched.NewReal(), Dialer: d, Endpoints: endpoints}), nil
+	return router.New(router.Options{Scheduler: sched.NewReal(), Dialer: d, Endpoints: slices.Clone(endpoints)}), nil
 }
 
 // ValidateAddress returns an error unless address has the form HOST:PORT.
