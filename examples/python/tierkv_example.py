@@ -15,7 +15,8 @@ from tierkv.v1 import tierkv_pb2_grpc
 
 TIMEOUT_SECONDS = 30
 # A batch get returns up to 32 MiB of values; gRPC's default limit is 4 MiB.
-CHANNEL_OPTIONS = [("grpc.max_receive_message_length", 36 << 20)]
+# The default reconnect backoff grows to 120 s, which a rolling restart outruns.
+CHANNEL_OPTIONS = [("grpc.max_receive_message_length", 36 << 20), ("grpc.max_reconnect_backoff_ms", 1000)]
 
 
 class Client:
