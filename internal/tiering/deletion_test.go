@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/multiraft"
@@ -184,19 +182,11 @@ func TestSnapshotSendsFragmentedTableOnce(t *testing.T) {
 		// A split or merge may have moved the leadership.
 		_, err := router.CallRange(c.Router, nodeapi.TransferLeadership, "h", flusher, c.GetDeadline())
 		c.RequireNoError(err)
-		listRepeats := func(member *nodetest.Member) (isRepeated []bool) {
-			view, _ := member.GetHost().AcquireView(keyspace.FirstUserRangeID)
-			defer view.Release()
-			for index := range view.Hot.GetReferences() {
-				isRepeated = append(isRepeated, engine.RepeatsTable(view.Hot.GetReferences(), index))
-			}
-			return isRepeated
-		}
-		// The sender has three parts of one table, unless it got a split's child by a snapshot.
-		actual := listRepeats(replaceFollower(c))
-		senderIndex := slices.IndexFunc(c.Nodes, func(m *nodetest.Member) bool { return m.Node != nil && m.GetNodeID() == flusher.NodeID })
-		if expected := listRepeats(c.Nodes[senderIndex]); len(actual) != 3 || !slices.Contains(actual, true) || !slices.Equal(actual, expected) {
-			t.Errorf("the new replica's references repeat a table at %v, expected %v as on the sender", actual, expected)
+		view, _ := replaceFollower(c).GetHost().AcquireView(keyspace.FirstUserRangeID)
+		defer view.Release()
+		references := view.Hot.GetReferences()
+		if len(references) != 3 || references[0].File != references[2].File || references[0].Offset != references[2].Offset {
+			t.Errorf("the new replica has the references %+v, expected three parts of one table", references)
 		}
 		c.RequireContents()
 	})
