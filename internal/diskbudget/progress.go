@@ -18,7 +18,7 @@ const (
 	probeInterval = 500 * time.Millisecond
 )
 
-// ReportUpload records that an upload has reduced the backlog.
+// ReportUpload records that an upload has reduced the backlog, or has stored one of several objects.
 func (b *Budget) ReportUpload() {
 	b.upload.setDuration(uploadTimeout)
 	b.uploadCount.Add(1)

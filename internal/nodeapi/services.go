@@ -142,7 +142,7 @@ type NodeLoad struct {
 	HasErasedCheckpoints bool `cbor:"31,keyasint,omitempty"`
 	// IsCatchingUp is set from a boot until the node holds the writes that it missed.
 	IsCatchingUp bool `cbor:"20,keyasint,omitempty"`
-	// UploadCount counts the uploads that this process has applied.
+	// UploadCount counts the uploads, and reports of their progress, that this process has applied.
 	UploadCount uint64 `cbor:"-"`
 	// Degradation is the node's verdict on itself.
 	Degradation degradation.Verdict `cbor:"45,keyasint,omitzero"`

@@ -86,7 +86,7 @@ func Apply(state *State, command *Command, index keyspace.LogIndex, term keyspac
 		next.Merge, err = MergeState{}, state.checkMerge(MergeState{Attempt: command.FinishMerge.Attempt, IsAborted: true})
 	case command.ChangeReplicas != nil:
 		err = next.applyChangeReplicas(command.ChangeReplicas)
-	case command.ComputeDigest != nil:
+	case command.ComputeDigest != nil || command.IsUploadProgress:
 		result.State = state
 	case command.System != nil && state.System != nil:
 		next.System, result.System, err = system.Apply(state.System, command.System)

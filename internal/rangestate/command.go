@@ -36,6 +36,8 @@ type Command struct {
 	// DeleteRange needs the Deduplicator, so ApplyDeleteRange applies it and Apply does not.
 	DeleteRange  *DeleteRange  `cbor:"17,keyasint,omitempty"`
 	LoadManifest *LoadManifest `cbor:"18,keyasint,omitempty"`
+	// IsUploadProgress changes nothing. It tells the replicas that an unfinished upload has stored another object.
+	IsUploadProgress bool `cbor:"93,keyasint,omitempty"`
 
 	ExpireData     *ExpireData     `cbor:"90,keyasint,omitempty"`
 	FillWriteTimes *FillWriteTimes `cbor:"91,keyasint,omitempty"`

@@ -98,7 +98,7 @@ func (r *Replica) applyCommand(position consensus.Position, data []byte) {
 			r.deleteLocalSpan(span)
 		}
 		r.host.NotifyChange()
-		if command.CommitUpload != nil && len(command.CommitUpload.Run) > 0 {
+		if command.IsUploadProgress || command.CommitUpload != nil && len(command.CommitUpload.Run) > 0 {
 			r.host.ReportUpload()
 		}
 		if command.ComputeDigest != nil {

@@ -35,7 +35,7 @@ type Host interface {
 	IsFreeingSpace(nodeID keyspace.NodeID) bool
 	// ShouldTransferForSpace reports whether this node, which has no headroom, should pass leadership to one that has.
 	ShouldTransferForSpace(to keyspace.NodeID) bool
-	// ReportUpload reports that the replica has applied an upload.
+	// ReportUpload reports that the replica has applied an upload, or the progress of one.
 	ReportUpload()
 	// IsConfirmed reports whether the local disk is known not to be behind what the voters saw of it (I11). Nil stands for any voters.
 	IsConfirmed(voters []keyspace.NodeID) bool

@@ -101,6 +101,8 @@ type runSource struct {
 	// writeRun sets state and segments.
 	state    *rangestate.State
 	segments expiry.Segments
+	// reportProgress, if set, is called after each full object.
+	reportProgress func()
 	// isAgeGroup marks an output of writeAgeGroups. It hides no value in the others, so its purge_age starts anew.
 	isAgeGroup bool
 	// replaced lists the runs that the new one replaces, so that the block cache can follow.
@@ -203,7 +205,9 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 		lastKey = append(lastKey[:0], key...)
 		if open.Table.Offset+p.writer.EstimateSize() >= p.options.ObjectSize {
 			p.finishTable(open, lastKey, &source, run)
-			p.err = p.storeObject()
+			if p.err = p.storeObject(); p.err == nil && source.reportProgress != nil {
+				source.reportProgress()
+			}
 		}
 	}
 	if err := source.entries.GetError(); err != nil {

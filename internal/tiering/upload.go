@@ -123,6 +123,8 @@ func (u *uploader) writeUpload(
 	}
 	upload := &rangestate.CommitUpload{Epoch: state.Descriptor.Epoch, Pairs: state.Pending, ErasureCount: state.Erasures.Count}
 	source := runSource{older: state.Manifest, newestGeneration: state.Pending[len(state.Pending)-1].Generation}
+	// Writes at the disk limit wait only while uploads progress, and a large one commits too late to show that.
+	source.reportProgress = func() { u.Host.Propose(state.Descriptor.ID, &rangestate.Command{IsUploadProgress: true}) }
 	if now, isFound := clocks.FindAgreement(&state.Descriptor); isFound {
 		source.writeTimes = manifest.NewWriteTimes(time.Unix(0, now.Latest))
 	}
