@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/ownership"
 	"github.com/curlew-grid/tierkv/internal/recoverypoint"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -82,7 +83,7 @@ func (c Client) readSummary(point system.RecoveryPoint) (*recoverypoint.Summary,
 }
 
 func (c Client) commitCommand(command system.RecoveryCommand) (*system.State, error) {
-	return router.CallRange(c.Router, commitCommand, keyspace.SystemKey, command, c.Deadline)
+	return router.CallRange(c.Router, commitCommand, keyspace.SystemKey, commitRequest{command, nodeapi.GetCallerVersion()}, c.Deadline)
 }
 
 // waitForLeaseExpiry returns once no node can serve on a lease from before fenceTime.

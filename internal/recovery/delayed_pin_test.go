@@ -1,10 +1,12 @@
 package recovery_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -18,10 +20,26 @@ func TestDelayedPinDoesNotFollowAbort(t *testing.T) {
 		if isAborted, err := newClient(c).AbortRecovery(); isAborted || err != nil {
 			t.Errorf("AbortRecovery returned %t and %v, expected false and no error", isAborted, err)
 		}
-		method := kv.Method[system.RecoveryCommand, *system.State]{Name: "recovery.commit_command"}
-		_, err := router.CallRange(c.Router, method, keyspace.SystemKey, system.RecoveryCommand{SetPin: &delayed}, c.GetDeadline())
-		if pin := c.ReadSystemState().Recovery.Pin; pin.IsActive() || err == nil {
-			t.Errorf("the pin is %+v and the error %v, expected a refusal", pin, err)
-		}
+		requirePinRefused(t, c, delayed, nodeapi.GetCallerVersion(), "sequence")
 	})
+}
+
+func TestPinOfEarlierReleaseIsRefused(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Seed: 1}, func(c *nodetest.Cluster) {
+		c.PutValue("old", "a")
+		pointID, _ := publishAll(c)
+		requirePinRefused(t, c, system.RecoveryPin{PointID: pointID, Sequence: 1}, nodeapi.CallerVersion{}, "cluster version")
+	})
+}
+
+func requirePinRefused(t *testing.T, c *nodetest.Cluster, pin system.RecoveryPin, caller nodeapi.CallerVersion, expectedText string) {
+	type request struct {
+		system.RecoveryCommand
+		Caller nodeapi.CallerVersion `cbor:"100,keyasint,omitzero"`
+	}
+	method := kv.Method[request, *system.State]{Name: "recovery.commit_command"}
+	_, err := router.CallRange(c.Router, method, keyspace.SystemKey, request{system.RecoveryCommand{SetPin: &pin}, caller}, c.GetDeadline())
+	if actual := c.ReadSystemState().Recovery.Pin; actual.IsActive() || err == nil || !strings.Contains(err.Error(), expectedText) {
+		t.Errorf("the pin is %+v and the error %v, expected a refusal with %q", actual, err, expectedText)
+	}
 }

@@ -44,7 +44,7 @@ var (
 
 // Range methods. The first two are routed by keyspace.SystemKey.
 var (
-	commitCommand = kv.Method[system.RecoveryCommand, *system.State]{Name: "recovery.commit_command"}
+	commitCommand = kv.Method[commitRequest, *system.State]{Name: "recovery.commit_command"}
 	// confirmPin returns the GC epoch, and fails unless the pin is current.
 	confirmPin = kv.Method[system.RecoveryPin, keyspace.GCEpoch]{Name: "recovery.confirm_pin", IsReadOnly: true}
 	// loadEntry returns the span that it has loaded: the part of the entry that the range owns.
@@ -52,6 +52,12 @@ var (
 )
 
 var errSuperseded = kv.NewError(kv.StatusFailed, "another command has continued, completed or aborted the recovery")
+
+// commitRequest names the caller's version, since an earlier release does not fence its loads.
+type commitRequest struct {
+	system.RecoveryCommand
+	Caller nodeapi.CallerVersion `cbor:"100,keyasint"`
+}
 
 type chunkRequest struct {
 	Point  system.RecoveryPoint `cbor:"1,keyasint"`
@@ -133,7 +139,11 @@ func (s *service) serveReadSummaryChunk(request chunkRequest) ([]byte, error) {
 	return data[:min(chunkSize, len(data))], err
 }
 
-func (s *service) serveCommitCommand(target nodeapi.RangeTarget, change system.RecoveryCommand) (*system.State, error) {
+func (s *service) serveCommitCommand(target nodeapi.RangeTarget, request commitRequest) (*system.State, error) {
+	if err := request.Caller.CheckEqual(); err != nil {
+		return nil, err
+	}
+	change := request.RecoveryCommand
 	if target.State.System == nil {
 		return nil, kv.NewError(kv.StatusInvalid, "range %d is not the system range", target.State.Descriptor.ID)
 	}

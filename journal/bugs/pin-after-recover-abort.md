@@ -6,8 +6,8 @@ Found by a model-run check of delayed commands.
 
 **Cause.** The abort raised the pin's sequence only if it found a pin.
 
-**Fix.** It always raises it, as `restore --abort` does.
+**Fix.** It always raises it, as `restore --abort` does. The `recover` commands of earlier releases, which fence nothing, are refused.
 
 **Cost.** One entry in the system range for each abort.
 
-**Test.** `TestDelayedPinDoesNotFollowAbort`.
+**Tests.** `TestDelayedPinDoesNotFollowAbort`, `TestPinOfEarlierReleaseIsRefused`.
