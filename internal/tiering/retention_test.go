@@ -17,12 +17,12 @@ import (
 
 var (
 	retentionDayCount    = flag.Int("retention-days", 5, "retention of TestDailyRetentionLevelsOff")
-	retentionPeriodCount = flag.Int("retention-periods", 5, "its duration, as a multiple of the retention; at least 3")
+	retentionPeriodCount = flag.Int("retention-periods", 11, "its duration, as a multiple of the retention; at least 3")
 	purgeAge             = flag.Duration("purge-age", settings.GetDefaults().GetPurgeAge(), "its purge_age, before scaling")
 )
 
-// TestDailyRetentionLevelsOff compares the middle retention period with the later ones.
-// Under a short retention, the size of the state may still be rising in the second.
+// TestDailyRetentionLevelsOff compares the retention periods from the third to the middle one with the later ones.
+// Under a short retention, the size of the state may still be rising in the second. The peaks of single periods differ by over 20%.
 func TestDailyRetentionLevelsOff(t *testing.T) {
 	testcheck.SkipUnlessLong(t)
 	options, retentionHours := newYearOptions(), *retentionDayCount*24
@@ -55,8 +55,9 @@ func TestDailyRetentionLevelsOff(t *testing.T) {
 			c.Sleep(start.Add(time.Duration(hour+1) * time.Second).Sub(c.Now()))
 		}
 		for _, name := range []string{"bucket", "state", "metadata", "runs"} {
-			steady := sizes[name][*retentionPeriodCount/2*retentionHours:]
-			first, before, after := sizes[name][:retentionHours], steady[:retentionHours], steady[retentionHours:]
+			middle := *retentionPeriodCount / 2
+			first, after := sizes[name][:retentionHours], sizes[name][(middle+1)*retentionHours:]
+			before := sizes[name][min(2, middle)*retentionHours : (middle+1)*retentionHours]
 			t.Logf("%s: peaks of %.0f, %.0f and %.0f", name, slices.Max(first), slices.Max(before), slices.Max(after))
 			if computeMean(after) > 1.2*computeMean(before) || slices.Max(after) > 1.2*slices.Max(before) {
 				t.Errorf("the mean or the peak of %s grew by more than 20%%", name)
