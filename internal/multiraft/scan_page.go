@@ -33,7 +33,7 @@ func (s *slot) scanPage(request *kv.Request, view replica.View, memory readMemor
 	if span.IsEmpty() {
 		return kv.Response{}, nil
 	}
-	reader := pageReader{manager: s.worker.manager, view: view, memory: memory, limit: request.Limit}
+	reader := pageReader{manager: s.worker.manager, view: view, span: span, memory: memory, limit: request.Limit}
 	m := reader.manager
 	isInStep := m.Admission.BeginStep(admission.Scan)
 	reader.pacer = pagePacer{controller: m.Admission, deadline: m.getDeadline(m.Tuning.ColdReadTimeout / 2)}
@@ -49,6 +49,8 @@ func (s *slot) scanPage(request *kv.Request, view replica.View, memory readMemor
 	}
 	response := kv.Response{Value: page}
 	switch {
+	case reader.boundResumeKey != nil:
+		response.ResumeKey = reader.boundResumeKey
 	case lastKey != nil && request.IsReverse:
 		response.ResumeKey = lastKey
 	case lastKey != nil:
@@ -82,6 +84,7 @@ func (s *slot) recordTombstonePage(reader *pageReader, span keyspace.Span, lastK
 type pageReader struct {
 	manager   *Manager
 	view      replica.View
+	span      keyspace.Span
 	memory    readMemory
 	direction table.Direction
 	limit     int
@@ -94,9 +97,11 @@ type pageReader struct {
 	isLate bool
 	// hasOnlyTombstones is set if the page ended early without a live entry.
 	hasOnlyTombstones bool
+	// boundResumeKey is set if a late page ended between entries, without a live one.
+	boundResumeKey []byte
 }
 
-// readPage encodes live entries. lastKey is nil if span has no further entry.
+// readPage encodes live entries. lastKey is nil if span has no further entry, or r.boundResumeKey is set.
 func (r *pageReader) readPage(span keyspace.Span) (page, lastKey []byte, err error) {
 	defer func() {
 		if r.pacer.endStep(); r.isCold {
@@ -183,9 +188,20 @@ func (r *pageReader) readEntries(
 		}
 	}()
 	entryCount, lastOffset := 0, 0
-	for visitCount := 1; entries.Next(); visitCount++ {
+	for visitCount := 0; ; {
+		position := table.Step(entries)
+		if position == table.AtEnd {
+			return endPage(page, lastOffset, entries.GetError())
+		}
 		key, value, isTombstone := entries.GetEntry()
-		if !isTombstone {
+		if position == table.AtBound {
+			// Range deletions can hide any number of blocks between two entries.
+			if r.isLate && (len(page) > 0 || r.resumeAtBound(key)) {
+				return page, getLastKey(page, lastOffset), nil
+			}
+			continue
+		}
+		if visitCount++; !isTombstone {
 			size := len(key) + len(value) + 2*binary.MaxVarintLen32
 			if !r.memory.admitPage(len(page)+size, r.isCold) {
 				return endPage(page, lastOffset, table.ErrNotAdmitted)
@@ -202,7 +218,20 @@ func (r *pageReader) readEntries(
 			return endPage(page, lastOffset, table.ErrNotAdmitted)
 		}
 	}
-	return endPage(page, lastOffset, entries.GetError())
+}
+
+// resumeAtBound sets r.boundResumeKey, unless the next page would not start further on. The entry at bound is unread,
+// so the next page includes it in either direction.
+func (r *pageReader) resumeAtBound(bound []byte) (isSet bool) {
+	key := keyspace.Key(bound)
+	if r.direction == table.Reverse {
+		key += "\x00"
+	}
+	if len(bound) == 0 || len(key) > kv.MaxBoundSize || key <= r.span.Start || !r.span.ContainsKey(key) {
+		return false
+	}
+	r.boundResumeKey = []byte(key)
+	return true
 }
 
 // endPage turns a shortage of memory into the end of page, if it has an entry. Its last one is at lastOffset.
@@ -210,6 +239,14 @@ func endPage(page []byte, lastOffset int, err error) (_, lastKey []byte, _ error
 	if len(page) == 0 || !errors.Is(err, table.ErrNotAdmitted) {
 		return page, nil, err
 	}
+	return page, getLastKey(page, lastOffset), nil
+}
+
+// getLastKey returns the key at lastOffset of page, or nil if page is empty.
+func getLastKey(page []byte, lastOffset int) []byte {
+	if len(page) == 0 {
+		return nil
+	}
 	lastEntry := codec.NewReader(page[lastOffset:])
-	return page, bytes.Clone(lastEntry.ReadBytes()), nil
+	return bytes.Clone(lastEntry.ReadBytes())
 }

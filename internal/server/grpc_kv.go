@@ -98,20 +98,30 @@ func (s *kvService) Scan(ctx context.Context, request *tierkvv1.ScanRequest) (*t
 	if limit := request.GetLimit(); limit > 0 {
 		options.Limit = int(min(limit, maxPageEntryCount))
 	}
-	response, size, isInterrupted := &tierkvv1.ScanResponse{}, 0, false
+	response, size, fetchCount := &tierkvv1.ScanResponse{}, 0, 0
+	// A page with entries ends after half of the call's time, which leaves enough to send it.
+	partialPageDeadline := time.Now().Add(time.Until(getDeadline(ctx)) / 2)
 	fetchPage := func(request kv.Request) kv.Response {
-		if size <= responsebudget.MaxUnreservedSize {
-			return s.executeReads(ctx, request, request.Key)[0]
+		timeout := time.Until(getDeadline(ctx))
+		if size > responsebudget.MaxUnreservedSize {
+			timeout = min(time.Until(partialPageDeadline), pageExtensionTimeout)
+		} else if size > 0 {
+			timeout = time.Until(partialPageDeadline)
 		}
-		pageContext, cancel := context.WithTimeout(ctx, pageExtensionTimeout)
+		pageContext, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		page := s.executeReads(pageContext, request, request.Key)[0]
-		isInterrupted = page.Status == kv.StatusRetry
+		if fetchCount++; fetchCount > 1 && page.Status == kv.StatusRetry {
+			// All keys before this request's are read, so the next call need not repeat them.
+			if response.ResumeKey = request.Key; request.IsReverse {
+				response.ResumeKey = request.End
+			}
+		}
 		return page
 	}
 	for entry, err := range router.Scan(options, fetchPage) {
-		if isInterrupted {
-			break
+		if response.ResumeKey != nil {
+			return response, nil
 		} else if err != nil {
 			return nil, convertError(err, codes.Unavailable)
 		}
@@ -124,7 +134,7 @@ func (s *kvService) Scan(ctx context.Context, request *tierkvv1.ScanRequest) (*t
 			break
 		}
 	}
-	if isInterrupted || size >= maxPageSize || len(response.Entries) == options.Limit {
+	if size >= maxPageSize || len(response.Entries) == options.Limit {
 		response.ResumeKey = response.Entries[len(response.Entries)-1].Key
 		if !options.IsReverse {
 			response.ResumeKey = append(slices.Clip(response.ResumeKey), 0)

@@ -1,0 +1,52 @@
+package server
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+func TestScanReturnsItsProgressWhenARangeIsSlow(t *testing.T) {
+	connection, cluster, _ := startServer(t)
+	service := tierkvv1.NewKVClient(connection)
+	for _, key := range []string{"a", "i", "z"} {
+		_, err := service.Put(t.Context(), &tierkvv1.PutRequest{Key: []byte(key), Value: []byte("value")})
+		requireCode(t, err, codes.OK)
+	}
+	// Node 2 leads the range from "h" to "p".
+	cluster.SetInterceptor(func(nodeID keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+		if nodeID == 2 {
+			call.Complete(kv.Response{Status: kv.StatusRetry})
+		} else {
+			call.Complete(serve())
+		}
+	})
+	for _, test := range []struct {
+		request                      *tierkvv1.ScanRequest
+		expectedKeys, expectedResume string
+	}{
+		{&tierkvv1.ScanRequest{}, "a", "h"},
+		{&tierkvv1.ScanRequest{Reverse: true}, "z", "p"},
+	} {
+		t.Run(test.expectedKeys+test.expectedResume, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+			defer cancel()
+			response, err := service.Scan(ctx, test.request)
+			requireCode(t, err, codes.OK)
+			keys := ""
+			for _, entry := range response.GetEntries() {
+				keys += string(entry.GetKey())
+			}
+			if resumeKey := string(response.GetResumeKey()); keys != test.expectedKeys || resumeKey != test.expectedResume {
+				t.Errorf("the page has keys %q and resume key %q, expected %q and %q", keys, resumeKey, test.expectedKeys, test.expectedResume)
+			}
+		})
+	}
+}
