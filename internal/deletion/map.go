@@ -30,13 +30,14 @@ type node struct {
 	span                 keyspace.Span
 	minNumber, maxNumber Number
 	spanCount            int
+	size                 Size
 	// hasGap is set if some key of span is in no deleted span.
 	hasGap   bool
 	children []*node
 }
 
 func newLeaf(span keyspace.Span, number Number) *node {
-	return &node{span: span, minNumber: number, maxNumber: number, spanCount: 1}
+	return &node{span: span, minNumber: number, maxNumber: number, spanCount: 1, size: MeasureSpan(span)}
 }
 
 func (n *node) isLeaf() bool { return n.children == nil }
@@ -53,6 +54,7 @@ func groupNodes(siblings []*node) (parents []*node) {
 			parent.minNumber = min(parent.minNumber, child.minNumber)
 			parent.maxNumber = max(parent.maxNumber, child.maxNumber)
 			parent.spanCount += child.spanCount
+			parent.size = parent.size.Add(child.size)
 		}
 		parents, siblings = append(parents, parent), siblings[len(children):]
 	}
@@ -240,7 +242,7 @@ func (m Map) Prune(tables iter.Seq2[keyspace.Span, Number]) Map {
 // IsRewriteDue reports whether the map is large enough to justify rewriting tableBytes so that it can be pruned.
 // Each deletion pays for a fixed number of bytes, which keeps the total cost linear in the number of deletions.
 func (m Map) IsRewriteDue(tableBytes int64) bool {
-	// maxSpanCount bounds the memory and the checkpoints of a range.
-	const bytesPerSpan, minSpanCount, maxSpanCount = 32 << 10, 64, 1 << 16
-	return int64(m.CountSpans()) >= min(max(tableBytes/bytesPerSpan, minSpanCount), maxSpanCount)
+	// A span with long bounds counts as several.
+	const bytesPerSpan, minSpanCount = 32 << 10, 64
+	return m.GetSize().MemoryBytes >= min(max(tableBytes/bytesPerSpan, minSpanCount)*minSpanMemoryBytes, rewriteDueBytes)
 }

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/replica"
 )
 
 const (
@@ -13,8 +15,8 @@ const (
 	maxQueuedDeletionCount = 1024
 	// deletionRunTime estimates the CPU time of one range deletion on all replicas, with its share of their rewrites.
 	deletionRunTime = 500 * time.Microsecond
-	// deletedSpanBytes estimates the memory of one span in a deletion.Map.
-	deletedSpanBytes = 192
+	// Deleted spans may take these fractions of the node's limits. The disk holds several checkpoints of them.
+	deletionMemoryDivisor, deletionDiskDivisor = 16, 32
 )
 
 // deletionQueue passes range deletions to the workers at the rate that requests leave room for. A job that deletes old
@@ -26,8 +28,8 @@ type deletionQueue struct {
 
 	// Only that task uses these fields.
 	measuredAt time.Time
-	// spanCount is the count at measuredAt, plus the deletions delivered since.
-	spanCount int64
+	// size is that at measuredAt, plus the deletions delivered since.
+	size deletion.Size
 }
 
 func (q *deletionQueue) enqueueCall(m *Manager, call *kv.Call) {
@@ -58,20 +60,43 @@ func (q *deletionQueue) advanceQueue() *kv.Call {
 func (q *deletionQueue) deliverCalls(m *Manager, first *kv.Call) {
 	for call := first; call != nil; call = q.advanceQueue() {
 		if q.checkBudget(m) {
-			q.spanCount++
+			q.size = q.size.Add(deletion.MeasureSpan(call.GetSpan()))
 			m.getWorker(call.RangeID).enqueueCalls([]*kv.Call{call})
 			m.Admission.AwaitAllowance(admission.RangeDeletion, deletionRunTime)
 		} else {
-			call.Complete(kv.Response{Status: kv.StatusRetry, Message: "too many range deletions await compaction"})
+			call.Complete(kv.Response{Status: kv.StatusRetry, Message: replica.DeletionBacklogMessage})
 		}
 	}
 }
 
-// checkBudget reports whether the deleted spans that await a rewrite of their tables fit in their share of memory.
+// checkBudget reports whether the deleted spans that await a rewrite of their tables fit in their share of memory and disk.
 func (q *deletionQueue) checkBudget(m *Manager) bool {
 	if now := m.Scheduler.Now(); now.Sub(q.measuredAt).Abs() >= m.Tuning.MaintenanceInterval {
-		q.measuredAt, q.spanCount = now, 0
-		m.visitSlots(func(s *slot) { q.spanCount += int64(s.replica.CountSpansAwaitingRewrite()) })
+		q.measuredAt = now
+		q.measureDeletions(m)
 	}
-	return q.spanCount*deletedSpanBytes <= m.MemoryLimit/16
+	return q.isWithinBudget(m)
+}
+
+func (q *deletionQueue) isWithinBudget(m *Manager) bool {
+	return q.size.MemoryBytes <= m.MemoryLimit/deletionMemoryDivisor && q.size.EncodedBytes <= m.disk.GetLimit()/deletionDiskDivisor
+}
+
+// measureDeletions sets q.size. Only a checkpoint prunes a hot map, so it saves those that may cause refusals.
+func (q *deletionQueue) measureDeletions(m *Manager) {
+	var unsaved, full []*slot
+	q.size = deletion.Size{}
+	m.visitSlots(func(s *slot) {
+		size := s.replica.MeasureSpansAwaitingRewrite()
+		if q.size = q.size.Add(size); size.MemoryBytes == 0 || !s.replica.HasUnsavedDeletions() {
+			return
+		}
+		if unsaved = append(unsaved, s); s.replica.IsDeletionMapFull(0) {
+			full = append(full, s)
+		}
+	})
+	if q.isWithinBudget(m) {
+		unsaved = full
+	}
+	m.saveDeletions(unsaved)
 }

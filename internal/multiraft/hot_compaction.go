@@ -49,7 +49,7 @@ func (m *Manager) planHotCompactions() (jobs []*hotCompaction, reservedBytes int
 		version := s.replica.GetDurableHot().Version
 		inputLists := version.PickCompactions(m.Tuning.CompactionInputCount)
 		s.mayNeedCompaction = inputLists != nil
-		if inputLists == nil && s.replica.HasUnsavedDeletions() &&
+		if s.replica.IsDeletionCheckpointDue() || inputLists == nil && s.replica.HasUnsavedDeletions() &&
 			s.replica.GetHot().Version.PickCompactions(m.Tuning.CompactionInputCount) != nil {
 			unsaved, s.mayNeedCompaction = append(unsaved, s), true
 		}

@@ -1,10 +1,12 @@
 package multiraft
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -24,6 +26,8 @@ var (
 type setFrozenRequest struct {
 	Attempt  rangestate.Attempt `cbor:"1,keyasint"`
 	IsFrozen bool               `cbor:"2,keyasint"`
+	// LeftDeletionBytes is the encoded size of the range deletions in the left manifest.
+	LeftDeletionBytes int64 `cbor:"3,keyasint,omitempty"`
 }
 
 type awaitFrozenRequest struct {
@@ -125,7 +129,8 @@ func (s *slot) decideMerge(state *rangestate.State) error {
 
 func (m *Manager) freezeRight(left *rangestate.State, deadline time.Time) error {
 	attempt, members := left.Merge.Attempt, left.Descriptor.Replicas
-	if _, err := router.CallRange(m.Router, setFrozenMethod, left.Descriptor.Span.End, setFrozenRequest{Attempt: attempt, IsFrozen: true}, deadline); err != nil {
+	freeze := setFrozenRequest{Attempt: attempt, IsFrozen: true, LeftDeletionBytes: left.Manifest.Deletions.GetSize().EncodedBytes}
+	if _, err := router.CallRange(m.Router, setFrozenMethod, left.Descriptor.Span.End, freeze, deadline); err != nil {
 		return err
 	}
 	return sched.RunParallel(m.Scheduler, len(members), len(members), func(index int) error {
@@ -155,6 +160,9 @@ func (s *slot) setFrozen(target nodeapi.RangeTarget, request setFrozenRequest) (
 	if request.IsFrozen {
 		if target.State.FrozenBy == request.Attempt {
 			return done, nil
+		}
+		if request.LeftDeletionBytes+target.State.Manifest.Deletions.GetSize().EncodedBytes > deletion.MaxMergedEncodedBytes {
+			return done, errors.New(replica.DeletionBacklogMessage)
 		}
 		if _, err := s.prepareBoundaryChange(s.worker.manager.Tuning.MergeTimeout/2, true); err != nil {
 			return done, err

@@ -2,11 +2,26 @@ package replica
 
 import (
 	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
+
+// DeletionBacklogMessage explains the refusal of a range deletion for the size of the earlier ones.
+const DeletionBacklogMessage = "too many range deletions await compaction"
+
+// IsDeletionMapFull reports whether a tier's map would reach its limit with addedBytes.
+func (r *Replica) IsDeletionMapFull(addedBytes int64) bool {
+	hot, cold := r.hot.Version.GetDeletions().GetSize(), r.state.Manifest.Deletions.GetSize()
+	return max(hot.EncodedBytes, cold.EncodedBytes)+addedBytes >= deletion.MaxEncodedBytes
+}
+
+// hasRoomForDeletion counts each proposal that is not applied as a deletion of the size of span.
+func (r *Replica) hasRoomForDeletion(span keyspace.Span) bool {
+	return !r.IsDeletionMapFull(int64(len(r.writes.proposals)) * deletion.MeasureSpan(span).EncodedBytes)
+}
 
 // proposeDeleteRange logs an admitted call of kind kv.KindDeleteRange.
 func (r *Replica) proposeDeleteRange(call *kv.Call) {
@@ -72,19 +87,29 @@ func (r *Replica) HasUnsavedDeletions() bool {
 	return r.hot.Version.GetDeletions().GetLast() > r.durableDeletions.GetLast()
 }
 
-// CountSpansAwaitingRewrite counts the deleted spans of each tier that has enough for its tables to be rewritten.
-func (r *Replica) CountSpansAwaitingRewrite() (spanCount int) {
+// IsDeletionCheckpointDue reports whether the hot map has outgrown what a checkpoint, which prunes it, would write again.
+func (r *Replica) IsDeletionCheckpointDue() bool {
+	const minGrowthBytes = 1 << 20
+	if !r.HasUnsavedDeletions() {
+		return false
+	}
+	savedBytes, coldBytes := r.durableDeletions.GetSize().MemoryBytes, r.state.Manifest.Deletions.GetSize().MemoryBytes
+	return r.hot.Version.GetDeletions().GetSize().MemoryBytes-savedBytes >= minGrowthBytes+(savedBytes+coldBytes)/2
+}
+
+// MeasureSpansAwaitingRewrite sums the deleted spans of each tier that has enough for its tables to be rewritten.
+func (r *Replica) MeasureSpansAwaitingRewrite() (size deletion.Size) {
 	if r.state == nil {
-		return 0
+		return size
 	}
 	hot, cold := r.hot.Version.GetDeletions(), r.state.Manifest.Deletions
 	if hot.IsRewriteDue(0) && hot.IsRewriteDue(engine.SumBytes(r.hot.Version.GetReferences())) {
-		spanCount += hot.CountSpans()
+		size = hot.GetSize()
 	}
 	if cold.IsRewriteDue(0) && cold.IsRewriteDue(r.state.Manifest.GetBytes()) {
-		spanCount += cold.CountSpans()
+		size = size.Add(cold.GetSize())
 	}
-	return spanCount
+	return size
 }
 
 // GetDurableHot is GetHot as of the last checkpoint. An edit of the stored list starts from it, so that the list never

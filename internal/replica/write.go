@@ -96,6 +96,8 @@ func (r *Replica) checkAdmission(call *kv.Call) kv.Response {
 		return kv.Response{Status: kv.StatusRetry, Message: "the range has too few replicas to accept writes; more nodes must join"}
 	case call.Stamp < r.deduplicator.GetHorizon() || call.Stamp > freshStamp+kv.Stamp(maxStampLead.Milliseconds()):
 		return kv.Response{Status: kv.StatusStampExpired, Stamp: freshStamp}
+	case call.Kind == kv.KindDeleteRange && !r.hasRoomForDeletion(call.GetSpan()):
+		return kv.Response{Status: kv.StatusRetry, Message: DeletionBacklogMessage}
 	default:
 		return r.checkHeadroom(call)
 	}

@@ -1,0 +1,95 @@
+package node_test
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/deletion"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const longBoundSize = 4000
+
+// deleteUntilRefused deletes up to maxCount disjoint spans under prefix, and returns the number of successes.
+func deleteUntilRefused(c *nodetest.Cluster, prefix string, boundSize, maxCount int) (successCount int) {
+	_ = sched.RunParallel(c, maxCount, 16, func(index int) error {
+		key := fmt.Sprintf("%s%06d/", prefix, index)
+		key += strings.Repeat("p", max(boundSize-len(key), 0))
+		request := kv.Request{Kind: kv.KindDeleteRange, Key: []byte(key), End: []byte(key + "x")}
+		response := c.Router.Execute(request, c.Now().Add(10*time.Second))
+		if response.Status == kv.StatusOK {
+			successCount++
+		}
+		return response.GetError()
+	})
+	return successCount
+}
+
+func TestLongDeletionBoundsAreLimitedByTheirBytes(t *testing.T) {
+	for _, test := range []struct {
+		name                                 string
+		memoryLimit, diskLimit, expectedSize int64
+	}{
+		{"memory", 32 << 20, 4 << 30, 2 << 20},
+		{"disk", 4 << 30, 256 << 20, 8 << 20},
+		{"range", 4 << 30, 4 << 30, deletion.MaxEncodedBytes},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			settings := []string{"replicas=1", fmt.Sprintf("disk_limit=%dMiB", test.diskLimit>>20)}
+			options := nodetest.Options{NodeCount: 1, Settings: settings, MemoryLimit: test.memoryLimit, LogLevel: slog.LevelError}
+			nodetest.Run(t, options, func(c *nodetest.Cluster) {
+				c.PutValue("value", "a", "y", "z")
+				c.EvictAll()
+				c.Sleep(5 * time.Second)
+				c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+				size := 2 * longBoundSize * int64(deleteUntilRefused(c, "m/", longBoundSize, 2500))
+				if size < test.expectedSize*9/10 || size > test.expectedSize*11/10 {
+					t.Fatalf("range deletions with %d bytes of bounds succeeded, expected about %d", size, test.expectedSize)
+				}
+				c.PutValue("value", "b")
+				c.Bucket.SetFaults(objstore.Faults{})
+				c.DeleteRange(keyspace.NewPrefixSpan("y"))
+				c.RequireContents()
+			})
+		})
+	}
+}
+
+func TestLongDeletionBoundsOverAMemtableNeedNoBucket(t *testing.T) {
+	options := nodetest.Options{NodeCount: 1, Settings: []string{"replicas=1"}, MemoryLimit: 32 << 20, LogLevel: slog.LevelError}
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.PutValue("value", "a", "z")
+		if successCount := deleteUntilRefused(c, "m/", longBoundSize, 1000); successCount != 1000 {
+			t.Fatalf("%d range deletions succeeded, expected 1000", successCount)
+		}
+		c.RequireContents()
+	})
+}
+
+func TestMergeWaitsForTheCompactionOfLargeDeletionMaps(t *testing.T) {
+	options := nodetest.Options{NodeCount: 1, Settings: []string{"replicas=1", "disk_limit=4GiB"}, MemoryLimit: 4 << 30, LogLevel: slog.LevelError}
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
+		c.PutValue("value", "a", "c", "x", "z")
+		c.SplitAt("m")
+		c.EvictAll()
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		if successCount := deleteUntilRefused(c, "b/", longBoundSize, 1700) + deleteUntilRefused(c, "y/", longBoundSize, 1700); successCount != 3400 {
+			t.Fatalf("%d range deletions succeeded, expected 3400", successCount)
+		}
+		if err := admin.MergeAt(c.Router, "m", c.Now().Add(10*time.Second)); err == nil {
+			t.Fatal("the merge has joined maps that exceed deletion.MaxMergedEncodedBytes")
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.MergeAt("m")
+		c.RequireContents()
+	})
+}
