@@ -194,7 +194,7 @@ func (m *Manager) DiscardFloors() {
 func (m *Manager) runFloorKeeper() {
 	for {
 		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval)
-		isWaiting, isDiskExact := false, m.peers.HasRecordOfShutdown()
+		isWaiting, isDiskExact := false, m.peers.IsDiskComplete()
 		keptCount := m.dropFloors(func(rangeID keyspace.RangeID, s *slot) bool {
 			if _, isInherited := m.floors.inherited[rangeID]; isDiskExact && !isInherited {
 				return true
@@ -202,7 +202,7 @@ func (m *Manager) runFloorKeeper() {
 				return m.getWorker(rangeID).tombstones[rangeID] == mergedTombstone
 			}
 			isBelowFloor := s.replica.IsBelowFloor()
-			isWaiting = isWaiting || isBelowFloor && s.replica.GetState() != nil && s.replica.GetLeaderlessDuration() > orphanAge
+			isWaiting = isWaiting || isBelowFloor && s.replica.MayBeNeededForElection() && s.replica.GetLeaderlessDuration() > orphanAge
 			// A dirty replica has not handed the floor's term to the WAL yet.
 			return !isBelowFloor && !s.isDirty
 		})

@@ -44,10 +44,10 @@ func (m *member) confirmDisk(request nodeapi.ConfirmDiskRequest, processID uint6
 		return done, kv.NewError(kv.StatusFailed, "node %d has moved, and cannot record that in the bucket: %v; repair "+
 			"the bucket, or delete the old data directory and add --accept-data-loss", m.NodeID, err)
 	}
-	if peers.ConfirmByOperator(); !peers.IsConfirmed(nil) {
+	peers.ConfirmByOperator()
+	if m.DiscardFloors(); !peers.IsConfirmed(nil) {
 		return done, kv.NewError(kv.StatusRetry, "node %d is still asking its peers for their records", m.NodeID)
 	}
-	m.DiscardFloors()
 	return done, nil
 }
 

@@ -19,7 +19,11 @@ const (
 	evidenceOfVoters = "the voters of each of its ranges"
 )
 
-const evidenceOfShutdown = "the record of a clean shutdown"
+// The evidence that the disk lacks nothing.
+const (
+	evidenceOfShutdown = "the record of a clean shutdown"
+	evidenceOfOperator = "an operator"
+)
 
 // objection is the machine's proof that the disk is behind. Unlike a peer's or the bucket's, it does not retire the
 // node by itself, since an operator may have restored the whole cluster. It blocks every confirmation but theirs.
@@ -106,14 +110,14 @@ func (m *Manager) ConfirmByVoters() { m.addEvidence(evidenceOfVoters) }
 // ConfirmByOperator confirms the disk despite any objection of the machine. Other proof still retires the node.
 func (m *Manager) ConfirmByOperator() {
 	m.objection.Store(nil)
-	m.addEvidence("an operator")
+	m.addEvidence(evidenceOfOperator)
 }
 
-// HasRecordOfShutdown reports whether the bucket has shown that the disk holds all that the last serving boot wrote.
-func (m *Manager) HasRecordOfShutdown() bool {
+// IsDiskComplete reports whether the bucket or an operator has stated that the disk holds all that the last serving boot wrote.
+func (m *Manager) IsDiskComplete() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.evidenceSource == evidenceOfShutdown
+	return m.evidenceSource == evidenceOfShutdown || m.evidenceSource == evidenceOfOperator
 }
 
 func (m *Manager) addEvidence(source string) {

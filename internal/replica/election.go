@@ -23,6 +23,8 @@ type electionTimer struct {
 	campaignAt      time.Time
 	campaignCount   int
 	questionedAt    time.Time
+	// preVoteAt is the arrival of the last pre-vote.
+	preVoteAt time.Time
 }
 
 // heartbeatTimer lets a leader notice members that made no progress for a whole tick. Healthy traffic causes no heartbeats.

@@ -16,3 +16,9 @@ func (r *Replica) SetFloor(floor consensus.Floor) {
 
 // IsBelowFloor reports whether the replica may still lack entries that it acknowledged before its node restarted.
 func (r *Replica) IsBelowFloor() bool { return r.group.IsBelowFloor() }
+
+// MayBeNeededForElection is false for a replica without data that no candidate is asking, which may have left its range.
+func (r *Replica) MayBeNeededForElection() bool {
+	maxCampaignInterval := 2 * r.options.ElectionStagger << maxBackoffShift
+	return r.state != nil || r.host.GetTime().Sub(r.election.preVoteAt).Abs() < 2*maxCampaignInterval
+}

@@ -43,6 +43,7 @@ func (r *Replica) HandleMessage(from keyspace.NodeID, envelope *Envelope) {
 		}
 		return
 	case consensus.MessagePreVote:
+		r.election.preVoteAt = r.host.GetTime()
 		r.prepareForPreVote(message)
 	case consensus.MessagePreVoteResponse:
 		if message.IsRejected && message.Term > r.term {

@@ -28,6 +28,8 @@ Floors are kept by range, so they also bind a replica that the rollback erased a
 - It took the highest answer. With five replicas any three suffice, so the floor is now the lowest that a sufficient set gives, and later answers lower it.
 - A replica with a lost table file gave its uncommitted tail, and the range waited for ever.
 
+Simulator seed 7169 of `0cbf22f` then found that a confirmation which took effect after its request had ended left the floors in place, and that a blocked voter without data was not reported.
+
 **Cost.** One call and three syncs for each peer after a reboot. If the voter with the longest log confirms and then fails before an election, the range waits for it; `status` then names `node confirm-disk`.
 Without further witnesses, the node cannot tell that case from a rollback. The checkpoint store has a new record (data directory version 3).
 
