@@ -1,0 +1,138 @@
+package ownership
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+const (
+	// witnessCount answers, this node's included, decide on an object. Another member replaces one that gives none.
+	witnessCount      = 3
+	maxWitnessTimeout = 30 * time.Second
+	// A witness is overdue while it has a request older than overdueAge. Uploads ask it, but do not wait for it.
+	overdueAge = 5 * time.Second
+)
+
+// pendingRequests holds the start times of each witness's unanswered requests, oldest first. It is thread-safe.
+type pendingRequests struct {
+	mutex      sync.Mutex
+	startTimes map[keyspace.NodeID][]time.Time
+}
+
+func (p *pendingRequests) addRequest(nodeID keyspace.NodeID, startTime time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.startTimes == nil {
+		p.startTimes = map[keyspace.NodeID][]time.Time{}
+	}
+	p.startTimes[nodeID] = append(p.startTimes[nodeID], startTime)
+}
+
+// removeRequest also removes older requests, so that a single lost one does not make a witness overdue.
+func (p *pendingRequests) removeRequest(nodeID keyspace.NodeID, startTime time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.startTimes[nodeID] = slices.DeleteFunc(p.startTimes[nodeID], func(other time.Time) bool { return !other.After(startTime) })
+}
+
+func (p *pendingRequests) isOverdue(nodeID keyspace.NodeID, now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	startTimes := p.startTimes[nodeID]
+	return len(startTimes) > 0 && now.Sub(startTimes[0]) >= overdueAge
+}
+
+// listWitnesses starts with the same members on every node, so that two groups cannot each confirm their own bucket.
+// Those that echo heartbeats follow, since they include the live replicas of this node's ranges.
+// The rest may have stopped unnoticed, and is asked only for lack of a confirmation.
+func (c *bucketComparer) listWitnesses() (_ []keyspace.NodeID, preferredCount int) {
+	var preferredIDs, otherIDs []keyspace.NodeID
+	for _, node := range c.Host.GetSystemState().Nodes {
+		switch {
+		case !node.HasAddress():
+		case len(preferredIDs) < witnessCount || node.ID == c.NodeID || c.peers.IsResponding(node.ID):
+			preferredIDs = append(preferredIDs, node.ID)
+		default:
+			otherIDs = append(otherIDs, node.ID)
+		}
+	}
+	return append(preferredIDs, otherIDs...), len(preferredIDs)
+}
+
+type witnessVote struct {
+	nodeID keyspace.NodeID
+	err    error
+}
+
+// askWitnesses returns nil if another member has found the object with the expected version, and no witness that
+// answers has objected. This node alone proves nothing: it may use a copy while the cluster's bucket is down.
+// A probe also waits for overdue witnesses, and ignores deadline.
+func (c *bucketComparer) askWitnesses(name string, expected objstore.Version, deadline time.Time, isProbe bool) error {
+	nodeIDs, preferredCount := c.listWitnesses()
+	if !slices.ContainsFunc(nodeIDs, func(nodeID keyspace.NodeID) bool { return nodeID != c.NodeID }) {
+		return nil
+	}
+	votes := sched.NewQueue[witnessVote](c.Scheduler)
+	isAsked, results := map[keyspace.NodeID]bool{}, map[keyspace.NodeID]error{c.NodeID: nil}
+	var failure error
+	for isConfirmed := false; ; {
+		now, foundCount, awaitedCount := c.Scheduler.Now(), 0, 0
+		for index, nodeID := range nodeIDs {
+			if foundCount+awaitedCount == witnessCount || isConfirmed && index >= preferredCount && !isAsked[nodeID] {
+				break
+			}
+			if err, hasVoted := results[nodeID]; hasVoted {
+				if err == nil {
+					foundCount++
+				}
+				continue
+			}
+			if !isAsked[nodeID] {
+				isAsked[nodeID] = true
+				c.Scheduler.Go(func() { votes.Push(witnessVote{nodeID, c.requestVote(nodeID, name, expected, isProbe)}) })
+			}
+			if c.peers.IsAlive(nodeID) && (isProbe || !c.pending.isOverdue(nodeID, now)) {
+				awaitedCount++
+			}
+		}
+		if isConfirmed && awaitedCount == 0 {
+			return nil
+		} else if len(results) > len(isAsked) || !isProbe && !now.Before(deadline) {
+			return cmp.Or(failure, errors.New("too few nodes have confirmed that their bucket has the object"))
+		}
+		for _, vote := range votes.TakeAll(nil, now.Add(tickInterval)) {
+			if errors.Is(vote.err, errOtherBucket) {
+				return vote.err
+			}
+			results[vote.nodeID], failure, isConfirmed = vote.err, cmp.Or(failure, vote.err), isConfirmed || vote.err == nil
+		}
+	}
+}
+
+// requestVote may outlast the upload. A veto then still starts the probe that stops later uploads.
+func (c *bucketComparer) requestVote(nodeID keyspace.NodeID, name string, expected objstore.Version, isProbe bool) error {
+	startTime := c.Scheduler.Now()
+	c.pending.addRequest(nodeID, startTime)
+	defer c.pending.removeRequest(nodeID, startTime)
+	request := versionRequest{name, maxWitnessTimeout}
+	actual, err := router.CallNode(c.Router, getObjectVersion, nodeID, request, startTime.Add(maxWitnessTimeout))
+	if err != nil {
+		// The cause is not wrapped, since its status would be taken for that of the upload.
+		return fmt.Errorf("node %d cannot confirm that its bucket has the object: %s", nodeID, err.Error())
+	} else if actual == expected {
+		return nil
+	}
+	if !isProbe {
+		c.probeSignal.Notify()
+	}
+	return fmt.Errorf("nodes %d and %d %w", c.NodeID, nodeID, errOtherBucket)
+}
