@@ -3,6 +3,7 @@ package ownership
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -19,6 +20,9 @@ const (
 	maxSlowRecordAge = leaseDuration - 2*recordTimeout
 	// slowReadTimeout bounds a read that continues after recordTimeout.
 	slowReadTimeout = time.Minute
+	// announcementTimeout replaces recordTimeout before the first lease, once the bucket has returned the record.
+	// A lease that misses the announcement of a takeover loses its writes.
+	announcementTimeout = 10 * time.Second
 )
 
 type leaseRequest struct {
@@ -70,14 +74,18 @@ func (r *renewer) runRecordChecks() {
 		}
 		// The read outlives the wait for it, since a slow bucket may hold a fence.
 		read := sched.NewFuture[struct{}](r.Scheduler)
+		var isRecordRead atomic.Bool
 		r.Scheduler.Go(func() {
-			err := r.checkRecord(replica.State.System, start)
+			err := r.checkRecord(replica.State.System, start, &isRecordRead)
 			if now := r.Scheduler.Now(); err == nil && now.Sub(start.time) > recordTimeout {
 				lastSlowAnswer.Store(&now)
 			}
 			read.Resolve(struct{}{}, err)
 		})
 		_, err := read.Wait(start.time.Add(recordTimeout))
+		if err != nil && isRecordRead.Load() && !r.guard.IsOwner() && r.guard.CheckLease() != nil {
+			_, err = read.Wait(start.time.Add(announcementTimeout))
+		}
 		// While a slow bucket answers, leases rest on its answers, so that they expire within FenceDelay of a fence.
 		now := r.Scheduler.Now()
 		if err != nil && (lastSlowAnswer.getAge(now) >= leaseRenewalAge || r.recordCheck.getAge(now) >= maxSlowRecordAge) {
@@ -87,9 +95,10 @@ func (r *renewer) runRecordChecks() {
 }
 
 // checkRecord advances recordCheck unless the record is foreign. It fails only if the bucket does.
-func (r *renewer) checkRecord(state *system.State, start readStart) error {
+func (r *renewer) checkRecord(state *system.State, start readStart, isRecordRead *atomic.Bool) error {
 	source := directSource{&r.guard.options, recordTimeout, slowReadTimeout}
 	record, err := readRecordOrSubstitute(source, r.ClusterID)
+	isRecordRead.Store(err == nil)
 	// If the comparison fails, the next request for a lease repeats the check.
 	if err != nil || r.checkForFork(&record, state, start) != nil {
 		return err

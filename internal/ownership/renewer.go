@@ -17,7 +17,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
-// Delays count ticks, so that neither a pause nor a clock jump shortens them.
+// Delays count ticks, so that neither a pause nor a clock jump ends them.
 const (
 	tickInterval    = 500 * time.Millisecond
 	renewalInterval = 2 * time.Second
@@ -61,10 +61,11 @@ type renewer struct {
 	written ownerRecord
 	// storedFenceNames are known to be in the bucket.
 	storedFenceNames []string
-	// unchangedCount is the number of consecutive ticks that found seenVersion, which was read as seenRecord.
+	// unchangedCount is the number of ticks until lastCountTime in which all reads found seenVersion, or seenRecord.
 	seenVersion    objstore.Version
 	seenRecord     ownerRecord
 	unchangedCount int
+	lastCountTime  time.Time
 	failureCount   int
 }
 

@@ -42,7 +42,9 @@ func (g *Guard) checkAnnouncement(source directSource, record *ownerRecord) erro
 func (r *renewer) countTakeoverTick(stored *ownerRecord, isMoved bool) error {
 	// Without a record, no other directories are known to have a claim.
 	isAnnounced := isMoved && !stored.isAbsent
-	if r.unchangedCount++; r.unchangedCount > movedTakeoverTicks || r.unchangedCount > takeoverTicks && !isAnnounced {
+	previousCount := r.unchangedCount
+	r.advanceUnchangedCount()
+	if r.unchangedCount > movedTakeoverTicks || r.unchangedCount > takeoverTicks && !isAnnounced {
 		return nil
 	}
 	// A running owner would have replaced the record by now.
@@ -50,13 +52,30 @@ func (r *renewer) countTakeoverTick(stored *ownerRecord, isMoved bool) error {
 		name := getAnnouncementName(r.ClusterID, stored)
 		err := r.Objects.PutIfVersion(objstore.PriorityProbe, name, []byte{0}, objstore.VersionAbsent, r.getDeadline())
 		if err != nil && !errors.Is(err, objstore.ErrConflict) {
-			r.unchangedCount--
+			r.unchangedCount = previousCount
 			r.Objects.SetProbeFailure(err)
 			return err
 		}
+		r.lastCountTime = r.Scheduler.Now()
 	}
 	r.Objects.SetProbeFailure(nil)
 	return errTakeoverPending
+}
+
+// advanceUnchangedCount adds the ticks since the last read, which include that read's requests. The credit for one read
+// is limited, since a slow bucket delays a running owner too, and a pause or a clock jump must not end the wait.
+func (r *renewer) advanceUnchangedCount() {
+	now := r.Scheduler.Now()
+	elapsedTicks := max(int(now.Sub(r.lastCountTime)/tickInterval), 1)
+	r.lastCountTime = now
+	switch count := r.unchangedCount; {
+	case count == 0 || count >= movedTakeoverTicks:
+		r.unchangedCount++
+	case count <= takeoverTicks:
+		r.unchangedCount = min(count+min(elapsedTicks, renewalTicks), takeoverTicks+1)
+	default:
+		r.unchangedCount = min(count+min(elapsedTicks, takeoverTicks), movedTakeoverTicks)
+	}
 }
 
 // isClusterMoved reports whether a majority of the system range may have moved, and left old directories that form one

@@ -61,3 +61,34 @@ func TestClusterWithOneMovedNodeServesInBucketOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestOldDirectoriesOnSlowBucketSeeAnnouncement(t *testing.T) {
+	runWithData(t, func(c *nodetest.Cluster) {
+		killNodes(c, c.Nodes...)
+		moved := c.CopyCluster(nodetest.CopyOptions{})
+		startNodes(moved, moved.Nodes...)
+		c.Sleep(20 * time.Second)
+		// The takeover is announced, and the pause keeps it from ending.
+		pauseNodes(moved, moved.Nodes...)
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: 1200 * time.Millisecond})
+		startNodes(c, c.Nodes...)
+		request := kv.Request{Kind: kv.KindPut, Key: []byte("key")}
+		if status := c.NewRouter().Execute(request, c.Now().Add(10*time.Second)).Status; status != kv.StatusRetry {
+			t.Errorf("a put before the takeover has the status %v, expected a refusal", status)
+		}
+	})
+}
+
+func TestTakeoverCountsTimeOfSlowRequests(t *testing.T) {
+	runWithData(t, func(c *nodetest.Cluster) {
+		killNodes(c, c.Nodes...)
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: time.Second})
+		moved := c.CopyCluster(nodetest.CopyOptions{})
+		startNodes(moved, moved.Nodes...)
+		startTime, request := c.Now(), kv.Request{Kind: kv.KindPut, Key: []byte("key")}
+		response := moved.NewRouter().Execute(request, startTime.Add(time.Minute))
+		if elapsed := c.Now().Sub(startTime); response.Status != kv.StatusOK || elapsed < 30*time.Second {
+			t.Errorf("a put has the status %v after %v, expected success after 30 s to 60 s", response.Status, elapsed)
+		}
+	})
+}
