@@ -3,6 +3,7 @@ package test
 import (
 	"net"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -14,13 +15,25 @@ import (
 
 // copyNodes copies the directories of stopped nodes. It returns the arguments that start the copies as one cluster.
 func (c *testCluster) copyNodes() (commands [][]string) {
+	for _, node := range c.Nodes {
+		commands = append(commands, node.Command[1:])
+	}
+	return c.copyDirectories(commands)
+}
+
+func getFlagValue(arguments []string, flag string) string {
+	return arguments[slices.Index(arguments, flag)+1]
+}
+
+// copyDirectories is copyNodes for the nodes that the arguments in sources start.
+func (c *testCluster) copyDirectories(sources [][]string) (commands [][]string) {
 	var addresses []string
-	for range c.Nodes {
+	for range sources {
 		addresses = append(addresses, reserveAddress(c.t))
 	}
-	for index, node := range c.Nodes {
-		directory, arguments := makeTestDirectory(c.t), slices.Clone(node.Command[1:])
-		requireNoError(c.t, os.CopyFS(directory, os.DirFS(node.DataDirectory)))
+	for index, source := range sources {
+		directory, arguments := makeTestDirectory(c.t), slices.Clone(source)
+		requireNoError(c.t, os.CopyFS(directory, os.DirFS(getFlagValue(source, "--data-dir"))))
 		for flag, value := range map[string]string{
 			"--data-dir": directory, "--address": addresses[index], "--join": strings.Join(addresses, ","),
 			"--resp-address": "off", "--http-address": "off",
@@ -30,6 +43,28 @@ func (c *testCluster) copyNodes() (commands [][]string) {
 		commands = append(commands, arguments)
 	}
 	return commands
+}
+
+// deleteKeysInCopies lets the copies take over a copy of the bucket, deletes all keys in them, and kills them.
+func (c *testCluster) deleteKeysInCopies(commands [][]string) {
+	bucketDirectory, bucketAddress := makeTestDirectory(c.t), reserveAddress(c.t)
+	requireNoError(c.t, os.CopyFS(bucketDirectory, os.DirFS(c.ObjectStore.DataDirectory)))
+	programs := [][]string{{"s3sim", "serve", "--data-dir", bucketDirectory, "--address", bucketAddress}}
+	for _, arguments := range commands {
+		programs = append(programs, slices.Concat(arguments, []string{"--s3-endpoint", "http://" + bucketAddress}))
+	}
+	for _, arguments := range programs {
+		process := exec.Command(getProgram(c.t), arguments...)
+		process.Env = devcluster.GetChildEnvironment()
+		requireNoError(c.t, process.Start())
+		defer func() {
+			_ = process.Process.Kill()
+			_ = process.Wait()
+		}()
+	}
+	endpoints := getFlagValue(commands[0], "--join")
+	c.runCommand("node", "wait-ready", "--endpoints", endpoints, "--timeout", operationTimeout.String())
+	c.runCommand("delete-range", "--prefix", "key/", "--endpoints", endpoints, "--timeout", operationTimeout.String())
 }
 
 // startCopies returns a function that waits until every copy has stopped with expectedText in its explanation.
@@ -55,12 +90,14 @@ func TestCopiesOfClusterStopAndLeaveOriginalIntact(t *testing.T) {
 	model.putKeys(1, "before the copy")
 	c.runCommand("range", "tier", "--evict")
 	c.killNodes(c.Nodes...)
-	nearCopies, earlyCopies := c.copyNodes(), c.copyNodes()
+	nearCopies, divergentCopies := c.copyNodes(), c.copyNodes()
+	c.deleteKeysInCopies(divergentCopies)
+	earlyCopies := c.copyDirectories(divergentCopies)
 
 	// These start while no original answers, so only the token in the bucket exposes them.
 	waitForEarlyCopies := startCopies(t, earlyCopies, "/owner")
 	for _, arguments := range earlyCopies {
-		address := arguments[slices.Index(arguments, "--address")+1]
+		address := getFlagValue(arguments, "--address")
 		waitUntil(t, func() error {
 			connection, err := net.Dial("tcp", address)
 			if err == nil {
@@ -68,8 +105,9 @@ func TestCopiesOfClusterStopAndLeaveOriginalIntact(t *testing.T) {
 			}
 			return err
 		})
-		if c.tryCommand("delete-range", "--prefix", "key/", "--endpoints", address, "--timeout", "2s").exitCode == 0 {
-			t.Error("a copy acknowledged a deletion before it owned the bucket")
+		result := c.tryCommand("delete-range", "--prefix", "key/", "--endpoints", address, "--timeout", "2s")
+		if result.exitCode != 3 {
+			t.Errorf("a deletion before the takeover ended with code %d and %q, expected 3", result.exitCode, result.errorOutput)
 		}
 	}
 	c.restartNodes(c.Nodes...)

@@ -123,8 +123,10 @@ func TestNodeWithUncomparedBucketCompactsNothing(t *testing.T) {
 	options := nodetest.Options{Settings: []string{"auto_balance=false"}}
 	options.Tuning.Tiering.MaxRunCount = 4
 	nodetest.Run(t, options, func(c *nodetest.Cluster) {
-		c.PutValue("cold", "a")
-		c.EvictAll()
+		for _, key := range []string{"a", "z"} {
+			c.PutValue("cold", key)
+			c.EvictAll()
+		}
 		c.Sleep(5 * time.Second)
 		clusterBucket, member := c.Bucket, c.Nodes[2]
 		c.Bucket = clusterBucket.Clone()
@@ -134,6 +136,12 @@ func TestNodeWithUncomparedBucketCompactsNothing(t *testing.T) {
 		request := nodeapi.TransferRequest{NodeID: member.GetNodeID()}
 		_, err := router.CallRange(c.Router, nodeapi.TransferLeadership, "a", request, c.GetDeadline())
 		c.RequireNoError(err)
+		if _, err := tiering.CompactSpan(c.Router, keyspace.UserSpan, c.Now().Add(time.Minute)); err == nil {
+			t.Error("a compaction into the copy was committed")
+		}
+		if len(c.ListDataObjects()) <= 2 {
+			t.Error("no compaction has stored its output in the copy")
+		}
 		for _, key := range []string{"b", "c", "d", "e", "f"} {
 			c.PutValue("hot", "0", key)
 			if _, err := tiering.TierSpan(c.Router, keyspace.UserSpan, false, c.Now().Add(time.Minute)); err == nil {
