@@ -1,12 +1,19 @@
 package node_test
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
+	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/node"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/testcheck"
+	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 // Only a compaction in the bucket removes a deleted span from the manifest, which is in memory.
@@ -21,4 +28,182 @@ func TestKnownIssueRangeDeletionsStopInABucketOutage(t *testing.T) {
 		successCount = deleteUntilRefused(c, "m/", longBoundSize, deletionCount)
 	})
 	testcheck.ExpectFailure(t, successCount < deletionCount, "range deletions are refused until the bucket returns")
+}
+
+// readValue returns the value of "key", or nothing if the get does not succeed within 15 s.
+func readValue(c *nodetest.Cluster) string {
+	return string(c.NewRouter().Execute(kv.Request{Kind: kv.KindGet, Key: []byte("key")}, c.Now().Add(15*time.Second)).Value)
+}
+
+func TestKnownIssueRollbackWithoutWitness(t *testing.T) {
+	for name, isMemoryRestored := range map[string]bool{"restored memory": true, "confirm-disk": false} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.RunKnownIssue(t, nodetest.Options{}, "a get returns an overwritten value", func(c *nodetest.Cluster, isWitnessDown bool) bool {
+				restored, witness, lagging := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+				c.PutValue("stale", "key")
+				c.KillNode(lagging)
+				c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+				c.Sleep(time.Second)
+				snapshot := restored.TakeSnapshot()
+				c.PutValue("current", "key")
+				c.Sleep(time.Second)
+				if isWitnessDown {
+					c.KillNode(witness)
+				}
+				c.KillNode(restored)
+				restored.RestoreSnapshot(snapshot, isMemoryRestored)
+				restored.IsStopAllowed = true
+				c.StartNode(restored)
+				nodeID := restored.GetNodeID()
+				c.Sleep(time.Second)
+				if c.StartNode(lagging); !isMemoryRestored && restored.Node != nil {
+					c.RequireNoError(admin.ConfirmDisks(c.NewRouter(), []keyspace.NodeID{nodeID}, false, c.GetDeadline()))
+				}
+				return readValue(c) == "stale"
+			})
+		})
+	}
+}
+
+func TestKnownIssueRollbackOfTwoOfFiveDisks(t *testing.T) {
+	options := nodetest.Options{NodeCount: 5, Settings: []string{"replicas=5"}}
+	nodetest.RunKnownIssue(t, options, "a get returns an overwritten value", func(c *nodetest.Cluster, isSecondDiskRestored bool) bool {
+		witness := c.Nodes[2]
+		c.PutValue("stale", "key")
+		c.Sleep(time.Second)
+		c.KillNode(c.Nodes[3])
+		c.KillNode(c.Nodes[4])
+		c.Sleep(10 * time.Second)
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.PutValue("stale", "key")
+		snapshots := []nodetest.Snapshot{c.Nodes[0].TakeSnapshot(), c.Nodes[1].TakeSnapshot()}
+		c.PutValue("current", "key")
+		c.KillNode(witness)
+		for index, member := range c.Nodes[:2] {
+			if c.CutPower(member); index == 0 || isSecondDiskRestored {
+				member.RestoreSnapshot(snapshots[index], false)
+			}
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
+		for _, member := range c.Nodes {
+			if member.IsStopAllowed = true; member != witness {
+				c.StartNode(member)
+			}
+		}
+		return readValue(c) == "stale"
+	})
+}
+
+func TestKnownIssueDeletedLogsBeforeCrashOfAllNodes(t *testing.T) {
+	nodetest.RunKnownIssue(t, nodetest.Options{}, "all nodes retire, and the key is unreadable", func(c *nodetest.Cluster, isCrashImmediate bool) bool {
+		c.PutValue("value", "key")
+		c.Sleep(time.Second)
+		cleanFiles(c, "wal/", "", func(disk vfs.FS, name string) error { return errors.Join(disk.Remove(name), disk.SyncDirectory("wal")) })
+		if !isCrashImmediate {
+			c.Sleep(5 * time.Second)
+		}
+		for _, member := range c.Nodes {
+			member.IsStopAllowed = true
+			c.KillNode(member)
+		}
+		for _, member := range c.Nodes {
+			c.StartNode(member)
+		}
+		hasFailed := readValue(c) != "value"
+		for _, member := range c.Nodes {
+			if errors.Is(member.StopError, node.ErrRetired) != hasFailed {
+				t.Errorf("%s has the stop error %v, and hasFailed is %t", member.Address, member.StopError, hasFailed)
+			}
+		}
+		return hasFailed
+	})
+}
+
+func TestKnownIssueRestartNeedsFreeInodes(t *testing.T) {
+	nodetest.RunKnownIssue(t, nodetest.Options{}, "the restarted nodes serve no reads", func(c *nodetest.Cluster, lacksInodes bool) bool {
+		c.PutValue("value", "key")
+		for _, member := range c.Nodes {
+			member.IsStopAllowed = true
+			c.KillNode(member)
+			// As on a real file system, existing names need no inode, and the other process takes those that become free.
+			faults := vfs.Faults{BeforeOperation: func(operation vfs.Operation, name string) error {
+				if operation != vfs.OperationCreate || !lacksInodes || hasFiles(member, name) {
+					return nil
+				} else if _, err := member.Disk.ListDirectory(name); err == nil {
+					return nil
+				}
+				return vfs.ErrNoSpace
+			}}
+			member.Disk.SetFaults(faults)
+		}
+		for _, member := range c.Nodes {
+			// The start waits for space.
+			c.Go(func() { c.StartNode(member) })
+		}
+		return readValue(c) != "value"
+	})
+}
+
+func TestKnownIssueMajorityWaitsAfterPowerLoss(t *testing.T) {
+	nodetest.RunKnownIssue(t, nodetest.Options{}, "two of three nodes serve no reads", func(c *nodetest.Cluster, isRebooted bool) bool {
+		c.PutValue("value", "key")
+		for _, member := range c.Nodes {
+			if isRebooted {
+				c.CutPower(member)
+			} else {
+				c.KillNode(member)
+			}
+		}
+		c.StartNode(c.Nodes[0])
+		c.StartNode(c.Nodes[1])
+		return readValue(c) != "value"
+	})
+}
+
+// serveFromRollback loses five overwrites that only the second node has, unless isRolledBack is false. That node, the
+// witness, crashes crashDelay after them, and starts again after the others have acknowledged ten more writes.
+func serveFromRollback(c *nodetest.Cluster, isRolledBack bool, crashDelay time.Duration) (restored *nodetest.Member) {
+	restored, witness, lagging := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	c.PutValue("stale", "key")
+	c.KillNode(lagging)
+	c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+	c.Sleep(2 * time.Second)
+	c.PutValue("stale", "key")
+	c.Sleep(time.Second)
+	snapshot := restored.TakeSnapshot()
+	for range 5 {
+		c.PutValue("current", "key")
+	}
+	c.Sleep(crashDelay)
+	c.KillNode(witness)
+	if c.KillNode(restored); isRolledBack {
+		restored.RestoreSnapshot(snapshot, true)
+	}
+	restored.IsStopAllowed = true
+	c.StartNode(restored)
+	c.StartNode(lagging)
+	for range 10 {
+		c.PutValue("later", "other")
+	}
+	c.StartNode(witness)
+	c.Bucket.SetFaults(objstore.Faults{})
+	c.Sleep(3 * time.Second)
+	return restored
+}
+
+func TestKnownIssueRecentRollbackIsUnreported(t *testing.T) {
+	nodetest.RunKnownIssue(t, nodetest.Options{}, "the node that lost writes keeps serving, unreported", func(c *nodetest.Cluster, isCrashImmediate bool) bool {
+		crashDelay := time.Second
+		if isCrashImmediate {
+			crashDelay = 0
+		}
+		return serveFromRollback(c, true, crashDelay).StopError == nil && readValue(c) == "stale" && findProblem(c, "writes_lost").Code == ""
+	})
+}
+
+func TestKnownIssueReturningWitnessStopsRange(t *testing.T) {
+	nodetest.RunKnownIssue(t, nodetest.Options{}, "two of three nodes serve no reads", func(c *nodetest.Cluster, isRolledBack bool) bool {
+		serveFromRollback(c, isRolledBack, time.Second)
+		return readValue(c) == ""
+	})
 }

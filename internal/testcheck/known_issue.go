@@ -10,3 +10,12 @@ func ExpectFailure(t testing.TB, hasFailed bool, symptom string) {
 	}
 	t.Skipf("expected failure: %s", symptom)
 }
+
+// ExpectTriggeredFailure is ExpectFailure for a scenario that must pass without its trigger.
+func ExpectTriggeredFailure(t testing.TB, symptom string, runScenario func(hasTrigger bool) (hasFailed bool)) {
+	t.Helper()
+	if runScenario(false) {
+		t.Fatalf("%s, although hasTrigger is false", symptom)
+	}
+	ExpectFailure(t, runScenario(true), symptom)
+}
