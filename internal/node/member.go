@@ -173,7 +173,7 @@ func (n *Node) startServices(m *member) error {
 	}
 	clock := quorumclock.Start(services, n.startTime)
 	tiering.Start(services, coldReader, clock, tuning.Tiering)
-	retention.Start(services, clock)
+	retention.Start(services, clock, m.guard.IsOwner)
 	gc.Start(services, m.guard.RenewToken)
 	m.SetEvictionGuard(gc.NewEvictionGuard(services))
 	verify.Start(services)

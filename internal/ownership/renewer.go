@@ -161,6 +161,9 @@ func (r *renewer) renewToken(current *rangestate.State) error {
 		r.recordCheck.advanceTo(start.time, r.Scheduler.Now())
 	} else if err := r.countTakeoverTick(&stored, r.isClusterMoved(&current.Descriptor)); err != nil {
 		return err
+	} else if err := r.recordSnapshotReturn(&stored, current.System); err != nil {
+		r.recordProbe(err)
+		return err
 	}
 	// The fence of a rebuild precedes the first token of the new history, as isSuperseded requires.
 	if err := r.storeNewFences(current.System); err != nil {

@@ -20,6 +20,8 @@ type RecoverSpan struct {
 	Purges   PurgeList         `cbor:"6,keyasint,omitempty"`
 	// IsManualBoundary, if set, replaces that of the descriptor.
 	IsManualBoundary *bool `cbor:"7,keyasint,omitzero"`
+	// RecordsSpan adds Span to State.RecoveredSpans. Only entries of cluster version 2 lack it.
+	RecordsSpan bool `cbor:"8,keyasint,omitempty"`
 }
 
 func (s *State) applyRecoverSpan(command *RecoverSpan) error {
@@ -39,6 +41,9 @@ func (s *State) applyRecoverSpan(command *RecoverSpan) error {
 	}
 	s.RecoveryCount, s.GCEpoch = s.RecoveryCount+1, max(s.GCEpoch, command.GCEpoch)
 	s.Manifest = s.Manifest.RecoverSpan(command.Span, command.Manifest)
+	if command.RecordsSpan {
+		s.RecoveredSpans = s.RecoveredSpans.AddNumbered(command.Span, s.Manifest.Deletions.GetLast())
+	}
 	return s.Manifest.Validate(s.Descriptor.Span)
 }
 

@@ -68,6 +68,9 @@ type State struct {
 	// RecoveryCount counts the accepted RecoverSpan and Fence commands.
 	RecoveryCount uint64       `cbor:"80,keyasint,omitempty"`
 	RestoreFence  RestoreFence `cbor:"81,keyasint,omitzero"`
+	// RecoveredSpans gives each key the manifest's last deletion number after its newest RecoverSpan. It is never
+	// pruned, so that a recovery point shows whether such an entry in a survivor's log was committed.
+	RecoveredSpans deletion.Map `cbor:"82,keyasint,omitzero"`
 }
 
 // UnmarshalCBOR refuses unknown fields, in a checkpoint or a snapshot.
@@ -127,6 +130,7 @@ func (s *State) clipToSpan(span keyspace.Span) *State {
 	clipped := *s
 	clipped.GenerationFloors = s.GenerationFloors.Clip(span)
 	clipped.Erasures, clipped.Purges = ErasureLog{}, s.Purges.clipToSpan(span)
+	clipped.RecoveredSpans = s.RecoveredSpans.Clip(span)
 	clipped.Descriptor.Span, clipped.Manifest, clipped.Pending = span, s.Manifest.Clip(span), nil
 	for _, pair := range s.Pending {
 		if pair.Span.Overlaps(span) {
@@ -152,6 +156,7 @@ func Merge(left, right *State) *State {
 	merged.Manifest = manifest.Merge(left.Manifest, right.Manifest)
 	merged.GenerationFloors = deletion.Concatenate(left.GenerationFloors, right.GenerationFloors)
 	merged.Purges = mergePurges(left.Purges, right.Purges)
+	merged.RecoveredSpans = deletion.Concatenate(left.RecoveredSpans, right.RecoveredSpans)
 	merged.RestoreFence = left.RestoreFence.SelectNewer(right.RestoreFence)
 	merged.Merge, merged.Erasures = MergeState{}, ErasureLog{}
 	return &merged

@@ -77,7 +77,8 @@ func (c Client) readSource(sourceID keyspace.ClusterID, pointID keyspace.GCEpoch
 	stored, err := c.ListPoints()
 	own := selectClusterPoints(stored, sourceID)
 	if err != nil || len(own) == 0 {
-		return source, cmp.Or(err, fmt.Errorf("%w of cluster %s; see `tierkv recover list`", errNoPoint, sourceID))
+		return source, cmp.Or(err, fmt.Errorf("%w of cluster %s; see `tierkv recover list`, and docs/recovery.md "+
+			"if it had returned to snapshots", errNoPoint, sourceID))
 	}
 	newest, err := c.readSummary(own[len(own)-1])
 	if err != nil {

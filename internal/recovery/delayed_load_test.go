@@ -59,10 +59,20 @@ func runWithDelayedLoad(t *testing.T, finish func(*nodetest.Cluster, keyspace.GC
 	})
 }
 
+// interruptAbort releases the point, and leaves the first user range unfenced.
+func interruptAbort(t *testing.T, c *nodetest.Cluster) {
+	c.StopRanges(c.ListRanges()[0].Descriptor.ID)
+	if _, err := (recovery.Client{Router: c.Router, Deadline: c.Now().Add(5 * time.Second)}).AbortRecovery(); err == nil {
+		t.Error("AbortRecovery succeeded although the range has no quorum")
+	}
+	c.StopRanges()
+}
+
 func TestDelayedLoadDoesNotFollowSuccess(t *testing.T) { runWithDelayedLoad(t, nil) }
 
 func TestDelayedLoadDoesNotFollowRecoveryOfAnotherSpan(t *testing.T) {
 	runWithDelayedLoad(t, func(c *nodetest.Cluster, pointID keyspace.GCEpoch) {
+		interruptAbort(t, c)
 		c.RequireNoError(newClient(c).RecoverSpan(keyspace.NewPrefixSpan("m"), pointID))
 	})
 }
@@ -77,11 +87,7 @@ func TestDelayedLoadDoesNotFollowAbort(t *testing.T) {
 
 func TestAbortFailsUntilEveryRangeIsFenced(t *testing.T) {
 	runWithDelayedLoad(t, func(c *nodetest.Cluster, _ keyspace.GCEpoch) {
-		c.StopRanges(c.ListRanges()[0].Descriptor.ID)
-		if _, err := (recovery.Client{Router: c.Router, Deadline: c.Now().Add(5 * time.Second)}).AbortRecovery(); err == nil {
-			t.Error("AbortRecovery succeeded although the range has no quorum")
-		}
-		c.StopRanges()
+		interruptAbort(t, c)
 		if isAborted, err := newClient(c).AbortRecovery(); !isAborted || err != nil {
 			t.Errorf("the second AbortRecovery returned %t and %v", isAborted, err)
 		}

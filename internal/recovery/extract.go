@@ -48,7 +48,7 @@ func (s *service) serveExtractPiece(request extractRequest) (recoverypoint.Conte
 	if !isFound || !capture.View.State.Descriptor.Span.ContainsSpan(entry.Span) {
 		return content, fmt.Errorf("the replica of range %d on node %d has changed", request.Piece.RangeID, s.NodeID)
 	}
-	tail := &logTail{state: capture.View.State, entry: entry, point: content.Manifest}
+	tail := &logTail{state: capture.View.State, entry: entry, point: content.Manifest, recoveredSpans: content.RecoveredSpans}
 	defer tail.releaseMemtables()
 	if err := tail.applyEntries(&capture.Checkpoint); err != nil {
 		return content, err
@@ -58,18 +58,34 @@ func (s *service) serveExtractPiece(request extractRequest) (recoverypoint.Conte
 		if !state.Descriptor.Span.Overlaps(entry.Span) {
 			continue
 		}
-		part := entry.ClipToSpan(state.Descriptor.Span)
-		sources, err := s.chooseSources(capture.View, state, tail, part, content.ClipToSpan(part.Span))
-		if err == nil && sources.view != nil {
-			sources.cold.Manifest, err = s.addHotWrites(sources, tail, part.Span)
+		for _, span := range splitAtPairs(entry.Span.Intersect(state.Descriptor.Span), content.Pending, state.Pending) {
+			part := entry.ClipToSpan(span)
+			sources, err := s.chooseSources(capture.View, state, tail, part, content.ClipToSpan(part.Span))
+			if err == nil && sources.view != nil {
+				sources.cold.Manifest, err = s.addHotWrites(sources, tail, part.Span)
+			}
+			if err != nil {
+				return content, err
+			}
+			extracted.Manifest = extracted.Manifest.RecoverSpan(part.Span, sources.cold.Manifest)
+			extracted.Purges = addPurges(extracted.Purges, sources.cold.Purges, part.Span)
 		}
-		if err != nil {
-			return content, err
-		}
-		extracted.Manifest = extracted.Manifest.RecoverSpan(part.Span, sources.cold.Manifest)
-		extracted.Purges = addPurges(extracted.Purges, sources.cold.Purges, part.Span)
 	}
 	return extracted, nil
+}
+
+// splitAtPairs divides span so that, in each of lists, all keys of a part have the same oldest pending generation.
+func splitAtPairs(span keyspace.Span, lists ...[]rangestate.Pair) (parts []keyspace.Span) {
+	starts := []keyspace.Key{span.Start}
+	for _, pair := range slices.Concat(lists...) {
+		starts = append(starts, pair.Span.Start, pair.Span.End)
+	}
+	starts = slices.DeleteFunc(starts, func(key keyspace.Key) bool { return !span.ContainsKey(key) })
+	slices.Sort(starts)
+	for _, start := range slices.Compact(starts)[1:] {
+		parts, span.Start = append(parts, keyspace.Span{Start: span.Start, End: start}), start
+	}
+	return append(parts, span)
 }
 
 // addPurges returns list with the parts of added that lie in span.

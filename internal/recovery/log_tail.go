@@ -16,9 +16,10 @@ import (
 // logTail is the effect of the entries that a replica holds but has not applied. A lost leader may have acknowledged
 // any of them, or a later leader may have replaced them.
 type logTail struct {
-	// entry and point are what the newest recovery point has of the keys.
-	entry recoverypoint.Entry
-	point manifest.Manifest
+	// entry, point and recoveredSpans are what the newest recovery point has of the keys.
+	entry          recoverypoint.Entry
+	point          manifest.Manifest
+	recoveredSpans deletion.Map
 
 	// state follows the last entry, and children are the ranges that its splits have created.
 	state    *rangestate.State
@@ -93,10 +94,11 @@ func (t *logTail) applyCommand(deduplicator *rangestate.Deduplicator, entry cons
 	switch next := result.State; {
 	case refusal != nil:
 	case command.RecoverSpan != nil:
-		isReplaced = !t.tryLoadSpan(command.RecoverSpan.Span, command.RecoverSpan.Manifest, next)
+		load := command.RecoverSpan
+		isReplaced = !t.tryLoadSpan(load.Span, load.Manifest, next, load.RecordsSpan)
 	case command.LoadManifest != nil:
 		// The leader had no hot data, so even an entry without ReplacesHotData leaves only the loaded keys.
-		isReplaced = !t.tryLoadSpan(command.LoadManifest.Span, command.LoadManifest.Manifest, next)
+		isReplaced = !t.tryLoadSpan(command.LoadManifest.Span, command.LoadManifest.Manifest, next, false)
 	case command.ExpireData != nil && next.GCEpoch >= t.entry.Epoch:
 		t.addPointEdit(func(m manifest.Manifest) manifest.Manifest {
 			for _, cutoff := range command.ExpireData.Cutoffs {
@@ -122,10 +124,13 @@ func haveSameTables(a, b manifest.Manifest) bool {
 }
 
 // tryLoadSpan records an entry that gives span the content loaded, and results in next. It returns false if the point
-// is later and lacks the entry's range deletion.
-func (t *logTail) tryLoadSpan(span keyspace.Span, loaded manifest.Manifest, next *rangestate.State) bool {
+// is later and lacks the entry. Unless isRecorded, any range deletion with the entry's number passes for it.
+func (t *logTail) tryLoadSpan(span keyspace.Span, loaded manifest.Manifest, next *rangestate.State, isRecorded bool) bool {
 	number := next.Manifest.Deletions.GetLast()
 	isPointLater, hasNumber := t.entry.Epoch > next.GCEpoch, t.point.Deletions.GetLast() >= number
+	if isRecorded && span.Overlaps(t.entry.Span) {
+		hasNumber = t.recoveredSpans.CoversSpan(span.Intersect(t.entry.Span), t.state.Manifest.Deletions.GetLast())
+	}
 	if isPointLater && !hasNumber {
 		return false
 	}

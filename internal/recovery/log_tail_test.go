@@ -126,13 +126,27 @@ func TestHotCopiesDoNotReviveKeysThatExpiredBeforeThePoint(t *testing.T) {
 
 // The survivor led the range when it was cut off, and a later leader has replaced its entry.
 func TestUncommittedSpanRecoveryHidesNoWrite(t *testing.T) {
+	runWithUncommittedSpanRecovery(t, func(*nodetest.Cluster) {})
+}
+
+func TestLaterDeletionDoesNotPassForAnUncommittedSpanRecovery(t *testing.T) {
+	runWithUncommittedSpanRecovery(t, func(c *nodetest.Cluster) {
+		_, err := newClient(c).AbortRecovery()
+		c.RequireNoError(err)
+		c.DeleteRange(keyspace.NewPrefixSpan("z"))
+		// The survivor lacks the deletion, and has this value.
+		c.PutValue("new", "z")
+	})
+}
+
+func runWithUncommittedSpanRecovery(t *testing.T, beforePoint func(*nodetest.Cluster)) {
 	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
 		survivor := c.Nodes[2]
 		moveRange(c, keyspace.SystemKey, c.Nodes...)
 		rangeID := moveRange(c, "a", survivor, c.Nodes[0], c.Nodes[1])
-		c.PutValue("old", "a")
+		c.PutValue("old", "a", "z")
 		pointID, _ := publishAll(c)
-		c.PutValue("new", "a")
+		c.PutValue("new", "a", "z")
 		client, hasEntry := recovery.Client{Router: c.NewRouter()}, false
 		removeFilter := c.AddFilter(func(message nodetest.RaftMessage) bool {
 			hasEntry = hasEntry || hasCommand(message, func(c *rangestate.Command) bool { return c.RecoverSpan != nil })
@@ -144,6 +158,7 @@ func TestUncommittedSpanRecoveryHidesNoWrite(t *testing.T) {
 		c.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, survivor, c.Nodes[:2]...)
 		removeFilter()
 		c.Sleep(5 * time.Second)
+		beforePoint(c)
 		publishPoint(c)
 		c.RequireContents()
 		killNodes(c, c.Nodes[:2]...)
@@ -152,12 +167,20 @@ func TestUncommittedSpanRecoveryHidesNoWrite(t *testing.T) {
 	})
 }
 
-func TestStaleSurvivorDoesNotOverwriteThePointAfterAMerge(t *testing.T) {
+func TestStaleSurvivorDoesNotOverwriteThePointAfterAMerge(t *testing.T) { runWithMergedPoint(t, true) }
+
+func TestStaleSurvivorDoesNotOverwriteThePointAfterASplitAndAMerge(t *testing.T) {
+	runWithMergedPoint(t, false)
+}
+
+func runWithMergedPoint(t *testing.T, hasSurvivorSplit bool) {
 	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
-		c.SplitAt("m")
+		if hasSurvivorSplit {
+			c.SplitAt("m")
+		}
 		moveRange(c, "a", c.Nodes...)
 		moveRange(c, "m", c.Nodes...)
-		c.PutValue("stale", "z")
+		c.PutValue("stale", "a", "z")
 		c.Sleep(time.Second)
 		c.KillNode(c.Nodes[2])
 		added := &nodetest.Member{Address: "node4:7401", Disk: vfs.NewMemory(c.Process)}
@@ -165,6 +188,9 @@ func TestStaleSurvivorDoesNotOverwriteThePointAfterAMerge(t *testing.T) {
 		c.WaitUntil("the node joins", func() bool { return added.GetNodeID() != 0 })
 		for _, key := range []keyspace.Key{keyspace.SystemKey, "a", "m"} {
 			moveRange(c, key, c.Nodes[0], c.Nodes[1], added)
+		}
+		if !hasSurvivorSplit {
+			c.SplitAt("m")
 		}
 		c.PutValue("uploaded", "z")
 		_, err := tiering.TierSpan(c.Router, keyspace.Span{Start: "m"}, false, c.GetDeadline())

@@ -41,10 +41,9 @@ func (c Client) releasePin(state *system.State) error {
 }
 
 // checkPinReplaceable fails unless a recovery of span repeats or covers the unfinished one, whose point it would release.
-func checkPinReplaceable(pin system.RecoveryPin, span keyspace.Span, pointID keyspace.GCEpoch) error {
-	pinnedID, unfinished := pin.GetLoadPointID(), pin.UnfencedSpan
-	if pinnedID == 0 || unfinished == (keyspace.Span{}) || span.ContainsSpan(unfinished) ||
-		pinnedID == pointID && span.Overlaps(unfinished) {
+func checkPinReplaceable(pin system.RecoveryPin, span keyspace.Span) error {
+	pinnedID, unfinished := pin.GetLoadPointID(), pin.LoadSpan
+	if pinnedID == 0 || unfinished == (keyspace.Span{}) || span.ContainsSpan(unfinished) {
 		return nil
 	}
 	return fmt.Errorf("the recovery of span %s to point %d is unfinished; run it again, or run `tierkv recover abort`",
@@ -54,7 +53,9 @@ func checkPinReplaceable(pin system.RecoveryPin, span keyspace.Span, pointID key
 // pinForRanges pins point, and keeps the point of a command that the loss of a majority has interrupted.
 func (c Client) pinForRanges(state *system.State, point system.RecoveryPoint) (*system.State, error) {
 	interrupted, _ := state.Recovery.FindPoint(state.Recovery.Pin.GetLoadPointID())
-	return c.replacePin(state, system.RecoveryPin{PointID: point.ID, IsForRanges: true, InterruptedPointID: interrupted.ID})
+	return c.replacePin(state, system.RecoveryPin{
+		PointID: point.ID, IsForRanges: true, InterruptedPointID: interrupted.ID, LoadSpan: state.Recovery.Pin.LoadSpan,
+	})
 }
 
 // releaseRangesPin undoes pinForRanges.
@@ -63,7 +64,7 @@ func (c Client) releaseRangesPin(state *system.State) error {
 	if pointID == 0 {
 		return c.releasePin(state)
 	}
-	_, err := c.replacePin(state, system.RecoveryPin{PointID: pointID})
+	_, err := c.replacePin(state, system.RecoveryPin{PointID: pointID, LoadSpan: state.Recovery.Pin.LoadSpan})
 	return err
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/system"
 	"github.com/curlew-grid/tierkv/internal/version"
 )
 
@@ -69,8 +68,6 @@ type knownReplica struct {
 	// LogEnd is set only if the survivors are no quorum of Descriptor.
 	LogEnd  consensus.Position `cbor:"3,keyasint,omitzero"`
 	GCEpoch keyspace.GCEpoch   `cbor:"4,keyasint,omitempty"`
-	// Ownership is set for the system range. A node's copy of the system state lacks the latest tokens.
-	Ownership system.Ownership `cbor:"5,keyasint,omitzero"`
 }
 
 type nodeReplicas struct {
@@ -90,9 +87,6 @@ func (s *service) serveListReplicas(request listRequest) (response nodeReplicas,
 			continue
 		}
 		known := knownReplica{Descriptor: status.State.Descriptor, NodeID: s.NodeID, GCEpoch: status.State.GCEpoch}
-		if status.State.System != nil {
-			known.Ownership = status.State.System.Ownership
-		}
 		if !request.Voters.hasQuorum(&known.Descriptor) {
 			if status.IsLeader || status.Leader != 0 && !request.Voters.containsNode(status.Leader) {
 				return response, fmt.Errorf("range %d has a leader, so some of the nodes %v run although this command "+

@@ -184,7 +184,7 @@ func (s *service) serveLoadEntry(target nodeapi.RangeTarget, request loadRequest
 	}
 	command := &rangestate.RecoverSpan{
 		Epoch: descriptor.Epoch, RecoveryCount: target.State.RecoveryCount, GCEpoch: epoch,
-		Span: entry.Span, Manifest: content.Manifest, Purges: content.Purges,
+		Span: entry.Span, Manifest: content.Manifest, Purges: content.Purges, RecordsSpan: true,
 	}
 	if request.SetsBoundary && entry.Span.Start == descriptor.Span.Start {
 		command.IsManualBoundary = &entry.IsManualBoundary

@@ -24,7 +24,7 @@ func (c Client) RecoverSpan(span keyspace.Span, pointID keyspace.GCEpoch) error 
 	if !isKept {
 		return newUnknownPointError(state.ClusterID, pointID)
 	}
-	if err := checkPinReplaceable(state.Recovery.Pin, span, pointID); err != nil {
+	if err := checkPinReplaceable(state.Recovery.Pin, span); err != nil {
 		return err
 	}
 	summary, err := c.readSummary(point)
@@ -43,7 +43,8 @@ func (c Client) RecoverSpan(span keyspace.Span, pointID keyspace.GCEpoch) error 
 		return checkEntries()
 	}
 	previousPin := state.Recovery.Pin
-	pin := system.RecoveryPin{PointID: pointID, UnfencedSpan: span.Intersect(keyspace.UserSpan)}
+	span = span.Intersect(keyspace.UserSpan)
+	pin := system.RecoveryPin{PointID: pointID, UnfencedSpan: span, LoadSpan: span}
 	if state, err = c.replacePin(state, pin); err != nil {
 		return err
 	}

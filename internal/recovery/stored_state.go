@@ -5,14 +5,10 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/ownership"
 	"github.com/curlew-grid/tierkv/internal/recoverypoint"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
-
-// rebuildTokenBits is the size of the sequence numbers that a rebuilt system range skips.
-const rebuildTokenBits = 32
 
 // addStoredState updates the survivors' state, which may be hours old, from the bucket and from their replicas.
 func (c Client) addStoredState(s *survey) error {
@@ -25,7 +21,9 @@ func (c Client) addStoredState(s *survey) error {
 	if err != nil {
 		return err
 	}
-	if newest := source.selected; newest != nil && !s.hasDiscardedPoint(newest) && !s.isAbandonedPoint(newest, stored) {
+	// After a return to snapshots, the abandoned points are listed until the first token replaces the deleted owner record.
+	hasOwnerRecord := stored.Version != "" || stored.Token != (system.OwnerToken{})
+	if newest := source.selected; newest != nil && hasOwnerRecord && !s.hasDiscardedPoint(newest) {
 		if newest.State.Version > state.Version {
 			state = newest.State
 		}
@@ -60,27 +58,4 @@ func containsPoint(points []system.RecoveryPoint, point system.RecoveryPoint) bo
 func (s *survey) hasDiscardedPoint(summary *recoverypoint.Summary) bool {
 	return s.state.Version > summary.State.Version && s.state.GCEpoch != summary.Point.ID &&
 		!containsPoint(s.state.Recovery.Points, summary.Point)
-}
-
-// isAbandonedPoint reports whether the point belongs to a history that a return to snapshots has abandoned.
-// The ownership tokens of two such histories differ from the return on (I14).
-func (s *survey) isAbandonedPoint(summary *recoverypoint.Summary, stored ownership.TokenObservation) bool {
-	if stored.Version == "" && stored.Token == (system.OwnerToken{}) {
-		// The operator has deleted the owner record and its backup, and the restored history has stored no token yet.
-		return true
-	}
-	history := summary.State.Ownership
-	isFork := func(known system.Ownership) bool {
-		return contradictsToken(history, known.GetNewestToken()) || contradictsToken(known, history.GetNewestToken())
-	}
-	return contradictsToken(history, stored.Token) || isFork(s.state.Ownership) ||
-		slices.ContainsFunc(s.replicas, func(known knownReplica) bool { return isFork(known.Ownership) })
-}
-
-// contradictsToken reports whether history has issued another token with the sequence number of token.
-// It knows none from before its last rebuild.
-func contradictsToken(history system.Ownership, token system.OwnerToken) bool {
-	newest := history.GetNewestToken().Sequence
-	return token.Sequence != 0 && token.Sequence <= newest && token.Sequence>>rebuildTokenBits == newest>>rebuildTokenBits &&
-		history.IsForeign(token)
 }

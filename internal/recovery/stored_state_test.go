@@ -92,21 +92,9 @@ func TestPointOfAnAbandonedHistoryIsIgnored(t *testing.T) {
 		nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
 			c.PutValue("snapshot", "a", "b")
 			publishAll(c)
-			clusterID, restored := c.ReadSystemState().ClusterID.String(), c.CopyCluster(nodetest.CopyOptions{KeepsAddresses: true})
-			for range 4 {
-				c.Sleep(5 * time.Second)
-				c.PutValue("abandoned", "a", "b")
-				publishAll(c)
-			}
-			killNodes(c, c.Nodes...)
-			for _, prefix := range []string{clusterID + "/owner", "nodes/" + clusterID} {
-				for _, object := range c.Bucket.ListObjects(prefix) {
-					c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
-				}
-			}
-			for _, member := range restored.Nodes {
-				restored.StartNode(member)
-			}
+			restored := c.CopyCluster(nodetest.CopyOptions{KeepsAddresses: true})
+			publishAbandonedPoints(c)
+			returnToSnapshots(c, restored)
 			restored.PutValue("acknowledged", "a")
 			c.Sleep(5*time.Second + delay)
 			killNodes(restored, restored.Nodes[:2]...)
@@ -184,8 +172,10 @@ func TestRecoveryOfAnotherSpanKeepsThePointOfAnInterruptedOne(t *testing.T) {
 			t.Fatal("the recovery succeeded without a majority")
 		}
 		c.StopRanges()
-		if err := newClient(c).RecoverSpan(right, pointID); !strings.Contains(fmt.Sprint(err), "recover abort") {
-			t.Errorf("the error is %v, expected a refusal", err)
+		for _, span := range []keyspace.Span{right, {Start: "a1", End: "a2"}, {Start: "a1", End: "c"}} {
+			if err := newClient(c).RecoverSpan(span, pointID); !strings.Contains(fmt.Sprint(err), "recover abort") {
+				t.Errorf("the error for span %s is %v, expected a refusal", span, err)
+			}
 		}
 		c.CollectGarbage()
 		for _, span := range []keyspace.Span{left, right} {

@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
@@ -41,13 +42,15 @@ type Content struct {
 	// have uploaded generations above those that the other has pending.
 	Pending        []rangestate.Pair   `cbor:"4,keyasint,omitempty"`
 	OpenGeneration keyspace.Generation `cbor:"5,keyasint,omitempty"`
+	// RecoveredSpans is as in rangestate.State.
+	RecoveredSpans deletion.Map `cbor:"6,keyasint,omitzero"`
 }
 
 // NewContent returns the cold data of a range.
 func NewContent(state *rangestate.State) Content {
 	return Content{
 		Manifest: state.Manifest, Purges: state.Purges, NextGeneration: state.GetNextUploadGeneration(),
-		Pending: state.Pending, OpenGeneration: state.OpenGeneration,
+		Pending: state.Pending, OpenGeneration: state.OpenGeneration, RecoveredSpans: state.RecoveredSpans,
 	}
 }
 

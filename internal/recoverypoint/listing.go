@@ -106,22 +106,36 @@ func (s Store) confirmSummary(name string, isStored map[string]bool) (err error)
 	return err
 }
 
-// readKeptPoints returns the points that a cluster's newest point lists, itself included. The point of any other summary
-// is being deleted, or a late put or a superseded cycle has stored it.
-func (s Store) readKeptPoints(clusterID keyspace.ClusterID, isStored map[string]bool) ([]system.RecoveryPoint, error) {
+// listPublications maps the name of each published summary to that of its publication record.
+func (s Store) listPublications(clusterID keyspace.ClusterID) (map[string]string, error) {
 	names, err := s.listNames(getPublicationPrefix(clusterID))
-	if err != nil {
-		return nil, err
-	}
 	publicationBySummary := map[string]string{}
 	for _, name := range names {
 		point := system.RecoveryPoint{ClusterID: clusterID}
-		if _, err := fmt.Sscanf(path.Base(name), "%d-%x", &point.ID, &point.Nonce); err != nil {
-			continue
+		if _, err := fmt.Sscanf(path.Base(name), "%d-%x", &point.ID, &point.Nonce); err == nil {
+			point.ID = math.MaxUint64 - point.ID
+			publicationBySummary[getSummaryName(point)] = name
 		}
-		point.ID = math.MaxUint64 - point.ID
-		publicationBySummary[getSummaryName(point)] = name
-		if err := s.confirmSummary(getSummaryName(point), isStored); err != nil {
+	}
+	return publicationBySummary, err
+}
+
+// readKeptPoints returns the points that a cluster's newest point lists, itself included. The point of any other summary
+// is being deleted, or a late put or a superseded cycle has stored it.
+func (s Store) readKeptPoints(clusterID keyspace.ClusterID, isStored map[string]bool) ([]system.RecoveryPoint, error) {
+	publicationBySummary, err := s.listPublications(clusterID)
+	if err != nil {
+		return nil, err
+	}
+	abandonedNames, err := s.readAbandonedNames(clusterID)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range abandonedNames {
+		isStored[name] = false
+	}
+	for _, name := range slices.Sorted(maps.Keys(publicationBySummary)) {
+		if err := s.confirmSummary(name, isStored); err != nil {
 			return nil, err
 		}
 	}

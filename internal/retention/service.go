@@ -30,17 +30,18 @@ const (
 type service struct {
 	*nodeapi.Services
 	clock         *quorumclock.Clock
+	isOwner       func() bool
 	expiredBytes  prometheus.Counter
 	blockedRanges prometheus.Gauge
 	// hasRefusedEdit makes the next check due at once. The fence after a change of the rules can also refuse an edit under the new ones.
 	hasRefusedEdit bool
 }
 
-// Start registers the retention methods and starts the task that expires data.
-func Start(services *nodeapi.Services, clock *quorumclock.Clock) {
+// Start registers the retention methods and starts the task that expires data. isOwner is ownership.Guard.IsOwner.
+func Start(services *nodeapi.Services, clock *quorumclock.Clock, isOwner func() bool) {
 	factory := promauto.With(services.Metrics)
 	s := &service{
-		Services: services, clock: clock,
+		Services: services, clock: clock, isOwner: isOwner,
 		expiredBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tierkv_retention_expired_bytes_total", Help: "Estimated cold bytes that retention rules removed.",
 		}),
@@ -65,6 +66,10 @@ func (s *service) runChecks() {
 	var checkedSequence system.RetentionSequence
 	for checkedAt, wasBlocked := s.Scheduler.Now(), false; ; {
 		s.Scheduler.Sleep(min(getCheckInterval(s.Host.GetSystemState()), time.Second))
+		if !s.isOwner() {
+			// The takeover pauses the rules if they come from snapshots.
+			continue
+		}
 		state, now := s.Host.GetSystemState(), s.Scheduler.Now()
 		if !s.hasRefusedEdit && state.Retention.Sequence == checkedSequence && now.Sub(checkedAt).Abs() < getCheckInterval(state) {
 			continue

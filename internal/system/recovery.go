@@ -47,6 +47,8 @@ type RecoveryPin struct {
 	UnfencedSpan keyspace.Span `cbor:"5,keyasint,omitzero"`
 	// InterruptedPointID is the point of the command whose pin one with IsForRanges has replaced. It stays pinned.
 	InterruptedPointID keyspace.GCEpoch `cbor:"6,keyasint,omitempty"`
+	// LoadSpan is the span that an unfinished command returns to the point of GetLoadPointID.
+	LoadSpan keyspace.Span `cbor:"7,keyasint,omitzero"`
 }
 
 // GetLoadPointID returns the point of an unfinished recovery of a span or cluster, or zero.
@@ -80,6 +82,9 @@ type RecoveryCommand struct {
 	ExcludeNodes *ExcludeNodes     `cbor:"4,keyasint,omitempty"`
 	// FinishAdoption is SetPin, and also ends the restore of a cluster that has loaded all its references.
 	FinishAdoption *RecoveryPin `cbor:"5,keyasint,omitempty"`
+	// IsSnapshotReturn says that the state comes from old copies of all disks. It pauses the retention rules, which the
+	// abandoned history may have lengthened, and supersedes a collection cycle, so that no stored point is added later.
+	IsSnapshotReturn bool `cbor:"6,keyasint,omitempty"`
 }
 
 // ExcludeNodes removes nodes whatever replicas they hold.
@@ -163,6 +168,11 @@ func (s *State) applyRecoveryCommand(command *RecoveryCommand) error {
 		return s.setRecoveryPin(*command.FinishAdoption)
 	case command.ExcludeNodes != nil:
 		s.excludeNodes(command.ExcludeNodes.IDs)
+		return nil
+	case command.IsSnapshotReturn:
+		s.Retention.IsPaused = len(s.Retention.Rules) > 0
+		s.Retention.Sequence++
+		s.GCEpoch++
 		return nil
 	}
 	return errors.New("recovery command has no known variant")

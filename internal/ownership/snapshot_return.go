@@ -1,0 +1,23 @@
+package ownership
+
+import (
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/recoverypoint"
+	"github.com/curlew-grid/tierkv/internal/system"
+)
+
+// recordSnapshotReturn ends a takeover. If an operator has deleted the owner record, this history replaces a later one,
+// whose recovery points are the newest in the bucket. The next token erases that evidence, so it is recorded first.
+func (r *renewer) recordSnapshotReturn(stored *ownerRecord, state *system.State) error {
+	if !stored.isAbsent || len(state.Ownership.LastTokens) == 0 {
+		return nil
+	}
+	points := recoverypoint.Store{Objects: r.Objects, Scheduler: r.Scheduler, Priority: objstore.PriorityProbe}
+	return points.AbandonPoints(r.ClusterID, func() ([]system.RecoveryPoint, error) {
+		next, err := r.commitCommand(system.Command{Recovery: &system.RecoveryCommand{IsSnapshotReturn: true}})
+		if err != nil {
+			return nil, err
+		}
+		return next.Recovery.Points, nil
+	})
+}
