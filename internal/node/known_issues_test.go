@@ -192,12 +192,18 @@ func serveFromRollback(c *nodetest.Cluster, isRolledBack bool, crashDelay time.D
 }
 
 func TestKnownIssueRecentRollbackIsUnreported(t *testing.T) {
-	nodetest.RunKnownIssue(t, nodetest.Options{}, "the node that lost writes keeps serving, unreported", func(c *nodetest.Cluster, isCrashImmediate bool) bool {
-		crashDelay := time.Second
+	testcheck.ExpectTriggeredFailure(t, "the node that lost writes keeps serving, unreported", func(isCrashImmediate bool) (isUnreported bool) {
+		crashDelay, seedCount := time.Second, uint64(1)
 		if isCrashImmediate {
-			crashDelay = 0
+			// In a rare schedule, the witness saves the position between the writes and its crash.
+			crashDelay, seedCount = 0, 3
 		}
-		return serveFromRollback(c, true, crashDelay).StopError == nil && readValue(c) == "stale" && findProblem(c, "writes_lost").Code == ""
+		for seed := uint64(0); seed < seedCount && !isUnreported; seed++ {
+			nodetest.Run(t, nodetest.Options{Seed: seed}, func(c *nodetest.Cluster) {
+				isUnreported = serveFromRollback(c, true, crashDelay).StopError == nil && readValue(c) == "stale" && findProblem(c, "writes_lost").Code == ""
+			})
+		}
+		return isUnreported
 	})
 }
 
