@@ -1,7 +1,11 @@
 package resp
 
 import (
+	"context"
+	"errors"
+	"io"
 	"net"
+	"os"
 	"time"
 )
 
@@ -13,33 +17,34 @@ const (
 
 // writeWithBacklog reads input while the write blocks, since many clients read no reply until they have sent a whole pipeline.
 func (c *limitedConnection) writeWithBacklog(data []byte) (int, error) {
-	isWritten, isFinished := make(chan struct{}), make(chan struct{})
+	writeContext, endWrite := context.WithCancel(context.Background())
+	isFinished := make(chan struct{})
 	timer := time.AfterFunc(backlogDelay, func() {
 		defer close(isFinished)
-		c.fillBacklog(isWritten)
+		if c.fillBacklog(writeContext); c.ctx.Err() != nil {
+			c.discardDuringWrite(writeContext)
+		}
 	})
 	count, err := c.Conn.Write(data)
-	if close(isWritten); !timer.Stop() {
+	if endWrite(); !timer.Stop() {
 		_ = c.SetReadDeadline(time.Now())
 		<-isFinished
-		// fillBacklog may have cleared the deadline afterwards. The session sets a new one before it next needs input.
+		// The timer's function may have cleared the deadline afterwards. The session sets a new one before it next needs input.
 		_ = c.SetReadDeadline(time.Now())
 	}
 	return count, err
 }
 
-// fillBacklog leaves errors to the session's next read, which meets them again.
-func (c *limitedConnection) fillBacklog(isWritten <-chan struct{}) {
+// fillBacklog runs until writeContext ends or the node stops. It leaves errors to the session's next read, which meets them again.
+func (c *limitedConnection) fillBacklog(writeContext context.Context) {
+	ctx, cancel := context.WithCancel(writeContext)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
 	// Clearing the deadline precedes the checks, so that it cannot undo an interruption.
 	_ = c.SetReadDeadline(time.Time{})
-	for c.ctx.Err() == nil {
-		select {
-		case <-isWritten:
-			return
-		default:
-		}
+	for c.ctx.Err() == nil && writeContext.Err() == nil {
 		if last := len(c.backlog) - 1; last < 0 || len(c.backlog[last]) == cap(c.backlog[last]) {
-			if !c.backlogBudget.TryAcquire(backlogChunkSize) {
+			if c.backlogBudget.Acquire(ctx, backlogChunkSize) != nil {
 				return
 			}
 			c.backlog = append(c.backlog, make([]byte, 0, backlogChunkSize))
@@ -52,6 +57,19 @@ func (c *limitedConnection) fillBacklog(isWritten <-chan struct{}) {
 		// A client that is still sending has not stalled.
 		if _ = c.SetWriteDeadline(time.Now().Add(transferTimeout)); c.ctx.Err() != nil {
 			c.interruptTransfers()
+		}
+	}
+}
+
+// discardDuringWrite lets the client finish sending at a stop, after which no further input is executed.
+func (c *limitedConnection) discardDuringWrite(writeContext context.Context) {
+	for {
+		// The stop's own interruption can arrive after this, so only writeContext tells that the write has ended.
+		if _ = c.SetReadDeadline(time.Time{}); writeContext.Err() != nil {
+			return
+		}
+		if _, err := io.Copy(io.Discard, c.Conn); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return
 		}
 	}
 }
