@@ -19,7 +19,9 @@ var noMemoryResponse = kv.Response{Status: kv.StatusRetry, Message: responsebudg
 
 func (s *Step) getNeededSize() int { return s.keptSize * s.copyCount }
 
-func (s *Step) needsReservation() bool { return s.getNeededSize() > responsebudget.MaxUnreservedSize }
+func (s *Step) needsReservation() bool {
+	return !s.isPinned && s.getNeededSize() > responsebudget.MaxUnreservedSize
+}
 
 func (s *Step) isReserved() bool { return !s.needsReservation() || s.getNeededSize() <= s.reservedSize }
 

@@ -50,6 +50,10 @@ func (completer *stepCompleter) CompleteOperation(*router.Operation) {
 			s.Response = *denial
 		}
 	}
+	if p.options.IsReadFailureShared && !s.Request.Kind.IsWrite() && s.Response.Status == kv.StatusRetry && s.index < s.command.limitIndex {
+		// Unlike StatusRetry, this status does not extend to the later steps of the keys that are skipped.
+		s.command.readFailure = &kv.Response{Status: kv.StatusFailed, Message: s.Response.Message}
+	}
 	if s.command.keepsValues && s.ValueSize <= maxClonedSize && len(p.steps) > 1 {
 		s.Response.Value = bytes.Clone(s.Response.Value)
 	}
@@ -75,10 +79,14 @@ func (p *Pipeline) acceptResponse(s *Step) {
 		s.Response.Value = nil
 	}
 	c.pendingCount--
-	if p.recordValueSize(s); !p.reserveValue(s) {
-		p.dropValue(s)
-	} else if !s.needsReservation() {
+	p.recordValueSize(s)
+	switch {
+	case !s.needsReservation() || p.pinValue(s):
 		p.finalizeStep(s)
+	case !p.reserveValue(s):
+		p.dropValue(s)
+	case p.isPinnable(s):
+		p.pinQueue = append(p.pinQueue, s)
 	}
 }
 

@@ -1,7 +1,7 @@
 // Package pipeline runs the commands that a node forwards for one caller, and delivers their results in order.
 //
 // A command has one step for each key. A step waits only for the earlier steps of its key, so each has its own outcome.
-// A value for which there is no memory is dropped and read again; until it is delivered, the later steps of its key wait.
+// A value for which there is no memory is dropped and read again, so the later steps of its key wait until it is pinned or delivered.
 package pipeline
 
 import (
@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/responsebudget"
@@ -26,6 +28,9 @@ type Options struct {
 	Account *responsebudget.Account
 	// Reservation, if set, covers the values of the only command, and the caller releases it.
 	Reservation *responsebudget.Reservation
+	// PinBudget, if set, covers the values that are pinned, of which this pipeline may have MaxPinnedSize bytes.
+	PinBudget     *semaphore.Weighted
+	MaxPinnedSize int
 	// Window bounds the reads in flight. It can outlive the pipeline.
 	Window *rpc.Window
 	// MaxValuesSize bounds the values of one command. The steps from the first that exceeds it get OversizeResponse.
@@ -33,6 +38,8 @@ type Options struct {
 	OversizeResponse kv.Response
 	// Timeout bounds each step from its start. Without it, all steps share the deadline of Run's context.
 	Timeout time.Duration
+	// IsReadFailureShared skips the remaining reads of a command once one is unavailable. Each window would otherwise take one Timeout.
+	IsReadFailureShared bool
 	// GetStopDeadline returns zero until the node stops. Then only the commands up to the last started one run, until that time.
 	GetStopDeadline func() time.Time
 	// Authorize is called concurrently, for as long as a step lasts.
@@ -72,6 +79,8 @@ type Step struct {
 	state                  stepState
 	// hasResult is set once the first attempt has ended, isInWindow while an attempt is not yet slow, and isFinal once next may start.
 	hasResult, isInWindow, isFinal bool
+	// isPinned is set once the value is covered by PinBudget, and so is never dropped.
+	isPinned bool
 }
 
 type command struct {
@@ -80,6 +89,9 @@ type command struct {
 	steps       []*Step
 	keepsValues bool
 	reservation *responsebudget.Reservation
+	// readFailure, if set, is the response of the reads that have not started.
+	readFailure *kv.Response
+	pinnedSize  int
 	// valuesSize is the known size of the values of the first limitIndex steps.
 	valuesSize, limitIndex int
 	// Of the steps that are their own source, pendingCount are not done, and unattemptedCount of those have had no result.
@@ -97,6 +109,8 @@ type Pipeline struct {
 	submitted []*router.Operation
 	wakeup    chan struct{}
 	timer     *time.Timer
+	// addedReadCount excludes the gets that follow a get of their key.
+	addedReadCount int
 
 	// mutex guards the fields below, and the commands and steps during Run.
 	mutex sync.Mutex
@@ -112,12 +126,16 @@ var (
 // New returns an empty Pipeline.
 func New(options Options) *Pipeline {
 	p := pipelines.Get().(*Pipeline)
-	p.options = options
+	p.options, p.addedReadCount = options, 0
 	return p
 }
 
 // GetStepCount returns the number of steps of all commands.
 func (p *Pipeline) GetStepCount() int { return len(p.steps) }
+
+// IsWindowFull reports whether the commands have a window of reads. Further ones would hold memory while they wait for these,
+// as would their values, since small ones have no reservation.
+func (p *Pipeline) IsWindowFull() bool { return p.addedReadCount >= int(*p.options.Window) }
 
 // extendSlice appends an element, and reuses the one beyond the slice's length if there is one.
 func extendSlice[Element any](elements *[]*Element) *Element {
@@ -138,7 +156,11 @@ func (p *Pipeline) AddCommand(request kv.Request, keys [][]byte, keepsValues boo
 		s.Request.Key, s.keyHash = key, maphash.Bytes(hashSeed, key)
 		s.Completer = (*stepCompleter)(s)
 		last := p.lastSteps[s.keyHash]
-		if last != nil && last.command == c && isSameGet(last, s) {
+		isRepeatedGet := last != nil && isSameGet(last, s)
+		if !isRepeatedGet && !request.Kind.IsWrite() {
+			p.addedReadCount++
+		}
+		if isRepeatedGet && last.command == c {
 			s.source = last
 		} else {
 			if p.lastSteps[s.keyHash] = s; last != nil {

@@ -11,7 +11,8 @@ import (
 
 const (
 	tickInterval = auth.RightsCheckInterval
-	// A step leaves the window after slowTickCount ticks, so that keys that are being retried do not hold back the others.
+	// Under a shared deadline, a step leaves the window after slowTickCount ticks, so that keys that are being retried do not use up
+	// the time of the others. A read with its own Timeout stays, since the next loses no time by starting later.
 	slowTickCount = 2
 	// maxWriteCount bounds the writes in the window. Their responses are small.
 	maxWriteCount = 4096
@@ -31,6 +32,9 @@ type runState struct {
 	// finishedCount reads have left the window since it was adjusted, with values of up to largestSize bytes.
 	finishedCount, largestSize int
 	tickCount                  int
+	// pinQueue has the steps whose values were reserved because they could not be pinned. pinnedSize is the sum over all commands.
+	pinQueue   []*Step
+	pinnedSize int
 	// isHeadSlow is set while a first attempt of the first undelivered command has lasted yieldTickCount ticks.
 	isHeadSlow, needsFlush, isWaitingForMemory bool
 	// rereadTime, unless it is zero, is when the slow steps must end, so that dropped values can be read before the shared deadline.
@@ -54,6 +58,7 @@ func (p *Pipeline) Run(ctx context.Context) {
 		head := p.commands[p.headIndex]
 		if head.pendingCount == 0 {
 			p.deliverCommand(head)
+			p.pinQueuedValues()
 			continue
 		}
 		deadline, isStopping := p.getDeadline(ctx)
@@ -86,8 +91,9 @@ func (p *Pipeline) Run(ctx context.Context) {
 	}
 	for _, c := range p.commands[p.headIndex:] {
 		p.releaseMemory(c)
+		p.releasePins(c)
 	}
-	p.isRunning = false
+	p.isRunning, p.pinQueue = false, nil
 	p.timer.Stop()
 }
 
@@ -131,6 +137,8 @@ func (p *Pipeline) startSteps(ctx context.Context, deadline time.Time, isStoppin
 			return false
 		case s.index >= c.limitIndex:
 			refusal = &p.options.OversizeResponse
+		case c.readFailure != nil:
+			refusal = c.readFailure
 		case s.hasResult && !s.isReserved() && (isExpired || c.hasWaitFailed):
 			refusal = &noMemoryResponse
 		case isExpired && isStopping:
@@ -216,7 +224,7 @@ func (p *Pipeline) runTick() {
 			continue
 		}
 		age := p.tickCount - s.startTick
-		if age >= slowTickCount && s.isInWindow {
+		if age >= slowTickCount && s.isInWindow && (p.options.Timeout == 0 || s.Request.Kind.IsWrite()) {
 			p.leaveWindow(s, 0)
 		}
 		if mustEndSlowSteps && !s.hasResult && !s.isInWindow || p.findDenial(s) != nil {
@@ -240,6 +248,7 @@ func (p *Pipeline) deliverCommand(c *command) {
 	if p.options.Reservation == nil {
 		p.releaseMemory(c)
 	}
+	p.releasePins(c)
 	p.headIndex, p.isHeadSlow = p.headIndex+1, false
 	for _, s := range c.steps {
 		p.finalizeStep(s)

@@ -15,7 +15,9 @@ import (
 const (
 	// maxReplySize bounds the values of one command, as does a quarter of the node's memory limit.
 	maxReplySize = 128 << 20
-	// maxBatchLength is the number of steps or replies that ends a batch.
+	// maxPinBudgetSize bounds the pinned values of all connections together, as does 1/32 of the memory limit.
+	maxPinBudgetSize = 32 << 20
+	// maxBatchLength is the number of steps or replies that ends a batch, as does a window of reads.
 	maxBatchLength = 4096
 )
 
@@ -28,7 +30,7 @@ type batch struct {
 
 func newBatch(clusterRouter *router.Router, account *responsebudget.Account, timeout time.Duration) *batch {
 	return &batch{Options: pipeline.Options{
-		Router: clusterRouter, Account: account, Window: new(rpc.NewWindow()), Timeout: timeout,
+		Router: clusterRouter, Account: account, Window: new(rpc.NewWindow()), Timeout: timeout, IsReadFailureShared: true,
 		GetStopDeadline: func() time.Time { return time.Time{} },
 	}}
 }
@@ -46,6 +48,10 @@ func (b *batch) getStepCount() int {
 		return 0
 	}
 	return b.commands.GetStepCount()
+}
+
+func (b *batch) isFull() bool {
+	return b.commands != nil && (b.commands.GetStepCount() >= maxBatchLength || b.commands.IsWindowFull())
 }
 
 func (b *batch) addCommand(request kv.Request, keys [][]byte, keepsValues bool) {

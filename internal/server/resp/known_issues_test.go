@@ -12,6 +12,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rpc"
 	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
 	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
@@ -66,4 +69,23 @@ func TestKnownIssueClientRetryOverwritesNewerValue(t *testing.T) {
 		value, _ := cluster.GetValue("a")
 		return value != "newer"
 	})
+}
+
+func TestKnownIssueUnreadableKeysDelayLaterCommands(t *testing.T) {
+	cluster := rpctest.StartCluster(t)
+	var hasTimedOut, isDelayed bool
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+		if call.Kind == kv.KindGet {
+			call.Complete(kv.Response{Status: kv.StatusRetry})
+			return
+		}
+		call.Complete(serve())
+	})
+	input := "GET " + strings.Join(listKeys("cold", int(rpc.NewWindow())), "\nGET ") + "\nSET hot 1\n"
+	runObservedSession(t, cluster, input, time.Second, func(*batch) {
+		if !hasTimedOut {
+			hasTimedOut, isDelayed = true, cluster.GetWriteCount() == 0
+		}
+	})
+	testcheck.ExpectFailure(t, isDelayed, "a write of a healthy key starts only after the timeout of earlier reads")
 }

@@ -33,6 +33,8 @@ func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Rou
 	var sessionCount atomic.Int64
 	budget, overdraft := semaphore.NewWeighted(max(getMemoryShare(clusterRouter, 8, largeBufferBudget), maxCommandSize)), semaphore.NewWeighted(1)
 	backlogBudget := semaphore.NewWeighted(getMemoryShare(clusterRouter, 16, maxBacklogSize))
+	pinBudgetSize := getMemoryShare(clusterRouter, 32, maxPinBudgetSize)
+	pinBudget := semaphore.NewWeighted(pinBudgetSize)
 	defer sessions.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	for {
@@ -50,7 +52,9 @@ func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Rou
 				limited := &limitedConnection{
 					Conn: connection, ctx: ctx, shutdownTimeout: timeout, budget: budget, overdraft: overdraft, backlogBudget: backlogBudget,
 				}
-				serveConnection(limited, newBatch(clusterRouter, account, timeout), authenticator)
+				commands := newBatch(clusterRouter, account, timeout)
+				commands.PinBudget, commands.MaxPinnedSize = pinBudget, int(pinBudgetSize/2)
+				serveConnection(limited, commands, authenticator)
 			})
 		case ctx.Err() != nil:
 			return nil

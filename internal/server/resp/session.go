@@ -73,7 +73,7 @@ func (s *session) serveCommands() {
 			s.addCommand(arguments)
 			spare = arguments
 		}
-		hasCapacity := !s.isClosing && max(s.batch.getStepCount(), len(s.replies)) < maxBatchLength
+		hasCapacity := !s.isClosing && !s.batch.isFull() && len(s.replies) < maxBatchLength
 		if hasCapacity && (isComplete || s.batch.getStepCount() > 0 && s.reader.waitForMoreInput()) {
 			continue
 		}
