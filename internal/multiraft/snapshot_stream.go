@@ -56,7 +56,8 @@ func (t *snapshotStream) fetchInTurn() ([]byte, error) {
 		m.chunkPermits.Acquire(1, time.Time{})
 		defer m.chunkPermits.Release(1)
 	}
-	startTime := m.Scheduler.Now()
+	// The round trip does not depend on the chunk's size, so only the time beyond it counts.
+	startTime := m.Scheduler.Now().Add(m.peers.GetBaseRoundTrip(offer.From))
 	chunk, err := t.fetchChunk()
 	if duration := m.Scheduler.Now().Sub(startTime); duration > maxChunkDuration {
 		t.chunkSize = max(min(t.chunkSize, int64(len(chunk)))/2, minChunkSize)

@@ -11,6 +11,8 @@ type LinkFaults struct {
 	IsCut          bool
 	// ResponseBytesPerSecond limits the responses on streams.
 	ResponseBytesPerSecond int
+	// LargeResponseDelay precedes each frame of responses above 1 KiB, whatever its size.
+	LargeResponseDelay time.Duration
 }
 
 // link is one direction between two nodes.

@@ -114,6 +114,9 @@ func (s *countedStream) Receive() ([]byte, error) {
 	if s.link != nil && s.link.ResponseBytesPerSecond != 0 {
 		s.sleep(time.Duration(len(frame)) * time.Second / time.Duration(s.link.ResponseBytesPerSecond))
 	}
+	if s.link != nil && s.link.LargeResponseDelay != 0 && len(frame) > 1<<10 {
+		s.sleep(s.link.LargeResponseDelay)
+	}
 	recordFrame(s.acceptor, s.dialer, frame)
 	return frame, err
 }

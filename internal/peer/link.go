@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/batching"
@@ -13,6 +14,8 @@ const (
 	maxFreshTicks = 2
 	// unreachableTimeouts is the silence, in suspicion timeouts, that a restart of a peer does not explain.
 	unreachableTimeouts = 2
+	// transferGapTimeout is the longest interval between two calls of GetBaseRoundTrip during one transfer.
+	transferGapTimeout = 10 * time.Second
 )
 
 // timestamps measure a round trip without synchronized clocks, and without a reply outside the periodic heartbeats.
@@ -31,6 +34,9 @@ type linkTimer struct {
 	// maxRoundTrip is the longest since the last takeDelay.
 	maxRoundTrip, lastRoundTrip time.Duration
 	roundTrips                  batching.RoundTripFilter
+	// baseRoundTrip rises only after transferDeadline.
+	baseRoundTrip    time.Duration
+	transferDeadline time.Time
 }
 
 // buildTimestamps counts a hold of more than maxHoldTime as part of the round trip, since a later heartbeat was lost.
@@ -51,6 +57,10 @@ func (t *linkTimer) recordTimestamps(now time.Time, stamps timestamps) {
 		t.lastRoundTrip = now.Sub(t.origin) - stamps.Echo
 		t.maxRoundTrip = max(t.maxRoundTrip, t.lastRoundTrip)
 		t.roundTrips.AddSample(t.lastRoundTrip)
+		if t.baseRoundTrip == 0 || now.After(t.transferDeadline) {
+			t.baseRoundTrip = cmp.Or(t.roundTrips.GetMedian(), t.lastRoundTrip)
+		}
+		t.baseRoundTrip = min(t.baseRoundTrip, t.lastRoundTrip)
 	}
 }
 
@@ -96,6 +106,20 @@ func (m *Manager) updateMinRoundTrip() {
 // GetBatchInterval returns the interval for the nearest peer's round trip, which no replicated write can beat.
 func (m *Manager) GetBatchInterval() time.Duration {
 	return batching.ComputeInterval(time.Duration(m.minRoundTrip.Load()))
+}
+
+// GetBaseRoundTrip returns the round trip to a node without the queueing delay of the caller's transfer, or zero if it is unknown.
+// While the calls continue, the result does not rise for any node, because all links may share one queue.
+func (m *Manager) GetBaseRoundTrip(id keyspace.NodeID) (roundTrip time.Duration) {
+	deadline := m.options.Scheduler.Now().Add(transferGapTimeout)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, peer := range m.listPeers() {
+		if peer.link.transferDeadline = deadline; peer.id == id {
+			roundTrip = max(peer.link.baseRoundTrip, 0)
+		}
+	}
+	return roundTrip
 }
 
 // HasFreshEcho reports whether a node's latest heartbeats are on time. It turns false well before a suspicion.
