@@ -24,7 +24,8 @@ A flag that is left out is read from the environment (--data-dir from TIERKV_DAT
 		if err != nil {
 			return newUsageError("%w", err)
 		}
-		defer log.queue.flushRecords(logFlushTimeout)
+		// runCommandLine adds the final error to the queue and flushes it.
+		command.SetErr(log.queue)
 		if names := listUnknownVariables(command.Flags()); len(names) > 0 {
 			log.logger.Warn("ignoring environment variables that name no flag", "names", names)
 		}

@@ -131,6 +131,11 @@ func runCommandLine(ctx context.Context, arguments []string, input io.Reader, ou
 	hasStarted := false
 	observeStart(root, func() { hasStarted = true })
 	command, err := root.ExecuteContextC(ctx)
+	if queue, isQueued := command.ErrOrStderr().(*logQueue); isQueued {
+		// A failed node keeps its leaderships until the process ends, so a blocked output must not prevent the exit.
+		errorOutput = queue
+		defer queue.flushRecords(logFlushTimeout)
+	}
 	if err == nil {
 		return exitSuccess
 	}
