@@ -60,13 +60,33 @@ func (h *recordingHandler) GetResponseBudget() *responsebudget.Budget {
 	return responsebudget.FindBudget(h.next)
 }
 
-// Submit implements kv.Handler.
+// Submit implements kv.Handler. Audited calls wait for their records on another goroutine, since the output may block.
+// The session's capacity bounds how many wait.
 func (h *recordingHandler) Submit(calls []*kv.Call) {
+	var auditedCalls []*kv.Call
+	var recordFuncs []func()
+	otherCalls := calls[:0]
 	for _, call := range calls {
-		if isMethod(&call.Request) || call.Kind == kv.KindDeleteRange {
-			userName, denial := h.authorize(&call.Request)
-			h.recorder.RecordRequest(&call.Request, userName, denial)
+		if h.recorder.Logger != nil && (isMethod(&call.Request) || call.Kind == kv.KindDeleteRange) {
+			if userName, denial := h.authorize(&call.Request); isAudited(&call.Request, denial) {
+				auditedCalls = append(auditedCalls, call)
+				recordFuncs = append(recordFuncs, func() { h.recorder.RecordRequest(&call.Request, userName, denial) })
+				continue
+			}
 		}
+		otherCalls = append(otherCalls, call)
+	}
+	if len(otherCalls) > 0 {
+		h.next.Submit(otherCalls)
+	}
+	if len(auditedCalls) > 0 {
+		go h.submitAfterRecords(auditedCalls, recordFuncs)
+	}
+}
+
+func (h *recordingHandler) submitAfterRecords(calls []*kv.Call, recordFuncs []func()) {
+	for _, writeRecord := range recordFuncs {
+		writeRecord()
 	}
 	h.next.Submit(calls)
 }
