@@ -89,9 +89,10 @@ func (s *slot) trimSharedTables() {
 	})
 	// Bytes is only an estimate, so the reservation covers the whole tables.
 	byteCount := sumTableSizes(shared)
-	if byteCount <= min(initialChunkSize, m.Tuning.SnapshotChunkSize) || !m.disk.ReserveOptional(byteCount) {
+	if byteCount <= min(initialChunkSize, m.Tuning.SnapshotChunkSize) || !m.reserveTrimSpace(byteCount) {
 		return
 	}
+	defer m.outgoingSnapshots.trimCount.Add(-1)
 	defer m.disk.ReleaseSpace(byteCount)
 	jobs := make([]*hotCompaction, len(shared))
 	for i := range shared {
@@ -99,6 +100,20 @@ func (s *slot) trimSharedTables() {
 	}
 	// After a failure, the snapshot sends the whole tables.
 	_ = m.checkTableWrite("trim hot tables", m.compactHotTables(jobs, admission.Flush, stepTimeout))
+}
+
+// reserveTrimSpace waits while other trims hold reservations, which far exceed what they write. On success it raises trimCount.
+func (m *Manager) reserveTrimSpace(byteCount int64) (isReserved bool) {
+	trimCount := &m.outgoingSnapshots.trimCount
+	m.waitUntil(maxOutgoingSnapshotCount*stepTimeout, func() bool {
+		// The count is raised first, so that it includes every trim whose reservation can cause a refusal.
+		hasOtherTrims := trimCount.Add(1) > 1
+		if isReserved = m.disk.ReserveOptional(byteCount); !isReserved {
+			hasOtherTrims = trimCount.Add(-1) > 0 || hasOtherTrims
+		}
+		return isReserved || !hasOtherTrims
+	})
+	return isReserved
 }
 
 // compactHotTables discards the outputs of a replica whose lease is not free within leaseTimeout.

@@ -76,6 +76,8 @@ type outgoingSnapshots struct {
 	permits *sched.Semaphore
 	mutex   sync.Mutex
 	sources map[snapshotID]*snapshotSource
+	// trimCount counts the calls of trimSharedTables that hold disk space.
+	trimCount atomic.Int32
 }
 
 // snapshotSource serves the tables of one offer. The newest are built in memory from the memtables, so that sending writes nothing to disk.
