@@ -83,6 +83,8 @@ type nodeRecord struct {
 	firstReport, lastReport reportNumber
 	// firstVotingReport is the report since which the node has been up and able to vote.
 	firstVotingReport reportNumber
+	// hasNodeObstacle is reportRequest.HasNodeObstacle.
+	hasNodeObstacle bool
 	// blockedAt is since when the node reports but does not answer at its address, or zero.
 	blockedAt time.Time
 	isProbing bool
@@ -109,6 +111,8 @@ type rangeRecord struct {
 	lastError    string
 	// unreachableNodes are the receivers that leader could not reach since the last successful operation.
 	unreachableNodes []keyspace.NodeID
+	// failedLeaders are the leaders that could not reach a receiver since the last successful move.
+	failedLeaders []keyspace.NodeID
 }
 
 func newCoordinator(s *service, term keyspace.Term) *coordinator {
@@ -178,6 +182,7 @@ func (c *coordinator) handleReport(request reportRequest) (reportResponse, error
 	}
 	response := reportResponse{Term: c.term, RouteSource: c.findRouteSource(request.NodeID, state)}
 	response.Redundancy = c.getRedundancy(request.NodeID)
+	response.IsVerdictConclusive = c.isVerdictConclusive(request.NodeID, response.Redundancy)
 	if newer := c.getStateIfNewer(request.SystemVersion); newer != nil && (request.IsStateAwaited || c.admitStateResponse()) {
 		response.State = newer
 	}
@@ -236,6 +241,7 @@ func (c *coordinator) recordReport(request *reportRequest, state *system.State) 
 		c.wakeup.Notify()
 	}
 	node.load, node.reportedAt, node.hasLostLeader = request.Load, now, false
+	node.hasNodeObstacle = request.HasNodeObstacle
 	node.capacity.AddSample(now, float64(request.Load.ShedShare), &state.Settings)
 	if !request.Load.IsDiskStalled {
 		node.stalledSince = time.Time{}

@@ -148,6 +148,8 @@ type reportRequest struct {
 	ClusterVersion int  `cbor:"10,keyasint"`
 	// ProcessID changes with each start of the node.
 	ProcessID uint64 `cbor:"11,keyasint"`
+	// HasNodeObstacle is set while Readiness.CheckNode fails.
+	HasNodeObstacle bool `cbor:"12,keyasint,omitempty"`
 }
 
 type reportResponse struct {
@@ -158,6 +160,8 @@ type reportResponse struct {
 	// RouteSource is the node from which to copy directory changes.
 	RouteSource keyspace.NodeID `cbor:"3,keyasint"`
 	Redundancy  *redundancy     `cbor:"10,keyasint,omitempty"`
+	// IsVerdictConclusive lets Redundancy end the obstacle of Readiness.CheckNode.
+	IsVerdictConclusive bool `cbor:"11,keyasint,omitempty"`
 }
 
 type routesRequest struct {

@@ -137,6 +137,8 @@ func (c *coordinator) finishOperation(operation *placement.Operation, records []
 		record.failureCount, record.lastError, record.unreachableNodes = 0, "", nil
 		if operation.Kind != placement.OperationMove {
 			record.busyUntil = reportedAt
+		} else {
+			record.failedLeaders = nil
 		}
 	}
 	failureCount := records[0].failureCount

@@ -91,6 +91,9 @@ func (c *coordinator) recordUnreachableReceivers(record *rangeRecord, leader key
 	for _, id := range record.targetNodes {
 		if c.isUnreachableFrom(leader, id) && !slices.Contains(record.unreachableNodes, id) {
 			record.unreachableNodes = append(record.unreachableNodes, id)
+			if !slices.Contains(record.failedLeaders, leader) {
+				record.failedLeaders = append(record.failedLeaders, leader)
+			}
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 )
 
 // Readiness is what a node knows from its reports about the rest of the cluster. It is thread-safe.
@@ -19,7 +20,8 @@ type Readiness struct {
 }
 
 func newReadiness() *Readiness {
-	return &Readiness{obstacle: errors.New("the system leader is waiting for the nodes' reports")}
+	obstacle := errors.New("the system leader is waiting for the nodes' reports")
+	return &Readiness{obstacle: obstacle, nodeObstacle: obstacle}
 }
 
 // CheckCluster fails unless every range has a majority, and has had all its replicas since this process started.
@@ -29,7 +31,7 @@ func (r *Readiness) CheckCluster() error {
 	return r.obstacle
 }
 
-// CheckNode fails while the coordinator finds that this node could not stand in for a peer that stops.
+// CheckNode fails while the coordinator finds that this node could not stand in for a peer that stops, and until it has assessed this process.
 func (r *Readiness) CheckNode() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -43,14 +45,15 @@ func (r *Readiness) IsSystemReachable() bool {
 	return r.isSystemReachable
 }
 
-// recordReport takes the outcome of a report. verdict is nil if the coordinator has none yet.
-func (r *Readiness) recordReport(nodeID keyspace.NodeID, verdict *redundancy, err error) {
+// recordReport takes the outcome of a report that carried load.
+func (r *Readiness) recordReport(nodeID keyspace.NodeID, load *nodeapi.NodeLoad, response *reportResponse, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isSystemReachable = err == nil
+	verdict := response.Redundancy
 	if verdict != nil && verdict.WeakestNode == nodeID {
 		r.nodeObstacle = errors.New(verdict.WeakestNodeObstacle)
-	} else if verdict != nil || err != nil {
+	} else if response.IsVerdictConclusive || err != nil && canVote(load) {
 		// An outage of the system range must not keep a node that has recovered out of service.
 		r.nodeObstacle = nil
 	}

@@ -55,7 +55,7 @@ func (c *coordinator) assessRedundancy(cluster *placement.Cluster) *redundancy {
 		if !c.hasConnectedQuorum(&current.Descriptor, isVoting) {
 			result.UnavailableCount++
 		}
-		if countCurrentVoters(current, isVoting) < requiredCount {
+		if countCurrentVoters(current, isVoting) < requiredCount || len(c.listFullMinority(&current.Descriptor, isVoting)) > 0 {
 			deficientCount++
 		}
 	}

@@ -101,9 +101,9 @@ func (r *reporter) exchangeReport() (bool, error) {
 	response, err := router.CallRange(r.Router, sendReport, keyspace.SystemKey, reportRequest{
 		NodeID: r.NodeID, Address: r.Address, Zone: r.Zone, Load: load, Ranges: changes, ClusterVersion: version.Cluster,
 		SystemVersion: r.Host.GetSystemState().Version, IsStateAwaited: r.isStateAwaited.Swap(false),
-		ProcessID: r.routes.streamID,
+		ProcessID: r.routes.streamID, HasNodeObstacle: r.readiness.CheckNode() != nil,
 	}, now.Add(reportTimeout))
-	r.readiness.recordReport(r.NodeID, response.Redundancy, err)
+	r.readiness.recordReport(r.NodeID, &load, &response, err)
 	if err != nil {
 		return false, err
 	}

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/placement"
@@ -10,11 +11,12 @@ import (
 
 // nodeDeficit is why a node that is up could not stand in for a peer that stops.
 type nodeDeficit struct {
-	cutLinkCount, laggingRangeCount int
+	cutLinkCount, diskLimitRangeCount, laggingRangeCount int
 }
 
 func (d nodeDeficit) compareSeverity(other nodeDeficit) int {
-	return cmp.Or(cmp.Compare(d.cutLinkCount, other.cutLinkCount), cmp.Compare(d.laggingRangeCount, other.laggingRangeCount))
+	return cmp.Or(cmp.Compare(d.cutLinkCount, other.cutLinkCount), cmp.Compare(d.diskLimitRangeCount, other.diskLimitRangeCount),
+		cmp.Compare(d.laggingRangeCount, other.laggingRangeCount))
 }
 
 // findWeakestNode requires the mutex. It returns the voting node with the worst deficit, and a description, or zero.
@@ -24,9 +26,12 @@ func (c *coordinator) findWeakestNode(cluster *placement.Cluster, isVoting map[k
 	isWitness := func(witnessID, id keyspace.NodeID) bool {
 		return isVoting[witnessID] && isVoting[id] && c.nodes[witnessID].lastReport > c.nodes[id].firstVotingReport
 	}
-	laggingCounts := map[keyspace.NodeID]int{}
+	laggingCounts, diskLimitCounts := map[keyspace.NodeID]int{}, map[keyspace.NodeID]int{}
 	for i := range cluster.Ranges {
 		r := &cluster.Ranges[i]
+		for _, id := range c.listFullMinority(&r.Descriptor, isVoting) {
+			diskLimitCounts[id]++
+		}
 		// A leader that finds most members behind is itself impaired.
 		if 2*len(r.Stats.LaggingNodes) > len(r.Descriptor.Replicas) {
 			continue
@@ -39,7 +44,7 @@ func (c *coordinator) findWeakestNode(cluster *placement.Cluster, isVoting map[k
 	}
 	var worst nodeDeficit
 	for _, node := range cluster.Nodes {
-		deficit := nodeDeficit{laggingRangeCount: laggingCounts[node.ID]}
+		deficit := nodeDeficit{diskLimitRangeCount: diskLimitCounts[node.ID], laggingRangeCount: laggingCounts[node.ID]}
 		for _, peerID := range c.nodes[node.ID].load.UnreachablePeers {
 			if isWitness(peerID, node.ID) && c.isLinkCut(node.ID, peerID) {
 				deficit.cutLinkCount++
@@ -52,8 +57,37 @@ func (c *coordinator) findWeakestNode(cluster *placement.Cluster, isVoting map[k
 	switch {
 	case worst.cutLinkCount > 0:
 		obstacle = fmt.Sprintf("the node cannot reach %d running nodes that share its ranges", worst.cutLinkCount)
+	case worst.diskLimitRangeCount > 0:
+		obstacle = fmt.Sprintf("the node is at its disk limit, and cannot store the writes of %d ranges", worst.diskLimitRangeCount)
 	case worst.laggingRangeCount > 0:
 		obstacle = fmt.Sprintf("the node is behind in %d ranges", worst.laggingRangeCount)
 	}
 	return weakestID, obstacle
+}
+
+// listFullMinority requires the mutex. It returns the voters that are at their disk limit, if the others form a majority.
+// Otherwise the range already refuses writes, and a restart may be the remedy.
+func (c *coordinator) listFullMinority(descriptor *keyspace.Descriptor, isVoting map[keyspace.NodeID]bool) (ids []keyspace.NodeID) {
+	for _, member := range descriptor.Replicas {
+		if member.Role == keyspace.RoleLearner || !isVoting[member.NodeID] {
+			continue
+		}
+		if c.nodes[member.NodeID].load.IsAtDiskLimit {
+			ids = append(ids, member.NodeID)
+		}
+	}
+	if len(ids) > 0 && descriptor.HasQuorum(func(member keyspace.Replica) bool { return !slices.Contains(ids, member.NodeID) }) {
+		return ids
+	}
+	return nil
+}
+
+// isVerdictConclusive reports whether the last verdict may end a node's obstacle. It must rest on reports made since the node
+// can vote, and the probe of another weakest node must already fail, or all probes would pass for a moment.
+func (c *coordinator) isVerdictConclusive(id keyspace.NodeID, verdict *redundancy) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	node := c.nodes[id]
+	return verdict != nil && canVote(&node.load) && verdict.oldestReport >= node.firstVotingReport &&
+		(verdict.WeakestNode == 0 || c.nodes[verdict.WeakestNode].hasNodeObstacle)
 }

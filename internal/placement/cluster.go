@@ -82,6 +82,8 @@ type Range struct {
 	LastError string
 	// UnreachableNodes are the receivers of failed moves that Leader could not reach.
 	UnreachableNodes []keyspace.NodeID
+	// FailedLeaders are the leaders that could not reach a receiver since the last successful move.
+	FailedLeaders []keyspace.NodeID
 }
 
 // OperationKind selects what an Operation does.

@@ -45,13 +45,18 @@ func (m *model) repairRanges() {
 }
 
 // planRepair moves r to target. If the leader has failed to reach a receiver there, other receivers or another leader are tried.
+// Once every possible leader has failed, the replica count takes precedence over the spread across zones.
 func (m *model) planRepair(r *rangeModel, target nodeSet) {
 	current := r.copyset.members
 	if target.subtractSet(current).containsAnyID(r.UnreachableNodes) {
 		other := m.selectRepairTarget(r, r.UnreachableNodes)
-		if len(other) == len(target) && other.getZonePenalty() <= target.getZonePenalty() && m.canReceiveCopies(other.subtractSet(current)) {
+		isUsable := len(other) == len(target) && m.canReceiveCopies(other.subtractSet(current))
+		successor := r.selectFollower(dimensionLeaders, func(n *nodeModel) bool { return !slices.Contains(r.FailedLeaders, n.ID) })
+		isKept := func(n *nodeModel) bool { return !n.mustEvacuate }
+		isLastOption := successor == nil && other.countNodes(isKept) > current.countNodes(isKept)
+		if isUsable && (other.getZonePenalty() <= target.getZonePenalty() || isLastOption) {
 			target = other
-		} else if successor := r.selectSuccessor(); successor != nil {
+		} else if successor = cmp.Or(successor, r.selectSuccessor()); successor != nil {
 			m.planTransfer(r, successor, ReasonRepair)
 			return
 		}
