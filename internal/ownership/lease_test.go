@@ -74,9 +74,13 @@ func TestEitherSystemRangeOrBucketGrantsLeases(t *testing.T) {
 					other := c.Nodes[(index+1)%len(c.Nodes)]
 					c.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, member, other)
 					requireService()
+					isCutReported := false
 					for _, checked := range c.Nodes {
-						// The probe reports a cut link only after it has found a lease.
-						if err := checked.CheckServing(); err != nil && !strings.Contains(err.Error(), "cannot reach 1 running nodes") {
+						// One end may report the cut link, which the probe does only after it has found a lease.
+						err, mayReportCut := checked.CheckServing(), !isCutReported && (checked == member || checked == other)
+						if mayReportCut && err != nil && strings.Contains(err.Error(), "cannot reach 1 running nodes") {
+							isCutReported = true
+						} else {
 							c.RequireNoError(err)
 						}
 					}
