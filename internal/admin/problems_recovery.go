@@ -37,7 +37,7 @@ func (s *Status) checkRecoveryPoints(problems *problemList) {
 			"Run `tierkv gc run` to see the error. No point is published during gc_paused.")
 	}
 	if s.State.Retention.IsPaused {
-		problems.addProblem("retention_paused", SeverityNotice, "The retention rules are paused, and remove nothing.",
+		problems.addProblem("retention_paused", SeverityNotice, "The paused retention rules remove nothing.",
 			"Check `tierkv retention resume --dry-run`, and then run `tierkv retention resume`.")
 	}
 	if pin := s.State.Recovery.Pin; pin.IsActive() && !s.State.Restore.IsRecovery {
