@@ -19,18 +19,36 @@ const (
 	maxOfferInterval = 3 * stepTimeout
 )
 
-// quorumNeed is the latest series of required offers that overlap a replica.
+// quorumNeed is an uninterrupted series of required offers.
 type quorumNeed struct{ firstOfferAt, lastOfferAt time.Time }
 
-func (n *quorumNeed) recordOffer(now time.Time) {
-	if now.Sub(n.lastOfferAt) > maxOfferInterval {
-		n.firstOfferAt = now
+// quorumNeeds has the current series of each range whose offers overlap a replica.
+type quorumNeeds map[keyspace.RangeID]quorumNeed
+
+func (s *slot) recordOffer(offer *snapshotOffer) {
+	now, rangeID := s.worker.now, offer.State.Descriptor.ID
+	need := s.quorumNeeds[rangeID]
+	if now.Sub(need.lastOfferAt) > maxOfferInterval {
+		need.firstOfferAt = now
 	}
-	n.lastOfferAt = now
+	need.lastOfferAt = now
+	switch {
+	case !offer.IsRequired:
+		delete(s.quorumNeeds, rangeID)
+	case s.quorumNeeds == nil:
+		s.quorumNeeds = quorumNeeds{rangeID: need}
+	default:
+		s.quorumNeeds[rangeID] = need
+	}
 }
 
-func (n *quorumNeed) isLasting(now time.Time) bool {
-	return now.Sub(n.lastOfferAt) <= maxOfferInterval && n.lastOfferAt.Sub(n.firstOfferAt) >= quorumNeedDelay
+func (n quorumNeeds) hasLastingNeed(now time.Time) bool {
+	for _, need := range n {
+		if now.Sub(need.lastOfferAt) <= maxOfferInterval && need.lastOfferAt.Sub(need.firstOfferAt) >= quorumNeedDelay {
+			return true
+		}
+	}
+	return false
 }
 
 // checkDisposable fails unless a majority serves each key of the replica that is outside the spans of successors.
@@ -38,7 +56,7 @@ func (n *quorumNeed) isLasting(now time.Time) bool {
 func (s *slot) checkDisposable(successors ...keyspace.Span) error {
 	var otherSpans []keyspace.Span
 	s.run(func(r *replica.Replica) {
-		if state := r.GetState(); state != nil && !s.quorumNeed.isLasting(s.worker.now) {
+		if state := r.GetState(); state != nil && !s.quorumNeeds.hasLastingNeed(s.worker.now) {
 			otherSpans = state.Descriptor.Span.ListGaps(successors)
 		}
 	})
@@ -56,9 +74,7 @@ func (s *slot) checkDisposable(successors ...keyspace.Span) error {
 func (m *Manager) checkReplaceable(offer *snapshotOffer) error {
 	span := offer.State.Descriptor.Span
 	for _, s := range m.spans.listOverlapping(span, nil) {
-		if offer.IsRequired {
-			s.run(func(*replica.Replica) { s.quorumNeed.recordOffer(s.worker.now) })
-		}
+		s.run(func(*replica.Replica) { s.recordOffer(offer) })
 		// A recovery makes its offers locally, and only after it has read what they replace.
 		if state := s.getState(); state != nil && state.Descriptor.Span.Start >= span.Start && offer.From != m.NodeID {
 			if err := s.checkDisposable(span); err != nil {

@@ -60,7 +60,7 @@ type slot struct {
 	// tombstoneGeneration is the newest generation whose tombstones may have filled a page of a scan.
 	tombstoneGeneration keyspace.Generation
 	tombstoneSpan       *nodeapi.TombstoneSpan
-	quorumNeed          quorumNeed
+	quorumNeeds         quorumNeeds
 	// learnerDeadline is when the leader stops waiting for the learners of a membership change.
 	learnerDeadline time.Time
 	// boundaryHoldUntil keeps splits and merges from starving manifest edits (I4).

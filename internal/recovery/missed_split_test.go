@@ -10,12 +10,16 @@ import (
 
 // The survivor misses a split at "m", and then has the last copy of the right half. News of the left half must not destroy it.
 func TestSurvivorThatMissedSplitKeepsRightHalf(t *testing.T) {
-	for name, test := range map[string]struct{ isMember, isMerged, isAddedAgain, changesLeader bool }{
-		"removed":           {},
-		"added again":       {isAddedAgain: true},
-		"merged":            {isMerged: true},
-		"narrower snapshot": {isMember: true},
-		"new leader":        {isMember: true, changesLeader: true},
+	for name, test := range map[string]struct {
+		isMember, isMerged, isAddedAgain bool
+		leaderChangeCount                int
+	}{
+		"removed":             {},
+		"added again":         {isAddedAgain: true},
+		"merged":              {isMerged: true},
+		"narrower snapshot":   {isMember: true},
+		"new leader":          {isMember: true, leaderChangeCount: 1},
+		"several new leaders": {isMember: true, leaderChangeCount: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.Run(t, newRangeOptions(6), func(c *nodetest.Cluster) {
@@ -43,11 +47,11 @@ func TestSurvivorThatMissedSplitKeepsRightHalf(t *testing.T) {
 				if c.StartNode(survivor); test.isAddedAgain {
 					_ = tryMove(c, "c", c.Now().Add(10*time.Second), leftMembers...)
 				}
-				if test.changesLeader {
-					c.Sleep(5 * time.Second)
+				for i := range test.leaderChangeCount {
+					c.Sleep(4 * time.Second)
 					// The new leader then offers its snapshot before it knows the other follower's log.
 					c.SetLinkFaults(nodetest.LinkFaults{Delay: 50 * time.Millisecond}, others[0], others[1])
-					moveRange(c, "c", others[1], others[0], survivor)
+					moveRange(c, "c", others[1-i%2], others[i%2], survivor)
 				}
 				c.Sleep(30 * time.Second)
 				c.RequireNoError(newClient(c).RecoverRanges(nil))
