@@ -22,6 +22,8 @@ var damages = map[string]func(data []byte) []byte{
 	// A node that has cached the index needs only the first block, so that must be cut too.
 	"truncated": func(data []byte) []byte { return data[:8] },
 	"corrupt":   func(data []byte) []byte { data[3] ^= 1; return data },
+	// This keeps the first block and removes the index.
+	"halved": func(data []byte) []byte { return data[:len(data)/2] },
 }
 
 // damageOnlyObject returns the name and the original content of the object.
@@ -77,7 +79,10 @@ func TestDamageWithoutAHotCopyIsAnErrorAndNeverNotFound(t *testing.T) {
 					c.KillNode(member)
 					c.StartNode(member)
 				}
-				if response := c.GetKey("a"); response.Status != kv.StatusFailed || !strings.Contains(response.Message, name) {
+				response := c.GetKey("a")
+				// The seed decides whether the leader has the index in its cache, and can then read the intact block.
+				hasReadIntactBlock := kind == "halved" && response.Status == kv.StatusOK && string(response.Value) == "value"
+				if !hasReadIntactBlock && (response.Status != kv.StatusFailed || !strings.Contains(response.Message, name)) {
 					t.Fatalf("the get gave status %q and message %q, expected a failure that names %s", response.Status, response.Message, name)
 				}
 				requireObjectProblems(t, c, name, 1, false)
