@@ -108,22 +108,34 @@ func (s Segments) ListTableBoundaries(runs ...manifest.Run) (boundaries []keyspa
 
 // ListNewerGaps returns a key in each gap of inputs where a reference of deeperRuns has a later window than the input
 // before it. A merge of ranges can order runs so, and a table across that gap would expire only after that reference.
-func (s Segments) ListNewerGaps(inputs, deeperRuns []manifest.Run) (boundaries []keyspace.Key) {
-	for deeper := range (manifest.Manifest{Runs: deeperRuns}).ListReferences() {
-		segment, window := s.locateReference(deeper)
+func (s Segments) ListNewerGaps(inputs, deeperRuns []manifest.Run) []keyspace.Key {
+	return s.listGaps(inputs, deeperRuns, func(input, deeper windowIndex) bool { return input < deeper })
+}
+
+// ListOlderGaps returns a key in each gap of inputs where a reference of shallowerRuns has an earlier window than the
+// input before it. That reference would expire only after a table across the gap.
+func (s Segments) ListOlderGaps(inputs, shallowerRuns []manifest.Run) []keyspace.Key {
+	return s.listGaps(inputs, shallowerRuns, func(input, shallower windowIndex) bool { return shallower < input })
+}
+
+// listGaps returns the start of each reference of otherRuns that overlaps no input, and whose window is inverted
+// relative to that of a preceding input.
+func (s Segments) listGaps(inputs, otherRuns []manifest.Run, isInverted func(input, other windowIndex) bool) (boundaries []keyspace.Key) {
+	for other := range (manifest.Manifest{Runs: otherRuns}).ListReferences() {
+		segment, window := s.locateReference(other)
 		if window == 0 {
 			continue
 		}
-		isInGap, followsOlder := true, false
+		isInGap, hasInversion := true, false
 		for _, run := range inputs {
-			isInGap = isInGap && len(run.SelectOverlapping(deeper.Span)) == 0
-			if before := run.SelectOverlapping(keyspace.Span{Start: segment.Span.Start, End: deeper.Span.Start}); len(before) > 0 {
+			isInGap = isInGap && len(run.SelectOverlapping(other.Span)) == 0
+			if before := run.SelectOverlapping(keyspace.Span{Start: segment.Span.Start, End: other.Span.Start}); len(before) > 0 {
 				_, previousWindow := s.locateReference(&before[len(before)-1])
-				followsOlder = followsOlder || previousWindow < window
+				hasInversion = hasInversion || isInverted(previousWindow, window)
 			}
 		}
-		if isInGap && followsOlder {
-			boundaries = append(boundaries, deeper.Span.Start)
+		if isInGap && hasInversion {
+			boundaries = append(boundaries, other.Span.Start)
 		}
 	}
 	return boundaries

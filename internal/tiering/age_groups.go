@@ -73,7 +73,7 @@ func (p *packer) writeAgeGroups(
 		return inputs.newMergedIterator(runs, state.Manifest.Deletions, new(int64))
 	}
 	// The packer keeps a pointer to each output, so the list must never be reallocated.
-	command, deeperRuns := edit, source.deeperRuns
+	command, deeperRuns, shallowerRuns := edit, source.deeperRuns, source.shallowerRuns
 	command.Older = make([]rangestate.CommitCompaction, 0, len(runs))
 	for first := 0; first < len(runs); {
 		if first > 0 {
@@ -84,7 +84,7 @@ func (p *packer) writeAgeGroups(
 		// The greatest depth puts each output where its oldest input was.
 		edit.Inputs, edit.Depth = runs[first:end], math.MaxInt32
 		source.replaced, source.isAgeGroup = edit.Inputs, true
-		source.deeperRuns = slices.Concat(runs[end:], deeperRuns)
+		source.deeperRuns, source.shallowerRuns = slices.Concat(runs[end:], deeperRuns), slices.Concat(shallowerRuns, runs[:first])
 		if source.entries = openRuns(edit.Inputs); first > 0 {
 			source.entries = newDifferenceIterator(source.entries, openRuns(runs[:first]))
 		}

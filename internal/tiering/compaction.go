@@ -233,6 +233,8 @@ func prepareEdit(state *rangestate.State, plan compactionPlan) (*rangestate.Comm
 	source := runSource{older: older, replaced: plan.inputs.Runs}
 	runs := state.Manifest.Runs
 	source.deeperRuns = slices.Concat(older.Runs, runs[len(runs)-min(plan.depth, len(runs)):])
+	clippedRuns := state.Manifest.Clip(span).Runs
+	source.shallowerRuns = clippedRuns[:len(clippedRuns)-len(older.Runs)-len(source.replaced)]
 	return &rangestate.CommitCompaction{Epoch: state.Descriptor.Epoch, Span: span, Inputs: plan.inputs.Runs, Depth: plan.depth}, source, nil
 }
 

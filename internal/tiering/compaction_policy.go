@@ -107,7 +107,8 @@ func getRewriteBudget(state *rangestate.State, options Options) (availableBytes,
 func findFragmentedRun(runs []manifest.Run, smallBytes int64, segments expiry.Segments) (index int, isFound bool) {
 	var totalCount, worstCount int64
 	for i, run := range runs {
-		boundaryCount := len(segments.ListTableBoundaries(run)) + len(segments.ListNewerGaps(runs[i:i+1], runs[i+1:]))
+		boundaryCount := len(segments.ListTableBoundaries(run)) + len(segments.ListNewerGaps(runs[i:i+1], runs[i+1:])) +
+			len(segments.ListOlderGaps(runs[i:i+1], runs[:i]))
 		fragmentCount := max(0, int64(len(run)-boundaryCount)-run.GetBytes()/smallBytes)
 		if totalCount += fragmentCount; fragmentCount > worstCount {
 			index, worstCount = i, fragmentCount

@@ -98,6 +98,8 @@ type runSource struct {
 	newestGeneration keyspace.Generation
 	// deeperRuns holds the runs below replaced, with their references outside its span. They may repeat.
 	deeperRuns []manifest.Run
+	// shallowerRuns holds the runs above replaced.
+	shallowerRuns []manifest.Run
 	// writeRun sets state and segments.
 	state    *rangestate.State
 	segments expiry.Segments
@@ -177,7 +179,8 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 	var open manifest.Reference
 	var lastKey []byte
 	boundaries := p.segments.SelectOverlapping(state.Descriptor.Span).ListTableBoundaries(source.replaced...)
-	boundaries = slices.Concat(boundaries, source.boundaries, p.segments.ListNewerGaps(source.replaced, source.deeperRuns))
+	boundaries = slices.Concat(boundaries, source.boundaries,
+		p.segments.ListNewerGaps(source.replaced, source.deeperRuns), p.segments.ListOlderGaps(source.replaced, source.shallowerRuns))
 	source.state, source.segments = state, p.segments
 	slices.Sort(boundaries)
 	for p.err == nil && source.entries.Next() {
