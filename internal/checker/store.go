@@ -154,17 +154,32 @@ func (s grpcStore) Write(ctx context.Context, request writeRequest) (err error) 
 	return convertGRPCError(err, client.ErrOutcomeUnknown)
 }
 
-// Scan fetches one page, which holds any scan of the workload.
+// Scan follows resume_key, since a page that runs out of time is shorter than its limit.
 func (s grpcStore) Scan(ctx context.Context, options client.ScanOptions) iter.Seq2[client.Entry, error] {
 	return func(yield func(client.Entry, error) bool) {
-		response, err := s.service.Scan(ctx, &tierkvv1.ScanRequest{Start: options.Start, End: options.End, Limit: uint32(options.Limit), Reverse: options.Reverse})
-		if err != nil {
-			yield(client.Entry{}, convertGRPCError(err, client.ErrUnavailable))
-			return
-		}
-		for _, entry := range response.GetEntries() {
-			if !yield(client.Entry{Key: entry.GetKey(), Value: entry.GetValue()}, nil) {
+		request := &tierkvv1.ScanRequest{Start: options.Start, End: options.End, Limit: uint32(options.Limit), Reverse: options.Reverse}
+		for {
+			response, err := s.service.Scan(ctx, request)
+			if err != nil {
+				yield(client.Entry{}, convertGRPCError(err, client.ErrUnavailable))
 				return
+			}
+			for _, entry := range response.GetEntries() {
+				if !yield(client.Entry{Key: entry.GetKey(), Value: entry.GetValue()}, nil) {
+					return
+				}
+			}
+			entryCount, resumeKey := uint32(len(response.GetEntries())), response.GetResumeKey()
+			if len(resumeKey) == 0 || options.Limit > 0 && entryCount >= request.Limit {
+				return
+			}
+			if options.Limit > 0 {
+				request.Limit -= entryCount
+			}
+			if options.Reverse {
+				request.End = resumeKey
+			} else {
+				request.Start = resumeKey
 			}
 		}
 	}
