@@ -174,18 +174,23 @@ func (c *cluster) watchRetiredFiles() {
 	// While clearID was the damaged node, clearDisk had no retired files. Any later ones are therefore that node's.
 	var clearDisk *vfs.Memory
 	var clearID keyspace.NodeID
+	// A power loss can restore a part of a deleted archive, which still belongs to the node that it was checked for.
+	checkedArchives := map[retiredArchive]bool{}
+	listUncheckedArchives := func(m *machine) []retiredArchive {
+		return slices.DeleteFunc(m.listRetiredArchives(), func(archive retiredArchive) bool { return checkedArchives[archive] })
+	}
 	for ; ; c.process.Sleep(pollInterval) {
 		m, retiredID := c.damagedMachine, c.damagedNodeID
 		if m == nil {
 			continue
-		} else if !m.hasRetiredWAL() {
+		} else if len(listUncheckedArchives(m)) == 0 {
 			clearDisk, clearID = m.disk, retiredID
 			continue
 		} else if m.getNodeID() <= retiredID && (m.disk != clearDisk || retiredID != clearID) {
 			continue
 		}
-		disk := m.disk
-		for m.hasRetiredWAL() {
+		disk, archives := m.disk, listUncheckedArchives(m)
+		for len(listUncheckedArchives(m)) > 0 {
 			c.process.Sleep(pollInterval)
 		}
 		// A power loss can undo a rename whose sync failed. The WAL is then in its old directory, with the marker.
@@ -200,14 +205,26 @@ func (c *cluster) watchRetiredFiles() {
 				c.failRun("%s deleted the files of node %d, a voter of %v (I15)", m.address, retiredID, route.Descriptor)
 			}
 		}
+		for _, archive := range archives {
+			checkedArchives[archive] = true
+		}
 	}
 }
 
-// hasRetiredWAL ignores the file OWNER, which a power loss can restore after the deletion of its archive.
-func (m *machine) hasRetiredWAL() bool {
-	return slices.ContainsFunc(m.disk.ListFiles(), func(file vfs.FileInfo) bool {
-		return getTopDirectory(file.Name) == "retired" && strings.Contains(file.Name, "/wal/")
-	})
+type retiredArchive struct {
+	disk      *vfs.Memory
+	directory string
+}
+
+// listRetiredArchives names an archive once for each of its WAL files. It ignores the file OWNER, which a power loss can
+// restore after the deletion of its archive.
+func (m *machine) listRetiredArchives() (archives []retiredArchive) {
+	for _, file := range m.disk.ListFiles() {
+		if directory, _, isWAL := strings.Cut(file.Name, "/wal/"); isWAL && getTopDirectory(file.Name) == "retired" {
+			archives = append(archives, retiredArchive{m.disk, directory})
+		}
+	}
+	return archives
 }
 
 func (m *machine) hasDirectory(name string) bool {
