@@ -33,14 +33,11 @@ func (p Position) isBefore(other Position) bool { return ComparePositions(p, oth
 
 // GetFloorForPeers returns this replica's share of another member's floor.
 // The shares of voters that meet every majority include all that the member has helped to elect or commit.
-// A replica that cannot lead leaves out its uncommitted entries, which no candidate might ever have.
-func (c *Core) GetFloorForPeers(canLead bool) Floor {
+func (c *Core) GetFloorForPeers() Floor {
 	lastIndex := c.log.getLastIndex()
 	if c.role == RoleLeader {
 		// Later entries are not committed, and would make the range wait for this replica if it failed.
 		lastIndex = max(c.state.Commit, c.leadership.inheritedIndex)
-	} else if !canLead {
-		lastIndex = c.state.Commit
 	}
 	lastTerm, _ := c.log.getTerm(lastIndex)
 	return Floor{Term: c.state.Term, Last: Position{Index: lastIndex, Term: lastTerm}}

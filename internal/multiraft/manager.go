@@ -93,7 +93,7 @@ func (m *Manager) Start(coldReader *cold.Reader, methods *nodeapi.Registry) {
 	m.methods = methods
 	m.registerMethods()
 	m.registerGauges()
-	// A damaged replica must not give its uncommitted entries as a floor.
+	// A damaged replica must leave the first election to the others.
 	m.reportDamagedTables()
 	for _, w := range m.workers {
 		m.Scheduler.Go(w.runLoop)

@@ -132,7 +132,7 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 	}
 	var capture *replica.Capture
 	s.run(func(r *replica.Replica) {
-		if isNeeded(r) {
+		if isNeeded(r) && !r.IsDamaged() {
 			capture, s.logHoldUntil, isRequired = new(r.CaptureSnapshot()), m.getDeadline(stepTimeout), r.NeedsForQuorum(to)
 		}
 	})
@@ -166,7 +166,7 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 	})
 }
 
-var errSnapshotAbandoned = errors.New("the leader or the members changed, or the receiver stopped responding")
+var errSnapshotAbandoned = errors.New("the leader or the members changed, the sender is damaged, or the receiver stopped responding")
 
 // offerSnapshot waits for the receiver for as long as it keeps reading and isNeeded holds.
 func (m *Manager) offerSnapshot(to keyspace.NodeID, offer snapshotOffer, source *snapshotSource, isNeeded func() bool) error {

@@ -25,6 +25,8 @@ type electionTimer struct {
 	questionedAt    time.Time
 	// preVoteAt is the arrival of the last pre-vote.
 	preVoteAt time.Time
+	// replicationDeadline bounds the leadership that a damaged replica has campaigned for.
+	replicationDeadline time.Time
 }
 
 // heartbeatTimer lets a leader notice members that made no progress for a whole tick. Healthy traffic causes no heartbeats.
@@ -75,14 +77,14 @@ func (r *Replica) tickLeader() bool {
 	timer, status := &r.heartbeat, r.group.GetStatus()
 	hasTransferFailed := status.IsTransferring && r.host.GetTime().After(timer.transferDeadline)
 	isBlocked := r.tickBlockedLog(status)
-	if hasTransferFailed || isBlocked || r.isDamaged || !r.host.IsAlive(r.options.NodeID) || !r.hasLiveQuorum() {
+	if hasTransferFailed || isBlocked || r.isDamaged && !r.isReplicatingTail(status) || !r.host.IsAlive(r.options.NodeID) || !r.hasLiveQuorum() {
 		r.group.StepDown()
 		r.host.ScheduleProcessing()
 		return true
 	}
 	isStalled := r.reads.isRoundUnconfirmed(timer.readRound)
 	isCommitBehind := false
-	isBusy := status.IsTransferring || len(r.reads.rounds) > 0
+	isBusy := r.isDamaged || status.IsTransferring || len(r.reads.rounds) > 0
 	for _, member := range r.group.GetMembers() {
 		if member.ID != r.id && r.host.IsAlive(member.NodeID) && !slices.Contains(r.deferredMembers, member.ID) {
 			progress := r.group.GetProgress(member.ID)
@@ -120,7 +122,7 @@ func (r *Replica) tickCandidate() bool {
 	if now.Before(r.election.campaignAt) {
 		return true
 	}
-	if r.isDamaged || r.defersToOtherVoters() {
+	if r.isDamaged && !r.shouldReplicateTail() || r.defersToOtherVoters() {
 		r.announceNotLeader()
 		return true
 	}
@@ -128,6 +130,9 @@ func (r *Replica) tickCandidate() bool {
 		// Keep the voters' order for the moment when the obstacle ends for all of them.
 		r.election.campaignAt = now.Add(time.Duration(r.getElectionRank()) * r.options.ElectionStagger)
 		return true
+	}
+	if r.isDamaged {
+		r.election.replicationDeadline = now.Add(r.options.ElectionStagger<<maxBackoffShift + r.options.TransferTimeout)
 	}
 	r.Campaign()
 	return true

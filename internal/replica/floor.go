@@ -1,9 +1,17 @@
 package replica
 
-import "github.com/curlew-grid/tierkv/internal/consensus"
+import (
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+)
+
+// damagedCampaignStaggerCount is how long a damaged replica leaves the election to the others, in units of ElectionStagger.
+const damagedCampaignStaggerCount = 10
 
 // GetFloorForPeers returns this replica's evidence for the member on a restarted node.
-func (r *Replica) GetFloorForPeers() consensus.Floor { return r.group.GetFloorForPeers(!r.isDamaged) }
+func (r *Replica) GetFloorForPeers() consensus.Floor { return r.group.GetFloorForPeers() }
 
 // HasUnappliedMembers reports whether a committed entry may have changed the members of GetState.
 func (r *Replica) HasUnappliedMembers() bool { return r.group.HasUnappliedMembers() }
@@ -21,4 +29,20 @@ func (r *Replica) IsBelowFloor() bool { return r.group.IsBelowFloor() }
 func (r *Replica) MayBeNeededForElection() bool {
 	maxCampaignInterval := 2 * r.options.ElectionStagger << maxBackoffShift
 	return r.state != nil || r.host.GetTime().Sub(r.election.preVoteAt).Abs() < 2*maxCampaignInterval
+}
+
+// shouldReplicateTail reports whether a damaged replica campaigns, only to replicate its log.
+// Its uncommitted entries may hold an acknowledged write, and so be a floor that no other candidate reaches.
+func (r *Replica) shouldReplicateTail() bool {
+	status := r.group.GetStatus()
+	return status.LastIndex > status.Commit &&
+		r.host.GetTime().Sub(r.election.leaderlessSince).Abs() >= damagedCampaignStaggerCount*r.options.ElectionStagger
+}
+
+// isReplicatingTail reports whether a leader that was elected while damaged still waits for a live member, within its deadline.
+func (r *Replica) isReplicatingTail(status consensus.Status) bool {
+	isBehind := func(member keyspace.Replica) bool {
+		return member.ID != r.id && r.host.IsAlive(member.NodeID) && r.group.GetProgress(member.ID).Commit < status.LastIndex
+	}
+	return r.host.GetTime().Before(r.election.replicationDeadline) && slices.ContainsFunc(r.group.GetMembers(), isBehind)
 }

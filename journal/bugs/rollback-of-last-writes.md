@@ -18,7 +18,7 @@ Floors are kept by range, so they also bind a replica that the rollback erased a
 | Saving positions more often, or a second sync for each write | The leader's own sync is still unannounced when the client is answered. |
 | Retiring a node that is behind a voter's log | Every node that was down is. |
 | A leader's last entry as the floor | Its uncommitted tail would stop the range if it failed next. It sends its commit index. |
-| The tail of a learner or a damaged replica as the floor | It cannot campaign, so no candidate might reach it. |
+| The tail of a learner as the floor | It cannot campaign, so no candidate might reach it. |
 | Floors in memory, with the disk unconfirmed until all are reached | One orphaned replica would turn every later crash into a power loss. |
 
 **Mistakes of the first version,** which a model-run check of this fix showed on real processes:
@@ -26,7 +26,7 @@ Floors are kept by range, so they also bind a replica that the rollback erased a
 - It trusted the local descriptor. After a move within the rollback, the old voters confirmed the disk, and only the new one had the write. The answers now carry members and tombstones.
   If they show newer members, the replica votes for nobody until enough of those have answered or a leader has brought it up to date.
 - It took the highest answer. With five replicas any three suffice, so the floor is now the lowest that a sufficient set gives, and later answers lower it.
-- A replica with a lost table file gave its uncommitted tail, and the range waited for ever.
+- A replica with a lost table file gave its uncommitted tail, and the range waited for ever. It now [replicates that tail](damaged-witness-hides-write.md).
 
 Simulator seed 7169 of `0cbf22f` then found that a confirmation which took effect after its request had ended left the floors in place, and that a blocked voter without data was not reported.
 
