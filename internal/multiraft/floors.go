@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -34,12 +35,18 @@ type floorKeeper struct {
 	signal sched.Signal
 	// isWaiting is set while a floor may be what keeps a range without a leader.
 	isWaiting atomic.Bool
+	// savedWitnesses is the durable value of floorWitnessesKey.
+	savedWitnesses atomic.Pointer[[]keyspace.NodeID]
 
 	// mutex guards the rest, and orders each change of a floor with the write of floorsKey.
 	mutex   *sched.Mutex
 	answers []peerEvidence
 	// inherited holds the floors that earlier boots left.
 	inherited map[keyspace.RangeID]consensus.Floor
+	// answeredNodes have answered in this boot, and inheritedWitnesses is the value of floorWitnessesKey at its start.
+	answeredNodes, inheritedWitnesses []keyspace.NodeID
+	// hasRequiredAnswer is set if this boot was unconfirmed when it took an answer.
+	hasRequiredAnswer bool
 }
 
 func (m *Manager) getEvidence(kv.Empty) (peerEvidence, error) {
@@ -61,9 +68,9 @@ func (m *Manager) getEvidence(kv.Empty) (peerEvidence, error) {
 	return answer, m.log.WaitSynced(m.log.GetLastSequence())
 }
 
-// adoptFloors implements peer.Options.AdoptFloors. An answer that is not required can still lower a floor.
+// adoptFloors implements peer.Options.AdoptFloors. An answer that is not required can still lower a floor, or reveal an erased replica.
 func (m *Manager) adoptFloors(peerID keyspace.NodeID, isRequired bool) error {
-	if !isRequired && len(m.listUnreachedFloors()) == 0 {
+	if !isRequired && !m.floors.isEvidenceMissing(peerID) && len(m.listUnreachedFloors()) == 0 {
 		return nil
 	}
 	answer, err := router.CallNode(m.Router, getEvidenceMethod, peerID, kv.Empty{}, m.getDeadline(stepTimeout))
@@ -75,7 +82,11 @@ func (m *Manager) adoptFloors(peerID keyspace.NodeID, isRequired bool) error {
 	defer keeper.mutex.Unlock()
 	// Other evidence may have come first.
 	isRequired = isRequired && !m.peers.IsConfirmed(nil)
-	keeper.answers = append(keeper.answers, answer)
+	// The floors of a required answer end if this boot followed a clean shutdown, which says nothing about an earlier rollback.
+	isMissingSinceEarlierBoot := len(keeper.inheritedWitnesses) > 0 && !slices.Contains(keeper.inheritedWitnesses, peerID)
+	mayRevealReplicas := isMissingSinceEarlierBoot || !isRequired && keeper.isEvidenceMissing(peerID)
+	keeper.answers, keeper.answeredNodes = append(keeper.answers, answer), append(keeper.answeredNodes, peerID)
+	keeper.hasRequiredAnswer = keeper.hasRequiredAnswer || isRequired
 	for _, rangeID := range m.listRangesInEvidence() {
 		w := m.getWorker(rangeID)
 		w.runLocked(func() {
@@ -83,6 +94,9 @@ func (m *Manager) adoptFloors(peerID keyspace.NodeID, isRequired bool) error {
 			s := w.slots.findSlot(rangeID)
 			if s != nil && s.replica.GetState() != nil {
 				local = s.replica.GetState().Descriptor
+			}
+			if mayRevealReplicas {
+				w.adoptErasedReplicaFloor(rangeID, s, answer)
 			}
 			floor, isSufficient := computeFloor(rangeID, local, keeper.answers)
 			_, hasFloor := w.floors[rangeID]
@@ -137,11 +151,12 @@ func (m *Manager) listUnreachedFloors() (floors []rangeFloor) {
 
 // saveFloors requires floors.mutex.
 func (m *Manager) saveFloors() {
-	value := codec.Marshal(m.listUnreachedFloors())
+	value, witnesses := codec.Marshal(m.listUnreachedFloors()), m.listFloorWitnesses()
 	// The entries and terms by which replicas have reached the omitted floors must be durable first.
 	m.haltOnError("sync the WAL", m.log.WaitSynced(m.log.GetLastSequence()))
-	m.commitCheckpoints(nil, checkpoint.Change{Key: floorsKey, Value: value})
+	m.commitCheckpoints(nil, checkpoint.Change{Key: floorsKey, Value: value}, checkpoint.Change{Key: floorWitnessesKey, Value: codec.Marshal(witnesses)})
 	m.advanceWitnessedSequence()
+	m.floors.savedWitnesses.Store(&witnesses)
 }
 
 // loadFloors precedes the creation of replicas.
@@ -149,9 +164,17 @@ func (m *Manager) loadFloors(records map[string][]byte) error {
 	var floors []rangeFloor
 	if value, isStored := records[floorsKey]; isStored {
 		if err := codec.Unmarshal(value, &floors); err != nil {
-			return err
+			return fmt.Errorf("checkpoint record %q: %w", floorsKey, err)
 		}
 	}
+	var witnesses []keyspace.NodeID
+	if value, isStored := records[floorWitnessesKey]; isStored {
+		if err := codec.Unmarshal(value, &witnesses); err != nil {
+			return fmt.Errorf("checkpoint record %q: %w", floorWitnessesKey, err)
+		}
+	}
+	m.floors.inheritedWitnesses = witnesses
+	m.floors.savedWitnesses.Store(&witnesses)
 	for _, stored := range floors {
 		m.getWorker(stored.RangeID).floors[stored.RangeID], m.floors.inherited[stored.RangeID] = stored.Floor, stored.Floor
 	}
@@ -175,7 +198,7 @@ func (m *Manager) dropFloors(shouldDrop func(keyspace.RangeID, *slot) bool) (kep
 			}
 		})
 	}
-	if keptCount < len(floors) {
+	if keptCount < len(floors) || !slices.Equal(m.listFloorWitnesses(), *m.floors.savedWitnesses.Load()) {
 		m.saveFloors()
 	}
 	if keptCount == 0 && m.peers.IsConfirmed(nil) {
@@ -186,6 +209,9 @@ func (m *Manager) dropFloors(shouldDrop func(keyspace.RangeID, *slot) bool) (kep
 
 // DiscardFloors follows an operator's statement that the disk was not rolled back.
 func (m *Manager) DiscardFloors() {
+	m.floors.mutex.Lock()
+	m.floors.inheritedWitnesses = nil
+	m.floors.mutex.Unlock()
 	m.dropFloors(func(keyspace.RangeID, *slot) bool { return true })
 	m.floors.isWaiting.Store(false)
 }

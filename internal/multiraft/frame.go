@@ -91,7 +91,9 @@ func (w *worker) deliverMessage(from keyspace.NodeID, target *eventTarget) {
 	if err := decodeEnvelope(target.rangeID, target.body, envelope); err != nil {
 		w.manager.Logger.Error("dropped a malformed message", "from", from, "error", err)
 	} else if s := w.findAddressee(envelope.RangeID, message); s != nil {
-		s.replica.HandleMessage(from, envelope)
+		if !s.isVoteWithheld(from, message) {
+			s.replica.HandleMessage(from, envelope)
+		}
 	} else if message.Kind == consensus.MessageQueryLeader {
 		w.outbox.addEnvelope(from, &replica.Envelope{RangeID: envelope.RangeID, Message: replica.NewNotLeaderMessage(message)})
 	}

@@ -47,7 +47,7 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 		return nil, err
 	}
 	if err := m.loadFloors(records); err != nil {
-		return nil, fmt.Errorf("checkpoint record %q: %w", floorsKey, err)
+		return nil, err
 	}
 	replay := newParallelReplay(m.Scheduler, recovered, len(m.workers))
 	m.log, err = wal.Open(wal.Options{

@@ -1,0 +1,91 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+)
+
+// loseMovedReplica moves the range of "key" onto a node that shared no range with its voters, and rolls that node back.
+// Only holder has the last write. The three returned nodes are down.
+func loseMovedReplica(c *nodetest.Cluster) (restored, holder, lagging *nodetest.Member) {
+	findMember := func(id keyspace.NodeID) *nodetest.Member {
+		return c.Nodes[slices.IndexFunc(c.Nodes, func(member *nodetest.Member) bool { return member.GetNodeID() == id })]
+	}
+	c.PutValue("stale", "key")
+	c.Sleep(10 * time.Second)
+	systemVoters := c.GetStatus().SystemVoters
+	var spareIDs []keyspace.NodeID
+	for _, member := range c.Nodes {
+		if _, isDataMember := c.ListRanges()[0].Descriptor.FindReplicaOnNode(member.GetNodeID()); !isDataMember && !slices.Contains(systemVoters, member.GetNodeID()) {
+			spareIDs = append(spareIDs, member.GetNodeID())
+		}
+	}
+	descriptor := c.ListRanges()[0].Descriptor
+	for _, replica := range descriptor.Replicas {
+		if slices.Contains(systemVoters, replica.NodeID) {
+			c.RequireNoError(admin.MoveReplica(c.Router, descriptor.ID, replica.NodeID, spareIDs[0], c.GetDeadline()))
+			spareIDs = spareIDs[1:]
+		}
+	}
+	c.Sleep(10 * time.Second)
+	info := c.ListRanges()[0]
+	followers := slices.DeleteFunc(slices.Clone(info.Descriptor.Replicas), func(replica keyspace.Replica) bool { return replica.NodeID == info.Leader })
+	holder, lagging = findMember(info.Leader), findMember(followers[0].NodeID)
+	if restored = findMember(systemVoters[0]); restored == c.FindSystemLeader() {
+		restored = findMember(systemVoters[1])
+	}
+	snapshot := restored.TakeSnapshot()
+	removed := findMember(followers[1].NodeID)
+	c.RequireNoError(admin.MoveReplica(c.Router, descriptor.ID, removed.GetNodeID(), restored.GetNodeID(), c.GetDeadline()))
+	c.Sleep(5 * time.Millisecond)
+	c.KillNode(lagging)
+	c.PutValue("current", "key")
+	for _, member := range c.Nodes {
+		if member != lagging {
+			c.KillNode(member)
+		}
+	}
+	restored.RestoreSnapshot(snapshot, false)
+	for _, member := range c.Nodes {
+		if member != restored && member != holder && member != lagging && member != removed {
+			c.StartNode(member)
+		}
+	}
+	return restored, holder, lagging
+}
+
+func TestRollbackOfMoveOntoNodeLosesNoWrite(t *testing.T) {
+	// After a second start, the machine's record or the bucket confirms the disk.
+	for name, stopAgain := range map[string]func(*nodetest.Cluster, *nodetest.Member){
+		"one start": nil,
+		"crash":     (*nodetest.Cluster).KillNode,
+		"shutdown and reboot": func(c *nodetest.Cluster, member *nodetest.Member) {
+			member.RecordShutdown(c.GetDeadline())
+			c.CutPower(member)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, nodetest.Options{NodeCount: 8, Settings: []string{"auto_balance=false"}}, func(c *nodetest.Cluster) {
+				restored, holder, lagging := loseMovedReplica(c)
+				c.StartNode(restored)
+				if c.Sleep(5 * time.Second); stopAgain != nil {
+					stopAgain(c, restored)
+				}
+				if c.StartNode(lagging); stopAgain != nil {
+					c.Sleep(time.Second)
+					c.StartNode(restored)
+				}
+				requireUnavailable(t, c)
+				// The holder may have saved the later position, which retires the node.
+				restored.IsStopAllowed = true
+				c.StartNode(holder)
+				c.RequireContents()
+			})
+		})
+	}
+}
