@@ -99,7 +99,7 @@ func (r *Replica) ReportSnapshot(to keyspace.ReplicaID, term keyspace.Term, isSu
 }
 
 // MarkDamaged records that a hot table is corrupt, and reports whether that is news. The log and votes are intact, so the replica keeps voting,
-// but it does not lead until a snapshot has replaced its data.
+// but until a snapshot has replaced its data it leads only to replicate its log.
 func (r *Replica) MarkDamaged() bool {
 	wasDamaged := r.isDamaged
 	r.isDamaged = true
