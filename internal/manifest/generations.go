@@ -54,7 +54,8 @@ func (r *Reference) SetOldestGenerations(inputs []Run, newestExcluded keyspace.G
 		return
 	}
 	spansByGeneration := map[deletion.Number][]keyspace.Span{}
-	generations := []deletion.Number{highest}
+	// lowest is listed even if no key has it, as in a clipped input, so that the first generation is raised too.
+	generations := []deletion.Number{lowest, highest}
 	for i := range overlapping {
 		for span, oldest := range overlapping[i].GetOldestGenerations().ListSpans() {
 			if oldest < highest {
