@@ -13,8 +13,13 @@ func (r *renewer) recordSnapshotReturn(stored *ownerRecord, state *system.State)
 		return nil
 	}
 	points := recoverypoint.Store{Objects: r.Objects, Scheduler: r.Scheduler, Priority: objstore.PriorityProbe}
+	deletedNonces, err := points.ListDeletedNonces(state.Recovery.Points)
+	if err != nil {
+		return err
+	}
+	command := system.RecoveryCommand{IsSnapshotReturn: true, DeletedPointNonces: deletedNonces}
 	return points.AbandonPoints(r.ClusterID, func() ([]system.RecoveryPoint, error) {
-		next, err := r.commitCommand(system.Command{Recovery: &system.RecoveryCommand{IsSnapshotReturn: true}})
+		next, err := r.commitCommand(system.Command{Recovery: &command})
 		if err != nil {
 			return nil, err
 		}

@@ -77,6 +77,34 @@ func TestDelayedLoadDoesNotFollowRecoveryOfAnotherSpan(t *testing.T) {
 	})
 }
 
+// newInterruptedClient returns a client whose command ends at its first change of the pin, before any range gets a request.
+func newInterruptedClient(c *nodetest.Cluster) recovery.Client {
+	r := c.NewRouter()
+	r.ObserveEffects(func(request *kv.Request) {
+		if request.Method == "recovery.commit_command" {
+			r.Close()
+		}
+	})
+	return recovery.Client{Router: r}
+}
+
+// The repeated command inherits UnfencedSpan from a pin with a point.
+func TestDelayedLoadDoesNotFollowRepeatedRecoveryOfAnotherSpan(t *testing.T) {
+	runWithDelayedLoad(t, func(c *nodetest.Cluster, pointID keyspace.GCEpoch) {
+		span := keyspace.NewPrefixSpan("m")
+		if _, err := newInterruptedClient(c).AbortRecovery(); err == nil {
+			t.Error("the interrupted AbortRecovery succeeded")
+		}
+		if newInterruptedClient(c).RecoverSpan(span, pointID) == nil {
+			t.Error("the interrupted RecoverSpan succeeded")
+		}
+		if pin := c.ReadSystemState().Recovery.Pin; pin.PointID != pointID || pin.LoadSpan != span {
+			t.Errorf("the pin is %+v, expected point %d and LoadSpan %s", pin, pointID, span)
+		}
+		c.RequireNoError(newClient(c).RecoverSpan(span, pointID))
+	})
+}
+
 func TestDelayedLoadDoesNotFollowAbort(t *testing.T) {
 	runWithDelayedLoad(t, func(c *nodetest.Cluster, _ keyspace.GCEpoch) {
 		if isAborted, err := newClient(c).AbortRecovery(); !isAborted || err != nil {

@@ -134,6 +134,9 @@ func (c Client) reportRangeLoss(s *survey, lost []lostSpan, isSystemLost bool) e
 	if err != nil {
 		return err
 	}
+	if err := c.checkIgnoredPoints(s.state, lost, summary); err != nil {
+		return err
+	}
 	if len(s.lost) > 0 {
 		c.reportLoss("Nodes %v do not answer, and will be removed permanently: their data is never used again.", s.lost)
 	}

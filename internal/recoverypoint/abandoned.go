@@ -1,6 +1,7 @@
 package recoverypoint
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,8 +11,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
-// getAbandonedListName returns the name of the record that lists the summaries which ListPoints ignores.
-func getAbandonedListName(id keyspace.ClusterID) string { return id.String() + "/abandoned-points" }
+// GetAbandonedListName returns the name of the record that lists the summaries which ListPoints ignores.
+func GetAbandonedListName(id keyspace.ClusterID) string { return id.String() + "/abandoned-points" }
 
 // AbandonPoints hides all stored points of a cluster but the result of getKeptPoints, and undoes earlier calls.
 // That function runs after the listing, and must keep the cluster from accepting any other point that is stored by then.
@@ -28,16 +29,62 @@ func (s Store) AbandonPoints(clusterID keyspace.ClusterID, getKeptPoints func() 
 	if err != nil {
 		return err
 	}
-	names = slices.AppendSeq(names, maps.Keys(publicationBySummary))
+	names = excludeSummaries(slices.AppendSeq(names, maps.Keys(publicationBySummary)), kept)
+	return s.Objects.PutVerified(s.Priority, GetAbandonedListName(clusterID), encodeRecord(names), s.getDeadline())
+}
+
+// ListDeletedNonces returns the nonces of those points whose summaries the bucket lacks.
+func (s Store) ListDeletedNonces(points []system.RecoveryPoint) (nonces []uint64, _ error) {
+	for _, point := range points {
+		if isStored, err := s.hasObject(getSummaryName(point)); err != nil {
+			return nil, err
+		} else if !isStored {
+			nonces = append(nonces, point.Nonce)
+		}
+	}
+	return nonces, nil
+}
+
+// ListIgnoredSummaries returns the names of the summaries that hold a part of spans, and whose points are not in kept:
+// the abandoned ones, and those that ListPoints returns for the cluster.
+func (s Store) ListIgnoredSummaries(clusterID keyspace.ClusterID, kept []system.RecoveryPoint, spans []keyspace.Span) ([]string, error) {
+	names, err := s.readAbandonedNames(clusterID)
+	if err != nil {
+		return nil, err
+	}
+	listed, err := s.readKeptPoints(clusterID, map[string]bool{})
+	if err != nil {
+		return nil, err
+	}
+	for _, point := range listed {
+		names = append(names, getSummaryName(point))
+	}
+	var ignoredNames []string
+	for _, name := range excludeSummaries(names, kept) {
+		summary, err := s.readSummary(name)
+		if isUnreadable(err) || errors.Is(err, objstore.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		holdsSpan := func(entry Entry) bool { return !entry.IsMissing() && slices.ContainsFunc(spans, entry.Span.Overlaps) }
+		if slices.ContainsFunc(summary.Entries, holdsSpan) {
+			ignoredNames = append(ignoredNames, name)
+		}
+	}
+	return ignoredNames, nil
+}
+
+// excludeSummaries sorts names in place, and removes duplicates and the summaries of points.
+func excludeSummaries(names []string, points []system.RecoveryPoint) []string {
 	slices.Sort(names)
-	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool {
-		return slices.ContainsFunc(kept, func(point system.RecoveryPoint) bool { return getSummaryName(point) == name })
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
+		return slices.ContainsFunc(points, func(point system.RecoveryPoint) bool { return getSummaryName(point) == name })
 	})
-	return s.Objects.PutVerified(s.Priority, getAbandonedListName(clusterID), encodeRecord(names), s.getDeadline())
 }
 
 func (s Store) readAbandonedNames(clusterID keyspace.ClusterID) (names []string, _ error) {
-	name := getAbandonedListName(clusterID)
+	name := GetAbandonedListName(clusterID)
 	if isStored, err := s.hasObject(name); !isStored {
 		return nil, err
 	}

@@ -74,7 +74,7 @@ type Recovery struct {
 	LostNodes []keyspace.NodeID `cbor:"4,keyasint,omitempty"`
 }
 
-// RecoveryCommand changes Recovery. Exactly one field is set.
+// RecoveryCommand changes Recovery. Exactly one variant is set.
 type RecoveryCommand struct {
 	AddPoint     *AddRecoveryPoint `cbor:"1,keyasint,omitempty"`
 	SetPin       *RecoveryPin      `cbor:"2,keyasint,omitempty"`
@@ -85,6 +85,8 @@ type RecoveryCommand struct {
 	// IsSnapshotReturn says that the state comes from old copies of all disks. It pauses the retention rules, which the
 	// abandoned history may have lengthened, and supersedes a collection cycle, so that no stored point is added later.
 	IsSnapshotReturn bool `cbor:"6,keyasint,omitempty"`
+	// DeletedPointNonces accompanies IsSnapshotReturn, and drops the points that the abandoned history has deleted.
+	DeletedPointNonces []uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // ExcludeNodes removes nodes whatever replicas they hold.
@@ -173,6 +175,9 @@ func (s *State) applyRecoveryCommand(command *RecoveryCommand) error {
 		s.Retention.IsPaused = len(s.Retention.Rules) > 0
 		s.Retention.Sequence++
 		s.GCEpoch++
+		s.Recovery.Points = slices.DeleteFunc(slices.Clone(s.Recovery.Points), func(point RecoveryPoint) bool {
+			return slices.Contains(command.DeletedPointNonces, point.Nonce)
+		})
 		return nil
 	}
 	return errors.New("recovery command has no known variant")
