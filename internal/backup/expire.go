@@ -48,9 +48,9 @@ type expirer struct {
 	clusterID keyspace.ClusterID
 	// newestSequence is that of the newest complete backup.
 	newestSequence int
-	// pending holds the unconfirmed summaries that follow the oldest kept backup. Each may still be confirmed.
+	// pending holds the unconfirmed summaries that would be kept if they were confirmed, as each still may be.
 	pending []*Summary
-	// abandonedIDs names the earlier ones, which would be expired if they were confirmed.
+	// abandonedIDs names the other unconfirmed summaries.
 	abandonedIDs []string
 }
 
@@ -97,7 +97,7 @@ func (e *expirer) selectBackups() error {
 			return fmt.Errorf("%w, such as %s and %s; select one with --cluster",
 				ErrAmbiguous, e.clusterID, summaries[0].ClusterID)
 		}
-		if completeCount < max(e.KeptCount, 1) || !e.KeptSince.IsZero() && summary.StartedAt.After(e.KeptSince) {
+		if e.shouldKeep(summary, completeCount) {
 			firstKept = index
 		}
 		if summary.CheckComplete() == nil {
@@ -110,13 +110,19 @@ func (e *expirer) selectBackups() error {
 	for _, summary := range unconfirmed {
 		switch {
 		case summary.ClusterID != e.clusterID:
-		case summary.ID > e.KeptIDs[0]:
+		// completeCount includes older backups only if some are expired, and then the newer ones alone reach KeptCount.
+		case summary.ID > e.KeptIDs[0] || e.shouldKeep(summary, completeCount):
 			e.pending = append(e.pending, summary)
 		default:
 			e.abandonedIDs = append(e.abandonedIDs, summary.ID)
 		}
 	}
 	return nil
+}
+
+// shouldKeep reports whether the options select a backup that newerCount complete backups follow.
+func (o *ExpireOptions) shouldKeep(summary *Summary, newerCount int) bool {
+	return newerCount < max(o.KeptCount, 1) || !o.KeptSince.IsZero() && summary.StartedAt.After(o.KeptSince)
 }
 
 // findUnusedObjects returns the sizes of the objects that no kept backup or pending summary names.
@@ -177,14 +183,19 @@ func (e *expirer) deleteBackups() error {
 	return e.location.DeleteFiles(getMarkerDirectory(e.clusterID), removedIDs)
 }
 
-// deleteConfirmations removes those before the oldest kept backup, also any that arrived after its summary was deleted.
+// deleteConfirmations removes those before the oldest kept backup whose summary is deleted.
+// It lists the summaries last, since a Create writes its summary before its confirmation.
 func (e *expirer) deleteConfirmations() error {
 	directory := getConfirmationDirectory(e.clusterID)
 	sizes, err := e.location.ListFiles(directory)
 	if err != nil {
 		return err
 	}
-	isKept := func(id string) bool { return id >= e.KeptIDs[0] }
+	summaryIDs, _, err := listIDs(e.location)
+	if err != nil {
+		return err
+	}
+	isKept := func(id string) bool { return id >= e.KeptIDs[0] || slices.Contains(summaryIDs, id) }
 	return e.location.DeleteFiles(directory, slices.DeleteFunc(slices.Sorted(maps.Keys(sizes)), isKept))
 }
 

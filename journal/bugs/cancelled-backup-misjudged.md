@@ -8,7 +8,7 @@ Found by a model-run check of the [first fix](expiry-damages-later-backup.md) of
 **Cause.** Readers inferred the outcome from the expiry's record of a cancellation and from missing objects. Only `backup create` knows it.
 
 **Fix.** `backup create` writes a confirmation if its marker has outlasted the write of the summary, and otherwise fails. A summary without one is no backup.
-An expiry keeps the objects of an unconfirmed summary that follows the oldest kept backup, since its confirmation may still arrive. The records of cancellations are gone.
+An expiry keeps the objects of an unconfirmed summary that it [would keep if confirmed](expiry-removes-overlapping-backup.md), since its confirmation may still arrive. The records of cancellations are gone.
 A cancelled backup never succeeds, so it does no harm that the next one reuses its sequence number.
 
 **Rejected.** Writing the summary twice: a delayed first write would undo the second. Writing it only after the check: it could arrive after its parts were expired.
