@@ -30,15 +30,16 @@ func runWithProgress(command *cobra.Command, options backup.Options, run func(ba
 	go func() { result <- run(options) }()
 	ticker := time.NewTicker(backupProgressInterval)
 	defer ticker.Stop()
+	errorOutput := &interruptibleWriter{ctx: ctx, writer: command.ErrOrStderr()}
 	var latest backup.Progress
 	for startTime := time.Now(); ; {
 		select {
 		case latest = <-updates:
 			if latest.DoneCount == 0 || latest.DoneCount == latest.TotalCount {
-				printProgress(command.ErrOrStderr(), latest, time.Since(startTime))
+				printProgress(errorOutput, latest, time.Since(startTime))
 			}
 		case <-ticker.C:
-			printProgress(command.ErrOrStderr(), latest, time.Since(startTime))
+			printProgress(errorOutput, latest, time.Since(startTime))
 		case err := <-result:
 			return classifyBackupError(err)
 		case <-ctx.Done():

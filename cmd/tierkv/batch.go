@@ -93,8 +93,13 @@ func addBatchFlags(command *cobra.Command) *batchRun {
 		if len(arguments) > 0 && command.Flags().Changed("file") {
 			return newUsageError("expected either KEY arguments or --file")
 		} else if *path != "-" {
-			file, err := os.Open(*path)
-			if err != nil {
+			ctx, cancel := flags.newStreamContext(command)
+			defer cancel()
+			// Opening a FIFO blocks until it has a writer.
+			file, err := runInterruptibly(ctx, 0, func() (*os.File, error) { return os.Open(*path) })
+			if errors.Is(err, errBlocked) {
+				return fmt.Errorf("--file: %w", err)
+			} else if err != nil {
 				return newUsageError("--file: %w", err)
 			}
 			defer file.Close()

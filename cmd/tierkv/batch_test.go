@@ -19,6 +19,7 @@ func TestBatchAndDeleteRangeCommands(t *testing.T) {
 			exitSuccess, "a\tok\na\tok\n" + `"\xff"` + "\tok\n"},
 		{"batch write --json", `{"key":"a","delete":true,"if_value":""}` + "\n" + `{"key":"j","value_hex":"00","if_absent":true}`,
 			exitCheckFailed, `{"key":"a","status":"condition_failed"}` + "\n" + `{"key":"j","status":"ok"}` + "\n"},
+		{"batch write", `{"key":"c","value":"1"}` + "\n\ufeff" + `{"key":"c","delete":true}`, exitSuccess, "c\tok\nc\tok\n"},
 		{"batch get a b", "", exitCheckFailed, "a\tok\t2\nb\tnot found\n"},
 		{"batch get --hex --json", "ff\r\n6a\r\n", exitSuccess, `{"key_hex":"ff","value":"","status":"ok"}` + "\n" + `{"key":"j","value":"\u0000","status":"ok"}` + "\n"},
 		{"batch get", "\xff\xfea\x00\n\x00", exitUsage, ""},

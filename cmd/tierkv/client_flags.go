@@ -105,8 +105,11 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 	defer cancel()
 	current := invocation{
 		router: clusterRouter, credentials: credentials, isJSON: f.isJSON, streamContext: streamContext,
-		output: &interruptibleWriter{ctx: streamContext, writer: command.OutOrStdout()}, errorOutput: command.ErrOrStderr(),
+		output:      &interruptibleWriter{ctx: streamContext, writer: command.OutOrStdout()},
+		errorOutput: &interruptibleWriter{ctx: streamContext, writer: command.ErrOrStderr()},
 	}
+	defer command.SetErr(command.ErrOrStderr())
+	command.SetErr(current.errorOutput)
 	connectDeadline := time.Now().Add(cmp.Or(f.timeout, connectTimeout))
 	if deadline, isLimited := streamContext.Deadline(); isLimited {
 		connectDeadline = deadline
@@ -133,15 +136,21 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 	return err
 }
 
-// newStreamContext returns a context that ends at a signal or an explicit --timeout. The default would cut off a pager.
+// newStreamContext is newTimeoutContext, counted from its first call.
 func (f *clientFlags) newStreamContext(command *cobra.Command) (context.Context, context.CancelFunc) {
-	if f.timeout <= 0 || !command.Flags().Changed("timeout") {
-		return context.WithCancel(command.Context())
-	}
 	if f.startTime.IsZero() {
 		f.startTime = time.Now()
 	}
-	return context.WithDeadline(command.Context(), f.startTime.Add(f.timeout))
+	return newTimeoutContext(command.Context(), command, f.startTime)
+}
+
+// newTimeoutContext returns a context that ends with ctx or at an explicit --timeout of command. The default would cut off a pager.
+func newTimeoutContext(ctx context.Context, command *cobra.Command, startTime time.Time) (context.Context, context.CancelFunc) {
+	timeout, err := command.Flags().GetDuration("timeout")
+	if err != nil || timeout <= 0 || !command.Flags().Changed("timeout") {
+		return context.WithCancel(ctx)
+	}
+	return context.WithDeadline(ctx, startTime.Add(timeout))
 }
 
 // newDeadlineContext returns the command's context, limited by deadline unless that is zero.

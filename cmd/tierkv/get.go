@@ -33,7 +33,9 @@ func newGetCommand() *cobra.Command {
 			case *path == "-":
 				_, err = current.output.Write(value)
 			case *path != "":
-				err = os.WriteFile(*path, value, 0o666)
+				_, err = runInterruptibly(current.streamContext, outputGracePeriod, func() (struct{}, error) {
+					return struct{}{}, os.WriteFile(*path, value, 0o666)
+				})
 			case encoding.isSet || isTerminal(command.OutOrStdout()):
 				_, err = fmt.Fprintln(current.output, encoding.formatBytes(value))
 			default:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 )
 
@@ -58,11 +59,14 @@ func (r *interruptibleReader) Read(output []byte) (count int, _ error) {
 type interruptibleWriter struct {
 	ctx    context.Context //nolint:containedctx // Write has no parameter for it.
 	writer io.Writer
+	mutex  sync.Mutex
 	buffer []byte
 	err    error
 }
 
 func (w *interruptibleWriter) Write(data []byte) (count int, _ error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if w.err == nil {
 		w.buffer = append(w.buffer[:0], data...)
 		count, w.err = runInterruptibly(w.ctx, outputGracePeriod, func() (int, error) { return w.writer.Write(w.buffer) })

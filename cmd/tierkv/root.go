@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -128,13 +129,17 @@ func runCommandLine(ctx context.Context, arguments []string, input io.Reader, ou
 	root.SetIn(input)
 	root.SetOut(output)
 	root.SetErr(errorOutput)
-	hasStarted := false
+	hasStarted, startTime := false, time.Now()
 	observeStart(root, func() { hasStarted = true })
 	command, err := root.ExecuteContextC(ctx)
 	if queue, isQueued := command.ErrOrStderr().(*logQueue); isQueued {
 		// A failed node keeps its leaderships until the process ends, so a blocked output must not prevent the exit.
 		errorOutput = queue
 		defer queue.flushRecords(logFlushTimeout)
+	} else {
+		streamContext, cancel := newTimeoutContext(ctx, command, startTime)
+		defer cancel()
+		errorOutput = &interruptibleWriter{ctx: streamContext, writer: errorOutput}
 	}
 	if err == nil {
 		return exitSuccess
