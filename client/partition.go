@@ -60,9 +60,6 @@ func (c *Client) PlanPartitions(ctx context.Context, prefix []byte, partitionCou
 		return nil, convertError(ctx, err)
 	}
 	c.refreshRoutes(ctx, addresses, span)
-	if ctx.Err() != nil {
-		return nil, convertError(ctx, kv.NewError(kv.StatusRetry, "the routes were not refreshed"))
-	}
 	return partitionRoutes(c.router.GetDirectory().List(span), partitionCount), nil
 }
 
@@ -79,10 +76,19 @@ func (c *Client) loadRoutes(ctx context.Context, nodeID keyspace.NodeID, span ke
 	return cluster.Addresses, nil
 }
 
-// refreshRoutes asks every node, since only a range's replicas know of its split at once. It skips one that does not answer.
+// refreshRoutes asks every node, since only a range's replicas know of its split at once. It skips one that does not answer,
+// and leaves the caller half of the time until the deadline of ctx.
 func (c *Client) refreshRoutes(ctx context.Context, addresses map[keyspace.NodeID]string, span keyspace.Span) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
 	nodeIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(addresses)), func(id keyspace.NodeID) bool { return addresses[id] == "" })
 	_ = sched.RunParallel(c.router.GetScheduler(), len(nodeIDs), refreshConcurrency, func(index int) error {
+		if ctx.Err() != nil || c.router.IsNodeUnreachable(nodeIDs[index]) {
+			return nil
+		}
 		callContext, cancel := context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
 		_, _ = c.loadRoutes(callContext, nodeIDs[index], span)

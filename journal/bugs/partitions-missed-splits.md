@@ -8,6 +8,6 @@ Found by a model-run check of the clients.
 
 **Fix.** It merges the routes of all nodes. Asking only the leaders of the cached routes was tried, and still missed splits on a real cluster.
 
-**Cost.** One request to each node, and 2 s for a node that does not answer.
+**Cost.** One request to each node, and up to 2 s for a node that [does not answer](stopped-node-delays-partition-plan.md).
 
 **Test.** `TestPlanPartitionsSeesSplitThatOnlyTheLeaderKnows`.
