@@ -19,9 +19,19 @@ var (
 // PutVerified stores data and confirms the stored size and checksum. It also replaces a damaged object of that name.
 // Every put is conditional on the version last seen, so an abandoned attempt that lands late cannot overwrite the verified object.
 func (c *Client) PutVerified(priority Priority, name string, data []byte, deadline time.Time) error {
+	confirm, err := c.PutUnconfirmed(priority, name, data, deadline)
+	if err != nil {
+		return err
+	}
+	return confirm()
+}
+
+// PutUnconfirmed is PutVerified without the UploadCheck, which confirm runs. confirm does not use data.
+// Nothing may refer to the object until confirm has returned nil.
+func (c *Client) PutUnconfirmed(priority Priority, name string, data []byte, deadline time.Time) (confirm func() error, _ error) {
 	call, version, needsPut := c.beginCall(priority, deadline), VersionAbsent, true
 	if err := c.CheckLabel(priority, call.deadline); err != nil {
-		return fmt.Errorf("put object %q: %w", name, err)
+		return nil, fmt.Errorf("put object %q: %w", name, err)
 	}
 	// pendingVersions holds the conditions of the failed puts. A server can give equal content the same version again.
 	var pendingVersions []Version
@@ -41,13 +51,18 @@ func (c *Client) PutVerified(priority Priority, name string, data []byte, deadli
 		}
 		return err
 	})
-	if check := c.label.checkUpload.Load(); err == nil && check != nil {
-		err = (*check)(name, version, call.deadline)
-	}
 	if err != nil {
-		return fmt.Errorf("put object %q: %w", name, err)
+		return nil, fmt.Errorf("put object %q: %w", name, err)
 	}
-	return nil
+	deadline = call.deadline
+	return func() error {
+		if check := c.label.checkUpload.Load(); check != nil {
+			if err := (*check)(name, version, deadline); err != nil {
+				return fmt.Errorf("put object %q: %w", name, err)
+			}
+		}
+		return nil
+	}, nil
 }
 
 // verifyObject returns the stored version, and fails unless the object equals data.

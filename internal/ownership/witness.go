@@ -18,7 +18,7 @@ const (
 	// witnessCount answers, this node's included, decide on an object. Another member replaces one that gives none.
 	witnessCount      = 3
 	maxWitnessTimeout = 30 * time.Second
-	// A witness is overdue while it has a request older than overdueAge. Uploads ask it, but do not wait for it.
+	// A witness is overdue while it has a request older than overdueAge, or is silent. Uploads ask it, but do not wait for it.
 	overdueAge = 5 * time.Second
 )
 
@@ -26,13 +26,15 @@ const (
 type pendingRequests struct {
 	mutex      sync.Mutex
 	startTimes map[keyspace.NodeID][]time.Time
+	// isSilent marks the witnesses whose last finished request got no answer.
+	isSilent map[keyspace.NodeID]bool
 }
 
 func (p *pendingRequests) addRequest(nodeID keyspace.NodeID, startTime time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.startTimes == nil {
-		p.startTimes = map[keyspace.NodeID][]time.Time{}
+		p.startTimes, p.isSilent = map[keyspace.NodeID][]time.Time{}, map[keyspace.NodeID]bool{}
 	}
 	p.startTimes[nodeID] = append(p.startTimes[nodeID], startTime)
 }
@@ -44,17 +46,26 @@ func (p *pendingRequests) removeRequest(nodeID keyspace.NodeID, startTime time.T
 	p.startTimes[nodeID] = slices.DeleteFunc(p.startTimes[nodeID], func(other time.Time) bool { return !other.After(startTime) })
 }
 
+// setSilent returns false if the witness is in that state already.
+func (p *pendingRequests) setSilent(nodeID keyspace.NodeID, isSilent bool) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	wasSilent := p.isSilent[nodeID]
+	p.isSilent[nodeID] = isSilent
+	return wasSilent != isSilent
+}
+
 func (p *pendingRequests) isOverdue(nodeID keyspace.NodeID, now time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	startTimes := p.startTimes[nodeID]
-	return len(startTimes) > 0 && now.Sub(startTimes[0]) >= overdueAge
+	return p.isSilent[nodeID] || len(startTimes) > 0 && now.Sub(startTimes[0]) >= overdueAge
 }
 
 // listWitnesses starts with the same members on every node, so that two groups cannot each confirm their own bucket.
 // Those that echo heartbeats follow, since they include the live replicas of this node's ranges.
-// The rest may have stopped unnoticed, and is asked only for lack of a confirmation.
-func (c *bucketComparer) listWitnesses() (_ []keyspace.NodeID, preferredCount int) {
+// The rest may have stopped unnoticed, and is asked only for lack of witnessCount answers.
+func (c *bucketComparer) listWitnesses() []keyspace.NodeID {
 	var preferredIDs, otherIDs []keyspace.NodeID
 	for _, node := range c.Host.GetSystemState().Nodes {
 		switch {
@@ -65,7 +76,7 @@ func (c *bucketComparer) listWitnesses() (_ []keyspace.NodeID, preferredCount in
 			otherIDs = append(otherIDs, node.ID)
 		}
 	}
-	return append(preferredIDs, otherIDs...), len(preferredIDs)
+	return append(preferredIDs, otherIDs...)
 }
 
 type witnessVote struct {
@@ -77,7 +88,7 @@ type witnessVote struct {
 // answers has objected. This node alone proves nothing: it may use a copy while the cluster's bucket is down.
 // A probe also waits for overdue witnesses, and ignores deadline.
 func (c *bucketComparer) askWitnesses(name string, expected objstore.Version, deadline time.Time, isProbe bool) error {
-	nodeIDs, preferredCount := c.listWitnesses()
+	nodeIDs := c.listWitnesses()
 	if !slices.ContainsFunc(nodeIDs, func(nodeID keyspace.NodeID) bool { return nodeID != c.NodeID }) {
 		return nil
 	}
@@ -86,8 +97,8 @@ func (c *bucketComparer) askWitnesses(name string, expected objstore.Version, de
 	var failure error
 	for isConfirmed := false; ; {
 		now, foundCount, awaitedCount := c.Scheduler.Now(), 0, 0
-		for index, nodeID := range nodeIDs {
-			if foundCount+awaitedCount == witnessCount || isConfirmed && index >= preferredCount && !isAsked[nodeID] {
+		for _, nodeID := range nodeIDs {
+			if foundCount+awaitedCount == witnessCount {
 				break
 			}
 			if err, hasVoted := results[nodeID]; hasVoted {
@@ -118,13 +129,31 @@ func (c *bucketComparer) askWitnesses(name string, expected objstore.Version, de
 	}
 }
 
+// requestVersion sets isSilent if the request has failed after overdueAge or later.
+func (c *bucketComparer) requestVersion(nodeID keyspace.NodeID, name string) (_ objstore.Version, isSilent bool, _ error) {
+	startTime, request := c.Scheduler.Now(), versionRequest{name, maxWitnessTimeout}
+	version, err := router.CallNode(c.Router, getObjectVersion, nodeID, request, startTime.Add(maxWitnessTimeout))
+	return version, err != nil && c.Scheduler.Now().Sub(startTime) >= overdueAge, err
+}
+
+// pollSilentWitness keeps one request open, so that the witness is overdue while it is silent, and regains its veto
+// before the next upload once it answers.
+func (c *bucketComparer) pollSilentWitness(nodeID keyspace.NodeID, name string) {
+	for isSilent := true; isSilent && slices.Contains(c.listWitnesses(), nodeID); {
+		_, isSilent, _ = c.requestVersion(nodeID, name)
+	}
+	c.pending.setSilent(nodeID, false)
+}
+
 // requestVote may outlast the upload. A veto then still starts the probe that stops later uploads.
 func (c *bucketComparer) requestVote(nodeID keyspace.NodeID, name string, expected objstore.Version, isProbe bool) error {
 	startTime := c.Scheduler.Now()
 	c.pending.addRequest(nodeID, startTime)
-	defer c.pending.removeRequest(nodeID, startTime)
-	request := versionRequest{name, maxWitnessTimeout}
-	actual, err := router.CallNode(c.Router, getObjectVersion, nodeID, request, startTime.Add(maxWitnessTimeout))
+	actual, isSilent, err := c.requestVersion(nodeID, name)
+	if hasChanged := c.pending.setSilent(nodeID, isSilent); hasChanged && isSilent {
+		c.Scheduler.Go(func() { c.pollSilentWitness(nodeID, name) })
+	}
+	c.pending.removeRequest(nodeID, startTime)
 	if err != nil {
 		// The cause is not wrapped, since its status would be taken for that of the upload.
 		return fmt.Errorf("node %d cannot confirm that its bucket has the object: %s", nodeID, err.Error())

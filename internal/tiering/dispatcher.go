@@ -87,6 +87,8 @@ type dispatcher struct {
 
 	fenceGuard fenceGuard
 
+	// slots limits the number of running jobs.
+	slots  *sched.Semaphore
 	wakeup sched.Signal
 	// cursor is where the sweep over due ranges continues.
 	cursor keyspace.Key
@@ -103,7 +105,7 @@ type dispatcher struct {
 
 func (d *dispatcher) startDispatching(concurrency int64) {
 	d.wakeup, d.isBusy, d.retryAt = d.Scheduler.NewSignal(), map[keyspace.RangeID]bool{}, map[keyspace.RangeID]time.Time{}
-	slots := sched.NewSemaphore(d.Scheduler, concurrency)
+	d.slots = sched.NewSemaphore(d.Scheduler, concurrency)
 	d.Scheduler.Go(func() {
 		var idle nodeapi.ScanPacer
 		var busySince time.Time
@@ -113,10 +115,10 @@ func (d *dispatcher) startDispatching(concurrency int64) {
 			} else if !isBacklogged && idle.ShouldSkip(d.Host) {
 				continue
 			}
-			slots.Acquire(1, time.Time{})
+			d.slots.Acquire(1, time.Time{})
 			var tasks []*task
 			if tasks, isBacklogged = d.takeBatch(); len(tasks) == 0 {
-				if slots.Release(1); d.isIdle() {
+				if d.slots.Release(1); d.isIdle() {
 					busySince = time.Time{}
 				}
 				continue
@@ -136,7 +138,7 @@ func (d *dispatcher) startDispatching(concurrency int64) {
 				if !hasCommitted {
 					d.Scheduler.Sleep(gatherDelay)
 				}
-				slots.Release(1)
+				d.slots.Release(1)
 			})
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -13,9 +14,11 @@ import (
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/expiry"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
@@ -74,6 +77,8 @@ type packer struct {
 	*packerBuffers
 	// unstored lists the tables in buffer. Their references get an object when it is stored.
 	unstored []unstoredTable
+	// confirmations holds the results, oldest first, of other nodes' checks of the sent objects.
+	confirmations []*sched.Future[kv.Empty]
 	// err is the failure to store an object, which ends the job.
 	err error
 }
@@ -103,7 +108,7 @@ type runSource struct {
 	// writeRun sets state and segments.
 	state    *rangestate.State
 	segments expiry.Segments
-	// reportProgress, if set, is called after each full object.
+	// reportProgress, if set, is called after the confirmation of each full object, on another task.
 	reportProgress func()
 	// isAgeGroup marks an output of writeAgeGroups. It hides no value in the others, so its purge_age starts anew.
 	isAgeGroup bool
@@ -208,9 +213,7 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 		lastKey = append(lastKey[:0], key...)
 		if open.Table.Offset+p.writer.EstimateSize() >= p.options.ObjectSize {
 			p.finishTable(open, lastKey, &source, run)
-			if p.err = p.storeObject(); p.err == nil && source.reportProgress != nil {
-				source.reportProgress()
-			}
+			p.err = p.sendObject(source.reportProgress)
 		}
 	}
 	if err := source.entries.GetError(); err != nil {
@@ -250,9 +253,31 @@ func (p *packer) appendDirectory() int64 {
 	return int64(len(directory))
 }
 
-// storeObject uploads and verifies the buffered tables, if any.
+// storeObject uploads and verifies the buffered tables, if any, and waits until all objects of the job are confirmed.
 func (p *packer) storeObject() error {
-	if p.err != nil || len(p.unstored) == 0 {
+	p.err = p.sendObject(nil)
+	p.awaitConfirmations(time.Time{})
+	return p.err
+}
+
+// awaitConfirmations returns false if deadline passes first. A failed confirmation sets p.err.
+func (p *packer) awaitConfirmations(deadline time.Time) bool {
+	for ; p.err == nil && len(p.confirmations) > 0; p.confirmations = p.confirmations[1:] {
+		if _, _ = p.confirmations[0].Wait(deadline); !p.confirmations[0].IsResolved() {
+			return false
+		}
+		_, p.err = p.confirmations[0].Wait(time.Time{})
+	}
+	return true
+}
+
+// sendObject uploads and verifies the buffered tables, if any. The confirmation runs in the background, since it takes
+// as long as the slowest witness's request to the bucket. onConfirmed may be nil.
+func (p *packer) sendObject(onConfirmed func()) error {
+	if len(p.unstored) == 0 {
+		return p.err
+	}
+	if p.awaitConfirmations(p.Scheduler.Now()); p.err != nil {
 		return p.err
 	}
 	directorySize := p.appendDirectory()
@@ -260,10 +285,22 @@ func (p *packer) storeObject() error {
 	id := manifest.NewObjectID(max(p.gcEpoch, p.Host.GetSystemState().GCEpoch), p.Scheduler.Random())
 	name := id.GetName(p.ClusterID)
 	deadline := p.getTransferDeadline().Add(p.Objects.GetExtraPutTime(int64(len(data))))
-	if err := p.Objects.PutVerified(p.priority, name, data, deadline); err != nil {
+	confirm, err := p.Objects.PutUnconfirmed(p.priority, name, data, deadline)
+	if err != nil {
 		return fmt.Errorf("store object %s of %d bytes: %w", name, len(data), err)
 	}
-	p.storedBytes.Add(float64(len(data)))
+	confirmation, size := sched.NewFuture[kv.Empty](p.Scheduler), len(data)
+	p.confirmations = append(p.confirmations, confirmation)
+	p.Scheduler.Go(func() {
+		if err := confirm(); err != nil {
+			confirmation.Resolve(kv.Empty{}, fmt.Errorf("store object %s of %d bytes: %w", name, size, err))
+			return
+		}
+		if p.storedBytes.Add(float64(size)); onConfirmed != nil {
+			onConfirmed()
+		}
+		confirmation.Resolve(kv.Empty{}, nil)
+	})
 	yielder := p.Scheduler.NewYielder()
 	for _, position := range p.unstored {
 		yielder.YieldIfDue()

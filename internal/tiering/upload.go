@@ -21,6 +21,9 @@ import (
 // uploadConcurrency lets one job encode while another transfers.
 const uploadConcurrency = 2
 
+// slotHoldTimeout is how long a job that only awaits witnesses keeps its slot. Prompt witnesses thus do not shrink the batches.
+const slotHoldTimeout = 100 * time.Millisecond
+
 // Uploads get more CPU as the node's backlog grows between these parts of the size at which writes are refused.
 const usualBacklogShare, fullBacklogShare = 0.6, 0.9
 
@@ -75,7 +78,6 @@ func (u *uploader) runUploads(tasks []*task) {
 	// The clocks are read after the views, so their time follows every uploaded write.
 	clocks := u.clock.ReadClocks(descriptors)
 	packer := u.newPacker(objstore.PriorityUpload, u.metrics.uploadBytes, inputBytes, class)
-	defer packer.releaseBuffer()
 	u.encoding.Lock()
 	for _, t := range tasks {
 		if view, isFound := viewByRange[t.getRangeID()]; isFound {
@@ -87,6 +89,13 @@ func (u *uploader) runUploads(tasks []*task) {
 		}
 	}
 	u.encoding.Unlock()
+	packer.err = packer.sendObject(nil)
+	packer.releaseBuffer()
+	if !packer.awaitConfirmations(u.Scheduler.Now().Add(slotHoldTimeout)) {
+		u.slots.Release(1)
+		packer.awaitConfirmations(time.Time{})
+		u.slots.Acquire(1, time.Time{})
+	}
 	u.commitEdits(packer, tasks)
 	for _, t := range tasks {
 		if t.err == nil && t.command != nil {

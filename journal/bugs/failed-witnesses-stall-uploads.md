@@ -12,6 +12,6 @@ Found by a model-run check of [the confirmation of uploads](cold-data-moves-to-b
 
 **Still open.** A node that alone reaches the bucket uploads nothing: it cannot be told from a node on a copy during an outage of the original. Writes continue up to the disk limit, as in any outage.
 
-**Cost.** Uploads wait 5 s after a witness fails, and again after 30 s without uploads. Two nodes on a copy now commit there if no witness reaches the original; before, that took two of the first three members, or a majority.
+**Cost.** Uploads wait 5 s after a witness fails. Two nodes on a copy now commit there if no witness reaches the original; before, that took two of the first three members, or a majority.
 
 **Tests.** `TestStoppedWitnessesDelayOnlyFirstUpload`, `TestWitnessesWithoutBucketDelayOnlyFirstUpload`; `TestKnownIssueOnlyNodeWithBucketUploadsNothing` is expected to fail.
