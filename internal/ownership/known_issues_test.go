@@ -165,3 +165,20 @@ func TestKnownIssueMovedClusterNeedsBucket(t *testing.T) {
 		return c.Router.Execute(kv.Request{Kind: kv.KindPut, Key: []byte("hot")}, c.Now().Add(time.Minute)).Status != kv.StatusOK
 	})
 }
+
+// A veto takes two requests, and counts only within 5 s.
+func TestKnownIssueSlowVetoIsIgnored(t *testing.T) {
+	testcheck.ExpectTriggeredFailure(t, "a compaction is committed to the copy", func(isSlow bool) (isCommitted bool) {
+		runWithEndpoints(t, 3, func(c *nodetest.Cluster, endpoints []*switchedStore) {
+			transferLeadership(c, "a", 3)
+			copied := c.Bucket.Clone()
+			getEndpoint(c, endpoints, 2).Store, getEndpoint(c, endpoints, 3).Store = copied, copied
+			if isSlow {
+				c.Bucket.SetFaults(objstore.Faults{LatencyP50: 3 * time.Second})
+			}
+			_, err := tiering.CompactSpan(c.Router, keyspace.UserSpan, c.Now().Add(10*time.Second))
+			isCommitted = err == nil
+		})
+		return isCommitted
+	})
+}
