@@ -169,6 +169,11 @@ func (r *renewer) renewToken(current *rangestate.State) error {
 	if err := r.storeNewFences(current.System); err != nil {
 		return err
 	}
+	if len(current.System.Ownership.LastTokens) == 0 {
+		if err := r.setFirstRecordPending(current.System, true); err != nil {
+			return err
+		}
+	}
 	state, err := r.commitCommand(system.Command{IssueOwnerToken: &r.guard.options.ProcessToken})
 	if err == nil {
 		err = r.storeNewFences(state)
@@ -188,6 +193,8 @@ func (r *renewer) renewToken(current *rangestate.State) error {
 		r.recordCheck.advanceTo(start.time, r.Scheduler.Now())
 		r.lastStored.Store(new(r.written))
 		r.backupSignal.Notify()
+		// The next renewal repeats a failed command.
+		_ = r.setFirstRecordPending(state, false)
 	}
 	return err
 }

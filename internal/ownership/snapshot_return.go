@@ -9,7 +9,7 @@ import (
 // recordSnapshotReturn ends a takeover. If an operator has deleted the owner record, this history replaces a later one,
 // whose recovery points are the newest in the bucket. The next token erases that evidence, so it is recorded first.
 func (r *renewer) recordSnapshotReturn(stored *ownerRecord, state *system.State) error {
-	if !stored.isAbsent || len(state.Ownership.LastTokens) == 0 {
+	if !stored.isAbsent || len(state.Ownership.LastTokens) == 0 || state.Ownership.IsFirstRecordPending {
 		return nil
 	}
 	points := recoverypoint.Store{Objects: r.Objects, Scheduler: r.Scheduler, Priority: objstore.PriorityProbe}
@@ -25,4 +25,13 @@ func (r *renewer) recordSnapshotReturn(stored *ownerRecord, state *system.State)
 		}
 		return next.Recovery.Points, nil
 	})
+}
+
+// setFirstRecordPending lets recordSnapshotReturn tell a record that was never stored from one that was deleted.
+func (r *renewer) setFirstRecordPending(state *system.State, isPending bool) error {
+	if state.Ownership.IsFirstRecordPending == isPending {
+		return nil
+	}
+	_, err := r.commitCommand(system.Command{SetFirstRecordPending: &isPending})
+	return err
 }

@@ -32,6 +32,8 @@ type Command struct {
 	// IssueOwnerToken issues the next token, with this OwnerToken.Writer. Only the leader needs it, so Version stays.
 	IssueOwnerToken *Token `cbor:"30,keyasint,omitempty"`
 	SetForked       *bool  `cbor:"31,keyasint,omitzero"`
+	// SetFirstRecordPending sets Ownership.IsFirstRecordPending. Only the leader needs it, so Version stays.
+	SetFirstRecordPending *bool `cbor:"32,keyasint,omitzero"`
 
 	SetBucketFindings *BucketFindings `cbor:"40,keyasint,omitempty"`
 
@@ -159,6 +161,8 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 		next.Ownership.issueToken(*command.IssueOwnerToken)
 	case command.SetForked != nil:
 		next.Ownership.IsForked, next.Version = *command.SetForked, state.Version+1
+	case command.SetFirstRecordPending != nil:
+		next.Ownership.IsFirstRecordPending = *command.SetFirstRecordPending
 	case command.SetBucketFindings != nil:
 		next.BucketFindings, next.Version = *command.SetBucketFindings, state.Version+1
 	case command.Recovery != nil:

@@ -27,6 +27,8 @@ type Ownership struct {
 	LastTokens []OwnerToken `cbor:"1,keyasint,omitempty"`
 	// IsForked is set while the bucket is known to hold a foreign token.
 	IsForked bool `cbor:"2,keyasint,omitempty"`
+	// IsFirstRecordPending is set from before the first token until the bucket is known to have accepted one.
+	IsFirstRecordPending bool `cbor:"3,keyasint,omitempty"`
 }
 
 // GetNewestToken returns the zero token if none was issued.
