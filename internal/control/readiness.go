@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -14,6 +15,8 @@ type Readiness struct {
 	mutex        sync.Mutex
 	obstacle     error
 	nodeObstacle error
+	// obstaclePeers are the peers that were unreachable when a verdict last set nodeObstacle.
+	obstaclePeers []keyspace.NodeID
 	// wasRedundant stays set, so that the failure of one node does not take all others out of a load balancer.
 	wasRedundant      bool
 	isSystemReachable bool
@@ -51,11 +54,12 @@ func (r *Readiness) recordReport(nodeID keyspace.NodeID, load *nodeapi.NodeLoad,
 	defer r.mutex.Unlock()
 	r.isSystemReachable = err == nil
 	verdict := response.Redundancy
+	isLinkStillCut := slices.ContainsFunc(r.obstaclePeers, func(id keyspace.NodeID) bool { return slices.Contains(load.UnreachablePeers, id) })
 	if verdict != nil && verdict.WeakestNode == nodeID {
-		r.nodeObstacle = errors.New(verdict.WeakestNodeObstacle)
-	} else if response.IsVerdictConclusive || err != nil && canVote(load) {
+		r.nodeObstacle, r.obstaclePeers = errors.New(verdict.WeakestNodeObstacle), slices.Clone(load.UnreachablePeers)
+	} else if response.IsVerdictConclusive || err != nil && canVote(load) && !isLinkStillCut {
 		// An outage of the system range must not keep a node that has recovered out of service.
-		r.nodeObstacle = nil
+		r.nodeObstacle, r.obstaclePeers = nil, nil
 	}
 	switch {
 	case err != nil:
