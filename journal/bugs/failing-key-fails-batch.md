@@ -6,7 +6,7 @@ Found by a model-run check of histories and of the clients.
 
 **Cause.** Windows and rounds ran one after another under one deadline. The router notices a deadline only every 50 ms.
 
-**Fix.** Package `pipeline` starts a step when the previous step of its key has ended, in a sliding window that slow steps leave. A RESP step has its own timeout. After an unknown outcome the key's later writes in the batch are refused. A gRPC call's context ends at its shortened deadline.
+**Fix.** Package `pipeline` starts a step when the previous step of its key has ended, in a sliding window that slow writes leave. A RESP step has its own timeout. After an unknown outcome the key's later writes in the batch are refused. A gRPC call's context ends at its shortened deadline.
 
 **Rejected.** A new deadline for each round lets a write overtake an unknown one. A new one for each step makes an outage take 10 s for each command of a key, so steps of one kind share a failure.
 

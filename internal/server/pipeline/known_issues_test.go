@@ -1,32 +1,91 @@
 package pipeline
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 func TestKnownIssueManyUnreadableKeysUseUpTheDeadlineOfABatch(t *testing.T) {
-	const keyCount, sharedTimeout = 10_000, time.Second
-	testcheck.ExpectTriggeredFailure(t, "readable keys of a batch are not sent before its deadline", func(hasUnreadableKeys bool) bool {
-		p := newManualPipeline(Options{})
-		p.options.Timeout = 0
-		var keys [][]byte
-		for index := range keyCount {
-			keys = append(keys, fmt.Append(nil, index))
+	const keyCount, sharedTimeout = 300, 3 * time.Second
+	testcheck.ExpectTriggeredFailure(t, "readable keys of a batch are not sent before its deadline", func(isWindowFilled bool) bool {
+		unreadableCount := int(rpc.NewWindow())
+		if !isWindowFilled {
+			unreadableCount--
 		}
-		for p.AddCommand(kv.Request{Kind: kv.KindGet}, keys, true); time.Duration(p.tickCount)*tickInterval < sharedTimeout; p.runTick() {
+		p := newManualBatch(keyCount)
+		for ; time.Duration(p.tickCount)*tickInterval < sharedTimeout; p.runTick() {
 			for reads := startReadySteps(t, p); len(reads) > 0; reads = startReadySteps(t, p) {
 				for _, read := range reads {
-					if !hasUnreadableKeys || read.index%2 == 1 {
+					if read.index >= unreadableCount {
 						completeStep(read, kv.Response{})
 					}
 				}
 			}
 		}
 		return !p.steps[keyCount-1].hasResult
+	})
+}
+
+func TestKnownIssueBatchesOfSmallValuesExceedMemoryLimit(t *testing.T) {
+	const memoryLimit, batchCount, keyCount = 128 << 20, 40, 4000
+	testcheck.ExpectTriggeredFailure(t, "the values of concurrent batches exceed memoryLimit", func(isUnreserved bool) bool {
+		value := make([]byte, responsebudget.MaxUnreservedSize+1)
+		if isUnreserved {
+			value = value[1:]
+		}
+		budget, retainedSize := responsebudget.New(sched.NewReal(), memoryLimit), 0
+		// No batch is delivered, so each retains its values and its reservation.
+		for range batchCount {
+			p := newManualBatch(keyCount)
+			p.options.Account = budget.OpenAccount(nil)
+			for reads := startReadySteps(t, p); len(reads) > 0; reads = startReadySteps(t, p) {
+				for _, read := range reads {
+					completeStep(read, kv.Response{Value: value})
+				}
+			}
+			for _, read := range p.steps {
+				retainedSize += len(read.Response.Value)
+			}
+		}
+		return retainedSize > memoryLimit
+	})
+}
+
+func TestKnownIssueConcurrentPipelinesTimeOutOnThrottledBucket(t *testing.T) {
+	const readCount, readsPerSecond = 800, 200
+	value := make([]byte, 34_000)
+	testcheck.ExpectTriggeredFailure(t, "a read waits for the bucket for longer than its timeout", func(isConcurrent bool) bool {
+		pipelineCount := 1
+		if isConcurrent {
+			pipelineCount = 8
+		}
+		var connections []*Pipeline
+		for range pipelineCount {
+			p := newManualPipeline(Options{})
+			addReads(p, readCount)
+			connections = append(connections, p)
+		}
+		var bucketQueue []*Step
+		for completedCount := 0; completedCount < pipelineCount*readCount; {
+			for _, p := range connections {
+				p.runTick()
+				bucketQueue = append(bucketQueue, startReadySteps(t, p)...)
+			}
+			for range min(len(bucketQueue), int(readsPerSecond*tickInterval/time.Second)) {
+				read := bucketQueue[0]
+				if time.Duration(read.command.pipeline.tickCount-read.startTick)*tickInterval >= testTimeout {
+					return true
+				}
+				completeStep(read, kv.Response{Value: value})
+				bucketQueue, completedCount = bucketQueue[1:], completedCount+1
+			}
+		}
+		return false
 	})
 }

@@ -77,7 +77,7 @@ type Step struct {
 	failures               *keyFailures
 	startTick              int
 	state                  stepState
-	// hasResult is set once the first attempt has ended, isInWindow while an attempt is not yet slow, and isFinal once next may start.
+	// hasResult is set once the first attempt has ended, isInWindow while the window counts an attempt, and isFinal once next may start.
 	hasResult, isInWindow, isFinal bool
 	// isPinned is set once the value is covered by PinBudget, and so is never dropped.
 	isPinned bool

@@ -11,8 +11,8 @@ import (
 
 const (
 	tickInterval = auth.RightsCheckInterval
-	// Under a shared deadline, a step leaves the window after slowTickCount ticks, so that keys that are being retried do not use up
-	// the time of the others. A read with its own Timeout stays, since the next loses no time by starting later.
+	// A step is slow after slowTickCount ticks. A slow write leaves the window, so that it does not delay the others.
+	// A slow read stays, since the window is the only bound on the reads that wait for the bucket.
 	slowTickCount = 2
 	// maxWriteCount bounds the writes in the window. Their responses are small.
 	maxWriteCount = 4096
@@ -224,10 +224,10 @@ func (p *Pipeline) runTick() {
 			continue
 		}
 		age := p.tickCount - s.startTick
-		if age >= slowTickCount && s.isInWindow && (p.options.Timeout == 0 || s.Request.Kind.IsWrite()) {
+		if age >= slowTickCount && s.isInWindow && s.Request.Kind.IsWrite() {
 			p.leaveWindow(s, 0)
 		}
-		if mustEndSlowSteps && !s.hasResult && !s.isInWindow || p.findDenial(s) != nil {
+		if mustEndSlowSteps && !s.hasResult && age >= slowTickCount || p.findDenial(s) != nil {
 			p.options.Router.Cancel(&s.Operation)
 		}
 		p.isHeadSlow = p.isHeadSlow || age >= yieldTickCount && !s.hasResult && s.command.index == p.headIndex

@@ -44,6 +44,33 @@ func addReads(p *Pipeline, count int) {
 	}
 }
 
+// newManualBatch returns a manual pipeline with one command of keyCount reads, which share a deadline.
+func newManualBatch(keyCount int) *Pipeline {
+	p := newManualPipeline(Options{})
+	p.options.Timeout = 0
+	var keys [][]byte
+	for index := range keyCount {
+		keys = append(keys, fmt.Append(nil, index))
+	}
+	p.AddCommand(kv.Request{Kind: kv.KindGet}, keys, true)
+	return p
+}
+
+func TestSlowReadsOfABatchStayInTheWindow(t *testing.T) {
+	p := newManualBatch(1000)
+	inFlight := startReadySteps(t, p)
+	for range 10 * slowTickCount {
+		p.runTick()
+		if reads := startReadySteps(t, p); len(reads) != 0 {
+			t.Fatalf("%d reads started at tick %d with %d in flight, expected 0", len(reads), p.tickCount, len(inFlight))
+		}
+	}
+	completeStep(inFlight[0], kv.Response{})
+	if reads := startReadySteps(t, p); len(reads) != 1 {
+		t.Errorf("%d reads started after one ended, expected 1", len(reads))
+	}
+}
+
 func TestSlowReadsDoNotExceedTheWindow(t *testing.T) {
 	const readCount, readsPerTick, latencyTickCount = 2000, 2, 6
 	p, value := newManualPipeline(Options{}), make([]byte, 300_000)
