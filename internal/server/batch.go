@@ -37,8 +37,9 @@ func (s *kvService) BatchGet(ctx context.Context, batch *tierkvv1.BatchGetReques
 	if err := checkBatch(requests); err != nil {
 		return nil, err
 	}
-	results := make([]*tierkvv1.Result, len(requests))
-	for i, response := range s.executeReads(ctx, kv.Request{Kind: kv.KindGet}, batch.GetKeys()...) {
+	responses := s.executeReads(ctx, kv.Request{Kind: kv.KindGet}, batch.GetKeys()...)
+	results := make([]*tierkvv1.Result, len(responses))
+	for i, response := range responses {
 		if response.Message == oversizeResponse.Message {
 			results[i] = &tierkvv1.Result{Code: int32(codes.ResourceExhausted), Message: response.Message}
 			continue

@@ -78,11 +78,12 @@ func reserveResponseMemory(
 
 // executeReads runs a get or scan for each key, within the call's reservation.
 func (s *kvService) executeReads(ctx context.Context, request kv.Request, keys ...[]byte) []kv.Response {
-	responses := make([]kv.Response, len(keys))
+	var responses []kv.Response
 	reads := pipeline.New(pipeline.Options{
 		Router: s.router, Account: getConnection(ctx).account, Reservation: ctx.Value(reservationKey{}).(*responsebudget.Reservation),
 		Window: new(rpc.NewWindow()), MaxValuesSize: kv.MaxBatchSize, OversizeResponse: oversizeResponse,
 		Deliver: func(steps []*pipeline.Step) {
+			responses = make([]kv.Response, len(steps))
 			for index, step := range steps {
 				responses[index] = step.Response
 			}
