@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -57,19 +58,52 @@ func TestKnownIssueBatchesOfSmallValuesExceedMemoryLimit(t *testing.T) {
 	})
 }
 
+func TestKnownIssueKeysOfWaitingBatchesExceedMemoryLimit(t *testing.T) {
+	const memoryLimit, batchCount = 128 << 20, 50
+	testcheck.ExpectTriggeredFailure(t, "the steps of waiting batches exceed memoryLimit", func(isLarge bool) bool {
+		keyCount := 500
+		if isLarge {
+			keyCount = 10_000
+		}
+		budget := responsebudget.New(sched.NewReal(), memoryLimit)
+		var batches []*Pipeline
+		for range batchCount {
+			p := newManualBatch(keyCount)
+			p.options.Account = budget.OpenAccount(nil)
+			startReadySteps(t, p)
+			batches = append(batches, p)
+		}
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		runtime.KeepAlive(batches)
+		return statistics.HeapAlloc > memoryLimit
+	})
+}
+
 func TestKnownIssueConcurrentPipelinesTimeOutOnThrottledBucket(t *testing.T) {
+	checkThrottledReads(t, func(readCount int) *Pipeline {
+		p := newManualPipeline(Options{})
+		addReads(p, readCount)
+		return p
+	})
+}
+
+func TestKnownIssueConcurrentBatchesFillTheQueueOfThrottledBucket(t *testing.T) {
+	checkThrottledReads(t, newManualBatch)
+}
+
+func checkThrottledReads(t *testing.T, newPipeline func(readCount int) *Pipeline) {
 	const readCount, readsPerSecond = 800, 200
 	value := make([]byte, 34_000)
-	testcheck.ExpectTriggeredFailure(t, "a read waits for the bucket for longer than its timeout", func(isConcurrent bool) bool {
+	testcheck.ExpectTriggeredFailure(t, "a read waits for the bucket for longer than the timeout of a GET", func(isConcurrent bool) bool {
 		pipelineCount := 1
 		if isConcurrent {
 			pipelineCount = 8
 		}
 		var connections []*Pipeline
 		for range pipelineCount {
-			p := newManualPipeline(Options{})
-			addReads(p, readCount)
-			connections = append(connections, p)
+			connections = append(connections, newPipeline(readCount))
 		}
 		var bucketQueue []*Step
 		for completedCount := 0; completedCount < pipelineCount*readCount; {
