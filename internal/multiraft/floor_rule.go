@@ -24,7 +24,7 @@ type peerEvidence struct {
 
 // computeFloor returns the floor of a range whose local descriptor may be empty.
 // isSufficient is set if the answers meet every majority of the newest known members, so that the floor replaces any other.
-func computeFloor(rangeID keyspace.RangeID, local keyspace.Descriptor, answers []peerEvidence) (floor consensus.Floor, isSufficient bool) {
+func computeFloor(nodeID keyspace.NodeID, rangeID keyspace.RangeID, local keyspace.Descriptor, answers []peerEvidence) (floor consensus.Floor, isSufficient bool) {
 	newest := local
 	for _, answer := range answers {
 		evidence := answer.Replicas[rangeID]
@@ -50,7 +50,11 @@ func computeFloor(rangeID keyspace.RangeID, local keyspace.Descriptor, answers [
 			}
 		}
 	}
-	if isOutdated {
+	// No other node could lead an only voter to its floor.
+	isOnlyVoter := len(newest.Replicas) > 0 && !slices.ContainsFunc(newest.Replicas, func(member keyspace.Replica) bool {
+		return member.Role != keyspace.RoleLearner && member.NodeID != nodeID
+	})
+	if isOutdated && !isOnlyVoter {
 		// The voters that confirm the local descriptor need not have seen what the later members committed.
 		floor.Last = consensus.UnknownPosition
 	}

@@ -42,9 +42,21 @@ func TestFloorCoversEveryMajorityOfNewestMembers(t *testing.T) {
 		if test.expectedIndex == unknown {
 			expected = consensus.UnknownPosition
 		}
-		floor, isSufficient := computeFloor(rangeID, keyspace.Descriptor{ConfigVersion: 1, Replicas: test.local}, test.answers)
+		floor, isSufficient := computeFloor(1, rangeID, keyspace.Descriptor{ConfigVersion: 1, Replicas: test.local}, test.answers)
 		if floor.Last != expected || floor.Term != 6 || isSufficient != (test.expectedIndex != unknown) {
 			t.Errorf("%s: the floor is %+v (sufficient: %t), expected %+v", name, floor, isSufficient, expected)
+		}
+	}
+}
+
+func TestOnlyVoterDoesNotWaitForAnotherLeader(t *testing.T) {
+	const rangeID, voterID, learnerID = 2, 3, 1
+	joint := []keyspace.Replica{{ID: 1, NodeID: learnerID, Role: keyspace.RoleOutgoing}, {ID: 2, NodeID: voterID, Role: keyspace.RoleIncoming}}
+	final := []keyspace.Replica{{ID: 1, NodeID: learnerID, Role: keyspace.RoleLearner}, {ID: 2, NodeID: voterID}}
+	answers := []peerEvidence{{NodeID: learnerID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {ConfigVersion: 4, Members: final}}}}
+	for nodeID, expected := range map[keyspace.NodeID]consensus.Position{voterID: {}, 5: consensus.UnknownPosition} {
+		if floor, _ := computeFloor(nodeID, rangeID, keyspace.Descriptor{ConfigVersion: 3, Replicas: joint}, answers); floor.Last != expected {
+			t.Errorf("the floor of node %d is %+v, expected %+v", nodeID, floor.Last, expected)
 		}
 	}
 }

@@ -58,7 +58,7 @@ func (w *worker) adoptErasedReplicaFloor(rangeID keyspace.RangeID, s *slot, answ
 			answers = append(answers, peerEvidence{NodeID: nodeID})
 		}
 	}
-	floor, _ := computeFloor(rangeID, keyspace.Descriptor{}, answers)
+	floor, _ := computeFloor(w.manager.NodeID, rangeID, keyspace.Descriptor{}, answers)
 	w.setFloor(rangeID, floor.Merge(w.floors[rangeID]))
 	if len(keeper.inheritedWitnesses) > 0 {
 		// A clean shutdown of a later boot does not disprove the rollback.

@@ -98,7 +98,7 @@ func (m *Manager) adoptFloors(peerID keyspace.NodeID, isRequired bool) error {
 			if mayRevealReplicas {
 				w.adoptErasedReplicaFloor(rangeID, s, answer)
 			}
-			floor, isSufficient := computeFloor(rangeID, local, keeper.answers)
+			floor, isSufficient := computeFloor(m.NodeID, rangeID, local, keeper.answers)
 			_, hasFloor := w.floors[rangeID]
 			if isNeeded := isRequired && (s == nil || !s.replica.IsConfirmed()); isSufficient && (isNeeded || hasFloor) {
 				w.setFloor(rangeID, floor)
