@@ -106,8 +106,10 @@ func TestCopiesOfClusterStopAndLeaveOriginalIntact(t *testing.T) {
 			return err
 		})
 		result := c.tryCommand("delete-range", "--prefix", "key/", "--endpoints", address, "--timeout", "2s")
-		if result.exitCode != 3 {
-			t.Errorf("a deletion before the takeover ended with code %d and %q, expected 3", result.exitCode, result.errorOutput)
+		// An attempt that is in flight at the timeout gives 4, and the error then names the refusal of an earlier one.
+		namesRefusal := strings.Contains(result.errorOutput, "this node is no copy") && !strings.Contains(result.errorOutput, "revoked after execution")
+		if isRefused := result.exitCode == 3 || result.exitCode == 4 && namesRefusal; !isRefused {
+			t.Errorf("a deletion before the takeover ended with code %d and %q, expected a refusal", result.exitCode, result.errorOutput)
 		}
 	}
 	c.restartNodes(c.Nodes...)

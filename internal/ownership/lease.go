@@ -79,7 +79,7 @@ func (g *Guard) RevokeAnswers(calls []*kv.Call) {
 	for _, call := range calls {
 		mayHaveEffect := call.Kind.IsWrite() || call.Kind == kv.KindRangeMethod && RequiresLease(&call.Request)
 		if mayHaveEffect && call.Response.Status <= kv.StatusConditionFailed {
-			call.Response = kv.Response{Status: kv.StatusUnknown, Message: err.Error()}
+			call.Response = kv.Response{Status: kv.StatusUnknown, Message: "the answer was revoked after execution: " + err.Error()}
 		}
 	}
 }
