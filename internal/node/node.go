@@ -161,6 +161,12 @@ func (n *Node) GetHost() nodeapi.Host {
 	return nil
 }
 
+// IsOwner reports whether the node knows that its cluster has stored an ownership token since it started.
+func (n *Node) IsOwner() bool {
+	m := n.member.Load()
+	return m != nil && m.guard.IsOwner()
+}
+
 // GetNodeID returns zero until the node has joined a cluster.
 func (n *Node) GetNodeID() keyspace.NodeID {
 	if m := n.member.Load(); m != nil {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -76,6 +77,10 @@ func (c *cluster) probeDegradedNode() {
 	const maxWriteLatency = 6 * time.Second
 	c.runExclusively(func() {
 		if c.scenario.DiskLimit != 0 || c.auditor.checkRedundancy() != nil {
+			return
+		}
+		// An address change is not over while its takeover, which suspends service for 30 s, can still follow.
+		if c.hasChangedAddress && slices.ContainsFunc(c.machines, func(m *machine) bool { return m.node == nil || !m.node.IsOwner() }) {
 			return
 		}
 		initialTerms, initialCommandCount, hasEnded := c.listTerms(), c.countOperatorMoves(), false
