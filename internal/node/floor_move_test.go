@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 // loseMovedReplica moves the range of "key" onto a node that shared no range with its voters, and rolls that node back.
@@ -88,4 +89,33 @@ func TestRollbackOfMoveOntoNodeLosesNoWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownIssueOldPowerLossBlocksChild(t *testing.T) {
+	options := nodetest.Options{Settings: []string{"auto_balance=false"}}
+	nodetest.RunKnownIssue(t, options, "two of three voters serve no reads", func(c *nodetest.Cluster, isRebooted bool) bool {
+		c.PutValue("value", "key")
+		returning := c.Nodes[2]
+		if isRebooted {
+			c.CutPower(returning)
+		} else {
+			c.KillNode(returning)
+		}
+		c.StartNode(returning)
+		c.Sleep(10 * time.Second)
+		c.KillNode(returning)
+		for index, address := range []string{"node4:7401", "node5:7401"} {
+			member := &nodetest.Member{Address: address, Disk: vfs.NewMemory(c.Process)}
+			c.Nodes = append(c.Nodes, member)
+			c.StartNode(member)
+			c.Sleep(5 * time.Second)
+			c.RequireNoError(admin.MoveReplica(c.Router, c.ListRanges()[0].Descriptor.ID, c.Nodes[index].GetNodeID(), member.GetNodeID(), c.GetDeadline()))
+		}
+		c.SplitAt("c")
+		c.Sleep(2 * time.Second)
+		c.KillNode(c.Nodes[3])
+		c.Sleep(5 * time.Second)
+		c.StartNode(returning)
+		return readValue(c) != "value"
+	})
 }

@@ -38,7 +38,7 @@ func (c Client) checkIgnoredPoints(state *system.State, lost []lostSpan, summary
 		return err
 	}
 	return kv.NewError(kv.StatusFailed, "spans %v have no replica, and only recovery points that this cluster ignores hold "+
-		"their keys, as after a return to snapshots; `tierkv gc run` would delete them. To use those points, with their "+
+		"their keys, as after a return to snapshots; any collection cycle would delete them, so set gc_paused=true and do not run `tierkv gc run`. To use those points, with their "+
 		"abandoned writes, delete object %q and run the command again; if it still refuses, use `tierkv recover cluster`. "+
 		"To lose the keys instead, delete objects %q", request.Spans, recoverypoint.GetAbandonedListName(state.ClusterID), names)
 }

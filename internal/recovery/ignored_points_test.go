@@ -104,3 +104,17 @@ func TestClusterRecoveryUsesThePointThatRangeRecoveryRefuses(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownIssueCycleDeletesLastAbandonedPoint(t *testing.T) {
+	nodetest.RunKnownIssue(t, newRangeOptions(6), "the range's only point is gone", func(c *nodetest.Cluster, runsCycle bool) bool {
+		c.SetSetting("gc_interval", "5m")
+		moveRange(c, keyspace.SystemKey, c.Nodes[:3]...)
+		moveRange(c, "a", c.Nodes[3:]...)
+		restored := returnToSnapshotsWithoutPoints(c)
+		killNodes(restored, restored.Nodes[3:]...)
+		requireIgnoredPointRefusal(t, restored)
+		restored.SetSetting("gc_paused", fmt.Sprint(!runsCycle))
+		c.Sleep(10 * time.Minute)
+		return !strings.Contains(fmt.Sprint(newClient(restored).RecoverRanges(nil)), "/abandoned-points")
+	})
+}
