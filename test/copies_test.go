@@ -105,11 +105,14 @@ func TestCopiesOfClusterStopAndLeaveOriginalIntact(t *testing.T) {
 			}
 			return err
 		})
-		result := c.tryCommand("delete-range", "--prefix", "key/", "--endpoints", address, "--timeout", "2s")
-		// An attempt that is in flight at the timeout gives 4, and the error then names the refusal of an earlier one.
-		namesRefusal := strings.Contains(result.errorOutput, "this node is no copy") && !strings.Contains(result.errorOutput, "revoked after execution")
-		if isRefused := result.exitCode == 3 || result.exitCode == 4 && namesRefusal; !isRefused {
-			t.Errorf("a deletion before the takeover ended with code %d and %q, expected a refusal", result.exitCode, result.errorOutput)
+		// A copy that executed deletions would give 4 to every command. One that refuses them does so only if an attempt
+		// happens to be in flight at the timeout.
+		result := commandResult{exitCode: 4}
+		for commandCount := 0; result.exitCode == 4 && commandCount < 3; commandCount++ {
+			result = c.tryCommand("delete-range", "--prefix", "key/", "--endpoints", address, "--timeout", "2s")
+		}
+		if result.exitCode != 3 {
+			t.Errorf("a deletion before the takeover ended with code %d and %q, expected 3", result.exitCode, result.errorOutput)
 		}
 	}
 	c.restartNodes(c.Nodes...)
