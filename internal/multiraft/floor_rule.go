@@ -45,7 +45,7 @@ func computeFloor(nodeID keyspace.NodeID, rangeID keyspace.RangeID, local keyspa
 			isOutdated = true
 		default:
 			floor.Last, witnesses = answer.Replicas[rangeID].Floor.Last, append(witnesses, answer.NodeID)
-			if meetsEveryMajority(newest.Replicas, keyspace.RoleOutgoing, witnesses) && meetsEveryMajority(newest.Replicas, keyspace.RoleIncoming, witnesses) {
+			if meetsEveryMajority(nodeID, newest.Replicas, keyspace.RoleOutgoing, witnesses) && meetsEveryMajority(nodeID, newest.Replicas, keyspace.RoleIncoming, witnesses) {
 				return floor, true
 			}
 		}
@@ -62,14 +62,17 @@ func computeFloor(nodeID keyspace.NodeID, rangeID keyspace.RangeID, local keyspa
 }
 
 // meetsEveryMajority tests one side of a joint configuration, since the range may have left it for that side alone.
-func meetsEveryMajority(members []keyspace.Replica, side keyspace.Role, witnesses []keyspace.NodeID) bool {
+// A side whose only voter is nodeID has no witness to wait for.
+func meetsEveryMajority(nodeID keyspace.NodeID, members []keyspace.Replica, side keyspace.Role, witnesses []keyspace.NodeID) bool {
 	var voterCount, otherCount int
+	hasPeer := false
 	for _, member := range members {
 		if member.Role == keyspace.RoleVoter || member.Role == side {
+			hasPeer = hasPeer || member.NodeID != nodeID
 			if voterCount++; !slices.Contains(witnesses, member.NodeID) {
 				otherCount++
 			}
 		}
 	}
-	return otherCount <= voterCount/2
+	return !hasPeer || otherCount <= voterCount/2
 }

@@ -60,3 +60,14 @@ func TestOnlyVoterDoesNotWaitForAnotherLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyIncomingVoterTakesTheFloorOfTheOutgoingOne(t *testing.T) {
+	const rangeID, outgoingID, incomingID = 2, 1, 5
+	local := []keyspace.Replica{{ID: 1, NodeID: outgoingID}, {ID: 2, NodeID: incomingID, Role: keyspace.RoleLearner}}
+	joint := []keyspace.Replica{{ID: 1, NodeID: outgoingID, Role: keyspace.RoleOutgoing}, {ID: 2, NodeID: incomingID, Role: keyspace.RoleIncoming}}
+	expected := consensus.Floor{Term: 6, Last: consensus.Position{Term: 6, Index: 16}}
+	answers := []peerEvidence{{NodeID: outgoingID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {expected, 3, joint}}}}
+	if floor, isSufficient := computeFloor(incomingID, rangeID, keyspace.Descriptor{ConfigVersion: 2, Replicas: local}, answers); floor != expected || !isSufficient {
+		t.Errorf("the floor is %+v (sufficient: %t), expected %+v", floor, isSufficient, expected)
+	}
+}

@@ -9,6 +9,8 @@ Without an answer from another voter, that gives a floor that only a leader can 
 
 **Fix.** A node that is the only voter of the newest known configuration gets no such floor. If its log lacks that configuration, it still needs the old voter's vote, which Raft refuses.
 
+That first fix missed the joint configuration one step earlier, which seed 965656990869 then found. A side of it whose only voter is the restarted node now needs no witness.
+
 **Cost.** None. A rollback of a range's only voter was never detectable by floors.
 
-**Test.** `TestOnlyVoterDoesNotWaitForAnotherLeader` in internal/multiraft. The seed passes with the fix at that commit.
+**Test.** `TestOnlyVoterDoesNotWaitForAnotherLeader` and `TestOnlyIncomingVoterTakesTheFloorOfTheOutgoingOne` in internal/multiraft. The seed passes with the fix at that commit.
