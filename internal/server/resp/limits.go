@@ -115,7 +115,8 @@ func (c *limitedConnection) reserveBuffer(size int) error {
 	} else if c.hasOverdraft || c.tryReserveBuffer(size) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, DefaultTimeout)
+	// shutdownTimeout is the timeout of a command.
+	ctx, cancel := context.WithTimeout(c.ctx, c.shutdownTimeout)
 	defer cancel()
 	var err error
 	if c.reservedSize > 0 {
