@@ -209,6 +209,9 @@ type findings struct {
 	report Report
 	// gaps holds the keys whose ranges did not answer.
 	gaps []keyspace.Span
+	// lastCopies lists the points that the state does not keep, but that hold a gap for which the cycle's point has no
+	// manifest, as after a return to snapshots. They stay in the bucket with their objects (I15).
+	lastCopies []system.RecoveryPoint
 	// unreferenced lists the fenced objects that no answer names.
 	unreferenced []listedObject
 	garbage      []objstore.ObjectInfo
@@ -257,7 +260,7 @@ func (c *collector) findGarbage(options cycleOptions) (*findings, error) {
 		err = c.inspectBucket(state, found)
 	}
 	if err == nil {
-		err = c.selectGarbage(found, state.Recovery.Points)
+		err = c.selectGarbage(found, slices.Concat(found.lastCopies, state.Recovery.Points))
 	}
 	if err == nil && found.report.RepairedObjects > 0 {
 		// The cycle's point names the objects that were missing.
@@ -283,7 +286,7 @@ func (c *collector) walkAndPublish(options cycleOptions) (*findings, *system.Sta
 	c.waitForProtectedJobs(state)
 	writer := c.points.NewWriter(state)
 	found := c.walkRanges(rangestate.AdvanceGCEpoch{Epoch: state.GCEpoch, PurgedEpoch: options.purgedEpoch}, writer)
-	state, err = c.publishPoint(state, writer, found.gaps, options.dropTicket)
+	state, err = c.publishPoint(state, writer, found, options.dropTicket)
 	return found, state, err
 }
 

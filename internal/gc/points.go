@@ -79,8 +79,9 @@ func (c *collector) serveStorePoint(target nodeapi.RangeTarget, _ kv.Empty) (kv.
 }
 
 // publishPoint completes the cycle's point, deletes the points that this drops, and returns the new state.
+// It sets found.lastCopies.
 func (c *collector) publishPoint(
-	state *system.State, writer *recoverypoint.Writer, gaps []keyspace.Span, dropTicket *system.Ticket,
+	state *system.State, writer *recoverypoint.Writer, found *findings, dropTicket *system.Ticket,
 ) (*system.State, error) {
 	// If the command is accepted, no later cycle has begun, so the listing holds no point in progress.
 	names, err := c.points.ListObjectNames(state)
@@ -94,7 +95,7 @@ func (c *collector) publishPoint(
 	} else if current.State.System.GCEpoch != state.GCEpoch {
 		return nil, errBusy
 	}
-	point, err := writer.Finish(gaps)
+	point, err := writer.Finish(found.gaps)
 	if err != nil {
 		return nil, fmt.Errorf("store recovery point %d: %w", point.ID, err)
 	}
@@ -111,7 +112,11 @@ func (c *collector) publishPoint(
 	if c.getSystemState().Settings.GCPaused {
 		return nil, errPaused
 	}
-	return state, c.points.DeleteDropped(names, state.Recovery.Points)
+	found.lastCopies, err = c.points.ListIgnoredPoints(state.ClusterID, state.Recovery.Points, writer.ListMissingSpans())
+	if err != nil {
+		return nil, err
+	}
+	return state, c.points.DeleteDropped(names, slices.Concat(found.lastCopies, state.Recovery.Points))
 }
 
 // addPoint commits point. With a current dropTicket it drops all earlier points, and otherwise those that the settings

@@ -41,6 +41,9 @@ func (c Client) RecoverCluster(sourceID keyspace.ClusterID, pointID keyspace.GCE
 		return err
 	}
 	source, err := c.readSource(sourceID, pointID)
+	if err == nil && pointID == 0 {
+		err = c.checkNewestPoint(source)
+	}
 	if err != nil {
 		return err
 	}

@@ -60,12 +60,8 @@ func TestRangeRecoveryRefusesUntilIgnoredSummariesAreDeleted(t *testing.T) {
 				// A surviving system range does not keep the points that this reveals.
 				c.RequireNoError(c.Bucket.Delete([]string{listName}, c.GetDeadline()))
 			}
-			message := requireIgnoredPointRefusal(t, restored)
-			for _, object := range c.Bucket.ListObjects("") {
-				if object.Name != listName && strings.Contains(message, `"`+object.Name+`"`) {
-					c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
-				}
-			}
+			_, stepsToLose, _ := strings.Cut(requireIgnoredPointRefusal(t, restored), "To lose the keys")
+			deleteNamedObjects(c, stepsToLose)
 			c.RequireNoError(newClient(restored).RecoverRanges(nil))
 			restored.ExpectAbsent("a")
 			restored.RequireContents()
@@ -105,16 +101,99 @@ func TestClusterRecoveryUsesThePointThatRangeRecoveryRefuses(t *testing.T) {
 	})
 }
 
-func TestKnownIssueCycleDeletesLastAbandonedPoint(t *testing.T) {
-	nodetest.RunKnownIssue(t, newRangeOptions(6), "the range's only point is gone", func(c *nodetest.Cluster, runsCycle bool) bool {
-		c.SetSetting("gc_interval", "5m")
+// deleteNamedObjects deletes the objects whose quoted names are in text.
+func deleteNamedObjects(c *nodetest.Cluster, text string) {
+	for _, object := range c.Bucket.ListObjects("") {
+		if strings.Contains(text, `"`+object.Name+`"`) {
+			c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+		}
+	}
+}
+
+func TestCyclesKeepLastAbandonedPoint(t *testing.T) {
+	// With the higher count, the IDs of the new points exceed that of the abandoned one.
+	for _, cycleCount := range []int{0, 25} {
+		nodetest.Run(t, newRangeOptions(6), func(c *nodetest.Cluster) {
+			c.SetSetting("gc_interval", "5m")
+			moveRange(c, keyspace.SystemKey, c.Nodes[:3]...)
+			moveRange(c, "a", c.Nodes[:3]...)
+			c.SplitAt("m")
+			moveRange(c, "a", c.Nodes[3:]...)
+			c.PutValue("snapshot", "z")
+			sourceID := c.ReadSystemState().ClusterID
+			restored := returnToSnapshotsWithoutPoints(c)
+			killNodes(restored, restored.Nodes[3:]...)
+			requireIgnoredPointRefusal(t, restored)
+			// Only the abandoned point then names the object of "z".
+			restored.DeleteRange(keyspace.Span{Start: "m"})
+			c.Sleep(10 * time.Minute)
+			for range cycleCount {
+				restored.CollectGarbage()
+			}
+			requireIgnoredPointRefusal(t, restored)
+			killNodes(restored, restored.Nodes[:3]...)
+			next := c.StartEmptyCluster("next-")
+			stepsToUse, _, isRefused := strings.Cut(fmt.Sprint(newClient(next).RecoverCluster(sourceID, 0)), "To lose the keys")
+			if !isRefused {
+				t.Fatalf("the error is %s, expected a refusal", stepsToUse)
+			}
+			deleteNamedObjects(c, stepsToUse)
+			c.RequireNoError(newClient(next).RecoverCluster(sourceID, 0))
+			for _, key := range []string{"a", "z"} {
+				if value := next.GetKey(key).Value; string(value) != "snapshot" {
+					t.Errorf(`key %q has value %q, expected "snapshot"`, key, value)
+				}
+			}
+		})
+	}
+}
+
+func TestCycleDeletesAbandonedPointOnceItsRangeAnswers(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(6), func(c *nodetest.Cluster) {
 		moveRange(c, keyspace.SystemKey, c.Nodes[:3]...)
 		moveRange(c, "a", c.Nodes[3:]...)
+		prefix := "recovery-points/" + c.ReadSystemState().ClusterID.String()
 		restored := returnToSnapshotsWithoutPoints(c)
 		killNodes(restored, restored.Nodes[3:]...)
-		requireIgnoredPointRefusal(t, restored)
-		restored.SetSetting("gc_paused", fmt.Sprint(!runsCycle))
-		c.Sleep(10 * time.Minute)
-		return !strings.Contains(fmt.Sprint(newClient(restored).RecoverRanges(nil)), "/abandoned-points")
+		restored.CollectGarbage()
+		for _, member := range restored.Nodes[3:] {
+			restored.StartNode(member)
+		}
+		restored.RequireContents()
+		restored.CollectGarbage()
+		if summaries := c.Bucket.ListObjects(prefix); len(summaries) != 1 {
+			t.Errorf("the bucket has summaries %+v, expected one", summaries)
+		}
 	})
+}
+
+// The restored cluster serves for 6 s before its takeover records the return in the bucket.
+func TestLossOfAllDisksDuringSnapshotReturn(t *testing.T) {
+	for _, precedesTakeover := range []bool{false, true} {
+		nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+			c.PutValue("snapshot", "a")
+			publishAll(c)
+			state, restored := c.ReadSystemState(), c.CopyCluster(nodetest.CopyOptions{KeepsAddresses: true})
+			c.PutValue("abandoned", "a")
+			publishAll(c)
+			returnToSnapshots(c, restored)
+			if c.Sleep(4 * time.Second); !precedesTakeover {
+				c.Sleep(20 * time.Second)
+			}
+			killNodes(restored, restored.Nodes...)
+			next := c.StartEmptyCluster("next-")
+			err := newClient(next).RecoverCluster(state.ClusterID, 0)
+			if precedesTakeover {
+				if !strings.Contains(fmt.Sprint(err), "--point") {
+					t.Fatalf("the error is %v, expected a refusal that names --point", err)
+				}
+				point, _ := state.Recovery.GetNewestPoint()
+				err = newClient(next).RecoverCluster(state.ClusterID, point.ID)
+			}
+			c.RequireNoError(err)
+			if value := next.GetKey("a").Value; string(value) != "snapshot" {
+				t.Errorf(`key "a" has value %q, expected "snapshot"`, value)
+			}
+		})
+	}
 }

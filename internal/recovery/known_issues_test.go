@@ -32,22 +32,3 @@ func TestKnownIssueNeededSnapshotReplacesLastCopy(t *testing.T) {
 		return string(c.GetKey("n").Value) != "value"
 	})
 }
-
-// The restored cluster serves for 6 s before its takeover records the return in the bucket.
-func TestKnownIssueLossOfAllDisksDuringSnapshotReturn(t *testing.T) {
-	nodetest.RunKnownIssue(t, nodetest.Options{}, "a value of the abandoned history returns", func(c *nodetest.Cluster, precedesTakeover bool) bool {
-		c.PutValue("snapshot", "a")
-		publishAll(c)
-		sourceID, restored := c.ReadSystemState().ClusterID, c.CopyCluster(nodetest.CopyOptions{KeepsAddresses: true})
-		c.PutValue("abandoned", "a")
-		publishAll(c)
-		returnToSnapshots(c, restored)
-		if c.Sleep(4 * time.Second); !precedesTakeover {
-			c.Sleep(20 * time.Second)
-		}
-		killNodes(restored, restored.Nodes...)
-		next := c.StartEmptyCluster("next-")
-		c.RequireNoError(newClient(next).RecoverCluster(sourceID, 0))
-		return string(next.GetKey("a").Value) == "abandoned"
-	})
-}

@@ -119,7 +119,8 @@ func Start(services *nodeapi.Services, options Options) {
 		points, err := s.points.ListPoints()
 		return slices.DeleteFunc(points, s.Host.GetSystemState().HasDroppedPoint), err
 	})
-	nodeapi.RegisterNodeMethod(s.Methods, listIgnoredSummaries, s.serveListIgnoredSummaries)
+	nodeapi.RegisterNodeMethod(s.Methods, checkLastCopies, s.serveCheckLastCopies)
+	nodeapi.RegisterNodeMethod(s.Methods, checkOwnerRecord, s.serveCheckOwnerRecord)
 	nodeapi.RegisterNodeMethod(s.Methods, readSummaryChunk, s.serveReadSummaryChunk)
 	nodeapi.RegisterNodeMethod(s.Methods, checkSource, s.serveCheckSource)
 	nodeapi.RegisterNodeMethod(s.Methods, checkNoAdoption, func(kv.Empty) (kv.Empty, error) {

@@ -45,10 +45,19 @@ func (s Store) ListDeletedNonces(points []system.RecoveryPoint) (nonces []uint64
 	return nonces, nil
 }
 
-// ListIgnoredSummaries returns the names of the summaries that hold a part of spans, and whose points are not in kept:
-// the abandoned ones, and those that ListPoints returns for the cluster.
-func (s Store) ListIgnoredSummaries(clusterID keyspace.ClusterID, kept []system.RecoveryPoint, spans []keyspace.Span) ([]string, error) {
+// ListIgnoredPoints returns, by ascending ID, the points that hold a part of spans and are not in kept: the abandoned
+// ones, the published ones, and those that ListPoints returns for the cluster.
+func (s Store) ListIgnoredPoints(
+	clusterID keyspace.ClusterID, kept []system.RecoveryPoint, spans []keyspace.Span,
+) (ignored []system.RecoveryPoint, _ error) {
+	if len(spans) == 0 {
+		return nil, nil
+	}
 	names, err := s.readAbandonedNames(clusterID)
+	if err != nil {
+		return nil, err
+	}
+	publicationBySummary, err := s.listPublications(clusterID)
 	if err != nil {
 		return nil, err
 	}
@@ -56,10 +65,7 @@ func (s Store) ListIgnoredSummaries(clusterID keyspace.ClusterID, kept []system.
 	if err != nil {
 		return nil, err
 	}
-	for _, point := range listed {
-		names = append(names, getSummaryName(point))
-	}
-	var ignoredNames []string
+	names = slices.AppendSeq(append(names, ListSummaryNames(listed)...), maps.Keys(publicationBySummary))
 	for _, name := range excludeSummaries(names, kept) {
 		summary, err := s.readSummary(name)
 		if isUnreadable(err) || errors.Is(err, objstore.ErrNotFound) {
@@ -69,10 +75,18 @@ func (s Store) ListIgnoredSummaries(clusterID keyspace.ClusterID, kept []system.
 		}
 		holdsSpan := func(entry Entry) bool { return !entry.IsMissing() && slices.ContainsFunc(spans, entry.Span.Overlaps) }
 		if slices.ContainsFunc(summary.Entries, holdsSpan) {
-			ignoredNames = append(ignoredNames, name)
+			ignored = append(ignored, summary.Point)
 		}
 	}
-	return ignoredNames, nil
+	return ignored, nil
+}
+
+// ListSummaryNames returns the object names of the summaries of points.
+func ListSummaryNames(points []system.RecoveryPoint) (names []string) {
+	for _, point := range points {
+		names = append(names, getSummaryName(point))
+	}
+	return names
 }
 
 // excludeSummaries sorts names in place, and removes duplicates and the summaries of points.

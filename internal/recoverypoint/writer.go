@@ -95,6 +95,16 @@ func (w *Writer) Finish(gaps []keyspace.Span) (system.RecoveryPoint, error) {
 	return summary.Point, w.err
 }
 
+// ListMissingSpans returns, after Finish, the spans for which the point has no manifest.
+func (w *Writer) ListMissingSpans() (spans []keyspace.Span) {
+	for _, entry := range w.summary.Entries {
+		if entry.IsMissing() {
+			spans = append(spans, entry.Span)
+		}
+	}
+	return spans
+}
+
 // carryForward adds the content that point has for gaps, and returns the spans for which it has none.
 // An unreadable record fails it: the transfer may be at fault, and all later points would lack the content.
 func (w *Writer) carryForward(point system.RecoveryPoint, gaps []keyspace.Span) (remaining []keyspace.Span, _ error) {

@@ -10,7 +10,7 @@ Found by a model-run check of the fixes to recovery.
 
 **Rejected.** Deleting those points at once would leave nothing if the abandoned history has dropped all earlier ones, and would prevent a return to later snapshots.
 
-**Limits.** If all disks are lost before that takeover, about 6 s after the start, the bucket shows no return, and `recover cluster` takes the later history (`TestKnownIssueLossOfAllDisksDuringSnapshotReturn`).
+**Limits.** If all disks are lost before that takeover, about 6 s after the start, `recover cluster` [needs `--point`](all-disks-lost-during-snapshot-return.md).
 
 **Cost.** One object, one skipped GC epoch, and a HEAD for each cluster in a listing of points.
 
