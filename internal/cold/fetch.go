@@ -118,11 +118,8 @@ func (r *Reader) fetchBlocks(
 	return r.startFetch(getCacheKey(t, offset), request, blocks, cache, deadline)
 }
 
-// readBlock returns a block's verified bytes from a cache or the bucket. key is a key of the range that reads it.
-// The bytes are valid until the next use of buffer.
-func (r *Reader) readBlock(
-	t *manifest.Table, block table.Block, key []byte, buffer *[]byte, deadline time.Time,
-) ([]byte, error) {
+// readCachedBlock is readBlock without the bucket.
+func (r *Reader) readCachedBlock(t *manifest.Table, block table.Block, key []byte, buffer *[]byte) (_ []byte, isFound bool) {
 	cacheKey := getCacheKey(t, block.Offset)
 	for _, cache := range [...]*blockcache.Cache{r.blockCache, r.scanCache} {
 		stored, isFound := cache.GetInto(cacheKey, buffer)
@@ -137,6 +134,17 @@ func (r *Reader) readBlock(
 		if cache == r.blockCache {
 			r.hits.recordHit(cachedExtent{Key: cacheKey, Length: block.Length, Checksum: block.Checksum}, key)
 		}
+		return stored, true
+	}
+	return nil, false
+}
+
+// readBlock returns a block's verified bytes from a cache or the bucket. key is a key of the range that reads it.
+// The bytes are valid until the next use of buffer.
+func (r *Reader) readBlock(
+	t *manifest.Table, block table.Block, key []byte, buffer *[]byte, deadline time.Time,
+) ([]byte, error) {
+	if stored, isFound := r.readCachedBlock(t, block, key, buffer); isFound {
 		return stored, nil
 	}
 	r.recordMiss()

@@ -20,7 +20,7 @@ type Location struct {
 // Locate is Get for an operator: it also returns where the entry is, and does not add its block to the cache.
 func (r *Reader) Locate(m manifest.Manifest, key []byte, deadline time.Time) ([]byte, table.Presence, Location, error) {
 	var location Location
-	value, presence, err := r.searchRuns(m, key, deadline, func(t *manifest.Table, block table.Block) ([]byte, error) {
+	value, presence, err := r.searchRuns(m, key, deadline, nil, func(t *manifest.Table, block table.Block) ([]byte, error) {
 		request := r.newReadRequest(t, block.Offset, block.Length, objstore.PriorityRead)
 		request.Verify = block.Verify
 		location = Location{ObjectName: request.Name, Offset: request.Offset, Length: request.Length}

@@ -1,12 +1,16 @@
 package cold
 
 import (
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
+
+// ErrNotCached is the cause of a GetCached that needs the bucket.
+var ErrNotCached = errors.New("the data is not cached")
 
 var blockBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -16,8 +20,27 @@ func (r *Reader) Get(
 ) ([]byte, table.Presence, error) {
 	buffer := blockBuffers.Get().(*[]byte)
 	defer blockBuffers.Put(buffer)
-	return r.searchRuns(m, key, deadline, func(t *manifest.Table, block table.Block) ([]byte, error) {
+	return r.searchRuns(m, key, deadline, nil, func(t *manifest.Table, block table.Block) ([]byte, error) {
 		return admission.ReadBlock(block, func() ([]byte, error) { return r.readBlock(t, block, key, buffer, deadline) })
+	})
+}
+
+// GetCached is Get without the bucket. Its error wraps ErrNotCached if a page or block is not on this node.
+func (r *Reader) GetCached(m manifest.Manifest, key []byte, admission table.Admission) ([]byte, table.Presence, error) {
+	buffer := blockBuffers.Get().(*[]byte)
+	defer blockBuffers.Put(buffer)
+	refuseDownload := func() error { return ErrNotCached }
+	return r.searchRuns(m, key, time.Time{}, refuseDownload, func(t *manifest.Table, block table.Block) ([]byte, error) {
+		// This precedes the admission, whose memory may be held by reads that wait for the bucket.
+		if !r.isBlockCached(t, block) {
+			return nil, ErrNotCached
+		}
+		return admission.ReadBlock(block, func() ([]byte, error) {
+			if stored, isFound := r.readCachedBlock(t, block, key, buffer); isFound {
+				return stored, nil
+			}
+			return nil, ErrNotCached
+		})
 	})
 }
 
@@ -40,14 +63,18 @@ var runSearches = sync.Pool{New: func() any {
 	return s
 }}
 
-// searchRuns looks for key in the block that can hold it in each run, newest first.
+// searchRuns looks for key in the block that can hold it in each run, newest first. onDownload, if set, precedes each GET of a page.
 func (r *Reader) searchRuns(
-	m manifest.Manifest, key []byte, deadline time.Time, readBlock func(*manifest.Table, table.Block) ([]byte, error),
+	m manifest.Manifest, key []byte, deadline time.Time, onDownload func() error,
+	readBlock func(*manifest.Table, table.Block) ([]byte, error),
 ) ([]byte, table.Presence, error) {
 	search := runSearches.Get().(*runSearch)
 	defer runSearches.Put(search)
 	search.manifest, search.key = m, append(search.key[:0], key...)
 	search.pages = pageSource{reader: r, deadline: deadline, onDownload: search.onDownload}
+	if onDownload != nil {
+		search.pages.onDownload = onDownload
+	}
 	probe, pages := table.NewProbe(key), &search.pages
 	for reference := range m.FindReferences(key) {
 		// The root of a version 1 table can take megabytes, which each waiting get would keep.

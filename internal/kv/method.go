@@ -40,4 +40,6 @@ type GetRoutesResponse struct {
 	NodeID keyspace.NodeID `cbor:"6,keyasint,omitempty"`
 	// CanDecompress is set if the node reads the results of CompressFrame.
 	CanDecompress bool `cbor:"7,keyasint,omitempty"`
+	// CanAvoidBucket is set if the node reads Request.AvoidsBucket.
+	CanAvoidBucket bool `cbor:"8,keyasint,omitempty"`
 }

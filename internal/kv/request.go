@@ -77,6 +77,9 @@ type Request struct {
 	// IsAmbiguous is set by the router on a write of which an earlier attempt may have taken effect, so that a refusal would not be a result.
 	IsAmbiguous bool
 
+	// AvoidsBucket makes a get that would wait for the bucket fail with NeedsBucketResponse. A router clears it for a node that lacks support.
+	AvoidsBucket bool
+
 	End       []byte // scans and range deletions: the exclusive upper bound; empty means none
 	Limit     int    // scans: the most entries to return; zero means one full page
 	IsReverse bool   // scans

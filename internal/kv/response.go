@@ -81,6 +81,14 @@ type Response struct {
 	Message string
 }
 
+// NeedsBucketResponse answers a get with AvoidsBucket whose key is neither hot nor cached.
+var NeedsBucketResponse = Response{Status: StatusRetry, Message: "the key needs a read from the bucket"}
+
+// NeedsBucket reports whether r is NeedsBucketResponse.
+func (r *Response) NeedsBucket() bool {
+	return r.Status == StatusRetry && r.Message == NeedsBucketResponse.Message
+}
+
 // Error is a status other than OK, with its explanation. A method handler returns one to choose its status; any other error is StatusFailed.
 type Error struct {
 	Status  Status

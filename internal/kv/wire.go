@@ -30,6 +30,9 @@ const ambiguousBit = 1 << 7
 // relayBit, in a request's kind byte, announces Request.BypassedLeader.
 const relayBit = 1 << 7
 
+// avoidsBucketBit, in a request's kind byte, is Request.AvoidsBucket.
+const avoidsBucketBit = 1 << 6
+
 // The bits of a response's flag byte mark the optional fields that follow.
 const (
 	hasValue = 1 << iota
@@ -72,10 +75,14 @@ func (r *Request) EstimateSize() int {
 // AppendRequest appends the fields of request that its kind uses. The response will carry the same tag.
 func AppendRequest(frame []byte, tag uint64, request *Request) []byte {
 	frame = binary.AppendUvarint(frame, tag)
+	kind := byte(request.Kind)
+	if request.AvoidsBucket {
+		kind |= avoidsBucketBit
+	}
 	if request.BypassedLeader == 0 {
-		frame = append(frame, byte(request.Kind))
+		frame = append(frame, kind)
 	} else {
-		frame = binary.LittleEndian.AppendUint32(append(frame, byte(request.Kind)|relayBit), uint32(request.BypassedLeader))
+		frame = binary.LittleEndian.AppendUint32(append(frame, kind|relayBit), uint32(request.BypassedLeader))
 	}
 	frame = binary.AppendUvarint(frame, uint64(request.RangeID))
 	frame = codec.AppendBytes(frame, request.Key)
@@ -115,6 +122,9 @@ func ReadRequest(reader *codec.Reader, request *Request) (tag uint64) {
 	tag = reader.ReadUvarint()
 	if request.Kind = Kind(reader.ReadUint8()); request.Kind&relayBit != 0 {
 		request.Kind, request.BypassedLeader = request.Kind&^relayBit, keyspace.NodeID(reader.ReadUint32())
+	}
+	if request.Kind == KindGet|avoidsBucketBit {
+		request.Kind, request.AvoidsBucket = KindGet, true
 	}
 	request.RangeID = keyspace.RangeID(reader.ReadUvarint())
 	request.Key = reader.ReadBytes()

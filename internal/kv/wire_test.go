@@ -14,6 +14,7 @@ import (
 var (
 	sampleRequests = []Request{
 		{Kind: KindGet, RangeID: 300, Key: []byte("k")},
+		{Kind: KindGet, Key: []byte("k"), AvoidsBucket: true, BypassedLeader: 2},
 		{Kind: KindPut, Key: []byte("k"), Value: []byte("v"), ID: OperationID{1 << 63, 2}, Stamp: 3, Condition: ConditionEquals, Expected: []byte("e")},
 		{Kind: KindDelete, Key: []byte("k"), ID: OperationID{1, 2}, Stamp: 3, Condition: ConditionPresent, IsAmbiguous: true},
 		{Kind: KindScan, Key: []byte("a"), End: []byte("b"), Limit: 1000, IsReverse: true},

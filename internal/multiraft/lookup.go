@@ -75,7 +75,7 @@ func (s *slot) StartLookup(latch *replica.Latch, view replica.View) (admitWaiter
 	}
 	s.newReadTask(view).startRead(finishLookup, func() (kv.Response, error) {
 		for deadline := m.getDeadline(responsebudget.QueueTimeout); ; {
-			response, err := m.getValue(latch.GetKey(), view, readMemory{memory})
+			response, err := m.getValue(latch.GetKey(), view, readMemory{memory}, false)
 			if !errors.Is(err, table.ErrNotAdmitted) || !memory.PrepareRepeat()(deadline) {
 				return response, err
 			}

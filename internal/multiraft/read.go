@@ -59,7 +59,7 @@ func (s *slot) StartRead(call *kv.Call, view replica.View) {
 
 func (t *readTask) readResponse() (kv.Response, error) {
 	if t.call.Kind == kv.KindGet {
-		return t.slot.worker.manager.getValue(t.call.Key, t.view, readMemory{t.call.Memory})
+		return t.slot.worker.manager.getValue(t.call.Key, t.view, readMemory{t.call.Memory}, t.call.AvoidsBucket)
 	}
 	return t.slot.scanPage(&t.call.Request, t.view, readMemory{t.call.Memory})
 }
@@ -124,14 +124,18 @@ func (m *Manager) enterColdRead(memory readMemory) error {
 
 func (m *Manager) leaveColdRead() { m.activeColdCount.Add(-1) }
 
-func (m *Manager) getValue(key []byte, view replica.View, memory readMemory) (kv.Response, error) {
+func (m *Manager) getValue(key []byte, view replica.View, memory readMemory, avoidsBucket bool) (kv.Response, error) {
 	value, presence, err := view.Hot.GetAdmitted(key, memory.admitHotBlock)
 	var runs manifest.Manifest
 	if err == nil && presence == table.Absent {
 		runs = view.SelectEvictedRuns()
 	}
 	isCold := len(runs.Runs) > 0
-	if isCold {
+	if isCold && avoidsBucket {
+		if value, presence, err = m.cold.Load().GetCached(runs, key, memory.admitColdBlock); errors.Is(err, cold.ErrNotCached) {
+			return kv.NeedsBucketResponse, nil
+		}
+	} else if isCold {
 		defer m.leaveColdRead()
 		if err = m.enterColdRead(memory); err == nil {
 			deadline := m.getDeadline(m.Tuning.ColdReadTimeout)

@@ -89,6 +89,7 @@ type connection struct {
 	sequence    uint64
 
 	canRelay            bool
+	canAvoidBucket      bool
 	isHandshakeQueued   bool
 	isHandshakeInFlight bool
 	handshakeTime       time.Time
@@ -234,7 +235,7 @@ func (c *connection) finishHandshake(response *kv.Response) {
 	switch {
 	case c.state == stateFailed:
 	case err == nil:
-		c.state, c.canRelay = stateReady, cluster.CanRelay
+		c.state, c.canRelay, c.canAvoidBucket = stateReady, cluster.CanRelay, cluster.CanAvoidBucket
 		c.isCompressing.Store(cluster.CanDecompress && !c.isLocal && !isLoopback(c.address))
 	case c.state != stateReady:
 		c.setFailure(err)

@@ -233,6 +233,10 @@ func (r *Router) handleResponse(operation *Operation, source *connection, now ti
 		operation.markAmbiguous()
 		r.retryLater(operation, now)
 	case kv.StatusRetry:
+		if response.NeedsBucket() {
+			operation.complete()
+			return
+		}
 		if response.Message != "" {
 			attempts.refusal = new(response.Message)
 		}
@@ -323,6 +327,10 @@ func (r *Router) retryNow(operation *Operation, now time.Time) {
 }
 
 func (r *Router) retryLater(operation *Operation, now time.Time) {
+	if operation.SkipsBackoff {
+		operation.abandon("no result")
+		return
+	}
 	attempts := &operation.attempts
 	if attempts.firstFailureTime.IsZero() {
 		attempts.firstFailureTime = now

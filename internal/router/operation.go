@@ -15,6 +15,8 @@ type Operation struct {
 	Request kv.Request
 	// Deadline ends the retries. A zero Deadline never passes.
 	Deadline time.Time
+	// SkipsBackoff makes a read complete with StatusRetry where it would wait for its next attempt.
+	SkipsBackoff bool
 	// Completer is told exactly once that Response is set.
 	Completer Completer
 	// Response has one of these statuses: OK, NotFound, ConditionFailed, Invalid, Failed, DiskLimit, Unauthenticated, Denied, Retry (unavailable) or Unknown.

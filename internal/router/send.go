@@ -129,6 +129,9 @@ func (c *connection) encodeFrame(now time.Time, sendable *sendQueues) *frameBuff
 // beginAttempt gives a write a new ID and stamp while no earlier attempt can have taken effect,
 // so that the whole deduplication window is left when one first goes unanswered.
 func (c *connection) beginAttempt(operation *Operation, stamp kv.Stamp) {
+	if !c.canAvoidBucket {
+		operation.Request.AvoidsBucket = false
+	}
 	if operation.isRelayed {
 		return
 	}

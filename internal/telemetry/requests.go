@@ -128,6 +128,7 @@ func (s *sampledCall) CompleteCall(call *kv.Call) {
 		r.bucketCounts[class][findBucket(latency)].Add(s.weight)
 		r.latencyNanoseconds[class].Add(s.weight * uint64(latency))
 	case status == kv.StatusNotLeader && (call.Response.Route == nil || call.Response.Route.Leader != 0):
+	case call.Response.NeedsBucket():
 	case int(status) < len(failureReasons) && failureReasons[status] != "":
 		r.failureCounts[status].Add(s.weight)
 	}
