@@ -17,10 +17,15 @@ type readStart struct {
 
 func (r *renewer) beginRead() readStart { return readStart{r.Scheduler.Now(), r.foreign.Load()} }
 
+// replacesHistory reports whether the record's fences show that a recovery has replaced the history of state.
+func (r *ownerRecord) replacesHistory(state *system.State) bool {
+	return r.Successor != keyspace.ClusterID{} || r.RebuildCount > state.CountRebuilds()
+}
+
 // checkForFork returns system.ErrForked if stored is foreign, and keeps foreign and Ownership.IsForked current.
 func (r *renewer) checkForFork(stored *ownerRecord, state *system.State, start readStart) error {
 	history := state.Ownership
-	isForked := stored.Successor != keyspace.ClusterID{} || stored.RebuildCount > state.CountRebuilds()
+	isForked := stored.replacesHistory(state)
 	if !isForked && stored.hasToken() && history.IsForeign(stored.Token) {
 		// A later leader of this history may have stored the token.
 		var err error

@@ -67,30 +67,52 @@ func (r *renewer) runRecordChecks() {
 	// lastSlowAnswer is the end of the last read that succeeded after recordTimeout.
 	var lastSlowAnswer checkTime
 	for ; ; r.checkSignal.Wait(time.Time{}) {
-		start := r.beginRead()
-		replica, isFound := r.Host.GetReplica(keyspace.SystemRangeID)
-		if !isFound || r.recordCheck.getAge(start.time) < maxRecordAge {
+		if r.recordCheck.getAge(r.Scheduler.Now()) < maxRecordAge {
 			continue
 		}
-		// The read outlives the wait for it, since a slow bucket may hold a fence.
-		read := sched.NewFuture[struct{}](r.Scheduler)
-		var isRecordRead atomic.Bool
-		r.Scheduler.Go(func() {
-			err := r.checkRecord(replica.State.System, start, &isRecordRead)
-			if now := r.Scheduler.Now(); err == nil && now.Sub(start.time) > recordTimeout {
-				lastSlowAnswer.Store(&now)
+		// Leases that rest on an outage must end with it, so a failed check is repeated at once.
+		for replica, isFound := r.Host.GetReplica(keyspace.SystemRangeID); isFound; {
+			if r.awaitRecordCheck(replica.State.System, &lastSlowAnswer) == nil {
+				break
 			}
-			read.Resolve(struct{}{}, err)
-		})
-		_, err := read.Wait(start.time.Add(recordTimeout))
-		if err != nil && isRecordRead.Load() && !r.guard.IsOwner() && r.guard.CheckLease() != nil {
-			_, err = read.Wait(start.time.Add(announcementTimeout))
+			r.Scheduler.Sleep(minRecordRetryDelay)
+			replica, isFound = r.Host.GetReplica(keyspace.SystemRangeID)
+			isFound = isFound && replica.IsLeader
 		}
-		// While a slow bucket answers, leases rest on its answers, so that they expire within FenceDelay of a fence.
-		now := r.Scheduler.Now()
-		if err != nil && (lastSlowAnswer.getAge(now) >= leaseRenewalAge || r.recordCheck.getAge(now) >= maxSlowRecordAge) {
-			r.recordCheck.advanceTo(start.time, now)
+	}
+}
+
+// awaitRecordCheck fails if the bucket does, or is slow. The check outlives the call, since a slow bucket may hold a fence.
+func (r *renewer) awaitRecordCheck(state *system.State, lastSlowAnswer *checkTime) error {
+	start, read := r.beginRead(), sched.NewFuture[struct{}](r.Scheduler)
+	var isRecordRead atomic.Bool
+	r.Scheduler.Go(func() {
+		err := r.checkRecord(state, start, &isRecordRead)
+		if now := r.Scheduler.Now(); err == nil && now.Sub(start.time) > recordTimeout {
+			lastSlowAnswer.Store(&now)
 		}
+		if read.Resolve(struct{}{}, err); err != nil {
+			r.checkFences(state, start)
+		}
+	})
+	_, err := read.Wait(start.time.Add(recordTimeout))
+	if err != nil && isRecordRead.Load() && !r.guard.IsOwner() && r.guard.CheckLease() != nil {
+		_, err = read.Wait(start.time.Add(announcementTimeout))
+	}
+	// While a slow bucket answers, leases rest on its answers, so that they expire within FenceDelay of a fence.
+	now := r.Scheduler.Now()
+	if err != nil && (lastSlowAnswer.getAge(now) >= leaseRenewalAge || r.recordCheck.getAge(now) >= maxSlowRecordAge) {
+		r.recordCheck.advanceTo(start.time, now)
+	}
+	return err
+}
+
+// checkFences stops a fenced cluster whose bucket answers listings, but does not return the record.
+func (r *renewer) checkFences(state *system.State, start readStart) {
+	fences, _ := readFences(directSource{&r.guard.options, 0, retryTimeout}, r.ClusterID)
+	if fences.replacesHistory(state) {
+		// The next failed check repeats a failed command.
+		_ = r.checkForFork(&fences, state, start)
 	}
 }
 

@@ -110,16 +110,21 @@ func (s directSource) readObject(name string) (record ownerRecord, _ error) {
 	var damage error
 	var previous []byte
 	err := s.retryRequest(func(deadline time.Time) (bool, error) {
-		data, err := s.ObjectStore.Get(name, 0, -1, deadline)
-		if err != nil {
-			return false, err
+		// The first damaged body is fetched again without the backoff of the outage that it may have ended.
+		for {
+			data, err := s.ObjectStore.Get(name, 0, -1, deadline)
+			if err != nil {
+				return false, err
+			}
+			record, err = decodeRecord(data)
+			isFirst, isRepeated := damage == nil, damage != nil && bytes.Equal(data, previous)
+			if !objstore.IsDamage(err) {
+				return false, err
+			}
+			if damage, previous = err, data; !isFirst {
+				return isRepeated, err
+			}
 		}
-		record, err = decodeRecord(data)
-		isRepeated := damage != nil && bytes.Equal(data, previous)
-		if objstore.IsDamage(err) {
-			damage, previous = err, data
-		}
-		return isRepeated, err
 	})
 	if err != nil && damage != nil {
 		return ownerRecord{}, damage
