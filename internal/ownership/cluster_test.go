@@ -285,13 +285,13 @@ func TestStatusReportsOutageOfIdleCluster(t *testing.T) {
 	}
 }
 
-// Each of the 30 renewals stores the record and its backup.
+// Each of the 30 renewals stores the record and a backup, each with one HEAD.
 func TestIdleRequestRateIsIndependentOfNodeCount(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{NodeCount: 9}, func(c *nodetest.Cluster) {
 		c.Sleep(10 * time.Second)
 		before := c.Bucket.GetStats()
 		c.Sleep(time.Minute)
-		if after := c.Bucket.GetStats(); after.Put-before.Put > 2*30 || after.Head-before.Head > 30 || after.Get > before.Get {
+		if after := c.Bucket.GetStats(); after.Put-before.Put > 2*30 || after.Head-before.Head > 2*30 || after.Get > before.Get {
 			t.Errorf("an idle minute changed the request counts from %+v to %+v", before, after)
 		}
 	})

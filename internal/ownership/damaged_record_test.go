@@ -21,14 +21,15 @@ func truncateObject(c *nodetest.Cluster, name string) {
 	c.RequireNoError(c.Bucket.Put(name, data[:20], c.GetDeadline()))
 }
 
-// recordFaults make the owner record and its backup useless.
+// recordFaults make the owner record and its backups useless.
 var recordFaults = map[string]func(c *nodetest.Cluster, name string){
 	"truncated": func(c *nodetest.Cluster, name string) {
 		truncateObject(c, name)
 		c.RequireNoError(c.Bucket.Put(name+"-backup", nil, c.GetDeadline()))
+		truncateObject(c, name+"-backup-2")
 	},
 	"deleted": func(c *nodetest.Cluster, name string) {
-		c.RequireNoError(c.Bucket.Delete([]string{name, name + "-backup"}, c.GetDeadline()))
+		c.RequireNoError(c.Bucket.Delete([]string{name, name + "-backup", name + "-backup-2"}, c.GetDeadline()))
 	},
 	"corrupt bodies": func(c *nodetest.Cluster, name string) {
 		c.Bucket.SetFaults(objstore.Faults{CorruptedNamePart: name})

@@ -4,7 +4,7 @@
 //   - A node that starts at a new location first asks whether its original runs (probe.go).
 //   - If its --join list names no recorded member, it stops using the recorded addresses (location.go).
 //   - The system leader renews a token in the bucket. A cluster that finds a foreign one stops (renewer.go).
-//     Fences and a backup stand in for a record that is damaged (fence.go), and a moved cluster waits (takeover.go).
+//     Fences and backups stand in for a damaged record (fence.go, backup_slots.go), and a moved cluster waits (takeover.go).
 //   - A node serves only while it has a lease, which rests on a recent read of that token (lease.go, grantor.go).
 package ownership
 

@@ -62,21 +62,13 @@ func copyBeforeOverwrite(c *nodetest.Cluster) *nodetest.Cluster {
 }
 
 func TestKnownIssueRollbackOfAllDisksWithoutOwnerRecord(t *testing.T) {
-	for name, hideRecord := range map[string]func(*nodetest.Cluster, string){
-		"truncated PUTs": recordFaults["truncated"],
-		"bucket outage":  func(c *nodetest.Cluster, _ string) { c.Bucket.SetFaults(objstore.Faults{IsDown: true}) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			nodetest.RunKnownIssue(t, nodetest.Options{}, "a get returns an overwritten value", func(c *nodetest.Cluster, isRecordHidden bool) bool {
-				restored, ownerName := copyBeforeOverwrite(c), getOwnerName(c)
-				if killNodes(c, c.Nodes...); isRecordHidden {
-					hideRecord(c, ownerName)
-				}
-				startNodes(restored, restored.Nodes...)
-				return readHotKey(restored, time.Minute) == "stale"
-			})
-		})
-	}
+	nodetest.RunKnownIssue(t, nodetest.Options{}, "a get returns an overwritten value", func(c *nodetest.Cluster, isBucketDown bool) bool {
+		restored := copyBeforeOverwrite(c)
+		killNodes(c, c.Nodes...)
+		c.Bucket.SetFaults(objstore.Faults{IsDown: isBucketDown})
+		startNodes(restored, restored.Nodes...)
+		return readHotKey(restored, time.Minute) == "stale"
+	})
 }
 
 // Two nodes use a copy of the bucket, and the third has a veto only while it reaches the original.

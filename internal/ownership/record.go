@@ -17,9 +17,6 @@ const checksumSize = 8
 // GetObjectName returns the name of the object that holds a cluster's newest ownership token.
 func GetObjectName(clusterID keyspace.ClusterID) string { return clusterID.String() + "/owner" }
 
-// getBackupName returns the name of the object that repeats the last stored record, whose put may have been truncated.
-func getBackupName(clusterID keyspace.ClusterID) string { return GetObjectName(clusterID) + "-backup" }
-
 // ownerRecord is the content of that object. NodeID and Address are those of its writer, for error messages.
 type ownerRecord struct {
 	Token   system.OwnerToken `cbor:"1,keyasint"`

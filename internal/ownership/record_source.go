@@ -33,7 +33,7 @@ func readRecordOrSubstitute(source recordSource, clusterID keyspace.ClusterID) (
 	return readSubstitute(source, clusterID, errors.Is(readErr, objstore.ErrNotFound))
 }
 
-// readSubstitute returns the fences and, unless the record is absent, the token of its backup if that is intact.
+// readSubstitute returns the fences and, unless the record is absent, the token of its newest intact backup.
 // Only an operator deletes the record, which discards its token on purpose.
 func readSubstitute(source recordSource, clusterID keyspace.ClusterID, isAbsent bool) (ownerRecord, error) {
 	substitute, err := readFences(source, clusterID)
@@ -41,16 +41,15 @@ func readSubstitute(source recordSource, clusterID keyspace.ClusterID, isAbsent 
 	if err != nil || substitute.isAbsent || substitute.Successor != (keyspace.ClusterID{}) {
 		return substitute, err
 	}
-	backup, err := source.readObject(getBackupName(clusterID))
-	if err != nil && !objstore.IsDamage(err) {
-		return substitute, err
+	backups, err := readBackups(source, clusterID)
+	for _, backup := range backups {
+		// A late put of a history that a rebuild has replaced may be the last one.
+		if backup.RebuildCount >= substitute.RebuildCount && backup.Token.Sequence > substitute.Token.Sequence {
+			substitute.Token, substitute.NodeID, substitute.Address = backup.Token, backup.NodeID, backup.Address
+			substitute.RebuildCount, substitute.Positions = backup.RebuildCount, backup.Positions
+		}
 	}
-	// A late put of a history that a rebuild has replaced may be the last one.
-	if err == nil && backup.RebuildCount >= substitute.RebuildCount {
-		substitute.Token, substitute.NodeID, substitute.Address = backup.Token, backup.NodeID, backup.Address
-		substitute.RebuildCount, substitute.Positions = backup.RebuildCount, backup.Positions
-	}
-	return substitute, nil
+	return substitute, err
 }
 
 // readFences returns a record that holds only the cluster's fences.

@@ -217,17 +217,6 @@ func (r *renewer) storeNewFences(state *system.State) error {
 	return nil
 }
 
-// runBackups repeats each stored record. It has its own task, so that a slow bucket does not prolong a renewal.
-func (r *renewer) runBackups() {
-	for {
-		r.backupSignal.Wait(time.Time{})
-		if record := r.lastStored.Load(); record != nil {
-			// The next renewal repeats a failed put.
-			_ = r.guard.options.ObjectStore.Put(getBackupName(r.ClusterID), encodeRecord(*record), r.Scheduler.Now().Add(retryTimeout))
-		}
-	}
-}
-
 // readForRenewal reads the version first, so a record that is replaced in between fails the conditional put.
 // The record that this process has written costs no GET. Neither does, in the middle of a moved cluster's takeover,
 // one that was damaged throughout an ordinary takeover, since the retries of each read would quadruple the wait.
