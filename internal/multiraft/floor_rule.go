@@ -13,6 +13,8 @@ type replicaEvidence struct {
 	// ConfigVersion and Members are those of the applied descriptor, or zero in a replica without data.
 	ConfigVersion keyspace.ConfigVersion `cbor:"2,keyasint,omitempty"`
 	Members       []keyspace.Replica     `cbor:"3,keyasint,omitempty"`
+	// IsComplete is set if the replica has data, is confirmed and has reached its own floor, so that no rollback has shortened its log.
+	IsComplete bool `cbor:"4,keyasint,omitempty"`
 }
 
 // peerEvidence is one peer's answer, given after it had stopped counting the acknowledgements of this node's earlier boots.
@@ -37,7 +39,11 @@ func computeFloor(nodeID keyspace.NodeID, rangeID keyspace.RangeID, local keyspa
 	answers = slices.SortedStableFunc(slices.Values(answers), func(a, b peerEvidence) int {
 		return consensus.ComparePositions(a.Replicas[rangeID].Floor.Last, b.Replicas[rangeID].Floor.Last)
 	})
-	var witnesses []keyspace.NodeID
+	var witnesses, completeWitnesses []keyspace.NodeID
+	meetsBothSides := func(complete []keyspace.NodeID) bool {
+		return meetsEveryMajority(nodeID, newest.Replicas, keyspace.RoleOutgoing, witnesses, complete) &&
+			meetsEveryMajority(nodeID, newest.Replicas, keyspace.RoleIncoming, witnesses, complete)
+	}
 	for _, answer := range answers {
 		switch member, isMember := newest.FindReplicaOnNode(answer.NodeID); {
 		case !isMember || member.Role == keyspace.RoleLearner:
@@ -45,10 +51,18 @@ func computeFloor(nodeID keyspace.NodeID, rangeID keyspace.RangeID, local keyspa
 			isOutdated = true
 		default:
 			floor.Last, witnesses = answer.Replicas[rangeID].Floor.Last, append(witnesses, answer.NodeID)
-			if meetsEveryMajority(nodeID, newest.Replicas, keyspace.RoleOutgoing, witnesses) && meetsEveryMajority(nodeID, newest.Replicas, keyspace.RoleIncoming, witnesses) {
+			if answer.Replicas[rangeID].IsComplete {
+				completeWitnesses = append(completeWitnesses, answer.NodeID)
+			}
+			if meetsBothSides(completeWitnesses) {
 				return floor, true
 			}
 		}
+	}
+	if len(witnesses) > 0 && meetsBothSides(witnesses) {
+		// These witnesses confirm the disk, but one of them may have been rolled back with it.
+		// The later term deposes a leader that only the absent voter knows to be replaced.
+		return consensus.Floor{Term: floor.Term + 1, Last: consensus.UnknownPosition}, false
 	}
 	// No other node could lead an only voter to its floor.
 	isOnlyVoter := len(newest.Replicas) > 0 && !slices.ContainsFunc(newest.Replicas, func(member keyspace.Replica) bool {
@@ -63,16 +77,20 @@ func computeFloor(nodeID keyspace.NodeID, rangeID keyspace.RangeID, local keyspa
 
 // meetsEveryMajority tests one side of a joint configuration, since the range may have left it for that side alone.
 // A side whose only voter is nodeID has no witness to wait for.
-func meetsEveryMajority(nodeID keyspace.NodeID, members []keyspace.Replica, side keyspace.Role, witnesses []keyspace.NodeID) bool {
-	var voterCount, otherCount int
+// Any minority can be rolled back, so beside nodeID, that many witnesses do not count unless they are in completeWitnesses.
+func meetsEveryMajority(nodeID keyspace.NodeID, members []keyspace.Replica, side keyspace.Role, witnesses, completeWitnesses []keyspace.NodeID) bool {
+	var voterCount, otherCount, incompleteCount int
 	hasPeer := false
 	for _, member := range members {
 		if member.Role == keyspace.RoleVoter || member.Role == side {
 			hasPeer = hasPeer || member.NodeID != nodeID
 			if voterCount++; !slices.Contains(witnesses, member.NodeID) {
 				otherCount++
+			} else if !slices.Contains(completeWitnesses, member.NodeID) {
+				incompleteCount++
 			}
 		}
 	}
-	return !hasPeer || otherCount <= voterCount/2
+	maxRolledBackPeerCount := max((voterCount-1)/2-1, 0)
+	return !hasPeer || otherCount+min(incompleteCount, maxRolledBackPeerCount) <= voterCount/2
 }

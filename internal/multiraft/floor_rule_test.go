@@ -17,7 +17,7 @@ func TestFloorCoversEveryMajorityOfNewestMembers(t *testing.T) {
 	}
 	newAnswer := func(id keyspace.NodeID, index keyspace.LogIndex, version keyspace.ConfigVersion, members []keyspace.Replica) peerEvidence {
 		floor := consensus.Floor{Term: 6, Last: consensus.Position{Term: 6, Index: index}}
-		return peerEvidence{NodeID: id, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {floor, version, members}}}
+		return peerEvidence{NodeID: id, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {floor, version, members, true}}}
 	}
 	// The restarted node is node 1, and moves replace node 2 by node 4.
 	three, five, moved, joint := listVoters(1, 2, 3), listVoters(1, 2, 3, 4, 5), listVoters(1, 3, 4), listVoters(1, 2, 3, 4)
@@ -66,8 +66,38 @@ func TestOnlyIncomingVoterTakesTheFloorOfTheOutgoingOne(t *testing.T) {
 	local := []keyspace.Replica{{ID: 1, NodeID: outgoingID}, {ID: 2, NodeID: incomingID, Role: keyspace.RoleLearner}}
 	joint := []keyspace.Replica{{ID: 1, NodeID: outgoingID, Role: keyspace.RoleOutgoing}, {ID: 2, NodeID: incomingID, Role: keyspace.RoleIncoming}}
 	expected := consensus.Floor{Term: 6, Last: consensus.Position{Term: 6, Index: 16}}
-	answers := []peerEvidence{{NodeID: outgoingID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {expected, 3, joint}}}}
+	answers := []peerEvidence{{NodeID: outgoingID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {expected, 3, joint, true}}}}
 	if floor, isSufficient := computeFloor(incomingID, rangeID, keyspace.Descriptor{ConfigVersion: 2, Replicas: local}, answers); floor != expected || !isSufficient {
 		t.Errorf("the floor is %+v (sufficient: %t), expected %+v", floor, isSufficient, expected)
+	}
+}
+
+func TestFloorOfFiveReplicasAllowsForSecondRollback(t *testing.T) {
+	const rangeID = 2
+	var members []keyspace.Replica
+	for id := range keyspace.NodeID(5) {
+		members = append(members, keyspace.Replica{ID: keyspace.ReplicaID(id + 1), NodeID: id + 1})
+	}
+	newFloor := func(index keyspace.LogIndex) consensus.Floor {
+		return consensus.Floor{Term: 6, Last: consensus.Position{Term: 6, Index: index}}
+	}
+	for name, test := range map[string]struct {
+		isComplete []bool
+		expected   consensus.Floor
+	}{
+		"three complete witnesses":     {[]bool{true, true, true}, newFloor(30)},
+		"one of three is incomplete":   {[]bool{false, true, true}, consensus.Floor{Term: 7, Last: consensus.UnknownPosition}},
+		"four incomplete witnesses":    {[]bool{false, false, false, false}, newFloor(40)},
+		"the longest log is necessary": {[]bool{true, false, true, true}, newFloor(40)},
+	} {
+		var answers []peerEvidence
+		for i, isComplete := range test.isComplete {
+			evidence := replicaEvidence{newFloor(keyspace.LogIndex(10 * (i + 1))), 1, members, isComplete}
+			answers = append(answers, peerEvidence{NodeID: keyspace.NodeID(i + 2), Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: evidence}})
+		}
+		floor, isSufficient := computeFloor(1, rangeID, keyspace.Descriptor{ConfigVersion: 1, Replicas: members}, answers)
+		if floor != test.expected || isSufficient != (floor.Last != consensus.UnknownPosition) {
+			t.Errorf("%s: the floor is %+v (sufficient: %t), expected %+v", name, floor, isSufficient, test.expected)
+		}
 	}
 }

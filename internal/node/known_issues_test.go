@@ -65,35 +65,6 @@ func TestKnownIssueRollbackWithoutWitness(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRollbackOfTwoOfFiveDisks(t *testing.T) {
-	options := nodetest.Options{NodeCount: 5, Settings: []string{"replicas=5"}}
-	nodetest.RunKnownIssue(t, options, "a get returns an overwritten value", func(c *nodetest.Cluster, isSecondDiskRestored bool) bool {
-		witness := c.Nodes[2]
-		c.PutValue("stale", "key")
-		c.Sleep(time.Second)
-		c.KillNode(c.Nodes[3])
-		c.KillNode(c.Nodes[4])
-		c.Sleep(10 * time.Second)
-		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
-		c.PutValue("stale", "key")
-		snapshots := []nodetest.Snapshot{c.Nodes[0].TakeSnapshot(), c.Nodes[1].TakeSnapshot()}
-		c.PutValue("current", "key")
-		c.KillNode(witness)
-		for index, member := range c.Nodes[:2] {
-			if c.CutPower(member); index == 0 || isSecondDiskRestored {
-				member.RestoreSnapshot(snapshots[index], false)
-			}
-		}
-		c.Bucket.SetFaults(objstore.Faults{})
-		for _, member := range c.Nodes {
-			if member.IsStopAllowed = true; member != witness {
-				c.StartNode(member)
-			}
-		}
-		return readValue(c) == "stale"
-	})
-}
-
 func TestKnownIssueDeletedLogsBeforeCrashOfAllNodes(t *testing.T) {
 	nodetest.RunKnownIssue(t, nodetest.Options{}, "all nodes retire, and the key is unreadable", func(c *nodetest.Cluster, isCrashImmediate bool) bool {
 		c.PutValue("value", "key")

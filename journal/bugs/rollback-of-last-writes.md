@@ -33,6 +33,6 @@ Simulator seed 7169 of `0cbf22f` then found that a confirmation which took effec
 **Cost.** One call and three syncs for each peer after a reboot. If the voter with the longest log confirms and then fails before an election, the range waits for it; `status` then names `node confirm-disk`.
 Without further witnesses, the node cannot tell that case from a rollback. The checkpoint store has a new record (data directory version 3).
 
-**Not covered.** With five replicas, two disks restored together confirm each other. While the third holder of a write is away, that equals a power loss, after which four of five must serve.
+**Not covered here.** [Two disks of five](rollback-of-two-of-five-disks.md) that are restored together.
 
 **Tests.** `TestFloorCoversEveryMajorityOfNewestMembers` in internal/multiraft; `TestRollbackWithinPeersRecordLosesNoWrite`, `TestDamagedReplicaWithLongestLogBlocksNoElection` and `TestOperatorEndsWaitForAbsentVotersLog` in internal/node.
