@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/codec"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
@@ -128,6 +129,27 @@ func (w *OverflowWriter) CopyTable(source Reference) (Reference, error) {
 	held := w.store.findTables([]Reference{source}, 0)[0]
 	copied, err := w.ImportTable(source, io.NewSectionReader(held, 0, source.Info.Size))
 	return copied, held.wrapError(err)
+}
+
+// AddMemtable is ImportTable for a new table of the memtable's entries in span. If there are none, it only sets isEmpty.
+func (w *OverflowWriter) AddMemtable(
+	memtable MemtableSnapshot, span keyspace.Span, yielder sched.Yielder,
+) (_ Reference, isEmpty bool, _ error) {
+	options, encoded := table.HotOptions, new(bytes.Buffer)
+	options.BlockSize, options.Yield = w.store.options.BlockSize, yielder.YieldIfDue
+	tableWriter := table.NewWriter(encoded, options)
+	memtable.SortInSteps(yielder.YieldIfDue)
+	if err := tableWriter.AddAll(memtable.SortEntries(span, table.Forward)); err != nil || tableWriter.GetEntryCount() == 0 {
+		return Reference{}, err == nil, err
+	}
+	info, err := tableWriter.Finish()
+	if err != nil {
+		return Reference{}, false, err
+	}
+	reference, err := w.ImportTable(Reference{
+		Info: info, Generation: memtable.GetGeneration(), Span: span, Bytes: info.Size, OldestWriteAt: memtable.GetOldestWriteTime(),
+	}, encoded)
+	return reference, false, err
 }
 
 // startPut waits for a permit, and then stores the current file on another task.

@@ -38,6 +38,11 @@ func (s MemtableSnapshot) GetOldestWriteTime() int64 { return s.oldestWriteAt }
 // GetGeneration returns the generation of all writes in the snapshot.
 func (s MemtableSnapshot) GetGeneration() keyspace.Generation { return s.generation }
 
+// HasSameEntries reports whether both are snapshots of one memtable, with no write or range deletion between them.
+func (s MemtableSnapshot) HasSameEntries(other MemtableSnapshot) bool {
+	return s.memtable == other.memtable && s.arena.recordCount == other.arena.recordCount && s.deletions == other.deletions
+}
+
 // Snapshot returns the current contents in constant time.
 func (m *Memtable) Snapshot() MemtableSnapshot {
 	m.snapshotCount.Add(1)

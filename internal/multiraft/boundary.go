@@ -16,6 +16,7 @@ import (
 // applyBoundaryChange makes a committed split or merge durable on this node. Only this replica's apply waits for it.
 func (s *slot) applyBoundaryChange(change *replica.BoundaryChange) {
 	for s.tryBoundaryChange(change) != nil {
+		s.worker.manager.requestOverflowFlush(s)
 		s.worker.manager.Scheduler.Sleep(fullDiskRetryInterval)
 	}
 }

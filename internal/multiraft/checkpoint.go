@@ -190,12 +190,7 @@ func (m *Manager) flushLeased(slots []*slot, yielder sched.Yielder) error {
 	for _, s := range slots {
 		defer s.releaseLease()
 	}
-	jobsByIndex := make([]*checkpointJob, len(slots))
-	runOnSlots(slots, func(index int, s *slot) { jobsByIndex[index] = s.beginCheckpoint() })
-	jobs := slices.DeleteFunc(slices.Clone(jobsByIndex), func(job *checkpointJob) bool { return job == nil })
-	if len(jobs) == 0 {
-		return nil
-	}
+	jobs := beginCheckpoints(slots)
 	defer func() {
 		for _, job := range jobs {
 			job.releaseJob()
@@ -206,15 +201,30 @@ func (m *Manager) flushLeased(slots []*slot, yielder sched.Yielder) error {
 		return err
 	}
 	defer closeFile()
+	m.finishCheckpoints(jobs)
+	return nil
+}
+
+// beginCheckpoints captures the leased replicas that are not destroyed.
+func beginCheckpoints(slots []*slot) []*checkpointJob {
+	jobs := make([]*checkpointJob, len(slots))
+	runOnSlots(slots, func(index int, s *slot) { jobs[index] = s.beginCheckpoint() })
+	return slices.DeleteFunc(jobs, func(job *checkpointJob) bool { return job == nil })
+}
+
+// finishCheckpoints commits and installs jobs whose hot lists include their memtables.
+func (m *Manager) finishCheckpoints(jobs []*checkpointJob) {
+	if len(jobs) == 0 {
+		return
+	}
 	m.commitCheckpoints(jobs)
-	for _, job := range jobs {
-		job.preparedHot = m.newHotTier(job.hot)
+	slots := make([]*slot, len(jobs))
+	for index, job := range jobs {
+		slots[index], job.preparedHot = job.slot, m.newHotTier(job.hot)
 	}
 	runOnSlots(slots, func(index int, s *slot) {
-		job := jobsByIndex[index]
-		s.replica.InstallHot(job.markDurable(), len(job.view.Memtables))
+		s.replica.InstallHot(jobs[index].markDurable(), len(jobs[index].view.Memtables))
 	})
-	return nil
 }
 
 // tryFlush checkpoints, into one file, the replicas whose leases are free, and reports whether it flushed all.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/bytepool"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -156,7 +157,12 @@ func (m *Manager) evictTables(
 	}
 	evictionPool.ClearAndRecycle(evictions)
 	for chunk := range slices.Chunk(listCandidateSlots(m.sortCandidates(staleCandidates)), maxFlushReplicaCount) {
-		hasReachedAll = m.tryFlush(chunk) && hasReachedAll
+		leased, busy := tryAcquireLeases(chunk)
+		err := m.flushLeased(leased, m.Admission.NewPacer(admission.Flush))
+		if err != nil {
+			m.requestOverflowFlush(selectUploadedReplicas(leased)...)
+		}
+		hasReachedAll = hasReachedAll && err == nil && len(busy) == 0
 	}
 	busy := m.editHotLists(listCandidateSlots(m.sortCandidates(candidates)), func(s *slot, record *hotRecord) bool {
 		count := countExpired(record.References, s.durableState, windows.selectWindow(s))
@@ -189,7 +195,8 @@ func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
 		return kv.Empty{}, kv.NewError(kv.StatusRetry, "node %d has not applied the uploads of %s", m.NodeID, request.Span)
 	}
 	if err := m.flushReplicas(m.Scheduler.NewYielder(), slots...); err != nil {
-		return kv.Empty{}, err
+		m.requestOverflowFlush(slots...)
+		return kv.Empty{}, kv.NewError(kv.StatusRetry, "%v", err)
 	}
 	isEvicted := func() bool {
 		_, hasReachedAll := m.evictTables(retentionWindows{}, m.evictionGuard, isSelected)

@@ -66,7 +66,15 @@ func (m *Manager) listDueFlushes() []flushCandidate {
 
 // flushCandidates skips the replicas whose leases are held. It fails only if the disk is full.
 func (m *Manager) flushCandidates(candidates []flushCandidate) error {
-	var batches [][]*slot
+	batches := groupCandidates(candidates)
+	return sched.RunParallel(m.Scheduler, len(batches), m.Admission.GetConcurrency(admission.Flush), func(index int) error {
+		leased, _ := tryAcquireLeases(batches[index])
+		return m.flushLeased(leased, m.Admission.NewPacer(admission.Flush))
+	})
+}
+
+// groupCandidates returns the replicas of each flush.
+func groupCandidates(candidates []flushCandidate) (batches [][]*slot) {
 	var batchBytes int64
 	for _, candidate := range candidates {
 		if len(batches) == 0 || batchBytes >= maxFlushBytes || len(batches[len(batches)-1]) == maxFlushReplicaCount {
@@ -75,8 +83,5 @@ func (m *Manager) flushCandidates(candidates []flushCandidate) error {
 		batches[len(batches)-1] = append(batches[len(batches)-1], candidate.slot)
 		batchBytes += candidate.memtableBytes
 	}
-	return sched.RunParallel(m.Scheduler, len(batches), m.Admission.GetConcurrency(admission.Flush), func(index int) error {
-		leased, _ := tryAcquireLeases(batches[index])
-		return m.flushLeased(leased, m.Admission.NewPacer(admission.Flush))
-	})
+	return batches
 }

@@ -89,7 +89,11 @@ func (m *Manager) AcquireSealed(rangeIDs []keyspace.RangeID) ([]nodeapi.View, er
 				}
 			})
 		}
-		if err := m.flushReplicas(m.Admission.NewPacer(admission.Flush), unflushed...); err != nil || len(unflushed) == 0 {
+		err := m.flushReplicas(m.Admission.NewPacer(admission.Flush), unflushed...)
+		if err != nil {
+			m.requestOverflowFlush(unflushed...)
+		}
+		if err != nil || len(unflushed) == 0 {
 			return slices.DeleteFunc(views, func(view nodeapi.View) bool { return view.State == nil }), err
 		}
 	}

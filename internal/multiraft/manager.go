@@ -72,6 +72,7 @@ type Manager struct {
 	overflowSignal            sched.Signal
 	chunkPermits              *sched.Semaphore
 	overflowPermits           *sched.Semaphore
+	overflowFlushes           overflowFlushQueue
 	deletionQueue             deletionQueue
 	retainedLogs              retainedLogs
 	floors                    floorKeeper
