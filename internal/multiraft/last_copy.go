@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// quorumNeedDelay is how long a range must need this node before a last copy yields. A new leader needs every member
+	// quorumNeedDelay is how long a range must need this node before a last copy is detached. A new leader needs every member
 	// for a moment, until the others have answered.
 	quorumNeedDelay = 3 * time.Second
 	// maxOfferInterval exceeds the time between the offers of a leader that keeps being refused.
@@ -53,24 +53,33 @@ func (n quorumNeeds) hasLastingNeed(now time.Time) bool {
 
 // checkDisposable fails unless a majority serves each key of the replica that is outside the spans of successors.
 // A replica that missed a split can be the last copy of the other half, about which news of its own range says nothing (I15).
+// If a range needs this node for its majority, a detached copy keeps those keys instead.
 func (s *slot) checkDisposable(successors ...keyspace.Span) error {
 	var otherSpans []keyspace.Span
+	var isNeeded bool
 	s.run(func(r *replica.Replica) {
-		if state := r.GetState(); state != nil && !s.quorumNeeds.hasLastingNeed(s.worker.now) {
-			otherSpans = state.Descriptor.Span.ListGaps(successors)
+		if state := r.GetState(); state != nil {
+			otherSpans, isNeeded = state.Descriptor.Span.ListGaps(successors), s.quorumNeeds.hasLastingNeed(s.worker.now)
 		}
 	})
+	if isNeeded && len(otherSpans) > 0 {
+		return s.worker.manager.detachCopy(s.rangeID)
+	}
 	for _, span := range otherSpans {
-		options := rangewalk.Options{Span: span, Concurrency: maxOwnerQueryCount, CallTimeout: stepTimeout}
-		if err := rangewalk.CallAll(s.worker.manager.Router, nodeapi.DescribeRange, kv.Empty{}, options, func(kv.Route) {}); err != nil {
+		if err := s.worker.manager.checkServed(span); err != nil {
 			return fmt.Errorf("the replica of range %d may be the last copy of %s: %w", s.rangeID, span, err)
 		}
 	}
 	return nil
 }
 
-// checkReplaceable is checkDisposable for each replica that an offer overlaps. A range that cannot commit without this
-// node goes first, since the others may well be down only for a while.
+// checkServed fails unless a leader with a majority answers for each key of span.
+func (m *Manager) checkServed(span keyspace.Span) error {
+	options := rangewalk.Options{Span: span, Concurrency: maxOwnerQueryCount, CallTimeout: stepTimeout}
+	return rangewalk.CallAll(m.Router, nodeapi.DescribeRange, kv.Empty{}, options, func(kv.Route) {})
+}
+
+// checkReplaceable is checkDisposable for each replica that an offer overlaps.
 func (m *Manager) checkReplaceable(offer *snapshotOffer) error {
 	span := offer.State.Descriptor.Span
 	for _, s := range m.spans.listOverlapping(span, nil) {

@@ -75,6 +75,7 @@ type Manager struct {
 	overflowFlushes           overflowFlushQueue
 	deletionQueue             deletionQueue
 	retainedLogs              retainedLogs
+	detached                  detachedCopies
 	floors                    floorKeeper
 
 	mutex sync.Mutex
@@ -96,6 +97,7 @@ func (m *Manager) Start(coldReader *cold.Reader, methods *nodeapi.Registry) {
 	m.registerGauges()
 	// A damaged replica must leave the first election to the others.
 	m.reportDamagedTables()
+	m.resumeDetachedRemovals()
 	for _, w := range m.workers {
 		m.Scheduler.Go(w.runLoop)
 	}

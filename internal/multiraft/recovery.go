@@ -74,6 +74,13 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 		}
 		hotLists[i] = recovered.replicas[rangeID].hot.References
 	}
+	detached, err := m.detached.loadRecords(records)
+	if err != nil {
+		return nil, err
+	}
+	for _, loaded := range detached {
+		hotLists = append(hotLists, loaded.Hot.References)
+	}
 	var versions []*engine.Version
 	m.engine, versions, err = engine.OpenStore(engine.Options{
 		FS: m.FS, Directory: TableDirectory, Scheduler: m.Scheduler, Metrics: m.Metrics, Logger: m.Logger,
@@ -82,6 +89,9 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 	}, hotLists)
 	if err != nil {
 		return nil, fmt.Errorf("open the hot tables: %w", err)
+	}
+	for i, loaded := range detached {
+		loaded.version = versions[len(rangeIDs)+i]
 	}
 	m.SetRetiredBytes(options.RetiredBytes)
 	if _, err := m.refreshDiskLimit(); err != nil {
@@ -120,6 +130,7 @@ func newManager(options Options) *Manager {
 		chunkPermits:   sched.NewSemaphore(scheduler, maxChunkFetchCount),
 		overflowSignal: scheduler.NewSignal(), overflowPermits: sched.NewSemaphore(scheduler, maxOverflowSnapshotCount),
 		floors:            floorKeeper{mutex: sched.NewMutex(scheduler), signal: scheduler.NewSignal(), inherited: map[keyspace.RangeID]consensus.Floor{}},
+		detached:          detachedCopies{mutex: sched.NewMutex(scheduler), byKey: map[string]*detachedCopy{}},
 		rangeIDs:          rangeIDPool{mutex: sched.NewMutex(scheduler)},
 		outgoingSnapshots: outgoingSnapshots{permits: sched.NewSemaphore(scheduler, maxOutgoingSnapshotCount), sources: map[snapshotID]*snapshotSource{}},
 		replicaOptions: replica.Options{

@@ -41,13 +41,11 @@ func (s *service) serveExtractPiece(request extractRequest) (recoverypoint.Conte
 	}
 	s.extractionPermits.Acquire(1, time.Time{})
 	defer s.extractionPermits.Release(1)
-	capture, isFound := s.options.Replicas.CaptureReplica(request.Piece.RangeID)
-	if isFound {
-		defer capture.View.Release()
-	}
-	if !isFound || !capture.View.State.Descriptor.Span.ContainsSpan(entry.Span) {
+	capture, isFound := s.captureSource(request.Piece.RangeID, entry.Span)
+	if !isFound {
 		return content, fmt.Errorf("the replica of range %d on node %d has changed", request.Piece.RangeID, s.NodeID)
 	}
+	defer capture.View.Release()
 	tail := &logTail{state: capture.View.State, entry: entry, point: content.Manifest, recoveredSpans: content.RecoveredSpans}
 	defer tail.releaseMemtables()
 	if err := tail.applyEntries(&capture.Checkpoint); err != nil {
@@ -72,6 +70,22 @@ func (s *service) serveExtractPiece(request extractRequest) (recoverypoint.Conte
 		}
 	}
 	return extracted, nil
+}
+
+// captureSource returns the newest local data of a range that includes span. The caller releases the view.
+func (s *service) captureSource(rangeID keyspace.RangeID, span keyspace.Span) (source replica.Capture, isFound bool) {
+	var captures []replica.Capture
+	if capture, hasReplica := s.options.Replicas.CaptureReplica(rangeID); hasReplica {
+		captures = append(captures, capture)
+	}
+	for _, capture := range append(captures, s.options.Replicas.CaptureDetachedCopies(span)...) {
+		if descriptor := &capture.View.State.Descriptor; !isFound && descriptor.ID == rangeID && descriptor.Span.ContainsSpan(span) {
+			source, isFound = capture, true
+		} else {
+			capture.View.Release()
+		}
+	}
+	return source, isFound
 }
 
 // splitAtPairs divides span so that, in each of lists, all keys of a part have the same oldest pending generation.

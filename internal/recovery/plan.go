@@ -42,7 +42,7 @@ func (s *survey) findLostSpans(span keyspace.Span) (lost []lostSpan) {
 		index, _ := slices.BinarySearch(starts, known.Descriptor.Span.Start)
 		for ; index < len(starts) && known.Descriptor.Span.ContainsKey(starts[index]); index++ {
 			part := &parts[index]
-			if part.owner == nil || compareDescriptors(known, part.owner) > 0 {
+			if !known.IsDetached && (part.owner == nil || compareDescriptors(known, part.owner) > 0) {
 				part.owner = known
 			}
 			if known.NodeID != 0 && (part.source == nil || compareData(known, part.source) > 0) {
@@ -121,7 +121,8 @@ func (s *survey) planRanges(lost []lostSpan, summary *recoverypoint.Summary) []r
 	for index, group := range slices.Backward(groups) {
 		plans[index].pieces, plans[index].nodeID = group, s.chooseNode(group, index)
 		for i, part := range group {
-			group[i].SpareNodeIDs = listEqualReplicas(replicasByID[part.RangeID], part.NodeID)
+			lacksKeys := func(known *knownReplica) bool { return !known.Descriptor.Span.ContainsSpan(part.Entry.Span) }
+			group[i].SpareNodeIDs = listEqualReplicas(slices.DeleteFunc(slices.Clone(replicasByID[part.RangeID]), lacksKeys), part.NodeID)
 			holder := sort.Search(index, func(i int) bool { return getGroupSpan(groups[i]).End > part.sourceStart })
 			if part.NodeID != 0 && holder < index && getGroupSpan(groups[holder]).ContainsKey(part.sourceStart) {
 				plans[holder].stage = max(plans[holder].stage, plans[index].stage+1)

@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/version"
 )
@@ -68,6 +69,8 @@ type knownReplica struct {
 	// LogEnd is set only if the survivors are no quorum of Descriptor.
 	LogEnd  consensus.Position `cbor:"3,keyasint,omitzero"`
 	GCEpoch keyspace.GCEpoch   `cbor:"4,keyasint,omitempty"`
+	// IsDetached is set for the copy of a replaced replica. It has data, but says nothing about the keys' voters.
+	IsDetached bool `cbor:"5,keyasint,omitempty"`
 }
 
 type nodeReplicas struct {
@@ -96,6 +99,14 @@ func (s *service) serveListReplicas(request listRequest) (response nodeReplicas,
 		}
 		response.Replicas = append(response.Replicas, known)
 	}
+	// A replica is detached before it is replaced, so this order misses none.
+	for _, capture := range s.options.Replicas.CaptureDetachedCopies(request.Span) {
+		capture.View.Release()
+		state := capture.View.State
+		response.Replicas = append(response.Replicas, knownReplica{
+			Descriptor: state.Descriptor, NodeID: s.NodeID, LogEnd: getLogEnd(&capture.Checkpoint), GCEpoch: state.GCEpoch, IsDetached: true,
+		})
+	}
 	for _, route := range s.Directory.List(request.Span) {
 		if !request.Voters.hasQuorum(&route.Descriptor) {
 			response.Replicas = append(response.Replicas, knownReplica{Descriptor: route.Descriptor})
@@ -110,10 +121,14 @@ func (s *service) findLogEnd(rangeID keyspace.RangeID) consensus.Position {
 	if isFound {
 		capture.View.Release()
 	}
-	if entries := capture.Checkpoint.Entries; len(entries) > 0 {
+	return getLogEnd(&capture.Checkpoint)
+}
+
+func getLogEnd(checkpoint *replica.Checkpoint) consensus.Position {
+	if entries := checkpoint.Entries; len(entries) > 0 {
 		return consensus.Position{Index: entries[len(entries)-1].Index, Term: entries[len(entries)-1].Term}
 	}
-	return capture.Checkpoint.Applied
+	return checkpoint.Applied
 }
 
 // collectReplicas lists again after it has found a tombstone that takes a quorum from a descriptor. If that range is

@@ -75,6 +75,9 @@ type loadRequest struct {
 type Replicas interface {
 	// CaptureReplica returns a replica's data and unapplied entries. The caller releases the view.
 	CaptureReplica(keyspace.RangeID) (replica.Capture, bool)
+	// CaptureDetachedCopies returns the copies of replaced replicas that overlap a span, later epochs first.
+	// The caller releases the views.
+	CaptureDetachedCopies(keyspace.Span) []replica.Capture
 	// CopyTombstones returns, for each range of which the node has removed a replica, the lowest ID that it may still hold.
 	CopyTombstones() map[keyspace.RangeID]keyspace.ReplicaID
 	// InstallRange durably creates the only replica of a range, and destroys the replicas that it supersedes.

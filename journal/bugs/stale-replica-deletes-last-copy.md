@@ -14,8 +14,7 @@ The runbook started the node, which learned of its removal and deleted its unspl
 The first version yielded to any offer that was marked as required. A model-run check of it lost the keys by one change of leader, since a new leader needs every member until the others have answered.
 The second joined required offers that were up to 6 s apart, and another check lost the keys by four changes of leader. An offer that is not required now ends its range's series.
 
-**Limit.** A snapshot that a range has needed for its majority for 3 s is still accepted, since a node holds one replica for each key, and the other half may only be down for a while. Refusing it would stop a range that has a live majority.
-Keeping both would take a second store for replicas outside any range.
+**Limit.** A snapshot that a range has needed for its majority for 3 s is accepted, and the node keeps a [detached copy](needed-snapshot-replaces-last-copy.md).
 
 **Cost.** A replica that missed a split makes one call for each range that now holds its other keys. While one of those has no majority, the node cannot catch up in the others, unless they need it.
 
