@@ -29,16 +29,20 @@ type FS struct {
 	scheduler sched.Scheduler
 	logger    *slog.Logger
 
-	// mutex orders changes of the file's size.
-	mutex     *sched.Mutex
-	size      atomic.Int64
-	isInUse   atomic.Bool
-	isWaiting atomic.Bool
+	// mutex orders changes of the file's size, and guards inodePaths.
+	mutex      *sched.Mutex
+	inodePaths []string
+	size       atomic.Int64
+	isInUse    atomic.Bool
+	isWaiting  atomic.Bool
 }
 
 // Open adopts the ballast file of an earlier run, if there is one. It needs no free space.
 func Open(disk vfs.FS, scheduler sched.Scheduler, logger *slog.Logger) (*FS, error) {
 	b := &FS{FS: disk, scheduler: scheduler, logger: logger, mutex: sched.NewMutex(scheduler)}
+	if err := b.loadInodes(); err != nil {
+		return nil, fmt.Errorf("list %s: %w", InodeDirectory, err)
+	}
 	file, err := disk.Open(FileName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return b, nil
@@ -59,7 +63,7 @@ func (b *FS) GetSize() int64 { return b.size.Load() }
 // IsInUse reports whether a write has found the disk full since the last complete Resize.
 func (b *FS) IsInUse() bool { return b.isInUse.Load() }
 
-// Resize gives the ballast the target size. It fails with vfs.ErrNoSpace unless as much again stays free, so it never fills the disk itself.
+// Resize gives the ballast the target size, and all its empty files. It fails with vfs.ErrNoSpace unless as much again stays free, so it never fills the disk itself.
 func (b *FS) Resize(target int64) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -73,6 +77,9 @@ func (b *FS) Resize(target int64) error {
 		}
 	}
 	if err := b.setSize(target); err != nil {
+		return err
+	}
+	if err := b.reserveInodes(); err != nil {
 		return err
 	}
 	b.isInUse.Store(false)
@@ -113,13 +120,17 @@ func (b *FS) setSize(size int64) error {
 	return errors.Join(file.Sync(), b.SyncDirectory("."))
 }
 
+func (b *FS) markInUse() {
+	if !b.isInUse.Swap(true) {
+		b.logger.Warn("the disk is full; writes are refused until it has free space", "ballast_bytes", b.GetSize())
+	}
+}
+
 // releaseSpace frees room for a write of byteCount bytes, and reports whether any ballast was left to free.
 func (b *FS) releaseSpace(byteCount int64) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !b.isInUse.Swap(true) {
-		b.logger.Warn("the disk is full; writes are refused until it has free space", "ballast_bytes", b.GetSize())
-	}
+	b.markInUse()
 	return b.GetSize() > 0 && b.setSize(max(b.GetSize()-byteCount-marginBytes, 0)/vfs.BlockSize*vfs.BlockSize) == nil
 }
 
@@ -152,9 +163,6 @@ func (b *FS) openFile(name string, open func(string) (vfs.File, error)) (vfs.Fil
 	return wrapped, nil
 }
 
-// Create implements vfs.FS.
-func (b *FS) Create(name string) (vfs.File, error) { return b.openFile(name, b.FS.Create) }
-
 // Open implements vfs.FS.
 func (b *FS) Open(name string) (vfs.File, error) { return b.openFile(name, b.FS.Open) }
 
@@ -179,4 +187,8 @@ func (f *file) WriteAt(data []byte, offset int64) (length int, err error) {
 		return err
 	})
 	return length, err
+}
+
+func (f *file) Truncate(size int64) error {
+	return f.disk.retryWhileFull(0, func() error { return f.File.Truncate(size) })
 }

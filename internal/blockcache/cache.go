@@ -242,6 +242,12 @@ func (c *Cache) appendRecord(key Key, record []byte) error {
 	}
 	segmentSize := min(max(limit/segmentCount/pageSize*pageSize, minSegmentSize), maxSegmentSize)
 	if count := len(c.segments); count == 0 || c.segments[count-1].size > max(segmentSize-length, 0) {
+		if count > 0 {
+			// This frees what XFS has allocated beyond the end of a file that stays open.
+			if err := c.segments[count-1].file.Truncate(c.segments[count-1].size); err != nil {
+				c.options.OnError(err)
+			}
+		}
 		file, err := c.options.FS.Create(getSegmentName(c.options.Directory, c.nextNumber))
 		if err != nil {
 			return err

@@ -90,31 +90,6 @@ func TestKnownIssueDeletedLogsBeforeCrashOfAllNodes(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestartNeedsFreeInodes(t *testing.T) {
-	nodetest.RunKnownIssue(t, nodetest.Options{}, "the restarted nodes serve no reads", func(c *nodetest.Cluster, lacksInodes bool) bool {
-		c.PutValue("value", "key")
-		for _, member := range c.Nodes {
-			member.IsStopAllowed = true
-			c.KillNode(member)
-			// As on a real file system, existing names need no inode, and the other process takes those that become free.
-			faults := vfs.Faults{BeforeOperation: func(operation vfs.Operation, name string) error {
-				if operation != vfs.OperationCreate || !lacksInodes || hasFiles(member, name) {
-					return nil
-				} else if _, err := member.Disk.ListDirectory(name); err == nil {
-					return nil
-				}
-				return vfs.ErrNoSpace
-			}}
-			member.Disk.SetFaults(faults)
-		}
-		for _, member := range c.Nodes {
-			// The start waits for space.
-			c.Go(func() { c.StartNode(member) })
-		}
-		return readValue(c) != "value"
-	})
-}
-
 func TestKnownIssueMajorityWaitsAfterPowerLoss(t *testing.T) {
 	nodetest.RunKnownIssue(t, nodetest.Options{}, "two of three nodes serve no reads", func(c *nodetest.Cluster, isRebooted bool) bool {
 		c.PutValue("value", "key")

@@ -19,6 +19,10 @@ func NewAppender(file File) *Appender { return &Appender{file: file} }
 
 // Write implements io.Writer.
 func (a *Appender) Write(data []byte) (int, error) {
+	// See File.Truncate. A direct write that extends the file would also block its thread.
+	if err := a.file.Truncate(a.size + int64(len(data))); err != nil {
+		return 0, err
+	}
 	if a.BypassesCache && (a.size|int64(len(data)))%BlockSize == 0 {
 		if err := a.appendDirect(data); err == nil {
 			return len(data), nil
@@ -37,10 +41,6 @@ func (a *Appender) Write(data []byte) (int, error) {
 
 func (a *Appender) appendDirect(data []byte) error {
 	end := a.size + int64(len(data))
-	// A write that extends the file would block its thread.
-	if err := a.file.Truncate(end); err != nil {
-		return err
-	}
 	if err := a.file.WriteDirect(data, a.size, Unsynced); err != nil {
 		return err
 	}

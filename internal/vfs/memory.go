@@ -39,6 +39,8 @@ type inode struct {
 	// unreportedError is a failure of write-back that the next sync returns.
 	unreportedError    error
 	hasFailedWriteBack bool
+	// speculativeEnd is the offset up to which XFS would have allocated blocks. It takes none of Faults.Capacity.
+	speculativeEnd int64
 }
 
 // directoryEntry is a name in a directory.
@@ -294,6 +296,8 @@ type FileInfo struct {
 	Name string
 	// AllocatedBytes counts whole blocks and leaves out holes.
 	Size, AllocatedBytes int64
+	// SpeculativeBytes is what XFS would hold beyond the end of the file while that stays open.
+	SpeculativeBytes int64
 }
 
 // ListFiles returns the files of all directories in a fixed order. No fault applies to it.
@@ -303,7 +307,10 @@ func (m *Memory) ListFiles() []FileInfo {
 	var files []FileInfo
 	m.root.visitTree(".", func(name string, node *inode) {
 		if node.entries == nil {
-			files = append(files, FileInfo{Name: name, Size: node.current.size, AllocatedBytes: node.countAllocatedBytes()})
+			files = append(files, FileInfo{
+				Name: name, Size: node.current.size, AllocatedBytes: node.countAllocatedBytes(),
+				SpeculativeBytes: max(node.speculativeEnd-node.current.size, 0),
+			})
 		}
 	})
 	return files

@@ -127,6 +127,9 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 		if capacity := f.disk.faults.Capacity; capacity != 0 {
 			freeBytes = capacity - f.disk.root.countAllocatedBytes()
 		}
+		if end := offset + int64(len(data)); end > max(current.size, f.inode.speculativeEnd) {
+			f.inode.speculativeEnd = end + current.size
+		}
 		for count < len(data) {
 			position := offset + int64(count)
 			if current.getBlock(position/BlockSize) == &zeroBlock {
@@ -198,6 +201,9 @@ func (f *memoryFile) Allocate(size int64) error {
 
 func (f *memoryFile) Truncate(size int64) error {
 	return f.runOperation(OperationWrite, func(current *content) error {
+		if size <= current.size {
+			f.inode.speculativeEnd = 0
+		}
 		current.setSize(size)
 		return nil
 	})

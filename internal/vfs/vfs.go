@@ -60,6 +60,8 @@ type File interface {
 	GetSize() (int64, error)
 	// GetAllocatedBytes returns the disk space that the file takes, which excludes its holes.
 	GetAllocatedBytes() (int64, error)
+	// Truncate also extends a file. A file that grows in several writes is extended before each: for a write beyond the end,
+	// XFS allocates up to the file's size again in advance, which the disk limit does not count (I12).
 	Truncate(size int64) error
 	// Allocate gives the first size bytes of the file disk space, and extends it with zeros if it is shorter.
 	Allocate(size int64) error

@@ -12,6 +12,10 @@ func (l *Log) writeSynced(s *segment, sectors []byte, offset int64) error {
 		// A direct write gains nothing here: it blocks its thread if it extends the file.
 		s.fileSize += growth
 		l.allocatedBytes.Add(growth)
+		// See vfs.File.Truncate.
+		if err := s.file.Truncate(s.fileSize); err != nil {
+			return err
+		}
 	} else if err := s.file.WriteDirect(sectors, offset, vfs.Synced); !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}

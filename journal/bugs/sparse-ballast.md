@@ -8,8 +8,6 @@
 
 **Fix.** A start counts the allocated bytes, so the next resize allocates the file again.
 
-**Still open.** A node cannot restart on a file system without free inodes, since each start creates segments and the ballast frees only blocks.
-
 **Cost.** None.
 
 **Test.** `TestSparseCopyIsAllocatedAgain` in internal/ballast.
