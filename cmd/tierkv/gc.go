@@ -12,7 +12,27 @@ import (
 )
 
 func newGCCommand() *cobra.Command {
-	return newGroupCommand("gc", "Collect unreferenced objects", newGCRunCommand(), newGCReferencesCommand())
+	return newGroupCommand("gc", "Collect unreferenced objects", newGCRunCommand(), newGCReferencesCommand(), newGCUnpinCommand())
+}
+
+func newGCUnpinCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "unpin",
+		Short: "Allow the deletion of objects from before a move of all nodes",
+		Long: `Allow the deletion of objects from before a move of all nodes. The old data directories then lose their cold data,
+so never run this in a copy that shares the bucket of its original.`,
+		Args: cobra.NoArgs,
+	}
+	flags := addClientFlags(command, shortTimeout)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		return flags.runWithRouter(command, func(current invocation) error {
+			if err := gc.UnpinObjects(current.router, current.deadline); err != nil {
+				return fmt.Errorf("gc unpin: %w", err)
+			}
+			return nil
+		})
+	}
+	return command
 }
 
 func newGCRunCommand() *cobra.Command {
@@ -40,11 +60,17 @@ whatever gc_interval is. Uploads in progress are repeated. The objects of a rang
 			if err != nil {
 				return fmt.Errorf("gc run: %w", err)
 			}
-			if err := printGCReport(current, report); err != nil || report.LostObjects == 0 {
+			switch err := printGCReport(current, report); {
+			case err != nil:
 				return err
+			case report.LostObjects > 0:
+				return &exitError{fmt.Errorf("%d referenced objects are missing or truncated, and no replica could rebuild them; the first is %s",
+					report.LostObjects, report.FirstLostObject), exitCheckFailed}
+			case report.PinnedObjects > 0 && *grace == 0 && command.Flags().Changed("grace"):
+				return &exitError{fmt.Errorf("%d unreferenced objects stay, since the cluster has moved; unless it is a copy whose original "+
+					"still needs its data, run `tierkv gc unpin` and repeat this command", report.PinnedObjects), exitCheckFailed}
 			}
-			return &exitError{fmt.Errorf("%d referenced objects are missing or truncated, and no replica could rebuild them; the first is %s",
-				report.LostObjects, report.FirstLostObject), exitCheckFailed}
+			return nil
 		})
 	}
 	return command
@@ -59,6 +85,9 @@ func printGCReport(current invocation, report gc.Report) error {
 	text += fmt.Sprintf("; published recovery point %d", report.PointID)
 	if report.RetainedObjects > 0 {
 		text += fmt.Sprintf("; retained %d objects (%s) for recovery", report.RetainedObjects, formatSize(report.RetainedBytes))
+	}
+	if report.PinnedObjects > 0 {
+		text += fmt.Sprintf("; %d objects are pinned since a move", report.PinnedObjects)
 	}
 	if report.UnavailableSpans > 0 {
 		text += fmt.Sprintf("; %d spans did not answer, and keep their objects and previous manifests", report.UnavailableSpans)

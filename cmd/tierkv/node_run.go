@@ -74,6 +74,7 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 	if options.node.DirectoryLocation, err = locateDirectory(options.dataDirectory); err != nil {
 		return fmt.Errorf("--data-dir %s: %w", options.dataDirectory, err)
 	}
+	options.node.DirectoryIdentity = disk.ReadIdentity()
 	store, err := openObjectStore(options.s3, node.IsDirectoryClaimed(disk), logger)
 	if err != nil {
 		return err

@@ -59,6 +59,7 @@ var methodScopes = map[string]methodScope{
 	"gc.run_collection":            scopeClusterAdmin,
 	"gc.run_full_collection":       scopeClusterAdmin,
 	"gc.store_point":               scopeClusterAdmin,
+	"gc.unpin_objects":             scopeClusterAdmin,
 	"node.confirm_disk":            scopeClusterAdmin,
 	"node.get_status":              scopeClusterAdmin,
 	"node.initialize":              scopeClusterAdmin,

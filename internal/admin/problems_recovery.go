@@ -36,6 +36,10 @@ func (s *Status) checkRecoveryPoints(problems *problemList) {
 		problems.addProblem("recovery_point_stale", SeverityWarning, "Recovery point: "+s.DescribeRecoveryPoint()+".",
 			"Run `tierkv gc run` to see the error. No point is published during gc_paused.")
 	}
+	if s.State.PinnedEpoch != 0 {
+		problems.addProblem("objects_pinned", SeverityNotice, "The cluster has moved, and deletes no object from before the move.",
+			"Run `tierkv gc unpin` unless this is a copy whose original still needs its data.")
+	}
 	if s.State.Retention.IsPaused {
 		problems.addProblem("retention_paused", SeverityNotice, "The paused retention rules remove nothing.",
 			"Check `tierkv retention resume --dry-run`, and then run `tierkv retention resume`.")

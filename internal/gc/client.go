@@ -75,6 +75,8 @@ type Report struct {
 	UnavailableSpans int `cbor:"14,keyasint" json:"unavailable_spans"`
 	// PointID is the recovery point that the collection published.
 	PointID keyspace.GCEpoch `cbor:"15,keyasint" json:"recovery_point"`
+	// PinnedObjects are unreferenced, but stay until UnpinObjects.
+	PinnedObjects int `cbor:"30,keyasint,omitempty" json:"pinned_objects,omitempty"`
 }
 
 // RunCollection is PublishPoint, except that a grace of zero also drops the earlier recovery points.

@@ -90,6 +90,7 @@ func Start(services *nodeapi.Services, renewOwnership func(deadline time.Time) e
 	nodeapi.RegisterRangeMethod(c.Methods, storePoint, c.serveStorePoint)
 	nodeapi.RegisterRangeMethod(c.Methods, runCollection, c.serveRunCollection)
 	nodeapi.RegisterRangeMethod(c.Methods, runFullCollection, c.serveRunFullCollection)
+	nodeapi.RegisterRangeMethod(c.Methods, unpinObjects, c.serveUnpinObjects)
 	nodeapi.RegisterRangeMethod(c.Methods, advanceEpoch, c.serveAdvanceEpoch)
 	nodeapi.RegisterRangeMethod(c.Methods, getManifest, func(target nodeapi.RangeTarget, caller nodeapi.CallerVersion) (RangeManifest, error) {
 		// Earlier releases take their backups through this method.
@@ -260,6 +261,7 @@ func (c *collector) findGarbage(options cycleOptions) (*findings, error) {
 		err = c.inspectBucket(state, found)
 	}
 	if err == nil {
+		found.keepPinnedObjects(state)
 		err = c.selectGarbage(found, slices.Concat(found.lastCopies, state.Recovery.Points))
 	}
 	if err == nil && found.report.RepairedObjects > 0 {

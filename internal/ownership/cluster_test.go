@@ -180,7 +180,7 @@ func TestIsolatedCopyDeletesNothingAndStops(t *testing.T) {
 func TestOriginalThatStartsSoonAfterColdCopyStaysOwner(t *testing.T) {
 	runWithData(t, func(c *nodetest.Cluster) {
 		killNodes(c, c.Nodes...)
-		copied := c.CopyCluster(nodetest.CopyOptions{})
+		copied := c.CopyCluster(nodetest.CopyOptions{IsIsolated: true})
 		startNodes(copied, copied.Nodes...)
 		c.Sleep(15 * time.Second)
 		startNodes(c, c.Nodes...)
@@ -223,6 +223,7 @@ func TestMovedClusterTakesOwnership(t *testing.T) {
 		}
 		c.Sleep(time.Minute)
 		c.Bucket.SetFaults(objstore.Faults{})
+		c.RequireNoError(gc.UnpinObjects(moved.Router, c.GetDeadline()))
 		requireOwner(t, moved)
 	})
 }
@@ -313,6 +314,9 @@ func TestCopyWithStaleStateAndNewNodeNeverReachesOriginal(t *testing.T) {
 		copied := c.CopyCluster(nodetest.CopyOptions{HasOwnBucket: true})
 		copied.Nodes = copied.Nodes[:3]
 		startNodes(copied, copied.Nodes...)
+		// The copy would exit if its original started during the takeover.
+		copied.PutValue("value", "hot")
+		c.Sleep(2 * time.Second)
 		startNodes(c, c.Nodes...)
 		addNode(copied, "copy-node5:7401")
 		c.Sleep(10 * time.Second)
@@ -358,6 +362,7 @@ func TestForeignTokenFencesRunningOwner(t *testing.T) {
 	runWithData(t, func(c *nodetest.Cluster) {
 		name, successor := getOwnerName(c), c.CopyCluster(nodetest.CopyOptions{IsIsolated: true, HasOwnBucket: true})
 		startNodes(successor, successor.Nodes...)
+		c.RequireNoError(gc.UnpinObjects(successor.Router, c.GetDeadline()))
 		requireOwner(t, successor)
 		record, err := successor.Bucket.Get(name, 0, -1, c.GetDeadline())
 		c.RequireNoError(err)

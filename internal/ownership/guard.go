@@ -70,6 +70,8 @@ type Options struct {
 	ProcessToken  system.Token
 	Location      Location
 	JoinAddresses []string
+	// DirectoryIdentity, unless empty, differs in every copy of the data directory.
+	DirectoryIdentity string
 	// GetSystemState returns the node's copy of the system state.
 	GetSystemState func() *system.State
 
@@ -102,9 +104,11 @@ type Guard struct {
 	leaderFailure, bucketFailure atomic.Pointer[error]
 	// isForked is the system leader's last verdict.
 	isForked atomic.Bool
-	// pendingEpoch and isMoved are those of the locationRecord.
-	pendingEpoch system.AddressEpoch
-	isMoved      atomic.Bool
+	// The rest is that of the locationRecord.
+	isSameDirectory bool
+	formerAddress   string
+	pendingEpoch    system.AddressEpoch
+	isMoved         atomic.Bool
 }
 
 // Open must precede any use of the node's ID. It blocks for some seconds if the location has changed since the last
@@ -136,6 +140,9 @@ func (g *Guard) Start(services *nodeapi.Services, peers Peers) {
 	services.Scheduler.Go(r.runBackups)
 	services.Scheduler.Go(r.runRecordChecks)
 	services.Scheduler.Go(g.pollStatus)
+	if g.mayBeCopy() && g.formerAddress != g.options.Location.Address {
+		services.Scheduler.Go(g.watchFormerAddress)
+	}
 	h := &leaseHolder{Guard: g, peers: peers, objects: services.Objects, fallbackSignal: services.Scheduler.NewSignal()}
 	services.Scheduler.Go(h.runLeaderRenewals)
 	services.Scheduler.Go(h.runBucketRenewals)
@@ -185,9 +192,7 @@ func (g *Guard) pollStatus() {
 			g.isOwner.Store(false)
 		}
 		if !g.IsOwner() {
-			deadline := scheduler.Now().Add(firstTimeout)
-			// After an error the response is zero, and the next poll repeats the call.
-			response, _ := router.CallRange(g.options.Router, getStatus, keyspace.SystemKey, kv.Empty{}, deadline)
+			response := g.requestStatus()
 			if response.Foreign != nil {
 				g.stopForkedNode(response.Foreign)
 				return
@@ -199,6 +204,13 @@ func (g *Guard) pollStatus() {
 		}
 		scheduler.Sleep(g.getPollInterval())
 	}
+}
+
+// requestStatus returns zero if the system leader does not answer.
+func (g *Guard) requestStatus() status {
+	deadline := g.options.Scheduler.Now().Add(firstTimeout)
+	response, _ := router.CallRange(g.options.Router, getStatus, keyspace.SystemKey, kv.Empty{}, deadline)
+	return response
 }
 
 func (g *Guard) stopForkedNode(foreign *ownerRecord) {

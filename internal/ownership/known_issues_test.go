@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
@@ -28,22 +27,15 @@ func TestKnownIssueRemovedMajorityServesWithoutBucket(t *testing.T) {
 	testcheck.ExpectFailure(t, isAcknowledged, "the removed nodes acknowledge a write")
 }
 
-func TestKnownIssueCopyCollectsObjectsOfStoppedCluster(t *testing.T) {
-	isCollected := false
-	runWithData(t, func(c *nodetest.Cluster) {
-		original := c.ListDataObjects()[0]
-		killNodes(c, c.Nodes...)
-		copied := c.CopyCluster(nodetest.CopyOptions{})
-		startNodes(copied, copied.Nodes...)
-		c.Sleep(time.Minute)
-		c.RequireNoError(admin.WaitUntilReady(copied.Router, len(copied.Nodes), c.GetDeadline()))
-		copied.DeleteKeys("cold")
-		copied.EvictAll()
-		copied.CompactSpan(keyspace.UserSpan)
-		copied.CollectGarbage()
-		isCollected = !slices.Contains(c.ListDataObjects(), original)
+func TestKnownIssueIdenticalCopyCollectsObjects(t *testing.T) {
+	testcheck.ExpectTriggeredFailure(t, "the copy collects an object of the original", func(keepsAddresses bool) (isCollected bool) {
+		runWithData(t, func(c *nodetest.Cluster) {
+			original := c.ListDataObjects()[0]
+			eraseInCopy(c, nodetest.CopyOptions{IsIsolated: true, KeepsAddresses: keepsAddresses})
+			isCollected = !slices.Contains(c.ListDataObjects(), original)
+		})
+		return isCollected
 	})
-	testcheck.ExpectFailure(t, isCollected, "the copy collects an object of the original")
 }
 
 // readHotKey returns the value of "hot", or nothing if the get does not succeed within timeout.
@@ -132,7 +124,7 @@ func TestKnownIssueOldDirectoriesServeWithoutBucket(t *testing.T) {
 	isAcknowledged := false
 	runWithData(t, func(c *nodetest.Cluster) {
 		killNodes(c, c.Nodes...)
-		moved := c.CopyCluster(nodetest.CopyOptions{})
+		moved := c.CopyCluster(nodetest.CopyOptions{IsIsolated: true})
 		startNodes(moved, moved.Nodes...)
 		c.Sleep(20 * time.Second)
 		c.Bucket = c.Bucket.Clone()

@@ -21,6 +21,12 @@ type locationRecord struct {
 	IsMoved bool `cbor:"2,keyasint,omitempty"`
 	// PendingEpoch was chosen at the last move whose join addresses named no recorded member.
 	PendingEpoch system.AddressEpoch `cbor:"3,keyasint,omitempty"`
+	// DirectoryIdentity is that of Options at the last start.
+	DirectoryIdentity string `cbor:"4,keyasint,omitempty"`
+	// IsSameDirectory is set if DirectoryIdentity stayed in every change of Location since IsMoved was set.
+	IsSameDirectory bool `cbor:"5,keyasint,omitempty"`
+	// FormerAddress is the address before the first of those changes in which it did not stay.
+	FormerAddress string `cbor:"6,keyasint,omitempty"`
 }
 
 // GetAddressEpoch returns this node's epoch in state.
@@ -36,6 +42,9 @@ func (g *Guard) HideFormerAddresses(state *system.State) *system.State {
 // IsMoved reports whether the node's location has changed since it last knew that its history is the owner.
 func (g *Guard) IsMoved() bool { return g.isMoved.Load() }
 
+// mayBeCopy is IsMoved, unless the directory is provably the one that ran at the former location.
+func (g *Guard) mayBeCopy() bool { return g.isMoved.Load() && !g.isSameDirectory }
+
 // IsDetached reports whether the other addresses that the data directory holds may be former ones.
 func (g *Guard) IsDetached() bool { return g.isMoved.Load() && g.pendingEpoch > 0 }
 
@@ -48,6 +57,11 @@ func (g *Guard) updateLocation() error {
 	hasChanged := record.Location != g.options.Location
 	g.pendingEpoch = record.PendingEpoch
 	g.isMoved.Store(record.IsMoved || hasChanged)
+	g.isSameDirectory, g.formerAddress = record.IsSameDirectory, record.FormerAddress
+	isIdentityKept := record.DirectoryIdentity == g.options.DirectoryIdentity
+	if hasChanged && (!record.IsMoved || record.IsSameDirectory) {
+		g.isSameDirectory, g.formerAddress = isIdentityKept && record.DirectoryIdentity != "", record.Location.Address
+	}
 	if hasChanged {
 		isDetached, err := g.checkOriginalStopped(record.Location.Address)
 		if err != nil {
@@ -60,7 +74,7 @@ func (g *Guard) updateLocation() error {
 			g.pendingEpoch = g.options.GetSystemState().GetNextAddressEpoch()
 		}
 		g.options.Logger.Info("the node has moved", "from", record.Location, "ignores_recorded_addresses", isDetached)
-	} else if g.options.Saved != nil {
+	} else if g.options.Saved != nil && isIdentityKept {
 		return nil
 	}
 	return g.saveLocation()
@@ -80,6 +94,9 @@ func (g *Guard) loadLocation() (record locationRecord, err error) {
 }
 
 func (g *Guard) saveLocation() error {
-	record := locationRecord{Location: g.options.Location, IsMoved: g.isMoved.Load(), PendingEpoch: g.pendingEpoch}
+	record := locationRecord{
+		Location: g.options.Location, IsMoved: g.isMoved.Load(), PendingEpoch: g.pendingEpoch,
+		DirectoryIdentity: g.options.DirectoryIdentity, IsSameDirectory: g.isSameDirectory, FormerAddress: g.formerAddress,
+	}
 	return g.options.Save(codec.Marshal(record))
 }

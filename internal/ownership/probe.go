@@ -71,24 +71,20 @@ func (r probeResult) hasJoinedMemberAt(addresses map[keyspace.NodeID]string) boo
 func (g *Guard) checkOriginalStopped(previousAddress string) (isDetached bool, _ error) {
 	nodeID, address := g.options.NodeID, g.options.Location.Address
 	recorded := g.options.GetSystemState().GetAddresses()
-	newRunningError := func(originalAddress string) error {
-		return fmt.Errorf("%w: node %d is running at %q. To move that node, stop it before copying its directory",
-			ErrCopy, nodeID, originalAddress)
-	}
 	var result probeResult
 	for round := 1; ; round++ {
 		result = g.probeMembers(recorded, previousAddress)
 		originalAddress := ""
 		for _, view := range slices.Concat(result.joined, result.separate) {
 			if view.NodeID == nodeID {
-				return false, newRunningError(view.Address)
+				return false, g.newRunningError(view.Address)
 			}
 			originalAddress = max(originalAddress, view.OriginalAddress)
 		}
 		if originalAddress == "" {
 			break
 		} else if round == maxProbeRoundCount {
-			return false, newRunningError(originalAddress)
+			return false, g.newRunningError(originalAddress)
 		}
 		g.options.Scheduler.Sleep(probeRoundDelay)
 	}
@@ -105,6 +101,28 @@ func (g *Guard) checkOriginalStopped(previousAddress string) (isDetached bool, _
 			ErrCopy, result.separate[0].NodeID, result.separate[0].Address, g.options.JoinAddresses, nodeID)
 	}
 	return isDetached, nil
+}
+
+func (g *Guard) newRunningError(originalAddress string) error {
+	return fmt.Errorf("%w: node %d is running at %q. To move that node, stop it before copying its directory",
+		ErrCopy, g.options.NodeID, originalAddress)
+}
+
+// watchFormerAddress stops a moved node whose original starts during the takeover. An original without the bucket
+// misses the announcement, and serves after recordTimeout. Its majority then leaves the copies without one.
+func (g *Guard) watchFormerAddress() {
+	for scheduler := g.options.Scheduler; g.mayBeCopy() && g.formerAddress != ""; scheduler.Sleep(tickInterval) {
+		// A probe of a machine that is off ends only at its timeout, and must not delay the next one.
+		scheduler.Go(func() {
+			view, err := g.probeAddress(g.formerAddress)
+			isOriginal := err == nil && view.ClusterID == g.options.GetSystemState().ClusterID &&
+				view.NodeID == g.options.NodeID && view.Address == g.formerAddress
+			// The takeover may have ended since the last poll. The original then exits.
+			if isOriginal && !g.requestStatus().IsOwner && !g.IsOwner() {
+				g.options.OnFork(g.newRunningError(view.Address))
+			}
+		})
+	}
 }
 
 // probeMembers asks the join addresses, previousAddress, and a sample of recorded.

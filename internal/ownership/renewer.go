@@ -157,9 +157,11 @@ func (r *renewer) renewToken(current *rangestate.State) error {
 		r.unchangedCount = 0
 	}
 	r.seenVersion, r.seenRecord = storedVersion, stored
-	if r.guard.IsOwner() {
+	if isMoved := r.isClusterMoved(&current.Descriptor); r.guard.IsOwner() {
 		r.recordCheck.advanceTo(start.time, r.Scheduler.Now())
-	} else if err := r.countTakeoverTick(&stored, r.isClusterMoved(&current.Descriptor)); err != nil {
+	} else if err := r.countTakeoverTick(&stored, isMoved); err != nil {
+		return err
+	} else if err := r.pinDisplacedObjects(&stored, current.System, isMoved); err != nil {
 		return err
 	} else if err := r.recordSnapshotReturn(&stored, current.System); err != nil {
 		r.recordProbe(err)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/system"
 )
 
 // Two sets of data directories can continue from one token, and the first to replace it wins. The other must have
@@ -62,6 +63,17 @@ func (r *renewer) countTakeoverTick(stored *ownerRecord, isMoved bool) error {
 	return errTakeoverPending
 }
 
+// pinDisplacedObjects precedes the first token of a moved cluster, so that no collection deletes what the old
+// directories reference. An operator who has deleted the record has given them up.
+func (r *renewer) pinDisplacedObjects(stored *ownerRecord, state *system.State, isMoved bool) error {
+	wasStored := len(state.Ownership.LastTokens) > 0 && !state.Ownership.IsFirstRecordPending
+	if !isMoved || stored.isAbsent && wasStored {
+		return nil
+	}
+	_, err := r.commitCommand(system.Command{SetObjectsPinned: new(true)})
+	return err
+}
+
 // advanceUnchangedCount adds the ticks since the last read, which include that read's requests. The credit for one read
 // is limited, since a slow bucket delays a running owner too, and a pause or a clock jump must not end the wait.
 func (r *renewer) advanceUnchangedCount() {
@@ -85,7 +97,7 @@ func (r *renewer) isClusterMoved(descriptor *keyspace.Descriptor) bool {
 	hasMovedMajority := descriptor.HasQuorum(func(replica keyspace.Replica) bool {
 		isUnmoved, isKnown := r.isUnmoved.Load(replica.NodeID)
 		if replica.NodeID == r.NodeID {
-			isUnmoved, isKnown = !r.guard.IsMoved(), true
+			isUnmoved, isKnown = !r.guard.mayBeCopy(), true
 		}
 		if !isKnown {
 			return r.peers.IsResponding(replica.NodeID)

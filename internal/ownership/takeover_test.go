@@ -2,6 +2,7 @@ package ownership_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,15 +12,17 @@ import (
 )
 
 func TestOnlyWinnerOfTakeoverAcknowledgesWrites(t *testing.T) {
-	for _, delaySeconds := range []int{0, 10, 24, 27, 29, 31, 33, 45} {
-		t.Run(fmt.Sprint(delaySeconds), func(t *testing.T) {
+	for index, delaySeconds := range slices.Repeat([]int{0, 10, 24, 27, 29, 31, 33, 45}, 2) {
+		// On separate networks, only the bucket decides.
+		isIsolated := index >= 8
+		t.Run(fmt.Sprint(delaySeconds, isIsolated), func(t *testing.T) {
 			runWithData(t, func(c *nodetest.Cluster) {
 				killNodes(c, c.Nodes...)
-				moved := c.CopyCluster(nodetest.CopyOptions{})
+				moved := c.CopyCluster(nodetest.CopyOptions{IsIsolated: isIsolated})
 				startNodes(moved, moved.Nodes...)
 				hasWritten := map[*nodetest.Cluster]bool{}
 				writeRepeatedly := func(writer *nodetest.Cluster) {
-					client, request := writer.NewRouter(), kv.Request{Kind: kv.KindPut, Key: []byte("key")}
+					client, request := writer.NewRouter(), kv.Request{Kind: kv.KindPut, Key: []byte("hot"), Value: []byte("new value")}
 					for range 200 {
 						if client.Execute(request, c.Now().Add(time.Second)).Status == kv.StatusOK {
 							hasWritten[writer] = true
@@ -43,6 +46,9 @@ func TestOnlyWinnerOfTakeoverAcknowledgesWrites(t *testing.T) {
 					t.Errorf("the winner has acknowledged a write: %t; the loser: %t", hasWritten[winner], hasWritten[loser])
 				}
 				requireStopped(t, "", loser.Nodes...)
+				if actual := readHotKey(winner, time.Minute); actual != "new value" {
+					t.Errorf("the winner returns %q, expected the acknowledged overwrite", actual)
+				}
 			})
 		})
 	}

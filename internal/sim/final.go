@@ -276,8 +276,13 @@ func (c *client) tierAllKeys() error {
 
 // collectGarbage fails unless the bucket then holds exactly the referenced objects. A concurrent compaction or a late put calls for another attempt.
 func (c *client) collectGarbage() error {
-	if _, err := gc.RunCollection(c.router, 0, c.getDeadline(progressTimeout)); err != nil {
+	if report, err := gc.RunCollection(c.router, 0, c.getDeadline(progressTimeout)); err != nil {
 		return err
+	} else if report.PinnedObjects > 0 {
+		// An exchange of addresses can move a majority. The next attempt deletes the objects.
+		if err := gc.UnpinObjects(c.router, c.getDeadline(progressTimeout)); err != nil {
+			return err
+		}
 	}
 	var referenced, stored []string
 	err := gc.VisitManifests(c.router, c.getDeadline(progressTimeout), func(visited gc.RangeManifest) {

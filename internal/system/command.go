@@ -34,6 +34,8 @@ type Command struct {
 	SetForked       *bool  `cbor:"31,keyasint,omitzero"`
 	// SetFirstRecordPending sets Ownership.IsFirstRecordPending. Only the leader needs it, so Version stays.
 	SetFirstRecordPending *bool `cbor:"32,keyasint,omitzero"`
+	// SetObjectsPinned sets State.PinnedEpoch to the current GC epoch, or to zero.
+	SetObjectsPinned *bool `cbor:"33,keyasint,omitzero"`
 
 	SetBucketFindings *BucketFindings `cbor:"40,keyasint,omitempty"`
 
@@ -163,6 +165,10 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 		next.Ownership.IsForked, next.Version = *command.SetForked, state.Version+1
 	case command.SetFirstRecordPending != nil:
 		next.Ownership.IsFirstRecordPending = *command.SetFirstRecordPending
+	case command.SetObjectsPinned != nil:
+		if next.PinnedEpoch, next.Version = 0, state.Version+1; *command.SetObjectsPinned {
+			next.PinnedEpoch = state.GCEpoch
+		}
 	case command.SetBucketFindings != nil:
 		next.BucketFindings, next.Version = *command.SetBucketFindings, state.Version+1
 	case command.Recovery != nil:

@@ -83,6 +83,8 @@ type State struct {
 	BucketLabel Token `cbor:"21,keyasint,omitzero"`
 	// Ownership has current tokens only in a replica of the system range.
 	Ownership Ownership `cbor:"30,keyasint,omitzero"`
+	// PinnedEpoch, unless zero, is the GC epoch at the takeover of a moved cluster. No data object up to it is collected.
+	PinnedEpoch keyspace.GCEpoch `cbor:"31,keyasint,omitempty"`
 	// BucketFindings is replicated so that a restart or failover does not hide a loss until the next cycle.
 	BucketFindings BucketFindings `cbor:"40,keyasint,omitzero"`
 	Retention      Retention      `cbor:"90,keyasint,omitzero"`

@@ -14,4 +14,4 @@ and a restarted cluster that sees the announcement also waits. The conditional P
 
 **Cost.** A move of all nodes takes 30 s longer, and needs the bucket. The first lease after a restart of all nodes costs one more HEAD.
 
-**Tests.** `TestOnlyWinnerOfTakeoverAcknowledgesWrites`, `TestMovedClusterTakesOwnership`, `TestClusterWithOneMovedNodeServesInBucketOutage`.
+**Tests.** `TestOnlyWinnerOfTakeoverAcknowledgesWrites`, `TestWritesOfMovedClusterSurviveStartOfOldDirectories`, `TestMovedClusterTakesOwnership`, `TestClusterWithOneMovedNodeServesInBucketOutage`.

@@ -1,0 +1,154 @@
+package ownership_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/gc"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+)
+
+// eraseInCopy stops c, lets a copy take over and erase the key "cold", and returns that copy.
+func eraseInCopy(c *nodetest.Cluster, options nodetest.CopyOptions) *nodetest.Cluster {
+	killNodes(c, c.Nodes...)
+	copied := c.CopyCluster(options)
+	startNodes(copied, copied.Nodes...)
+	c.Sleep(time.Minute)
+	c.RequireNoError(admin.WaitUntilReady(copied.Router, len(copied.Nodes), c.GetDeadline()))
+	copied.DeleteKeys("cold")
+	copied.EvictAll()
+	copied.CompactSpan(keyspace.UserSpan)
+	copied.CollectGarbage()
+	return copied
+}
+
+func TestCopyKeepsObjectsOfStoppedCluster(t *testing.T) {
+	runWithData(t, func(c *nodetest.Cluster) {
+		ownerName, nodePrefix := getOwnerName(c), "nodes/"
+		copied := eraseInCopy(c, nodetest.CopyOptions{})
+		killNodes(copied, copied.Nodes...)
+		startNodes(copied, copied.Nodes...)
+		c.Sleep(10 * time.Second)
+		copied.CollectGarbage()
+		killNodes(copied, copied.Nodes...)
+
+		// The original follows the runbook for a return to snapshots.
+		for _, object := range slices.Concat(c.Bucket.ListObjects(ownerName), c.Bucket.ListObjects(nodePrefix)) {
+			c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+		}
+		startNodes(c, c.Nodes...)
+		c.RequireNoError(admin.WaitUntilReady(c.Router, len(c.Nodes), c.GetDeadline()))
+		c.RequireIntact()
+	})
+}
+
+func TestMovedClusterCollectsNewObjectsAndUnpinnedOnes(t *testing.T) {
+	runWithData(t, func(c *nodetest.Cluster) {
+		original, moved := c.ListDataObjects()[0], eraseInCopy(c, nodetest.CopyOptions{})
+		requirePin := func(expected bool) {
+			t.Helper()
+			moved.PutValue("new value", "hot")
+			moved.EvictAll()
+			moved.CompactSpan(keyspace.UserSpan)
+			report := moved.CollectGarbage()
+			isReported := slices.ContainsFunc(moved.GetStatus().ListProblems(), func(p admin.Problem) bool { return p.Code == "objects_pinned" })
+			isKept := slices.Contains(c.ListDataObjects(), original)
+			if report.DeletedObjects == 0 || report.PinnedObjects > 0 != expected || isReported != expected || isKept != expected {
+				t.Fatalf("report %+v, problem %t, object kept %t; expected deletions, and a pin: %t", report, isReported, isKept, expected)
+			}
+		}
+		requirePin(true)
+		c.RequireNoError(gc.UnpinObjects(moved.Router, c.GetDeadline()))
+		requirePin(false)
+	})
+}
+
+func TestOldDirectoriesWithoutBucketStopTakeover(t *testing.T) {
+	for _, delaySeconds := range []int{0, 5, 20, 27} {
+		t.Run(fmt.Sprint(delaySeconds), func(t *testing.T) {
+			runWithData(t, func(c *nodetest.Cluster) {
+				ownerName := getOwnerName(c)
+				killNodes(c, c.Nodes...)
+				moved := c.CopyCluster(nodetest.CopyOptions{})
+				// The second start finds an unchanged location.
+				for range 2 {
+					startNodes(moved, moved.Nodes...)
+					c.Sleep(time.Second)
+					killNodes(moved, moved.Nodes...)
+				}
+				record, err := c.Bucket.Get(ownerName, 0, -1, c.GetDeadline())
+				c.RequireNoError(err)
+				startNodes(moved, moved.Nodes...)
+				c.Sleep(time.Duration(delaySeconds) * time.Second)
+				c.Bucket = c.Bucket.Clone()
+				c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+				startNodes(c, c.Nodes...)
+				c.PutValue("new value", "hot")
+				c.Sleep(time.Minute)
+				requireStopped(t, `is running at "node`, moved.Nodes...)
+				if actual, err := moved.Bucket.Get(ownerName, 0, -1, c.GetDeadline()); err != nil || !slices.Equal(actual, record) {
+					t.Errorf("the moved cluster has replaced the owner record; error %v", err)
+				}
+			})
+		})
+	}
+}
+
+// restartNodes gives each node another address, and the directory identity that getIdentity returns.
+func restartNodes(c *nodetest.Cluster, addressPrefix string, getIdentity func(index int) string) {
+	killNodes(c, c.Nodes...)
+	for index, member := range c.Nodes {
+		member.Address, member.DirectoryIdentity = addressPrefix+member.Address, getIdentity(index)
+	}
+	startNodes(c, c.Nodes...)
+	c.Router = c.NewRouter()
+}
+
+func TestSameDirectoriesAtNewAddressesServeWithoutBucket(t *testing.T) {
+	getOriginal, getCopy := func(index int) string { return fmt.Sprint("original", index) }, func(index int) string { return fmt.Sprint("copy", index) }
+	runWithData(t, func(c *nodetest.Cluster) {
+		restartNodes(c, "", getOriginal)
+		c.Sleep(10 * time.Second)
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		for _, prefix := range []string{"second-", "third-"} {
+			restartNodes(c, prefix, getOriginal)
+			requireHotKeyStatus(t, c, 6*time.Second, kv.StatusOK)
+			c.PutValue("new value", "hot")
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.Sleep(20 * time.Second)
+		if epoch := c.ReadSystemState().PinnedEpoch; epoch != 0 {
+			t.Errorf("epoch %d is pinned, although no directory was left behind", epoch)
+		}
+
+		// A copy stays one when it changes its addresses again.
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		for _, prefix := range []string{"fourth-", "fifth-"} {
+			restartNodes(c, prefix, getCopy)
+			requireHotKeyStatus(t, c, time.Minute, kv.StatusRetry)
+		}
+	})
+}
+
+func TestWritesOfMovedClusterSurviveStartOfOldDirectories(t *testing.T) {
+	runWithData(t, func(c *nodetest.Cluster) {
+		killNodes(c, c.Nodes...)
+		moved := c.CopyCluster(nodetest.CopyOptions{})
+		startNodes(moved, moved.Nodes...)
+		// The old directories start right after the first acknowledgement, whenever that comes.
+		moved.PutValue("new value", "hot", "cold")
+		for _, member := range c.Nodes {
+			member.IsStopAllowed = true
+		}
+		startNodes(c, c.Nodes...)
+		requireNoLeases(t, c, time.Minute, c.Nodes...)
+		requireStopped(t, "", c.Nodes...)
+		moved.RequireIntact()
+	})
+}

@@ -1,0 +1,21 @@
+# Old directories without the bucket served during a takeover, and lost their writes
+
+Found by a model-run check of [the takeover](moved-cluster-serves-before-takeover.md).
+
+**Symptom.** The old directories of a moved cluster started during its 30 s, with their bucket down. They acknowledged writes, the moved cluster took over, and they exited.
+
+**Cause.** A moved node asked for its original only once, at its first start. After that only the bucket connected the two.
+
+**Fix.** Until the takeover ends, a moved node asks its former address twice a second, also after a restart, and exits if its original runs there.
+An original without the bucket needs 2 s for its first lease. If a majority of the system range runs, the moved nodes that remain have none.
+
+**Rejected.** Only delaying the takeover: it would go ahead as soon as the original paused, and discard its writes.
+
+**No fix for the rest.** Execution A: all nodes restart during an outage, and no copy exists. Execution B: the same, but a moved cluster that sends them nothing reaches the bucket.
+The old nodes see the same events. In A they must serve (writes continue in an outage), and in B their writes are lost unless they refuse. The moved cluster cannot wait for them, since a move must work when the old machines are gone.
+This covers old directories on another network, and those that start after the takeover or stop before a moved node starts.
+
+**Cost.** Two calls a second for each moved node during the takeover. A copy with its own bucket now exits if it reaches an original that starts in those 30 s.
+Two tests started an original then: one now isolates the copy, to keep testing the token, and the other waits for the takeover.
+
+**Tests.** `TestOldDirectoriesWithoutBucketStopTakeover`; `TestKnownIssueOldDirectoriesServeWithoutBucket` is expected to fail.
