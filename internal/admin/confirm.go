@@ -59,9 +59,10 @@ func (s *Status) checkDisks(problems *problemList) {
 	}
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.HasServedAfterRollback }); len(nodes) > 0 {
 		problems.addProblem("writes_lost", SeverityWarning,
-			"The data directory of "+formatIDs("node", nodes)+" served from an old copy under an earlier ID, "+
+			"The data directory of "+formatIDs("node", nodes)+" has proof that a node served from an old copy of its disk, "+
 				"so writes that were acknowledged after that copy was taken may be lost.",
-			"Send those writes again, and run `tierkv verify`. Then delete the file ROLLBACK in that data directory.")
+			"Send those writes again; a witness keeps its keys in lost-writes/. Run `tierkv verify`. "+
+				"Then delete that directory and the file ROLLBACK in the data directory.")
 	}
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.Load.IsRolledBack }); len(nodes) > 0 {
 		problems.addProblem("disk_rolled_back", SeverityWarning,

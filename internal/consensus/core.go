@@ -39,6 +39,8 @@ type Core struct {
 	inlineLeadership leadership
 	// floor matters only in elections.
 	floor Floor
+	// conflictIndex, if not zero, is where this replica and a leader have committed different entries.
+	conflictIndex keyspace.LogIndex
 }
 
 // Reset makes c a follower that knows no leader.
@@ -192,6 +194,8 @@ func (c *Core) handleLeaderMessage(message *Message) {
 	case message.Kind == MessageHeartbeat:
 		c.state.Commit = max(c.state.Commit, message.Commit)
 		c.queueMessage(Message{Kind: MessageHeartbeatResponse, To: message.From, Commit: c.state.Commit, Context: message.Context})
+	case c.conflictIndex != 0 || message.Index <= c.state.Commit && c.detectConflict(message):
+		c.queueMessage(Message{Kind: MessageAppendResponse, To: message.From, Index: message.Index, IsRejected: true, Context: conflictFlag})
 	case message.Index < c.state.Commit:
 		c.acknowledgedIndex = max(c.acknowledgedIndex, c.state.Commit)
 	case c.log.hasEntry(message.Index, message.LogTerm):

@@ -19,7 +19,7 @@ type election struct {
 
 // canCampaign is false while a committed membership change is unapplied, because the replica would count the wrong quorum.
 func (c *Core) canCampaign() bool {
-	return c.role != RoleLeader && c.isVoter(c.id) && !c.HasUnappliedMembers() && !c.IsBelowFloor()
+	return c.role != RoleLeader && c.isVoter(c.id) && !c.HasUnappliedMembers() && !c.IsBelowFloor() && c.conflictIndex == 0
 }
 
 func (c *Core) Campaign() {

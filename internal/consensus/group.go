@@ -54,7 +54,8 @@ type Message struct {
 	Commit     keyspace.LogIndex
 	IsRejected bool
 	RejectHint keyspace.LogIndex
-	// Context is the core's own: a read round in heartbeats, the transfer flag in vote requests, the term of Commit in pre-votes.
+	// Context is the core's own: a read round in heartbeats, the transfer flag in vote requests, the term of Commit in pre-votes,
+	// the conflict flag in rejections of appends.
 	Context uint64
 	Entries []Entry
 }

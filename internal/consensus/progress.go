@@ -144,6 +144,12 @@ func (c *Core) resumeReplication(p *memberProgress) {
 
 func (c *Core) handleRejection(p *memberProgress, rejection *Message) {
 	switch {
+	case rejection.Context == conflictFlag:
+		if p.mode != modeSnapshot {
+			// The member's acknowledgements were for other entries, and only a snapshot replaces committed ones.
+			p.match = 0
+			p.startProbing(1, false)
+		}
 	case p.mode == modeStream && rejection.Index > p.match:
 		p.windowReduction = maxInflightBytes - minWindowBytes
 		p.startProbing(p.match+1, false)

@@ -49,6 +49,8 @@ type Options struct {
 	AllocateRangeIDs func(count int, deadline time.Time) (keyspace.RangeID, error)
 	// RevokeAnswers, if set, may replace the responses of calls just before they are delivered. It must not block.
 	RevokeAnswers func([]*kv.Call)
+	// RecordLostWrites, if set, durably reports proof that a range has lost acknowledged writes.
+	RecordLostWrites func(proof error) error
 	// OnFailure reports an error after which the node must stop.
 	OnFailure func(error)
 }

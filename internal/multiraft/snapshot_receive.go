@@ -67,7 +67,10 @@ func (s *slot) receiveSnapshot(offer *snapshotOffer) error {
 	s.run(func(r *replica.Replica) {
 		err, localBytes = r.CheckSnapshot(offer.Applied, offer.State), engine.SumLocalBytes(r.GetHot().Version.GetReferences())+r.GetMemtableBytes()
 	})
-	if err != nil {
+	if errors.Is(err, replica.ErrConflictUnsaved) {
+		// The sender repeats its offer.
+		return errors.Join(err, s.saveLostWrites())
+	} else if err != nil {
 		return err
 	}
 	if err := cmp.Or(m.checkAbsorbable(m.spans.listOverlapping(offer.State.Descriptor.Span, s), offer), m.checkReplaceable(offer)); err != nil {

@@ -106,56 +106,19 @@ func TestKnownIssueMajorityWaitsAfterPowerLoss(t *testing.T) {
 	})
 }
 
-// serveFromRollback loses five overwrites that only the second node has, unless isRolledBack is false. That node, the
-// witness, crashes crashDelay after them, and starts again after the others have acknowledged ten more writes.
-func serveFromRollback(c *nodetest.Cluster, isRolledBack bool, crashDelay time.Duration) (restored *nodetest.Member) {
-	restored, witness, lagging := c.Nodes[0], c.Nodes[1], c.Nodes[2]
-	c.PutValue("stale", "key")
-	c.KillNode(lagging)
-	c.Bucket.SetFaults(objstore.Faults{IsDown: true})
-	c.Sleep(2 * time.Second)
-	c.PutValue("stale", "key")
-	c.Sleep(time.Second)
-	snapshot := restored.TakeSnapshot()
-	for range 5 {
-		c.PutValue("current", "key")
-	}
-	c.Sleep(crashDelay)
-	c.KillNode(witness)
-	if c.KillNode(restored); isRolledBack {
-		restored.RestoreSnapshot(snapshot, true)
-	}
-	restored.IsStopAllowed = true
-	c.StartNode(restored)
-	c.StartNode(lagging)
-	for range 10 {
-		c.PutValue("later", "other")
-	}
-	c.StartNode(witness)
-	c.Bucket.SetFaults(objstore.Faults{})
-	c.Sleep(3 * time.Second)
-	return restored
-}
-
+// The witness stores the commit of a write only with the next one, so its log looks as if the write had failed.
 func TestKnownIssueRecentRollbackIsUnreported(t *testing.T) {
-	testcheck.ExpectTriggeredFailure(t, "the node that lost writes keeps serving, unreported", func(isCrashImmediate bool) (isUnreported bool) {
-		crashDelay, seedCount := time.Second, uint64(1)
-		if isCrashImmediate {
-			// In a rare schedule, the witness saves the position between the writes and its crash.
-			crashDelay, seedCount = 0, 3
+	testcheck.ExpectTriggeredFailure(t, "the range has lost a write, unreported", func(isOnlyWrite bool) (isUnreported bool) {
+		writeCount, seedCount := 5, uint64(1)
+		if isOnlyWrite {
+			// In a rare schedule, the witness saves the position between the write and its crash.
+			writeCount, seedCount = 1, 3
 		}
 		for seed := uint64(0); seed < seedCount && !isUnreported; seed++ {
 			nodetest.Run(t, nodetest.Options{Seed: seed}, func(c *nodetest.Cluster) {
-				isUnreported = serveFromRollback(c, true, crashDelay).StopError == nil && readValue(c) == "stale" && findProblem(c, "writes_lost").Code == ""
+				isUnreported = serveFromRollback(c, writeCount, 0, 10).StopError == nil && readValue(c) == "stale" && findProblem(c, "writes_lost").Code == ""
 			})
 		}
 		return isUnreported
-	})
-}
-
-func TestKnownIssueReturningWitnessStopsRange(t *testing.T) {
-	nodetest.RunKnownIssue(t, nodetest.Options{}, "two of three nodes serve no reads", func(c *nodetest.Cluster, isRolledBack bool) bool {
-		serveFromRollback(c, isRolledBack, time.Second)
-		return readValue(c) == ""
 	})
 }

@@ -55,6 +55,8 @@ type member struct {
 	balancer  *leaderbalance.Balancer
 
 	hasRollbackRecord atomic.Bool
+	// rollbackMutex orders the writes and checks of that record.
+	rollbackMutex *sched.Mutex
 }
 
 // GetNodeLoad implements nodeapi.Host.
@@ -83,6 +85,7 @@ func (c *systemCache) SetSystemState(state *system.State) {
 // startMember recovers the replicas and starts the services.
 func (n *Node) startMember(records map[string][]byte, isNew bool) error {
 	m := &member{systemCache: &systemCache{changed: n.environment.Scheduler.NewSignal()}, methods: nodeapi.NewRegistry()}
+	m.rollbackMutex = sched.NewMutex(n.environment.Scheduler)
 	if err := codec.Unmarshal(records[identityKey], &m.identity); err != nil {
 		return err
 	}
@@ -141,8 +144,8 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 		MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
 		Scheduler: environment.Scheduler, FS: environment.FS, Ballast: n.ballast, Checkpoints: n.checkpoints, Router: n.router, Directory: n.router.GetDirectory(),
 		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.reportFailure, RetiredBytes: retiredBytes,
-		RevokeAnswers: m.guard.RevokeAnswers,
-		Overflow:      &overflow.Store{ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Objects: m.objects, Scheduler: environment.Scheduler, MemoryLimit: config.MemoryLimit},
+		RevokeAnswers: m.guard.RevokeAnswers, RecordLostWrites: m.recordLostWrites,
+		Overflow: &overflow.Store{ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Objects: m.objects, Scheduler: environment.Scheduler, MemoryLimit: config.MemoryLimit},
 		AllocateRangeIDs: func(count int, deadline time.Time) (keyspace.RangeID, error) {
 			return router.CallRange(n.router, control.AllocateRangeIDs, keyspace.SystemKey, count, deadline)
 		},

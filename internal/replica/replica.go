@@ -93,6 +93,8 @@ type Replica struct {
 	hasSentBacklog bool
 	// fencedCalls wait for the proposed entry that ends the restore fence.
 	fencedCalls []*kv.Call
+	// savedConflictGroup is the groupNumber at the last MarkConflictSaved.
+	savedConflictGroup uint32
 }
 
 // Scratch is memory that the replicas of one worker share.

@@ -13,21 +13,28 @@ var (
 	// ErrSnapshotUnneeded means that the replica's log already reaches the snapshot, which is success for the sender.
 	ErrSnapshotUnneeded = errors.New("the replica's log reaches the snapshot")
 	// ErrSplitInLog means that the snapshot would discard the right half of a split, which the replica applies instead (I6).
-	ErrSplitInLog     = errors.New("the replica must first apply the split in its log")
-	errBoundaryChange = errors.New("the replica is applying a split or merge")
-	errSnapshotTooOld = errors.New("the snapshot is older than the damaged replica")
-	errUnconfirmed    = errors.New("the node's disk is not confirmed since its restart")
+	ErrSplitInLog = errors.New("the replica must first apply the split in its log")
+	// ErrConflictUnsaved means that the snapshot would destroy writes that the range has lost, before MarkConflictSaved.
+	ErrConflictUnsaved = errors.New("the replica has committed writes that the leader lacks")
+	errBoundaryChange  = errors.New("the replica is applying a split or merge")
+	errSnapshotTooOld  = errors.New("the snapshot is older than the replica that it would repair")
+	errUnconfirmed     = errors.New("the node's disk is not confirmed since its restart")
 )
 
 // CheckSnapshot decides whether the replica may be replaced by a committed state at position.
 func (r *Replica) CheckSnapshot(position consensus.Position, state *rangestate.State) error {
 	split := consensus.Position{Index: state.UnsettledSplit.Index, Term: state.UnsettledSplit.Term}
+	conflictIndex := r.group.GetConflictIndex()
 	switch {
 	case r.boundaryChange != nil:
 		return errBoundaryChange
 	case !r.checkConfirmed():
 		return errUnconfirmed
-	case r.isDamaged && position.Index < r.applied.Index:
+	case conflictIndex != 0 && r.savedConflictGroup != r.groupNumber:
+		return ErrConflictUnsaved
+	case conflictIndex != 0 && position.Index >= conflictIndex:
+		return nil
+	case conflictIndex != 0 || r.isDamaged && position.Index < r.applied.Index:
 		return errSnapshotTooOld
 	case !r.isDamaged && (position.Index <= r.group.GetStatus().Commit || r.hasEntry(position)):
 		return ErrSnapshotUnneeded
@@ -83,11 +90,26 @@ func (r *Replica) BeginSnapshotInstall(snapshot *Checkpoint) {
 	r.Suspend()
 	var entries []consensus.Entry
 	snapshot.HardState, entries = r.group.GetPersisted(r.applied.Index)
+	if r.group.GetConflictIndex() != 0 {
+		snapshot.HardState.Commit = snapshot.Applied.Index
+		return
+	}
 	// A log that matches the snapshot may hold acknowledged entries beyond it; any other log conflicts with committed entries from there on.
 	if keptOffset := int(snapshot.Applied.Index - r.applied.Index); r.hasEntry(snapshot.Applied) && keptOffset <= len(entries) {
 		snapshot.Entries = entries[keptOffset:]
 	}
 }
+
+// GetUnsavedConflict returns the index that causes ErrConflictUnsaved, once all committed entries are applied, and otherwise zero.
+func (r *Replica) GetUnsavedConflict() keyspace.LogIndex {
+	if r.savedConflictGroup == r.groupNumber || r.applied.Index < r.group.GetStatus().Commit {
+		return 0
+	}
+	return r.group.GetConflictIndex()
+}
+
+// MarkConflictSaved lets the leader's snapshot replace the replica's committed entries.
+func (r *Replica) MarkConflictSaved() { r.savedConflictGroup = r.groupNumber }
 
 // ReportSnapshot ends the snapshot that StartSnapshot began in term.
 func (r *Replica) ReportSnapshot(to keyspace.ReplicaID, term keyspace.Term, isSuccess bool) {

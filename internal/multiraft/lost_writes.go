@@ -1,0 +1,98 @@
+package multiraft
+
+import (
+	"bufio"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+// LostWritesDirectory keeps the hot data of replicas whose range has continued from a disk that was rolled back.
+// Only an operator deletes it.
+const LostWritesDirectory = "lost-writes"
+
+// exportedWrite is a line of input for `tierkv batch write`.
+type exportedWrite struct {
+	KeyHex   string  `json:"key_hex"`
+	ValueHex *string `json:"value_hex,omitempty"`
+	IsDelete bool    `json:"delete,omitempty"`
+}
+
+// saveLostWrites reports a conflict of committed entries, and exports the replica's hot data, which may be the last
+// copy of the writes that the leader lacks (I15). Only then may a snapshot replace it.
+func (s *slot) saveLostWrites() error {
+	m := s.worker.manager
+	s.acquireLease()
+	defer s.releaseLease()
+	var conflictIndex keyspace.LogIndex
+	var view replica.View
+	var name string
+	s.run(func(r *replica.Replica) {
+		if conflictIndex = r.GetUnsavedConflict(); conflictIndex != 0 {
+			applied := r.GetApplied()
+			view, name = r.AcquireView(), path.Join(LostWritesDirectory, fmt.Sprintf("range-%d-%d-%d.jsonl", s.rangeID, applied.Term, applied.Index))
+		}
+	})
+	if conflictIndex == 0 {
+		return nil
+	}
+	defer view.Release()
+	proof := fmt.Errorf("node %d and the leader of range %d have committed different entries at index %d", m.NodeID, s.rangeID, conflictIndex)
+	var err error
+	if m.RecordLostWrites != nil {
+		err = m.RecordLostWrites(proof)
+	}
+	if err == nil && s.rangeID != keyspace.SystemRangeID {
+		err = m.exportHotData(&view, name)
+	}
+	if err != nil {
+		m.Logger.Error("cannot save the writes that a range has lost", "proof", proof, "error", err)
+		return err
+	}
+	m.Logger.Error("a range has lost acknowledged writes, because another node served from an old copy of its disk", "proof", proof)
+	s.run(func(r *replica.Replica) { r.MarkConflictSaved() })
+	return nil
+}
+
+func (m *Manager) exportHotData(view *replica.View, name string) error {
+	if err := m.FS.CreateDirectory(LostWritesDirectory); err != nil {
+		return err
+	}
+	temporaryName := name + ".tmp"
+	file, err := m.FS.Create(temporaryName)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writeHotData(view, vfs.NewAppender(file)), file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, m.FS.Remove(temporaryName))
+	}
+	if err := m.FS.Rename(temporaryName, name); err != nil {
+		return err
+	}
+	return m.FS.SyncDirectory(LostWritesDirectory)
+}
+
+func writeHotData(view *replica.View, output io.Writer) error {
+	span, buffered := view.State.Descriptor.Span, bufio.NewWriterSize(output, 64<<10)
+	entries := table.Merge(table.Forward, append(view.OpenMemtables(span, table.Forward), view.Hot.NewIterator(span, table.Forward))...)
+	defer table.Close(entries)
+	for encoder := json.NewEncoder(buffered); entries.Next(); {
+		key, value, isTombstone := entries.GetEntry()
+		line := exportedWrite{KeyHex: hex.EncodeToString(key), IsDelete: isTombstone}
+		if !isTombstone {
+			line.ValueHex = new(hex.EncodeToString(value))
+		}
+		if err := encoder.Encode(line); err != nil {
+			return err
+		}
+	}
+	return errors.Join(entries.GetError(), buffered.Flush())
+}
