@@ -5,17 +5,18 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/replica"
 )
 
 // The peers that confirm a disk are those that the disk itself names. A rollback can have erased a whole replica whose
 // voters are none of them. So after such a confirmation, every further node is asked for its evidence at the first
-// contact, and until then gets no vote from a replica without data (I11).
+// contact, and until then gets no vote from a replica without data (I11). That ends once a survey finds no such replica.
 
 // floorWitnessesKey is the checkpoint record of the result of listFloorWitnesses.
 const floorWitnessesKey = "floor_witnesses"
 
 // listFloorWitnesses returns the nodes that have answered since the last reboot that may have followed a rollback.
-// It is empty if there was no such reboot. It requires floors.mutex.
+// It is empty if there was no such reboot, or after ForgetReboot. It requires floors.mutex.
 func (m *Manager) listFloorWitnesses() []keyspace.NodeID {
 	keeper := &m.floors
 	witnesses := slices.Clone(keeper.answeredNodes)
@@ -35,10 +36,47 @@ func (k *floorKeeper) isEvidenceMissing(nodeID keyspace.NodeID) bool {
 	return len(witnesses) > 0 && !slices.Contains(witnesses, nodeID)
 }
 
+// MayHaveErasedReplicas reports whether a reboot may have followed a rollback that erased a whole replica.
+func (m *Manager) MayHaveErasedReplicas() bool { return len(*m.floors.savedWitnesses.Load()) > 0 }
+
+// LacksReplica reports whether descriptor has a member on this node that has no data.
+func (m *Manager) LacksReplica(descriptor *keyspace.Descriptor) bool {
+	member, lacksData := descriptor.FindReplicaOnNode(m.NodeID)
+	if s := m.findSlot(descriptor.ID); s != nil && lacksData {
+		s.run(func(r *replica.Replica) { lacksData = r.GetState() == nil || r.GetID() < member.ID })
+	}
+	return lacksData
+}
+
+// ForgetReboot ends MayHaveErasedReplicas, but no floor. Since the disk was confirmed, the caller has found
+// LacksReplica false for the current descriptor of every range.
+func (m *Manager) ForgetReboot() {
+	m.floors.mutex.Lock()
+	defer m.floors.mutex.Unlock()
+	m.floors.inheritedWitnesses, m.floors.hasRequiredAnswer = nil, false
+	m.saveFloors()
+}
+
 // isVoteWithheld reports whether message asks a replica without data for a vote that its floor may not bound yet.
+// A candidate whose answer left no floor has learned of the member since, so it is asked again.
 func (s *slot) isVoteWithheld(from keyspace.NodeID, message *consensus.Message) bool {
-	isVoteRequest := message.Kind == consensus.MessagePreVote || message.Kind == consensus.MessageVote
-	return isVoteRequest && s.replica.GetState() == nil && s.worker.manager.floors.isEvidenceMissing(from)
+	m, isVoteRequest := s.worker.manager, message.Kind == consensus.MessagePreVote || message.Kind == consensus.MessageVote
+	switch {
+	case !isVoteRequest || s.replica.GetState() != nil || !m.MayHaveErasedReplicas():
+		return false
+	case m.floors.isEvidenceMissing(from):
+		return true
+	case s.worker.floors[s.rangeID].Last != consensus.Position{}:
+		return false
+	}
+	if !m.floors.isAskingAgain.Swap(true) {
+		m.Scheduler.Go(func() {
+			defer m.floors.isAskingAgain.Store(false)
+			// After a failure, the candidate's next request repeats the call.
+			_ = m.fetchEvidence(from, false)
+		})
+	}
+	return true
 }
 
 // adoptErasedReplicaFloor gives a floor to a member that answer places on this node, if that member has neither data nor a floor.

@@ -35,6 +35,8 @@ type floorKeeper struct {
 	signal sched.Signal
 	// isWaiting is set while a floor may be what keeps a range without a leader.
 	isWaiting atomic.Bool
+	// isAskingAgain is set during a repeated call for a candidate's evidence.
+	isAskingAgain atomic.Bool
 	// savedWitnesses is the durable value of floorWitnessesKey.
 	savedWitnesses atomic.Pointer[[]keyspace.NodeID]
 
@@ -74,6 +76,11 @@ func (m *Manager) adoptFloors(peerID keyspace.NodeID, isRequired bool) error {
 	if !isRequired && !m.floors.isEvidenceMissing(peerID) && len(m.listUnreachedFloors()) == 0 {
 		return nil
 	}
+	return m.fetchEvidence(peerID, isRequired)
+}
+
+// fetchEvidence updates the floors with a peer's answer, which replaces any earlier one.
+func (m *Manager) fetchEvidence(peerID keyspace.NodeID, isRequired bool) error {
 	answer, err := router.CallNode(m.Router, getEvidenceMethod, peerID, kv.Empty{}, m.getDeadline(stepTimeout))
 	if err != nil {
 		return err
@@ -85,8 +92,11 @@ func (m *Manager) adoptFloors(peerID keyspace.NodeID, isRequired bool) error {
 	isRequired = isRequired && !m.peers.IsConfirmed(nil)
 	// The floors of a required answer end if this boot followed a clean shutdown, which says nothing about an earlier rollback.
 	isMissingSinceEarlierBoot := len(keeper.inheritedWitnesses) > 0 && !slices.Contains(keeper.inheritedWitnesses, peerID)
-	mayRevealReplicas := isMissingSinceEarlierBoot || !isRequired && keeper.isEvidenceMissing(peerID)
-	keeper.answers, keeper.answeredNodes = append(keeper.answers, answer), append(keeper.answeredNodes, peerID)
+	mayRevealReplicas := isMissingSinceEarlierBoot || !isRequired && m.MayHaveErasedReplicas()
+	keeper.answers = append(slices.DeleteFunc(keeper.answers, func(kept peerEvidence) bool { return kept.NodeID == peerID }), answer)
+	if !slices.Contains(keeper.answeredNodes, peerID) {
+		keeper.answeredNodes = append(keeper.answeredNodes, peerID)
+	}
 	keeper.hasRequiredAnswer = keeper.hasRequiredAnswer || isRequired
 	for _, rangeID := range m.listRangesInEvidence() {
 		w := m.getWorker(rangeID)

@@ -17,6 +17,9 @@ import (
 // It includes the wait for an unavailable bucket, since each survey calls every node.
 const confirmationDelay = 2500 * time.Millisecond
 
+// maxErasureSurveyInterval is long, since every node that lost power repeats that survey while any range is unavailable.
+const maxErasureSurveyInterval = time.Minute
+
 // RecordShutdown lets the next start confirm the disk without the other nodes, even after a reboot (I13).
 // The node must not serve afterwards.
 func (n *Node) RecordShutdown(deadline time.Time) {
@@ -84,6 +87,33 @@ func (n *Node) resolveUnconfirmedDisk(m *member) {
 			n.applySurvey(m, status)
 		}
 	}
+	n.ruleOutErasedReplicas(m)
+}
+
+// ruleOutErasedReplicas surveys the cluster until the node has the data of each replica that the ranges place on it.
+// Any later replica without data is new, and may vote without a floor.
+func (n *Node) ruleOutErasedReplicas(m *member) {
+	for interval := time.Second; m.MayHaveErasedReplicas(); interval = min(2*interval, maxErasureSurveyInterval) {
+		status, err := admin.GetStatus(n.router, n.getDeadline(surveyTimeout))
+		if err == nil && m.hasAllReplicas(status) {
+			m.ForgetReboot()
+			return
+		}
+		m.Scheduler.Sleep(interval)
+	}
+}
+
+// hasAllReplicas trusts a descriptor only with a leader and a live majority, of which one would know of a later move.
+func (m *member) hasAllReplicas(status *admin.Status) bool {
+	isLive := map[keyspace.NodeID]bool{}
+	for _, node := range status.Nodes {
+		isLive[node.ID] = node.IsLive
+	}
+	ranges, isComplete := status.ListAllRanges()
+	return isComplete && !slices.ContainsFunc(ranges, func(info admin.RangeInfo) bool {
+		hasQuorum := info.Descriptor.HasQuorum(func(member keyspace.Replica) bool { return isLive[member.NodeID] })
+		return info.Leader == 0 || !hasQuorum || m.LacksReplica(&info.Descriptor)
+	})
 }
 
 func (n *Node) applySurvey(m *member, status *admin.Status) {

@@ -1,19 +1,45 @@
 package node_test
 
 import (
+	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 // loseMovedReplica moves the range of "key" onto a node that shared no range with its voters, and rolls that node back.
 // Only holder has the last write. The three returned nodes are down.
 func loseMovedReplica(c *nodetest.Cluster) (restored, holder, lagging *nodetest.Member) {
+	rangeID, restored, holder, lagging, removed := separateRange(c)
+	snapshot := restored.TakeSnapshot()
+	c.RequireNoError(admin.MoveReplica(c.Router, rangeID, removed.GetNodeID(), restored.GetNodeID(), c.GetDeadline()))
+	c.Sleep(5 * time.Millisecond)
+	c.KillNode(lagging)
+	c.PutValue("current", "key")
+	for _, member := range c.Nodes {
+		if member != lagging {
+			c.KillNode(member)
+		}
+	}
+	restored.RestoreSnapshot(snapshot, false)
+	for _, member := range c.Nodes {
+		if member != restored && member != holder && member != lagging && member != removed {
+			c.StartNode(member)
+		}
+	}
+	return restored, holder, lagging
+}
+
+// separateRange moves the range of "key" off the system voters, of which restored is one. It returns the range's leader and followers.
+func separateRange(c *nodetest.Cluster) (_ keyspace.RangeID, restored, holder, lagging, removed *nodetest.Member) {
 	findMember := func(id keyspace.NodeID) *nodetest.Member {
 		return c.Nodes[slices.IndexFunc(c.Nodes, func(member *nodetest.Member) bool { return member.GetNodeID() == id })]
 	}
@@ -40,24 +66,7 @@ func loseMovedReplica(c *nodetest.Cluster) (restored, holder, lagging *nodetest.
 	if restored = findMember(systemVoters[0]); restored == c.FindSystemLeader() {
 		restored = findMember(systemVoters[1])
 	}
-	snapshot := restored.TakeSnapshot()
-	removed := findMember(followers[1].NodeID)
-	c.RequireNoError(admin.MoveReplica(c.Router, descriptor.ID, removed.GetNodeID(), restored.GetNodeID(), c.GetDeadline()))
-	c.Sleep(5 * time.Millisecond)
-	c.KillNode(lagging)
-	c.PutValue("current", "key")
-	for _, member := range c.Nodes {
-		if member != lagging {
-			c.KillNode(member)
-		}
-	}
-	restored.RestoreSnapshot(snapshot, false)
-	for _, member := range c.Nodes {
-		if member != restored && member != holder && member != lagging && member != removed {
-			c.StartNode(member)
-		}
-	}
-	return restored, holder, lagging
+	return descriptor.ID, restored, holder, lagging, findMember(followers[1].NodeID)
 }
 
 func TestRollbackOfMoveOntoNodeLosesNoWrite(t *testing.T) {
@@ -91,16 +100,55 @@ func TestRollbackOfMoveOntoNodeLosesNoWrite(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOldPowerLossBlocksChild(t *testing.T) {
-	options := nodetest.Options{Settings: []string{"auto_balance=false"}}
-	nodetest.RunKnownIssue(t, options, "two of three voters serve no reads", func(c *nodetest.Cluster, isRebooted bool) bool {
+// The lagging voter answers the restored node before it knows of the move, and the holder never does.
+func TestVoterThatLearnsOfMoveAfterItsAnswerLosesNoWrite(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{NodeCount: 8, Settings: []string{"auto_balance=false"}}, func(c *nodetest.Cluster) {
+		rangeID, restored, holder, lagging, removed := separateRange(c)
+		// The nodes meet at once only if they share a range.
+		c.RequireNoError(admin.MoveReplica(c.Router, keyspace.SystemRangeID, findOtherSystemVoter(c, restored), lagging.GetNodeID(), c.GetDeadline()))
+		c.Sleep(5 * time.Second)
+		snapshot := restored.TakeSnapshot()
+		c.KillNode(lagging)
+		c.RequireNoError(admin.MoveReplica(c.Router, rangeID, removed.GetNodeID(), restored.GetNodeID(), c.GetDeadline()))
+		c.KillNode(removed)
+		// This value ends an append.
+		c.PutValue(strings.Repeat("x", 300<<10), "large")
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.PutValue("current", "key")
+		c.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, holder, restored)
+		for _, member := range c.Nodes {
+			if member != lagging && member != removed {
+				c.KillNode(member)
+			}
+		}
+		restored.RestoreSnapshot(snapshot, false)
+		// In some schedules a peer has saved the later position, which retires the node.
+		restored.IsStopAllowed = true
+		for _, member := range c.Nodes {
+			if member != holder && member != removed {
+				c.StartNode(member)
+			}
+		}
+		c.Sleep(5 * time.Second)
+		c.AddFilter(func(message nodetest.RaftMessage) bool {
+			return slices.ContainsFunc(message.Message.Entries, func(entry consensus.Entry) bool { return bytes.Contains(entry.Data, []byte("current")) })
+		})
+		c.StartNode(holder)
+		c.Sleep(3 * time.Second)
+		c.KillNode(holder)
+		requireUnavailable(t, c)
+	})
+}
+
+func findOtherSystemVoter(c *nodetest.Cluster, member *nodetest.Member) keyspace.NodeID {
+	return slices.DeleteFunc(c.GetStatus().SystemVoters, func(id keyspace.NodeID) bool { return id == member.GetNodeID() })[0]
+}
+
+func TestOldPowerLossBlocksNoChild(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Settings: []string{"auto_balance=false"}}, func(c *nodetest.Cluster) {
 		c.PutValue("value", "key")
 		returning := c.Nodes[2]
-		if isRebooted {
-			c.CutPower(returning)
-		} else {
-			c.KillNode(returning)
-		}
+		c.CutPower(returning)
 		c.StartNode(returning)
 		c.Sleep(10 * time.Second)
 		c.KillNode(returning)
@@ -116,6 +164,8 @@ func TestKnownIssueOldPowerLossBlocksChild(t *testing.T) {
 		c.KillNode(c.Nodes[3])
 		c.Sleep(5 * time.Second)
 		c.StartNode(returning)
-		return readValue(c) != "value"
+		if value := readValue(c); value != "value" {
+			t.Fatalf("two of three voters return %q, expected the value", value)
+		}
 	})
 }

@@ -18,6 +18,6 @@ A first version dropped the new floor in a later boot that followed a clean shut
 
 **Cost.** After a power loss, one call and three syncs for each new peer. The checkpoint store has the new record `floor_witnesses` (data directory version 3).
 
-**Not covered.** Each node is asked once. If none that has answered knew of the move, and one of them learns of it later from a leader that never answers, the empty replica still votes.
+**Follow-ups.** [A voter that learns of the move after its answer](voter-learns-of-move-after-answer.md), and [the end of this state](old-power-loss-blocks-child.md).
 
 **Test.** `TestRollbackOfMoveOntoNodeLosesNoWrite` in internal/node.

@@ -14,8 +14,9 @@ and `status` reports `writes_lost` until an operator deletes it.
 No message can tell them apart while the witness is down. The operator's command is by definition a statement in place of that evidence.
 When the witness returns, its entries belong to an older term and conflict with writes that were acknowledged since, so replaying them would undo those.
 
-**Not covered.** A witness that crashed within 200 ms of the lost writes has saved no later position, so nothing is reported. Its log may prove the loss only if it knew of the commit.
+The promises in conflict are "a rolled-back minority causes no wrong answer" and "a range serves while a majority is up": meeting the first would stop every range whose second node crashes while the third is down.
+A witness that saved no later position [uses its log](returning-witness-stops-range.md).
 
 **Cost.** One more checkpoint write after such a confirmation.
 
-**Test.** `TestReturningWitnessReportsDiskThatServedAfterRollback` in internal/node.
+**Tests.** `TestReturningWitnessReportsDiskThatServedAfterRollback` and `TestKnownIssueRollbackWithoutWitness` in internal/node.
