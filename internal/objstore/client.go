@@ -128,6 +128,9 @@ func (c *call) retryAttempt(attempt func() error) error {
 			return err
 		case errors.Is(err, errUnverified):
 			client.failureCounts.WithLabelValues("verification").Inc()
+		case errors.Is(err, ErrThrottled) && c.priority == PriorityRead:
+			// The limiter paces reads. A growing backoff would only let newer ones overtake this one.
+			backoff = minThrottledBackoff
 		case errors.Is(err, ErrThrottled):
 			backoff = max(backoff, minThrottledBackoff)
 		case errors.Is(err, sched.ErrTimeout):
@@ -195,7 +198,15 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 	case !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrConflict):
 		client.failureCounts.WithLabelValues("error").Inc()
 	}
-	client.limiter.releaseSlot(c.priority, windowChange)
+	if c.priority == PriorityRead && errors.Is(err, ErrThrottled) {
+		// A store that refuses at once frees the slot at once. The window would then bound nothing, and each retry be a matter of chance.
+		client.scheduler.Go(func() {
+			client.scheduler.Sleep(minThrottledBackoff)
+			client.limiter.releaseSlot(PriorityRead, -throttlePenalty)
+		})
+	} else {
+		client.limiter.releaseSlot(c.priority, windowChange)
+	}
 	return err
 }
 

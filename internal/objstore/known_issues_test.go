@@ -22,30 +22,30 @@ func (s refusingStore) Get(string, int64, int64, time.Time) ([]byte, error) {
 	return nil, s.err
 }
 
-func TestKnownIssueOutageWithRefusalsHasNoRateLimit(t *testing.T) {
+// exceedsOutageRate reports whether a client whose gets all fail with refusal sends more GETs than it has readers.
+func exceedsOutageRate(t *testing.T, refusal error) (isExceeded bool) {
 	const readerCount, outageDuration = 1000, 20 * time.Second
-	for name, refusal := range map[string]error{"503": objstore.ErrThrottled, "403": objstore.ErrMisconfigured} {
-		t.Run(name, func(t *testing.T) {
-			testcheck.ExpectTriggeredFailure(t, "the client sends more GETs than it has readers", func(isRefusal bool) (isExceeded bool) {
-				runSimulated(t, func(f clientFixture) {
-					store := refusingStore{f.store, f, errors.New("bad gateway")}
-					if isRefusal {
-						store.err = refusal
-					}
-					counter := &getCounter{Store: store}
-					f.client = objstore.NewClient(counter, f, nil, objstore.ClientOptions{})
-					endTime := f.Now().Add(outageDuration)
-					requireNoError(t, sched.RunParallel(f, readerCount, readerCount, func(int) error {
-						for ; f.Now().Before(endTime); f.Sleep(time.Second) {
-							_ = f.getObject(objstore.PriorityRead, endTime.Sub(f.Now()))
-						}
-						return nil
-					}))
-					t.Logf("%d GETs in %s with the error %q", counter.getCount, outageDuration, store.err)
-					isExceeded = counter.getCount > readerCount
-				})
-				return isExceeded
-			})
-		})
-	}
+	runSimulated(t, func(f clientFixture) {
+		counter := &getCounter{Store: refusingStore{f.store, f, refusal}}
+		f.client = objstore.NewClient(counter, f, nil, objstore.ClientOptions{})
+		endTime := f.Now().Add(outageDuration)
+		requireNoError(t, sched.RunParallel(f, readerCount, readerCount, func(int) error {
+			for ; f.Now().Before(endTime); f.Sleep(time.Second) {
+				_ = f.getObject(objstore.PriorityRead, endTime.Sub(f.Now()))
+			}
+			return nil
+		}))
+		t.Logf("%d GETs in %s with the error %q", counter.getCount, outageDuration, refusal)
+		isExceeded = counter.getCount > readerCount
+	})
+	return isExceeded
+}
+
+func TestKnownIssueOutageWithRefusalsHasNoRateLimit(t *testing.T) {
+	testcheck.ExpectTriggeredFailure(t, "the client sends more GETs than it has readers", func(isRefusal bool) bool {
+		if isRefusal {
+			return exceedsOutageRate(t, objstore.ErrMisconfigured)
+		}
+		return exceedsOutageRate(t, errors.New("bad gateway"))
+	})
 }

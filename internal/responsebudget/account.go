@@ -129,6 +129,13 @@ func (a *Account) SetSendingSize(size int) {
 	a.sendingSize, a.progressTime = int64(size), a.budget.scheduler.Now()
 }
 
+// RecordInput postpones the closing of a connection whose client reads nothing because it is still sending.
+func (a *Account) RecordInput() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.progressTime = a.budget.scheduler.Now()
+}
+
 // recordTransfer records that the connection has accepted sentSize bytes and has been given addedSize more.
 func (a *Account) recordTransfer(sentSize, addedSize int64) {
 	a.mutex.Lock()

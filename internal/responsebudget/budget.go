@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// MaxUnreservedSize is the size up to which a value needs no reservation: the limits on requests bound their sum.
+	// MaxUnreservedSize is the size up to which a value needs no reservation of its own: that of its key or the limits on requests bound their sum.
 	MaxUnreservedSize = 1 << 10
 	// MaxSmallSize is the size up to which a value never waits behind larger ones.
 	MaxSmallSize = 64 << 10
@@ -31,7 +31,7 @@ type class uint8
 const (
 	classSmall class = iota
 	classLarge
-	classCold // large, and reserved while the bucket is read
+	classCold // large, or of a batch, and reserved while the bucket is read
 	classCount
 )
 
@@ -45,11 +45,13 @@ type Budget struct {
 	// overdrafts lets one response of each class exceed the capacity. Otherwise responses with several values could
 	// each hold a part of the class and wait for more.
 	overdrafts [classCount]*sched.Semaphore
+	keys       keyPools
 
-	mutex        sync.Mutex
-	accounts     []*Account
-	waiterCount  int
-	isMonitoring bool
+	mutex    sync.Mutex
+	accounts []*Account
+	// waiterCount reads wait for the memory of values, and keyWaiterCount batches for that of keys.
+	waiterCount, keyWaiterCount int
+	isMonitoring                bool
 }
 
 // New returns a Budget in which each class has 1/32 of memoryLimit. A response is copied up to twice on its way.
@@ -59,6 +61,7 @@ func New(scheduler sched.Scheduler, memoryLimit int64) *Budget {
 		b.available[class] = sched.NewSemaphore(scheduler, 2*b.accountCapacity)
 		b.overdrafts[class] = sched.NewSemaphore(scheduler, 1)
 	}
+	b.keys.initialize(scheduler, memoryLimit)
 	return b
 }
 
@@ -70,16 +73,16 @@ func (b *Budget) acquireShared(semaphore *sched.Semaphore, count int64, deadline
 	if semaphore.TryAcquire(count) {
 		return true
 	}
-	b.addWaiters(1)
+	b.addWaiters(&b.waiterCount, 1)
 	isAcquired := semaphore.Acquire(count, deadline)
-	b.addWaiters(-1)
+	b.addWaiters(&b.waiterCount, -1)
 	return isAcquired
 }
 
-func (b *Budget) addWaiters(count int) {
+func (b *Budget) addWaiters(waiterCount *int, count int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.waiterCount += count; !b.isMonitoring {
+	if *waiterCount += count; !b.isMonitoring {
 		b.isMonitoring = true
 		b.scheduler.Go(b.closeStalledConnections)
 	}
@@ -90,7 +93,7 @@ func (b *Budget) closeStalledConnections() {
 	for {
 		b.scheduler.Sleep(stallCheckInterval)
 		b.mutex.Lock()
-		b.isMonitoring = b.waiterCount > 0
+		b.isMonitoring = b.waiterCount+b.keyWaiterCount > 0
 		hasWaiters, accounts := b.isMonitoring, slices.Clone(b.accounts)
 		b.mutex.Unlock()
 		if !hasWaiters {

@@ -13,7 +13,10 @@ type Reservation struct {
 	account     *Account
 	mutex       sync.Mutex
 	holdings    [classCount]holding
+	keys        keyHolding
 	sendingSize int64
+	// isCold puts all values of AddValue and TryAddValue in classCold.
+	isCold bool
 	// peakSize is the largest size that Reserve has granted or has waited for.
 	peakSize int
 }
@@ -36,14 +39,14 @@ func (r *Reservation) IsAbandoned() bool {
 
 // AddValue reserves memory for one more value without waiting. After false, the caller drops the value.
 func (r *Reservation) AddValue(size int) bool {
-	return size <= MaxUnreservedSize || r.addSize(selectClass(size, false), int64(size))
+	return size <= MaxUnreservedSize || r.addSize(r.selectValueClass(size), int64(size))
 }
 
 // TryAddValue is AddValue for a caller that will not wait for this size. The caller of AddValue or of an overdraft bounds the sum of its values.
 func (r *Reservation) TryAddValue(size int, mayUseOverdraft bool) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return size <= MaxUnreservedSize || r.tryAddSize(selectClass(size, false), int64(size), mayUseOverdraft)
+	return size <= MaxUnreservedSize || r.tryAddSize(r.selectValueClass(size), int64(size), mayUseOverdraft)
 }
 
 // Reserve is AddValue for a single read, whose memory is that of its largest block or of its result.
@@ -78,6 +81,19 @@ func (r *Reservation) PrepareRepeat() (waitForMemory func(deadline time.Time) bo
 		r.holdings[refusedClass].refusedSize, r.peakSize = size, int(size)
 		return r.WaitForRefused(deadline) && r.addSize(refusedClass, size)
 	}
+}
+
+// MarkCold releases the values of a batch that waits for the bucket. Its further values use memory for which no hot read waits.
+func (r *Reservation) MarkCold() {
+	r.ReleaseValues()
+	r.isCold = true
+}
+
+func (r *Reservation) selectValueClass(size int) class {
+	if r.isCold {
+		return classCold
+	}
+	return selectClass(size, false)
 }
 
 func selectClass(size int, isCold bool) class {
@@ -164,12 +180,20 @@ func (r *Reservation) beginSend(size int) {
 }
 
 // IsEmpty reports whether Release has nothing to do.
-func (r *Reservation) IsEmpty() bool { return r.holdings == [classCount]holding{} }
+func (r *Reservation) IsEmpty() bool {
+	return r.holdings == [classCount]holding{} && r.keys == keyHolding{}
+}
 
 // Release returns the memory to the budget.
 func (r *Reservation) Release() {
 	r.beginSend(0)
-	r.peakSize = 0
+	r.releaseKeys()
+	r.ReleaseValues()
+	r.peakSize, r.isCold = 0, false
+}
+
+// ReleaseValues is Release for a batch that continues, and so keeps the memory of its keys.
+func (r *Reservation) ReleaseValues() {
 	for class := range classCount {
 		h := &r.holdings[class]
 		if h.heldSize > 0 {

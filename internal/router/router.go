@@ -52,6 +52,7 @@ type Router struct {
 
 	observeEffect    func(*kv.Request)
 	forwardingBudget *responsebudget.Budget
+	bucketWindow     BucketWindow
 
 	// Every operation reads these two maps, so they are replaced under mutex and never modified. connections holds the newest one to each address.
 	nodeAddresses atomic.Pointer[map[keyspace.NodeID]string]
@@ -88,6 +89,9 @@ func (r *Router) GetScheduler() sched.Scheduler { return r.scheduler }
 // GetForwardingBudget returns the memory for the responses that a node passes on. It is apart from the memory with
 // which the node serves reads, because a holder of this one waits for that one.
 func (r *Router) GetForwardingBudget() *responsebudget.Budget { return r.forwardingBudget }
+
+// GetBucketWindow returns the window of the batches that a node forwards.
+func (r *Router) GetBucketWindow() *BucketWindow { return &r.bucketWindow }
 
 // GetEndpoints returns Options.Endpoints.
 func (r *Router) GetEndpoints() []string { return r.options.Endpoints }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -13,6 +14,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/rpc"
 )
+
+// resultDuration is how much earlier the reads of a batch end for each key, so that all results reach the caller before its deadline.
+const resultDuration = 50 * time.Microsecond
 
 func newResult(err error) *tierkvv1.Result {
 	converted := status.Convert(err)
@@ -37,15 +41,28 @@ func (s *kvService) BatchGet(ctx context.Context, batch *tierkvv1.BatchGetReques
 	if err := checkBatch(requests); err != nil {
 		return nil, err
 	}
+	deadline := getDeadline(ctx)
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/4, time.Duration(len(requests))*resultDuration)))
+	defer cancel()
 	responses := s.executeReads(ctx, kv.Request{Kind: kv.KindGet}, batch.GetKeys()...)
 	results := make([]*tierkvv1.Result, len(responses))
+	// In an outage, thousands of keys fail alike just before the deadline.
+	failures := map[kv.Error]*tierkvv1.Result{}
 	for i, response := range responses {
-		if response.Message == oversizeResponse.Message {
-			results[i] = &tierkvv1.Result{Code: int32(codes.ResourceExhausted), Message: response.Message}
+		if response.Status == kv.StatusOK {
+			results[i] = &tierkvv1.Result{Value: response.Value}
 			continue
 		}
-		results[i] = newResult(convertError(response.GetError(), codes.Unavailable))
-		results[i].Value = response.Value
+		failure := kv.Error{Status: response.Status, Message: response.Message}
+		if results[i] = failures[failure]; results[i] != nil {
+			continue
+		}
+		if response.Message == oversizeResponse.Message {
+			results[i] = &tierkvv1.Result{Code: int32(codes.ResourceExhausted), Message: response.Message}
+		} else {
+			results[i] = newResult(convertError(response.GetError(), codes.Unavailable))
+		}
+		failures[failure] = results[i]
 	}
 	return &tierkvv1.BatchGetResponse{Results: results}, nil
 }

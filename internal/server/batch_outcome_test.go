@@ -14,7 +14,6 @@ import (
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/rpc"
 )
 
 // startColdKeyServer serves valueSize bytes for every key but those with the prefix "cold", which are retried.
@@ -55,8 +54,7 @@ func checkColdBatch(t *testing.T, service tierkvv1.KVClient, coldCount, hotCount
 
 func TestColdKeysDoNotFailTheOtherKeysOfABatch(t *testing.T) {
 	t.Parallel()
-	// A full window of cold keys is a known issue of package pipeline.
-	checkColdBatch(t, startColdKeyServer(t, 10), int(rpc.NewWindow())-1, 200, 3*time.Second)
+	checkColdBatch(t, startColdKeyServer(t, 10), 100, 200, 3*time.Second)
 }
 
 func TestBatchesThatWaitForAColdKeyDoNotBlockOtherReads(t *testing.T) {

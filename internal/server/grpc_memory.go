@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -11,7 +12,6 @@ import (
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/responsebudget"
-	"github.com/curlew-grid/tierkv/internal/rpc"
 	"github.com/curlew-grid/tierkv/internal/server/pipeline"
 )
 
@@ -79,18 +79,19 @@ func reserveResponseMemory(
 // executeReads runs a get or scan for each key, within the call's reservation.
 func (s *kvService) executeReads(ctx context.Context, request kv.Request, keys ...[]byte) []kv.Response {
 	var responses []kv.Response
-	reads := pipeline.New(pipeline.Options{
+	options := pipeline.Options{
 		Router: s.router, Account: getConnection(ctx).account, Reservation: ctx.Value(reservationKey{}).(*responsebudget.Reservation),
-		Window: new(rpc.NewWindow()), MaxValuesSize: kv.MaxBatchSize, OversizeResponse: oversizeResponse,
+		Windows: pipeline.NewWindows(), BucketWindow: s.router.GetBucketWindow(),
+		MaxValuesSize: kv.MaxBatchSize, OversizeResponse: oversizeResponse,
 		Deliver: func(steps []*pipeline.Step) {
 			responses = make([]kv.Response, len(steps))
 			for index, step := range steps {
 				responses[index] = step.Response
 			}
 		},
-	})
-	defer reads.Close()
-	reads.AddCommand(request, keys, true)
-	reads.Run(ctx)
+	}
+	if !pipeline.RunCommand(ctx, options, request, keys, true) {
+		return slices.Repeat([]kv.Response{pipeline.NoMemoryResponse}, len(keys))
+	}
 	return responses
 }

@@ -8,7 +8,7 @@ Found by a model-run check of the fixes of the RESP server.
 
 **Fix.** The session waits for the budget until the write ends or the node stops.
 
-**Limit.** Pipelines that together exceed the budget still wait for each other until the first is closed after 30 s.
+**Limit.** Pipelines that together exceed the budget are [refused](pipeline-above-backlog-stalls.md) after 5 s.
 
 **Cost.** None.
 

@@ -10,6 +10,6 @@ Found by a model-run check of the known issues.
 
 **Rejected.** Buffering replies instead needs far more memory for reads. Sharing the budget of large commands would let one backlog block them.
 
-**Cost.** A timer for each write. The backlogs of a node have a sixteenth of its memory limit, at most 256 MiB, and a longer pipeline still stalls.
+**Cost.** A timer for each write. The backlogs of a node have a sixteenth of its memory limit, at most 256 MiB, and a longer pipeline is [refused](pipeline-above-backlog-stalls.md).
 
 **Test.** `TestClientMaySendAWholePipelineBeforeItReads`.

@@ -8,10 +8,10 @@ Found by a model-run check of the pipeline fixes, before any release had it.
 
 **Fix.** Every read stays in the window until it ends. Only slow writes leave it. The results are allocated after the reads.
 
-**Still open.** The 40 batches take 306 MiB, since each key has a step from the start (`TestKnownIssueKeysOfWaitingBatchesExceedMemoryLimit`). On the throttled bucket the other clients still time out, since each window grows to about 500 reads (`TestKnownIssueConcurrentBatchesFillTheQueueOfThrottledBucket`).
+**Left open then.** The 40 batches took 306 MiB ([keys-of-batches-exceed-memory.md](keys-of-batches-exceed-memory.md)), and other clients still timed out on the throttled bucket ([batches-fill-throttled-bucket.md](batches-fill-throttled-bucket.md)).
 
 **Rejected.** Halving the window at a mean latency above 1 s or 400 ms left 2 or 0 failed cold `GET`s instead of 5, but a hot `GET` still timed out waiting for response memory. It would also reduce the window to 4 on a bucket that is merely slow.
 
-**Cost.** Once unreadable keys fill the window (32 at first, 4 to 512 later), the batch's remaining keys fail at its deadline even if they are hot (`TestKnownIssueManyUnreadableKeysUseUpTheDeadlineOfABatch`). `TestColdKeysDoNotFailTheOtherKeysOfABatch` therefore has 31 cold keys instead of 100.
+**Cost.** Once unreadable keys filled the window, the remaining keys failed even if they were hot, until [unreadable-keys-fill-the-window.md](unreadable-keys-fill-the-window.md).
 
 **Test.** `TestSlowReadsOfABatchStayInTheWindow`.

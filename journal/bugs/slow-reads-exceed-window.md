@@ -10,6 +10,6 @@ Found by a model-run check of the fixes of the RESP server, before any release h
 
 **Rejected.** Letting reads leave the window only after 2.5 s without a slow success handled the slow bucket, but would still start every read in an outage.
 
-**Cost.** Commands behind a window of unreadable keys start only after those have timed out (`TestKnownIssueUnreadableKeysDelayLaterCommands`).
+**Cost.** Commands behind a window of unreadable keys started only after those had timed out, until [unreadable-keys-fill-the-window.md](unreadable-keys-fill-the-window.md).
 
 **Tests.** `TestSlowReadsDoNotExceedTheWindow`, `TestUnavailableKeyEndsItsCommandButNotLaterOnes`.

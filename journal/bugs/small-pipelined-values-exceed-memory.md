@@ -12,4 +12,4 @@ Found by a model-run check of the fixes of the RESP server, before any release h
 
 **Cost.** A batch starts when the previous one has been answered, so a slow key delays the commands of later batches.
 
-**Test.** `TestBatchHoldsAtMostOneWindowOfSmallValues`.
+**Test.** `TestBatchHoldsOnlyTheSmallValuesThatItHasReserved`. [keys-of-batches-exceed-memory.md](keys-of-batches-exceed-memory.md) has since replaced the window by a reservation, and removed the limit.

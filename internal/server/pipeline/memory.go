@@ -15,7 +15,8 @@ const (
 	maxRereadDuration = time.Second
 )
 
-var noMemoryResponse = kv.Response{Status: kv.StatusRetry, Message: responsebudget.RefusalMessage}
+// NoMemoryResponse is the result of a step for which there was no memory in time.
+var NoMemoryResponse = kv.Response{Status: kv.StatusRetry, Message: responsebudget.RefusalMessage}
 
 func (s *Step) getNeededSize() int { return s.keptSize * s.copyCount }
 
@@ -73,7 +74,7 @@ func (p *Pipeline) dropValue(s *Step) {
 
 func (p *Pipeline) releaseMemory(c *command) {
 	if c.reservation != nil {
-		c.reservation.Release()
+		c.reservation.ReleaseValues()
 	}
 }
 
@@ -92,10 +93,30 @@ func (p *Pipeline) dropValues(commands []*command) {
 	}
 }
 
-// yieldMemory keeps values that wait for a slow key from blocking other reads.
+// markCold moves the values of a command that starts to wait for the bucket out of the memory for which hot reads wait.
+// A short command stays, since it would queue behind the long ones.
+func (p *Pipeline) markCold(c *command) {
+	if c.isCold || !c.keepsValues || len(c.steps) <= responsebudget.MaxUnreservedKeyCount {
+		return
+	}
+	c.isCold = true
+	p.getReservation(c).MarkCold()
+	for _, s := range c.steps {
+		if s.reservedSize == 0 {
+			continue
+		}
+		if s.reservedSize = 0; s.state == stateDone && !p.reserveValue(s) {
+			p.dropValue(s)
+		}
+	}
+}
+
+// yieldMemory keeps values that wait for a slow key from blocking other reads. A cold command keeps them
+// while the bucket answers, since reading them again would double its load.
 func (p *Pipeline) yieldMemory(head *command) {
-	if p.isHeadSlow && !head.hasYielded && head.unattemptedCount > 0 && !p.isRereadDue() && p.options.Account.HasWaiters() {
-		head.hasYielded = true
+	if p.isHeadSlow && !head.hasYielded && head.unattemptedCount > 0 && !p.isRereadDue() &&
+		time.Since(head.progressTime) >= stallTimeout && p.options.Account.HasWaiters() {
+		head.hasYielded, head.isBackpressured = true, false
 		p.dropValues(p.commands[p.headIndex:])
 	}
 }
@@ -127,6 +148,8 @@ func (p *Pipeline) waitForMemory(head *command, deadline time.Time) {
 		}
 		p.isWaitingForMemory = true
 		p.runUnlocked(func() { head.hasWaitFailed = !reservation.WaitForRefused(deadline) })
-		p.isWaitingForMemory = false
+		if p.isWaitingForMemory = false; head.isBackpressured {
+			head.progressTime = time.Now()
+		}
 	}
 }

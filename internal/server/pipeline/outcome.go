@@ -3,6 +3,7 @@ package pipeline
 import (
 	"bytes"
 	"container/heap"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -43,12 +44,20 @@ func (completer *stepCompleter) CompleteOperation(*router.Operation) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	s.ValueSize = len(s.Response.Value)
-	p.leaveWindow(s, s.ValueSize)
+	if s.Request.Kind.IsWrite() {
+		p.leaveWriteWindow(s)
+	} else {
+		p.leaveLane(s)
+	}
 	// A read may have seen a value that was written after a revocation. A write that may have had an effect keeps its outcome.
 	if !s.Request.Kind.IsWrite() || s.Response.Status == kv.StatusRetry {
 		if denial := p.findDenial(s); denial != nil {
 			s.Response = *denial
 		}
+	}
+	if p.deferRead(s) {
+		p.notifyRun()
+		return
 	}
 	if p.options.IsReadFailureShared && !s.Request.Kind.IsWrite() && s.Response.Status == kv.StatusRetry && s.index < s.command.limitIndex {
 		// Unlike StatusRetry, this status does not extend to the later steps of the keys that are skipped.
@@ -58,7 +67,7 @@ func (completer *stepCompleter) CompleteOperation(*router.Operation) {
 		s.Response.Value = bytes.Clone(s.Response.Value)
 	}
 	p.acceptResponse(s)
-	if len(p.ready) > 0 || p.commands[p.headIndex].pendingCount == 0 {
+	if len(p.ready) > 0 || p.hasDeferredSteps() || p.commands[p.headIndex].pendingCount == 0 {
 		p.notifyRun()
 	}
 }
@@ -80,10 +89,15 @@ func (p *Pipeline) acceptResponse(s *Step) {
 	}
 	c.pendingCount--
 	p.recordValueSize(s)
+	isFromBucket := c.isCold && s.lane == laneBucket && s.Response.Status == kv.StatusOK
+	if isFromBucket {
+		c.progressTime, c.hasYielded = time.Now(), false
+	}
 	switch {
 	case !s.needsReservation() || p.pinValue(s):
 		p.finalizeStep(s)
 	case !p.reserveValue(s):
+		c.isBackpressured = c.isBackpressured || isFromBucket
 		p.dropValue(s)
 	case p.isPinnable(s):
 		p.pinQueue = append(p.pinQueue, s)

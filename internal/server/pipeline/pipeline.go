@@ -2,6 +2,7 @@
 //
 // A command has one step for each key. A step waits only for the earlier steps of its key, so each has its own outcome.
 // A value for which there is no memory is dropped and read again, so the later steps of its key wait until it is pinned or delivered.
+// A read that would wait for its range or the bucket moves to a lane with its own window, so it delays no other.
 package pipeline
 
 import (
@@ -16,23 +17,22 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/rpc"
 )
 
 // maxPooledStepCount keeps the steps of a very long command out of the pool.
 const maxPooledStepCount = 8192
 
-// Options configures a Pipeline. Router, Account, Window, MaxValuesSize and Deliver are required.
+// Options configures a Pipeline. Router, Account, Windows, BucketWindow, MaxValuesSize and Deliver are required.
 type Options struct {
 	Router  *router.Router
 	Account *responsebudget.Account
-	// Reservation, if set, covers the values of the only command, and the caller releases it.
+	// Reservation, if set, covers the keys and values of the only command, and the caller releases it.
 	Reservation *responsebudget.Reservation
 	// PinBudget, if set, covers the values that are pinned, of which this pipeline may have MaxPinnedSize bytes.
 	PinBudget     *semaphore.Weighted
 	MaxPinnedSize int
-	// Window bounds the reads in flight. It can outlive the pipeline.
-	Window *rpc.Window
+	Windows       *Windows
+	BucketWindow  *router.BucketWindow
 	// MaxValuesSize bounds the values of one command. The steps from the first that exceeds it get OversizeResponse.
 	MaxValuesSize    int
 	OversizeResponse kv.Response
@@ -47,6 +47,9 @@ type Options struct {
 	// Deliver gets the steps of each command in order. Flush is called when the next command is slow.
 	Deliver func(steps []*Step)
 	Flush   func()
+
+	// skipsLaterLanes fails the reads that would wait.
+	skipsLaterLanes bool
 }
 
 type stepState uint8
@@ -54,6 +57,7 @@ type stepState uint8
 const (
 	stateBlocked stepState = iota // by the previous step of its key
 	stateReady
+	stateDeferred // to a later lane
 	stateInFlight
 	stateDone
 )
@@ -76,8 +80,11 @@ type Step struct {
 	keptSize, reservedSize int
 	failures               *keyFailures
 	startTick              int
-	state                  stepState
-	// hasResult is set once the first attempt has ended, isInWindow while the window counts an attempt, and isFinal once next may start.
+	// startTime is set only in the later lanes.
+	startTime time.Time
+	state     stepState
+	lane      laneKind
+	// hasResult is set once the first attempt has ended, isInWindow while the window counts a write, and isFinal once next may start.
 	hasResult, isInWindow, isFinal bool
 	// isPinned is set once the value is covered by PinBudget, and so is never dropped.
 	isPinned bool
@@ -98,6 +105,11 @@ type command struct {
 	pendingCount, unattemptedCount int
 	// hasYielded is set once the pipeline has dropped its values because this command is slow.
 	hasYielded, hasWaitFailed bool
+	// isCold is set once a step of a long command has entered laneBucket. isBackpressured is set while such a command
+	// waits for memory before it reads on, since it has dropped a value from the bucket.
+	isCold, isBackpressured bool
+	// progressTime is when a cold command last got a value from the bucket, or the memory to continue.
+	progressTime time.Time
 }
 
 // Pipeline is used by one goroutine: New, AddCommand, Run and Close.
@@ -132,10 +144,6 @@ func New(options Options) *Pipeline {
 
 // GetStepCount returns the number of steps of all commands.
 func (p *Pipeline) GetStepCount() int { return len(p.steps) }
-
-// IsWindowFull reports whether the commands have a window of reads. Further ones would hold memory while they wait for these,
-// as would their values, since small ones have no reservation.
-func (p *Pipeline) IsWindowFull() bool { return p.addedReadCount >= int(*p.options.Window) }
 
 // extendSlice appends an element, and reuses the one beyond the slice's length if there is one.
 func extendSlice[Element any](elements *[]*Element) *Element {

@@ -12,7 +12,6 @@ import (
 const (
 	tickInterval = auth.RightsCheckInterval
 	// A step is slow after slowTickCount ticks. A slow write leaves the window, so that it does not delay the others.
-	// A slow read stays, since the window is the only bound on the reads that wait for the bucket.
 	slowTickCount = 2
 	// maxWriteCount bounds the writes in the window. Their responses are small.
 	maxWriteCount = 4096
@@ -22,23 +21,25 @@ var (
 	// StoppingResponse is the result of an operation that could not start before the stop deadline.
 	StoppingResponse = kv.Response{Status: kv.StatusRetry, Message: "the node is stopping"}
 	expiredResponse  = kv.Response{Status: kv.StatusRetry, Message: "the request was not sent before the deadline"}
+	noBucketResponse = kv.Response{Status: kv.StatusRetry, Message: "the key was not read from the bucket in time"}
 )
 
 type runState struct {
 	isRunning bool
 	// headIndex is that of the first undelivered command. No step has started in the commands from startedCount on.
 	headIndex, startedCount int
-	readCount, writeCount   int // in the window
-	// finishedCount reads have left the window since it was adjusted, with values of up to largestSize bytes.
-	finishedCount, largestSize int
-	tickCount                  int
+	writeCount              int // in the window
+	lanes                   [laneCount]lane
+	tickCount               int
 	// pinQueue has the steps whose values were reserved because they could not be pinned. pinnedSize is the sum over all commands.
 	pinQueue   []*Step
 	pinnedSize int
 	// isHeadSlow is set while a first attempt of the first undelivered command has lasted yieldTickCount ticks.
 	isHeadSlow, needsFlush, isWaitingForMemory bool
 	// rereadTime, unless it is zero, is when the slow steps must end, so that dropped values can be read before the shared deadline.
-	rereadTime time.Time
+	rereadTime, sharedDeadline time.Time
+	// isRestarting ends the only command without a delivery.
+	isRestarting bool
 }
 
 // Run delivers every command, or at a stop all up to the last that has started. The others have no effect.
@@ -46,7 +47,11 @@ func (p *Pipeline) Run(ctx context.Context) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.runState = runState{isRunning: true}
+	if p.options.skipsLaterLanes {
+		p.endLaterLanes()
+	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		p.sharedDeadline = deadline
 		p.rereadTime = deadline.Add(-min(time.Until(deadline)/4, maxRereadDuration) - tickInterval)
 	}
 	if p.timer == nil {
@@ -56,12 +61,14 @@ func (p *Pipeline) Run(ctx context.Context) {
 	}
 	for done := ctx.Done(); p.headIndex < len(p.commands); {
 		head := p.commands[p.headIndex]
-		if head.pendingCount == 0 {
+		if head.pendingCount == 0 && p.isRestarting {
+			break
+		} else if head.pendingCount == 0 {
 			p.deliverCommand(head)
 			p.pinQueuedValues()
 			continue
 		}
-		deadline, isStopping := p.getDeadline(ctx)
+		deadline, isStopping := p.options.getDeadline(ctx)
 		if isStopping && p.headIndex >= p.startedCount {
 			break
 		}
@@ -111,14 +118,14 @@ func (p *Pipeline) notifyRun() {
 }
 
 // getDeadline returns the deadline of a step that starts now.
-func (p *Pipeline) getDeadline(ctx context.Context) (deadline time.Time, isStopping bool) {
-	if deadline, _ = ctx.Deadline(); p.options.Timeout != 0 {
-		deadline = time.Now().Add(p.options.Timeout)
+func (o *Options) getDeadline(ctx context.Context) (deadline time.Time, isStopping bool) {
+	if deadline, _ = ctx.Deadline(); o.Timeout != 0 {
+		deadline = time.Now().Add(o.Timeout)
 	}
-	if p.options.GetStopDeadline == nil {
+	if o.GetStopDeadline == nil {
 		return deadline, false
 	}
-	stopDeadline := p.options.GetStopDeadline()
+	stopDeadline := o.GetStopDeadline()
 	if !stopDeadline.IsZero() && stopDeadline.Before(deadline) {
 		deadline = stopDeadline
 	}
@@ -127,7 +134,9 @@ func (p *Pipeline) getDeadline(ctx context.Context) (deadline time.Time, isStopp
 
 // startSteps moves ready steps to submitted, and reports whether it ended at a value of the first command that needs memory.
 func (p *Pipeline) startSteps(ctx context.Context, deadline time.Time, isStopping bool) (needsMemory bool) {
-	isExpired := ctx.Err() != nil || !time.Now().Before(deadline)
+	isExpired := p.isRestarting || ctx.Err() != nil || !time.Now().Before(deadline)
+	p.startDeferredSteps(laneRetry, deadline, isExpired)
+	p.startDeferredSteps(laneBucket, deadline, isExpired)
 	for len(p.ready) > 0 {
 		s := p.ready[0]
 		c, isWrite := s.command, s.Request.Kind.IsWrite()
@@ -140,14 +149,14 @@ func (p *Pipeline) startSteps(ctx context.Context, deadline time.Time, isStoppin
 		case c.readFailure != nil:
 			refusal = c.readFailure
 		case s.hasResult && !s.isReserved() && (isExpired || c.hasWaitFailed):
-			refusal = &noMemoryResponse
+			refusal = &NoMemoryResponse
 		case isExpired && isStopping:
 			refusal = &StoppingResponse
 		case isExpired:
 			refusal = &expiredResponse
-		case isWrite && p.writeCount >= maxWriteCount, !isWrite && p.readCount >= int(*p.options.Window):
+		case isWrite && p.writeCount >= maxWriteCount, !isWrite && p.isLaneFull(laneFirst):
 			return false
-		case s.hasResult && c.unattemptedCount > 0:
+		case s.hasResult && c.unattemptedCount > 0 && !c.isBackpressured:
 			// The memory would be held for as long as the command's slowest key takes.
 			return false
 		case !p.reserveValue(s):
@@ -161,16 +170,20 @@ func (p *Pipeline) startSteps(ctx context.Context, deadline time.Time, isStoppin
 			p.acceptResponse(s)
 			continue
 		}
-		s.state, s.Deadline, s.startTick, s.isInWindow = stateInFlight, deadline, p.tickCount, true
-		if isWrite {
+		if s.isInWindow = isWrite; isWrite {
 			p.writeCount++
 		} else {
-			p.readCount++
+			p.enterLane(s, laneFirst)
 		}
-		p.startedCount = max(p.startedCount, c.index+1)
-		p.submitted = append(p.submitted, &s.Operation)
+		p.submitStep(s, deadline)
 	}
 	return false
+}
+
+func (p *Pipeline) submitStep(s *Step, deadline time.Time) {
+	s.state, s.Deadline, s.startTick = stateInFlight, deadline, p.tickCount
+	p.startedCount = max(p.startedCount, s.command.index+1)
+	p.submitted = append(p.submitted, &s.Operation)
 }
 
 func (p *Pipeline) findDenial(s *Step) *kv.Response {
@@ -190,21 +203,9 @@ func (p *Pipeline) cancelSteps(steps []*Step) {
 	}
 }
 
-func (p *Pipeline) leaveWindow(s *Step, valueSize int) {
-	if !s.Request.Kind.IsWrite() {
-		window := p.options.Window
-		p.finishedCount, p.largestSize = p.finishedCount+1, max(p.largestSize, valueSize)
-		if isComplete := p.finishedCount >= int(*window); isComplete {
-			window.Adjust(p.finishedCount, p.largestSize)
-			p.finishedCount, p.largestSize = 0, 0
-		} else {
-			window.Adjust(0, p.largestSize)
-		}
-	}
-	if s.isInWindow && s.Request.Kind.IsWrite() {
+func (p *Pipeline) leaveWriteWindow(s *Step) {
+	if s.isInWindow {
 		p.writeCount--
-	} else if s.isInWindow {
-		p.readCount--
 	}
 	s.isInWindow = false
 }
@@ -217,17 +218,22 @@ func (p *Pipeline) runTick() {
 		return
 	}
 	p.tickCount++
+	p.yieldKeyMemory()
 	p.isHeadSlow, p.needsFlush = false, true
 	mustEndSlowSteps := p.isRereadDue() && p.isDelayingReads()
+	if mustEndSlowSteps {
+		p.endLaterLanes()
+	}
 	for _, s := range p.steps {
 		if s.state != stateInFlight {
 			continue
 		}
 		age := p.tickCount - s.startTick
-		if age >= slowTickCount && s.isInWindow && s.Request.Kind.IsWrite() {
-			p.leaveWindow(s, 0)
+		if age >= slowTickCount {
+			p.leaveWriteWindow(s)
 		}
-		if mustEndSlowSteps && !s.hasResult && age >= slowTickCount || p.findDenial(s) != nil {
+		mustEnd := mustEndSlowSteps && age >= slowTickCount || p.lanes[s.lane].isEnded
+		if mustEnd && !s.hasResult || p.isRestarting || p.findDenial(s) != nil {
 			p.options.Router.Cancel(&s.Operation)
 		}
 		p.isHeadSlow = p.isHeadSlow || age >= yieldTickCount && !s.hasResult && s.command.index == p.headIndex

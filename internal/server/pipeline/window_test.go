@@ -7,7 +7,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/responsebudget"
-	"github.com/curlew-grid/tierkv/internal/rpc"
 	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
@@ -16,7 +15,7 @@ const testTimeout = 10 * time.Second
 // newManualPipeline returns a pipeline without a router or a running timer. The test starts, completes and ticks its steps.
 func newManualPipeline(options Options) *Pipeline {
 	options.Account = responsebudget.New(sched.NewReal(), 0).OpenAccount(nil)
-	options.Window, options.MaxValuesSize, options.Timeout = new(rpc.NewWindow()), kv.MaxBatchSize, testTimeout
+	options.Windows, options.MaxValuesSize, options.Timeout = NewWindows(), kv.MaxBatchSize, testTimeout
 	options.Deliver = func([]*Step) {}
 	p := New(options)
 	p.runState, p.timer = runState{isRunning: true}, time.AfterFunc(0, func() {})
@@ -98,8 +97,11 @@ func TestUnavailableKeyEndsItsCommandButNotLaterOnes(t *testing.T) {
 	}
 	p.AddCommand(kv.Request{Kind: kv.KindGet}, keys, true)
 	p.AddCommand(kv.Request{Kind: kv.KindGet}, keys[len(keys)-1:], true)
-	for _, read := range startReadySteps(t, p) {
-		completeStep(read, kv.Response{Status: kv.StatusRetry})
+	// The reads fail in laneFirst, and then in laneRetry.
+	for range 2 {
+		for _, read := range startReadySteps(t, p) {
+			completeStep(read, kv.Response{Status: kv.StatusRetry})
+		}
 	}
 	if reads := startReadySteps(t, p); len(reads) != 1 || reads[0].command.index != 1 || p.commands[0].pendingCount != 0 {
 		t.Errorf("%d reads started after the first window failed, expected only that of the second command", len(reads))

@@ -3,7 +3,6 @@ package resp
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"os"
 	"time"
@@ -13,7 +12,11 @@ const (
 	// backlogDelay is how long a write blocks before the connection's input is read into its backlog.
 	backlogDelay     = 20 * time.Millisecond
 	backlogChunkSize = 64 << 10
+	// backlogTimeout is how long a client that has more to send may accept no reply while the backlog budget is full.
+	backlogTimeout = 5 * time.Second
 )
+
+const errBacklogFull limitError = "the node's memory for pipelines with unread replies is in use; this command and all later ones were not run"
 
 // writeWithBacklog reads input while the write blocks, since many clients read no reply until they have sent a whole pipeline.
 func (c *limitedConnection) writeWithBacklog(data []byte) (int, error) {
@@ -21,7 +24,7 @@ func (c *limitedConnection) writeWithBacklog(data []byte) (int, error) {
 	isFinished := make(chan struct{})
 	timer := time.AfterFunc(backlogDelay, func() {
 		defer close(isFinished)
-		if c.fillBacklog(writeContext); c.ctx.Err() != nil {
+		if c.fillBacklog(writeContext); c.ctx.Err() != nil || c.isInputRefused {
 			c.discardDuringWrite(writeContext)
 		}
 	})
@@ -35,17 +38,19 @@ func (c *limitedConnection) writeWithBacklog(data []byte) (int, error) {
 	return count, err
 }
 
-// fillBacklog runs until writeContext ends or the node stops. It leaves errors to the session's next read, which meets them again.
+// fillBacklog runs until writeContext ends, the node stops or the input is refused. It leaves errors to the session's next read, which meets them again.
 func (c *limitedConnection) fillBacklog(writeContext context.Context) {
 	ctx, cancel := context.WithCancel(writeContext)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
 	// Clearing the deadline precedes the checks, so that it cannot undo an interruption.
 	_ = c.SetReadDeadline(time.Time{})
-	for c.ctx.Err() == nil && writeContext.Err() == nil {
+	for c.ctx.Err() == nil && writeContext.Err() == nil && !c.isInputRefused {
 		if last := len(c.backlog) - 1; last < 0 || len(c.backlog[last]) == cap(c.backlog[last]) {
-			if c.backlogBudget.Acquire(ctx, backlogChunkSize) != nil {
+			if !c.reserveChunk(ctx) {
 				return
+			} else if last >= 0 {
+				c.recordInput()
 			}
 			c.backlog = append(c.backlog, make([]byte, 0, backlogChunkSize))
 		}
@@ -54,21 +59,53 @@ func (c *limitedConnection) fillBacklog(writeContext context.Context) {
 		if *chunk = (*chunk)[:len(*chunk)+count]; err != nil {
 			return
 		}
-		// A client that is still sending has not stalled.
-		if _ = c.SetWriteDeadline(time.Now().Add(transferTimeout)); c.ctx.Err() != nil {
-			c.interruptTransfers()
-		}
+		c.renewWriteDeadline()
 	}
 }
 
-// discardDuringWrite lets the client finish sending at a stop, after which no further input is executed.
+// renewWriteDeadline follows input, since a client that is still sending has not stalled.
+func (c *limitedConnection) renewWriteDeadline() {
+	if _ = c.SetWriteDeadline(time.Now().Add(transferTimeout)); c.ctx.Err() != nil {
+		c.interruptTransfers()
+	}
+}
+
+// reserveChunk waits for the budget until ctx ends. If the client reads nothing and has more to send, each side waits for
+// the other, so it refuses all input that has not been parsed.
+func (c *limitedConnection) reserveChunk(ctx context.Context) bool {
+	if c.backlogBudget.TryAcquire(backlogChunkSize) {
+		return true
+	}
+	for ctx.Err() == nil && c.ctx.Err() == nil {
+		undeliveredSize := getUndeliveredSize(c.Conn)
+		waitContext, cancel := context.WithTimeout(ctx, backlogTimeout)
+		err := c.backlogBudget.Acquire(waitContext, backlogChunkSize)
+		if cancel(); err == nil {
+			return true
+		} else if ctx.Err() == nil && getUndeliveredSize(c.Conn) == undeliveredSize {
+			_ = c.SetReadDeadline(time.Now().Add(backlogDelay))
+			if count, _ := c.Conn.Read(make([]byte, 1)); count > 0 {
+				c.isInputRefused = true
+				c.releaseBacklog()
+				return false
+			}
+			_ = c.SetReadDeadline(time.Time{})
+		}
+	}
+	return false
+}
+
+// discardDuringWrite lets the client finish sending at a stop or a refusal, after which no further input is executed.
 func (c *limitedConnection) discardDuringWrite(writeContext context.Context) {
-	for {
+	for buffer := make([]byte, readBufferSize); ; {
 		// The stop's own interruption can arrive after this, so only writeContext tells that the write has ended.
 		if _ = c.SetReadDeadline(time.Time{}); writeContext.Err() != nil {
 			return
 		}
-		if _, err := io.Copy(io.Discard, c.Conn); !errors.Is(err, os.ErrDeadlineExceeded) {
+		if _, err := c.Conn.Read(buffer); err == nil {
+			c.recordInput()
+			c.renewWriteDeadline()
+		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}
 	}
@@ -78,6 +115,8 @@ func (c *limitedConnection) discardDuringWrite(writeContext context.Context) {
 func (c *limitedConnection) readInput(buffer []byte) (count int, _ error) {
 	if c.ctx.Err() != nil {
 		return 0, net.ErrClosed
+	} else if c.isInputRefused {
+		return 0, errBacklogFull
 	}
 	for len(c.backlog) > 0 && count < len(buffer) {
 		size := copy(buffer[count:], c.backlog[0])
@@ -89,6 +128,12 @@ func (c *limitedConnection) readInput(buffer []byte) (count int, _ error) {
 		return count, nil
 	}
 	return c.Conn.Read(buffer)
+}
+
+func (c *limitedConnection) releaseBacklog() {
+	for len(c.backlog) > 0 {
+		c.releaseChunk()
+	}
 }
 
 func (c *limitedConnection) releaseChunk() {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-grid/tierkv/internal/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
@@ -65,4 +66,47 @@ func TestBacklogResumesWhenItsBudgetIsReleased(t *testing.T) {
 			t.Error("the closed connection still has a part of the budget")
 		}
 	})
+}
+
+func TestPipelineAboveBacklogBudgetIsRefusedAfterItsReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const budgetSize = 4 * backlogChunkSize
+		budget, startTime := semaphore.NewWeighted(budgetSize), time.Now()
+		connection := startBlockedSession(t.Context(), t, budget)
+		_, err := io.WriteString(connection, strings.Repeat("ECHO refused\n", 100_000))
+		if elapsed := time.Since(startTime); err != nil || elapsed > backlogTimeout+time.Second || !budget.TryAcquire(budgetSize) {
+			t.Errorf("sending took %s, expected %s and then a free budget; error: %v", elapsed, backlogTimeout, err)
+		}
+		if output, _ := io.ReadAll(connection); string(output) != "+PONG\r\n-ERR "+string(errBacklogFull)+"\r\n" {
+			t.Errorf("the replies are %.200q, expected +PONG and errBacklogFull", output)
+		}
+	})
+}
+
+func TestClientWithoutFurtherInputIsNotRefusedForAFullBacklogBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := startBlockedSession(t.Context(), t, semaphore.NewWeighted(0))
+		time.Sleep(3*backlogTimeout + time.Second)
+		go func() { _, _ = io.WriteString(connection, "QUIT\n") }()
+		if output, _ := io.ReadAll(connection); string(output) != "+PONG\r\n+OK\r\n" {
+			t.Errorf("the replies are %q, expected +PONG and +OK", output)
+		}
+	})
+}
+
+func TestPipelineAboveBudgetDoesNotStall(t *testing.T) {
+	// The pipeline of 128 MiB exceeds the budget of 8 MiB and all socket buffers.
+	const commandCount, argumentSize = 2048, 64 << 10
+	connection, argument := startLimitedServer(t, rpctest.StartCluster(t))(), strings.Repeat("x", argumentSize)
+	defer connection.Close()
+	command := encodeCommand("ECHO", argument)
+	for range commandCount {
+		_, err := io.WriteString(connection, command)
+		testcheck.RequireNoError(t, err)
+	}
+	output, err := io.ReadAll(connection)
+	testcheck.RequireNoError(t, err)
+	if rest := strings.ReplaceAll(string(output), "$65536\r\n"+argument+"\r\n", ""); len(output) < argumentSize || rest != "-ERR "+string(errBacklogFull)+"\r\n" {
+		t.Errorf("the %d bytes of replies end in %.200q, expected errBacklogFull", len(output), rest)
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/rpc"
 	"github.com/curlew-grid/tierkv/internal/server/pipeline"
 )
 
@@ -17,7 +16,7 @@ const (
 	maxReplySize = 128 << 20
 	// maxPinBudgetSize bounds the pinned values of all connections together, as does 1/32 of the memory limit.
 	maxPinBudgetSize = 32 << 20
-	// maxBatchLength is the number of steps or replies that ends a batch, as does a window of reads.
+	// maxBatchLength is the number of steps or replies that ends a batch, as does a lack of memory for its keys.
 	maxBatchLength = 4096
 )
 
@@ -26,11 +25,14 @@ type batch struct {
 	pipeline.Options
 	// commands is nil while the batch is empty, so that an idle connection holds no steps.
 	commands *pipeline.Pipeline
+	// keys covers reservedKeyCount of the keyCount keys in commands. A write of one key does not count, since it keeps no value.
+	keys                       *responsebudget.Reservation
+	keyCount, reservedKeyCount int
 }
 
 func newBatch(clusterRouter *router.Router, account *responsebudget.Account, timeout time.Duration) *batch {
-	return &batch{Options: pipeline.Options{
-		Router: clusterRouter, Account: account, Window: new(rpc.NewWindow()), Timeout: timeout, IsReadFailureShared: true,
+	return &batch{keys: account.NewReservation(), Options: pipeline.Options{
+		Router: clusterRouter, Account: account, Windows: pipeline.NewWindows(), Timeout: timeout, IsReadFailureShared: true,
 		GetStopDeadline: func() time.Time { return time.Time{} },
 	}}
 }
@@ -50,19 +52,34 @@ func (b *batch) getStepCount() int {
 	return b.commands.GetStepCount()
 }
 
-func (b *batch) isFull() bool {
-	return b.commands != nil && (b.commands.GetStepCount() >= maxBatchLength || b.commands.IsWindowFull())
-}
+func (b *batch) isFull() bool { return b.getStepCount() >= maxBatchLength }
 
-func (b *batch) addCommand(request kv.Request, keys [][]byte, keepsValues bool) {
+// getOptions completes the options at their first use, since a session without steps needs no router.
+func (b *batch) getOptions() pipeline.Options {
 	if b.MaxValuesSize == 0 {
-		b.MaxValuesSize = int(getMemoryShare(b.Router, 4, maxReplySize))
+		b.BucketWindow, b.MaxValuesSize = b.Router.GetBucketWindow(), int(getMemoryShare(b.Router, 4, maxReplySize))
 		b.OversizeResponse = kv.Response{Status: kv.StatusInvalid, Message: fmt.Sprintf("the replies have more than %d bytes", b.MaxValuesSize)}
 	}
+	return b.Options
+}
+
+// tryAddCommand reports false if there is no memory for the keys now.
+func (b *batch) tryAddCommand(request kv.Request, keys [][]byte, keepsValues bool) bool {
+	if len(keys) > 1 || !request.Kind.IsWrite() {
+		if missingCount := b.keyCount + len(keys) - b.reservedKeyCount - responsebudget.MaxUnreservedKeyCount; missingCount > 0 {
+			// Reserving ahead keeps most commands from touching the node's budget.
+			if missingCount = max(missingCount, responsebudget.MaxUnreservedKeyCount); !b.keys.TryAddKeys(missingCount) {
+				return false
+			}
+			b.reservedKeyCount += missingCount
+		}
+		b.keyCount += len(keys)
+	}
 	if b.commands == nil {
-		b.commands = pipeline.New(b.Options)
+		b.commands = pipeline.New(b.getOptions())
 	}
 	b.commands.AddCommand(request, keys, keepsValues)
+	return true
 }
 
 // runCommands delivers the commands, and leaves the batch empty.
@@ -70,8 +87,17 @@ func (b *batch) runCommands() {
 	if b.commands != nil {
 		b.commands.Run(context.Background())
 		b.commands.Close()
-		b.commands = nil
+		b.keys.Release()
+		b.commands, b.keyCount, b.reservedKeyCount = nil, 0, 0
 	}
+}
+
+// runQueuedCommand is pipeline.RunCommand for an empty batch.
+func (b *batch) runQueuedCommand(request kv.Request, keys [][]byte, keepsValues bool) bool {
+	options := b.getOptions()
+	options.Reservation = b.keys
+	defer b.keys.Release()
+	return pipeline.RunCommand(context.Background(), options, request, keys, keepsValues)
 }
 
 // limitDeadline returns the earlier of deadline and the stop deadline, and whether an operation may still start.

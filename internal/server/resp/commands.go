@@ -152,8 +152,7 @@ func (s *session) addRequests(kind replyKind, request kv.Request, keys [][]byte)
 			return
 		}
 	}
-	s.batch.addCommand(request, keys, kind == replyValue || kind == replyValues)
-	s.replies = append(s.replies, reply{kind: kind, isRESP3: s.isRESP3})
+	s.addSteps(kind, request, keys)
 }
 
 func (s *session) addSet(arguments [][]byte) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -38,18 +39,63 @@ func runObservedSession(t *testing.T, cluster *rpctest.Cluster, input string, ti
 	return output.String()
 }
 
-func TestBatchHoldsAtMostOneWindowOfSmallValues(t *testing.T) {
-	const readCount, maxWindow = 4000, 512
+func TestBatchHoldsOnlyTheSmallValuesThatItHasReserved(t *testing.T) {
+	// A long batch may use 1/16 of the smallest memory limit, with 2 KiB for each key.
+	const readCount, freeKeyCount = 4000, 128
 	cluster, value := rpctest.StartCluster(t), make([]byte, responsebudget.MaxUnreservedSize)
 	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) {
 		call.Complete(kv.Response{Value: value})
 	})
-	input, peakStepCount := "GET "+strings.Join(listKeys("k", readCount), "\nGET ")+"\n", 0
-	replies := runObservedSession(t, cluster, input, time.Minute, func(commands *batch) {
-		peakStepCount = max(peakStepCount, commands.getStepCount())
+	commands, peakStepCount := newTestBatch(cluster.NewRouter(t), time.Minute), 0
+	for _, keyCount := range append([]int{4096}, slices.Repeat([]int{freeKeyCount}, 4096/freeKeyCount-1)...) {
+		if !commands.Account.NewReservation().TryAddKeys(keyCount) {
+			t.Fatalf("%d keys of another batch were refused", keyCount)
+		}
+	}
+	output := &observedWriter{onWrite: func() { peakStepCount = max(peakStepCount, commands.getStepCount()) }}
+	keys := listKeys("k", readCount)
+	newSession(struct {
+		io.Reader
+		io.Writer
+	}{strings.NewReader("GET " + strings.Join(keys, "\nGET ") + "\n" + encodeCommand(append([]string{"MGET"}, keys...)...) + "PING\n"), output}, noLimiter{}, commands).serveCommands()
+	expectedStepCount := freeKeyCount + responsebudget.MaxUnreservedKeyCount
+	if count := strings.Count(output.String(), "$1024\r\n"); count != 2*readCount || peakStepCount != expectedStepCount || !strings.HasSuffix(output.String(), "+PONG\r\n") {
+		t.Errorf("%d values in batches of up to %d, expected %d in batches of up to %d, and +PONG", count, peakStepCount, 2*readCount, expectedStepCount)
+	}
+}
+
+func TestCommandWithoutMemoryForItsKeysIsRefusedWithoutEffect(t *testing.T) {
+	cluster := rpctest.StartCluster(t)
+	clusterRouter := cluster.NewRouter(t)
+	account := clusterRouter.GetForwardingBudget().OpenAccount(nil)
+	if !account.NewReservation().WaitForKeys(maxKeyCount, false, time.Time{}) {
+		t.Fatal("the empty pool refused")
+	}
+	input := "SET k0 v\n" + encodeCommand(append([]string{"DEL"}, listKeys("k", 5000)...)...) + "GET k0\n"
+	expected := "+OK -UNAVAILABLE " + responsebudget.RefusalMessage + " $1 v"
+	if replies := runSession(clusterRouter, strings.NewReader(input), 3*time.Second); replies != expected {
+		t.Errorf("the replies are %q, expected %q", replies, expected)
+	}
+}
+
+func TestUnreadableKeysDoNotDelayLaterCommands(t *testing.T) {
+	cluster := rpctest.StartCluster(t)
+	var hasTimedOut, isDelayed bool
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+		if call.Kind == kv.KindGet {
+			call.Complete(kv.Response{Status: kv.StatusRetry})
+			return
+		}
+		call.Complete(serve())
 	})
-	if count := strings.Count(replies, "$1024\r\n"); count != readCount || peakStepCount > maxWindow {
-		t.Errorf("%d values in batches of up to %d, expected %d in batches of up to %d", count, peakStepCount, readCount, maxWindow)
+	input := "GET " + strings.Join(listKeys("cold", 600), "\nGET ") + "\nSET hot 1\n"
+	runObservedSession(t, cluster, input, 3*time.Second, func(*batch) {
+		if !hasTimedOut {
+			hasTimedOut, isDelayed = true, cluster.GetWriteCount() == 0
+		}
+	})
+	if isDelayed {
+		t.Error("a write of a healthy key started only after the timeout of earlier reads")
 	}
 }
 

@@ -3,18 +3,13 @@ package resp
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net"
-	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/rpc"
 	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
 	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/redis/go-redis/v9"
@@ -69,45 +64,5 @@ func TestKnownIssueClientRetryOverwritesNewerValue(t *testing.T) {
 		_ = client.Set(t.Context(), "a", "older", 0).Err()
 		value, _ := cluster.GetValue("a")
 		return value != "newer"
-	})
-}
-
-func TestKnownIssueUnreadableKeysDelayLaterCommands(t *testing.T) {
-	cluster := rpctest.StartCluster(t)
-	var hasTimedOut, isDelayed bool
-	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
-		if call.Kind == kv.KindGet {
-			call.Complete(kv.Response{Status: kv.StatusRetry})
-			return
-		}
-		call.Complete(serve())
-	})
-	input := "GET " + strings.Join(listKeys("cold", int(rpc.NewWindow())), "\nGET ") + "\nSET hot 1\n"
-	runObservedSession(t, cluster, input, time.Second, func(*batch) {
-		if !hasTimedOut {
-			hasTimedOut, isDelayed = true, cluster.GetWriteCount() == 0
-		}
-	})
-	testcheck.ExpectFailure(t, isDelayed, "a write of a healthy key starts only after the timeout of earlier reads")
-}
-
-func TestKnownIssuePipelineAboveBudgetStalls(t *testing.T) {
-	// The pipeline of 128 MiB exceeds the budget of 8 MiB and all socket buffers.
-	const commandCount, argumentSize = 2048, 64 << 10
-	testcheck.ExpectTriggeredFailure(t, "the client cannot finish sending", func(readsLast bool) bool {
-		connection, timeout := startLimitedServer(t, rpctest.StartCluster(t))(), 2*time.Second
-		defer connection.Close()
-		if !readsLast {
-			timeout = time.Minute
-			go func() { _, _ = io.Copy(io.Discard, connection) }()
-		}
-		command := encodeCommand("ECHO", strings.Repeat("x", argumentSize))
-		for range commandCount {
-			testcheck.RequireNoError(t, connection.SetWriteDeadline(time.Now().Add(timeout)))
-			if _, err := io.WriteString(connection, command); err != nil {
-				return errors.Is(err, os.ErrDeadlineExceeded)
-			}
-		}
-		return false
 	})
 }

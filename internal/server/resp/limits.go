@@ -55,10 +55,14 @@ type limitedConnection struct {
 	backlog         [][]byte
 	backlogBudget   *semaphore.Weighted
 	isAuthenticated func() bool
-	reservedSize    int
-	readTimeout     time.Duration
-	stopOnce        sync.Once
-	stopDeadline    time.Time
+	// recordInput is responsebudget.Account.RecordInput.
+	recordInput func()
+	// isInputRefused is set once input has been discarded for lack of backlogBudget.
+	isInputRefused bool
+	reservedSize   int
+	readTimeout    time.Duration
+	stopOnce       sync.Once
+	stopDeadline   time.Time
 }
 
 // getStopDeadline returns the time by which all commands must end, or zero until ctx has ended.
@@ -140,7 +144,7 @@ func (c *limitedConnection) tryReserveBuffer(size int) bool {
 }
 
 // discardInput ends the output and then reads until the client closes, for at least lingerTimeout. A closed socket answers
-// input with a reset, which discards replies. So it continues while some are undelivered, and at a stop also while the client sends.
+// input with a reset, which discards replies. So it continues while some are undelivered, and at a stop or after errBacklogFull also while the client sends.
 func (c *limitedConnection) discardInput() {
 	if halfCloser, canClose := c.Conn.(interface{ CloseWrite() error }); canClose {
 		_ = halfCloser.CloseWrite()
@@ -149,7 +153,7 @@ func (c *limitedConnection) discardInput() {
 		_ = c.SetReadDeadline(time.Now().Add(lingerTimeout))
 		count, err := io.Copy(io.Discard, c.Conn)
 		deadline := c.getStopDeadline()
-		isActive := count > 0 && !deadline.IsZero() || hasUndeliveredOutput(c.Conn)
+		isActive := count > 0 && (!deadline.IsZero() || c.isInputRefused) || getUndeliveredSize(c.Conn) > 0
 		if !errors.Is(err, os.ErrDeadlineExceeded) || !isActive || time.Now().After(cmp.Or(deadline, startTime.Add(transferTimeout))) {
 			return
 		}

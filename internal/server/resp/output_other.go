@@ -4,5 +4,5 @@ package resp
 
 import "net"
 
-// hasUndeliveredOutput cannot inspect the socket on this system.
-func hasUndeliveredOutput(net.Conn) bool { return false }
+// getUndeliveredSize cannot inspect the socket on this system.
+func getUndeliveredSize(net.Conn) int { return 0 }

@@ -74,6 +74,7 @@ func serveConnection(connection *limitedConnection, commands *batch, authenticat
 		close(isInterrupted)
 	})
 	commands.GetStopDeadline = connection.getStopDeadline
+	connection.recordInput = commands.Account.RecordInput
 	s := newSession(connection, connection, commands)
 	connection.isAuthenticated = func() bool { return s.login == nil || s.login.timer == nil }
 	s.recorder = audit.Recorder{
@@ -88,9 +89,7 @@ func serveConnection(connection *limitedConnection, commands *batch, authenticat
 	if isShuttingDown {
 		<-isInterrupted
 	}
-	for len(connection.backlog) > 0 {
-		connection.releaseChunk()
-	}
+	connection.releaseBacklog()
 	if _ = connection.reserveBuffer(0); s.isClosing || isShuttingDown {
 		connection.discardInput()
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/audit"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/server/pipeline"
 )
 
@@ -83,6 +84,27 @@ func (s *session) serveCommands() {
 			return
 		}
 	}
+}
+
+// addSteps adds a command to the batch. Without memory for its keys, it runs the earlier commands first, and may then queue for memory.
+func (s *session) addSteps(kind replyKind, request kv.Request, keys [][]byte) {
+	keepsValues := kind == replyValue || kind == replyValues
+	isAdded := s.batch.tryAddCommand(request, keys, keepsValues)
+	if !isAdded {
+		if s.writeReplies() != nil || s.isClosing {
+			s.isClosing = true
+			return
+		}
+		isAdded = s.batch.tryAddCommand(request, keys, keepsValues)
+	}
+	if s.replies = append(s.replies, reply{kind: kind, isRESP3: s.isRESP3}); isAdded {
+		return
+	}
+	if !s.batch.runQueuedCommand(request, keys, keepsValues) {
+		s.deliverReply([]*pipeline.Step{{Operation: router.Operation{Response: pipeline.NoMemoryResponse}}})
+	}
+	// The reply remains only if the node is stopping.
+	s.isClosing, s.replies = s.flushOutput() != nil || len(s.replies) > 0, nil
 }
 
 // readMore tells the client of a limit that ends the session.

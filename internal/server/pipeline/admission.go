@@ -1,0 +1,82 @@
+package pipeline
+
+import (
+	"context"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/responsebudget"
+)
+
+const (
+	// stallTimeout is how long the reads of a lane must go without a success to count as stalled.
+	stallTimeout = 2 * time.Second
+	// lastPassDuration is the part of a shared deadline in which a command no longer queues for the slow pool, and reads what needs no wait.
+	lastPassDuration = 2 * time.Second
+)
+
+var stallCauses = [laneCount]responsebudget.StallCause{laneRetry: responsebudget.StallOfRange, laneBucket: responsebudget.StallOfBucket}
+
+// RunCommand runs one command, once there is memory for its keys in options.Reservation, which must be empty.
+// It reports false, without any effect or delivery, if that takes until the deadline.
+func RunCommand(ctx context.Context, options Options, request kv.Request, keys [][]byte, keepsValues bool) bool {
+	reservation := options.Reservation
+	runPass := func() (isDelivered bool) {
+		p := New(options)
+		defer p.Close()
+		p.AddCommand(request, keys, keepsValues)
+		if p.Run(ctx); p.isRestarting {
+			reservation.Release()
+		}
+		return !p.isRestarting
+	}
+	if len(keys) <= responsebudget.MaxUnreservedKeyCount || reservation.TryAddKeys(len(keys)) {
+		return runPass()
+	}
+	deadline, _ := options.getDeadline(ctx)
+	if !reservation.WaitForKeys(len(keys), false, deadline) {
+		return false
+	} else if runPass() {
+		return true
+	}
+	if deadline, _ = options.getDeadline(ctx); reservation.WaitForKeys(len(keys), true, deadline.Add(-lastPassDuration)) {
+		return runPass()
+	}
+	options.skipsLaterLanes = true
+	return reservation.WaitForKeys(len(keys), false, deadline) && runPass()
+}
+
+// yieldKeyMemory keeps a slow read command of RunCommand from blocking those that queue behind it. The reads of a stalled lane
+// fail early. Otherwise a command for which the slow pool has no room restarts there, or without the time for that ends early too.
+func (p *Pipeline) yieldKeyMemory() {
+	reservation := p.options.Reservation
+	if reservation == nil {
+		return
+	}
+	isSlow := p.isHeadSlow || p.lanes[laneBucket].inFlightCount > 0
+	mustRestart := isSlow && !reservation.TryLeaveFastPool()
+	if !reservation.HasKeyWaiters() {
+		return
+	}
+	now, isWaiting := time.Now(), false
+	for kind := laneRetry; kind < laneCount; kind++ {
+		l := &p.lanes[kind]
+		if l.inFlightCount == 0 || l.isEnded {
+			continue
+		}
+		if l.isEnded = !l.stallTime.IsZero() && now.Sub(l.stallTime) >= stallTimeout; l.isEnded {
+			reservation.RecordStall(stallCauses[kind])
+		} else {
+			l.isEnded = !l.hasSucceeded && reservation.HasRecentStall(stallCauses[kind])
+		}
+		isWaiting = isWaiting || !l.isEnded
+	}
+	switch {
+	case !mustRestart || !isWaiting:
+	case p.sharedDeadline.IsZero() || p.sharedDeadline.Sub(now) > lastPassDuration:
+		// Only reads enter the later lanes, so the command has had no effect.
+		p.isRestarting = true
+	default:
+		p.endLaterLanes()
+	}
+}

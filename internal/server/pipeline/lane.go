@@ -1,0 +1,141 @@
+package pipeline
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
+)
+
+// laneKind says what an attempt of a read may wait for. Each lane has its own window, so a read never waits for one
+// that waits for something else. A read starts in laneFirst, and is deferred to a later lane instead of waiting.
+type laneKind uint8
+
+const (
+	laneFirst  laneKind = iota // waits for nothing
+	laneRetry                  // waits for its range
+	laneBucket                 // waits for its range and the bucket
+	laneCount
+)
+
+type lane struct {
+	// deferred is empty in laneFirst, whose steps wait in Pipeline.ready.
+	deferred      stepHeap
+	inFlightCount int
+	// stallTime is the start of the first read since the lane's last success, or zero.
+	stallTime time.Time
+	// isEnded is set once the lane refuses the steps that have had no result.
+	isEnded      bool
+	hasSucceeded bool
+}
+
+// isDirect reports whether all reads fit in the smallest window of every lane, and so need not be told apart.
+func (p *Pipeline) isDirect() bool { return p.addedReadCount <= router.MinBucketReadCount }
+
+func (p *Pipeline) hasDeferredSteps() bool {
+	return len(p.lanes[laneRetry].deferred)+len(p.lanes[laneBucket].deferred) > 0
+}
+
+func (p *Pipeline) endLaterLanes() {
+	p.lanes[laneRetry].isEnded, p.lanes[laneBucket].isEnded = true, true
+}
+
+func (p *Pipeline) getWindow(kind laneKind) *window {
+	if kind == laneBucket {
+		return &p.options.Windows.bucket
+	}
+	return &p.options.Windows.hot
+}
+
+func (p *Pipeline) isLaneFull(kind laneKind) bool {
+	return p.lanes[kind].inFlightCount >= p.getWindow(kind).getSize()
+}
+
+func (p *Pipeline) enterLane(s *Step, kind laneKind) {
+	isDirect := p.isDirect()
+	s.lane, s.SkipsBackoff = kind, kind == laneFirst && !isDirect
+	s.Request.AvoidsBucket = s.Request.Kind == kv.KindGet && kind != laneBucket && !isDirect
+	p.lanes[kind].inFlightCount++
+}
+
+func (p *Pipeline) leaveLane(s *Step) {
+	l, isSuccess := &p.lanes[s.lane], s.Response.Status != kv.StatusRetry
+	if l.inFlightCount--; isSuccess || s.Response.NeedsBucket() {
+		l.stallTime, l.hasSucceeded = time.Time{}, true
+	}
+	p.getWindow(s.lane).recordRead(s.ValueSize)
+	if s.lane == laneBucket {
+		p.options.BucketWindow.FinishRead(l.inFlightCount, time.Since(s.startTime), isSuccess)
+	}
+}
+
+// deferRead moves a read that was refused to the lane in which it can wait, and reports whether there is one.
+func (p *Pipeline) deferRead(s *Step) bool {
+	kind := laneRetry
+	if s.Response.NeedsBucket() {
+		kind = laneBucket
+	} else if !s.SkipsBackoff || s.Response.Status != kv.StatusRetry {
+		return false
+	}
+	s.state = stateDeferred
+	heap.Push(&p.lanes[kind].deferred, s)
+	return true
+}
+
+// isBehindDroppedValue reports whether a further value of the command would be dropped, as an earlier one was.
+func (p *Pipeline) isBehindDroppedValue(c *command) bool {
+	if len(p.ready) == 0 || !p.ready[0].hasResult {
+		return false
+	}
+	first := p.ready[0].command
+	return first.index < c.index || first == c && c.isBackpressured
+}
+
+// startDeferredSteps is startSteps for a later lane. A step's timeout runs only while its lane has no success,
+// so an outage takes one timeout however many steps wait, and a throttled bucket fails none.
+func (p *Pipeline) startDeferredSteps(kind laneKind, deadline time.Time, isExpired bool) {
+	l := &p.lanes[kind]
+	if len(l.deferred) == 0 {
+		return
+	}
+	for now := time.Now(); len(l.deferred) > 0; {
+		s := l.deferred[0]
+		c, stepDeadline := s.command, deadline
+		if p.options.Timeout != 0 && !l.stallTime.IsZero() {
+			if stepDeadline = l.stallTime.Add(p.options.Timeout); stepDeadline.Before(s.Deadline) {
+				stepDeadline = s.Deadline
+			}
+			if deadline.Before(stepDeadline) {
+				stepDeadline = deadline
+			}
+		}
+		refusal := p.findDenial(s)
+		switch {
+		case refusal != nil:
+		case s.index >= c.limitIndex:
+			refusal = &p.options.OversizeResponse
+		case c.readFailure != nil:
+			refusal = c.readFailure
+		case isExpired || !now.Before(stepDeadline) || l.isEnded && !s.hasResult:
+			if refusal = &s.Response; kind == laneBucket {
+				refusal = &noBucketResponse
+			}
+		case p.isBehindDroppedValue(c), p.isLaneFull(kind), kind == laneBucket && !p.options.BucketWindow.TryStartRead(l.inFlightCount):
+			return
+		}
+		if heap.Pop(&l.deferred); refusal != nil {
+			s.Response = *refusal
+			p.acceptResponse(s)
+			continue
+		}
+		if l.stallTime.IsZero() {
+			l.stallTime = now
+		}
+		if s.startTime = now; kind == laneBucket {
+			p.markCold(c)
+		}
+		p.enterLane(s, kind)
+		p.submitStep(s, stepDeadline)
+	}
+}
