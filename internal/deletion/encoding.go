@@ -11,18 +11,22 @@ import (
 // maxSharedLength makes the length of a shared prefix one byte, and so bounds what a decoder allocates per input byte.
 const maxSharedLength = 255
 
+func measureSharedPrefix(key, previous keyspace.Key) (length int) {
+	for length < min(len(key), len(previous), maxSharedLength) && key[length] == previous[length] {
+		length++
+	}
+	return length
+}
+
 // MarshalBinary encodes the last number, and then the start, end and number of each span in key order. Each key is
 // the length of the prefix that it shares with the previous key, and the rest. The enclosing record has the version
 // and the checksum.
 func (m Map) MarshalBinary() ([]byte, error) {
-	data := binary.AppendUvarint(nil, uint64(m.last))
+	data := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64+m.GetSize().EncodedBytes), uint64(m.last))
 	var previous keyspace.Key
 	for _, leaf := range m.root.appendLeaves(make([]*node, 0, m.CountSpans()), keyspace.Span{}, 0) {
 		for _, key := range [...]keyspace.Key{leaf.span.Start, leaf.span.End} {
-			shared := 0
-			for shared < min(len(key), len(previous), maxSharedLength) && key[shared] == previous[shared] {
-				shared++
-			}
+			shared := measureSharedPrefix(key, previous)
 			data, previous = codec.AppendBytes(append(data, byte(shared)), key[shared:]), key
 		}
 		data = binary.AppendUvarint(data, uint64(leaf.maxNumber))

@@ -22,7 +22,10 @@ type Size struct {
 func MeasureSpan(span keyspace.Span) Size {
 	const nodeBytes, encodingOverheadBytes = 128, 8
 	keyBytes := int64(len(span.Start) + len(span.End))
-	return Size{MemoryBytes: max(nodeBytes+keyBytes, minSpanMemoryBytes), EncodedBytes: encodingOverheadBytes + keyBytes}
+	return Size{
+		MemoryBytes:  max(nodeBytes+keyBytes, minSpanMemoryBytes),
+		EncodedBytes: encodingOverheadBytes + keyBytes - int64(measureSharedPrefix(span.End, span.Start)),
+	}
 }
 
 // Add returns the sum of s and other.

@@ -41,15 +41,16 @@ func (r *Reference) IsDeletedBy(deletions deletion.Map) bool {
 }
 
 // PickCompactions returns the local references that are due for a rewrite without their deleted keys, one per list:
-// those that are wholly deleted, and any with deleted keys once the map is large. Otherwise it is PickCompaction.
-func (v *Version) PickCompactions(minInputCount int) (inputLists [][]Reference) {
+// those that are wholly deleted, and any with deleted keys once the map is large, for its tables or, with isMapTooLarge,
+// for the node. Otherwise it is PickCompaction.
+func (v *Version) PickCompactions(minInputCount int, isMapTooLarge bool) (inputLists [][]Reference) {
 	if inputs := PickCompaction(v.references, minInputCount); inputs != nil {
 		inputLists = append(inputLists, inputs)
 	}
 	if v.deletions.CountSpans() == 0 {
 		return inputLists
 	}
-	isRewriteDue := inputLists == nil && v.deletions.IsRewriteDue(SumBytes(v.references))
+	isRewriteDue := inputLists == nil && (isMapTooLarge || v.deletions.IsRewriteDue(SumBytes(v.references)))
 	var rewrites [][]Reference
 	for _, reference := range v.references {
 		isDue := reference.IsDeletedBy(v.deletions) ||

@@ -1,7 +1,10 @@
 package multiraft
 
 import (
+	"cmp"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
@@ -17,6 +20,8 @@ const (
 	deletionRunTime = 500 * time.Microsecond
 	// Deleted spans may take these fractions of the node's limits. The disk holds several checkpoints of them.
 	deletionMemoryDivisor, deletionDiskDivisor = 16, 32
+	// encodingMemoryDivisor is for their encoding, of which a checkpoint holds about ten copies on its way to the disk.
+	encodingMemoryDivisor = 64
 )
 
 // deletionQueue passes range deletions to the workers at the rate that requests leave room for. A job that deletes old
@@ -25,6 +30,9 @@ type deletionQueue struct {
 	mutex sync.Mutex
 	// calls is not empty exactly while a task runs deliverCalls.
 	calls []*kv.Call
+
+	// rewriteThreshold, unless zero, is the memory from which any map is due for a rewrite.
+	rewriteThreshold atomic.Int64
 
 	// Only that task uses these fields.
 	measuredAt time.Time
@@ -78,8 +86,45 @@ func (q *deletionQueue) checkBudget(m *Manager) bool {
 	return q.isWithinBudget(m)
 }
 
-func (q *deletionQueue) isWithinBudget(m *Manager) bool {
-	return q.size.MemoryBytes <= m.MemoryLimit/deletionMemoryDivisor && q.size.EncodedBytes <= m.disk.GetLimit()/deletionDiskDivisor
+func (q *deletionQueue) isWithinBudget(m *Manager) bool { return m.fitsDeletionBudget(q.size) }
+
+func (m *Manager) fitsDeletionBudget(size deletion.Size) bool {
+	return size.MemoryBytes <= m.MemoryLimit/deletionMemoryDivisor &&
+		size.EncodedBytes <= min(m.MemoryLimit/encodingMemoryDivisor, m.disk.GetLimit()/deletionDiskDivisor)
+}
+
+// updateRewriteThreshold makes the largest deferred maps due, so that the others fit in half of the budget.
+// The rule of one range allows a map 0.6% of its tables' bytes, which is more than the memory of a node with much cold data.
+func (m *Manager) updateRewriteThreshold(deferred deletion.Size) {
+	var threshold int64
+	defer func() { m.deletionQueue.rewriteThreshold.Store(threshold) }()
+	if m.fitsDeletionBudget(deferred.Add(deferred)) {
+		return
+	}
+	var sizes []deletion.Size
+	m.visitSlots(func(s *slot) {
+		for _, size := range s.replica.MeasureDeletions().Deferred {
+			if size.MemoryBytes > 0 {
+				sizes, s.mayNeedCompaction = append(sizes, size), true
+			}
+		}
+	})
+	slices.SortFunc(sizes, func(a, b deletion.Size) int {
+		return cmp.Or(cmp.Compare(a.MemoryBytes, b.MemoryBytes), cmp.Compare(a.EncodedBytes, b.EncodedBytes))
+	})
+	var kept deletion.Size
+	for _, size := range sizes {
+		if kept = kept.Add(size); !m.fitsDeletionBudget(kept.Add(kept)) {
+			threshold = size.MemoryBytes
+			return
+		}
+	}
+}
+
+// exceedsRewriteThreshold reports whether the node's budget needs a rewrite of the tables of deletions.
+func (m *Manager) exceedsRewriteThreshold(deletions deletion.Map) bool {
+	threshold := m.deletionQueue.rewriteThreshold.Load()
+	return threshold > 0 && deletions.GetSize().MemoryBytes >= threshold
 }
 
 // measureDeletions sets q.size. Only a checkpoint prunes a hot map, so it saves those that may cause refusals.
@@ -87,7 +132,8 @@ func (q *deletionQueue) measureDeletions(m *Manager) {
 	var unsaved, full []*slot
 	q.size = deletion.Size{}
 	m.visitSlots(func(s *slot) {
-		size := s.replica.MeasureSpansAwaitingRewrite()
+		sizes := s.replica.MeasureDeletions()
+		size := sizes.Due.Add(sizes.SumDeferred())
 		if q.size = q.size.Add(size); size.MemoryBytes == 0 || !s.replica.HasUnsavedDeletions() {
 			return
 		}

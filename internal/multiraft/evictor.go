@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/bytepool"
+	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
@@ -83,6 +84,7 @@ func (m *Manager) runEvictor() {
 		if hasExpired {
 			evictedBytes, _ = m.evictTables(windows, guard, func(s *slot) bool { return s.usage.hasExpired(windows.selectWindow(s)) })
 		}
+		m.updateRewriteThreshold(usage.deferredDeletions)
 		m.pendingBytes.Store(usage.pendingBytes)
 		m.maxRunCount.Store(usage.runCount)
 		// Tables that a full disk keeps from being evicted do not matter here, since writes are refused then anyway.
@@ -218,6 +220,8 @@ type tierUsage struct {
 	// pendingBytes is the sealed part of backlogBytes on a leader, and zero elsewhere.
 	backlogBytes, pendingBytes, evictableBytes int64
 	runCount                                   int64
+	// deferredDeletions is as in replica.DeletionSizes.
+	deferredDeletions deletion.Size
 	// evictableSince is the creation time of the table that would be evicted first, or math.MaxInt64 if none is evictable.
 	evictableSince int64
 	// state and hot are what the evictable tables were computed from.
@@ -243,6 +247,7 @@ func (s *slot) refreshUsage() {
 			s.usage.evictableBytes, s.usage.evictableSince = engine.SumBytes(evictable), evictable[len(evictable)-1].CreatedAt
 		}
 	}
+	s.usage.deferredDeletions = s.replica.MeasureDeletions().SumDeferred()
 	usage := s.replica.GetUsage()
 	if s.usage.backlogBytes, s.usage.pendingBytes = usage.OpenBytes+usage.SealedBytes, 0; s.replica.IsLeader() {
 		s.usage.pendingBytes = usage.SealedBytes
@@ -255,6 +260,7 @@ func (m *Manager) measureTierUsage(window retentionWindow) (total tierUsage, has
 	addUsage := func(usage *tierUsage) {
 		hasExpired = hasExpired || usage.hasExpired(window)
 		total.backlogBytes += usage.backlogBytes
+		total.deferredDeletions = total.deferredDeletions.Add(usage.deferredDeletions)
 		total.pendingBytes += usage.pendingBytes
 		total.evictableBytes += usage.evictableBytes
 		total.runCount, total.evictableSince = max(total.runCount, usage.runCount), min(total.evictableSince, usage.evictableSince)

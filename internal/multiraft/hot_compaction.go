@@ -47,10 +47,11 @@ func (m *Manager) planHotCompactions() (jobs []*hotCompaction, reservedBytes int
 			return
 		}
 		version := s.replica.GetDurableHot().Version
-		inputLists := version.PickCompactions(m.Tuning.CompactionInputCount)
+		inputLists := version.PickCompactions(m.Tuning.CompactionInputCount, m.exceedsRewriteThreshold(version.GetDeletions()))
 		s.mayNeedCompaction = inputLists != nil
+		current := s.replica.GetHot().Version
 		if s.replica.IsDeletionCheckpointDue() || inputLists == nil && s.replica.HasUnsavedDeletions() &&
-			s.replica.GetHot().Version.PickCompactions(m.Tuning.CompactionInputCount) != nil {
+			(m.exceedsRewriteThreshold(current.GetDeletions()) || current.PickCompactions(m.Tuning.CompactionInputCount, false) != nil) {
 			unsaved, s.mayNeedCompaction = append(unsaved, s), true
 		}
 		for _, inputs := range inputLists {

@@ -50,6 +50,7 @@ func (m *Manager) listStatuses(includesFollowers bool) []nodeapi.ReplicaStatus {
 	statuses, pressuredNodes := nodeapi.StatusPool.Take(len(keys))[:len(keys)], m.listPressuredNodes()
 	for i, key := range keys {
 		statuses[i] = unsorted[key.index]
+		statuses[i].HasLargeDeletionMap = m.exceedsRewriteThreshold(statuses[i].State.Manifest.Deletions)
 		statuses[i].HasDiskPressure = hasDiskPressure(&statuses[i], pressuredNodes)
 	}
 	statusSortKeys.Recycle(keys)
@@ -57,7 +58,7 @@ func (m *Manager) listStatuses(includesFollowers bool) []nodeapi.ReplicaStatus {
 	return statuses
 }
 
-// measureStatus leaves out HasDiskPressure, which changes without an event of the replica.
+// measureStatus leaves out HasDiskPressure and HasLargeDeletionMap, which change without an event of the replica.
 func (s *slot) measureStatus() nodeapi.ReplicaStatus {
 	r := s.replica
 	if r.GetState() == nil {

@@ -38,7 +38,7 @@ func TestLongDeletionBoundsAreLimitedByTheirBytes(t *testing.T) {
 		name                                 string
 		memoryLimit, diskLimit, expectedSize int64
 	}{
-		{"memory", 32 << 20, 4 << 30, 2 << 20},
+		{"memory", 128 << 20, 4 << 30, 2 << 20},
 		{"disk", 4 << 30, 256 << 20, 8 << 20},
 		{"range", 4 << 30, 4 << 30, deletion.MaxEncodedBytes},
 	} {

@@ -99,6 +99,8 @@ type ReplicaStatus struct {
 	LaggingNodes []keyspace.NodeID
 	// HasDiskPressure is set, on a leader, if a live member's node needs uploads in order to free disk space.
 	HasDiskPressure bool
+	// HasLargeDeletionMap is set, only in lists, if the node's budget for range deletions needs the manifest's to be pruned.
+	HasLargeDeletionMap bool
 	// HasDenseTombstones is set if scans are slowed by tombstones that compaction can drop only after their upload.
 	HasDenseTombstones bool
 	// TombstoneSpan is where scans last met such tombstones, uploaded or not.

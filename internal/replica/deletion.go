@@ -18,9 +18,9 @@ func (r *Replica) IsDeletionMapFull(addedBytes int64) bool {
 	return max(hot.EncodedBytes, cold.EncodedBytes)+addedBytes >= deletion.MaxEncodedBytes
 }
 
-// hasRoomForDeletion counts each proposal that is not applied as a deletion of the size of span.
+// hasRoomForDeletion includes the range deletions that are proposed but not applied.
 func (r *Replica) hasRoomForDeletion(span keyspace.Span) bool {
-	return !r.IsDeletionMapFull(int64(len(r.writes.proposals)) * deletion.MeasureSpan(span).EncodedBytes)
+	return !r.IsDeletionMapFull(r.proposedDeletionBytes + deletion.MeasureSpan(span).EncodedBytes)
 }
 
 // proposeDeleteRange logs an admitted call of kind kv.KindDeleteRange.
@@ -29,7 +29,10 @@ func (r *Replica) proposeDeleteRange(call *kv.Call) {
 		Span: call.GetSpan(), Epoch: call.Epoch, ID: call.ID, Stamp: call.Stamp, IsNumbered: true, ShouldPurge: true,
 		Horizon: min(r.getNextHorizon(), call.Stamp),
 	}
+	byteCount := deletion.MeasureSpan(command.Span).EncodedBytes
+	r.proposedDeletionBytes += byteCount
 	r.ProposeCommand(&rangestate.Command{DeleteRange: command}, func(_ rangestate.Result, err error) {
+		r.proposedDeletionBytes -= byteCount
 		switch status := kv.GetStatus(err); status {
 		case kv.StatusWrongRange:
 			r.host.RedirectCall(call)
@@ -97,20 +100,35 @@ func (r *Replica) IsDeletionCheckpointDue() bool {
 	return r.hot.Version.GetDeletions().GetSize().MemoryBytes-savedBytes >= minGrowthBytes+(savedBytes+coldBytes)/2
 }
 
-// MeasureSpansAwaitingRewrite sums the deleted spans of each tier that has enough for its tables to be rewritten.
-func (r *Replica) MeasureSpansAwaitingRewrite() (size deletion.Size) {
+// DeletionSizes divides a replica's deleted spans by what will remove them.
+type DeletionSizes struct {
+	// Due sums the maps that are large enough for their tables to be rewritten.
+	Due deletion.Size
+	// Deferred is the other maps of the hot and the cold tier, as far as this node can rewrite their tables.
+	Deferred [2]deletion.Size
+}
+
+// MeasureDeletions returns the sizes of the maps of both tiers.
+func (r *Replica) MeasureDeletions() (sizes DeletionSizes) {
 	if r.state == nil {
-		return size
+		return sizes
 	}
 	hot, cold := r.hot.Version.GetDeletions(), r.state.Manifest.Deletions
 	if hot.IsRewriteDue(0) && hot.IsRewriteDue(engine.SumBytes(r.hot.Version.GetReferences())) {
-		size = hot.GetSize()
+		sizes.Due = hot.GetSize()
+	} else {
+		sizes.Deferred[0] = hot.GetSize()
 	}
 	if cold.IsRewriteDue(0) && cold.IsRewriteDue(r.state.Manifest.GetBytes()) {
-		size = size.Add(cold.GetSize())
+		sizes.Due = sizes.Due.Add(cold.GetSize())
+	} else if r.isLeader && len(r.state.Manifest.Runs)+len(r.state.Pending) > 0 {
+		sizes.Deferred[1] = cold.GetSize()
 	}
-	return size
+	return sizes
 }
+
+// SumDeferred returns the total of Deferred.
+func (s DeletionSizes) SumDeferred() deletion.Size { return s.Deferred[0].Add(s.Deferred[1]) }
 
 // GetDurableHot is GetHot as of the last checkpoint. An edit of the stored list starts from it, so that the list never
 // reflects a log entry that the rest of the checkpoint lacks.

@@ -78,6 +78,8 @@ type Replica struct {
 	hot HotTier
 	// durableDeletions are the range deletions of the stored hot list. hot.Version also has those applied since.
 	durableDeletions deletion.Map
+	// proposedDeletionBytes is the encoded size of the range deletions that this leader has proposed but not applied.
+	proposedDeletionBytes int64
 	// tableUsage caches the part of GetUsage that hot and state determine. It is zero after either has changed.
 	tableUsage Usage
 	// flushedBytes is the data of recent memtables, which the next will probably reach too.

@@ -106,6 +106,10 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 		if plan.isEmpty() {
 			plan = planCompaction(state, usableCount, options)
 		}
+		// With pending pairs, only their upload would prune the map.
+		if plan.isEmpty() && usableCount == len(runs) && usableCount <= maxInputRunCount && leaders[i].HasLargeDeletionMap && len(state.Pending) == 0 {
+			plan = planFullCompaction(state.Manifest, state.Descriptor.Span)
+		}
 		if plan.isEmpty() && usableCount == len(runs) {
 			plan = planTombstoneRemoval(&leaders[i], now)
 		}

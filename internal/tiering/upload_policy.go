@@ -51,7 +51,7 @@ func (p *uploadPolicy) findDueUploads(leaders []nodeapi.ReplicaStatus, values se
 		backlog, pairCount := getBacklog(replica), len(replica.State.Pending)
 		isDue := backlog >= values.UploadSize || ages[i] >= minAge || pairCount > maxPendingPairCount ||
 			// Pending pairs keep range deletions from being pruned.
-			pairCount > 0 && replica.State.Manifest.Deletions.IsRewriteDue(0) || replica.HasDenseTombstones ||
+			pairCount > 0 && (replica.State.Manifest.Deletions.IsRewriteDue(0) || replica.HasLargeDeletionMap) || replica.HasDenseTombstones ||
 			hasPressure && replica.HasDiskPressure && backlog >= pressureBytes
 		if isDue && (backlog > 0 || pairCount > 0) {
 			// While uploads fail, sealing only in proportion to the backlog keeps the pending list short.

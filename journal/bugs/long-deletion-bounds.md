@@ -13,7 +13,6 @@ Only a checkpoint prunes a hot map, so its growth, or a refusal, now causes one.
 
 **Cost.** Long bounds cause rewrites up to 43 times sooner, and are refused that much sooner in an outage.
 
-**Still open.** Deletions stop at these limits until the bucket returns (`TestKnownIssueRangeDeletionsStopInABucketOutage`). Joining spans would delete the keys between them, so a fix needs maps on disk.
-The node's budget omits maps that are not due for a rewrite, at most 0.6% of their tables' bytes: counting them could refuse deletions with no rewrite to come.
+This fix was [incomplete](deletion-budget-omits-maps-and-copies.md), and deletions still [stop in an outage](range-deletions-stop-in-outage.md).
 
 **Tests.** `TestLongDeletionBoundsAreLimitedByTheirBytes`, `TestLongDeletionBoundsOverAMemtableNeedNoBucket` and `TestMergeWaitsForTheCompactionOfLargeDeletionMaps` in internal/node.
