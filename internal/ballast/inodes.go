@@ -22,7 +22,7 @@ func getInodePath(index int) string { return path.Join(InodeDirectory, strconv.I
 
 // loadInodes adopts the empty files of an earlier run.
 func (b *FS) loadInodes() error {
-	names, err := b.FS.ListDirectory(InodeDirectory)
+	names, err := b.ListDirectory(InodeDirectory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

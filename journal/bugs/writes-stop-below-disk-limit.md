@@ -1,0 +1,17 @@
+# In a bucket outage, writes stop below the disk limit (open)
+
+**Found by** a model-run comparison of the documents.
+
+**How it shows.** The README promises writes until the nodes reach `disk_limit`. They stop once the backlog, the checkpoints, the ballast and both caches, counted as full, take 76% of it.
+
+**Cause.** The rest is for the WAL, for the table and the moved record that each admitted write can still become, and for the entries that end the outage.
+
+**Tried.** With the retained and peak levels at 100%, the files exceeded the limit in two of six simulated tests of it. With 84% and 92% those six passed, but that only moves the threshold,
+and leaves no reserve above a snapshot (the peak level plus 8%). Neither was kept.
+
+**Why no fix reaches the limit.** Suppose that a node accepts writes until its files take exactly the limit. Space is freed only after an upload has committed, which needs new entries in the WAL of a majority.
+The node must then either exceed its limit (I12), or never resume (P5). So some reserve is necessary. The argument does not show that it must be 24%.
+
+**What could still be gained.** The caches could give their share, up to 30% of the limit, to the backlog. Cold reads in an outage depend on exactly those caches.
+
+**Test.** `TestKnownIssueWritesStopBelowDiskLimit` in internal/node.
