@@ -85,7 +85,7 @@ func Expire(location Location, options ExpireOptions, nonce uint64) (ExpireRepor
 }
 
 func (e *expirer) selectBackups() error {
-	summaries, unconfirmed, err := listSummaries(e.location)
+	summaries, unconfirmed, err := listSummaries(newConfirmations(e.location, false))
 	if err != nil {
 		return fmt.Errorf("nothing was deleted, since any object may belong to a backup that cannot be read: %w", err)
 	}
@@ -213,7 +213,7 @@ func (e *expirer) deleteDamagedLists() error {
 func (e *expirer) findUnfinished() error {
 	markers, markersErr := e.location.ListFiles(getMarkerDirectory(e.clusterID))
 	ids := slices.Sorted(maps.Keys(markers))
-	finished, unconfirmed, err := listSummaries(e.location)
+	finished, unconfirmed, err := listSummaries(newConfirmations(e.location, false))
 	for _, summary := range slices.Concat(finished, unconfirmed) {
 		isPending := slices.ContainsFunc(e.pending, func(other *Summary) bool { return other.ID == summary.ID })
 		if summary.ClusterID == e.clusterID && !isPending {

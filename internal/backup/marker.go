@@ -15,8 +15,8 @@ import (
 // least one sees the other: Create writes a marker and later a summary, and Expire the list of the objects that it
 // will delete. That list stays as long as a request to delete them may still arrive.
 //
-// A summary counts as a backup only with its confirmation, which Create writes if its marker has outlasted the write of
-// the summary. Every expiry that removes the marker later sees that summary, and keeps its objects.
+// An expiry counts a summary as a backup only with its confirmation, which Create writes if its marker has outlasted
+// the write of the summary. Every expiry that removes the marker later sees that summary, and keeps its objects.
 
 func getMarkerDirectory(clusterID keyspace.ClusterID) string { return "started/" + clusterID.String() }
 
@@ -83,7 +83,10 @@ func checkMarker(location Location, summary *Summary) error {
 
 // confirmBackup follows the write of the summary.
 func confirmBackup(location Location, summary *Summary) error {
-	if err := checkMarker(location, summary); err != nil {
+	if err := checkMarker(location, summary); errors.Is(err, errCancelled) {
+		// Readers could not tell this summary from that of a backup whose confirmation is lost.
+		return errors.Join(err, location.DeleteFiles(summaryDirectory, []string{summary.ID}))
+	} else if err != nil {
 		return err
 	}
 	name := getConfirmationDirectory(summary.ClusterID) + "/" + summary.ID
@@ -93,26 +96,37 @@ func confirmBackup(location Location, summary *Summary) error {
 // confirmations tells backups from the summaries of commands that were cancelled, were interrupted or still run.
 type confirmations struct {
 	location Location
-	// listings caches each cluster's confirmation directory.
-	listings map[keyspace.ClusterID]map[string]int64
+	// acceptsMarker also counts a summary whose marker exists after the summary was read, which is all that a confirmation
+	// records. An expiry must not rely on that, since a delayed deletion of the marker may yet cancel the backup.
+	acceptsMarker bool
+	// listings caches the files of each directory.
+	listings map[string]map[string]int64
 }
 
-func newConfirmations(location Location) confirmations {
-	return confirmations{location, map[keyspace.ClusterID]map[string]int64{}}
+func newConfirmations(location Location, acceptsMarker bool) confirmations {
+	return confirmations{location, acceptsMarker, map[string]map[string]int64{}}
 }
 
 func (c confirmations) isConfirmed(summary *Summary) (bool, error) {
 	if !summary.NeedsConfirmation {
 		return true, nil
 	}
-	listing, isListed := c.listings[summary.ClusterID]
+	isFound, err := c.hasFile(getConfirmationDirectory(summary.ClusterID), summary.ID)
+	if isFound || err != nil || !c.acceptsMarker {
+		return isFound, err
+	}
+	return c.hasFile(getMarkerDirectory(summary.ClusterID), summary.ID)
+}
+
+func (c confirmations) hasFile(directory, name string) (bool, error) {
+	listing, isListed := c.listings[directory]
 	if !isListed {
 		var err error
-		if listing, err = c.location.ListFiles(getConfirmationDirectory(summary.ClusterID)); err != nil {
+		if listing, err = c.location.ListFiles(directory); err != nil {
 			return false, fmt.Errorf("list the confirmed backups: %w", err)
 		}
-		c.listings[summary.ClusterID] = listing
+		c.listings[directory] = listing
 	}
-	_, isFound := listing[summary.ID]
+	_, isFound := listing[name]
 	return isFound, nil
 }

@@ -96,16 +96,20 @@ func chooseID(location Location, clusterID keyspace.ClusterID, suffix uint32) (s
 
 // List returns the finished backups, oldest first. With an error it still returns those that it could read.
 func List(location Location) ([]*Summary, error) {
-	summaries, _, err := listSummaries(location)
+	summaries, _, err := listSummaries(newConfirmations(location, true))
 	return summaries, err
 }
 
-func listSummaries(location Location) (finished, unconfirmed []*Summary, _ error) {
-	ids, sizes, err := listIDs(location)
-	errs, records := []error{err}, newConfirmations(location)
+func listSummaries(records confirmations) (finished, unconfirmed []*Summary, _ error) {
+	ids, sizes, err := listIDs(records.location)
+	errs := []error{err}
 	for _, id := range ids {
-		summary, err := readSummary(location, id, sizes[id])
-		if errs = append(errs, err); err != nil {
+		summary, err := readSummary(records.location, id, sizes[id])
+		if err != nil {
+			// A cancelled Create deletes its summary.
+			if currentIDs, _, listErr := listIDs(records.location); listErr != nil || slices.Contains(currentIDs, id) {
+				errs = append(errs, err)
+			}
 			continue
 		}
 		isConfirmed, err := records.isConfirmed(summary)
@@ -151,7 +155,7 @@ type catalog struct {
 }
 
 // selectBackup reads the summary that selector names: a backup ID, a cluster ID for that cluster's newest backup, or
-// nothing if the location serves one cluster. It never substitutes an older backup for one that is damaged.
+// nothing if the location serves one cluster. It never substitutes an older backup for one that is damaged or unconfirmed.
 func selectBackup(location Location, selector string) (*Summary, error) {
 	ids, sizes, err := listIDs(location)
 	if err != nil {
@@ -165,28 +169,29 @@ func selectBackup(location Location, selector string) (*Summary, error) {
 	}
 	var newest []*Summary
 	var choices []string
-	records := newConfirmations(location)
+	records := newConfirmations(location, true)
 	for _, id := range slices.Backward(ids) {
 		summary, err := readSummary(location, id, sizes[id])
 		if err != nil {
 			return nil, fmt.Errorf("%w; select another backup with --backup", err)
 		}
-		if isConfirmed, err := records.isConfirmed(summary); err != nil {
-			return nil, err
-		} else if !isConfirmed {
+		if slices.ContainsFunc(newest, func(other *Summary) bool { return other.ClusterID == summary.ClusterID }) {
 			continue
 		}
-		if id == selector || summary.ClusterID.String() == selector {
+		isSelected := id == selector || summary.ClusterID.String() == selector
+		if isConfirmed, err := records.isConfirmed(summary); err != nil {
+			return nil, err
+		} else if !isConfirmed && (isSelected || selector == "") {
+			return nil, fmt.Errorf("%w: %s was cancelled, or file %s/%s is lost; create that file if `tierkv backup create` "+
+				"succeeded, or select another backup with --backup", ErrNoBackup, id, getConfirmationDirectory(summary.ClusterID), id)
+		}
+		if isSelected {
 			return summary, nil
 		}
-		if !slices.ContainsFunc(newest, func(other *Summary) bool { return other.ClusterID == summary.ClusterID }) {
-			newest = append(newest, summary)
-			choices = append(choices, fmt.Sprintf("%s (newest: %s of %s)", summary.ClusterID, id, summary.StartedAt.Format(time.RFC3339)))
-		}
+		newest = append(newest, summary)
+		choices = append(choices, fmt.Sprintf("%s (newest: %s of %s)", summary.ClusterID, id, summary.StartedAt.Format(time.RFC3339)))
 	}
 	switch {
-	case len(newest) == 0:
-		return nil, fmt.Errorf("%w: `tierkv backup create` has not finished %s", ErrNoBackup, ids[len(ids)-1])
 	case selector != "":
 		return nil, fmt.Errorf("the location has %w with ID %q; its newest is %s", ErrNoBackup, selector, ids[len(ids)-1])
 	case len(newest) > 1:

@@ -13,6 +13,6 @@ A cancelled backup never succeeds, so it does no harm that the next one reuses i
 
 **Rejected.** Writing the summary twice: a delayed first write would undo the second. Writing it only after the check: it could arrive after its parts were expired.
 
-**Cost.** One more file for each backup. Losing it hides the backup, as losing the summary does. Summaries of earlier releases need none.
+**Cost.** One more file for each backup. Losing it [hid the backup](lost-confirmation-selects-earlier-backup.md). Summaries of earlier releases need none.
 
 **Tests.** `TestRepeatedExpiryKeepsTheLastSuccessfulBackup`, `TestCancelledBackupBeforeTheOldestKeptIsNotListed`, `TestDamageOfBackupThatFinishedDuringAnExpiryIsReported`, `TestExpiryKeepsObjectsOfBackupWithDelayedConfirmation`.
