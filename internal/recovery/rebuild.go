@@ -120,6 +120,8 @@ func (s *service) serveCreateRange(request createRequest) (kv.Empty, error) {
 	}
 	state := s.newRangeState(request.ID, getGroupSpan(request.Pieces), 1)
 	state.Descriptor.Epoch = keyspace.Epoch(request.Pin.Sequence) << counterBits
+	// A later recovery compares generations to decide whether a surviving replica has writes that its point lacks.
+	state.OpenGeneration = keyspace.Generation(request.Pin.Sequence) << counterBits
 	state.Descriptor.IsManualBoundary = request.Pieces[0].Entry.IsManualBoundary
 	for _, part := range request.Pieces {
 		content, err := s.fetchPiece(request.Point, part)
