@@ -40,29 +40,12 @@ func TestRestoreKeepsWriteOfCutOffRange(t *testing.T) {
 	options := nodetest.Options{Seed: 2, NodeCount: 5, Settings: []string{"auto_balance=false", "upload_age=1s", "hot_retention=1s"}}
 	nodetest.Run(t, options, func(c *nodetest.Cluster) {
 		c.SplitAt("k0200", "k0400", "k0600", "m")
-		descriptor := c.ListRanges()[4].Descriptor
-		voterIDs := descriptor.ListNodes()
-		var majority, minority []*nodetest.Member
-		for _, member := range c.Nodes {
-			if slices.Contains(voterIDs, member.GetNodeID()) {
-				majority = append(majority, member)
-				continue
-			}
-			c.RequireNoError(admin.MoveReplica(c.Router, descriptor.ID, voterIDs[len(minority)], member.GetNodeID(), c.GetDeadline()))
-			minority = append(minority, member)
-		}
-		setCut := func(isCut bool) {
-			for _, member := range minority {
-				c.SetLinkFaults(nodetest.LinkFaults{IsCut: isCut}, member, majority...)
-			}
-		}
-		setCut(true)
-		c.Sleep(5 * time.Second)
+		reconnect := c.CutOffLastRange()
 		var put kv.Response
 		c.GoAfter(20*time.Second, func() {
 			put = c.Router.Execute(kv.Request{Kind: kv.KindPut, Key: []byte("z"), Value: []byte("kept")}, c.Now().Add(5*time.Second))
 			c.Sleep(20 * time.Second)
-			setCut(false)
+			reconnect()
 		})
 		_, err := restoreBackup(c, backup.Options{Location: location})
 		if c.RequireNoError(put.GetError()); !errors.Is(err, backup.ErrNotEmpty) {

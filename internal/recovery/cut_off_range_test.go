@@ -2,11 +2,9 @@ package recovery_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/backup"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
@@ -22,28 +20,11 @@ func TestClusterRecoveryKeepsWriteOfCutOffRange(t *testing.T) {
 		next := c.StartEmptyCluster("next-")
 		next.SetSetting("auto_balance", "false")
 		next.SplitAt("m")
-		descriptor := next.ListRanges()[1].Descriptor
-		voterIDs := descriptor.ListNodes()
-		var majority, minority []*nodetest.Member
-		for _, member := range next.Nodes {
-			if slices.Contains(voterIDs, member.GetNodeID()) {
-				majority = append(majority, member)
-				continue
-			}
-			c.RequireNoError(admin.MoveReplica(next.Router, descriptor.ID, voterIDs[len(minority)], member.GetNodeID(), c.GetDeadline()))
-			minority = append(minority, member)
-		}
-		setCut := func(isCut bool) {
-			for _, member := range minority {
-				c.SetLinkFaults(nodetest.LinkFaults{IsCut: isCut}, member, majority...)
-			}
-		}
-		setCut(true)
-		c.Sleep(5 * time.Second)
+		reconnect := next.CutOffLastRange()
 		var put kv.Response
 		c.GoAfter(20*time.Second, func() {
 			put = next.Router.Execute(kv.Request{Kind: kv.KindPut, Key: []byte("z"), Value: []byte("kept")}, c.Now().Add(5*time.Second))
-			setCut(false)
+			reconnect()
 		})
 		err := newClient(next).RecoverCluster(sourceID, 0)
 		if c.RequireNoError(put.GetError()); !errors.Is(err, backup.ErrNotEmpty) || string(next.GetKey("z").Value) != "kept" {
