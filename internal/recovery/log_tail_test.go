@@ -204,3 +204,39 @@ func runWithMergedPoint(t *testing.T, hasSurvivorSplit bool) {
 		c.RequireContents()
 	})
 }
+
+// The later point has the deletion number of the survivor's load, which a later leader has replaced.
+func TestUncommittedRestoreHidesNoWriteAndAddsNoKey(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(source *nodetest.Cluster) {
+		source.PutValue("backup", "a", "b")
+		options := backup.Options{Location: backup.DirectoryLocation(t.TempDir())}
+		_, err := backup.Create(source.Router, options)
+		source.RequireNoError(err)
+		c := source.StartEmptyCluster("next-")
+		publishPoint(c)
+		survivor := c.Nodes[2]
+		moveRange(c, keyspace.SystemKey, c.Nodes...)
+		rangeID := moveRange(c, "a", survivor, c.Nodes[0], c.Nodes[1])
+		restoreRouter, hasEntry := c.NewRouter(), false
+		removeFilter := c.AddFilter(func(message nodetest.RaftMessage) bool {
+			hasEntry = hasEntry || hasCommand(message, func(c *rangestate.Command) bool { return c.LoadManifest != nil })
+			return hasEntry && message.RangeID == rangeID && (message.From == survivor || message.To == survivor)
+		})
+		c.Go(func() { _, _ = backup.Restore(restoreRouter, backup.RestoreOptions{Options: options}) })
+		c.WaitUntil("the survivor has proposed the entry", func() bool { return hasEntry })
+		restoreRouter.Close()
+		c.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, survivor, c.Nodes[:2]...)
+		removeFilter()
+		c.Sleep(5 * time.Second)
+		_, err = backup.AbortRestore(c.Router, c.GetDeadline())
+		c.RequireNoError(err)
+		c.PutValue("deleted", "z")
+		c.DeleteRange(keyspace.NewPrefixSpan("z"))
+		c.PutValue("new", "a", "c")
+		publishAll(c)
+		c.RequireContents()
+		killNodes(c, c.Nodes[:2]...)
+		c.RequireNoError(newClient(c).RecoverRanges(nil))
+		c.RequireIntact()
+	})
+}

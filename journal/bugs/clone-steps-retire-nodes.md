@@ -8,8 +8,9 @@ Found by a model-run check of recovery.
 
 **Fix.** The steps require one instant, and continue with those of the return to snapshots.
 
-**Rejected.** Accepting snapshots of different times. A majority of them can lack acknowledged writes.
+**Rejected.** Accepting snapshots of different times, as the earlier steps allowed. The older disks have then forgotten votes and entries that the newest has counted on, and they form a majority.
+They could elect a leader that replaces entries which the third node has applied, so replicas would diverge. The deleted owner record consents to lost writes, not to that.
 
-**Cost.** None.
+**Cost.** None. With snapshots of one instant and no restart of the original, the earlier steps still work.
 
-**Check.** The new steps were run on real processes, with a restart of each original node before the copy of the bucket. No code has changed, so there is no new Go test.
+**Test.** `TestCloneFromSnapshotsOfOneInstant` in internal/recovery follows the steps, with and without a restart of each original node before the copy of the bucket.
