@@ -40,7 +40,7 @@ type Options struct {
 	Timeout time.Duration
 	// IsReadFailureShared skips the remaining reads of a command once one is unavailable. Each window would otherwise take one Timeout.
 	IsReadFailureShared bool
-	// GetStopDeadline returns zero until the node stops. Then only the commands up to the last started one run, until that time.
+	// GetStopDeadline returns zero until the node stops. Steps end by that time; see also IsStopGraceOver.
 	GetStopDeadline func() time.Time
 	// Authorize is called concurrently, for as long as a step lasts.
 	Authorize func(request *kv.Request) error

@@ -42,7 +42,7 @@ type runState struct {
 	isRestarting bool
 }
 
-// Run delivers every command, or at a stop all up to the last that has started. The others have no effect.
+// Run delivers every command, or after a stop's grace all up to the last that has started. The others have no effect.
 func (p *Pipeline) Run(ctx context.Context) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -117,7 +117,13 @@ func (p *Pipeline) notifyRun() {
 	}
 }
 
-// getDeadline returns the deadline of a step that starts now.
+// IsStopGraceOver reports whether a node that began to stop timeout before stopDeadline may start no further commands.
+// Until then it finishes pipelines, since libraries discard all replies of one that is cut.
+func IsStopGraceOver(stopDeadline time.Time, timeout time.Duration) bool {
+	return !stopDeadline.IsZero() && time.Until(stopDeadline) < timeout*7/10
+}
+
+// getDeadline returns the deadline of a step that starts now, and the result of IsStopGraceOver.
 func (o *Options) getDeadline(ctx context.Context) (deadline time.Time, isStopping bool) {
 	if deadline, _ = ctx.Deadline(); o.Timeout != 0 {
 		deadline = time.Now().Add(o.Timeout)
@@ -129,7 +135,7 @@ func (o *Options) getDeadline(ctx context.Context) (deadline time.Time, isStoppi
 	if !stopDeadline.IsZero() && stopDeadline.Before(deadline) {
 		deadline = stopDeadline
 	}
-	return deadline, !stopDeadline.IsZero()
+	return deadline, IsStopGraceOver(stopDeadline, o.Timeout)
 }
 
 // startSteps moves ready steps to submitted, and reports whether it ended at a value of the first command that needs memory.

@@ -6,6 +6,8 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"github.com/curlew-grid/tierkv/internal/server/pipeline"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	backlogChunkSize = 64 << 10
 	// backlogTimeout is how long a client that has more to send may accept no reply while the backlog budget is full.
 	backlogTimeout = 5 * time.Second
+	// stopInputTimeout is how long a stopping node waits for the next part of a pipeline.
+	stopInputTimeout = 100 * time.Millisecond
 )
 
 const errBacklogFull limitError = "the node's memory for pipelines with unread replies is in use; this command and all later ones were not run"
@@ -85,7 +89,7 @@ func (c *limitedConnection) reserveChunk(ctx context.Context) bool {
 		} else if ctx.Err() == nil && getUndeliveredSize(c.Conn) == undeliveredSize {
 			_ = c.SetReadDeadline(time.Now().Add(backlogDelay))
 			if count, _ := c.Conn.Read(make([]byte, 1)); count > 0 {
-				c.isInputRefused = true
+				c.isInputRefused, c.hasDiscardedInput = true, true
 				c.releaseBacklog()
 				return false
 			}
@@ -103,6 +107,7 @@ func (c *limitedConnection) discardDuringWrite(writeContext context.Context) {
 			return
 		}
 		if _, err := c.Conn.Read(buffer); err == nil {
+			c.hasDiscardedInput = true
 			c.recordInput()
 			c.renewWriteDeadline()
 		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -111,12 +116,12 @@ func (c *limitedConnection) discardDuringWrite(writeContext context.Context) {
 	}
 }
 
-// readInput reads the backlog, and then the connection. At a stop, it reads neither.
+// readInput reads the backlog, and then the connection. At a stop, it reads only the rest of a pipeline.
 func (c *limitedConnection) readInput(buffer []byte) (count int, _ error) {
-	if c.ctx.Err() != nil {
-		return 0, net.ErrClosed
-	} else if c.isInputRefused {
+	if c.isInputRefused {
 		return 0, errBacklogFull
+	} else if c.ctx.Err() != nil && !c.canFinishPipeline() {
+		return 0, net.ErrClosed
 	}
 	for len(c.backlog) > 0 && count < len(buffer) {
 		size := copy(buffer[count:], c.backlog[0])
@@ -127,7 +132,19 @@ func (c *limitedConnection) readInput(buffer []byte) (count int, _ error) {
 	if count > 0 {
 		return count, nil
 	}
-	return c.Conn.Read(buffer)
+	count, err := c.Conn.Read(buffer)
+	// The stop interrupts reads once, and may do so after the first new deadline.
+	for attempt := 0; attempt < 2 && count == 0 && errors.Is(err, os.ErrDeadlineExceeded) && c.ctx.Err() != nil && c.canFinishPipeline(); attempt++ {
+		_ = c.SetReadDeadline(time.Now().Add(stopInputTimeout))
+		count, err = c.Conn.Read(buffer)
+	}
+	return count, err
+}
+
+// canFinishPipeline reports whether a stopping node has signs of more input in the current pipeline, and may still run it.
+func (c *limitedConnection) canFinishPipeline() bool {
+	hasMoreInput := c.readTimeout != idleTimeout || c.hasFilledBuffer || len(c.backlog) > 0
+	return hasMoreInput && !c.hasDiscardedInput && !pipeline.IsStopGraceOver(c.getStopDeadline(), c.shutdownTimeout)
 }
 
 func (c *limitedConnection) releaseBacklog() {

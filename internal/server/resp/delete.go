@@ -40,7 +40,7 @@ func (s *session) deleteSpan(prefix, start, end []byte) {
 	if !span.IsEmpty() && !s.authorizeRequest(&kv.Request{Kind: kv.KindDeleteRange, Key: []byte(span.Start), End: []byte(span.End)}) {
 		return
 	}
-	if s.writeReplies() != nil || !s.batch.GetStopDeadline().IsZero() {
+	if s.writeReplies() != nil || s.isClosing || pipeline.IsStopGraceOver(s.batch.GetStopDeadline(), s.batch.Timeout) {
 		s.isClosing = true
 		return
 	}

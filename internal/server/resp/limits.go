@@ -42,7 +42,7 @@ type limiter interface {
 	tryReserveBuffer(size int) bool
 }
 
-// limitedConnection implements limiter. When ctx ends, its reads fail, its commands get shutdownTimeout, and their replies lingerTimeout more.
+// limitedConnection implements limiter. When ctx ends, its reads end with the current pipeline, its commands get shutdownTimeout, and their replies lingerTimeout more.
 type limitedConnection struct {
 	net.Conn
 	ctx             context.Context //nolint:containedctx // Read and Write take no context.
@@ -59,10 +59,12 @@ type limitedConnection struct {
 	recordInput func()
 	// isInputRefused is set once input has been discarded for lack of backlogBudget.
 	isInputRefused bool
-	reservedSize   int
-	readTimeout    time.Duration
-	stopOnce       sync.Once
-	stopDeadline   time.Time
+	// hasDiscardedInput also covers a stop. hasFilledBuffer is set if the last read left no room for more.
+	hasDiscardedInput, hasFilledBuffer bool
+	reservedSize                       int
+	readTimeout                        time.Duration
+	stopOnce                           sync.Once
+	stopDeadline                       time.Time
 }
 
 // getStopDeadline returns the time by which all commands must end, or zero until ctx has ended.
@@ -90,6 +92,7 @@ func (c *limitedConnection) interruptTransfers() {
 // Read names only the timeout of an incomplete command. A pooled client would take a message on an idle connection for its next reply.
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.readInput(buffer)
+	c.hasFilledBuffer = count == len(buffer)
 	if errors.Is(err, os.ErrDeadlineExceeded) && c.readTimeout == transferTimeout && c.ctx.Err() == nil {
 		err = limitError(fmt.Sprintf("the command did not arrive within %s", transferTimeout))
 	}

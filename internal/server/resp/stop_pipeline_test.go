@@ -1,0 +1,43 @@
+package resp
+
+import (
+	"context"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
+)
+
+// Libraries discard all replies of a pipeline that is cut, so their callers would repeat the writes that took effect.
+func TestStopFinishesAPipelineInProgress(t *testing.T) {
+	const echoCount = 5000
+	for name, test := range map[string]struct{ input, expected string }{
+		"same key":       {"SET a 1\nGET a\n", "+OK\r\n$1\r\n1\r\n"},
+		"range deletion": {"SET a 1\nDELPREFIX a\nGET a\n", "+OK\r\n+OK\r\n$-1\r\n"},
+		// The deletion ends the batch, and each read buffer ends between two commands.
+		"unread input":  {"SET a 1\nDELPREFIX bbbbb\n" + strings.Repeat("ECHO xx\n", echoCount), "+OK\r\n+OK\r\n" + strings.Repeat("$2\r\nxx\r\n", echoCount)},
+		"split command": {"SET a 1\nDELPREFIX b\n" + strings.Repeat("ECHO xx\n", echoCount), "+OK\r\n+OK\r\n" + strings.Repeat("$2\r\nxx\r\n", echoCount)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := rpctest.StartCluster(t)
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+				stop()
+				call.Complete(serve())
+			})
+			connection := connectToServer(ctx, t, cluster, time.Minute)
+			_, err := io.WriteString(connection, test.input)
+			output, readErr := io.ReadAll(connection)
+			if testcheck.RequireNoError(t, err, readErr); string(output) != test.expected {
+				t.Errorf("the replies are %d bytes, %.40q; expected %d bytes, %.40q", len(output), output, len(test.expected), test.expected)
+			}
+		})
+	}
+}
