@@ -1,6 +1,6 @@
 # A replica from before a rebuild overwrote the point in the next recovery
 
-**Found by** a model-run review of which copies `recover range` can take as a source.
+**Found by** a model-run check of the operator's tools, and independently by a model-run review of the sources of `recover range`.
 
 **How it showed.** Two of five replicas survived, and the range was rebuilt from one. The other node stopped before it removed its replica, and was the only survivor of a second loss.
 `recover range` put its old hot writes on top of the newer point: an overwritten key had its old value, and a deleted one returned.
