@@ -22,28 +22,36 @@ const (
 )
 
 // evictionGuard keeps the hot copies of an object that has gone missing since the last cycle, and has it rebuilt.
-// An unavailable bucket does not stop an eviction.
+// An unavailable bucket does not stop an eviction, unless the node may have used a copy of it.
 type evictionGuard struct {
 	*nodeapi.Services
 	mutex  *sched.Mutex
 	checks map[manifest.ObjectID]*presenceCheck
+	// hasSeenConflict makes an eviction wait until its objects are found.
+	hasSeenConflict bool
 }
 
 type presenceCheck struct {
 	table     manifest.Table
 	startTime time.Time
-	isMissing bool
+	// Neither is set if the bucket has not answered.
+	isMissing, isFound bool
 }
 
 // NewEvictionGuard returns the node's guard. Its repairs need Start on all nodes.
 func NewEvictionGuard(services *nodeapi.Services) nodeapi.EvictionGuard {
-	guard := &evictionGuard{services, sched.NewMutex(services.Scheduler), map[manifest.ObjectID]*presenceCheck{}}
+	guard := &evictionGuard{Services: services, mutex: sched.NewMutex(services.Scheduler), checks: map[manifest.ObjectID]*presenceCheck{}}
 	return guard.selectHeldEvictions
 }
 
 func (g *evictionGuard) selectHeldEvictions(evictions []nodeapi.Eviction) []bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	// An upload may have gone to a copy of the bucket before the veto arrived, and a check would find it there.
+	if g.Objects.HasBucketConflict() {
+		g.hasSeenConflict = true
+		return slices.Repeat([]bool{true}, len(evictions))
+	}
 	now := g.Scheduler.Now()
 	maps.DeleteFunc(g.checks, func(_ manifest.ObjectID, check *presenceCheck) bool {
 		return now.Sub(check.startTime).Abs() > presenceLifetime
@@ -68,7 +76,8 @@ func (g *evictionGuard) selectHeldEvictions(evictions []nodeapi.Eviction) []bool
 	for index, checks := range required {
 		var missing []fingerprint
 		for _, check := range checks {
-			if isHeld[index] = isHeld[index] || check.isMissing; check.isMissing && slices.Contains(started, check) {
+			isHeld[index] = isHeld[index] || check.isMissing || g.hasSeenConflict && !check.isFound
+			if check.isMissing && slices.Contains(started, check) {
 				missing = append(missing, check.table.Object.GetFingerprint())
 			}
 		}
@@ -91,6 +100,7 @@ func (g *evictionGuard) runChecks(checks []*presenceCheck) {
 				isUnavailable.Store(true)
 			} else {
 				check.isMissing = attributes.Size < check.table.ObjectSize
+				check.isFound = !check.isMissing
 			}
 		}
 		return nil

@@ -18,7 +18,7 @@ type labelState struct {
 }
 
 // UploadCheck fails unless the cluster's bucket has an object that this node's store holds with the given version.
-type UploadCheck func(name string, version Version, deadline time.Time) error
+type UploadCheck func(priority Priority, name string, version Version, deadline time.Time) error
 
 // CheckLabel returns an error that wraps ErrMisconfigured if the store is not the cluster's bucket.
 // A success is not cached, since a server that restarts without its disk serves an empty bucket at the same endpoint.
@@ -61,6 +61,9 @@ func (c *Client) SetBucketConflict(reason error) {
 	}
 	c.label.conflict.Store(conflict)
 }
+
+// HasBucketConflict reports whether the last SetBucketConflict gave a reason.
+func (c *Client) HasBucketConflict() bool { return c.label.conflict.Load() != nil }
 
 // SetUploadCheck makes check the last step of PutVerified.
 func (c *Client) SetUploadCheck(check UploadCheck) { c.label.checkUpload.Store(&check) }

@@ -57,7 +57,7 @@ func (c *Client) PutUnconfirmed(priority Priority, name string, data []byte, dea
 	deadline = call.deadline
 	return func() error {
 		if check := c.label.checkUpload.Load(); check != nil {
-			if err := (*check)(name, version, deadline); err != nil {
+			if err := (*check)(priority, name, version, deadline); err != nil {
 				return fmt.Errorf("put object %q: %w", name, err)
 			}
 		}

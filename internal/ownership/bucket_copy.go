@@ -45,8 +45,12 @@ func startBucketComparer(services *nodeapi.Services, guard *Guard, peers Peers) 
 	services.Scheduler.Go(c.runProbes)
 }
 
-func (c *bucketComparer) checkUpload(name string, version objstore.Version, deadline time.Time) error {
-	err := c.askWitnesses(name, version, deadline, false)
+func (c *bucketComparer) checkUpload(priority objstore.Priority, name string, version objstore.Version, deadline time.Time) error {
+	purpose := purposeUpload
+	if priority == objstore.PriorityCompaction {
+		purpose = purposeCompaction
+	}
+	err := c.askWitnesses(name, version, deadline, purpose)
 	if errors.Is(err, errOtherBucket) {
 		if actual, ownErr := c.serveGetObjectVersion(versionRequest{name, firstTimeout}); ownErr == nil && actual != version {
 			return kv.NewError(kv.StatusRetry, "the object was collected or replaced after its upload")
@@ -98,5 +102,5 @@ func (c *bucketComparer) probeBucket() error {
 	if err != nil {
 		return err
 	}
-	return c.askWitnesses(name, attributes.Version, deadline, true)
+	return c.askWitnesses(name, attributes.Version, deadline, purposeProbe)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/overflow"
 )
 
 // eraseInCopy stops c, lets a copy take over and erase the key "cold", and returns that copy.
@@ -51,6 +52,9 @@ func TestCopyKeepsObjectsOfStoppedCluster(t *testing.T) {
 func TestMovedClusterCollectsNewObjectsAndUnpinnedOnes(t *testing.T) {
 	runWithData(t, func(c *nodetest.Cluster) {
 		original, moved := c.ListDataObjects()[0], eraseInCopy(c, nodetest.CopyOptions{})
+		// No node holds this overflow file.
+		overflowName := overflow.GetPrefix(moved.ReadSystemState().ClusterID) + "1-8000000000000001"
+		c.RequireNoError(c.Bucket.Put(overflowName, []byte{0}, c.GetDeadline()))
 		requirePin := func(expected bool) {
 			t.Helper()
 			moved.PutValue("new value", "hot")
@@ -59,6 +63,9 @@ func TestMovedClusterCollectsNewObjectsAndUnpinnedOnes(t *testing.T) {
 			report := moved.CollectGarbage()
 			isReported := slices.ContainsFunc(moved.GetStatus().ListProblems(), func(p admin.Problem) bool { return p.Code == "objects_pinned" })
 			isKept := slices.Contains(c.ListDataObjects(), original)
+			if count := len(c.Bucket.ListObjects(overflowName)); count > 0 != expected {
+				t.Errorf("the bucket has %d overflow objects; a pin is expected: %t", count, expected)
+			}
 			if report.DeletedObjects == 0 || report.PinnedObjects > 0 != expected || isReported != expected || isKept != expected {
 				t.Fatalf("report %+v, problem %t, object kept %t; expected deletions, and a pin: %t", report, isReported, isKept, expected)
 			}

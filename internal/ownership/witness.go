@@ -18,8 +18,20 @@ const (
 	// witnessCount answers, this node's included, decide on an object. Another member replaces one that gives none.
 	witnessCount      = 3
 	maxWitnessTimeout = 30 * time.Second
-	// A witness is overdue while it has a request older than overdueAge, or is silent. Uploads ask it, but do not wait for it.
+	// A witness is overdue while it has a request older than overdueAge, or is silent.
 	overdueAge = 5 * time.Second
+)
+
+// requestPurpose selects the live witnesses that are awaited. The others are asked too.
+type requestPurpose uint8
+
+const (
+	// purposeUpload awaits no overdue witness, since the disks fill meanwhile. A late veto keeps the hot copies.
+	purposeUpload requestPurpose = iota
+	// purposeCompaction awaits all that are not silent, since its output replaces the only copy.
+	purposeCompaction
+	// purposeProbe awaits all, and ignores its deadline.
+	purposeProbe
 )
 
 // pendingRequests holds the start times of each witness's unanswered requests, oldest first. It is thread-safe.
@@ -55,11 +67,12 @@ func (p *pendingRequests) setSilent(nodeID keyspace.NodeID, isSilent bool) bool 
 	return wasSilent != isSilent
 }
 
-func (p *pendingRequests) isOverdue(nodeID keyspace.NodeID, now time.Time) bool {
+func (p *pendingRequests) isAwaited(nodeID keyspace.NodeID, purpose requestPurpose, now time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	startTimes := p.startTimes[nodeID]
-	return p.isSilent[nodeID] || len(startTimes) > 0 && now.Sub(startTimes[0]) >= overdueAge
+	isLate := len(startTimes) > 0 && now.Sub(startTimes[0]) >= overdueAge
+	return purpose == purposeProbe || !p.isSilent[nodeID] && (purpose == purposeCompaction || !isLate)
 }
 
 // listWitnesses starts with the same members on every node, so that two groups cannot each confirm their own bucket.
@@ -86,9 +99,8 @@ type witnessVote struct {
 
 // askWitnesses returns nil if another member has found the object with the expected version, and no witness that
 // answers has objected. This node alone proves nothing: it may use a copy while the cluster's bucket is down.
-// A probe also waits for overdue witnesses, and ignores deadline.
-func (c *bucketComparer) askWitnesses(name string, expected objstore.Version, deadline time.Time, isProbe bool) error {
-	nodeIDs := c.listWitnesses()
+func (c *bucketComparer) askWitnesses(name string, expected objstore.Version, deadline time.Time, purpose requestPurpose) error {
+	nodeIDs, isProbe := c.listWitnesses(), purpose == purposeProbe
 	if !slices.ContainsFunc(nodeIDs, func(nodeID keyspace.NodeID) bool { return nodeID != c.NodeID }) {
 		return nil
 	}
@@ -111,7 +123,7 @@ func (c *bucketComparer) askWitnesses(name string, expected objstore.Version, de
 				isAsked[nodeID] = true
 				c.Scheduler.Go(func() { votes.Push(witnessVote{nodeID, c.requestVote(nodeID, name, expected, isProbe)}) })
 			}
-			if c.peers.IsAlive(nodeID) && (isProbe || !c.pending.isOverdue(nodeID, now)) {
+			if c.peers.IsAlive(nodeID) && c.pending.isAwaited(nodeID, purpose, now) {
 				awaitedCount++
 			}
 		}

@@ -123,3 +123,56 @@ func TestSlowWitnessDoesNotSerializeUploads(t *testing.T) {
 		})
 	}
 }
+
+func TestCompactionAwaitsVetoOfOverdueWitness(t *testing.T) {
+	for _, latency := range []time.Duration{3 * time.Second, 6 * time.Second} {
+		runWithEndpoints(t, 3, func(c *nodetest.Cluster, endpoints []*switchedStore) {
+			transferLeadership(c, "a", 3)
+			copied := c.Bucket.Clone()
+			getEndpoint(c, endpoints, 2).Store, getEndpoint(c, endpoints, 3).Store = copied, copied
+			c.Bucket.SetFaults(objstore.Faults{LatencyP50: latency})
+			if _, err := tiering.CompactSpan(c.Router, keyspace.UserSpan, c.Now().Add(3*time.Minute)); err == nil {
+				t.Errorf("a compaction was committed to the copy at a latency of %v", latency)
+			}
+		})
+	}
+}
+
+func TestWitnessWithoutBucketDelaysOnlyFirstCompaction(t *testing.T) {
+	for _, faults := range []objstore.Faults{{IsDown: true}, {LatencyP50: time.Hour}} {
+		runWithEndpoints(t, 3, func(c *nodetest.Cluster, endpoints []*switchedStore) {
+			transferLeadership(c, "a", 3)
+			unavailable := c.Bucket.Clone()
+			unavailable.SetFaults(faults)
+			getEndpoint(c, endpoints, 1).Store = unavailable
+			for _, timeout := range []time.Duration{35 * time.Second, time.Second, time.Second} {
+				_, err := tiering.CompactSpan(c.Router, keyspace.UserSpan, c.Now().Add(timeout))
+				c.RequireNoError(err)
+				c.PutValue("hot", "a")
+				_, err = tiering.TierSpan(c.Router, keyspace.UserSpan, false, c.Now().Add(time.Second))
+				c.RequireNoError(err)
+				c.Sleep(45 * time.Second)
+			}
+		})
+	}
+}
+
+func TestLateVetoKeepsHotCopyOfUpload(t *testing.T) {
+	runWithEndpoints(t, 3, func(c *nodetest.Cluster, endpoints []*switchedStore) {
+		c.SetSetting("hot_retention", "2m")
+		transferLeadership(c, "a", 3)
+		c.PutValue("hot", "c")
+		switched, copied := []*switchedStore{getEndpoint(c, endpoints, 2), getEndpoint(c, endpoints, 3)}, c.Bucket.Clone()
+		originals := []objstore.Store{switched[0].Store, switched[1].Store}
+		switched[0].Store, switched[1].Store = copied, copied
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: 3 * time.Second})
+		_, err := tiering.TierSpan(c.Router, keyspace.UserSpan, false, c.GetDeadline())
+		c.RequireNoError(err)
+		c.Sleep(10 * time.Minute)
+		switched[0].Store, switched[1].Store = originals[0], originals[1]
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.Sleep(2 * time.Minute)
+		c.EvictAll()
+		c.RequireIntact()
+	})
+}
