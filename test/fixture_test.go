@@ -28,8 +28,6 @@ const (
 	fixtureDirectory    = "testdata/fixtures"
 	fixtureContentsName = "contents.json"
 	fixtureBackupName   = "backup"
-	// fixtureBasePort is stored in the fixture with the nodes' addresses. It lies below the blocks that other tests use.
-	fixtureBasePort = 11900
 )
 
 var fixtureName = flag.String("fixture-name", "", "make TestWriteFixture write "+fixtureDirectory+"/`NAME`.zip")
@@ -52,13 +50,13 @@ type fixtureContents struct {
 
 func openFixtureCluster(t *testing.T, dataDirectory string) *secureCluster {
 	waitUntil(t, func() error {
-		reservation, err := devcluster.ReservePortBlock(fixtureBasePort)
+		reservation, err := devcluster.ReservePortBlock(devcluster.FixtureBasePort)
 		if err == nil {
 			t.Cleanup(func() { _ = reservation.Close() })
 		}
 		return err
 	})
-	c := openSecureCluster(t, dataDirectory, fixtureBasePort)
+	c := openSecureCluster(t, dataDirectory, devcluster.FixtureBasePort)
 	requireNoError(t, c.root.connectClient())
 	c.client = c.root.goClient
 	return c

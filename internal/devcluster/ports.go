@@ -19,6 +19,9 @@ const (
 	// That range starts at 32768 by default, but at about 16000 in some sandboxes and virtual machines.
 	firstFreeBasePort = 10000
 	freeBlockCount    = 60
+
+	// FixtureBasePort is stored in the test fixtures with the nodes' addresses, so ReserveBasePort never returns it.
+	FixtureBasePort = 11900
 )
 
 // portBlock assigns the ports that start at a base port: the object store first, then MaxNodeCount ports for each of
@@ -61,7 +64,9 @@ func (b portBlock) checkFree(nodeCount int) error {
 // ReserveBasePort reserves any free block of ports.
 func ReserveBasePort() (basePort int, reservation io.Closer, err error) {
 	for _, blockIndex := range rand.Perm(freeBlockCount) {
-		basePort = firstFreeBasePort + blockIndex*portBlockSize
+		if basePort = firstFreeBasePort + blockIndex*portBlockSize; basePort == FixtureBasePort {
+			continue
+		}
 		if reservation, err = ReservePortBlock(basePort); err == nil {
 			return basePort, reservation, nil
 		}
