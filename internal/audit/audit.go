@@ -44,7 +44,7 @@ func (r Recorder) RecordRequest(request *kv.Request, userName string, denial err
 // Authorizer returns the user that sends request, and an error unless it may.
 type Authorizer func(request *kv.Request) (userName string, denial error)
 
-// NewHandler returns a handler that records calls and passes all of them to next.
+// NewHandler returns a handler that records calls, and passes all to next that it has not recorded as denied.
 func (r Recorder) NewHandler(next kv.Handler, authorize Authorizer) kv.Handler {
 	return &recordingHandler{r, next, authorize}
 }
@@ -63,14 +63,12 @@ func (h *recordingHandler) GetResponseBudget() *responsebudget.Budget {
 // Submit implements kv.Handler. Audited calls wait for their records on another goroutine, since the output may block.
 // The session's capacity bounds how many wait.
 func (h *recordingHandler) Submit(calls []*kv.Call) {
-	var auditedCalls []*kv.Call
-	var recordFuncs []func()
+	var auditedCalls []auditedCall
 	otherCalls := calls[:0]
 	for _, call := range calls {
 		if h.recorder.Logger != nil && (isMethod(&call.Request) || call.Kind == kv.KindDeleteRange) {
 			if userName, denial := h.authorize(&call.Request); isAudited(&call.Request, denial) {
-				auditedCalls = append(auditedCalls, call)
-				recordFuncs = append(recordFuncs, func() { h.recorder.RecordRequest(&call.Request, userName, denial) })
+				auditedCalls = append(auditedCalls, auditedCall{call, userName, denial})
 				continue
 			}
 		}
@@ -80,13 +78,27 @@ func (h *recordingHandler) Submit(calls []*kv.Call) {
 		h.next.Submit(otherCalls)
 	}
 	if len(auditedCalls) > 0 {
-		go h.submitAfterRecords(auditedCalls, recordFuncs)
+		go h.submitAfterRecords(auditedCalls)
 	}
 }
 
-func (h *recordingHandler) submitAfterRecords(calls []*kv.Call, recordFuncs []func()) {
-	for _, writeRecord := range recordFuncs {
-		writeRecord()
+type auditedCall struct {
+	*kv.Call
+	userName string
+	denial   error
+}
+
+func (h *recordingHandler) submitAfterRecords(calls []auditedCall) {
+	var allowedCalls []*kv.Call
+	for _, call := range calls {
+		h.recorder.RecordRequest(&call.Request, call.userName, call.denial)
+		if call.denial != nil {
+			call.Complete(kv.NewErrorResponse(call.denial))
+		} else {
+			allowedCalls = append(allowedCalls, call.Call)
+		}
 	}
-	h.next.Submit(calls)
+	if len(allowedCalls) > 0 {
+		h.next.Submit(allowedCalls)
+	}
 }

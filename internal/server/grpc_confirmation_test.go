@@ -2,12 +2,18 @@ package server
 
 import (
 	"context"
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
 
+	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/access"
+	"github.com/curlew-grid/tierkv/internal/audit"
 	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
@@ -34,5 +40,17 @@ func TestCallWaitsForFirstConfirmationOfUsers(t *testing.T) {
 	})
 	if err != nil {
 		t.Errorf("the error is %v, expected none", err)
+	}
+}
+
+func TestEarlyRangeDeletionIsAuditedWithItsOutcome(t *testing.T) {
+	caller := auth.NewAuthenticator(restartedUsers{time.Now().Add(100 * time.Millisecond)}, time.Minute).NewCaller(nil).WithToken("token")
+	var output strings.Builder
+	ctx := audit.NewContext(auth.NewContext(t.Context(), caller), slog.New(slog.NewTextHandler(&output, nil)))
+	_, err := auditCall(ctx, &tierkvv1.DeleteRangeRequest{Prefix: []byte("m/")}, nil, func(context.Context, any) (any, error) {
+		return struct{}{}, nil
+	})
+	if status.Code(err) != codes.PermissionDenied || !strings.Contains(output.String(), "user=alice allowed=false") {
+		t.Errorf("the error is %v and the record %q, expected a denial of alice in both", err, &output)
 	}
 }
