@@ -4,6 +4,7 @@ package fencing
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -18,6 +19,8 @@ const (
 	commitTimeout = 10 * time.Second
 	// Concurrent commands supersede each other's tickets. The limit of their random backoff doubles up to maxBackoff.
 	minBackoff, maxBackoff = 5 * time.Millisecond, 500 * time.Millisecond
+	// unknownMethodDenial is how nodes with TLS refuse a method that their release lacks.
+	unknownMethodDenial = "only nodes may call method"
 )
 
 var (
@@ -27,6 +30,8 @@ var (
 
 // ErrNoTicket refuses a request of an earlier release.
 var ErrNoTicket = kv.NewError(kv.StatusInvalid, "the request has no ticket; use the `tierkv` command of the cluster's release")
+
+var errEarlierNodes = kv.NewError(kv.StatusInvalid, "the nodes run an earlier release; use the `tierkv` command of the cluster's release")
 
 // Request is the request of a fenced method. Its keys differ from those of any Change, so that a bare Change, as an
 // earlier release sends it, decodes as a request without a ticket.
@@ -47,6 +52,9 @@ func CallSystemRange[Change, Response any](
 			request.Ticket = system.Ticket{Sequence: sequence, ID: system.CommandID(scheduler.Random().Uint64() | 1)}
 		} else if kv.GetStatus(err) != kv.StatusDenied {
 			return response, err
+		} else if strings.Contains(err.Error(), unknownMethodDenial) {
+			// These nodes would decode the request as an empty change, and commit that.
+			return response, errEarlierNodes
 		}
 		// After a denial the request has no ticket and cannot take effect. It is sent for its audit record.
 		response, err = router.CallRange(r, method, keyspace.SystemKey, request, deadline)
