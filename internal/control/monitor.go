@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/placement"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/settings"
@@ -68,15 +69,21 @@ func (m *monitor) runLoop() {
 	}
 }
 
-func (m *monitor) refreshLoad() {
+func (m *monitor) measureLoad() nodeapi.NodeLoad {
 	load := m.Host.GetNodeLoad()
+	load.IsBucketMisconfigured = objstore.IsRejection(m.Objects.GetRecentFailure())
+	return load
+}
+
+func (m *monitor) refreshLoad() {
+	load := m.measureLoad()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.load = load
 }
 
 func (m *monitor) inspectReplicas() {
-	replicas, load, values := m.Host.ListNonFollowers(), m.Host.GetNodeLoad(), m.Host.GetSystemState().Settings
+	replicas, load, values := m.Host.ListNonFollowers(), m.measureLoad(), m.Host.GetSystemState().Settings
 	defer nodeapi.StatusPool.ClearAndRecycle(replicas)
 	now := m.Scheduler.Now()
 	m.mutex.Lock()

@@ -66,13 +66,16 @@ func (c *coordinator) findWeakestNode(cluster *placement.Cluster, isVoting map[k
 }
 
 // listFullMinority requires the mutex. It returns the voters that are at their disk limit, if the others form a majority.
-// Otherwise the range already refuses writes, and a restart may be the remedy.
+// Otherwise the range already refuses writes, and a restart may be the remedy. So it is if the bucket rejects a member, whose
+// failed uploads keep the disks full until it restarts with other settings.
 func (c *coordinator) listFullMinority(descriptor *keyspace.Descriptor, isVoting map[keyspace.NodeID]bool) (ids []keyspace.NodeID) {
 	for _, member := range descriptor.Replicas {
 		if member.Role == keyspace.RoleLearner || !isVoting[member.NodeID] {
 			continue
 		}
-		if c.nodes[member.NodeID].load.IsAtDiskLimit {
+		if load := &c.nodes[member.NodeID].load; load.IsBucketMisconfigured {
+			return nil
+		} else if load.IsAtDiskLimit {
 			ids = append(ids, member.NodeID)
 		}
 	}

@@ -60,6 +60,12 @@ func (s *S3) classifyError(err error) error {
 	return fmt.Errorf("%w (%w)", class, err)
 }
 
+// IsRejection reports whether the store has refused a request for its credentials or other settings. The 403 of a HEAD has no error code.
+func IsRejection(err error) bool {
+	responseError, hasResponse := errors.AsType[*awshttp.ResponseError](err)
+	return errors.Is(err, ErrMisconfigured) || hasResponse && responseError.HTTPStatusCode() == http.StatusForbidden
+}
+
 // isHeadError tells the bodiless 404 of a HEAD from the 404 of a proxy or of a server that is not S3.
 func isHeadError(err error) bool {
 	operationError, ok := errors.AsType[*smithy.OperationError](err)
