@@ -15,10 +15,11 @@ require (
 	github.com/fxamacker/cbor/v2 v2.10.0
 	github.com/go-json-experiment/json v1.27.2
 	github.com/google/btree v1.1.3
+	github.com/hanwen/go-fuse/v2 v2.9.0 // for tests only
 	github.com/klauspost/compress v1.20.5
 	github.com/prometheus/client_golang v1.25.0
 	github.com/prometheus/procfs v0.22.0
-	github.com/redis/go-redis/v9 v9.17.3 // for tests only; v9.24 takes over twice as long to compile
+	github.com/redis/go-redis/v9 v9.17.3 // for tests and tierkv-check only; v9.24 takes over twice as long to compile
 	github.com/spf13/cobra v1.10.2
 	github.com/spf13/pflag v1.0.9
 	github.com/tidwall/redcon v1.6.4

@@ -371,3 +371,17 @@ The history check applies these rules to every write through the Go client and g
 | A [recovery](../docs/recovery.md) loses nothing that its point holds | Each key's version lies between the point's and the last one sent. | `TestLostMajorityIsRecoveredUnderLoad`, `TestLossOfAllDisksIsRecoveredFromTheBucket`, `TestWrongRangeDeletionIsRecoveredUnderLoad` |
 | A [copy](../docs/copies.md) never displaces a running original | The copies must exit, and the original keep its data. | `TestCopiesOfClusterStopAndLeaveOriginalIntact` |
 | A [restored disk](../docs/failure-detection.md#restored-disks-i11) neither votes nor serves | Its node must retire, and the history stay linearizable. | The fault test, `TestEvidenceForDisksWhileMinorityIsDown` |
+
+## Power loss, TLS and RESP on local processes
+
+`TestPromisesHoldUnderPowerLoss` puts each node on ext4 over a loop device, whose FUSE image keeps a write only once it is flushed. Two planted bugs show that it notices a missing sync:
+
+| Binary | Load | Result |
+|---|---|---|
+| No `fsync` of a growing WAL segment | 1,000 puts/s | At the first power loss the nodes reported lost durable state, and the cluster did not return. |
+| No `O_DSYNC` on direct writes | 1,000 puts/s | Not caught in 16 power losses. Only a recycled segment gets direct writes. |
+| The same | 10,000 puts/s | At the 13th power loss a node found a torn group before a later one. |
+
+A first version let flushes succeed after the cut and relied on SIGSTOP, which does not take effect at once. They now fail.
+
+`TestPromisesHoldUnderFaultsWithTLSAndRESP` runs the fault test as `root` under TLS, with a go-redis client of each node.

@@ -27,12 +27,17 @@ func (c *testCluster) moveToSmallDisk(node *devcluster.Node) (fillerPath string)
 		node.Kill()
 		requireNoError(t, syscall.Unmount(mountPoint, 0))
 	})
+	c.moveToMountPoint(node, mountPoint)
+	return filepath.Join(mountPoint, "filler")
+}
+
+func (c *testCluster) moveToMountPoint(node *devcluster.Node, mountPoint string) {
 	node.Stop()
 	directory := filepath.Join(mountPoint, "data")
-	requireNoError(t, exec.Command("cp", "-a", node.DataDirectory, directory).Run())
+	requireNoError(c.t, exec.Command("cp", "-a", node.DataDirectory, directory).Run())
+	requireNoError(c.t, exec.Command("sync", "--file-system", directory).Run())
 	node.DataDirectory, node.Command = directory, append(node.Command, "--data-dir", directory)
 	c.restartNodes(node)
-	return filepath.Join(mountPoint, "filler")
 }
 
 // fillDisk appends to a file until the disk has no free block.

@@ -39,18 +39,31 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	startFaultCluster(t).checkUnderFaults(nil)
 }
 
+func TestPromisesHoldUnderFaultsWithTLSAndRESP(t *testing.T) {
+	skipUnlessLong(t)
+	startFaultClusterWith(t, clusterOptions{hasTLS: true}).checkUnderFaults(nil)
+}
+
 func startFaultCluster(t *testing.T) *testCluster {
+	return startFaultClusterWith(t, clusterOptions{})
+}
+
+func startFaultClusterWith(t *testing.T, options clusterOptions) *testCluster {
 	// This test has time limits, so on a small machine it shares the cores with at most one other cluster.
 	acquireSlots(t, clusterSlots, minClusterCount)
-	return startAdditionalCluster(t, clusterOptions{
-		nodeCount: *faultReplicaCount + 2, settings: append(faultSettings, fmt.Sprint("replicas=", *faultReplicaCount)), nodeArguments: []string{"--log-level", "debug"},
-	})
+	options.nodeCount, options.nodeArguments = *faultReplicaCount+2, []string{"--log-level", "debug"}
+	options.settings = append(faultSettings, fmt.Sprint("replicas=", *faultReplicaCount))
+	return startAdditionalCluster(t, options)
 }
 
 // checkUnderFaults runs the checker and the faults. If backups is not nil, it takes backups meanwhile and checks some of them.
+// A cluster with TLS also gets calls over the Redis protocol.
 func (c *testCluster) checkUnderFaults(backups *backupSeries) {
-	t := c.t
-	injector := newFaultInjector(c, *faultReplicaCount, *faultSeed, *faultPattern)
+	newFaultInjector(c, *faultReplicaCount, *faultSeed, *faultPattern).runChecker(backups)
+}
+
+func (f *faultInjector) runChecker(backups *backupSeries) {
+	c, t := f.cluster, f.cluster.t
 	directory := filepath.Dir(c.GetDescriptionPath())
 	progress, err := os.Create(filepath.Join(directory, "checker.log"))
 	requireNoError(t, err)
@@ -60,14 +73,19 @@ func (c *testCluster) checkUnderFaults(backups *backupSeries) {
 		Endpoints: c.GetEndpoints(), Duration: *faultDuration, MeterRate: *faultMeterRate, Seed: *faultSeed,
 		Progress: progress, HistoryPath: filepath.Join(directory, "history.gz"),
 		InjectFaults: func(ctx context.Context, workload *checker.Workload) error {
-			return injector.injectFaults(ctx, workload, *faultDuration, progress)
+			return f.injectFaults(ctx, workload, *faultDuration, progress)
 		},
+	}
+	if options.TLSFiles = c.GetRootCredentials().Files; options.TLSFiles.CA != "" {
+		for _, node := range c.Nodes {
+			options.RESPEndpoints = append(options.RESPEndpoints, node.RESPAddress)
+		}
 	}
 	if backups != nil {
 		backups.addToRun(&options)
 	}
 	report, err := checker.Run(t.Context(), options)
-	summary, _ := json.Marshal(map[string]any{"faults": injector.counts, "report": report}) // Both are plain data.
+	summary, _ := json.Marshal(map[string]any{"faults": f.counts, "report": report}) // Both are plain data.
 	t.Logf("%s", summary)
 	if err != nil {
 		c.saveDiagnostics(directory)

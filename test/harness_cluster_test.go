@@ -18,6 +18,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/rpc"
 	"github.com/curlew-grid/tierkv/internal/s3sim"
 	"github.com/curlew-grid/tierkv/internal/settings"
 )
@@ -30,6 +31,8 @@ type clusterOptions struct {
 	nodeArguments []string
 	// isExitAllowed lets a process end by itself without failing the test.
 	isExitAllowed bool
+	// hasTLS makes the cluster's clients and commands act as the user root.
+	hasTLS bool
 }
 
 // testCluster is a cluster of real processes. Its methods fail the test on an error, so only the test's own
@@ -59,6 +62,7 @@ func startAdditionalCluster(t *testing.T, options clusterOptions) *testCluster {
 		NodeCount:     max(options.nodeCount, 3),
 		Settings:      assignments,
 		NodeArguments: options.nodeArguments,
+		HasTLS:        options.hasTLS,
 	}
 	if !options.isExitAllowed {
 		clusterOptions.OnExit = func(err error) { t.Error(err) }
@@ -89,7 +93,8 @@ func newOperationContext(t *testing.T) context.Context {
 // connectClient returns a new client, which is closed with the test.
 func (c *testCluster) connectClient(endpoints ...string) *client.Client {
 	c.t.Helper()
-	connected, err := client.Connect(newOperationContext(c.t), client.Config{Endpoints: endpoints})
+	files := c.GetRootCredentials().Files
+	connected, err := client.Connect(newOperationContext(c.t), client.Config{Endpoints: endpoints, CAFile: files.CA, CertificateFile: files.Certificate, KeyFile: files.Key})
 	requireNoError(c.t, err)
 	c.t.Cleanup(func() { requireNoError(c.t, connected.Close()) })
 	return connected
@@ -214,7 +219,14 @@ func (r commandResult) requireSuccess(t *testing.T) string {
 
 // tryCommand runs a tierkv command against the cluster. Any goroutine may call it.
 func (c *testCluster) tryCommand(arguments ...string) commandResult {
-	return runProgram(c.t, []string{"TIERKV_ENDPOINTS=" + strings.Join(c.GetEndpoints(), ",")}, arguments...)
+	return c.tryCommandAs(c.GetRootCredentials(), arguments...)
+}
+
+func (c *testCluster) tryCommandAs(user rpc.Credentials, arguments ...string) commandResult {
+	return runProgram(c.t, []string{
+		"TIERKV_ENDPOINTS=" + strings.Join(c.GetEndpoints(), ","), "TIERKV_TOKEN=" + user.Token,
+		"TIERKV_TLS_CA=" + user.Files.CA, "TIERKV_TLS_CERT=" + user.Files.Certificate, "TIERKV_TLS_KEY=" + user.Files.Key,
+	}, arguments...)
 }
 
 // runCommand is tryCommand for a command that must succeed. It returns the standard output.

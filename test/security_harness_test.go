@@ -103,10 +103,7 @@ func (c *secureCaller) newTLSConfig() *tls.Config {
 }
 
 func (c *secureCaller) tryCommand(arguments ...string) commandResult {
-	return runProgram(c.t, []string{
-		"TIERKV_ENDPOINTS=" + strings.Join(c.cluster.GetEndpoints(), ","), "TIERKV_TOKEN=" + c.Token,
-		"TIERKV_TLS_CA=" + c.Files.CA, "TIERKV_TLS_CERT=" + c.Files.Certificate, "TIERKV_TLS_KEY=" + c.Files.Key,
-	}, arguments...)
+	return c.cluster.tryCommandAs(c.Credentials, arguments...)
 }
 
 func (c *secureCaller) runCommand(arguments ...string) string {

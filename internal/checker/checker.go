@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/bench"
+	"github.com/curlew-grid/tierkv/internal/certificate"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/rpc"
 )
@@ -28,7 +29,11 @@ const (
 // Options configures a run.
 type Options struct {
 	Endpoints []string
-	Duration  time.Duration
+	// RESPEndpoints, if set, also get calls over the Redis protocol.
+	RESPEndpoints []string
+	// TLSFiles has the certificate of the user root, if the cluster uses TLS.
+	TLSFiles certificate.Files
+	Duration time.Duration
 	// MeterRate is the puts per second of the main job, which runs beside the recorded workload.
 	MeterRate int
 	// Seed fixes the choices of each client, but not their interleaving.
@@ -58,13 +63,17 @@ type Report struct {
 // Run applies the load for Options.Duration and then checks every answer. The error lists each violation.
 // Run writes under "m/" and "check/", and changes the ranges of the whole cluster.
 func Run(ctx context.Context, options Options) (Report, error) {
-	adminRouter, err := rpc.NewRouter(options.Endpoints)
+	dialer, err := rpc.NewDialer(rpc.Credentials{Files: options.TLSFiles})
+	if err != nil {
+		return Report{}, err
+	}
+	adminRouter, err := dialer.NewRouter(options.Endpoints)
 	if err != nil {
 		return Report{}, err
 	}
 	defer adminRouter.Close()
 	defer context.AfterFunc(ctx, adminRouter.Close)()
-	stores, err := connectStores(ctx, options.Endpoints)
+	stores, err := connectStores(ctx, options)
 	defer closeStores(stores)
 	if err != nil {
 		return Report{}, err
@@ -101,7 +110,7 @@ func (r *run) printProgress(format string, arguments ...any) {
 
 // runLoad runs the main job, and during its window the recorded workload, the operator and the faults.
 func (r *run) runLoad(ctx context.Context) (Report, error) {
-	meters, err := bench.RunOnCluster(ctx, r.Endpoints, rpc.Credentials{}, bench.Options{
+	meters, err := bench.RunOnCluster(ctx, r.Endpoints, rpc.Credentials{Files: r.TLSFiles}, bench.Options{
 		Rate: r.MeterRate, Duration: r.Duration, Seed: r.Seed, Progress: r.Progress, DuringWindow: r.runWorkload,
 		MeterCount: meterCount, RangeCount: meterRangeCount, TieredMeterCount: tieredMeterCount,
 	})

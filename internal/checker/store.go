@@ -2,6 +2,7 @@ package checker
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"iter"
@@ -10,11 +11,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/client"
+	"github.com/curlew-grid/tierkv/internal/certificate"
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
@@ -41,24 +44,37 @@ type namedStore struct {
 	name string
 }
 
-// connectStores returns the Go clients, and then a thin gRPC client of each endpoint. After an error it returns those that are open.
-func connectStores(ctx context.Context, endpoints []string) (stores []namedStore, _ error) {
+// connectStores returns the Go clients, and then a thin client of each gRPC and RESP endpoint. After an error it returns those that are open.
+func connectStores(ctx context.Context, options Options) (stores []namedStore, _ error) {
+	files, transportCredentials := options.TLSFiles, insecure.NewCredentials()
+	var config *tls.Config
+	if files.CA != "" {
+		source, err := certificate.OpenClient(files)
+		if err != nil {
+			return nil, err
+		}
+		config = source.NewClientConfig()
+		transportCredentials = credentials.NewTLS(config)
+	}
 	for clientIndex := range goClientCount {
-		connected, err := client.Connect(ctx, client.Config{Endpoints: endpoints})
+		connected, err := client.Connect(ctx, client.Config{Endpoints: options.Endpoints, CAFile: files.CA, CertificateFile: files.Certificate, KeyFile: files.Key})
 		if err != nil {
 			return stores, err
 		}
 		stores = append(stores, namedStore{goStore{connected}, fmt.Sprint("go", clientIndex)})
 	}
-	for _, endpoint := range endpoints {
+	for _, endpoint := range options.Endpoints {
 		// A call that fails at once while its node is down would count as unknown, and thousands of those would excuse any answer.
 		connection, err := grpc.NewClient("passthrough:///"+endpoint,
-			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.WaitForReady(true)),
+			grpc.WithTransportCredentials(transportCredentials), grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.WaitForReady(true)),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: retryDelay, Multiplier: 1, MaxDelay: retryDelay}, MinConnectTimeout: time.Second}))
 		if err != nil {
 			return stores, err
 		}
 		stores = append(stores, namedStore{grpcStore{connection, tierkvv1.NewKVClient(connection)}, "grpc@" + endpoint})
+	}
+	for _, endpoint := range options.RESPEndpoints {
+		stores = append(stores, namedStore{newRESPStore(endpoint, config, stores[0].store), "resp@" + endpoint})
 	}
 	return stores, nil
 }
