@@ -381,6 +381,7 @@ The history check applies these rules to every write through the Go client and g
 | No `fsync` of a growing WAL segment | 1,000 puts/s | At the first power loss the nodes reported lost durable state, and the cluster did not return. |
 | No `O_DSYNC` on direct writes | 1,000 puts/s | Not caught in 16 power losses. Only a recycled segment gets direct writes. |
 | The same | 10,000 puts/s | At the 13th power loss a node found a torn group before a later one. |
+| Unchanged | 10,000 puts/s for 150 s | Passed. |
 
 A first version let flushes succeed after the cut and relied on SIGSTOP, which does not take effect at once. They now fail.
 

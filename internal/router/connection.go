@@ -68,7 +68,7 @@ type connection struct {
 	// failure explains why operations are not accepted. A successor inherits it without the mutex.
 	failure atomic.Pointer[string]
 	// rejection is failure if that is about the credentials or the release of either side, and otherwise nil.
-	rejection atomic.Pointer[kv.Response]
+	rejection atomic.Pointer[rejection]
 	// clusterID is nil until the node has answered a handshake as a member.
 	clusterID atomic.Pointer[keyspace.ClusterID]
 	// nodeID is the keyspace.NodeID in that answer, or zero.
@@ -113,6 +113,12 @@ type connection struct {
 	hasAbandonedAttempts bool
 }
 
+// rejection applies to the credentials that the files held at dialTime.
+type rejection struct {
+	response kv.Response
+	dialTime time.Time
+}
+
 func startConnection(r *Router, address string, previous *connection, now time.Time) *connection {
 	c := &connection{
 		router: r, address: address, createdAt: now, isLocal: r.options.Local != nil && address == r.options.LocalAddress,
@@ -132,7 +138,7 @@ func (c *connection) setFailure(cause error) string {
 	failure := fmt.Sprintf("%s: %s", c.address, response.Message)
 	c.failure.Store(&failure)
 	if response.Status == kv.StatusUnauthenticated || errors.Is(cause, ErrIncompatible) {
-		c.rejection.Store(&kv.Response{Status: response.Status, Message: failure})
+		c.rejection.Store(&rejection{kv.Response{Status: response.Status, Message: failure}, c.createdAt})
 		c.router.hasSeenRejection.Store(true)
 	} else {
 		c.rejection.Store(nil)

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -44,7 +45,7 @@ func (r *Router) dispatchOperation(operation *Operation, now time.Time) {
 	case operation.isRelayed:
 		operation.abandon("the relaying node got no response")
 	case !r.enqueueOperation(operation, now):
-		if failure, isRejected := r.findRejection(); isRejected && !operation.attempts.isAmbiguous {
+		if failure, isRejected := r.findRejection(cmp.Or(operation.attempts.firstFailureTime, now)); isRejected && !operation.attempts.isAmbiguous {
 			operation.Response = failure
 			operation.complete()
 		} else {
@@ -54,8 +55,9 @@ func (r *Router) dispatchOperation(operation *Operation, now time.Time) {
 }
 
 // findRejection returns a connection's refusal of the credentials or the release if no other connection is usable, since retries would then only hide the cause.
+// A refusal counts only if no newer dial was possible at failureTime, since the certificate may have been reissued.
 // A node keeps retrying: its callers' credentials are not at fault.
-func (r *Router) findRejection() (failure kv.Response, isRejected bool) {
+func (r *Router) findRejection(failureTime time.Time) (failure kv.Response, isRejected bool) {
 	if r.options.Local != nil || !r.hasSeenRejection.Load() {
 		return failure, false
 	}
@@ -63,8 +65,8 @@ func (r *Router) findRejection() (failure kv.Response, isRejected bool) {
 		if connection.isUsable() {
 			return failure, false
 		}
-		if rejection := connection.rejection.Load(); rejection != nil {
-			failure, isRejected = *rejection, true
+		if rejection := connection.rejection.Load(); rejection != nil && failureTime.Sub(rejection.dialTime) < redialInterval {
+			failure, isRejected = rejection.response, true
 		}
 	}
 	return failure, isRejected
