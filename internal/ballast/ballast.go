@@ -30,11 +30,11 @@ type FS struct {
 	logger    *slog.Logger
 
 	// mutex orders changes of the file's size, and guards inodePaths.
-	mutex      *sched.Mutex
-	inodePaths []string
-	size       atomic.Int64
-	isInUse    atomic.Bool
-	isWaiting  atomic.Bool
+	mutex            *sched.Mutex
+	inodePaths       []string
+	size, targetSize atomic.Int64
+	isInUse          atomic.Bool
+	isWaiting        atomic.Bool
 }
 
 // Open adopts the ballast file of an earlier run, if there is one. It needs no free space.
@@ -60,6 +60,9 @@ func Open(disk vfs.FS, scheduler sched.Scheduler, logger *slog.Logger) (*FS, err
 // GetSize returns the space that the ballast holds.
 func (b *FS) GetSize() int64 { return b.size.Load() }
 
+// GetSpareBytes returns the space that the ballast holds beyond half of its target size.
+func (b *FS) GetSpareBytes() int64 { return max(b.GetSize()-b.targetSize.Load()/2, 0) }
+
 // IsInUse reports whether a write has found the disk full since the last complete Resize.
 func (b *FS) IsInUse() bool { return b.isInUse.Load() }
 
@@ -67,6 +70,7 @@ func (b *FS) IsInUse() bool { return b.isInUse.Load() }
 func (b *FS) Resize(target int64) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	b.targetSize.Store(target)
 	if growth := target - b.GetSize(); growth > 0 || b.IsInUse() {
 		_, freeBytes, err := b.GetSpace()
 		if err != nil {

@@ -27,8 +27,10 @@ func (a *Admitter) AdmitAppend(byteCount int64) bool {
 }
 
 // AdmitInherited reserves space for an entry of an earlier term that AdmitAppend keeps refusing.
-func (a *Admitter) AdmitInherited(byteCount int64) bool {
-	if usage := a.budget.MeasureUsage(); !usage.canHoldInherited(byteCount) {
+// followsUnapplied is set if the replica already holds entries that wait for this one.
+func (a *Admitter) AdmitInherited(byteCount int64, followsUnapplied bool) bool {
+	usage := a.budget.MeasureUsage()
+	if canHold := followsUnapplied && usage.canHoldInherited(byteCount); !canHold && !usage.fitsBallast(a.unsharedBytes+byteCount) {
 		return false
 	}
 	a.reserveEntry(byteCount)

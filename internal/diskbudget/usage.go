@@ -50,6 +50,8 @@ type Files struct {
 	// WALBytes includes the closed segments and the records that are not written yet.
 	WALBytes, ClosedWALBytes int64
 	IsBallastInUse           bool
+	// SpareBallastBytes is the part of the ballast that votes, commands and checkpoints can do without.
+	SpareBallastBytes int64
 }
 
 // Usage is what a node's disk holds and has promised.
@@ -176,4 +178,11 @@ func (u *Usage) canHoldInherited(byteCount int64) bool {
 	canFreeSpace := u.TableBytes+u.ReservedBytes+u.GetFreeableWALBytes() > u.getShare(margin)
 	return hasLimitFallen && !canFreeSpace && u.GetState() != OutOfSpace &&
 		u.getPeakBytes()+admittedCopyCount*byteCount <= u.Capacity
+}
+
+// fitsBallast lets inherited entries use the ballast once another process has filled the file system. That process may
+// also take whatever the node frees, and their range serves no read until they commit.
+func (u *Usage) fitsBallast(byteCount int64) bool {
+	isFileSystemFull := u.GetState() == OutOfSpace || u.Capacity > 0 && u.getTotalBytes() > u.Capacity
+	return isFileSystemFull && u.UnappliedBytes+u.AdmittedBytes+byteCount <= u.SpareBallastBytes
 }

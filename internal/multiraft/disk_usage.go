@@ -15,7 +15,7 @@ func (m *Manager) measureFiles() diskbudget.Files {
 		FixedBytes: m.Checkpoints.GetAllocatedBytes() + m.Ballast.GetSize(), CacheLimit: blockBytes + metadataBytes,
 		TableBytes: m.engine.GetAllocatedBytes() - m.engine.GetWritingBytes(), MemtableBytes: m.budget.memtableBytes.Load(),
 		WALBytes: m.log.GetAllocatedBytes() + m.log.GetUnsyncedBytes(), ClosedWALBytes: m.log.GetClosedBytes(),
-		IsBallastInUse: m.Ballast.IsInUse(),
+		IsBallastInUse: m.Ballast.IsInUse(), SpareBallastBytes: m.Ballast.GetSpareBytes(),
 	}
 	if reader := m.cold.Load(); reader != nil {
 		files.CacheBytes = reader.GetAllocatedBytes()

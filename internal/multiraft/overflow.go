@@ -61,7 +61,8 @@ func (o *snapshotOffer) getChunkTimeout() time.Duration {
 
 // AdmitInherited implements replica.Host.
 func (s *slot) AdmitInherited(byteCount int64) bool {
-	return s.worker.manager.budget.getMemoryState() != memoryExhausted && s.worker.admitter.AdmitInherited(byteCount)
+	return s.worker.manager.budget.getMemoryState() != memoryExhausted &&
+		s.worker.admitter.AdmitInherited(byteCount, s.replica.GetUnappliedBytes() > 0)
 }
 
 // ReportStalledAppend implements replica.Host.

@@ -17,6 +17,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 var errReplicaRemoved = errors.New("the replica was removed from this node")
@@ -87,10 +88,15 @@ func (s *slot) receiveSnapshot(offer *snapshotOffer) error {
 		return s.commitSnapshot(offer, hot)
 	}
 	writer, err := m.engine.NewFileWriter()
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.importSnapshot(offer, hot, writer, m.paceSnapshot)
 	}
-	return s.importSnapshot(offer, hot, writer, m.paceSnapshot)
+	// The budget knows nothing of quotas, inodes, or space that another process has just taken.
+	if errors.Is(err, vfs.ErrNoSpace) && offer.IsRequired {
+		hot.dropOldest(engine.CountEvictable(hot.References, offer.State))
+		return s.receiveIntoOverflow(offer, hot)
+	}
+	return err
 }
 
 // tableImporter stores a snapshot's tables on the disk or in the bucket.

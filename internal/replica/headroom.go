@@ -144,7 +144,7 @@ func (r *Replica) admitEntries(entries []consensus.Entry, commitIndex keyspace.L
 			r.refused = refusedEntry{index: entry.Index, since: now}
 		} else if now.Sub(r.refused.since).Abs() >= stalledAppendDelay {
 			isInherited := entry.Index > commitIndex && entry.Term < r.GetTerm()
-			if isInherited && r.unappliedBytes > 0 && r.host.AdmitInherited(int64(len(entry.Data))) {
+			if isInherited && r.host.AdmitInherited(int64(len(entry.Data))) {
 				r.refused.index++
 				continue
 			}
