@@ -22,6 +22,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/client"
 	"github.com/curlew-grid/tierkv/internal/devcluster"
+	"github.com/curlew-grid/tierkv/internal/wal"
 )
 
 const (
@@ -155,8 +156,9 @@ func (b *bulkData) checkAllKeys() {
 
 // measureDirectory returns the blocks that the file system has allocated under directory. Files that vanish during the walk count as empty.
 func measureDirectory(directory string) (byteCount int64) {
-	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil {
+	_ = filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		// These directories hold only second names of the logs' files.
+		if err == nil && !strings.HasSuffix(filepath.Dir(path), wal.LinkDirectorySuffix) {
 			byteCount += info.Sys().(*syscall.Stat_t).Blocks * 512
 		}
 		return nil

@@ -170,6 +170,11 @@ func (b *FS) openFile(name string, open func(string) (vfs.File, error)) (vfs.Fil
 // Open implements vfs.FS.
 func (b *FS) Open(name string) (vfs.File, error) { return b.openFile(name, b.FS.Open) }
 
+// Link implements vfs.FS.
+func (b *FS) Link(oldName, newName string) error {
+	return b.retryWhileFull(0, func() error { return b.FS.Link(oldName, newName) })
+}
+
 // Rename implements vfs.FS.
 func (b *FS) Rename(oldName, newName string) error {
 	return b.retryWhileFull(0, func() error { return b.FS.Rename(oldName, newName) })

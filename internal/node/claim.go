@@ -18,7 +18,7 @@ func ClaimDirectory(disk vfs.FS) error {
 	if err != nil || slices.Contains(names, claimMarker) {
 		return err
 	}
-	for _, name := range slices.Concat(durableDirectories, []string{cacheDirectory, multiraft.LostWritesDirectory}, retirement.EntryNames) {
+	for _, name := range slices.Concat(retiredDirectories, []string{cacheDirectory, multiraft.LostWritesDirectory}, retirement.EntryNames) {
 		// A cleaner of empty files removes the marker, but not the record of the owner.
 		if slices.Contains(names, name) && !retirement.HasOwner(disk) {
 			return fmt.Errorf("it has the entry %q, which a node would overwrite, and lacks the file %s that marks a node's data; "+

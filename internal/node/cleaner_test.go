@@ -73,6 +73,8 @@ func TestRunningNodesSurviveLogCleaner(t *testing.T) {
 						member.RecordShutdown(c.GetDeadline())
 					}
 					c.CutPower(member)
+					// Without the second names, only what the running node has restored counts.
+					c.RequireNoError(errors.Join(member.Disk.RemoveAll("wal-links"), member.Disk.RemoveAll("checkpoints-links")))
 				}
 				for _, member := range c.Nodes {
 					c.StartNode(member)

@@ -65,11 +65,25 @@ func TestKnownIssueRollbackWithoutWitness(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDeletedLogsBeforeCrashOfAllNodes(t *testing.T) {
+// No second name protects a file's content.
+func TestKnownIssueEmptiedLogsBeforeCrashOfAllNodes(t *testing.T) {
 	nodetest.RunKnownIssue(t, nodetest.Options{}, "all nodes retire, and the key is unreadable", func(c *nodetest.Cluster, isCrashImmediate bool) bool {
 		c.PutValue("value", "key")
 		c.Sleep(time.Second)
-		cleanFiles(c, "wal/", "", func(disk vfs.FS, name string) error { return errors.Join(disk.Remove(name), disk.SyncDirectory("wal")) })
+		for _, member := range c.Nodes {
+			// No check of the files may fall between the truncation and the crash.
+			if isCrashImmediate {
+				c.PauseNode(member)
+			}
+		}
+		cleanFiles(c, "wal/", "", func(disk vfs.FS, name string) error {
+			file, err := disk.Create(name)
+			if err != nil {
+				return err
+			}
+			// KillNode could undo a truncation that is not synced.
+			return errors.Join(file.Sync(), file.Close())
+		})
 		if !isCrashImmediate {
 			c.Sleep(5 * time.Second)
 		}

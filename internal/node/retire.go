@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/peer"
 	"github.com/curlew-grid/tierkv/internal/retirement"
 	"github.com/curlew-grid/tierkv/internal/vfs"
+	"github.com/curlew-grid/tierkv/internal/wal"
 )
 
 const (
@@ -29,6 +30,11 @@ const (
 
 // durableDirectories hold what a retired node keeps.
 var durableDirectories = []string{checkpointDirectory, multiraft.WALDirectory, multiraft.TableDirectory}
+
+// retiredDirectories adds the second names of the logs' files, which take no space.
+var retiredDirectories = append([]string{checkpointDirectory + wal.LinkDirectorySuffix, walLinkDirectory}, durableDirectories...)
+
+const walLinkDirectory = multiraft.WALDirectory + wal.LinkDirectorySuffix
 
 // DescribeWait says why a node that is not a member of a cluster serves nothing, and what to do.
 func (n *Node) DescribeWait() string {
@@ -110,7 +116,7 @@ func (n *Node) finishRetirement(pending *retirement.Pending) error {
 	n.environment.Logger.Warn("retiring this node; it will rejoin with a new ID", "reason", pending.Reason)
 	err := n.ballast.RemoveAll(cacheDirectory)
 	if err == nil {
-		err = pending.SetAsideFiles(n.ballast, durableDirectories)
+		err = pending.SetAsideFiles(n.ballast, retiredDirectories)
 	}
 	if err != nil {
 		return fmt.Errorf("set aside the files of the retired node: %w", err)
@@ -131,7 +137,7 @@ func (n *Node) protectRetiredFiles() error {
 // checkNoReplicaFiles fails if a directory without an identity has a WAL, which is created only after the identity is durable.
 func (n *Node) checkNoReplicaFiles() error {
 	names, err := n.environment.FS.ListDirectory(".")
-	if err == nil && slices.Contains(names, multiraft.WALDirectory) {
+	if err == nil && (slices.Contains(names, multiraft.WALDirectory) || slices.Contains(names, walLinkDirectory)) {
 		err = fmt.Errorf("%w: the data directory has a WAL but no identity", codec.ErrCorrupt)
 	}
 	return err
@@ -173,7 +179,7 @@ func (n *Node) deleteArchives(m *member) error {
 		n.pollStatus(func(status *admin.Status, err error) bool {
 			return err == nil && retirement.IsFullyReplicated(status)
 		})
-		if err := archive.DeleteFiles(n.environment.FS, durableDirectories); err != nil {
+		if err := archive.DeleteFiles(n.environment.FS, retiredDirectories); err != nil {
 			return err
 		}
 	}

@@ -26,6 +26,7 @@ func hasFiles(member *nodetest.Member, prefix string) bool {
 // restartWithoutCheckpoints starts a stopped node without its checkpoints, and again once it has noticed the loss.
 func restartWithoutCheckpoints(c *nodetest.Cluster, member *nodetest.Member) {
 	c.RequireNoError(member.Disk.RemoveAll("checkpoints"))
+	c.RequireNoError(member.Disk.RemoveAll("checkpoints-links"))
 	member.IsStopAllowed = true
 	c.StartNode(member)
 	restartAfterRetirement(c, member)
@@ -77,7 +78,7 @@ func TestRetiredNodeRefusesInit(t *testing.T) {
 		c.KillNode(member)
 		pending, err := retirement.FindPending(member.Disk)
 		c.RequireNoError(err)
-		c.RequireNoError(pending.SetAsideFiles(member.Disk, []string{"checkpoints", "wal", "tables"}))
+		c.RequireNoError(pending.SetAsideFiles(member.Disk, []string{"checkpoints", "checkpoints-links", "wal", "wal-links", "tables"}))
 		c.StartNode(member)
 		requireRefusal("retired/")
 	})
@@ -91,7 +92,7 @@ func TestRetiredFilesOfAnotherClusterAreKept(t *testing.T) {
 		c.RequireNoError(retirement.BeginRetirement(member.Disk, "other", node.ErrRetired))
 		pending, err := retirement.FindPending(member.Disk)
 		c.RequireNoError(err)
-		c.RequireNoError(pending.SetAsideFiles(member.Disk, []string{"checkpoints", "wal", "tables"}))
+		c.RequireNoError(pending.SetAsideFiles(member.Disk, []string{"checkpoints", "checkpoints-links", "wal", "wal-links", "tables"}))
 		c.StartNode(member)
 		c.RequireNoError(admin.WaitUntilReady(c.Router, 3, c.GetDeadline()))
 		c.Sleep(time.Minute)

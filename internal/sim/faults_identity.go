@@ -139,7 +139,7 @@ func (c *cluster) damageDiskWithoutMajority() {
 	}
 	defer c.holdMachines(c.shuffleOtherMachines(m))()
 	release, damaged := m.holdNode(true), m.disk.Clone()
-	if err := errors.Join(damaged.RemoveAll("checkpoints"), damaged.SyncDirectory(".")); err != nil {
+	if err := errors.Join(damaged.RemoveAll("checkpoints"), damaged.RemoveAll("checkpoints-links"), damaged.SyncDirectory(".")); err != nil {
 		c.failRun("%w", err)
 	}
 	m.attachDisk(damaged)

@@ -215,6 +215,24 @@ func (m *Memory) Rename(oldName, newName string) error {
 	})
 }
 
+// Link implements FS.
+func (m *Memory) Link(oldName, newName string) error {
+	return m.runOperation(OperationLink, newName, func() error {
+		_, node, _ := m.findEntry(oldName)
+		to, existing, err := m.findEntry(newName)
+		switch {
+		case node == nil || err != nil:
+			return fs.ErrNotExist
+		case existing != nil:
+			return fs.ErrExist
+		case node.entries != nil:
+			return errIsDirectory
+		}
+		m.updateDirectory(directoryUpdate{target: node, to: to})
+		return nil
+	})
+}
+
 // CreateDirectory implements FS.
 func (m *Memory) CreateDirectory(name string) error {
 	err := m.runOperation(OperationCreate, name, func() error {
@@ -283,10 +301,17 @@ func (m *Memory) GetAllocatedBytes() int64 {
 	return m.root.countAllocatedBytes()
 }
 
-func (n *inode) countAllocatedBytes() int64 {
+func (n *inode) countAllocatedBytes() int64 { return n.countNewBytes(map[*inode]bool{}) }
+
+// countNewBytes omits the inodes in isCounted and adds the others to it, since a file can have several names.
+func (n *inode) countNewBytes(isCounted map[*inode]bool) int64 {
+	if isCounted[n] {
+		return 0
+	}
+	isCounted[n] = true
 	total := n.current.blockCount * BlockSize
 	for _, child := range n.entries {
-		total += child.countAllocatedBytes()
+		total += child.countNewBytes(isCounted)
 	}
 	return total
 }
@@ -300,13 +325,15 @@ type FileInfo struct {
 	SpeculativeBytes int64
 }
 
-// ListFiles returns the files of all directories in a fixed order. No fault applies to it.
+// ListFiles returns the files of all directories in a fixed order, each under its first name. No fault applies to it.
 func (m *Memory) ListFiles() []FileInfo {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var files []FileInfo
+	isListed := map[*inode]bool{}
 	m.root.visitTree(".", func(name string, node *inode) {
-		if node.entries == nil {
+		if node.entries == nil && !isListed[node] {
+			isListed[node] = true
 			files = append(files, FileInfo{
 				Name: name, Size: node.current.size, AllocatedBytes: node.countAllocatedBytes(),
 				SpeculativeBytes: max(node.speculativeEnd-node.current.size, 0),

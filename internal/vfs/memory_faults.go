@@ -20,6 +20,7 @@ const (
 	OperationOpen      Operation = "open"
 	OperationRemove    Operation = "remove"
 	OperationRename    Operation = "rename"
+	OperationLink      Operation = "link"
 	OperationRead      Operation = "read"
 	OperationWrite     Operation = "write"
 	OperationSync      Operation = "sync"

@@ -71,6 +71,16 @@ func (o *OS) Rename(oldName, newName string) error {
 	return classifyError(os.Rename(o.getPath(oldName), o.getPath(newName)))
 }
 
+// Link implements FS.
+func (o *OS) Link(oldName, newName string) error {
+	err := os.Link(o.getPath(oldName), o.getPath(newName))
+	// EXDEV means that the directory of oldName is a mount of its own.
+	if errors.Is(err, unix.EPERM) || errors.Is(err, unix.EXDEV) {
+		return fmt.Errorf("%w: %w", errors.ErrUnsupported, err)
+	}
+	return classifyError(err)
+}
+
 // CreateDirectory implements FS.
 func (o *OS) CreateDirectory(name string) error {
 	if err := os.MkdirAll(o.getPath(name), 0o700); err != nil {

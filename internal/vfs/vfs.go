@@ -10,7 +10,7 @@ import (
 var ErrNoSpace = errors.New("no space left on device")
 
 // FS holds files under slash-separated names relative to the data directory. A missing file gives an error that wraps fs.ErrNotExist.
-// Create, Remove and Rename are durable only after SyncDirectory. All methods are thread-safe and may block.
+// Create, Remove, Rename and Link are durable only after SyncDirectory. All methods are thread-safe and may block.
 type FS interface {
 	// Create creates or truncates a file and opens it for reading and writing.
 	Create(name string) (File, error)
@@ -21,6 +21,8 @@ type FS interface {
 	RemoveAll(name string) error
 	// Rename atomically moves a file or directory, replacing a file at newName.
 	Rename(oldName, newName string) error
+	// Link gives a file the further name newName, which must not exist. A file system without hard links gives errors.ErrUnsupported.
+	Link(oldName, newName string) error
 	// CreateDirectory creates a directory and its parents, and makes them durable even if they exist.
 	CreateDirectory(name string) error
 	// ListDirectory returns the sorted base names in a directory; "." is the root.

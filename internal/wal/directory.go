@@ -48,11 +48,11 @@ func openDirectory(fileSystem vfs.FS, directoryPath string) (*directory, []segme
 	if err := fileSystem.CreateDirectory(directoryPath); err != nil {
 		return nil, nil, err
 	}
+	d := &directory{fs: fileSystem, path: directoryPath}
 	names, err := fileSystem.ListDirectory(directoryPath)
 	if err != nil {
 		return nil, nil, err
 	}
-	d := &directory{fs: fileSystem, path: directoryPath}
 	var numbers []segmentNumber
 	var boundsNames []string
 	for _, name := range names {
@@ -63,9 +63,17 @@ func openDirectory(fileSystem vfs.FS, directoryPath string) (*directory, []segme
 			numbers = append(numbers, number)
 		}
 	}
-	switch {
-	case len(boundsNames) > 0:
+	if len(boundsNames) == 0 {
+		boundsNames, err = d.restoreLinkedBounds()
+	}
+	if err == nil && len(boundsNames) > 0 {
 		err = d.loadBounds(boundsNames)
+	}
+	if err == nil {
+		numbers, err = d.restoreFromLinks(numbers)
+	}
+	switch {
+	case err != nil || len(boundsNames) > 0:
 	case len(numbers) > 0:
 		err = d.inferBounds(numbers)
 	default:
@@ -75,7 +83,17 @@ func openDirectory(fileSystem vfs.FS, directoryPath string) (*directory, []segme
 		return nil, nil, err
 	}
 	// A killed process can leave directory updates that are visible but not durable.
-	return d, numbers, fileSystem.SyncDirectory(directoryPath)
+	if err := fileSystem.SyncDirectory(directoryPath); err != nil {
+		return nil, nil, err
+	}
+	// In a copy of the directory, the links may have become separate files.
+	if err := d.linkSegments(d.bounds.first, d.bounds.last); err != nil {
+		return nil, nil, err
+	}
+	if err := d.linkBounds(); err != nil {
+		return nil, nil, err
+	}
+	return d, numbers, d.unlinkSpares()
 }
 
 func (d *directory) createBounds(b bounds) error {
@@ -128,7 +146,10 @@ func (d *directory) setBounds(b bounds) error {
 		return err
 	}
 	d.bounds = b
-	return d.fs.SyncDirectory(d.path)
+	if err := d.fs.SyncDirectory(d.path); err != nil {
+		return err
+	}
+	return d.linkBounds()
 }
 
 func (d *directory) getSegmentPath(number segmentNumber) string {
@@ -159,6 +180,9 @@ func (d *directory) addSegment(spare *segment) (*segment, error) {
 		return nil, err
 	}
 	if err := d.fs.SyncDirectory(d.path); err != nil {
+		return nil, err
+	}
+	if err := d.linkSegments(added.number, added.number); err != nil {
 		return nil, err
 	}
 	return added, d.setBounds(extended)

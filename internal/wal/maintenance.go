@@ -69,6 +69,9 @@ func (l *Log) dropSegments(segments []*segment) error {
 		if err := l.directory.setBounds(narrowed); err != nil {
 			return err
 		}
+		if err := l.directory.unlinkSpares(); err != nil {
+			return err
+		}
 	}
 	if err := closeSegments(segments); err != nil {
 		return err

@@ -116,7 +116,7 @@ func (d *directory) copySegment(s *segment) error {
 		return err
 	}
 	file, s.file = s.file, file
-	return file.Close()
+	return errors.Join(file.Close(), d.linkSegments(s.number, s.number))
 }
 
 // retryAfterDeletion repeats an operation that failed for lack of the directory or the bounds file.

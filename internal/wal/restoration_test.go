@@ -11,7 +11,13 @@ import (
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
+// removeLinks makes recovery depend on the log's own directory.
+func removeLinks(t *testing.T, disk *vfs.Memory) {
+	requireNoError(t, errors.Join(disk.RemoveAll("wal"+LinkDirectorySuffix), disk.SyncDirectory(".")))
+}
+
 func removeEmptyFiles(t *testing.T, disk *vfs.Memory) {
+	removeLinks(t, disk)
 	for _, file := range disk.ListFiles() {
 		if file.Size == 0 {
 			requireNoError(t, disk.Remove(file.Name))
@@ -38,6 +44,7 @@ func TestSyncedRecordsSurviveDeletedFiles(t *testing.T) {
 					t.Fatalf("seed %d synced only %d records after the deletion", seed, model.synced-syncedBefore)
 				}
 				process.Kill()
+				removeLinks(t, disk)
 				disk.Crash()
 			}
 		}))

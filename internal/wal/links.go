@@ -1,0 +1,143 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+)
+
+// The bounds file and each segment inside the bounds have a second hard link outside the log's directory, so that they
+// outlive a deletion and a crash before RestoreFiles. A link is durable before its segment enters the bounds, and is
+// durably removed before the file is reused. Otherwise recovery could give one file two segment numbers.
+
+// LinkDirectorySuffix extends Options.Directory to the directory of the links. Whoever disposes of a log must include it.
+const LinkDirectorySuffix = "-links"
+
+// linkNameFormat lacks the extension by which log cleaners select files.
+const linkNameFormat = "%012d"
+
+func (d *directory) getLinkDirectory() string { return d.path + LinkDirectorySuffix }
+
+func (d *directory) getLinkPath(number segmentNumber) string {
+	return path.Join(d.getLinkDirectory(), fmt.Sprintf(linkNameFormat, number))
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// linkSegments gives the segments from first to last new links. RestoreFiles repeats it for one that is deleted.
+func (d *directory) linkSegments(first, last segmentNumber) error {
+	if _, err := d.fs.ListDirectory(d.getLinkDirectory()); errors.Is(err, fs.ErrNotExist) {
+		if err := d.fs.CreateDirectory(d.getLinkDirectory()); err != nil {
+			return err
+		}
+	}
+	for number := first; number <= last; number++ {
+		if err := ignoreAbsence(d.replaceLink(number)); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
+	}
+	return ignoreAbsence(d.fs.SyncDirectory(d.getLinkDirectory()))
+}
+
+// replaceLink is atomic, so that no crash leaves a segment without its link.
+func (d *directory) replaceLink(number segmentNumber) error {
+	temporaryPath := path.Join(d.getLinkDirectory(), "new")
+	if err := ignoreAbsence(d.fs.Remove(temporaryPath)); err != nil {
+		return err
+	}
+	if err := d.fs.Link(d.getSegmentPath(number), temporaryPath); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(temporaryPath, d.getLinkPath(number)); err != nil {
+		return err
+	}
+	// A rename between two names of one file keeps both.
+	return d.fs.Remove(temporaryPath)
+}
+
+func (d *directory) listLinks() (numbers []segmentNumber, _ error) {
+	names, err := d.fs.ListDirectory(d.getLinkDirectory())
+	for _, name := range names {
+		var number segmentNumber
+		if _, err := fmt.Sscanf(name, linkNameFormat, &number); err == nil && name == fmt.Sprintf(linkNameFormat, number) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, ignoreAbsence(err)
+}
+
+// listLinkedBounds returns the names of the bounds files among the links.
+func (d *directory) listLinkedBounds() ([]string, error) {
+	names, err := d.fs.ListDirectory(d.getLinkDirectory())
+	return slices.DeleteFunc(names, func(name string) bool { return !isBoundsName(name) }), ignoreAbsence(err)
+}
+
+// linkBounds repeats the current bounds among the links. It must precede any use of a change of the bounds.
+func (d *directory) linkBounds() error {
+	names, err := d.listLinkedBounds()
+	if err != nil {
+		return err
+	}
+	linkPath := path.Join(d.getLinkDirectory(), d.bounds.formatName())
+	if len(names) == 0 {
+		err = d.fs.Link(path.Join(d.path, d.bounds.formatName()), linkPath)
+	}
+	for _, name := range names {
+		if oldPath := path.Join(d.getLinkDirectory(), name); oldPath != linkPath && err == nil {
+			err = ignoreAbsence(d.fs.Rename(oldPath, linkPath))
+		}
+	}
+	if ignoreAbsence(err) != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return ignoreAbsence(d.fs.SyncDirectory(d.getLinkDirectory()))
+}
+
+// restoreLinkedBounds gives a directory without a bounds file those of the links, and returns their names.
+func (d *directory) restoreLinkedBounds() ([]string, error) {
+	names, err := d.listLinkedBounds()
+	for _, name := range names {
+		if err == nil {
+			err = d.fs.Link(path.Join(d.getLinkDirectory(), name), path.Join(d.path, name))
+		}
+	}
+	return names, err
+}
+
+// unlinkSpares removes the links outside the bounds.
+func (d *directory) unlinkSpares() error {
+	numbers, err := d.listLinks()
+	for _, number := range numbers {
+		if err == nil && !d.bounds.containsSegment(number) {
+			err = ignoreAbsence(d.fs.Remove(d.getLinkPath(number)))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return ignoreAbsence(d.fs.SyncDirectory(d.getLinkDirectory()))
+}
+
+// restoreFromLinks gives each deleted segment its name again, unless bounds are loaded that exclude it.
+// It takes and returns the sorted numbers of the segment files.
+func (d *directory) restoreFromLinks(numbers []segmentNumber) ([]segmentNumber, error) {
+	linkedNumbers, err := d.listLinks()
+	for _, number := range linkedNumbers {
+		if err == nil && !slices.Contains(numbers, number) && (d.bounds == bounds{} || d.bounds.containsSegment(number)) {
+			numbers, err = append(numbers, number), d.fs.Link(d.getLinkPath(number), d.getSegmentPath(number))
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+func (b bounds) containsSegment(number segmentNumber) bool {
+	return b.first <= number && number <= b.last
+}

@@ -1,0 +1,37 @@
+package wal
+
+import (
+	"path"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+// The crash interrupts the creation, truncation and reuse of segments at random steps.
+func TestSyncedRecordsSurviveDeletionAndImmediateCrash(t *testing.T) {
+	for seed := range uint64(40) {
+		requireNoError(t, sched.NewSimulation(seed).Run(func(p *sched.Process) {
+			disk, model := vfs.NewMemory(p), &crashModel{}
+			disk.SetFaults(vfs.Faults{Latency: 100 * time.Microsecond, SyncLatency: time.Millisecond})
+			for round := range 10 {
+				process := p.GetSimulation().NewProcess("writer")
+				process.Go(func() { model.runProcess(t, disk, process) })
+				p.Sleep(time.Duration(p.Random().Int64N(int64(100 * time.Millisecond))))
+				if process.Kill(); round%2 == 0 {
+					disk.Crash()
+				}
+				names, _ := disk.ListDirectory("wal") // The first process may not have created it.
+				for _, name := range names {
+					if seed%2 == 0 || p.Random().IntN(2) == 0 {
+						requireNoError(t, disk.Remove(path.Join("wal", name)))
+					}
+				}
+			}
+			if model.synced == 0 {
+				t.Errorf("seed %d synced no record", seed)
+			}
+		}))
+	}
+}
