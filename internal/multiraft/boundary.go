@@ -147,8 +147,10 @@ func (m *Manager) applyMerge(left *checkpointJob, change *replica.BoundaryChange
 		defer rightSlot.releaseLease()
 		rightSlot.run(func(*replica.Replica) { right = rightSlot.beginCheckpoint() })
 	}
-	if right == nil || right.checkpoint.State == nil || len(right.view.Memtables) > 0 {
-		panic(fmt.Sprintf("node %d lacks the flushed right replica of merge %+v", m.NodeID, attempt))
+	if right == nil || right.checkpoint.State == nil || right.checkpoint.State.FrozenBy != attempt || len(right.view.Memtables) > 0 {
+		// The entry proves that awaitFrozen succeeded here. No log records that answer, so no floor covers it (I11).
+		m.peers.RetireRolledBackDisk(fmt.Sprintf("node %d lacks the frozen replica of range %d that it reported to range %d", m.NodeID, attempt.RightID, attempt.LeftID))
+		m.Scheduler.NewSignal().Wait(time.Time{})
 	}
 	defer right.view.Release()
 	leftState, rightState := left.checkpoint.State, right.checkpoint.State

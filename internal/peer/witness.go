@@ -49,6 +49,11 @@ func (m *Manager) retireNode(reason error) {
 	}
 }
 
+// RetireRolledBackDisk retires the node, since the caller has found proof that the disk lacks state that it once reported.
+func (m *Manager) RetireRolledBackDisk(proof string) {
+	m.retireNode(fmt.Errorf("%w: %s", ErrRolledBack, proof))
+}
+
 // explainRollback adds ErrServedAfterRollback if a boot after the rollback was confirmed without the voters.
 func (m *Manager) explainRollback(reason error) error {
 	proof, isRollback := errors.AsType[rollbackError](reason)
