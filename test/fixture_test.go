@@ -218,6 +218,8 @@ func checkFixture(t *testing.T, path string) {
 	c.root.runCommand("range", "merge", expected.RangeStarts[1])
 	c.root.runCommand("range", "tier", "--evict")
 	c.root.runCommand("range", "compact")
+	// The stored cluster has moved to new addresses and directories.
+	c.root.runCommand("gc", "unpin")
 	c.root.runCommand("gc", "run", "--grace", "0s")
 	model.checkKeys()
 	c.root.runCommand("verify")
