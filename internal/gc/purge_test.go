@@ -86,6 +86,7 @@ func TestRemovedValuesLeaveBucketWithinPurgeAge(t *testing.T) {
 	const purgeAge, uploadAndCollectionTime = 32 * time.Second, 8 * time.Second
 	for seed := range uint64(4) {
 		nodetest.Run(t, newPurgeOptions(seed, fmt.Sprint("purge_age=", purgeAge)), func(c *nodetest.Cluster) {
+			c.SetSetting("recovery_points", fmt.Sprint(1+seed%2*7))
 			c.SplitAt("k3", "k6")
 			current, removed := map[string][]byte{}, [][]byte(nil)
 			for index := range 10 {
@@ -108,7 +109,7 @@ func TestRemovedValuesLeaveBucketWithinPurgeAge(t *testing.T) {
 			if c.Sleep(purgeAge / 2); !slices.ContainsFunc(removed, isStored) {
 				t.Fatalf("seed %d: all removed values left the bucket long before purge_age", seed)
 			}
-			if c.Sleep(purgeAge/2 + uploadAndCollectionTime); slices.ContainsFunc(removed, isStored) {
+			if c.Sleep(purgeAge / 2); slices.ContainsFunc(removed, isStored) {
 				t.Fatalf("seed %d: a removed value is in the bucket after purge_age", seed)
 			}
 			settled := c.ListDataObjects()

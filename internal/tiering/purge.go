@@ -3,12 +3,16 @@ package tiering
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/settings"
 )
+
+// collectionCycleCount bounds the cycles, beyond recovery_points, until an object that no manifest names is deleted.
+const collectionCycleCount = 5
 
 // PurgeSchedule divides purge_age among the steps that remove a deleted or overwritten value from the bucket.
 // Ages count collection cycles, so that no clock error starts or delays a rewrite.
@@ -21,7 +25,10 @@ type PurgeSchedule struct {
 
 // NewPurgeSchedule leaves a sixteenth of purge_age for the rewrites themselves.
 func NewPurgeSchedule(values settings.Settings) PurgeSchedule {
-	cycleCount := keyspace.GCEpoch(values.GetPurgeAge() / values.GCInterval)
+	// A removal is uploaded before the rewrite, and recovery points keep the old objects after it. If that takes most
+	// of purge_age, a schedule that met it would rewrite all data continuously.
+	delay := values.UploadAge + time.Duration(collectionCycleCount+values.GetRecoveryPoints())*values.GCInterval + values.GCGrace
+	cycleCount := keyspace.GCEpoch(max(values.GetPurgeAge()-delay, values.GetPurgeAge()/2) / values.GCInterval)
 	return PurgeSchedule{startAge: cycleCount * 13 / 16, forceAge: cycleCount * 14 / 16, ObjectAge: cycleCount / 16}
 }
 

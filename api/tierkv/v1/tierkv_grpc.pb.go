@@ -47,7 +47,7 @@ type KVClient interface {
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*DeleteResponse, error)
 	// Scan returns one page of entries.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
-	// BatchGet reads keys concurrently; it is not a snapshot. The call fails only if the batch is invalid.
+	// BatchGet reads keys concurrently; it is not a snapshot. The call fails only if the batch is invalid or denied.
 	BatchGet(ctx context.Context, in *BatchGetRequest, opts ...grpc.CallOption) (*BatchGetResponse, error)
 	// BatchWrite applies writes of distinct keys concurrently; it is not atomic. An invalid batch fails as a whole, without effect.
 	BatchWrite(ctx context.Context, in *BatchWriteRequest, opts ...grpc.CallOption) (*BatchWriteResponse, error)
@@ -152,7 +152,7 @@ type KVServer interface {
 	Delete(context.Context, *DeleteRequest) (*DeleteResponse, error)
 	// Scan returns one page of entries.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
-	// BatchGet reads keys concurrently; it is not a snapshot. The call fails only if the batch is invalid.
+	// BatchGet reads keys concurrently; it is not a snapshot. The call fails only if the batch is invalid or denied.
 	BatchGet(context.Context, *BatchGetRequest) (*BatchGetResponse, error)
 	// BatchWrite applies writes of distinct keys concurrently; it is not atomic. An invalid batch fails as a whole, without effect.
 	BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteResponse, error)
