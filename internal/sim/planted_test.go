@@ -72,8 +72,8 @@ var plantedBugs = []struct {
 		{"engine/pending.go", "state.IsUploaded(reference.Generation, reference.Span)", "reference.Generation < state.OpenGeneration"},
 	}},
 	{"forget a kept recovery point", []sourceEdit{
-		{"gc/collector.go", "c.selectGarbage(found, state.Recovery.Points)",
-			"c.selectGarbage(found, state.Recovery.Points[min(1, len(state.Recovery.Points)-1):])"},
+		{"gc/collector.go", "slices.Concat(found.lastCopies, state.Recovery.Points)",
+			"slices.Concat(found.lastCopies, state.Recovery.Points[min(1, len(state.Recovery.Points)-1):])"},
 	}},
 	{"keep hot data in a recovered span", []sourceEdit{
 		{"replica/apply.go", "r.deleteLocalSpan(span)", "_ = span"},
