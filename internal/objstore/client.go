@@ -108,6 +108,8 @@ type call struct {
 	priority Priority
 	deadline time.Time
 	timeout  time.Duration // of an attempt that moves no bytes
+	// wasThrottled puts the further attempts of a read at the front of the queue, in which it has already waited.
+	wasThrottled bool
 }
 
 func (c *Client) beginCall(priority Priority, deadline time.Time) call {
@@ -130,7 +132,7 @@ func (c *call) retryAttempt(attempt func() error) error {
 			client.failureCounts.WithLabelValues("verification").Inc()
 		case errors.Is(err, ErrThrottled) && c.priority == PriorityRead:
 			// The limiter paces reads. A growing backoff would only let newer ones overtake this one.
-			backoff = minThrottledBackoff
+			backoff, c.wasThrottled = minThrottledBackoff, true
 		case errors.Is(err, ErrThrottled):
 			backoff = max(backoff, minThrottledBackoff)
 		case errors.Is(err, sched.ErrTimeout):
@@ -158,7 +160,7 @@ func (c call) sendRequest(operation Operation, size int64, send func(deadline ti
 // requests that are about to be abandoned.
 func (c call) acquireSlot() bool {
 	margin := min(c.client.timeouts.getTimeout()/timeoutMargin, c.deadline.Sub(c.client.scheduler.Now())/2)
-	return c.client.limiter.acquireSlot(c.priority, c.deadline.Add(-margin))
+	return c.client.limiter.acquireSlot(c.priority, c.deadline.Add(-margin), c.wasThrottled)
 }
 
 // sendAdmitted is sendRequest for a caller that holds a limiter slot, which it releases.

@@ -60,15 +60,19 @@ func newLimiter(scheduler sched.Scheduler, maxRequestCount int) *limiter {
 	return &limiter{scheduler: scheduler, window: limit, windowLimit: limit}
 }
 
-// acquireSlot reports false if deadline passes before the request is admitted.
-func (l *limiter) acquireSlot(priority Priority, deadline time.Time) bool {
+// acquireSlot reports false if deadline passes before the request is admitted. isFirst puts it before the waiters of its class.
+func (l *limiter) acquireSlot(priority Priority, deadline time.Time, isFirst bool) bool {
 	l.mutex.Lock()
 	if l.takeSlot(priority) {
 		l.mutex.Unlock()
 		return true
 	}
 	waiter := l.scheduler.NewSignal()
-	l.waiters[priority] = append(l.waiters[priority], waiter)
+	if isFirst {
+		l.waiters[priority] = slices.Insert(l.waiters[priority], 0, waiter)
+	} else {
+		l.waiters[priority] = append(l.waiters[priority], waiter)
+	}
 	l.mutex.Unlock()
 	if waiter.Wait(deadline) {
 		return true

@@ -10,7 +10,7 @@ import (
 
 func TestThrottledReadsOfAFastStoreAreServedInTurn(t *testing.T) {
 	runSimulated(t, func(f clientFixture) {
-		const rate, readerCount, readCount = 200, 128, 6400
+		const rate, readerCount, readCount = 200, 512, 6400
 		f.store.SetFaults(objstore.Faults{LatencyP50: 200 * time.Microsecond, Throttle: rate})
 		startTime := f.Now()
 		requireNoError(t, sched.RunParallel(f, readCount, readerCount, func(int) error { return f.getObject(objstore.PriorityRead, 6*time.Second) }))

@@ -9,7 +9,7 @@ const (
 	// MinBucketReadCount is the number of reads that a batch may always have in flight, so that it never waits for another batch.
 	MinBucketReadCount = 4
 
-	minBucketWindow, initialBucketWindow, maxBucketWindow = 32, 128, 512
+	minBucketWindow, maxBucketWindow = 32, 512
 	// maxBucketQueueDelay is the latency above the bucket's own that shrinks the window.
 	maxBucketQueueDelay = time.Second
 )
@@ -18,10 +18,11 @@ const (
 // It keeps the queue of a throttled bucket short, whatever the bucket's latency. It is thread-safe, and its zero value is ready.
 type BucketWindow struct {
 	mutex sync.Mutex
-	// sizeOffset is the size minus initialBucketWindow.
+	// sizeOffset is the size minus minBucketWindow.
 	sizeOffset, batchCount int
 	// baseLatency is the lowest latency since the window last had its minimum size.
 	baseLatency time.Duration
+	successTime time.Time
 }
 
 // TryStartRead reports whether a batch with inFlightCount reads may start another. FinishRead must follow true.
@@ -30,20 +31,23 @@ func (w *BucketWindow) TryStartRead(inFlightCount int) bool {
 	defer w.mutex.Unlock()
 	if inFlightCount == 0 {
 		w.batchCount++
-	} else if inFlightCount >= max((initialBucketWindow+w.sizeOffset)/w.batchCount, MinBucketReadCount) {
+	} else if inFlightCount >= max((minBucketWindow+w.sizeOffset)/w.batchCount, MinBucketReadCount) {
 		return false
 	}
 	return true
 }
 
 // FinishRead follows a read of a batch that has remainingCount others in flight.
-func (w *BucketWindow) FinishRead(remainingCount int, latency time.Duration, isSuccess bool) {
+func (w *BucketWindow) FinishRead(remainingCount int, startTime time.Time, latency time.Duration, isSuccess bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if remainingCount == 0 {
 		w.batchCount--
 	}
-	size := initialBucketWindow + w.sizeOffset
+	size := minBucketWindow + w.sizeOffset
+	if isSuccess {
+		w.successTime = startTime.Add(latency)
+	}
 	if isSuccess && (size == minBucketWindow || latency < w.baseLatency) {
 		w.baseLatency = latency
 	}
@@ -52,5 +56,12 @@ func (w *BucketWindow) FinishRead(remainingCount int, latency time.Duration, isS
 	} else if isSuccess {
 		size++
 	}
-	w.sizeOffset = min(max(size, minBucketWindow), maxBucketWindow) - initialBucketWindow
+	w.sizeOffset = min(max(size, minBucketWindow), maxBucketWindow) - minBucketWindow
+}
+
+// GetSuccessTime returns when a read last succeeded, or zero.
+func (w *BucketWindow) GetSuccessTime() time.Time {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.successTime
 }

@@ -39,10 +39,17 @@ func RunCommand(ctx context.Context, options Options, request kv.Request, keys [
 	} else if runPass() {
 		return true
 	}
-	if deadline, _ = options.getDeadline(ctx); reservation.WaitForKeys(len(keys), true, deadline.Add(-lastPassDuration)) {
-		return runPass()
+	for mayWait := true; mayWait; mayWait = options.mayRenewWait() {
+		// Only a shared deadline allows partial results.
+		if deadline, _ = options.getDeadline(ctx); options.Timeout == 0 {
+			deadline = deadline.Add(-lastPassDuration)
+		}
+		if reservation.WaitForKeys(len(keys), true, deadline) {
+			return runPass()
+		}
 	}
 	options.skipsLaterLanes = true
+	deadline, _ = options.getDeadline(ctx)
 	return reservation.WaitForKeys(len(keys), false, deadline) && runPass()
 }
 

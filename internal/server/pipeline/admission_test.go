@@ -105,3 +105,19 @@ func TestBatchThatQueuesUntilItsDeadlineStillReadsItsHotKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestMultiGetsQueueForAsLongAsTheBucketServes(t *testing.T) {
+	const keyCount = 5000
+	runWithNode(t, testMemoryLimit, 10, func(n *testNode) {
+		n.bucketInterval = time.Second / 400
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for index := range 4 {
+			callers.Go(func() {
+				if count := n.runMultiGet(listKeys(fmt.Sprint("cold", index), keyCount)); count != keyCount {
+					t.Errorf("command %d read %d keys, expected %d", index, count, keyCount)
+				}
+			})
+		}
+	})
+}

@@ -119,3 +119,12 @@ func (n *testNode) runGets(keys [][]byte) (successCount int) {
 	p.Run(context.Background())
 	return successCount
 }
+
+// runMultiGet reads as an MGET does.
+func (n *testNode) runMultiGet(keys [][]byte) (successCount int) {
+	options := n.newOptions(&successCount)
+	options.Timeout, options.IsReadFailureShared, options.Reservation = testTimeout, true, options.Account.NewReservation()
+	defer options.Reservation.Release()
+	RunCommand(context.Background(), options, kv.Request{Kind: kv.KindGet}, keys, true)
+	return successCount
+}

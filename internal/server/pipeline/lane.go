@@ -66,7 +66,7 @@ func (p *Pipeline) leaveLane(s *Step) {
 	}
 	p.getWindow(s.lane).recordRead(s.ValueSize)
 	if s.lane == laneBucket {
-		p.options.BucketWindow.FinishRead(l.inFlightCount, time.Since(s.startTime), isSuccess)
+		p.options.BucketWindow.FinishRead(l.inFlightCount, s.startTime, time.Since(s.startTime), isSuccess)
 	}
 }
 
@@ -138,4 +138,10 @@ func (p *Pipeline) startDeferredSteps(kind laneKind, deadline time.Time, isExpir
 		p.enterLane(s, kind)
 		p.submitStep(s, stepDeadline)
 	}
+}
+
+// mayRenewWait reports whether a wait for memory that cold commands hold gets another Timeout, since they are making progress.
+func (o *Options) mayRenewWait() bool {
+	isStopping := o.GetStopDeadline != nil && !o.GetStopDeadline().IsZero()
+	return !isStopping && time.Since(o.BucketWindow.GetSuccessTime()) < o.Timeout
 }

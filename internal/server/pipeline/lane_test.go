@@ -50,6 +50,10 @@ func TestConcurrentBatchesDoNotFillTheQueueOfThrottledBucket(t *testing.T) {
 	checkThrottledReads(t, func(n *testNode, keys [][]byte) int { return n.runBatch(keys, time.Minute) })
 }
 
+func TestConcurrentMultiGetsDoNotTimeOutOnThrottledBucket(t *testing.T) {
+	checkThrottledReads(t, (*testNode).runMultiGet)
+}
+
 func checkThrottledReads(t *testing.T, readKeys func(*testNode, [][]byte) (successCount int)) {
 	const callerCount, readCount = 8, 800
 	runWithNode(t, 1<<30, 34_000, func(n *testNode) {
@@ -64,7 +68,7 @@ func checkThrottledReads(t *testing.T, readKeys func(*testNode, [][]byte) (succe
 		}
 		for index := range 30 {
 			time.Sleep(time.Second)
-			for prefix, timeout := range map[string]time.Duration{"hot": 100 * time.Millisecond, "cold-single": 3 * time.Second} {
+			for prefix, timeout := range map[string]time.Duration{"hot": 100 * time.Millisecond, "cold-single": testTimeout / 2} {
 				if n.runBatch(listKeys(fmt.Sprint(prefix, index), 1), timeout) != 1 {
 					t.Errorf("%s read %d of another caller took more than %s", prefix, index, timeout)
 				}

@@ -151,5 +151,9 @@ func (p *Pipeline) waitForMemory(head *command, deadline time.Time) {
 		if p.isWaitingForMemory = false; head.isBackpressured {
 			head.progressTime = time.Now()
 		}
+		if head.hasWaitFailed && head.isCold && p.options.mayRenewWait() {
+			head.hasWaitFailed = false
+			return
+		}
 	}
 }
