@@ -18,7 +18,7 @@ import (
 )
 
 // testNode forwards to itself, in the virtual time of synctest. Keys with the prefix "cold" are in its bucket, and
-// those with the prefix "down" in a range without a leader. All keys have one value.
+// those with the prefix "down" in a range without a leader. The bucket never answers for the prefix "cold-silent". All keys have one value.
 type testNode struct {
 	router    *router.Router
 	scheduler *sched.Real
@@ -60,6 +60,8 @@ func (n *testNode) serveCall(_ keyspace.NodeID, call *kv.Call, _ func() kv.Respo
 	if strings.HasPrefix(key, "cold") {
 		if call.AvoidsBucket {
 			call.Complete(kv.NeedsBucketResponse)
+			return
+		} else if strings.HasPrefix(key, "cold-silent") {
 			return
 		} else if !n.responseTimes[key].After(now) {
 			n.requestCount++

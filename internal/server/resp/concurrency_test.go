@@ -78,7 +78,8 @@ func TestCommandWithoutMemoryForItsKeysIsRefusedWithoutEffect(t *testing.T) {
 	}
 }
 
-func TestUnreadableKeysDoNotDelayLaterCommands(t *testing.T) {
+// isWriteDelayed reports whether a write behind unreadableCount gets starts only after their timeout.
+func isWriteDelayed(t *testing.T, unreadableCount int) bool {
 	cluster := rpctest.StartCluster(t)
 	var hasTimedOut, isDelayed bool
 	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
@@ -88,13 +89,17 @@ func TestUnreadableKeysDoNotDelayLaterCommands(t *testing.T) {
 		}
 		call.Complete(serve())
 	})
-	input := "GET " + strings.Join(listKeys("cold", 600), "\nGET ") + "\nSET hot 1\n"
+	input := "GET " + strings.Join(listKeys("cold", unreadableCount), "\nGET ") + "\nSET hot 1\n"
 	runObservedSession(t, cluster, input, 3*time.Second, func(*batch) {
 		if !hasTimedOut {
 			hasTimedOut, isDelayed = true, cluster.GetWriteCount() == 0
 		}
 	})
-	if isDelayed {
+	return isDelayed
+}
+
+func TestUnreadableKeysDoNotDelayLaterCommands(t *testing.T) {
+	if isWriteDelayed(t, 600) {
 		t.Error("a write of a healthy key started only after the timeout of earlier reads")
 	}
 }

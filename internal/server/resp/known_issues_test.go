@@ -66,3 +66,7 @@ func TestKnownIssueClientRetryOverwritesNewerValue(t *testing.T) {
 		return value != "newer"
 	})
 }
+
+func TestKnownIssueUnreadableKeysDelayTheNextPart(t *testing.T) {
+	testcheck.ExpectFailure(t, isWriteDelayed(t, maxBatchLength), "a write of a healthy key starts only after the timeout of earlier reads")
+}
