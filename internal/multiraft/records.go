@@ -42,6 +42,8 @@ type raftRecord struct {
 	// The WAL records from TailSequence to Sequence hold the TailLength entries after Applied.
 	TailSequence wal.Sequence `cbor:"7,keyasint,omitempty"`
 	TailLength   uint32       `cbor:"8,keyasint,omitempty"`
+	// TermStarts is as in replica.Checkpoint.
+	TermStarts []consensus.Position `cbor:"9,keyasint,omitempty"`
 }
 
 type hotRecord struct {
@@ -79,7 +81,7 @@ func encodeChange(buffer *bytes.Buffer, prefix string, rangeID keyspace.RangeID,
 func newRaftRecord(saved *replica.Checkpoint, sequence wal.Sequence) *raftRecord {
 	return &raftRecord{
 		ReplicaID: saved.ReplicaID, Sequence: sequence, HardState: saved.HardState, Applied: saved.Applied,
-		Deduplication: saved.Deduplication,
+		Deduplication: saved.Deduplication, TermStarts: saved.TermStarts,
 	}
 }
 

@@ -212,6 +212,7 @@ func (r *recovery) loadRecord(prefix string, rangeID keyspace.RangeID, value []b
 			saved.Entries = consensus.ReadEntries(&reader, nil)
 		}
 		saved.ReplicaID, saved.HardState, saved.Applied, saved.Deduplication = record.ReplicaID, record.HardState, record.Applied, record.Deduplication
+		saved.TermStarts = record.TermStarts
 		recovered.hasStoredTail, recovered.tail = len(saved.Entries) > 0, tailReplay{
 			sequence: record.TailSequence, hardState: record.HardState, appliedIndex: record.Applied.Index,
 			foundIndex: record.Applied.Index, endIndex: record.Applied.Index + keyspace.LogIndex(record.TailLength),

@@ -66,6 +66,7 @@ func (s *slot) receiveSnapshot(offer *snapshotOffer) error {
 	var localBytes int64
 	err := errReplicaRemoved
 	s.run(func(r *replica.Replica) {
+		r.CompareTermStarts(offer.TermStarts)
 		err, localBytes = r.CheckSnapshot(offer.Applied, offer.State), engine.SumLocalBytes(r.GetHot().Version.GetReferences())+r.GetMemtableBytes()
 	})
 	if errors.Is(err, replica.ErrConflictUnsaved) {
@@ -224,6 +225,7 @@ func (s *slot) beginInstall(offer *snapshotOffer, hot hotRecord) (job *checkpoin
 		}
 		job = &checkpointJob{slot: s, hot: hot, hasNewHot: true, checkpoint: replica.Checkpoint{
 			RangeID: s.rangeID, ReplicaID: offer.To, State: offer.State, Applied: offer.Applied, Deduplication: offer.Deduplication,
+			TermStarts: offer.TermStarts,
 		}}
 		r.BeginSnapshotInstall(&job.checkpoint)
 		job.tailSequence = s.locateTail(&job.checkpoint)

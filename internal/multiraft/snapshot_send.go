@@ -58,6 +58,8 @@ type snapshotOffer struct {
 	FirstChunk []byte `cbor:"8,keyasint"`
 	// IsRequired is set if the range cannot commit without the receiver, so no upload will make the snapshot smaller.
 	IsRequired bool `cbor:"9,keyasint,omitempty"`
+	// TermStarts is as in replica.Checkpoint.
+	TermStarts []consensus.Position `cbor:"20,keyasint,omitempty"`
 }
 
 type snapshotResult struct {
@@ -146,7 +148,8 @@ func (s *slot) sendSnapshot(to keyspace.Replica, term keyspace.Term) error {
 	}
 	offer := snapshotOffer{
 		ID: snapshotID(m.Scheduler.Random().Uint64()), From: m.NodeID, To: to.ID, IsRequired: isRequired,
-		Applied: capture.Checkpoint.Applied, State: capture.Checkpoint.State, Deduplication: capture.Checkpoint.Deduplication,
+		TermStarts: capture.Checkpoint.TermStarts,
+		Applied:    capture.Checkpoint.Applied, State: capture.Checkpoint.State, Deduplication: capture.Checkpoint.Deduplication,
 		Hot: hotRecord{References: source.references, EvictedGenerations: capture.View.EvictedGenerations},
 	}
 	offer.Hot.Deletions = capture.View.Hot.GetDeletions()

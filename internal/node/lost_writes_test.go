@@ -18,6 +18,14 @@ import (
 // serveFromRollback loses lostCount overwrites that only the second node has. That node, the witness, crashes crashDelay
 // after them, and starts again after the others have acknowledged laterCount more writes.
 func serveFromRollback(c *nodetest.Cluster, lostCount int, crashDelay time.Duration, laterCount int) (restored *nodetest.Member) {
+	restored = serveWithoutWitness(c, lostCount, crashDelay, laterCount)
+	c.StartNode(c.Nodes[1])
+	c.Bucket.SetFaults(objstore.Faults{})
+	c.Sleep(3 * time.Second)
+	return restored
+}
+
+func serveWithoutWitness(c *nodetest.Cluster, lostCount int, crashDelay time.Duration, laterCount int) (restored *nodetest.Member) {
 	restored, witness, lagging := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	c.PutValue("stale", "key")
 	c.KillNode(lagging)
@@ -39,9 +47,6 @@ func serveFromRollback(c *nodetest.Cluster, lostCount int, crashDelay time.Durat
 	for range laterCount {
 		c.PutValue("later", "other")
 	}
-	c.StartNode(witness)
-	c.Bucket.SetFaults(objstore.Faults{})
-	c.Sleep(3 * time.Second)
 	return restored
 }
 
@@ -86,4 +91,25 @@ func TestReturningWitnessSavesLostWritesAndRejoinsRange(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestSnapshotExposesLostWritesOfWitness(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		restored, witness := serveWithoutWitness(c, 5, 0, 10), c.Nodes[1]
+		// The checkpoints of a split and a restart discard the logs up to there.
+		c.SplitAt("z")
+		c.Sleep(2 * time.Second)
+		for _, member := range []*nodetest.Member{restored, c.Nodes[2]} {
+			c.KillNode(member)
+			c.StartNode(member)
+		}
+		c.PutValue("restarted", "other")
+		c.StartNode(witness)
+		c.Sleep(10 * time.Second)
+		if lines := readLostWrites(c, witness); !strings.Contains(lines, hex.EncodeToString([]byte("current"))) || findProblem(c, "writes_lost").Code == "" {
+			t.Fatalf("the witness has saved %q, and status has the problem %+v", lines, findProblem(c, "writes_lost"))
+		}
+		c.PutValue("repeated", "key")
+		c.RequireContents()
+	})
 }

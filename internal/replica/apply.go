@@ -35,6 +35,9 @@ func (r *Replica) applyCommitted(scratch *Scratch) {
 }
 
 func (r *Replica) markApplied(position consensus.Position, members []keyspace.Replica) {
+	if position.Term != r.applied.Term {
+		r.addTermStart(position)
+	}
 	r.applied = position
 	r.group.MarkApplied(members)
 }

@@ -16,6 +16,8 @@ type Checkpoint struct {
 	// State is nil, and Applied zero, in a replica without data.
 	State   *rangestate.State
 	Applied consensus.Position
+	// TermStarts has the first applied entry of some recent terms, by which the receiver of a snapshot detects a conflict.
+	TermStarts []consensus.Position
 	// Deduplication is an encoded rangestate.Deduplicator, or empty.
 	Deduplication []byte
 	// Entries follow Applied.
@@ -60,7 +62,7 @@ func (r *Replica) CaptureState() Capture {
 	return Capture{
 		Checkpoint: Checkpoint{
 			RangeID: r.rangeID, ReplicaID: r.id, HardState: hardState, Entries: entries,
-			State: r.state, Applied: r.applied,
+			State: r.state, Applied: r.applied, TermStarts: r.termStarts,
 			Deduplication: r.deduplicator.AppendEncoded(bytepool.Take(r.deduplicator.EstimateEncodedSize())),
 		},
 		View: r.AcquireView(),
@@ -198,6 +200,7 @@ func (r *Replica) loadData(checkpoint *Checkpoint, hot HotTier) {
 	r.requireSuccess(checkpoint.DecodeRecords())
 	r.replaceHot(hot, len(r.memtables))
 	r.setState(checkpoint.State)
+	r.termStarts = checkpoint.TermStarts
 	r.applied, r.deduplicator, r.load = checkpoint.Applied, *checkpoint.decodedRecords, loadSampler{}
 	checkpoint.decodedRecords = nil
 }

@@ -95,6 +95,8 @@ type Replica struct {
 	hasSentBacklog bool
 	// fencedCalls wait for the proposed entry that ends the restore fence.
 	fencedCalls []*kv.Call
+	// termStarts is as in Checkpoint. It is replaced, never modified.
+	termStarts []consensus.Position
 	// savedConflictGroup is the groupNumber at the last MarkConflictSaved.
 	savedConflictGroup uint32
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -97,6 +98,20 @@ func (r *Replica) BeginSnapshotInstall(snapshot *Checkpoint) {
 	// A log that matches the snapshot may hold acknowledged entries beyond it; any other log conflicts with committed entries from there on.
 	if keptOffset := int(snapshot.Applied.Index - r.applied.Index); r.hasEntry(snapshot.Applied) && keptOffset <= len(entries) {
 		snapshot.Entries = entries[keptOffset:]
+	}
+}
+
+// maxTermStartCount is the number of elections after which a snapshot no longer exposes a conflict.
+const maxTermStartCount = 8
+
+func (r *Replica) addTermStart(position consensus.Position) {
+	r.termStarts = append(slices.Clip(r.termStarts[max(len(r.termStarts)+1-maxTermStartCount, 0):]), position)
+}
+
+// CompareTermStarts takes those of a snapshot, and precedes CheckSnapshot.
+func (r *Replica) CompareTermStarts(termStarts []consensus.Position) {
+	for _, position := range termStarts {
+		r.group.CompareCommitted(position)
 	}
 }
 
