@@ -10,6 +10,7 @@ import (
 	"path"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
 	"github.com/curlew-grid/tierkv/internal/table"
 	"github.com/curlew-grid/tierkv/internal/vfs"
@@ -33,25 +34,25 @@ func (s *slot) saveLostWrites() error {
 	s.acquireLease()
 	defer s.releaseLease()
 	var conflictIndex keyspace.LogIndex
-	var view replica.View
+	var capture replica.Capture
 	var name string
 	s.run(func(r *replica.Replica) {
 		if conflictIndex = r.GetUnsavedConflict(); conflictIndex != 0 {
 			applied := r.GetApplied()
-			view, name = r.AcquireView(), path.Join(LostWritesDirectory, fmt.Sprintf("range-%d-%d-%d.jsonl", s.rangeID, applied.Term, applied.Index))
+			capture, name = r.CaptureState(), path.Join(LostWritesDirectory, fmt.Sprintf("range-%d-%d-%d.jsonl", s.rangeID, applied.Term, applied.Index))
 		}
 	})
 	if conflictIndex == 0 {
 		return nil
 	}
-	defer view.Release()
+	defer capture.View.Release()
 	proof := fmt.Errorf("node %d and the leader of range %d have committed different entries at index %d", m.NodeID, s.rangeID, conflictIndex)
 	var err error
 	if m.RecordLostWrites != nil {
 		err = m.RecordLostWrites(proof)
 	}
 	if err == nil && s.rangeID != keyspace.SystemRangeID {
-		err = m.exportHotData(&view, name)
+		err = m.exportHotData(&capture, name)
 	}
 	if err != nil {
 		m.Logger.Error("cannot save the writes that a range has lost", "proof", proof, "error", err)
@@ -62,7 +63,7 @@ func (s *slot) saveLostWrites() error {
 	return nil
 }
 
-func (m *Manager) exportHotData(view *replica.View, name string) error {
+func (m *Manager) exportHotData(capture *replica.Capture, name string) error {
 	if err := m.FS.CreateDirectory(LostWritesDirectory); err != nil {
 		return err
 	}
@@ -71,7 +72,7 @@ func (m *Manager) exportHotData(view *replica.View, name string) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeHotData(view, vfs.NewAppender(file)), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(writeHotData(capture, vfs.NewAppender(file)), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, m.FS.Remove(temporaryName))
 	}
 	if err := m.FS.Rename(temporaryName, name); err != nil {
@@ -80,19 +81,36 @@ func (m *Manager) exportHotData(view *replica.View, name string) error {
 	return m.FS.SyncDirectory(LostWritesDirectory)
 }
 
-func writeHotData(view *replica.View, output io.Writer) error {
-	span, buffered := view.State.Descriptor.Span, bufio.NewWriterSize(output, 64<<10)
+// exportSink implements rangestate.Sink. Its encoder's bufio.Writer keeps the first error for Flush.
+type exportSink struct{ encoder *json.Encoder }
+
+func (s exportSink) Put(key, value []byte) {
+	_ = s.encoder.Encode(exportedWrite{KeyHex: hex.EncodeToString(key), ValueHex: new(hex.EncodeToString(value))})
+}
+
+func (s exportSink) Delete(key []byte) {
+	_ = s.encoder.Encode(exportedWrite{KeyHex: hex.EncodeToString(key), IsDelete: true})
+}
+
+// writeHotData ends with the writes of the log's tail, since the replica may not have learned of their commit.
+func writeHotData(capture *replica.Capture, output io.Writer) error {
+	view, buffered := &capture.View, bufio.NewWriterSize(output, 64<<10)
+	span, sink := view.State.Descriptor.Span, exportSink{json.NewEncoder(buffered)}
 	entries := table.Merge(table.Forward, append(view.OpenMemtables(span, table.Forward), view.Hot.NewIterator(span, table.Forward))...)
 	defer table.Close(entries)
-	for encoder := json.NewEncoder(buffered); entries.Next(); {
-		key, value, isTombstone := entries.GetEntry()
-		line := exportedWrite{KeyHex: hex.EncodeToString(key), IsDelete: isTombstone}
-		if !isTombstone {
-			line.ValueHex = new(hex.EncodeToString(value))
-		}
-		if err := encoder.Encode(line); err != nil {
-			return err
+	for entries.Next() {
+		if key, value, isTombstone := entries.GetEntry(); isTombstone {
+			sink.Delete(key)
+		} else {
+			sink.Put(key, value)
 		}
 	}
-	return errors.Join(entries.GetError(), buffered.Flush())
+	scope := view.State.GetWriteScope()
+	deduplicator, err := rangestate.DecodeDeduplicator(capture.Checkpoint.Deduplication)
+	for _, entry := range capture.Checkpoint.Entries {
+		if err == nil && rangestate.IsWriteBatch(entry.Data) {
+			_, err = rangestate.ApplyWriteBatch(&scope, deduplicator, entry.Data, sink, nil)
+		}
+	}
+	return errors.Join(err, entries.GetError(), buffered.Flush())
 }

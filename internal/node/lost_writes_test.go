@@ -34,9 +34,10 @@ func serveWithoutWitness(c *nodetest.Cluster, lostCount int, crashDelay time.Dur
 	c.PutValue("stale", "key")
 	c.Sleep(time.Second)
 	snapshot := restored.TakeSnapshot()
-	for range lostCount {
-		c.PutValue("current", "key")
+	for range lostCount - 1 {
+		c.PutValue("earlier", "key")
 	}
+	c.PutValue("current", "key")
 	c.Sleep(crashDelay)
 	c.KillNode(witness)
 	c.KillNode(restored)

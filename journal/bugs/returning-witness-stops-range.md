@@ -9,7 +9,7 @@ If the witness had crashed within 200 ms of the lost writes, nothing retired, he
 
 **Fix.** A follower compares the terms of an append with its committed entries. A difference that both sides have committed is proof of a loss, whatever positions were saved.
 A snapshot brings the first entries of recent terms for the same comparison; the first version lacked them, and replaced such a witness silently.
-The replica then acknowledges nothing, does not campaign and asks for a snapshot. Before it takes one, it writes `ROLLBACK`, which gives `writes_lost`, and exports its hot keys to `lost-writes/`.
+The replica then acknowledges nothing, does not campaign and asks for a snapshot. Before it takes one, it writes `ROLLBACK`, which gives `writes_lost`, and exports its hot keys and the writes in its log to `lost-writes/`.
 
 **Rejected.** A snapshot without the export: the replica is the last copy of acknowledged writes. Retiring the witness: with the rolled-back node gone, that leaves one voter.
 The repair of damaged replicas: it is a range method, which the leader cannot serve without the witness. Counting a leader's uncommitted entries as proof: a deposed leader can differ legally.
