@@ -177,7 +177,11 @@ func openNodeListeners(options *nodeOptions, certificates *certificate.Source) (
 			return listeners, fmt.Errorf("%s: %w", current.flagName, err)
 		}
 		maxCount := min(fileLimit.Cur/current.fileDivisor, server.MaxConnectionCount)
-		*current.listener = server.LimitConnections(socket, int(maxCount))
+		limitConnections := server.LimitConnections
+		if current.listener == &listeners.node {
+			limitConnections = server.LimitNodeConnections
+		}
+		*current.listener = limitConnections(socket, int(maxCount))
 		if listeners.hasTLS {
 			*current.listener = tls.NewListener(*current.listener, certificates.NewServerConfig(current.protocols...))
 		}

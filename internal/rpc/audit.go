@@ -11,14 +11,14 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
-// nodeHeader marks the streams of nodes. It counts only without TLS, where no certificate tells them from clients.
-const nodeHeader = "tierkv-node"
+// NodeHeader marks the streams of nodes. It counts only without TLS, where no certificate tells them from clients.
+const NodeHeader = "tierkv-node"
 
 func isFromNode(ctx context.Context) bool {
 	if caller, isFound := auth.FindCaller(ctx); isFound {
 		return caller.IsNode()
 	}
-	return metadata.ValueFromIncomingContext(ctx, nodeHeader) != nil
+	return metadata.ValueFromIncomingContext(ctx, NodeHeader) != nil
 }
 
 // NewRecorder returns what records the requests of an incoming call.

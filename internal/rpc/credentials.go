@@ -52,7 +52,7 @@ func (d Dialer) newTransportCredentials() credentials.TransportCredentials {
 
 func (d Dialer) attachIdentity(ctx context.Context) context.Context {
 	if d.isNode {
-		return metadata.AppendToOutgoingContext(ctx, nodeHeader, "true")
+		return metadata.AppendToOutgoingContext(ctx, NodeHeader, "true")
 	}
 	if d.token == "" {
 		return ctx

@@ -51,6 +51,9 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 	server := &GRPC{streamsEnded: make(chan struct{})}
 	auditLogger := audit.FindLogger(ctx)
 	admitCall := func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
+		if !getConnection(ctx).admitSender(info.Header) {
+			return nil, status.Error(codes.Unavailable, "the node has too many connections")
+		}
 		if authenticator != nil {
 			if ctx, err = authenticateCall(ctx, info, authenticator); err != nil {
 				return nil, markNoEffect(err)

@@ -7,9 +7,12 @@ import (
 	"net"
 
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
+	"github.com/curlew-grid/tierkv/internal/certificate"
 	"github.com/curlew-grid/tierkv/internal/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/rpc"
 	"github.com/curlew-grid/tierkv/internal/transport"
 )
 
@@ -18,12 +21,23 @@ type grpcConnection struct {
 	net.Conn
 	tlsState *tls.ConnectionState
 	account  *responsebudget.Account
+	// isAdmitted is used only by the connection's reader, on which taps run.
+	isAdmitted bool
 }
 
 // getConnection returns the connection of a call to a server of NewGRPC.
 func getConnection(ctx context.Context) *grpcConnection {
 	remote, _ := peer.FromContext(ctx)
 	return remote.AuthInfo.(*grpcConnection)
+}
+
+// admitSender decides at the first call, whose header identifies a node without TLS.
+func (c *grpcConnection) admitSender(header metadata.MD) bool {
+	if !c.isAdmitted {
+		isNode := certificate.HasNodeCertificate(c.tlsState) || c.tlsState == nil && len(header.Get(rpc.NodeHeader)) > 0
+		c.isAdmitted = transport.AdmitConnection(c.Conn, isNode)
+	}
+	return c.isAdmitted
 }
 
 func (*grpcConnection) AuthType() string { return "tierkv" }

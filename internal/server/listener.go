@@ -2,6 +2,7 @@ package server
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,24 +13,40 @@ const (
 	MaxConnectionCount = 16_384
 	// evictableIdleTime is longer than a forwarded request is retried by default.
 	evictableIdleTime = defaultCallTimeout + time.Second
+	// maxCandidateCount bounds the connections that wait to identify their sender.
+	maxCandidateCount = 256
 )
 
 // LimitConnections returns a listener with at most maxCount open connections. At that limit a new connection replaces
-// an idle one, so that leaked connections cannot exclude peers and probes. If none is idle, the new one is closed.
+// an idle one, so that leaked connections cannot exclude probes. If none is idle, the new one is closed.
 // A listener that stopped accepting instead would leave clients waiting in the kernel's queue.
 func LimitConnections(listener *net.TCPListener, maxCount int) net.Listener {
+	return newLimitedListener(listener, maxCount, 0)
+}
+
+// LimitNodeConnections is LimitConnections for the node port, where clients must not exclude peers. It keeps a part of
+// maxCount for candidates: connections beyond the limit, which stay open until transport.AdmitConnection decides.
+func LimitNodeConnections(listener *net.TCPListener, maxCount int) net.Listener {
+	candidateCount := min(max(maxCount/8, 1), maxCandidateCount)
+	return newLimitedListener(listener, maxCount-candidateCount, candidateCount)
+}
+
+func newLimitedListener(listener *net.TCPListener, maxCount, candidateCount int) *limitedListener {
 	return &limitedListener{
-		TCPListener: listener, maxCount: maxCount, startTime: time.Now(), connections: map[*countedConnection]struct{}{},
+		TCPListener: listener, maxCount: maxCount, candidateCount: candidateCount, startTime: time.Now(),
+		connections: map[*countedConnection]struct{}{},
 	}
 }
 
 type limitedListener struct {
 	*net.TCPListener
-	maxCount  int
-	startTime time.Time
+	maxCount, candidateCount int
+	startTime                time.Time
 
 	mutex       sync.Mutex
 	connections map[*countedConnection]struct{}
+	// candidates is ordered by age. The oldest is closed first, so silent ones cannot exclude a peer.
+	candidates []*countedConnection
 }
 
 func (l *limitedListener) Accept() (net.Conn, error) {
@@ -54,16 +71,52 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 func (l *limitedListener) addConnection(added *countedConnection) *countedConnection {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.connections[added] = struct{}{}; len(l.connections) <= l.maxCount {
+	if excess := l.assignSlot(added); excess != added {
+		return excess
+	}
+	if l.candidates = append(l.candidates, added); len(l.candidates) <= l.candidateCount {
 		return nil
 	}
+	oldest := l.candidates[0]
+	l.removeCandidate(oldest)
+	return oldest
+}
+
+// assignSlot returns the connection that added replaces, nil if a slot was free, or added if it gets none.
+// A node also replaces a client that is not idle. It requires the mutex.
+func (l *limitedListener) assignSlot(added *countedConnection) (excess *countedConnection) {
+	if len(l.connections) >= l.maxCount {
+		if excess = l.findReplaceable(added.isNode); excess == nil {
+			return added
+		}
+		delete(l.connections, excess)
+	}
+	l.connections[added] = struct{}{}
+	return excess
+}
+
+// findReplaceable returns an idle connection or, if isForNode is set, the client with the oldest input.
+func (l *limitedListener) findReplaceable(isForNode bool) (client *countedConnection) {
 	idleBefore := int64(time.Since(l.startTime) - evictableIdleTime)
 	for connection := range l.connections {
-		if connection.activeAt.Load() < idleBefore {
+		activeAt := connection.activeAt.Load()
+		if activeAt < idleBefore {
 			return connection
 		}
+		if isForNode && !connection.isNode && (client == nil || activeAt < client.activeAt.Load()) {
+			client = connection
+		}
 	}
-	return added
+	return client
+}
+
+// removeCandidate reports whether connection was a candidate. It requires the mutex.
+func (l *limitedListener) removeCandidate(connection *countedConnection) bool {
+	index := slices.Index(l.candidates, connection)
+	if index >= 0 {
+		l.candidates = slices.Delete(l.candidates, index, index+1)
+	}
+	return index >= 0
 }
 
 type countedConnection struct {
@@ -71,6 +124,24 @@ type countedConnection struct {
 	listener *limitedListener
 	// activeAt is the time of the last input, in nanoseconds since the listener's start.
 	activeAt atomic.Int64
+	// isNode is guarded by the listener's mutex.
+	isNode bool
+}
+
+// AdmitSender implements transport.LimitedConnection.
+func (c *countedConnection) AdmitSender(isNode bool) bool {
+	l := c.listener
+	var excess *countedConnection
+	l.mutex.Lock()
+	if c.isNode = isNode; l.removeCandidate(c) {
+		excess = l.assignSlot(c)
+	}
+	_, hasSlot := l.connections[c]
+	l.mutex.Unlock()
+	if excess != nil {
+		_ = excess.Close()
+	}
+	return hasSlot
 }
 
 func (c *countedConnection) recordActivity() {
@@ -85,6 +156,7 @@ func (c *countedConnection) Read(buffer []byte) (int, error) {
 func (c *countedConnection) Close() error {
 	c.listener.mutex.Lock()
 	delete(c.listener.connections, c)
+	c.listener.removeCandidate(c)
 	c.listener.mutex.Unlock()
 	return c.TCPConn.Close()
 }

@@ -104,7 +104,7 @@ func (l *ClientListener) serveConnection(connection net.Conn) {
 	}
 	defer stopClosing()
 	defer connection.Close()
-	if err == nil && l.isPeerAllowed(connection) {
+	if err == nil && l.isPeerAllowed(connection) && AdmitConnection(connection, true) {
 		receiver := &addresseeMonitor{Receiver: l.receiver, connection: connection}
 		// Every error ends the connection, which the sender reports.
 		_ = receiveFrames(bufio.NewReaderSize(delayAcknowledgements(connection, replayed), readBufferBytes), receiver)
