@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
@@ -97,6 +98,9 @@ type User struct {
 	// RevokedUntil excludes the certificates of earlier users of this name.
 	RevokedUntil IssueTime `cbor:"4,keyasint,omitempty"`
 }
+
+// DistributionTimeout is how long a committed change of the users waits for each node.
+const DistributionTimeout = 2 * time.Second
 
 // Users is an immutable list that is sorted by name.
 type Users []User

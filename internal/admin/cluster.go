@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/access"
 	"github.com/curlew-grid/tierkv/internal/control"
 	"github.com/curlew-grid/tierkv/internal/fencing"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -126,7 +127,7 @@ func SetRestore(r *router.Router, restore system.Restore, deadline time.Time) (*
 
 // distributeState waits until the nodes that answer have state. It returns the others, which fetch it later.
 func distributeState(r *router.Router, state *system.State, deadline time.Time) (laggingIDs []keyspace.NodeID) {
-	deadline = limitDeadline(r, deadline, nodeTimeout)
+	deadline = limitDeadline(r, deadline, access.DistributionTimeout)
 	errs := make([]error, len(state.Nodes))
 	_ = sched.RunParallel(r.GetScheduler(), len(state.Nodes), len(state.Nodes), func(i int) error {
 		if node := state.Nodes[i]; node.HasAddress() {

@@ -49,8 +49,9 @@ func NewAuthenticator(source UserSource, maxAge time.Duration) *Authenticator {
 }
 
 // HasCurrentUsers reports whether the node has every change of the users that is older than maxAge.
-func (a *Authenticator) HasCurrentUsers() bool {
-	age, isKnown := a.source.GetSystemStateAge()
+func (a *Authenticator) HasCurrentUsers() bool { return a.isAgeAllowed(a.source.GetSystemStateAge()) }
+
+func (a *Authenticator) isAgeAllowed(age time.Duration, isKnown bool) bool {
 	return a.maxAge == 0 || isKnown && age <= a.maxAge
 }
 
@@ -104,7 +105,7 @@ func (c *Caller) WithAuthorizationHeader(value string) *Caller {
 }
 
 // Authenticate returns the caller's current rights. Its errors have kv.StatusUnauthenticated,
-// or kv.StatusRetry while the node has no current users.
+// or kv.StatusRetry while the node has no current users or may lack the caller.
 func (c *Caller) Authenticate() (*access.Principal, error) {
 	if c.isNode {
 		return access.NodePrincipal, nil
@@ -112,7 +113,8 @@ func (c *Caller) Authenticate() (*access.Principal, error) {
 	if c.tokenHash == nil && c.userName == "" {
 		return nil, kv.NewError(kv.StatusUnauthenticated, "a client certificate or a token is required")
 	}
-	isCurrent := c.authenticator.HasCurrentUsers() || c.userName == access.RootUser
+	age, isAgeKnown := c.authenticator.source.GetSystemStateAge()
+	isCurrent := c.authenticator.isAgeAllowed(age, isAgeKnown) || c.userName == access.RootUser
 	index := c.authenticator.getIndex()
 	principal := c.findPrincipal(index)
 	switch {
@@ -127,6 +129,10 @@ func (c *Caller) Authenticate() (*access.Principal, error) {
 		return principal, nil
 	case index.version == 0:
 		return nil, kv.NewError(kv.StatusRetry, "the node is not in a cluster yet, so it knows no user but %s", access.RootUser)
+	case !isAgeKnown || age >= access.DistributionTimeout:
+		// The command that created it can have returned without reaching this node.
+		return nil, kv.NewError(kv.StatusRetry,
+			"the token or user is unknown to this node, whose users the system range has not confirmed within %s", access.DistributionTimeout)
 	case c.tokenHash != nil:
 		return nil, kv.NewError(kv.StatusUnauthenticated, "the token is unknown or revoked")
 	default:
@@ -182,9 +188,25 @@ func (h *callerHandler) Submit(calls []*kv.Call) {
 			h.submitRun(calls[runStart:index])
 			runStart = index + 1
 			call.Complete(kv.NewErrorResponse(err))
+		} else if call.Kind == kv.KindGet || call.Kind == kv.KindScan {
+			call.Completer = &readCompleter{caller: h.caller, next: call.Completer}
 		}
 	}
 	h.submitRun(calls[runStart:])
+}
+
+// readCompleter checks the rights again, since a read that waited may have seen a value written after a revocation.
+type readCompleter struct {
+	caller *Caller
+	next   kv.Completer
+}
+
+func (r *readCompleter) CompleteCall(call *kv.Call) {
+	if err := r.caller.Authorize(&call.Request); err != nil {
+		call.Response = kv.NewErrorResponse(err)
+	}
+	call.Completer = r.next
+	r.next.CompleteCall(call)
 }
 
 func (h *callerHandler) submitRun(calls []*kv.Call) {

@@ -43,3 +43,18 @@ func TestStaleUsersAreRefusedExceptRoot(t *testing.T) {
 		}
 	}
 }
+
+func TestUnknownCallerIsRetryableOnCutOffNode(t *testing.T) {
+	for source, expected := range map[agedUsers]kv.Status{
+		{time.Second, true}: kv.StatusUnauthenticated, {10 * time.Second, true}: kv.StatusRetry, {}: kv.StatusRetry,
+	} {
+		for _, maxAge := range []time.Duration{0, time.Minute} {
+			authenticator := NewAuthenticator(source, maxAge)
+			for _, caller := range []*Caller{{authenticator: authenticator, userName: "bob"}, authenticator.NewCaller(nil).WithToken("new")} {
+				if _, err := caller.Authenticate(); kv.GetStatus(err) != expected {
+					t.Errorf("%+v with maxAge %s gave %v, expected status %v", source, maxAge, err, expected)
+				}
+			}
+		}
+	}
+}

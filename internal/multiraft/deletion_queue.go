@@ -29,7 +29,7 @@ const (
 type deletionQueue struct {
 	mutex sync.Mutex
 	// calls is not empty exactly while a task runs deliverCalls.
-	calls []*kv.Call
+	calls []queuedDeletion
 
 	// rewriteThreshold, unless zero, is the memory from which any map is due for a rewrite.
 	rewriteThreshold atomic.Int64
@@ -40,36 +40,44 @@ type deletionQueue struct {
 	size deletion.Size
 }
 
+type queuedDeletion struct {
+	*kv.Call
+	queuedAt time.Time
+}
+
 func (q *deletionQueue) enqueueCall(m *Manager, call *kv.Call) {
+	queued := queuedDeletion{call, m.Scheduler.Now()}
 	q.mutex.Lock()
 	queuedCount := len(q.calls)
 	if queuedCount < maxQueuedDeletionCount {
-		q.calls = append(q.calls, call)
+		q.calls = append(q.calls, queued)
 	}
 	q.mutex.Unlock()
 	switch queuedCount {
 	case 0:
-		m.Scheduler.Go(func() { q.deliverCalls(m, call) })
+		m.Scheduler.Go(func() { q.deliverCalls(m, queued) })
 	case maxQueuedDeletionCount:
 		call.Complete(kv.Response{Status: kv.StatusRetry, Message: overloadMessage})
 	}
 }
 
-// advanceQueue removes the first call and returns the next, or nil.
-func (q *deletionQueue) advanceQueue() *kv.Call {
+// advanceQueue removes the first call and returns the next, or the zero value.
+func (q *deletionQueue) advanceQueue() queuedDeletion {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.calls[0], q.calls = nil, q.calls[1:]; len(q.calls) == 0 {
-		return nil
+	if q.calls[0], q.calls = (queuedDeletion{}), q.calls[1:]; len(q.calls) == 0 {
+		return queuedDeletion{}
 	}
 	return q.calls[0]
 }
 
-func (q *deletionQueue) deliverCalls(m *Manager, first *kv.Call) {
-	for call := first; call != nil; call = q.advanceQueue() {
-		if q.checkBudget(m) {
+func (q *deletionQueue) deliverCalls(m *Manager, first queuedDeletion) {
+	for call := first; call.Call != nil; call = q.advanceQueue() {
+		if m.mayHaveLostRights(call.queuedAt) {
+			call.Complete(changedUsersResponse)
+		} else if q.checkBudget(m) {
 			q.size = q.size.Add(deletion.MeasureSpan(call.GetSpan()))
-			m.getWorker(call.RangeID).enqueueCalls([]*kv.Call{call})
+			m.getWorker(call.RangeID).enqueueCalls([]*kv.Call{call.Call})
 			m.Admission.AwaitAllowance(admission.RangeDeletion, deletionRunTime)
 		} else {
 			call.Complete(kv.Response{Status: kv.StatusRetry, Message: replica.DeletionBacklogMessage})

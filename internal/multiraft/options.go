@@ -59,6 +59,8 @@ type Options struct {
 type SystemCache interface {
 	GetSystemState() *system.State
 	SetSystemState(state *system.State)
+	// GetUsersChangeTime returns when the node last learned of a change of the users.
+	GetUsersChangeTime() (changedAt time.Time, hasChanged bool)
 }
 
 // Tuning holds the timeouts and sizes that only tests and the simulator change. A zero field selects its default.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -68,14 +69,26 @@ func (m *member) GetNodeLoad() nodeapi.NodeLoad {
 
 // systemCache holds the newest system state that the node has seen, so that it can work and restart without the system range.
 type systemCache struct {
-	state   atomic.Pointer[system.State]
-	changed sched.Signal
+	state          atomic.Pointer[system.State]
+	changed        sched.Signal
+	scheduler      sched.Scheduler
+	usersChangedAt atomic.Pointer[time.Time]
+}
+
+func (c *systemCache) GetUsersChangeTime() (changedAt time.Time, hasChanged bool) {
+	if stored := c.usersChangedAt.Load(); stored != nil {
+		return *stored, true
+	}
+	return time.Time{}, false
 }
 
 func (c *systemCache) GetSystemState() *system.State { return c.state.Load() }
 
 func (c *systemCache) SetSystemState(state *system.State) {
 	for current := c.state.Load(); state.Version > current.Version; current = c.state.Load() {
+		if !reflect.DeepEqual(state.Users, current.Users) {
+			c.usersChangedAt.Store(new(c.scheduler.Now()))
+		}
 		if c.state.CompareAndSwap(current, state) {
 			c.changed.Notify()
 		}
@@ -84,7 +97,8 @@ func (c *systemCache) SetSystemState(state *system.State) {
 
 // startMember recovers the replicas and starts the services.
 func (n *Node) startMember(records map[string][]byte, isNew bool) error {
-	m := &member{systemCache: &systemCache{changed: n.environment.Scheduler.NewSignal()}, methods: nodeapi.NewRegistry()}
+	cache := &systemCache{changed: n.environment.Scheduler.NewSignal(), scheduler: n.environment.Scheduler}
+	m := &member{systemCache: cache, methods: nodeapi.NewRegistry()}
 	m.rollbackMutex = sched.NewMutex(n.environment.Scheduler)
 	if err := codec.Unmarshal(records[identityKey], &m.identity); err != nil {
 		return err
