@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -28,6 +29,8 @@ type batch struct {
 	// keys covers reservedKeyCount of the keyCount keys in commands. A write of one key does not count, since it keeps no value.
 	keys                       *responsebudget.Reservation
 	keyCount, reservedKeyCount int
+	// checkConnection, if set, is abandonmentMonitor.checkRequest. Authorize includes it.
+	checkConnection func(*kv.Request) error
 }
 
 func newBatch(clusterRouter *router.Router, account *responsebudget.Account, timeout time.Duration) *batch {
@@ -35,6 +38,16 @@ func newBatch(clusterRouter *router.Router, account *responsebudget.Account, tim
 		Router: clusterRouter, Account: account, Windows: pipeline.NewWindows(), Timeout: timeout, IsReadFailureShared: true,
 		GetStopDeadline: func() time.Time { return time.Time{} },
 	}}
+}
+
+// setCaller makes every operation depend on the caller's rights.
+func (b *batch) setCaller(caller *auth.Caller) {
+	b.Authorize = func(request *kv.Request) error {
+		if err := caller.Authorize(request); err != nil || b.checkConnection == nil {
+			return err
+		}
+		return b.checkConnection(request)
+	}
 }
 
 // getMemoryShare returns the node's memory limit divided by divisor, or maxSize if that is less or if there is no limit.

@@ -59,9 +59,8 @@ func (s *session) executeDeletion(request kv.Request) kv.Response {
 		return pipeline.StoppingResponse
 	}
 	ctx := context.Background()
-	if s.login != nil {
-		caller := s.login.caller
-		checkRights := func() error { return caller.Authorize(&request) }
+	if authorize := s.batch.Authorize; authorize != nil {
+		checkRights := func() error { return authorize(&request) }
 		if err := checkRights(); err != nil {
 			return kv.NewErrorResponse(err)
 		}

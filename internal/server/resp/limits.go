@@ -55,6 +55,7 @@ type limitedConnection struct {
 	backlog         [][]byte
 	backlogBudget   *semaphore.Weighted
 	isAuthenticated func() bool
+	abandonment     abandonmentMonitor
 	// recordInput is responsebudget.Account.RecordInput.
 	recordInput func()
 	// isInputRefused is set once input has been discarded for lack of backlogBudget.
@@ -92,6 +93,7 @@ func (c *limitedConnection) interruptTransfers() {
 // Read names only the timeout of an incomplete command. A pooled client would take a message on an idle connection for its next reply.
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.readInput(buffer)
+	c.abandonment.recordRead()
 	c.hasFilledBuffer = count == len(buffer)
 	if errors.Is(err, os.ErrDeadlineExceeded) && c.readTimeout == transferTimeout && c.ctx.Err() == nil {
 		err = limitError(fmt.Sprintf("the command did not arrive within %s", transferTimeout))

@@ -117,7 +117,8 @@ func (s *session) authenticateToken(userName, token []byte) bool {
 }
 
 func (s *session) setCaller(caller *auth.Caller) {
-	s.login.caller, s.batch.Authorize = caller, caller.Authorize
+	s.login.caller = caller
+	s.batch.setCaller(caller)
 }
 
 func (s *session) checkAccess(code string, err error) bool {

@@ -2,7 +2,13 @@
 
 package resp
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // getUndeliveredSize cannot inspect the socket on this system.
 func getUndeliveredSize(net.Conn) int { return 0 }
+
+// hasClientTimedOut cannot inspect the socket on this system.
+func hasClientTimedOut(net.Conn, time.Duration) bool { return false }

@@ -75,6 +75,8 @@ func serveConnection(connection *limitedConnection, commands *batch, authenticat
 	})
 	commands.GetStopDeadline = connection.getStopDeadline
 	connection.recordInput = commands.Account.RecordInput
+	connection.abandonment.connection = connection.Conn
+	commands.checkConnection, commands.Authorize = connection.abandonment.checkRequest, connection.abandonment.checkRequest
 	s := newSession(connection, connection, commands)
 	connection.isAuthenticated = func() bool { return s.login == nil || s.login.timer == nil }
 	s.recorder = audit.Recorder{

@@ -1,0 +1,51 @@
+package resp
+
+import (
+	"net"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+)
+
+const (
+	// minClientTimeout separates a client that closes after a timeout from one whose input ends with its last command.
+	minClientTimeout = 500 * time.Millisecond
+	// socketCheckInterval spares most writes of a pipeline the system call.
+	socketCheckInterval = 10 * time.Millisecond
+)
+
+var errAbandoned = kv.NewError(kv.StatusRetry, "the client has closed the connection")
+
+// abandonmentMonitor ends the writes of a client that has stopped waiting. Its library resends them on another
+// connection, so a later retry of the original could overwrite a newer value. It is thread-safe.
+type abandonmentMonitor struct {
+	connection net.Conn
+
+	mutex             sync.Mutex
+	readAt, checkedAt time.Time
+	isAbandoned       bool
+}
+
+func (m *abandonmentMonitor) recordRead() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.readAt = time.Now()
+}
+
+// checkRequest returns an error for a write that must not start or be retried.
+func (m *abandonmentMonitor) checkRequest(request *kv.Request) error {
+	if !request.Kind.IsWrite() {
+		return nil
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.isAbandoned && time.Since(m.checkedAt) >= socketCheckInterval {
+		m.checkedAt = time.Now()
+		m.isAbandoned = hasClientTimedOut(m.connection, m.checkedAt.Sub(m.readAt))
+	}
+	if m.isAbandoned {
+		return errAbandoned
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package resp
+
+import (
+	"crypto/tls"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
+)
+
+const clientTimeout = 2 * minClientTimeout
+
+// startOutage refuses all writes until the result is called.
+func startOutage(cluster *rpctest.Cluster) (endOutage func()) {
+	var hasEnded atomic.Bool
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+		if call.Kind.IsWrite() && !hasEnded.Load() {
+			call.Complete(kv.Response{Status: kv.StatusRetry})
+		} else {
+			call.Complete(serve())
+		}
+	})
+	return func() { hasEnded.Store(true) }
+}
+
+// The client closes only its output, which looks the same to the node, so that the test can read the outcome.
+func TestWriteEndsWhenItsClientTimesOut(t *testing.T) {
+	for _, command := range []string{"SET a old\n", "DELPREFIX a\n"} {
+		cluster := rpctest.StartCluster(t)
+		endOutage := startOutage(cluster)
+		connection := connectToServer(t.Context(), t, cluster, time.Minute)
+		_, err := io.WriteString(connection, command)
+		time.Sleep(clientTimeout)
+		testcheck.RequireNoError(t, err, connection.(*net.TCPConn).CloseWrite())
+		defer time.AfterFunc(10*time.Second, endOutage).Stop()
+		if reply, _ := io.ReadAll(connection); len(reply) == 0 || reply[0] != '-' {
+			t.Errorf("%q has the reply %q, expected an error", command, reply)
+		}
+	}
+}
+
+func TestWriteIsRetriedIfInputEndsWithIt(t *testing.T) {
+	cluster := rpctest.StartCluster(t)
+	time.AfterFunc(clientTimeout, startOutage(cluster))
+	connection := connectToServer(t.Context(), t, cluster, time.Minute)
+	_, err := io.WriteString(connection, "SET a 1\n")
+	testcheck.RequireNoError(t, err, connection.(*net.TCPConn).CloseWrite())
+	if reply, _ := io.ReadAll(connection); string(reply) != "+OK\r\n" {
+		t.Errorf("the reply is %q, expected OK", reply)
+	}
+}
+
+// A paused node reads the command only after its client has closed. With TLS, the closure is preceded by an alert.
+func TestTimeoutIsDetectedBeforeInputIsRead(t *testing.T) {
+	for _, isTLS := range []bool{false, true} {
+		listener := rpctest.Listen(t)
+		client, dialErr := net.Dial("tcp", listener.Addr().String())
+		accepted, acceptErr := listener.Accept()
+		testcheck.RequireNoError(t, dialErr, acceptErr)
+		defer accepted.Close()
+		_, err := io.WriteString(client, "SET a old\n")
+		if time.Sleep(clientTimeout); isTLS {
+			accepted = tls.Server(accepted, nil)
+			_, _ = io.WriteString(client, "alert")
+		}
+		if hasClientTimedOut(accepted, clientTimeout) {
+			t.Errorf("an open connection has timed out with isTLS %t", isTLS)
+		}
+		testcheck.RequireNoError(t, err, client.Close())
+		if time.Sleep(clientTimeout); !hasClientTimedOut(accepted, 0) {
+			t.Errorf("a closed connection has not timed out with isTLS %t", isTLS)
+		}
+	}
+}
