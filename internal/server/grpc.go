@@ -51,7 +51,8 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 	server := &GRPC{streamsEnded: make(chan struct{})}
 	auditLogger := audit.FindLogger(ctx)
 	admitCall := func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
-		if !getConnection(ctx).admitSender(info.Header) {
+		connection := getConnection(ctx)
+		if !connection.admitSender(info.Header) {
 			return nil, status.Error(codes.Unavailable, "the node has too many connections")
 		}
 		if authenticator != nil {
@@ -59,11 +60,14 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 				return nil, markNoEffect(err)
 			}
 		}
+		ctx = connection.writes.openCall(ctx, info.FullMethodName, connection.frames.openedStreamID)
 		return startRequestTimer(audit.NewContext(ctx, auditLogger), info), nil
 	}
-	acceptor := connectionAcceptor{insecure.NewCredentials(), node.GetRouter().GetForwardingBudget(), authenticator != nil}
+	budget := node.GetRouter().GetForwardingBudget()
+	writes := &writeBudget{capacity: budget.GetMemoryLimit() / writeBudgetDivisor}
+	acceptor := connectionAcceptor{insecure.NewCredentials(), budget, writes, authenticator != nil}
 	options := []grpc.ServerOption{
-		grpc.Creds(acceptor), grpc.ChainUnaryInterceptor(reserveResponseMemory, limitCallTime, auditCall),
+		grpc.Creds(acceptor), grpc.ReadBufferSize(0), grpc.ChainUnaryInterceptor(reserveResponseMemory, limitCallTime, auditCall),
 		grpc.InTapHandle(admitCall), grpc.UnaryInterceptor(handleReceivedCall), grpc.StreamInterceptor(server.serveStreamUntilDrained),
 		grpc.ForceServerCodecV2(newBatchCodec()), grpc.MaxConcurrentStreams(maxConcurrentCalls), grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(transferTimeout),
 	}
@@ -71,7 +75,7 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 		options = append(options, grpc.ChainUnaryInterceptor(authorizeCall))
 	}
 	server.Server = rpc.NewServer(node.GetRouter().GetScheduler(), node, options...)
-	tierkvv1.RegisterKVServer(server, &kvService{router: node.GetRouter()})
+	server.RegisterService(newKVDescription(), &kvService{router: node.GetRouter()})
 	healthServer := health.NewServer()
 	grpc_health_v1.RegisterHealthServer(server, healthServer)
 	reflection.Register(server)

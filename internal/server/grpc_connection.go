@@ -21,6 +21,8 @@ type grpcConnection struct {
 	net.Conn
 	tlsState *tls.ConnectionState
 	account  *responsebudget.Account
+	frames   *frameReader
+	writes   writeAccount
 	// isAdmitted is used only by the connection's reader, on which taps run.
 	isAdmitted bool
 }
@@ -42,6 +44,8 @@ func (c *grpcConnection) admitSender(header metadata.MD) bool {
 
 func (*grpcConnection) AuthType() string { return "tierkv" }
 
+func (c *grpcConnection) Read(buffer []byte) (int, error) { return c.frames.Read(buffer) }
+
 func (c *grpcConnection) Close() error {
 	defer c.account.Close()
 	return c.Conn.Close()
@@ -54,8 +58,9 @@ func (c *grpcConnection) Abort() { go c.Close() }
 // had to decrypt a first byte to tell peers from gRPC.
 type connectionAcceptor struct {
 	credentials.TransportCredentials
-	budget   *responsebudget.Budget
-	needsTLS bool
+	budget      *responsebudget.Budget
+	writeBudget *writeBudget
+	needsTLS    bool
 }
 
 func (a connectionAcceptor) ServerHandshake(accepted net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -63,6 +68,8 @@ func (a connectionAcceptor) ServerHandshake(accepted net.Conn) (net.Conn, creden
 	if a.needsTLS && (connection.tlsState == nil || !connection.tlsState.HandshakeComplete) {
 		return nil, nil, errors.New("the connection has not completed a TLS handshake")
 	}
+	connection.writes = writeAccount{budget: a.writeBudget, calls: map[uint32]*writeCall{}}
+	connection.frames = newFrameReader(accepted, connection.writes.recordData)
 	connection.account = a.budget.OpenAccount(connection.Abort)
 	return connection, connection, nil
 }

@@ -10,8 +10,8 @@ Found by a model-run check of the limits, of the clients and of storage.
 
 **Rejected.** Only dropping passed blocks fixed forward scans. In reverse the bounds are inexact, and all inputs loaded the value before the first was returned. Only shrinking the input budget would let connections each hold a part and wait for more, hence its overdraft.
 
-**Open.** Large gRPC writes of one connection. grpc-go buffers up to the stream window of 8 MiB for each call before a handler runs, and has one window size for calls and for the streams of routers, which need it. Writes of 4 MiB also exceed the minimum limit of 128 MiB: a profile shows up to 144 MB live, mostly in pooled and growing byte buffers.
+**Open.** Writes of 4 MiB exceed the minimum limit of 128 MiB: a profile shows up to 144 MB live, mostly in pooled and growing byte buffers.
 
 **Cost.** Below 512 MiB, a command may read less than 128 MiB. Blocks above 256 KiB are read without a pooled buffer.
 
-**Tests.** `TestValuesOfACommandAreBoundedAfterSmallOnes`, `TestIdleConnectionsKeepNothingOfTheirLastBatch`, `TestLargeCommandsInProgressAreBoundedByTheMemoryLimit`, `TestMergeKeepsNoBlocksOfOverwrittenValues`; `TestKnownIssueWritesOfOneConnectionExceedMemoryLimit` is expected to fail.
+**Tests.** `TestValuesOfACommandAreBoundedAfterSmallOnes`, `TestIdleConnectionsKeepNothingOfTheirLastBatch`, `TestLargeCommandsInProgressAreBoundedByTheMemoryLimit`, `TestMergeKeepsNoBlocksOfOverwrittenValues`; `TestKnownIssueLargeWritesExceedMinimumMemoryLimit` is expected to fail.

@@ -1,0 +1,116 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+)
+
+const (
+	// writeBudgetDivisor sets the share of the memory limit for the messages of unary writes. Forwarding copies them.
+	writeBudgetDivisor = 8
+	// maxUnrefusedSize keeps small writes working while large ones fill the budget.
+	maxUnrefusedSize = 4 << 10
+)
+
+var writeMethods = []string{tierkvv1.KV_Put_FullMethodName, tierkvv1.KV_Delete_FullMethodName, tierkvv1.KV_BatchWrite_FullMethodName}
+
+// writeBudget bounds the received bytes of a node's unary writes, apart from one message. It refuses a call instead of
+// delaying it: a connection interleaves its messages, so pausing it would also stop those that can free the memory.
+type writeBudget struct {
+	capacity int64 // zero means no limit
+	usedSize atomic.Int64
+}
+
+// writeAccount holds the unary writes of one connection, by their stream IDs.
+type writeAccount struct {
+	budget *writeBudget
+	mutex  sync.Mutex
+	calls  map[uint32]*writeCall
+}
+
+type writeCall struct {
+	size    int64
+	refused chan struct{}
+}
+
+type writeCallKey struct{}
+
+// openCall runs in a tap. A write counts until ctx ends.
+func (a *writeAccount) openCall(ctx context.Context, method string, streamID uint32) context.Context {
+	if a.budget.capacity == 0 || !slices.Contains(writeMethods, method) {
+		return ctx
+	}
+	call := &writeCall{refused: make(chan struct{})}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.calls[streamID] = call
+	context.AfterFunc(ctx, func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.removeCall(streamID, call)
+	})
+	return context.WithValue(ctx, writeCallKey{}, call)
+}
+
+// removeCall may be repeated. It requires the mutex.
+func (a *writeAccount) removeCall(streamID uint32, call *writeCall) {
+	a.budget.usedSize.Add(-call.size)
+	call.size = 0
+	delete(a.calls, streamID)
+}
+
+// recordData counts bytes as they arrive, so that a stalled sender holds no more than it has sent.
+func (a *writeAccount) recordData(streamID uint32, size int) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	call := a.calls[streamID]
+	if call == nil || size == 0 {
+		return
+	}
+	call.size += int64(size)
+	if othersSize := a.budget.usedSize.Add(int64(size)) - call.size; othersSize >= a.budget.capacity && call.size > maxUnrefusedSize {
+		a.removeCall(streamID, call)
+		close(call.refused)
+	}
+}
+
+// newKVDescription returns that of the KV service, except that a refusal ends a call's wait for its message.
+func newKVDescription() *grpc.ServiceDesc {
+	description := tierkvv1.KV_ServiceDesc
+	description.Methods = slices.Clone(description.Methods)
+	for index, method := range description.Methods {
+		description.Methods[index].Handler = func(
+			service any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor,
+		) (any, error) {
+			return method.Handler(service, ctx, func(message any) error { return receiveUnlessRefused(ctx, receive, message) }, interceptor)
+		}
+	}
+	return &description
+}
+
+// receiveUnlessRefused does not cancel ctx, since gRPC would report that as CANCELLED, which is an unknown outcome.
+func receiveUnlessRefused(ctx context.Context, receive func(any) error, message any) error {
+	call, isWrite := ctx.Value(writeCallKey{}).(*writeCall)
+	if !isWrite {
+		return receive(message)
+	}
+	result := make(chan error, 1)
+	go func() { result <- receive(message) }()
+	select {
+	case <-call.refused:
+	case err := <-result:
+		select {
+		case <-call.refused:
+		default:
+			return err
+		}
+	}
+	return markNoEffect(status.Error(refusedWriteCode, "the node's memory for large gRPC writes is in use; retry with fewer in flight"))
+}

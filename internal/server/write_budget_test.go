@@ -1,0 +1,100 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+
+	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
+)
+
+func TestWritesOfOneConnectionStayWithinMemoryLimit(t *testing.T) {
+	const memoryLimit, valueSize = 128 << 20, 1 << 20
+	const callCount, maxAcceptedCount = 2 * memoryLimit / valueSize, memoryLimit/writeBudgetDivisor/valueSize + 1
+	cluster, listener := rpctest.StartCluster(t), rpctest.Listen(t)
+	// No large write ends, so the node holds all that it accepts.
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+		if string(call.Key) != "held" {
+			call.Complete(serve())
+		}
+	})
+	node := &modelNode{Handler: cluster.GetHandler(1), router: router.New(router.Options{
+		Scheduler: sched.NewReal(), Dialer: rpc.Dialer{}, Endpoints: cluster.Addresses, MemoryLimit: memoryLimit,
+	})}
+	defer node.router.Close()
+	server := NewGRPC(t.Context(), node, nil)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	connection, err := grpc.NewClient("passthrough:///"+listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	testcheck.RequireNoError(t, err)
+	defer connection.Close()
+	service, value, results := tierkvv1.NewKVClient(connection), make([]byte, valueSize), make(chan error, callCount)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range callCount {
+		go func() {
+			_, err := service.Put(ctx, &tierkvv1.PutRequest{Key: []byte("held"), Value: value})
+			results <- err
+		}()
+	}
+	timeout := time.After(defaultCallTimeout * 2 / 3)
+	for refusedCount := range callCount - maxAcceptedCount {
+		select {
+		case err := <-results:
+			requireCode(t, err, refusedWriteCode)
+		case <-timeout:
+			t.Fatalf("the node holds %d writes, expected at most %d", callCount-refusedCount, maxAcceptedCount)
+		}
+	}
+	_, err = service.Put(t.Context(), &tierkvv1.PutRequest{Key: []byte("small"), Value: value[:100]})
+	requireCode(t, err, codes.OK)
+
+	cancel()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		if _, err = service.Put(t.Context(), &tierkvv1.PutRequest{Key: []byte("large"), Value: value}); err == nil || time.Now().After(deadline) {
+			break
+		}
+	}
+	requireCode(t, err, codes.OK)
+}
+
+func TestLargestWriteIsAdmittedAlone(t *testing.T) {
+	account := writeAccount{budget: &writeBudget{capacity: 1}, calls: map[uint32]*writeCall{}}
+	ctx := account.openCall(t.Context(), tierkvv1.KV_BatchWrite_FullMethodName, 1)
+	account.recordData(1, kv.MaxBatchSize)
+	account.recordData(1, 1)
+	testcheck.RequireNoError(t, receiveUnlessRefused(ctx, func(any) error { return nil }, nil))
+}
+
+// FuzzFrameReader checks that the frames do not depend on how the input is divided.
+func FuzzFrameReader(f *testing.F) {
+	f.Add([]byte("\x00\x00\x01\x01\x04\x00\x00\x00\x01h\x00\x00\x00\x00\x00\x00\x00\x00\x01\x00\x00\x02\x00\x01\x80\x00\x00\x01ab"))
+	f.Fuzz(func(t *testing.T, frames []byte) {
+		input := append(make([]byte, prefaceSize), frames...)
+		listData := func(wrapReader func(io.Reader) io.Reader) (records [][2]int) {
+			reader := newFrameReader(bytes.NewReader(input), func(streamID uint32, size int) { records = append(records, [2]int{int(streamID), size}) })
+			if output, err := io.ReadAll(wrapReader(reader)); err != nil || !bytes.Equal(output, input) {
+				t.Errorf("the output differs from the input, with the error %v", err)
+			}
+			return records
+		}
+		if whole, divided := listData(iotest.HalfReader), listData(iotest.OneByteReader); !slices.Equal(whole, divided) {
+			t.Errorf("the DATA frames are %v, and %v for single bytes", whole, divided)
+		}
+	})
+}
