@@ -106,17 +106,20 @@ func IsDamage(err error) bool {
 type call struct {
 	client   *Client
 	priority Priority
-	deadline time.Time
-	timeout  time.Duration // of an attempt that moves no bytes
+	// objectName is set only for reads.
+	objectName          string
+	startTime, deadline time.Time
+	timeout             time.Duration // of an attempt that moves no bytes
 	// wasThrottled puts the further attempts of a read at the front of the queue, in which it has already waited.
 	wasThrottled bool
 }
 
 func (c *Client) beginCall(priority Priority, deadline time.Time) call {
+	now := c.scheduler.Now()
 	if deadline.IsZero() {
-		deadline = c.scheduler.Now().Add(defaultCallTimeout)
+		deadline = now.Add(defaultCallTimeout)
 	}
-	return call{client: c, priority: priority, deadline: deadline, timeout: c.timeouts.getTimeout()}
+	return call{client: c, priority: priority, startTime: now, deadline: deadline, timeout: c.timeouts.getTimeout()}
 }
 
 // retryAttempt calls attempt until it succeeds, fails permanently or the deadline leaves no time for another.
@@ -166,11 +169,12 @@ func (c call) acquireSlot() bool {
 // sendAdmitted is sendRequest for a caller that holds a limiter slot, which it releases.
 func (c call) sendAdmitted(operation Operation, size int64, send func(deadline time.Time) error) error {
 	client, breaker := c.client, &c.client.breakers[c.priority]
-	if err := breaker.admitRequest(client.scheduler.Now()); err != nil {
+	sendTime := client.scheduler.Now()
+	if err := breaker.admitRequest(&c, sendTime); err != nil {
 		client.limiter.releaseSlot(c.priority, windowGrowth)
 		return err
 	}
-	transferEnd := client.scheduler.Now().Add(getTransferTime(size))
+	transferEnd := sendTime.Add(getTransferTime(size))
 	if operation == OperationPut {
 		transferEnd = transferEnd.Add(client.GetExtraPutTime(size))
 	}
@@ -181,7 +185,7 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 	client.requestCounts.WithLabelValues(operation.String(), c.priority.String()).Inc()
 	client.activity.startedCount.Add(1)
 	err := send(deadline)
-	breaker.recordResult(err)
+	breaker.recordResult(&c, sendTime, err)
 	client.activity.recordRequest(operation, c.priority, client.scheduler.Now(), err)
 	windowChange := windowGrowth
 	switch {

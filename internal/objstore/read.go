@@ -49,6 +49,7 @@ func (c *Client) Read(request ReadRequest, deadline time.Time) ([]byte, error) {
 		return read.Wait(time.Time{})
 	}
 	call := c.beginCall(request.Priority, deadline)
+	call.objectName = request.Name
 	return call.readVerified(request, func() ([]byte, error) { return call.getExtent(request) })
 }
 

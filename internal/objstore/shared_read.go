@@ -40,6 +40,7 @@ type SharedRead struct {
 // Start begins the read, and gives the caller a hold on it. It never blocks. owner may be nil if that is not released.
 func (r *SharedRead) Start(client *Client, request ReadRequest, deadline time.Time, owner ReadOwner) {
 	r.request, r.owner, r.call = request, owner, client.beginCall(request.Priority, deadline)
+	r.call.objectName = request.Name
 	if request.IsHedged {
 		r.hedgeTime = client.scheduler.Now().Add(client.hedging.beginRequest())
 	}

@@ -21,7 +21,5 @@ func TestThrottledReadsOfAFastStoreAreServedInTurn(t *testing.T) {
 }
 
 func TestStoreThatThrottlesAllReadsGetsTheRateOfAnOutage(t *testing.T) {
-	if exceedsOutageRate(t, objstore.ErrThrottled) {
-		t.Error("the client sends more GETs than it has readers")
-	}
+	requireOutageRate(t, objstore.ErrThrottled)
 }

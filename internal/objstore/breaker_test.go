@@ -1,0 +1,77 @@
+package objstore_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// refusingStore answers each get after a round trip. Unless err is nil, it fails those of the names that start with "refused".
+type refusingStore struct {
+	objstore.Store
+	scheduler sched.Scheduler
+	err       error
+	getCount  int
+}
+
+func (s *refusingStore) Get(name string, _, _ int64, _ time.Time) ([]byte, error) {
+	s.getCount++
+	s.scheduler.Sleep(time.Millisecond)
+	if strings.HasPrefix(name, "refused") {
+		return nil, s.err
+	}
+	return nil, nil
+}
+
+// requireOutageRate fails if a client whose gets all fail with failure sends more GETs than it has readers.
+func requireOutageRate(t *testing.T, failure error) {
+	const readerCount, outageDuration = 1000, 20 * time.Second
+	for _, objectCount := range []int{1, readerCount} {
+		runSimulated(t, func(f clientFixture) {
+			store := &refusingStore{Store: f.store, scheduler: f, err: failure}
+			client, endTime := objstore.NewClient(store, f, nil, objstore.ClientOptions{}), f.Now().Add(outageDuration)
+			requireNoError(t, sched.RunParallel(f, readerCount, readerCount, func(index int) error {
+				for ; f.Now().Before(endTime); f.Sleep(time.Second) {
+					_, _ = client.Get(objstore.PriorityRead, fmt.Sprint("refused", index%objectCount), 0, -1, endTime)
+				}
+				return nil
+			}))
+			if store.getCount > readerCount {
+				t.Errorf("%d GETs of %d objects with the error %q, expected at most %d", store.getCount, objectCount, failure, readerCount)
+			}
+		})
+	}
+}
+
+func TestOutageLimitsTheRequestRate(t *testing.T) {
+	requireOutageRate(t, errors.New("bad gateway"))
+	requireOutageRate(t, objstore.ErrMisconfigured)
+}
+
+func TestRefusalsFailNoReadThatTheStoreWouldServe(t *testing.T) {
+	runSimulated(t, func(f clientFixture) {
+		store := &refusingStore{Store: f.store, scheduler: f, err: objstore.ErrMisconfigured}
+		client := objstore.NewClient(store, f, nil, objstore.ClientOptions{})
+		readObject := func(name string, timeout time.Duration) error {
+			_, err := client.Get(objstore.PriorityRead, name, 0, -1, f.Now().Add(timeout))
+			return err
+		}
+		openBreaker := func() {
+			for range 100 {
+				if err := readObject("refused", time.Second); !errors.Is(err, objstore.ErrMisconfigured) {
+					t.Errorf("a refused read gave %v, expected ErrMisconfigured", err)
+				}
+			}
+		}
+		openBreaker()
+		requireNoError(t, readObject("other", 5*time.Millisecond))
+		openBreaker()
+		store.err = nil
+		requireNoError(t, readObject("refused", time.Second))
+	})
+}
