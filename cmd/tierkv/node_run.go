@@ -36,6 +36,8 @@ import (
 
 const (
 	bucketCheckTimeout = 3 * time.Second
+	// restartCheckTimeout is how long a restart waits for that check, since the first lease waits for a silent bucket too (I5).
+	restartCheckTimeout = 250 * time.Millisecond
 	// handoverTimeout bounds the leadership transfers of a shutdown, and drainTimeout the forwarded requests that follow them.
 	handoverTimeout = 5 * time.Second
 	drainTimeout    = resp.DefaultTimeout + time.Second
@@ -75,7 +77,13 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 		return fmt.Errorf("--data-dir %s: %w", options.dataDirectory, err)
 	}
 	options.node.DirectoryIdentity = disk.ReadIdentity()
-	store, err := openObjectStore(options.s3, node.IsDirectoryClaimed(disk), logger)
+	ctx, stopNode := context.WithCancel(ctx)
+	defer stopNode()
+	bucketFailures := make(chan error, 1)
+	store, err := openObjectStore(options.s3, node.IsDirectoryClaimed(disk), logger, func(err error) {
+		bucketFailures <- err
+		stopNode()
+	})
 	if err != nil {
 		return err
 	}
@@ -124,6 +132,8 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 	case errors.Is(err, node.ErrRetired):
 		log.queue.flushRecords(logFlushTimeout)
 		return restartProcess()
+	case err == nil && len(bucketFailures) > 0:
+		return <-bucketFailures
 	default:
 		return err
 	}
@@ -189,25 +199,45 @@ func openNodeListeners(options *nodeOptions, certificates *certificate.Source) (
 	return listeners, nil
 }
 
-// openObjectStore fails on a wrong bucket, but not on an outage, which must not keep a node from starting (I5).
-// Denied access may be such an outage, so it stops only a node's first start.
-func openObjectStore(config objstore.S3Config, hasStartedBefore bool, logger *slog.Logger) (objstore.Store, error) {
+// openObjectStore returns the error of judgeBucketCheck. If that takes a restart over restartCheckTimeout, it goes to handleLateFailure instead.
+func openObjectStore(config objstore.S3Config, hasStartedBefore bool, logger *slog.Logger, handleLateFailure func(error)) (objstore.Store, error) {
 	store, err := objstore.OpenBucket(sched.NewReal(), config)
 	if err != nil {
 		return nil, newUsageError("%w", err)
 	}
-	err = store.CheckBucket(time.Now().Add(bucketCheckTimeout))
+	result := make(chan error, 1)
+	go func() {
+		result <- judgeBucketCheck(store.CheckBucket(time.Now().Add(bucketCheckTimeout)), config.Bucket, hasStartedBefore, logger)
+	}()
+	if !hasStartedBefore {
+		return store, <-result
+	}
+	select {
+	case err = <-result:
+	case <-time.After(restartCheckTimeout):
+		go func() {
+			if err := <-result; err != nil {
+				handleLateFailure(err)
+			}
+		}()
+	}
+	return store, err
+}
+
+// judgeBucketCheck fails on a wrong bucket, but not on an outage, which must not keep a node from starting (I5).
+// Denied access may be such an outage, so it stops only a node's first start.
+func judgeBucketCheck(err error, bucket string, hasStartedBefore bool, logger *slog.Logger) error {
 	response, hasResponse := errors.AsType[*awshttp.ResponseError](err)
 	isDenied := hasResponse && response.HTTPStatusCode() == http.StatusForbidden
 	switch isMisconfigured := errors.Is(err, objstore.ErrMisconfigured); {
 	case isMisconfigured && !isDenied:
-		return nil, newUsageError("bucket %s: %w", config.Bucket, err)
+		return newUsageError("bucket %s: %w", bucket, err)
 	case isMisconfigured && !hasStartedBefore:
-		return nil, fmt.Errorf("bucket %s: %w", config.Bucket, err)
+		return fmt.Errorf("bucket %s: %w", bucket, err)
 	case err != nil:
 		logger.Warn("object storage is unavailable; starting without it", "error", err)
 	}
-	return store, nil
+	return nil
 }
 
 // serveNode returns the first failure of the node or a listener. When ctx ends, it hands over leadership, drains requests and returns nil.

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/objstore"
+)
+
+func TestRestartDoesNotWaitForSlowBucketCheck(t *testing.T) {
+	opened := make(chan struct{})
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		<-opened
+		w.WriteHeader(http.StatusNotFound)
+		_, _ = io.WriteString(w, "<Error><Code>NoSuchBucket</Code></Error>")
+	}))
+	defer store.Close()
+	config := objstore.S3Config{Endpoint: store.URL, Bucket: "b", UsePathStyle: true, AccessKey: "a", SecretKey: "s"}
+	failures := make(chan error, 1)
+	_, err := openObjectStore(config, true, slog.New(slog.DiscardHandler), func(err error) { failures <- err })
+	close(opened)
+	if err != nil {
+		t.Fatal(err)
+	}
+	select {
+	case err = <-failures:
+	case <-time.After(2 * bucketCheckTimeout):
+	}
+	if code := getExitCode(err); code != exitUsage {
+		t.Errorf("a late NoSuchBucket gives the exit code %d (%v), expected %d", code, err, exitUsage)
+	}
+}
