@@ -22,14 +22,6 @@ func listKeys[Key ~string](count int) (keys []Key) {
 	return keys
 }
 
-func addNodes(c *nodetest.Cluster, count int) {
-	for range count {
-		member := &nodetest.Member{Address: fmt.Sprintf("node%d:7401", len(c.Nodes)+1), Disk: vfs.NewMemory(c.Process)}
-		c.Nodes = append(c.Nodes, member)
-		c.StartNode(member)
-	}
-}
-
 // readAtRate reads 200 keys a second for duration, and returns the longest latency in simulated time.
 func readAtRate(c *nodetest.Cluster, duration time.Duration, getKey func(index int) string) (maxLatency time.Duration) {
 	const interval = 5 * time.Millisecond
@@ -120,7 +112,9 @@ func TestIdleClientFindsReplacementsOfAllKnownNodes(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		c.PutValue("value", "key")
 		original := slices.Clone(c.Nodes)
-		addNodes(c, len(original))
+		for range len(original) {
+			c.AddNode()
+		}
 		operator := c.Nodes[3].GetRouter()
 		c.RequireNoError(admin.WaitUntilReady(operator, 6, c.GetDeadline()))
 		c.RequireNoError(admin.DecommissionNodes(operator, []keyspace.NodeID{1, 2, 3}, nil, c.GetDeadline()))
@@ -136,7 +130,9 @@ func TestMovingLeaderDoesNotStallItsRange(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		keys := listKeys[string](30)
 		c.SplitAt(listKeys[keyspace.Key](len(keys))...)
-		addNodes(c, 6)
+		for range 6 {
+			c.AddNode()
+		}
 		maxLatency := readAtRate(c, 10*time.Second, func(index int) string { return keys[index%len(keys)] })
 		if moveCount := c.SumMetric("tierkv_placement_operations_total", "move", "ok"); moveCount < 15 || maxLatency > 50*time.Millisecond {
 			t.Fatalf("%.0f moves delayed a read by %s of simulated time, expected at least 15 and at most 50ms", moveCount, maxLatency)

@@ -113,6 +113,8 @@ type rangeRecord struct {
 	unreachableNodes []keyspace.NodeID
 	// failedLeaders are the leaders that could not reach a receiver since the last successful move.
 	failedLeaders []keyspace.NodeID
+	// cutReceivers are the receivers that failed checkReceiverLinks since the last successful move.
+	cutReceivers []keyspace.NodeID
 }
 
 func newCoordinator(s *service, term keyspace.Term) *coordinator {

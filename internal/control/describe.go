@@ -108,7 +108,7 @@ func (r *rangeRecord) describeRange(route *kv.Route, now time.Time) placement.Ra
 	described := placement.Range{
 		Descriptor: *descriptor, Leader: route.Leader, TargetLeader: r.targetLeader, TargetNodes: r.targetNodes,
 		IsBusy: r.isRunning || now.Before(r.busyUntil), IsHeld: now.Before(r.heldUntil), LastError: r.lastError,
-		UnreachableNodes: r.unreachableNodes, FailedLeaders: r.failedLeaders,
+		UnreachableNodes: r.unreachableNodes, FailedLeaders: r.failedLeaders, CutReceivers: r.cutReceivers,
 	}
 	if r.statsEpoch == descriptor.Epoch && r.statsTerm != 0 {
 		described.Stats = r.stats

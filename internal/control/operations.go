@@ -78,6 +78,9 @@ func (c *coordinator) transferLeadership(operation *placement.Operation) error {
 
 // moveRange resumes the move in short calls, so that it can abort as soon as the plan behind it is obsolete.
 func (c *coordinator) moveRange(descriptor *keyspace.Descriptor, nodes []keyspace.NodeID, reason placement.Reason, timeout time.Duration) error {
+	if err := c.checkReceiverLinks(descriptor, nodes); err != nil {
+		return err
+	}
 	request := nodeapi.NewChangeReplicasRequest(descriptor, nodes)
 	request.Reason = string(reason)
 	for deadline := c.Scheduler.Now().Add(timeout); ; {
@@ -101,11 +104,19 @@ func (c *coordinator) moveRange(descriptor *keyspace.Descriptor, nodes []keyspac
 }
 
 func (c *coordinator) canReceiveReplica(id keyspace.NodeID) bool {
+	node, isMember := c.findMember(id)
+	return isMember && node.CanReceive()
+}
+
+func (c *coordinator) findMember(id keyspace.NodeID) (placement.Node, bool) {
 	state, now := c.Host.GetSystemState(), c.Scheduler.Now()
 	node, isMember := state.FindNode(id)
+	if !isMember {
+		return placement.Node{}, false
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return isMember && c.describeMember(node, now, getDownTimeout(state)).CanReceive()
+	return c.describeMember(node, now, getDownTimeout(state)), true
 }
 
 func (c *coordinator) mergeRanges(operation *placement.Operation, moveTimeout time.Duration) error {
@@ -130,6 +141,9 @@ func (c *coordinator) finishOperation(operation *placement.Operation, records []
 	for _, record := range records {
 		record.isRunning, record.targetNodes = false, nil
 		if err != nil {
+			if cutLink, isCutLink := errors.AsType[*cutLinkError](err); isCutLink {
+				record.recordCutReceiver(cutLink.receiverID)
+			}
 			record.failureCount++
 			record.targetLeader, record.lastError, record.busyUntil = 0, err.Error(), now.Add(getBackoff(record.failureCount))
 			continue
@@ -138,7 +152,7 @@ func (c *coordinator) finishOperation(operation *placement.Operation, records []
 		if operation.Kind != placement.OperationMove {
 			record.busyUntil = reportedAt
 		} else {
-			record.failedLeaders = nil
+			record.failedLeaders, record.cutReceivers = nil, nil
 		}
 	}
 	failureCount := records[0].failureCount

@@ -123,6 +123,7 @@ func (s *service) registerMethods() {
 	registerCoordinatorMethod(s, PauseBalancing, (*coordinator).pauseBalancing)
 	registerCoordinatorMethod(s, PlanStripes, (*coordinator).planStripes)
 	nodeapi.RegisterNodeMethod(s.Methods, listRouteChanges, s.routes.serveChanges)
+	nodeapi.RegisterNodeMethod(s.Methods, probeLinks, s.handleLinkProbe)
 	nodeapi.RegisterNodeMethod(s.Methods, DescribeNode, s.monitor.describeNode)
 	nodeapi.RegisterNodeMethod(s.Methods, WaitSystemVersion, s.waitSystemVersion)
 }

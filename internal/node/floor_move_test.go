@@ -12,7 +12,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 // loseMovedReplica moves the range of "key" onto a node that shared no range with its voters, and rolls that node back.
@@ -152,10 +151,8 @@ func TestOldPowerLossBlocksNoChild(t *testing.T) {
 		c.StartNode(returning)
 		c.Sleep(10 * time.Second)
 		c.KillNode(returning)
-		for index, address := range []string{"node4:7401", "node5:7401"} {
-			member := &nodetest.Member{Address: address, Disk: vfs.NewMemory(c.Process)}
-			c.Nodes = append(c.Nodes, member)
-			c.StartNode(member)
+		for index := range 2 {
+			member := c.AddNode()
 			c.Sleep(5 * time.Second)
 			c.RequireNoError(admin.MoveReplica(c.Router, c.ListRanges()[0].Descriptor.ID, c.Nodes[index].GetNodeID(), member.GetNodeID(), c.GetDeadline()))
 		}

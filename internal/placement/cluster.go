@@ -84,6 +84,8 @@ type Range struct {
 	UnreachableNodes []keyspace.NodeID
 	// FailedLeaders are the leaders that could not reach a receiver since the last successful move.
 	FailedLeaders []keyspace.NodeID
+	// CutReceivers are the receivers of refused moves that had no link to another member.
+	CutReceivers []keyspace.NodeID
 }
 
 // OperationKind selects what an Operation does.

@@ -48,11 +48,20 @@ func (m *model) repairRanges() {
 // Once every possible leader has failed, the replica count takes precedence over the spread across zones.
 func (m *model) planRepair(r *rangeModel, target nodeSet) {
 	current := r.copyset.members
+	isKept := func(n *nodeModel) bool { return !n.mustEvacuate }
+	if target.subtractSet(current).containsAnyID(r.CutReceivers) {
+		// Another leader would change nothing. Without another receiver that helps, the move is retried.
+		other := m.selectRepairTarget(r, r.CutReceivers)
+		if len(other) == len(target) && (other.getZonePenalty() <= target.getZonePenalty() || other.countNodes(isKept) > current.countNodes(isKept)) {
+			if target = other; !m.canReceiveCopies(target.subtractSet(current)) {
+				return
+			}
+		}
+	}
 	if target.subtractSet(current).containsAnyID(r.UnreachableNodes) {
 		other := m.selectRepairTarget(r, r.UnreachableNodes)
 		isUsable := len(other) == len(target) && m.canReceiveCopies(other.subtractSet(current))
 		successor := r.selectFollower(dimensionLeaders, func(n *nodeModel) bool { return !slices.Contains(r.FailedLeaders, n.ID) })
-		isKept := func(n *nodeModel) bool { return !n.mustEvacuate }
 		isLastOption := successor == nil && other.countNodes(isKept) > current.countNodes(isKept)
 		if isUsable && (other.getZonePenalty() <= target.getZonePenalty() || isLastOption) {
 			target = other
