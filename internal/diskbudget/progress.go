@@ -34,6 +34,8 @@ func (b *Budget) IsFreeingSpace() bool {
 
 // MonitorBucket probes store with requests for objectName, which need not exist. It never returns.
 func (b *Budget) MonitorBucket(scheduler sched.Scheduler, store objstore.Store, objectName string) {
+	// A node can start at its limit, fall below it and return before the next tick.
+	b.upload.setDuration(uploadTimeout)
 	for ; ; sched.SleepUntilTick(scheduler, probeInterval) {
 		if b.GetState() < AtLimit {
 			b.upload.setDuration(uploadTimeout)

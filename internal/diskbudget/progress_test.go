@@ -31,3 +31,18 @@ func TestWritesFailOnlyOnceProbeIsOverdue(t *testing.T) {
 		}
 	}))
 }
+
+func TestWritesWaitOnNodeThatStartsAtItsLimit(t *testing.T) {
+	testcheck.RequireNoError(t, sched.NewSimulation(1).Run(func(process *sched.Process) {
+		files := Files{TableBytes: 80 * percentBytes}
+		budget := newTestBudget(&files)
+		budget.MeasureUsage()
+		process.Go(func() { budget.MonitorBucket(process, objstore.NewMemory(process), "probe") })
+		if process.Sleep(probeInterval); budget.GetState() != AtLimit || !budget.IsFreeingSpace() {
+			t.Errorf("writes fail in state %d before the first upload is overdue", budget.GetState())
+		}
+		if budget.AdvanceTime(uploadTimeout); budget.upload.isRunning() {
+			t.Errorf("an upload is still expected after %s", uploadTimeout)
+		}
+	}))
+}
