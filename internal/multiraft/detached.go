@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/consensus"
+	"github.com/curlew-grid/tierkv/internal/diskbudget"
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
@@ -160,6 +161,9 @@ func (m *Manager) startDetachedRemoval(key string, span keyspace.Span) {
 	m.Scheduler.Go(func() {
 		for isServed := false; !isServed; isServed = m.checkServed(span) == nil {
 			m.Scheduler.Sleep(m.Tuning.MaintenanceInterval)
+			if err := m.moveDetachedTables(key); err != nil {
+				m.Logger.Warn("cannot move the tables of a detached copy to the bucket", "error", err)
+			}
 		}
 		m.detached.mutex.Lock()
 		defer m.detached.mutex.Unlock()
@@ -167,6 +171,47 @@ func (m *Manager) startDetachedRemoval(key string, span keyspace.Span) {
 		m.detached.byKey[key].version.Release()
 		delete(m.detached.byKey, key)
 	})
+}
+
+// moveDetachedTables moves a copy's tables to the bucket while the disk is at its limit. No upload frees them, and the
+// range that displaced the copy needs this node's space for its writes.
+func (m *Manager) moveDetachedTables(key string) error {
+	for m.disk.GetState() >= diskbudget.AtLimit {
+		moves := m.selectDetachedMoves(key)
+		if len(moves) == 0 {
+			break
+		}
+		if err := m.moveTablesToOverflow(moves, func(copies tableCopies) { m.relocateDetachedTables(key, copies) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Manager) selectDetachedMoves(key string) (moves []tableMove) {
+	m.detached.mutex.Lock()
+	defer m.detached.mutex.Unlock()
+	detached, remainingBytes := m.detached.byKey[key], m.getOverflowMoveSize()
+	for _, reference := range detached.Hot.References {
+		isSelected := slices.ContainsFunc(moves, func(move tableMove) bool { return move.source.GetTablePosition() == reference.GetTablePosition() })
+		if remainingBytes > 0 && !reference.File.IsOverflow() && !isSelected {
+			moves, remainingBytes = append(moves, tableMove{source: reference, version: detached.version.Acquire()}), remainingBytes-reference.Info.Size
+		}
+	}
+	return moves
+}
+
+func (m *Manager) relocateDetachedTables(key string, copies tableCopies) {
+	m.detached.mutex.Lock()
+	defer m.detached.mutex.Unlock()
+	detached := m.detached.byKey[key]
+	if !detached.Hot.relocateTables(copies) {
+		return
+	}
+	previous := detached.version
+	detached.version = m.engine.NewVersion(detached.Hot.References)
+	m.commitCheckpoints(nil, checkpoint.Change{Key: key, Value: codec.Marshal(&detached.detachedRecord)})
+	previous.Release()
 }
 
 // resumeDetachedRemovals calls startDetachedRemoval for the copies of an earlier process.

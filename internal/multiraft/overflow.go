@@ -84,7 +84,7 @@ func (s *slot) ReportStalledAppend(isCommitted bool) {
 func (m *Manager) runOverflowMover() {
 	for {
 		m.overflowSignal.Wait(time.Time{})
-		if err := m.moveTablesToOverflow(); err != nil {
+		if err := m.moveTablesToOverflow(m.selectTableMoves(m.getOverflowMoveSize()), m.relocateTables); err != nil {
 			m.Logger.Warn("cannot move hot tables to the bucket", "error", err)
 			m.Scheduler.Sleep(m.Tuning.MaintenanceInterval)
 		} else {
@@ -96,7 +96,8 @@ func (m *Manager) runOverflowMover() {
 
 // tableMove is a local table that is to be moved to the bucket. version holds it.
 type tableMove struct {
-	source  engine.Reference
+	source engine.Reference
+	// rangeID is zero for a detached copy.
 	rangeID keyspace.RangeID
 	version *engine.Version
 }
@@ -128,9 +129,16 @@ func (m *Manager) selectTableMoves(targetBytes int64) (moves []tableMove) {
 	return moves
 }
 
-// moveTablesToOverflow stores one object. It is a small share of the disk, since reads of each moved table then need the bucket.
-func (m *Manager) moveTablesToOverflow() error {
-	moves := m.selectTableMoves(min(1+m.disk.GetLimit()*overflowMovePercent/100, m.Overflow.GetTargetFileSize()))
+// getOverflowMoveSize is a small share of the disk, since reads of each moved table then need the bucket.
+func (m *Manager) getOverflowMoveSize() int64 {
+	return min(1+m.disk.GetLimit()*overflowMovePercent/100, m.Overflow.GetTargetFileSize())
+}
+
+// tableCopies maps local tables to their copies in an overflow object.
+type tableCopies = map[engine.TablePosition]engine.Reference
+
+// moveTablesToOverflow stores one object, and releases the versions of moves.
+func (m *Manager) moveTablesToOverflow(moves []tableMove, relocate func(tableCopies)) error {
 	if len(moves) == 0 {
 		return nil
 	}
@@ -139,7 +147,7 @@ func (m *Manager) moveTablesToOverflow() error {
 	}
 	writer := m.engine.NewOverflowWriter()
 	defer writer.Close()
-	copies := map[engine.TablePosition]engine.Reference{}
+	copies := tableCopies{}
 	for _, move := range moves {
 		copied, err := writer.CopyTable(move.source)
 		if err != nil {
@@ -151,7 +159,7 @@ func (m *Manager) moveTablesToOverflow() error {
 	if err := writer.Finish(); err != nil {
 		return err
 	}
-	m.relocateTables(copies)
+	relocate(copies)
 	for _, move := range moves {
 		m.Logger.Warn("moved a hot table to the bucket for lack of disk space", "range", move.rangeID, "bytes", move.source.Info.Size)
 		m.metrics.overflowBytes.Add(float64(move.source.Info.Size))
@@ -160,7 +168,7 @@ func (m *Manager) moveTablesToOverflow() error {
 }
 
 // relocateTables switches all replicas that share a table to its copy, since the space is free only after the last one.
-func (m *Manager) relocateTables(copies map[engine.TablePosition]engine.Reference) {
+func (m *Manager) relocateTables(copies tableCopies) {
 	hasCopy := func(reference engine.Reference) bool {
 		_, isFound := copies[reference.GetTablePosition()]
 		return isFound
@@ -172,14 +180,17 @@ func (m *Manager) relocateTables(copies map[engine.TablePosition]engine.Referenc
 		}
 	})
 	m.waitUntil(stepTimeout, func() bool {
-		slots = m.editHotLists(slots, func(_ *slot, record *hotRecord) (isChanged bool) {
-			for i := range record.References {
-				if source := record.References[i]; hasCopy(source) {
-					record.References, isChanged = engine.RelocateTable(record.References, source, copies[source.GetTablePosition()])
-				}
-			}
-			return isChanged
-		})
+		slots = m.editHotLists(slots, func(_ *slot, record *hotRecord) bool { return record.relocateTables(copies) })
 		return len(slots) == 0
 	})
+}
+
+func (r *hotRecord) relocateTables(copies tableCopies) (isChanged bool) {
+	for i := range r.References {
+		source := r.References[i]
+		if copied, isFound := copies[source.GetTablePosition()]; isFound {
+			r.References, isChanged = engine.RelocateTable(r.References, source, copied)
+		}
+	}
+	return isChanged
 }

@@ -1,10 +1,12 @@
 package recovery_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/overflow"
@@ -96,6 +98,28 @@ func TestDetachedCopyIsRemovedOnceItsKeysAreServed(t *testing.T) {
 func TestFullDiskKeepsLastCopyInTheBucket(t *testing.T) {
 	nodetest.Run(t, newRangeOptions(6), func(c *nodetest.Cluster) {
 		replaceLastCopy(c, "a", true)
+		c.CollectGarbage()
+		c.RequireNoError(newClient(c).RecoverRanges(nil))
+		c.RequireContents()
+	})
+}
+
+func TestDetachedCopyLeavesAFullDisk(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(6), func(c *nodetest.Cluster) {
+		survivor := replaceLastCopy(c, "a", false)
+		restartSurvivor := func(diskLimit int64) {
+			c.KillNode(survivor)
+			survivor.DiskLimit = diskLimit
+			c.StartNode(survivor)
+		}
+		restartSurvivor(1)
+		c.WaitUntil("the detached copy has no table on the disk", func() bool {
+			capture := survivor.GetHost().(recovery.Replicas).CaptureDetachedCopies(keyspace.UserSpan)[0]
+			defer capture.View.Release()
+			references := capture.View.Hot.GetReferences()
+			return len(references) > 0 && !slices.ContainsFunc(references, func(r engine.Reference) bool { return !r.File.IsOverflow() })
+		})
+		restartSurvivor(0)
 		c.CollectGarbage()
 		c.RequireNoError(newClient(c).RecoverRanges(nil))
 		c.RequireContents()

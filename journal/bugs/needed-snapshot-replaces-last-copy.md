@@ -12,6 +12,6 @@ The same step precedes the removal of a replica that is in a needed snapshot's w
 
 **Rejected.** Refusing the snapshot stops a range with a live majority, and both halves if each needs the node. Uploading the keys would make the snapshot wait for the bucket, and no manifest could protect that object.
 
-**Cost.** A new checkpoint record. Until its keys are served, the copy's tables cannot be evicted, and the node asks for its ranges once per maintenance interval.
+**Cost.** A new checkpoint record. Until its keys are served, the copy's tables cannot be evicted, only [moved](detached-copy-fills-disk.md), and the node asks for its ranges once per maintenance interval.
 
 **Tests.** `TestNeededSnapshotKeepsLastCopy`, `TestFullDiskKeepsLastCopyInTheBucket` and `TestDetachedCopyIsRemovedOnceItsKeysAreServed` in internal/recovery.
