@@ -34,3 +34,13 @@ func TestNodeTrustsNewAuthorityWhileItsPairIsReplaced(t *testing.T) {
 	_, err := runHandshake(t, config, userFiles)
 	requireNoError(t, err)
 }
+
+func TestClientWaitsWhileAuthorityFileIsOverwritten(t *testing.T) {
+	files := createDirectory(t).GetUserFiles("u")
+	authority := readFiles(t, files).ca
+	requireNoError(t, os.Truncate(files.CA, 0))
+	writeErrs := make(chan error, 1)
+	time.AfterFunc(20*time.Millisecond, func() { writeErrs <- os.WriteFile(files.CA, []byte(authority), 0o600) })
+	_, err := OpenClient(files)
+	requireNoError(t, err, <-writeErrs)
+}

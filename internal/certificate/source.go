@@ -85,6 +85,9 @@ func OpenClient(files Files) (*Source, error) {
 // errMismatch is wrapped by the error for a certificate and a key that form no pair, as while both are being replaced.
 var errMismatch = errors.New("are no valid pair")
 
+// errNoAuthority is wrapped by the error for a CA file without a certificate, as while it is being overwritten.
+var errNoAuthority = errors.New("holds no PEM certificate")
+
 const (
 	renewalTimeout      = time.Second
 	renewalPollInterval = 10 * time.Millisecond
@@ -93,7 +96,7 @@ const (
 // openSource waits briefly for a renewal in progress, since it has no earlier pair to use.
 func openSource(s *Source) (*Source, error) {
 	err := s.reloadFiles()
-	for deadline := time.Now().Add(renewalTimeout); errors.Is(err, errMismatch) && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(renewalTimeout); (errors.Is(err, errMismatch) || errors.Is(err, errNoAuthority)) && time.Now().Before(deadline); {
 		time.Sleep(renewalPollInterval)
 		err = s.reloadFiles()
 	}
@@ -121,7 +124,7 @@ func (s *Source) loadContents(data contents) (err error) {
 	}
 	next := &material{contents: data, authorities: x509.NewCertPool()}
 	if !next.authorities.AppendCertsFromPEM([]byte(data.ca)) {
-		return fmt.Errorf("%s holds no PEM certificate", s.files.CA)
+		return fmt.Errorf("%s %w", s.files.CA, errNoAuthority)
 	}
 	if s.files.Certificate != "" {
 		if next.pair, err = tls.X509KeyPair([]byte(data.certificate), []byte(data.key)); err != nil {

@@ -72,7 +72,7 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 		grpc.ForceServerCodecV2(newBatchCodec()), grpc.MaxConcurrentStreams(maxConcurrentCalls), grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(transferTimeout),
 	}
 	if authenticator != nil {
-		options = append(options, grpc.ChainUnaryInterceptor(authorizeCall))
+		options = append(options, grpc.ChainUnaryInterceptor(authorizeCall), grpc.ChainStreamInterceptor(authenticateStream))
 	}
 	server.Server = rpc.NewServer(node.GetRouter().GetScheduler(), node, options...)
 	server.RegisterService(newKVDescription(), &kvService{router: node.GetRouter()})

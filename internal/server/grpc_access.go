@@ -75,6 +75,32 @@ func authorizeCall(ctx context.Context, message any, _ *grpc.UnaryServerInfo, ha
 	return response, err
 }
 
+// authenticateStream covers reflection and the health service's Watch. A router's stream authorizes each request itself.
+func authenticateStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	caller, isFound := auth.FindCaller(stream.Context())
+	if !isFound {
+		return status.Error(codes.Unauthenticated, "the call was not authenticated")
+	}
+	if info.FullMethod != tierkvv1.Batch_Exchange_FullMethodName {
+		stream = authenticatedStream{stream, caller}
+	}
+	return handle(service, stream)
+}
+
+// authenticatedStream sends a message only while its caller is a confirmed user.
+type authenticatedStream struct {
+	grpc.ServerStream
+	caller *auth.Caller
+}
+
+func (s authenticatedStream) SendMsg(message any) error {
+	waitForConfirmation(s.Context(), s.caller)
+	if _, err := s.caller.Authenticate(); err != nil {
+		return convertError(err, codes.Unavailable)
+	}
+	return s.ServerStream.SendMsg(message)
+}
+
 // authorizeMessage denies a message without a case, because the node forwards unary calls under its own certificate.
 func authorizeMessage(principal *access.Principal, message any) error {
 	switch message := message.(type) {
