@@ -12,4 +12,4 @@ Found by a model-run check of the clients.
 
 **Cost.** Slow conditional writes of all users are retried for about 3 s after a change. With TLS, each read of a stream has a second check and an allocation. A write that is in the log, or waits for an earlier entry to commit, still takes effect when the range commits again.
 
-**Tests.** `TestWriteThatWaitsForBucketEndsWithChangeOfUsers`, `TestReadOfStreamEndsWithItsUsersRights`.
+**Tests.** `TestWriteThatWaitsForBucketEndsWithChangeOfUsers`, `TestQueuedRangeDeletionEndsWithChangeOfUsers`, `TestReadOfStreamEndsWithItsUsersRights`.
