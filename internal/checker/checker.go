@@ -145,6 +145,7 @@ func (r *run) readFinalState(ctx context.Context) error {
 		name string
 		run  func(context.Context) error
 	}{
+		{"write through every client", r.workload.checkAllStores},
 		{"get every key", r.workload.getAllKeys},
 		{"check the counters", r.workload.checkCounters},
 		{"verify", r.operator.verifyCluster},

@@ -173,6 +173,26 @@ func (w *Workload) CheckProgress(ctx context.Context) error {
 	return nil
 }
 
+// checkAllStores requires a write and a read of each store to succeed. A history in which all calls of one have failed is legal.
+func (w *Workload) checkAllStores(ctx context.Context) error {
+	var group errgroup.Group
+	for _, s := range w.stores {
+		group.Go(func() error {
+			if err := retryUntilSuccess(ctx, func(ctx context.Context) error {
+				if err := w.writeUniqueKey(ctx, s, 0); err != nil {
+					return err
+				}
+				_, err := w.readKey(ctx, s, string(w.GetContendedKey()))
+				return err
+			}); err != nil {
+				return fmt.Errorf("client %s: %w", s.name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
 // FillDisks puts large values until each of its writers gets ErrDiskLimit. It returns their keys, and the latency of the slowest refusal.
 func (w *Workload) FillDisks(ctx context.Context) (keys []string, maxRefusalLatency time.Duration, err error) {
 	var writers errgroup.Group
