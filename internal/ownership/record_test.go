@@ -3,6 +3,7 @@ package ownership
 import (
 	"bytes"
 	"encoding/binary"
+	"reflect"
 	"testing"
 
 	"github.com/zeebo/xxh3"
@@ -12,10 +13,15 @@ import (
 )
 
 func FuzzDecodeRecord(f *testing.F) {
-	valid := encodeRecord(ownerRecord{
+	sample := ownerRecord{
 		Token: system.OwnerToken{Sequence: 7}, NodeID: 2, Address: "node2:7401", LostNodes: []keyspace.NodeID{1},
-		Positions: map[keyspace.NodeID][]byte{2: {1}, 3: {2}},
-	})
+		Positions: map[keyspace.NodeID][]byte{2: {1}, 3: {2}}, Successor: keyspace.ClusterID{4}, RebuildCount: 5,
+	}
+	valid := encodeRecord(sample)
+	// The target compares encodings, since an empty collection is decoded as nil. That misses a field that is not encoded.
+	if decoded, err := decodeRecord(valid); err != nil || !reflect.DeepEqual(decoded, sample) {
+		f.Fatalf("%+v was decoded as %+v with error %v", sample, decoded, err)
+	}
 	f.Add(valid[:len(valid)-checksumSize])
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, body []byte) {
