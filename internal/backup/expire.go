@@ -50,6 +50,8 @@ type expirer struct {
 	newestSequence int
 	// pending holds the unconfirmed summaries that would be kept if they were confirmed, as each still may be.
 	pending []*Summary
+	// keptPendingIDs names those that precede a complete backup. Their objects stay, and so do their markers, by which readers accept them.
+	keptPendingIDs []string
 	// abandonedIDs names the other unconfirmed summaries.
 	abandonedIDs []string
 }
@@ -154,8 +156,15 @@ func (e *expirer) findUnusedObjects() (map[string]int64, error) {
 		for _, o := range content.objects {
 			delete(unused, o.id.String())
 		}
+		if getSequence(summary.ID) <= e.newestSequence && !e.ShouldCancelUnfinished {
+			e.keptPendingIDs = append(e.keptPendingIDs, summary.ID)
+		}
 	}
 	return unused, nil
+}
+
+func (e *expirer) isKept(id string) bool {
+	return slices.Contains(e.KeptIDs, id) || slices.Contains(e.keptPendingIDs, id)
 }
 
 // deleteBackups deletes the catalogs of expired backups, and cancels unfinished ones.
@@ -165,7 +174,7 @@ func (e *expirer) deleteBackups() error {
 		return err
 	}
 	removedIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(markers)), func(id string) bool {
-		return slices.Contains(e.KeptIDs, id) || getSequence(id) > e.newestSequence && !e.ShouldCancelUnfinished
+		return e.isKept(id) || getSequence(id) > e.newestSequence && !e.ShouldCancelUnfinished
 	})
 	deletedIDs := slices.Concat(e.ExpiredIDs, e.abandonedIDs)
 	if err := e.location.DeleteFiles(summaryDirectory, deletedIDs); err != nil {
@@ -220,7 +229,7 @@ func (e *expirer) findUnfinished() error {
 			ids = append(ids, summary.ID)
 		}
 	}
-	if index := slices.IndexFunc(ids, func(id string) bool { return !slices.Contains(e.KeptIDs, id) }); index >= 0 {
+	if index := slices.IndexFunc(ids, func(id string) bool { return !e.isKept(id) }); index >= 0 {
 		e.UnfinishedID = ids[index]
 	}
 	return errors.Join(markersErr, err)

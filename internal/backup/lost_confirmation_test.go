@@ -36,3 +36,15 @@ func TestLostConfirmationSelectsNoEarlierBackup(t *testing.T) {
 		c.RequireNoError(err)
 	})
 }
+
+func TestExpiryKeepsABackupWithoutConfirmationListed(t *testing.T) {
+	nodetest.Run(t, sourceOptions, func(c *nodetest.Cluster) {
+		location := backup.DirectoryLocation(t.TempDir())
+		earlier := createBackup(c, backup.Options{Location: location})
+		replaceObjects(c)
+		createBackup(c, backup.Options{Location: location})
+		c.RequireNoError(os.Remove(listFiles(t, location, "confirmed/*/"+earlier.ID)[0]))
+		expireBackups(c, location, backup.ExpireOptions{KeptCount: 2})
+		requireIntactBackups(t, c, location, 2)
+	})
+}

@@ -21,6 +21,8 @@ const (
 	successorFencePrefix = "successor-"
 	lostNodeFenceFormat  = "lost-%d"
 	rebuildFenceFormat   = "rebuild-%d"
+	// unownedFenceName preserves the absence of the owner record, which a successor's fence ends.
+	unownedFenceName = "unowned"
 )
 
 // GetFencePrefix returns the prefix of a cluster's fences. They are beside the nodes' records, since a return to
@@ -95,6 +97,23 @@ func readStoredRecord(objects *objstore.Client, clusterID keyspace.ClusterID, de
 	return readRecordOrSubstitute(newRecoverySource(objects, deadline), clusterID)
 }
 
+// IsUnowned reports whether a cluster's owner record is absent, or was when a successor fenced it.
+func IsUnowned(objects *objstore.Client, clusterID keyspace.ClusterID, deadline time.Time) (bool, error) {
+	_, err := objects.GetAttributes(objstore.PriorityRead, GetObjectName(clusterID), deadline)
+	if err != nil {
+		return errors.Is(err, objstore.ErrNotFound), ignoreNotFound(err)
+	}
+	_, err = objects.GetAttributes(objstore.PriorityRead, GetFencePrefix(clusterID)+unownedFenceName, deadline)
+	return err == nil, ignoreNotFound(err)
+}
+
+func ignoreNotFound(err error) error {
+	if errors.Is(err, objstore.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
 // FenceCluster stores a token that is foreign to every history of clusterID, which then deletes nothing and stops.
 // It returns the cluster that has fenced it first, which need not be successor.
 func FenceCluster(
@@ -104,7 +123,10 @@ func FenceCluster(
 	for {
 		// The version is read first, so a record that is replaced in between fails the conditional put.
 		attributes, err := objects.GetAttributes(source.priority, name, deadline)
-		if err != nil && !errors.Is(err, objstore.ErrNotFound) {
+		if errors.Is(err, objstore.ErrNotFound) {
+			err = objects.PutVerified(source.priority, GetFencePrefix(clusterID)+unownedFenceName, []byte{0}, deadline)
+		}
+		if err != nil {
 			return keyspace.ClusterID{}, err
 		}
 		stored, err := readRecordOrSubstitute(source, clusterID)

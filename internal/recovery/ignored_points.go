@@ -1,12 +1,10 @@
 package recovery
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/ownership"
 	"github.com/curlew-grid/tierkv/internal/recoverypoint"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -51,11 +49,11 @@ func (s *service) serveCheckLastCopies(request lastCopiesRequest) (kv.Empty, err
 // serveCheckOwnerRecord detects a return to snapshots from the deletion of the record until the next token, which
 // follows the list of abandoned points.
 func (s *service) serveCheckOwnerRecord(clusterID keyspace.ClusterID) (kv.Empty, error) {
-	name := ownership.GetObjectName(clusterID)
-	_, err := s.Objects.GetAttributes(objstore.PriorityRead, name, s.getDeadline())
-	if errors.Is(err, objstore.ErrNotFound) {
-		err = kv.NewError(kv.StatusInvalid, "object %q is absent, as during a return to snapshots, so the newest points may "+
-			"be abandoned; give --point the last point of `tierkv recover list` that precedes the snapshots, if there were any", name)
+	isUnowned, err := ownership.IsUnowned(s.Objects, clusterID, s.getDeadline())
+	if isUnowned {
+		err = kv.NewError(kv.StatusInvalid, "object %q is or was absent, as during a return to snapshots, so the newest points may "+
+			"be abandoned; give --point the last point of `tierkv recover list` that precedes the snapshots, if there were any",
+			ownership.GetObjectName(clusterID))
 	}
 	return kv.Empty{}, err
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/ownership"
 )
 
 // returnToSnapshotsWithoutPoints returns a copy of c with key "a", all of whose points the abandoned history has deleted.
@@ -186,6 +188,12 @@ func TestLossOfAllDisksDuringSnapshotReturn(t *testing.T) {
 			if precedesTakeover {
 				if !strings.Contains(fmt.Sprint(err), "--point") {
 					t.Fatalf("the error is %v, expected a refusal that names --point", err)
+				}
+				// An interrupted recovery has stored an owner record, and its cluster is lost too.
+				_, err = ownership.FenceCluster(objstore.NewClient(c.Bucket, c.Process, nil, objstore.ClientOptions{}), state.ClusterID, keyspace.ClusterID{1}, c.GetDeadline())
+				c.RequireNoError(err)
+				if err = newClient(next).RecoverCluster(state.ClusterID, 0); !strings.Contains(fmt.Sprint(err), "--point") {
+					t.Fatalf("after the fence the error is %v, expected a refusal that names --point", err)
 				}
 				point, _ := state.Recovery.GetNewestPoint()
 				err = newClient(next).RecoverCluster(state.ClusterID, point.ID)

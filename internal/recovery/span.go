@@ -3,6 +3,7 @@ package recovery
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
@@ -48,8 +49,8 @@ func (c Client) RecoverSpan(span keyspace.Span, pointID keyspace.GCEpoch) error 
 	if state, err = c.replacePin(state, pin); err != nil {
 		return err
 	}
-	if err := checkEntries(); kv.GetStatus(err) == kv.StatusFailed {
-		// Nothing was loaded, so only an earlier, interrupted command still needs a pin.
+	if err := checkEntries(); slices.Contains([]kv.Status{kv.StatusFailed, kv.StatusInvalid, kv.StatusDenied}, kv.GetStatus(err)) {
+		// Nodes of an earlier release refuse the check. Nothing was loaded, so only an earlier, interrupted command still needs a pin.
 		if !previousPin.IsActive() {
 			return errors.Join(err, c.releasePin(state))
 		}

@@ -1,0 +1,30 @@
+package recovery_test
+
+import (
+	"testing"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/recovery"
+)
+
+// Nodes of an earlier release refuse the check as invalid or, with TLS, as denied.
+func TestRefusedCheckOfSpanRecoveryLeavesNoPin(t *testing.T) {
+	for _, status := range []kv.Status{kv.StatusInvalid, kv.StatusDenied} {
+		nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+			c.PutValue("value", "a")
+			r := c.NewFilteredRouter(func(request *kv.Request) error {
+				if request.Method == "recovery.check_entry" {
+					return kv.NewError(status, "unknown method")
+				}
+				return nil
+			})
+			defer r.Close()
+			err := recovery.Client{Router: r, Deadline: c.GetDeadline()}.RecoverSpan(keyspace.UserSpan, publishPoint(c))
+			if pin := c.ReadSystemState().Recovery.Pin; kv.GetStatus(err) != status || pin.IsActive() {
+				t.Errorf("the error is %v and the pin %+v, expected status %v and no pin", err, pin, status)
+			}
+		})
+	}
+}
