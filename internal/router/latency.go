@@ -15,6 +15,8 @@ const (
 	slowTicks = attemptTicks - latencyMarginTicks
 	// lateAnswerTicks is how long after its sending the answer to an attempt that timed out is still measured.
 	lateAnswerTicks = int(30 * time.Second / tickInterval)
+	// minBytesPerTick adds a second for each MiB to the timeout of an attempt, which stays inside the deduplication window.
+	minBytesPerTick = (1 << 20) / int64(time.Second/tickInterval)
 )
 
 // latencyTracker adapts the timeout of attempts to a node's backlog. With a fixed timeout, a node that is further behind
@@ -54,7 +56,7 @@ func (t *latencyTracker) measureAnswers(answers []answer, inFlight *inFlightTabl
 
 // getTimeoutTick considers the answers since attemptTicks before the attempt was sent.
 func (t *latencyTracker) getTimeoutTick(s slot) int {
-	timeoutTicks := attemptTicks << s.operation.attempts.stallCount
+	timeoutTicks := attemptTicks<<s.operation.attempts.stallCount + int(s.weight/minBytesPerTick)
 	if index := sort.Search(len(t.samples), func(i int) bool { return t.samples[i].answerTick >= s.sentTick-attemptTicks }); index < len(t.samples) {
 		timeoutTicks = max(timeoutTicks, t.samples[index].latencyTicks+latencyMarginTicks)
 	}

@@ -10,6 +10,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/prefetch"
 )
 
+// minAnnouncedSize takes half of stallTicks at 4 Mbit/s.
+const minAnnouncedSize = 128 << 10
+
 func (c *connection) sendRequests() error {
 	stream, err := c.dialNode()
 	if err != nil {
@@ -24,11 +27,22 @@ func (c *connection) sendRequests() error {
 		frame, sendTime := c.takeFrame()
 		if frame == nil {
 			c.sendable.Wait(sendTime)
-		} else if err := frame.sendAndRelease(stream, c.isCompressing.Load()); err != nil {
+		} else if err := c.sendFrame(stream, frame, sendTime); err != nil {
 			return err
 		}
 	}
 	return errClosed
+}
+
+// sendFrame announces a large frame with an empty one. The node then sends heartbeats while the large one arrives,
+// so a slow link does not look like a stall.
+func (c *connection) sendFrame(stream Stream, frame *frameBuffer, now time.Time) error {
+	if len(frame.data) >= minAnnouncedSize && !c.isLocal {
+		if err := beginFrame(now, 0).sendAndRelease(stream, false); err != nil {
+			return err
+		}
+	}
+	return frame.sendAndRelease(stream, c.isCompressing.Load())
 }
 
 func isLoopback(address string) bool {

@@ -48,6 +48,7 @@ type session struct {
 	hasCompletedRead bool // which must not wait for writes
 	pacer            pacer
 	isSenderIdle     bool // the sender waits without a deadline
+	isFrameAnnounced bool // the last frame was empty, so a large one is arriving
 	isClosed         bool
 }
 
@@ -137,6 +138,7 @@ func (s *session) admitFrame(frame []byte, calls []*kv.Call) ([]*kv.Call, error)
 	defer s.mutex.Unlock()
 	s.unansweredCount += len(calls)
 	s.writeCount += writeCount
+	s.isFrameAnnounced = len(calls) == 0
 	if s.isSenderIdle {
 		s.isSenderIdle = false
 		s.sendable.Notify()
@@ -190,7 +192,7 @@ func (s *session) waitForResponses(spare []*sessionCall) (calls []*sessionCall, 
 			deadline = s.pacer.getSendTime(count, s.unansweredCount, s.writeCount+count, now)
 		}
 		isOpen = !s.isClosed
-		if isDue := !now.Before(deadline); !isOpen || isDue && s.unansweredCount > 0 {
+		if isDue := !now.Before(deadline); !isOpen || isDue && (s.unansweredCount > 0 || s.isFrameAnnounced) {
 			calls, s.completed = s.completed, spare[:0]
 			s.unansweredCount -= len(calls)
 			s.pacer, s.hasCompletedRead = pacer{}, false
