@@ -41,7 +41,7 @@ type model struct {
 }
 
 type zoneModel struct {
-	// outageCount counts the nodes that are down or came back within repair_delay.
+	// outageCount counts the nodes that are down or stalled, or came back within repair_delay.
 	nodeCount, outageCount int
 	receiverCount          int
 	meanUtilization        [dimensionCount]float64
@@ -127,7 +127,7 @@ func (m *model) addNodes() {
 		if n.State.KeepsReplicas() {
 			m.keeperCount++
 			zone.nodeCount++
-			if !n.IsLive || m.Now.Sub(n.LivenessChangedAt) < m.Settings.RepairDelay {
+			if !n.IsLive || !n.StalledSince.IsZero() || m.Now.Sub(n.LivenessChangedAt) < m.Settings.RepairDelay {
 				zone.outageCount++
 			}
 		}
