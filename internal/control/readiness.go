@@ -17,6 +17,8 @@ type Readiness struct {
 	nodeObstacle error
 	// obstaclePeers are the peers that were unreachable when a verdict last set nodeObstacle.
 	obstaclePeers []keyspace.NodeID
+	// obstacleReportCount is how many more reports must fail before the verdict in nodeObstacle lapses.
+	obstacleReportCount int
 	// wasRedundant stays set, so that the failure of one node does not take all others out of a load balancer.
 	wasRedundant      bool
 	isSystemReachable bool
@@ -57,9 +59,15 @@ func (r *Readiness) recordReport(nodeID keyspace.NodeID, load *nodeapi.NodeLoad,
 	isLinkStillCut := slices.ContainsFunc(r.obstaclePeers, func(id keyspace.NodeID) bool { return slices.Contains(load.UnreachablePeers, id) })
 	if verdict != nil && verdict.WeakestNode == nodeID {
 		r.nodeObstacle, r.obstaclePeers = errors.New(verdict.WeakestNodeObstacle), slices.Clone(load.UnreachablePeers)
+		r.obstacleReportCount = missedReportCount
+	} else if err != nil && r.obstacleReportCount > 0 {
+		// A lost report or a new system leader ends no lag or full disk. A disk that stays full keeps the verdict.
+		if !load.IsAtDiskLimit {
+			r.obstacleReportCount--
+		}
 	} else if response.IsVerdictConclusive || err != nil && canVote(load) && !isLinkStillCut {
 		// An outage of the system range must not keep a node that has recovered out of service.
-		r.nodeObstacle, r.obstaclePeers = nil, nil
+		r.nodeObstacle, r.obstaclePeers, r.obstacleReportCount = nil, nil, 0
 	}
 	switch {
 	case err != nil:
