@@ -112,7 +112,7 @@ func TestIdleClientFindsReplacementsOfAllKnownNodes(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		c.PutValue("value", "key")
 		original := slices.Clone(c.Nodes)
-		for range len(original) {
+		for range original {
 			c.AddNode()
 		}
 		operator := c.Nodes[3].GetRouter()

@@ -71,7 +71,8 @@ func (c *coordinator) transferLeadership(operation *placement.Operation) error {
 	if !c.isLeading() {
 		return errDeposed
 	}
-	request := nodeapi.TransferRequest{NodeID: operation.Leader}
+	isOptional := operation.Reason == placement.ReasonLoad || operation.Reason == placement.ReasonCount
+	request := nodeapi.TransferRequest{NodeID: operation.Leader, IsOptional: isOptional}
 	_, err := router.CallRange(c.Router, nodeapi.TransferLeadership, operation.Range.Span.Start, request, c.Scheduler.Now().Add(transferTimeout))
 	return err
 }

@@ -172,7 +172,7 @@ func (b *Balancer) startTransfers(transfers []transfer) {
 	for _, t := range transfers {
 		b.Scheduler.Go(func() {
 			defer b.runningCount.Add(-1)
-			request, deadline := nodeapi.TransferRequest{NodeID: t.receiver}, b.Scheduler.Now().Add(transferTimeout)
+			request, deadline := nodeapi.TransferRequest{NodeID: t.receiver, IsOptional: true}, b.Scheduler.Now().Add(transferTimeout)
 			if _, err := router.CallRange(b.Router, nodeapi.TransferLeadership, t.start, request, deadline); err != nil {
 				b.Logger.Debug("cannot transfer a leadership to a less busy node", "receiver", t.receiver, "error", err)
 			} else {

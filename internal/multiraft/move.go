@@ -235,6 +235,10 @@ func (s *slot) transferLeadership(_ nodeapi.RangeTarget, request nodeapi.Transfe
 	if verdict := health.Report.Verdict; verdict.State == degradation.StateDegraded {
 		return done, fmt.Errorf("node %d is degraded (%s)", request.NodeID, verdict.Finding)
 	}
+	// The range serves no write during a transfer, whose messages wait in the receiver's queue several times.
+	if delay := health.QueueDelay.High; request.IsOptional && delay >= m.Tuning.TransferTimeout/4 {
+		return done, fmt.Errorf("node %d is overloaded (queue delay %s)", request.NodeID, delay)
+	}
 	hasStarted := false
 	s.run(func(r *replica.Replica) {
 		member, isMember := r.GetState().Descriptor.FindReplicaOnNode(request.NodeID)

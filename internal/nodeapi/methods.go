@@ -85,6 +85,8 @@ func NewChangeReplicasRequest(descriptor *keyspace.Descriptor, nodeIDs []keyspac
 // TransferRequest is the request of TransferLeadership.
 type TransferRequest struct {
 	NodeID keyspace.NodeID `cbor:"1,keyasint"`
+	// IsOptional makes the call fail if that node is too busy to take over promptly.
+	IsOptional bool `cbor:"2,keyasint,omitempty"`
 }
 
 // InitializeRequest is the request of Initialize.

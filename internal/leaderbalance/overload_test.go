@@ -1,0 +1,81 @@
+package leaderbalance_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/router"
+)
+
+// startOverload lets each node run for at most maxRunTime between pauses, since simulated tasks take no time.
+func startOverload(c *nodetest.Cluster, pause, maxRunTime time.Duration) (stop func()) {
+	isRunning := true
+	for index, member := range c.Nodes {
+		c.GoAfter(pause*time.Duration(index)/3, func() {
+			for ; isRunning; c.Sleep(time.Duration(c.Random().Int64N(int64(maxRunTime)))) {
+				c.PauseNode(member)
+				c.Sleep(pause)
+				c.ResumeNode(member)
+			}
+		})
+	}
+	return func() { isRunning = false }
+}
+
+func TestOverloadedNodesAreGivenNoLeaderships(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Settings: []string{"auto_balance=false"}}, func(c *nodetest.Cluster) {
+		for index := range 12 {
+			key, leader := fmt.Sprintf("k%02d", index), c.Nodes[min(index, 2)]
+			c.SplitAt(keyspace.Key(key))
+			c.Sleep(time.Second)
+			request := nodeapi.TransferRequest{NodeID: leader.GetNodeID()}
+			_, err := router.CallRange(c.Router, nodeapi.TransferLeadership, keyspace.Key(key), request, c.GetDeadline())
+			c.RequireNoError(err)
+		}
+		stopOverload := startOverload(c, 150*time.Millisecond, 10*time.Millisecond)
+		isOverloaded := true
+		for _, key := range []string{"k00", "k01", "k02"} {
+			c.Go(func() {
+				for ; isOverloaded; c.Sleep(20 * time.Millisecond) {
+					c.Go(func() { c.GetKey(key) })
+				}
+			})
+		}
+		countTransfers := func() float64 { return c.SumMetric("tierkv_placement_operations_total", "transfer", "count", "ok") }
+		c.Sleep(5 * time.Second)
+		c.SetSetting("auto_balance", "true")
+		c.Sleep(10 * time.Second)
+		if count := countTransfers(); count > 0 {
+			t.Errorf("%.0f leaderships were transferred to overloaded nodes", count)
+		}
+		stopOverload()
+		isOverloaded = false
+		c.WaitUntil("leaderships are balanced", func() bool { return countTransfers() > 0 })
+	})
+}
+
+func TestKnownIssueStarvedNodesLoseLeaders(t *testing.T) {
+	options := nodetest.Options{Settings: []string{"auto_balance=false"}}
+	nodetest.RunKnownIssue(t, options, "a range holds elections, which leave its writes in doubt, although no node has failed", func(c *nodetest.Cluster, isStarved bool) bool {
+		c.PutValue("value", "key")
+		pause := 150 * time.Millisecond
+		if isStarved {
+			pause = 4 * time.Second
+		}
+		getTerm := func() keyspace.Term {
+			route, err := router.CallRange(c.Router, nodeapi.DescribeRange, "key", kv.Empty{}, c.GetDeadline())
+			c.RequireNoError(err)
+			return route.Term
+		}
+		c.Sleep(5 * time.Second)
+		initialTerm, stopOverload := getTerm(), startOverload(c, pause, 10*time.Second)
+		c.Sleep(time.Minute)
+		stopOverload()
+		return getTerm() > initialTerm
+	})
+}
