@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -58,10 +59,11 @@ func (o *Operation) String() string {
 // register is the model of one key.
 //
 // A write with an unknown outcome may take effect at any later time. Leaving such writes open makes the search exponential,
-// so the model only counts them, and spends one when a later operation cannot be explained otherwise.
+// so the model only lists them, and spends one when a later operation cannot be explained otherwise.
 type register struct {
-	value                               ValueID
-	unknownPutCount, unknownDeleteCount int
+	value ValueID
+	// unknownWrites concatenates their results of encodeUnknownWrite, since a state must be comparable.
+	unknownWrites string
 	// writtenAt is the start of the last write that has a Lifetime, or earlier.
 	writtenAt time.Duration
 }
@@ -83,10 +85,8 @@ func (r register) applyOperation(o *Operation) (next register, isLegal bool) {
 	switch {
 	case !o.IsWrite:
 		return r, r.value == o.Value
-	case o.Status == kv.StatusUnknown && o.Value == ValueAbsent:
-		r.unknownDeleteCount++
 	case o.Status == kv.StatusUnknown:
-		r.unknownPutCount++
+		r.unknownWrites += encodeUnknownWrite(o.Value, o.Condition, o.Expected)
 	case o.Status == kv.StatusConditionFailed:
 		return r, !r.isConditionMet(o)
 	case !r.isConditionMet(o):
@@ -103,19 +103,43 @@ func (r register) listSuccessors(o *Operation) (successors []any) {
 	if next, isLegal := r.applyOperation(o); isLegal {
 		return []any{next}
 	}
-	candidates := []register{
-		{valueUnread, r.unknownPutCount - 1, r.unknownDeleteCount, 0},
-		{ValueAbsent, r.unknownPutCount, r.unknownDeleteCount - 1, 0},
-	}
+	candidates := slices.Concat(r.spendUnknownWrite(valueUnread), r.spendUnknownWrite(ValueAbsent))
 	if o.Lifetime > 0 && o.End.Elapsed >= r.writtenAt+o.Lifetime {
-		candidates = append(candidates, register{ValueAbsent, r.unknownPutCount, r.unknownDeleteCount, 0})
+		candidates = append(candidates, register{unknownWrites: r.unknownWrites})
 	}
 	for _, spent := range candidates {
-		if next, isLegal := spent.applyOperation(o); isLegal && min(spent.unknownPutCount, spent.unknownDeleteCount) >= 0 {
+		if next, isLegal := spent.applyOperation(o); isLegal {
 			successors = append(successors, next)
 		}
 	}
 	return successors
+}
+
+// encodeUnknownWrite gives the same text to writes that no operation can distinguish.
+func encodeUnknownWrite(value ValueID, condition kv.Condition, expected ValueID) string {
+	kind := "put "
+	if value == ValueAbsent {
+		kind = "delete "
+	}
+	if condition != kv.ConditionEquals {
+		expected = ValueAbsent
+	}
+	return kind + strconv.Itoa(int(condition)) + " " + strconv.Itoa(int(expected)) + ";"
+}
+
+// spendUnknownWrite returns the state after an unknown write of value whose condition is met, if there is one.
+// It takes the narrowest condition, because a wider one is met in every state in which that one is.
+func (r register) spendUnknownWrite(value ValueID) []register {
+	if r.unknownWrites == "" {
+		return nil
+	}
+	for _, condition := range []kv.Condition{kv.ConditionEquals, kv.ConditionPresent, kv.ConditionAbsent, kv.ConditionNone} {
+		before, after, isFound := strings.Cut(r.unknownWrites, encodeUnknownWrite(value, condition, r.value))
+		if isFound && r.isConditionMet(&Operation{Condition: condition, Expected: r.value}) {
+			return []register{{value: value, unknownWrites: before + after}}
+		}
+	}
+	return nil
 }
 
 var registerModel = (&porcupine.NondeterministicModel{

@@ -30,6 +30,10 @@ func TestHistoryCheckSeparatesLegalFromIllegal(t *testing.T) {
 		{"unknown put is read before its call", []Operation{read(1), write(1, unknown)}, false},
 		{"unknown delete takes effect late", []Operation{write(0, unknown), write(1, ok), read(0)}, true},
 		{"unknown delete takes effect twice", []Operation{write(0, unknown), write(1, ok), read(0), write(2, ok), read(0)}, false},
+		{"unknown delete of another value excuses a loss", []Operation{
+			write(1, ok), read(1), write(2, ok), {IsWrite: true, Status: unknown, Condition: kv.ConditionEquals, Expected: 1}, read(0),
+		}, false},
+		{"unknown delete of an absent key excuses a loss", []Operation{write(1, ok), writeIfAbsent(0, unknown), read(0)}, false},
 		{"unread put fails a condition", []Operation{write(1, unknown), writeIfAbsent(2, conditionFailed)}, true},
 		{"condition fails without cause", []Operation{writeIfAbsent(2, conditionFailed)}, false},
 		{"condition is ignored", []Operation{write(1, ok), writeIfAbsent(2, ok)}, false},
