@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/retirement"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -62,10 +64,11 @@ func (m *machine) listMemberships() (descriptors []keyspace.Descriptor) {
 	return descriptors
 }
 
-// isNodeLost reports whether the disk of a node may be gone: it is the damaged one, or no machine runs that node.
+// isNodeLost reports whether the disk of a node may be gone: it is the damaged one, or no machine has that node.
+// A node that is merely down is not lost.
 func (c *cluster) isNodeLost(nodeID keyspace.NodeID) bool {
-	isRunning := slices.ContainsFunc(c.machines, func(m *machine) bool { return m.getNodeID() == nodeID })
-	return c.damagedMachine != nil && (!isRunning || nodeID == c.damagedNodeID && nodeID != c.unmountedNodeID)
+	isPresent := slices.ContainsFunc(c.machines, func(m *machine) bool { return cmp.Or(m.getNodeID(), m.stoppedNodeID) == nodeID })
+	return c.damagedMachine != nil && (!isPresent || nodeID == c.damagedNodeID && nodeID != c.unmountedNodeID)
 }
 
 // holdMachines kills the processes or cuts the power of machines at one instant.
@@ -169,62 +172,53 @@ func (c *cluster) unmountDisk() {
 	c.isDiskUnmounted = false
 }
 
-// watchRetiredFiles checks that retired files are deleted only once no range counts on their node as a voter (I15).
-func (c *cluster) watchRetiredFiles() {
-	// While clearID was the damaged node, clearDisk had no retired files. Any later ones are therefore that node's.
-	var clearDisk *vfs.Memory
-	var clearID keyspace.NodeID
-	// A power loss can restore a part of a deleted archive, which still belongs to the node that it was checked for.
-	checkedArchives := map[retiredArchive]bool{}
-	listUncheckedArchives := func(m *machine) []retiredArchive {
-		return slices.DeleteFunc(m.listRetiredArchives(), func(archive retiredArchive) bool { return checkedArchives[archive] })
+// auditedDisk is a node's file system, which checks each removal before it takes effect.
+type auditedDisk struct {
+	*vfs.Memory
+	machine *machine
+}
+
+func (d auditedDisk) Remove(name string) error {
+	d.checkRemoval(name)
+	return d.Memory.Remove(name)
+}
+
+func (d auditedDisk) RemoveAll(name string) error {
+	d.checkRemoval(name)
+	return d.Memory.RemoveAll(name)
+}
+
+// checkRemoval checks that retired files are deleted only once no range counts on their node as a voter (I15).
+func (d auditedDisk) checkRemoval(name string) {
+	c := d.machine.cluster
+	if getTopDirectory(name) != "retired" {
+		return
 	}
-	for ; ; c.process.Sleep(pollInterval) {
-		m, retiredID := c.damagedMachine, c.damagedNodeID
-		if m == nil {
-			continue
-		} else if len(listUncheckedArchives(m)) == 0 {
-			clearDisk, clearID = m.disk, retiredID
-			continue
-		} else if m.getNodeID() <= retiredID && (m.disk != clearDisk || retiredID != clearID) {
-			continue
-		}
-		disk, archives := m.disk, listUncheckedArchives(m)
-		for len(listUncheckedArchives(m)) > 0 {
-			c.process.Sleep(pollInterval)
-		}
-		// A power loss can undo a rename whose sync failed. The WAL is then in its old directory, with the marker.
-		if m.hasDirectory("wal") && m.hasDirectory("RETIRED") {
+	archives, err := retirement.ListArchives(d.Clone())
+	if err != nil {
+		c.failRun("list the archives on %s: %w", d.machine.address, err)
+	}
+	for _, m := range c.machines {
+		m.recordRoutes()
+	}
+	for _, archive := range archives {
+		if !strings.HasPrefix(name+"/", archive.Directory+"/") && name != "retired" {
 			continue
 		}
-		// The observer must have seen the descriptors as of the deletion.
-		c.process.Sleep(2 * pollInterval)
+		c.coverage["state: removal of retired files"]++
 		for _, route := range c.newestRoutes.List(keyspace.Span{}) {
-			member, isMember := route.Descriptor.FindReplicaOnNode(retiredID)
-			if m.disk == disk && isMember && member.Role == keyspace.RoleVoter {
-				c.failRun("%s deleted the files of node %d, a voter of %v (I15)", m.address, retiredID, route.Descriptor)
+			if member, isMember := route.Descriptor.FindReplicaOnNode(archive.Owner.NodeID); isMember && member.Role == keyspace.RoleVoter {
+				c.failRun("%s deleted %s of node %d, a voter of %v (I15)", d.machine.address, name, archive.Owner.NodeID, route.Descriptor)
 			}
 		}
-		for _, archive := range archives {
-			checkedArchives[archive] = true
-		}
 	}
 }
 
-type retiredArchive struct {
-	disk      *vfs.Memory
-	directory string
-}
-
-// listRetiredArchives names an archive once for each of its WAL files. It ignores the file OWNER, which a power loss can
-// restore after the deletion of its archive.
-func (m *machine) listRetiredArchives() (archives []retiredArchive) {
-	for _, file := range m.disk.ListFiles() {
-		if directory, _, isWAL := strings.Cut(file.Name, "/wal/"); isWAL && getTopDirectory(file.Name) == "retired" {
-			archives = append(archives, retiredArchive{m.disk, directory})
-		}
+// recordRoutes adds the descriptors that the node has applied since the last poll.
+func (m *machine) recordRoutes() {
+	for _, status := range m.listReplicas() {
+		m.cluster.newestRoutes.Update(kv.Route{Descriptor: status.State.Descriptor})
 	}
-	return archives
 }
 
 func (m *machine) hasDirectory(name string) bool {

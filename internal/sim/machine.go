@@ -26,6 +26,8 @@ type machine struct {
 	// volatile is the kernel's memory, which a reboot clears.
 	volatile     *vfs.Memory
 	hasLostPower bool
+	// stoppedNodeID is the ID of the last member that stopped on this disk, unless it has retired.
+	stoppedNodeID keyspace.NodeID
 	// node is nil unless a node has started.
 	node                        *node.Node
 	clockOffset, wallClockError time.Duration
@@ -46,7 +48,7 @@ func (c *cluster) newMachine(address string) *machine {
 }
 
 func (m *machine) attachDisk(disk *vfs.Memory) {
-	m.disk = disk
+	m.disk, m.stoppedNodeID = disk, 0
 	disk.SetFaults(vfs.Faults{Latency: m.cluster.scenario.DiskLatency / 10, SyncLatency: m.cluster.scenario.DiskLatency})
 }
 
@@ -82,7 +84,7 @@ func (m *machine) runNode(process *sched.Process) error {
 			WorkerCount: c.scenario.WorkerCount, Tuning: c.scenario.Tuning,
 		},
 		node.Environment{
-			Scheduler: process, FS: m.disk, VolatileFS: m.volatile, Network: network, Dialer: network,
+			Scheduler: process, FS: auditedDisk{m.disk, m}, VolatileFS: m.volatile, Network: network, Dialer: network,
 			ObjectStore: bucketPath{bucketHandle{c.bucket.WithScheduler(process), c.bucket}, m, process},
 			Logger:      c.logger.With("machine", m.address),
 		})
@@ -109,6 +111,9 @@ func (m *machine) handleExit(process *sched.Process, err error) {
 		c.failRun("the node on %s exited without cause: %w", m.address, err)
 	}
 	m.stopNode()
+	if isDamageFound {
+		m.stoppedNodeID = 0
+	}
 	c.process.GoAfter(restartDelay, m.startNode)
 }
 
@@ -118,7 +123,8 @@ func (m *machine) stopNode() {
 		return
 	}
 	m.collectCounters()
-	m.node = nil
+	m.recordRoutes()
+	m.node, m.stoppedNodeID = nil, cmp.Or(m.getNodeID(), m.stoppedNodeID)
 	m.stopProcess()
 }
 

@@ -126,7 +126,6 @@ func (c *cluster) startCluster(profileName string) {
 	}
 	c.process.Go(c.observeNodes)
 	c.process.Go(c.auditRecoveryPoints)
-	c.process.Go(c.watchRetiredFiles)
 	c.process.Go(c.confirmDisksAfterDamage)
 }
 
