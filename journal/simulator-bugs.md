@@ -108,8 +108,8 @@ repeated entries that use up the follower's admission, and a stale address table
 
 ## Unknown outcomes in the history
 
-An open-ended write multiplies porcupine's search. A put that some read returned is closed at that read. The other unknown writes are only counted in the model's state,
-and one is spent when an operation has no other explanation. The price is that an unknown conditional write that nobody read is treated as unconditional.
+An open-ended write multiplies porcupine's search. A put that some read returned is closed at that read. The other unknown writes are only listed in the model's state,
+and one is spent when an operation has no other explanation. Until [a review](relaxed-checks.md), their conditions were ignored.
 
 ## Large batches and their coverage
 

@@ -55,5 +55,22 @@ On eight cores, `make test` takes 6 minutes, `make test-large` 4 and `make test-
 | Failure | Cause and fix |
 |---|---|
 | Four tests: `address already in use` | The machines' ephemeral ports began at 16384, among the port blocks. The blocks now end at 15999. |
-| The fault test, once, with two threads and a load average above 35 on eight cores: no write for two minutes while one node's bucket connections were reset | All links stalled, not only the faulty one. The proxy read `/proc/net/tcp` for each new connection, which was 39% of the test's CPU even in a good run. Connections now share scans. The cause is inferred: four forced runs of the old code on a quiet machine passed. |
+| The fault test, once, with two threads and a load average above 35 on eight cores: no write for two minutes while one node's bucket connections were reset | All links stalled, not only the faulty one. The proxy read `/proc/net/tcp` for each new connection, which was 39% of the test's CPU even in a good run. Connections now share scans. Four forced runs of the old code on a quiet machine passed, but it was [reproduced under load](#the-stall-under-reset-bucket-connections). |
 | The fault test passed once after two extra minutes on one core | **Not explained.** The linearizability search is the suspect, but no key took over 0.3 s in 32 further runs. |
+
+## The stall under reset bucket connections
+
+A model-run review repeated the fault test with `GOMAXPROCS=2`, pinned to two of 32 cores, at a load average of about 200. Only the proxy differs between the last three rows.
+
+| Faults | Proxy | Runs | Result |
+|---|---|---|---|
+| `-fault-pattern 'cut random\|degrade'`, seeds 1 to 8 | Today's | 8 | Passed in 30 to 50 s |
+| Only the gray failure `bucket`, seeds 11 to 16 | Today's | 6 | Passed in 33 to 48 s |
+| The same, seeds 11, 12 and 14 | Before `cca5221` | 3 | Two failed, with 84 and 324 leadership moves in 14 ranges. The second made almost no put for half a minute. |
+| The same, seeds 11 to 13 | Today's, with one scan for each connection | 3 | Two made almost no put for over two minutes. One ended with "a write has not succeeded for 2m0s"; the other was stopped for a stack dump. |
+
+In that dump, 288 goroutines of the test were runnable inside the scan of `/proc/net/tcp`, and 106 that forward bytes waited with them for its two threads. Each node had used under 4% of a core.
+**The cause is the proxy:** it stalled every link, each timeout opened a connection, and each connection started a scan. That also outlasts the fault.
+
+Reading found no unbounded wait in the node's circuit breaker, request limiter or connection pool: an open breaker admits a probe every 200 ms, and a wait for a slot or a dial has a deadline.
+The run that passed two minutes late on one core was not reproduced.
