@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/node"
@@ -53,6 +54,8 @@ func TestRangesShareObjectsAndReads(t *testing.T) {
 				boundaries = append(boundaries, keyspace.Key(key))
 			}
 			c.SplitAt(boundaries...)
+			// A leadership transfer discards the upload in progress, whose objects would be counted too.
+			c.RequireNoError(admin.WaitUntilBalanced(c.Router, c.GetDeadline()))
 			for round := range 3 {
 				c.PutValue(fmt.Sprint(round), listKeys(0, rangeCount)...)
 				c.EvictAll()
