@@ -64,7 +64,8 @@ type Client struct {
 	// pacedStores is store with the pacing of each priority.
 	pacedStores [priorityCount]Store
 	// Each priority has its own breaker, so that a store that refuses only uploads delays no read.
-	breakers [priorityCount]breaker
+	breakers         [priorityCount]breaker
+	throttledObjects throttledObjects
 
 	requestCounts, byteCounts, failureCounts *prometheus.CounterVec
 	hedgeCount                               prometheus.Counter
@@ -174,6 +175,14 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 		client.limiter.releaseSlot(c.priority, windowGrowth)
 		return err
 	}
+	isObjectRead, isProbe := c.priority == PriorityRead && c.objectName != "", false
+	if isObjectRead {
+		var err error
+		if isProbe, err = client.throttledObjects.admitRead(c.objectName, sendTime); err != nil {
+			client.limiter.releaseSlot(c.priority, 0)
+			return err
+		}
+	}
 	transferEnd := sendTime.Add(getTransferTime(size))
 	if operation == OperationPut {
 		transferEnd = transferEnd.Add(client.GetExtraPutTime(size))
@@ -187,6 +196,9 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 	err := send(deadline)
 	breaker.recordResult(&c, sendTime, err)
 	client.activity.recordRequest(operation, c.priority, client.scheduler.Now(), err)
+	if isObjectRead {
+		client.throttledObjects.recordRead(c.objectName, client.scheduler.Now(), err)
+	}
 	windowChange := windowGrowth
 	switch {
 	case err == nil:
@@ -204,13 +216,16 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 	case !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrConflict):
 		client.failureCounts.WithLabelValues("error").Inc()
 	}
-	if c.priority == PriorityRead && errors.Is(err, ErrThrottled) {
+	switch {
+	case isProbe:
+		client.limiter.releaseSlot(c.priority, 0)
+	case c.priority == PriorityRead && errors.Is(err, ErrThrottled):
 		// A store that refuses at once frees the slot at once. The window would then bound nothing, and each retry be a matter of chance.
 		client.scheduler.Go(func() {
 			client.scheduler.Sleep(minThrottledBackoff)
 			client.limiter.releaseSlot(PriorityRead, -throttlePenalty)
 		})
-	} else {
+	default:
 		client.limiter.releaseSlot(c.priority, windowChange)
 	}
 	return err

@@ -1,6 +1,8 @@
 package objstore_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,4 +24,45 @@ func TestThrottledReadsOfAFastStoreAreServedInTurn(t *testing.T) {
 
 func TestStoreThatThrottlesAllReadsGetsTheRateOfAnOutage(t *testing.T) {
 	requireOutageRate(t, objstore.ErrThrottled)
+}
+
+// prefixThrottlingStore throttles every read of the objects whose names start with "throttled", until endTime.
+type prefixThrottlingStore struct {
+	objstore.Store
+	scheduler sched.Scheduler
+	endTime   time.Time
+}
+
+func (s prefixThrottlingStore) Get(name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	if strings.HasPrefix(name, "throttled") && s.scheduler.Now().Before(s.endTime) {
+		return nil, objstore.ErrThrottled
+	}
+	return s.Store.Get("object", offset, length, deadline)
+}
+
+func TestThrottledObjectsDoNotFailReadsOfOthers(t *testing.T) {
+	for _, test := range []struct{ objectCount, readerCount int }{{2, 12}, {2, 600}, {64, 64}} {
+		runSimulated(t, func(f clientFixture) {
+			const healthyReaderCount = 8
+			f.store.SetFaults(objstore.Faults{LatencyP50: 20 * time.Millisecond})
+			endTime := f.Now().Add(30 * time.Second)
+			f.client = objstore.NewClient(prefixThrottlingStore{f.store, f, endTime}, f, nil, objstore.ClientOptions{})
+			taskCount := healthyReaderCount + test.readerCount
+			requireNoError(t, sched.RunParallel(f, taskCount, taskCount, func(index int) (err error) {
+				name := fmt.Sprint("throttled", index%test.objectCount)
+				if index < healthyReaderCount {
+					for ; err == nil && f.Now().Before(endTime); f.Sleep(50 * time.Millisecond) {
+						err = f.getObject(objstore.PriorityRead, 3*time.Second)
+					}
+					return err
+				}
+				// The last read starts after endTime, and must succeed.
+				for isLast := false; !isLast; {
+					isLast = f.Now().After(endTime)
+					_, err = f.client.Get(objstore.PriorityRead, name, 0, 1, f.Now().Add(10*time.Second))
+				}
+				return err
+			}))
+		})
+	}
 }
