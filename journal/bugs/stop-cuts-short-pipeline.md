@@ -10,7 +10,7 @@ Found by a model-run check of the clients, before any release had it.
 
 **Rejected.** Starting commands until the drain's deadline leaves the last ones no time, which turns a safe resend into an unknown outcome.
 
-**Limit.** A pipeline that needs more than 3 s, or whose replies block the connection while it is still being sent, is cut as before. The protocol does not mark the end of a pipeline, so a pause between two commands looks like one.
+**Limit.** A pipeline that needs more than 3 s, or whose replies block the connection while it is still being sent, is cut as before. A pause between two commands looked like its end, until [stop-cuts-pipeline-between-parts.md](stop-cuts-pipeline-between-parts.md).
 
 **Cost.** A client that streams commands delays the stop by 3 s.
 

@@ -17,7 +17,7 @@ const (
 	// backlogTimeout is how long a client that has more to send may accept no reply while the backlog budget is full.
 	backlogTimeout = 5 * time.Second
 	// stopInputTimeout is how long a stopping node waits for the next part of a pipeline.
-	stopInputTimeout = 100 * time.Millisecond
+	stopInputTimeout = 250 * time.Millisecond
 )
 
 const errBacklogFull limitError = "the node's memory for pipelines with unread replies is in use; this command and all later ones were not run"
@@ -131,19 +131,41 @@ func (c *limitedConnection) readInput(buffer []byte) (count int, _ error) {
 	}
 	if count > 0 {
 		return count, nil
+	} else if len(c.probedInput) > 0 {
+		count = copy(buffer, c.probedInput)
+		c.probedInput = c.probedInput[count:]
+		return count, nil
 	}
+	return c.readSocket(buffer)
+}
+
+// readSocket waits stopInputTimeout for input at a stop. A client can be between two parts of a pipeline even if the first has its replies.
+func (c *limitedConnection) readSocket(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
 	// The stop interrupts reads once, and may do so after the first new deadline.
-	for attempt := 0; attempt < 2 && count == 0 && errors.Is(err, os.ErrDeadlineExceeded) && c.ctx.Err() != nil && c.canFinishPipeline(); attempt++ {
-		_ = c.SetReadDeadline(time.Now().Add(stopInputTimeout))
+	for deadline := time.Now().Add(stopInputTimeout); count == 0 && errors.Is(err, os.ErrDeadlineExceeded) &&
+		c.ctx.Err() != nil && c.canFinishPipeline() && time.Now().Before(deadline); {
+		_ = c.SetReadDeadline(deadline)
 		count, err = c.Conn.Read(buffer)
 	}
 	return count, err
 }
 
-// canFinishPipeline reports whether a stopping node has signs of more input in the current pipeline, and may still run it.
+// detectPipelineEnd precedes the last replies of a batch. At a stop, a client that sends nothing without them has ended its pipeline.
+func (c *limitedConnection) detectPipelineEnd() {
+	hasBacklog := len(c.backlog) > 0 && len(c.backlog[0]) > 0
+	if c.ctx.Err() == nil || c.hasPipelineEnded || hasBacklog || len(c.probedInput) > 0 || !c.canFinishPipeline() {
+		return
+	}
+	buffer := make([]byte, readBufferSize)
+	_ = c.SetReadDeadline(time.Now())
+	count, _ := c.readSocket(buffer)
+	c.probedInput, c.hasPipelineEnded = buffer[:count], count == 0
+}
+
+// canFinishPipeline reports whether a stopping node expects more input in the current pipeline, and may still run it.
 func (c *limitedConnection) canFinishPipeline() bool {
-	hasMoreInput := c.readTimeout != idleTimeout || c.hasFilledBuffer || len(c.backlog) > 0
+	hasMoreInput := c.readTimeout != idleTimeout || !c.hasPipelineEnded
 	return hasMoreInput && !c.hasDiscardedInput && !pipeline.IsStopGraceOver(c.getStopDeadline(), c.shutdownTimeout)
 }
 

@@ -60,12 +60,13 @@ type limitedConnection struct {
 	recordInput func()
 	// isInputRefused is set once input has been discarded for lack of backlogBudget.
 	isInputRefused bool
-	// hasDiscardedInput also covers a stop. hasFilledBuffer is set if the last read left no room for more.
-	hasDiscardedInput, hasFilledBuffer bool
-	reservedSize                       int
-	readTimeout                        time.Duration
-	stopOnce                           sync.Once
-	stopDeadline                       time.Time
+	// hasDiscardedInput also covers a stop. detectPipelineEnd sets hasPipelineEnded, or probedInput to what it has read.
+	hasDiscardedInput, hasPipelineEnded bool
+	probedInput                         []byte
+	reservedSize                        int
+	readTimeout                         time.Duration
+	stopOnce                            sync.Once
+	stopDeadline                        time.Time
 }
 
 // getStopDeadline returns the time by which all commands must end, or zero until ctx has ended.
@@ -94,7 +95,6 @@ func (c *limitedConnection) interruptTransfers() {
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	count, err := c.readInput(buffer)
 	c.abandonment.recordRead()
-	c.hasFilledBuffer = count == len(buffer)
 	if errors.Is(err, os.ErrDeadlineExceeded) && c.readTimeout == transferTimeout && c.ctx.Err() == nil {
 		err = limitError(fmt.Sprintf("the command did not arrive within %s", transferTimeout))
 	}

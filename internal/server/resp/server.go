@@ -78,6 +78,7 @@ func serveConnection(connection *limitedConnection, commands *batch, authenticat
 	connection.abandonment.connection = connection.Conn
 	commands.checkConnection, commands.Authorize = connection.abandonment.checkRequest, connection.abandonment.checkRequest
 	s := newSession(connection, connection, commands)
+	s.detectPipelineEnd = connection.detectPipelineEnd
 	connection.isAuthenticated = func() bool { return s.login == nil || s.login.timer == nil }
 	s.recorder = audit.Recorder{
 		Logger: audit.FindLogger(connection.ctx), Protocol: "resp", RemoteAddress: connection.RemoteAddr().String(),

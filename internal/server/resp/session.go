@@ -45,6 +45,8 @@ type session struct {
 	// login is nil on a listener without TLS.
 	login    *login
 	recorder audit.Recorder
+	// detectPipelineEnd, if set, is limitedConnection.detectPipelineEnd.
+	detectPipelineEnd func()
 
 	name    string
 	isRESP3 bool
@@ -127,7 +129,9 @@ func (s *session) writeReplies() error {
 	if s.batch.runCommands(); len(s.replies) > 0 {
 		s.isClosing = true
 	}
-	s.replies = nil
+	if s.replies = nil; !s.isClosing && s.detectPipelineEnd != nil {
+		s.detectPipelineEnd()
+	}
 	return s.flushOutput()
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,5 +40,42 @@ func TestStopFinishesAPipelineInProgress(t *testing.T) {
 				t.Errorf("the replies are %d bytes, %.40q; expected %d bytes, %.40q", len(output), output, len(test.expected), test.expected)
 			}
 		})
+	}
+}
+
+// redis-py sends a pipeline in parts that end with a command, and the replies to one part can precede the next.
+func TestStopFinishesAPipelineThatArrivesInParts(t *testing.T) {
+	const partCount = 3
+	cluster := rpctest.StartCluster(t)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	connection := connectToServer(ctx, t, cluster, time.Minute)
+	_, err := io.WriteString(connection, "PING\n")
+	_, readErr := io.ReadFull(connection, make([]byte, len("+PONG\r\n")))
+	testcheck.RequireNoError(t, err, readErr)
+	// Each further part is sent while the previous one runs.
+	var sentCount atomic.Int64
+	sendPart := func() {
+		if sentCount.Add(1) <= partCount {
+			_, _ = io.WriteString(connection, "SET a 1\n")
+		}
+	}
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+		if call.Kind.IsWrite() {
+			sendPart()
+		}
+		call.Complete(serve())
+	})
+	stop()
+	sendPart()
+	expected := strings.Repeat("+OK\r\n", partCount)
+	output := make([]byte, len(expected))
+	if _, err = io.ReadFull(connection, output); err != nil || string(output) != expected {
+		t.Fatalf("the replies are %q with the error %v, expected %q", output, err, expected)
+	}
+	// The client had waited for its replies, so this is a new pipeline, which must not start.
+	_, _ = io.WriteString(connection, "SET b 1\n")
+	if output, _ = io.ReadAll(connection); len(output) > 0 {
+		t.Errorf("a later pipeline got the replies %q, expected none", output)
 	}
 }
