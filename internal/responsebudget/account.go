@@ -17,6 +17,8 @@ type Account struct {
 	closeConnection func()
 	// heldSize is the sum over all classes, and waiterCount the reads that wait for the connection's share or the budget.
 	heldSize, waiterCount atomic.Int64
+	// keyHolderCounts has the number of reservations in the fast and the slow pool.
+	keyHolderCounts [2]atomic.Int64
 
 	mutex sync.Mutex
 	// sendingSize is the bytes that wait for the connection, which last accepted a response at progressTime.
@@ -63,6 +65,7 @@ func (a *Account) Close() {
 // It is released by endDelivery or by the account's Close, since a transport that fails forgets its queue.
 func (r *Reservation) BeginDelivery(size int) (endDelivery func()) {
 	r.beginSend(size)
+	r.TryLeaveFastPool()
 	a := r.account
 	a.mutex.Lock()
 	element := a.deliveries.PushBack(nil)
@@ -150,5 +153,5 @@ func (a *Account) isStalled() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	timeout := sendTimeout + time.Duration(a.sendingSize)*time.Second/minSendRate
-	return a.sendingSize > 0 && a.heldSize.Load() > 0 && a.budget.scheduler.Now().Sub(a.progressTime) > timeout
+	return a.sendingSize > 0 && a.budget.scheduler.Now().Sub(a.progressTime) > timeout
 }

@@ -94,13 +94,13 @@ func (b *Budget) closeStalledConnections() {
 		b.scheduler.Sleep(stallCheckInterval)
 		b.mutex.Lock()
 		b.isMonitoring = b.waiterCount+b.keyWaiterCount > 0
-		hasWaiters, accounts := b.isMonitoring, slices.Clone(b.accounts)
+		hasWaiters, hasValueWaiters, accounts := b.isMonitoring, b.waiterCount > 0, slices.Clone(b.accounts)
 		b.mutex.Unlock()
 		if !hasWaiters {
 			return
 		}
 		for _, account := range accounts {
-			if account.isStalled() {
+			if (hasValueWaiters && account.heldSize.Load() > 0 || account.isBlockingKeyWaiters()) && account.isStalled() {
 				account.closeConnection()
 			}
 		}

@@ -1,6 +1,7 @@
 package responsebudget
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,8 @@ const (
 	MaxUnreservedKeyCount = 32
 	// keyMemorySize covers the state of one key of a batch, a value of MaxUnreservedSize and its encoded copy.
 	keyMemorySize = 2 << 10
+	// keyStateSize is the part of keyMemorySize that a key needs whatever its value.
+	keyStateSize = 640
 	// maxShortBatchKeyCount is the number of keys above which a batch may use only the first half of the immediate pool.
 	maxShortBatchKeyCount = 512
 	minKeyMemoryLimit     = 128 << 20
@@ -29,8 +32,16 @@ const (
 	stallCauseCount
 )
 
+// GetKeyMemorySize returns the memory of a key whose value has valueSize bytes. A larger value than MaxUnreservedSize has its own reservation.
+func GetKeyMemorySize(valueSize int) int64 {
+	return int64(keyStateSize + min(valueSize, MaxUnreservedSize))
+}
+
+// GetBatchMemorySize returns the memory of keyCount keys whose values are unknown.
+func GetBatchMemorySize(keyCount int) int64 { return int64(keyCount) * keyMemorySize }
+
 // keyPools is the memory for the keys of batches. A batch that finds no room in the immediate pool, for which nobody
-// waits, queues for the fast pool. If it then has to wait for the bucket or a range, it leaves that for the slow pool.
+// waits, queues for the fast pool. If it then has to wait for the bucket, a range or its client, it leaves that for another pool.
 type keyPools struct {
 	immediateCapacity, queueCapacity int64
 	immediateSize                    atomic.Int64
@@ -41,23 +52,31 @@ type keyPools struct {
 type keyQueue struct {
 	available   *sched.Semaphore
 	waiterCount atomic.Int64
+	// index selects one of Account.keyHolderCounts.
+	index int
 }
 
 func (p *keyPools) initialize(scheduler sched.Scheduler, memoryLimit int64) {
 	memoryLimit = max(memoryLimit, minKeyMemoryLimit)
 	p.immediateCapacity, p.queueCapacity = memoryLimit/8, memoryLimit/16
+	p.slow.index = 1
 	p.fast.available, p.slow.available = sched.NewSemaphore(scheduler, p.queueCapacity), sched.NewSemaphore(scheduler, p.queueCapacity)
 }
 
 // keyHolding is a reservation's part of the keyPools.
 type keyHolding struct {
-	immediateSize, queuedSize int64
-	queue                     *keyQueue
+	// neededSize exceeds queuedSize if the batch exceeds its pool.
+	immediateSize, queuedSize, neededSize int64
+	queue                                 *keyQueue
 }
 
 // TryAddKeys reserves for keyCount more keys of a batch without waiting.
 func (r *Reservation) TryAddKeys(keyCount int) bool {
-	pools, size := &r.account.budget.keys, int64(keyCount)*keyMemorySize
+	return r.tryAddImmediateSize(GetBatchMemorySize(keyCount))
+}
+
+func (r *Reservation) tryAddImmediateSize(size int64) bool {
+	pools := &r.account.budget.keys
 	capacity := pools.immediateCapacity
 	if r.keys.immediateSize+size > maxShortBatchKeyCount*keyMemorySize {
 		capacity /= 2
@@ -73,11 +92,11 @@ func (r *Reservation) TryAddKeys(keyCount int) bool {
 	}
 }
 
-// WaitForKeys reserves for a batch of keyCount keys, and reports false if deadline passes first. The reservation must be empty.
+// WaitForKeys reserves neededSize bytes for the keys of a batch, and reports false if deadline passes first. The reservation must be empty.
 // A batch that exceeds its pool takes all of it.
-func (r *Reservation) WaitForKeys(keyCount int, isSlow bool, deadline time.Time) bool {
+func (r *Reservation) WaitForKeys(neededSize int64, isSlow bool, deadline time.Time) bool {
 	b := r.account.budget
-	queue, size := &b.keys.fast, min(int64(keyCount)*keyMemorySize, b.keys.queueCapacity)
+	queue, size := &b.keys.fast, min(neededSize, b.keys.queueCapacity)
 	if isSlow {
 		queue = &b.keys.slow
 	}
@@ -90,9 +109,41 @@ func (r *Reservation) WaitForKeys(keyCount int, isSlow bool, deadline time.Time)
 			return false
 		}
 	}
-	r.keys.queue, r.keys.queuedSize = queue, size
-	r.account.heldSize.Add(size)
+	r.keys.neededSize = neededSize
+	r.setKeyQueue(queue, size)
 	return true
+}
+
+// setKeyQueue releases the memory of the previous queue. The caller has acquired size bytes of queue, unless that is nil.
+func (r *Reservation) setKeyQueue(queue *keyQueue, size int64) {
+	if r.keys.queue != nil {
+		r.account.keyHolderCounts[r.keys.queue.index].Add(-1)
+		r.keys.queue.available.Release(r.keys.queuedSize)
+	}
+	if r.keys.queue, r.keys.queuedSize = queue, size; queue != nil {
+		r.account.keyHolderCounts[queue.index].Add(1)
+	}
+}
+
+// ShrinkKeys releases the memory of keys above neededSize.
+func (r *Reservation) ShrinkKeys(neededSize int64) {
+	h := &r.keys
+	if h.neededSize = min(h.neededSize, neededSize); h.queuedSize > neededSize {
+		h.queue.available.Release(h.queuedSize - neededSize)
+		h.queuedSize = neededSize
+	}
+	if h.immediateSize > neededSize {
+		r.account.budget.keys.immediateSize.Add(neededSize - h.immediateSize)
+		h.immediateSize = neededSize
+	}
+}
+
+// isBlockingKeyWaiters reports whether the connection holds memory of a pool for which a batch queues.
+func (a *Account) isBlockingKeyWaiters() bool {
+	pools := &a.budget.keys
+	return slices.ContainsFunc([]*keyQueue{&pools.fast, &pools.slow}, func(queue *keyQueue) bool {
+		return queue.waiterCount.Load() > 0 && a.keyHolderCounts[queue.index].Load() > 0
+	})
 }
 
 // HasKeyWaiters reports whether another batch waits for the memory of this one's keys.
@@ -113,23 +164,25 @@ func (r *Reservation) HasRecentStall(cause StallCause) bool {
 	return stallTime != nil && b.scheduler.Now().Sub(*stallTime) < stallLifetime
 }
 
-// TryLeaveFastPool moves the keys to the slow pool, and reports whether they are outside the fast one.
+// TryLeaveFastPool moves the keys to the immediate or the slow pool, and reports whether they are outside the fast one.
 func (r *Reservation) TryLeaveFastPool() bool {
 	pools := &r.account.budget.keys
-	if r.keys.queue == &pools.fast && pools.slow.available.TryAcquire(r.keys.queuedSize) {
-		pools.fast.available.Release(r.keys.queuedSize)
-		r.keys.queue = &pools.slow
+	switch {
+	case r.keys.queue != &pools.fast:
+	case r.tryAddImmediateSize(r.keys.neededSize):
+		r.setKeyQueue(nil, 0)
+	case pools.slow.available.TryAcquire(r.keys.queuedSize):
+		r.setKeyQueue(&pools.slow, r.keys.queuedSize)
+	default:
+		return false
 	}
-	return r.keys.queue != &pools.fast
+	return true
 }
 
 func (r *Reservation) releaseKeys() {
 	if r.keys.immediateSize > 0 {
 		r.account.budget.keys.immediateSize.Add(-r.keys.immediateSize)
 	}
-	if r.keys.queue != nil {
-		r.account.heldSize.Add(-r.keys.queuedSize)
-		r.keys.queue.available.Release(r.keys.queuedSize)
-	}
+	r.setKeyQueue(nil, 0)
 	r.keys = keyHolding{}
 }

@@ -20,12 +20,13 @@ var stallCauses = [laneCount]responsebudget.StallCause{laneRetry: responsebudget
 // RunCommand runs one command, once there is memory for its keys in options.Reservation, which must be empty.
 // It reports false, without any effect or delivery, if that takes until the deadline.
 func RunCommand(ctx context.Context, options Options, request kv.Request, keys [][]byte, keepsValues bool) bool {
-	reservation := options.Reservation
+	reservation, neededSize := options.Reservation, responsebudget.GetBatchMemorySize(len(keys))
 	runPass := func() (isDelivered bool) {
 		p := New(options)
 		defer p.Close()
 		p.AddCommand(request, keys, keepsValues)
 		if p.Run(ctx); p.isRestarting {
+			neededSize = p.getKeyMemorySize()
 			reservation.Release()
 		}
 		return !p.isRestarting
@@ -34,7 +35,7 @@ func RunCommand(ctx context.Context, options Options, request kv.Request, keys [
 		return runPass()
 	}
 	deadline, _ := options.getDeadline(ctx)
-	if !reservation.WaitForKeys(len(keys), false, deadline) {
+	if !reservation.WaitForKeys(neededSize, false, deadline) {
 		return false
 	} else if runPass() {
 		return true
@@ -44,13 +45,38 @@ func RunCommand(ctx context.Context, options Options, request kv.Request, keys [
 		if deadline, _ = options.getDeadline(ctx); options.Timeout == 0 {
 			deadline = deadline.Add(-lastPassDuration)
 		}
-		if reservation.WaitForKeys(len(keys), true, deadline) {
+		if reservation.WaitForKeys(neededSize, true, deadline) {
 			return runPass()
 		}
 	}
 	options.skipsLaterLanes = true
 	deadline, _ = options.getDeadline(ctx)
-	return reservation.WaitForKeys(len(keys), false, deadline) && runPass()
+	return reservation.WaitForKeys(neededSize, false, deadline) && runPass()
+}
+
+// getKeyMemorySize returns the memory that the steps need, given the values that are known.
+func (p *Pipeline) getKeyMemorySize() (size int64) {
+	for _, s := range p.steps {
+		valueSize := responsebudget.MaxUnreservedSize
+		if source := s.source; source.state == stateDone && !isFailure(source.Response.Status) {
+			valueSize = source.keptSize
+		}
+		size += responsebudget.GetKeyMemorySize(valueSize)
+	}
+	return size
+}
+
+func isFailure(status kv.Status) bool { return status > kv.StatusConditionFailed }
+
+// tryLeaveFastPool precedes a wait for a later lane or the client, and reports whether the keys are outside the fast pool.
+func (p *Pipeline) tryLeaveFastPool() bool {
+	p.options.Reservation.ShrinkKeys(p.getKeyMemorySize())
+	return p.options.Reservation.TryLeaveFastPool()
+}
+
+// hasFirstAttempts reports whether any read is still to be tried in laneFirst.
+func (p *Pipeline) hasFirstAttempts() bool {
+	return p.lanes[laneFirst].inFlightCount > 0 || len(p.ready) > 0 && !p.ready[0].hasResult
 }
 
 // yieldKeyMemory keeps a slow read command of RunCommand from blocking those that queue behind it. The reads of a stalled lane
@@ -60,8 +86,9 @@ func (p *Pipeline) yieldKeyMemory() {
 	if reservation == nil {
 		return
 	}
-	isSlow := p.isHeadSlow || p.lanes[laneBucket].inFlightCount > 0
-	mustRestart := isSlow && !reservation.TryLeaveFastPool()
+	// The first attempts end soon, and show how much of the memory is needed.
+	isSlow := p.isHeadSlow || p.commands[0].pendingCount == 0 || p.lanes[laneBucket].inFlightCount > 0 && !p.hasFirstAttempts()
+	mustRestart := isSlow && !p.tryLeaveFastPool()
 	if !reservation.HasKeyWaiters() {
 		return
 	}
@@ -74,7 +101,7 @@ func (p *Pipeline) yieldKeyMemory() {
 		if l.isEnded = !l.stallTime.IsZero() && now.Sub(l.stallTime) >= stallTimeout; l.isEnded {
 			reservation.RecordStall(stallCauses[kind])
 		} else {
-			l.isEnded = !l.hasSucceeded && reservation.HasRecentStall(stallCauses[kind])
+			l.isEnded = l.successTime.IsZero() && reservation.HasRecentStall(stallCauses[kind])
 		}
 		isWaiting = isWaiting || !l.isEnded
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/responsebudget"
@@ -120,4 +121,74 @@ func TestMultiGetsQueueForAsLongAsTheBucketServes(t *testing.T) {
 			})
 		}
 	})
+}
+
+// startBlockedDelivery starts a command above the size of every pool, whose client reads nothing until isReading is closed.
+func startBlockedDelivery(n *testNode, callers *sync.WaitGroup, isReading <-chan struct{}, closeConnection func()) {
+	options := n.newOptions(nil)
+	account := n.router.GetForwardingBudget().OpenAccount(closeConnection)
+	options.Account, options.Timeout, options.Reservation = account, testTimeout, account.NewReservation()
+	options.Deliver = func([]*Step) { account.SetSendingSize(1); <-isReading }
+	callers.Go(func() {
+		defer options.Reservation.Release()
+		RunCommand(context.Background(), options, kv.Request{Kind: kv.KindGet}, listKeys("hot", 20_000), true)
+	})
+	time.Sleep(time.Second)
+}
+
+func TestSlowClientDoesNotKeepOtherBatchesQueued(t *testing.T) {
+	runWithNode(t, testMemoryLimit, 10, func(n *testNode) {
+		var callers, others sync.WaitGroup
+		defer callers.Wait()
+		isReading := make(chan struct{})
+		defer close(isReading)
+		startBlockedDelivery(n, &callers, isReading, func() { t.Error("a connection was closed that holds no memory for which others wait") })
+		time.Sleep(5 * time.Second)
+		for range 20 {
+			others.Go(func() {
+				if count := n.runBatch(listKeys("hot", kv.MaxBatchCount), 5*time.Second); count != kv.MaxBatchCount {
+					t.Errorf("%d keys were read, expected %d", count, kv.MaxBatchCount)
+				}
+			})
+		}
+		others.Wait()
+	})
+}
+
+func TestStalledClientIsClosedWhenBatchesQueueForItsPool(t *testing.T) {
+	runWithNode(t, testMemoryLimit, 10, func(n *testNode) {
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		isClosed := make(chan struct{})
+		closeConnection := sync.OnceFunc(func() { close(isClosed) })
+		defer closeConnection()
+		startBlockedDelivery(n, &callers, isClosed, closeConnection)
+		startBlockedDelivery(n, &callers, isClosed, closeConnection)
+		if count := n.runBatch(listKeys("hot", kv.MaxBatchCount), 5*time.Second); count != kv.MaxBatchCount {
+			t.Errorf("%d keys were read, expected %d", count, kv.MaxBatchCount)
+		}
+	})
+}
+
+func TestLargeBatchesWithFewColdKeysWaitConcurrently(t *testing.T) {
+	const coldCount = 20
+	runWithNode(t, 256<<20, 100, func(n *testNode) {
+		n.bucketLatency = 500 * time.Millisecond
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for index := range 24 {
+			callers.Go(func() {
+				keys := slices.Concat(listKeys("hot", kv.MaxBatchCount-coldCount), listKeys(fmt.Sprint("cold", index), coldCount))
+				if count := n.runBatch(keys, 10*time.Second); count != len(keys) {
+					t.Errorf("batch %d read %d keys, expected %d", index, count, len(keys))
+				}
+			})
+		}
+	})
+}
+
+func TestKeyMemorySizeCoversAStep(t *testing.T) {
+	if size := int64(unsafe.Sizeof(Step{})); size > responsebudget.GetKeyMemorySize(0) {
+		t.Errorf("a Step has %d bytes, expected at most %d", size, responsebudget.GetKeyMemorySize(0))
+	}
 }

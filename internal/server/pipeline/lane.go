@@ -26,8 +26,9 @@ type lane struct {
 	// stallTime is the start of the first read since the lane's last success, or zero.
 	stallTime time.Time
 	// isEnded is set once the lane refuses the steps that have had no result.
-	isEnded      bool
-	hasSucceeded bool
+	isEnded bool
+	// successTime is that of the last success in a later lane, or zero.
+	successTime time.Time
 }
 
 // isDirect reports whether all reads fit in the smallest window of every lane, and so need not be told apart.
@@ -62,7 +63,9 @@ func (p *Pipeline) enterLane(s *Step, kind laneKind) {
 func (p *Pipeline) leaveLane(s *Step) {
 	l, isSuccess := &p.lanes[s.lane], s.Response.Status != kv.StatusRetry
 	if l.inFlightCount--; isSuccess || s.Response.NeedsBucket() {
-		l.stallTime, l.hasSucceeded = time.Time{}, true
+		if l.stallTime = (time.Time{}); s.lane != laneFirst {
+			l.successTime = time.Now()
+		}
 	}
 	p.getWindow(s.lane).recordRead(s.ValueSize)
 	if s.lane == laneBucket {
@@ -75,12 +78,21 @@ func (p *Pipeline) deferRead(s *Step) bool {
 	kind := laneRetry
 	if s.Response.NeedsBucket() {
 		kind = laneBucket
+	} else if s.lane == laneBucket && s.Response.Status == kv.StatusRetry && p.isBucketServing(s.startTime) {
+		kind = laneBucket
 	} else if !s.SkipsBackoff || s.Response.Status != kv.StatusRetry {
 		return false
 	}
 	s.state = stateDeferred
 	heap.Push(&p.lanes[kind].deferred, s)
 	return true
+}
+
+// isBucketServing reports whether laneBucket has had a success after startTime and within stallTimeout. A read that timed out
+// meanwhile has queued behind those of other nodes, so it gets another Timeout.
+func (p *Pipeline) isBucketServing(startTime time.Time) bool {
+	successTime := p.lanes[laneBucket].successTime
+	return p.options.Timeout != 0 && successTime.After(startTime) && time.Since(successTime) < stallTimeout
 }
 
 // isBehindDroppedValue reports whether a further value of the command would be dropped, as an earlier one was.

@@ -88,3 +88,16 @@ func TestLatencyOfTheBucketDoesNotShrinkItsWindow(t *testing.T) {
 		}
 	})
 }
+
+func TestReadThatTimesOutWhileItsLaneIsServedIsRepeated(t *testing.T) {
+	const keyCount = 2000
+	runWithNode(t, 0, 10, func(n *testNode) {
+		// The other keys take about 15 s. The first is answered after its timeout, as if it had queued behind those of other nodes.
+		n.bucketInterval = 15 * time.Second / keyCount
+		keys := listKeys("cold", keyCount)
+		n.responseTimes[string(keys[0])] = time.Now().Add(testTimeout + 2*time.Second)
+		if count := n.runMultiGet(keys); count != keyCount {
+			t.Errorf("%d keys were read, expected %d", count, keyCount)
+		}
+	})
+}
