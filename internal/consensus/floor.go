@@ -52,13 +52,18 @@ func (c *Core) HasUnappliedMembers() bool {
 // Reset clears the floor.
 func (c *Core) SetFloor(floor Floor) {
 	c.floor = floor
-	if floor.Term > c.state.Term {
-		c.acknowledgedIndex = 0
-		c.becomeFollower(floor.Term, 0)
-	}
+	c.RaiseTerm(floor.Term)
 	if floor.Term != 0 && floor.Term == c.state.Term && c.state.Vote == 0 {
 		// This replica never campaigns in its current term, so the vote goes to nobody.
 		c.state.Vote = c.id
+	}
+}
+
+// RaiseTerm makes the replica a follower without a leader, if term is above its own.
+func (c *Core) RaiseTerm(term keyspace.Term) {
+	if term > c.state.Term {
+		c.acknowledgedIndex = 0
+		c.becomeFollower(term, 0)
 	}
 }
 

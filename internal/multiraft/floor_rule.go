@@ -25,7 +25,7 @@ type peerEvidence struct {
 }
 
 // computeFloor returns the floor of a range whose local descriptor may be empty.
-// isSufficient is set if the answers meet every majority of the newest known members, so that the floor replaces any other.
+// isSufficient is set if the answers cover all that the node has promised to the newest known members, so that the floor replaces any other.
 func computeFloor(nodeID keyspace.NodeID, rangeID keyspace.RangeID, local keyspace.Descriptor, answers []peerEvidence) (floor consensus.Floor, isSufficient bool) {
 	newest := local
 	for _, answer := range answers {
@@ -54,14 +54,16 @@ func computeFloor(nodeID keyspace.NodeID, rangeID keyspace.RangeID, local keyspa
 			if answer.Replicas[rangeID].IsComplete {
 				completeWitnesses = append(completeWitnesses, answer.NodeID)
 			}
-			if meetsBothSides(completeWitnesses) {
+			if meetsBothSides(completeWitnesses) && !mayCountEarlierBoot(nodeID, newest.Replicas, keyspace.RoleOutgoing, witnesses) &&
+				!mayCountEarlierBoot(nodeID, newest.Replicas, keyspace.RoleIncoming, witnesses) {
 				return floor, true
 			}
 		}
 	}
 	if len(witnesses) > 0 && meetsBothSides(witnesses) {
-		// These witnesses confirm the disk, but one of them may have been rolled back with it.
-		// The later term deposes a leader that only the absent voter knows to be replaced.
+		// These witnesses confirm the disk, but one of them may have been rolled back with it, or the absent voter may
+		// count an earlier boot. An election in the later term, without this replica's vote, ends both risks.
+		// The absent voter cannot be a candidate in a term after that one; see Replica.prepareForPreVote.
 		return consensus.Floor{Term: floor.Term + 1, Last: consensus.UnknownPosition}, false
 	}
 	// No other node could lead an only voter to its floor.
@@ -93,4 +95,20 @@ func meetsEveryMajority(nodeID keyspace.NodeID, members []keyspace.Replica, side
 	}
 	maxRolledBackPeerCount := max((voterCount-1)/2-1, 0)
 	return !hasPeer || otherCount+min(incompleteCount, maxRolledBackPeerCount) <= voterCount/2
+}
+
+// mayCountEarlierBoot reports whether a voter outside witnesses can hold an acknowledgement or a vote that nodeID has forgotten.
+// A witness can complete that majority after its answer. Another majority then has only nodeID in common with it,
+// unless the side has an even number of voters.
+func mayCountEarlierBoot(nodeID keyspace.NodeID, members []keyspace.Replica, side keyspace.Role, witnesses []keyspace.NodeID) bool {
+	var voterCount int
+	var isVoter, hasAbsentVoter bool
+	for _, member := range members {
+		if member.Role == keyspace.RoleVoter || member.Role == side {
+			voterCount++
+			isVoter = isVoter || member.NodeID == nodeID
+			hasAbsentVoter = hasAbsentVoter || member.NodeID != nodeID && !slices.Contains(witnesses, member.NodeID)
+		}
+	}
+	return isVoter && hasAbsentVoter && voterCount%2 == 1
 }

@@ -30,9 +30,9 @@ func TestFloorCoversEveryMajorityOfNewestMembers(t *testing.T) {
 		expectedIndex keyspace.LogIndex
 	}{
 		"both others": {three, []peerEvidence{newAnswer(2, 30, 1, three), newAnswer(3, 20, 1, three)}, 30},
-		"the longest log of five is not needed": {five, []peerEvidence{
+		"the longest log of five may have committed after the other answers": {five, []peerEvidence{
 			newAnswer(2, 40, 1, five), newAnswer(3, 20, 1, five), newAnswer(4, 30, 1, five), newAnswer(5, 20, 1, five),
-		}, 30},
+		}, 40},
 		"a removed voter knows of the move": {three, []peerEvidence{newAnswer(2, 30, 3, moved), newAnswer(3, 20, 1, three)}, unknown},
 		"the move may have ended":           {three, []peerEvidence{newAnswer(2, 30, 2, joint), newAnswer(3, 30, 2, joint)}, unknown},
 		"a voter has destroyed its replica": {three, []peerEvidence{tombstone, newAnswer(3, 20, 1, three)}, unknown},
@@ -85,7 +85,7 @@ func TestFloorOfFiveReplicasAllowsForSecondRollback(t *testing.T) {
 		isComplete []bool
 		expected   consensus.Floor
 	}{
-		"three complete witnesses":     {[]bool{true, true, true}, newFloor(30)},
+		"three complete witnesses":     {[]bool{true, true, true}, consensus.Floor{Term: 7, Last: consensus.UnknownPosition}},
 		"one of three is incomplete":   {[]bool{false, true, true}, consensus.Floor{Term: 7, Last: consensus.UnknownPosition}},
 		"four incomplete witnesses":    {[]bool{false, false, false, false}, newFloor(40)},
 		"the longest log is necessary": {[]bool{true, false, true, true}, newFloor(40)},

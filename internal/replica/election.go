@@ -164,6 +164,7 @@ func (r *Replica) Campaign() {
 	r.election.campaignCount++
 	r.postponeElection()
 	r.group.Campaign()
+	r.queryLeaderForFloor()
 	r.host.ScheduleProcessing()
 	r.host.ScheduleTicks()
 }
@@ -237,8 +238,9 @@ func (r *Replica) prepareForPreVote(message *consensus.Message) {
 	switch {
 	case message.Term > r.group.GetStatus().Term+1:
 		// The sender is in a later term already. If it joined since, the leader's heartbeats would never reach it.
-		r.group.StepDown()
-		r.forgetLeader()
+		// Entering that term keeps every candidate within one term of a majority, on which floors rely.
+		r.group.RaiseTerm(message.Term - 1)
+		r.host.ScheduleProcessing()
 	case r.isLeader:
 		r.sendHeartbeats()
 	case r.leader == 0:

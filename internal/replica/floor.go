@@ -25,6 +25,19 @@ func (r *Replica) SetFloor(floor consensus.Floor) {
 // IsBelowFloor reports whether the replica may still lack entries that it acknowledged before its node restarted.
 func (r *Replica) IsBelowFloor() bool { return r.group.IsBelowFloor() }
 
+// queryLeaderForFloor replaces the pre-vote of a replica whose floor is unknown. An idle leader would not contact it otherwise,
+// and a leader of an earlier term than the floor's must step down.
+func (r *Replica) queryLeaderForFloor() {
+	if r.group.GetFloor().Last != consensus.UnknownPosition {
+		return
+	}
+	for _, member := range r.group.GetMembers() {
+		if member.ID != r.id {
+			r.sendMessage(&consensus.Message{Kind: consensus.MessageQueryLeader, From: r.id, To: member.ID, Term: r.term}, false)
+		}
+	}
+}
+
 // MayBeNeededForElection is false for a replica without data that no candidate is asking, which may have left its range.
 func (r *Replica) MayBeNeededForElection() bool {
 	maxCampaignInterval := 2 * r.options.ElectionStagger << maxBackoffShift

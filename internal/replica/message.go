@@ -136,6 +136,8 @@ func (r *Replica) sendMessage(message *consensus.Message, afterSync bool) {
 	if isVoteResponse && !message.IsRejected || message.Kind == consensus.MessageVote {
 		r.postponeElection()
 	}
+	// The term that prepareForPreVote has entered must be durable before the candidate can enter the next.
+	afterSync = afterSync || message.Kind == consensus.MessagePreVoteResponse && !message.IsRejected
 	if nodeID := r.findNode(message.To); nodeID != 0 {
 		r.host.Send(nodeID, Envelope{RangeID: r.rangeID, ReplicatedIndex: r.replicatedIndex, Message: message}, afterSync)
 	}
