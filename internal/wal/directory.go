@@ -86,8 +86,7 @@ func openDirectory(fileSystem vfs.FS, directoryPath string) (*directory, []segme
 	if err := fileSystem.SyncDirectory(directoryPath); err != nil {
 		return nil, nil, err
 	}
-	// In a copy of the directory, the links may have become separate files.
-	if err := d.linkSegments(d.bounds.first, d.bounds.last); err != nil {
+	if err := d.ensureLinkDirectory(); err != nil {
 		return nil, nil, err
 	}
 	if err := d.linkBounds(); err != nil {

@@ -31,12 +31,17 @@ func ignoreAbsence(err error) error {
 	return err
 }
 
+func (d *directory) ensureLinkDirectory() error {
+	if _, err := d.fs.ListDirectory(d.getLinkDirectory()); errors.Is(err, fs.ErrNotExist) {
+		return d.fs.CreateDirectory(d.getLinkDirectory())
+	}
+	return nil
+}
+
 // linkSegments gives the segments from first to last new links. RestoreFiles repeats it for one that is deleted.
 func (d *directory) linkSegments(first, last segmentNumber) error {
-	if _, err := d.fs.ListDirectory(d.getLinkDirectory()); errors.Is(err, fs.ErrNotExist) {
-		if err := d.fs.CreateDirectory(d.getLinkDirectory()); err != nil {
-			return err
-		}
+	if err := d.ensureLinkDirectory(); err != nil {
+		return err
 	}
 	for number := first; number <= last; number++ {
 		if err := ignoreAbsence(d.replaceLink(number)); err != nil && !errors.Is(err, errors.ErrUnsupported) {
@@ -125,17 +130,45 @@ func (d *directory) unlinkSpares() error {
 	return ignoreAbsence(d.fs.SyncDirectory(d.getLinkDirectory()))
 }
 
-// restoreFromLinks gives each deleted segment its name again, unless bounds are loaded that exclude it.
+// restoreFromLinks gives each deleted or rotated segment its name again, unless bounds are loaded that exclude it.
 // It takes and returns the sorted numbers of the segment files.
 func (d *directory) restoreFromLinks(numbers []segmentNumber) ([]segmentNumber, error) {
 	linkedNumbers, err := d.listLinks()
 	for _, number := range linkedNumbers {
-		if err == nil && !slices.Contains(numbers, number) && (d.bounds == bounds{} || d.bounds.containsSegment(number)) {
+		switch {
+		case err != nil || d.bounds != bounds{} && !d.bounds.containsSegment(number):
+		case slices.Contains(numbers, number):
+			err = d.restoreRotatedSegment(number)
+		default:
 			numbers, err = append(numbers, number), d.fs.Link(d.getLinkPath(number), d.getSegmentPath(number))
 		}
 	}
 	slices.Sort(numbers)
 	return numbers, err
+}
+
+// restoreRotatedSegment replaces the empty file that a log rotation has created under the segment's name.
+func (d *directory) restoreRotatedSegment(number segmentNumber) error {
+	segmentPath, linkPath := d.getSegmentPath(number), d.getLinkPath(number)
+	if size, err := d.getFileSize(segmentPath); err != nil || size > 0 {
+		return err
+	}
+	if size, err := d.getFileSize(linkPath); err != nil || size == 0 {
+		return err
+	}
+	if err := d.fs.Remove(segmentPath); err != nil {
+		return err
+	}
+	return d.fs.Link(linkPath, segmentPath)
+}
+
+func (d *directory) getFileSize(name string) (int64, error) {
+	file, err := d.fs.Open(name)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.GetSize()
 }
 
 func (b bounds) containsSegment(number segmentNumber) bool {

@@ -11,6 +11,17 @@ import (
 
 // The crash interrupts the creation, truncation and reuse of segments at random steps.
 func TestSyncedRecordsSurviveDeletionAndImmediateCrash(t *testing.T) {
+	crashAfterCleanup(t, func(disk vfs.FS, name string) error { return disk.Remove(name) })
+}
+
+func TestSyncedRecordsSurviveRotationAndImmediateCrash(t *testing.T) {
+	crashAfterCleanup(t, func(disk vfs.FS, name string) error {
+		requireNoError(t, disk.Remove(name))
+		return (&directory{fs: disk}).createEmptyFile(name)
+	})
+}
+
+func crashAfterCleanup(t *testing.T, cleanFile func(disk vfs.FS, name string) error) {
 	for seed := range uint64(40) {
 		requireNoError(t, sched.NewSimulation(seed).Run(func(p *sched.Process) {
 			disk, model := vfs.NewMemory(p), &crashModel{}
@@ -25,7 +36,7 @@ func TestSyncedRecordsSurviveDeletionAndImmediateCrash(t *testing.T) {
 				names, _ := disk.ListDirectory("wal") // The first process may not have created it.
 				for _, name := range names {
 					if seed%2 == 0 || p.Random().IntN(2) == 0 {
-						requireNoError(t, disk.Remove(path.Join("wal", name)))
+						requireNoError(t, cleanFile(disk, path.Join("wal", name)))
 					}
 				}
 			}

@@ -142,6 +142,10 @@ func (l *Log) loadDirectory(replay ReplayFunc) (active *segment, err error) {
 	if err := l.recoverSegments(numbers, replay); err != nil {
 		return nil, err
 	}
+	// In a copy of the directory, the links may have become separate files. After a failed replay, one may be the last copy of its segment.
+	if err := l.directory.linkSegments(l.directory.bounds.first, l.directory.bounds.last); err != nil {
+		return nil, err
+	}
 	return l.addSegment()
 }
 
