@@ -41,6 +41,10 @@ type Core struct {
 	floor Floor
 	// conflictIndex, if not zero, is where this replica and a leader have committed different entries.
 	conflictIndex keyspace.LogIndex
+	// repairIndex is the least index of a snapshot that may replace the log after a conflict.
+	repairIndex keyspace.LogIndex
+	// hasMarkedCommit is set once the commit index has risen without the term of the leader that committed it.
+	hasMarkedCommit bool
 }
 
 // Reset makes c a follower that knows no leader.
@@ -194,7 +198,7 @@ func (c *Core) handleLeaderMessage(message *Message) {
 	case message.Kind == MessageHeartbeat:
 		c.state.Commit = max(c.state.Commit, message.Commit)
 		c.queueMessage(Message{Kind: MessageHeartbeatResponse, To: message.From, Commit: c.state.Commit, Context: message.Context})
-	case c.conflictIndex != 0 || message.Index <= c.state.Commit && c.detectConflict(message):
+	case c.conflictIndex != 0 || message.Index <= c.state.Commit && c.detectConflict(message, min(c.state.Commit, message.Commit)):
 		c.queueMessage(Message{Kind: MessageAppendResponse, To: message.From, Index: message.Index, IsRejected: true, Context: conflictFlag})
 	case message.Index < c.state.Commit:
 		c.acknowledgedIndex = max(c.acknowledgedIndex, c.state.Commit)
@@ -241,7 +245,7 @@ func (c *Core) flushAcknowledgement() {
 
 func (c *Core) MarkCommitted(index keyspace.LogIndex) {
 	if c.role != RoleLeader && index > c.state.Commit && index <= c.log.getLastIndex() {
-		c.state.Commit = index
+		c.state.Commit, c.hasMarkedCommit = index, true
 		c.becomeFollower(c.state.Term, c.leader)
 	}
 }

@@ -9,9 +9,13 @@ import (
 	"io"
 	"path"
 
+	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replica"
+	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/table"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
@@ -25,6 +29,45 @@ type exportedWrite struct {
 	KeyHex   string  `json:"key_hex"`
 	ValueHex *string `json:"value_hex,omitempty"`
 	IsDelete bool    `json:"delete,omitempty"`
+}
+
+// rangeTermStarts has the first committed entry of each of a range's recent terms.
+type rangeTermStarts struct {
+	RangeID    keyspace.RangeID     `cbor:"1,keyasint"`
+	TermStarts []consensus.Position `cbor:"2,keyasint"`
+}
+
+var listTermStartsMethod = kv.Method[kv.Empty, rangeTermStarts]{Name: "range.list_term_starts", IsReadOnly: true}
+
+func (s *slot) listTermStarts(nodeapi.RangeTarget, kv.Empty) (rangeTermStarts, error) {
+	answer := rangeTermStarts{RangeID: s.rangeID}
+	s.run(func(r *replica.Replica) { answer.TermStarts = r.GetTermStarts() })
+	return answer, nil
+}
+
+// saveLostWritesBeforeRemoval compares the log of a replica that has missed its removal, since no append or snapshot does.
+// It does not wait for a range without a leader, which may need this node for a new member.
+func (s *slot) saveLostWritesBeforeRemoval() error {
+	m := s.worker.manager
+	var state *rangestate.State
+	s.run(func(r *replica.Replica) {
+		if r.GetLeaderNode() == 0 {
+			state = r.GetState()
+		}
+	})
+	if state != nil {
+		answer, err := router.CallRange(m.Router, listTermStartsMethod, state.Descriptor.Span.Start, kv.Empty{}, m.getDeadline(stepTimeout))
+		if err == nil && answer.RangeID == s.rangeID {
+			s.run(func(r *replica.Replica) { r.CompareTermStarts(answer.TermStarts) })
+		}
+	}
+	err := s.saveLostWrites()
+	s.run(func(r *replica.Replica) {
+		if err == nil && r.HasUnsavedConflict() {
+			err = replica.ErrConflictUnsaved
+		}
+	})
+	return err
 }
 
 // saveLostWrites reports a conflict of committed entries, and exports the replica's hot data, which may be the last

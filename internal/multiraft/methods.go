@@ -23,6 +23,7 @@ func (m *Manager) registerMethods() {
 	registerSlotMethod(m, nodeapi.TransferLeadership, (*slot).transferLeadership)
 	registerSlotMethod(m, setFrozenMethod, (*slot).setFrozen)
 	registerSlotMethod(m, repairReplicaMethod, (*slot).repairReplica)
+	registerSlotMethod(m, listTermStartsMethod, (*slot).listTermStarts)
 	nodeapi.RegisterRangeMethod(m.methods, findLeavingNodeMethod, findLeavingNode)
 	nodeapi.RegisterNodeMethod(m.methods, nodeapi.EvictSpan, m.evictSpan)
 	nodeapi.RegisterNodeMethod(m.methods, listLagsMethod, m.listLags)

@@ -29,7 +29,11 @@ func (s *slot) startRemoval(nextID keyspace.ReplicaID, provenSpans ...keyspace.S
 	s.isBeingRemoved = true
 	m := s.worker.manager
 	m.Scheduler.Go(func() {
-		if err := s.checkDisposable(provenSpans...); err != nil {
+		err := s.checkDisposable(provenSpans...)
+		if err == nil {
+			err = s.saveLostWritesBeforeRemoval()
+		}
+		if err != nil {
 			m.Logger.Debug("keeping an obsolete replica", "error", err)
 			m.Scheduler.Sleep(m.Tuning.TickInterval)
 			s.run(func(*replica.Replica) { s.isBeingRemoved = false })

@@ -53,6 +53,7 @@ func (r *Replica) HandleMessage(from keyspace.NodeID, envelope *Envelope) {
 		if !r.admitAppend(message) {
 			return
 		}
+		r.group.CompareUncommitted(message)
 	case consensus.MessageTimeoutNow:
 		r.takeover = &consensus.Message{Kind: message.Kind, From: message.From, To: message.To, Term: message.Term}
 		r.host.ScheduleProcessing()

@@ -31,9 +31,9 @@ func (r *Replica) CheckSnapshot(position consensus.Position, state *rangestate.S
 		return errBoundaryChange
 	case !r.checkConfirmed():
 		return errUnconfirmed
-	case conflictIndex != 0 && r.savedConflictGroup != r.groupNumber:
+	case r.HasUnsavedConflict():
 		return ErrConflictUnsaved
-	case conflictIndex != 0 && position.Index >= conflictIndex:
+	case conflictIndex != 0 && position.Index >= r.group.GetRepairIndex():
 		return nil
 	case conflictIndex != 0 || r.isDamaged && position.Index < r.applied.Index:
 		return errSnapshotTooOld
@@ -113,6 +113,14 @@ func (r *Replica) CompareTermStarts(termStarts []consensus.Position) {
 	for _, position := range termStarts {
 		r.group.CompareCommitted(position)
 	}
+}
+
+// GetTermStarts returns the argument for another replica's CompareTermStarts. The caller must not modify it.
+func (r *Replica) GetTermStarts() []consensus.Position { return r.termStarts }
+
+// HasUnsavedConflict reports whether the replica may be the last copy of writes that its range has lost.
+func (r *Replica) HasUnsavedConflict() bool {
+	return r.group.GetConflictIndex() != 0 && r.savedConflictGroup != r.groupNumber
 }
 
 // GetUnsavedConflict returns the index that causes ErrConflictUnsaved, once all committed entries are applied, and otherwise zero.

@@ -1,0 +1,64 @@
+package node_test
+
+import (
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+)
+
+func requireLostWritesSaved(t *testing.T, c *nodetest.Cluster, witness *nodetest.Member) {
+	if lines := readLostWrites(c, witness); !strings.Contains(lines, hex.EncodeToString([]byte("current"))) || findProblem(c, "writes_lost").Code == "" {
+		t.Fatalf("the witness has saved %q, and status has the problem %+v", lines, findProblem(c, "writes_lost"))
+	}
+}
+
+// The third node's log ends with an election entry whose commit it has not stored.
+func TestWitnessDetectsConflictAboveCommitIndexOfLeader(t *testing.T) {
+	for _, lostCount := range []int{4, 100} {
+		t.Run(fmt.Sprint(lostCount), func(t *testing.T) {
+			nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+				restored, witness, lagging := serveWithoutWitness(c, lostCount, 0, 0), c.Nodes[1], c.Nodes[2]
+				if value := readValue(c); value != "stale" {
+					t.Fatalf("a get returns %q without the witness, expected the value of the copy", value)
+				}
+				c.Sleep(2 * time.Second)
+				c.KillNode(restored)
+				c.KillNode(lagging)
+				c.Bucket.SetFaults(objstore.Faults{})
+				c.StartNode(witness)
+				c.StartNode(lagging)
+				c.Sleep(10 * time.Second)
+				requireLostWritesSaved(t, c, witness)
+				c.PutValue("repeated", "key")
+				c.RequireContents()
+			})
+		})
+	}
+}
+
+func TestWitnessSavesLostWritesOfReplicaThatRepairHasReplaced(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Settings: []string{"repair_delay=1m", "auto_balance=false"}}, func(c *nodetest.Cluster) {
+		witness := c.Nodes[1]
+		witnessID := witness.GetNodeID()
+		serveWithoutWitness(c, 5, 0, 10)
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.AddNode()
+		c.Sleep(90 * time.Second)
+		c.WaitUntil("no range includes the witness", func() bool {
+			return !slices.ContainsFunc(c.ListRanges(), func(info admin.RangeInfo) bool {
+				_, isMember := info.Descriptor.FindReplicaOnNode(witnessID)
+				return isMember
+			})
+		})
+		c.StartNode(witness)
+		c.Sleep(20 * time.Second)
+		requireLostWritesSaved(t, c, witness)
+	})
+}
