@@ -28,8 +28,11 @@ No write fails, and all later ones are within the bound. The test was not change
 | Check | It can fail | It gives no false alarm |
 |---|---|---|
 | History | Two new illegal histories in `TestHistoryCheckSeparatesLegalFromIllegal` | `TestUnknownWritesGetTheVerdictOfOpenWrites` compares it with a model that leaves unknown writes open. Eight runs of the fault test passed, half with TLS and RESP. |
-| I15 | The planted bug "delete retired files before the repair" is found at the second seed | 760 seeds passed, 360 of them with the profiles of damage and recovery |
+| I15 | The planted bug "delete retired files before the repair" is found at the second seed | It held on 2,241 seeds, 360 of them with the profiles of damage and recovery |
 | `confirm-disk` | | The same seeds |
+
+One of those seeds, 800901 at `91b33cd` with these checks, failed another check: an expired key returned after `recover range`. That was a false alarm. A move had just removed the survivor from the key's range,
+but the check counted its leftover replica. The command had rightly announced the return to the point. The check now skips a replica whose node has left the range. The seed passes, and the planted bug "drop an unapplied expiry in a recovery" is still found at the third seed.
 
 ## The tests with power loss, TLS and RESP
 

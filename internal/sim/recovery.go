@@ -174,8 +174,18 @@ func (c *client) recoverMajorityAfterExpiry() {
 	c.requireSuccess("expiry", c.waitUntil(c.checkExpiry))
 	c.requireSuccess("replication", c.compareReplicas())
 	start, survivors := c.takeInstant(), c.drawLostMachines()
+	for _, m := range c.machines {
+		m.recordRoutes()
+	}
 	for _, m := range survivors {
 		for _, status := range m.listReplicas() {
+			// A replica that a move has just removed may not know it yet, and will be deleted.
+			if slices.ContainsFunc(c.newestRoutes.List(status.State.Descriptor.Span), func(route kv.Route) bool {
+				_, isMember := route.Descriptor.FindReplicaOnNode(m.getNodeID())
+				return route.Descriptor.ID == status.State.Descriptor.ID && !isMember
+			}) {
+				continue
+			}
 			for _, key := range c.workload.keys {
 				if !isChanging(status.State) && status.State.Descriptor.Span.ContainsKey(keyspace.Key(key)) {
 					values[key] = c.workload.lastSeen[key]
