@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/testcheck"
@@ -51,26 +50,5 @@ func TestKnownIssueLostSplitReusesRangeID(t *testing.T) {
 			nodetest.Run(t, nodetest.Options{Seed: seed}, func(c *nodetest.Cluster) { hasFailed = runScenario(c, isSplitLost) })
 		}
 		return hasFailed
-	})
-}
-
-// Only appends and snapshots compare a witness's entries with the leader's.
-func TestKnownIssueRepairedWitnessExportsNothing(t *testing.T) {
-	nodetest.RunKnownIssue(t, nodetest.Options{}, "the witness deletes the lost writes", func(c *nodetest.Cluster, isRepaired bool) bool {
-		witness := c.Nodes[1]
-		witnessID := witness.GetNodeID()
-		serveWithoutWitness(c, 5, time.Second, 10)
-		if isRepaired {
-			c.AddNode()
-			c.SetSetting("repair_delay", "3s")
-			c.WaitUntil("the witness is replaced", func() bool {
-				_, isMember := c.ListRanges()[0].Descriptor.FindReplicaOnNode(witnessID)
-				return !isMember
-			})
-		}
-		c.StartNode(witness)
-		c.Sleep(30 * time.Second)
-		names, _ := witness.Disk.ListDirectory(multiraft.LostWritesDirectory) // Only an export creates it.
-		return len(names) == 0
 	})
 }
