@@ -38,7 +38,7 @@ test:
 
 # The variants of -full that CI runs. The last fills two 1 GiB disks.
 test-large:
-	go test -timeout 30m ./test -full -run 'TestOtherReleaseIsRefused|TestBackupsAreConsistentUnderFaults|TestRetentionHoldsUnderFaults|TestRetiredFilesCountAgainstDiskLimit|TestWritesStopAtDiskLimitAndResume/(equal_disks|small_minority)/32KiB_values_in_16_ranges'
+	go test -timeout 30m ./test -full -run 'TestLargeReadsStayWithinMemoryLimit|TestOtherReleaseIsRefused|TestBackupsAreConsistentUnderFaults|TestRetentionHoldsUnderFaults|TestRetiredFilesCountAgainstDiskLimit|TestWritesStopAtDiskLimitAndResume/(equal_disks|small_minority)/32KiB_values_in_16_ranges'
 
 # The tests under test/ run the nodes as separate processes, which the race detector does not instrument.
 # Each test of internal/node is one simulation, whose tasks never run in parallel, and the detector would make it ten times slower.
