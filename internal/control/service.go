@@ -87,10 +87,7 @@ func Start(
 
 func (s *service) registerMethods() {
 	nodeapi.RegisterRangeMethod(s.Methods, Join, s.handleJoin)
-	nodeapi.RegisterRangeMethod(s.Methods, AllocateRangeIDs, func(_ nodeapi.RangeTarget, count int) (keyspace.RangeID, error) {
-		_, result, err := s.proposeCommand(system.Command{AllocateRangeIDs: &system.AllocateRangeIDs{Count: count}})
-		return result.FirstRangeID, err
-	})
+	nodeapi.RegisterRangeMethod(s.Methods, AllocateRangeIDs, s.allocateRangeIDs)
 	nodeapi.RegisterRangeMethod(s.Methods, GetSystemState, func(target nodeapi.RangeTarget, _ kv.Empty) (*system.State, error) {
 		if target.State.System == nil {
 			return nil, kv.NewError(kv.StatusInvalid, "range %d is not the system range", target.State.Descriptor.ID)

@@ -44,10 +44,17 @@ func TestWitnessDetectsConflictAboveCommitIndexOfLeader(t *testing.T) {
 }
 
 func TestWitnessSavesLostWritesOfReplicaThatRepairHasReplaced(t *testing.T) {
+	// Only after the delay has the witness saved the position that retires the restored node.
+	for _, crashDelay := range []time.Duration{0, time.Second} {
+		replaceWitnessAfterRollback(t, crashDelay)
+	}
+}
+
+func replaceWitnessAfterRollback(t *testing.T, crashDelay time.Duration) {
 	nodetest.Run(t, nodetest.Options{Settings: []string{"repair_delay=1m", "auto_balance=false"}}, func(c *nodetest.Cluster) {
 		witness := c.Nodes[1]
 		witnessID := witness.GetNodeID()
-		serveWithoutWitness(c, 5, 0, 10)
+		serveWithoutWitness(c, 5, crashDelay, 10)
 		c.Bucket.SetFaults(objstore.Faults{})
 		c.AddNode()
 		c.Sleep(90 * time.Second)

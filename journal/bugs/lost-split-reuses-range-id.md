@@ -1,11 +1,18 @@
-# After an undetected rollback, a lost split's range ID is issued again
+# A lost split gave two ranges one ID
 
-**Found by** a model-run check of the export of lost writes, on real processes. It is open.
+**Found by** a model-run check of the witnesses' conflict detection, on real processes.
 
-**How it shows.** A node serves from an old copy that lacks a split, and the cluster splits again at another key. Once the witness returns, writes from after the rollback read as missing.
+**How it showed.** A node served from an old copy, and the lost entries included a split. The next split got the same ID. Once the witness returned, writes that had followed the rollback read as missing.
 
-**Cause.** The allocator of range IDs is rolled back too, so two spans get one ID. Every new range begins at the same log position, so the witness sees no conflict, and the two replicas form one group.
+**Cause.** The allocator was rolled back too. Every child starts at the same position, so two ranges with different spans formed one Raft group, with equal terms and no conflict to detect.
 
-**Not tried yet.** Deriving a child's first term from its parent's log position, which would make the logs conflict.
+**Fix.** While a member of the system range is down, an allocation skips up to 4,096 IDs at random. Such a rollback serves only while its witness is down, so the IDs differ except by chance.
 
-**Test.** `TestKnownIssueLostSplitReusesRangeID`.
+**Still open.** The witness keeps the lost child, which overlaps the real ranges and is not exported. Once the restored node has retired, those keys have no majority until `recover range`.
+A repair needs proof that the child descends from the conflicting entries, which no replica stores. Later allocations can also reach the lost ID while that child remains.
+
+**Rejected.** A different initial term for each child: the lost child could win the election. An identity of the group in each message would be exact, but changes the protocol.
+
+**Cost.** Range IDs have gaps after an outage.
+
+**Tests.** `TestLostSplitHidesNoLaterWrite` and `TestKnownIssueLostSplitStopsRightHalf` in internal/node.
