@@ -175,10 +175,9 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 		client.limiter.releaseSlot(c.priority, windowGrowth)
 		return err
 	}
-	isObjectRead, isProbe := c.priority == PriorityRead && c.objectName != "", false
+	isObjectRead := c.priority == PriorityRead && c.objectName != ""
 	if isObjectRead {
-		var err error
-		if isProbe, err = client.throttledObjects.admitRead(c.objectName, sendTime); err != nil {
+		if err := client.throttledObjects.admitRead(c.objectName, sendTime); err != nil {
 			client.limiter.releaseSlot(c.priority, 0)
 			return err
 		}
@@ -196,9 +195,7 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 	err := send(deadline)
 	breaker.recordResult(&c, sendTime, err)
 	client.activity.recordRequest(operation, c.priority, client.scheduler.Now(), err)
-	if isObjectRead {
-		client.throttledObjects.recordRead(c.objectName, client.scheduler.Now(), err)
-	}
+	isObjectThrottled := isObjectRead && client.throttledObjects.recordRead(c.objectName, client.scheduler.Now(), err)
 	windowChange := windowGrowth
 	switch {
 	case err == nil:
@@ -217,7 +214,7 @@ func (c call) sendAdmitted(operation Operation, size int64, send func(deadline t
 		client.failureCounts.WithLabelValues("error").Inc()
 	}
 	switch {
-	case isProbe:
+	case isObjectThrottled:
 		client.limiter.releaseSlot(c.priority, 0)
 	case c.priority == PriorityRead && errors.Is(err, ErrThrottled):
 		// A store that refuses at once frees the slot at once. The window would then bound nothing, and each retry be a matter of chance.

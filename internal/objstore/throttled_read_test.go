@@ -41,7 +41,7 @@ func (s prefixThrottlingStore) Get(name string, offset, length int64, deadline t
 }
 
 func TestThrottledObjectsDoNotFailReadsOfOthers(t *testing.T) {
-	for _, test := range []struct{ objectCount, readerCount int }{{2, 12}, {2, 600}, {64, 64}} {
+	for _, test := range []struct{ objectCount, readerCount int }{{2, 12}, {2, 600}, {500, 64}, {500, 600}} {
 		runSimulated(t, func(f clientFixture) {
 			const healthyReaderCount = 8
 			f.store.SetFaults(objstore.Faults{LatencyP50: 20 * time.Millisecond})
@@ -49,7 +49,6 @@ func TestThrottledObjectsDoNotFailReadsOfOthers(t *testing.T) {
 			f.client = objstore.NewClient(prefixThrottlingStore{f.store, f, endTime}, f, nil, objstore.ClientOptions{})
 			taskCount := healthyReaderCount + test.readerCount
 			requireNoError(t, sched.RunParallel(f, taskCount, taskCount, func(index int) (err error) {
-				name := fmt.Sprint("throttled", index%test.objectCount)
 				if index < healthyReaderCount {
 					for ; err == nil && f.Now().Before(endTime); f.Sleep(50 * time.Millisecond) {
 						err = f.getObject(objstore.PriorityRead, 3*time.Second)
@@ -59,6 +58,7 @@ func TestThrottledObjectsDoNotFailReadsOfOthers(t *testing.T) {
 				// The last read starts after endTime, and must succeed.
 				for isLast := false; !isLast; {
 					isLast = f.Now().After(endTime)
+					name := fmt.Sprint("throttled", f.Random().Int64N(int64(test.objectCount)))
 					_, err = f.client.Get(objstore.PriorityRead, name, 0, 1, f.Now().Add(10*time.Second))
 				}
 				return err
