@@ -72,10 +72,11 @@ type keyHolding struct {
 
 // TryAddKeys reserves for keyCount more keys of a batch without waiting.
 func (r *Reservation) TryAddKeys(keyCount int) bool {
-	return r.tryAddImmediateSize(GetBatchMemorySize(keyCount))
+	return r.TryAddKeyMemory(GetBatchMemorySize(keyCount))
 }
 
-func (r *Reservation) tryAddImmediateSize(size int64) bool {
+// TryAddKeyMemory is TryAddKeys for size bytes.
+func (r *Reservation) TryAddKeyMemory(size int64) bool {
 	pools := &r.account.budget.keys
 	capacity := pools.immediateCapacity
 	if r.keys.immediateSize+size > maxShortBatchKeyCount*keyMemorySize {
@@ -169,7 +170,7 @@ func (r *Reservation) TryLeaveFastPool() bool {
 	pools := &r.account.budget.keys
 	switch {
 	case r.keys.queue != &pools.fast:
-	case r.tryAddImmediateSize(r.keys.neededSize):
+	case r.TryAddKeyMemory(r.keys.neededSize):
 		r.setKeyQueue(nil, 0)
 	case pools.slow.available.TryAcquire(r.keys.queuedSize):
 		r.setKeyQueue(&pools.slow, r.keys.queuedSize)

@@ -21,6 +21,9 @@ var stallCauses = [laneCount]responsebudget.StallCause{laneRetry: responsebudget
 // It reports false, without any effect or delivery, if that takes until the deadline.
 func RunCommand(ctx context.Context, options Options, request kv.Request, keys [][]byte, keepsValues bool) bool {
 	reservation, neededSize := options.Reservation, responsebudget.GetBatchMemorySize(len(keys))
+	if !keepsValues {
+		neededSize /= 2
+	}
 	runPass := func() (isDelivered bool) {
 		p := New(options)
 		defer p.Close()
@@ -31,13 +34,17 @@ func RunCommand(ctx context.Context, options Options, request kv.Request, keys [
 		}
 		return !p.isRestarting
 	}
-	if len(keys) <= responsebudget.MaxUnreservedKeyCount || reservation.TryAddKeys(len(keys)) {
+	if len(keys) <= responsebudget.MaxUnreservedKeyCount || reservation.TryAddKeyMemory(neededSize) {
 		return runPass()
 	}
 	deadline, _ := options.getDeadline(ctx)
-	if !reservation.WaitForKeys(neededSize, false, deadline) {
+	// A write can neither restart nor end early, so it never takes the fast pool.
+	isWrite := request.Kind.IsWrite()
+	switch {
+	case isWrite:
+	case !reservation.WaitForKeys(neededSize, false, deadline):
 		return false
-	} else if runPass() {
+	case runPass():
 		return true
 	}
 	for mayWait := true; mayWait; mayWait = options.mayRenewWait() {
@@ -51,7 +58,7 @@ func RunCommand(ctx context.Context, options Options, request kv.Request, keys [
 	}
 	options.skipsLaterLanes = true
 	deadline, _ = options.getDeadline(ctx)
-	return reservation.WaitForKeys(neededSize, false, deadline) && runPass()
+	return !isWrite && reservation.WaitForKeys(neededSize, false, deadline) && runPass()
 }
 
 // getKeyMemorySize returns the memory that the steps need, given the values that are known.

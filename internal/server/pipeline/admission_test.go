@@ -192,3 +192,42 @@ func TestKeyMemorySizeCoversAStep(t *testing.T) {
 		t.Errorf("a Step has %d bytes, expected at most %d", size, responsebudget.GetKeyMemorySize(0))
 	}
 }
+
+func TestWaitingDeletionsDoNotKeepHotBatchesQueued(t *testing.T) {
+	runWithNode(t, testMemoryLimit, 10, func(n *testNode) {
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for index := range 3 {
+			callers.Go(func() {
+				options := n.newOptions(new(int))
+				options.Timeout, options.Reservation = testTimeout, options.Account.NewReservation()
+				defer options.Reservation.Release()
+				RunCommand(context.Background(), options, kv.Request{Kind: kv.KindDelete}, listKeys(fmt.Sprint("cold-silent", index), kv.MaxBatchCount), false)
+			})
+		}
+		time.Sleep(time.Second)
+		if count := n.runBatch(listKeys("hot", kv.MaxBatchCount), time.Second); count != kv.MaxBatchCount {
+			t.Errorf("the hot batch read %d keys, expected %d", count, kv.MaxBatchCount)
+		}
+	})
+}
+
+func TestAbandonedMultiGetStopsQueuing(t *testing.T) {
+	const keyCount = 6000
+	runWithNode(t, testMemoryLimit, 10, func(n *testNode) {
+		n.bucketInterval = time.Second / 100
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		callers.Go(func() { n.runMultiGet(listKeys("cold", keyCount)) })
+		time.Sleep(time.Second)
+		// A waiter for the fast pool makes the command queue for the slow one.
+		callers.Go(func() { time.Sleep(time.Second); n.runMultiGet(listKeys("hot", keyCount)) })
+		options, startTime := n.newOptions(new(int)), time.Now()
+		options.Timeout, options.Reservation, options.IsAbandoned = testTimeout, options.Account.NewReservation(), func() bool { return true }
+		defer options.Reservation.Release()
+		RunCommand(context.Background(), options, kv.Request{Kind: kv.KindGet}, listKeys("cold-abandoned", keyCount), true)
+		if elapsed := time.Since(startTime); elapsed > 2*testTimeout {
+			t.Errorf("the command took %s, expected at most %s", elapsed, 2*testTimeout)
+		}
+	})
+}

@@ -155,5 +155,5 @@ func (p *Pipeline) startDeferredSteps(kind laneKind, deadline time.Time, isExpir
 // mayRenewWait reports whether a wait for memory that cold commands hold gets another Timeout, since they are making progress.
 func (o *Options) mayRenewWait() bool {
 	isStopping := o.GetStopDeadline != nil && !o.GetStopDeadline().IsZero()
-	return !isStopping && time.Since(o.BucketWindow.GetSuccessTime()) < o.Timeout
+	return !isStopping && time.Since(o.BucketWindow.GetSuccessTime()) < o.Timeout && (o.IsAbandoned == nil || !o.IsAbandoned())
 }

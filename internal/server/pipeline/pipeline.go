@@ -42,6 +42,8 @@ type Options struct {
 	IsReadFailureShared bool
 	// GetStopDeadline returns zero until the node stops. Steps end by that time; see also IsStopGraceOver.
 	GetStopDeadline func() time.Time
+	// IsAbandoned, if set, reports whether the caller has stopped waiting. Authorize then refuses its steps.
+	IsAbandoned func() bool
 	// Authorize is called concurrently, for as long as a step lasts.
 	Authorize func(request *kv.Request) error
 	// Deliver gets the steps of each command in order. Flush is called when the next command is slow.

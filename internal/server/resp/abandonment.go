@@ -18,9 +18,12 @@ const (
 var errAbandoned = kv.NewError(kv.StatusRetry, "the client has closed the connection")
 
 // abandonmentMonitor ends the writes of a client that has stopped waiting. Its library resends them on another
-// connection, so a later retry of the original could overwrite a newer value. It is thread-safe.
+// connection, so a later retry of the original could overwrite a newer value. It also ends old reads, which would
+// otherwise queue before the resent ones for as long as the bucket serves. It is thread-safe.
 type abandonmentMonitor struct {
 	connection net.Conn
+	// readTimeout is how long reads continue regardless, since a client may have closed only its output.
+	readTimeout time.Duration
 
 	mutex             sync.Mutex
 	readAt, checkedAt time.Time
@@ -33,13 +36,13 @@ func (m *abandonmentMonitor) recordRead() {
 	m.readAt = time.Now()
 }
 
-// checkRequest returns an error for a write that must not start or be retried.
+// checkRequest returns an error for a request that must not start or be retried.
 func (m *abandonmentMonitor) checkRequest(request *kv.Request) error {
-	if !request.Kind.IsWrite() {
-		return nil
-	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if !request.Kind.IsWrite() && time.Since(m.readAt) < m.readTimeout {
+		return nil
+	}
 	if !m.isAbandoned && time.Since(m.checkedAt) >= socketCheckInterval {
 		m.checkedAt = time.Now()
 		m.isAbandoned = hasClientTimedOut(m.connection, m.checkedAt.Sub(m.readAt))
@@ -48,4 +51,8 @@ func (m *abandonmentMonitor) checkRequest(request *kv.Request) error {
 		return errAbandoned
 	}
 	return nil
+}
+
+func (m *abandonmentMonitor) areReadsAbandoned() bool {
+	return m.checkRequest(&kv.Request{Kind: kv.KindGet}) != nil
 }

@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -76,5 +78,31 @@ func TestTimeoutIsDetectedBeforeInputIsRead(t *testing.T) {
 		if time.Sleep(clientTimeout); !hasClientTimedOut(accepted, 0) {
 			t.Errorf("a closed connection has not timed out with isTLS %t", isTLS)
 		}
+	}
+}
+
+func TestLongReadEndsWhenItsClientTimesOut(t *testing.T) {
+	const keyCount, bucketInterval = 500, 20 * time.Millisecond
+	cluster := rpctest.StartCluster(t)
+	var requestCount atomic.Int64
+	startTime := time.Now()
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+		if call.AvoidsBucket {
+			call.Complete(kv.NeedsBucketResponse)
+			return
+		}
+		response := serve()
+		time.AfterFunc(time.Until(startTime.Add(time.Duration(requestCount.Add(1))*bucketInterval)), func() { call.Complete(response) })
+	})
+	connection := connectToServer(t.Context(), t, cluster, 2*clientTimeout)
+	arguments := []string{"MGET"}
+	for index := range keyCount {
+		arguments = append(arguments, strconv.Itoa(index))
+	}
+	_, err := io.WriteString(connection, encodeCommand(arguments...))
+	time.Sleep(clientTimeout)
+	testcheck.RequireNoError(t, err, connection.(*net.TCPConn).CloseWrite())
+	if reply, _ := io.ReadAll(connection); !strings.HasPrefix(string(reply), "-UNAVAILABLE") {
+		t.Errorf("the reply is %.40q, expected UNAVAILABLE", reply)
 	}
 }

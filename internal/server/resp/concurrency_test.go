@@ -68,10 +68,10 @@ func TestCommandWithoutMemoryForItsKeysIsRefusedWithoutEffect(t *testing.T) {
 	cluster := rpctest.StartCluster(t)
 	clusterRouter := cluster.NewRouter(t)
 	account := clusterRouter.GetForwardingBudget().OpenAccount(nil)
-	if !account.NewReservation().WaitForKeys(maxKeyCount, false, time.Time{}) {
+	if !account.NewReservation().WaitForKeys(responsebudget.GetBatchMemorySize(maxKeyCount), true, time.Time{}) {
 		t.Fatal("the empty pool refused")
 	}
-	input := "SET k0 v\n" + encodeCommand(append([]string{"DEL"}, listKeys("k", 5000)...)...) + "GET k0\n"
+	input := "SET k0 v\n" + encodeCommand(append([]string{"DEL"}, listKeys("k", 10_000)...)...) + "GET k0\n"
 	expected := "+OK -UNAVAILABLE " + responsebudget.RefusalMessage + " $1 v"
 	if replies := runSession(clusterRouter, strings.NewReader(input), 3*time.Second); replies != expected {
 		t.Errorf("the replies are %q, expected %q", replies, expected)

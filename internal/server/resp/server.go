@@ -75,7 +75,8 @@ func serveConnection(connection *limitedConnection, commands *batch, authenticat
 	})
 	commands.GetStopDeadline = connection.getStopDeadline
 	connection.recordInput = commands.Account.RecordInput
-	connection.abandonment.connection = connection.Conn
+	connection.abandonment.connection, connection.abandonment.readTimeout = connection.Conn, commands.Timeout
+	commands.IsAbandoned = connection.abandonment.areReadsAbandoned
 	commands.checkConnection, commands.Authorize = connection.abandonment.checkRequest, connection.abandonment.checkRequest
 	s := newSession(connection, connection, commands)
 	s.detectPipelineEnd = connection.detectPipelineEnd
