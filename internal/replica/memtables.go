@@ -36,7 +36,8 @@ func (l *memtableList) getMutable(generation keyspace.Generation, expectedBytes 
 // restart, or a follower that catches up, applies the batch much later.
 func (r *Replica) estimateProposalTime(batch []byte) time.Time {
 	proposalStamp := rangestate.GetBatchHorizon(batch) + kv.Stamp(r.options.DeduplicationWindow.Milliseconds())
-	age := max(r.host.AdvanceStamp(0)-proposalStamp, 0)
+	// Stamps are whole milliseconds, so the age is rounded up: a recovery point must not claim the write.
+	age := max(r.host.AdvanceStamp(0)-proposalStamp, 0) + 1
 	return r.host.GetTime().Add(-time.Duration(age) * time.Millisecond)
 }
 
