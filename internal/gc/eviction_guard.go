@@ -22,12 +22,13 @@ const (
 )
 
 // evictionGuard keeps the hot copies of an object that has gone missing since the last cycle, and has it rebuilt.
-// An unavailable bucket does not stop an eviction, unless the node may have used a copy of it.
+// A routine eviction waits until its objects are found, since an earlier process may have uploaded them to a copy of
+// the bucket.
 type evictionGuard struct {
 	*nodeapi.Services
 	mutex  *sched.Mutex
 	checks map[manifest.ObjectID]*presenceCheck
-	// hasSeenConflict makes an eviction wait until its objects are found.
+	// hasSeenConflict makes a requested eviction wait for them too.
 	hasSeenConflict bool
 }
 
@@ -75,8 +76,10 @@ func (g *evictionGuard) selectHeldEvictions(evictions []nodeapi.Eviction) []bool
 	isHeld := make([]bool, len(evictions))
 	for index, checks := range required {
 		var missing []fingerprint
+		isRoutine := !evictions[index].IsRequested
 		for _, check := range checks {
-			isHeld[index] = isHeld[index] || check.isMissing || g.hasSeenConflict && !check.isFound
+			isHeld[index] = isHeld[index] || check.isMissing || (isRoutine || g.hasSeenConflict) && !check.isFound ||
+				isRoutine && !g.Objects.IsBucketCompared()
 			if check.isMissing && slices.Contains(started, check) {
 				missing = append(missing, check.table.Object.GetFingerprint())
 			}
@@ -91,7 +94,7 @@ func (g *evictionGuard) selectHeldEvictions(evictions []nodeapi.Eviction) []bool
 
 func (g *evictionGuard) runChecks(checks []*presenceCheck) {
 	var isUnavailable atomic.Bool
-	isUnavailable.Store(g.Objects.GetRecentFailure() != nil)
+	isUnavailable.Store(g.Objects.IsLabelAbsent())
 	_ = sched.RunParallel(g.Scheduler, len(checks), presenceConcurrency, func(index int) error {
 		if check := checks[index]; !isUnavailable.Load() {
 			name, deadline := g.GetObjectName(check.table.Object), g.Scheduler.Now().Add(presenceTimeout)

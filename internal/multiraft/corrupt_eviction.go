@@ -31,7 +31,7 @@ func (s *slot) runCorruptEviction() {
 		window, hasCorruptTable, isEvictable := s.findCorruptTables()
 		if hasCorruptTable && isEvictable {
 			// The guard keeps the tables if one of their objects is missing.
-			m.evictTables(retentionWindows{window, window}, m.evictionGuard, func(other *slot) bool { return other == s })
+			m.evictTables(retentionWindows{window, window}, m.evictionGuard, true, func(other *slot) bool { return other == s })
 			_, hasCorruptTable, _ = s.findCorruptTables()
 		}
 		if !hasCorruptTable {

@@ -82,7 +82,7 @@ func (m *Manager) runEvictor() {
 		}
 		var evictedBytes int64
 		if hasExpired {
-			evictedBytes, _ = m.evictTables(windows, guard, func(s *slot) bool { return s.usage.hasExpired(windows.selectWindow(s)) })
+			evictedBytes, _ = m.evictTables(windows, guard, false, func(s *slot) bool { return s.usage.hasExpired(windows.selectWindow(s)) })
 		}
 		m.updateRewriteThreshold(usage.deferredDeletions)
 		m.pendingBytes.Store(usage.pendingBytes)
@@ -127,7 +127,7 @@ var evictionPool bytepool.Sized[nodeapi.Eviction]
 
 // evictTables evicts the tables outside windows in the replicas that have data and that isSelected accepts. guard may be nil.
 func (m *Manager) evictTables(
-	windows retentionWindows, guard nodeapi.EvictionGuard, isSelected func(s *slot) bool,
+	windows retentionWindows, guard nodeapi.EvictionGuard, isRequested bool, isSelected func(s *slot) bool,
 ) (evictedBytes int64, hasReachedAll bool) {
 	var candidates, staleCandidates []flushCandidate
 	var evictions []nodeapi.Eviction
@@ -138,7 +138,7 @@ func (m *Manager) evictTables(
 		references, window := s.replica.GetHot().Version.GetReferences(), windows.selectWindow(s)
 		if count := countExpired(references, s.replica.GetState(), window); count > 0 {
 			record := newHotRecord(s.replica.GetHot().Version, s.replica.GetHot().EvictedGenerations)
-			eviction := nodeapi.Eviction{State: s.replica.GetState(), Before: record.EvictedGenerations}
+			eviction := nodeapi.Eviction{State: s.replica.GetState(), Before: record.EvictedGenerations, IsRequested: isRequested}
 			record.dropOldest(count)
 			eviction.After = record.EvictedGenerations
 			candidates, evictions = append(candidates, newFlushCandidate(s)), evictionPool.Append(evictions, eviction)
@@ -201,7 +201,7 @@ func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
 		return kv.Empty{}, kv.NewError(kv.StatusRetry, "%v", err)
 	}
 	isEvicted := func() bool {
-		_, hasReachedAll := m.evictTables(retentionWindows{}, m.evictionGuard, isSelected)
+		_, hasReachedAll := m.evictTables(retentionWindows{}, m.evictionGuard, true, isSelected)
 		return hasReachedAll
 	}
 	if !m.waitUntil(evictTimeout, isEvicted) {

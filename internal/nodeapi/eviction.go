@@ -11,6 +11,8 @@ type Eviction struct {
 	State *rangestate.State
 	// Before and After are the replica's evicted generations.
 	Before, After deletion.Map
+	// IsRequested is set unless the tables are evicted for their age or for disk space.
+	IsRequested bool
 }
 
 // PreventsRebuild reports whether the replica has the hot copies of a cold reference before the eviction, but not after it.

@@ -14,6 +14,7 @@ type labelState struct {
 	absence atomic.Pointer[error]
 	// conflict is set while the store is known to differ from another node's, although both have that object.
 	conflict    atomic.Pointer[error]
+	isCompared  atomic.Bool
 	checkUpload atomic.Pointer[UploadCheck]
 }
 
@@ -60,10 +61,14 @@ func (c *Client) SetBucketConflict(reason error) {
 		conflict = new(fmt.Errorf("%w: %w", ErrMisconfigured, reason))
 	}
 	c.label.conflict.Store(conflict)
+	c.label.isCompared.Store(true)
 }
 
 // HasBucketConflict reports whether the last SetBucketConflict gave a reason.
 func (c *Client) HasBucketConflict() bool { return c.label.conflict.Load() != nil }
+
+// IsBucketCompared reports whether SetBucketConflict has been called.
+func (c *Client) IsBucketCompared() bool { return c.label.isCompared.Load() }
 
 // SetUploadCheck makes check the last step of PutVerified.
 func (c *Client) SetUploadCheck(check UploadCheck) { c.label.checkUpload.Store(&check) }

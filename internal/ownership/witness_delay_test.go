@@ -157,6 +157,44 @@ func TestWitnessWithoutBucketDelaysOnlyFirstCompaction(t *testing.T) {
 	}
 }
 
+func TestLateVetoKeepsHotCopyAcrossRestarts(t *testing.T) {
+	for name, isCorrected := range map[string]bool{"on the slow original": true, "on the copy": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithEndpoints(t, 3, func(c *nodetest.Cluster, endpoints []*switchedStore) {
+				c.SetSetting("hot_retention", "2m")
+				transferLeadership(c, "a", 3)
+				c.PutValue("hot", "c")
+				switched, copied := []*switchedStore{getEndpoint(c, endpoints, 2), getEndpoint(c, endpoints, 3)}, c.Bucket.Clone()
+				switched[0].Store, switched[1].Store = copied, copied
+				original := c.Bucket
+				original.SetFaults(objstore.Faults{LatencyP50: 3 * time.Second})
+				_, err := tiering.TierSpan(c.Router, keyspace.UserSpan, false, c.GetDeadline())
+				c.RequireNoError(err)
+				c.Sleep(10 * time.Minute)
+				restartOnBucket := func(bucket *objstore.Memory) {
+					for _, member := range c.Nodes {
+						if member.GetNodeID() != 1 {
+							c.KillNode(member)
+							c.Bucket = bucket
+							c.StartNode(member)
+							c.Bucket = original
+							c.Sleep(time.Minute)
+						}
+					}
+				}
+				if !isCorrected {
+					restartOnBucket(copied)
+				}
+				restartOnBucket(original)
+				original.SetFaults(objstore.Faults{})
+				c.Sleep(2 * time.Minute)
+				c.EvictAll()
+				c.RequireIntact()
+			})
+		})
+	}
+}
+
 func TestLateVetoKeepsHotCopyOfUpload(t *testing.T) {
 	runWithEndpoints(t, 3, func(c *nodetest.Cluster, endpoints []*switchedStore) {
 		c.SetSetting("hot_retention", "2m")
