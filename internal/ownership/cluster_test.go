@@ -235,7 +235,7 @@ func TestDeletingOwnerRecordReleasesFork(t *testing.T) {
 		killNodes(c, c.Nodes...)
 		startNodes(copied, copied.Nodes...)
 		c.Sleep(10 * time.Second)
-		requireStopped(t, "delete the object", copied.Nodes...)
+		requireStopped(t, fmt.Sprintf("delete the objects that start with %q", ownerName), copied.Nodes...)
 		c.RequireNoError(c.Bucket.Delete([]string{ownerName}, c.GetDeadline()))
 		startNodes(copied, copied.Nodes...)
 		requireOwner(t, copied)

@@ -91,11 +91,12 @@ func (r *renewer) awaitRecordCheck(state *system.State, lastSlowAnswer *checkTim
 		if now := r.Scheduler.Now(); err == nil && now.Sub(start.time) > recordTimeout {
 			lastSlowAnswer.Store(&now)
 		}
-		if read.Resolve(struct{}{}, err); err != nil {
-			r.checkFences(state, start)
-		}
+		read.Resolve(struct{}{}, err)
 	})
 	_, err := read.Wait(start.time.Add(recordTimeout))
+	if err != nil {
+		r.Scheduler.Go(func() { r.checkFences(state, start) })
+	}
 	if err != nil && isRecordRead.Load() && !r.guard.IsOwner() && r.guard.CheckLease() != nil {
 		_, err = read.Wait(start.time.Add(announcementTimeout))
 	}

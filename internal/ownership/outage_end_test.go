@@ -21,6 +21,19 @@ func (s failingGetStore) Get(name string, offset, length int64, deadline time.Ti
 	return s.Store.Get(name, offset, length, deadline)
 }
 
+// hangingGetStore is failingGetStore, except that those gets fail at their deadlines.
+type hangingGetStore struct {
+	failingGetStore
+	cluster *nodetest.Cluster
+}
+
+func (s hangingGetStore) Get(name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	if strings.Contains(name, "/owner") {
+		s.cluster.Sleep(deadline.Sub(s.cluster.Now()))
+	}
+	return s.failingGetStore.Get(name, offset, length, deadline)
+}
+
 // runFencedOutage passes test a removed majority that has served through an outage of outageDuration, and its endpoints.
 func runFencedOutage(t *testing.T, outageDuration time.Duration, test func(*nodetest.Cluster, []*switchedStore)) {
 	runWithEndpoints(t, 3, func(c *nodetest.Cluster, endpoints []*switchedStore) {
@@ -49,6 +62,17 @@ func TestRemovedMajorityFindsFenceWhileGetsFail(t *testing.T) {
 	runFencedOutage(t, 20*time.Second, func(c *nodetest.Cluster, endpoints []*switchedStore) {
 		for _, endpoint := range endpoints {
 			endpoint.Store = failingGetStore{endpoint.Store}
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.Sleep(2500 * time.Millisecond)
+		requireHotKeyStatus(t, c, 5*time.Second, kv.StatusRetry)
+	})
+}
+
+func TestRemovedMajorityFindsFenceWhileGetsHang(t *testing.T) {
+	runFencedOutage(t, 20*time.Second, func(c *nodetest.Cluster, endpoints []*switchedStore) {
+		for _, endpoint := range endpoints {
+			endpoint.Store = hangingGetStore{failingGetStore{endpoint.Store}, c}
 		}
 		c.Bucket.SetFaults(objstore.Faults{})
 		c.Sleep(2500 * time.Millisecond)

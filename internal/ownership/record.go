@@ -48,9 +48,10 @@ func (r *ownerRecord) describeFork(clusterID keyspace.ClusterID) string {
 	if !r.hasToken() {
 		evidence = "`tierkv recover range` has rebuilt the system range without this cluster"
 	}
-	deleted := "the object"
+	// A backup that stays would replace the next damaged record with the abandoned token.
+	deleted := fmt.Sprintf("the objects that start with %q", GetObjectName(clusterID))
 	if len(r.listFenceNames()) > 0 {
-		deleted = fmt.Sprintf("the object %q and those that start with %q,", GetObjectName(clusterID), GetFencePrefix(clusterID))
+		deleted += fmt.Sprintf(" or %q,", GetFencePrefix(clusterID))
 	}
 	return fmt.Sprintf("%s. If that cluster is permanently gone, delete %s and start this one again", evidence, deleted)
 }
