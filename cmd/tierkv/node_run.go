@@ -76,7 +76,6 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 	if options.node.DirectoryLocation, err = locateDirectory(options.dataDirectory); err != nil {
 		return fmt.Errorf("--data-dir %s: %w", options.dataDirectory, err)
 	}
-	options.node.DirectoryIdentity = disk.ReadIdentity()
 	ctx, stopNode := context.WithCancel(ctx)
 	defer stopNode()
 	bucketFailures := make(chan error, 1)

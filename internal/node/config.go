@@ -24,8 +24,6 @@ type Config struct {
 	Zone    string
 	// DirectoryLocation names the host and the path of the data directory. A change marks a move or a copy (I14).
 	DirectoryLocation string
-	// DirectoryIdentity, unless empty, differs in every copy of the data directory. If it stays, a move has left none behind.
-	DirectoryIdentity string
 	// Join lists nodes to ask for membership. It may include Address.
 	Join        []string
 	MemoryLimit int64

@@ -76,8 +76,6 @@ type Member struct {
 	// AdvertisedAddress and Join, if set, replace Address and the first nodes' addresses in the node's configuration.
 	AdvertisedAddress string
 	Join              []string
-	// DirectoryIdentity applies from the next start. If it is empty, each change of Address counts as a copy.
-	DirectoryIdentity string
 	// DiskLimit applies from the next start, and may be below the smallest setting.
 	DiskLimit int64
 	// InitialClockError is the error of the wall clock from the next start on.
@@ -155,7 +153,7 @@ func (c *Cluster) StartNode(member *Member) {
 		node.Config{
 			Address: cmp.Or(member.AdvertisedAddress, member.Address), Zone: member.Zone, Join: join,
 			DiskLimit: member.DiskLimit, WorkerCount: 2, Tuning: c.options.Tuning,
-			MemoryLimit: c.options.MemoryLimit, DirectoryIdentity: member.DirectoryIdentity,
+			MemoryLimit: c.options.MemoryLimit,
 		},
 		node.Environment{Scheduler: process, FS: member.Disk, VolatileFS: member.volatile, Network: network{c, member}, Dialer: network{c, member}, ObjectStore: store, Logger: logger,
 			OpenBucket: c.newBucketOpener(process)})

@@ -70,8 +70,6 @@ type Options struct {
 	ProcessToken  system.Token
 	Location      Location
 	JoinAddresses []string
-	// DirectoryIdentity, unless empty, differs in every copy of the data directory.
-	DirectoryIdentity string
 	// GetSystemState returns the node's copy of the system state.
 	GetSystemState func() *system.State
 
@@ -80,6 +78,9 @@ type Options struct {
 	Save  func([]byte) error
 	// OnMove is called with the previous Location, once the original is known to be stopped.
 	OnMove func(previous Location) error
+	// OnOriginalFound durably records that the original has run since this copy was made. The node must then not
+	// start again by itself. It returns the error with which the node stops, which wraps ErrCopy.
+	OnOriginalFound func(evidence string) error
 	// OnFork stops the node. reason wraps ErrCopy.
 	OnFork func(reason error)
 	// OnLost retires a node that a range recovery has removed.
@@ -104,11 +105,12 @@ type Guard struct {
 	leaderFailure, bucketFailure atomic.Pointer[error]
 	// isForked is the system leader's last verdict.
 	isForked atomic.Bool
+	// hasHadLease is set once a moved node has had a lease.
+	hasHadLease atomic.Bool
 	// The rest is that of the locationRecord.
-	isSameDirectory bool
-	formerAddress   string
-	pendingEpoch    system.AddressEpoch
-	isMoved         atomic.Bool
+	formerAddress string
+	pendingEpoch  system.AddressEpoch
+	isMoved       atomic.Bool
 }
 
 // Open must precede any use of the node's ID. It blocks for some seconds if the location has changed since the last
@@ -140,7 +142,7 @@ func (g *Guard) Start(services *nodeapi.Services, peers Peers) {
 	services.Scheduler.Go(r.runBackups)
 	services.Scheduler.Go(r.runRecordChecks)
 	services.Scheduler.Go(g.pollStatus)
-	if g.mayBeCopy() && g.formerAddress != g.options.Location.Address {
+	if g.formerAddress != "" && g.formerAddress != g.options.Location.Address {
 		services.Scheduler.Go(g.watchFormerAddress)
 	}
 	h := &leaseHolder{Guard: g, peers: peers, objects: services.Objects, fallbackSignal: services.Scheduler.NewSignal()}
@@ -200,6 +202,9 @@ func (g *Guard) pollStatus() {
 			g.isOwner.CompareAndSwap(false, response.IsOwner)
 		}
 		if g.IsOwner() && g.isMoved.Swap(false) && g.saveLocation() != nil {
+			return
+		}
+		if g.IsMoved() && g.CheckLease() == nil && !g.hasHadLease.Swap(true) && g.saveLocation() != nil {
 			return
 		}
 		scheduler.Sleep(g.getPollInterval())

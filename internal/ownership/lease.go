@@ -169,7 +169,7 @@ func (h *leaseHolder) runBucketRenewals() {
 
 func (h *leaseHolder) renewLeaseFromLeader(timeout time.Duration) error {
 	startTime := h.options.Scheduler.Now()
-	request := leaseRequest{NodeID: h.options.NodeID, Position: h.peers.EncodePosition(), IsMoved: h.mayBeCopy()}
+	request := leaseRequest{NodeID: h.options.NodeID, Position: h.peers.EncodePosition(), IsMoved: h.IsMoved()}
 	grant, err := router.CallRange(h.options.Router, grantLease, keyspace.SystemKey, request, startTime.Add(timeout))
 	h.isLeaderUnreachable.Store(err != nil)
 	switch {
@@ -235,7 +235,7 @@ func (h *leaseHolder) checkRecordSuffices(source directSource, record *ownerReco
 		// The absence of a fence is evidence only in the cluster's own bucket (I13).
 		return err
 	}
-	if h.mayBeCopy() {
+	if h.IsMoved() {
 		return errContested
 	}
 	return h.checkAnnouncement(source, record)

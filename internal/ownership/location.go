@@ -21,11 +21,7 @@ type locationRecord struct {
 	IsMoved bool `cbor:"2,keyasint,omitempty"`
 	// PendingEpoch was chosen at the last move whose join addresses named no recorded member.
 	PendingEpoch system.AddressEpoch `cbor:"3,keyasint,omitempty"`
-	// DirectoryIdentity is that of Options at the last start.
-	DirectoryIdentity string `cbor:"4,keyasint,omitempty"`
-	// IsSameDirectory is set if DirectoryIdentity stayed in every change of Location since IsMoved was set.
-	IsSameDirectory bool `cbor:"5,keyasint,omitempty"`
-	// FormerAddress is the address before the first of those changes in which it did not stay.
+	// FormerAddress is the address before the first of those changes, until the node has had a lease.
 	FormerAddress string `cbor:"6,keyasint,omitempty"`
 }
 
@@ -42,8 +38,10 @@ func (g *Guard) HideFormerAddresses(state *system.State) *system.State {
 // IsMoved reports whether the node's location has changed since it last knew that its history is the owner.
 func (g *Guard) IsMoved() bool { return g.isMoved.Load() }
 
-// mayBeCopy is IsMoved, unless the directory is provably the one that ran at the former location.
-func (g *Guard) mayBeCopy() bool { return g.isMoved.Load() && !g.isSameDirectory }
+// mayLoseTakeover reports whether the node has moved, and has had no lease since, so that its original may still win.
+func (g *Guard) mayLoseTakeover() bool {
+	return g.IsMoved() && !g.hasHadLease.Load() && g.CheckLease() != nil
+}
 
 // IsDetached reports whether the other addresses that the data directory holds may be former ones.
 func (g *Guard) IsDetached() bool { return g.isMoved.Load() && g.pendingEpoch > 0 }
@@ -57,10 +55,8 @@ func (g *Guard) updateLocation() error {
 	hasChanged := record.Location != g.options.Location
 	g.pendingEpoch = record.PendingEpoch
 	g.isMoved.Store(record.IsMoved || hasChanged)
-	g.isSameDirectory, g.formerAddress = record.IsSameDirectory, record.FormerAddress
-	isIdentityKept := record.DirectoryIdentity == g.options.DirectoryIdentity
-	if hasChanged && (!record.IsMoved || record.IsSameDirectory) {
-		g.isSameDirectory, g.formerAddress = isIdentityKept && record.DirectoryIdentity != "", record.Location.Address
+	if g.formerAddress = record.FormerAddress; hasChanged && (!record.IsMoved || record.FormerAddress == "") {
+		g.formerAddress = record.Location.Address
 	}
 	if hasChanged {
 		isDetached, err := g.checkOriginalStopped(record.Location.Address)
@@ -74,7 +70,7 @@ func (g *Guard) updateLocation() error {
 			g.pendingEpoch = g.options.GetSystemState().GetNextAddressEpoch()
 		}
 		g.options.Logger.Info("the node has moved", "from", record.Location, "ignores_recorded_addresses", isDetached)
-	} else if g.options.Saved != nil && isIdentityKept {
+	} else if g.options.Saved != nil {
 		return nil
 	}
 	return g.saveLocation()
@@ -94,9 +90,9 @@ func (g *Guard) loadLocation() (record locationRecord, err error) {
 }
 
 func (g *Guard) saveLocation() error {
-	record := locationRecord{
-		Location: g.options.Location, IsMoved: g.isMoved.Load(), PendingEpoch: g.pendingEpoch,
-		DirectoryIdentity: g.options.DirectoryIdentity, IsSameDirectory: g.isSameDirectory, FormerAddress: g.formerAddress,
+	record := locationRecord{Location: g.options.Location, IsMoved: g.isMoved.Load(), PendingEpoch: g.pendingEpoch}
+	if !g.hasHadLease.Load() {
+		record.FormerAddress = g.formerAddress
 	}
 	return g.options.Save(codec.Marshal(record))
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/gc"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/overflow"
@@ -105,42 +104,6 @@ func TestOldDirectoriesWithoutBucketStopTakeover(t *testing.T) {
 			})
 		})
 	}
-}
-
-// restartNodes gives each node another address, and the directory identity that getIdentity returns.
-func restartNodes(c *nodetest.Cluster, addressPrefix string, getIdentity func(index int) string) {
-	killNodes(c, c.Nodes...)
-	for index, member := range c.Nodes {
-		member.Address, member.DirectoryIdentity = addressPrefix+member.Address, getIdentity(index)
-	}
-	startNodes(c, c.Nodes...)
-	c.Router = c.NewRouter()
-}
-
-func TestSameDirectoriesAtNewAddressesServeWithoutBucket(t *testing.T) {
-	getOriginal, getCopy := func(index int) string { return fmt.Sprint("original", index) }, func(index int) string { return fmt.Sprint("copy", index) }
-	runWithData(t, func(c *nodetest.Cluster) {
-		restartNodes(c, "", getOriginal)
-		c.Sleep(10 * time.Second)
-		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
-		for _, prefix := range []string{"second-", "third-"} {
-			restartNodes(c, prefix, getOriginal)
-			requireHotKeyStatus(t, c, 6*time.Second, kv.StatusOK)
-			c.PutValue("new value", "hot")
-		}
-		c.Bucket.SetFaults(objstore.Faults{})
-		c.Sleep(20 * time.Second)
-		if epoch := c.ReadSystemState().PinnedEpoch; epoch != 0 {
-			t.Errorf("epoch %d is pinned, although no directory was left behind", epoch)
-		}
-
-		// A copy stays one when it changes its addresses again.
-		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
-		for _, prefix := range []string{"fourth-", "fifth-"} {
-			restartNodes(c, prefix, getCopy)
-			requireHotKeyStatus(t, c, time.Minute, kv.StatusRetry)
-		}
-	})
 }
 
 func TestWritesOfMovedClusterSurviveStartOfOldDirectories(t *testing.T) {

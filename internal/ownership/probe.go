@@ -77,14 +77,14 @@ func (g *Guard) checkOriginalStopped(previousAddress string) (isDetached bool, _
 		originalAddress := ""
 		for _, view := range slices.Concat(result.joined, result.separate) {
 			if view.NodeID == nodeID {
-				return false, g.newRunningError(view.Address)
+				return false, g.reportRunningOriginal(view.Address)
 			}
 			originalAddress = max(originalAddress, view.OriginalAddress)
 		}
 		if originalAddress == "" {
 			break
 		} else if round == maxProbeRoundCount {
-			return false, g.newRunningError(originalAddress)
+			return false, g.reportRunningOriginal(originalAddress)
 		}
 		g.options.Scheduler.Sleep(probeRoundDelay)
 	}
@@ -103,23 +103,22 @@ func (g *Guard) checkOriginalStopped(previousAddress string) (isDetached bool, _
 	return isDetached, nil
 }
 
-func (g *Guard) newRunningError(originalAddress string) error {
-	return fmt.Errorf("%w: node %d is running at %q. To move that node, stop it before copying its directory",
-		ErrCopy, g.options.NodeID, originalAddress)
+func (g *Guard) reportRunningOriginal(originalAddress string) error {
+	return g.options.OnOriginalFound(fmt.Sprintf("node %d is running at %q", g.options.NodeID, originalAddress))
 }
 
 // watchFormerAddress stops a moved node whose original starts during the takeover. An original without the bucket
 // misses the announcement, and serves after recordTimeout. Its majority then leaves the copies without one.
 func (g *Guard) watchFormerAddress() {
-	for scheduler := g.options.Scheduler; g.mayBeCopy() && g.formerAddress != ""; scheduler.Sleep(tickInterval) {
+	for scheduler := g.options.Scheduler; g.mayLoseTakeover(); scheduler.Sleep(tickInterval) {
 		// A probe of a machine that is off ends only at its timeout, and must not delay the next one.
 		scheduler.Go(func() {
 			view, err := g.probeAddress(g.formerAddress)
 			isOriginal := err == nil && view.ClusterID == g.options.GetSystemState().ClusterID &&
 				view.NodeID == g.options.NodeID && view.Address == g.formerAddress
 			// The takeover may have ended since the last poll. The original then exits.
-			if isOriginal && !g.requestStatus().IsOwner && !g.IsOwner() {
-				g.options.OnFork(g.newRunningError(view.Address))
+			if isOriginal && !g.requestStatus().IsOwner && !g.IsOwner() && g.mayLoseTakeover() {
+				g.options.OnFork(g.reportRunningOriginal(view.Address))
 			}
 		})
 	}

@@ -97,7 +97,7 @@ func (r *renewer) isClusterMoved(descriptor *keyspace.Descriptor) bool {
 	hasMovedMajority := descriptor.HasQuorum(func(replica keyspace.Replica) bool {
 		isUnmoved, isKnown := r.isUnmoved.Load(replica.NodeID)
 		if replica.NodeID == r.NodeID {
-			isUnmoved, isKnown = !r.guard.mayBeCopy(), true
+			isUnmoved, isKnown = !r.guard.IsMoved(), true
 		}
 		if !isKnown {
 			return r.peers.IsResponding(replica.NodeID)

@@ -6,7 +6,7 @@ Found by a model-run check of [the takeover](moved-cluster-serves-before-takeove
 
 **Cause.** A moved node asked for its original only once, at its first start. After that only the bucket connected the two.
 
-**Fix.** Until the takeover ends, a moved node asks its former address twice a second, also after a restart, and exits if its original runs there.
+**Fix.** Until its first lease, a moved node asks its former address twice a second, also after a restart, and exits if its original runs there.
 An original without the bucket needs 2 s for its first lease. If a majority of the system range runs, the moved nodes that remain have none.
 
 **Rejected.** Only delaying the takeover: it would go ahead as soon as the original paused, and discard its writes.

@@ -1,0 +1,82 @@
+package ownership_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+)
+
+func TestCopyThatFoundItsOriginalStaysStopped(t *testing.T) {
+	for name, isOriginalFirst := range map[string]bool{"at its start": true, "during the takeover": false} {
+		t.Run(name, func(t *testing.T) {
+			runWithData(t, func(c *nodetest.Cluster) {
+				killNodes(c, c.Nodes...)
+				moved := c.CopyCluster(nodetest.CopyOptions{})
+				c.Bucket = c.Bucket.Clone()
+				c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+				first, second := moved, c
+				if isOriginalFirst {
+					first, second = c, moved
+				}
+				startNodes(first, first.Nodes...)
+				c.Sleep(10 * time.Second)
+				startNodes(second, second.Nodes...)
+				c.RequireNoError(deleteHotKey(c))
+				c.Sleep(10 * time.Second)
+				killNodes(c, c.Nodes...)
+
+				startNodes(moved, moved.Nodes...)
+				if actual := readHotKey(moved, time.Minute); actual != "" {
+					t.Errorf("the restarted copy returns %q for a key that the original has deleted", actual)
+				}
+				requireStopped(t, "delete the file STALE_COPY", moved.Nodes...)
+
+				for _, member := range moved.Nodes {
+					c.RequireNoError(member.Disk.Remove("STALE_COPY"))
+				}
+				startNodes(moved, moved.Nodes...)
+				if actual := readHotKey(moved, time.Minute); actual != "value" {
+					t.Errorf("without the marker, the copy returns %q, expected its own value", actual)
+				}
+			})
+		})
+	}
+}
+
+func TestMovedNodeThatHasServedIgnoresItsOldDirectory(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		t.Run(fmt.Sprint(isRestarted), func(t *testing.T) {
+			runWithData(t, func(c *nodetest.Cluster) {
+				c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+				killNodes(c, c.Nodes...)
+				startNodes(c, c.Nodes...)
+				c.PutValue("new value", "hot")
+				old := c.Nodes[2]
+				c.KillNode(old)
+				moved := c.CopyCluster(nodetest.CopyOptions{}).Nodes[2]
+				c.Nodes[2], old.IsStopAllowed = moved, true
+				c.StartNode(moved)
+				c.Sleep(10 * time.Second)
+				c.KillNode(c.Nodes[0])
+				c.PutValue("newer value", "hot")
+				if isRestarted {
+					// Without a majority, the restarted node gets no lease.
+					killNodes(c, c.Nodes[1:]...)
+					c.StartNode(moved)
+				}
+				c.StartNode(old)
+				c.Sleep(20 * time.Second)
+				if moved.Node == nil {
+					t.Fatalf("the moved node has stopped: %v", moved.StopError)
+				}
+				if c.KillNode(old); isRestarted {
+					c.StartNode(c.Nodes[1])
+				}
+				c.PutValue("newest value", "hot")
+			})
+		})
+	}
+}
