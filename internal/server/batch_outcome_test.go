@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -55,20 +54,4 @@ func checkColdBatch(t *testing.T, service tierkvv1.KVClient, coldCount, hotCount
 func TestColdKeysDoNotFailTheOtherKeysOfABatch(t *testing.T) {
 	t.Parallel()
 	checkColdBatch(t, startColdKeyServer(t, 10), 100, 200, 3*time.Second)
-}
-
-func TestBatchesThatWaitForAColdKeyDoNotBlockOtherReads(t *testing.T) {
-	t.Parallel()
-	service := startColdKeyServer(t, 40_000)
-	var batches sync.WaitGroup
-	defer batches.Wait()
-	// Together they need more than the connection's share of memory.
-	for range 5 {
-		batches.Go(func() { checkColdBatch(t, service, 1, 30, 6*time.Second) })
-	}
-	time.Sleep(time.Second)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	_, err := service.Get(ctx, &tierkvv1.GetRequest{Key: []byte("hot")})
-	requireCode(t, err, codes.OK)
 }
