@@ -25,6 +25,8 @@ type testNode struct {
 	value     []byte
 	// The bucket serves one request for each bucketInterval, in order, and answers after bucketLatency.
 	bucketInterval, bucketLatency time.Duration
+	// electionTime is when the range of the keys with the prefix "electing" gets a leader.
+	electionTime time.Time
 
 	mutex          sync.Mutex
 	bucketIdleTime time.Time
@@ -50,7 +52,7 @@ func runWithNode(t *testing.T, memoryLimit int64, valueSize int, run func(*testN
 
 func (n *testNode) serveCall(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) {
 	key, now := string(call.Key), time.Now()
-	if strings.HasPrefix(key, "down") {
+	if strings.HasPrefix(key, "down") || strings.HasPrefix(key, "electing") && now.Before(n.electionTime) {
 		call.Complete(kv.Response{Status: kv.StatusNotLeader})
 		return
 	}

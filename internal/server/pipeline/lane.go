@@ -80,7 +80,7 @@ func (p *Pipeline) deferRead(s *Step) bool {
 		kind = laneBucket
 	} else if s.lane == laneBucket && s.Response.Status == kv.StatusRetry && p.isBucketServing(s.startTime) {
 		kind = laneBucket
-	} else if !s.SkipsBackoff || s.Response.Status != kv.StatusRetry {
+	} else if !s.SkipsBackoff || s.isLastAttempt || s.Response.Status != kv.StatusRetry {
 		return false
 	}
 	s.state = stateDeferred
@@ -129,6 +129,12 @@ func (p *Pipeline) startDeferredSteps(kind laneKind, deadline time.Time, isExpir
 			refusal = &p.options.OversizeResponse
 		case c.readFailure != nil:
 			refusal = c.readFailure
+		case kind == laneRetry && !isExpired && !l.isEnded && !now.Before(stepDeadline):
+			// The reads that filled the window may belong to another range.
+			heap.Pop(&l.deferred)
+			s.isLastAttempt = true
+			p.markReady(s)
+			continue
 		case isExpired || !now.Before(stepDeadline) || l.isEnded && !s.hasResult:
 			if refusal = &s.Response; kind == laneBucket {
 				refusal = &noBucketResponse

@@ -101,3 +101,12 @@ func TestReadThatTimesOutWhileItsLaneIsServedIsRepeated(t *testing.T) {
 		}
 	})
 }
+
+func TestRangeWithoutMajorityDoesNotFailKeysOfARangeThatElects(t *testing.T) {
+	runWithNode(t, 0, 10, func(n *testNode) {
+		n.electionTime = time.Now().Add(3 * time.Second)
+		if count := n.runGets(slices.Concat(listKeys("down", 1000), listKeys("electing", 100))); count != 100 {
+			t.Errorf("%d keys were read, expected 100", count)
+		}
+	})
+}

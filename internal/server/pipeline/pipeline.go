@@ -88,6 +88,8 @@ type Step struct {
 	lane      laneKind
 	// hasResult is set once the first attempt has ended, isInWindow while the window counts a write, and isFinal once next may start.
 	hasResult, isInWindow, isFinal bool
+	// isLastAttempt is set for a read that has timed out in the queue of laneRetry, and gets one more attempt in laneFirst.
+	isLastAttempt bool
 	// isPinned is set once the value is covered by PinBudget, and so is never dropped.
 	isPinned bool
 }
