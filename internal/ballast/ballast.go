@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -71,6 +72,10 @@ func (b *FS) Resize(target int64) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.targetSize.Store(target)
+	if names, err := b.ListDirectory("."); err == nil && !slices.Contains(names, FileName) {
+		// Another process has deleted it.
+		b.size.Store(0)
+	}
 	if growth := target - b.GetSize(); growth > 0 || b.IsInUse() {
 		_, freeBytes, err := b.GetSpace()
 		if err != nil {

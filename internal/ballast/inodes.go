@@ -20,24 +20,26 @@ const (
 
 func getInodePath(index int) string { return path.Join(InodeDirectory, strconv.Itoa(index)) }
 
-// loadInodes adopts the empty files of an earlier run.
+// loadInodes adopts the empty files that exist.
 func (b *FS) loadInodes() error {
 	names, err := b.ListDirectory(InodeDirectory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
+	b.inodePaths = b.inodePaths[:0]
 	for index := range reservedInodeCount {
 		if name := getInodePath(index); slices.Contains(names, path.Base(name)) {
 			b.inodePaths = append(b.inodePaths, name)
 		}
 	}
-	return err
+	return nil
 }
 
 // reserveInodes creates the missing empty files. It requires b.mutex.
 func (b *FS) reserveInodes() error {
-	if len(b.inodePaths) == reservedInodeCount {
-		return nil
+	// Another process may have deleted some.
+	if err := b.loadInodes(); err != nil || len(b.inodePaths) == reservedInodeCount {
+		return err
 	}
 	if err := b.FS.CreateDirectory(InodeDirectory); err != nil {
 		return err
