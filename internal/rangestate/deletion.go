@@ -26,6 +26,8 @@ type DeleteRange struct {
 	IsNumbered bool `cbor:"15,keyasint,omitempty"`
 	// ShouldPurge adds Span to State.Purges. Only entries of release 1 lack it.
 	ShouldPurge bool `cbor:"20,keyasint,omitempty"`
+	// ShouldShortenPurge limits the bounds of that purge to maxPurgeBoundSize. Entries before cluster version 3 lack it.
+	ShouldShortenPurge bool `cbor:"21,keyasint,omitempty"`
 }
 
 // ErasureLog holds the spans that entries of format version 1 deleted while sealed data awaited upload. An upload that
@@ -59,7 +61,9 @@ func ApplyDeleteRange(state *State, deduplicator *Deduplicator, command *DeleteR
 	deduplicator.recordWrite(command.Stamp, command.ID, false)
 	deduplicator.raiseHorizon(command.Horizon)
 	next := *state
-	if command.ShouldPurge {
+	if command.ShouldShortenPurge {
+		next.Purges = state.Purges.AddSpan(shortenBounds(command.Span))
+	} else if command.ShouldPurge {
 		next.Purges = state.Purges.AddSpan(command.Span)
 	}
 	hasPendingData := slices.ContainsFunc(state.Pending, func(pair Pair) bool { return pair.Span.Overlaps(command.Span) })

@@ -3,12 +3,29 @@ package rangestate
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
 
 // maxPurgeCount is the length from which a list gains only one purge per collection cycle.
 const maxPurgeCount = 32
+
+// maxPurgeBoundSize keeps a list to a few KiB, since every range can have one and no memory budget counts it.
+const maxPurgeBoundSize = 64
+
+// shortenBounds returns the smallest span that contains span and has no bound longer than maxPurgeBoundSize.
+// It may extend beyond the range, whose own bounds can be long.
+func shortenBounds(span keyspace.Span) keyspace.Span {
+	if len(span.Start) > maxPurgeBoundSize {
+		// A substring would retain the whole key.
+		span.Start = keyspace.Key(strings.Clone(string(span.Start[:maxPurgeBoundSize])))
+	}
+	if len(span.End) > maxPurgeBoundSize {
+		span.End = keyspace.NewPrefixSpan(span.End[:maxPurgeBoundSize]).End
+	}
+	return span
+}
 
 // Purge is an erased span whose bytes may remain in the unreferenced parts of objects.
 type Purge struct {

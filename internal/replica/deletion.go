@@ -27,7 +27,7 @@ func (r *Replica) hasRoomForDeletion(span keyspace.Span) bool {
 func (r *Replica) proposeDeleteRange(call *kv.Call) {
 	command := &rangestate.DeleteRange{
 		Span: call.GetSpan(), Epoch: call.Epoch, ID: call.ID, Stamp: call.Stamp, IsNumbered: true, ShouldPurge: true,
-		Horizon: min(r.getNextHorizon(), call.Stamp),
+		ShouldShortenPurge: true, Horizon: min(r.getNextHorizon(), call.Stamp),
 	}
 	byteCount := deletion.MeasureSpan(command.Span).EncodedBytes
 	r.proposedDeletionBytes += byteCount
