@@ -11,18 +11,23 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/curlew-grid/tierkv/internal/devcluster"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 )
+
+func (c *testCluster) readProcessStatus(node *devcluster.Node) procfs.ProcStatus {
+	process, err := procfs.NewProc(node.GetPID())
+	requireNoError(c.t, err)
+	status, err := process.NewStatus()
+	requireNoError(c.t, err)
+	return status
+}
 
 // measurePeakAnonymousMemory samples the nodes until isDone. Pages of the binary, which the kernel can drop, do not count.
 func (c *testCluster) measurePeakAnonymousMemory(isDone func() bool) (peakBytes uint64) {
 	for ; !isDone(); time.Sleep(5 * time.Millisecond) {
 		for _, node := range c.Nodes {
-			process, err := procfs.NewProc(node.GetPID())
-			requireNoError(c.t, err)
-			status, err := process.NewStatus()
-			requireNoError(c.t, err)
-			peakBytes = max(peakBytes, status.RssAnon)
+			peakBytes = max(peakBytes, c.readProcessStatus(node).RssAnon)
 		}
 	}
 	return peakBytes
@@ -62,6 +67,9 @@ func TestLongRangeDeletionsStayWithinMemoryLimit(t *testing.T) {
 	c.restartNodes(c.Nodes[2])
 	endTime := time.Now().Add(5 * time.Second)
 	startPeak := c.measurePeakAnonymousMemory(func() bool { return time.Now().After(endTime) })
+	// The kernel's peak includes the replay, which precedes the samples. File pages only accumulate during a start.
+	status := c.readProcessStatus(c.Nodes[2])
+	startPeak = max(startPeak, status.VmHWM-status.RssFile)
 	t.Logf("%d range deletions; peaks of %d MiB during them and %d MiB after a restart", successCount.Load(), loadPeak>>20, startPeak>>20)
 	if successCount.Load() < 200 || max(loadPeak, startPeak) > memoryLimit {
 		t.Errorf("expected at least 200 range deletions and at most %d MiB", memoryLimit>>20)

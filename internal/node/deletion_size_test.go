@@ -36,11 +36,14 @@ func deleteUntilRefused(c *nodetest.Cluster, prefix string, boundSize, maxCount 
 func TestLongDeletionBoundsAreLimitedByTheirBytes(t *testing.T) {
 	for _, test := range []struct {
 		name                                 string
+		boundSize                            int
 		memoryLimit, diskLimit, expectedSize int64
 	}{
-		{"memory", 128 << 20, 4 << 30, 2 << 20},
-		{"disk", 4 << 30, 256 << 20, 8 << 20},
-		{"range", 4 << 30, 4 << 30, deletion.MaxEncodedBytes},
+		// Short bounds take more memory than four times their encoding, so only the limit on memory stops them.
+		{"memory", 16, 16 << 20, 4 << 30, 1 << 20},
+		{"encoding", longBoundSize, 128 << 20, 4 << 30, 2 << 20},
+		{"disk", longBoundSize, 4 << 30, 256 << 20, 8 << 20},
+		{"range", longBoundSize, 4 << 30, 4 << 30, deletion.MaxEncodedBytes},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			settings := []string{"replicas=1", fmt.Sprintf("disk_limit=%dMiB", test.diskLimit>>20)}
@@ -50,9 +53,14 @@ func TestLongDeletionBoundsAreLimitedByTheirBytes(t *testing.T) {
 				c.EvictAll()
 				c.Sleep(5 * time.Second)
 				c.Bucket.SetFaults(objstore.Faults{IsDown: true})
-				size := 2 * longBoundSize * int64(deleteUntilRefused(c, "m/", longBoundSize, 2500))
+				spanBytes := int64(2 * test.boundSize)
+				if test.name == "memory" {
+					start := keyspace.Key(strings.Repeat("p", test.boundSize))
+					spanBytes = deletion.MeasureSpan(keyspace.Span{Start: start, End: start + "x"}).MemoryBytes
+				}
+				size := spanBytes * int64(deleteUntilRefused(c, "m/", test.boundSize, int(2*test.expectedSize/spanBytes)))
 				if size < test.expectedSize*9/10 || size > test.expectedSize*11/10 {
-					t.Fatalf("range deletions with %d bytes of bounds succeeded, expected about %d", size, test.expectedSize)
+					t.Fatalf("range deletions with %d bytes succeeded, expected about %d", size, test.expectedSize)
 				}
 				c.PutValue("value", "b")
 				c.Bucket.SetFaults(objstore.Faults{})
