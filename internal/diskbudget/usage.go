@@ -101,6 +101,16 @@ func sumPromisedBytes(reservedBytes, admittedBytes, unappliedBytes int64) int64 
 // GetFreeableWALBytes returns the closed segments, less an allowance for unapplied entries, which a flush only moves.
 func (u *Usage) GetFreeableWALBytes() int64 { return max(u.ClosedWALBytes-2*u.UnappliedBytes, 0) }
 
+// CanMoveUnapplied reports whether the file system and the spare ballast can hold a copy of all unapplied entries, and
+// then still leave fitsBallast room for the entries that they wait for.
+func (u *Usage) CanMoveUnapplied() bool {
+	availableBytes := u.SpareBallastBytes
+	if !u.IsBallastInUse {
+		availableBytes += max(u.Capacity/diskSharePercent*100-(u.getTotalBytes()-u.MemtableBytes), 0)
+	}
+	return 2*u.UnappliedBytes <= availableBytes
+}
+
 // getLastingBytes returns the peak bytes that remain after flushes and the work in progress.
 func (u *Usage) getLastingBytes() int64 {
 	return u.getPeakBytes() - u.GetFreeableWALBytes() - u.ReservedBytes

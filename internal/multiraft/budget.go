@@ -30,6 +30,8 @@ type budget struct {
 	callBytes atomic.Int64
 	// expiredSequence ends the last WAL segment that the flusher had to free.
 	expiredSequence atomic.Uint64
+	// canMoveTails is set if the disk had space for the tails in that segment.
+	canMoveTails atomic.Bool
 	// retiredBytes is what earlier nodes left in the data directory.
 	retiredBytes atomic.Int64
 	memoryState  atomic.Int32
@@ -91,6 +93,15 @@ func (s *slot) measureLogGrowth() int64 {
 	growth := s.replica.GetUnappliedBytes() - s.unappliedBytes
 	s.unappliedBytes += growth
 	return growth
+}
+
+// publishReplayedBytes must precede the tasks, which would otherwise take the replayed tails for freeable WAL.
+func (w *worker) publishReplayedBytes() {
+	var growth int64
+	for _, s := range w.sortedSlots {
+		growth += s.measureLogGrowth()
+	}
+	w.admitter.SettleBatch(growth)
 }
 
 // refreshBudget derives the states that admission reads, and wakes the tasks that free space.

@@ -53,13 +53,16 @@ func (m *Manager) measureFlushBacklog(usage *diskbudget.Usage) float64 {
 // listDueFlushes returns the replicas that must be flushed whatever the memory in use.
 func (m *Manager) listDueFlushes() []flushCandidate {
 	var forcedSequence wal.Sequence
+	usage := m.disk.MeasureUsage()
+	// A tail in an erased segment is durable only once it has moved.
+	m.budget.canMoveTails.Store(usage.CanMoveUnapplied() || m.log.HasErasedSegment())
 	if m.isWALOverBudget() {
 		forcedSequence, _ = m.log.GetOldestSegmentEnd()
 		m.budget.expiredSequence.Store(uint64(forcedSequence))
 	}
 	idleSince := getPastStamp(m.Scheduler, m.Tuning.IdleFlushAge)
 	return m.listFlushCandidates(func(s *slot) bool {
-		return s.oldestSequence != 0 && s.oldestSequence <= forcedSequence ||
+		return s.oldestSequence != 0 && s.oldestSequence <= forcedSequence && !s.isTailPinned() ||
 			s.memtableBytes > m.Tuning.MaxMemtableSize || s.memtableBytes > 0 && s.lastPersistStamp < idleSince
 	}, nil)
 }

@@ -38,10 +38,11 @@ func (l *tailLocator) findStart(appliedIndex keyspace.LogIndex) wal.Sequence {
 }
 
 // locateTail returns where the tail of a capture starts. A tail in a segment that must be freed is first appended
-// again, so that a range that cannot commit does not pin the WAL. It runs under the worker's mutex, between batches.
+// again if the disk has space, so that a range that cannot commit does not pin the WAL. It runs under the worker's
+// mutex, between batches.
 func (s *slot) locateTail(saved *replica.Checkpoint) wal.Sequence {
 	w, appliedIndex := s.worker, saved.Applied.Index
-	if len(saved.Entries) > 0 && s.tail.findStart(appliedIndex) <= wal.Sequence(w.manager.budget.expiredSequence.Load()) {
+	if len(saved.Entries) > 0 && s.isTailExpired(appliedIndex) && (s.tail.findStart(appliedIndex) == 0 || s.canMoveTail()) {
 		w.lastSequence = w.manager.log.Append(appendLogUpdate(nil, logUpdate{
 			rangeID: s.rangeID, replicaID: saved.ReplicaID, hardState: saved.HardState, entries: saved.Entries,
 		}))
@@ -49,6 +50,19 @@ func (s *slot) locateTail(saved *replica.Checkpoint) wal.Sequence {
 		s.oldestSequence = cmp.Or(s.oldestSequence, w.lastSequence)
 	}
 	return s.tail.findStart(appliedIndex)
+}
+
+func (s *slot) isTailExpired(appliedIndex keyspace.LogIndex) bool {
+	return s.tail.findStart(appliedIndex) <= wal.Sequence(s.worker.manager.budget.expiredSequence.Load())
+}
+
+func (s *slot) canMoveTail() bool {
+	return s.replica.GetUnappliedBytes() == 0 || s.worker.manager.budget.canMoveTails.Load()
+}
+
+// isTailPinned reports whether the replica would hold the expired segment even after a checkpoint.
+func (s *slot) isTailPinned() bool {
+	return !s.canMoveTail() && s.isTailExpired(s.replica.GetApplied().Index)
 }
 
 // tailReplay collects a checkpoint's tail from the WAL records that precede the checkpoint.

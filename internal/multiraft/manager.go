@@ -99,6 +99,9 @@ func (m *Manager) Start(coldReader *cold.Reader, methods *nodeapi.Registry) {
 	m.reportDamagedTables()
 	m.resumeDetachedRemovals()
 	for _, w := range m.workers {
+		w.mutex.Lock()
+		w.publishReplayedBytes()
+		w.mutex.Unlock()
 		m.Scheduler.Go(w.runLoop)
 	}
 	for _, task := range []func(){m.monitorSpace, m.monitorHealth, m.runFlusher, m.runEvictor, m.runHotCompactor, m.runReplicaCollector, m.awaitCatchUp, m.runOverflowMover, m.runFloorKeeper, m.monitorTableFiles} {

@@ -21,10 +21,15 @@ func fillAllDisks(c *nodetest.Cluster) {
 	// The ballast follows the capacity.
 	c.Sleep(time.Second)
 	for _, member := range c.Nodes {
-		file, err := member.Disk.Create("other-process")
-		c.RequireNoError(err)
-		c.RequireNoError(errors.Join(file.Allocate(capacity-member.Disk.GetAllocatedBytes()), file.Sync(), member.Disk.SyncDirectory(".")))
+		allocateFreeSpace(c, member, capacity)
 	}
+}
+
+func allocateFreeSpace(c *nodetest.Cluster, member *nodetest.Member, capacity int64) {
+	member.Disk.SetFaults(vfs.Faults{Capacity: capacity})
+	file, err := member.Disk.Create("other-process")
+	c.RequireNoError(err)
+	c.RequireNoError(errors.Join(file.Allocate(capacity-member.Disk.GetAllocatedBytes()), file.Sync(), member.Disk.SyncDirectory(".")))
 }
 
 func TestUploadNeedsNoSpaceForFlush(t *testing.T) {
