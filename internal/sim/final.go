@@ -278,7 +278,7 @@ func (c *client) tierAllKeys() error {
 func (c *client) collectGarbage() error {
 	if report, err := gc.RunCollection(c.router, 0, c.getDeadline(progressTimeout)); err != nil {
 		return err
-	} else if report.PinnedObjects > 0 {
+	} else if report.PinnedObjects > 0 && c.hasChangedAddress {
 		// An exchange of addresses can move a majority. The next attempt deletes the objects.
 		if err := gc.UnpinObjects(c.router, c.getDeadline(progressTimeout)); err != nil {
 			return err
