@@ -33,6 +33,12 @@ const (
 	heartbeatInterval = 100 * time.Millisecond
 )
 
+// ByteCounter is the node's end of a Stream that can show the progress of an incomplete frame.
+type ByteCounter interface {
+	// GetReceivedSize returns the bytes read from the stream's connection. It is thread-safe.
+	GetReceivedSize() int64
+}
+
 // session is the node's end of one stream.
 type session struct {
 	scheduler sched.Scheduler
@@ -40,6 +46,8 @@ type session struct {
 	handler   kv.Handler
 	capacity  *sched.Semaphore
 	sendable  sched.Signal
+	// receivedSize is the last result of the stream's GetReceivedSize. Only the sender uses it.
+	receivedSize int64
 
 	mutex            sync.Mutex
 	completed        []*sessionCall
@@ -192,12 +200,15 @@ func (s *session) waitForResponses(spare []*sessionCall) (calls []*sessionCall, 
 			deadline = s.pacer.getSendTime(count, s.unansweredCount, s.writeCount+count, now)
 		}
 		isOpen = !s.isClosed
-		if isDue := !now.Before(deadline); !isOpen || isDue && (s.unansweredCount > 0 || s.isFrameAnnounced) {
+		if isDue := !now.Before(deadline); !isOpen || isDue && (s.unansweredCount > 0 || s.isFrameAnnounced && s.hasReceivedBytes()) {
 			calls, s.completed = s.completed, spare[:0]
 			s.unansweredCount -= len(calls)
 			s.pacer, s.hasCompletedRead = pacer{}, false
 			s.mutex.Unlock()
 			return calls, isOpen
+		} else if isDue && s.isFrameAnnounced {
+			heartbeatTime = now.Add(heartbeatInterval)
+			deadline = heartbeatTime
 		} else if isDue {
 			s.isSenderIdle, deadline = true, time.Time{}
 		}
@@ -207,6 +218,16 @@ func (s *session) waitForResponses(spare []*sessionCall) (calls []*sessionCall, 
 			heartbeatTime = s.scheduler.Now().Add(heartbeatInterval)
 		}
 	}
+}
+
+// hasReceivedBytes reports whether input has arrived since its last call. Heartbeats for a frame that has stopped
+// arriving would hide the stall from the router.
+func (s *session) hasReceivedBytes() bool {
+	previousSize := s.receivedSize
+	if counter, canCount := s.stream.(ByteCounter); canCount {
+		s.receivedSize = counter.GetReceivedSize()
+	}
+	return s.receivedSize != previousSize
 }
 
 // measureResponses returns how many of calls fit in one frame, and their size.

@@ -1,12 +1,14 @@
 package router
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/sched"
 )
 
 // slowDialer gives all streams one link whose requests take byteDelay for each byte.
@@ -14,21 +16,42 @@ type slowDialer struct {
 	*fixture
 	byteDelay time.Duration
 	sentSize  atomic.Int64
+	// cutSize, if positive, is the number of bytes after which the first stream to reach it delivers no more.
+	cutSize atomic.Int64
 }
 
 func (d *slowDialer) Dial(address string) (Stream, error) {
-	stream, err := d.fixture.Dial(address)
-	return slowStream{stream, d}, err
+	requests, responses, isClosed := sched.NewQueue[[]byte](d.scheduler), sched.NewQueue[[]byte](d.scheduler), new(atomic.Bool)
+	remote := &meteredStream{Stream: &pipeEnd{inbound: requests, outbound: responses, isClosed: isClosed}}
+	d.scheduler.Go(func() { _ = ServeStream(d.scheduler, remote, d.handlers[address]) })
+	return &slowStream{Stream: &pipeEnd{inbound: responses, outbound: requests, isClosed: isClosed}, dialer: d, remote: remote}, nil
 }
+
+type meteredStream struct {
+	Stream
+	receivedSize atomic.Int64
+}
+
+func (s *meteredStream) GetReceivedSize() int64 { return s.receivedSize.Load() }
 
 type slowStream struct {
 	Stream
 	dialer *slowDialer
+	remote *meteredStream
+	isCut  bool
 }
 
-func (s slowStream) Send(frame []byte) error {
+func (s *slowStream) Send(frame []byte) error {
+	const packetSize = 16 << 10
 	s.dialer.sentSize.Add(int64(len(frame)))
-	s.dialer.scheduler.Sleep(s.dialer.byteDelay * time.Duration(len(frame)))
+	for packet := range slices.Chunk(frame, packetSize) {
+		if s.isCut {
+			return nil
+		}
+		s.dialer.scheduler.Sleep(s.dialer.byteDelay * time.Duration(len(packet)))
+		size, cutSize := s.remote.receivedSize.Add(int64(len(packet))), s.dialer.cutSize.Load()
+		s.isCut = cutSize > 0 && size >= cutSize && s.dialer.cutSize.CompareAndSwap(cutSize, 0)
+	}
 	return s.Stream.Send(frame)
 }
 
@@ -53,4 +76,18 @@ func TestLargePutCrossesSlowLinkOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStallInsideLargeFrameIsDetected(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		dialer := &slowDialer{fixture: f, byteDelay: time.Nanosecond}
+		f.router = New(Options{Scheduler: f.scheduler, Dialer: dialer, Endpoints: []string{"n1"}})
+		f.requireStatus(newPut("k", "v"), kv.StatusOK)
+		dialer.cutSize.Store(64 << 10)
+		for _, put := range []kv.Request{newIncompressiblePut(f), newPut("k", "v")} {
+			if _, duration := f.requireStatus(put, kv.StatusOK); duration > 5*time.Second {
+				f.t.Errorf("a put of %d bytes took %s, expected at most 5s", len(put.Value), duration)
+			}
+		}
+	})
 }

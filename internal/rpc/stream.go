@@ -169,6 +169,16 @@ func (s *serverStream) Receive() ([]byte, error) {
 // Close has nothing to do: gRPC ends the stream when Exchange returns, and fails both directions when one breaks.
 func (*serverStream) Close() {}
 
+// GetReceivedSize implements router.ByteCounter. It returns 0 unless the server's credentials expose the connection.
+func (s *serverStream) GetReceivedSize() int64 {
+	if remote, isFound := peer.FromContext(s.stream.Context()); isFound {
+		if counter, canCount := remote.AuthInfo.(router.ByteCounter); canCount {
+			return counter.GetReceivedSize()
+		}
+	}
+	return 0
+}
+
 // Abort closes the stream's connection, if the server's credentials expose it.
 func (s *serverStream) Abort() {
 	if remote, isFound := peer.FromContext(s.stream.Context()); isFound {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"sync/atomic"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
@@ -23,6 +24,8 @@ type grpcConnection struct {
 	account  *responsebudget.Account
 	frames   *frameReader
 	writes   writeAccount
+	// receivedSize counts the bytes that Read has returned.
+	receivedSize atomic.Int64
 	// isAdmitted is used only by the connection's reader, on which taps run.
 	isAdmitted bool
 }
@@ -44,7 +47,14 @@ func (c *grpcConnection) admitSender(header metadata.MD) bool {
 
 func (*grpcConnection) AuthType() string { return "tierkv" }
 
-func (c *grpcConnection) Read(buffer []byte) (int, error) { return c.frames.Read(buffer) }
+func (c *grpcConnection) Read(buffer []byte) (int, error) {
+	count, err := c.frames.Read(buffer)
+	c.receivedSize.Add(int64(count))
+	return count, err
+}
+
+// GetReceivedSize implements router.ByteCounter.
+func (c *grpcConnection) GetReceivedSize() int64 { return c.receivedSize.Load() }
 
 func (c *grpcConnection) Close() error {
 	defer c.account.Close()

@@ -6,12 +6,12 @@ Found by a model-run check of the clients.
 
 **Cause.** A node sent heartbeats only for requests that had arrived completely. After 500 ms the router took it for stalled, and sent the value to other nodes over the same link until the stamp had expired.
 
-**Fix.** An empty frame precedes each frame of 128 KiB or more, and the node sends heartbeats until the next one has arrived. An attempt also gets one more second for each MiB of its request. Earlier nodes ignore the empty frame.
+**Fix.** An empty frame precedes each frame of 128 KiB or more, and the node sends heartbeats while bytes of the next one [keep arriving](stall-inside-announced-frame.md). An attempt also gets one more second for each MiB of its request. Earlier nodes ignore the empty frame.
 
 **Rejected.** A stall timeout that grows with the bytes in flight would delay every failover under a load of large values.
 
 **Limit.** Below about 4 Mbit/s, 4 MiB outlast the attempt and are sent again. A large response still hides the heartbeats behind it, so a read on such a link is repeated with longer timeouts until it succeeds.
 
-**Cost.** If only the direction towards the node is cut while such a frame is sent, the timeout of the attempt detects that, instead of the stall after 500 ms.
+**Cost.** One empty frame for each large one.
 
 **Test.** `TestLargePutCrossesSlowLinkOnce`.
