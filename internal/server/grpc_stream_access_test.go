@@ -2,16 +2,66 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/auth/authtest"
+	"github.com/curlew-grid/tierkv/internal/certificate"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
+
+// handshakeListener completes the TLS handshake, as the node's listener does.
+type handshakeListener struct{ net.Listener }
+
+func (l handshakeListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err == nil {
+		_ = connection.(*tls.Conn).Handshake() // The server refuses an incomplete one.
+	}
+	return connection, err
+}
+
+func TestStreamAnswersOnlyConfirmedUser(t *testing.T) {
+	directory, expiryTime := certificate.Directory(t.TempDir()), time.Now().Add(time.Hour)
+	testcheck.RequireNoError(t, directory.CreateAuthority(expiryTime), directory.CreateNode("1", []string{"127.0.0.1"}, expiryTime))
+	nodeCertificates, nodeErr := certificate.OpenNode(directory.GetNodeFiles("1"), "127.0.0.1", slog.New(slog.DiscardHandler))
+	clientCertificates, clientErr := certificate.OpenClient(certificate.Files{CA: directory.GetNodeFiles("1").CA})
+	testcheck.RequireNoError(t, nodeErr, clientErr)
+	node, listener := &modelNode{router: router.New(router.Options{Scheduler: sched.NewReal()})}, rpctest.Listen(t)
+	defer node.router.Close()
+	source := restartedUsers{time.Now().Add(time.Second)}
+	server := NewGRPC(t.Context(), node, auth.NewAuthenticator(source, time.Minute))
+	go func() {
+		_ = server.Serve(handshakeListener{tls.NewListener(listener, nodeCertificates.NewServerConfig("h2"))})
+	}()
+	defer server.Stop()
+	connection, err := grpc.NewClient("passthrough:///"+listener.Addr().String(), grpc.WithNoProxy(),
+		grpc.WithTransportCredentials(credentials.NewTLS(clientCertificates.NewClientConfig())))
+	testcheck.RequireNoError(t, err)
+	defer connection.Close()
+	ctx := metadata.AppendToOutgoingContext(t.Context(), rpc.AuthorizationHeader, "Bearer token")
+	stream, err := grpc_health_v1.NewHealthClient(connection).Watch(ctx, &grpc_health_v1.HealthCheckRequest{})
+	testcheck.RequireNoError(t, err)
+	_, err = stream.Recv()
+	if time.Now().Before(source.confirmationTime) {
+		t.Error("the message was sent before the confirmation")
+	}
+	requireCode(t, err, codes.OK)
+}
 
 // callerStream discards its messages.
 type callerStream struct {
@@ -24,17 +74,10 @@ func (s callerStream) Context() context.Context {
 }
 func (callerStream) SendMsg(any) error { return nil }
 
-func TestStreamAnswersOnlyConfirmedUser(t *testing.T) {
-	sendMessage := func(caller *auth.Caller) error {
-		info := &grpc.StreamServerInfo{FullMethod: grpc_health_v1.Health_Watch_FullMethodName}
-		return authenticateStream(nil, callerStream{caller: caller}, info, func(_ any, stream grpc.ServerStream) error { return stream.SendMsg(nil) })
-	}
-	source := restartedUsers{time.Now().Add(100 * time.Millisecond)}
-	requireCode(t, sendMessage(auth.NewAuthenticator(source, time.Minute).NewCaller(nil).WithToken("token")), codes.OK)
-	if time.Now().Before(source.confirmationTime) {
-		t.Error("the message was sent before the confirmation")
-	}
+func TestStreamDoesNotAnswerDeletedUser(t *testing.T) {
 	var users authtest.Users
 	users.DeleteUser()
-	requireCode(t, sendMessage(users.NewCaller()), codes.Unauthenticated)
+	info := &grpc.StreamServerInfo{FullMethod: grpc_health_v1.Health_Watch_FullMethodName}
+	sendMessage := func(_ any, stream grpc.ServerStream) error { return stream.SendMsg(nil) }
+	requireCode(t, authenticateStream(nil, callerStream{caller: users.NewCaller()}, info, sendMessage), codes.Unauthenticated)
 }
