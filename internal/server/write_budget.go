@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
@@ -17,15 +16,20 @@ const (
 	writeBudgetDivisor = 8
 	// maxUnrefusedSize keeps small writes working while large ones fill the budget.
 	maxUnrefusedSize = 4 << 10
+	// reserveShareDivisor limits a connection to this fraction of the free reserve, so that a few cannot exhaust it.
+	reserveShareDivisor = 16
 )
 
 var writeMethods = []string{tierkvv1.KV_Put_FullMethodName, tierkvv1.KV_Delete_FullMethodName, tierkvv1.KV_BatchWrite_FullMethodName}
 
 // writeBudget bounds the received bytes of a node's unary writes, apart from one message. It refuses a call instead of
 // delaying it: a connection interleaves its messages, so pausing it would also stop those that can free the memory.
+// Writes that wait for the bucket or a quorum can fill capacity for long, so a reserve of the same size admits the others.
 type writeBudget struct {
 	capacity int64 // zero means no limit
-	usedSize atomic.Int64
+
+	mutex                     sync.Mutex
+	usedSize, usedReserveSize int64
 }
 
 // writeAccount holds the unary writes of one connection, by their stream IDs.
@@ -33,11 +37,14 @@ type writeAccount struct {
 	budget *writeBudget
 	mutex  sync.Mutex
 	calls  map[uint32]*writeCall
+	// usedReserveSize requires the budget's mutex.
+	usedReserveSize int64
 }
 
 type writeCall struct {
-	size    int64
-	refused chan struct{}
+	size        int64
+	isInReserve bool
+	refused     chan struct{}
 }
 
 type writeCallKey struct{}
@@ -61,9 +68,33 @@ func (a *writeAccount) openCall(ctx context.Context, method string, streamID uin
 
 // removeCall may be repeated. It requires the mutex.
 func (a *writeAccount) removeCall(streamID uint32, call *writeCall) {
-	a.budget.usedSize.Add(-call.size)
-	call.size = 0
+	a.resizeCall(call, 0)
 	delete(a.calls, streamID)
+}
+
+// resizeCall reports whether call may hold size bytes. If not, it holds none. It requires the account's mutex.
+func (a *writeAccount) resizeCall(call *writeCall, size int64) bool {
+	budget := a.budget
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	if call.isInReserve {
+		budget.usedReserveSize -= call.size
+		a.usedReserveSize -= call.size
+	} else {
+		budget.usedSize -= call.size
+	}
+	call.size, call.isInReserve = size, budget.usedSize >= budget.capacity && size > maxUnrefusedSize
+	switch {
+	case !call.isInReserve:
+		budget.usedSize += size
+	case a.usedReserveSize+size <= (budget.capacity-budget.usedReserveSize)/reserveShareDivisor:
+		budget.usedReserveSize += size
+		a.usedReserveSize += size
+	default:
+		call.size = 0
+		return false
+	}
+	return true
 }
 
 // recordData counts bytes as they arrive, so that a stalled sender holds no more than it has sent.
@@ -74,9 +105,8 @@ func (a *writeAccount) recordData(streamID uint32, size int) {
 	if call == nil || size == 0 {
 		return
 	}
-	call.size += int64(size)
-	if othersSize := a.budget.usedSize.Add(int64(size)) - call.size; othersSize >= a.budget.capacity && call.size > maxUnrefusedSize {
-		a.removeCall(streamID, call)
+	if !a.resizeCall(call, call.size+int64(size)) {
+		delete(a.calls, streamID)
 		close(call.refused)
 	}
 }

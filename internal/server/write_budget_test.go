@@ -98,3 +98,36 @@ func FuzzFrameReader(f *testing.F) {
 		}
 	})
 }
+
+func TestWaitingWritesDoNotBlockSmallerOnes(t *testing.T) {
+	const capacity, frameSize = 32 << 20, 16 << 10
+	budget, streamID := &writeBudget{capacity: capacity}, uint32(0)
+	openAccount := func() *writeAccount { return &writeAccount{budget: budget, calls: map[uint32]*writeCall{}} }
+	startWrite := func(account *writeAccount, size int) (isAdmitted bool) {
+		streamID++
+		ctx := account.openCall(t.Context(), tierkvv1.KV_BatchWrite_FullMethodName, streamID)
+		for ; size > 0; size -= frameSize {
+			account.recordData(streamID, min(size, frameSize))
+		}
+		return receiveUnlessRefused(ctx, func(any) error { return nil }, nil) == nil
+	}
+	first := openAccount()
+	if !startWrite(first, kv.MaxBatchSize) || startWrite(first, 8<<20) || !startWrite(first, 5<<10) {
+		t.Fatal("expected admission of the first batch and the put, and refusal of the second batch")
+	}
+	for range maxConcurrentCalls {
+		startWrite(first, frameSize)
+	}
+	if !startWrite(openAccount(), 1<<20) {
+		t.Error("the writes of one connection exhaust the reserve")
+	}
+	admittedSize := 0
+	for range 1000 {
+		if startWrite(openAccount(), 128<<10) {
+			admittedSize += 128 << 10
+		}
+	}
+	if admittedSize > capacity || !startWrite(openAccount(), 5<<10) {
+		t.Errorf("the reserve holds %d bytes, expected at most %d and room for a smaller write", admittedSize, capacity)
+	}
+}
