@@ -6,7 +6,7 @@ Found by a model-run audit of the promises. One of its two orders is fixed; the 
 
 **Cause.** A node ran a command, and retried it for 10 s, even if its client had closed the connection. A resent command has no identifier.
 
-**Fix of the first.** Before a write starts, and every 50 ms while it lasts, the node asks the kernel whether the client has reset the connection, or closed it after 500 ms without a reply. The connection's writes then end. The kernel's times also cover a pause. An attempt that has already left for the leader, or a closure that a cut link hides, can still take effect late.
+**Fix of the first.** Before a write starts, and every 50 ms while it lasts, the node asks the kernel whether the client has closed or reset the connection after 500 ms without a reply. The connection's writes then end. A [pause of the node](redis-timeout-hidden-by-later-input.md) counts as waiting. An attempt that has already left for the leader, or a closure that a cut link hides, can still take effect late.
 
 **Rejected.** Ending writes at every end of input would fail `nc -N` and clients that do not wait. A probe with TCP urgent data tells a half-close from a close, but a middlebox can move that byte into the replies.
 

@@ -13,6 +13,8 @@ const (
 	minClientTimeout = 500 * time.Millisecond
 	// socketCheckInterval spares most writes of a pipeline the system call.
 	socketCheckInterval = 10 * time.Millisecond
+	// minBlockedReadDuration is the duration from which a read is known to have waited for its input.
+	minBlockedReadDuration = 10 * time.Millisecond
 )
 
 var errAbandoned = kv.NewError(kv.StatusRetry, "the client has closed the connection")
@@ -22,18 +24,29 @@ var errAbandoned = kv.NewError(kv.StatusRetry, "the client has closed the connec
 // otherwise queue before the resent ones for as long as the bucket serves. It is thread-safe.
 type abandonmentMonitor struct {
 	connection net.Conn
+	pauses     *pauseMonitor
 	// readTimeout is how long reads continue regardless, since a client may have closed only its output.
 	readTimeout time.Duration
 
 	mutex             sync.Mutex
 	readAt, checkedAt time.Time
-	isAbandoned       bool
+	// arrivedAt is the earliest time at which the input of the last read can have arrived.
+	arrivedAt   time.Time
+	isAbandoned bool
+	// isHalfClosed is set if the last check saw the FIN of a client without TLS.
+	isHalfClosed bool
 }
 
-func (m *abandonmentMonitor) recordRead() {
+// recordRead follows a read that began at startTime.
+func (m *abandonmentMonitor) recordRead(startTime time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.readAt = time.Now()
+	now := time.Now()
+	m.arrivedAt = m.pauses.getEarliestArrival(now)
+	if now.Sub(startTime) < minBlockedReadDuration && !m.readAt.IsZero() && m.readAt.Before(m.arrivedAt) {
+		m.arrivedAt = m.readAt
+	}
+	m.readAt = now
 }
 
 // checkRequest returns an error for a request that must not start or be retried.
@@ -45,7 +58,7 @@ func (m *abandonmentMonitor) checkRequest(request *kv.Request) error {
 	}
 	if !m.isAbandoned && time.Since(m.checkedAt) >= socketCheckInterval {
 		m.checkedAt = time.Now()
-		m.isAbandoned = hasClientTimedOut(m.connection, m.checkedAt.Sub(m.readAt))
+		m.isAbandoned = m.hasClientTimedOut(m.checkedAt.Sub(m.arrivedAt))
 	}
 	if m.isAbandoned {
 		return errAbandoned

@@ -71,11 +71,11 @@ func TestTimeoutIsDetectedBeforeInputIsRead(t *testing.T) {
 			accepted = tls.Server(accepted, nil)
 			_, _ = io.WriteString(client, "alert")
 		}
-		if hasClientTimedOut(accepted, clientTimeout) {
+		if (&abandonmentMonitor{connection: accepted}).hasClientTimedOut(clientTimeout) {
 			t.Errorf("an open connection has timed out with isTLS %t", isTLS)
 		}
 		testcheck.RequireNoError(t, err, client.Close())
-		if time.Sleep(clientTimeout); !hasClientTimedOut(accepted, 0) {
+		if time.Sleep(clientTimeout); !(&abandonmentMonitor{connection: accepted}).hasClientTimedOut(0) {
 			t.Errorf("a closed connection has not timed out with isTLS %t", isTLS)
 		}
 	}
@@ -104,5 +104,66 @@ func TestLongReadEndsWhenItsClientTimesOut(t *testing.T) {
 	testcheck.RequireNoError(t, err, connection.(*net.TCPConn).CloseWrite())
 	if reply, _ := io.ReadAll(connection); !strings.HasPrefix(string(reply), "-UNAVAILABLE") {
 		t.Errorf("the reply is %.40q, expected UNAVAILABLE", reply)
+	}
+}
+
+func openSocketPair(t *testing.T) (client *net.TCPConn, accepted net.Conn) {
+	listener := rpctest.Listen(t)
+	dialed, dialErr := net.Dial("tcp", listener.Addr().String())
+	accepted, acceptErr := listener.Accept()
+	testcheck.RequireNoError(t, dialErr, acceptErr)
+	t.Cleanup(func() { _, _ = dialed.Close(), accepted.Close() })
+	return dialed.(*net.TCPConn), accepted
+}
+
+// The client's last input, a command or a TLS alert, arrives just before its closure and the node's first read.
+func TestTimeoutDuringPauseIsDetectedDespiteLaterInput(t *testing.T) {
+	for _, isTLS := range []bool{false, true} {
+		client, accepted := openSocketPair(t)
+		monitor := abandonmentMonitor{connection: accepted, pauses: new(pauseMonitor)}
+		if isTLS {
+			monitor.connection = tls.Server(accepted, nil)
+		}
+		monitor.pauses.state.Store(&pauseState{checkedAt: time.Now()})
+		_, firstErr := io.WriteString(client, "SET a old\n")
+		time.Sleep(clientTimeout)
+		_, lastErr := io.WriteString(client, "SET b 1\n")
+		closeErr := client.Close()
+		_, readErr := io.ReadAll(accepted)
+		testcheck.RequireNoError(t, firstErr, lastErr, closeErr, readErr)
+		if monitor.recordRead(time.Now()); monitor.checkRequest(&kv.Request{Kind: kv.KindPut}) == nil {
+			t.Errorf("the write may start with isTLS %t", isTLS)
+		}
+	}
+}
+
+func TestResetEndsOnlyWritesThatHaveWaited(t *testing.T) {
+	client, accepted := openSocketPair(t)
+	startTime := time.Now()
+	_, err := io.WriteString(client, "SET a 1\n")
+	testcheck.RequireNoError(t, err, client.SetLinger(0), client.Close())
+	if _, err = io.ReadAll(accepted); err == nil {
+		t.Fatal("the connection was not reset")
+	}
+	if (&abandonmentMonitor{connection: accepted}).hasClientTimedOut(0) && time.Since(startTime) < minClientTimeout/2 {
+		t.Error("a reset ends a write that has just arrived")
+	}
+	// The session was busy since its previous read, so the input may be that old.
+	monitor := abandonmentMonitor{connection: accepted, readAt: time.Now().Add(-clientTimeout)}
+	if monitor.recordRead(time.Now().Add(time.Hour)); monitor.checkRequest(&kv.Request{Kind: kv.KindPut}) == nil {
+		t.Error("a reset does not end a write that has waited")
+	}
+}
+
+func TestAcknowledgementAfterEndOfInputIsNoTimeout(t *testing.T) {
+	client, accepted := openSocketPair(t)
+	monitor := abandonmentMonitor{connection: accepted}
+	// The answer to a keepalive probe stands for the window update of a slow reader.
+	testcheck.RequireNoError(t, client.CloseWrite(), accepted.(*net.TCPConn).SetKeepAlivePeriod(time.Second))
+	_, err := io.ReadAll(accepted)
+	testcheck.RequireNoError(t, err)
+	hasTimedOut := monitor.hasClientTimedOut(0)
+	if time.Sleep(2 * time.Second); hasTimedOut || monitor.hasClientTimedOut(clientTimeout) {
+		t.Error("a client that closed its output at once has timed out")
 	}
 }

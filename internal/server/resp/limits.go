@@ -93,8 +93,9 @@ func (c *limitedConnection) interruptTransfers() {
 
 // Read names only the timeout of an incomplete command. A pooled client would take a message on an idle connection for its next reply.
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
+	startTime := time.Now()
 	count, err := c.readInput(buffer)
-	c.abandonment.recordRead()
+	c.abandonment.recordRead(startTime)
 	if errors.Is(err, os.ErrDeadlineExceeded) && c.readTimeout == transferTimeout && c.ctx.Err() == nil {
 		err = limitError(fmt.Sprintf("the command did not arrive within %s", transferTimeout))
 	}

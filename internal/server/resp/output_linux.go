@@ -28,21 +28,27 @@ func getUndeliveredSize(connection net.Conn) (byteCount int) {
 	return byteCount
 }
 
-// hasClientTimedOut reports whether the client has reset the connection, or closed it after waiting for a reply.
-// readAge is the time since the session's last read. The kernel's times also cover a pause of the process.
-func hasClientTimedOut(connection net.Conn, readAge time.Duration) bool {
+// hasClientTimedOut reports whether the client has closed or reset the connection after waiting for a reply.
+// commandAge is the longest time since the arrival of the commands in progress.
+func (m *abandonmentMonitor) hasClientTimedOut(commandAge time.Duration) bool {
 	var info *unix.TCPInfo
-	inspectSocket(connection, func(descriptor int) { info, _ = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO) })
+	inspectSocket(m.connection, func(descriptor int) { info, _ = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO) })
 	if info == nil {
 		return false
-	} else if info.State != unix.BPF_TCP_CLOSE_WAIT || info.Unacked+info.Notsent_bytes > 0 {
-		return info.State == unix.BPF_TCP_CLOSE
 	}
-	inputAge, outputAge := time.Duration(info.Last_data_recv)*time.Millisecond, time.Duration(info.Last_data_sent)*time.Millisecond
-	if _, isTLS := connection.(*tls.Conn); isTLS {
-		// The closing alert counts as input, which hides how long the client waited before it.
-		return min(max(inputAge, readAge), outputAge) >= minClientTimeout
+	// Later commands and the closing alert of TLS reset the kernel's age of the input.
+	inputAge := max(time.Duration(info.Last_data_recv)*time.Millisecond, commandAge)
+	_, isTLS := m.connection.(*tls.Conn)
+	wasHalfClosed := m.isHalfClosed
+	m.isHalfClosed = info.State == unix.BPF_TCP_CLOSE_WAIT && !isTLS
+	if info.State != unix.BPF_TCP_CLOSE_WAIT || wasHalfClosed || info.Unacked+info.Notsent_bytes > 0 {
+		// A client that reads no replies also ends with a reset, and the kernel does not report its time.
+		return info.State == unix.BPF_TCP_CLOSE && inputAge >= minClientTimeout
 	}
-	// The FIN is the last segment with an acknowledgement.
-	return min(inputAge, outputAge)-time.Duration(info.Last_ack_recv)*time.Millisecond >= minClientTimeout
+	waitDuration := min(inputAge, time.Duration(info.Last_data_sent)*time.Millisecond)
+	if !isTLS {
+		// The FIN is the last segment with an acknowledgement, at the first check only: a slow reader sends more.
+		waitDuration -= time.Duration(info.Last_ack_recv) * time.Millisecond
+	}
+	return waitDuration >= minClientTimeout
 }

@@ -11,4 +11,4 @@ import (
 func getUndeliveredSize(net.Conn) int { return 0 }
 
 // hasClientTimedOut cannot inspect the socket on this system.
-func hasClientTimedOut(net.Conn, time.Duration) bool { return false }
+func (*abandonmentMonitor) hasClientTimedOut(time.Duration) bool { return false }

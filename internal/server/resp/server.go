@@ -35,6 +35,10 @@ func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Rou
 	backlogBudget := semaphore.NewWeighted(getMemoryShare(clusterRouter, 16, maxBacklogSize))
 	pinBudgetSize := getMemoryShare(clusterRouter, 32, maxPinBudgetSize)
 	pinBudget := semaphore.NewWeighted(pinBudgetSize)
+	var pauses pauseMonitor
+	pauseContext, stopPauseChecks := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopPauseChecks()
+	go pauses.runChecks(pauseContext)
 	defer sessions.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	for {
@@ -52,6 +56,7 @@ func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Rou
 				limited := &limitedConnection{
 					Conn: connection, ctx: ctx, shutdownTimeout: timeout, budget: budget, overdraft: overdraft, backlogBudget: backlogBudget,
 				}
+				limited.abandonment.pauses = &pauses
 				commands := newBatch(clusterRouter, account, timeout)
 				commands.PinBudget, commands.MaxPinnedSize = pinBudget, int(pinBudgetSize/2)
 				serveConnection(limited, commands, authenticator)
