@@ -43,18 +43,18 @@ func TestUnreadableKeysOfAPipelineShareOneTimeout(t *testing.T) {
 }
 
 func TestConcurrentPipelinesDoNotTimeOutOnThrottledBucket(t *testing.T) {
-	checkThrottledReads(t, (*testNode).runGets)
+	checkThrottledReads(t, 3*time.Second, (*testNode).runGets)
 }
 
 func TestConcurrentBatchesDoNotFillTheQueueOfThrottledBucket(t *testing.T) {
-	checkThrottledReads(t, func(n *testNode, keys [][]byte) int { return n.runBatch(keys, time.Minute) })
+	checkThrottledReads(t, 3*time.Second, func(n *testNode, keys [][]byte) int { return n.runBatch(keys, time.Minute) })
 }
 
 func TestConcurrentMultiGetsDoNotTimeOutOnThrottledBucket(t *testing.T) {
-	checkThrottledReads(t, (*testNode).runMultiGet)
+	checkThrottledReads(t, testTimeout/2, (*testNode).runMultiGet)
 }
 
-func checkThrottledReads(t *testing.T, readKeys func(*testNode, [][]byte) (successCount int)) {
+func checkThrottledReads(t *testing.T, coldReadTimeout time.Duration, readKeys func(*testNode, [][]byte) (successCount int)) {
 	const callerCount, readCount = 8, 800
 	runWithNode(t, 1<<30, 34_000, func(n *testNode) {
 		n.bucketInterval = time.Second / 200
@@ -68,7 +68,7 @@ func checkThrottledReads(t *testing.T, readKeys func(*testNode, [][]byte) (succe
 		}
 		for index := range 30 {
 			time.Sleep(time.Second)
-			for prefix, timeout := range map[string]time.Duration{"hot": 100 * time.Millisecond, "cold-single": testTimeout / 2} {
+			for prefix, timeout := range map[string]time.Duration{"hot": 100 * time.Millisecond, "cold-single": coldReadTimeout} {
 				if n.runBatch(listKeys(fmt.Sprint(prefix, index), 1), timeout) != 1 {
 					t.Errorf("%s read %d of another caller took more than %s", prefix, index, timeout)
 				}
