@@ -68,11 +68,7 @@ func (s *slot) StartLookup(latch *replica.Latch, view replica.View) (admitWaiter
 		Reservation: m.lookups.values.NewReservation(), budget: m.lookups,
 		callBytes: getCallBytes(latch.GetCall()), maxColdCallBytes: min(m.getCallBudgets()) / 2,
 	}
-	startTime := m.Scheduler.Now()
 	finishLookup := func(lookup kv.Response) {
-		if m.mayHaveLostRights(startTime) {
-			lookup = changedUsersResponse
-		}
 		s.run(func(r *replica.Replica) { r.FinishLookup(latch, lookup) })
 		m.lookups.waiterBytes.Add(-memory.waiterBytes)
 		memory.Release()

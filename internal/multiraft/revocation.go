@@ -24,3 +24,7 @@ func (m *Manager) mayHaveLostRights(startTime time.Time) bool {
 	waitTime := now.Sub(startTime).Abs()
 	return hasChanged && waitTime > maxUncheckedWait && now.Sub(changedAt).Abs() < waitTime+usersLag
 }
+
+func (s *slot) MayHaveLostRights(startTime time.Time) bool {
+	return s.worker.manager.mayHaveLostRights(startTime)
+}

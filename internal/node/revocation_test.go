@@ -40,3 +40,26 @@ func TestWriteThatWaitsForBucketEndsWithChangeOfUsers(t *testing.T) {
 		})
 	}
 }
+
+func TestOvertakenWriteEndsWithChangeOfUsers(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{LogLevel: slog.LevelError}, func(c *nodetest.Cluster) {
+		_, _, err := admin.DistributeUserChange(c.Router, access.Change{Name: "alice", IsCreate: true}, c.GetDeadline())
+		c.RequireNoError(err)
+		c.PutValue("old", "key")
+		c.Sleep(10 * time.Second)
+		c.EvictAll()
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: 5 * time.Second})
+		put := kv.Request{Kind: kv.KindPut, Key: []byte("key"), Value: []byte("revoked"), Condition: kv.ConditionPresent}
+		if response := c.Router.Execute(put, c.Now().Add(200*time.Millisecond)); response.Status != kv.StatusUnknown {
+			t.Errorf("the put has status %v, expected it to wait for the bucket", response.Status)
+		}
+		_, _, err = admin.DistributeUserChange(c.Router, access.Change{Name: "alice", IsDelete: true}, c.GetDeadline())
+		c.RequireNoError(err)
+		c.PutValue("new", "key")
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.Sleep(10 * time.Second)
+		if value := string(c.GetKey("key").Value); value != "new" {
+			t.Errorf("the value is %q, expected \"new\"", value)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -15,6 +16,8 @@ import (
 type Latch struct {
 	call *kv.Call
 	key  []byte
+	// startTime is when call began to wait.
+	startTime time.Time
 	// barrier is the last entry that can have written the key.
 	barrier     keyspace.LogIndex
 	isLookingUp bool
@@ -47,7 +50,7 @@ func (r *Replica) findLatch(key []byte) *Latch {
 func (r *Replica) acquireLatch(call *kv.Call) {
 	r.proposeBatch()
 	// The key is copied because the lookup may outlive the call.
-	latch := &Latch{call: call, key: bytes.Clone(call.Key), barrier: r.group.GetStatus().LastIndex}
+	latch := &Latch{call: call, key: bytes.Clone(call.Key), startTime: r.host.GetTime(), barrier: r.group.GetStatus().LastIndex}
 	index, _ := r.findLatchIndex(call.Key)
 	r.latches = slices.Insert(r.latches, index, latch)
 	r.host.ScheduleProcessing()
@@ -68,7 +71,8 @@ func (r *Replica) bypassLatch(latch *Latch, call *kv.Call) {
 	r.proposeBatch()
 	// FinishLookup ignores the result for the replaced latch.
 	r.latches[slices.Index(r.latches, latch)] = &Latch{
-		call: latch.call, key: latch.key, barrier: r.group.GetStatus().LastIndex, isOvertaken: true, waiters: latch.waiters,
+		call: latch.call, key: latch.key, startTime: latch.startTime,
+		barrier: r.group.GetStatus().LastIndex, isOvertaken: true, waiters: latch.waiters,
 	}
 	r.host.ScheduleProcessing()
 }
@@ -105,6 +109,12 @@ func (r *Replica) FinishLookup(latch *Latch, lookup kv.Response) {
 	}
 	r.latches = slices.Delete(r.latches, index, index+1)
 	calls := latch.listCalls()
+	if r.host.MayHaveLostRights(latch.startTime) {
+		for _, call := range calls {
+			r.refuseCall(call, kv.StatusRetry, "the users changed while the write waited")
+		}
+		return
+	}
 	remaining := calls[:0]
 	for _, call := range calls {
 		switch isConditional := call.Condition != kv.ConditionNone; {

@@ -271,6 +271,7 @@ func (a hostAdapter) IsConfirmed([]keyspace.NodeID) bool           { return !a.h
 func (a hostAdapter) IsFreeingSpace(keyspace.NodeID) bool          { return false }
 func (a hostAdapter) ReportUpload()                                {}
 func (a hostAdapter) AdmitProposal(int64) bool                     { return !a.h.isDiskFull }
+func (hostAdapter) MayHaveLostRights(time.Time) bool               { return false }
 func (a hostAdapter) ScheduleProcessing()                          { a.h.isDirty = true }
 
 func (a hostAdapter) AdvanceStamp(minimum kv.Stamp) kv.Stamp {

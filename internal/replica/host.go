@@ -43,6 +43,8 @@ type Host interface {
 	GetRequiredVoterCount() int
 	// GetRestoreFence returns what the node's copy of the system state says of a restore.
 	GetRestoreFence() rangestate.RestoreFence
+	// MayHaveLostRights reports whether a write that has waited since startTime must be authorized again.
+	MayHaveLostRights(startTime time.Time) bool
 	// AdmitProposal and AdmitAppend claim memory and disk space for byteCount bytes of writes, from a client and from the leader, and report whether there is any.
 	AdmitProposal(byteCount int64) bool
 	AdmitAppend(byteCount int64) bool

@@ -10,6 +10,6 @@ Found by a model-run check of the clients.
 
 **Rejected.** A check of the call's own user before the proposal misses forwarded and relayed writes, which arrive under a node's certificate. Refusing after every change of the system state would repeat lookups for unrelated reasons.
 
-**Cost.** Slow conditional writes of all users are retried for about 3 s after a change. With TLS, each read of a stream has a second check and an allocation. A write that is in the log, or waits for an earlier entry to commit, still takes effect when the range commits again.
+**Cost.** Slow conditional writes of all users are retried for about 3 s after a change. With TLS, each read of a stream has a second check and an allocation. A write that is in the log still takes effect when the range commits again.
 
 **Tests.** `TestWriteThatWaitsForBucketEndsWithChangeOfUsers`, `TestQueuedRangeDeletionEndsWithChangeOfUsers`, `TestReadOfStreamEndsWithItsUsersRights`.
