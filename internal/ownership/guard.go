@@ -1,7 +1,7 @@
 // Package ownership keeps invariant I14: one history owns a cluster's objects and node IDs, and a copy of its data
 // directories never displaces a running owner. docs/copies.md describes the four mechanisms:
 //
-//   - A node that starts at a new location first asks whether its original runs (probe.go).
+//   - A node that starts at a new location first asks whether its original runs (probe.go, original_watch.go).
 //   - If its --join list names no recorded member, it stops using the recorded addresses (location.go).
 //   - The system leader renews a token in the bucket. A cluster that finds a foreign one stops (renewer.go).
 //     Fences and backups stand in for a damaged record (fence.go, backup_slots.go), and a moved cluster waits (takeover.go).
@@ -107,6 +107,8 @@ type Guard struct {
 	isForked atomic.Bool
 	// hasHadLease is set once a moved node has had a lease.
 	hasHadLease atomic.Bool
+	// isStaleCopy is set once the node is stopping for a running original.
+	isStaleCopy atomic.Bool
 	// The rest is that of the locationRecord.
 	formerAddress string
 	pendingEpoch  system.AddressEpoch
@@ -133,17 +135,19 @@ func (g *Guard) Start(services *nodeapi.Services, peers Peers) {
 	nodeapi.RegisterRangeMethod(services.Methods, getHistory, serveGetHistory)
 	nodeapi.RegisterRangeMethod(services.Methods, grantLease, r.serveGrantLease)
 	nodeapi.RegisterRangeMethod(services.Methods, getStatus, r.serveGetStatus)
+	nodeapi.RegisterRangeMethod(services.Methods, restartTakeover, r.serveRestartTakeover)
 	nodeapi.RegisterRangeMethod(services.Methods, renewToken, r.serveRenewToken)
 	nodeapi.RegisterNodeMethod(services.Methods, describeMember, func(caller keyspace.NodeID) (memberView, error) {
 		return g.buildView(peers, caller), nil
 	})
+	nodeapi.RegisterNodeMethod(services.Methods, cancelTakeover, g.serveCancelTakeover)
 	startBucketComparer(services, g, peers)
 	services.Scheduler.Go(r.runLoop)
 	services.Scheduler.Go(r.runBackups)
 	services.Scheduler.Go(r.runRecordChecks)
 	services.Scheduler.Go(g.pollStatus)
 	if g.formerAddress != "" && g.formerAddress != g.options.Location.Address {
-		services.Scheduler.Go(g.watchFormerAddress)
+		services.Scheduler.Go(func() { g.watchFormerAddress(peers) })
 	}
 	h := &leaseHolder{Guard: g, peers: peers, objects: services.Objects, fallbackSignal: services.Scheduler.NewSignal()}
 	services.Scheduler.Go(h.runLeaderRenewals)
@@ -194,7 +198,7 @@ func (g *Guard) pollStatus() {
 			g.isOwner.Store(false)
 		}
 		if !g.IsOwner() {
-			response := g.requestStatus()
+			response := g.requestStatus(getStatus)
 			if response.Foreign != nil {
 				g.stopForkedNode(response.Foreign)
 				return
@@ -212,9 +216,9 @@ func (g *Guard) pollStatus() {
 }
 
 // requestStatus returns zero if the system leader does not answer.
-func (g *Guard) requestStatus() status {
+func (g *Guard) requestStatus(method kv.Method[kv.Empty, status]) status {
 	deadline := g.options.Scheduler.Now().Add(firstTimeout)
-	response, _ := router.CallRange(g.options.Router, getStatus, keyspace.SystemKey, kv.Empty{}, deadline)
+	response, _ := router.CallRange(g.options.Router, method, keyspace.SystemKey, kv.Empty{}, deadline)
 	return response
 }
 

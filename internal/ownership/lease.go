@@ -58,7 +58,7 @@ func RequiresLease(request *kv.Request) bool {
 	if request.Kind != kv.KindRangeMethod {
 		return request.Kind != kv.KindNodeMethod
 	}
-	return !slices.Contains([]string{grantLease.Name, getHistory.Name, getStatus.Name, renewToken.Name}, request.Method)
+	return !slices.Contains([]string{grantLease.Name, getHistory.Name, getStatus.Name, renewToken.Name, restartTakeover.Name}, request.Method)
 }
 
 // CheckLease fails unless the node has recent evidence that it is neither fenced nor part of a fork.

@@ -2,6 +2,7 @@ package ownership_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +45,63 @@ func TestCopyThatFoundItsOriginalStaysStopped(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOneRunningOriginalStopsAllMovedNodes(t *testing.T) {
+	for _, delaySeconds := range []int{0, 4, 20} {
+		t.Run(fmt.Sprint(delaySeconds), func(t *testing.T) {
+			runWithData(t, func(c *nodetest.Cluster) {
+				killNodes(c, c.Nodes...)
+				moved := c.CopyCluster(nodetest.CopyOptions{})
+				startNodes(moved, moved.Nodes...)
+				c.Sleep(time.Duration(delaySeconds) * time.Second)
+				c.StartNode(c.Nodes[2])
+				c.Sleep(time.Minute)
+				requireStopped(t, `is running at "node3`, moved.Nodes...)
+				startNodes(c, c.Nodes[:2]...)
+				requireOwner(t, c)
+			})
+		})
+	}
+}
+
+// ownerPutStore calls afterPut between each conditional put of the owner record and its response.
+type ownerPutStore struct {
+	objstore.Store
+	afterPut *func()
+}
+
+func (s ownerPutStore) PutIfVersion(name string, data []byte, expected objstore.Version, deadline time.Time) error {
+	err := s.Store.PutIfVersion(name, data, expected, deadline)
+	if strings.HasSuffix(name, "/owner") {
+		(*s.afterPut)()
+	}
+	return err
+}
+
+func TestOriginalThatStartsAtEndOfTakeoverLeavesOneWinner(t *testing.T) {
+	afterPut := func() {}
+	options := nodetest.Options{WrapStore: func(store objstore.Store) objstore.Store { return ownerPutStore{store, &afterPut} }}
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
+		c.PutValue("value", "hot")
+		c.Sleep(3 * time.Second)
+		killNodes(c, c.Nodes...)
+		moved := c.CopyCluster(nodetest.CopyOptions{})
+		for _, member := range c.Nodes {
+			member.IsStopAllowed = true
+		}
+		afterPut = func() {
+			afterPut = func() {}
+			c.Go(func() { startNodes(c, c.Nodes...) })
+			c.Sleep(1500 * time.Millisecond)
+		}
+		startNodes(moved, moved.Nodes...)
+		c.Sleep(time.Minute)
+		requireStopped(t, "", c.Nodes...)
+		if actual := readHotKey(moved, 10*time.Second); actual != "value" {
+			t.Errorf("the cluster that has stored its token returns %q, expected the value", actual)
+		}
+	})
 }
 
 func TestMovedNodeThatHasServedIgnoresItsOldDirectory(t *testing.T) {
