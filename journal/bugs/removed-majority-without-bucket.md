@@ -15,6 +15,6 @@ Node 3 cannot refuse the recovery either. It sees the same as in execution C, wh
 **Considered.** A limit on the time without the bucket, which the recovery would wait out, refuses writes below the disk limit. Leases from all nodes make one crash stop the cluster in an outage.
 A generation number in clients protects only those that have reached the survivor.
 
-**What was fixed.** Every answer that can show the fence now does: [slow ones](slow-bucket-hides-fence.md), [corrupt bodies, and listings while GETs fail](fence-read-late-after-outage.md).
+**What was fixed.** These answers now show the fence: [slow ones](slow-bucket-hides-fence.md), [corrupt bodies, and listings while GETs fail](fence-read-late-after-outage.md) [or hang](fences-listed-after-silent-get.md).
 
 **Test.** `TestKnownIssueRemovedMajorityServesWithoutBucket` is expected to fail.
