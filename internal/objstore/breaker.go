@@ -12,6 +12,7 @@ const (
 	// breakerFailureCount consecutive failures mean an outage rather than a high error rate.
 	breakerFailureCount = 32
 	probeInterval       = 200 * time.Millisecond
+	labelProbeInterval  = time.Second
 )
 
 // breaker is a circuit breaker. In an outage it admits one request per probeInterval, since every read that waits for the store
@@ -25,6 +26,9 @@ type breaker struct {
 	failedSendTime time.Time
 	// refusedNames holds up to breakerFailureCount objects for which the consecutive failures were ErrMisconfigured.
 	refusedNames []string
+	// isLabelRefused tells a refusal of the whole bucket from that of many objects. Only the first is an outage.
+	isLabelRefused bool
+	labelProbeTime time.Time
 }
 
 // admitRequest returns an error if no request of c may be sent now.
@@ -34,9 +38,9 @@ func (b *breaker) admitRequest(c *call, now time.Time) error {
 	if b.failureCount < breakerFailureCount {
 		return nil
 	}
-	// The refusal of a few objects, such as archived ones, says nothing about the others.
+	// The refusal of some objects, such as archived ones, says nothing about the others.
 	isRefusal := errors.Is(b.lastFailure, ErrMisconfigured)
-	if isRefusal && b.canAddRefusedName(c.objectName) {
+	if isRefusal && (!b.isLabelRefused || b.canAddRefusedName(c.objectName)) {
 		return nil
 	}
 	if now.Sub(b.probeTime).Abs() >= probeInterval {
@@ -59,11 +63,48 @@ func (b *breaker) recordResult(c *call, sendTime time.Time, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if err == nil || IsDamage(err) || errors.Is(err, ErrConflict) || errors.Is(err, ErrThrottled) {
-		b.failureCount, b.lastFailure, b.refusedNames = 0, nil, nil
+		b.resetFailures()
 		return
 	}
 	b.failureCount, b.lastFailure, b.failedSendTime = b.failureCount+1, err, sendTime
-	if errors.Is(err, ErrMisconfigured) && b.canAddRefusedName(c.objectName) {
+	if !errors.Is(err, ErrMisconfigured) {
+		return
+	}
+	if b.canAddRefusedName(c.objectName) {
 		b.refusedNames = append(b.refusedNames, c.objectName)
 	}
+	if b.failureCount >= breakerFailureCount && sendTime.Sub(b.labelProbeTime).Abs() >= labelProbeInterval {
+		b.labelProbeTime = sendTime
+		client, priority := c.client, c.priority
+		client.scheduler.Go(func() { b.recordLabelResult(client.probeLabel(priority)) })
+	}
+}
+
+func (b *breaker) recordLabelResult(isServed bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if isServed {
+		b.resetFailures()
+	} else {
+		b.isLabelRefused = b.failureCount >= breakerFailureCount
+	}
+}
+
+// resetFailures requires the mutex.
+func (b *breaker) resetFailures() {
+	b.failureCount, b.lastFailure, b.refusedNames, b.isLabelRefused = 0, nil, nil, false
+}
+
+// probeLabel bypasses the breaker, and reports whether the store serves the label. A HEAD succeeds even if that is archived.
+func (c *Client) probeLabel(priority Priority) bool {
+	if c.options.GetLabelName == nil {
+		return false
+	}
+	name := c.options.GetLabelName()
+	if name == "" {
+		return false
+	}
+	c.requestCounts.WithLabelValues(OperationHead.String(), priority.String()).Inc()
+	_, err := c.store.GetAttributes(name, c.scheduler.Now().Add(c.timeouts.getTimeout()))
+	return err == nil
 }

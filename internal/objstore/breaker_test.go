@@ -75,3 +75,43 @@ func TestRefusalsFailNoReadThatTheStoreWouldServe(t *testing.T) {
 		requireNoError(t, readObject("refused", time.Second))
 	})
 }
+
+// GetAttributes serves the label, unless its name starts with "refused".
+func (s *refusingStore) GetAttributes(name string, deadline time.Time) (objstore.Attributes, error) {
+	_, err := s.Get(name, 0, 0, deadline)
+	return objstore.Attributes{}, err
+}
+
+// readRefusedObjects starts 100 readers of 10,000 refused objects, and returns their store and client.
+func readRefusedObjects(f clientFixture, labelName string, endTime time.Time) (*refusingStore, *objstore.Client) {
+	store := &refusingStore{Store: f.store, scheduler: f, err: objstore.ErrMisconfigured}
+	client := objstore.NewClient(store, f, nil, objstore.ClientOptions{GetLabelName: func() string { return labelName }})
+	for range 100 {
+		f.Go(func() {
+			for ; f.Now().Before(endTime); f.Sleep(50 * time.Millisecond) {
+				_, _ = client.Get(objstore.PriorityRead, fmt.Sprint("refused", f.Random().IntN(10_000)), 0, -1, endTime)
+			}
+		})
+	}
+	return store, client
+}
+
+func TestManyRefusedObjectsDelayNoOtherRead(t *testing.T) {
+	runSimulated(t, func(f clientFixture) {
+		endTime := f.Now().Add(5 * time.Second)
+		_, client := readRefusedObjects(f, "label", endTime)
+		for ; f.Now().Before(endTime); f.Sleep(330 * time.Millisecond) {
+			_, err := client.Get(objstore.PriorityRead, "other", 0, -1, f.Now().Add(10*time.Millisecond))
+			requireNoError(t, err)
+		}
+	})
+}
+
+func TestRefusedLabelLimitsTheRequestRate(t *testing.T) {
+	runSimulated(t, func(f clientFixture) {
+		store, _ := readRefusedObjects(f, "refused-label", f.Now().Add(20*time.Second))
+		if f.Sleep(21 * time.Second); store.getCount > 300 {
+			t.Errorf("%d requests in 20 s, expected at most 300", store.getCount)
+		}
+	})
+}

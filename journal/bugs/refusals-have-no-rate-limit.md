@@ -10,6 +10,8 @@ Found by a model-run check of bucket faults.
 
 **Rejected.** Counting refusals without those rules: the readers of one archived object would fail all cold reads of the node, and a read just after a corrected policy would fail too.
 
+Those rules were not enough: see [refused-objects-stall-other-reads.md](refused-objects-stall-other-reads.md).
+
 **Cost.** In such an outage a read fails after up to 0.4 s instead of at once.
 
 **Tests.** `TestOutageLimitsTheRequestRate`, `TestRefusalsFailNoReadThatTheStoreWouldServe`.
