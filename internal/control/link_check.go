@@ -37,8 +37,10 @@ func (c *coordinator) checkReceiverLinks(descriptor *keyspace.Descriptor, nodeID
 	voterIDs := voters.ListNodes()
 	receiverIDs, removedIDs := subtractIDs(nodeIDs, voterIDs), subtractIDs(voterIDs, nodeIDs)
 	// In place of a failed or missing voter, a replica with any link is an improvement.
-	isReplacement := slices.ContainsFunc(removedIDs, c.hasNodeFailed) || len(voterIDs)%2 == 0 && len(nodeIDs) == len(voterIDs)+1
-	if len(receiverIDs) == 0 || isReplacement || c.isLastOption(descriptor.ID, receiverIDs, removedIDs) {
+	isGrowth := len(nodeIDs) > len(voterIDs)
+	isReplacement := slices.ContainsFunc(removedIDs, c.hasNodeFailed) || isGrowth && (len(voterIDs) == 1 || len(receiverIDs) == 1)
+	isRequired := isGrowth || slices.ContainsFunc(removedIDs, c.isNodeLeaving)
+	if len(receiverIDs) == 0 || isReplacement || isRequired && c.isLastOption(descriptor.ID, receiverIDs) {
 		return nil
 	}
 	memberIDs := slices.DeleteFunc(slices.Clone(nodeIDs), c.hasNodeFailed)
@@ -49,11 +51,12 @@ func (c *coordinator) checkReceiverLinks(descriptor *keyspace.Descriptor, nodeID
 		if isReceiver {
 			targetIDs = subtractIDs(memberIDs, []keyspace.NodeID{sourceID})
 		}
-		unreachableIDs, err := router.CallNode(c.Router, probeLinks, sourceID, targetIDs, deadline)
-		if err != nil {
-			return fmt.Errorf("probe the links of node %d: %w", sourceID, err)
+		// Each link is probed from both ends, so a source that this node cannot call is skipped.
+		if c.isPeerUnreachable(sourceID) {
+			return nil
 		}
-		if len(unreachableIDs) == 0 {
+		unreachableIDs, err := router.CallNode(c.Router, probeLinks, sourceID, targetIDs, deadline)
+		if err != nil || len(unreachableIDs) == 0 {
 			return nil
 		}
 		if isReceiver {
@@ -63,15 +66,22 @@ func (c *coordinator) checkReceiverLinks(descriptor *keyspace.Descriptor, nodeID
 	})
 }
 
-// isLastOption reports whether a decommission needs a receiver that was refused. The planner repeats one only if it has no other.
-func (c *coordinator) isLastOption(rangeID keyspace.RangeID, receiverIDs, removedIDs []keyspace.NodeID) bool {
-	isDecommission := slices.ContainsFunc(removedIDs, func(id keyspace.NodeID) bool {
-		node, _ := c.findMember(id)
-		return !node.State.KeepsReplicas()
-	})
+func (c *coordinator) isPeerUnreachable(id keyspace.NodeID) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return isDecommission && len(subtractIDs(receiverIDs, c.ensureRangeRecord(rangeID).cutReceivers)) < len(receiverIDs)
+	return c.isUnreachableFrom(c.NodeID, id)
+}
+
+func (c *coordinator) isNodeLeaving(id keyspace.NodeID) bool {
+	node, _ := c.findMember(id)
+	return !node.State.KeepsReplicas()
+}
+
+// isLastOption reports whether one of receiverIDs was refused before. The planner repeats one only if it has no other.
+func (c *coordinator) isLastOption(rangeID keyspace.RangeID, receiverIDs []keyspace.NodeID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(subtractIDs(receiverIDs, c.ensureRangeRecord(rangeID).cutReceivers)) < len(receiverIDs)
 }
 
 // cutLinkError is the failure of checkReceiverLinks that another receiver can avoid.

@@ -62,12 +62,16 @@ func (m *model) planRepair(r *rangeModel, target nodeSet) {
 		other := m.selectRepairTarget(r, r.UnreachableNodes)
 		isUsable := len(other) == len(target) && m.canReceiveCopies(other.subtractSet(current))
 		successor := r.selectFollower(dimensionLeaders, func(n *nodeModel) bool { return !slices.Contains(r.FailedLeaders, n.ID) })
+		isReachable := func(n *nodeModel) bool { return !slices.Contains(r.UnreachableNodes, n.ID) }
 		isLastOption := successor == nil && other.countNodes(isKept) > current.countNodes(isKept)
 		if isUsable && (other.getZonePenalty() <= target.getZonePenalty() || isLastOption) {
 			target = other
 		} else if successor = cmp.Or(successor, r.selectSuccessor()); successor != nil {
 			m.planTransfer(r, successor, ReasonRepair)
 			return
+		} else if reachable := target.filterNodes(isReachable); len(current) == 1 && len(reachable) > 1 {
+			// A second voter can take the leadership, and may reach the other receivers.
+			target = reachable
 		}
 	}
 	m.planMove(r, target, ReasonRepair)
