@@ -167,3 +167,14 @@ func TestAcknowledgementAfterEndOfInputIsNoTimeout(t *testing.T) {
 		t.Error("a client that closed its output at once has timed out")
 	}
 }
+
+func TestKnownIssueUnsentInputHidesClientTimeout(t *testing.T) {
+	client, accepted := openSocketPair(t)
+	testcheck.RequireNoError(t, client.SetWriteDeadline(time.Now().Add(clientTimeout)))
+	for input, err := make([]byte, 1<<20), error(nil); err == nil; {
+		_, err = client.Write(input)
+	}
+	testcheck.RequireNoError(t, client.Close())
+	monitor := abandonmentMonitor{connection: accepted}
+	testcheck.ExpectFailure(t, !monitor.hasClientTimedOut(clientTimeout), "the first writes of a pipeline start although its client has timed out")
+}
