@@ -194,6 +194,7 @@ func (c *Core) handleLeaderMessage(message *Message) {
 	if c.leader != message.From {
 		c.becomeFollower(message.Term, message.From)
 	}
+	c.resolveUnknownFloor(message)
 	switch {
 	case message.Kind == MessageHeartbeat:
 		c.state.Commit = max(c.state.Commit, message.Commit)

@@ -67,7 +67,16 @@ func (c *Core) RaiseTerm(term keyspace.Term) {
 	}
 }
 
-// GetFloor returns the argument of SetFloor.
+// resolveUnknownFloor replaces UnknownPosition at an append, so that the replica can vote before it has caught up.
+// A log that ends in the leader's term has all that earlier leaders committed. This leader counts no acknowledgement
+// of this replica after message.Index.
+func (c *Core) resolveUnknownFloor(message *Message) {
+	if message.Kind == MessageAppend && c.floor.Last == UnknownPosition {
+		c.floor.Last = Position{Index: max(message.Commit, message.Index), Term: message.Term}
+	}
+}
+
+// GetFloor returns the argument of SetFloor, as resolveUnknownFloor has left it.
 func (c *Core) GetFloor() Floor { return c.floor }
 
 // IsBelowFloor reports whether the log may still lack entries that this replica has acknowledged.
