@@ -22,6 +22,12 @@ import (
 // floorsKey is the checkpoint record of the floors that are not reached yet. After a crash, the machine confirms the disk without the peers.
 const floorsKey = "floors"
 
+const (
+	// remainingVotersTimeout covers the voters' syncs on slow disks, and the period for objections to the record of a clean shutdown.
+	remainingVotersTimeout      = 2 * time.Second
+	remainingVotersPollInterval = 50 * time.Millisecond
+)
+
 type rangeFloor struct {
 	RangeID keyspace.RangeID `cbor:"1,keyasint"`
 	Floor   consensus.Floor  `cbor:"2,keyasint"`
@@ -88,12 +94,15 @@ func (m *Manager) fetchEvidence(peerID keyspace.NodeID, isRequired bool) error {
 	keeper := &m.floors
 	keeper.mutex.Lock()
 	defer keeper.mutex.Unlock()
+	if isRequired {
+		m.waitForRemainingVoters(answer)
+	}
 	// Other evidence may have come first.
 	isRequired = isRequired && !m.peers.IsConfirmed(nil)
 	// The floors of a required answer end if this boot followed a clean shutdown, which says nothing about an earlier rollback.
 	isMissingSinceEarlierBoot := len(keeper.inheritedWitnesses) > 0 && !slices.Contains(keeper.inheritedWitnesses, peerID)
 	mayRevealReplicas := isMissingSinceEarlierBoot || !isRequired && m.MayHaveErasedReplicas()
-	keeper.answers = append(slices.DeleteFunc(keeper.answers, func(kept peerEvidence) bool { return kept.NodeID == peerID }), answer)
+	keeper.storeAnswer(answer)
 	if !slices.Contains(keeper.answeredNodes, peerID) {
 		keeper.answeredNodes = append(keeper.answeredNodes, peerID)
 	}
@@ -121,6 +130,38 @@ func (m *Manager) fetchEvidence(peerID keyspace.NodeID, isRequired bool) error {
 	m.saveFloors()
 	keeper.signal.Notify()
 	return nil
+}
+
+// storeAnswer requires mutex.
+func (k *floorKeeper) storeAnswer(answer peerEvidence) {
+	k.answers = append(slices.DeleteFunc(k.answers, func(kept peerEvidence) bool { return kept.NodeID == answer.NodeID }), answer)
+}
+
+// waitForRemainingVoters delays an answer that would force an election, which a further answer or the record of a clean
+// shutdown usually makes unnecessary. Meanwhile its sender confirms no replica. It requires floors.mutex, and releases it while it sleeps.
+func (m *Manager) waitForRemainingVoters(answer peerEvidence) {
+	keeper, deadline := &m.floors, m.getDeadline(remainingVotersTimeout)
+	keeper.storeAnswer(answer)
+	for !m.peers.IsConfirmed(nil) && m.Scheduler.Now().Before(deadline) && slices.ContainsFunc(m.listRangesInEvidence(), m.wouldForceElection) {
+		keeper.mutex.Unlock()
+		m.Scheduler.Sleep(remainingVotersPollInterval)
+		keeper.mutex.Lock()
+	}
+}
+
+// wouldForceElection reports whether the answers give an unconfirmed replica a floor in a term after all of theirs. It requires floors.mutex.
+func (m *Manager) wouldForceElection(rangeID keyspace.RangeID) bool {
+	var local keyspace.Descriptor
+	w, isConfirmed := m.getWorker(rangeID), false
+	w.runLocked(func() {
+		if s := w.slots.findSlot(rangeID); s != nil {
+			if isConfirmed = s.replica.IsConfirmed(); s.replica.GetState() != nil {
+				local = s.replica.GetState().Descriptor
+			}
+		}
+	})
+	floor, _ := computeFloor(m.NodeID, rangeID, local, m.floors.answers)
+	return !isConfirmed && !slices.ContainsFunc(m.floors.answers, func(answer peerEvidence) bool { return answer.Replicas[rangeID].Floor.Term >= floor.Term })
 }
 
 // listRangesInEvidence adds to the local ranges those in which an answer has a member on this node or may have one.

@@ -162,6 +162,8 @@ func (s *slot) releaseLease() { s.lease.Release(1) }
 
 func (s *slot) GetTime() time.Time { return s.worker.now }
 
+func (s *slot) GetSyncLatency() time.Duration { return s.worker.manager.log.GetRecentSyncLatency() }
+
 func (s *slot) GetJitter(limit time.Duration) time.Duration {
 	return time.Duration(s.worker.manager.Scheduler.Random().Int64N(int64(limit)))
 }

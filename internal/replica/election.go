@@ -9,8 +9,12 @@ import (
 )
 
 const (
-	// maxBackoffShift limits the interval between campaigns to 8 times ElectionStagger, plus jitter.
+	// maxBackoffShift limits the interval between campaigns to 8 times ElectionStagger, plus jitter and the time for syncs.
 	maxBackoffShift = 3
+	// electionSyncCount is the most syncs between two steps of an election: on two nodes, the one in progress and the next.
+	electionSyncCount = 4
+	// maxElectionSyncDuration keeps the latency of a past stall from delaying elections for long.
+	maxElectionSyncDuration = 3 * time.Second
 	// maxHeartbeatGap is the most ticks between heartbeats to a member that stays behind.
 	maxHeartbeatGap = 8
 	// maxLagEntryCount is how far behind a member may be and still count as caught up.
@@ -202,7 +206,8 @@ func (r *Replica) scheduleElection(extraStaggerCount int) {
 // postponeElection gives the election in progress time to finish.
 func (r *Replica) postponeElection() {
 	backoff := r.options.ElectionStagger << min(r.election.campaignCount, maxBackoffShift)
-	r.election.campaignAt = r.host.GetTime().Add(backoff + r.host.GetJitter(backoff))
+	syncDuration := min(electionSyncCount*r.host.GetSyncLatency(), maxElectionSyncDuration)
+	r.election.campaignAt = r.host.GetTime().Add(syncDuration + backoff + r.host.GetJitter(backoff))
 }
 
 // resetBackoff follows a campaign that could not succeed, because its term was stale.

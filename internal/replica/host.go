@@ -19,6 +19,8 @@ type Host interface {
 	AdvanceStamp(minimum kv.Stamp) kv.Stamp
 	// GetJitter returns a random duration below limit.
 	GetJitter(limit time.Duration) time.Duration
+	// GetSyncLatency returns how long the recent syncs of the WAL took.
+	GetSyncLatency() time.Duration
 	// IsAlive reports whether a node is responsive. The local node is not while its disk is stalled.
 	IsAlive(nodeID keyspace.NodeID) bool
 	// CanCampaign reports whether the node should take new leaderships.

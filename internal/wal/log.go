@@ -94,8 +94,9 @@ type Log struct {
 	group        []byte // the next group: room for its header, then records
 	lastSequence Sequence
 	// retainedSequence is the first record that TruncateBefore has not released.
-	retainedSequence Sequence
-	syncStartTime    time.Time
+	retainedSequence  Sequence
+	syncStartTime     time.Time
+	recentSyncLatency time.Duration
 	// maxSyncLatency covers the syncs since measuredSequence.
 	maxSyncLatency   time.Duration
 	measuredSequence Sequence
@@ -288,6 +289,13 @@ func (l *Log) GetSyncStartTime() (startTime time.Time, isInProgress bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.syncStartTime, !l.syncStartTime.IsZero()
+}
+
+// GetRecentSyncLatency returns the longest latency of a sync, reduced by a quarter for each later sync.
+func (l *Log) GetRecentSyncLatency() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.recentSyncLatency
 }
 
 // TakeMaxSyncLatency returns the longest sync that is in progress or has ended since the previous call, if there is one.

@@ -96,7 +96,8 @@ func (w *writer) publishGroup(last Sequence) {
 	w.active.hasGroups.Store(true)
 	l.syncedSequence.Store(uint64(last))
 	l.unsyncedBytes.Add(int64(groupHeaderSize - len(w.group)))
-	l.maxSyncLatency = max(l.maxSyncLatency, l.options.Scheduler.Now().Sub(l.syncStartTime))
+	latency := l.options.Scheduler.Now().Sub(l.syncStartTime)
+	l.maxSyncLatency, l.recentSyncLatency = max(l.maxSyncLatency, latency), max(l.recentSyncLatency*3/4, latency)
 	l.syncStartTime = time.Time{}
 	l.wakeWaiters()
 	l.mutex.Unlock()

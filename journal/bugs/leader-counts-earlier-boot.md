@@ -14,7 +14,7 @@ One more term suffices only if no candidate is further ahead. So a voter now ent
 
 **Rejected.** Boot numbers of all peers in each frame: a new protocol, whose records would need a sync before each answer. Accepting three answers if the leader's is among them: the absent voter may be a candidate.
 
-**Cost.** A reboot of one of five voters usually causes one election in each of its ranges. Without the fifth voter, the range waits if a further one fails before that election. A granted pre-vote waits for pending syncs.
+**Cost.** A reboot of one of five voters causes one election in each of its ranges if another voter is absent. The range then waits if a further one fails before that election. A granted pre-vote waits for pending syncs.
 
 **Tests.** `TestAcknowledgementOfRolledBackBootCommitsNoLostWrite` and `TestRebootedVoterOfIdleRangeVotesAgainWithoutFifthVoter` in internal/node; `TestPreVoteRaisesTermToThatOfItsSender` in internal/replica.
 Two cases in internal/multiraft/floor_rule_test.go expected the unsafe floor, and now expect the stricter one.
