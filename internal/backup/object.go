@@ -89,3 +89,17 @@ func (o *object) verifyContent(data []byte) error {
 	}
 	return nil
 }
+
+// VerifyObject checks every checksum of data, the whole object that holds stored, a table of m.
+func VerifyObject(m manifest.Manifest, stored manifest.Table, data []byte) error {
+	if stored.GetTablesSize() < stored.ObjectSize {
+		// verifyContent takes a damaged magic for format version 1.
+		if _, err := manifest.DecodeDirectory(data); err != nil {
+			return err
+		}
+	}
+	objects := listReferencedObjects([]Range{{Manifest: m}})
+	o := objects[slices.IndexFunc(objects, func(o *object) bool { return o.id == stored.Object })]
+	o.checksAllTables = true
+	return o.verifyContent(data)
+}

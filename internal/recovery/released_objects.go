@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 
+	"github.com/curlew-grid/tierkv/internal/backup"
+	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -49,7 +51,7 @@ func (s *service) copyReleasedObjects(from sources, span keyspace.Span, isReleas
 			continue
 		}
 		if _, isCopied := copyIDs[id]; !isCopied {
-			data, err := s.Objects.Get(objstore.PriorityRead, s.GetObjectName(id), 0, -1, s.getDeadline())
+			data, err := s.readWholeObject(from.cold.Manifest, reference.Table)
 			if errors.Is(err, objstore.ErrNotFound) && !from.isStored {
 				// Reads of its keys fail, and revive no value (I5).
 				continue
@@ -65,4 +67,25 @@ func (s *service) copyReleasedObjects(from sources, span keyspace.Span, isReleas
 		reference.Table.Object = copyIDs[id]
 	}
 	return cold, nil
+}
+
+// readWholeObject returns the stored bytes of the object that holds stored, a table of cold. They fail verification only
+// if the bucket's checksum proves that the transfer was intact: a copy then preserves the undamaged blocks.
+func (s *service) readWholeObject(cold manifest.Manifest, stored manifest.Table) (body []byte, _ error) {
+	name := s.GetObjectName(stored.Object)
+	_, err := s.Objects.Read(objstore.ReadRequest{
+		Priority: objstore.PriorityRead, Name: name, Length: -1,
+		Verify: func(data []byte) error {
+			body = data
+			return backup.VerifyObject(cold, stored, data)
+		},
+	}, s.getDeadline())
+	if !errors.Is(err, codec.ErrCorrupt) {
+		return body, err
+	}
+	attributes, attributesErr := s.Objects.GetAttributes(objstore.PriorityRead, name, s.getDeadline())
+	if attributesErr == nil && (!attributes.HasChecksum || attributes.ContradictsBody(body)) {
+		return nil, fmt.Errorf("%w; restore the object or, to recover without it, save it and delete it", err)
+	}
+	return body, attributesErr
 }

@@ -1,12 +1,15 @@
 package recovery_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/gc"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
 
@@ -57,9 +60,14 @@ func TestRecoveredRangeNamesNoReleasedObjectOfSpanRecovery(t *testing.T) {
 	}, func(*nodetest.Cluster) {})
 }
 
-func TestRecoveredRangeNamesNoReleasedObjectInsteadOfDamagedOne(t *testing.T) {
+// runWithDamagedPoint calls beforeRecovery with the names of the objects that the recovery will copy.
+func runWithDamagedPoint(t *testing.T, beforeRecovery func(c *nodetest.Cluster, names []string)) {
+	var evictedNames []string
 	isEarlier := map[string]bool{}
 	runWithScheduledGarbage(t, 3, func(c *nodetest.Cluster) {
+		for _, object := range c.ListDataObjects() {
+			evictedNames = append(evictedNames, object.Name)
+		}
 		c.PutValue("uploaded", "d")
 		c.TierAll()
 		for _, object := range c.ListDataObjects() {
@@ -75,6 +83,38 @@ func TestRecoveredRangeNamesNoReleasedObjectInsteadOfDamagedOne(t *testing.T) {
 				damageObject(c, object.Name, false)
 			}
 		}
+		beforeRecovery(c, evictedNames)
+	})
+}
+
+func TestRecoveredRangeNamesNoReleasedObjectInsteadOfDamagedOne(t *testing.T) {
+	runWithDamagedPoint(t, func(*nodetest.Cluster, []string) {})
+}
+
+func TestRecoveryCopiesNoCorruptResponse(t *testing.T) {
+	runWithDamagedPoint(t, func(c *nodetest.Cluster, names []string) {
+		c.Bucket.SetFaults(objstore.Faults{CorruptedNamePart: names[0]})
+		c.Go(func() {
+			// The copy starts after the survey and the wait for leases, which take about 21 s.
+			c.Sleep(45 * time.Second)
+			c.Bucket.SetFaults(objstore.Faults{})
+		})
+	})
+}
+
+func TestRecoveryCopiesObjectWithDamagedDirectory(t *testing.T) {
+	runWithDamagedPoint(t, func(c *nodetest.Cluster, names []string) {
+		intact, err := c.Bucket.Get(names[0], 0, -1, c.GetDeadline())
+		c.RequireNoError(err)
+		damaged := slices.Clone(intact)
+		damaged[len(damaged)-1] ^= 1
+		c.RequireNoError(c.Bucket.Delete(names[:1], c.GetDeadline()))
+		c.RequireNoError(c.Bucket.Put(names[0], damaged, c.GetDeadline()))
+		c.Bucket.SetFaults(objstore.Faults{OmitsChecksums: true})
+		if err := newClient(c).RecoverRanges(nil); err == nil || !strings.Contains(err.Error(), names[0]) {
+			t.Errorf("without checksums, RecoverRanges returned %v, expected an error that names %s", err, names[0])
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
 	})
 }
 
