@@ -11,7 +11,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/auth/authtest"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+	"github.com/curlew-grid/tierkv/internal/kv/kvtest"
+	"github.com/curlew-grid/tierkv/internal/router"
 )
 
 func TestAcceptedCommandsEndWithTheirUsersRights(t *testing.T) {
@@ -27,31 +28,33 @@ func TestAcceptedCommandsEndWithTheirUsersRights(t *testing.T) {
 		{"GET a\n", kv.StatusRetry, 0},
 		{"SET a 1\n", kv.StatusRetry, 0},
 	} {
-		var users authtest.Users
-		var okCount atomic.Int64
-		cluster := rpctest.StartCluster(t)
-		cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
-			if users.DeleteUser(); test.status != kv.StatusOK {
-				call.Complete(kv.Response{Status: test.status})
-				return
+		// On a real clock, the periodic check of rights can cancel an attempt in flight, whose outcome is then unknown.
+		runWithFakeClock(t, func(t *testing.T, cluster *kvtest.Cluster, clusterRouter *router.Router) {
+			var users authtest.Users
+			var okCount atomic.Int64
+			cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+				if users.DeleteUser(); test.status != kv.StatusOK {
+					call.Complete(kv.Response{Status: test.status})
+					return
+				}
+				response := serve()
+				if call.Kind.IsWrite() && response.Status == kv.StatusOK {
+					okCount.Add(1)
+				}
+				call.Complete(response)
+			})
+			var output bytes.Buffer
+			s := newSession(struct {
+				io.Reader
+				io.Writer
+			}{strings.NewReader(test.input), &output}, noLimiter{}, newTestBatch(clusterRouter, time.Hour))
+			s.login = &login{}
+			s.setCaller(users.NewCaller())
+			s.serveCommands()
+			replies := output.String()
+			if int(okCount.Load()) != test.expectedOKCount || strings.Count(replies, "-NOAUTH") != strings.Count(test.input, "\n")-test.expectedOKCount {
+				t.Errorf("%.30q executed %d writes and replied %.200q", test.input, okCount.Load(), replies)
 			}
-			response := serve()
-			if call.Kind.IsWrite() && response.Status == kv.StatusOK {
-				okCount.Add(1)
-			}
-			call.Complete(response)
 		})
-		var output bytes.Buffer
-		s := newSession(struct {
-			io.Reader
-			io.Writer
-		}{strings.NewReader(test.input), &output}, noLimiter{}, newTestBatch(cluster.NewRouter(t), time.Hour))
-		s.login = &login{}
-		s.setCaller(users.NewCaller())
-		s.serveCommands()
-		replies := output.String()
-		if int(okCount.Load()) != test.expectedOKCount || strings.Count(replies, "-NOAUTH") != strings.Count(test.input, "\n")-test.expectedOKCount {
-			t.Errorf("%.30q executed %d writes and replied %.200q", test.input, okCount.Load(), replies)
-		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,7 +17,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/kv/kvtest"
 	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
@@ -30,13 +28,7 @@ type slowLinkScenario struct {
 
 // runStop returns the number of executed writes, and the replies without the bytes of their values.
 func (scenario slowLinkScenario) runStop(t *testing.T) (executedCount int, replies string) {
-	// A pooled pipeline has a channel and a timer, which belong to one bubble. Two collections empty the pool.
-	resetPool := func() { runtime.GC(); runtime.GC() }
-	resetPool()
-	defer resetPool()
-	synctest.Test(t, func(t *testing.T) {
-		cluster, scheduler := kvtest.NewCluster(keyspace.ClusterID{1}, "n1"), sched.NewReal()
-		defer scheduler.Stop()
+	runWithFakeClock(t, func(t *testing.T, cluster *kvtest.Cluster, clusterRouter *router.Router) {
 		var writeCount atomic.Int64
 		value, responseTime := make([]byte, scenario.valueSize), time.Now().Add(scenario.readLatency)
 		cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) {
@@ -47,7 +39,6 @@ func (scenario slowLinkScenario) runStop(t *testing.T) (executedCount int, repli
 				time.AfterFunc(time.Until(responseTime), func() { call.Complete(kv.Response{Value: value}) })
 			}
 		})
-		clusterRouter := router.New(router.Options{Scheduler: scheduler, Local: cluster.GetHandler(1), LocalAddress: "n1"})
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		clientEnd, serverEnd := net.Pipe()

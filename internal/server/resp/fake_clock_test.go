@@ -1,0 +1,25 @@
+package resp
+
+import (
+	"runtime"
+	"testing"
+	"testing/synctest"
+
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv/kvtest"
+	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/sched"
+)
+
+// runWithFakeClock runs test in a synctest bubble, with an in-memory cluster of one node.
+func runWithFakeClock(t *testing.T, test func(*testing.T, *kvtest.Cluster, *router.Router)) {
+	// A pooled pipeline has a channel and a timer, which belong to one bubble. Two collections empty the pool.
+	resetPool := func() { runtime.GC(); runtime.GC() }
+	resetPool()
+	defer resetPool()
+	synctest.Test(t, func(t *testing.T) {
+		cluster, scheduler := kvtest.NewCluster(keyspace.ClusterID{1}, "n1"), sched.NewReal()
+		defer scheduler.Stop()
+		test(t, cluster, router.New(router.Options{Scheduler: scheduler, Local: cluster.GetHandler(1), LocalAddress: "n1"}))
+	})
+}
