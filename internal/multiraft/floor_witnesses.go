@@ -55,6 +55,7 @@ func (m *Manager) ForgetReboot() {
 	defer m.floors.mutex.Unlock()
 	m.floors.inheritedWitnesses, m.floors.hasRequiredAnswer = nil, false
 	m.saveFloors()
+	m.floors.signal.Notify()
 }
 
 // isVoteWithheld reports whether message asks a replica without data for a vote that its floor may not bound yet.

@@ -85,6 +85,7 @@ func (m *Manager) getEvidence(kv.Empty) (peerEvidence, error) {
 // adoptFloors implements peer.Options.AdoptFloors. An answer that is not required can still lower a floor, or reveal an erased replica.
 func (m *Manager) adoptFloors(peerID keyspace.NodeID, isRequired bool) error {
 	if !isRequired && !m.floors.isEvidenceMissing(peerID) && len(m.listUnreachedFloors()) == 0 {
+		m.refetchAnswerOfEarlierBoot(peerID)
 		return nil
 	}
 	return m.fetchEvidence(peerID, isRequired)
@@ -285,7 +286,7 @@ func (m *Manager) dropFloors(shouldDrop func(keyspace.RangeID, *slot) bool) (kep
 	if keptCount < len(floors) || !slices.Equal(m.listFloorWitnesses(), *m.floors.savedWitnesses.Load()) {
 		m.saveFloors()
 	}
-	if keptCount == 0 && m.peers.IsConfirmed(nil) {
+	if keptCount == 0 && m.peers.IsConfirmed(nil) && !m.MayHaveErasedReplicas() {
 		m.floors.answers = nil
 	}
 	return keptCount
