@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -82,6 +83,9 @@ func TestErrorsTellWhetherAWriteHadEffect(t *testing.T) {
 	if !errors.Is(err, context.Canceled) {
 		t.Errorf("%v does not match the context's error", err)
 	}
+	if strings.Contains(err.Error(), "deadline") {
+		t.Errorf("the error of a cancelled put names a deadline: %v", err)
+	}
 	requireError(t, client.Put(ctx, key, nil), ErrUnavailable)
 
 	ctx, cancel = context.WithTimeout(t.Context(), 20*time.Millisecond)
@@ -89,6 +93,9 @@ func TestErrorsTellWhetherAWriteHadEffect(t *testing.T) {
 	cluster.SetInterceptor(func(keyspace.NodeID, *kv.Call, func() kv.Response) {})
 	_, err = client.Get(ctx, key)
 	requireError(t, err, ErrUnavailable)
+	if !strings.Contains(err.Error(), "no result before the deadline") {
+		t.Errorf("the error of a get that timed out names no deadline: %v", err)
+	}
 	requireError(t, client.Close(), nil)
 	requireError(t, client.Put(t.Context(), key, nil), ErrUnavailable)
 }

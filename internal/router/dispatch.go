@@ -41,6 +41,8 @@ func (r *Router) dispatchOperation(operation *Operation, now time.Time) {
 		operation.complete()
 	case r.isClosed.Load():
 		operation.abandon(errClosed.Error())
+	case operation.isInterrupted.Load():
+		operation.abandon("cancelled without a result")
 	case operation.isExpired(now):
 		operation.abandon("no result before the deadline")
 	case operation.isRelayed:

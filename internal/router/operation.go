@@ -29,7 +29,9 @@ type Operation struct {
 	isProbe     bool   // any response completes the operation
 	isRelayed   bool   // one attempt on behalf of another router
 	isCancelled atomic.Bool
-	attempts    attemptState
+	// isInterrupted is set before isCancelled if no timeout caused the cancellation.
+	isInterrupted atomic.Bool
+	attempts      attemptState
 }
 
 // attemptState belongs to the task or queue that holds the operation.

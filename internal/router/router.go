@@ -109,6 +109,7 @@ func (r *Router) Submit(operations ...*Operation) {
 	for _, operation := range operations {
 		operation.Response, operation.attempts = kv.Response{}, attemptState{}
 		operation.isCancelled.Store(false)
+		operation.isInterrupted.Store(false)
 		if err := operation.Request.Validate(); err != nil {
 			operation.Response = kv.Response{Status: kv.StatusInvalid, Message: err.Error()}
 			operation.complete()
@@ -116,6 +117,12 @@ func (r *Router) Submit(operations ...*Operation) {
 		}
 		r.dispatchOperation(operation, now)
 	}
+}
+
+// InterruptOperation is Cancel for a cause other than a timeout. Only the response's message differs.
+func (r *Router) InterruptOperation(operation *Operation) {
+	operation.isInterrupted.Store(true)
+	r.Cancel(operation)
 }
 
 // Cancel makes a submitted operation complete promptly, as if its deadline had passed. It does nothing to a completed one.

@@ -28,7 +28,7 @@ func ExecuteBatch(ctx context.Context, r *router.Router, requests []kv.Request, 
 		r.Submit(submitted...)
 		defer context.AfterFunc(ctx, func() {
 			for _, operation := range submitted {
-				r.Cancel(operation)
+				cancelOperation(ctx, r, operation)
 			}
 		})()
 		inFlight.Wait()

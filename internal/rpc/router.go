@@ -68,11 +68,20 @@ func Execute(ctx context.Context, r *router.Router, request kv.Request, deadline
 	select {
 	case <-operation.completed:
 	case <-ctx.Done():
-		r.Cancel(&operation.Operation)
+		cancelOperation(ctx, r, &operation.Operation)
 		<-operation.completed
 	}
 	response := operation.Response
 	operation.Request, operation.Response = kv.Request{}, kv.Response{}
 	blockingOperations.Put(operation)
 	return response
+}
+
+// cancelOperation requires that ctx has ended.
+func cancelOperation(ctx context.Context, r *router.Router, operation *router.Operation) {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		r.InterruptOperation(operation)
+	} else {
+		r.Cancel(operation)
+	}
 }
