@@ -80,6 +80,8 @@ func TestLargeCommandsShareOneBudget(t *testing.T) {
 			t.Errorf("with the budget taken, the reply is %q", reply)
 		}
 		sendCommand(holder, command[len(command)-1:])
+		// The holder releases its buffer after it has sent the reply.
+		synctest.Wait()
 		if reply := sendCommand(startSession(t, budget), command); !strings.Contains(reply, "DB index") {
 			t.Errorf("with the holder idle, the reply is %q", reply)
 		}
