@@ -14,7 +14,8 @@ Two voters could not answer again, and the survey cannot succeed while the child
 **Rejected.** Counting discarded answers as ordered, which loses the write of two rollbacks again. An earlier survey, which fails while any range elects a leader.
 Proving from the parent's floor that the child is new: a snapshot can narrow the parent before the first vote request.
 
-**What remains.** The child still waits if a voter is away from the node's latest start on, or fails within about 200 ms of it, and no survey has succeeded since the power loss.
+**What remains.** The child still waits if a voter is away from the node's latest start on, or fails within about 200 ms of it, and no survey has succeeded since the power loss (`TestKnownIssueRestartBeforeSurveyBlocksChild`).
+A restart would need the order of the answers on disk, which is a change of format.
 
 **Cost.** With five replicas, up to one more call to each voter after a power loss, and two after a restart before the survey. The answers stay in memory until then.
 
