@@ -99,6 +99,7 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 	network := transport.NewTCP(&relay, newTLSConfig)
 	clientListener := transport.SplitListener(listeners.node, &relay, certificate.HasNodeCertificate)
 	listeners.node = clientListener
+	options.node.IgnoresUsers = !listeners.hasTLS
 	running, err := node.Start(options.node, node.Environment{
 		Scheduler: sched.NewPermanent(), FS: disk, Network: network, Dialer: rpc.NewNodeDialer(certificates), ObjectStore: store, Logger: logger,
 		OpenBucket: func(bucket, storageClass string) (objstore.Store, error) {

@@ -72,6 +72,7 @@ type Caller struct {
 	userName      string
 	issueTime     access.IssueTime // of the certificate
 	tokenHash     *access.TokenHash
+	authorization atomic.Pointer[kv.Authorization] // the last result of GetAuthorization
 }
 
 // NewCaller returns the caller that a connection's certificate names, if it has one. state may be nil.
@@ -177,6 +178,7 @@ func (h *callerHandler) GetResponseBudget() *responsebudget.Budget {
 
 // Submit authenticates once per batch, and passes each run of authorized calls on without copying it.
 func (h *callerHandler) Submit(calls []*kv.Call) {
+	authorization := h.caller.GetAuthorization()
 	principal, authenticationErr := h.caller.Authenticate()
 	runStart := 0
 	for index, call := range calls {
@@ -190,6 +192,9 @@ func (h *callerHandler) Submit(calls []*kv.Call) {
 			call.Complete(kv.NewErrorResponse(err))
 		} else if call.Kind == kv.KindGet || call.Kind == kv.KindScan {
 			call.Completer = &readCompleter{caller: h.caller, next: call.Completer}
+		} else if call.Kind.IsWrite() {
+			// This also replaces any that the client has sent.
+			call.Authorization = authorization
 		}
 	}
 	h.submitRun(calls[runStart:])

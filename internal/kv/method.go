@@ -42,4 +42,6 @@ type GetRoutesResponse struct {
 	CanDecompress bool `cbor:"7,keyasint,omitempty"`
 	// CanAvoidBucket is set if the node reads Request.AvoidsBucket.
 	CanAvoidBucket bool `cbor:"8,keyasint,omitempty"`
+	// CanReauthorize is set if the node reads Request.Authorization.
+	CanReauthorize bool `cbor:"9,keyasint,omitempty"`
 }

@@ -74,6 +74,8 @@ type Request struct {
 	Stamp     Stamp       // writes
 	Condition Condition   // writes
 	Expected  []byte      // writes with ConditionEquals
+	// Authorization is set on a user's write by the node that authenticated the user. A router omits it for a node that lacks support.
+	Authorization *Authorization
 	// IsAmbiguous is set by the router on a write of which an earlier attempt may have taken effect, so that a refusal would not be a result.
 	IsAmbiguous bool
 

@@ -27,6 +27,9 @@ const (
 // ambiguousBit, in a write's condition byte, is Request.IsAmbiguous.
 const ambiguousBit = 1 << 7
 
+// authorizationBit, in a write's condition byte, announces Request.Authorization.
+const authorizationBit = 1 << 6
+
 // relayBit, in a request's kind byte, announces Request.BypassedLeader.
 const relayBit = 1 << 7
 
@@ -69,7 +72,7 @@ func OpenFrame(frame []byte) (Stamp, codec.Reader, error) {
 
 // EstimateSize returns about the bytes that AppendRequest appends.
 func (r *Request) EstimateSize() int {
-	return recordOverhead + len(r.Key) + len(r.Value) + len(r.Expected) + len(r.End) + len(r.Method)
+	return recordOverhead + len(r.Key) + len(r.Value) + len(r.Expected) + len(r.End) + len(r.Method) + r.Authorization.estimateSize()
 }
 
 // AppendRequest appends the fields of request that its kind uses. The response will carry the same tag.
@@ -94,6 +97,10 @@ func AppendRequest(frame []byte, tag uint64, request *Request) []byte {
 		frame = append(frame, byte(request.Condition))
 		if request.IsAmbiguous {
 			frame[len(frame)-1] |= ambiguousBit
+		}
+		if request.Authorization != nil {
+			frame[len(frame)-1] |= authorizationBit
+			frame = appendAuthorization(frame, request.Authorization)
 		}
 		if request.Condition == ConditionEquals {
 			frame = codec.AppendBytes(frame, request.Expected)
@@ -134,7 +141,10 @@ func ReadRequest(reader *codec.Reader, request *Request) (tag uint64) {
 		request.ID = OperationID{Client: reader.ReadUint64(), Sequence: reader.ReadUvarint()}
 		request.Stamp = Stamp(reader.ReadUint64())
 		condition := reader.ReadUint8()
-		request.Condition, request.IsAmbiguous = Condition(condition&^ambiguousBit), condition&ambiguousBit != 0
+		request.Condition, request.IsAmbiguous = Condition(condition&^(ambiguousBit|authorizationBit)), condition&ambiguousBit != 0
+		if condition&authorizationBit != 0 {
+			request.Authorization = readAuthorization(reader)
+		}
 		if request.Condition == ConditionEquals {
 			request.Expected = reader.ReadBytes()
 		}

@@ -17,6 +17,8 @@ var (
 		{Kind: KindGet, Key: []byte("k"), AvoidsBucket: true, BypassedLeader: 2},
 		{Kind: KindPut, Key: []byte("k"), Value: []byte("v"), ID: OperationID{1 << 63, 2}, Stamp: 3, Condition: ConditionEquals, Expected: []byte("e")},
 		{Kind: KindDelete, Key: []byte("k"), ID: OperationID{1, 2}, Stamp: 3, Condition: ConditionPresent, IsAmbiguous: true},
+		{Kind: KindPut, Key: []byte("k"), Value: []byte("v"), Authorization: &Authorization{SystemVersion: 300, TokenHash: [32]byte{31: 1}}},
+		{Kind: KindDelete, Key: []byte("k"), Condition: ConditionEquals, Expected: []byte("e"), IsAmbiguous: true, Authorization: &Authorization{UserName: "u", IssueTime: 4}},
 		{Kind: KindScan, Key: []byte("a"), End: []byte("b"), Limit: 1000, IsReverse: true},
 		{Kind: KindRangeMethod, Key: []byte("k"), Method: "m", Value: []byte("v"), ClusterID: keyspace.ClusterID{9}, NodeID: 600},
 	}

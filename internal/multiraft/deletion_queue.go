@@ -73,7 +73,7 @@ func (q *deletionQueue) advanceQueue() queuedDeletion {
 
 func (q *deletionQueue) deliverCalls(m *Manager, first queuedDeletion) {
 	for call := first; call.Call != nil; call = q.advanceQueue() {
-		if m.mayHaveLostRights(call.queuedAt) {
+		if call.Authorization == nil && m.mayHaveLostRights(call.queuedAt) {
 			call.Complete(changedUsersResponse)
 		} else if q.checkBudget(m) {
 			q.size = q.size.Add(deletion.MeasureSpan(call.GetSpan()))

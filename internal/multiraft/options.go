@@ -49,6 +49,8 @@ type Options struct {
 	AllocateRangeIDs func(count int, deadline time.Time) (keyspace.RangeID, error)
 	// RevokeAnswers, if set, may replace the responses of calls just before they are delivered. It must not block.
 	RevokeAnswers func([]*kv.Call)
+	// ReauthorizeWrite implements the method of replica.Host. It must not block.
+	ReauthorizeWrite func(*kv.Request) error
 	// RecordLostWrites, if set, durably reports proof that a range has lost acknowledged writes.
 	RecordLostWrites func(proof error) error
 	// OnFailure reports an error after which the node must stop.

@@ -17,7 +17,7 @@ const (
 var changedUsersResponse = kv.Response{Status: kv.StatusRetry, Message: "the users changed while the write waited"}
 
 // mayHaveLostRights reports whether a write that has waited since startTime must return to its sender, whose retry is
-// authorized again. A leader does not know the user of a forwarded write.
+// authorized again. It applies to writes without an Authorization, as nodes of earlier releases forward them.
 func (m *Manager) mayHaveLostRights(startTime time.Time) bool {
 	changedAt, hasChanged := m.System.GetUsersChangeTime()
 	now := m.Scheduler.Now()
@@ -27,4 +27,8 @@ func (m *Manager) mayHaveLostRights(startTime time.Time) bool {
 
 func (s *slot) MayHaveLostRights(startTime time.Time) bool {
 	return s.worker.manager.mayHaveLostRights(startTime)
+}
+
+func (s *slot) ReauthorizeWrite(request *kv.Request) error {
+	return s.worker.manager.ReauthorizeWrite(request)
 }

@@ -33,7 +33,9 @@ type Config struct {
 	MaxOpenTableFiles int
 	// WorkerCount is the number of Raft workers. Zero selects three per four usable cores, which leaves cores for flushes and the network.
 	WorkerCount int
-	Tuning      Tuning
+	// IgnoresUsers is set if the listeners authenticate nobody, so that no change of the users affects a write.
+	IgnoresUsers bool
+	Tuning       Tuning
 }
 
 // Tuning holds the timeouts and sizes that only tests and the simulator change. A zero field selects its default.

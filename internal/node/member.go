@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/backup"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/codec"
@@ -73,6 +74,7 @@ type systemCache struct {
 	changed        sched.Signal
 	scheduler      sched.Scheduler
 	usersChangedAt atomic.Pointer[time.Time]
+	ignoresUsers   bool
 }
 
 func (c *systemCache) GetUsersChangeTime() (changedAt time.Time, hasChanged bool) {
@@ -86,7 +88,7 @@ func (c *systemCache) GetSystemState() *system.State { return c.state.Load() }
 
 func (c *systemCache) SetSystemState(state *system.State) {
 	for current := c.state.Load(); state.Version > current.Version; current = c.state.Load() {
-		if !reflect.DeepEqual(state.Users, current.Users) {
+		if !c.ignoresUsers && !reflect.DeepEqual(state.Users, current.Users) {
 			c.usersChangedAt.Store(new(c.scheduler.Now()))
 		}
 		if c.state.CompareAndSwap(current, state) {
@@ -97,7 +99,7 @@ func (c *systemCache) SetSystemState(state *system.State) {
 
 // startMember recovers the replicas and starts the services.
 func (n *Node) startMember(records map[string][]byte, isNew bool) error {
-	cache := &systemCache{changed: n.environment.Scheduler.NewSignal(), scheduler: n.environment.Scheduler}
+	cache := &systemCache{changed: n.environment.Scheduler.NewSignal(), scheduler: n.environment.Scheduler, ignoresUsers: n.config.IgnoresUsers}
 	m := &member{systemCache: cache, methods: nodeapi.NewRegistry()}
 	m.rollbackMutex = sched.NewMutex(n.environment.Scheduler)
 	if err := codec.Unmarshal(records[identityKey], &m.identity); err != nil {
@@ -158,7 +160,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 		MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
 		Scheduler: environment.Scheduler, FS: environment.FS, Ballast: n.ballast, Checkpoints: n.checkpoints, Router: n.router, Directory: n.router.GetDirectory(),
 		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.reportFailure, RetiredBytes: retiredBytes,
-		RevokeAnswers: m.guard.RevokeAnswers, RecordLostWrites: m.recordLostWrites,
+		RevokeAnswers: m.guard.RevokeAnswers, RecordLostWrites: m.recordLostWrites, ReauthorizeWrite: auth.NewAuthenticator(n, 0).ReauthorizeWrite,
 		Overflow: &overflow.Store{ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Objects: m.objects, Scheduler: environment.Scheduler, MemoryLimit: config.MemoryLimit},
 		AllocateRangeIDs: func(count int, deadline time.Time) (keyspace.RangeID, error) {
 			return router.CallRange(n.router, control.AllocateRangeIDs, keyspace.SystemKey, count, deadline)

@@ -34,7 +34,8 @@ func (m *member) getRoutes(request kv.GetRoutesRequest) (kv.GetRoutesResponse, e
 	}
 	return kv.GetRoutesResponse{
 		ClusterID: m.identity.ClusterID, Routes: m.Directory.SelectRoutes(request),
-		Addresses: addresses, AddressDigest: digest, CanRelay: true, CanDecompress: true, CanAvoidBucket: true, NodeID: m.identity.NodeID,
+		Addresses: addresses, AddressDigest: digest, CanRelay: true, CanDecompress: true, CanAvoidBucket: true, CanReauthorize: true,
+		NodeID: m.identity.NodeID,
 	}, nil
 }
 

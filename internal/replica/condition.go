@@ -17,7 +17,7 @@ import (
 type Latch struct {
 	call *kv.Call
 	key  []byte
-	// startTime begins the wait after which rights are checked again. It is acceptTime if call was passed by a later write or
+	// startTime is the argument of Host.MayHaveLostRights. It is acceptTime if call was passed by a later write or
 	// queued behind an earlier latch. Otherwise it is the start of the lookup, before which call waits as if it were in the log.
 	acceptTime, startTime time.Time
 	// barrier is the last entry that can have written the key.
@@ -117,15 +117,14 @@ func (r *Replica) FinishLookup(latch *Latch, lookup kv.Response) {
 	}
 	r.latches = slices.Delete(r.latches, index, index+1)
 	calls := latch.listCalls()
-	if r.host.MayHaveLostRights(latch.startTime) {
-		for _, call := range calls {
-			r.refuseCall(call, kv.StatusRetry, "the users changed while the write waited")
-		}
-		return
-	}
+	haveUsersChanged := r.host.MayHaveLostRights(latch.startTime)
 	remaining := calls[:0]
 	for _, call := range calls {
-		switch isConditional := call.Condition != kv.ConditionNone; {
+		switch isConditional, denial := call.Condition != kv.ConditionNone, r.reauthorizeWrite(call); {
+		case denial != nil:
+			r.host.CompleteCall(call, kv.NewErrorResponse(denial))
+		case haveUsersChanged && call.Authorization == nil:
+			r.refuseCall(call, kv.StatusRetry, "the users changed while the write waited")
 		case isConditional && lookup.Status != kv.StatusOK && lookup.Status != kv.StatusNotFound:
 			r.host.CompleteCall(call, lookup)
 		case isConditional && !isConditionMet(call, lookup):
@@ -142,7 +141,8 @@ func (r *Replica) FinishLookup(latch *Latch, lookup kv.Response) {
 	for _, call := range remaining[1:] {
 		r.HandleCall(call)
 	}
-	if next := r.findLatch(latch.key); next != nil {
+	// After haveUsersChanged, no call remains to which the wait applies, and it would refuse all later ones.
+	if next := r.findLatch(latch.key); next != nil && !haveUsersChanged {
 		next.acceptTime, next.startTime = latch.acceptTime, latch.acceptTime
 	}
 }

@@ -101,3 +101,22 @@ func TestCheckOfRightsCountsTheWaitBehindAnotherConditionalWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestChangeOfUsersDoesNotRefuseLaterWritesOfAContendedKey(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		for range 3 {
+			swap := g.newSwap("k", "a", "a")
+			swap.Authorization = new(kv.Authorization)
+			g.a.submitRequest(swap)
+		}
+		earlier := g.a.submitRequest(g.newSwap("k", "a", "earlier"))
+		g.now = g.now.Add(time.Second)
+		g.a.usersChangeTime, g.b.isDiskStalled, g.c.isDiskStalled = g.now, true, true
+		g.a.FinishLookup(g.a.lookups[0], kv.Response{Value: []byte("a")})
+		later := g.a.submitRequest(g.newSwap("k", "a", "later"))
+		g.b.isDiskStalled, g.c.isDiskStalled = false, false
+		g.runUntilIdle()
+		g.requireResponse(earlier, kv.StatusRetry, "")
+		g.requireResponse(later, kv.StatusOK, "")
+	})
+}

@@ -55,6 +55,7 @@ type fakeHost struct {
 	suspectedNode     keyspace.NodeID
 	narrowLinkNode    keyspace.NodeID
 	restoreFence      rangestate.RestoreFence
+	usersChangeTime   time.Time
 	// checkedWaitTime is the wait of the last call of MayHaveLostRights.
 	checkedWaitTime time.Duration
 }
@@ -278,8 +279,10 @@ func (a hostAdapter) ScheduleProcessing()                          { a.h.isDirty
 
 func (a hostAdapter) MayHaveLostRights(startTime time.Time) bool {
 	a.h.checkedWaitTime = a.h.group.now.Sub(startTime)
-	return false
+	return startTime.Before(a.h.usersChangeTime)
 }
+
+func (hostAdapter) ReauthorizeWrite(*kv.Request) error { return nil }
 
 func (a hostAdapter) AdvanceStamp(minimum kv.Stamp) kv.Stamp {
 	return max(minimum, kv.NewStamp(a.h.group.now))

@@ -45,7 +45,9 @@ type Host interface {
 	GetRequiredVoterCount() int
 	// GetRestoreFence returns what the node's copy of the system state says of a restore.
 	GetRestoreFence() rangestate.RestoreFence
-	// MayHaveLostRights reports whether a write that has waited since startTime must be authorized again.
+	// ReauthorizeWrite returns an error if the user of a write with an Authorization has lost the right to it.
+	ReauthorizeWrite(request *kv.Request) error
+	// MayHaveLostRights reports whether a write without an Authorization that has waited since startTime must return to its sender.
 	MayHaveLostRights(startTime time.Time) bool
 	// AdmitProposal and AdmitAppend claim memory and disk space for byteCount bytes of writes, from a client and from the leader, and report whether there is any.
 	AdmitProposal(byteCount int64) bool

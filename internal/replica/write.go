@@ -80,6 +80,9 @@ func getWriteKind(call *kv.Call) rangestate.WriteKind {
 
 // checkAdmission refuses a write before it is proposed, so that the refusal has no effect.
 func (r *Replica) checkAdmission(call *kv.Call) kv.Response {
+	if err := r.reauthorizeWrite(call); err != nil {
+		return kv.NewErrorResponse(err)
+	}
 	voterCount := 0
 	for _, member := range r.group.GetMembers() {
 		if member.Role == keyspace.RoleVoter || member.Role == keyspace.RoleOutgoing {
@@ -101,6 +104,14 @@ func (r *Replica) checkAdmission(call *kv.Call) kv.Response {
 	default:
 		return r.checkHeadroom(call)
 	}
+}
+
+// reauthorizeWrite must follow the call's last wait before the log. A write then precedes all that arrive after the node has acknowledged its revocation.
+func (r *Replica) reauthorizeWrite(call *kv.Call) error {
+	if call.Authorization == nil {
+		return nil
+	}
+	return r.host.ReauthorizeWrite(&call.Request)
 }
 
 // AddWriteHolds changes the number of reasons for which new writes get a retryable refusal.

@@ -90,6 +90,7 @@ type connection struct {
 
 	canRelay            bool
 	canAvoidBucket      bool
+	canReauthorize      bool
 	isHandshakeQueued   bool
 	isHandshakeInFlight bool
 	handshakeTime       time.Time
@@ -241,7 +242,7 @@ func (c *connection) finishHandshake(response *kv.Response) {
 	switch {
 	case c.state == stateFailed:
 	case err == nil:
-		c.state, c.canRelay, c.canAvoidBucket = stateReady, cluster.CanRelay, cluster.CanAvoidBucket
+		c.state, c.canRelay, c.canAvoidBucket, c.canReauthorize = stateReady, cluster.CanRelay, cluster.CanAvoidBucket, cluster.CanReauthorize
 		c.isCompressing.Store(cluster.CanDecompress && !c.isLocal && !isLoopback(c.address))
 	case c.state != stateReady:
 		c.setFailure(err)

@@ -129,7 +129,7 @@ func (c *connection) encodeFrame(now time.Time, sendable *sendQueues) *frameBuff
 			}
 			for _, operation := range chunk {
 				c.beginAttempt(operation, stamp)
-				frame.data = kv.AppendRequest(frame.data, c.inFlight.addOperation(operation, c.tick), &operation.Request)
+				frame.data = c.appendRequest(frame.data, c.inFlight.addOperation(operation, c.tick), &operation.Request)
 			}
 		}
 		c.queued.removeFirst(class, len(sendable[class]))
@@ -138,6 +138,16 @@ func (c *connection) encodeFrame(now time.Time, sendable *sendQueues) *frameBuff
 		c.pacer = pacer{}
 	}
 	return frame
+}
+
+// appendRequest leaves request.Authorization in place, since the next attempt may go to a node that reads it.
+func (c *connection) appendRequest(frame []byte, tag uint64, request *kv.Request) []byte {
+	if !c.canReauthorize {
+		anonymous := *request
+		anonymous.Authorization = nil
+		return kv.AppendRequest(frame, tag, &anonymous)
+	}
+	return kv.AppendRequest(frame, tag, request)
 }
 
 // beginAttempt gives a write a new ID and stamp while no earlier attempt can have taken effect,

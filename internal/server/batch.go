@@ -75,7 +75,7 @@ func (s *kvService) BatchWrite(ctx context.Context, batch *tierkvv1.BatchWriteRe
 	if err := kv.ValidateBatchCount(len(batch.GetWrites())); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	requests := make([]kv.Request, len(batch.GetWrites()))
+	requests, authorization := make([]kv.Request, len(batch.GetWrites())), findAuthorization(ctx)
 	for i, write := range batch.GetWrites() {
 		var err error
 		switch kind := write.GetKind().(type) {
@@ -89,6 +89,7 @@ func (s *kvService) BatchWrite(ctx context.Context, batch *tierkvv1.BatchWriteRe
 		if err != nil {
 			return nil, status.Errorf(codes.InvalidArgument, "batch index %d: %v", i, err)
 		}
+		requests[i].Authorization = authorization
 	}
 	if err := checkBatch(requests); err != nil {
 		return nil, err
@@ -104,7 +105,10 @@ func (s *kvService) DeleteRange(ctx context.Context, request *tierkvv1.DeleteRan
 	span, err := router.NewDeleteSpan(request.GetPrefix(), request.GetStart(), request.GetEnd())
 	if err == nil {
 		deadline := getDeadline(ctx)
-		err = s.router.DeleteRange(span, func(request kv.Request) kv.Response { return rpc.Execute(ctx, s.router, request, deadline) })
+		err = s.router.DeleteRange(span, func(request kv.Request) kv.Response {
+			request.Authorization = findAuthorization(ctx)
+			return rpc.Execute(ctx, s.router, request, deadline)
+		})
 	}
 	return &tierkvv1.DeleteRangeResponse{}, convertError(err, refusedWriteCode)
 }

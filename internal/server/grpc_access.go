@@ -43,6 +43,14 @@ func waitForConfirmation(ctx context.Context, caller *auth.Caller) {
 	}
 }
 
+type authorizationKey struct{}
+
+// findAuthorization returns the kv.Request.Authorization of a unary call's writes, or nil without TLS.
+func findAuthorization(ctx context.Context) *kv.Authorization {
+	authorization, _ := ctx.Value(authorizationKey{}).(*kv.Authorization)
+	return authorization
+}
+
 // authorizeCall checks the rights for as long as the call lasts, since the node retries it under its own certificate.
 func authorizeCall(ctx context.Context, message any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	caller, isFound := auth.FindCaller(ctx)
@@ -50,6 +58,7 @@ func authorizeCall(ctx context.Context, message any, _ *grpc.UnaryServerInfo, ha
 		return nil, status.Error(codes.Unauthenticated, "the call was not authenticated")
 	}
 	waitForConfirmation(ctx, caller)
+	ctx = context.WithValue(ctx, authorizationKey{}, caller.GetAuthorization())
 	var authorized atomic.Pointer[access.Principal]
 	checkRights := func() error {
 		principal, err := caller.Authenticate()

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
+	"reflect"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,6 +15,9 @@ import (
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/auth/authtest"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
 )
 
 func TestAcceptedCallEndsWithItsUsersRights(t *testing.T) {
@@ -50,4 +55,26 @@ func TestAcceptedCallEndsWithItsUsersRights(t *testing.T) {
 			time.Sleep(time.Second)
 		})
 	}
+}
+
+func TestForwardedWritesCarryTheirAuthorization(t *testing.T) {
+	cluster, caller, key := rpctest.StartCluster(t), new(authtest.Users).NewCaller(), []byte("k")
+	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) {
+		if reflect.DeepEqual(call.Authorization, caller.GetAuthorization()) {
+			call.Complete(kv.Response{})
+		} else {
+			call.Complete(kv.Response{Status: kv.StatusDenied, Message: "the write lacks the caller's Authorization"})
+		}
+	})
+	service, put := &kvService{router: cluster.NewRouter(t)}, &tierkvv1.PutRequest{Key: key}
+	_, err := authorizeCall(auth.NewContext(t.Context(), caller), put, nil, func(ctx context.Context, _ any) (any, error) {
+		_, putErr := service.Put(ctx, put)
+		_, deletionErr := service.DeleteRange(ctx, &tierkvv1.DeleteRangeRequest{Prefix: key})
+		batch, batchErr := service.BatchWrite(ctx, &tierkvv1.BatchWriteRequest{Writes: []*tierkvv1.Write{{Kind: &tierkvv1.Write_Put{Put: put}}}})
+		for _, result := range batch.GetResults() {
+			batchErr = status.Error(codes.Code(result.GetCode()), result.GetMessage())
+		}
+		return nil, errors.Join(putErr, deletionErr, batchErr)
+	})
+	requireCode(t, err, codes.OK)
 }

@@ -59,6 +59,7 @@ func (s *kvService) Delete(ctx context.Context, deletion *tierkvv1.DeleteRequest
 }
 
 func (s *kvService) executeWrite(ctx context.Context, request kv.Request) error {
+	request.Authorization = findAuthorization(ctx)
 	response := rpc.Execute(ctx, s.router, request, getDeadline(ctx))
 	return convertError(response.GetError(), refusedWriteCode)
 }

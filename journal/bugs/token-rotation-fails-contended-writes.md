@@ -14,6 +14,8 @@ Found by a model-run check of the Redis protocol, as a regression of the [check 
 | 1 s, as in the test | 28 | 0 to 2, in 5 of 10 seeds |
 | 0.5 s | 28 | 0 to 15, in 8 of 10 seeds |
 
-**Open.** A version is not enough. Each change still refuses the whole queue, which takes 1.3 s for 16 writers, and the likely cause of the remaining failures is that a retry loses its position in it. An untried design has each write carry its user's name or token hash, so that the leader authorizes the write itself, on arrival and before the proposal. A change of another user would then refuse nothing, and a write in transit would be covered too.
+A version is not enough. Each change still refuses the whole queue, which takes 1.3 s for 16 writers, and the likely cause of the remaining failures is that a retry loses its position in it.
 
-**Test.** `TestKnownIssueTokenRotationFailsContendedWrites`.
+**Fix.** Each write [carries its user's credentials](forwarded-write-outlasts-revocation.md), and the leader refuses only those that have lost their right. The check by time remains for writes without credentials, and is off without TLS. Since that check no longer empties the queue, the next latch starts a new wait after it: an inherited one would refuse such writes for as long as the key is contended.
+
+**Tests.** `TestTokenRotationFailsNoContendedWrite`, `TestChangeOfUsersDoesNotRefuseLaterWritesOfAContendedKey`.

@@ -164,7 +164,7 @@ func (c *Cluster) serveGetRoutes(nodeID keyspace.NodeID, request *kv.Request) kv
 		return kv.Response{Status: kv.StatusInvalid, Message: err.Error()}
 	}
 	return kv.Response{Value: codec.Marshal(kv.GetRoutesResponse{
-		ClusterID: c.id, Routes: c.routes.SelectRoutes(selection), Addresses: c.addresses, NodeID: nodeID, CanAvoidBucket: true,
+		ClusterID: c.id, Routes: c.routes.SelectRoutes(selection), Addresses: c.addresses, NodeID: nodeID, CanAvoidBucket: true, CanReauthorize: true,
 	})}
 }
 

@@ -64,6 +64,7 @@ func (s *session) executeDeletion(request kv.Request) kv.Response {
 	if !mayStart {
 		return pipeline.StoppingResponse
 	}
+	s.attachAuthorization(&request)
 	ctx := context.Background()
 	if authorize := s.batch.Authorize; authorize != nil {
 		checkRights := func() error { return authorize(&request) }

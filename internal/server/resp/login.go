@@ -91,6 +91,13 @@ func (s *session) authorizeRequest(request *kv.Request) bool {
 	return s.checkAccess("NOPERM", denial)
 }
 
+// attachAuthorization must precede the check of request by batch.Authorize.
+func (s *session) attachAuthorization(request *kv.Request) {
+	if s.login != nil && request.Kind.IsWrite() {
+		request.Authorization = s.login.caller.GetAuthorization()
+	}
+}
+
 // authenticateToken switches the session to a token's user. On a failure, it adds an error reply, keeps the previous user and returns false.
 func (s *session) authenticateToken(userName, token []byte) bool {
 	if s.login == nil {

@@ -3,17 +3,31 @@ package resp
 import (
 	"bytes"
 	"io"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/auth/authtest"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/kv/kvtest"
 	"github.com/curlew-grid/tierkv/internal/router"
 )
+
+func runUserSession(clusterRouter *router.Router, caller *auth.Caller, input string) (replies string) {
+	var output bytes.Buffer
+	s := newSession(struct {
+		io.Reader
+		io.Writer
+	}{strings.NewReader(input), &output}, noLimiter{}, newTestBatch(clusterRouter, time.Hour))
+	s.login = &login{}
+	s.setCaller(caller)
+	s.serveCommands()
+	return output.String()
+}
 
 func TestAcceptedCommandsEndWithTheirUsersRights(t *testing.T) {
 	for _, test := range []struct {
@@ -43,18 +57,26 @@ func TestAcceptedCommandsEndWithTheirUsersRights(t *testing.T) {
 				}
 				call.Complete(response)
 			})
-			var output bytes.Buffer
-			s := newSession(struct {
-				io.Reader
-				io.Writer
-			}{strings.NewReader(test.input), &output}, noLimiter{}, newTestBatch(clusterRouter, time.Hour))
-			s.login = &login{}
-			s.setCaller(users.NewCaller())
-			s.serveCommands()
-			replies := output.String()
+			replies := runUserSession(clusterRouter, users.NewCaller(), test.input)
 			if int(okCount.Load()) != test.expectedOKCount || strings.Count(replies, "-NOAUTH") != strings.Count(test.input, "\n")-test.expectedOKCount {
 				t.Errorf("%.30q executed %d writes and replied %.200q", test.input, okCount.Load(), replies)
 			}
 		})
 	}
+}
+
+func TestForwardedWritesCarryTheirAuthorization(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T, cluster *kvtest.Cluster, clusterRouter *router.Router) {
+		caller := new(authtest.Users).NewCaller()
+		var authorizedCount atomic.Int64
+		cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) {
+			if reflect.DeepEqual(call.Authorization, caller.GetAuthorization()) {
+				authorizedCount.Add(1)
+			}
+			call.Complete(kv.Response{})
+		})
+		if replies := runUserSession(clusterRouter, caller, "SET a 1\nDEL a b\nDELPREFIX a\n"); authorizedCount.Load() != 4 {
+			t.Errorf("%d writes had the caller's Authorization, expected 4; the replies are %q", authorizedCount.Load(), replies)
+		}
+	})
 }

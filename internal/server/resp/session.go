@@ -96,6 +96,7 @@ func (s *session) serveCommands() {
 
 // addSteps adds a command to the batch. Without memory for its keys, it runs the earlier commands first, and may then queue for memory.
 func (s *session) addSteps(kind replyKind, request kv.Request, keys [][]byte) {
+	s.attachAuthorization(&request)
 	keepsValues := kind.hasValues()
 	isAdded := s.batch.tryAddCommand(request, keys, keepsValues)
 	if !isAdded {
