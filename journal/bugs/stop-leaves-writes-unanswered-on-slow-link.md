@@ -15,4 +15,13 @@ Omitting values at the end of the grace, or without blocked output: reads would 
 
 **Still open.** A reply that has begun cannot be withdrawn. If it and the socket's buffer take more than those 4 s, the writes behind it stay unanswered (`TestKnownIssueStopCutsSlowReply`).
 
+**Attempts.** Two prototypes each ended that test's failure, and each broke another promise. Neither was kept.
+
+| Prototype | Result |
+|---|---|
+| A write starts only after the earlier values of its pipeline are in the socket | A write waits for the timeout of an unreadable key, as it would in a bucket outage (P5). `TestUnreadableKeysDoNotDelayLaterCommands` and `TestWritesAfterLargeReadsOfDistinctKeysRunConcurrently` failed. |
+| The stop does not end a connection that has an unanswered write, while its client accepts data | The test's stop took 43 s instead of at most 11 s. An `MGET` of 128 MiB would take 22 minutes at that rate. The supplied deployments kill a node after 60 s, which loses the reply and also the record of the shutdown. A longer bound only moves the threshold. |
+
+The three promises conflict. A write behind a slow read runs before the value's size or the stop is known. Its reply must follow that value, which cannot be withdrawn once it has begun, and the client decides how long that takes.
+
 **Tests.** `TestStopAnswersExecutedWritesOnASlowLink`, `TestStopKeepsValuesThatItCanDeliver`.

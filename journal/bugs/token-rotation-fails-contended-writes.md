@@ -18,4 +18,6 @@ A version is not enough. Each change still refuses the whole queue, which takes 
 
 **Fix.** Each write [carries its user's credentials](forwarded-write-outlasts-revocation.md), and the leader refuses only those that have lost their right. The check by time remains for writes without credentials, and is off without TLS. Since that check no longer empties the queue, the next latch starts a new wait after it: an inherited one would refuse such writes for as long as the key is contended.
 
+On three processes with TLS and the load above, 12 rotations failed 6 of 323 writes on `6dae8d5`, and 0 of 345 with the fix. In two clusters that mixed both, 4 rotations failed 5 and 10.
+
 **Tests.** `TestTokenRotationFailsNoContendedWrite`, `TestChangeOfUsersDoesNotRefuseLaterWritesOfAContendedKey`.
