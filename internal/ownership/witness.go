@@ -130,11 +130,18 @@ func (c *bucketComparer) detectOutage(nodeID keyspace.NodeID) bool {
 	return isDown == true
 }
 
+func (c *bucketComparer) isDisconnected(nodeID keyspace.NodeID) bool {
+	return !c.peers.IsResponding(nodeID) && c.Router.IsNodeUnreachable(nodeID)
+}
+
 // requestVersion sets isSilent if the request has failed after minSilenceDuration or later.
+// A witness that was down is not silent, since it must be awaited as soon as it returns.
 func (c *bucketComparer) requestVersion(nodeID keyspace.NodeID, name string) (_ objstore.Version, isSilent bool, _ error) {
+	wasDisconnected := c.isDisconnected(nodeID)
 	startTime, request := c.Scheduler.Now(), versionRequest{name, maxWitnessTimeout}
 	version, err := router.CallNode(c.Router, getObjectVersion, nodeID, request, startTime.Add(maxWitnessTimeout))
-	return version, err != nil && c.Scheduler.Now().Sub(startTime) >= minSilenceDuration, err
+	hasTimedOut := err != nil && c.Scheduler.Now().Sub(startTime) >= minSilenceDuration
+	return version, hasTimedOut && !wasDisconnected && !c.isDisconnected(nodeID), err
 }
 
 // pollSilentWitness keeps one request open, so that the witness regains its veto before the next upload once it answers.

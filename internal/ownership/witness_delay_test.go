@@ -213,26 +213,32 @@ func TestLateVetoKeepsHotCopyOfUpload(t *testing.T) {
 }
 
 func TestSlowWitnessWithoutHeartbeatsHasVeto(t *testing.T) {
-	for _, downtime := range []time.Duration{0, 10 * time.Second} {
+	for _, downtime := range []time.Duration{0, 10 * time.Second, 50 * time.Second} {
 		runWithEndpoints(t, 7, func(c *nodetest.Cluster, endpoints []*switchedStore) {
 			moveReplicas(c, c.ListRanges()[0].Descriptor, 5, 6, 7)
 			transferLeadership(c, "a", 7)
 			c.Sleep(time.Minute)
+			witness := c.Nodes[slices.IndexFunc(c.Nodes, func(member *nodetest.Member) bool { return member.GetNodeID() == 1 })]
+			var switched []*switchedStore
+			for nodeID := keyspace.NodeID(2); nodeID <= 7; nodeID++ {
+				switched = append(switched, getEndpoint(c, endpoints, nodeID))
+			}
 			if downtime > 0 {
-				witness := c.Nodes[slices.IndexFunc(c.Nodes, func(member *nodetest.Member) bool { return member.GetNodeID() == 1 })]
 				c.KillNode(witness)
 				c.PutValue("hot", "b")
 				c.TierAll()
 				c.Sleep(downtime)
+			}
+			copied := c.Bucket.Clone()
+			for _, endpoint := range switched {
+				endpoint.Store = copied
+			}
+			c.Bucket.SetFaults(objstore.Faults{LatencyP50: 6 * time.Second})
+			if downtime > 0 {
 				c.StartNode(witness)
 				c.Sleep(5 * time.Second)
 			}
 			c.PutValue("hot", "c")
-			copied := c.Bucket.Clone()
-			for nodeID := keyspace.NodeID(2); nodeID <= 7; nodeID++ {
-				getEndpoint(c, endpoints, nodeID).Store = copied
-			}
-			c.Bucket.SetFaults(objstore.Faults{LatencyP50: 6 * time.Second})
 			requireVeto(t, c, false)
 		})
 	}
