@@ -26,6 +26,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/certificate"
 	"github.com/curlew-grid/tierkv/internal/node"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/ownership"
 	"github.com/curlew-grid/tierkv/internal/rpc"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/server"
@@ -107,13 +108,18 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 			config.Bucket, config.StorageClass = bucket, storageClass
 			return objstore.OpenBucket(sched.NewPermanent(), config)
 		},
-		VolatileFS: volatile,
+		VolatileFS: volatile, IsStopRequested: func() bool { return ctx.Err() != nil },
 		RemoveVolatileFile: func(directoryLocation, name string) error {
 			_, path, _ := strings.Cut(directoryLocation, ":")
 			return disk.RemoveVolatileFile(path, name)
 		},
 	})
-	if err != nil {
+	switch isStopped := errors.Is(err, ownership.ErrStopRequested); {
+	case isStopped && len(bucketFailures) > 0:
+		return <-bucketFailures
+	case isStopped:
+		return nil
+	case err != nil:
 		return fmt.Errorf("start the node in %s: %w", options.dataDirectory, err)
 	}
 	relay.SetReceiver(running)

@@ -64,4 +64,6 @@ type Environment struct {
 	Logger     *slog.Logger
 	// RemoveVolatileFile, which may be nil, removes a file from the VolatileFS of an earlier Config.DirectoryLocation.
 	RemoveVolatileFile func(directoryLocation, name string) error
+	// IsStopRequested, if set, makes a Start that waits for the bucket return ownership.ErrStopRequested.
+	IsStopRequested func() bool
 }

@@ -27,7 +27,7 @@ func (n *Node) openGuard(m *member, records map[string][]byte, isNew bool) (err 
 	m.guard, err = ownership.Open(ownership.Options{
 		Scheduler: environment.Scheduler, Dialer: environment.Dialer, Router: n.router, ObjectStore: environment.ObjectStore,
 		Logger: environment.Logger.With("node", m.identity.NodeID),
-		NodeID: m.identity.NodeID, IsNew: isNew, ProcessToken: n.token, JoinAddresses: n.config.Join,
+		NodeID: m.identity.NodeID, IsNew: isNew, ProcessToken: n.token, JoinAddresses: n.config.Join, IsStopRequested: environment.IsStopRequested,
 		Location:       ownership.Location{Address: n.config.Address, Directory: n.config.DirectoryLocation},
 		GetSystemState: m.GetSystemState, OnFork: n.reportFailure, OnLost: n.retireIdentity, OnOriginalFound: n.markStaleCopy,
 		OnMove: func(previous ownership.Location) error { return n.revokeMachineRecord(m.identity, previous) },

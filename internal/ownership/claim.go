@@ -171,11 +171,12 @@ func (r *renewer) describeClaimObstacle(c claim) (string, error) {
 	request, _ := r.getLastRequest(c.nodeID)
 	if request.StartCount < c.startCount {
 		return fmt.Sprintf("start node %d on its latest directory, or a current copy of it", c.nodeID), nil
-	} else if request.Position != nil {
+	} else if request.Position != nil && !request.HasSilentPeer {
 		return "", nil
 	}
 	// A running witness objects by itself, and the marker stands in for an absent one.
-	if request.IsUnopposed {
+	// The record of a clean shutdown confirms a disk without asking either.
+	if request.Position != nil || request.IsUnopposed {
 		markers, err := listCopyMarkers(r.newSource(), r.ClusterID, c.nodeID)
 		lacksClaim := func(m copyMarker) bool { return m.tokenSequence >= c.tokenSequence && m.startCount < c.startCount }
 		if err != nil || !slices.ContainsFunc(markers, lacksClaim) {

@@ -76,7 +76,7 @@ func TestCopiesOfNodesThatServedWithoutSystemRangeAreStale(t *testing.T) {
 					c.Sleep(time.Minute)
 				}
 				if test.areCopiesFirst {
-					startNodesInOutage(moved, copies...)
+					startNodesWithoutMarkers(moved, copies...)
 				}
 				startNodes(c, originals...)
 				c.RequireNoError(deleteHotKey(c))
@@ -151,11 +151,14 @@ func TestDeletingClaimOfAbsentNodeReleasesTakeover(t *testing.T) {
 	})
 }
 
-// startNodesInOutage keeps copies from storing their markers.
-func startNodesInOutage(c *nodetest.Cluster, members ...*nodetest.Member) {
-	c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+// startNodesWithoutMarkers leaves the bucket as copies of an earlier release do.
+func startNodesWithoutMarkers(c *nodetest.Cluster, members ...*nodetest.Member) {
 	startNodes(c, members...)
-	c.Bucket.SetFaults(objstore.Faults{})
+	for _, object := range c.Bucket.ListObjects("nodes/") {
+		if strings.Contains(object.Name, "/copy-") {
+			c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+		}
+	}
 }
 
 func stopNodesCleanly(c *nodetest.Cluster, members ...*nodetest.Member) {

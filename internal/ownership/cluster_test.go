@@ -224,7 +224,7 @@ func TestMovedClusterTakesOwnership(t *testing.T) {
 		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
 		killNodes(c, c.Nodes...)
 		moved := c.CopyCluster(nodetest.CopyOptions{})
-		startNodes(moved, moved.Nodes...)
+		c.Go(func() { startNodes(moved, moved.Nodes...) })
 		if deleteHotKey(moved) == nil {
 			t.Error("the moved cluster accepted a write before it owned the bucket")
 		}

@@ -1,10 +1,14 @@
 package ownership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
 
@@ -39,24 +43,64 @@ func listCopyMarkers(source recordSource, clusterID keyspace.ClusterID, nodeID k
 	return markers, err
 }
 
-// orderWithOriginal precedes any contact with a peer. It gives up at the first request that fails, since a single node
-// may move during an outage (P5).
-func (g *Guard) orderWithOriginal() *originalEvidence {
-	source, clusterID := directSource{&g.options, recordTimeout, recordTimeout}, g.options.GetSystemState().ClusterID
+// awaitOrderWithOriginal precedes any contact with a peer, which would record this copy and count its votes.
+// It probes the former address meanwhile, since an original without the bucket leaves no other evidence.
+func (g *Guard) awaitOrderWithOriginal() (*originalEvidence, error) {
+	scheduler := g.options.Scheduler
+	results := sched.NewQueue[*originalEvidence](scheduler)
+	var hasEnded atomic.Bool
+	defer hasEnded.Store(true)
+	scheduler.Go(func() { results.Push(g.retryOrderWithOriginal(&hasEnded)) })
+	for {
+		if taken := results.TakeAll(nil, scheduler.Now().Add(tickInterval)); len(taken) > 0 {
+			return cmp.Or(taken...), nil
+		} else if isStopRequested := g.options.IsStopRequested; isStopRequested != nil && isStopRequested() {
+			return nil, ErrStopRequested
+		}
+		scheduler.Go(func() {
+			if evidence := g.probeFormerAddress(); evidence != nil {
+				results.Push(evidence)
+			}
+		})
+	}
+}
+
+// retryOrderWithOriginal does without the bucket only if this node alone has moved (P5). Any majority that its old
+// directory was part of then has a running node, which the confirmation of the disk asks (I11).
+func (g *Guard) retryOrderWithOriginal(isCancelled *atomic.Bool) *originalEvidence {
+	var nextWarningTime time.Time
+	for scheduler, timeout := g.options.Scheduler, recordTimeout; !isCancelled.Load(); timeout = retryTimeout {
+		evidence, err := g.orderWithOriginal(directSource{&g.options, recordTimeout, timeout})
+		if err == nil || g.areOtherMembersSettled() {
+			return evidence
+		}
+		if now := scheduler.Now(); now.After(nextWarningTime) {
+			g.options.Logger.Warn("this node has moved, and starts once the bucket answers or all other members run; "+
+				"see \"Claims\" in docs/copies.md", "error", err)
+			nextWarningTime = now.Add(time.Minute)
+		}
+		scheduler.Sleep(tickInterval)
+	}
+	return nil
+}
+
+// orderWithOriginal fails unless it has found a claim of the original, or the original will find this copy's marker.
+func (g *Guard) orderWithOriginal(source directSource) (*originalEvidence, error) {
+	clusterID := g.options.GetSystemState().ClusterID
 	// A copy that is stale already must not take its original's leases.
 	if evidence, err := g.findUncountedClaim(source); evidence != nil || err != nil {
-		return evidence
+		return evidence, err
 	}
 	record, err := readRecordOrSubstitute(source, clusterID)
 	if err != nil || record.isAbsent {
-		return nil
+		return nil, err
 	}
 	g.markerSequence = record.Token.Sequence
-	if source.putName(getCopyMarkerPrefix(clusterID, g.options.NodeID)+fmt.Sprintf(copyMarkerFormat, g.markerSequence, g.startCount)) != nil {
-		return nil
+	name := getCopyMarkerPrefix(clusterID, g.options.NodeID) + fmt.Sprintf(copyMarkerFormat, g.markerSequence, g.startCount)
+	if err := source.putName(name); err != nil {
+		return nil, err
 	}
-	evidence, _ := g.findUncountedClaim(source)
-	return evidence
+	return g.findUncountedClaim(source)
 }
 
 // checkCopyMarkers ignores the markers of this directory, and those after which the owner has granted the node a lease.

@@ -32,8 +32,9 @@ type leaseRequest struct {
 	IsMoved  bool   `cbor:"3,keyasint,omitempty"`
 	// StartCount is that of the locationRecord.
 	StartCount uint64 `cbor:"4,keyasint,omitempty"`
-	// IsUnopposed is the result of Peers.IsUnopposed.
-	IsUnopposed bool `cbor:"5,keyasint,omitempty"`
+	// IsUnopposed and HasSilentPeer are the results of those methods of Peers.
+	IsUnopposed   bool `cbor:"5,keyasint,omitempty"`
+	HasSilentPeer bool `cbor:"6,keyasint,omitempty"`
 }
 
 type leaseGrant struct {

@@ -35,6 +35,9 @@ const (
 // ErrCopy is wrapped by the reason for which a copy stops. The node's files are kept.
 var ErrCopy = errors.New("the data directory is a copy (see docs/copies.md); its files are kept")
 
+// ErrStopRequested is the result of an Open that Options.IsStopRequested has ended.
+var ErrStopRequested = errors.New("the moved node was stopped while it waited for the bucket")
+
 // Range methods of the system range.
 var (
 	getStatus  = kv.Method[kv.Empty, status]{Name: "ownership.get_status", IsReadOnly: true}
@@ -74,6 +77,8 @@ type Options struct {
 	JoinAddresses []string
 	// GetSystemState returns the node's copy of the system state.
 	GetSystemState func() *system.State
+	// IsStopRequested, if set, ends a moved node's wait for the bucket.
+	IsStopRequested func() bool
 
 	// Saved is the last value given to Save, or nil. Save durably replaces it, or stops the node.
 	Saved []byte
@@ -95,6 +100,7 @@ type Peers interface {
 	IsResponding(keyspace.NodeID) bool
 	IsAlive(keyspace.NodeID) bool
 	IsUnopposed() bool
+	HasSilentPeer() bool
 	EncodePosition() []byte
 	VerifyPosition(encoded []byte, witness string) error
 }
@@ -120,8 +126,8 @@ type Guard struct {
 	markerSequence system.OwnerSequence
 }
 
-// Open must precede any use of the node's ID. It blocks for some seconds if the location has changed since the last
-// start, and returns an error that wraps ErrCopy if the original has run. Only a moved node waits for the bucket (I5).
+// Open must precede any use of the node's ID. It returns an error that wraps ErrCopy if the original has run.
+// Only a moved node blocks: for some seconds, or throughout an outage of the bucket (I5).
 func Open(options Options) (*Guard, error) {
 	g := &Guard{options: options}
 	// No copy can be older than the process that created the cluster.

@@ -145,26 +145,7 @@ func TestKnownIssueMovedClusterNeedsBucket(t *testing.T) {
 		if isMoved {
 			c = c.CopyCluster(nodetest.CopyOptions{})
 		}
-		startNodes(c, c.Nodes...)
+		c.Go(func() { startNodes(c, c.Nodes...) })
 		return c.Router.Execute(kv.Request{Kind: kv.KindPut, Key: []byte("hot")}, c.Now().Add(time.Minute)).Status != kv.StatusOK
-	})
-}
-
-// A veto takes two requests, and an upload waits for it only for 5 s.
-
-func TestKnownIssueStaleCopyJoinsWithoutBucket(t *testing.T) {
-	testcheck.ExpectTriggeredFailure(t, "a get returns a deleted value", func(isBucketDown bool) (isStale bool) {
-		runWithDataOnLastNodes(t, func(c *nodetest.Cluster) {
-			killNodes(c, c.Nodes...)
-			copies := c.CopyCluster(nodetest.CopyOptions{}).Nodes[3:]
-			startNodes(c, c.Nodes[3:]...)
-			c.RequireNoError(deleteHotKey(c))
-			killNodes(c, c.Nodes[3:]...)
-			copy(c.Nodes[3:], copies)
-			c.Bucket.SetFaults(objstore.Faults{IsDown: isBucketDown})
-			startNodes(c, c.Nodes...)
-			isStale = readHotKey(c, time.Minute) == "value"
-		})
-		return isStale
 	})
 }

@@ -173,7 +173,7 @@ func (h *leaseHolder) renewLeaseFromLeader(timeout time.Duration) error {
 	startTime := h.options.Scheduler.Now()
 	request := leaseRequest{
 		NodeID: h.options.NodeID, Position: h.peers.EncodePosition(), IsMoved: h.IsMoved(),
-		StartCount: h.startCount, IsUnopposed: h.peers.IsUnopposed(),
+		StartCount: h.startCount, IsUnopposed: h.peers.IsUnopposed(), HasSilentPeer: h.peers.HasSilentPeer(),
 	}
 	grant, err := router.CallRange(h.options.Router, grantLease, keyspace.SystemKey, request, startTime.Add(timeout))
 	h.isLeaderUnreachable.Store(err != nil)

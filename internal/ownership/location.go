@@ -74,7 +74,9 @@ func (g *Guard) updateLocation() error {
 		}
 	}
 	if evidence == nil && g.formerAddress != "" {
-		evidence = g.orderWithOriginal()
+		if evidence, err = g.awaitOrderWithOriginal(); err != nil {
+			return err
+		}
 	}
 	if evidence != nil {
 		return g.recordStaleCopy(evidence, record)

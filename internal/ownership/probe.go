@@ -30,7 +30,7 @@ type memberView struct {
 	ClusterID keyspace.ClusterID `cbor:"1,keyasint"`
 	NodeID    keyspace.NodeID    `cbor:"2,keyasint"`
 	Address   string             `cbor:"3,keyasint"`
-	// MemberAddresses includes Address.
+	// MemberAddresses holds Address, and then one entry for each member.
 	MemberAddresses []string `cbor:"4,keyasint"`
 	JoinAddresses   []string `cbor:"5,keyasint,omitempty"`
 	// OriginalAddress is set if a process with the caller's node ID responds to heartbeats there.
@@ -38,13 +38,15 @@ type memberView struct {
 	// StartCount is that of the locationRecord.
 	StartCount uint64 `cbor:"7,keyasint,omitempty"`
 	IsOwner    bool   `cbor:"8,keyasint,omitempty"`
+	// IsSettled is set if the member has not moved, or has had a lease since.
+	IsSettled bool `cbor:"9,keyasint,omitempty"`
 }
 
 func (g *Guard) buildView(peers Peers, caller keyspace.NodeID) memberView {
 	state, address := g.options.GetSystemState(), g.options.Location.Address
 	view := memberView{
 		ClusterID: state.ClusterID, NodeID: g.options.NodeID, Address: address, MemberAddresses: []string{address},
-		JoinAddresses: g.options.JoinAddresses, StartCount: g.startCount, IsOwner: g.IsOwner(),
+		JoinAddresses: g.options.JoinAddresses, StartCount: g.startCount, IsOwner: g.IsOwner(), IsSettled: !g.mayLoseTakeover(),
 	}
 	for _, node := range state.Nodes {
 		if node.HasAddress() {
@@ -104,6 +106,22 @@ func (g *Guard) findRunningOriginal(previousAddress string) (_ *originalEvidence
 			ErrCopy, result.separate[0].NodeID, result.separate[0].Address, g.options.JoinAddresses, nodeID)
 	}
 	return nil, isDetached, nil
+}
+
+// areOtherMembersSettled reports whether all other members run, and none of them may be a stale copy.
+func (g *Guard) areOtherMembersSettled() bool {
+	state := g.options.GetSystemState()
+	views := g.probeMembers(state.GetAddresses(), g.formerAddress).joined
+	settledIDs, memberCount := map[keyspace.NodeID]bool{g.options.NodeID: true}, 0
+	for _, view := range views {
+		// Earlier releases send only IsOwner.
+		if view.NodeID == g.options.NodeID || !view.IsSettled && !view.IsOwner {
+			return false
+		}
+		// The members' own count includes the nodes that have joined since the copy.
+		settledIDs[view.NodeID], memberCount = true, max(memberCount, len(view.MemberAddresses)-1)
+	}
+	return len(views) > 0 && len(settledIDs) >= memberCount
 }
 
 // probeMembers asks the join addresses, previousAddress, and a sample of recorded.

@@ -134,7 +134,7 @@ func TestClaimOfOldMinorityBlocksTakeover(t *testing.T) {
 				killNodes(c, c.Nodes...)
 				moved := c.CopyCluster(nodetest.CopyOptions{IsIsolated: true})
 				c.StopRanges(keyspace.SystemRangeID)
-				startNodesInOutage(moved, moved.Nodes...)
+				startNodesWithoutMarkers(moved, moved.Nodes...)
 				startNodes(c, c.Nodes...)
 				c.RequireNoError(deleteHotKey(c))
 				if actual := readHotKey(moved, time.Minute); actual != "" {

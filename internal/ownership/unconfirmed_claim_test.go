@@ -65,13 +65,12 @@ func TestSecondCopyWithAbsentWitnessBlocksTakeover(t *testing.T) {
 	})
 }
 
-// The first copies start in an outage, so they store no marker.
 func TestSecondCopyWithoutMarkerBlocksTakeover(t *testing.T) {
 	runWithData(t, func(c *nodetest.Cluster) {
 		killNodes(c, c.Nodes...)
 		moved := c.CopyCluster(nodetest.CopyOptions{})
+		startNodesWithoutMarkers(moved, moved.Nodes...)
 		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
-		startNodes(moved, moved.Nodes...)
 		c.Sleep(10 * time.Second)
 		c.Bucket.SetFaults(objstore.Faults{})
 		c.Sleep(20 * time.Second)

@@ -171,6 +171,14 @@ func (m *Manager) IsUnopposed() bool {
 	return m.hasPeerList && !m.isObjectionPending(silentPeers) && !m.isRetired.Load() && m.objection.Load() == nil
 }
 
+// HasSilentPeer reports whether a node that shares a range has not checked the disk, and so may still retire it.
+func (m *Manager) HasSilentPeer() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	silentPeers, _ := m.listSilentPeers()
+	return !m.hasPeerList || slices.ContainsFunc(silentPeers, func(peer *peerState) bool { return peer.sharesRange })
+}
+
 // findEvidence names what confirms the disk for all voter sets, or returns the empty string. It requires mutex.
 // A missing record, an empty bucket or a timeout is no evidence (I13).
 func (m *Manager) findEvidence() string {

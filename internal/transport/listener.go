@@ -97,6 +97,9 @@ func (l *ClientListener) serveConnection(connection net.Conn) {
 		replayed.listener = l
 		select {
 		case l.accepted <- replayed:
+		case <-time.After(firstByteTimeout):
+			// A moved node accepts nothing while it waits for the bucket, and must not run out of file descriptors.
+			connection.Close()
 		case <-l.context.Done():
 			connection.Close()
 		}

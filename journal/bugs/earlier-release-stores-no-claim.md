@@ -9,3 +9,5 @@ Found by a model-run check of [the claims](short-run-leaves-no-claim.md).
 **No fix.** The released program cannot change, and it stores nothing about its start until it has replaced the token. The copies therefore see the same bucket as after a move whose old directories never ran, which must work. The manual now states the limit.
 
 **Test.** `TestKnownIssueEarlierReleaseStoresNoClaim` is expected to fail. It drops the claims of the current build, since the suite has no released binary.
+
+**Independent check.** The argument holds: a copy that waits for the bucket finds nothing there. It covers a partial move too, which the README's row now says. In one run of that, with two old directories of five on `f6a8410`, the copies served nothing, and second copies retired, so the write was unreachable.

@@ -12,8 +12,8 @@ No peer has then recorded it, so a new copy is accepted. The directory counts th
 **First attempt.** The listings alone. Old directories on another network that started with their copies stored their claims after the copies' first lease, and both sides served for some seconds.
 So the copy stores a marker before its last listing, and an original lists markers after its claim. A later lease from the owner voids a marker, so an abandoned copy has no lasting effect.
 
-**No fix for the rest.** A single node must be able to move during an outage, since a container gets a new address at each restart. It then cannot tell whether its old directory has served.
+**No fix for the rest.** A single node must be able to move during an outage, since a container gets a new address at each restart. It then cannot tell whether its old directory has served. That argument was too wide, and the rest [is fixed](moved-node-starts-without-bucket.md).
 
 **Cost.** The start of a moved node takes four requests and leaves one object, or takes 2 s in an outage. A restart without the system range takes two more listings, and gets no lease if a copy has started since the node's last lease from an owner. A restored snapshot at a new location can be refused as a stale copy before it retires.
 
-**Tests.** `TestCopiesOfNodesThatServedWithoutSystemRangeAreStale`, `TestOriginalsThatStartWithTheirCopiesLoseNoWrite`, `TestVoidCopyMarkersAllowLeasesFromBucket`; `TestKnownIssueStaleCopyJoinsWithoutBucket` is expected to fail.
+**Tests.** `TestCopiesOfNodesThatServedWithoutSystemRangeAreStale`, `TestOriginalsThatStartWithTheirCopiesLoseNoWrite`, `TestVoidCopyMarkersAllowLeasesFromBucket`.

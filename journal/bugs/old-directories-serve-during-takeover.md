@@ -22,3 +22,5 @@ If neither does, a finder's `STALE_COPY` is the only evidence, and the other cop
 Two tests started an original then: one now isolates the copy, to keep testing the token, and the other waits for the takeover.
 
 **Tests.** `TestOldDirectoriesWithoutBucketStopTakeover`; `TestKnownIssueOldDirectoriesServeWithoutBucket` is expected to fail.
+
+**Independent check.** The argument holds. A wait for the bucket, as [moved nodes have](moved-node-starts-without-bucket.md), would have to apply to every restart of all nodes, since an old directory has not changed and cannot know of its copy. That gives up P5 for plain restarts.

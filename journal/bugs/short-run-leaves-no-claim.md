@@ -20,3 +20,6 @@ The simulator and `TestIsolatedCopyDeletesNothingAndStops` now allow a copy to s
 If all nodes stop within 6 s of such a restart and then move, the takeover needs all of them, or the deletion of a claim.
 
 **Tests.** `TestShortRunOfOldMajorityStopsCopies`, `TestClaimsOfIdenticalCopyDoNotStopLaterMove`, `TestDeletingClaimOfAbsentNodeReleasesTakeover`.
+
+**Independent check of the relaxed tests.** Against `f6a8410`, the simulator's check of a copy's writes and `TestIsolatedCopyDeletesNothingAndStops` differ only in the exemption of names with `/claim-` or `/copy-`. Deletions and all other puts fail them as before.
+The test allows only one of the two kinds in each case. The simulator allows both, and does not check that they become void; `TestClaimsOfIdenticalCopyDoNotStopLaterMove` and `TestVoidCopyMarkersAllowLeasesFromBucket` do.

@@ -1,0 +1,111 @@
+package ownership_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
+)
+
+var startFaults = map[string]objstore.Faults{"outage": {IsDown: true}, "slow bucket": {LatencyP50: 2500 * time.Millisecond}}
+
+// startNodesWithFaults ends faults 20 s after the starts began, and then awaits those.
+func startNodesWithFaults(c *nodetest.Cluster, faults objstore.Faults, members ...*nodetest.Member) {
+	c.Bucket.SetFaults(faults)
+	c.GoAfter(20*time.Second, func() { c.Bucket.SetFaults(objstore.Faults{}) })
+	startNodes(c, members...)
+}
+
+func TestStaleCopiesAwaitBucket(t *testing.T) {
+	for name, faults := range startFaults {
+		t.Run(name, func(t *testing.T) {
+			runWithDataOnLastNodes(t, func(c *nodetest.Cluster) {
+				killNodes(c, c.Nodes...)
+				copies := c.CopyCluster(nodetest.CopyOptions{}).Nodes[3:]
+				startNodes(c, c.Nodes[3:]...)
+				c.RequireNoError(deleteHotKey(c))
+				killNodes(c, c.Nodes[3:]...)
+				copy(c.Nodes[3:], copies)
+				startNodesWithFaults(c, faults, c.Nodes...)
+				requireNoStaleRead(t, c)
+				requireStopped(t, "has run on its old directory", copies...)
+			})
+		})
+	}
+}
+
+// copyNodesTwice reports whether the deletion of the old directories is still readable, from the second copies or
+// from those directories, after the first copy of node 3 has returned with its records of the first copies of 4 and 5.
+func copyNodesTwice(c *nodetest.Cluster, faults objstore.Faults, originalRunDuration time.Duration) bool {
+	isDeleted := func(c *nodetest.Cluster) bool {
+		return c.Router.Execute(kv.Request{Kind: kv.KindGet, Key: []byte("hot")}, c.Now().Add(30*time.Second)).Status == kv.StatusNotFound
+	}
+	killNodes(c, c.Nodes...)
+	first := c.CopyCluster(nodetest.CopyOptions{})
+	startNodesWithFaults(first, faults, first.Nodes[2:]...)
+	c.Sleep(10 * time.Second)
+	killNodes(first, first.Nodes[2:]...)
+	c.Sleep(10 * time.Second)
+
+	originals := slices.Concat(c.Nodes[:2], c.Nodes[3:])
+	startNodes(c, originals...)
+	c.RequireNoError(deleteHotKey(c))
+	c.Sleep(originalRunDuration)
+	stopNodesCleanly(c, originals...)
+	second := c.CopyCluster(nodetest.CopyOptions{})
+	startNodes(second, slices.Concat(second.Nodes[:2], second.Nodes[3:])...)
+	c.Sleep(50 * time.Second)
+	second.Nodes[2] = first.Nodes[2]
+	second.StartNode(second.Nodes[2])
+	if c.Sleep(10 * time.Second); isDeleted(second) {
+		return true
+	}
+	stopRunningNodes(second)
+	for _, member := range c.Nodes {
+		member.IsStopAllowed = true
+	}
+	startNodes(c, c.Nodes...)
+	return isDeleted(c)
+}
+
+func TestSecondCopiesKeepWriteOfOldDirectories(t *testing.T) {
+	for name, faults := range startFaults {
+		t.Run(name, func(t *testing.T) {
+			runWithDataOnLastNodes(t, func(c *nodetest.Cluster) {
+				if !copyNodesTwice(c, faults, 0) {
+					t.Error("neither the second copies nor the old directories serve the deletion")
+				}
+			})
+		})
+	}
+}
+
+func TestKnownIssueAbandonedCopyRetiresPeers(t *testing.T) {
+	testcheck.ExpectTriggeredFailure(t, "an acknowledged deletion is unreachable", func(replacesToken bool) (isLost bool) {
+		var runDuration time.Duration
+		if replacesToken {
+			runDuration = 15 * time.Second
+		}
+		runWithDataOnLastNodes(t, func(c *nodetest.Cluster) { isLost = !copyNodesTwice(c, objstore.Faults{}, runDuration) })
+		return isLost
+	})
+}
+
+func TestNodesMoveOneAtATimeInOutage(t *testing.T) {
+	runWithData(t, func(c *nodetest.Cluster) {
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		for _, member := range c.Nodes {
+			c.KillNode(member)
+			member.Address = "moved-" + member.Address
+			startNodes(c, member)
+			c.Sleep(10 * time.Second)
+			c.PutValue(member.Address, "hot")
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.RequireIntact()
+	})
+}
