@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -170,4 +171,30 @@ func TestRecoveredRangeKeepsManualBoundaryOfItsSurvivor(t *testing.T) {
 			t.Errorf("the range of key m is %+v, expected a manual boundary at m", route.Descriptor)
 		}
 	})
+}
+
+// The old majority returns where it reaches the bucket and clients, but not the survivor.
+func TestPausedRangeRecoveryRechecksOwnershipToken(t *testing.T) {
+	for _, method := range []string{"recovery.apply_fence", "recovery.create_system_range"} {
+		t.Run(method, func(t *testing.T) {
+			nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+				c.PutValue("old", "a")
+				publishAll(c)
+				c.Sleep(time.Second)
+				killNodes(c, c.Nodes[:2]...)
+				paused := recovery.Client{Router: newPausingRouter(t, c, method, func() {
+					c.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, c.Nodes[2], c.Nodes[:2]...)
+					c.StartNode(c.Nodes[0])
+					c.StartNode(c.Nodes[1])
+					c.Sleep(30 * time.Second)
+					c.PutValue("new", "a")
+				})}
+				if err := paused.RecoverRanges(nil); err == nil || !strings.Contains(err.Error(), "has a running leader") {
+					t.Errorf("RecoverRanges returned %v, expected a refusal because of the token", err)
+				}
+				c.KillNode(c.Nodes[2])
+				c.RequireContents()
+			})
+		})
+	}
 }

@@ -167,8 +167,9 @@ func (s *service) chooseSources(
 	view := applied
 	view.State, view.Hot = state, applied.Hot.AttachFloors(state.GenerationFloors)
 	own := sources{cold: recoverypoint.NewContent(state).ClipToSpan(entry.Span), view: &view}
-	hasPointEpoch := applied.State.GCEpoch >= entry.Epoch || state.GCEpoch > entry.Epoch ||
-		state.GCEpoch == entry.Epoch && tail.hasPointEntry
+	// A deposed leader can append a later epoch to a log that lacks the point's entry.
+	hasPointEpoch := applied.State.GCEpoch >= entry.Epoch || state.GCEpoch >= entry.Epoch && tail.hasPointEntry ||
+		state.GCEpoch > entry.Epoch && s.isAdoptedEntry(entry)
 	// The epoch alone does not make the replica current: a cycle may have advanced it twice, around a compaction.
 	isReleased := listReleasedObjects(own.cold.Manifest, applied.State, entry.Epoch, point)
 	maps.DeleteFunc(isReleased, func(id manifest.ObjectID, _ bool) bool { return tail.isLoadedObject[id] })
@@ -189,7 +190,7 @@ func (s *service) chooseSources(
 	if err != nil {
 		return own, err
 	}
-	isNewer := state.GCEpoch > entry.Epoch || hasPointEpoch && own.cold.NextGeneration > point.NextGeneration
+	isNewer := hasPointEpoch && (state.GCEpoch > entry.Epoch || own.cold.NextGeneration > point.NextGeneration)
 	if !isNewer && state.OpenGeneration < point.NextGeneration {
 		if pointDamage != nil {
 			err = fmt.Errorf("%w; node %d may hold the last copy of some of its keys. Restore the object or, to recover "+
@@ -221,6 +222,12 @@ func (s *service) chooseSources(
 	combined.cold.Manifest = tail.editPoint(point.Manifest, combined.firstGeneration, missed.recoveredSpans)
 	combined.cold.Purges = addPurges(point.Purges, state.Purges, entry.Span)
 	return combined, nil
+}
+
+// isAdoptedEntry reports whether entry is from a cluster that this one has recovered, and so precedes every log.
+func (s *service) isAdoptedEntry(entry recoverypoint.Entry) bool {
+	ancestors := s.Host.GetSystemState().Recovery.Ancestors
+	return len(ancestors) > 0 && entry.Epoch <= ancestors[len(ancestors)-1].LastEpoch
 }
 
 // omitGenerationsBefore omits the oldest tables, up to the first that has keys of span in generation first or later.

@@ -238,3 +238,48 @@ func TestUncommittedRestoreHidesNoWriteAndAddsNoKey(t *testing.T) {
 		c.RequireIntact()
 	})
 }
+
+// A deposed leader that was paused in a span recovery can append an entry with an epoch above that of a later point.
+func TestUncommittedEpochDoesNotMakeSurvivorCurrent(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+		survivor := c.Nodes[2]
+		moveRange(c, keyspace.SystemKey, c.Nodes...)
+		rangeID := moveRange(c, "a", survivor, c.Nodes[0], c.Nodes[1])
+		publishPoint(c)
+		c.PutValue("old", "a", "b")
+		view, _ := survivor.GetHost().AcquireView(rangeID)
+		view.Release()
+		load := &rangestate.RecoverSpan{
+			Epoch: view.State.Descriptor.Epoch, RecoveryCount: view.State.RecoveryCount,
+			GCEpoch: c.ReadSystemState().GCEpoch + 3, Span: keyspace.NewPrefixSpan("z"), RecordsSpan: true,
+		}
+		c.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, survivor, c.Nodes[:2]...)
+		survivor.GetHost().Propose(rangeID, &rangestate.Command{RecoverSpan: load})
+		c.Sleep(5 * time.Second)
+		c.PutValue("new", "a", "c")
+		if pointID, _ := publishAll(c); pointID >= load.GCEpoch {
+			t.Fatalf("the point has epoch %d, expected less than %d", pointID, load.GCEpoch)
+		}
+		killNodes(c, c.Nodes[:2]...)
+		c.RequireNoError(newClient(c).RecoverRanges(nil))
+		c.RequireIntact()
+	})
+}
+
+// No log of the new cluster has the entry of the newest point, which is not the recovered one.
+func TestUnappliedClusterRecoveryFollowsAdoptedPoints(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(source *nodetest.Cluster) {
+		source.PutValue("old", "a")
+		pointID, expected := publishAll(source)
+		source.PutValue("new", "a", "b")
+		publishAll(source)
+		sourceID := source.ReadSystemState().ClusterID
+		killNodes(source, source.Nodes...)
+		c := source.StartEmptyCluster("next-")
+		publishPoint(c)
+		c.RevertExpected(keyspace.UserSpan, expected)
+		recoverFromTail(t, c, func(command *rangestate.Command) bool { return command.RecoverSpan != nil }, func() {
+			c.RequireNoError(newClient(c).RecoverCluster(sourceID, pointID))
+		})
+	})
+}

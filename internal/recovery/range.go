@@ -87,6 +87,9 @@ func (c *Client) confirmSystemLoss(s *survey) (*survey, error) {
 			err = current.CheckUnchanged(first)
 		}
 	}
+	if err == nil {
+		s.token = first
+	}
 	return s, err
 }
 
@@ -187,10 +190,15 @@ func (c Client) rebuildSystemRange(s *survey) error {
 			s.state.Nodes[i].State = system.NodeActive
 		}
 	}
+	// No survivor is fenced before one has checked the token. The others may lack the bucket.
+	request := fenceRequest{*s.state, &surveyCondition{Lost: s.lost, MaxVersion: condition.MaxVersion, Token: &s.token}}
+	if _, err := router.CallNode(c.Router, applyFence, s.survivors[0], request, c.Deadline); err != nil {
+		return err
+	}
 	if err := c.distributeFence(s, condition); err != nil {
 		return err
 	}
-	if _, err := router.CallNode(c.Router, createSystemRange, s.survivors[0], s.state, c.Deadline); err != nil {
+	if _, err := router.CallNode(c.Router, createSystemRange, s.survivors[0], request, c.Deadline); err != nil {
 		return fmt.Errorf("rebuild the system range on node %d: %w", s.survivors[0], err)
 	}
 	return nil

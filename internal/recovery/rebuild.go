@@ -29,7 +29,7 @@ var (
 	}
 	applyFence        = kv.Method[fenceRequest, kv.Empty]{Name: "recovery.apply_fence"}
 	storeFence        = kv.Method[kv.Empty, kv.Empty]{Name: "recovery.store_fence", IsReadOnly: true}
-	createSystemRange = kv.Method[*system.State, kv.Empty]{Name: "recovery.create_system_range"}
+	createSystemRange = kv.Method[fenceRequest, kv.Empty]{Name: "recovery.create_system_range"}
 	createRange       = kv.Method[createRequest, kv.Empty]{Name: "recovery.create_range"}
 )
 
@@ -62,10 +62,12 @@ func (s *service) serveApplyFence(request fenceRequest) (kv.Empty, error) {
 	if err := s.checkState(state); err != nil {
 		return kv.Empty{}, err
 	}
+	var tokenErr error
 	if request.Survey != nil {
 		if err := s.checkSilence(request.Survey.Lost); err != nil {
 			return kv.Empty{}, err
 		}
+		tokenErr = s.checkToken(request.Survey.Token)
 	}
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
@@ -73,7 +75,7 @@ func (s *service) serveApplyFence(request fenceRequest) (kv.Empty, error) {
 	// An earlier attempt, or another survivor, may have delivered the state.
 	isApplied := current.Version == state.Version && slices.Equal(current.Recovery.LostNodes, state.Recovery.LostNodes)
 	if request.Survey != nil && !isApplied {
-		if err := request.Survey.checkState(current); err != nil {
+		if err := cmp.Or(request.Survey.checkState(current), tokenErr); err != nil {
 			return kv.Empty{}, err
 		}
 	}
@@ -111,16 +113,25 @@ func (s *service) installRange(state *rangestate.State, position consensus.Posit
 }
 
 // serveCreateSystemRange returns once the new history has stored a token, which is foreign to the lost one (I14).
-func (s *service) serveCreateSystemRange(rebuilt *system.State) (_ kv.Empty, err error) {
+func (s *service) serveCreateSystemRange(request fenceRequest) (_ kv.Empty, err error) {
+	rebuilt := &request.State
 	if err := s.checkState(rebuilt); err != nil {
 		return kv.Empty{}, err
+	}
+	rebuildCount := rebuilt.CountRebuilds()
+	counter := uint64(rebuildCount) << counterBits
+	if request.Survey != nil {
+		err := s.checkToken(request.Survey.Token)
+		// The range that an earlier attempt has installed renews the token itself.
+		local, _ := s.Host.GetReplica(keyspace.SystemRangeID)
+		if err != nil && (local.State == nil || uint64(local.State.Descriptor.ConfigVersion) < counter) {
+			return kv.Empty{}, err
+		}
 	}
 	if rebuilt.Ownership, err = ownership.ContinueStoredHistory(s.Services, s.getDeadline()); err != nil {
 		return kv.Empty{}, err
 	}
-	rebuildCount := rebuilt.CountRebuilds()
 	state := s.newRangeState(keyspace.SystemRangeID, keyspace.SystemSpan, keyspace.ReplicaID(rebuildCount)<<replicaIDBits)
-	counter := uint64(rebuildCount) << counterBits
 	state.System, state.Descriptor.ConfigVersion = rebuilt, keyspace.ConfigVersion(counter)
 	position := consensus.Position{Index: keyspace.LogIndex(counter), Term: keyspace.Term(counter)}
 	isCurrent := func() bool { return s.Host.GetSystemState().CountRebuilds() == rebuildCount }

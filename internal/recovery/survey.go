@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/control"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/ownership"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -33,6 +34,8 @@ type survey struct {
 
 	isAsked     map[callTarget]bool
 	hasAnswered map[keyspace.NodeID]bool
+	// token is the owner record that confirmSystemLoss has found unchanged.
+	token ownership.TokenObservation
 }
 
 // callTarget is a member with the address that a state gave it or, if nodeID is zero, any node at address.

@@ -7,6 +7,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/control"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/ownership"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -26,6 +27,8 @@ type surveyCondition struct {
 	// NextNodeID is set unless the lost nodes are fenced already. Until then, a lost range may regain its majority and
 	// move to new nodes, which the command does not ask.
 	NextNodeID keyspace.NodeID `cbor:"4,keyasint,omitempty"`
+	// Token is set for the node that has watched the owner record.
+	Token *ownership.TokenObservation `cbor:"5,keyasint,omitempty"`
 }
 
 // checkState fails if state contradicts the survey.
@@ -52,4 +55,16 @@ func (s *service) checkSilence(lost nodeSet) error {
 		}
 		return nil
 	})
+}
+
+// checkToken fails if the owner record has changed since observed, unless that is nil.
+func (s *service) checkToken(observed *ownership.TokenObservation) error {
+	if observed == nil {
+		return nil
+	}
+	current, err := s.serveCheckOwnerStopped(kv.Empty{})
+	if err != nil {
+		return err
+	}
+	return current.CheckUnchanged(*observed)
 }
