@@ -200,9 +200,13 @@ func (c *collector) serveAdvanceEpoch(target nodeapi.RangeTarget, advance ranges
 	if !target.State.Descriptor.Span.ContainsSpan(state.Descriptor.Span) {
 		return advanceResponse{}, kv.NewError(kv.StatusRetry, "range %d has absorbed another range", state.Descriptor.ID)
 	}
+	var uploadedSpans []keyspace.Span
+	if needsUpload {
+		uploadedSpans = c.findUploadedSpans(state)
+	}
 	return advanceResponse{
 		Span: state.Descriptor.Span, Nodes: state.Descriptor.ListNodes(), Uses: listObjectUses(state.Manifest), Purges: state.Purges,
-		Content: recoverypoint.EncodeContent(state), IsManualBoundary: state.Descriptor.IsManualBoundary,
+		Content: recoverypoint.EncodeContent(state, uploadedSpans...), IsManualBoundary: state.Descriptor.IsManualBoundary,
 		CompleteUntil: completeUntil, Leader: c.NodeID, NeedsUpload: needsUpload,
 	}, nil
 }

@@ -218,6 +218,10 @@ func (s *service) chooseSources(
 	if pointDamage == nil {
 		combined.firstGeneration = point.NextGeneration
 		applied.Hot = omitGenerationsBefore(applied.Hot, point.NextGeneration, entry.Span)
+		// Only a lower epoch proves that no write of the replica follows the point.
+		if state.GCEpoch < entry.Epoch {
+			combined.missed.hideWrites(point.UploadedSpans)
+		}
 	}
 	combined.cold.Manifest = tail.editPoint(point.Manifest, combined.firstGeneration, missed.recoveredSpans)
 	combined.cold.Purges = addPurges(point.Purges, state.Purges, entry.Span)

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"math"
+
 	"github.com/curlew-grid/tierkv/internal/deletion"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -44,6 +46,13 @@ func raiseNumbers(base, added deletion.Map) deletion.Map {
 		base = base.Raise(span, number)
 	}
 	return base
+}
+
+// hideWrites hides all hot writes of spans.
+func (m *missedChanges) hideWrites(spans []keyspace.Span) {
+	for _, span := range spans {
+		m.deletions = m.deletions.Raise(span, math.MaxUint64)
+	}
 }
 
 // hideExpiredWrites returns view without the hot writes below the floors.

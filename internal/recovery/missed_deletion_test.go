@@ -140,15 +140,57 @@ func TestPointAwaitsSlowUploadOfRangeDeletion(t *testing.T) {
 	}
 }
 
+func TestPointWithoutUploadHidesDeletedWrites(t *testing.T) {
+	runWithUploadFault(t, func(c *nodetest.Cluster, publishWithoutUpload func()) {
+		c.PutValue("hot", "b", "c", "m", "x")
+		recoverAfterMissedDeletion(c, publishWithoutUpload)
+		c.RequireIntact()
+	})
+}
+
+// The purge of a deletion with long bounds covers all keys of the test.
+func TestPointWithoutUploadHidesNoOtherWriteOfAPurge(t *testing.T) {
+	runWithUploadFault(t, func(c *nodetest.Cluster, publishWithoutUpload func()) {
+		prefix := strings.Repeat("p", 100)
+		c.PutValue("cold", prefix+"a", prefix+"b", prefix+"c")
+		c.TierAll()
+		c.PutValue("hot", prefix+"a", prefix+"m", prefix+"z", prefix+"z\x00")
+		c.DeleteKeys(prefix + "b")
+		c.Sleep(time.Second)
+		c.KillNode(c.Nodes[2])
+		c.DeleteRange(keyspace.NewPrefixSpan(keyspace.Key(prefix + "m")))
+		publishWithoutUpload()
+		killNodes(c, c.Nodes[:2]...)
+		c.StartNode(c.Nodes[2])
+		c.RequireNoError(newClient(c).RecoverRanges(nil))
+		c.RequireIntact()
+	})
+}
+
+func TestPointWithoutUploadHidesNoLaterWrite(t *testing.T) {
+	runWithUploadFault(t, func(c *nodetest.Cluster, publishWithoutUpload func()) {
+		c.PutValue("hot", "b", "m")
+		c.DeleteRange(keyspace.Span{Start: "c", End: "x"})
+		publishWithoutUpload()
+		c.PutValue("later", "n")
+		c.Sleep(time.Second)
+		killNodes(c, c.Nodes[:2]...)
+		c.RequireNoError(newClient(c).RecoverRanges(nil))
+		c.RequireIntact()
+	})
+}
+
 func TestKnownIssueFailedUploadOmitsRangeDeletion(t *testing.T) {
-	testcheck.ExpectTriggeredFailure(t, "a key that was deleted before the point exists", func(isUploadFailing bool) (hasFailed bool) {
+	testcheck.ExpectTriggeredFailure(t, "a key that was deleted before the point exists", func(hasManyKeys bool) (hasFailed bool) {
 		runWithUploadFault(t, func(c *nodetest.Cluster, publishWithoutUpload func()) {
 			c.PutValue("hot", "b", "m")
 			recoverAfterMissedDeletion(c, func() {
-				// The next cycle repeats the upload.
-				if publishWithoutUpload(); !isUploadFailing {
-					publishPoint(c)
+				if c.PutValue("later", "d"); hasManyKeys {
+					for index := range 20 {
+						c.PutValue("later", strings.Repeat("d", 1000+index))
+					}
 				}
+				publishWithoutUpload()
 			})
 			hasFailed = c.GetKey("m").Status == kv.StatusOK
 		})

@@ -45,6 +45,8 @@ type Content struct {
 	// RecoveredSpans and GenerationFloors are as in rangestate.State.
 	RecoveredSpans   deletion.Map `cbor:"6,keyasint,omitzero"`
 	GenerationFloors deletion.Map `cbor:"7,keyasint,omitzero"`
+	// UploadedSpans have no write that Manifest lacks, in any generation. They are set only if a cycle's upload has failed.
+	UploadedSpans []keyspace.Span `cbor:"8,keyasint,omitempty"`
 }
 
 // NewContent returns the cold data of a range.
@@ -140,7 +142,11 @@ func DecodeSummary(data []byte) (*Summary, error) {
 }
 
 // EncodeContent returns the extent of a range.
-func EncodeContent(state *rangestate.State) []byte { return encodeRecord(NewContent(state)) }
+func EncodeContent(state *rangestate.State, uploadedSpans ...keyspace.Span) []byte {
+	content := NewContent(state)
+	content.UploadedSpans = uploadedSpans
+	return encodeRecord(content)
+}
 
 func decodeContent(data []byte, span keyspace.Span) (content Content, _ error) {
 	if err := decodeRecord(data, &content); err != nil {

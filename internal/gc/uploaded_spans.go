@@ -1,0 +1,51 @@
+package gc
+
+import (
+	"github.com/curlew-grid/tierkv/internal/engine"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/table"
+)
+
+// maxScannedKeyBytes bounds the scan of findUploadedSpans, and keeps its result near the size of a large manifest.
+const maxScannedKeyBytes = 16 << 10
+
+// findUploadedSpans returns parts of the state's purges that have no hot write which its manifest lacks.
+// The purges themselves cannot stand for the range deletions, since they may include other keys.
+func (c *collector) findUploadedSpans(state *rangestate.State) (uploaded []keyspace.Span) {
+	view, isFound := c.Host.AcquireView(state.Descriptor.ID)
+	if !isFound {
+		return nil
+	}
+	defer view.Release()
+	// A later range deletion would remove hot writes, but not the older values in the manifest of state.
+	if view.State != state {
+		return nil
+	}
+	var purged []keyspace.Span
+	for _, purge := range state.Purges {
+		purged = append(purged, purge.Span)
+	}
+	addSpan := func(span keyspace.Span) {
+		if !span.IsEmpty() {
+			uploaded = append(uploaded, span)
+		}
+	}
+	hot, keyBytes := view.Hot.OmitOldest(engine.CountEvictable(view.Hot.GetReferences(), state)), 0
+	for _, span := range state.Descriptor.Span.ListGaps(state.Descriptor.Span.ListGaps(purged)) {
+		writes := table.Merge(table.Forward, append(view.OpenMemtables(span, table.Forward), hot.NewIterator(span, table.Forward))...)
+		for writes.Next() {
+			key, _, _ := writes.GetEntry()
+			addSpan(keyspace.Span{Start: span.Start, End: keyspace.Key(key)})
+			if keyBytes += len(key); keyBytes > maxScannedKeyBytes {
+				return uploaded
+			}
+			span.Start = keyspace.Key(key) + "\x00"
+		}
+		if writes.GetError() != nil {
+			return nil
+		}
+		addSpan(span)
+	}
+	return uploaded
+}
