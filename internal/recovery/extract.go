@@ -170,10 +170,11 @@ func (s *service) chooseSources(
 	// A deposed leader can append a later epoch to a log that lacks the point's entry.
 	hasPointEpoch := applied.State.GCEpoch >= entry.Epoch || state.GCEpoch >= entry.Epoch && tail.hasPointEntry ||
 		state.GCEpoch > entry.Epoch && s.isAdoptedEntry(entry)
-	// The epoch alone does not make the replica current: a cycle may have advanced it twice, around a compaction.
+	// The epoch alone does not make the replica current: a cycle may have advanced it twice, minutes apart.
 	isReleased := listReleasedObjects(own.cold.Manifest, applied.State, entry.Epoch, point)
 	maps.DeleteFunc(isReleased, func(id manifest.ObjectID, _ bool) bool { return tail.isLoadedObject[id] })
-	if state.GCEpoch == entry.Epoch && len(isReleased) > 0 {
+	if state.GCEpoch == entry.Epoch && len(isReleased) > 0 ||
+		applied.State.GCEpoch <= entry.Epoch && !s.isAdoptedEntry(entry) && lacksChangeOfPoint(own.cold, point, entry.Span) {
 		hasPointEpoch = false
 	}
 	if hasPointEpoch {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/curlew-grid/tierkv/internal/deletion"
@@ -38,6 +39,22 @@ func findMissedChanges(point recoverypoint.Content, span keyspace.Span) missedCh
 		}
 	}
 	return missed
+}
+
+// lacksChangeOfPoint reports whether a counter of span that never falls is higher in point than in own.
+func lacksChangeOfPoint(own, point recoverypoint.Content, span keyspace.Span) bool {
+	// The generation comes first, since a rebuild raises it and renumbers the deletions.
+	if order := cmp.Or(
+		cmp.Compare(own.NextGeneration, point.NextGeneration),
+		cmp.Compare(own.Manifest.Deletions.GetLast(), point.Manifest.Deletions.GetLast())); order != 0 {
+		return order < 0
+	}
+	for floorSpan, floor := range point.GenerationFloors.Clip(span).ListSpans() {
+		if !own.GenerationFloors.CoversSpan(floorSpan, floor-1) {
+			return true
+		}
+	}
+	return false
 }
 
 // raiseNumbers returns the map that gives each key the higher of its numbers in base and added.

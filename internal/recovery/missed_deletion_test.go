@@ -197,3 +197,37 @@ func TestKnownIssueFailedUploadOmitsRangeDeletion(t *testing.T) {
 		return hasFailed
 	})
 }
+
+// A cycle that awaits an upload advances the epoch twice, and its point has the state at the second entry.
+func TestSurvivorWithOnlyFirstEntryOfCycleIsOlderThanPoint(t *testing.T) {
+	for _, isUploadResumed := range []bool{false, true} {
+		options, isFailing := newRangeOptions(3), false
+		options.WrapStore = func(store objstore.Store) objstore.Store { return uploadFaultStore{store, &isFailing} }
+		nodetest.Run(t, options, func(c *nodetest.Cluster) {
+			moveRange(c, keyspace.SystemKey, c.Nodes...)
+			rangeID := moveRange(c, "a", c.Nodes...)
+			previousID := publishPoint(c)
+			c.PutValue("old", "a", "m")
+			c.DeleteRange(keyspace.NewPrefixSpan("z"))
+			isFailing = true
+			c.Go(func() {
+				c.WaitUntil("the survivor has the cycle's epoch", func() bool {
+					status, _ := c.Nodes[2].GetHost().GetReplica(rangeID)
+					return status.State.GCEpoch > previousID
+				})
+				c.KillNode(c.Nodes[2])
+				if c.DeleteRange(keyspace.NewPrefixSpan("m")); isUploadResumed {
+					c.PutValue("new", "a")
+					isFailing = false
+				}
+			})
+			_, err := gc.PublishPoint(c.Router, 0, c.Now().Add(5*time.Minute))
+			c.RequireNoError(err)
+			killNodes(c, c.Nodes[:2]...)
+			isFailing = false
+			c.StartNode(c.Nodes[2])
+			c.RequireNoError(newClient(c).RecoverRanges(nil))
+			c.RequireIntact()
+		})
+	}
+}
