@@ -250,3 +250,17 @@ func TestRecoveryOfManyRanges(t *testing.T) {
 	measureStep(t, "recover range", func() { c.runCommand("recover", "range", "--all", "--accept-data-loss") })
 	c.requireContents(expected)
 }
+
+func TestRestoreStoresRecoveryPoint(t *testing.T) {
+	skipUnlessLong(t)
+	c, url := startCluster(t, clusterOptions{}), "file://"+t.TempDir()
+	c.runCommand("backup", "create", "--to", url)
+	// The first automatic cycle would otherwise follow the restore.
+	c.runCommand("gc", "run")
+	countPoints := func() int { return len(decodeJSON[[]map[string]any](t, c.runCommand("recover", "list", "--json"))) }
+	previousCount := countPoints()
+	c.runCommand("restore", "--from", url)
+	if count := countPoints(); count <= previousCount {
+		t.Errorf("the cluster has %d recovery points, expected more than %d", count, previousCount)
+	}
+}

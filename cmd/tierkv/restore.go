@@ -2,10 +2,13 @@ package main
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-grid/tierkv/internal/backup"
+	"github.com/curlew-grid/tierkv/internal/gc"
+	"github.com/curlew-grid/tierkv/internal/rangewalk"
 )
 
 func newRestoreCommand() *cobra.Command {
@@ -32,10 +35,23 @@ The exit code is 1 if the backup is missing, incomplete or damaged, and 3 if the
 		}
 		return runCopyJob(command, flags, location, "restored", func(current invocation, shared backup.Options) (backup.Report, error) {
 			options.Options = shared
-			return backup.Restore(current.router, options)
+			report, err := backup.Restore(current.router, options)
+			if err == nil {
+				storeRestoredPoint(current)
+			}
+			return report, err
 		})
 	}
 	return command
+}
+
+// storeRestoredPoint replaces the newest point, which is of the empty cluster but looks current. A failure is no error,
+// since the restore is complete and cannot be repeated.
+func storeRestoredPoint(current invocation) {
+	deadline := rangewalk.LimitDeadline(current.deadline, time.Now().Add(time.Minute))
+	if err := gc.StorePoint(current.router, deadline); err != nil {
+		_, _ = fmt.Fprintf(current.errorOutput, "warning: no recovery point may have the restored keys, so run `tierkv gc run`: %v\n", err)
+	}
 }
 
 func abortRestore(current invocation) error {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
+	"github.com/curlew-grid/tierkv/internal/fencing"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/manifest"
@@ -115,6 +116,9 @@ func Start(services *nodeapi.Services, memoryLimit int64, openBucket BucketOpene
 // checkClusterVersion fails unless the nodes have the cluster version of this binary.
 func checkClusterVersion(r *router.Router, deadline time.Time) error {
 	_, err := router.CallNode(r, checkVersion, 0, nodeapi.GetCallerVersion(), deadline)
+	if fencing.IsUnknownMethodDenial(err) {
+		err = kv.NewError(kv.StatusInvalid, "unknown method %q", checkVersion.Name)
+	}
 	if kv.GetStatus(err) == kv.StatusInvalid {
 		return fmt.Errorf("the nodes do not have this binary's cluster version %d; use theirs: %w", version.Cluster, err)
 	}

@@ -66,7 +66,7 @@ func CallSystemRange[Change, Response any](
 			request.Ticket = system.Ticket{Sequence: sequence, ID: system.CommandID(scheduler.Random().Uint64() | 1)}
 		} else if kv.GetStatus(err) != kv.StatusDenied {
 			return response, err
-		} else if strings.Contains(err.Error(), unknownMethodDenial) {
+		} else if IsUnknownMethodDenial(err) {
 			// These nodes would decode the request as an empty change, and commit that.
 			return response, errEarlierNodes
 		}
@@ -125,4 +125,9 @@ func CommitCommand(s *nodeapi.Services, ticket system.Ticket, command system.Com
 		return nil, err
 	}
 	return nil, kv.NewError(kv.StatusUnknown, "commit to the system range: %v", err)
+}
+
+// IsUnknownMethodDenial reports whether err is from a node with TLS whose release lacks the called method.
+func IsUnknownMethodDenial(err error) bool {
+	return kv.GetStatus(err) == kv.StatusDenied && strings.Contains(err.Error(), unknownMethodDenial)
 }

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"testing"
 
+	"github.com/curlew-grid/tierkv/internal/backup"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
@@ -27,4 +28,22 @@ func TestRefusedCheckOfSpanRecoveryLeavesNoPin(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestDenialOfUnknownMethodIsInvalidArgument(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		r := c.NewFilteredRouter(func(request *kv.Request) error {
+			if request.Method == "recovery.check_entry" || request.Method == "backup.check_version" {
+				return kv.NewError(kv.StatusDenied, "only nodes may call method %q", request.Method)
+			}
+			return nil
+		})
+		defer r.Close()
+		_, backupErr := backup.Create(r, backup.Options{Location: backup.DirectoryLocation(t.TempDir())})
+		for _, err := range []error{backupErr, recovery.Client{Router: r}.RecoverSpan(keyspace.UserSpan, publishPoint(c))} {
+			if kv.GetStatus(err) != kv.StatusInvalid {
+				t.Errorf("the error is %v, expected an invalid argument", err)
+			}
+		}
+	})
 }

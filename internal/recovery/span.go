@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/fencing"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/system"
@@ -39,7 +40,13 @@ func (c Client) RecoverSpan(span keyspace.Span, pointID keyspace.GCEpoch) error 
 	}
 	c.reportLoss("Span %s returns to point %d of %s. Its writes and deletions since about %s will be lost.",
 		span, pointID, FormatTime(point.Time), FormatTime(completeUntil))
-	checkEntries := func() error { return c.callForEntries(checkEntry, "check", loadRequest{Point: point}, entries) }
+	checkEntries := func() error {
+		err := c.callForEntries(checkEntry, "check", loadRequest{Point: point}, entries)
+		if fencing.IsUnknownMethodDenial(err) {
+			return kv.NewError(kv.StatusInvalid, "the nodes lack method %q; use the command of their release", checkEntry.Name)
+		}
+		return err
+	}
 	if c.IsDryRun {
 		return checkEntries()
 	}
