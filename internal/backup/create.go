@@ -87,7 +87,7 @@ func (c *creator) finishBackup(ranges []Range) (Report, error) {
 	if err := writeCatalog(c.Location, summary, ranges); err != nil {
 		return c.report, err
 	}
-	return c.report, cmp.Or(confirmBackup(c.Location, summary), summary.CheckComplete())
+	return c.report, cmp.Or(confirmBackup(c.Location, content), summary.CheckComplete())
 }
 
 func (c *creator) beginBackup() error {

@@ -81,9 +81,29 @@ func checkMarker(location Location, summary *Summary) error {
 	return err
 }
 
+// checkNotCancelled does not rely on the marker alone, since a failed write of it can take effect after its removal.
+func (c *catalog) checkNotCancelled(location Location) error {
+	if err := checkMarker(location, c.Summary); err != nil {
+		return err
+	}
+	isBeingDeleted, err := readDeletionLists(location, c.ClusterID)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(c.objects, func(o *object) bool { return isBeingDeleted[o.copyID.String()] }) {
+		return errCancelled
+	}
+	// An expiry removes its list only after the objects.
+	if err = c.checkObjectSizes(location); errors.Is(err, ErrDamaged) {
+		return errCancelled
+	}
+	return err
+}
+
 // confirmBackup follows the write of the summary.
-func confirmBackup(location Location, summary *Summary) error {
-	if err := checkMarker(location, summary); errors.Is(err, errCancelled) {
+func confirmBackup(location Location, content *catalog) error {
+	summary := content.Summary
+	if err := content.checkNotCancelled(location); errors.Is(err, errCancelled) {
 		// Readers could not tell this summary from that of a backup whose confirmation is lost.
 		return errors.Join(err, location.DeleteFiles(summaryDirectory, []string{summary.ID}))
 	} else if err != nil {

@@ -157,6 +157,24 @@ type catalog struct {
 // selectBackup reads the summary that selector names: a backup ID, a cluster ID for that cluster's newest backup, or
 // nothing if the location serves one cluster. It never substitutes an older backup for one that is damaged or unconfirmed.
 func selectBackup(location Location, selector string) (*Summary, error) {
+	var previousID string
+	for {
+		summary, err := selectListedBackup(location, selector)
+		if err != nil || summary.ID == selector {
+			return summary, err
+		}
+		id, err := findLaterBackup(location, summary)
+		if err != nil || id == "" {
+			return summary, err
+		}
+		if id == previousID {
+			return nil, fmt.Errorf("%w: file %s/%s exists, but the location's listing omits it", ErrDamaged, summaryDirectory, id)
+		}
+		previousID = id
+	}
+}
+
+func selectListedBackup(location Location, selector string) (*Summary, error) {
 	ids, sizes, err := listIDs(location)
 	if err != nil {
 		return nil, err
@@ -257,6 +275,9 @@ func writeCatalog(location Location, summary *Summary, ranges []Range) error {
 // checkObjectSizes finds, with one listing, whether an object is missing or truncated.
 func (c *catalog) checkObjectSizes(location Location) error {
 	sizes, err := c.listObjectSizes(location)
+	if err == nil {
+		err = c.addUnlistedObjects(location, sizes)
+	}
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func Verify(scheduler sched.Scheduler, id string, options Options) (_ *Summary, 
 	damages, err = j.checkObjects(c.Summary, c.objects)
 	for index, o := range c.objects {
 		// A read does not notice bytes after the expected size.
-		if size := sizes[o.id.String()]; size != o.size && damages[index] == nil {
+		if size, isListed := sizes[o.id.String()]; isListed && size != o.size && damages[index] == nil {
 			damages[index] = fmt.Errorf("%w: file %s has %d bytes, expected %d", ErrDamaged, getObjectName(c.ClusterID, o), size, o.size)
 		}
 	}
