@@ -41,9 +41,9 @@ test-large:
 	go test -timeout 30m ./test -full -run 'TestLargeReadsStayWithinMemoryLimit|TestOtherReleaseIsRefused|TestBackupsAreConsistentUnderFaults|TestRetentionHoldsUnderFaults|TestRetiredFilesCountAgainstDiskLimit|TestWritesStopAtDiskLimitAndResume/(equal_disks|small_minority)/32KiB_values_in_16_ranges'
 
 # The tests under test/ run the nodes as separate processes, which the race detector does not instrument.
-# Each test of internal/node is one simulation, whose tasks never run in parallel, and the detector would make it ten times slower.
+# The tests that are built on internal/nodetest skip themselves.
 test-race:
-	LONG_TESTS=1 go test -race -pgo=off -timeout 45m $$(go list ./... | grep -vE '/tierkv/(test|internal/node)$$')
+	LONG_TESTS=1 go test -race -pgo=off -timeout 45m $$(go list ./... | grep -v '/tierkv/test$$')
 
 # The checks that install other programs.
 test-external:

@@ -17,6 +17,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -95,6 +96,7 @@ type Member struct {
 // Run starts a cluster, waits until it serves requests and calls test.
 func Run(t testing.TB, options Options, test func(*Cluster)) {
 	t.Helper()
+	testcheck.SkipSimulationUnderRace(t)
 	err := sched.NewSimulation(options.Seed).Run(func(process *sched.Process) {
 		c := &Cluster{Process: process, Bucket: objstore.NewMemory(process), t: t, options: options, expected: map[string]string{}, membersByAddress: map[string]*Member{}}
 		for index := range cmp.Or(options.NodeCount, 3) {

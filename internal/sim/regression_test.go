@@ -39,6 +39,7 @@ var regressionSeeds = []struct {
 // A change to the code gives a seed another schedule, so the test continues with the next seeds until one reaches the event. All must pass.
 func TestRegressionSeedsReachTheirPaths(t *testing.T) {
 	testcheck.SkipUnlessLong(t)
+	testcheck.SkipSimulationUnderRace(t)
 	for _, saved := range regressionSeeds {
 		t.Run(saved.name, func(t *testing.T) {
 			t.Parallel()

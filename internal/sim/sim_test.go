@@ -24,6 +24,7 @@ func TestSeedsKeepPromises(t *testing.T) {
 // A replay logs and a batch does not, so logging must not change the trace either.
 func TestOneSeedGivesOneTrace(t *testing.T) {
 	testcheck.SkipUnlessLong(t)
+	testcheck.SkipSimulationUnderRace(t)
 	t.Parallel()
 	const seed = 9
 	var firstLog, secondLog bytes.Buffer
