@@ -105,6 +105,25 @@ func (s slowVoteStore) GetAttributes(name string, deadline time.Time) (objstore.
 	return s.Store.GetAttributes(name, deadline)
 }
 
+func TestPointUsesFirstResponseOfRangeThatStopsDuringUpload(t *testing.T) {
+	options, isFailing := newRangeOptions(3), false
+	options.WrapStore = func(store objstore.Store) objstore.Store { return uploadFaultStore{store, &isFailing} }
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
+		publishPoint(c)
+		c.PutValue("cold", "b", "m")
+		c.EvictAll()
+		c.DeleteRange(keyspace.Span{Start: "c", End: "x"})
+		c.PutValue("hot", "z")
+		rangeID := c.ListRanges()[0].Descriptor.ID
+		isFailing = true
+		c.GoAfter(30*time.Second, func() { c.StopRanges(rangeID) })
+		report, err := gc.PublishPoint(c.Router, 0, c.Now().Add(5*time.Minute))
+		if c.RequireNoError(err); report.UnavailableSpans > 0 {
+			t.Errorf("UnavailableSpans is %d, expected 0", report.UnavailableSpans)
+		}
+	})
+}
+
 func TestPointAwaitsSlowUploadOfRangeDeletion(t *testing.T) {
 	// Zero means no leader change. The others fall into the leader's wait and the collector's.
 	for _, transferDelay := range []time.Duration{0, 2 * time.Second, 7 * time.Second} {

@@ -14,3 +14,4 @@ A longer timeout for the call was rejected: every range without a quorum would d
 **Open.** An upload that fails, or takes over 2 minutes, is still `FailedUploadOmitsRangeDeletion`.
 
 **Test.** `TestPointAwaitsSlowUploadOfRangeDeletion`, with and without a leader change. Its first version delayed every HEAD by 12 s, at which no witness confirms an upload at all.
+`TestPointUsesFirstResponseOfRangeThatStopsDuringUpload` fails without the use of the first answer.
