@@ -12,6 +12,8 @@ import (
 const (
 	labelTimeout       = 10 * time.Second
 	labelRetryInterval = 2 * time.Second
+	// labelUploadTimeout is that of other uploads, since it includes the witnesses' votes.
+	labelUploadTimeout = time.Minute
 	// labelAttemptsPerLogLine repeats the error about once a minute for a wrong bucket.
 	labelAttemptsPerLogLine = 30
 )
@@ -34,10 +36,9 @@ func (s *service) confirmBucket() {
 		candidate[i] = byte(s.Scheduler.Random().Uint32())
 	}
 	for attempt := 0; ; attempt++ {
-		deadline := s.Scheduler.Now().Add(labelTimeout)
-		err := s.ensureBucketLabel(candidate, deadline)
+		err := s.ensureBucketLabel(candidate, s.Scheduler.Now().Add(labelUploadTimeout))
 		if err == nil {
-			err = s.Objects.CheckLabel(objstore.PriorityCollection, deadline)
+			err = s.Objects.CheckLabel(objstore.PriorityCollection, s.Scheduler.Now().Add(labelTimeout))
 		}
 		if err == nil {
 			return
