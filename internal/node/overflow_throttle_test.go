@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/testcheck"
+	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
 const (
@@ -88,7 +90,14 @@ func TestLeaderUploadsOverflowTablesFromThrottledBucket(t *testing.T) {
 		c.throttleBucket()
 		*c.isUploadRefused = false
 		startTime := c.Now()
-		c.TierAll()
+		// An upload fails if the bucket refuses all attempts of one request for a minute, in about one schedule of 40.
+		c.WaitUntil("an upload succeeds", func() bool {
+			_, err := tiering.TierSpan(c.Router, keyspace.UserSpan, false, c.GetDeadline())
+			if err != nil && !strings.Contains(err.Error(), objstore.ErrThrottled.Error()) {
+				t.Fatal(err)
+			}
+			return err == nil
+		})
 		duration := c.Now().Sub(startTime)
 		t.Logf("the upload took %v", duration)
 		if duration > throttledRecoveryTimeout {

@@ -11,3 +11,5 @@
 **Cost.** A witness that returns with a hanging bucket pauses commits once for 30 s.
 
 **Test.** `TestSlowWitnessWithoutHeartbeatsHasVeto`, whose bucket is now slow before the witness returns.
+
+The fix changed the schedule of `TestLeaderUploadsOverflowTablesFromThrottledBucket`, in which the bucket then refused all attempts of one put for a minute. One of 40 schedules failed, both with and without the fix. That test now repeats a throttled upload, within its unchanged limit of 2 minutes.
