@@ -48,6 +48,11 @@ func (c *Core) HasUnappliedMembers() bool {
 	return c.log.hasMembershipChange(c.applied, c.state.Commit)
 }
 
+// GetUnappliedEntries includes the uncommitted entries. The slice is valid until the log changes.
+func (c *Core) GetUnappliedEntries() []Entry {
+	return c.log.getEntries(c.applied, c.log.getLastIndex())
+}
+
 // SetFloor makes the replica vote only in terms after floor.Term, and only for logs that reach floor.Last, its own included.
 // Reset clears the floor.
 func (c *Core) SetFloor(floor Floor) {

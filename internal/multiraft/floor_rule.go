@@ -15,6 +15,8 @@ type replicaEvidence struct {
 	Members       []keyspace.Replica     `cbor:"3,keyasint,omitempty"`
 	// IsComplete is set if the replica has data, is confirmed and has reached its own floor, so that no rollback has shortened its log.
 	IsComplete bool `cbor:"4,keyasint,omitempty"`
+	// PendingJointVersion is the version of a joint configuration that the log holds and the replica has not applied, or zero.
+	PendingJointVersion keyspace.ConfigVersion `cbor:"5,keyasint,omitempty"`
 }
 
 // peerEvidence is one peer's answer, given after it had stopped counting the acknowledgements of this node's earlier boots.
@@ -49,6 +51,19 @@ func computeFloor(
 		return meetsEveryMajority(nodeID, newest.Replicas, keyspace.RoleOutgoing, witnesses, complete) &&
 			meetsEveryMajority(nodeID, newest.Replicas, keyspace.RoleIncoming, witnesses, complete)
 	}
+	// A learner can lead only after the commit of its promotion, whose entry a witness then has.
+	mayLearnerLead := slices.ContainsFunc(answers, func(answer peerEvidence) bool {
+		return answer.Replicas[rangeID].PendingJointVersion > newest.ConfigVersion
+	})
+	var learners []keyspace.NodeID
+	for _, answer := range answers {
+		if answer.Replicas[rangeID].IsComplete {
+			completeWitnesses = append(completeWitnesses, answer.NodeID)
+		}
+		if member, _ := newest.FindReplicaOnNode(answer.NodeID); mayLearnerLead && member.Role == keyspace.RoleLearner {
+			learners = append(learners, answer.NodeID)
+		}
+	}
 	for _, answer := range answers {
 		switch member, isMember := newest.FindReplicaOnNode(answer.NodeID); {
 		case !isMember || member.Role == keyspace.RoleLearner:
@@ -56,12 +71,9 @@ func computeFloor(
 			isOutdated = true
 		default:
 			floor.Last, witnesses = answer.Replicas[rangeID].Floor.Last, append(witnesses, answer.NodeID)
-			if answer.Replicas[rangeID].IsComplete {
-				completeWitnesses = append(completeWitnesses, answer.NodeID)
-			}
-			if meetsBothSides(completeWitnesses) && !mayCountEarlierBoot(nodeID, newest.Replicas, keyspace.RoleOutgoing, witnesses) &&
-				!mayCountEarlierBoot(nodeID, newest.Replicas, keyspace.RoleIncoming, witnesses) {
-				if staleWitnesses = listStaleWitnesses(nodeID, newest.Replicas, answers, witnesses, completeWitnesses); len(staleWitnesses) == 0 {
+			respondents := slices.Concat(witnesses, learners)
+			if meetsBothSides(completeWitnesses) && !mayCountEarlierBoot(nodeID, &newest, respondents, mayLearnerLead) {
+				if staleWitnesses = listStaleWitnesses(nodeID, newest.Replicas, answers, respondents, completeWitnesses); len(staleWitnesses) == 0 {
 					return floor, true, nil
 				}
 			}
@@ -135,20 +147,12 @@ func meetsEveryMajority(nodeID keyspace.NodeID, members []keyspace.Replica, side
 	return !hasPeer || otherCount+min(incompleteCount, countMaxRolledBackPeers(voterCount)) <= voterCount/2
 }
 
-// mayCountEarlierBoot reports whether a voter outside witnesses can hold an acknowledgement or a vote that nodeID has forgotten.
-// A witness can complete that majority after its answer. Another majority then has only nodeID in common with it,
-// unless the side has an even number of voters.
-// That voter may also have applied the promotion of a learner, to a voter set of any size, whose commit no witness has.
-func mayCountEarlierBoot(nodeID keyspace.NodeID, members []keyspace.Replica, side keyspace.Role, witnesses []keyspace.NodeID) bool {
-	var voterCount int
-	var isVoter, isLearner, hasAbsentVoter bool
-	for _, member := range members {
-		isLearner = isLearner || member.NodeID == nodeID && member.Role == keyspace.RoleLearner
-		if member.Role == keyspace.RoleVoter || member.Role == side {
-			voterCount++
-			isVoter = isVoter || member.NodeID == nodeID
-			hasAbsentVoter = hasAbsentVoter || member.NodeID != nodeID && !slices.Contains(witnesses, member.NodeID)
-		}
-	}
-	return hasAbsentVoter && (isLearner || isVoter && voterCount%2 == 1)
+// mayCountEarlierBoot reports whether a member outside respondents can hold an acknowledgement or a vote that nodeID has forgotten.
+// A witness can complete that majority after its answer, and another majority may then have only nodeID in common with it.
+// Neither the role of nodeID nor the voter count excludes that, since the two majorities can belong to different configurations.
+func mayCountEarlierBoot(nodeID keyspace.NodeID, newest *keyspace.Descriptor, respondents []keyspace.NodeID, mayLearnerLead bool) bool {
+	_, isMember := newest.FindReplicaOnNode(nodeID)
+	return isMember && slices.ContainsFunc(newest.Replicas, func(member keyspace.Replica) bool {
+		return member.NodeID != nodeID && (member.Role != keyspace.RoleLearner || mayLearnerLead) && !slices.Contains(respondents, member.NodeID)
+	})
 }

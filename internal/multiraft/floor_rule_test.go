@@ -18,7 +18,7 @@ func TestFloorCoversEveryMajorityOfNewestMembers(t *testing.T) {
 	}
 	newAnswer := func(id keyspace.NodeID, index keyspace.LogIndex, version keyspace.ConfigVersion, members []keyspace.Replica) peerEvidence {
 		floor := consensus.Floor{Term: 6, Last: consensus.Position{Term: 6, Index: index}}
-		return peerEvidence{NodeID: id, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {floor, version, members, true}}}
+		return peerEvidence{NodeID: id, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {floor, version, members, true, 0}}}
 	}
 	// The restarted node is node 1, and moves replace node 2 by node 4.
 	three, five, moved, joint := listVoters(1, 2, 3), listVoters(1, 2, 3, 4, 5), listVoters(1, 3, 4), listVoters(1, 2, 3, 4)
@@ -67,7 +67,7 @@ func TestOnlyIncomingVoterTakesTheFloorOfTheOutgoingOne(t *testing.T) {
 	local := []keyspace.Replica{{ID: 1, NodeID: outgoingID}, {ID: 2, NodeID: incomingID, Role: keyspace.RoleLearner}}
 	joint := []keyspace.Replica{{ID: 1, NodeID: outgoingID, Role: keyspace.RoleOutgoing}, {ID: 2, NodeID: incomingID, Role: keyspace.RoleIncoming}}
 	expected := consensus.Floor{Term: 6, Last: consensus.Position{Term: 6, Index: 16}}
-	answers := []peerEvidence{{NodeID: outgoingID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {expected, 3, joint, true}}}}
+	answers := []peerEvidence{{NodeID: outgoingID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {expected, 3, joint, true, 0}}}}
 	if floor, isSufficient, _ := computeFloor(incomingID, rangeID, keyspace.Descriptor{ConfigVersion: 2, Replicas: local}, answers); floor != expected || !isSufficient {
 		t.Errorf("the floor is %+v (sufficient: %t), expected %+v", floor, isSufficient, expected)
 	}
@@ -93,7 +93,7 @@ func TestFloorOfFiveReplicasAllowsForSecondRollback(t *testing.T) {
 	} {
 		var answers []peerEvidence
 		for i, isComplete := range test.isComplete {
-			evidence := replicaEvidence{newFloor(keyspace.LogIndex(10 * (i + 1))), 1, members, isComplete}
+			evidence := replicaEvidence{newFloor(keyspace.LogIndex(10 * (i + 1))), 1, members, isComplete, 0}
 			answers = append(answers, peerEvidence{
 				NodeID: keyspace.NodeID(i + 2), Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: evidence}, precedingNodes: []keyspace.NodeID{2, 3, 4, 5},
 			})
@@ -149,13 +149,97 @@ func TestFloorOfLearnerAllowsForPromotionByAbsentVoter(t *testing.T) {
 		}
 		var answers []peerEvidence
 		for _, voter := range members[1:] {
-			answers = append(answers, peerEvidence{NodeID: voter.NodeID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {known, 1, members, true}}})
+			answers = append(answers, peerEvidence{NodeID: voter.NodeID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {known, 1, members, true, 0}}})
 		}
 		for absentCount, expected := range []consensus.Floor{known, {Term: 7, Last: consensus.UnknownPosition}} {
 			floor, isSufficient, _ := computeFloor(learnerID, rangeID, keyspace.Descriptor{ConfigVersion: 1, Replicas: members}, answers[absentCount:])
 			if floor != expected || isSufficient != (expected == known) {
 				t.Errorf("%d of %d voters are absent: the floor is %+v (sufficient: %t), expected %+v", absentCount, voterCount, floor, isSufficient, expected)
 			}
+		}
+	}
+}
+
+func TestFloorDuringMoveNeedsEveryPossibleLeader(t *testing.T) {
+	const rangeID, voter, outgoing, incoming, learner = 2, keyspace.RoleVoter, keyspace.RoleOutgoing, keyspace.RoleIncoming, keyspace.RoleLearner
+	known := consensus.Floor{Term: 6, Last: consensus.Position{Term: 6, Index: 20}}
+	for name, test := range map[string]struct {
+		// The first of roles is that of the restarted node, and the last that of the node whose answer is late.
+		roles               []keyspace.Role
+		pendingJointVersion keyspace.ConfigVersion
+		isLastRequired      bool
+	}{
+		"four voters":                       {[]keyspace.Role{voter, voter, voter, voter}, 0, true},
+		"an incoming voter is absent":       {[]keyspace.Role{outgoing, voter, voter, incoming}, 0, true},
+		"an outgoing voter is absent":       {[]keyspace.Role{incoming, voter, voter, outgoing}, 0, true},
+		"a log promotes the learner":        {[]keyspace.Role{voter, voter, voter, learner}, 6, true},
+		"no log promotes the learner":       {[]keyspace.Role{voter, voter, voter, learner}, 0, false},
+		"the joint configuration has ended": {[]keyspace.Role{voter, voter, voter, learner}, 4, false},
+	} {
+		var members []keyspace.Replica
+		for index, role := range test.roles {
+			members = append(members, keyspace.Replica{ID: keyspace.ReplicaID(index + 1), NodeID: keyspace.NodeID(index + 1), Role: role})
+		}
+		var answers []peerEvidence
+		for _, member := range members[1:] {
+			evidence := replicaEvidence{known, 5, members, true, test.pendingJointVersion}
+			answers = append(answers, peerEvidence{NodeID: member.NodeID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: evidence}})
+		}
+		for absentCount := range 2 {
+			expected := known
+			if absentCount == 1 && test.isLastRequired {
+				expected = consensus.Floor{Term: 7, Last: consensus.UnknownPosition}
+			}
+			floor, isSufficient, _ := computeFloor(1, rangeID, keyspace.Descriptor{ConfigVersion: 5, Replicas: members}, answers[:len(answers)-absentCount])
+			if floor != expected || isSufficient != (expected == known) {
+				t.Errorf("%s: the floor is %+v (sufficient: %t) with %d absent, expected %+v", name, floor, isSufficient, absentCount, expected)
+			}
+		}
+	}
+}
+
+// A member needs all answers, so only the floor of another node depends on the count of incomplete witnesses.
+func TestFloorOfFiveReplicasAllowsForOneIncompleteWitnessOfNonMember(t *testing.T) {
+	const rangeID, nodeID = 2, 9
+	var members []keyspace.Replica
+	for id := range keyspace.NodeID(5) {
+		members = append(members, keyspace.Replica{ID: keyspace.ReplicaID(id + 1), NodeID: id + 1})
+	}
+	for name, test := range map[string]struct {
+		isComplete           []bool
+		isSufficientExpected bool
+	}{
+		"three complete witnesses":   {[]bool{true, true, true}, true},
+		"one of three is incomplete": {[]bool{false, true, true}, false},
+		"four incomplete witnesses":  {[]bool{false, false, false, false}, true},
+	} {
+		var answers []peerEvidence
+		for index, isComplete := range test.isComplete {
+			evidence := replicaEvidence{ConfigVersion: 1, Members: members, IsComplete: isComplete}
+			answers = append(answers, peerEvidence{NodeID: members[index].NodeID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: evidence}})
+		}
+		floor, isSufficient, _ := computeFloor(nodeID, rangeID, keyspace.Descriptor{}, answers)
+		if isSufficient != test.isSufficientExpected || isSufficient != (floor.Last != consensus.UnknownPosition) {
+			t.Errorf("%s: the floor is %+v (sufficient: %t), expected sufficient: %t", name, floor, isSufficient, test.isSufficientExpected)
+		}
+	}
+}
+
+func TestAnswersBeforeIncompleteLearnerThatMayLeadAreStale(t *testing.T) {
+	const rangeID, learnerID = 2, 6
+	var members []keyspace.Replica
+	for id := range keyspace.NodeID(learnerID) {
+		members = append(members, keyspace.Replica{ID: keyspace.ReplicaID(id + 1), NodeID: id + 1})
+	}
+	members[learnerID-1].Role = keyspace.RoleLearner
+	for pendingJointVersion, expected := range map[keyspace.ConfigVersion][]keyspace.NodeID{0: nil, 2: {2, 3, 4, 5}} {
+		var answers []peerEvidence
+		for _, member := range members[1:] {
+			evidence := replicaEvidence{ConfigVersion: 1, Members: members, IsComplete: member.NodeID != learnerID, PendingJointVersion: pendingJointVersion}
+			answers = append(answers, peerEvidence{NodeID: member.NodeID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: evidence}})
+		}
+		if _, _, staleWitnesses := computeFloor(1, rangeID, keyspace.Descriptor{}, answers); !slices.Equal(staleWitnesses, expected) {
+			t.Errorf("PendingJointVersion %d: the stale witnesses are %v, expected %v", pendingJointVersion, staleWitnesses, expected)
 		}
 	}
 }

@@ -71,6 +71,7 @@ func (m *Manager) getEvidence(kv.Empty) (peerEvidence, error) {
 			evidence := replicaEvidence{Floor: s.replica.GetFloorForPeers()}
 			if state := s.replica.GetState(); state != nil {
 				evidence.ConfigVersion, evidence.Members = state.Descriptor.ConfigVersion, state.Descriptor.Replicas
+				evidence.PendingJointVersion = s.replica.GetPendingJointVersion()
 				evidence.IsComplete = (s.replica.IsConfirmed() || m.peers.IsConfirmed(nil)) && !s.replica.IsBelowFloor()
 			}
 			answer.Replicas[s.rangeID], areMembersCurrent = evidence, areMembersCurrent && !s.replica.HasUnappliedMembers()

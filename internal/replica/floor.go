@@ -5,6 +5,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
 
 // damagedCampaignStaggerCount is how long a damaged replica leaves the election to the others, in units of ElectionStagger.
@@ -15,6 +16,22 @@ func (r *Replica) GetFloorForPeers() consensus.Floor { return r.group.GetFloorFo
 
 // HasUnappliedMembers reports whether a committed entry may have changed the members of GetState.
 func (r *Replica) HasUnappliedMembers() bool { return r.group.HasUnappliedMembers() }
+
+// GetPendingJointVersion returns the ConfigVersion of the last joint configuration among the unapplied entries, or zero.
+func (r *Replica) GetPendingJointVersion() (version keyspace.ConfigVersion) {
+	for _, entry := range r.group.GetUnappliedEntries() {
+		if !entry.IsMembershipChange {
+			continue
+		}
+		// No replica applies an entry that it cannot decode.
+		if command, err := rangestate.DecodeCommand(entry.Data); err == nil && command.ChangeReplicas != nil {
+			if target := (keyspace.Descriptor{Replicas: command.ChangeReplicas.Replicas}); target.IsJoint() {
+				version = command.ChangeReplicas.ConfigVersion + 1
+			}
+		}
+	}
+	return version
+}
 
 // MayHaveUnappliedCommands reports whether a persisted entry, such as a split, may be neither a write batch nor applied.
 // It requires that the replica has seen a leader.

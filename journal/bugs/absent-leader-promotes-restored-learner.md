@@ -12,6 +12,6 @@ A node that is no member in any answer needs no such rule. The earlier boot can 
 
 **Cost.** While a voter is absent, the reboot of a learner takes 2 s longer and causes one more election in its range. That election needs no learner's vote, so a repair continues. None in format.
 
-**Not examined.** With four voters, an absent leader may likewise have applied a change to three, for which the exception for an even voter count does not hold.
+**Not examined.** With four voters, an absent leader may likewise have applied a change to three, for which the exception for an even voter count does not hold. That was [shown and fixed later](absent-target-of-move-leads.md).
 
 **Tests.** `TestFloorOfLearnerAllowsForPromotionByAbsentVoter` in internal/multiraft fails without the fix. `TestRebootOfLearnerBlocksNoReplacementOfDeadVoter` in internal/node checks that the replacement of a dead voter ends, with three and five replicas.
