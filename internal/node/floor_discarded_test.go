@@ -55,6 +55,10 @@ func TestErasedReplicaRequestsDiscardedAnswersAgain(t *testing.T) {
 			}
 		}
 		c.Sleep(5 * time.Second)
+		// The next process inherits the list of the nodes that have answered, but not their answers.
+		c.KillNode(restored)
+		c.StartNode(restored)
+		c.Sleep(3 * time.Second)
 		for _, member := range holders {
 			c.StartNode(member)
 		}
