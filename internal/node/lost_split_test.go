@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -49,6 +51,40 @@ func TestLostSplitHidesNoLaterWrite(t *testing.T) {
 	nodetest.Run(t, lostSplitOptions, func(c *nodetest.Cluster) {
 		if response := splitAfterRollback(c, true); response.Status == kv.StatusOK && string(response.Value) != "later" {
 			t.Fatalf("a get returns %q, expected the write that followed the rollback", response.Value)
+		}
+	})
+}
+
+// The lost allocation has no gap, since no node was down. The later one finds all members of the system range alive.
+func TestLostRangeIDIsNotReusedAfterRepairOfSystemRange(t *testing.T) {
+	nodetest.Run(t, lostSplitOptions, func(c *nodetest.Cluster) {
+		c.PutValue("stale", "z")
+		c.Sleep(3 * time.Second)
+		restored, followers := splitByLeadership(c)
+		witness, lagging := followers[0], followers[1]
+		if lagging == c.FindSystemLeader() {
+			witness, lagging = lagging, witness
+		}
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		snapshot, witnessID := restored.TakeSnapshot(), witness.GetNodeID()
+		removeFilter := c.AddFilter(func(message nodetest.RaftMessage) bool { return message.To == lagging })
+		c.SplitAt("m")
+		lostID := c.ListRanges()[1].Descriptor.ID
+		for _, member := range c.Nodes {
+			c.KillNode(member)
+		}
+		removeFilter()
+		restored.RestoreSnapshot(snapshot, true)
+		c.StartNode(restored)
+		c.StartNode(lagging)
+		c.Router = c.NewRouter()
+		c.Bucket.SetFaults(objstore.Faults{})
+		added := c.AddNode()
+		c.Sleep(10 * time.Second)
+		c.RequireNoError(admin.MoveReplica(c.Router, keyspace.SystemRangeID, witnessID, added.GetNodeID(), c.GetDeadline()))
+		c.SplitAt("f")
+		if c.ListRanges()[1].Descriptor.ID == lostID {
+			t.Fatalf("a split reuses ID %d, which the absent witness has for another range", lostID)
 		}
 	})
 }

@@ -24,4 +24,6 @@ The answer has a new CBOR field, which earlier releases ignore. They do not send
 
 **Not examined.** A witness answers with its applied members if it cannot apply a committed change within its timeout. A learner that no answer names is not awaited.
 
+**Rerun.** On real processes, the put was acknowledged in five runs of each build, since the handover selects D at random. It was lost in all five before the fix, and in none after it.
+
 **Tests.** `TestRollbackOfOutgoingLeaderLosesNoWrite` and `TestRollbackDuringChangeFromFourVotersLosesNoWrite` in internal/node fail without the fix. `TestFloorDuringMoveNeedsEveryPossibleLeader` in internal/multiraft states the rule, and `TestRebootOfIncomingVoterBlocksNoReplacementOfDeadVoter` in internal/node checks that a repair ends.

@@ -13,6 +13,9 @@ A repair needs proof that the child descends from the conflicting entries, which
 
 **Rejected.** A different initial term for each child: the lost child could win the election. An identity of the group in each message would be exact, but changes the protocol.
 
+**A second attempt** removed [a reuse that needed no chance](repair-of-system-range-reuses-range-id.md). No allocator can exclude the rest: after an undetected rollback, its disks, memory and bucket equal those of the lost allocation, and a restored clock can too.
+So only a random number separates the two. An exact fix needs the group's identity in replicated state and in every Raft message, including the compact ones. That raises the `Cluster` and `Peer` versions, and was not tried.
+
 **Cost.** Range IDs have gaps after an outage.
 
 **Tests.** `TestLostSplitHidesNoLaterWrite` and `TestKnownIssueLostSplitStopsRightHalf` in internal/node.
