@@ -100,7 +100,7 @@ func (m *Manager) startRefetch(nodeID keyspace.NodeID) {
 }
 
 // listDiscardedWitnesses returns the members of a range that have checked this boot's disk, but whose answers are not kept.
-// dropFloors and a restart discard answers, which an erased replica needs once a later answer reveals it. It requires floors.mutex.
+// A restart discards answers, which an erased replica needs once a later answer reveals it. It requires floors.mutex.
 func (m *Manager) listDiscardedWitnesses(rangeID keyspace.RangeID) (nodeIDs []keyspace.NodeID) {
 	answers := m.floors.answers
 	for _, answer := range answers {
