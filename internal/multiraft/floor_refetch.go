@@ -25,9 +25,6 @@ func (m *Manager) refetchStaleAnswers() {
 				_, _, staleWitnesses := computeFloor(m.NodeID, rangeID, getLocalDescriptor(s), keeper.answers)
 				nodeIDs = append(nodeIDs, staleWitnesses...)
 			}
-			if w.hasUnknownFloor(rangeID) && (s == nil || s.replica.GetState() == nil) {
-				nodeIDs = append(nodeIDs, m.listDiscardedWitnesses(rangeID)...)
-			}
 		})
 	}
 	// A peer's answer counts only after it has recorded this boot.
@@ -97,21 +94,6 @@ func (m *Manager) startRefetch(nodeID keyspace.NodeID) {
 		m.Scheduler.Sleep(remainingVotersPollInterval << backoffShift)
 		m.refetchAnswer(nodeID)
 	})
-}
-
-// listDiscardedWitnesses returns the members of a range that have checked this boot's disk, but whose answers are not kept.
-// A restart discards answers, which an erased replica needs once a later answer reveals it. It requires floors.mutex.
-func (m *Manager) listDiscardedWitnesses(rangeID keyspace.RangeID) (nodeIDs []keyspace.NodeID) {
-	answers := m.floors.answers
-	for _, answer := range answers {
-		for _, member := range answer.Replicas[rangeID].Members {
-			isKept := slices.ContainsFunc(answers, func(kept peerEvidence) bool { return kept.NodeID == member.NodeID })
-			if !isKept && m.peers.IsConfirmedBy(member.NodeID) {
-				nodeIDs = append(nodeIDs, member.NodeID)
-			}
-		}
-	}
-	return nodeIDs
 }
 
 func (m *Manager) refetchAnswer(nodeID keyspace.NodeID) {
