@@ -28,6 +28,16 @@ func isJoint(members []keyspace.Replica) bool {
 	return descriptor.IsJoint()
 }
 
+// ListUnappliedMembershipChanges includes uncommitted entries. Their data is valid until the next call on the Core.
+func (c *Core) ListUnappliedMembershipChanges() (entries []Entry) {
+	for _, entry := range c.log.getEntries(c.applied, c.log.getLastIndex()) {
+		if entry.IsMembershipChange {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
 // isLegalStep reports whether target only changes learners, enters a joint configuration or leaves one.
 // Every quorum of current then intersects every quorum of target.
 func isLegalStep(current, target []keyspace.Replica) bool {

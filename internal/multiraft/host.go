@@ -116,13 +116,20 @@ func (m *Manager) AcquireView(rangeID keyspace.RangeID) (view nodeapi.View, isFo
 	return view, isFound
 }
 
+func (m *Manager) isAbstentionBlocking() (isBlocking bool) {
+	if m.peers.MayHaveStaleRecord() {
+		m.visitSlots(func(s *slot) { isBlocking = isBlocking || s.replica.IsAbstentionBlocking() })
+	}
+	return isBlocking
+}
+
 // GetNodeLoad implements nodeapi.Host.
 func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 	usage, health := m.disk.MeasureUsage(), m.getHealth()
 	load := nodeapi.NodeLoad{
 		DiskLimit: usage.Limit, DiskBytes: m.getAllocatedBytes(), BacklogBytes: usage.BacklogBytes, BacklogLimit: usage.GetBacklogLimit(),
 		IsAtDiskLimit: m.disk.GetState() >= diskbudget.AtLimit, IsDiskStalled: health.IsDiskStalled, IsLeaving: health.IsLeaving,
-		IsUnconfirmed: !m.peers.IsConfirmed(nil) || m.floors.isWaiting.Load(),
+		IsUnconfirmed: !m.peers.IsConfirmed(nil) || m.floors.isWaiting.Load() || m.isAbstentionBlocking(),
 		IsCatchingUp:  m.isCatchingUp(), IsRolledBack: m.peers.GetObjection() != nil,
 		Degradation: health.Report.Verdict, UnreachablePeers: m.peers.ListUnreachablePeers(),
 		IsFreeingSpace:       health.IsFreeingSpace,

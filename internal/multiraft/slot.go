@@ -204,6 +204,12 @@ func (s *slot) IsConfirmed(voters []keyspace.NodeID) bool {
 	return s.worker.manager.peers.IsConfirmed(voters)
 }
 
+func (s *slot) MayHaveStaleRecord() bool { return s.worker.manager.peers.MayHaveStaleRecord() }
+
+func (s *slot) HasQuorumWithoutWitness(members []keyspace.Replica) bool {
+	return s.worker.manager.peers.HasQuorumWithoutWitness(members)
+}
+
 func (s *slot) GetRequiredVoterCount() int {
 	return s.worker.manager.System.GetSystemState().Settings.GetRequiredVoterCount()
 }

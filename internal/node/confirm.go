@@ -55,7 +55,7 @@ func (m *member) confirmDisk(request nodeapi.ConfirmDiskRequest, processID uint6
 }
 
 // revokePreviousMachine keeps the machine that a node has left from confirming the old directory (I13).
-// Only an operator's confirmation needs it: after one by the voters, every majority has a witness of the new boot.
+// Only an operator's confirmation needs it: after one by the voters, a replica abstains if a quorum lacks a witness of the new boot.
 func (m *member) revokePreviousMachine() error {
 	if !m.guard.IsMoved() || m.GetPeers().IsConfirmed(nil) {
 		return nil

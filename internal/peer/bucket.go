@@ -109,7 +109,7 @@ func (m *Manager) recordBoot() bool {
 		return false
 	}
 	m.waitUntilOwner()
-	return m.retryBucketOperation("record this boot in the bucket", func() error {
+	isRecorded := m.retryBucketOperation("record this boot in the bucket", func() error {
 		if m.options.IsMoved {
 			if err := m.putName(fmt.Sprintf(moveNameFormat, m.boot.Number, m.boot.ID), m.getBucketDeadline()); err != nil {
 				return err
@@ -117,6 +117,10 @@ func (m *Manager) recordBoot() bool {
 		}
 		return m.putName(fmt.Sprintf(bootNameFormat, m.boot.Number, m.boot.ID), m.getBucketDeadline())
 	})
+	if isRecorded {
+		m.clearStaleStop()
+	}
+	return isRecorded
 }
 
 // checkMoves fails if this directory has stayed where it was, and a copy of it has continued at another location.

@@ -127,6 +127,7 @@ func (m *Manager) ConfirmByVoters() { m.addEvidence(evidenceOfVoters) }
 // ConfirmByOperator confirms the disk despite any objection of the machine. Other proof still retires the node.
 func (m *Manager) ConfirmByOperator() {
 	m.objection.Store(nil)
+	m.updateStaleRecords(func(records *staleRecords) { *records = staleRecords{} })
 	m.addEvidence(evidenceOfOperator)
 }
 

@@ -178,6 +178,7 @@ func (m *Manager) recordHeartbeat(peer *peerState, message *heartbeat) {
 		}
 		if message.IsWitnessSaved && !peer.hasSavedBoot {
 			peer.hasSavedBoot = true
+			peer.knownBootNumber.Store(m.boot.Number)
 			m.acceptWitness(peer)
 		}
 	}

@@ -99,14 +99,16 @@ type savedState struct {
 	// SyncedSequence exposes a WAL that is older than the rest of its data directory.
 	SyncedSequence uint64 `cbor:"2,keyasint"`
 	// Key 3 was the reason of a retirement.
-	Peers []savedPeer `cbor:"4,keyasint,omitempty"`
+	Peers        []savedPeer  `cbor:"4,keyasint,omitempty"`
+	StaleRecords staleRecords `cbor:"5,keyasint,omitzero"`
 }
 
 type savedPeer struct {
-	ID          keyspace.NodeID `cbor:"1,keyasint"`
-	Address     string          `cbor:"2,keyasint"`
-	Witnessed   position        `cbor:"3,keyasint"`
-	SharesRange bool            `cbor:"4,keyasint,omitempty"`
+	ID              keyspace.NodeID `cbor:"1,keyasint"`
+	Address         string          `cbor:"2,keyasint"`
+	Witnessed       position        `cbor:"3,keyasint"`
+	SharesRange     bool            `cbor:"4,keyasint,omitempty"`
+	KnownBootNumber uint32          `cbor:"5,keyasint,omitempty"`
 }
 
 func encodeSavedState(state *savedState) []byte {

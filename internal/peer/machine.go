@@ -121,13 +121,14 @@ func (m *Manager) RecordSync(sequence uint64) error {
 
 // saveBoot compares the machine's record with the disk, and adds this boot to both.
 // Nobody may learn of a boot that a crash could still erase, or a healthy disk would look rolled back.
-func (m *Manager) saveBoot() error {
+func (m *Manager) saveBoot(inherited staleRecords) error {
 	previous := position{Boot: m.history.getPreviousBoot(), Sequence: m.options.RecoveredSequence}
 	initial := machineRecord{position: previous, nextBootID: m.boot.ID, state: m.verifyMachineRecord(previous.Boot)}
 	if m.options.IsNew {
 		initial.state = recordCurrent
 	}
 	m.machineState = initial.state
+	m.initializeStaleRecords(inherited)
 	if err := m.machine.updateRecord(func(record *machineRecord) { *record = initial }); err != nil {
 		return err
 	}

@@ -38,6 +38,8 @@ type Manager struct {
 	objection   atomic.Pointer[objection]
 	// hasConfirmedRange is set once voters may have confirmed a single replica, which they cannot after isStopping.
 	hasConfirmedRange, isStopping atomic.Bool
+	// minWitnessedNumber is the greater number in staleRecords.
+	minWitnessedNumber atomic.Uint32
 	// nextVersionWarning is in Unix nanoseconds.
 	nextVersionWarning atomic.Int64
 	// minRoundTrip is in nanoseconds.
@@ -60,6 +62,7 @@ type Manager struct {
 	evidenceSource string
 	hasPeerList    bool
 	outcome        bootOutcome
+	staleRecords   staleRecords
 }
 
 type peerTable struct {
@@ -80,6 +83,8 @@ type peerState struct {
 	hasTraffic        atomic.Bool
 	// hasConfirmed follows hasSavedBoot, once this node has the floors that it needs from the peer.
 	hasConfirmed atomic.Bool
+	// knownBootNumber is this node's last boot that the peer has durably recorded.
+	knownBootNumber atomic.Uint32
 
 	// hasSavedBoot is set once the peer has durably recorded this node's current boot.
 	hasSavedBoot bool
@@ -101,7 +106,7 @@ func Start(options Options) (*Manager, error) {
 	if options.RecoveredSequence < saved.SyncedSequence {
 		m.retireNode(fmt.Errorf("%w: WAL sequence %d was synced, but only %d was recovered", ErrRolledBack, saved.SyncedSequence, options.RecoveredSequence))
 	} else {
-		if err := m.saveBoot(); err != nil {
+		if err := m.saveBoot(saved.StaleRecords); err != nil {
 			return nil, fmt.Errorf("record boot %d: %w", m.boot.Number, err)
 		}
 		m.isConfirmed.Store(options.IsNew)
@@ -151,6 +156,7 @@ func newManager(options Options, saved *savedState) *Manager {
 			peer.savedAddress = record.Address
 		}
 		peer.witnessed, peer.savedBoot = record.Witnessed, record.Witnessed.Boot
+		peer.knownBootNumber.Store(record.KnownBootNumber)
 		table.byID[peer.id], table.sorted = peer, append(table.sorted, peer)
 	}
 	m.peers.Store(table)

@@ -19,8 +19,8 @@ type shutdownRecords struct {
 	hasObjects bool
 	// stoppedNumber is the last boot of this disk with a stop object, and foreignNumber the last other boot that resumed.
 	stoppedNumber, foreignNumber uint32
-	// recordedNumber is the last boot of this disk with a boot object.
-	recordedNumber uint32
+	// recordedNumber is the last boot of this disk with a boot object, and resumedNumber the last with a resume object.
+	recordedNumber, resumedNumber uint32
 }
 
 // addName fails if the object proves a rollback.
@@ -28,7 +28,9 @@ func (r *shutdownRecords) addName(baseName string, history bootHistory) error {
 	r.hasObjects = true
 	var seen position
 	_, err := fmt.Sscanf(baseName, resumeNameFormat, &seen.Boot.Number, &seen.Boot.ID)
-	if err == nil && !history.containsBoot(seen.Boot) {
+	if err == nil && history.containsBoot(seen.Boot) {
+		r.resumedNumber = max(r.resumedNumber, seen.Boot.Number)
+	} else if err == nil {
 		r.foreignNumber = max(r.foreignNumber, seen.Boot.Number)
 	}
 	_, err = fmt.Sscanf(baseName, bootNameFormat, &seen.Boot.Number, &seen.Boot.ID)
@@ -46,7 +48,11 @@ func (r *shutdownRecords) addName(baseName string, history bootHistory) error {
 
 // resumeAfterShutdown takes the records of a complete listing. It reports false if the node is retired.
 func (m *Manager) resumeAfterShutdown(records shutdownRecords) bool {
-	if !records.hasObjects || records.foreignNumber > records.stoppedNumber {
+	if !records.hasObjects {
+		return true
+	}
+	if records.foreignNumber > records.stoppedNumber {
+		m.clearStaleStop()
 		return true
 	}
 	if current := m.objection.Load(); current != nil && current.isOfLaterBoot {
@@ -57,13 +63,16 @@ func (m *Manager) resumeAfterShutdown(records shutdownRecords) bool {
 		}
 	}
 	isStopped := records.stoppedNumber > 0 && records.stoppedNumber == m.history.getLastUsedNumber()
-	if !isStopped && m.machineState != recordStopped {
-		return true
-	}
-	if !m.retryBucketOperation("record this boot in the bucket", m.RecordResume) {
+	isStopped = isStopped || m.machineState == recordStopped
+	// If the boots since the shutdown never reached the bucket, the stop object would confirm a copy, but not this disk.
+	isStopValid := records.stoppedNumber > 0 && records.stoppedNumber >= max(records.recordedNumber, records.resumedNumber)
+	if (isStopped || isStopValid) && !m.retryBucketOperation("record this boot in the bucket", m.RecordResume) {
 		return false
 	}
-	m.addEvidence(evidenceOfShutdown)
+	if m.clearStaleStop(); isStopped {
+		m.clearMoveAfterShutdown()
+		m.addEvidence(evidenceOfShutdown)
+	}
 	return true
 }
 

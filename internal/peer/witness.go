@@ -69,10 +69,12 @@ func (m *Manager) captureState() savedState {
 	state := savedState{History: slices.Clone(m.history), SyncedSequence: m.options.GetSyncedSequence()}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	state.History[len(state.History)-1].bootOutcome = m.outcome
+	state.History[len(state.History)-1].bootOutcome, state.StaleRecords = m.outcome, m.staleRecords
 	for _, peer := range m.listPeers() {
 		address := m.GetAddress(peer.id)
-		state.Peers = append(state.Peers, savedPeer{ID: peer.id, Address: address, Witnessed: peer.witnessed, SharesRange: peer.sharesRange})
+		state.Peers = append(state.Peers, savedPeer{
+			ID: peer.id, Address: address, Witnessed: peer.witnessed, SharesRange: peer.sharesRange, KnownBootNumber: peer.knownBootNumber.Load(),
+		})
 	}
 	return state
 }

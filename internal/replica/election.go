@@ -160,7 +160,7 @@ func (r *Replica) tickCandidate() bool {
 	if now.Before(r.election.campaignAt) || r.isElectionSyncing() {
 		return true
 	}
-	if r.isDamaged && !r.shouldReplicateTail() || r.defersToOtherVoters() {
+	if r.isDamaged && !r.shouldReplicateTail() || r.defersToOtherVoters() || r.isConfirmed && r.mustAbstain() {
 		r.announceNotLeader()
 		return true
 	}

@@ -271,11 +271,15 @@ func (hostAdapter) NotifyChange()                                  {}
 func (hostAdapter) StartDigest(_ rangestate.DigestID, view View)   { view.Release() }
 func (hostAdapter) StartMethod(call *kv.Call, _ *rangestate.State) { call.Response = kv.Response{} }
 func (a hostAdapter) GetTime() time.Time                           { return a.h.group.now }
-func (a hostAdapter) IsConfirmed([]keyspace.NodeID) bool           { return !a.h.isUnconfirmed }
-func (a hostAdapter) IsFreeingSpace(keyspace.NodeID) bool          { return false }
-func (a hostAdapter) ReportUpload()                                {}
-func (a hostAdapter) AdmitProposal(int64) bool                     { return !a.h.isDiskFull }
-func (a hostAdapter) ScheduleProcessing()                          { a.h.isDirty = true }
+func (a hostAdapter) MayHaveStaleRecord() bool                     { return false }
+func (a hostAdapter) HasQuorumWithoutWitness([]keyspace.Replica) bool {
+	return false
+}
+func (a hostAdapter) IsConfirmed([]keyspace.NodeID) bool  { return !a.h.isUnconfirmed }
+func (a hostAdapter) IsFreeingSpace(keyspace.NodeID) bool { return false }
+func (a hostAdapter) ReportUpload()                       {}
+func (a hostAdapter) AdmitProposal(int64) bool            { return !a.h.isDiskFull }
+func (a hostAdapter) ScheduleProcessing()                 { a.h.isDirty = true }
 
 func (a hostAdapter) MayHaveLostRights(startTime time.Time) bool {
 	a.h.checkedWaitTime = a.h.group.now.Sub(startTime)

@@ -41,6 +41,10 @@ type Host interface {
 	ReportUpload()
 	// IsConfirmed reports whether the local disk is known not to be behind what the voters saw of it (I11). Nil stands for any voters.
 	IsConfirmed(voters []keyspace.NodeID) bool
+	// MayHaveStaleRecord reports whether the bucket or a former machine may still confirm an earlier copy of the local disk.
+	MayHaveStaleRecord() bool
+	// HasQuorumWithoutWitness reports whether that copy and the nodes that would accept it are a quorum of members.
+	HasQuorumWithoutWitness(members []keyspace.Replica) bool
 	// GetRequiredVoterCount returns the number of voters below which a range refuses writes.
 	GetRequiredVoterCount() int
 	// GetRestoreFence returns what the node's copy of the system state says of a restore.

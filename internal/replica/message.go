@@ -121,6 +121,9 @@ func (r *Replica) findNode(id keyspace.ReplicaID) keyspace.NodeID {
 }
 
 func (r *Replica) sendMessage(message *consensus.Message, afterSync bool) {
+	if message = r.applyAbstention(message); message == nil {
+		return
+	}
 	isVoteResponse := message.Kind == consensus.MessagePreVoteResponse || message.Kind == consensus.MessageVoteResponse
 	// The replica's own vote needs time too, of which a slow pre-vote may have left none.
 	if isVoteResponse && !message.IsRejected || message.Kind == consensus.MessageVote {

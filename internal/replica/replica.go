@@ -229,6 +229,12 @@ func (r *Replica) MarkSynced(token SyncToken) {
 	if token.groupNumber != r.groupNumber {
 		return
 	}
+	if r.mustAbstain() {
+		// The sync would count as a leader's own acknowledgement, or as a candidate's own vote.
+		r.group.StepDown()
+		r.host.ScheduleProcessing()
+		return
+	}
 	committedCount := r.group.CountCommitted()
 	// A leader's sync usually precedes the acknowledgements, and then causes no work.
 	if r.group.MarkSynced(token.value); !r.isLeader || r.group.CountCommitted() != committedCount {

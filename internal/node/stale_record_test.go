@@ -1,0 +1,185 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/vfs"
+)
+
+// staleRecordCluster has a range that ends up on restarted, holder and absent. The last sees no new boot of the first.
+type staleRecordCluster struct {
+	*nodetest.Cluster
+	restarted, holder, absent *nodetest.Member
+	// removed has left the range.
+	removed *nodetest.Member
+	// diskCopy is from a clean shutdown of restarted.
+	diskCopy *vfs.Memory
+}
+
+func (c *staleRecordCluster) stopAndCopyDisk() {
+	c.restarted.RecordShutdown(c.GetDeadline())
+	c.KillNode(c.restarted)
+	c.diskCopy = c.restarted.Disk.Clone()
+}
+
+func (c *staleRecordCluster) startInOutage() {
+	c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+	c.StartNode(c.restarted)
+	c.Sleep(5 * time.Second)
+}
+
+func (c *staleRecordCluster) moveReplica(receiver *nodetest.Member) {
+	c.Sleep(2 * time.Second)
+	c.RequireNoError(admin.MoveReplica(c.Router, c.ListRanges()[0].Descriptor.ID, c.removed.GetNodeID(), receiver.GetNodeID(), c.GetDeadline()))
+	c.Sleep(time.Second)
+}
+
+func (c *staleRecordCluster) executeRequest(kind kv.Kind, value []byte) kv.Response {
+	return c.Router.Execute(kv.Request{Kind: kind, Key: []byte("key"), Value: value}, c.Now().Add(10*time.Second))
+}
+
+// requireNoLoss starts the two nodes that lack the put.
+func (c *staleRecordCluster) requireNoLoss(t *testing.T, put kv.Response) {
+	t.Helper()
+	c.StartNode(c.restarted)
+	c.StartNode(c.absent)
+	c.Sleep(20 * time.Second)
+	if get := c.executeRequest(kv.KindGet, nil); put.Status == kv.StatusOK && get.Status != kv.StatusRetry && string(get.Value) != "current" {
+		t.Fatalf("a get returned status %q and value %q after an acknowledged put", get.Status, get.Value)
+	}
+}
+
+func runWithSpareNode(t *testing.T, test func(*staleRecordCluster)) {
+	nodetest.Run(t, nodetest.Options{NodeCount: 4, Settings: []string{"auto_balance=false"}}, func(cluster *nodetest.Cluster) {
+		cluster.PutValue("stale", "key")
+		cluster.Sleep(5 * time.Second)
+		descriptor := cluster.ListRanges()[0].Descriptor
+		spareIndex := slices.IndexFunc(cluster.Nodes, func(member *nodetest.Member) bool {
+			_, isMember := descriptor.FindReplicaOnNode(member.GetNodeID())
+			return !isMember
+		})
+		nodes := slices.Concat(cluster.Nodes[spareIndex:], cluster.Nodes[:spareIndex])
+		c := &staleRecordCluster{Cluster: cluster, absent: nodes[0], holder: nodes[1], removed: nodes[2], restarted: nodes[3]}
+		test(c)
+	})
+}
+
+func runWithStaleStop(t *testing.T, test func(*testing.T, *staleRecordCluster)) {
+	for name, prepare := range map[string]func(*staleRecordCluster){
+		"voter replaced before the start": func(c *staleRecordCluster) {
+			c.stopAndCopyDisk()
+			c.moveReplica(c.absent)
+			c.KillNode(c.absent)
+			c.startInOutage()
+		},
+		"voter replaced after a later crash": func(c *staleRecordCluster) {
+			c.stopAndCopyDisk()
+			c.startInOutage()
+			c.KillNode(c.restarted)
+			c.moveReplica(c.absent)
+			c.KillNode(c.absent)
+			c.startInOutage()
+		},
+		"move onto the node": func(c *staleRecordCluster) {
+			c.restarted, c.absent = c.absent, c.restarted
+			c.stopAndCopyDisk()
+			c.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, c.restarted, c.absent)
+			c.startInOutage()
+			c.moveReplica(c.restarted)
+			c.KillNode(c.absent)
+			c.SetLinkFaults(nodetest.LinkFaults{}, c.restarted, c.absent)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithSpareNode(t, func(c *staleRecordCluster) {
+				prepare(c)
+				test(t, c)
+			})
+		})
+	}
+}
+
+func TestStaleStopObjectLosesNoWrite(t *testing.T) {
+	runWithStaleStop(t, func(t *testing.T, c *staleRecordCluster) {
+		put := c.executeRequest(kv.KindPut, []byte("current"))
+		c.KillNode(c.holder)
+		c.KillNode(c.removed)
+		c.CutPower(c.restarted)
+		c.restarted.Disk, c.restarted.IsStopAllowed = c.diskCopy, true
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.requireNoLoss(t, put)
+	})
+}
+
+func TestRecordOfFormerMachineLosesNoWrite(t *testing.T) {
+	runWithSpareNode(t, func(c *staleRecordCluster) {
+		c.KillNode(c.restarted)
+		formerMachine, formerAddress := c.restarted.TakeSnapshot(), c.restarted.Address
+		c.CutPower(c.restarted)
+		c.restarted.Address = "moved-" + formerAddress
+		c.StartNode(c.restarted)
+		c.Sleep(10 * time.Second)
+		c.KillNode(c.restarted)
+		c.moveReplica(c.absent)
+		// Without the bucket, the lease must come from the system range.
+		c.RequireNoError(admin.MoveReplica(c.Router, keyspace.SystemRangeID, c.removed.GetNodeID(), c.absent.GetNodeID(), c.GetDeadline()))
+		c.Sleep(time.Second)
+		c.KillNode(c.absent)
+		c.StartNode(c.restarted)
+		put := c.executeRequest(kv.KindPut, []byte("current"))
+		for _, member := range []*nodetest.Member{c.holder, c.removed, c.restarted} {
+			c.KillNode(member)
+		}
+		c.restarted.RestoreSnapshot(formerMachine, true)
+		c.restarted.Address, c.restarted.IsStopAllowed = formerAddress, true
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.requireNoLoss(t, put)
+	})
+}
+
+func TestMoveAfterCleanShutdownNeedsNoNewWitness(t *testing.T) {
+	runWithSpareNode(t, func(c *staleRecordCluster) {
+		c.stopAndCopyDisk()
+		c.CutPower(c.restarted)
+		c.moveReplica(c.absent)
+		c.KillNode(c.absent)
+		c.restarted.Address = "moved-" + c.restarted.Address
+		c.StartNode(c.restarted)
+		c.PutValue("current", "key")
+		c.RequireContents()
+	})
+}
+
+func TestAbstentionEnds(t *testing.T) {
+	for name, endAbstention := range map[string]func(*staleRecordCluster){
+		"bucket": func(c *staleRecordCluster) { c.Bucket.SetFaults(objstore.Faults{}) },
+		"operator": func(c *staleRecordCluster) {
+			c.RequireNoError(admin.ConfirmDisks(c.Router, []keyspace.NodeID{c.restarted.GetNodeID()}, false, c.GetDeadline()))
+		},
+		"witness before a crash": func(c *staleRecordCluster) {
+			c.StartNode(c.absent)
+			c.Sleep(3 * time.Second)
+			c.KillNode(c.absent)
+			c.KillNode(c.restarted)
+			c.StartNode(c.restarted)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithStaleStop(t, func(t *testing.T, c *staleRecordCluster) {
+				if c.Sleep(2 * time.Second); findProblem(c.Cluster, "disk_unconfirmed").Code == "" {
+					t.Errorf("status lacks disk_unconfirmed: %+v", c.GetStatus().ListProblems())
+				}
+				endAbstention(c)
+				c.PutValue("current", "key")
+				c.RequireContents()
+			})
+		})
+	}
+}
