@@ -44,4 +44,6 @@ type GetRoutesResponse struct {
 	CanAvoidBucket bool `cbor:"8,keyasint,omitempty"`
 	// CanReauthorize is set if the node reads Request.Authorization.
 	CanReauthorize bool `cbor:"9,keyasint,omitempty"`
+	// CanWritesAvoidBucket is set if the node also reads Request.AvoidsBucket of a conditional write.
+	CanWritesAvoidBucket bool `cbor:"10,keyasint,omitempty"`
 }

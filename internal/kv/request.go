@@ -80,6 +80,7 @@ type Request struct {
 	IsAmbiguous bool
 
 	// AvoidsBucket makes a get that would wait for the bucket fail with NeedsBucketResponse. A router clears it for a node that lacks support.
+	// A router also sets it in the attempts of a conditional write, until one gets that response.
 	AvoidsBucket bool
 
 	End       []byte // scans and range deletions: the exclusive upper bound; empty means none

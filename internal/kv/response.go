@@ -81,7 +81,7 @@ type Response struct {
 	Message string
 }
 
-// NeedsBucketResponse answers a get with AvoidsBucket whose key is neither hot nor cached.
+// NeedsBucketResponse answers a request with AvoidsBucket whose key is neither hot nor cached.
 var NeedsBucketResponse = Response{Status: StatusRetry, Message: "the key needs a read from the bucket"}
 
 // NeedsBucket reports whether r is NeedsBucketResponse.

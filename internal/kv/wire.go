@@ -130,8 +130,8 @@ func ReadRequest(reader *codec.Reader, request *Request) (tag uint64) {
 	if request.Kind = Kind(reader.ReadUint8()); request.Kind&relayBit != 0 {
 		request.Kind, request.BypassedLeader = request.Kind&^relayBit, keyspace.NodeID(reader.ReadUint32())
 	}
-	if request.Kind == KindGet|avoidsBucketBit {
-		request.Kind, request.AvoidsBucket = KindGet, true
+	if kind := request.Kind ^ avoidsBucketBit; kind == KindGet || kind == KindPut || kind == KindDelete {
+		request.Kind, request.AvoidsBucket = kind, true
 	}
 	request.RangeID = keyspace.RangeID(reader.ReadUvarint())
 	request.Key = reader.ReadBytes()

@@ -35,6 +35,10 @@ type lookupMemory struct {
 	isCold      bool
 }
 
+// getLookupCallBytes adds the expected value. In getCallBytes, that of one waiting call could exceed a small budget,
+// which would refuse all other writes.
+func getLookupCallBytes(call *kv.Call) int64 { return getCallBytes(call) + int64(len(call.Expected)) }
+
 func (l *lookupMemory) Reserve(size int, isCold bool) bool {
 	if isCold && !l.isCold {
 		l.isCold = true
@@ -47,7 +51,7 @@ func (l *lookupMemory) Reserve(size int, isCold bool) bool {
 
 // admitWaiter has a budget of its own, so that the waiters of one key do not keep other keys from their lookups.
 func (l *lookupMemory) admitWaiter(call *kv.Call) bool {
-	byteCount := getCallBytes(call)
+	byteCount := getLookupCallBytes(call)
 	if l.budget.waiterBytes.Add(byteCount) > l.maxColdCallBytes/2 {
 		l.budget.waiterBytes.Add(-byteCount)
 		return false
@@ -63,10 +67,10 @@ func (l *lookupMemory) Release() {
 }
 
 func (s *slot) StartLookup(latch *replica.Latch, view replica.View) (admitWaiter func(*kv.Call) bool) {
-	m := s.worker.manager
+	m, avoidsBucket := s.worker.manager, latch.GetCall().AvoidsBucket
 	memory := &lookupMemory{
 		Reservation: m.lookups.values.NewReservation(), budget: m.lookups,
-		callBytes: getCallBytes(latch.GetCall()), maxColdCallBytes: min(m.getCallBudgets()) / 2,
+		callBytes: getLookupCallBytes(latch.GetCall()), maxColdCallBytes: min(m.getCallBudgets()) / 2,
 	}
 	finishLookup := func(lookup kv.Response) {
 		s.run(func(r *replica.Replica) { r.FinishLookup(latch, lookup) })
@@ -75,7 +79,11 @@ func (s *slot) StartLookup(latch *replica.Latch, view replica.View) (admitWaiter
 	}
 	s.newReadTask(view).startRead(finishLookup, func() (kv.Response, error) {
 		for deadline := m.getDeadline(responsebudget.QueueTimeout); ; {
-			response, err := m.getValue(latch.GetKey(), view, readMemory{memory}, false)
+			response, err := m.getValue(latch.GetKey(), view, readMemory{memory}, avoidsBucket)
+			if avoidsBucket && response.IsCold && errors.Is(err, table.ErrNotAdmitted) {
+				// Lookups that wait for the bucket may hold the memory.
+				return kv.NeedsBucketResponse, nil
+			}
 			if !errors.Is(err, table.ErrNotAdmitted) || !memory.PrepareRepeat()(deadline) {
 				return response, err
 			}

@@ -135,3 +135,41 @@ func TestColdConditionalWritesDoNotExhaustTheCallBudget(t *testing.T) {
 		c.RequireNoError(response.GetError())
 	})
 }
+
+func TestColdConditionalWritesDoNotFillTheWindowOfHotOnes(t *testing.T) {
+	for _, keyCount := range []int{1, 24} {
+		nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+			for index := range keyCount {
+				c.PutValue("old", fmt.Sprint("cold/", index))
+			}
+			c.TierAll()
+			c.EvictAll()
+			c.PutValue("old", "hot")
+			c.Bucket.SetFaults(objstore.Faults{LatencyP50: 2 * time.Second})
+			deletion := kv.Request{Kind: kv.KindDelete, Condition: kv.ConditionEquals, Expected: make([]byte, 1<<20)}
+			operations, pendingCount := make([]router.Operation, 24), 24
+			for index := range operations {
+				deletion.Key = []byte(fmt.Sprint("cold/", index%keyCount))
+				operations[index].Request = deletion
+				operations[index].Completer = router.CompleterFunc(func(*router.Operation) { pendingCount-- })
+			}
+			// This write alone fills a window, whatever the leader's budgets.
+			first := &operations[0].Request
+			first.Kind, first.Value, first.Expected = kv.KindPut, make([]byte, kv.MaxValueSize), make([]byte, kv.MaxValueSize)
+			for index := range operations {
+				c.Router.Submit(&operations[index])
+			}
+			c.Sleep(100 * time.Millisecond)
+			update := kv.Request{Kind: kv.KindPut, Key: []byte("hot"), Value: []byte("old"), Condition: kv.ConditionPresent}
+			response := c.Router.Execute(update, c.Now().Add(500*time.Millisecond))
+			c.RequireNoError(response.GetError())
+			c.Bucket.SetFaults(objstore.Faults{})
+			c.WaitUntil("the cold writes complete", func() bool { return pendingCount == 0 })
+			for index := range operations {
+				if status := operations[index].Response.Status; status != kv.StatusConditionFailed {
+					t.Errorf("cold write %d has status %v, expected a failed condition", index, status)
+				}
+			}
+		})
+	}
+}

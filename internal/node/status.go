@@ -35,7 +35,7 @@ func (m *member) getRoutes(request kv.GetRoutesRequest) (kv.GetRoutesResponse, e
 	return kv.GetRoutesResponse{
 		ClusterID: m.identity.ClusterID, Routes: m.Directory.SelectRoutes(request),
 		Addresses: addresses, AddressDigest: digest, CanRelay: true, CanDecompress: true, CanAvoidBucket: true, CanReauthorize: true,
-		NodeID: m.identity.NodeID,
+		CanWritesAvoidBucket: true, NodeID: m.identity.NodeID,
 	}, nil
 }
 

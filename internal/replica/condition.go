@@ -59,9 +59,12 @@ func (r *Replica) acquireLatch(call *kv.Call) {
 }
 
 func (r *Replica) addWaiter(latch *Latch, call *kv.Call) {
-	if latch.admitWaiter == nil || latch.admitWaiter(call) {
+	switch {
+	case latch.admitWaiter != nil && call.AvoidsBucket && !latch.call.AvoidsBucket:
+		r.host.CompleteCall(call, kv.NeedsBucketResponse)
+	case latch.admitWaiter == nil || latch.admitWaiter(call):
 		latch.waiters = append(latch.waiters, call)
-	} else {
+	default:
 		r.refuseCall(call, kv.StatusRetry, "too many writes are waiting for the lookups of conditional writes")
 	}
 }
@@ -125,6 +128,9 @@ func (r *Replica) FinishLookup(latch *Latch, lookup kv.Response) {
 			r.host.CompleteCall(call, kv.NewErrorResponse(denial))
 		case haveUsersChanged && call.Authorization == nil:
 			r.refuseCall(call, kv.StatusRetry, "the users changed while the write waited")
+		case isConditional && lookup.NeedsBucket() && !call.AvoidsBucket:
+			// The router of an earlier release would not retry after lookup.
+			r.refuseCall(call, kv.StatusRetry, "the write waited for a lookup that avoided the bucket")
 		case isConditional && lookup.Status != kv.StatusOK && lookup.Status != kv.StatusNotFound:
 			r.host.CompleteCall(call, lookup)
 		case isConditional && !isConditionMet(call, lookup):

@@ -120,3 +120,22 @@ func TestChangeOfUsersDoesNotRefuseLaterWritesOfAContendedKey(t *testing.T) {
 		g.requireResponse(later, kv.StatusOK, "")
 	})
 }
+
+func TestOnlyWritesThatAvoidTheBucketGetNeedsBucket(t *testing.T) {
+	runLedGroup(t, func(g *testGroup) {
+		submitSwap := func(key string, avoidsBucket bool) *kv.Call {
+			swap := g.newSwap(key, "a", "b")
+			swap.AvoidsBucket = avoidsBucket
+			return g.a.submitRequest(swap)
+		}
+		holder, waiter := submitSwap("k", true), submitSwap("k", false)
+		g.a.FinishLookup(g.a.lookups[0], kv.NeedsBucketResponse)
+		if g.requireResponse(waiter, kv.StatusRetry, ""); waiter.Response.NeedsBucket() || !holder.Response.NeedsBucket() {
+			t.Errorf("the holder got %q and the waiter %q, expected NeedsBucket only for the holder", holder.Response.Message, waiter.Response.Message)
+		}
+		submitSwap("l", false)
+		if waiter = submitSwap("l", true); !waiter.Response.NeedsBucket() {
+			t.Error("a write with AvoidsBucket waits for a lookup without it")
+		}
+	})
+}

@@ -88,12 +88,13 @@ type connection struct {
 	pacer       pacer
 	sequence    uint64
 
-	canRelay            bool
-	canAvoidBucket      bool
-	canReauthorize      bool
-	isHandshakeQueued   bool
-	isHandshakeInFlight bool
-	handshakeTime       time.Time
+	canRelay             bool
+	canAvoidBucket       bool
+	canWritesAvoidBucket bool
+	canReauthorize       bool
+	isHandshakeQueued    bool
+	isHandshakeInFlight  bool
+	handshakeTime        time.Time
 
 	nodeStamp     kv.Stamp // the node's clock in its newest frame
 	nodeStampTime time.Time
@@ -243,6 +244,7 @@ func (c *connection) finishHandshake(response *kv.Response) {
 	case c.state == stateFailed:
 	case err == nil:
 		c.state, c.canRelay, c.canAvoidBucket, c.canReauthorize = stateReady, cluster.CanRelay, cluster.CanAvoidBucket, cluster.CanReauthorize
+		c.canWritesAvoidBucket = cluster.CanWritesAvoidBucket
 		c.isCompressing.Store(cluster.CanDecompress && !c.isLocal && !isLoopback(c.address))
 	case c.state != stateReady:
 		c.setFailure(err)

@@ -251,6 +251,11 @@ func (r *Router) handleResponse(operation *Operation, source *connection, now ti
 		operation.markAmbiguous()
 		r.retryLater(operation, now)
 	case kv.StatusRetry:
+		if response.NeedsBucket() && operation.Request.Kind.IsWrite() {
+			attempts.refusedBy, attempts.mayWaitForBucket = nil, true
+			r.retryNow(operation, now)
+			return
+		}
 		if response.NeedsBucket() {
 			operation.complete()
 			return

@@ -40,6 +40,8 @@ type attemptState struct {
 	isAmbiguous bool
 	// hasAcceptedStamp is set while Request.Stamp is one that the range offered.
 	hasAcceptedStamp bool
+	// mayWaitForBucket puts a conditional write in classColdConditional.
+	mayWaitForBucket bool
 	redirectCount    uint8 // retries since the last backoff
 	stallCount       uint8
 	rotation         uint32        // selects among the nodes that are not the known leader

@@ -35,6 +35,7 @@ func (c *relayedCall) CompleteCall(call *kv.Call) {
 	if call.Response.Status == kv.StatusNotLeader && route != nil && route.Leader == leader && c.isReachable(leader) {
 		now := r.scheduler.Now()
 		operation := &Operation{Request: call.Request, Deadline: now.Add(relayTimeout), Completer: c, isRelayed: true}
+		operation.attempts.mayWaitForBucket = !call.AvoidsBucket
 		if operation.Request.BypassedLeader = 0; operation.isMethod() {
 			operation.Deadline = now.Add(relayMethodTimeout)
 		}

@@ -129,7 +129,7 @@ func (c *connection) encodeFrame(now time.Time, sendable *sendQueues) *frameBuff
 			}
 			for _, operation := range chunk {
 				c.beginAttempt(operation, stamp)
-				frame.data = c.appendRequest(frame.data, c.inFlight.addOperation(operation, c.tick), &operation.Request)
+				frame.data = c.appendRequest(frame.data, c.inFlight.addOperation(operation, c.tick), class, &operation.Request)
 			}
 		}
 		c.queued.removeFirst(class, len(sendable[class]))
@@ -141,7 +141,11 @@ func (c *connection) encodeFrame(now time.Time, sendable *sendQueues) *frameBuff
 }
 
 // appendRequest leaves request.Authorization in place, since the next attempt may go to a node that reads it.
-func (c *connection) appendRequest(frame []byte, tag uint64, request *kv.Request) []byte {
+func (c *connection) appendRequest(frame []byte, tag uint64, class requestClass, request *kv.Request) []byte {
+	if class == classConditional && (request.Kind == kv.KindPut || request.Kind == kv.KindDelete) {
+		attempt := *request
+		attempt.AvoidsBucket, request = c.canWritesAvoidBucket, &attempt
+	}
 	if !c.canReauthorize {
 		anonymous := *request
 		anonymous.Authorization = nil

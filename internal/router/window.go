@@ -11,10 +11,11 @@ import (
 type requestClass uint8
 
 const (
-	classUrgent      requestClass = iota // see kv.Method
-	classMethod                          // may wait for other methods, but is too small to fill its window
-	classLargeMethod                     // such as a snapshot offer, which is answered after the whole transfer
-	classConditional                     // may wait for the bucket
+	classUrgent          requestClass = iota // see kv.Method
+	classMethod                              // may wait for other methods, but is too small to fill its window
+	classLargeMethod                         // such as a snapshot offer, which is answered after the whole transfer
+	classConditional                         // is refused if it would wait for the bucket, unless the node lacks support
+	classColdConditional                     // follows that refusal
 	classData
 	classCount
 )
@@ -30,6 +31,8 @@ func (o *Operation) getClass() requestClass {
 		return classLargeMethod
 	case o.isMethod():
 		return classMethod
+	case o.Request.Condition != kv.ConditionNone && o.attempts.mayWaitForBucket:
+		return classColdConditional
 	case o.Request.Condition != kv.ConditionNone:
 		return classConditional
 	default:
