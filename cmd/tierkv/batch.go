@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/rpc"
 )
@@ -73,9 +74,10 @@ type batchRun struct {
 	size      int
 	window    rpc.Window
 	// counts has the number of results by exit code.
-	counts      [exitOutcomeUnknown + 1]int
-	hasWritten  bool
-	lastPrinted int
+	counts             [exitOutcomeUnknown + 1]int
+	hasWritten         bool
+	hasRequestedRoutes bool
+	lastPrinted        int
 }
 
 // batchLine is one input line. err is set if it is invalid, and then it is not sent.
@@ -178,7 +180,13 @@ func (b *batchRun) runLines() error {
 			requests = append(requests, line.request)
 		}
 	}
-	responses, largestSize := rpc.ExecuteBatch(b.ctx, b.router, requests, b.getStepDeadline()), 0
+	deadline := b.getStepDeadline()
+	if !b.hasRequestedRoutes && len(requests) > 0 && requests[0].Kind.IsWrite() {
+		// Without routes, all values would go to any node, and then again to the leaders. The writes report a failure.
+		b.hasRequestedRoutes = true
+		_ = b.router.LoadRoutes(keyspace.UserSpan, deadline)
+	}
+	responses, largestSize := rpc.ExecuteBatch(b.ctx, b.router, requests, deadline), 0
 	var failure, printErr error
 	for _, line := range b.lines {
 		var response kv.Response

@@ -3,8 +3,10 @@ package main
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
@@ -89,4 +91,18 @@ func FuzzParseWriteLine(f *testing.F) {
 			t.Errorf("line %q gave %+v", line, request)
 		}
 	})
+}
+
+func TestFirstBatchIsSentWithRoutes(t *testing.T) {
+	var attemptCount atomic.Int64
+	startModelCluster(t).SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+		if call.Kind.IsWrite() && call.RangeID == 0 {
+			attemptCount.Add(1)
+		}
+		call.Complete(serve())
+	})
+	requireExitCode(t, t.Context(), "batch write", `{"key":"a","value":"1"}`, exitSuccess)
+	if count := attemptCount.Load(); count != 0 {
+		t.Errorf("the write was sent %d times without a route, expected 0", count)
+	}
 }
