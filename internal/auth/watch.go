@@ -34,3 +34,15 @@ func WatchRights(ctx context.Context, checkRights func() error) (_ context.Conte
 		cancel(nil)
 	}
 }
+
+// AdoptDenial replaces the refusal of a request that WatchRights has cancelled. One that may have had an effect keeps its outcome.
+func AdoptDenial(ctx context.Context, response kv.Response) kv.Response {
+	if response.Status != kv.StatusRetry {
+		return response
+	}
+	cause := context.Cause(ctx)
+	if status := kv.GetStatus(cause); status == kv.StatusDenied || status == kv.StatusUnauthenticated {
+		return kv.NewErrorResponse(cause)
+	}
+	return response
+}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/rpc"
@@ -96,6 +97,7 @@ func (s *kvService) BatchWrite(ctx context.Context, batch *tierkvv1.BatchWriteRe
 	}
 	results := make([]*tierkvv1.Result, len(requests))
 	for i, response := range rpc.ExecuteBatch(ctx, s.router, requests, getDeadline(ctx)) {
+		response = auth.AdoptDenial(ctx, response)
 		results[i] = newResult(convertError(response.GetError(), refusedWriteCode))
 	}
 	return &tierkvv1.BatchWriteResponse{Results: results}, nil

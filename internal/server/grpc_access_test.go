@@ -78,3 +78,19 @@ func TestForwardedWritesCarryTheirAuthorization(t *testing.T) {
 	})
 	requireCode(t, err, codes.OK)
 }
+
+func TestCancelledBatchWriteReportsRevocation(t *testing.T) {
+	var users authtest.Users
+	service := &kvService{router: rpctest.StartCluster(t).NewRouter(t)}
+	batch := &tierkvv1.BatchWriteRequest{Writes: []*tierkvv1.Write{{Kind: &tierkvv1.Write_Put{Put: &tierkvv1.PutRequest{Key: []byte("k")}}}}}
+	_, err := authorizeCall(auth.NewContext(t.Context(), users.NewCaller()), batch, nil, func(ctx context.Context, _ any) (any, error) {
+		users.DeleteUser()
+		<-ctx.Done()
+		response, err := service.BatchWrite(ctx, batch)
+		if results := response.GetResults(); len(results) != 1 || codes.Code(results[0].GetCode()) != codes.Unauthenticated {
+			t.Errorf("the results are %v, expected one with Unauthenticated", results)
+		}
+		return response, err
+	})
+	requireCode(t, err, codes.OK)
+}

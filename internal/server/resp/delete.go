@@ -75,5 +75,5 @@ func (s *session) executeDeletion(request kv.Request) kv.Response {
 		ctx, stopWatch = auth.WatchRights(ctx, checkRights)
 		defer stopWatch()
 	}
-	return rpc.Execute(ctx, s.batch.Router, request, deadline)
+	return auth.AdoptDenial(ctx, rpc.Execute(ctx, s.batch.Router, request, deadline))
 }

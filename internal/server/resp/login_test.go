@@ -41,6 +41,7 @@ func TestAcceptedCommandsEndWithTheirUsersRights(t *testing.T) {
 		{"GET a\n", kv.StatusOK, 0},
 		{"GET a\n", kv.StatusRetry, 0},
 		{"SET a 1\n", kv.StatusRetry, 0},
+		{"DELRANGE a b\n", kv.StatusRetry, 0},
 	} {
 		// On a real clock, the periodic check of rights can cancel an attempt in flight, whose outcome is then unknown.
 		runWithFakeClock(t, func(t *testing.T, cluster *kvtest.Cluster, clusterRouter *router.Router) {
@@ -61,6 +62,8 @@ func TestAcceptedCommandsEndWithTheirUsersRights(t *testing.T) {
 			if int(okCount.Load()) != test.expectedOKCount || strings.Count(replies, "-NOAUTH") != strings.Count(test.input, "\n")-test.expectedOKCount {
 				t.Errorf("%.30q executed %d writes and replied %.200q", test.input, okCount.Load(), replies)
 			}
+			// The goroutine of auth.WatchRights must end within the bubble.
+			time.Sleep(2 * auth.RightsCheckInterval)
 		})
 	}
 }
