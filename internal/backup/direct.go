@@ -122,7 +122,7 @@ func (d *directCopier) serveCopy(_ nodeapi.RangeTarget, request directRequest) (
 }
 
 func (d *directCopier) importObject(location Location, o *object, request directRequest) error {
-	data, err := location.ReadFile(request.FileName, o.size, o.verifyContent)
+	data, err := o.readForRestore(location, request.FileName)
 	if err != nil {
 		return err
 	}

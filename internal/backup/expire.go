@@ -54,13 +54,18 @@ type expirer struct {
 	keptPendingIDs []string
 	// abandonedIDs names the other unconfirmed summaries.
 	abandonedIDs []string
+	// seenRecords holds the markers and confirmations that were listed, by ID, including those removed since.
+	seenRecords map[string]int64
 }
 
 // Expire deletes old backups of one cluster, and the objects that no other backup needs. It may be interrupted.
 func Expire(location Location, options ExpireOptions, nonce uint64) (ExpireReport, error) {
-	e := &expirer{ExpireOptions: options, location: location}
+	e := &expirer{ExpireOptions: options, location: location, seenRecords: map[string]int64{}}
 	if err := e.selectBackups(); err != nil {
 		return ExpireReport{}, err
+	}
+	if err := e.checkSummaryListing(); err != nil {
+		return ExpireReport{}, fmt.Errorf("nothing was deleted, since any object may belong to a backup that is not listed: %w", err)
 	}
 	unused, err := e.findUnusedObjects()
 	if err != nil {
@@ -173,6 +178,7 @@ func (e *expirer) deleteBackups() error {
 	if err != nil {
 		return err
 	}
+	maps.Copy(e.seenRecords, markers)
 	removedIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(markers)), func(id string) bool {
 		return e.isKept(id) || getSequence(id) > e.newestSequence && !e.ShouldCancelUnfinished
 	})
@@ -244,7 +250,7 @@ func (e *expirer) deleteObjects(names []string, nonce uint64) error {
 	if err := e.location.WriteFile(directory+"/"+listName, encodeFile(names)); err != nil {
 		return err
 	}
-	if err := e.findUnfinished(); err != nil || e.UnfinishedID != "" {
+	if err := cmp.Or(e.checkSummaryListing(), e.findUnfinished()); err != nil || e.UnfinishedID != "" {
 		return errors.Join(err, e.location.DeleteFiles(directory, []string{listName}))
 	}
 	var unsettledNames []string

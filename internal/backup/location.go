@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -72,7 +73,26 @@ func newBucketLocation(
 // The client has no other users, so its requests take the priority that allows the most in flight.
 const locationPriority = objstore.PriorityRead
 
+// ListFiles lists twice, since a listing has no checksum. A third listing decides the entries in which the two differ.
 func (l *bucketLocation) ListFiles(directory string) (map[string]int64, error) {
+	first, err := l.listFilesOnce(directory)
+	if err != nil {
+		return nil, err
+	}
+	second, err := l.listFilesOnce(directory)
+	if err != nil || maps.Equal(first, second) {
+		return second, err
+	}
+	sizes, err := l.listFilesOnce(directory)
+	for name, size := range first {
+		if secondSize, isListed := second[name]; isListed && secondSize == size {
+			sizes[name] = size
+		}
+	}
+	return sizes, err
+}
+
+func (l *bucketLocation) listFilesOnce(directory string) (map[string]int64, error) {
 	prefix := l.prefix + directory + "/"
 	return collectSizes(prefix, func(token string) (page objectPage, err error) {
 		page.Objects, page.NextToken, err = l.client.List(locationPriority, prefix, token, l.scheduler.Now().Add(requestTimeout))

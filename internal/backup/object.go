@@ -70,24 +70,63 @@ func (o *object) verifyContent(data []byte) error {
 	if int64(len(data)) != o.size {
 		return fmt.Errorf("%w: the object has %d bytes, expected %d", codec.ErrCorrupt, len(data), o.size)
 	}
-	tables := o.tables
 	if o.checksAllTables {
-		entries, err := manifest.DecodeDirectory(data)
-		if err != nil && !errors.Is(err, manifest.ErrNoDirectory) {
+		if err := o.verifyUnreferencedContent(data); err != nil && !errors.Is(err, manifest.ErrNoDirectory) {
 			return err
 		}
-		tables = map[int64]table.Info{}
-		for _, entry := range entries {
-			tables[entry.Offset] = entry.Info
-		}
-		maps.Copy(tables, o.tables)
 	}
+	return o.verifyTables(o.tables, data)
+}
+
+func (o *object) verifyTables(tables map[int64]table.Info, data []byte) error {
 	for _, offset := range slices.Sorted(maps.Keys(tables)) {
 		if err := table.VerifyTable(tables[offset], pacedReader{bytes.NewReader(data[min(offset, o.size):]), o.pace}); err != nil {
 			return fmt.Errorf("table at offset %d: %w", offset, err)
 		}
 	}
 	return nil
+}
+
+// readForRestore returns the object in file name. A backup may hold damage outside the referenced tables, so a body
+// with such damage, or without a directory, is accepted once a second read shows that the transfer did not cause it.
+func (o *object) readForRestore(location Location, name string) ([]byte, error) {
+	for seenChecksums := map[uint32]bool{}; ; {
+		data, err := location.ReadFile(name, o.size, o.verifyContent)
+		if err != nil {
+			return nil, err
+		}
+		if o.verifyUnreferencedContent(data) == nil {
+			return data, nil
+		}
+		checksum := codec.ComputeChecksum(data)
+		if seenChecksums[checksum] {
+			return data, nil
+		}
+		seenChecksums[checksum] = true
+		objstore.RecycleBuffer(data)
+	}
+}
+
+// verifyUnreferencedContent checks the directory and the tables that o.tables lacks.
+func (o *object) verifyUnreferencedContent(data []byte) error {
+	var referencedSize int64
+	for _, info := range o.tables {
+		referencedSize += info.Size
+	}
+	if referencedSize == o.size {
+		return nil
+	}
+	entries, err := manifest.DecodeDirectory(data)
+	if err != nil {
+		return err
+	}
+	tables := map[int64]table.Info{}
+	for _, entry := range entries {
+		if _, isReferenced := o.tables[entry.Offset]; !isReferenced {
+			tables[entry.Offset] = entry.Info
+		}
+	}
+	return o.verifyTables(tables, data)
 }
 
 // VerifyObject checks every checksum of data, the whole object that holds stored, a table of m.

@@ -168,7 +168,7 @@ func selectBackup(location Location, selector string) (*Summary, error) {
 			return summary, err
 		}
 		if id == previousID {
-			return nil, fmt.Errorf("%w: file %s/%s exists, but the location's listing omits it", ErrDamaged, summaryDirectory, id)
+			return nil, newUnlistedSummaryError(id)
 		}
 		previousID = id
 	}

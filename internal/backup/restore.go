@@ -234,9 +234,10 @@ func (s *restorer) copyObjects() error {
 }
 
 func (s *restorer) copyObject(o *object) error {
-	data, err := s.readVerifiedObject(s.Location, o)
+	name := getObjectName(s.ClusterID, o)
+	data, err := o.readForRestore(s.Location, name)
 	if err != nil {
-		return err
+		return describeFileError(name, err)
 	}
 	request := writeRequest{Header: objectHeader{Restore: s.state.Restore, Object: s.getTargetID(o.id), Size: o.size, Checksum: codec.ComputeChecksum(data)}}
 	for request.Offset < o.size {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -19,8 +20,13 @@ func findLaterBackup(location Location, summary *Summary) (string, error) {
 	if err != nil {
 		return "", describeFileError(directory, err)
 	}
-	for _, id := range slices.Backward(slices.Sorted(maps.Keys(confirmed))) {
-		if id <= summary.ID || !idPattern.MatchString(id) {
+	return findStoredSummary(location, confirmed, func(id string) bool { return id > summary.ID })
+}
+
+// findStoredSummary returns the highest ID among the keys of files that isCandidate accepts and whose summary exists, if any.
+func findStoredSummary(location Location, files map[string]int64, isCandidate func(id string) bool) (string, error) {
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(files))) {
+		if !idPattern.MatchString(id) || !isCandidate(id) {
 			continue
 		}
 		name := summaryDirectory + "/" + id
@@ -29,6 +35,36 @@ func findLaterBackup(location Location, summary *Summary) (string, error) {
 		}
 	}
 	return "", nil
+}
+
+func newUnlistedSummaryError(id string) error {
+	return fmt.Errorf("%w: file %s/%s exists, but the location's listing omits it", ErrDamaged, summaryDirectory, id)
+}
+
+// checkSummaryListing fails if the listing omits the summary of a backup whose marker or confirmation the expiry has seen.
+func (e *expirer) checkSummaryListing() error {
+	for _, directory := range []string{getMarkerDirectory(e.clusterID), getConfirmationDirectory(e.clusterID)} {
+		files, err := e.location.ListFiles(directory)
+		if err != nil {
+			return describeFileError(directory, err)
+		}
+		maps.Copy(e.seenRecords, files)
+	}
+	// A summary that was written after the listing is in the next one.
+	for previousID := ""; ; {
+		ids, _, err := listIDs(e.location)
+		if err != nil {
+			return err
+		}
+		id, err := findStoredSummary(e.location, e.seenRecords, func(id string) bool { return !slices.Contains(ids, id) })
+		if err != nil || id == "" {
+			return err
+		}
+		if id == previousID {
+			return newUnlistedSummaryError(id)
+		}
+		previousID = id
+	}
 }
 
 // addUnlistedObjects adds to sizes the objects that it lacks, but that can be read up to their expected size.

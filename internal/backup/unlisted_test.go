@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/backup"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/objstore"
 )
 
 // shortListings omits the last name from the next *remainingCount listings under prefix.
@@ -45,6 +47,49 @@ func TestShortListingHidesNoBackupAndNoObject(t *testing.T) {
 		}
 		_, _, err := backup.Verify(c, "", omitNames("backups", 100))
 		requireError(t, err, backup.ErrDamaged, newest.ID)
+	})
+}
+
+func TestExpireKeepsObjectsOfUnlistedBackup(t *testing.T) {
+	nodetest.Run(t, sourceOptions, func(c *nodetest.Cluster) {
+		location := backup.DirectoryLocation(t.TempDir())
+		createBackup(c, backup.Options{Location: location})
+		replaceObjects(c)
+		newest := createBackup(c, backup.Options{Location: location})
+		for _, prefix := range []string{"started/", "confirmed/"} {
+			hiding := shortListings{shortListings{location, "backups", new(100)}, prefix, new(100)}
+			_, err := backup.Expire(hiding, backup.ExpireOptions{ShouldCancelUnfinished: true}, 1)
+			requireIntactBackups(t, c, location, 2)
+			requireError(t, err, backup.ErrDamaged, newest.ID)
+		}
+	})
+}
+
+// corruptListing flips a bit of the last name in the listing that *skippedCount others precede.
+type corruptListing struct {
+	objstore.Store
+	skippedCount *int
+}
+
+func (s corruptListing) List(prefix, token string, deadline time.Time) ([]objstore.ObjectInfo, string, error) {
+	objects, nextToken, err := s.Store.List(prefix, token, deadline)
+	if *s.skippedCount--; *s.skippedCount == -1 {
+		name := []byte(objects[len(objects)-1].Name)
+		name[len(name)-1] ^= 1
+		objects[len(objects)-1].Name = string(name)
+	}
+	return objects, nextToken, err
+}
+
+func TestBucketLocationCorrectsCorruptListing(t *testing.T) {
+	nodetest.Run(t, sourceOptions, func(c *nodetest.Cluster) {
+		for skippedCount := range 3 {
+			location := backup.NewBucketLocation(c, corruptListing{c.Bucket, &skippedCount}, "location")
+			c.RequireNoError(location.WriteFile("backups/name", []byte("data")))
+			if sizes, err := location.ListFiles("backups"); err != nil || !maps.Equal(sizes, map[string]int64{"name": 4}) {
+				t.Errorf("ListFiles returned %v and error %v, expected only the written file", sizes, err)
+			}
+		}
 	})
 }
 

@@ -298,31 +298,6 @@ func (s *S3) GetAttributes(name string, deadline time.Time) (Attributes, error) 
 	return attributes, nil
 }
 
-// List implements Store.
-func (s *S3) List(prefix, token string, deadline time.Time) ([]ObjectInfo, string, error) {
-	ctx, cancel := newRequestContext(deadline)
-	defer cancel()
-	input := &s3.ListObjectsV2Input{Bucket: &s.config.Bucket, Prefix: &prefix}
-	if token != "" {
-		input.ContinuationToken = &token
-	}
-	output, err := s.client.ListObjectsV2(ctx, input)
-	if err != nil {
-		return nil, "", s.classifyError(err)
-	}
-	objects := make([]ObjectInfo, len(output.Contents))
-	for i, object := range output.Contents {
-		objects[i] = ObjectInfo{Name: aws.ToString(object.Key), Size: aws.ToInt64(object.Size)}
-	}
-	if !aws.ToBool(output.IsTruncated) {
-		return objects, "", nil
-	}
-	if aws.ToString(output.NextContinuationToken) == "" {
-		return nil, "", errors.New("truncated listing has no continuation token")
-	}
-	return objects, *output.NextContinuationToken, nil
-}
-
 // Delete implements Store.
 func (s *S3) Delete(names []string, deadline time.Time) error {
 	if len(names) == 0 {

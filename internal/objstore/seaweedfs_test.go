@@ -10,12 +10,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/curlew-grid/tierkv/internal/certificate"
 	"github.com/curlew-grid/tierkv/internal/devcluster"
@@ -36,6 +38,7 @@ func TestSeaweedFSKeepsContract(t *testing.T) {
 		}
 	}
 	runOutageContract(t, server, store)
+	runDeleteMarkerContract(t, server, config)
 	untrusted := config
 	untrusted.CAPath = createAuthority(t).GetAuthorityFiles().CA
 	if err := newS3Store(t, untrusted).CheckBucket(getDeadline()); err == nil || !strings.Contains(err.Error(), "certificate") {
@@ -72,7 +75,40 @@ func runOutageContract(t *testing.T, server *seaweedServer, store objstore.Store
 	}
 }
 
+// runDeleteMarkerContract lists a versioned bucket in which more than a page of delete markers precedes some names.
+func runDeleteMarkerContract(t *testing.T, server *seaweedServer, config objstore.S3Config) {
+	_, err := server.admin.PutBucketVersioning(t.Context(), &s3.PutBucketVersioningInput{
+		Bucket: &config.Bucket, VersioningConfiguration: &types.VersioningConfiguration{Status: types.BucketVersioningStatusEnabled},
+	})
+	requireNoError(t, err)
+	client, names := objstore.NewClient(newS3Store(t, config), sched.NewReal(), nil, objstore.ClientOptions{}), make([]string, 1020)
+	deadline := time.Now().Add(5 * time.Minute)
+	for index := range names {
+		names[index] = fmt.Sprintf("versioned/files/%04d", index)
+	}
+	for _, name := range slices.Concat(names[:2], names[1018:]) {
+		requireNoError(t, client.PutVerified(objstore.PriorityUpload, name, []byte("data"), deadline))
+	}
+	// The deletion of an absent object also leaves a marker.
+	for _, deleted := range [][]string{slices.Clone(names[2:1018]), slices.Clone(names[:2])} {
+		for batch := range slices.Chunk(deleted, 50) {
+			requireNoError(t, client.Delete(objstore.PriorityCollection, batch, deadline))
+		}
+		names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(deleted, name) })
+		for _, prefix := range []string{"versioned/", "versioned/files/", "versioned/f"} {
+			var listed []string
+			err := client.VisitObjects(objstore.PriorityCollection, prefix, func() time.Time { return deadline }, func(object objstore.ObjectInfo) {
+				listed = append(listed, object.Name)
+			})
+			if err != nil || !slices.Equal(listed, names) {
+				t.Errorf("prefix %q gave names %v and error %v, expected %v", prefix, listed, err, names)
+			}
+		}
+	}
+}
+
 type seaweedServer struct {
+	admin     *s3.Client
 	t         *testing.T
 	directory string
 	arguments []string
@@ -128,13 +164,13 @@ func startSeaweedFS(t *testing.T) (*seaweedServer, objstore.S3Config) {
 	config.CAPath = files.CA
 	trusted, err := certificate.OpenClient(certificate.Files{CA: files.CA})
 	requireNoError(t, err)
-	admin := s3.New(s3.Options{
+	server.admin = s3.New(s3.Options{
 		BaseEndpoint: &config.Endpoint, Region: objstore.DefaultRegion, UsePathStyle: true, RetryMaxAttempts: 1,
 		HTTPClient:  &http.Client{Transport: &http.Transport{TLSClientConfig: trusted.NewClientConfig()}},
 		Credentials: credentials.NewStaticCredentialsProvider(testAccessKey, testSecretKey, ""),
 	})
 	waitUntilSuccess(t, func() error {
-		_, err := admin.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &config.Bucket})
+		_, err := server.admin.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &config.Bucket})
 		return err
 	})
 	// The volume server registers after the S3 gateway has started. An object of several chunks can need further volumes,
