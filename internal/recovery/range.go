@@ -64,10 +64,10 @@ func (c Client) RecoverRanges(rangeIDs []keyspace.RangeID) error {
 // since nodes may have returned.
 func (c *Client) confirmSystemLoss(s *survey) (*survey, error) {
 	observerID := c.nodeID
-	observeToken := func() (ownership.TokenObservation, error) {
-		return router.CallNode(c.Router, checkOwnerStopped, observerID, kv.Empty{}, c.Deadline)
+	observeToken := func(lost nodeSet) (ownership.TokenObservation, error) {
+		return router.CallNode(c.Router, checkOwnerStopped, observerID, tokenRequest{lost}, c.Deadline)
 	}
-	first, err := observeToken()
+	first, err := observeToken(s.lost)
 	if err == nil && first.RemainingWait > 0 {
 		c.reportWait("checking for %s that no lost node still renews the ownership token in the bucket",
 			first.RemainingWait.Round(time.Second))
@@ -80,11 +80,16 @@ func (c *Client) confirmSystemLoss(s *survey) (*survey, error) {
 		} else {
 			c.sleepOutsideDeadline(min(current.RemainingWait, tokenPollInterval))
 		}
-		if err == nil {
-			current, err = observeToken()
+		// Claims count only after the last survey, which uses a restarted node that answers.
+		var lost nodeSet
+		if err == nil && !needsSurvey {
+			lost = s.lost
 		}
 		if err == nil {
-			err = current.CheckUnchanged(first)
+			current, err = observeToken(lost)
+		}
+		if err == nil {
+			err = current.CheckUnchanged(first, lost)
 		}
 	}
 	if err == nil {

@@ -24,7 +24,7 @@ const installRetryInterval = 100 * time.Millisecond
 
 // Node methods.
 var (
-	checkOwnerStopped = kv.Method[kv.Empty, ownership.TokenObservation]{
+	checkOwnerStopped = kv.Method[tokenRequest, ownership.TokenObservation]{
 		Name: "recovery.check_owner_stopped", IsReadOnly: true,
 	}
 	applyFence        = kv.Method[fenceRequest, kv.Empty]{Name: "recovery.apply_fence"}
@@ -46,8 +46,8 @@ type createRequest struct {
 	Pieces []piece              `cbor:"4,keyasint"`
 }
 
-func (s *service) serveCheckOwnerStopped(kv.Empty) (ownership.TokenObservation, error) {
-	return s.tokenWatch.ObserveToken(s.Services, s.getDeadline())
+func (s *service) serveCheckOwnerStopped(request tokenRequest) (ownership.TokenObservation, error) {
+	return s.tokenWatch.ObserveToken(s.Services, request.Lost, s.getDeadline())
 }
 
 func (s *service) checkState(state *system.State) error {
@@ -67,7 +67,7 @@ func (s *service) serveApplyFence(request fenceRequest) (kv.Empty, error) {
 		if err := s.checkSilence(request.Survey.Lost); err != nil {
 			return kv.Empty{}, err
 		}
-		tokenErr = s.checkToken(request.Survey.Token)
+		tokenErr = s.checkToken(request.Survey)
 	}
 	s.installMutex.Lock()
 	defer s.installMutex.Unlock()
@@ -121,7 +121,7 @@ func (s *service) serveCreateSystemRange(request fenceRequest) (_ kv.Empty, err 
 	rebuildCount := rebuilt.CountRebuilds()
 	counter := uint64(rebuildCount) << counterBits
 	if request.Survey != nil {
-		err := s.checkToken(request.Survey.Token)
+		err := s.checkToken(request.Survey)
 		// The range that an earlier attempt has installed renews the token itself.
 		local, _ := s.Host.GetReplica(keyspace.SystemRangeID)
 		if err != nil && (local.State == nil || uint64(local.State.Descriptor.ConfigVersion) < counter) {

@@ -17,7 +17,7 @@ func (c Client) addStoredState(s *survey) error {
 	if err != nil && !errors.Is(err, errNoPoint) {
 		return err
 	}
-	stored, err := router.CallNode(c.Router, checkOwnerStopped, c.nodeID, kv.Empty{}, c.Deadline)
+	stored, err := router.CallNode(c.Router, checkOwnerStopped, c.nodeID, tokenRequest{}, c.Deadline)
 	if err != nil {
 		return err
 	}

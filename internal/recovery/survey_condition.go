@@ -57,14 +57,19 @@ func (s *service) checkSilence(lost nodeSet) error {
 	})
 }
 
-// checkToken fails if the owner record has changed since observed, unless that is nil.
-func (s *service) checkToken(observed *ownership.TokenObservation) error {
-	if observed == nil {
+// tokenRequest names the nodes whose claims count like a renewal of the token.
+type tokenRequest struct {
+	Lost nodeSet `cbor:"1,keyasint,omitempty"`
+}
+
+// checkToken fails if the bucket contradicts condition.Token, unless that is nil.
+func (s *service) checkToken(condition *surveyCondition) error {
+	if condition.Token == nil {
 		return nil
 	}
-	current, err := s.serveCheckOwnerStopped(kv.Empty{})
+	current, err := s.serveCheckOwnerStopped(tokenRequest{condition.Lost})
 	if err != nil {
 		return err
 	}
-	return current.CheckUnchanged(*observed)
+	return current.CheckUnchanged(*condition.Token, condition.Lost)
 }
