@@ -103,6 +103,7 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 	options.node.IgnoresUsers = !listeners.hasTLS
 	running, err := node.Start(options.node, node.Environment{
 		Scheduler: sched.NewPermanent(), FS: disk, Network: network, Dialer: rpc.NewNodeDialer(certificates), ObjectStore: store, Logger: logger,
+		NewWriteAuthorizer: auth.NewWriteAuthorizer[*node.Node],
 		OpenBucket: func(bucket, storageClass string) (objstore.Store, error) {
 			config := options.s3
 			config.Bucket, config.StorageClass = bucket, storageClass

@@ -23,6 +23,11 @@ func (c *Caller) GetAuthorization() *kv.Authorization {
 	return authorization
 }
 
+// NewWriteAuthorizer returns ReauthorizeWrite for the users of source, at any age.
+func NewWriteAuthorizer[Source UserSource](source Source) func(*kv.Request) error {
+	return NewAuthenticator(source, 0).ReauthorizeWrite
+}
+
 // ReauthorizeWrite returns an error if the credentials of request.Authorization, which must be set, have lost the right to request.
 // Only a newer system state can refuse: an older one may lack a new token or grant.
 func (a *Authenticator) ReauthorizeWrite(request *kv.Request) error {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/cold"
+	"github.com/curlew-grid/tierkv/internal/kv"
 	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/router"
@@ -66,4 +67,6 @@ type Environment struct {
 	RemoveVolatileFile func(directoryLocation, name string) error
 	// IsStopRequested, if set, makes a Start that waits for the bucket return ownership.ErrStopRequested.
 	IsStopRequested func() bool
+	// NewWriteAuthorizer is auth.NewWriteAuthorizer, whose package uses the real clock and files. If it is nil, writes with credentials are refused.
+	NewWriteAuthorizer func(*Node) func(*kv.Request) error
 }

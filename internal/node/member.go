@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
-	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/backup"
 	"github.com/curlew-grid/tierkv/internal/checkpoint"
 	"github.com/curlew-grid/tierkv/internal/codec"
@@ -160,7 +159,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 		MemoryLimit: config.MemoryLimit, DiskLimit: config.DiskLimit, Tuning: config.Tuning.Raft,
 		Scheduler: environment.Scheduler, FS: environment.FS, Ballast: n.ballast, Checkpoints: n.checkpoints, Router: n.router, Directory: n.router.GetDirectory(),
 		Logger: logger, Metrics: n.metrics, System: m.systemCache, OnFailure: n.reportFailure, RetiredBytes: retiredBytes,
-		RevokeAnswers: m.guard.RevokeAnswers, RecordLostWrites: m.recordLostWrites, ReauthorizeWrite: auth.NewAuthenticator(n, 0).ReauthorizeWrite,
+		RevokeAnswers: m.guard.RevokeAnswers, RecordLostWrites: m.recordLostWrites, ReauthorizeWrite: n.newWriteAuthorizer(),
 		Overflow: &overflow.Store{ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Objects: m.objects, Scheduler: environment.Scheduler, MemoryLimit: config.MemoryLimit},
 		AllocateRangeIDs: func(count int, deadline time.Time) (keyspace.RangeID, error) {
 			return router.CallRange(n.router, control.AllocateRangeIDs, keyspace.SystemKey, count, deadline)
@@ -247,5 +246,14 @@ func (n *Node) followSystemState(m *member, saved *system.State) {
 			n.retireIdentity(fmt.Errorf("the cluster has replaced node %d", m.identity.NodeID))
 		}
 		m.changed.Wait(time.Time{})
+	}
+}
+
+func (n *Node) newWriteAuthorizer() func(*kv.Request) error {
+	if n.environment.NewWriteAuthorizer != nil {
+		return n.environment.NewWriteAuthorizer(n)
+	}
+	return func(*kv.Request) error {
+		return kv.NewError(kv.StatusUnauthenticated, "the write has credentials, but Environment.NewWriteAuthorizer is nil")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/node"
 	"github.com/curlew-grid/tierkv/internal/objstore"
@@ -158,7 +159,7 @@ func (c *Cluster) StartNode(member *Member) {
 			MemoryLimit: c.options.MemoryLimit,
 		},
 		node.Environment{Scheduler: process, FS: member.Disk, VolatileFS: member.volatile, Network: network{c, member}, Dialer: network{c, member}, ObjectStore: store, Logger: logger,
-			OpenBucket: c.newBucketOpener(process)})
+			OpenBucket: c.newBucketOpener(process), NewWriteAuthorizer: auth.NewWriteAuthorizer[*node.Node]})
 	if member.StopError = err; err != nil && member.IsStopAllowed {
 		process.Kill()
 		return
