@@ -302,11 +302,13 @@ func (c *collector) walkAndPublish(options cycleOptions) (*findings, *system.Sta
 func (c *collector) walkRanges(advance rangestate.AdvanceGCEpoch, writer *recoverypoint.Writer) *findings {
 	found := &findings{report: Report{Epoch: advance.Epoch}, purges: purgeIndex{}}
 	var covered []keyspace.Span
-	addResponse := func(response advanceResponse) {
+	addResponse := func(response advanceResponse, later ...advanceResponse) {
 		covered = append(covered, response.Span)
 		found.uses.addRange(holder{response.Span, response.Nodes}, response.Uses)
 		if found.purges.addPurges(response.Purges); writer != nil {
-			addToPoint(writer, advance.Epoch, response)
+			for _, part := range clipToGaps(response, later) {
+				addToPoint(writer, advance.Epoch, part)
+			}
 		}
 	}
 	var deferred []advanceResponse
@@ -323,14 +325,14 @@ func (c *collector) walkRanges(advance rangestate.AdvanceGCEpoch, writer *recove
 		_ = sched.RunParallel(c.Scheduler, len(deferred), walkConcurrency, func(index int) error {
 			var responses []advanceResponse
 			err := c.advanceSpan(deferred[index].Span, advance, func(response advanceResponse) { responses = append(responses, response) })
-			if err != nil {
-				// The first response is still newer than the previous point.
-				responses = append(responses, deferred[index])
-			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, response := range responses {
 				addResponse(response)
+			}
+			if err != nil {
+				// The first response is still newer than the previous point.
+				addResponse(deferred[index], responses...)
 			}
 			return nil
 		})
@@ -341,6 +343,20 @@ func (c *collector) walkRanges(advance rangestate.AdvanceGCEpoch, writer *recove
 	}
 	found.uses.sortUses()
 	return found
+}
+
+// clipToGaps returns the parts of first whose keys no later response covers, as after a split.
+func clipToGaps(first advanceResponse, later []advanceResponse) (parts []advanceResponse) {
+	var covered []keyspace.Span
+	for _, response := range later {
+		covered = append(covered, response.Span)
+	}
+	for _, gap := range first.Span.ListGaps(covered) {
+		part := first
+		part.Span, part.IsManualBoundary = gap, first.IsManualBoundary && gap.Start == first.Span.Start
+		parts = append(parts, part)
+	}
+	return parts
 }
 
 // advanceSpan passes the responses of the ranges in span to collect, one at a time. It returns the last error of a range.

@@ -122,7 +122,7 @@ func (c *collector) publishPoint(
 	} else if current.State.System.GCEpoch != state.GCEpoch {
 		return nil, errBusy
 	}
-	point, err := writer.Finish(found.gaps)
+	point, err := writer.Finish(current.State.System, found.gaps)
 	if err != nil {
 		return nil, fmt.Errorf("store recovery point %d: %w", point.ID, err)
 	}

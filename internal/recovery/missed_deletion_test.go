@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/access"
+	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/gc"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
@@ -14,6 +16,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/testcheck"
+	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
 // uploadFaultStore fails the puts of data objects while *isFailing is set.
@@ -120,6 +123,54 @@ func TestPointUsesFirstResponseOfRangeThatStopsDuringUpload(t *testing.T) {
 		report, err := gc.PublishPoint(c.Router, 0, c.Now().Add(5*time.Minute))
 		if c.RequireNoError(err); report.UnavailableSpans > 0 {
 			t.Errorf("UnavailableSpans is %d, expected 0", report.UnavailableSpans)
+		}
+	})
+}
+
+func TestPointPrefersSecondResponseOfSplitRange(t *testing.T) {
+	options, isFailing := newRangeOptions(3), false
+	options.WrapStore = func(store objstore.Store) objstore.Store { return uploadFaultStore{store, &isFailing} }
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
+		publishPoint(c)
+		c.PutValue("cold", "b", "m", "z")
+		c.TierAll()
+		c.DeleteRange(keyspace.NewPrefixSpan("m"))
+		c.DeleteKeys("z")
+		isFailing = true
+		c.GoAfter(10*time.Second, func() {
+			c.SplitAt("k")
+			c.Sleep(time.Second)
+			c.StopRanges(c.ListRanges()[0].Descriptor.ID)
+			isFailing = false
+			_, err := tiering.TierSpan(c.Router, keyspace.Span{Start: "k"}, false, c.Now().Add(time.Minute))
+			c.RequireNoError(err)
+		})
+		report, err := gc.PublishPoint(c.Router, 0, c.Now().Add(5*time.Minute))
+		c.RequireNoError(err)
+		c.StopRanges()
+		c.RequireNoError(newClient(c).RecoverSpan(keyspace.Span{Start: "a"}, report.PointID))
+		c.RequireIntact()
+	})
+}
+
+func TestPointHasUsersAndSettingsOfItsTime(t *testing.T) {
+	runWithUploadFault(t, func(c *nodetest.Cluster, publishWithoutUpload func()) {
+		_, err := admin.ChangeUser(c.Router, access.Change{Name: "alice", IsCreate: true}, c.GetDeadline())
+		c.RequireNoError(err)
+		c.PutValue("hot", "b", "m")
+		c.DeleteRange(keyspace.NewPrefixSpan("m"))
+		c.GoAfter(2*time.Second, func() {
+			_, err := admin.ChangeUser(c.Router, access.Change{Name: "alice", IsDelete: true}, c.GetDeadline())
+			c.RequireNoError(err)
+			c.SetSetting("recovery_points", "77")
+		})
+		c.KillNode(c.Nodes[2])
+		publishWithoutUpload()
+		killNodes(c, c.Nodes[:2]...)
+		c.StartNode(c.Nodes[2])
+		c.RequireNoError(newClient(c).RecoverRanges(nil))
+		if state := c.ReadSystemState(); len(state.Users) > 0 || state.Settings.GetRecoveryPoints() != 77 {
+			t.Errorf("the cluster has %d users and recovery_points=%d, expected 0 and 77", len(state.Users), state.Settings.GetRecoveryPoints())
 		}
 	})
 }

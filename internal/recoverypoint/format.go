@@ -100,7 +100,7 @@ func (e Entry) ClipToSpan(span keyspace.Span) Entry {
 // Summary is the object whose presence makes a point complete.
 type Summary struct {
 	Point system.RecoveryPoint `cbor:"1,keyasint"`
-	// State is from the start of the cycle. Which of its points the cycle drops is decided later.
+	// State is from the end of the cycle's walk. Which of its points the cycle drops is decided later.
 	State system.State `cbor:"2,keyasint"`
 	// Entries divide the user keys among them, in order.
 	Entries []Entry `cbor:"3,keyasint"`

@@ -66,8 +66,10 @@ func (w *Writer) AddObject(id manifest.ObjectID) {
 }
 
 // Finish takes the keys of gaps, for which no range was added, from earlier points, and stores the summary.
-func (w *Writer) Finish(gaps []keyspace.Span) (system.RecoveryPoint, error) {
+// current must have the point's epoch. It replaces the state of NewWriter, which can be minutes older than the point's time.
+func (w *Writer) Finish(current *system.State, gaps []keyspace.Span) (system.RecoveryPoint, error) {
 	summary := &w.summary
+	summary.State = *current
 	previous, _ := summary.State.Recovery.GetNewestPoint()
 	summary.Point.Time = w.store.Scheduler.Now().UnixNano()
 	for _, point := range slices.Backward(summary.State.Recovery.Points) {
