@@ -32,6 +32,7 @@ func (n *Node) openGuard(m *member, records map[string][]byte, isNew bool) (err 
 		GetSystemState: m.GetSystemState, OnFork: n.reportFailure, OnLost: n.retireIdentity, OnOriginalFound: n.markStaleCopy,
 		OnMove: func(previous ownership.Location) error { return n.revokeMachineRecord(m.identity, previous) },
 		Saved:  records[locationKey], Save: func(value []byte) error { return n.saveRecord(locationKey, value) },
+		SavedPeers: records[peersKey],
 	})
 	return err
 }

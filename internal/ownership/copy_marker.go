@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/peer"
 	"github.com/curlew-grid/tierkv/internal/sched"
 	"github.com/curlew-grid/tierkv/internal/system"
 )
@@ -95,12 +96,35 @@ func (g *Guard) orderWithOriginal(source directSource) (*originalEvidence, error
 	if err != nil || record.isAbsent {
 		return nil, err
 	}
+	if evidence, err := g.findAbandonedPeer(source, record.Token.Sequence); evidence != nil || err != nil {
+		return evidence, err
+	}
 	g.markerSequence = record.Token.Sequence
 	name := getCopyMarkerPrefix(clusterID, g.options.NodeID) + fmt.Sprintf(copyMarkerFormat, g.markerSequence, g.startCount)
 	if err := source.putName(name); err != nil {
 		return nil, err
 	}
 	return g.findUncountedClaim(source)
+}
+
+// findAbandonedPeer returns nil unless this directory has recorded a peer's copy that lost to another directory.
+// The record would retire the winner, which may have acknowledged writes (I11).
+func (g *Guard) findAbandonedPeer(source directSource, tokenSequence system.OwnerSequence) (*originalEvidence, error) {
+	// No directory has won while the token is unchanged.
+	if !g.hasRunWithoutLease || tokenSequence == g.markerSequence {
+		return nil, nil
+	}
+	state := g.options.GetSystemState()
+	isMember := func(id keyspace.NodeID) bool {
+		_, isFound := state.FindNode(id)
+		return isFound && !state.IsLost(id)
+	}
+	listSuffixes := func(prefix string) ([]string, error) { return listNameSuffixes(source, prefix) }
+	description, err := peer.FindReplacedBoot(g.options.SavedPeers, state.ClusterID, isMember, listSuffixes)
+	if description == "" {
+		return nil, err
+	}
+	return &originalEvidence{description: description, isAbandoned: true}, nil
 }
 
 // checkCopyMarkers ignores the markers of this directory, and those after which the owner has granted the node a lease.

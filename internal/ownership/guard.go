@@ -83,6 +83,8 @@ type Options struct {
 	// Saved is the last value given to Save, or nil. Save durably replaces it, or stops the node.
 	Saved []byte
 	Save  func([]byte) error
+	// SavedPeers is the value of peer.Options.Saved.
+	SavedPeers []byte
 	// OnMove is called with the previous Location, once the original is known to be stopped.
 	OnMove func(previous Location) error
 	// OnOriginalFound durably records that the original has run since this copy was made. The node must then not
@@ -116,6 +118,8 @@ type Guard struct {
 	isForked atomic.Bool
 	// hasHadLease is set once a moved node has had a lease.
 	hasHadLease atomic.Bool
+	// hasRunWithoutLease is set if an earlier process has run since the move, and none has had a lease.
+	hasRunWithoutLease bool
 	// isStaleCopy is set once the node is stopping for a running original.
 	isStaleCopy atomic.Bool
 	// The rest is that of the locationRecord.

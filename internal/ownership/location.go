@@ -59,6 +59,7 @@ func (g *Guard) updateLocation() error {
 	hasChanged := record.Location != g.options.Location
 	g.pendingEpoch, g.startCount, g.markerSequence = record.PendingEpoch, record.StartCount, record.MarkerSequence
 	g.isMoved.Store(record.IsMoved || hasChanged)
+	g.hasRunWithoutLease = record.IsMoved && record.FormerAddress != ""
 	if g.formerAddress = record.FormerAddress; hasChanged && (!record.IsMoved || record.FormerAddress == "") {
 		g.formerAddress = record.Location.Address
 	}

@@ -40,7 +40,7 @@ func TestStaleCopiesAwaitBucket(t *testing.T) {
 
 // copyNodesTwice reports whether the deletion of the old directories is still readable, from the second copies or
 // from those directories, after the first copy of node 3 has returned with its records of the first copies of 4 and 5.
-func copyNodesTwice(c *nodetest.Cluster, faults objstore.Faults, originalRunDuration time.Duration) bool {
+func copyNodesTwice(c *nodetest.Cluster, faults objstore.Faults, originalRunDurations ...time.Duration) bool {
 	isDeleted := func(c *nodetest.Cluster) bool {
 		return c.Router.Execute(kv.Request{Kind: kv.KindGet, Key: []byte("hot")}, c.Now().Add(30*time.Second)).Status == kv.StatusNotFound
 	}
@@ -52,10 +52,12 @@ func copyNodesTwice(c *nodetest.Cluster, faults objstore.Faults, originalRunDura
 	c.Sleep(10 * time.Second)
 
 	originals := slices.Concat(c.Nodes[:2], c.Nodes[3:])
-	startNodes(c, originals...)
-	c.RequireNoError(deleteHotKey(c))
-	c.Sleep(originalRunDuration)
-	stopNodesCleanly(c, originals...)
+	for _, duration := range originalRunDurations {
+		startNodes(c, originals...)
+		c.RequireNoError(deleteHotKey(c))
+		c.Sleep(duration)
+		stopNodesCleanly(c, originals...)
+	}
 	second := c.CopyCluster(nodetest.CopyOptions{})
 	startNodes(second, slices.Concat(second.Nodes[:2], second.Nodes[3:])...)
 	c.Sleep(50 * time.Second)
@@ -84,13 +86,37 @@ func TestSecondCopiesKeepWriteOfOldDirectories(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAbandonedCopyRetiresPeers(t *testing.T) {
-	testcheck.ExpectTriggeredFailure(t, "an acknowledged deletion is unreachable", func(replacesToken bool) (isLost bool) {
-		var runDuration time.Duration
-		if replacesToken {
-			runDuration = 15 * time.Second
+func TestAbandonedCopyRetiresNoPeer(t *testing.T) {
+	runWithDataOnLastNodes(t, func(c *nodetest.Cluster) {
+		if !copyNodesTwice(c, objstore.Faults{}, 15*time.Second) {
+			t.Error("neither the second copies nor the old directories serve the deletion")
 		}
-		runWithDataOnLastNodes(t, func(c *nodetest.Cluster) { isLost = !copyNodesTwice(c, objstore.Faults{}, runDuration) })
+	})
+}
+
+func TestCopyThatMissedTakeoverRejoins(t *testing.T) {
+	runWithData(t, func(c *nodetest.Cluster) {
+		stopNodesCleanly(c, c.Nodes...)
+		moved := c.CopyCluster(nodetest.CopyOptions{})
+		startNodes(moved, moved.Nodes...)
+		c.Sleep(5 * time.Second)
+		killNodes(moved, moved.Nodes[2])
+		c.Sleep(50 * time.Second)
+		startNodes(moved, moved.Nodes[2])
+		c.Sleep(5 * time.Second)
+		killNodes(moved, moved.Nodes[0])
+		c.RequireNoError(deleteHotKey(moved))
+	})
+}
+
+// A boot that ends before the cluster has stored a token leaves no boot object.
+func TestKnownIssueAbandonedCopyRetiresPeers(t *testing.T) {
+	testcheck.ExpectTriggeredFailure(t, "an acknowledged deletion is unreachable", func(isFirstRunShort bool) (isLost bool) {
+		runDurations := []time.Duration{15 * time.Second, 15 * time.Second}
+		if isFirstRunShort {
+			runDurations[0] = 0
+		}
+		runWithDataOnLastNodes(t, func(c *nodetest.Cluster) { isLost = !copyNodesTwice(c, objstore.Faults{}, runDurations...) })
 		return isLost
 	})
 }

@@ -29,10 +29,13 @@ type originalEvidence struct {
 	startCount uint64
 	// isClaimDue is set if the bucket may hold no evidence of that run.
 	isClaimDue bool
+	// isAbandoned is set if the run was that of a peer's original, which has won.
+	isAbandoned bool
 }
 
 func describeRunningOriginal(view memberView) *originalEvidence {
-	return &originalEvidence{fmt.Sprintf("node %d is running at %q", view.NodeID, view.Address), view.StartCount, !view.IsOwner}
+	description := fmt.Sprintf("node %d is running at %q", view.NodeID, view.Address)
+	return &originalEvidence{description: description, startCount: view.StartCount, isClaimDue: !view.IsOwner}
 }
 
 // probeFormerAddress returns nil unless the original answers.
@@ -93,6 +96,11 @@ func (g *Guard) stopStaleCopy(evidence *originalEvidence) {
 
 // recordStaleCopy returns the reason for which the node stops. saved is the current value of Options.Save.
 func (g *Guard) recordStaleCopy(evidence *originalEvidence, saved locationRecord) error {
+	if evidence.isAbandoned {
+		// The bucket keeps this evidence, so the node needs no record of it.
+		return fmt.Errorf("%w: %s. Replace it with a new copy of this node's old directory, at a new path, "+
+			"or empty it to join as a new node", ErrCopy, evidence.description)
+	}
 	reason, err := g.options.OnOriginalFound(evidence.description)
 	if evidence.startCount <= saved.StartCount {
 		return errors.Join(reason, err)

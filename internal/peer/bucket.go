@@ -18,7 +18,8 @@ import (
 // A witness object holds the last position of the node that another node, or the node itself, saw while one of its peers was down.
 // It exposes a rollback within one boot after that witness has gone down too. It is overwritten, so it may be stale but is never wrong.
 const (
-	bootNameFormat = "boot-%010d-%016x"
+	bootNumberFormat = "boot-%010d-"
+	bootNameFormat   = bootNumberFormat + "%016x"
 	// A move object precedes the boot object of a data directory that runs at a new location.
 	moveNameFormat    = "move-%010d-%016x"
 	witnessNamePrefix = "witness-"
@@ -32,7 +33,11 @@ const (
 )
 
 func (m *Manager) formatPrefix(id keyspace.NodeID) string {
-	return fmt.Sprintf("nodes/%s/%d/", m.options.ClusterID, id)
+	return formatNodePrefix(m.options.ClusterID, id)
+}
+
+func formatNodePrefix(clusterID keyspace.ClusterID, id keyspace.NodeID) string {
+	return fmt.Sprintf("nodes/%s/%d/", clusterID, id)
 }
 
 func (m *Manager) getBucketDeadline() time.Time {

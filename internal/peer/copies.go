@@ -1,6 +1,9 @@
 package peer
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/curlew-grid/tierkv/internal/codec"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 )
@@ -30,6 +33,29 @@ func (m *Manager) isFromCopy(header frameHeader, message *heartbeat) bool {
 	}
 	return peer != nil && m.isEchoing(peer) ||
 		m.isConfirmed.Load() && m.history.verifyPosition(message.Witnessed, "") != nil
+}
+
+// FindReplacedBoot describes a peer's boot that saved, a value of Options.Save, records, and in whose place another copy
+// of that peer has served the owner (I14). It returns "" if there is none. listSuffixes lists the names after a prefix.
+func FindReplacedBoot(
+	saved []byte, clusterID keyspace.ClusterID, isMember func(keyspace.NodeID) bool, listSuffixes func(prefix string) ([]string, error),
+) (string, error) {
+	// Start reports a damaged value.
+	state, _ := decodeSavedState(saved)
+	for _, peer := range state.Peers {
+		seen := peer.Witnessed.Boot
+		if seen.Number == 0 || !isMember(peer.ID) {
+			continue
+		}
+		prefix := formatNodePrefix(clusterID, peer.ID) + fmt.Sprintf(bootNumberFormat, seen.Number)
+		bootIDs, err := listSuffixes(prefix)
+		if err != nil {
+			return "", err
+		} else if len(bootIDs) > 0 && !slices.Contains(bootIDs, fmt.Sprintf("%016x", seen.ID)) {
+			return fmt.Sprintf("it has run with a copy of node %d that the cluster has abandoned, as object %q records", peer.ID, prefix+bootIDs[0]), nil
+		}
+	}
+	return "", nil
 }
 
 // waitUntilOwner keeps the records of a copy out of the bucket, where they would be evidence against its original.
