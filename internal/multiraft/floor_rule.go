@@ -54,7 +54,7 @@ func computeFloor(
 	// A learner can lead only after the commit of its promotion, whose entry a witness then has.
 	mayLearnerLead := slices.ContainsFunc(answers, func(answer peerEvidence) bool {
 		return answer.Replicas[rangeID].PendingJointVersion > newest.ConfigVersion
-	})
+	}) || hasDemotedLearner(newest.Replicas, local.Replicas, rangeID, answers)
 	var learners []keyspace.NodeID
 	for _, answer := range answers {
 		if answer.Replicas[rangeID].IsComplete {
@@ -154,5 +154,19 @@ func mayCountEarlierBoot(nodeID keyspace.NodeID, newest *keyspace.Descriptor, re
 	_, isMember := newest.FindReplicaOnNode(nodeID)
 	return isMember && slices.ContainsFunc(newest.Replicas, func(member keyspace.Replica) bool {
 		return member.NodeID != nodeID && (member.Role != keyspace.RoleLearner || mayLearnerLead) && !slices.Contains(respondents, member.NodeID)
+	})
+}
+
+// hasDemotedLearner reports whether a learner in members was a voter. Until it learns of that commit, it can lead the joint configuration.
+// IDs ascend and a move promotes all learners together, so a learner was a voter if any configuration has a voter with at least its ID.
+func hasDemotedLearner(members, localMembers []keyspace.Replica, rangeID keyspace.RangeID, answers []peerEvidence) bool {
+	knownMembers := slices.Concat(members, localMembers)
+	for _, answer := range answers {
+		knownMembers = append(knownMembers, answer.Replicas[rangeID].Members...)
+	}
+	return slices.ContainsFunc(members, func(member keyspace.Replica) bool {
+		return member.Role == keyspace.RoleLearner && slices.ContainsFunc(knownMembers, func(known keyspace.Replica) bool {
+			return known.Role != keyspace.RoleLearner && known.ID >= member.ID
+		})
 	})
 }

@@ -243,3 +243,28 @@ func TestAnswersBeforeIncompleteLearnerThatMayLeadAreStale(t *testing.T) {
 		}
 	}
 }
+
+func TestFloorNeedsAnswerOfDemotedVoter(t *testing.T) {
+	const rangeID = 2
+	known := consensus.Floor{Term: 6, Last: consensus.Position{Term: 6, Index: 20}}
+	// The target of a move has the highest ID. A change to fewer voters can demote that ID.
+	for _, demotedIndex := range []int{1, 3} {
+		members := []keyspace.Replica{{ID: 1, NodeID: 1}, {ID: 2, NodeID: 2}, {ID: 3, NodeID: 3}, {ID: 4, NodeID: 4}}
+		var local keyspace.Descriptor
+		if demotedIndex == 3 {
+			local.Replicas = slices.Clone(members)
+		}
+		members[demotedIndex].Role = keyspace.RoleLearner
+		var answers []peerEvidence
+		for _, member := range members[1:] {
+			answers = append(answers, peerEvidence{NodeID: member.NodeID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {known, 5, members, true, 0}}})
+		}
+		if floor, isSufficient, _ := computeFloor(1, rangeID, local, answers); floor != known || !isSufficient {
+			t.Errorf("members %v: the floor is %+v (sufficient: %t) with all answers, expected %+v", members, floor, isSufficient, known)
+		}
+		expected := consensus.Floor{Term: 7, Last: consensus.UnknownPosition}
+		if floor, isSufficient, _ := computeFloor(1, rangeID, local, slices.Delete(answers, demotedIndex-1, demotedIndex)); floor != expected || isSufficient {
+			t.Errorf("members %v: the floor is %+v (sufficient: %t) without the learner's answer, expected %+v", members, floor, isSufficient, expected)
+		}
+	}
+}
