@@ -19,6 +19,10 @@ type replicaEvidence struct {
 	PendingJointVersion keyspace.ConfigVersion `cbor:"5,keyasint,omitempty"`
 }
 
+func (e replicaEvidence) hasMemberOnNode(nodeID keyspace.NodeID) bool {
+	return slices.ContainsFunc(e.Members, func(member keyspace.Replica) bool { return member.NodeID == nodeID })
+}
+
 // peerEvidence is one peer's answer, given after it had stopped counting the acknowledgements of this node's earlier boots.
 type peerEvidence struct {
 	NodeID     keyspace.NodeID                         `cbor:"1,keyasint"`
@@ -91,9 +95,21 @@ func computeFloor(
 	})
 	if isOutdated && !isOnlyVoter {
 		// The voters that confirm the local descriptor need not have seen what the later members committed.
-		floor.Last = consensus.UnknownPosition
+		floor = floor.Merge(computeUnknownFloor(nodeID, rangeID, answers))
 	}
 	return floor, false, nil
+}
+
+// computeUnknownFloor returns a floor that a sender of answers can end only after a further election, which lacks the vote of nodeID.
+// In the term of its answer, it may be a leader that a forgotten vote of nodeID has deposed.
+func computeUnknownFloor(nodeID keyspace.NodeID, rangeID keyspace.RangeID, answers []peerEvidence) consensus.Floor {
+	floor := consensus.Floor{Last: consensus.UnknownPosition}
+	for _, answer := range answers {
+		if evidence := answer.Replicas[rangeID]; evidence.hasMemberOnNode(nodeID) {
+			floor.Term = max(floor.Term, evidence.Floor.Term+1)
+		}
+	}
+	return floor
 }
 
 // listStaleWitnesses returns the witnesses whose answers were requested before an incomplete witness had answered.

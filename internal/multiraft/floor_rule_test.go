@@ -39,12 +39,12 @@ func TestFloorCoversEveryMajorityOfNewestMembers(t *testing.T) {
 		"a voter has destroyed its replica": {three, []peerEvidence{tombstone, newAnswer(3, 20, 1, three)}, unknown},
 		"the new voters answer":             {three, []peerEvidence{tombstone, newAnswer(3, 20, 1, three), newAnswer(4, 40, 3, moved)}, 40},
 	} {
-		expected := consensus.Position{Term: 6, Index: test.expectedIndex}
+		expected := consensus.Floor{Term: 6, Last: consensus.Position{Term: 6, Index: test.expectedIndex}}
 		if test.expectedIndex == unknown {
-			expected = consensus.UnknownPosition
+			expected = consensus.Floor{Term: 7, Last: consensus.UnknownPosition}
 		}
 		floor, isSufficient, _ := computeFloor(1, rangeID, keyspace.Descriptor{ConfigVersion: 1, Replicas: test.local}, test.answers)
-		if floor.Last != expected || floor.Term != 6 || isSufficient != (test.expectedIndex != unknown) {
+		if floor != expected || isSufficient != (test.expectedIndex != unknown) {
 			t.Errorf("%s: the floor is %+v (sufficient: %t), expected %+v", name, floor, isSufficient, expected)
 		}
 	}

@@ -80,11 +80,15 @@ func (s *slot) isVoteWithheld(from keyspace.NodeID, message *consensus.Message) 
 	return true
 }
 
-// isLeaderIgnored reports whether message would end an unknown floor, although its sender has not checked this boot's disk.
-// Such a leader may still count an acknowledgement that a rollback has erased.
+// isLeaderIgnored reports whether message would end an unknown floor, although its sender has not checked this boot's disk and answered.
+// Such a leader may be deposed, or still count an acknowledgement that a rollback has erased.
 func (s *slot) isLeaderIgnored(from keyspace.NodeID, message *consensus.Message) bool {
 	isOfLeader := message.Kind == consensus.MessageAppend || message.Kind == consensus.MessageHeartbeat
-	return isOfLeader && s.worker.hasUnknownFloor(s.rangeID) && !s.worker.manager.peers.IsConfirmedBy(from)
+	if !isOfLeader || !s.worker.hasUnknownFloor(s.rangeID) {
+		return false
+	}
+	_, isAdopted := s.worker.manager.floors.adoptedNodes.Load(from)
+	return !isAdopted
 }
 
 // adoptErasedReplicaFloor gives a floor to a member that answer places on this node, if that member has neither data nor a floor.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,8 @@ type floorKeeper struct {
 	savedWitnesses atomic.Pointer[[]keyspace.NodeID]
 	// respondingNodes lists the senders of this boot's answers, which may still be waiting to take effect. It changes under mutex.
 	respondingNodes atomic.Pointer[[]keyspace.NodeID]
+	// adoptedNodes has the IDs of the peers for which adoptFloors has succeeded.
+	adoptedNodes sync.Map
 
 	// mutex guards the rest, and orders each change of a floor with the write of floorsKey.
 	mutex   *sched.Mutex
@@ -87,9 +90,11 @@ func (m *Manager) getEvidence(kv.Empty) (peerEvidence, error) {
 func (m *Manager) adoptFloors(peerID keyspace.NodeID, isRequired bool) error {
 	if !isRequired && !m.floors.isEvidenceMissing(peerID) && len(m.listUnreachedFloors()) == 0 {
 		m.refetchAnswerOfEarlierBoot(peerID)
-		return nil
+	} else if err := m.fetchEvidence(peerID, isRequired); err != nil {
+		return err
 	}
-	return m.fetchEvidence(peerID, isRequired)
+	m.floors.adoptedNodes.Store(peerID, true)
+	return nil
 }
 
 func (m *Manager) requestEvidence(peerID keyspace.NodeID) (peerEvidence, error) {
@@ -136,6 +141,10 @@ func (m *Manager) fetchEvidence(peerID keyspace.NodeID, isRequired bool) error {
 				w.setFloor(rangeID, floor)
 			} else if isNeeded {
 				w.setFloor(rangeID, floor.Merge(keeper.inherited[rangeID]))
+			}
+			// A deposed leader can also answer after the confirmation, or in a later boot.
+			if w.hasUnknownFloor(rangeID) && (s == nil || s.replica.IsBelowUnknownFloor()) {
+				w.setFloor(rangeID, w.floors[rangeID].Merge(computeUnknownFloor(m.NodeID, rangeID, []peerEvidence{answer})))
 			}
 		})
 	}
@@ -198,7 +207,7 @@ func (m *Manager) listRangesInEvidence() (rangeIDs []keyspace.RangeID) {
 	m.visitSlotFields(func(s *slot) { rangeIDs = append(rangeIDs, s.rangeID) })
 	for _, answer := range m.floors.answers {
 		for rangeID, evidence := range answer.Replicas {
-			if evidence.Members == nil || slices.ContainsFunc(evidence.Members, func(member keyspace.Replica) bool { return member.NodeID == m.NodeID }) {
+			if evidence.Members == nil || evidence.hasMemberOnNode(m.NodeID) {
 				rangeIDs = append(rangeIDs, rangeID)
 			}
 		}

@@ -52,6 +52,11 @@ func (r *Replica) SetFloor(floor consensus.Floor) {
 // IsBelowFloor reports whether the replica may still lack entries that it acknowledged before its node restarted.
 func (r *Replica) IsBelowFloor() bool { return r.group.IsBelowFloor() }
 
+// IsBelowUnknownFloor reports whether the floor is unknown and no leader has ended or resolved it.
+func (r *Replica) IsBelowUnknownFloor() bool {
+	return r.group.GetFloor().Last == consensus.UnknownPosition && r.IsBelowFloor()
+}
+
 // queryLeaderForFloor replaces the pre-vote of a replica whose floor is unknown. An idle leader would not contact it otherwise,
 // and a leader of an earlier term than the floor's must step down.
 func (r *Replica) queryLeaderForFloor() {
