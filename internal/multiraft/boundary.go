@@ -82,7 +82,7 @@ func (m *Manager) applySplit(parent *checkpointJob, change *replica.BoundaryChan
 	if child != nil {
 		defer child.slot.releaseLease()
 		defer child.view.Release()
-		defer m.passFloorToChild(parent.slot, child.slot)()
+		defer m.passFloorToChild(parent.slot, child.slot, childState.Descriptor)()
 		child.checkpoint.State, child.checkpoint.Applied, child.checkpoint.Deduplication = childState, replica.InitialPosition, parent.checkpoint.Deduplication
 		child.setReferences(engine.ClipReferences(parent.hot.References, childState.Descriptor.Span))
 		child.hot.Deletions = parent.hot.Deletions.Clip(childState.Descriptor.Span)

@@ -324,7 +324,7 @@ func (m *Manager) runFloorKeeper() {
 			}
 			isBelowFloor := s.replica.IsBelowFloor()
 			isWaiting = isWaiting || isBelowFloor && s.replica.MayBeNeededForElection() && s.replica.GetLeaderlessDuration() > orphanAge
-			mayPassToChild := s.worker.hasUnknownFloor(rangeID) && s.replica.MayHaveUnappliedCommands()
+			mayPassToChild := s.replica.MayHaveUnappliedCommands()
 			// A dirty replica has not handed the floor's term to the WAL yet.
 			return !isBelowFloor && !s.isDirty && !mayPassToChild
 		})

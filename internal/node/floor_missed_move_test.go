@@ -78,3 +78,41 @@ func TestDeposedLeaderEndsNoFloorOfCopyBeforeMove(t *testing.T) {
 		})
 	}
 }
+
+func TestReplayedSplitWhoseChildHasMovedLosesNoWrite(t *testing.T) {
+	for name, shouldCrashAgain := range map[string]bool{"one start": false, "crash before the split": true} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, spareNodeOptions, func(c *nodetest.Cluster) {
+				s, lagging := newJointScenario(c), c.AddNode()
+				c.Sleep(5 * time.Second)
+				c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+				s.setLinksOfFirst(nodetest.LinkFaults{DropsHeartbeats: true})
+				removeFilter := c.AddFilter(func(message nodetest.RaftMessage) bool { return message.From == s.first })
+				snapshot := s.first.TakeSnapshot()
+				c.SplitAt("b")
+				c.Sleep(200 * time.Millisecond)
+				s.isolateFirst()
+				removeFilter()
+				childID := c.ListRanges()[1].Descriptor.ID
+				s.moveReplica(childID, s.second, s.spare)
+				s.moveReplica(childID, s.leader, lagging)
+				c.Sleep(3 * time.Second)
+				c.KillNode(lagging)
+				s.rollBackPut(snapshot)
+				s.isLost = func(nodetest.RaftMessage) bool { return shouldCrashAgain }
+				c.StartNode(s.first)
+				if c.Sleep(4 * time.Second); shouldCrashAgain {
+					c.KillNode(s.first)
+					s.isLost = nil
+					c.StartNode(s.first)
+					c.Sleep(4 * time.Second)
+				}
+				c.StartNode(lagging)
+				requireUnavailable(t, c)
+				s.first.IsStopAllowed = true
+				c.StartNode(s.spare)
+				c.RequireContents()
+			})
+		})
+	}
+}
