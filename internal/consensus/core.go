@@ -39,6 +39,8 @@ type Core struct {
 	inlineLeadership leadership
 	// floor matters only in elections.
 	floor Floor
+	// lastVote outlives its term.
+	lastVote Vote
 	// conflictIndex, if not zero, is where this replica and a leader have committed different entries.
 	conflictIndex keyspace.LogIndex
 	// repairIndex is the least index of a snapshot that may replace the log after a conflict.
@@ -73,6 +75,7 @@ func (c *Core) Reset(config Config) {
 		c.state.Term, c.state.Vote = config.Applied.Term, 0
 	}
 	c.writtenIndex, c.written = c.log.getLastIndex(), c.state
+	c.lastVote = Vote{Term: c.state.Term, Candidate: c.state.Vote}
 }
 
 func (c *Core) setMembers(members []keyspace.Replica) {

@@ -86,7 +86,7 @@ func (c *Core) handleVoteRequest(request *Message) {
 		return
 	}
 	if !response.IsRejected {
-		c.state.Vote = request.From
+		c.state.Vote, c.lastVote = request.From, Vote{Term: c.state.Term, Candidate: request.From}
 	}
 	c.queueMessage(response)
 }

@@ -43,6 +43,15 @@ func (c *Core) GetFloorForPeers() Floor {
 	return Floor{Term: c.state.Term, Last: Position{Index: lastIndex, Term: lastTerm}}
 }
 
+// Vote is a replica's vote in Term. Candidate is zero if it gave none.
+type Vote struct {
+	Term      keyspace.Term      `cbor:"1,keyasint,omitempty"`
+	Candidate keyspace.ReplicaID `cbor:"2,keyasint,omitempty"`
+}
+
+// GetLastVote returns a vote after whose term this replica has voted for no other.
+func (c *Core) GetLastVote() Vote { return c.lastVote }
+
 // HasUnappliedMembers reports whether a committed entry may have changed the result of GetMembers.
 func (c *Core) HasUnappliedMembers() bool {
 	return c.log.hasMembershipChange(c.applied, c.state.Commit)

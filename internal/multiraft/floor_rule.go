@@ -17,6 +17,8 @@ type replicaEvidence struct {
 	IsComplete bool `cbor:"4,keyasint,omitempty"`
 	// PendingJointVersion is the version of a joint configuration that the log holds and the replica has not applied, or zero.
 	PendingJointVersion keyspace.ConfigVersion `cbor:"5,keyasint,omitempty"`
+	// LastVote is nil if Members is empty or lacks a committed change, and from earlier releases.
+	LastVote *consensus.Vote `cbor:"6,keyasint,omitempty"`
 }
 
 func (e replicaEvidence) hasMemberOnNode(nodeID keyspace.NodeID) bool {
@@ -76,8 +78,13 @@ func computeFloor(
 		default:
 			floor.Last, witnesses = answer.Replicas[rangeID].Floor.Last, append(witnesses, answer.NodeID)
 			respondents := slices.Concat(witnesses, learners)
-			if meetsBothSides(completeWitnesses) && !mayCountEarlierBoot(nodeID, &newest, respondents, mayLearnerLead) {
+			needsLearners := mayLearnerLead && mayLearnerBeElected(&newest, rangeID, answers, witnesses)
+			if meetsBothSides(completeWitnesses) && !mayCountEarlierBoot(nodeID, &newest, respondents, needsLearners) {
 				if staleWitnesses = listStaleWitnesses(nodeID, newest.Replicas, answers, respondents, completeWitnesses); len(staleWitnesses) == 0 {
+					if mayCountEarlierBoot(nodeID, &newest, respondents, mayLearnerLead) {
+						// An absent learner can use no forgotten acknowledgement, but may be a candidate with a forgotten vote.
+						floor.Term++
+					}
 					return floor, true, nil
 				}
 			}
@@ -185,4 +192,26 @@ func hasDemotedLearner(members, localMembers []keyspace.Replica, rangeID keyspac
 			return known.Role != keyspace.RoleLearner && known.ID >= member.ID
 		})
 	})
+}
+
+// mayLearnerBeElected reports whether a learner may have won a term whose appends one of witnesses still accepts.
+// An acknowledgement of an earlier boot followed that election, so a witness had voted for the learner before its answer.
+func mayLearnerBeElected(newest *keyspace.Descriptor, rangeID keyspace.RangeID, answers []peerEvidence, witnesses []keyspace.NodeID) bool {
+	// No witness has voted for a learner in termLimit or later.
+	termLimit, minTerm := keyspace.Term(0), consensus.UnknownPosition.Term
+	for _, answer := range answers {
+		if !slices.Contains(witnesses, answer.NodeID) {
+			continue
+		}
+		evidence := answer.Replicas[rangeID]
+		vote := evidence.LastVote
+		if vote == nil {
+			return true
+		}
+		termLimit, minTerm = max(termLimit, vote.Term), min(minTerm, evidence.Floor.Term)
+		if candidate, isMember := newest.FindReplica(vote.Candidate); vote.Candidate != 0 && (!isMember || candidate.Role == keyspace.RoleLearner) {
+			termLimit = max(termLimit, vote.Term+1)
+		}
+	}
+	return minTerm < termLimit
 }

@@ -18,7 +18,7 @@ func TestFloorCoversEveryMajorityOfNewestMembers(t *testing.T) {
 	}
 	newAnswer := func(id keyspace.NodeID, index keyspace.LogIndex, version keyspace.ConfigVersion, members []keyspace.Replica) peerEvidence {
 		floor := consensus.Floor{Term: 6, Last: consensus.Position{Term: 6, Index: index}}
-		return peerEvidence{NodeID: id, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {floor, version, members, true, 0}}}
+		return peerEvidence{NodeID: id, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {floor, version, members, true, 0, nil}}}
 	}
 	// The restarted node is node 1, and moves replace node 2 by node 4.
 	three, five, moved, joint := listVoters(1, 2, 3), listVoters(1, 2, 3, 4, 5), listVoters(1, 3, 4), listVoters(1, 2, 3, 4)
@@ -67,7 +67,7 @@ func TestOnlyIncomingVoterTakesTheFloorOfTheOutgoingOne(t *testing.T) {
 	local := []keyspace.Replica{{ID: 1, NodeID: outgoingID}, {ID: 2, NodeID: incomingID, Role: keyspace.RoleLearner}}
 	joint := []keyspace.Replica{{ID: 1, NodeID: outgoingID, Role: keyspace.RoleOutgoing}, {ID: 2, NodeID: incomingID, Role: keyspace.RoleIncoming}}
 	expected := consensus.Floor{Term: 6, Last: consensus.Position{Term: 6, Index: 16}}
-	answers := []peerEvidence{{NodeID: outgoingID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {expected, 3, joint, true, 0}}}}
+	answers := []peerEvidence{{NodeID: outgoingID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {expected, 3, joint, true, 0, nil}}}}
 	if floor, isSufficient, _ := computeFloor(incomingID, rangeID, keyspace.Descriptor{ConfigVersion: 2, Replicas: local}, answers); floor != expected || !isSufficient {
 		t.Errorf("the floor is %+v (sufficient: %t), expected %+v", floor, isSufficient, expected)
 	}
@@ -93,7 +93,7 @@ func TestFloorOfFiveReplicasAllowsForSecondRollback(t *testing.T) {
 	} {
 		var answers []peerEvidence
 		for i, isComplete := range test.isComplete {
-			evidence := replicaEvidence{newFloor(keyspace.LogIndex(10 * (i + 1))), 1, members, isComplete, 0}
+			evidence := replicaEvidence{newFloor(keyspace.LogIndex(10 * (i + 1))), 1, members, isComplete, 0, nil}
 			answers = append(answers, peerEvidence{
 				NodeID: keyspace.NodeID(i + 2), Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: evidence}, precedingNodes: []keyspace.NodeID{2, 3, 4, 5},
 			})
@@ -149,7 +149,7 @@ func TestFloorOfLearnerAllowsForPromotionByAbsentVoter(t *testing.T) {
 		}
 		var answers []peerEvidence
 		for _, voter := range members[1:] {
-			answers = append(answers, peerEvidence{NodeID: voter.NodeID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {known, 1, members, true, 0}}})
+			answers = append(answers, peerEvidence{NodeID: voter.NodeID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {known, 1, members, true, 0, nil}}})
 		}
 		for absentCount, expected := range []consensus.Floor{known, {Term: 7, Last: consensus.UnknownPosition}} {
 			floor, isSufficient, _ := computeFloor(learnerID, rangeID, keyspace.Descriptor{ConfigVersion: 1, Replicas: members}, answers[absentCount:])
@@ -182,7 +182,7 @@ func TestFloorDuringMoveNeedsEveryPossibleLeader(t *testing.T) {
 		}
 		var answers []peerEvidence
 		for _, member := range members[1:] {
-			evidence := replicaEvidence{known, 5, members, true, test.pendingJointVersion}
+			evidence := replicaEvidence{known, 5, members, true, test.pendingJointVersion, nil}
 			answers = append(answers, peerEvidence{NodeID: member.NodeID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: evidence}})
 		}
 		for absentCount := range 2 {
@@ -257,7 +257,7 @@ func TestFloorNeedsAnswerOfDemotedVoter(t *testing.T) {
 		members[demotedIndex].Role = keyspace.RoleLearner
 		var answers []peerEvidence
 		for _, member := range members[1:] {
-			answers = append(answers, peerEvidence{NodeID: member.NodeID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {known, 5, members, true, 0}}})
+			answers = append(answers, peerEvidence{NodeID: member.NodeID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {known, 5, members, true, 0, nil}}})
 		}
 		if floor, isSufficient, _ := computeFloor(1, rangeID, local, answers); floor != known || !isSufficient {
 			t.Errorf("members %v: the floor is %+v (sufficient: %t) with all answers, expected %+v", members, floor, isSufficient, known)
@@ -265,6 +265,31 @@ func TestFloorNeedsAnswerOfDemotedVoter(t *testing.T) {
 		expected := consensus.Floor{Term: 7, Last: consensus.UnknownPosition}
 		if floor, isSufficient, _ := computeFloor(1, rangeID, local, slices.Delete(answers, demotedIndex-1, demotedIndex)); floor != expected || isSufficient {
 			t.Errorf("members %v: the floor is %+v (sufficient: %t) without the learner's answer, expected %+v", members, floor, isSufficient, expected)
+		}
+	}
+}
+
+func TestFloorNeedsAbsentLearnerOnlyIfItMayBeElected(t *testing.T) {
+	const rangeID, learnerID = 2, 4
+	members := []keyspace.Replica{{ID: 1, NodeID: 1}, {ID: 2, NodeID: 2}, {ID: 3, NodeID: 3}, {ID: learnerID, NodeID: learnerID, Role: keyspace.RoleLearner}}
+	last := consensus.Position{Term: 6, Index: 20}
+	newAnswer := func(nodeID keyspace.NodeID, term keyspace.Term, vote consensus.Vote) peerEvidence {
+		return peerEvidence{NodeID: nodeID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {consensus.Floor{Term: term, Last: last}, 5, members, false, 6, &vote}}}
+	}
+	for name, test := range map[string]struct {
+		term         keyspace.Term
+		vote         consensus.Vote
+		expectedLast consensus.Position
+	}{
+		"a vote for a voter":             {6, consensus.Vote{Term: 6, Candidate: 2}, last},
+		"a later term without a vote":    {7, consensus.Vote{Term: 6}, last},
+		"a vote for the learner":         {6, consensus.Vote{Term: 6, Candidate: learnerID}, consensus.UnknownPosition},
+		"an unknown vote in term 6 or 7": {8, consensus.Vote{Term: 8, Candidate: 3}, consensus.UnknownPosition},
+	} {
+		answers := []peerEvidence{newAnswer(2, 6, consensus.Vote{Term: 6}), newAnswer(3, test.term, test.vote)}
+		expected := consensus.Floor{Term: test.term + 1, Last: test.expectedLast}
+		if floor, isSufficient, _ := computeFloor(1, rangeID, keyspace.Descriptor{ConfigVersion: 5, Replicas: members}, answers); floor != expected || isSufficient != (floor.Last == last) {
+			t.Errorf("%s: the floor is %+v (sufficient: %t), expected %+v", name, floor, isSufficient, expected)
 		}
 	}
 }

@@ -75,6 +75,9 @@ func (m *Manager) getEvidence(kv.Empty) (peerEvidence, error) {
 			if state := s.replica.GetState(); state != nil {
 				evidence.ConfigVersion, evidence.Members = state.Descriptor.ConfigVersion, state.Descriptor.Replicas
 				evidence.PendingJointVersion = s.replica.GetPendingJointVersion()
+				if !s.replica.HasUnappliedMembers() {
+					evidence.LastVote = new(s.replica.GetLastVote())
+				}
 				evidence.IsComplete = (s.replica.IsConfirmed() || m.peers.IsConfirmed(nil)) && !s.replica.IsBelowFloor()
 			}
 			answer.Replicas[s.rangeID], areMembersCurrent = evidence, areMembersCurrent && !s.replica.HasUnappliedMembers()

@@ -241,6 +241,50 @@ func TestDeadLearnerBlocksNoRecoveryFromPowerLoss(t *testing.T) {
 	})
 }
 
+// No voter has voted for the dead member, so it has not led.
+func TestDeadSourceOrTargetBlocksNoRecoveryFromPowerLoss(t *testing.T) {
+	for name, isTargetDead := range map[string]bool{"a log promotes the target": true, "the source is demoted": false} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, spareNodeOptions, func(c *nodetest.Cluster) {
+				s := newJointScenario(c)
+				// A move adds a learner, enters and leaves the joint configuration, and removes a learner.
+				dead, changeCount := s.second, 4
+				if isTargetDead {
+					dead, changeCount = s.spare, 2
+				}
+				survivors, systemVoters := slices.DeleteFunc(slices.Clone(c.Nodes), func(member *nodetest.Member) bool { return member == dead }), c.GetStatus().SystemVoters
+				for _, member := range survivors {
+					if !slices.Contains(systemVoters, member.GetNodeID()) {
+						s.moveReplica(keyspace.SystemRangeID, dead, member)
+					}
+				}
+				var changeIndexes []keyspace.LogIndex
+				s.isLost = func(message nodetest.RaftMessage) bool {
+					for _, entry := range message.Message.Entries {
+						if entry.IsMembershipChange && !slices.Contains(changeIndexes, entry.Index) {
+							changeIndexes = append(changeIndexes, entry.Index)
+						}
+					}
+					return len(changeIndexes) == changeCount && message.To == s.leader
+				}
+				s.startMove(s.leader, s.first, s.spare)
+				s.pollUntil(t, "the change is proposed", func() bool { return len(changeIndexes) == changeCount })
+				c.Sleep(50 * time.Millisecond)
+				for _, member := range c.Nodes {
+					c.CutPower(member)
+				}
+				s.isLost = nil
+				for _, member := range survivors {
+					c.StartNode(member)
+				}
+				if value := readValue(c); value != "stale" {
+					t.Fatalf("all three voters return %q, expected %q", value, "stale")
+				}
+			})
+		})
+	}
+}
+
 func TestKnownIssueRepairWaitsAfterPowerLoss(t *testing.T) {
 	nodetest.RunKnownIssue(t, spareNodeOptions, "all three new voters serve no reads", func(c *nodetest.Cluster, isRebooted bool) bool {
 		s := newJointScenario(c)

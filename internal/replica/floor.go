@@ -14,6 +14,9 @@ const damagedCampaignStaggerCount = 10
 // GetFloorForPeers returns this replica's evidence for the member on a restarted node.
 func (r *Replica) GetFloorForPeers() consensus.Floor { return r.group.GetFloorForPeers() }
 
+// GetLastVote returns a vote after whose term this replica has voted for no other.
+func (r *Replica) GetLastVote() consensus.Vote { return r.group.GetLastVote() }
+
 // HasUnappliedMembers reports whether a committed entry may have changed the members of GetState.
 func (r *Replica) HasUnappliedMembers() bool { return r.group.HasUnappliedMembers() }
 
