@@ -23,9 +23,20 @@ func compareDescriptors(a, b *knownReplica) int {
 }
 
 func compareData(a, b *knownReplica) int {
-	return cmp.Or(
-		cmp.Compare(a.Descriptor.Epoch, b.Descriptor.Epoch),
-		cmp.Compare(a.LogEnd.Term, b.LogEnd.Term), cmp.Compare(a.LogEnd.Index, b.LogEnd.Index))
+	epochOrder := cmp.Compare(a.Descriptor.Epoch, b.Descriptor.Epoch)
+	logOrder := cmp.Or(cmp.Compare(a.LogEnd.Term, b.LogEnd.Term), cmp.Compare(a.LogEnd.Index, b.LogEnd.Index))
+	// The longer log can lack the commit index of a split or merge that the other replica has applied.
+	if a.canReplayTo(b) && b.canReplayTo(a) {
+		return cmp.Or(logOrder, epochOrder)
+	}
+	return cmp.Or(epochOrder, logOrder)
+}
+
+// canReplayTo reports whether k has reported a log of the same range as other, which is at most one split or merge ahead.
+// After two, a key may have returned from another range with writes that this log lacks.
+func (k *knownReplica) canReplayTo(other *knownReplica) bool {
+	return k.Descriptor.ID == other.Descriptor.ID && k.LogEnd.Index != 0 &&
+		other.Descriptor.Epoch <= max(k.Descriptor.Epoch, k.RightEpoch)+1
 }
 
 // findLostSpans decides for each key of span, since replicas that missed a split or merge disagree on the ranges.

@@ -71,6 +71,8 @@ type knownReplica struct {
 	GCEpoch keyspace.GCEpoch   `cbor:"4,keyasint,omitempty"`
 	// IsDetached is set for the copy of a replaced replica. It has data, but says nothing about the keys' voters.
 	IsDetached bool `cbor:"5,keyasint,omitempty"`
+	// RightEpoch is that of the range that this one has prepared to absorb, if any.
+	RightEpoch keyspace.Epoch `cbor:"6,keyasint,omitempty"`
 }
 
 type nodeReplicas struct {
@@ -98,7 +100,7 @@ func (s *service) serveListReplicas(request listRequest) (response nodeReplicas,
 				return response, fmt.Errorf("range %d has a leader, so some of the nodes %v run although this command "+
 					"cannot reach them", known.Descriptor.ID, known.Descriptor.ListNodes())
 			}
-			known.LogEnd = s.findLogEnd(known.Descriptor.ID)
+			known.LogEnd, known.RightEpoch = s.findLogEnd(known.Descriptor.ID), status.State.Merge.Attempt.RightEpoch
 		}
 		response.Replicas = append(response.Replicas, known)
 	}
