@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -57,6 +58,7 @@ func checkSpansAreContiguous(member *nodetest.Member) error {
 // All runs have one seed, so they are identical up to the power loss and no operation is skipped.
 func forEachDiskOperation(t *testing.T, options nodetest.Options, test func(c testCluster, operationIndex int) bool) {
 	const minOperationCount = 6
+	testcheck.SkipSimulationUnderRace(t)
 	t.Parallel()
 	operationIndex := 0
 	for isReached := true; isReached && !t.Failed(); operationIndex++ {
