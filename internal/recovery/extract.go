@@ -173,8 +173,11 @@ func (s *service) chooseSources(
 	// The epoch alone does not make the replica current: a cycle may have advanced it twice, minutes apart.
 	isReleased := listReleasedObjects(own.cold.Manifest, applied.State, entry.Epoch, point)
 	maps.DeleteFunc(isReleased, func(id manifest.ObjectID, _ bool) bool { return tail.isLoadedObject[id] })
-	if state.GCEpoch == entry.Epoch && len(isReleased) > 0 ||
-		applied.State.GCEpoch <= entry.Epoch && !s.isAdoptedEntry(entry) && lacksChangeOfPoint(own.cold, point, entry.Span) {
+	mayPrecedePoint := applied.State.GCEpoch <= entry.Epoch && !s.isAdoptedEntry(entry)
+	// A cycle that uploads the range seals a generation before each of its entries.
+	lacksSealOfPoint := mayPrecedePoint && state.OpenGeneration < point.OpenGeneration
+	if state.GCEpoch == entry.Epoch && len(isReleased) > 0 || lacksSealOfPoint ||
+		mayPrecedePoint && lacksChangeOfPoint(own.cold, point, entry.Span) {
 		hasPointEpoch = false
 	}
 	if hasPointEpoch {
@@ -219,8 +222,8 @@ func (s *service) chooseSources(
 	if pointDamage == nil {
 		combined.firstGeneration = point.NextGeneration
 		applied.Hot = omitGenerationsBefore(applied.Hot, point.NextGeneration, entry.Span)
-		// Only a lower epoch proves that no write of the replica follows the point.
-		if state.GCEpoch < entry.Epoch {
+		// Only a lower epoch or open generation proves that no write of the replica follows the point.
+		if state.GCEpoch < entry.Epoch || lacksSealOfPoint {
 			combined.missed.hideWrites(point.UploadedSpans)
 		}
 	}

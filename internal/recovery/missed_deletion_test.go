@@ -301,3 +301,30 @@ func TestSurvivorWithOnlyFirstEntryOfCycleIsOlderThanPoint(t *testing.T) {
 		})
 	}
 }
+
+// The cycle's first upload commits late, which prunes the deletion's number, and its last upload fails.
+func TestPointWithoutUploadHidesWritesOfSurvivorWithFirstEntryOfCycle(t *testing.T) {
+	options, sleep := newRangeOptions(3), func() {}
+	options.WrapStore = func(store objstore.Store) objstore.Store { return slowVoteStore{store, func() { sleep() }} }
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
+		moveRange(c, keyspace.SystemKey, c.Nodes...)
+		moveRange(c, "a", c.Nodes...)
+		publishPoint(c)
+		c.PutValue("old", "a")
+		c.DeleteRange(keyspace.NewPrefixSpan("y"))
+		sleep = func() { c.Sleep(7 * time.Second) }
+		c.GoAfter(5*time.Second, func() {
+			c.PutValue("hot", "m", "z")
+			c.Sleep(time.Second)
+			c.KillNode(c.Nodes[2])
+			c.DeleteRange(keyspace.NewPrefixSpan("m"))
+		})
+		_, err := gc.PublishPoint(c.Router, 0, c.Now().Add(5*time.Minute))
+		c.RequireNoError(err)
+		killNodes(c, c.Nodes[:2]...)
+		sleep = func() {}
+		c.StartNode(c.Nodes[2])
+		c.RequireNoError(newClient(c).RecoverRanges(nil))
+		c.RequireIntact()
+	})
+}
