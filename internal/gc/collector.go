@@ -192,23 +192,36 @@ func (c *collector) serveAdvanceEpoch(target nodeapi.RangeTarget, advance ranges
 	needsUpload := advance.Epoch != 0 && c.uploadRangeDeletions(target.State) != nil
 	// An upload may commit right after the entry, so a later measurement could miss writes that the manifest lacks.
 	completeUntil := c.getOldestWriteTime(target.State.Descriptor.ID)
-	result, err := c.CommitCommand(target.State.Descriptor.ID, &rangestate.Command{AdvanceGCEpoch: &advance})
+	state, uploadedSpans, err := c.commitAdvance(target.State.Descriptor.ID, advance, needsUpload)
 	if err != nil {
 		return advanceResponse{}, err
 	}
-	state := result.State
 	if !target.State.Descriptor.Span.ContainsSpan(state.Descriptor.Span) {
 		return advanceResponse{}, kv.NewError(kv.StatusRetry, "range %d has absorbed another range", state.Descriptor.ID)
-	}
-	var uploadedSpans []keyspace.Span
-	if needsUpload {
-		uploadedSpans = c.findUploadedSpans(state)
 	}
 	return advanceResponse{
 		Span: state.Descriptor.Span, Nodes: state.Descriptor.ListNodes(), Uses: listObjectUses(state.Manifest), Purges: state.Purges,
 		Content: recoverypoint.EncodeContent(state, uploadedSpans...), IsManualBoundary: state.Descriptor.IsManualBoundary,
 		CompleteUntil: completeUntil, Leader: c.NodeID, NeedsUpload: needsUpload,
 	}, nil
+}
+
+// commitAdvance returns the state at the entry and, if needsUpload is set, its uploaded spans.
+func (c *collector) commitAdvance(
+	rangeID keyspace.RangeID, advance rangestate.AdvanceGCEpoch, needsUpload bool,
+) (*rangestate.State, []keyspace.Span, error) {
+	command := &rangestate.Command{AdvanceGCEpoch: &advance}
+	if !needsUpload {
+		result, err := c.CommitCommand(rangeID, command)
+		return result.State, nil, err
+	}
+	// A range deletion after the entry would remove hot writes, but not the older values in the entry's manifest.
+	view, err := c.Host.CommitWithView(rangeID, command, c.Scheduler.Now().Add(nodeapi.CommitTimeout))
+	if err != nil {
+		return nil, nil, kv.NewError(kv.StatusRetry, "range %d: %v", rangeID, err)
+	}
+	defer view.Release()
+	return view.State, findUploadedSpans(view), nil
 }
 
 // findings is the result of a walk and a listing.

@@ -3,25 +3,17 @@ package gc
 import (
 	"github.com/curlew-grid/tierkv/internal/engine"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/table"
 )
 
 // maxScannedKeyBytes bounds the scan of findUploadedSpans, and keeps its result near the size of a large manifest.
 const maxScannedKeyBytes = 16 << 10
 
-// findUploadedSpans returns parts of the state's purges that have no hot write which its manifest lacks.
+// findUploadedSpans returns parts of the view's purges that have no hot write which its manifest lacks.
 // The purges themselves cannot stand for the range deletions, since they may include other keys.
-func (c *collector) findUploadedSpans(state *rangestate.State) (uploaded []keyspace.Span) {
-	view, isFound := c.Host.AcquireView(state.Descriptor.ID)
-	if !isFound {
-		return nil
-	}
-	defer view.Release()
-	// A later range deletion would remove hot writes, but not the older values in the manifest of state.
-	if view.State != state {
-		return nil
-	}
+func findUploadedSpans(view nodeapi.View) (uploaded []keyspace.Span) {
+	state := view.State
 	var purged []keyspace.Span
 	for _, purge := range state.Purges {
 		purged = append(purged, purge.Span)

@@ -3,6 +3,8 @@ package multiraft
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/admission"
 	"github.com/curlew-grid/tierkv/internal/diskbudget"
@@ -43,7 +45,32 @@ func (m *Manager) Propose(rangeID keyspace.RangeID, command *rangestate.Command)
 	return future
 }
 
+// CommitWithView implements nodeapi.Host.
+func (m *Manager) CommitWithView(rangeID keyspace.RangeID, command *rangestate.Command, deadline time.Time) (nodeapi.View, error) {
+	s := m.findSlot(rangeID)
+	if s == nil {
+		return nodeapi.View{}, newNotLeaderError(rangeID)
+	}
+	var view nodeapi.View
+	// The entry and the deadline race for isDecided, so that exactly one side owns the view.
+	var isDecided atomic.Bool
+	_, err := s.proposeWithHook(command, func(r *replica.Replica) {
+		if view = r.AcquireView(); isDecided.Swap(true) {
+			view.Release()
+		}
+	}).Wait(deadline)
+	if !isDecided.Swap(true) {
+		return nodeapi.View{}, err
+	}
+	return view, nil
+}
+
 func (s *slot) propose(command *rangestate.Command) *sched.Future[rangestate.Result] {
+	return s.proposeWithHook(command, nil)
+}
+
+// proposeWithHook calls onApplied, unless it is nil, after the command has taken effect and before the next entry does.
+func (s *slot) proposeWithHook(command *rangestate.Command, onApplied func(*replica.Replica)) *sched.Future[rangestate.Result] {
 	future := sched.NewFuture[rangestate.Result](s.worker.manager.Scheduler)
 	isPresent := s.run(func(r *replica.Replica) {
 		if command.ExpireData != nil && s.expiryHoldCount > 0 {
@@ -53,6 +80,9 @@ func (s *slot) propose(command *rangestate.Command) *sched.Future[rangestate.Res
 		r.ProposeCommand(command, func(result rangestate.Result, err error) {
 			if command.CommitUpload != nil || command.CommitCompaction != nil {
 				s.updateBoundaryHold(err)
+			}
+			if onApplied != nil && err == nil {
+				onApplied(r)
 			}
 			future.Resolve(result, err)
 		})

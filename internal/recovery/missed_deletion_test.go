@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/rangestate"
 	"github.com/curlew-grid/tierkv/internal/router"
 	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/curlew-grid/tierkv/internal/tiering"
@@ -325,6 +326,29 @@ func TestPointWithoutUploadHidesWritesOfSurvivorWithFirstEntryOfCycle(t *testing
 		sleep = func() {}
 		c.StartNode(c.Nodes[2])
 		c.RequireNoError(newClient(c).RecoverRanges(nil))
+		c.RequireIntact()
+	})
+}
+
+func TestRangeDeletionAfterEntryOfCycleKeepsDeletedSpansInPoint(t *testing.T) {
+	runWithUploadFault(t, func(c *nodetest.Cluster, publishWithoutUpload func()) {
+		c.PutValue("hot", "b", "m")
+		recoverAfterMissedDeletion(c, func() {
+			// The leader applies each entry of the cycle together with the next range deletion.
+			defer c.AddFilter(func(message nodetest.RaftMessage) bool {
+				return hasCommand(message, func(command *rangestate.Command) bool { return command.AdvanceGCEpoch != nil }) &&
+					!hasCommand(message, func(command *rangestate.Command) bool { return command.DeleteRange != nil })
+			})()
+			isPublished := false
+			c.Go(func() {
+				publishWithoutUpload()
+				isPublished = true
+			})
+			for !isPublished {
+				c.DeleteRange(keyspace.NewPrefixSpan("z"))
+				c.Sleep(time.Second)
+			}
+		})
 		c.RequireIntact()
 	})
 }

@@ -12,6 +12,6 @@ Known issue `FailedUploadOmitsRangeDeletion`, left by [an earlier fix](pruned-ra
 
 - The scan stops after 16 KiB of keys. An exact record needs either all those keys, which is the upload that has failed, or all deletions, whose budget [refused them in an outage](pruned-range-deletion-is-lost.md).
 - With a damaged table in the point, the survivor's hot copies are needed, so the gaps hide nothing.
-- No gaps are recorded if the range applies another command between the cycle's entry and the scan.
+- No gaps are recorded if the range applies another command between the cycle's entry and the scan. This was [fixed later](later-command-discards-deleted-spans.md).
 
 **Tests.** `TestPointWithoutUploadHidesDeletedWrites`, `TestPointWithoutUploadHidesNoOtherWriteOfAPurge` and `TestPointWithoutUploadHidesNoLaterWrite` in internal/recovery. `TestKnownIssueFailedUploadOmitsRangeDeletion` now exceeds the scan's limit.
