@@ -215,6 +215,8 @@ func (c *collector) commitAdvance(
 		result, err := c.CommitCommand(rangeID, command)
 		return result.State, nil, err
 	}
+	// Until an upload commits, only the purges make later cycles record the deleted spans.
+	command.AdvanceGCEpoch.PurgedEpoch = 0
 	// A range deletion after the entry would remove hot writes, but not the older values in the entry's manifest.
 	view, err := c.Host.CommitWithView(rangeID, command, c.Scheduler.Now().Add(nodeapi.CommitTimeout))
 	if err != nil {
@@ -333,7 +335,7 @@ func (c *collector) walkRanges(advance rangestate.AdvanceGCEpoch, writer *recove
 		}
 	})
 	if len(deferred) > 0 {
-		c.awaitUploads(deferred)
+		c.awaitUploads(deferred, advance.PurgedEpoch)
 		mutex := sched.NewMutex(c.Scheduler)
 		_ = sched.RunParallel(c.Scheduler, len(deferred), walkConcurrency, func(index int) error {
 			var responses []advanceResponse

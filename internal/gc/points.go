@@ -67,12 +67,15 @@ func (c *collector) uploadRangeDeletions(state *rangestate.State) error {
 
 // awaitUploads uploads the spans of responses, on whichever nodes lead them meanwhile.
 // A failure does not hold up the point, since the previous one would lack the deletions too.
-func (c *collector) awaitUploads(responses []advanceResponse) {
+func (c *collector) awaitUploads(responses []advanceResponse, purgedEpoch keyspace.GCEpoch) {
 	deadline := c.Scheduler.Now().Add(deletionUploadTimeout)
 	// All wait at once, so that a leader packs its ranges into one object.
 	_ = sched.RunParallel(c.Scheduler, len(responses), len(responses), func(index int) error {
 		if _, err := tiering.TierSpan(c.Router, responses[index].Span, false, deadline); err != nil {
 			c.Logger.Warn("the recovery point may lack range deletions", "span", responses[index].Span, "error", err)
+		} else if purgedEpoch != 0 {
+			// A range whose uploads always outlast uploadRangeDeletions would otherwise keep its purges for ever.
+			_ = c.advanceSpan(responses[index].Span, rangestate.AdvanceGCEpoch{PurgedEpoch: purgedEpoch}, func(advanceResponse) {})
 		}
 		return nil
 	})

@@ -352,3 +352,37 @@ func TestRangeDeletionAfterEntryOfCycleKeepsDeletedSpansInPoint(t *testing.T) {
 		c.RequireIntact()
 	})
 }
+
+func TestPurgeLastsUntilItsRangeIsUploaded(t *testing.T) {
+	options, isFailing := newRangeOptions(3), true
+	options.Settings = append(options.Settings, "gc_interval=1m")
+	options.WrapStore = func(store objstore.Store) objstore.Store { return uploadFaultStore{store, &isFailing} }
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
+		c.PutValue("hot", "b", "m")
+		recoverAfterMissedDeletion(c, func() {
+			c.Sleep(15 * time.Minute)
+			isFailing = false
+		})
+		c.RequireIntact()
+	})
+}
+
+// Each upload outlasts the leader's wait, so that every response of the range has NeedsUpload.
+func TestPurgeEndsDespiteSlowUploads(t *testing.T) {
+	options, sleep := newRangeOptions(3), func() {}
+	options.Settings = append(options.Settings, "gc_interval=1m")
+	options.WrapStore = func(store objstore.Store) objstore.Store { return slowVoteStore{store, func() { sleep() }} }
+	nodetest.Run(t, options, func(c *nodetest.Cluster) {
+		rangeID := moveRange(c, "a", c.Nodes...)
+		sleep = func() { c.Sleep(5 * time.Second) }
+		c.DeleteRange(keyspace.NewPrefixSpan("m"))
+		for range 300 {
+			c.PutValue("hot", "a")
+			c.Sleep(2 * time.Second)
+			if status, _ := c.Nodes[0].GetHost().GetReplica(rangeID); len(status.State.Purges) == 0 {
+				return
+			}
+		}
+		t.Error("the range still has a purge after 10 minutes")
+	})
+}
