@@ -27,12 +27,17 @@ func findUploadedSpans(view nodeapi.View) (uploaded []keyspace.Span) {
 	for _, span := range state.Descriptor.Span.ListGaps(state.Descriptor.Span.ListGaps(purged)) {
 		writes := table.Merge(table.Forward, append(view.OpenMemtables(span, table.Forward), hot.NewIterator(span, table.Forward))...)
 		for writes.Next() {
-			key, _, _ := writes.GetEntry()
-			addSpan(keyspace.Span{Start: span.Start, End: keyspace.Key(key)})
-			if keyBytes += len(key); keyBytes > maxScannedKeyBytes {
+			key, _, isTombstone := writes.GetEntry()
+			keyBytes += len(key)
+			keySpan := keyspace.Span{Start: keyspace.Key(key), End: keyspace.Key(key) + "\x00"}
+			// The manifest already has the effect of a tombstone if none of its tables can hold the key.
+			if isTombstone && keyBytes <= maxScannedKeyBytes && len(state.Manifest.Clip(keySpan).Runs) == 0 {
+				continue
+			}
+			if addSpan(keyspace.Span{Start: span.Start, End: keySpan.Start}); keyBytes > maxScannedKeyBytes {
 				return uploaded
 			}
-			span.Start = keyspace.Key(key) + "\x00"
+			span.Start = keySpan.End
 		}
 		if writes.GetError() != nil {
 			return nil

@@ -386,3 +386,20 @@ func TestPurgeEndsDespiteSlowUploads(t *testing.T) {
 		t.Error("the range still has a purge after 10 minutes")
 	})
 }
+
+// The purge of the second deletion covers the cold key, whose tombstone the survivor must keep.
+func TestPointWithoutUploadHidesWritesThatAreDeletedAgain(t *testing.T) {
+	runWithUploadFault(t, func(c *nodetest.Cluster, publishWithoutUpload func()) {
+		prefix := strings.Repeat("z", 100)
+		c.PutValue("cold", prefix+"a")
+		c.TierAll()
+		c.DeleteKeys(prefix + "a")
+		c.PutValue("hot", "b", "m")
+		recoverAfterMissedDeletion(c, func() {
+			c.DeleteKeys("m")
+			c.DeleteRange(keyspace.NewPrefixSpan(keyspace.Key(prefix + "m")))
+			publishWithoutUpload()
+		})
+		c.RequireIntact()
+	})
+}
