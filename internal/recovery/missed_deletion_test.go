@@ -269,6 +269,22 @@ func TestKnownIssueFailedUploadOmitsRangeDeletion(t *testing.T) {
 	})
 }
 
+func TestKnownIssueRewrittenKeyOmitsRangeDeletion(t *testing.T) {
+	testcheck.ExpectTriggeredFailure(t, "a value that was deleted before the point exists", func(isRewritten bool) (hasFailed bool) {
+		runWithUploadFault(t, func(c *nodetest.Cluster, publishWithoutUpload func()) {
+			c.PutValue("hot", "b", "m")
+			recoverAfterMissedDeletion(c, func() {
+				if isRewritten {
+					c.PutValue("later", "m")
+				}
+				publishWithoutUpload()
+			})
+			hasFailed = string(c.GetKey("m").Value) == "hot"
+		})
+		return hasFailed
+	})
+}
+
 // A cycle that awaits an upload advances the epoch twice, and its point has the state at the second entry.
 func TestSurvivorWithOnlyFirstEntryOfCycleIsOlderThanPoint(t *testing.T) {
 	for _, isUploadResumed := range []bool{false, true} {

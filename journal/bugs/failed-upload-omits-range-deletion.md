@@ -11,6 +11,7 @@ Known issue `FailedUploadOmitsRangeDeletion`, left by [an earlier fix](pruned-ra
 **Open.**
 
 - The scan stops after 16 KiB of keys. An exact record needs either all those keys, which is the upload that has failed, or all deletions, whose budget [refused them in an outage](pruned-range-deletion-is-lost.md).
+- A key that is put again after the deletion lies in no gap, so the survivor's older value returns (`TestKnownIssueRewrittenKeyOmitsRangeDeletion`). The leader cannot tell it from an overwritten key in a widened purge, whose older value must stay.
 - With a damaged table in the point, the survivor's hot copies are needed, so the gaps hide nothing.
 - No gaps are recorded if the range applies another command between the cycle's entry and the scan. This was [fixed later](later-command-discards-deleted-spans.md).
 
