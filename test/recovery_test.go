@@ -254,7 +254,10 @@ func TestRecoveryOfManyRanges(t *testing.T) {
 func TestRestoreStoresRecoveryPoint(t *testing.T) {
 	skipUnlessLong(t)
 	c, url := startCluster(t, clusterOptions{}), "file://"+t.TempDir()
+	expected := map[string]string{"key/1": "first", "key/2": "second"}
+	c.putAll(expected)
 	c.runCommand("backup", "create", "--to", url)
+	c.runCommand("delete-range", "--prefix", "key/")
 	// The first automatic cycle would otherwise follow the restore.
 	c.runCommand("gc", "run")
 	countPoints := func() int { return len(decodeJSON[[]map[string]any](t, c.runCommand("recover", "list", "--json"))) }
@@ -263,4 +266,7 @@ func TestRestoreStoresRecoveryPoint(t *testing.T) {
 	if count := countPoints(); count <= previousCount {
 		t.Errorf("the cluster has %d recovery points, expected more than %d", count, previousCount)
 	}
+	c.runCommand("recover", "cluster", "--from", c.replaceAllDisks())
+	c.client = c.connectClient(c.GetEndpoints()...)
+	c.requireContents(expected)
 }

@@ -251,6 +251,19 @@ func TestPointWithoutUploadHidesNoLaterWrite(t *testing.T) {
 	})
 }
 
+// The first point's record of deleted spans omits the key, since it is put again.
+func TestNextCycleRepeatsFailedUpload(t *testing.T) {
+	runWithUploadFault(t, func(c *nodetest.Cluster, publishWithoutUpload func()) {
+		c.PutValue("hot", "b", "m")
+		recoverAfterMissedDeletion(c, func() {
+			c.PutValue("later", "m")
+			publishWithoutUpload()
+			publishPoint(c)
+		})
+		c.RequireIntact()
+	})
+}
+
 func TestKnownIssueFailedUploadOmitsRangeDeletion(t *testing.T) {
 	testcheck.ExpectTriggeredFailure(t, "a key that was deleted before the point exists", func(hasManyKeys bool) (hasFailed bool) {
 		runWithUploadFault(t, func(c *nodetest.Cluster, publishWithoutUpload func()) {

@@ -15,8 +15,7 @@ import (
 
 // runWithScheduledGarbage recovers a range from a survivor that names objectCount objects which a cycle then deletes.
 // The survivor has the entry of the cycle's first attempt. The point is from its retry, which follows a compaction.
-func runWithScheduledGarbage(t *testing.T, objectCount int, afterEviction, beforeRecovery func(c *nodetest.Cluster)) {
-	options := newRangeOptions(5)
+func runWithScheduledGarbage(t *testing.T, options nodetest.Options, objectCount int, afterEviction, beforeRecovery func(c *nodetest.Cluster)) {
 	options.Settings = append(options.Settings, "recovery_points=1")
 	nodetest.Run(t, options, func(c *nodetest.Cluster) {
 		const grace = 3 * time.Minute
@@ -51,20 +50,20 @@ func runWithScheduledGarbage(t *testing.T, objectCount int, afterEviction, befor
 }
 
 func TestRecoveredRangeNamesNoObjectThatAwaitsDeletion(t *testing.T) {
-	runWithScheduledGarbage(t, 2, func(*nodetest.Cluster) {}, func(*nodetest.Cluster) {})
+	runWithScheduledGarbage(t, newRangeOptions(5), 2, func(*nodetest.Cluster) {}, func(*nodetest.Cluster) {})
 }
 
 func TestRecoveredRangeNamesNoReleasedObjectOfSpanRecovery(t *testing.T) {
-	runWithScheduledGarbage(t, 2, func(c *nodetest.Cluster) {
+	runWithScheduledGarbage(t, newRangeOptions(5), 2, func(c *nodetest.Cluster) {
 		c.RequireNoError(newClient(c).RecoverSpan(keyspace.UserSpan, publishPoint(c)))
 	}, func(*nodetest.Cluster) {})
 }
 
 // runWithDamagedPoint calls beforeRecovery with the names of the objects that the recovery will copy.
-func runWithDamagedPoint(t *testing.T, beforeRecovery func(c *nodetest.Cluster, names []string)) {
+func runWithDamagedPoint(t *testing.T, options nodetest.Options, beforeRecovery func(c *nodetest.Cluster, names []string)) {
 	var evictedNames []string
 	isEarlier := map[string]bool{}
-	runWithScheduledGarbage(t, 3, func(c *nodetest.Cluster) {
+	runWithScheduledGarbage(t, options, 3, func(c *nodetest.Cluster) {
 		for _, object := range c.ListDataObjects() {
 			evictedNames = append(evictedNames, object.Name)
 		}
@@ -88,11 +87,36 @@ func runWithDamagedPoint(t *testing.T, beforeRecovery func(c *nodetest.Cluster, 
 }
 
 func TestRecoveredRangeNamesNoReleasedObjectInsteadOfDamagedOne(t *testing.T) {
-	runWithDamagedPoint(t, func(*nodetest.Cluster, []string) {})
+	runWithDamagedPoint(t, newRangeOptions(5), func(*nodetest.Cluster, []string) {})
+}
+
+// observedStore passes the body of each successful Get of a whole object to observeBody.
+type observedStore struct {
+	objstore.Store
+	observeBody func(name string, body []byte)
+}
+
+func (s observedStore) Get(name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	body, err := s.Store.Get(name, offset, length, deadline)
+	if err == nil && offset == 0 && length < 0 {
+		s.observeBody(name, body)
+	}
+	return body, err
 }
 
 func TestRecoveryCopiesNoCorruptResponse(t *testing.T) {
-	runWithDamagedPoint(t, func(c *nodetest.Cluster, names []string) {
+	options, intactBodies, corruptCount := newRangeOptions(5), map[string][]byte{}, 0
+	options.WrapStore = func(store objstore.Store) objstore.Store {
+		return observedStore{store, func(name string, body []byte) {
+			if intact, isKnown := intactBodies[name]; isKnown && !slices.Equal(body, intact) {
+				corruptCount++
+			}
+		}}
+	}
+	runWithDamagedPoint(t, options, func(c *nodetest.Cluster, names []string) {
+		intact, err := c.Bucket.Get(names[0], 0, -1, c.GetDeadline())
+		c.RequireNoError(err)
+		intactBodies[names[0]] = intact
 		c.Bucket.SetFaults(objstore.Faults{CorruptedNamePart: names[0]})
 		c.Go(func() {
 			// The copy starts after the survey and the wait for leases, which take about 21 s.
@@ -100,10 +124,13 @@ func TestRecoveryCopiesNoCorruptResponse(t *testing.T) {
 			c.Bucket.SetFaults(objstore.Faults{})
 		})
 	})
+	if corruptCount == 0 {
+		t.Error("no node received a corrupt response")
+	}
 }
 
 func TestRecoveryCopiesObjectWithDamagedDirectory(t *testing.T) {
-	runWithDamagedPoint(t, func(c *nodetest.Cluster, names []string) {
+	runWithDamagedPoint(t, newRangeOptions(5), func(c *nodetest.Cluster, names []string) {
 		intact, err := c.Bucket.Get(names[0], 0, -1, c.GetDeadline())
 		c.RequireNoError(err)
 		damaged := slices.Clone(intact)
