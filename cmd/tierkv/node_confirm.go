@@ -18,7 +18,8 @@ func newNodeConfirmCommand() *cobra.Command {
 		})
 	command.Long = `After an unclean reboot, a node cannot tell its disk from an old copy, so its ranges wait for their
 other voters. This command lets them serve without the absent ones. "tierkv status" names the nodes.
-Confirming a disk that was restored from a copy or snapshot can lose acknowledged writes.`
+Confirming a disk that was restored from a copy or snapshot can lose acknowledged writes.
+If a node was ever moved after a crash, delete its old data directory first.`
 	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false,
 		"also confirm a disk that is known to be rolled back, after restoring a whole cluster")
 	return command

@@ -22,12 +22,15 @@ type messageRun struct {
 	size int
 }
 
-// appendEnvelope appends the range ID, the length of the rest, the message and the replicated index.
+// appendEnvelope appends the range ID, the length of the rest, the message, the replicated index and any configurations.
 // The length lets a receiver find each message's worker without decoding the message.
 func appendEnvelope(payload []byte, envelope *replica.Envelope) []byte {
 	payload = append(binary.AppendUvarint(payload, uint64(envelope.RangeID)), 0, 0, 0, 0)
 	bodyOffset := len(payload)
 	payload = binary.AppendUvarint(consensus.AppendMessage(payload, envelope.Message), uint64(envelope.ReplicatedIndex))
+	if len(envelope.Configurations) > 0 {
+		payload = append(payload, codec.Marshal(envelope.Configurations)...)
+	}
 	binary.LittleEndian.PutUint32(payload[bodyOffset-4:], uint32(len(payload)-bodyOffset))
 	return payload
 }
@@ -47,6 +50,9 @@ func decodeEnvelope(rangeID keyspace.RangeID, body []byte, envelope *replica.Env
 	reader := codec.NewReader(body)
 	consensus.ReadMessage(&reader, envelope.Message)
 	envelope.RangeID, envelope.ReplicatedIndex = rangeID, keyspace.LogIndex(reader.ReadUvarint())
+	if envelope.Configurations = nil; reader.GetError() == nil && reader.HasMore() {
+		return codec.Unmarshal(reader.GetRemaining(), &envelope.Configurations)
+	}
 	return reader.GetError()
 }
 

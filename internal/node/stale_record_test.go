@@ -8,8 +8,10 @@ import (
 	"github.com/curlew-grid/tierkv/internal/admin"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/multiraft"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
@@ -45,15 +47,13 @@ func (c *staleRecordCluster) executeRequest(kind kv.Kind, value []byte) kv.Respo
 	return c.Router.Execute(kv.Request{Kind: kind, Key: []byte("key"), Value: value}, c.Now().Add(10*time.Second))
 }
 
-// requireNoLoss starts the two nodes that lack the put.
-func (c *staleRecordCluster) requireNoLoss(t *testing.T, put kv.Response) {
-	t.Helper()
+// isPutLost starts the two nodes that lack the put.
+func (c *staleRecordCluster) isPutLost(put kv.Response) bool {
 	c.StartNode(c.restarted)
 	c.StartNode(c.absent)
 	c.Sleep(20 * time.Second)
-	if get := c.executeRequest(kv.KindGet, nil); put.Status == kv.StatusOK && get.Status != kv.StatusRetry && string(get.Value) != "current" {
-		t.Fatalf("a get returned status %q and value %q after an acknowledged put", get.Status, get.Value)
-	}
+	get := c.executeRequest(kv.KindGet, nil)
+	return put.Status == kv.StatusOK && get.Status != kv.StatusRetry && string(get.Value) != "current"
 }
 
 func runWithSpareNode(t *testing.T, test func(*staleRecordCluster)) {
@@ -114,16 +114,87 @@ func TestStaleStopObjectLosesNoWrite(t *testing.T) {
 		c.CutPower(c.restarted)
 		c.restarted.Disk, c.restarted.IsStopAllowed = c.diskCopy, true
 		c.Bucket.SetFaults(objstore.Faults{})
-		c.requireNoLoss(t, put)
+		if c.isPutLost(put) {
+			t.Fatal("a get missed an acknowledged put")
+		}
+	})
+}
+
+// A copy of the disk could repeat the vote for the absent voter, in the same term.
+func TestReplicaThatMissedVoterChangeElectsNoLeader(t *testing.T) {
+	runWithSpareNode(t, func(c *staleRecordCluster) {
+		c.stopAndCopyDisk()
+		c.moveReplica(c.absent)
+		rangeID := c.ListRanges()[0].Descriptor.ID
+		c.KillNode(c.absent)
+		c.Sleep(2 * time.Second)
+		// An idle leader would not step down.
+		c.executeRequest(kv.KindGet, nil)
+		c.startInOutage()
+		statuses := c.holder.GetHost().(interface{ ListRaftStatuses() []multiraft.RaftStatus }).ListRaftStatuses()
+		status := statuses[slices.IndexFunc(statuses, func(status multiraft.RaftStatus) bool { return status.RangeID == rangeID })]
+		if status.Leader != 0 {
+			t.Errorf("replica %d leads in term %d, expected no leader", status.Leader, status.Term)
+		}
+		if findProblem(c.Cluster, "disk_unconfirmed").Code == "" {
+			t.Errorf("status lacks disk_unconfirmed: %+v", c.GetStatus().ListProblems())
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.PutValue("current", "key")
+	})
+}
+
+func TestKnownIssueTwoStopObjectsConfirmCopies(t *testing.T) {
+	options := nodetest.Options{NodeCount: 5, Settings: []string{"replicas=5"}}
+	nodetest.RunKnownIssue(t, options, "a get returns an overwritten value", func(cluster *nodetest.Cluster, isBucketDown bool) bool {
+		c, restored := &staleRecordCluster{Cluster: cluster}, cluster.Nodes[3:]
+		c.PutValue("stale", "key")
+		c.Sleep(10 * time.Second)
+		c.KillNode(c.Nodes[2])
+		var diskCopies []*vfs.Memory
+		for _, c.restarted = range restored {
+			c.stopAndCopyDisk()
+			diskCopies = append(diskCopies, c.diskCopy)
+		}
+		c.Bucket.SetFaults(objstore.Faults{IsDown: isBucketDown})
+		for _, member := range restored {
+			c.StartNode(member)
+		}
+		c.Sleep(5 * time.Second)
+		c.PutValue("current", "key")
+		c.KillNode(c.Nodes[0])
+		c.KillNode(c.Nodes[1])
+		for i, member := range restored {
+			c.CutPower(member)
+			member.Disk, member.IsStopAllowed = diskCopies[i], true
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
+		for _, member := range c.Nodes[2:] {
+			c.StartNode(member)
+		}
+		c.Sleep(10 * time.Second)
+		return string(c.executeRequest(kv.KindGet, nil).Value) == "stale"
 	})
 }
 
 func TestRecordOfFormerMachineLosesNoWrite(t *testing.T) {
+	if runOnFormerMachine(t, false) {
+		t.Fatal("a get missed an acknowledged put")
+	}
+}
+
+func TestKnownIssueUndetectedMoveLeavesValidRecord(t *testing.T) {
+	testcheck.ExpectTriggeredFailure(t, "a get misses an acknowledged put", func(keepsAddress bool) bool { return runOnFormerMachine(t, keepsAddress) })
+}
+
+func runOnFormerMachine(t *testing.T, keepsAddress bool) (isPutLost bool) {
 	runWithSpareNode(t, func(c *staleRecordCluster) {
 		c.KillNode(c.restarted)
 		formerMachine, formerAddress := c.restarted.TakeSnapshot(), c.restarted.Address
 		c.CutPower(c.restarted)
-		c.restarted.Address = "moved-" + formerAddress
+		if !keepsAddress {
+			c.restarted.Address = "moved-" + formerAddress
+		}
 		c.StartNode(c.restarted)
 		c.Sleep(10 * time.Second)
 		c.KillNode(c.restarted)
@@ -140,8 +211,9 @@ func TestRecordOfFormerMachineLosesNoWrite(t *testing.T) {
 		c.restarted.RestoreSnapshot(formerMachine, true)
 		c.restarted.Address, c.restarted.IsStopAllowed = formerAddress, true
 		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
-		c.requireNoLoss(t, put)
+		isPutLost = c.isPutLost(put)
 	})
+	return isPutLost
 }
 
 func TestMoveAfterCleanShutdownNeedsNoNewWitness(t *testing.T) {
@@ -154,6 +226,28 @@ func TestMoveAfterCleanShutdownNeedsNoNewWitness(t *testing.T) {
 		c.StartNode(c.restarted)
 		c.PutValue("current", "key")
 		c.RequireContents()
+	})
+}
+
+func TestKnownIssueMajorityWaitsForNewVoter(t *testing.T) {
+	testcheck.ExpectTriggeredFailure(t, "two of three voters accept no write", func(isMoved bool) (hasFailed bool) {
+		runWithSpareNode(t, func(c *staleRecordCluster) {
+			c.KillNode(c.absent)
+			if isMoved {
+				c.CutPower(c.restarted)
+				c.restarted.Address = "moved-" + c.restarted.Address
+				c.StartNode(c.restarted)
+				c.Sleep(10 * time.Second)
+			}
+			c.KillNode(c.restarted)
+			c.StartNode(c.absent)
+			c.Sleep(5 * time.Second)
+			c.moveReplica(c.absent)
+			c.KillNode(c.absent)
+			c.StartNode(c.restarted)
+			hasFailed = c.executeRequest(kv.KindPut, []byte("current")).Status != kv.StatusOK
+		})
+		return hasFailed
 	})
 }
 

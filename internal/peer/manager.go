@@ -102,6 +102,7 @@ func Start(options Options) (*Manager, error) {
 			return nil, fmt.Errorf("read the boot history: %w", err)
 		}
 	}
+	saved.migrateStaleRecords()
 	m := newManager(options, &saved)
 	if options.RecoveredSequence < saved.SyncedSequence {
 		m.retireNode(fmt.Errorf("%w: WAL sequence %d was synced, but only %d was recovered", ErrRolledBack, saved.SyncedSequence, options.RecoveredSequence))

@@ -21,6 +21,8 @@ type shutdownRecords struct {
 	stoppedNumber, foreignNumber uint32
 	// recordedNumber is the last boot of this disk with a boot object, and resumedNumber the last with a resume object.
 	recordedNumber, resumedNumber uint32
+	// stopCount is the number of boots of this disk with a stop object.
+	stopCount uint32
 }
 
 // addName fails if the object proves a rollback.
@@ -42,6 +44,7 @@ func (r *shutdownRecords) addName(baseName string, history bootHistory) error {
 	if err != nil || !history.containsBoot(seen.Boot) {
 		return nil
 	}
+	r.stopCount++
 	r.stoppedNumber = max(r.stoppedNumber, seen.Boot.Number)
 	return history.verifyPosition(seen, fmt.Sprintf("object %q", baseName))
 }
@@ -70,7 +73,7 @@ func (m *Manager) resumeAfterShutdown(records shutdownRecords) bool {
 		return false
 	}
 	if m.clearStaleStop(); isStopped {
-		m.clearMoveAfterShutdown()
+		m.clearMoveAfterShutdown(records.stopCount)
 		m.addEvidence(evidenceOfShutdown)
 	}
 	return true

@@ -12,7 +12,7 @@ import (
 type staleRecords struct {
 	// AfterStop is for a stop object. It lasts until a boot has reached the bucket.
 	AfterStop uint32 `cbor:"1,keyasint,omitempty"`
-	// AfterMove is for the record of a machine that the node left without a clean shutdown.
+	// AfterMove is for the record of a machine that the node may have left without a clean shutdown.
 	// The bucket does not end it, since that record suffices during an outage.
 	AfterMove uint32 `cbor:"2,keyasint,omitempty"`
 	// AfterEarlierMove replaces AfterMove if the last move turns out to have followed a clean shutdown.
@@ -29,6 +29,19 @@ func (m *Manager) updateStaleRecords(update func(*staleRecords)) {
 	if update(&m.staleRecords); m.staleRecords != previous {
 		m.minWitnessedNumber.Store(max(m.staleRecords.AfterStop, m.staleRecords.AfterMove))
 		m.saveSignal.Notify()
+	}
+}
+
+// migrateStaleRecords assumes a move in the state of an earlier release, which saved neither moves nor witnesses.
+// The peers that shared a range count as its witnesses, so that a majority serves after an upgrade.
+func (s *savedState) migrateStaleRecords() {
+	if len(s.History) < 2 || slices.ContainsFunc(s.Peers, func(peer savedPeer) bool { return peer.KnownBootNumber != 0 }) {
+		return
+	}
+	for i, peer := range s.Peers {
+		if peer.SharesRange && peer.Witnessed != (position{}) {
+			s.Peers[i].KnownBootNumber, s.StaleRecords.AfterMove = 1, max(s.StaleRecords.AfterMove, 1)
+		}
 	}
 }
 
@@ -50,9 +63,12 @@ func (m *Manager) clearStaleStop() {
 }
 
 // clearMoveAfterShutdown requires that the last used boot shut down cleanly, so that its machine confirms nothing alone.
-func (m *Manager) clearMoveAfterShutdown() {
+func (m *Manager) clearMoveAfterShutdown(stopCount uint32) {
 	m.updateStaleRecords(func(records *staleRecords) {
-		if records.AfterMove > m.history.getLastUsedNumber() {
+		switch lastUsedNumber := m.history.getLastUsedNumber(); {
+		case stopCount == lastUsedNumber:
+			records.AfterMove, records.AfterEarlierMove = 0, 0
+		case records.AfterMove > lastUsedNumber:
 			records.AfterMove, records.AfterEarlierMove = records.AfterEarlierMove, 0
 		}
 	})

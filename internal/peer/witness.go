@@ -85,7 +85,8 @@ func (m *Manager) runSaves() {
 	for {
 		m.saveSignal.Wait(m.options.Scheduler.Now().Add(saveIntervalTicks * m.options.HeartbeatInterval))
 		state := m.captureState()
-		if state.SyncedSequence == saved.SyncedSequence && slices.Equal(state.Peers, saved.Peers) && slices.Equal(state.History, saved.History) {
+		if state.SyncedSequence == saved.SyncedSequence && state.StaleRecords == saved.StaleRecords &&
+			slices.Equal(state.Peers, saved.Peers) && slices.Equal(state.History, saved.History) {
 			continue
 		}
 		if err := m.options.Save(encodeSavedState(&state)); err != nil {

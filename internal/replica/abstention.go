@@ -8,27 +8,59 @@ import (
 	"github.com/curlew-grid/tierkv/internal/rangestate"
 )
 
+// Configuration is one version of a range's members.
+type Configuration struct {
+	Version keyspace.ConfigVersion `cbor:"1,keyasint"`
+	Members []keyspace.Replica     `cbor:"2,keyasint"`
+}
+
 // mustAbstain reports whether the replica may count toward no election or commit, since an earlier copy of its disk
 // could be confirmed and then form a quorum that lacks both (I13).
 func (r *Replica) mustAbstain() bool {
 	return r.host.MayHaveStaleRecord() && r.hasConfiguration(r.host.HasQuorumWithoutWitness)
 }
 
-// IsAbstentionBlocking reports whether the replica abstains although the other live voters are no quorum.
+// mustIgnoreCandidate is mustAbstain for the changes of voters that the last candidate has and this replica has missed.
+// The copy could vote for one of the new voters in the same term.
+func (r *Replica) mustIgnoreCandidate() bool {
+	return r.host.MayHaveStaleRecord() && slices.ContainsFunc(r.candidateConfigurations, func(configuration Configuration) bool {
+		isMissed := r.state == nil || configuration.Version > r.state.Descriptor.ConfigVersion
+		return isMissed && r.host.HasQuorumWithoutWitness(configuration.Members)
+	})
+}
+
+func (r *Replica) admitVoteRequest(configurations []Configuration) bool {
+	r.candidateConfigurations = configurations
+	return !r.mustIgnoreCandidate()
+}
+
+// IsAbstentionBlocking reports whether the replica abstains although the other live voters are no quorum, or elect no leader.
 func (r *Replica) IsAbstentionBlocking() bool {
+	if r.leader == 0 && r.mustIgnoreCandidate() {
+		return true
+	}
 	return r.mustAbstain() && r.hasConfiguration(func(members []keyspace.Replica) bool {
 		descriptor := keyspace.Descriptor{Replicas: members}
 		return !descriptor.HasQuorum(func(member keyspace.Replica) bool { return member.ID != r.id && r.host.IsAlive(member.NodeID) })
 	})
 }
 
-// hasConfiguration tests the applied members and the later ones in the log, which another replica may have applied.
 func (r *Replica) hasConfiguration(predicate func([]keyspace.Replica) bool) bool {
-	return predicate(r.group.GetMembers()) || slices.ContainsFunc(r.group.ListUnappliedMembershipChanges(), func(entry consensus.Entry) bool {
+	return slices.ContainsFunc(r.listConfigurations(), func(configuration Configuration) bool { return predicate(configuration.Members) })
+}
+
+// listConfigurations returns the applied members and the later ones in the log, which another replica may have applied.
+func (r *Replica) listConfigurations() []Configuration {
+	configurations := []Configuration{{Members: r.group.GetMembers()}}
+	if r.state != nil {
+		configurations[0].Version = r.state.Descriptor.ConfigVersion
+	}
+	for _, entry := range r.group.ListUnappliedMembershipChanges() {
 		command, err := rangestate.DecodeCommand(entry.Data)
 		r.requireSuccess(err)
-		return predicate(command.ChangeReplicas.Replicas)
-	})
+		configurations = append(configurations, Configuration{Version: command.ChangeReplicas.ConfigVersion + 1, Members: command.ChangeReplicas.Replicas})
+	}
+	return configurations
 }
 
 // applyAbstention returns what the replica may send instead of message, or nil.

@@ -17,6 +17,8 @@ type Envelope struct {
 	// ReplicatedIndex lets a follower drop the entries that no member needs.
 	ReplicatedIndex keyspace.LogIndex
 	Message         *consensus.Message
+	// Configurations is the sender's result of listConfigurations in a pre-vote or vote request.
+	Configurations []Configuration
 }
 
 // heldAppend is the first append of a new range, kept by a replica whose parent has not applied the split yet.
@@ -26,7 +28,7 @@ type heldAppend struct {
 	deadline time.Time
 }
 
-// HandleMessage handles a message from another node. It keeps no reference to envelope or its entries.
+// HandleMessage handles a message from another node. Of envelope, it keeps only a reference to Configurations.
 func (r *Replica) HandleMessage(from keyspace.NodeID, envelope *Envelope) {
 	message := envelope.Message
 	if r.isSuspended || !r.checkConfirmed() {
@@ -59,6 +61,9 @@ func (r *Replica) HandleMessage(from keyspace.NodeID, envelope *Envelope) {
 		r.host.ScheduleProcessing()
 		return
 	default:
+	}
+	if len(envelope.Configurations) > 0 && !r.admitVoteRequest(envelope.Configurations) {
+		return
 	}
 	r.replicatedIndex = max(r.replicatedIndex, envelope.ReplicatedIndex)
 	r.group.Step(message)
@@ -131,8 +136,12 @@ func (r *Replica) sendMessage(message *consensus.Message, afterSync bool) {
 	}
 	// The term that prepareForPreVote has entered must be durable before the candidate can enter the next.
 	afterSync = afterSync || message.Kind == consensus.MessagePreVoteResponse && !message.IsRejected
+	envelope := Envelope{RangeID: r.rangeID, ReplicatedIndex: r.replicatedIndex, Message: message}
+	if message.Kind == consensus.MessagePreVote || message.Kind == consensus.MessageVote {
+		envelope.Configurations = r.listConfigurations()
+	}
 	if nodeID := r.findNode(message.To); nodeID != 0 {
-		r.host.Send(nodeID, Envelope{RangeID: r.rangeID, ReplicatedIndex: r.replicatedIndex, Message: message}, afterSync)
+		r.host.Send(nodeID, envelope, afterSync)
 	}
 }
 

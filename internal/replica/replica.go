@@ -85,6 +85,8 @@ type Replica struct {
 	// flushedBytes is the data of recent memtables, which the next will probably reach too.
 	flushedBytes int64
 	election     electionTimer
+	// candidateConfigurations are those of the last pre-vote or vote request.
+	candidateConfigurations []Configuration
 	// strangers are senders that the descriptor does not list yet.
 	strangers []keyspace.Replica
 	held      heldAppend
