@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/testcheck"
+	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 var startFaults = map[string]objstore.Faults{"outage": {IsDown: true}, "slow bucket": {LatencyP50: 2500 * time.Millisecond}}
@@ -133,5 +134,51 @@ func TestNodesMoveOneAtATimeInOutage(t *testing.T) {
 		}
 		c.Bucket.SetFaults(objstore.Faults{})
 		c.RequireIntact()
+	})
+}
+
+// moveNodeInOutage starts a stopped member at a new address, and reports whether the start returns within 30 s.
+func moveNodeInOutage(c *nodetest.Cluster, member *nodetest.Member) (hasStarted bool) {
+	c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+	member.Address = "moved-" + member.Address
+	c.Go(func() { c.StartNode(member) })
+	c.Sleep(30 * time.Second)
+	return member.Node != nil
+}
+
+func TestMovedNodeFindsNewAddressesOfPeersInOutage(t *testing.T) {
+	for _, isPeerNew := range []bool{false, true} {
+		runWithData(t, func(c *nodetest.Cluster) {
+			member := c.Nodes[1]
+			c.KillNode(member)
+			if isPeerNew {
+				c.Nodes = append(c.Nodes, &nodetest.Member{Disk: vfs.NewMemory(c.Process)})
+			} else {
+				c.KillNode(c.Nodes[2])
+			}
+			peer := c.Nodes[len(c.Nodes)-1]
+			peer.Address = "new:7401"
+			c.StartNode(peer)
+			c.Sleep(15 * time.Second)
+			member.Join = []string{c.Nodes[0].Address}
+			if !moveNodeInOutage(c, member) {
+				t.Errorf("the moved node waits although all other members run; isPeerNew is %t", isPeerNew)
+			}
+		})
+	}
+}
+
+// The peers get no lease before their takeover ends.
+func TestMovedNodeAwaitsBucketWhilePeerIsUnsettled(t *testing.T) {
+	runWithData(t, func(c *nodetest.Cluster) {
+		killNodes(c, c.Nodes...)
+		moved := c.CopyCluster(nodetest.CopyOptions{})
+		startNodes(moved, moved.Nodes[:2]...)
+		c.Sleep(5 * time.Second)
+		if moveNodeInOutage(moved, moved.Nodes[2]) {
+			t.Error("the moved node started without the bucket, although its moved peers have had no lease")
+		}
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.WaitUntil("the moved node has started", func() bool { return moved.Nodes[2].Node != nil })
 	})
 }

@@ -78,7 +78,7 @@ func (g *Guard) findRunningOriginal(previousAddress string) (_ *originalEvidence
 	recorded := g.options.GetSystemState().GetAddresses()
 	var result probeResult
 	for round := 1; ; round++ {
-		result = g.probeMembers(recorded, previousAddress)
+		result = g.probeMembers(slices.Sorted(maps.Values(recorded)), previousAddress)
 		originalAddress := ""
 		for _, view := range slices.Concat(result.joined, result.separate) {
 			if view.NodeID == nodeID {
@@ -110,11 +110,10 @@ func (g *Guard) findRunningOriginal(previousAddress string) (_ *originalEvidence
 
 // areOtherMembersSettled reports whether all other members run, and none of them may be a stale copy.
 func (g *Guard) areOtherMembersSettled() bool {
-	state := g.options.GetSystemState()
-	views := g.probeMembers(state.GetAddresses(), g.formerAddress).joined
+	views := g.probeCurrentMembers()
 	settledIDs, memberCount := map[keyspace.NodeID]bool{g.options.NodeID: true}, 0
 	for _, view := range views {
-		// Earlier releases send only IsOwner.
+		// 6dae8d5 sends only IsOwner. Older releases send neither field, so any of their nodes may be a stale copy.
 		if view.NodeID == g.options.NodeID || !view.IsSettled && !view.IsOwner {
 			return false
 		}
@@ -124,10 +123,29 @@ func (g *Guard) areOtherMembersSettled() bool {
 	return len(views) > 0 && len(settledIDs) >= memberCount
 }
 
+// probeCurrentMembers returns joined views, possibly several of one node. It also asks the addresses that those name,
+// since members may have moved or joined while this node was stopped.
+func (g *Guard) probeCurrentMembers() []memberView {
+	recorded := slices.Sorted(maps.Values(g.options.GetSystemState().GetAddresses()))
+	views := g.probeMembers(recorded, g.formerAddress).joined
+	known, learned := slices.Concat(recorded, g.options.JoinAddresses), map[string]bool{}
+	for _, view := range views {
+		for _, address := range view.MemberAddresses {
+			if !slices.Contains(known, address) {
+				learned[address] = true
+			}
+		}
+	}
+	if len(learned) == 0 {
+		return views
+	}
+	return append(views, g.probeMembers(slices.Sorted(maps.Keys(learned)), g.formerAddress).joined...)
+}
+
 // probeMembers asks the join addresses, previousAddress, and a sample of recorded.
-func (g *Guard) probeMembers(recorded map[keyspace.NodeID]string, previousAddress string) (result probeResult) {
+func (g *Guard) probeMembers(recorded []string, previousAddress string) (result probeResult) {
 	options, clusterID := &g.options, g.options.GetSystemState().ClusterID
-	sample := slices.Sorted(maps.Values(recorded))
+	sample := slices.Clone(recorded)
 	options.Scheduler.Random().Shuffle(len(sample), func(i, j int) { sample[i], sample[j] = sample[j], sample[i] })
 	addresses := slices.Concat(options.JoinAddresses, []string{previousAddress}, sample[:min(len(sample), maxProbeCount)])
 	slices.Sort(addresses)
