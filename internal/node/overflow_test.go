@@ -27,11 +27,22 @@ type outageCluster struct {
 	leader, follower, third *nodetest.Member
 	// isUploadRefused makes the bucket refuse data objects, so that overflow tables stay in use.
 	isUploadRefused *bool
+	// overflowGetCount counts the successful GETs of overflow objects.
+	overflowGetCount *int
 }
 
 type uploadRefusingStore struct {
 	objstore.Store
-	isRefusing *bool
+	isRefusing       *bool
+	overflowGetCount *int
+}
+
+func (s uploadRefusingStore) Get(name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	data, err := s.Store.Get(name, offset, length, deadline)
+	if err == nil && strings.Contains(name, "/overflow/") {
+		*s.overflowGetCount++
+	}
+	return data, err
 }
 
 func (s uploadRefusingStore) PutIfVersion(name string, data []byte, expected objstore.Version, deadline time.Time) error {
@@ -55,13 +66,16 @@ func runWithLogBudget(t *testing.T, otherDiskBytes, logBudget int64, test func(c
 func runWithRaftTuning(t *testing.T, otherDiskBytes int64, tuning multiraft.Tuning, test func(c outageCluster)) {
 	t.Helper()
 	t.Parallel()
-	isUploadRefused := new(bool)
+	isUploadRefused, overflowGetCount := new(bool), new(int)
 	options := nodetest.Options{
 		Tuning: node.Tuning{Raft: tuning}, Settings: []string{"auto_balance=false"},
-		WrapStore: func(store objstore.Store) objstore.Store { return uploadRefusingStore{store, isUploadRefused} },
+		WrapStore: func(store objstore.Store) objstore.Store {
+			return uploadRefusingStore{store, isUploadRefused, overflowGetCount}
+		},
 	}
 	nodetest.Run(t, options, func(cluster *nodetest.Cluster) {
 		c := outageCluster{Cluster: cluster, leader: cluster.Nodes[0], follower: cluster.Nodes[1], third: cluster.Nodes[2], isUploadRefused: isUploadRefused}
+		c.overflowGetCount = overflowGetCount
 		for i, limit := range []int64{otherDiskBytes, followerDiskBytes, otherDiskBytes} {
 			c.KillNode(c.Nodes[i])
 			enforceDiskLimit(t, c.Nodes[i], limit)

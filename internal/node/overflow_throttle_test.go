@@ -18,6 +18,7 @@ const (
 	// throttledRecoveryTimeout is the limit of the fault test.
 	throttledRecoveryTimeout = 2 * time.Minute
 	maxOverflowObjectCount   = 6
+	maxOverflowGetCount      = 2 * maxOverflowObjectCount
 )
 
 // runWithSmallTables gives a backlog of a few MiB hundreds of tables.
@@ -88,7 +89,7 @@ func TestLeaderUploadsOverflowTablesFromThrottledBucket(t *testing.T) {
 		c.overflowFollower()
 		c.transferLeadership(c.follower)
 		c.throttleBucket()
-		*c.isUploadRefused = false
+		*c.isUploadRefused, *c.overflowGetCount = false, 0
 		startTime := c.Now()
 		// An upload fails if the bucket refuses all attempts of one request for a minute, in about one schedule of 40.
 		c.WaitUntil("an upload succeeds", func() bool {
@@ -99,7 +100,10 @@ func TestLeaderUploadsOverflowTablesFromThrottledBucket(t *testing.T) {
 			return err == nil
 		})
 		duration := c.Now().Sub(startTime)
-		t.Logf("the upload took %v", duration)
+		t.Logf("the upload took %v and %d GETs of overflow objects", duration, *c.overflowGetCount)
+		if *c.overflowGetCount == 0 || *c.overflowGetCount > maxOverflowGetCount {
+			t.Errorf("expected 1 to %d GETs of overflow objects", maxOverflowGetCount)
+		}
 		if duration > throttledRecoveryTimeout {
 			t.Errorf("expected the upload within %v", throttledRecoveryTimeout)
 		}

@@ -13,3 +13,4 @@
 **Test.** `TestSlowWitnessWithoutHeartbeatsHasVeto`, whose bucket is now slow before the witness returns.
 
 The fix changed the schedule of `TestLeaderUploadsOverflowTablesFromThrottledBucket`, in which the bucket then refused all attempts of one put for a minute. One of 40 schedules failed, both with and without the fix. That test now repeats a throttled upload, within its unchanged limit of 2 minutes.
+An independent check found that the test then passed with its original bug, so it now also limits the GETs of overflow objects.
