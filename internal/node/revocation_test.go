@@ -14,8 +14,8 @@ import (
 
 // The sender gives up after the deletion, as the node of a deleted user does, so only the first attempt can take effect.
 func TestWriteThatWaitsForBucketEndsWithChangeOfUsers(t *testing.T) {
-	for _, isUserDeleted := range []bool{false, true} {
-		nodetest.Run(t, nodetest.Options{LogLevel: slog.LevelError}, func(c *nodetest.Cluster) {
+	for _, test := range []struct{ isUserDeleted, ignoresUsers bool }{{false, false}, {true, false}, {true, true}} {
+		nodetest.Run(t, nodetest.Options{LogLevel: slog.LevelError, IgnoresUsers: test.ignoresUsers}, func(c *nodetest.Cluster) {
 			_, _, err := admin.DistributeUserChange(c.Router, access.Change{Name: "alice", IsCreate: true}, c.GetDeadline())
 			c.RequireNoError(err)
 			c.PutValue("old", "key")
@@ -27,15 +27,17 @@ func TestWriteThatWaitsForBucketEndsWithChangeOfUsers(t *testing.T) {
 				t.Errorf("the put has status %v, expected it to wait for the bucket", response.Status)
 			}
 			expected := "new"
-			if isUserDeleted {
+			if test.isUserDeleted {
 				_, _, err = admin.DistributeUserChange(c.Router, access.Change{Name: "alice", IsDelete: true}, c.GetDeadline())
 				c.RequireNoError(err)
-				expected = "old"
+				if !test.ignoresUsers {
+					expected = "old"
+				}
 			}
 			c.Bucket.SetFaults(objstore.Faults{})
 			c.Sleep(10 * time.Second)
 			if value := string(c.GetKey("key").Value); value != expected {
-				t.Errorf("the value is %q with isUserDeleted %t, expected %q", value, isUserDeleted, expected)
+				t.Errorf("the value is %q with %+v, expected %q", value, test, expected)
 			}
 		})
 	}

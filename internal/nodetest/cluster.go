@@ -39,6 +39,8 @@ type Options struct {
 	Tuning   node.Tuning
 	// MemoryLimit is node.Config.MemoryLimit.
 	MemoryLimit int64
+	// IgnoresUsers is node.Config.IgnoresUsers.
+	IgnoresUsers bool
 	// Settings holds NAME=VALUE assignments.
 	Settings []string
 	// SkipsInit leaves the nodes waiting for admin.Initialize.
@@ -156,7 +158,7 @@ func (c *Cluster) StartNode(member *Member) {
 		node.Config{
 			Address: cmp.Or(member.AdvertisedAddress, member.Address), Zone: member.Zone, Join: join,
 			DiskLimit: member.DiskLimit, WorkerCount: 2, Tuning: c.options.Tuning,
-			MemoryLimit: c.options.MemoryLimit,
+			MemoryLimit: c.options.MemoryLimit, IgnoresUsers: c.options.IgnoresUsers,
 		},
 		node.Environment{Scheduler: process, FS: member.Disk, VolatileFS: member.volatile, Network: network{c, member}, Dialer: network{c, member}, ObjectStore: store, Logger: logger,
 			OpenBucket: c.newBucketOpener(process), NewWriteAuthorizer: auth.NewWriteAuthorizer[*node.Node]})

@@ -251,8 +251,10 @@ func (p *Pipeline) runTick() {
 			p.leaveWriteWindow(s)
 		}
 		mustEnd := mustEndSlowSteps && age >= slowTickCount || p.lanes[s.lane].isEnded
-		if mustEnd && !s.hasResult || p.isRestarting || p.findDenial(s) != nil {
+		if mustEnd && !s.hasResult || p.isRestarting {
 			p.options.Router.Cancel(&s.Operation)
+		} else if p.findDenial(s) != nil {
+			p.options.Router.InterruptOperation(&s.Operation)
 		}
 		p.isHeadSlow = p.isHeadSlow || age >= yieldTickCount && !s.hasResult && s.command.index == p.headIndex
 	}

@@ -83,3 +83,16 @@ func TestForwardedWritesCarryTheirAuthorization(t *testing.T) {
 		}
 	})
 }
+
+func TestRevokedWriteInFlightIsReportedAsCancelled(t *testing.T) {
+	for _, input := range []string{"SET a 1\n", "DEL a\n", "DELRANGE a b\n"} {
+		runWithFakeClock(t, func(t *testing.T, cluster *kvtest.Cluster, clusterRouter *router.Router) {
+			var users authtest.Users
+			cluster.SetInterceptor(func(keyspace.NodeID, *kv.Call, func() kv.Response) { users.DeleteUser() })
+			if reply := runUserSession(clusterRouter, users.NewCaller(), input); !strings.HasPrefix(reply, "-UNKNOWN") || !strings.Contains(reply, "cancelled") {
+				t.Errorf("%q has the reply %q, expected an unknown outcome by cancellation", input, reply)
+			}
+			time.Sleep(2 * auth.RightsCheckInterval)
+		})
+	}
+}
