@@ -49,6 +49,7 @@ const (
 type nodeListeners struct {
 	node, resp, http net.Listener
 	hasTLS           bool
+	httpServer       *server.HTTP // serves http
 }
 
 // runNode serves until ctx ends or the node fails. It releases nothing: the node is crash-only, and the process ends next.
@@ -101,6 +102,9 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 	clientListener := transport.SplitListener(listeners.node, &relay, certificate.HasNodeCertificate)
 	listeners.node = clientListener
 	options.node.IgnoresUsers = !listeners.hasTLS
+	if listeners.http != nil {
+		listeners.httpServer = server.StartHTTP(listeners.http, logger)
+	}
 	running, err := node.Start(options.node, node.Environment{
 		Scheduler: sched.NewPermanent(), FS: disk, Network: network, Dialer: rpc.NewNodeDialer(certificates), ObjectStore: store, Logger: logger,
 		NewWriteAuthorizer: auth.NewWriteAuthorizer[*node.Node],
@@ -272,15 +276,16 @@ func serveNode(
 		authenticator = startAuthenticator(running, options.userCacheTimeout)
 	}
 	served := servedNode{running, authenticator, hasBucketCheckPassed}
-	httpServer := server.NewHTTP(running.GetMetrics(), served, statusPage)
+	httpHandler := server.NewHTTPHandler(running.GetMetrics(), served, statusPage)
 	if listeners.hasTLS {
-		server.RestrictHTTP(httpServer, authenticator, log.logger)
+		httpHandler = server.RestrictHTTP(httpHandler, authenticator)
 	}
 	grpcServer := server.NewGRPC(audit.NewContext(ctx, log.auditLogger), served, authenticator)
 	watchTask(running.Wait)
 	watchTask(func() error { return grpcServer.Serve(listeners.node) })
 	if listeners.http != nil {
-		watchTask(func() error { return httpServer.Serve(listeners.http) })
+		listeners.httpServer.SetHandler(httpHandler)
+		watchTask(listeners.httpServer.AwaitFailure)
 	}
 	var drains sync.WaitGroup
 	respContext, drainRESP := context.WithCancel(audit.NewContext(context.Background(), log.auditLogger))

@@ -108,7 +108,6 @@ spec:
             - {name: grpc, containerPort: 7401}
             - {name: resp, containerPort: 7431}
             - {name: https, containerPort: 7461}
-          # The listener answers once the node has replayed its log.
           startupProbe:
             httpGet: {path: /healthz, port: https, scheme: HTTPS}
             periodSeconds: 2

@@ -1,20 +1,16 @@
 package server
 
 import (
-	"log/slog"
 	"net/http"
 
 	"github.com/curlew-grid/tierkv/internal/auth"
 	"github.com/curlew-grid/tierkv/internal/kv"
 )
 
-// RestrictHTTP makes a server of NewHTTP, on a TLS listener, check its callers. The probes are open, because orchestrators send them
+// RestrictHTTP makes a result of NewHTTPHandler, on a TLS listener, check its callers. The probes are open, because orchestrators send them
 // without credentials. The metrics are for any user. Every other path is for cluster administrators.
-func RestrictHTTP(server *http.Server, authenticator *auth.Authenticator, logger *slog.Logger) {
-	// Anyone can cause a failed handshake, so it must not fill the log.
-	server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelDebug)
-	next := server.Handler
-	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+func RestrictHTTP(next http.Handler, authenticator *auth.Authenticator) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		switch err := authorizeHTTP(authenticator, request); kv.GetStatus(err) {
 		case kv.StatusOK:
 			next.ServeHTTP(w, request)
@@ -31,7 +27,7 @@ func RestrictHTTP(server *http.Server, authenticator *auth.Authenticator, logger
 }
 
 func authorizeHTTP(authenticator *auth.Authenticator, request *http.Request) error {
-	if request.URL.Path == "/healthz" || request.URL.Path == "/readyz" {
+	if isProbe(request) {
 		return nil
 	}
 	caller := authenticator.NewCaller(request.TLS).WithAuthorizationHeader(request.Header.Get("Authorization"))

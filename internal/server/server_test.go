@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -164,9 +167,34 @@ func TestHTTPEndpoints(t *testing.T) {
 		{"/missing", false, http.StatusNotFound, ""},
 	} {
 		recorder := httptest.NewRecorder()
-		NewHTTP(registry, servingProbes{test.isReady}, statusPage).Handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, test.path, nil))
+		NewHTTPHandler(registry, servingProbes{test.isReady}, statusPage).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, test.path, nil))
 		if recorder.Code != test.code || !strings.Contains(recorder.Body.String(), test.content) {
 			t.Errorf("%s returned %d and %q, expected %d and %q", test.path, recorder.Code, recorder.Body, test.code, test.content)
 		}
 	}
+}
+
+func TestHTTPAnswersOnlyProbesDuringStart(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	server := StartHTTP(listener, slog.New(slog.DiscardHandler))
+	client := http.Client{Timeout: time.Minute, Transport: &http.Transport{DisableKeepAlives: true}}
+	checkStatus := func(path string, expected int) {
+		response, err := client.Get("http://" + listener.Addr().String() + path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		if response.StatusCode != expected {
+			t.Errorf("%s returned %d, expected %d", path, response.StatusCode, expected)
+		}
+	}
+	checkStatus("/healthz", http.StatusOK)
+	checkStatus("/readyz?scope=node", http.StatusServiceUnavailable)
+	time.AfterFunc(50*time.Millisecond, func() { server.SetHandler(http.NotFoundHandler()) })
+	checkStatus("/metrics", http.StatusNotFound)
+	checkStatus("/readyz", http.StatusNotFound)
 }
