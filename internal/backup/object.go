@@ -24,7 +24,9 @@ type object struct {
 	// key is the first key that refers to the object.
 	key    keyspace.Key
 	tables map[int64]table.Info
-	// checksAllTables makes verifyContent include the tables that only other backups may refer to.
+	// hasDirectory is false for format version 1.
+	hasDirectory bool
+	// checksAllTables makes verifyContent require a directory, and include the tables that only other backups may refer to.
 	checksAllTables bool
 	// pace is set on a node, where verifyContent must give way to requests.
 	pace objstore.PaceFunc
@@ -52,7 +54,7 @@ func listReferencedObjects(ranges []Range) (objects []*object) {
 				byID[t.Object] = &object{id: t.Object, copyID: t.Object, size: t.ObjectSize, key: reference.Span.Start, tables: map[int64]table.Info{}}
 				objects = append(objects, byID[t.Object])
 			}
-			byID[t.Object].tables[t.Offset] = t.Info
+			byID[t.Object].tables[t.Offset], byID[t.Object].hasDirectory = t.Info, t.DirectorySize > 0
 		}
 	}
 	return objects
@@ -71,7 +73,9 @@ func (o *object) verifyContent(data []byte) error {
 		return fmt.Errorf("%w: the object has %d bytes, expected %d", codec.ErrCorrupt, len(data), o.size)
 	}
 	if o.checksAllTables {
-		if err := o.verifyUnreferencedContent(data); err != nil && !errors.Is(err, manifest.ErrNoDirectory) {
+		if err := o.verifyUnreferencedContent(data); errors.Is(err, manifest.ErrNoDirectory) {
+			return fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -131,14 +135,8 @@ func (o *object) verifyUnreferencedContent(data []byte) error {
 
 // VerifyObject checks every checksum of data, the whole object that holds stored, a table of m.
 func VerifyObject(m manifest.Manifest, stored manifest.Table, data []byte) error {
-	if stored.GetTablesSize() < stored.ObjectSize {
-		// verifyContent takes a damaged magic for format version 1.
-		if _, err := manifest.DecodeDirectory(data); err != nil {
-			return err
-		}
-	}
 	objects := listReferencedObjects([]Range{{Manifest: m}})
 	o := objects[slices.IndexFunc(objects, func(o *object) bool { return o.id == stored.Object })]
-	o.checksAllTables = true
+	o.checksAllTables = o.hasDirectory
 	return o.verifyContent(data)
 }

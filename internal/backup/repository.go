@@ -106,8 +106,7 @@ func listSummaries(records confirmations) (finished, unconfirmed []*Summary, _ e
 	for _, id := range ids {
 		summary, err := readSummary(records.location, id, sizes[id])
 		if err != nil {
-			// A cancelled Create deletes its summary.
-			if currentIDs, _, listErr := listIDs(records.location); listErr != nil || slices.Contains(currentIDs, id) {
+			if !isSummaryDeleted(records.location, id, err) {
 				errs = append(errs, err)
 			}
 			continue
@@ -120,6 +119,20 @@ func listSummaries(records confirmations) (finished, unconfirmed []*Summary, _ e
 		}
 	}
 	return finished, unconfirmed, errors.Join(errs...)
+}
+
+// isSummaryDeleted reports whether an expiry or a cancelled Create has deleted the summary whose read returned readErr.
+func isSummaryDeleted(location Location, id string, readErr error) bool {
+	ids, _, err := listIDs(location)
+	if err != nil || !slices.Contains(ids, id) {
+		return err == nil
+	}
+	// Some servers list deleted files. Unlike a loss, an expiry also deletes the parts, and keeps a later backup.
+	if !errors.Is(readErr, objstore.ErrNotFound) || id == ids[len(ids)-1] {
+		return false
+	}
+	_, err = location.ReadFile(getPartName(id, 0), 1, acceptContent)
+	return errors.Is(err, objstore.ErrNotFound)
 }
 
 // readCatalogFile reads a file whose size comes from a listing.
@@ -186,11 +199,14 @@ func selectListedBackup(location Location, selector string) (*Summary, error) {
 		ids = []string{selector}
 	}
 	var newest []*Summary
-	var choices []string
+	var choices, deletedIDs []string
 	records := newConfirmations(location, true)
 	for _, id := range slices.Backward(ids) {
 		summary, err := readSummary(location, id, sizes[id])
-		if err != nil {
+		if err != nil && len(newest) > 0 && isSummaryDeleted(location, id, err) {
+			deletedIDs = append(deletedIDs, id)
+			continue
+		} else if err != nil {
 			return nil, fmt.Errorf("%w; select another backup with --backup", err)
 		}
 		if slices.ContainsFunc(newest, func(other *Summary) bool { return other.ClusterID == summary.ClusterID }) {
@@ -202,6 +218,14 @@ func selectListedBackup(location Location, selector string) (*Summary, error) {
 		} else if !isConfirmed && (isSelected || selector == "") {
 			return nil, fmt.Errorf("%w: %s was cancelled, or file %s/%s is lost; create that file if `tierkv backup create` "+
 				"succeeded, or select another backup with --backup", ErrNoBackup, id, getConfirmationDirectory(summary.ClusterID), id)
+		}
+		// An expiry never deletes a cluster's newest backup.
+		for _, deletedID := range deletedIDs {
+			if isLost, err := records.hasFile(getConfirmationDirectory(summary.ClusterID), deletedID); err != nil {
+				return nil, err
+			} else if isLost && isSelected {
+				return nil, fmt.Errorf("%w: file %s/%s is missing; select another backup with --backup", ErrDamaged, summaryDirectory, deletedID)
+			}
 		}
 		if isSelected {
 			return summary, nil

@@ -32,7 +32,7 @@ func (c *creator) storeObjects(objects []*object) error {
 	// The first pass also repairs earlier backups. The second accepts damage in the tables that this one does not need.
 	for _, checksAllTables := range []bool{true, false} {
 		for _, o := range objects {
-			o.copyID, o.checksAllTables = c.isBeingDeleted.chooseCopyID(o.id), checksAllTables
+			o.copyID, o.checksAllTables = c.isBeingDeleted.chooseCopyID(o.id), checksAllTables && o.hasDirectory
 			delete(c.damages, o.id)
 		}
 		missing, err := c.selectMissingObjects(c.copyOnNodes(slices.Clone(objects)))
