@@ -87,5 +87,5 @@ func (s *Status) checkDisks(problems *problemList) {
 		action = "Start the nodes that are down. Or, if no such disk was restored from a copy or snapshot, run"
 	}
 	problems.addProblem("disk_unconfirmed", severity, summary,
-		action+" `tierkv node confirm-disk "+joinIDs(nodes, " ")+"`. First delete any directory that a move left behind.")
+		action+" `tierkv node confirm-disk "+joinIDs(nodes, " ")+"`. First ensure that no directory that a move left behind can start.")
 }

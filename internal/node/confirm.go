@@ -45,7 +45,7 @@ func (m *member) confirmDisk(request nodeapi.ConfirmDiskRequest, processID uint6
 	}
 	if err := m.revokePreviousMachine(); err != nil && !request.AcceptsDataLoss {
 		return done, kv.NewError(kv.StatusFailed, "node %d has moved, and cannot record that in the bucket: %v; repair "+
-			"the bucket, or delete the old data directory and add --accept-data-loss", m.NodeID, err)
+			"the bucket, or ensure that the old data directory never starts and add --accept-data-loss", m.NodeID, err)
 	}
 	peers.ConfirmByOperator()
 	if m.DiscardFloors(); !peers.IsConfirmed(nil) {

@@ -115,12 +115,16 @@ func (g *Guard) findAbandonedPeer(source directSource, tokenSequence system.Owne
 		return nil, nil
 	}
 	state := g.options.GetSystemState()
-	isMember := func(id keyspace.NodeID) bool {
-		_, isFound := state.FindNode(id)
-		return isFound && !state.IsLost(id)
+	// A replaced boot of a peer without a marker is a rollback, and this directory may be its only witness.
+	isCopiedMember := func(id keyspace.NodeID) (bool, error) {
+		if _, isFound := state.FindNode(id); !isFound || state.IsLost(id) {
+			return false, nil
+		}
+		markers, err := listCopyMarkers(source, state.ClusterID, id)
+		return len(markers) > 0, err
 	}
 	listSuffixes := func(prefix string) ([]string, error) { return listNameSuffixes(source, prefix) }
-	description, err := peer.FindReplacedBoot(g.options.SavedPeers, state.ClusterID, isMember, listSuffixes)
+	description, err := peer.FindReplacedBoot(g.options.SavedPeers, state.ClusterID, isCopiedMember, listSuffixes)
 	if description == "" {
 		return nil, err
 	}

@@ -201,7 +201,7 @@ func (g *Guard) StopDisplacedNode(evidence error) {
 	g.isForked.Store(true)
 	g.leaseStart.Store(nil)
 	reason := fmt.Errorf("%w: %w. If that node is permanently gone, follow \"Returning to snapshots of all disks\" "+
-		"in docs/runbooks.md, or empty this directory to join as a new node", ErrCopy, evidence)
+		"in docs/runbooks.md, or keep this directory and use another --data-dir to join as a new node", ErrCopy, evidence)
 	g.options.Logger.Error("stopping", "reason", reason)
 	g.options.OnFork(reason)
 }

@@ -98,8 +98,9 @@ func (g *Guard) stopStaleCopy(evidence *originalEvidence) {
 func (g *Guard) recordStaleCopy(evidence *originalEvidence, saved locationRecord) error {
 	if evidence.isAbandoned {
 		// The bucket keeps this evidence, so the node needs no record of it.
-		return fmt.Errorf("%w: %s. Replace it with a new copy of this node's old directory, at a new path, "+
-			"or empty it to join as a new node", ErrCopy, evidence.description)
+		return fmt.Errorf("%w: %s. Keep this directory, which may hold the only copy of a write. "+
+			"If that node's disk was restored from a snapshot, delete that object and start again; "+
+			"otherwise see \"Abandoned copies\" in docs/copies.md", ErrCopy, evidence.description)
 	}
 	reason, err := g.options.OnOriginalFound(evidence.description)
 	if evidence.startCount <= saved.StartCount {

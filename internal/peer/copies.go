@@ -38,13 +38,19 @@ func (m *Manager) isFromCopy(header frameHeader, message *heartbeat) bool {
 // FindReplacedBoot describes a peer's boot that saved, a value of Options.Save, records, and in whose place another copy
 // of that peer has served the owner (I14). It returns "" if there is none. listSuffixes lists the names after a prefix.
 func FindReplacedBoot(
-	saved []byte, clusterID keyspace.ClusterID, isMember func(keyspace.NodeID) bool, listSuffixes func(prefix string) ([]string, error),
+	saved []byte, clusterID keyspace.ClusterID,
+	isCopiedMember func(keyspace.NodeID) (bool, error), listSuffixes func(prefix string) ([]string, error),
 ) (string, error) {
 	// Start reports a damaged value.
 	state, _ := decodeSavedState(saved)
 	for _, peer := range state.Peers {
 		seen := peer.Witnessed.Boot
-		if seen.Number == 0 || !isMember(peer.ID) {
+		if seen.Number == 0 {
+			continue
+		}
+		if isCopied, err := isCopiedMember(peer.ID); err != nil {
+			return "", err
+		} else if !isCopied {
 			continue
 		}
 		prefix := formatNodePrefix(clusterID, peer.ID) + fmt.Sprintf(bootNumberFormat, seen.Number)
@@ -52,7 +58,7 @@ func FindReplacedBoot(
 		if err != nil {
 			return "", err
 		} else if len(bootIDs) > 0 && !slices.Contains(bootIDs, fmt.Sprintf("%016x", seen.ID)) {
-			return fmt.Sprintf("it has run with a copy of node %d that the cluster has abandoned, as object %q records", peer.ID, prefix+bootIDs[0]), nil
+			return fmt.Sprintf("it has run with a boot of node %d that another boot has replaced, as object %q records", peer.ID, prefix+bootIDs[0]), nil
 		}
 	}
 	return "", nil
