@@ -186,6 +186,10 @@ func hasDemotedLearner(members, localMembers []keyspace.Replica, rangeID keyspac
 	knownMembers := slices.Concat(members, localMembers)
 	for _, answer := range answers {
 		knownMembers = append(knownMembers, answer.Replicas[rangeID].Members...)
+		if vote := answer.Replicas[rangeID].LastVote; vote != nil {
+			// Only a voter campaigns.
+			knownMembers = append(knownMembers, keyspace.Replica{ID: vote.Candidate, Role: keyspace.RoleVoter})
+		}
 	}
 	return slices.ContainsFunc(members, func(member keyspace.Replica) bool {
 		return member.Role == keyspace.RoleLearner && slices.ContainsFunc(knownMembers, func(known keyspace.Replica) bool {

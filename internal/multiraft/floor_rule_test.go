@@ -6,6 +6,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/testcheck"
 )
 
 func TestFloorCoversEveryMajorityOfNewestMembers(t *testing.T) {
@@ -292,4 +293,38 @@ func TestFloorNeedsAbsentLearnerOnlyIfItMayBeElected(t *testing.T) {
 			t.Errorf("%s: the floor is %+v (sufficient: %t), expected %+v", name, floor, isSufficient, expected)
 		}
 	}
+}
+
+// isFloorSufficientWithoutDemotedVoter computes the floor of node 1 after nodes 2 and 3 have applied the demotion of the highest ID, 4.
+// That member is absent and may lead term 6, which is the term of node 2. lastVote is that of node 3.
+func isFloorSufficientWithoutDemotedVoter(lastVote consensus.Vote, isCopyBeforePromotion bool) bool {
+	const rangeID = 2
+	members := []keyspace.Replica{{ID: 1, NodeID: 1}, {ID: 2, NodeID: 2}, {ID: 3, NodeID: 3}, {ID: 4, NodeID: 4}}
+	local := keyspace.Descriptor{ConfigVersion: 4, Replicas: slices.Clone(members)}
+	if isCopyBeforePromotion {
+		local = keyspace.Descriptor{ConfigVersion: 1, Replicas: members[:3]}
+	}
+	members[3].Role = keyspace.RoleLearner
+	var answers []peerEvidence
+	for index, vote := range []consensus.Vote{{Term: 6}, lastVote} {
+		floor := consensus.Floor{Term: vote.Term, Last: consensus.Position{Term: 5, Index: 20}}
+		answers = append(answers, peerEvidence{NodeID: members[index+1].NodeID, Replicas: map[keyspace.RangeID]replicaEvidence{rangeID: {floor, 6, members, true, 0, &vote}}})
+	}
+	_, isSufficient, _ := computeFloor(1, rangeID, local, answers)
+	return isSufficient
+}
+
+func TestLastVoteRevealsDemotedVoter(t *testing.T) {
+	for candidate, expected := range map[keyspace.ReplicaID]bool{0: true, 1: true, 4: false} {
+		if isSufficient := isFloorSufficientWithoutDemotedVoter(consensus.Vote{Term: 6, Candidate: candidate}, true); isSufficient != expected {
+			t.Errorf("a vote for replica %d: isSufficient is %t, expected %t", candidate, isSufficient, expected)
+		}
+	}
+}
+
+// A vote in term 7 has replaced the one that may have elected the demoted voter.
+func TestKnownIssueFloorOmitsDemotedVoter(t *testing.T) {
+	testcheck.ExpectTriggeredFailure(t, "a floor is sufficient without the answer of a possible leader", func(isCopyBeforePromotion bool) bool {
+		return isFloorSufficientWithoutDemotedVoter(consensus.Vote{Term: 7, Candidate: 1}, isCopyBeforePromotion)
+	})
 }

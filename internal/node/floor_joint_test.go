@@ -11,9 +11,11 @@ import (
 	"github.com/curlew-grid/tierkv/internal/consensus"
 	"github.com/curlew-grid/tierkv/internal/keyspace"
 	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/nodetest"
 	"github.com/curlew-grid/tierkv/internal/objstore"
 	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/router"
 )
 
 var spareNodeOptions = nodetest.Options{NodeCount: 4, Settings: []string{"auto_balance=false"}}
@@ -241,48 +243,73 @@ func TestDeadLearnerBlocksNoRecoveryFromPowerLoss(t *testing.T) {
 	})
 }
 
+// cutPowerDuringMove reboots all nodes but the target or the source of a move, while that one is a learner.
+func (s *jointScenario) cutPowerDuringMove(t *testing.T, isTargetDead bool) {
+	// A move adds a learner, enters and leaves the joint configuration, and removes a learner.
+	dead, changeCount := s.second, 4
+	if isTargetDead {
+		dead, changeCount = s.spare, 2
+	}
+	survivors, systemVoters := slices.DeleteFunc(slices.Clone(s.Nodes), func(member *nodetest.Member) bool { return member == dead }), s.GetStatus().SystemVoters
+	for _, member := range survivors {
+		if !slices.Contains(systemVoters, member.GetNodeID()) {
+			s.moveReplica(keyspace.SystemRangeID, dead, member)
+		}
+	}
+	var changeIndexes []keyspace.LogIndex
+	s.isLost = func(message nodetest.RaftMessage) bool {
+		for _, entry := range message.Message.Entries {
+			if entry.IsMembershipChange && !slices.Contains(changeIndexes, entry.Index) {
+				changeIndexes = append(changeIndexes, entry.Index)
+			}
+		}
+		return len(changeIndexes) == changeCount && message.To == s.leader
+	}
+	s.startMove(s.leader, s.first, s.spare)
+	s.pollUntil(t, "the change is proposed", func() bool { return len(changeIndexes) == changeCount })
+	s.Sleep(50 * time.Millisecond)
+	for _, member := range s.Nodes {
+		s.CutPower(member)
+	}
+	s.isLost = nil
+	for _, member := range survivors {
+		s.StartNode(member)
+	}
+}
+
 // No voter has voted for the dead member, so it has not led.
 func TestDeadSourceOrTargetBlocksNoRecoveryFromPowerLoss(t *testing.T) {
 	for name, isTargetDead := range map[string]bool{"a log promotes the target": true, "the source is demoted": false} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.Run(t, spareNodeOptions, func(c *nodetest.Cluster) {
 				s := newJointScenario(c)
-				// A move adds a learner, enters and leaves the joint configuration, and removes a learner.
-				dead, changeCount := s.second, 4
-				if isTargetDead {
-					dead, changeCount = s.spare, 2
-				}
-				survivors, systemVoters := slices.DeleteFunc(slices.Clone(c.Nodes), func(member *nodetest.Member) bool { return member == dead }), c.GetStatus().SystemVoters
-				for _, member := range survivors {
-					if !slices.Contains(systemVoters, member.GetNodeID()) {
-						s.moveReplica(keyspace.SystemRangeID, dead, member)
-					}
-				}
-				var changeIndexes []keyspace.LogIndex
-				s.isLost = func(message nodetest.RaftMessage) bool {
-					for _, entry := range message.Message.Entries {
-						if entry.IsMembershipChange && !slices.Contains(changeIndexes, entry.Index) {
-							changeIndexes = append(changeIndexes, entry.Index)
-						}
-					}
-					return len(changeIndexes) == changeCount && message.To == s.leader
-				}
-				s.startMove(s.leader, s.first, s.spare)
-				s.pollUntil(t, "the change is proposed", func() bool { return len(changeIndexes) == changeCount })
-				c.Sleep(50 * time.Millisecond)
-				for _, member := range c.Nodes {
-					c.CutPower(member)
-				}
-				s.isLost = nil
-				for _, member := range survivors {
-					c.StartNode(member)
-				}
+				s.cutPowerDuringMove(t, isTargetDead)
 				if value := readValue(c); value != "stale" {
 					t.Fatalf("all three voters return %q, expected %q", value, "stale")
 				}
 			})
 		})
 	}
+}
+
+// The last votes do not show who led the term of the voter that missed an election.
+func TestKnownIssueVotersWaitForDeadLearner(t *testing.T) {
+	nodetest.RunKnownIssue(t, spareNodeOptions, "all three voters serve no reads", func(c *nodetest.Cluster, isElectionMissed bool) bool {
+		s := newJointScenario(c)
+		firstBoot := s.second.Node
+		c.AddFilter(func(message nodetest.RaftMessage) bool {
+			return isElectionMissed && message.RangeID == s.info.Descriptor.ID && message.To.Node == firstBoot
+		})
+		_, err := router.CallRange(c.Router, nodeapi.TransferLeadership, "key", nodeapi.TransferRequest{NodeID: s.first.GetNodeID()}, c.GetDeadline())
+		c.RequireNoError(err)
+		s.leader, s.first = s.first, s.leader
+		c.Sleep(time.Second)
+		s.cutPowerDuringMove(t, true)
+		hasFailed := readValue(c) != "stale"
+		c.StartNode(s.spare)
+		c.RequireContents()
+		return hasFailed
+	})
 }
 
 func TestKnownIssueRepairWaitsAfterPowerLoss(t *testing.T) {

@@ -10,6 +10,6 @@
 
 **Cost.** If the source is absent between its demotion and its removal, a reboot takes 2 s longer and causes one more election. The floor is unknown only if the source [may have been elected](dead-learner-blocks-all-voters.md).
 
-**Not covered.** A change to fewer voters demotes the highest ID, all witnesses have applied that, and the copy predates that member's promotion.
+**Not covered.** A change to fewer voters demotes the highest ID, all witnesses have applied that, and the copy predates that member's promotion. See [the later attempt](demoted-voter-has-highest-id.md).
 
 **Test.** `TestFloorNeedsAnswerOfDemotedVoter` in internal/multiraft fails without the fix. The rerun on real processes kept the put.
