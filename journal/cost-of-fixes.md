@@ -27,3 +27,12 @@ bin/tierkv bench layout dense --rate 667000 --warmup 70s --duration 60s --set gc
 | `c6d7459` | 14.5, 14.5 and 14.2 µs | 3.0, 3.1 and 3.1 ms | 9.6, 11.7 and 25.6 ms |
 
 Every run held 667,000 puts/s without an error or a wrong answer. The host was contended during the first two runs of `f6a8410`. These runs also end before steady state.
+
+`f6a8410` against `505b4c5`, with the same command:
+
+| Commit | CPU per put, three runs | Put p50 | Put p99 |
+|---|---|---|---|
+| `f6a8410` | 14.6, 14.3 and 14.1 µs | 3.2, 2.7 and 2.5 ms | 14.1, 10.8 and 11.1 ms |
+| `505b4c5` | 14.1, 14.1 and 14.1 µs | 3.4, 2.8 and 3.8 ms | 18.7, 10.2 and 692.2 ms |
+
+Again every run held the rate without an error or a wrong answer. The cause of the 692 ms is unknown: the host's CPUs were not contended, and each side has had one such run in six.

@@ -13,4 +13,6 @@ If the votes exclude that, the floor is known without the learner. Its term is s
 
 **Cost.** A new CBOR field, which earlier releases ignore; without it, the learner is awaited. It is also awaited if a voter has voted for it, or if one voter's term is behind another's last vote or term at its start.
 
+**Open.** A later model-run check showed the wait after a second power loss, for a source that never led, in 8 of 11 runs on real processes; `6dae8d5` served. A start takes the saved term for the last vote, even if only a floor raised it. Saving the last vote would end that, but changes a stored format and was not attempted. `TestKnownIssueVotersWaitForDeadLearner` shows the same unequal terms.
+
 **Tests.** `TestDeadSourceOrTargetBlocksNoRecoveryFromPowerLoss` in internal/node fails without the fix, and `TestFloorNeedsAbsentLearnerOnlyIfItMayBeElected` in internal/multiraft states the rule. The rerun on real processes passed.

@@ -17,6 +17,6 @@ The first would end the documented restart of a crashed majority without the buc
 **Attempt at the first, which is open.** Setting the mark at every start without a machine record ended the loss, also on real processes.
 It was undone: it extends that wait to every node that ever lost power, and fails `TestOldPowerLossBlocksNoChild`. The moved node has the same inputs as that test's, so no rule on its side passes both.
 
-**Not covered.** A voter that shared a range at the upgrade, but had last seen the node before its move.
+**Not covered.** A voter that shared a range at the upgrade, but had last seen the node before its move. A later model-run check showed that stale read on real processes. An earlier release did not save what its peers had seen, and counting no peer as a witness would stop two of three after every upgrade. That check also found that a stop during a bucket outage sets the mark, since it leaves no stop object.
 
-**Tests.** `TestKnownIssueUndetectedMoveLeavesValidRecord` and `TestKnownIssueMajorityWaitsForNewVoter` in internal/node, and `TestUpgradeAssumesMoveAfterEarlierCrash` in internal/peer.
+**Tests.** `TestKnownIssueUndetectedMoveLeavesValidRecord` and `TestKnownIssueMajorityWaitsForNewVoter` in internal/node, and `TestUpgradeAssumesMoveAfterEarlierCrash` and `TestKnownIssueUpgradeAssumesWitnessOfMove` in internal/peer.
