@@ -129,7 +129,7 @@ func GetStatus(r *router.Router, deadline time.Time) (*Status, error) {
 		if info.hasLaggingVoter() {
 			status.LaggingCount++
 		}
-		if s.countLiveNodes(info.ListVoters()) < replicaCount {
+		if info.isUnderReplicated(replicaCount, s.countLiveNodes) {
 			status.UnderReplicatedCount++
 		}
 	}
@@ -286,4 +286,11 @@ func (s *Status) EstimateTimeUntilRefusal() (shortest time.Duration, nodeID keys
 		}
 	}
 	return shortest, nodeID
+}
+
+// isUnderReplicated also checks the incoming voters, since a joint configuration needs a majority of each side.
+func (i *RangeInfo) isUnderReplicated(replicaCount int, countLiveNodes func([]keyspace.NodeID) int) bool {
+	return countLiveNodes(i.ListVoters()) < replicaCount || slices.ContainsFunc(i.Descriptor.Replicas, func(member keyspace.Replica) bool {
+		return member.Role == keyspace.RoleIncoming && countLiveNodes([]keyspace.NodeID{member.NodeID}) == 0
+	})
 }

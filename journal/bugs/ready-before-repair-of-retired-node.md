@@ -4,6 +4,8 @@
 
 **How it showed.** A node started on an old disk, retired and rejoined with a new ID. `admin.WaitUntilReady` succeeded within 2 s, and the test killed another node. Writes then failed with "not leader" for two minutes, until that node returned.
 
-**Cause, in part.** Two ranges with an unfinished move still had four members, among them the retired node and the killed one. Their repair had not run; for one, a merge had just failed. Why `UnderReplicatedCount` was zero is not known.
+**Cause.** Two ranges had four members, among them the retired node and the killed one. The logs name no roles; a joint configuration is inferred. `UnderReplicatedCount` counted only the old side, so it missed a dead incoming voter. The first guess, that it counted both sides together, was wrong.
 
-**Open.** There is no fix, and no test shows it reliably.
+**Fix.** Every incoming voter must be live too.
+
+**Test.** `TestDeadIncomingVoterMakesRangeUnderReplicated` in internal/admin. The case was not reproduced on real processes.
