@@ -14,7 +14,7 @@ PROFILE ?=
 DATA_DIR ?= bin
 BENCH_FLAGS ?=
 
-.PHONY: build release fixture schema test test-large test-race test-external simulate planted-bugs fuzz lint check demo bench bench-aged clean
+.PHONY: build release fixture schema test test-large test-upgrade test-race test-external simulate planted-bugs fuzz lint check demo bench bench-aged clean
 
 build:
 	CGO_ENABLED=0 go build -o bin/tierkv ./cmd/tierkv
@@ -30,7 +30,7 @@ fixture:
 
 # Stores the fields of log entries and replicated state for the current cluster version, which must be unreleased.
 schema:
-	go test ./internal/rangestate -count=1 -run '^TestSchemaChanges' -write-schema
+	go test ./internal/replication/rangestate -count=1 -run '^TestSchemaChanges' -write-schema
 
 # A plain `go test` skips the long tests and runs fewer seeds.
 test:
@@ -40,8 +40,21 @@ test:
 test-large:
 	go test -timeout 30m ./test -full -run 'TestLargeReadsStayWithinMemoryLimit|TestOtherReleaseIsRefused|TestBackupsAreConsistentUnderFaults|TestRetentionHoldsUnderFaults|TestRetiredFilesCountAgainstDiskLimit|TestWritesStopAtDiskLimitAndResume/(equal_disks|small_minority)/32KiB_values_in_16_ranges'
 
+# Runs this tree beside the previous release, which is built from the repository's history.
+PREVIOUS_COMMIT := 52b897db
+PREVIOUS_RELEASE := bin/previous-$(PREVIOUS_COMMIT)
+UPGRADE_NODES ?= 3
+test-upgrade: $(PREVIOUS_RELEASE)/previous_client
+	go test -timeout 30m ./test -v -run '^TestRollingUpgrade' -previous-release $(CURDIR)/$(PREVIOUS_RELEASE) -upgrade-nodes $(UPGRADE_NODES)
+
+$(PREVIOUS_RELEASE)/previous_client: test/testdata/previous_client/main.go
+	git cat-file -e $(PREVIOUS_COMMIT) || git fetch --unshallow
+	source_directory=$$(mktemp -d) && trap 'rm -rf "$$source_directory"' EXIT && \
+		git archive $(PREVIOUS_COMMIT) | tar -x -C "$$source_directory" && cp -r $(<D) "$$source_directory/cmd" && \
+		go build -C "$$source_directory" -trimpath -pgo=off -o $(CURDIR)/$(@D)/ ./cmd/tierkv ./cmd/previous_client
+
 # The tests under test/ run the nodes as separate processes, which the race detector does not instrument.
-# The tests that are built on internal/nodetest skip themselves.
+# The tests that are built on internal/devtools/nodetest skip themselves.
 test-race:
 	LONG_TESTS=1 go test -race -pgo=off -timeout 45m $$(go list ./... | grep -v '/tierkv/test$$')
 
@@ -51,6 +64,7 @@ test-external:
 	.ci/monitoring
 	.ci/s3-contract
 	.ci/stock-clients
+	.ci/python
 
 lint: $(GOLANGCI_LINT)
 	go mod tidy -diff
@@ -63,7 +77,7 @@ simulate:
 	go run ./cmd/tierkv-sim -seed $(or $(SEED),0x$(shell git rev-parse HEAD:internal | cut -c1-10)) -count $(SEED_COUNT) -duration $(SIMULATE_TIME)
 
 planted-bugs:
-	go test -tags planted -timeout 0 -v ./internal/sim -run TestSimulatorFindsPlantedBugs
+	go test -tags planted -timeout 0 -v ./internal/devtools/sim -run TestSimulatorFindsPlantedBugs
 
 # go test fuzzes one target at a time. By default, minimizing one large input could take all its time.
 FUZZ_TIME ?= 10s

@@ -3,11 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 )
 
 // A batch has at most MaxBatchCount keys, and its keys, values and expected values total at most MaxBatchSize bytes.
@@ -43,7 +44,7 @@ func (c *Client) BatchGet(ctx context.Context, keys [][]byte) ([]GetResult, erro
 	return results, firstErr
 }
 
-// Write is one put or delete of a batch.
+// Write is one put or delete of a batch or of an atomic write.
 type Write struct {
 	Key []byte
 	// Value is ignored if Delete is set.
@@ -53,16 +54,16 @@ type Write struct {
 }
 
 // BatchWrite applies writes of distinct keys concurrently, and returns what PutIf or DeleteIf would for each, in order.
-// The batch is not atomic: each write succeeds or fails by itself.
+// The batch is not atomic: each write succeeds or fails by itself. Only puts with one RequireNewer condition may share a key.
 //
 // The error is nil if every write succeeded, and otherwise the first of the results. If other writes succeeded, it says nothing about them.
 // An invalid batch has no effect and no results.
 func (c *Client) BatchWrite(ctx context.Context, writes []Write) ([]error, error) {
 	requests := make([]kv.Request, len(writes))
 	for i, write := range writes {
-		requests[i] = kv.Request{Kind: kv.KindPut, Key: write.Key, Value: write.Value, Condition: write.Condition.kind, Expected: write.Condition.expected}
-		if write.Delete {
-			requests[i].Kind, requests[i].Value = kv.KindDelete, nil
+		var err error
+		if requests[i], err = write.newRequest(); err != nil {
+			return nil, newInvalidArgumentError(fmt.Errorf("batch index %d: %w", i, err))
 		}
 	}
 	if err := kv.ValidateBatch(requests); err != nil {

@@ -11,11 +11,11 @@ import (
 	"iter"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/certificate"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/certificate"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 )
 
 // Keys have 1 to MaxKeySize bytes and values 0 to MaxValueSize.
@@ -124,6 +124,8 @@ func (c *Client) Delete(ctx context.Context, key []byte) error {
 type Condition struct {
 	kind     kv.Condition
 	expected []byte
+	// err is reported by each write that uses the condition.
+	err error
 }
 
 // RequireAbsent returns the condition that the key has no value.
@@ -139,12 +141,20 @@ func RequireValue(expected []byte) Condition {
 
 // PutIf is Put if condition holds, atomically, and otherwise returns ErrConditionFailed.
 func (c *Client) PutIf(ctx context.Context, key, value []byte, condition Condition) error {
-	return c.executeWrite(ctx, kv.Request{Kind: kv.KindPut, Key: key, Value: value, Condition: condition.kind, Expected: condition.expected})
+	return c.executeConditional(ctx, Write{Key: key, Value: value, Condition: condition})
 }
 
 // DeleteIf is Delete if condition holds, atomically, and otherwise returns ErrConditionFailed.
 func (c *Client) DeleteIf(ctx context.Context, key []byte, condition Condition) error {
-	return c.executeWrite(ctx, kv.Request{Kind: kv.KindDelete, Key: key, Condition: condition.kind, Expected: condition.expected})
+	return c.executeConditional(ctx, Write{Key: key, Delete: true, Condition: condition})
+}
+
+func (c *Client) executeConditional(ctx context.Context, write Write) error {
+	request, err := write.newRequest()
+	if err != nil {
+		return newInvalidArgumentError(err)
+	}
+	return c.executeWrite(ctx, request)
 }
 
 func (c *Client) executeRequest(ctx context.Context, request kv.Request) kv.Response {
@@ -183,17 +193,20 @@ type Entry struct {
 	Value []byte
 }
 
-// Scan yields entries in key order, fetching one page at a time. An error is yielded at most once and ends the scan.
+// Scan yields entries in key order, fetching up to eight pages ahead. An error is yielded at most once and ends the scan.
 // Each key is read linearizably, but the scan is not a snapshot.
 func (c *Client) Scan(ctx context.Context, options ScanOptions) iter.Seq2[Entry, error] {
+	return scanEntries(ctx, options, c.executeRequest)
+}
+
+func scanEntries(ctx context.Context, options ScanOptions, execute func(context.Context, kv.Request) kv.Response) iter.Seq2[Entry, error] {
 	span, spanErr := router.NewScanSpan(options.Prefix, options.Start, options.End)
 	return func(yield func(Entry, error) bool) {
 		if spanErr != nil {
 			yield(Entry{}, convertError(ctx, spanErr))
 			return
 		}
-		fetchPage := func(request kv.Request) kv.Response { return c.executeRequest(ctx, request) }
-		for entry, err := range router.Scan(router.ScanOptions{Span: span, Limit: options.Limit, IsReverse: options.Reverse}, fetchPage) {
+		for entry, err := range rpc.Scan(ctx, router.ScanOptions{Span: span, Limit: options.Limit, IsReverse: options.Reverse}, execute) {
 			if !yield(Entry(entry), convertError(ctx, err)) {
 				return
 			}

@@ -9,16 +9,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/kv/kvtest"
-	"github.com/curlew-grid/tierkv/internal/rpc"
-	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
-	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/routing/kvtest"
+	"github.com/curlew-grid/tierkv/internal/server/rpcserver"
+	"github.com/curlew-grid/tierkv/internal/server/rpctest"
 )
 
 func serveHandler(t *testing.T, listener net.Listener, handler kv.Handler) {
-	server := rpc.NewServer(sched.NewReal(), handler)
+	server := rpcserver.NewServer(sched.NewReal(), handler)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 // Every error of this package matches exactly one of these with errors.Is. If a call ended because its context did, the error also matches the context's.
@@ -24,6 +24,8 @@ var (
 	ErrUnauthenticated = errors.New("tierkv: authentication failed")
 	// ErrPermissionDenied means that the user lacks a right that the request needs. It had no effect.
 	ErrPermissionDenied = errors.New("tierkv: permission denied")
+	// ErrFeedGap means that some changes after a feed's cursor no longer exist. The consumer must start again from a new snapshot.
+	ErrFeedGap = errors.New("tierkv: the feed has a gap")
 	// ErrOutcomeUnknown means that the write may have taken effect, or may still do so.
 	ErrOutcomeUnknown = errors.New("tierkv: outcome unknown")
 )

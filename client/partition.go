@@ -10,11 +10,11 @@ import (
 	"sort"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/codec"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/base/codec"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 const (
@@ -46,7 +46,10 @@ func (m PartitionMap) FindPartition(key []byte) int {
 // PlanPartitions divides the ranges that hold keys with prefix among partitions 0 to partitionCount-1, in equal numbers.
 // Ranges on the same nodes stay together, so the map outlasts splits and changes of leader. Two calls can return
 // different maps. With fewer ranges than partitions, some partitions are empty.
-func (c *Client) PlanPartitions(ctx context.Context, prefix []byte, partitionCount int) (PartitionMap, error) {
+//
+// With zones, the process of partition i runs in zones[i % len(zones)], and the cluster keeps the leaders of its ranges
+// in that zone from now on, until ClearLeaderZones. That needs the admin right on prefix.
+func (c *Client) PlanPartitions(ctx context.Context, prefix []byte, partitionCount int, zones ...string) (PartitionMap, error) {
 	if partitionCount < 1 || partitionCount > maxPartitionCount {
 		return nil, newInvalidArgumentError(
 			fmt.Errorf("partitionCount is %d, expected 1 to %d", partitionCount, maxPartitionCount))
@@ -54,6 +57,9 @@ func (c *Client) PlanPartitions(ctx context.Context, prefix []byte, partitionCou
 	span, err := router.NewScanSpan(prefix, nil, nil)
 	if err != nil {
 		return nil, convertError(ctx, err)
+	}
+	if len(zones) > 0 {
+		return c.planZonePartitions(ctx, span, partitionCount, zones)
 	}
 	addresses, err := c.loadRoutes(ctx, 0, span)
 	if err != nil {

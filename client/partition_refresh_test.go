@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv/kvtest"
-	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/routing/kvtest"
+	"github.com/curlew-grid/tierkv/internal/server/rpctest"
 )
 
 func TestPlanPartitionsSkipsStoppedNode(t *testing.T) {

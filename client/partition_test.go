@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 func TestPartitionsAreEqualAndKeepReplicaSetsTogether(t *testing.T) {

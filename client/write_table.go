@@ -3,8 +3,8 @@ package client
 import (
 	"bytes"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/prefetch"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/prefetch"
 )
 
 const (

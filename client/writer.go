@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 
 // WriterOptions configures a Writer. A field that is zero or negative has its default.
 type WriterOptions struct {
-	// OnResult is called once for each write that Put or Delete accepted. It runs concurrently on the goroutines that receive responses,
+	// OnResult is called once for each write that the Writer accepted. It runs concurrently on the goroutines that receive responses,
 	// so it must be quick and must not call the Client or the Writer.
 	OnResult func(WriteResult)
 	// MaxPending bounds the writes without a result. The default is 262,144.
@@ -35,16 +35,21 @@ type WriterOptions struct {
 type WriteResult struct {
 	// Key is valid only until OnResult returns.
 	Key []byte
-	// Tag is the argument of Put or Delete.
+	// Tag is the argument of the call.
 	Tag uint64
 	// Err is nil if the write is durable, and otherwise one of the errors of Client.Put.
 	Err error
+	// AtomicResult is zero unless the call was WriteAtomically.
+	AtomicResult
 }
 
 // Writer sends writes without waiting for their results. It is safe for concurrent use.
 //
 // Writes of one key take effect in the order of the calls, unless one ends with ErrOutcomeUnknown. Writes of different keys have no order.
 // While a key has a write in flight, its later writes wait; then only the newest is sent, and all of them get its result.
+// Conditional and atomic writes are never left out in that way, and puts with one RequireNewer condition do not wait for each other.
+//
+// While many writes are pending, a small one may wait up to 8 ms to share a frame with others. Flush ends that wait.
 type Writer struct {
 	router  *router.Router
 	options WriterOptions
@@ -61,6 +66,11 @@ type Writer struct {
 	flushes      []*flush
 	firstErr     error // since the last Flush
 	isClosed     bool
+	// deferrableCount is the number of further writes that may wait for others. See shouldDefer.
+	deferrableCount int
+	// unsent holds the unblocked writes while isSubmitting is set.
+	unsent       []*router.Operation
+	isSubmitting bool
 }
 
 type pendingWrite struct {
@@ -70,11 +80,12 @@ type pendingWrite struct {
 	keyHash   uint64
 	tag       uint64
 	sequence  uint64
-	// predecessor is the write in flight that this one waits for, and successor the newest write that waits for this one.
+	// predecessor is the write that this one waits for, and successor the newest write that waits for this one.
 	predecessor, successor *pendingWrite
 	// superseded lists, newest first, the writes that this one overwrites before they are sent.
 	superseded *pendingWrite
 	isReleased bool
+	lock       keyLock
 }
 
 // flush is a Flush call that waits for the writes up to a sequence.
@@ -123,26 +134,44 @@ func (w *Writer) startWrite(ctx context.Context, kind kv.Kind, key, value []byte
 		w.mutex.Unlock()
 		return convertError(ctx, err)
 	}
-	w.sequence++
-	w.pendingCount++
-	w.pendingBytes += size
 	write := w.writes.takeUnused(keyHash)
 	buffer := append(append(slices.Grow(write.buffer[:0], size), key...), value...)
 	request.Key, request.Value = buffer[:len(key):len(key)], buffer[len(key):]
 	*write = pendingWrite{
 		operation: router.Operation{Request: request, Deadline: time.Now().Add(w.options.Timeout), Completer: write},
-		writer:    w, buffer: buffer, keyHash: keyHash, tag: tag, sequence: w.sequence,
+		writer:    w, buffer: buffer, keyHash: keyHash, tag: tag, sequence: w.addPending(size),
 	}
 	previous := w.writes.replaceNewest(write)
 	if previous != nil {
-		write.predecessor = cmp.Or(previous.predecessor, previous)
+		if write.predecessor = previous; !previous.isLock() {
+			write.predecessor = cmp.Or(previous.predecessor, previous)
+		}
 		write.superseded, write.predecessor.successor = write.predecessor.successor, write
 	}
+	write.operation.IsDeferrable = previous == nil && w.shouldDefer(size)
 	w.mutex.Unlock()
 	if previous == nil {
 		w.router.Submit(&write.operation)
 	}
 	return nil
+}
+
+// shouldDefer reports whether the newest write may wait for others: the caller has recently had many writes pending,
+// and the limits are far. It requires the mutex.
+func (w *Writer) shouldDefer(size int) bool {
+	const minPendingCount, memoryCount, maxSize = 16, 64, 4 << 10
+	if w.deferrableCount = max(w.deferrableCount-1, 0); w.pendingCount >= minPendingCount {
+		w.deferrableCount = memoryCount
+	}
+	return w.deferrableCount > 0 && size <= maxSize && w.pendingCount < w.options.MaxPending/2 && w.pendingBytes < w.options.MaxPendingBytes/2
+}
+
+// addPending returns the sequence of a new write. It requires the mutex.
+func (w *Writer) addPending(size int) uint64 {
+	w.sequence++
+	w.pendingCount++
+	w.pendingBytes += size
+	return w.sequence
 }
 
 // waitForCapacity requires the mutex, which it releases while it waits.
@@ -177,19 +206,27 @@ func (p *pendingWrite) CompleteOperation(operation *router.Operation) {
 	}
 
 	w.mutex.Lock()
-	successor := p.successor
-	if successor != nil {
-		successor.predecessor = nil
+	ready := p.unblockSuccessor(make([]*router.Operation, 0, 1))
+	w.recordError(err)
+	for write := oldest; write != nil; write = write.superseded {
+		w.removePending(write.sequence, len(write.buffer))
+		w.writes.releaseWrite(write)
 	}
+	w.unlockAndSubmit(ready)
+}
+
+// recordError requires the mutex.
+func (w *Writer) recordError(err error) {
 	if err != nil {
 		w.firstErr = cmp.Or(w.firstErr, err)
 		for _, flush := range w.flushes {
 			flush.firstErr = cmp.Or(flush.firstErr, err)
 		}
 	}
-	for write := oldest; write != nil; {
-		write = w.releaseWrite(write)
-	}
+}
+
+// unlockAndSubmit ends the completion of a write, which has unblocked those in ready. It releases the mutex.
+func (w *Writer) unlockAndSubmit(ready []*router.Operation) {
 	if w.pendingCount == 0 {
 		w.writes.releaseExcessMemory()
 	}
@@ -203,10 +240,19 @@ func (p *pendingWrite) CompleteOperation(operation *router.Operation) {
 			w.wakeCallers()
 		})
 	}
-	w.mutex.Unlock()
-	if successor != nil {
-		w.router.Submit(&successor.operation)
+	// One goroutine submits at a time. Submit may complete a write, so a long queue of expired ones would otherwise recurse.
+	if w.unsent = append(w.unsent, ready...); len(w.unsent) > 0 && !w.isSubmitting {
+		for w.isSubmitting = true; len(w.unsent) > 0; {
+			ready, w.unsent = append(ready[:0], w.unsent...), slices.Delete(w.unsent, 0, len(w.unsent))
+			w.mutex.Unlock()
+			for _, operation := range ready {
+				w.router.Submit(operation)
+			}
+			w.mutex.Lock()
+		}
+		w.isSubmitting = false
 	}
+	w.mutex.Unlock()
 }
 
 // wakeCallers requires the mutex.
@@ -230,19 +276,17 @@ func (p *pendingWrite) reverseSuperseded() (oldest *pendingWrite) {
 	return oldest
 }
 
-// releaseWrite recycles a write and returns the next of its list. It requires the mutex.
-func (w *Writer) releaseWrite(write *pendingWrite) *pendingWrite {
+// removePending undoes addPending. It requires the mutex.
+func (w *Writer) removePending(sequence uint64, size int) {
 	w.pendingCount--
-	w.pendingBytes -= len(write.buffer)
+	w.pendingBytes -= size
 	for _, flush := range w.flushes {
-		if write.sequence <= flush.sequence {
+		if sequence <= flush.sequence {
 			if flush.remainingCount--; flush.remainingCount == 0 {
 				close(flush.finished)
 			}
 		}
 	}
-	w.writes.releaseWrite(write)
-	return write.superseded
 }
 
 // Flush waits until every write that was accepted before the call has had its result, and returns the first error of any write
@@ -253,8 +297,9 @@ func (w *Writer) Flush(ctx context.Context) error {
 	current := &flush{sequence: w.sequence, remainingCount: w.pendingCount, firstErr: w.firstErr}
 	if w.pendingCount > 0 {
 		current.finished = make(chan struct{})
-		w.flushes = append(w.flushes, current)
+		w.flushes, w.deferrableCount = append(w.flushes, current), 0
 		w.mutex.Unlock()
+		w.router.SendDeferred()
 		select {
 		case <-current.finished:
 		case <-ctx.Done():

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/curlew-grid/tierkv/internal/s3sim"
+	"github.com/curlew-grid/tierkv/internal/devtools/s3sim"
 )
 
 func TestBackupOnNodesRestoresAfterExpiry(t *testing.T) {

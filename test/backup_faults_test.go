@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/checker"
+	"github.com/curlew-grid/tierkv/internal/devtools/checker"
 )
 
 const (
@@ -81,8 +81,9 @@ func (s *backupSeries) recordSlowestBackups(workload *checker.Workload) {
 	slices.SortFunc(s.finished, func(a, b timedBackup) int { return cmp.Compare(b.getDuration(), a.getDuration()) })
 	for _, created := range s.finished[:min(len(s.finished), checkedBackupCount)] {
 		target := startAdditionalCluster(t, clusterOptions{})
-		target.runCommand("restore", "--from", s.url, "--backup", decodeJSON[backupReport](t, created.output).ID)
-		requireNoError(t, workload.RecordBackup(newOperationContext(t), target.client, created.startTime, created.endTime))
+		report := decodeJSON[backupReport](t, created.output)
+		target.runCommand("restore", "--from", s.url, "--backup", report.ID)
+		requireNoError(t, workload.RecordBackup(newOperationContext(t), target.client, created.startTime, created.endTime, report.IsInstant))
 		target.Kill()
 	}
 }

@@ -17,14 +17,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-grid/tierkv/client"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/s3sim"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/devtools/s3sim"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 // backupReport is the output of `backup create --json` and `restore --json`.
 type backupReport struct {
 	ID          string `json:"id"`
+	IsInstant   bool   `json:"instant"`
 	RangeCount  int    `json:"ranges"`
 	ObjectCount int    `json:"objects"`
 	CopiedCount int    `json:"copied_objects"`

@@ -5,7 +5,7 @@ package test
 import (
 	"testing"
 
-	"github.com/curlew-grid/tierkv/internal/bench"
+	"github.com/curlew-grid/tierkv/internal/devtools/bench"
 )
 
 func TestBenchPartitionStallsRangesUntilTheyFailOver(t *testing.T) {

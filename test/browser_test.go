@@ -10,14 +10,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/admin/admintest"
-	"github.com/curlew-grid/tierkv/internal/console"
-	"github.com/curlew-grid/tierkv/internal/degradation"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/system"
-	"github.com/curlew-grid/tierkv/internal/telemetry"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/operations/admin/admintest"
+	"github.com/curlew-grid/tierkv/internal/operations/telemetry"
+	"github.com/curlew-grid/tierkv/internal/replication/degradation"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
+	"github.com/curlew-grid/tierkv/internal/server/console"
 )
 
 // markupKey would create an element if the page parsed it.
@@ -74,7 +74,7 @@ func (s *impairedSource) GetActivity(
 	if nodeID == 1 && request.AfterChange == 0 {
 		last := s.Status.Ranges[len(s.Status.Ranges)-1].Descriptor
 		activity.Changes = []nodeapi.RangeChange{{
-			Stamp: kv.NewStamp(time.Now().Add(time.Hour)), Kind: nodeapi.ChangeSplit,
+			DeduplicationTime: kv.NewDeduplicationTime(time.Now().Add(time.Hour)), Kind: nodeapi.ChangeSplit,
 			RangeID: last.ID, Boundary: last.Span.Start,
 		}}
 	}
@@ -108,7 +108,7 @@ func TestBrowserInteraction(t *testing.T) {
 	t.Cleanup(server.Close)
 	for _, scenario := range []string{
 		"focus", "text_selection", "range_details", "keyboard", "phone", "long_keys", "url", "invalid_query",
-		"partial_data", "causes", "states",
+		"partial_data", "causes", "states", "unknown_figures", "unresponsive_node", "long_badge",
 	} {
 		t.Run(scenario, func(t *testing.T) { checkPage(t, scenario, server.URL+"/", "") })
 	}

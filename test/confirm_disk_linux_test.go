@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/vfs"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 )
 
 // startAfterReboot starts stopped nodes without the records that the machine keeps in memory.

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/ownership"
+	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 // copyNodes copies the directories of stopped nodes. It returns the arguments that start the copies as one cluster.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 func (c *testCluster) readProcessStatus(node *devcluster.Node) procfs.ProcStatus {

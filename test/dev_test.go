@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/curlew-grid/tierkv/internal/bench"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
+	"github.com/curlew-grid/tierkv/internal/devtools/bench"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
 )
 
 // startProcess starts a command with its output in logPath. It gets SIGTERM at the end of the test.

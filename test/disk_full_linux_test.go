@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/curlew-grid/tierkv/client"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 // These tests mount file systems, so they need root and the build tag "mount".

@@ -21,8 +21,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-grid/tierkv/client"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/wal"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/storage/wal"
 )
 
 const (

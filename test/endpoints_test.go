@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/curlew-grid/tierkv/client"
-	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+	"github.com/curlew-grid/tierkv/internal/server/rpctest"
 )
 
 func TestEndpointsOfTwoClustersAreRefused(t *testing.T) {

@@ -14,11 +14,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/checker"
-	"github.com/curlew-grid/tierkv/internal/control"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/cluster/control"
+	"github.com/curlew-grid/tierkv/internal/devtools/checker"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 var (

@@ -16,12 +16,12 @@ import (
 	"testing"
 
 	"github.com/curlew-grid/tierkv/client"
-	"github.com/curlew-grid/tierkv/internal/ballast"
-	"github.com/curlew-grid/tierkv/internal/certificate"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/platform/certificate"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
+	"github.com/curlew-grid/tierkv/internal/storage/ballast"
 )
 
 const (
@@ -56,7 +56,7 @@ func openFixtureCluster(t *testing.T, dataDirectory string) *secureCluster {
 		}
 		return err
 	})
-	c := openSecureCluster(t, dataDirectory, devcluster.FixtureBasePort)
+	c := openSecureCluster(t, dataDirectory, devcluster.FixtureBasePort, "--allow-moved-upgrade")
 	requireNoError(t, c.root.connectClient())
 	c.client = c.root.goClient
 	return c
@@ -214,6 +214,7 @@ func checkFixture(t *testing.T, path string) {
 
 	// This release must also rewrite the old tables, and mix its own with them.
 	model.putKeys(23, "new release")
+	c.root.runCommand("upgrade", "finalize")
 	model.deleteKeys(29)
 	c.root.runCommand("range", "merge", expected.RangeStarts[1])
 	c.root.runCommand("range", "tier", "--evict")

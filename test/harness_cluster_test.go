@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,15 +13,15 @@ import (
 	"testing"
 
 	"github.com/curlew-grid/tierkv/client"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/rpc"
-	"github.com/curlew-grid/tierkv/internal/s3sim"
-	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/settings"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/devtools/s3sim"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 )
 
 // clusterOptions configures a test cluster. The zero value is three nodes with the default settings.
@@ -33,6 +34,9 @@ type clusterOptions struct {
 	isExitAllowed bool
 	// hasTLS makes the cluster's clients and commands act as the user root.
 	hasTLS bool
+	// program and clusterVersion, if set, replace the binary of this tree and its cluster version.
+	program        string
+	clusterVersion int
 }
 
 // testCluster is a cluster of real processes. Its methods fail the test on an error, so only the test's own
@@ -42,6 +46,8 @@ type testCluster struct {
 	t *testing.T
 	// client is connected to all nodes.
 	client *client.Client
+	// program, if set, replaces the binary of this tree in commands.
+	program string
 }
 
 // startCluster makes the test parallel and starts a cluster that ends with the test.
@@ -57,12 +63,13 @@ func startAdditionalCluster(t *testing.T, options clusterOptions) *testCluster {
 	assignments, err := settings.ParseAssignments(options.settings)
 	requireNoError(t, err)
 	clusterOptions := devcluster.Options{
-		Program:       getProgram(t),
-		DataDirectory: makeTestDirectory(t),
-		NodeCount:     max(options.nodeCount, 3),
-		Settings:      assignments,
-		NodeArguments: options.nodeArguments,
-		HasTLS:        options.hasTLS,
+		Program:        cmp.Or(options.program, getProgram(t)),
+		ClusterVersion: options.clusterVersion,
+		DataDirectory:  makeTestDirectory(t),
+		NodeCount:      max(options.nodeCount, 3),
+		Settings:       assignments,
+		NodeArguments:  options.nodeArguments,
+		HasTLS:         options.hasTLS,
 	}
 	if !options.isExitAllowed {
 		clusterOptions.OnExit = func(err error) { t.Error(err) }
@@ -78,7 +85,7 @@ func startAdditionalCluster(t *testing.T, options clusterOptions) *testCluster {
 		}
 		requireNoError(t, cluster.Close())
 	})
-	c := &testCluster{Cluster: cluster, t: t}
+	c := &testCluster{Cluster: cluster, t: t, program: options.program}
 	c.client = c.connectClient(c.GetEndpoints()...)
 	return c
 }
@@ -199,8 +206,12 @@ type commandResult struct {
 // runProgram runs the binary with extra NAME=VALUE environment variables. Any goroutine may call it once
 // getProgram has succeeded.
 func runProgram(t *testing.T, environment []string, arguments ...string) commandResult {
+	return runOtherProgram(t, getProgram(t), environment, arguments...)
+}
+
+func runOtherProgram(t *testing.T, program string, environment []string, arguments ...string) commandResult {
 	var output, errorOutput bytes.Buffer
-	command := exec.CommandContext(newOperationContext(t), getProgram(t), arguments...)
+	command := exec.CommandContext(newOperationContext(t), program, arguments...)
 	command.Env, command.Stdout, command.Stderr = append(devcluster.GetChildEnvironment(), environment...), &output, &errorOutput
 	if err := command.Run(); err != nil && !errors.As(err, new(*exec.ExitError)) {
 		errorOutput.WriteString(err.Error())
@@ -223,7 +234,7 @@ func (c *testCluster) tryCommand(arguments ...string) commandResult {
 }
 
 func (c *testCluster) tryCommandAs(user rpc.Credentials, arguments ...string) commandResult {
-	return runProgram(c.t, []string{
+	return runOtherProgram(c.t, cmp.Or(c.program, getProgram(c.t)), []string{
 		"TIERKV_ENDPOINTS=" + strings.Join(c.GetEndpoints(), ","), "TIERKV_TOKEN=" + user.Token,
 		"TIERKV_TLS_CA=" + user.Files.CA, "TIERKV_TLS_CERT=" + user.Files.Certificate, "TIERKV_TLS_KEY=" + user.Files.Key,
 	}, arguments...)

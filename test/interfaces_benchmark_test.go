@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/curlew-grid/tierkv/client"
-	"github.com/curlew-grid/tierkv/internal/admin"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
 )
 
 const benchmarkKeyCount = 96

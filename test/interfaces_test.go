@@ -26,7 +26,7 @@ import (
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/client"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
 )
 
 // keyValueAPI is one way to reach the store. get returns client.ErrNotFound for a missing key.

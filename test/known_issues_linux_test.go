@@ -3,6 +3,8 @@ package test
 import (
 	"crypto/rand"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,7 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/curlew-grid/tierkv/client"
-	"github.com/curlew-grid/tierkv/internal/testcheck"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 )
 
 func (c *testCluster) readProcessStatuses(t *testing.T) (statuses []procfs.ProcStatus) {
@@ -30,7 +32,7 @@ func TestKnownIssueLargeWritesExceedMinimumMemoryLimit(t *testing.T) {
 	const memoryLimit, callerCount, maxRoundCount = 128 << 20, 30, 10
 	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{nodeArguments: []string{"--memory-limit", "128MiB"}})
-	testcheck.ExpectTriggeredFailure(t, "a node exceeds its memory limit", func(isValueLarge bool) (hasFailed bool) {
+	testcheck.ExpectIntermittentFailure(t, "a node exceeds its memory limit", func(isValueLarge bool) (hasFailed bool) {
 		value := make([]byte, 10_000)
 		if isValueLarge {
 			value = make([]byte, client.MaxValueSize)
@@ -50,38 +52,35 @@ func TestKnownIssueLargeWritesExceedMinimumMemoryLimit(t *testing.T) {
 			})
 		}
 		for ; !hasFailed && finishedCount.Load() < callerCount; time.Sleep(10 * time.Millisecond) {
-			hasFailed = slices.ContainsFunc(c.readProcessStatuses(t), func(status procfs.ProcStatus) bool { return status.RssAnon > memoryLimit })
+			hasFailed = slices.ContainsFunc(c.readProcessStatuses(t), func(status procfs.ProcStatus) bool { return status.VmHWM > memoryLimit })
 		}
 		return hasFailed
 	})
 }
 
-func TestKnownIssueSmallRedisWritesExceedMinimumMemoryLimit(t *testing.T) {
-	const memoryLimit, pipelineLength, maxRoundCount = 128 << 20, 2000, 40
+func TestKnownIssueBusyRedisConnectionsExceedMinimumMemoryLimit(t *testing.T) {
+	const memoryLimit, pipelineLength = 128 << 20, 100
 	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{nodeArguments: []string{"--memory-limit", "128MiB"}})
-	testcheck.ExpectTriggeredFailure(t, "a node's peak RSS exceeds its memory limit", func(isLoadHigh bool) bool {
-		redisClient, value, connectionCount, roundCount := dialRedis(t, c.Nodes[0]), make([]byte, 600), 1, 1
-		if isLoadHigh {
-			connectionCount, roundCount = 36, maxRoundCount
+	testcheck.ExpectIntermittentFailure(t, "a node's peak RSS exceeds its memory limit", func(hasManyConnections bool) bool {
+		connectionCount := 1
+		if hasManyConnections {
+			connectionCount = 1000
 		}
-		_, _ = rand.Read(value)
-		for round := range roundCount {
-			var callers sync.WaitGroup
-			for index := range connectionCount {
-				callers.Go(func() {
-					var keys [][]byte
-					for keyIndex := range pipelineLength {
-						keys = append(keys, fmt.Appendf(nil, "%d/%d/%d", round, index, keyIndex))
-					}
-					_ = setPipelined(newOperationContext(t), redisClient, keys, value)
-				})
-			}
-			callers.Wait()
-			if slices.ContainsFunc(c.readProcessStatuses(t), func(status procfs.ProcStatus) bool { return status.VmHWM > memoryLimit }) {
-				return true
-			}
+		var callers sync.WaitGroup
+		for index := range connectionCount {
+			connection, err := net.Dial("tcp", c.Nodes[0].RESPAddress)
+			requireNoError(t, err)
+			callers.Go(func() {
+				defer connection.Close()
+				for keyIndex := range pipelineLength {
+					_, _ = fmt.Fprintf(connection, "SET %d/%d %0600d\n", index, keyIndex, 0)
+				}
+				_, _ = io.WriteString(connection, "QUIT\n")
+				_, _ = io.Copy(io.Discard, connection)
+			})
 		}
-		return false
+		callers.Wait()
+		return c.readProcessStatuses(t)[0].VmHWM > memoryLimit
 	})
 }

@@ -4,8 +4,8 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/testcheck"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 func TestKnownIssueRedisDeletionOfColdKeyNeedsBucket(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-grid/tierkv/client"
-	"github.com/curlew-grid/tierkv/internal/admin"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
 )
 
 const modelKeyCount = 1200

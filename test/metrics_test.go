@@ -2,9 +2,11 @@ package test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -30,6 +32,20 @@ func TestMetricsCoverAlertRulesAndDoNotGrowWithRanges(t *testing.T) {
 	c.root.runCommand("put", "key", "value")
 	c.root.runCommand("range", "tier", "--evict")
 	series := c.listSeries()
+	// Only the system leader exports a consumer's lag, and only while that consumer is connected.
+	var lagSeries []string
+	c.root.runCommand("feed", "create", "all", "--prefix", "key")
+	waitUntil(t, func() error {
+		c.root.runCommand("feed", "read", "all", "--cursor-file", filepath.Join(t.TempDir(), "cursor"))
+		for _, node := range c.Nodes {
+			_, body := c.root.getNodeHTTPResponse(node, "/metrics")
+			if lagSeries = regexp.MustCompile(`(?m)^tierkv_feed_consumer_lag_seconds\{.*\}`).FindAllString(body, 1); lagSeries != nil {
+				return nil
+			}
+		}
+		return errors.New("no node exports the consumer's lag")
+	})
+	c.root.runCommand("feed", "delete", "all")
 	rules, err := os.ReadFile(alertRulesPath)
 	requireNoError(t, err)
 	selectors := regexp.MustCompile(`(tierkv_\w+)(?:\{([^}]*)\})?`).FindAllStringSubmatch(string(rules), -1)
@@ -37,7 +53,7 @@ func TestMetricsCoverAlertRulesAndDoNotGrowWithRanges(t *testing.T) {
 		t.Fatalf("%s names no metric", alertRulesPath)
 	}
 	for _, selector := range selectors {
-		if !slices.ContainsFunc(series, func(text string) bool {
+		if !slices.ContainsFunc(slices.Concat(series, lagSeries), func(text string) bool {
 			name, labels, _ := strings.Cut(text, "{")
 			return name == selector[1] && strings.Contains(labels, selector[2])
 		}) {

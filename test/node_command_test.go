@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/curlew-grid/tierkv/internal/devcluster"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
 )
 
 // writeNodeConfig configures a node at basePort+1 that joins cluster.

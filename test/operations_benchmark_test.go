@@ -16,7 +16,7 @@ import (
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/client"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
 )
 
 // operationInput is the data of one size class. Single-key operations use the first key.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 )
 
 type listedNode struct {

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 )
 
 // runAtRate adds calls to the history, at most callsPerSecond, until the returned function is called.

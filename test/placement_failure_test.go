@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
 )
 
 // listAllRanges returns the system range and then the user ranges.

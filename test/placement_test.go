@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/gc"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
+	"github.com/curlew-grid/tierkv/internal/tiering/gc"
 )
 
 var isFullSize = flag.Bool("full", false, "run the placement and disk tests with more nodes, ranges, data and days")

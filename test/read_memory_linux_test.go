@@ -18,7 +18,7 @@ import (
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/client"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
 )
 
 // largeReads is a cluster with values of the largest size, under the keys "0" and up. Every other one compresses well.

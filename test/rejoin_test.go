@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 // reserveAddress returns a loopback address that no cluster uses.
@@ -43,8 +43,14 @@ func TestWipedNodeIsRefilledAtSnapshotRateWithoutColdData(t *testing.T) {
 	wiped := c.Nodes[2]
 	oldID, objectBytes := wiped.ID, c.getObjectStoreStats().Bytes
 	c.wipeNode(wiped)
-	startTime := time.Now()
+	startTime, uploadedBytes := time.Now(), c.sumMetric("tierkv_upload_bytes_total")
 	c.restartNodes(wiped)
+	waitUntil(t, func() error {
+		if count := c.sumMetric("tierkv_cold_replicas"); count > 0 {
+			return fmt.Errorf("%v replicas still lack hot copies", count)
+		}
+		return nil
+	})
 	duration, sentBytes := time.Since(startTime), int64(c.sumMetric("tierkv_snapshot_sent_bytes_total"))
 	storedBytes := measureDirectory(filepath.Join(wiped.DataDirectory, "tables"))
 	t.Logf("refilled with %d bytes in %v", sentBytes, duration.Round(time.Millisecond))
@@ -54,9 +60,14 @@ func TestWipedNodeIsRefilledAtSnapshotRateWithoutColdData(t *testing.T) {
 	if storedBytes < hotBytes || storedBytes >= coldBytes {
 		t.Errorf("the node received %d bytes of tables, expected the %d hot bytes and none of the %d cold bytes", storedBytes, hotBytes, coldBytes)
 	}
-	if growth := c.getObjectStoreStats().Bytes - objectBytes; growth >= mebibyte {
-		t.Errorf("the bucket grew by %d bytes", growth)
-	}
+	// The leaders upload the data that has lost a replica, once. The refill itself stores nothing.
+	waitUntil(t, func() error {
+		growth, uploaded := c.getObjectStoreStats().Bytes-objectBytes, int64(c.sumMetric("tierkv_upload_bytes_total")-uploadedBytes)
+		if growth-uploaded >= mebibyte || uploaded >= hotBytes+2*mebibyte {
+			return fmt.Errorf("the bucket grew by %d bytes, with uploads of %d for %d hot bytes", growth, uploaded, hotBytes)
+		}
+		return nil
+	})
 	if minDuration := time.Second * (hotBytes - chunkBytes) / snapshotRate; duration < minDuration {
 		t.Errorf("the refill took %v, and snapshot_rate allows no less than %v", duration, minDuration)
 	}

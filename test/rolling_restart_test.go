@@ -21,7 +21,7 @@ import (
 	"google.golang.org/grpc/resolver/manual"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
 )
 
 func checkReadiness(ctx context.Context, node *devcluster.Node) error {

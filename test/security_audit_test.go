@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 )
 
 func (c *secureCaller) deletePrefix(prefix string) (errs protocolErrors) {

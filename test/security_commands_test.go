@@ -3,14 +3,14 @@ package test
 import (
 	"testing"
 
-	"github.com/curlew-grid/tierkv/internal/access"
-	"github.com/curlew-grid/tierkv/internal/admin"
-	"github.com/curlew-grid/tierkv/internal/control"
-	"github.com/curlew-grid/tierkv/internal/fencing"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/base/access"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/cluster/control"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/replication/fencing"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 func TestDeniedCommandsAreAudited(t *testing.T) {

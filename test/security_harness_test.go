@@ -16,9 +16,9 @@ import (
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/client"
-	"github.com/curlew-grid/tierkv/internal/certificate"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/platform/certificate"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 )
 
 // secureCluster is three nodes with TLS, which log at debug level. The client of testCluster is not set.
@@ -35,11 +35,11 @@ func startSecureCluster(t *testing.T) *secureCluster {
 }
 
 // openSecureCluster creates or reopens the cluster in dataDirectory. A basePort of zero picks free ports.
-func openSecureCluster(t *testing.T, dataDirectory string, basePort int) *secureCluster {
+func openSecureCluster(t *testing.T, dataDirectory string, basePort int, nodeArguments ...string) *secureCluster {
 	t.Helper()
 	cluster, err := devcluster.Start(t.Context(), devcluster.Options{
 		Program: getProgram(t), DataDirectory: dataDirectory, BasePort: basePort, NodeCount: 3, HasTLS: true,
-		NodeArguments: []string{"--log-level", "debug", "--s3-secret-key", confidentialValue}, OnExit: func(err error) { t.Error(err) },
+		NodeArguments: append([]string{"--log-level", "debug", "--s3-secret-key", confidentialValue}, nodeArguments...), OnExit: func(err error) { t.Error(err) },
 	})
 	requireNoError(t, err)
 	t.Cleanup(func() {
@@ -157,11 +157,15 @@ func (c *secureCaller) getHTTPStatus(path string) int {
 }
 
 func (c *secureCaller) getHTTPResponse(path string) (status int, body string) {
+	return c.getNodeHTTPResponse(c.cluster.Nodes[2], path)
+}
+
+func (c *secureCaller) getNodeHTTPResponse(node *devcluster.Node, path string) (status int, body string) {
 	config, scheme := c.newTLSConfig(), "https"
 	if config == nil {
 		scheme = "http"
 	}
-	request, err := http.NewRequestWithContext(newOperationContext(c.t), http.MethodGet, fmt.Sprintf("%s://%s%s", scheme, c.cluster.Nodes[2].HTTPAddress, path), nil)
+	request, err := http.NewRequestWithContext(newOperationContext(c.t), http.MethodGet, fmt.Sprintf("%s://%s%s", scheme, node.HTTPAddress, path), nil)
 	requireNoError(c.t, err)
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)

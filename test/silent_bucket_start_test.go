@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 // An excess delay consists of timeouts, so it would show in every restart. A busy machine delays only some.

@@ -5,7 +5,6 @@
 package test
 
 import (
-	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -69,23 +68,4 @@ func TestStockYCSB(t *testing.T) {
 		}
 		t.Log(step, regexp.MustCompile(`TOTAL.*`).FindString(output))
 	}
-}
-
-func TestStockPythonExample(t *testing.T) {
-	const expected = "^readings: 15000\nnewest: example/meter/2/4999\ncounter: 100\nremaining: 0\n$"
-	directory := t.TempDir()
-	requireOutput(t, "", "", "python", "-m", "grpc_tools.protoc", "--proto_path=../api", "--python_out="+directory, "--grpc_python_out="+directory, "tierkv/v1/tierkv.proto")
-	commandLine := []string{"env", "PYTHONPATH=" + directory, "python", "../examples/python/tierkv_example.py"}
-	t.Run("plaintext", func(t *testing.T) {
-		cluster := startCluster(t, clusterOptions{})
-		cluster.runCommand("range", "split", "example/meter/1")
-		requireOutput(t, expected, "", append(commandLine, cluster.Nodes[0].Address)...)
-	})
-	t.Run("token", func(t *testing.T) {
-		cluster, tokenPath := startSecureCluster(t), filepath.Join(directory, "token")
-		_, user := cluster.createUser("example", "read,write", "example/")
-		cluster.waitUntilUsersAgree()
-		requireNoError(t, os.WriteFile(tokenPath, fmt.Appendln(nil, user.Token), 0o600))
-		requireOutput(t, expected, "", append(commandLine, cluster.Nodes[0].Address, "--tls-ca", user.Files.CA, "--token-file", tokenPath)...)
-	})
 }

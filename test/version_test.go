@@ -3,7 +3,6 @@ package test
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -14,8 +13,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/version"
+	"github.com/curlew-grid/tierkv/internal/base/version"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
 )
 
 const unknownVersion = 99
@@ -41,16 +40,16 @@ func TestVersionListsTheBuildOfEachNode(t *testing.T) {
 	}
 }
 
-// buildOtherRelease builds this tree with one constant of package version set to unknownVersion.
-func buildOtherRelease(t *testing.T, constantName string) string {
+// buildOtherRelease builds this tree with the constants of package version that match namePattern set to unknownVersion.
+func buildOtherRelease(t *testing.T, namePattern string) string {
 	directory := t.TempDir()
-	sourcePath, err := filepath.Abs("../internal/version/version.go")
+	sourcePath, err := filepath.Abs("../internal/base/version/version.go")
 	requireNoError(t, err)
 	source, err := os.ReadFile(sourcePath)
 	requireNoError(t, err)
-	changed := regexp.MustCompile(`\t`+constantName+` += \d+`).ReplaceAll(source, fmt.Appendf(nil, "\t%s = %d", constantName, unknownVersion))
+	changed := regexp.MustCompile(`\t(`+namePattern+`) += \d+`).ReplaceAll(source, fmt.Appendf(nil, "\t$1 = %d", unknownVersion))
 	if bytes.Equal(changed, source) {
-		t.Fatalf("%s has no constant %s", sourcePath, constantName)
+		t.Fatalf("%s has no constant %s", sourcePath, namePattern)
 	}
 	changedPath, overlayPath, program := filepath.Join(directory, "version.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "tierkv")
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: changedPath}})
@@ -89,7 +88,7 @@ func TestOtherReleaseIsRefused(t *testing.T) {
 		requireVersionRefusal(t, buildOtherRelease(t, constantName), member.Command[1:]...)
 	}
 	otherClient, otherPeer := buildOtherRelease(t, "Client"), buildOtherRelease(t, "Peer")
-	otherCluster := buildOtherRelease(t, "Cluster")
+	otherCluster := buildOtherRelease(t, "Cluster|PreviousCluster")
 	requireVersionRefusal(t, otherClient, "put", getModelKey(0), "refused", "--endpoints", c.Nodes[0].Address)
 
 	// A new node takes the stopped member's ports, and keeps asking to join.
@@ -103,34 +102,10 @@ func TestOtherReleaseIsRefused(t *testing.T) {
 		requireNoError(t, stopProcess(process))
 	}
 
-	// The member runs with another cluster version, so it must replicate nothing.
-	process := startProcess(t, member.LogPath, slices.Concat([]string{otherCluster}, member.Command[1:])...)
-	waitUntil(t, func() error { return checkLogLine(c.Nodes[0], "the cluster protocol of the sender has format version") })
-	waitUntil(t, func() error {
-		if output := c.runCommand("status", "--json"); !strings.Contains(output, "nodes_outdated") {
-			return fmt.Errorf("status printed %s, expected the problem nodes_outdated", output)
-		}
-		return nil
-	})
-	requireNoError(t, stopProcess(process))
-
 	c.restartNodes(member)
 	if member.ID != memberID {
 		t.Errorf("the member has ID %d, expected %d: another release set its files aside", member.ID, memberID)
 	}
 	model.checkKeys()
 	c.runCommand("verify")
-
-	// A newer release marks the data directory at its first start.
-	newerProgram := buildOtherRelease(t, "DataDirectory")
-	member.Stop()
-	process = startProcess(t, member.LogPath, slices.Concat([]string{newerProgram}, member.Command[1:])...)
-	_, err := c.GetNodeStatus(member, getDeadline())
-	requireNoError(t, errors.Join(err, stopProcess(process)))
-	requireVersionRefusal(t, member.Command[0], member.Command[1:]...)
-	process = startProcess(t, member.LogPath, slices.Concat([]string{newerProgram}, member.Command[1:])...)
-	if status, err := c.GetNodeStatus(member, getDeadline()); err != nil || status.NodeID != memberID {
-		t.Errorf("after the refusal the member has ID %d (error %v), expected %d", status.NodeID, err, memberID)
-	}
-	requireNoError(t, stopProcess(process))
 }

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/checker"
+	"github.com/curlew-grid/tierkv/internal/devtools/checker"
 )
 
 func main() {

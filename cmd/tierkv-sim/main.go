@@ -1,4 +1,4 @@
-// Command tierkv-sim runs seeds of the deterministic cluster simulator, or replays one. See docs/simulator.md.
+// Command tierkv-sim runs seeds of the deterministic cluster simulator, or replays one. See internal/devtools/sim/README.md.
 package main
 
 import (
@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/sim"
+	"github.com/curlew-grid/tierkv/internal/devtools/sim"
 )
 
 var (

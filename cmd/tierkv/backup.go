@@ -1,16 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/backup"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/operations/backup"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -27,6 +29,7 @@ type backupJSON struct {
 	ObjectCount  int        `json:"objects"`
 	ObjectBytes  int64      `json:"bytes"`
 	IsComplete   bool       `json:"complete"`
+	IsInstant    bool       `json:"instant"`
 	MissingSpans []spanJSON `json:"missing_spans,omitempty"`
 }
 
@@ -37,7 +40,7 @@ func newBackupJSON(s *backup.Summary) backupJSON {
 	}
 	return backupJSON{
 		s.ID, s.ClusterID.String(), s.StartedAt, s.FinishedAt, s.RangeCount, s.ObjectCount, s.ObjectBytes,
-		s.CheckComplete() == nil, missing,
+		s.CheckComplete() == nil, !s.SnapshotTime.IsZero(), missing,
 	}
 }
 
@@ -59,14 +62,17 @@ func printBackupReport(current invocation, verb string, report backup.Report) er
 			CopiedBytes     int64  `json:"copied_bytes"`
 			DirectCount     int    `json:"copied_on_nodes"`
 			RetentionNotice string `json:"retention_notice,omitempty"`
+			InstantNotice   string `json:"instant_notice,omitempty"`
+			SnapshotNotice  string `json:"snapshot_notice,omitempty"`
 		}{
-			newBackupJSON(report.Summary), report.CopiedCount, report.CopiedBytes, report.DirectCount, report.RetentionNotice,
+			newBackupJSON(report.Summary), report.CopiedCount, report.CopiedBytes, report.DirectCount, report.RetentionNotice, report.InstantNotice,
+			report.SnapshotNotice,
 		})
 	}
 	_, err := fmt.Fprintf(current.output, "%s %s; copied %d objects (%s), %d of them on the nodes\n",
 		verb, describeBackup(report.Summary), report.CopiedCount, formatSize(report.CopiedBytes), report.DirectCount)
-	if err == nil && report.RetentionNotice != "" {
-		_, err = fmt.Fprintln(current.output, report.RetentionNotice)
+	if notice := strings.TrimSpace(cmp.Or(report.RetentionNotice, report.InstantNotice) + "\n" + report.SnapshotNotice); err == nil && notice != "" {
+		_, err = fmt.Fprintln(current.output, notice)
 	}
 	return err
 }
@@ -95,8 +101,9 @@ func newBackupCreateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "create --to URL",
 		Short: "Back up the cluster",
-		Long: `Upload the hot data of every range, then copy the manifests and the objects of which the location has no intact copy.
-The backup includes every write that was acknowledged before the command began. It is not one instant across keys.
+		Long: `Take a temporary snapshot, then copy its manifests and the objects of which the location has no intact copy.
+The backup includes every write that was acknowledged before the command began. It is one instant across keys,
+unless the command says why the cluster took no snapshot.
 
 Ranges without a quorum are left out; the backup is then incomplete, and the exit code is 1.
 If the command is interrupted, run it again: it keeps the objects that it has copied.`,
@@ -150,12 +157,12 @@ func newBackupListCommand() *cobra.Command {
 }
 
 func printBackups(output io.Writer, isJSON bool, summaries []*backup.Summary) error {
-	elements, rows := []backupJSON{}, [][]any{{"ID", "STARTED", "DURATION", "RANGES", "OBJECTS", "SIZE", "CLUSTER", "COMPLETE"}}
+	elements, rows := []backupJSON{}, [][]any{{"ID", "STARTED", "DURATION", "RANGES", "OBJECTS", "SIZE", "CLUSTER", "COMPLETE", "INSTANT"}}
 	for _, s := range summaries {
 		elements = append(elements, newBackupJSON(s))
 		duration := s.FinishedAt.Sub(s.StartedAt).Round(time.Second)
 		rows = append(rows, []any{s.ID, s.StartedAt.Format(time.RFC3339), duration, s.RangeCount, s.ObjectCount,
-			formatSize(s.ObjectBytes), s.ClusterID, s.CheckComplete() == nil})
+			formatSize(s.ObjectBytes), s.ClusterID, s.CheckComplete() == nil, !s.SnapshotTime.IsZero()})
 	}
 	if isJSON {
 		return printJSON(output, elements)
@@ -204,4 +211,9 @@ func printBackupDamages(output io.Writer, isJSON bool, summary *backup.Summary, 
 	}
 	_, err := fmt.Fprintf(output, "%schecked %s: %d problems\n", text, describeBackup(summary), len(problems))
 	return err
+}
+
+// isTemporarySnapshotRequest reports whether request concerns only the snapshot of a backup, which expires by itself.
+func isTemporarySnapshotRequest(command *cobra.Command, request *kv.Request) bool {
+	return command.Parent().Name() == "backup" && strings.HasPrefix(request.Method, "snapshot.")
 }

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curlew-grid/tierkv/internal/backup"
-	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/operations/backup"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
 
 func TestExpiryThatFailsAfterADeletionHasUnknownOutcome(t *testing.T) {

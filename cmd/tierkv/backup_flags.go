@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/curlew-grid/tierkv/internal/backup"
-	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/operations/backup"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
 )
 
 const maxBackupConcurrency = 256
@@ -85,7 +85,7 @@ func (f *locationFlags) openLocation(scheduler sched.Scheduler) (backup.Location
 		return nil, err
 	}
 	if f.s3.Bucket = parsed.Host; f.allowsNodeCopies {
-		f.address = backup.BucketAddress{Bucket: parsed.Host, Directory: parsed.Path, StorageClass: f.s3.StorageClass}
+		f.address = backup.BucketAddress{Bucket: parsed.Host, Directory: parsed.Path, StorageClass: f.s3.StorageClass, KMSKey: f.s3.KMSKey}
 	}
 	bucket, err := objstore.OpenBucket(scheduler, f.s3)
 	if err != nil {

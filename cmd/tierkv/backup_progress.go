@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/backup"
-	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/operations/backup"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 const backupProgressInterval = 2 * time.Second

@@ -10,12 +10,13 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 )
 
 // maxLineSize admits a value and an expected value of the largest size, both with every byte escaped as \u00XX.
@@ -48,15 +49,21 @@ func newBatchWriteCommand() *cobra.Command {
 		Use:   "write",
 		Short: "Put and delete many keys",
 		Long: `Apply the writes on the lines of the input, each a JSON object as ` + "`scan --json`" + ` prints it:
-"key", and "value" or "delete": true. "if_absent": true, "if_present": true or "if_value" adds a condition.
+"key", and "value" or "delete": true. "if_absent": true, "if_present": true, "if_value" or "if_newer": N adds a condition.
 "key_hex", "value_hex" and "if_value_hex" hold binary data.
 
-The batch is not atomic. Writes of one key keep their order. Each output line has the key and the status.`,
+Writes of one key keep their order. Each output line has the key and the status.
+
+Each line succeeds or fails by itself. With --atomic, consecutive lines of one key group, at most 64, are applied together
+or not at all, except that a line whose "if_newer" does not hold is only reported as skipped.`,
 		Example: `  tierkv scan --prefix m/ --json | tierkv batch write --endpoints other:7401
   echo '{"key": "a", "value": "2", "if_value": "1"}' | tierkv batch write`,
 		Args: cobra.NoArgs,
 	}
-	addBatchFlags(command).parseLine = parseWriteLine
+	b := addBatchFlags(command)
+	b.parseLine = parseWriteLine
+	command.Flags().BoolVar(&b.showsProgress, "progress", false, "print only the lines that do not succeed, and the count of all on standard error")
+	command.Flags().BoolVar(&b.isAtomic, "atomic", false, "apply consecutive lines of one key group together")
 	return command
 }
 
@@ -67,7 +74,11 @@ type batchRun struct {
 	encoding  *hexFlag
 	parseLine func(line []byte) (kv.Request, error)
 	// hasKeyLines is set if a line is a key, in which white space and U+FEFF are significant.
-	hasKeyLines bool
+	hasKeyLines             bool
+	isAtomic, showsProgress bool
+	progressTime            time.Time
+	// atomic, which isAtomic adds, replaces lines.
+	atomic *atomicBatch
 
 	lines     []batchLine
 	isWritten map[string]bool
@@ -85,6 +96,10 @@ type batchLine struct {
 	number  int
 	request kv.Request
 	err     error
+}
+
+func (l *batchLine) newInvalidResponse(err error) kv.Response {
+	return kv.Response{Status: kv.StatusInvalid, Message: fmt.Sprintf("line %d: %v", l.number, err)}
 }
 
 func addBatchFlags(command *cobra.Command) *batchRun {
@@ -107,10 +122,18 @@ func addBatchFlags(command *cobra.Command) *batchRun {
 			defer file.Close()
 			input = file
 		}
-		return flags.runWithRouter(command, func(current invocation) error {
+		return flags.runWithRouter(command, func(current invocation) (err error) {
 			output := bufio.NewWriterSize(current.output, 64<<10)
 			b.ctx, b.invocation, b.output = command.Context(), current, output
-			err := b.addInput(arguments, &interruptibleReader{ctx: current.streamContext, reader: input})
+			if b.isAtomic {
+				if b.atomic, err = newAtomicBatch(b); err != nil {
+					return err
+				}
+			}
+			err = b.addInput(arguments, &interruptibleReader{ctx: current.streamContext, reader: input})
+			if b.showsProgress {
+				b.printProgress(0)
+			}
 			return b.summarizeResults(cmp.Or(err, output.Flush()))
 		})
 	}
@@ -127,6 +150,7 @@ func (b *batchRun) addInput(arguments []string, input io.Reader) error {
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(make([]byte, 64<<10), maxLineSize)
 	// After an error, Scan returns the truncated line.
+	isFirstLine := true
 	for number := 1; len(arguments) == 0 && scanner.Scan() && scanner.Err() == nil; number++ {
 		line, isLiteral := scanner.Bytes(), b.hasKeyLines && !b.encoding.isSet
 		// Concatenated files have a byte-order mark on later lines too.
@@ -139,6 +163,10 @@ func (b *batchRun) addInput(arguments []string, input io.Reader) error {
 		if len(line) == 0 || !isLiteral && len(bytes.TrimSpace(line)) == 0 {
 			continue
 		}
+		if isFirstLine && !b.hasKeyLines && !bytes.HasPrefix(bytes.TrimSpace(line), []byte("{")) {
+			return newUsageError("line %d starts with %.20q, expected JSON lines; `tierkv import run` loads CSV, Parquet and gzipped files", number, line)
+		}
+		isFirstLine = false
 		if err := b.addLine(number, line); err != nil {
 			return err
 		}
@@ -146,7 +174,11 @@ func (b *batchRun) addInput(arguments []string, input io.Reader) error {
 	if errors.Is(scanner.Err(), errBlocked) {
 		return fmt.Errorf("read the input: %w", scanner.Err())
 	}
-	if err := b.runLines(); err != nil || scanner.Err() == nil {
+	runRemaining := b.runLines
+	if b.isAtomic {
+		runRemaining = func() error { return b.atomic.finishInput(scanner.Err()) }
+	}
+	if err := runRemaining(); err != nil || scanner.Err() == nil {
 		return err
 	}
 	return newUsageError("read the input, whose lines may have %d bytes: %w", maxLineSize, scanner.Err())
@@ -156,6 +188,9 @@ func (b *batchRun) addLine(number int, text []byte) error {
 	line := batchLine{number: number}
 	if line.request, line.err = b.parseLine(text); line.err == nil {
 		line.err = line.request.Validate()
+	}
+	if b.isAtomic {
+		return b.atomic.addLine(line)
 	}
 	request, maxCount := &line.request, kv.MaxBatchCount
 	if request.Kind == kv.KindGet {
@@ -193,15 +228,13 @@ func (b *batchRun) runLines() error {
 		if line.err == nil {
 			response, responses = responses[0], responses[1:]
 		} else {
-			response = kv.Response{Status: kv.StatusInvalid, Message: fmt.Sprintf("line %d: %v", line.number, line.err)}
+			response = line.newInvalidResponse(line.err)
 		}
-		exitCode := getExitCode(response.GetError())
-		if b.counts[exitCode]++; exitCode >= exitUnavailable {
+		if getExitCode(response.GetError()) >= exitUnavailable {
 			failure = cmp.Or(failure, response.GetError())
 		}
-		b.hasWritten = b.hasWritten || exitCode == exitSuccess && line.request.Kind.IsWrite()
-		b.lastPrinted, largestSize = line.number, max(largestSize, len(response.Value))
-		printErr = cmp.Or(printErr, b.printResult(&line.request, &response))
+		largestSize = max(largestSize, len(response.Value))
+		printErr = cmp.Or(printErr, b.recordResult(&line, &response, response.Status.String()))
 	}
 	b.window.Adjust(len(b.lines), largestSize)
 	clear(b.lines)
@@ -210,22 +243,43 @@ func (b *batchRun) runLines() error {
 	return cmp.Or(printErr, failure)
 }
 
+// recordResult counts the result of a line, and prints it with status.
+func (b *batchRun) recordResult(line *batchLine, response *kv.Response, status string) error {
+	exitCode := getExitCode(response.GetError())
+	b.counts[exitCode]++
+	b.hasWritten, b.lastPrinted = b.hasWritten || exitCode == exitSuccess && line.request.Kind.IsWrite(), line.number
+	if b.showsProgress && exitCode == exitSuccess {
+		b.printProgress(backupProgressInterval)
+		return nil
+	}
+	return b.printResult(&line.request, response, status)
+}
+
+func (b *batchRun) printProgress(minInterval time.Duration) {
+	if now := time.Now(); b.progressTime.IsZero() && minInterval > 0 {
+		b.progressTime = now
+	} else if now.Sub(b.progressTime) >= minInterval {
+		b.progressTime = now
+		_, _ = fmt.Fprintf(b.errorOutput, "%d lines succeeded, up to line %d\n", b.counts[exitSuccess], b.lastPrinted)
+	}
+}
+
 type resultJSON struct {
 	entryJSON
 	Status  string `json:"status"`
 	Message string `json:"message,omitempty"`
 }
 
-func (b *batchRun) printResult(request *kv.Request, response *kv.Response) (err error) {
+func (b *batchRun) printResult(request *kv.Request, response *kv.Response, status string) (err error) {
 	key, hasValue := request.Key[:min(len(request.Key), kv.MaxKeySize)], request.Kind == kv.KindGet && response.Status == kv.StatusOK
 	if b.isJSON {
-		result := resultJSON{Status: strings.ReplaceAll(response.Status.String(), " ", "_"), Message: response.Message}
+		result := resultJSON{Status: strings.ReplaceAll(status, " ", "_"), Message: response.Message}
 		if result.Key, result.KeyHex = encodeJSONBytes(key); hasValue {
 			result.Value, result.ValueHex = encodeJSONBytes(response.Value)
 		}
 		return printJSON(b.output, result)
 	}
-	fields := []string{b.encoding.formatBytes(key), response.Status.String()}
+	fields := []string{b.encoding.formatBytes(key), status}
 	if hasValue {
 		fields = append(fields, b.encoding.formatBytes(response.Value))
 	} else if response.Message != "" {

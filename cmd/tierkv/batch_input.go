@@ -9,13 +9,14 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 // writeJSON is one input line of `batch write`.
 type writeJSON struct {
 	Key, KeyHex, Value, ValueHex, IfValue, IfValueHex *string
 	IsDelete, IfAbsent, IfPresent                     bool
+	IfNewer                                           *int
 }
 
 // indexFields returns a pointer to each field by its JSON name.
@@ -23,6 +24,7 @@ func (w *writeJSON) indexFields() map[string]any {
 	return map[string]any{
 		"key": &w.Key, "key_hex": &w.KeyHex, "value": &w.Value, "value_hex": &w.ValueHex, "delete": &w.IsDelete,
 		"if_value": &w.IfValue, "if_value_hex": &w.IfValueHex, "if_absent": &w.IfAbsent, "if_present": &w.IfPresent,
+		"if_newer": &w.IfNewer,
 	}
 }
 
@@ -60,13 +62,22 @@ func decodeWriteJSON(line []byte) (write writeJSON, _ error) {
 				return write, fmt.Errorf("%q is %s, expected a string", name, formatJSON(fields[name]))
 			}
 			*target = &text
+		case **int:
+			number, isNumber := fields[name].(float64)
+			if !isNumber || number != float64(int32(number)) {
+				return write, fmt.Errorf("%q is %s, expected an integer", name, formatJSON(fields[name]))
+			}
+			*target = new(int(number))
 		case *bool:
 			var isBoolean bool
 			if *target, isBoolean = fields[name].(bool); !isBoolean {
 				return write, fmt.Errorf("%q is %s, expected true or false", name, formatJSON(fields[name]))
 			}
 		default:
-			return write, fmt.Errorf("unknown field %.80q", name)
+			// `feed read` adds this field.
+			if _, isNumber := fields[name].(float64); name != "sequence" || !isNumber {
+				return write, fmt.Errorf("unknown field %.80q", name)
+			}
 		}
 	}
 	return write, nil
@@ -95,9 +106,14 @@ func parseWriteLine(line []byte) (request kv.Request, _ error) {
 	if request.Kind = kv.KindPut; write.IsDelete {
 		request.Kind = kv.KindDelete
 	}
+	if write.IfNewer != nil {
+		if request.Condition, err = kv.NewNewerCondition(*write.IfNewer); err != nil {
+			return request, fmt.Errorf("if_newer: %w", err)
+		}
+	}
 	for condition, isSet := range [...]bool{kv.ConditionAbsent: write.IfAbsent, kv.ConditionPresent: write.IfPresent, kv.ConditionEquals: request.Expected != nil} {
 		if isSet && request.Condition != kv.ConditionNone {
-			return request, errors.New("expected at most one of if_absent, if_present and if_value")
+			return request, errors.New("expected at most one of if_absent, if_present, if_value and if_newer")
 		} else if isSet {
 			request.Condition = kv.Condition(condition)
 		}

@@ -9,16 +9,17 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/bench"
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/base/settings"
+	"github.com/curlew-grid/tierkv/internal/devtools/bench"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/platform/transport"
 )
 
 func newBenchCommand() *cobra.Command {
 	return newGroupCommand("bench", "Measure a cluster with the smart-meter workload",
 		newBenchMetersCommand(), newBenchPreloadCommand(), newBenchCombineCommand(), newBenchLayoutCommand(), newBenchColdCommand(),
-		newBenchDepthCommand(), newBenchShapesCommand(), newBenchPeakCommand(), newBenchIsolationCommand(),
-		newBenchGrayCommand())
+		newBenchDepthCommand(), newBenchShapesCommand(), newBenchPeakCommand(), newBenchIsolationCommand(), newBenchSnapshotCommand(),
+		newBenchGrayCommand(), newBenchHistoryCommand(), newBenchFeedCommand())
 }
 
 func newBenchMetersCommand() *cobra.Command {
@@ -34,12 +35,19 @@ Progress goes to standard error. The exit code is 1 if an answer was wrong.`,
 	flags := addClientFlags(command, noTimeout)
 	options := addJobFlags(command, 5*time.Second)
 	schedule := addScheduleFlags(command)
+	addAtomicFlag(command, options)
+	compressesLoopback := command.Flags().Bool("compress-loopback", false, "compress the load generator's connections over loopback, as between machines")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *compressesLoopback {
+			transport.EnableLoopbackCompression()
+		}
 		if err := options.Validate(); err != nil {
 			return newUsageError("%w", err)
 		}
 		options.Progress = command.ErrOrStderr()
-		if schedule.isUsed() {
+		if schedule.isUsed() && options.IsAtomic {
+			return newUsageError("--atomic needs a run with one load generator")
+		} else if schedule.isUsed() {
 			return schedule.runShare(command, flags, *options)
 		}
 		return runBenchClient(command, flags, func(ctx context.Context, current invocation) error {
@@ -61,6 +69,7 @@ dense is 3 nodes with 12,000 ranges; sparse is 12 nodes with 240 ranges.`,
 		Args: cobra.ExactArgs(1),
 	}
 	options := addJobFlags(command, 20*time.Minute)
+	addAtomicFlag(command, options)
 	getLayoutOptions := addLayoutFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print the report as one line of JSON")
 	command.Flags().StringSliceVar(&faultKinds, "fault", nil, "fail one node 3 s into each of the last windows, with these comma-separated `kinds`: kill, pause or partition")
@@ -90,6 +99,8 @@ func addLayoutFlags(command *cobra.Command) func() (bench.LayoutOptions, error) 
 	command.Flags().StringVar(&layoutOptions.CPUProfilePath, "cpu-profile", "", "write the first node's CPU profile of the window to this `file`")
 	command.Flags().StringArrayVar(&layoutOptions.NodeArguments, "node-flag", nil, "`--flag=value` to add to each node's command; may be repeated")
 	command.Flags().BoolVar(&layoutOptions.HasTLS, "tls", false, "use TLS and authentication on all connections of the nodes and the load generator")
+	command.Flags().BoolVar(&layoutOptions.CompressesLoopback, "compress-loopback", false,
+		"compress the connections of the nodes and the load generator, as between machines")
 	command.Flags().BoolVar(&layoutOptions.IsUnpinned, "unpinned", false, "let all processes share all CPUs, on a machine with fewer than 20")
 	command.Flags().StringVar(&layoutOptions.Program, "node-program", "",
 		"tierkv `binary` that runs the nodes, to compare builds (default: this one)")
@@ -117,6 +128,11 @@ func addJobFlags(command *cobra.Command, defaultWarmup time.Duration) *bench.Opt
 	flags.DurationVar(&options.Warmup, "warmup", defaultWarmup, "longest wait under load for upload, eviction and cold compaction to run")
 	addDataSetFlags(command, options)
 	return options
+}
+
+func addAtomicFlag(command *cobra.Command, options *bench.Options) {
+	command.Flags().BoolVar(&options.IsAtomic, "atomic", false,
+		"send each report as one atomic, newest-wins write, 10% of them late and 10% repeated, and check every state; sets the key group rule of m/")
 }
 
 func addDataSetFlags(command *cobra.Command, options *bench.Options) {

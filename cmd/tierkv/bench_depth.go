@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/bench"
+	"github.com/curlew-grid/tierkv/internal/devtools/bench"
 )
 
 func newBenchDepthCommand() *cobra.Command {

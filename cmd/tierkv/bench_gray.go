@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/bench"
+	"github.com/curlew-grid/tierkv/internal/devtools/bench"
 )
 
 const grayRateUsage = "offered load in `puts` per second; use half of the cluster's peak"

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/bench"
+	"github.com/curlew-grid/tierkv/internal/devtools/bench"
 )
 
 // defaultStartDelay leaves a single load machine the time to connect.
@@ -105,6 +105,8 @@ func newBenchPreloadCommand() *cobra.Command {
 	addDataSetFlags(command, options)
 	command.Flags().IntVar(&options.PartitionCount, "partitions", 0,
 		"divide the meters by replica set among this `number` of load machines; 0 gives each machine every range")
+	command.Flags().StringSliceVar(&options.Zones, "zones", nil,
+		"with --partitions: the load machines are in these comma-separated `zones`, in turn, and get their leaders there")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := options.Validate(); err != nil {
 			return newUsageError("%w", err)

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,10 +14,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/operations/recovery"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 )
 
 const (
@@ -96,7 +98,7 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 	var mayHaveEffect atomic.Bool
 	clusterRouter.ObserveEffects(func(request *kv.Request) {
 		// Init fails only if no call created the cluster, or with its own unknown outcome.
-		if !isTieringRequest(request) && request.Method != nodeapi.Initialize.Name {
+		if !isTieringRequest(request) && !isTemporarySnapshotRequest(command, request) && request.Method != nodeapi.Initialize.Name {
 			mayHaveEffect.Store(true)
 		}
 	})
@@ -130,7 +132,7 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 		err = fmt.Errorf("%w\nRun 'tierkv status' for the cause", err)
 	}
 	// Code 3 promises that nothing changed.
-	if getExitCode(err) == exitUnavailable && mayHaveEffect.Load() {
+	if getExitCode(err) == exitUnavailable && mayHaveEffect.Load() && !errors.Is(err, recovery.ErrNoChange) {
 		return &exitError{fmt.Errorf("%w\nAll or part of the command may have taken effect", err), exitOutcomeUnknown}
 	}
 	return err

@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/pflag"
 
-	"github.com/curlew-grid/tierkv/internal/certificate"
-	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/platform/certificate"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/server/rpctest"
 )
 
 // requireExitCode runs a command line that is split at spaces, and returns its standard output and error.

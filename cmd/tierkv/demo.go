@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/bench"
+	"github.com/curlew-grid/tierkv/internal/devtools/bench"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -10,12 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/devcluster"
-	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/base/settings"
+	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
 )
 
 func newDevCommand() *cobra.Command {
-	var options devcluster.Options
+	// A copy of the directory includes the bucket, so it is a separate cluster.
+	options := devcluster.Options{KeepsMachineRecords: true, NodeArguments: []string{"--allow-moved-upgrade"}}
 	command := &cobra.Command{
 		Use:   "dev --data-dir DIRECTORY",
 		Short: "Run a local cluster and s3sim until interrupted",

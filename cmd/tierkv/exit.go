@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 )
 
 const (

@@ -7,22 +7,23 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
-	"github.com/curlew-grid/tierkv/internal/explain"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/operations/explain"
+	"github.com/curlew-grid/tierkv/internal/storage/table"
+	"github.com/curlew-grid/tierkv/internal/tiering/rangeread"
 )
 
 // explainTimeout is shorter than shortTimeout, because a range without a leader is a result.
 const explainTimeout = 10 * time.Second
 
-var sourceDescriptions = map[explain.Source]string{
-	explain.SourceNone:   "none: no tier has an entry for this key",
-	explain.SourceMemory: "memory: a memtable of the leader",
-	explain.SourceDisk:   "disk: a hot table of the leader",
-	explain.SourceCache:  "cache: the leader's copy of a cold block",
-	explain.SourceObject: "object: a get makes one request to the bucket",
+var sourceDescriptions = map[rangeread.Source]string{
+	rangeread.SourceNone:   "none: no tier has an entry for this key",
+	rangeread.SourceMemory: "memory: a memtable of the leader",
+	rangeread.SourceDisk:   "disk: a hot table of the leader",
+	rangeread.SourceCache:  "cache: the leader's copy of a cold block",
+	rangeread.SourceObject: "object: a get makes one request to the bucket",
 }
 
 type explanationJSON struct {
@@ -33,12 +34,12 @@ type explanationJSON struct {
 	Leader   keyspace.NodeID   `json:"leader"`
 	Replicas []keyspace.NodeID `json:"replicas"`
 	// Source and State are empty if they could not be read.
-	Source    explain.Source `json:"source,omitempty"`
-	State     string         `json:"state,omitempty"`
-	ValueSize int            `json:"value_bytes"`
-	Object    string         `json:"object,omitempty"`
-	Offset    *int64         `json:"block_offset,omitempty"`
-	Length    int64          `json:"block_bytes,omitempty"`
+	Source    rangeread.Source `json:"source,omitempty"`
+	State     string           `json:"state,omitempty"`
+	ValueSize int              `json:"value_bytes"`
+	Object    string           `json:"object,omitempty"`
+	Offset    *int64           `json:"block_offset,omitempty"`
+	Length    int64            `json:"block_bytes,omitempty"`
 }
 
 func newExplainCommand() *cobra.Command {

@@ -6,9 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/gc"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/manifest"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
+	"github.com/curlew-grid/tierkv/internal/tiering/gc"
 )
 
 func newGCCommand() *cobra.Command {
@@ -18,9 +20,9 @@ func newGCCommand() *cobra.Command {
 func newGCUnpinCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "unpin",
-		Short: "Allow the deletion of objects from before a move of all nodes",
-		Long: `Allow the deletion of objects from before a move of all nodes. The old data directories then lose their cold data,
-so never run this in a copy that shares the bucket of its original.`,
+		Short: "Allow the deletion of objects from before a move or reboot of all nodes",
+		Long: `Allow the deletion of objects from before a move or reboot of all nodes. Other copies of the data directories then lose
+their cold data, so never run this in a copy that shares the bucket of its original.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command, shortTimeout)
@@ -41,8 +43,10 @@ func newGCRunCommand() *cobra.Command {
 		Short: "Publish a recovery point, and delete every object that is garbage now",
 		Long: `Publish a recovery point, and delete every object that no range and no kept point references,
 whatever gc_interval is. Uploads in progress are repeated. The objects of a range that cannot be reached are kept.
+The exit code is 1 if an object is lost, or a range with a recent range deletion could not be uploaded.
 
---grace 0s also drops all earlier recovery points.`,
+--grace 0s also drops all earlier recovery points and the temporary snapshots of backups.
+Its exit code is also 1 if other named snapshots keep unreferenced objects.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command, noTimeout)
@@ -57,6 +61,9 @@ whatever gc_interval is. Uploads in progress are repeated. The objects of a rang
 				runCollection = gc.RunCollection
 			}
 			report, err := runCollection(current.router, *grace, current.deadline)
+			if err == nil && report.SnapshotObjects > 0 && *grace == 0 && command.Flags().Changed("grace") {
+				report, err = collectTemporarySnapshots(current, report)
+			}
 			if err != nil {
 				return fmt.Errorf("gc run: %w", err)
 			}
@@ -66,14 +73,40 @@ whatever gc_interval is. Uploads in progress are repeated. The objects of a rang
 			case report.LostObjects > 0:
 				return &exitError{fmt.Errorf("%d referenced objects are missing or truncated, and no replica could rebuild them; the first is %s",
 					report.LostObjects, report.FirstLostObject), exitCheckFailed}
+			case report.UnuploadedDeletions > 0:
+				return &exitError{fmt.Errorf("recovery point %d may lack the range deletions of %d spans, whose ranges could not be uploaded; "+
+					"see `tierkv status`, and repeat this command", report.PointID, report.UnuploadedDeletions), exitCheckFailed}
 			case report.PinnedObjects > 0 && *grace == 0 && command.Flags().Changed("grace"):
-				return &exitError{fmt.Errorf("%d unreferenced objects stay, since the cluster has moved; unless it is a copy whose original "+
+				return &exitError{fmt.Errorf("%d unreferenced objects stay, since all nodes have moved or rebooted; unless this is a copy whose original "+
 					"still needs its data, run `tierkv gc unpin` and repeat this command", report.PinnedObjects), exitCheckFailed}
+			case report.SnapshotObjects > 0 && *grace == 0 && command.Flags().Changed("grace"):
+				return newCheckError("the collection has finished, but %d objects that may hold erased values stay for the snapshots %q; "+
+					"to remove them, run `tierkv snapshot delete` and repeat this command", report.SnapshotObjects, report.SnapshotNames)
 			}
 			return nil
 		})
 	}
 	return command
+}
+
+// collectTemporarySnapshots deletes the snapshots of backups, which may have been interrupted, and then repeats the collection of first.
+func collectTemporarySnapshots(current invocation, first gc.Report) (gc.Report, error) {
+	client, hasDeleted := snapshotapi.NewClient(current.router, current.deadline), false
+	descriptors, err := client.ListSnapshots()
+	for _, descriptor := range descriptors {
+		if descriptor.IsTemporary {
+			if err := client.DeleteSnapshot(descriptor.Name); err != nil && kv.GetStatus(err) != kv.StatusNotFound {
+				return first, err
+			}
+			hasDeleted = true
+		}
+	}
+	if !hasDeleted {
+		return first, err
+	}
+	report, err := gc.RunCollection(current.router, 0, current.deadline)
+	report.DeletedObjects, report.DeletedBytes = report.DeletedObjects+first.DeletedObjects, report.DeletedBytes+first.DeletedBytes
+	return report, err
 }
 
 func printGCReport(current invocation, report gc.Report) error {
@@ -86,8 +119,11 @@ func printGCReport(current invocation, report gc.Report) error {
 	if report.RetainedObjects > 0 {
 		text += fmt.Sprintf("; retained %d objects (%s) for recovery", report.RetainedObjects, formatSize(report.RetainedBytes))
 	}
+	if report.SnapshotObjects > 0 {
+		text += fmt.Sprintf("; retained %d objects (%s) for snapshots", report.SnapshotObjects, formatSize(report.SnapshotBytes))
+	}
 	if report.PinnedObjects > 0 {
-		text += fmt.Sprintf("; %d objects are pinned since a move", report.PinnedObjects)
+		text += fmt.Sprintf("; %d objects are pinned since a move or reboot", report.PinnedObjects)
 	}
 	if report.UnavailableSpans > 0 {
 		text += fmt.Sprintf("; %d spans did not answer, and keep their objects and previous manifests", report.UnavailableSpans)

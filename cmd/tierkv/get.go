@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 func newGetCommand() *cobra.Command {
@@ -20,6 +20,7 @@ func newGetCommand() *cobra.Command {
 	}
 	flags, encoding := addClientFlags(command, shortTimeout), addHexFlag(command)
 	path := command.Flags().StringP("output", "o", "", "write the value's raw bytes, without a newline, to this `path`; - is standard output")
+	addSnapshotFlag(command)
 	command.MarkFlagsMutuallyExclusive("output", "json")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		key, err := encoding.decodeArgument("KEY", arguments[0])

@@ -6,8 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
-	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/base/settings"
+	"github.com/curlew-grid/tierkv/internal/base/version"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
 )
 
 // joinTimeout is how long init waits for the other nodes, which need not all be running.
@@ -25,7 +26,12 @@ Writes are refused until three nodes have joined, unless replicas is 1.`,
 	}
 	flags := addClientFlags(command, shortTimeout)
 	arguments := command.Flags().StringArray("set", nil, "initial setting as `NAME=VALUE`; may be repeated")
+	clusterVersion := command.Flags().Int("cluster-version", version.Cluster,
+		fmt.Sprintf("active cluster version; %d admits nodes of the previous release", version.PreviousCluster))
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *clusterVersion != version.PreviousCluster && *clusterVersion != version.Cluster {
+			return newUsageError("--cluster-version is %d, expected %d or %d", *clusterVersion, version.PreviousCluster, version.Cluster)
+		}
 		values := settings.GetDefaults()
 		assignments, err := settings.ParseAssignments(*arguments)
 		if err == nil {
@@ -35,7 +41,7 @@ Writes are refused until three nodes have joined, unless replicas is 1.`,
 			return newUsageError("--set: %w", err)
 		}
 		return flags.runWithRouter(command, func(current invocation) error {
-			clusterID, err := admin.Initialize(current.router, flags.getEndpoints()[0], values, current.deadline)
+			clusterID, err := admin.InitializeAtVersion(current.router, flags.getEndpoints()[0], values, *clusterVersion, current.deadline)
 			if err != nil {
 				return err
 			}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 // hexFlag is --hex, which lets arguments hold any bytes.
@@ -44,7 +44,11 @@ func runRequest(command *cobra.Command, flags *clientFlags, request kv.Request, 
 		return newUsageError("%w", err)
 	}
 	return flags.runWithRouter(command, func(current invocation) error {
-		response := current.router.Execute(request, current.deadline)
+		execute, err := newRequestExecutor(command, current)
+		if err != nil {
+			return err
+		}
+		response := execute(request, current.deadline)
 		if err := response.GetError(); err != nil {
 			return fmt.Errorf("%s %s: %w", command.Name(), formatBytes(request.Key), err)
 		}
@@ -64,6 +68,7 @@ func printWriteResult(current invocation, _ kv.Response) error {
 type conditionFlags struct {
 	isAbsent, isPresent bool
 	expected            string
+	versionSize         int
 }
 
 func addConditionFlags(command *cobra.Command) *conditionFlags {
@@ -84,6 +89,10 @@ func (f *conditionFlags) applyTo(request *kv.Request, command *cobra.Command, en
 	case command.Flags().Changed("if-value"):
 		request.Condition = kv.ConditionEquals
 		request.Expected, err = encoding.decodeArgument("--if-value", f.expected)
+	case command.Flags().Changed("if-newer"):
+		if request.Condition, err = kv.NewNewerCondition(f.versionSize); err != nil {
+			return newUsageError("--if-newer: %w", err)
+		}
 	}
 	return err
 }

@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/placement"
-	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/cluster/placement"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 // progressInterval is the least time between two progress messages.
@@ -98,17 +98,25 @@ func printNodes(output io.Writer, nodes []admin.NodeInfo) error {
 
 type nodeStateFunc func(*router.Router, []keyspace.NodeID, admin.ProgressFunc, time.Time) error
 
+func parseNodeIDs(arguments []string) ([]keyspace.NodeID, error) {
+	nodeIDs := make([]keyspace.NodeID, len(arguments))
+	for i, argument := range arguments {
+		id, err := strconv.ParseUint(argument, 10, 32)
+		if err != nil || id == 0 {
+			return nil, newUsageError("NODE_ID is %q, expected a number from 'tierkv node list'", argument)
+		}
+		nodeIDs[i] = keyspace.NodeID(id)
+	}
+	return nodeIDs, nil
+}
+
 func newNodeStateCommand(name, summary string, timeout time.Duration, changeState nodeStateFunc) *cobra.Command {
 	command := &cobra.Command{Use: name + " NODE_ID...", Short: summary, Args: cobra.MinimumNArgs(1)}
 	flags := addClientFlags(command, timeout)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		nodeIDs := make([]keyspace.NodeID, len(arguments))
-		for i, argument := range arguments {
-			id, err := strconv.ParseUint(argument, 10, 32)
-			if err != nil || id == 0 {
-				return newUsageError("NODE_ID is %q, expected a number from 'tierkv node list'", argument)
-			}
-			nodeIDs[i] = keyspace.NodeID(id)
+		nodeIDs, err := parseNodeIDs(arguments)
+		if err != nil {
+			return err
 		}
 		return flags.runWithRouter(command, func(current invocation) error {
 			if err := changeState(current.router, nodeIDs, newProgressPrinter(command), current.deadline); err != nil {

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 func TestRestartDoesNotWaitForSlowBucketCheck(t *testing.T) {

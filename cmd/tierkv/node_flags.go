@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/curlew-grid/tierkv/internal/certificate"
-	"github.com/curlew-grid/tierkv/internal/node"
-	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/rpc"
-	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/base/settings"
+	"github.com/curlew-grid/tierkv/internal/platform/certificate"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
+	"github.com/curlew-grid/tierkv/internal/server/node"
 )
 
 const (
@@ -51,6 +51,8 @@ type nodeOptions struct {
 	logLevel         string
 	logFormat        string
 
+	compressesLoopback bool
+
 	// resolve parses these into the fields above.
 	configPath, join, memoryLimit, diskLimit string
 }
@@ -71,6 +73,8 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 		"longest `duration` for which users are served without confirmation by the system range; 0 means no limit")
 	flags.BoolVar(&o.isInsecure, "insecure", false, "allow listeners outside loopback without TLS and authentication")
 	flags.StringVar(&o.join, "join", "", "comma-separated `addresses` of nodes of the cluster; may include this node")
+	flags.BoolVar(&o.node.AllowsMovedUpgrade, "allow-moved-upgrade", false,
+		"open a data directory of release 0.1 or 0.2 at a new address, host name or path; loses any later write of its old directory")
 	flags.StringVar(&o.node.Zone, "zone", "", "`name` of the failure domain; a range's replicas go to distinct zones")
 	flags.StringVar(&o.memoryLimit, "memory-limit", settings.FormatSize(node.DefaultMemoryLimit),
 		"`size` of the process's memory; lowered to 90% of the machine's or the cgroup's")
@@ -80,6 +84,8 @@ func (o *nodeOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.s3.Bucket, "s3-bucket", "", "`name` of the cluster's bucket (required)")
 	addS3Flags(flags, &o.s3)
 	flags.BoolVar(&o.node.Tuning.Tiering.DisablePacking, "disable-upload-packing", false, "give each range its own objects; only for measuring what packing saves")
+	flags.BoolVar(&o.compressesLoopback, "compress-loopback", false,
+		"compress connections over loopback like all others; only for measuring on one machine")
 	flags.DurationVar(&o.shutdownDelay, "shutdown-delay", 0, "least `duration` for which the node keeps forwarding requests after SIGTERM, while load balancers see that it is not ready")
 	flags.StringVar(&o.logLevel, "log-level", "info", "`level` of the log: debug, info, warn or error")
 	flags.StringVar(&o.logFormat, "log-format", "text", "`format` of the log: text or json")
@@ -94,6 +100,8 @@ func addS3Flags(flags *pflag.FlagSet, config *objstore.S3Config) {
 	flags.StringVar(&config.CAPath, "s3-ca-file", "", "PEM `file` of the authorities to trust for an https:// endpoint (default: the system's)")
 	flags.StringVar(&config.AccessKey, "s3-access-key", "", "static access `key`")
 	flags.StringVar(&config.SecretKey, "s3-secret-key", "", "static secret `key`; prefer the environment or the file, since other users can read a command line")
+	flags.StringVar(&config.SessionToken, "s3-session-token", "", "session `token` of temporary static keys; prefer the environment or the file")
+	flags.StringVar(&config.KMSKey, "s3-kms-key", "", "ID or ARN of the KMS `key` that encrypts uploaded objects (default: the bucket's encryption)")
 	flags.BoolVar(&config.UseDefaultCredentials, "s3-default-credentials", false, "use the AWS SDK's credential chain instead of static keys")
 }
 

@@ -1,13 +1,16 @@
 package main
 
 import (
+	"context"
 	"log/slog"
-	"math"
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/curlew-grid/tierkv/internal/base/cgroup"
 )
 
 // usableMemoryPercent leaves memory for the kernel's socket buffers and page cache.
@@ -27,7 +30,7 @@ func ignoreHangups(logger *slog.Logger) {
 
 // measureMemory returns the least of the machine's memory and the limits of the process's cgroups.
 func measureMemory() int64 {
-	size := uint64(math.MaxInt64)
+	size := uint64(cgroup.ReadLimits().MemoryHighBytes)
 	for _, getLimit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
 		if limit, err := getLimit(); err == nil {
 			size = min(size, limit)
@@ -48,4 +51,17 @@ func fitMemoryLimit(limit, memorySize int64, logger *slog.Logger) (int64, error)
 			"requested", formatSize(limit), "memory", formatSize(memorySize), "limit", formatSize(usableSize))
 	}
 	return min(limit, usableSize), nil
+}
+
+// watchMemorySize calls setLimit whenever the part of initialLimit that fits into getMemorySize changes, until ctx ends.
+func watchMemorySize(ctx context.Context, initialLimit int64, getMemorySize func() int64, setLimit func(int64), logger *slog.Logger) {
+	for currentLimit := initialLimit; ctx.Err() == nil; time.Sleep(heapCheckInterval) {
+		limit := min(initialLimit, max(getMemorySize()/100*usableMemoryPercent, minMemoryLimit))
+		if limit != currentLimit {
+			logger.Warn("the cgroup's memory limit has changed; garbage collection follows it, but caches and buffers only after a restart",
+				"limit", formatSize(limit), "initial_limit", formatSize(initialLimit))
+			setLimit(limit)
+			currentLimit = limit
+		}
+	}
 }

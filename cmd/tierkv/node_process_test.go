@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 func TestMemoryLimitFitsTheMachine(t *testing.T) {

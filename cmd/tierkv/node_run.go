@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,22 +19,20 @@ import (
 	"syscall"
 	"time"
 
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-
-	"github.com/curlew-grid/tierkv/internal/audit"
-	"github.com/curlew-grid/tierkv/internal/auth"
-	"github.com/curlew-grid/tierkv/internal/certificate"
-	"github.com/curlew-grid/tierkv/internal/node"
-	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/ownership"
-	"github.com/curlew-grid/tierkv/internal/rpc"
-	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/base/version"
+	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
+	"github.com/curlew-grid/tierkv/internal/platform/certificate"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/parallelism"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/platform/transport"
+	"github.com/curlew-grid/tierkv/internal/platform/vfs"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 	"github.com/curlew-grid/tierkv/internal/server"
+	"github.com/curlew-grid/tierkv/internal/server/audit"
+	"github.com/curlew-grid/tierkv/internal/server/auth"
+	"github.com/curlew-grid/tierkv/internal/server/node"
 	"github.com/curlew-grid/tierkv/internal/server/resp"
-	"github.com/curlew-grid/tierkv/internal/transport"
-	"github.com/curlew-grid/tierkv/internal/version"
-	"github.com/curlew-grid/tierkv/internal/vfs"
 )
 
 const (
@@ -68,6 +67,8 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 		return err
 	}
 	startHeapManager(ctx, options.node.MemoryLimit)
+	go parallelism.RunGovernor(ctx)
+	go watchMemorySize(ctx, options.node.MemoryLimit, measureMemory, applyMemoryLimit, logger)
 	disk, err := vfs.OpenOS(options.dataDirectory)
 	if err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
@@ -93,6 +94,9 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 	if err := node.ClaimDirectory(disk); err != nil {
 		return fmt.Errorf("--data-dir %s: %w", options.dataDirectory, err)
 	}
+	if options.compressesLoopback {
+		transport.EnableLoopbackCompression()
+	}
 	var relay transport.Relay
 	var newTLSConfig func() *tls.Config
 	if certificates != nil {
@@ -101,16 +105,15 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 	network := transport.NewTCP(&relay, newTLSConfig)
 	clientListener := transport.SplitListener(listeners.node, &relay, certificate.HasNodeCertificate)
 	listeners.node = clientListener
-	options.node.IgnoresUsers = !listeners.hasTLS
 	if listeners.http != nil {
 		listeners.httpServer = server.StartHTTP(listeners.http, logger)
 	}
 	running, err := node.Start(options.node, node.Environment{
 		Scheduler: sched.NewPermanent(), FS: disk, Network: network, Dialer: rpc.NewNodeDialer(certificates), ObjectStore: store, Logger: logger,
 		NewWriteAuthorizer: auth.NewWriteAuthorizer[*node.Node],
-		OpenBucket: func(bucket, storageClass string) (objstore.Store, error) {
+		OpenBucket: func(bucket, storageClass, kmsKey string) (objstore.Store, error) {
 			config := options.s3
-			config.Bucket, config.StorageClass = bucket, storageClass
+			config.Bucket, config.StorageClass, config.KMSKey = bucket, storageClass, cmp.Or(kmsKey, config.KMSKey)
 			return objstore.OpenBucket(sched.NewPermanent(), config)
 		},
 		VolatileFS: volatile, IsStopRequested: func() bool { return ctx.Err() != nil },
@@ -131,7 +134,7 @@ func runNode(ctx context.Context, options *nodeOptions, log *nodeLog) error {
 	network.LimitWrites(running.GetPeerWriteInterval)
 	network.RegisterMetrics(running.GetMetrics())
 	clientListener.RegisterMetrics(running.GetMetrics())
-	running.GetMetrics().MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	registerProcessMetrics(running.GetMetrics())
 	if certificates != nil {
 		registerExpiryMetric(running.GetMetrics(), certificates)
 	}
@@ -212,7 +215,7 @@ func openNodeListeners(options *nodeOptions, certificates *certificate.Source) (
 	return listeners, nil
 }
 
-// openObjectStore returns the error of judgeBucketCheck. If that takes a restart over restartCheckTimeout, it goes to handleLateFailure instead.
+// openObjectStore returns the error of classifyBucketError. If that takes a restart over restartCheckTimeout, it goes to handleLateFailure instead.
 // It sets hasPassed once there is no such error.
 func openObjectStore(
 	config objstore.S3Config, hasStartedBefore bool, hasPassed *atomic.Bool, logger *slog.Logger, handleLateFailure func(error),
@@ -223,7 +226,7 @@ func openObjectStore(
 	}
 	result := make(chan error, 1)
 	go func() {
-		err := judgeBucketCheck(store.CheckBucket(time.Now().Add(bucketCheckTimeout)), config.Bucket, hasStartedBefore, logger)
+		err := classifyBucketError(store.CheckBucket(time.Now().Add(bucketCheckTimeout)), config.Bucket, hasStartedBefore, logger)
 		hasPassed.Store(err == nil)
 		result <- err
 	}()
@@ -242,13 +245,11 @@ func openObjectStore(
 	return store, err
 }
 
-// judgeBucketCheck fails on a wrong bucket, but not on an outage, which must not keep a node from starting (I5).
+// classifyBucketError fails on a wrong bucket, but not on an outage, which must not keep a node from starting (I5).
 // Denied access may be such an outage, so it stops only a node's first start.
-func judgeBucketCheck(err error, bucket string, hasStartedBefore bool, logger *slog.Logger) error {
-	response, hasResponse := errors.AsType[*awshttp.ResponseError](err)
-	isDenied := hasResponse && response.HTTPStatusCode() == http.StatusForbidden
+func classifyBucketError(err error, bucket string, hasStartedBefore bool, logger *slog.Logger) error {
 	switch isMisconfigured := errors.Is(err, objstore.ErrMisconfigured); {
-	case isMisconfigured && !isDenied:
+	case isMisconfigured && !objstore.IsDenial(err):
 		return newUsageError("bucket %s: %w", bucket, err)
 	case isMisconfigured && !hasStartedBefore:
 		return fmt.Errorf("bucket %s: %w", bucket, err)

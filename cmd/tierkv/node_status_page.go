@@ -4,11 +4,11 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/curlew-grid/tierkv/internal/console"
-	"github.com/curlew-grid/tierkv/internal/node"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/rpc"
-	"github.com/curlew-grid/tierkv/internal/sched"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
+	"github.com/curlew-grid/tierkv/internal/server/console"
+	"github.com/curlew-grid/tierkv/internal/server/node"
 )
 
 // newStatusPage returns the status page of the node that advertises address.

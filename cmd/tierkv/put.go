@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 func newPutCommand() *cobra.Command {
@@ -22,7 +22,9 @@ func newPutCommand() *cobra.Command {
 	flags, encoding, condition := addClientFlags(command, shortTimeout), addHexFlag(command), addConditionFlags(command)
 	path := command.Flags().StringP("file", "f", "", "read the value's raw bytes from this `path`; - is standard input")
 	command.Flags().BoolVar(&condition.isAbsent, "if-absent", false, "write only if the key has no value; otherwise exit with 1")
-	command.MarkFlagsMutuallyExclusive("if-absent", "if-present", "if-value")
+	command.Flags().IntVar(&condition.versionSize, "if-newer", 0,
+		"write only if the key has no value, or the first `N` bytes of the new value sort after its own; otherwise exit with 1")
+	command.MarkFlagsMutuallyExclusive("if-absent", "if-present", "if-value", "if-newer")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		request := kv.Request{Kind: kv.KindPut}
 		if request.Key, err = encoding.decodeArgument("KEY", arguments[0]); err != nil {

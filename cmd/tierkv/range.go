@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
 )
 
 func newRangeCommand() *cobra.Command {
@@ -18,6 +18,9 @@ func newRangeCommand() *cobra.Command {
 func newRangeSplitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "split KEY...", Short: "Add boundaries that automatic merging leaves alone", Args: cobra.MinimumNArgs(1)}
 	return completeBoundaryCommand(command, func(current invocation, keys []keyspace.Key) error {
+		if err := checkGroupBoundaries(current, keys); err != nil {
+			return err
+		}
 		return admin.SplitKeys(current.router, keys, current.deadline)
 	})
 }

@@ -6,24 +6,25 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
 )
 
 // rangeJSON is the JSON form of a range. The first range's start and the last range's end are empty, and a zero leader means none.
 type rangeJSON struct {
 	ID keyspace.RangeID `json:"id"`
 	spanJSON
-	Leader       keyspace.NodeID   `json:"leader"`
-	Replicas     []keyspace.NodeID `json:"replicas"`
-	HotBytes     int64             `json:"hot_bytes"`
-	PendingBytes int64             `json:"pending_bytes"`
-	ColdBytes    int64             `json:"cold_bytes"`
-	Load         float64           `json:"requests_per_second"`
-	IsManual     bool              `json:"manual_start"`
-	HotKey       *string           `json:"hot_key,omitempty"`
-	HotKeyHex    string            `json:"hot_key_hex,omitempty"`
-	IsMoving     bool              `json:"hot_key_moving,omitempty"`
+	Leader        keyspace.NodeID   `json:"leader"`
+	Replicas      []keyspace.NodeID `json:"replicas"`
+	HotBytes      int64             `json:"hot_bytes"`
+	PendingBytes  int64             `json:"pending_bytes"`
+	ColdBytes     int64             `json:"cold_bytes"`
+	Load          float64           `json:"requests_per_second"`
+	IsLoadUnknown bool              `json:"load_unknown,omitempty"`
+	IsManual      bool              `json:"manual_start"`
+	HotKey        *string           `json:"hot_key,omitempty"`
+	HotKeyHex     string            `json:"hot_key_hex,omitempty"`
+	IsMoving      bool              `json:"hot_key_moving,omitempty"`
 }
 
 func newRangeListCommand() *cobra.Command {
@@ -50,9 +51,13 @@ func printRanges(output io.Writer, ranges []admin.RangeInfo, encoding *hexFlag) 
 		if info.Leader != 0 {
 			leader = info.Leader
 		}
+		load := any("-")
+		if stats.HasLoad {
+			load = int64(math.Round(stats.Load))
+		}
 		rows = append(rows, []any{
 			info.Descriptor.ID, start, end, leader, joinValues(info.ListVoters(), ","),
-			formatSize(stats.HotBytes), formatSize(stats.PendingBytes), formatSize(stats.ColdBytes), int64(math.Round(stats.Load)),
+			formatSize(stats.HotBytes), formatSize(stats.PendingBytes), formatSize(stats.ColdBytes), load,
 		})
 	}
 	return printTable(output, rows)
@@ -76,6 +81,7 @@ func newRangesJSON(ranges []admin.RangeInfo) []rangeJSON {
 		*entry = rangeJSON{
 			ID: info.Descriptor.ID, Leader: info.Leader, Replicas: info.ListVoters(), IsManual: info.Descriptor.IsManualBoundary,
 			HotBytes: stats.HotBytes, PendingBytes: stats.PendingBytes, ColdBytes: stats.ColdBytes, Load: math.Round(stats.Load), IsMoving: stats.HotSpot.IsMoving,
+			IsLoadUnknown: !stats.HasLoad,
 		}
 		if span.Start == keyspace.MinKey {
 			span.Start = ""

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/recovery"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -59,25 +59,35 @@ func printRecoveryPoints(current invocation) error {
 
 // recoveryFlags are those of the commands that lose data.
 type recoveryFlags struct {
-	client   *clientFlags
-	isDryRun *bool
+	client                          *clientFlags
+	isDryRun, acceptsMissingObjects *bool
+	uncertainKeys                   *string
 }
 
 func addRecoveryFlags(command *cobra.Command) recoveryFlags {
 	return recoveryFlags{
 		client:   addClientFlags(command, noTimeout),
 		isDryRun: command.Flags().Bool("dry-run", false, "only print what would be lost"),
+		acceptsMissingObjects: command.Flags().Bool("accept-missing-objects", false,
+			"recover although objects are missing or truncated; reads of their keys then fail"),
+		uncertainKeys: command.Flags().String("uncertain-keys", "",
+			"`keep|drop` the keys that a missed range deletion may have removed (default: stop)"),
 	}
 }
 
 // runRecovery prints each loss before the recovery causes it. With --json that goes to standard error.
 func (f recoveryFlags) runRecovery(command *cobra.Command, run func(recovery.Client) error) error {
+	choice, isValid := uncertainKeysChoices[*f.uncertainKeys]
+	if !isValid {
+		return newUsageError("--uncertain-keys is %q, expected keep or drop", *f.uncertainKeys)
+	}
 	return f.client.runWithRouter(command, func(current invocation) error {
 		losses, lossOutput := []string{}, current.output
 		if current.isJSON {
 			lossOutput = command.ErrOrStderr()
 		}
 		client := recovery.Client{Router: current.router, Deadline: current.deadline, IsDryRun: *f.isDryRun}
+		client.AcceptsMissingObjects, client.UncertainKeys = *f.acceptsMissingObjects, choice
 		client.ReportLoss = func(sentence string) {
 			losses = append(losses, sentence)
 			// The last write reports a failure of the output.
@@ -124,6 +134,10 @@ If the command is interrupted, run it again.`,
 	return command
 }
 
+var uncertainKeysChoices = map[string]recovery.UncertainKeysChoice{
+	"": 0, "keep": recovery.KeepUncertainKeys, "drop": recovery.DropUncertainKeys,
+}
+
 func newRecoverRangeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "range (ID... | --all) --accept-data-loss",
@@ -137,6 +151,8 @@ Without --all, the command refuses if a range lacks a majority because of other 
 	flags := addRecoveryFlags(command)
 	selectsAll := command.Flags().Bool("all", false, "rebuild every range without a majority")
 	acceptsLoss := command.Flags().Bool("accept-data-loss", false, "confirm that the nodes are permanently lost")
+	areNodesStopped := command.Flags().Bool("confirm-nodes-stopped", false,
+		"confirm that no lost node runs or can start again; needed only until an upgrade is finalized")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var rangeIDs []keyspace.RangeID
 		for _, argument := range arguments {
@@ -152,7 +168,10 @@ Without --all, the command refuses if a range lacks a majority because of other 
 		if !*acceptsLoss && !*flags.isDryRun {
 			return newUsageError("--accept-data-loss is required; --dry-run prints what would be lost")
 		}
-		return flags.runRecovery(command, func(client recovery.Client) error { return client.RecoverRanges(rangeIDs) })
+		return flags.runRecovery(command, func(client recovery.Client) error {
+			client.AreLostNodesStopped = *areNodesStopped
+			return client.RecoverRanges(rangeIDs)
+		})
 	}
 	return command
 }

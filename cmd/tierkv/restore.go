@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/backup"
-	"github.com/curlew-grid/tierkv/internal/gc"
-	"github.com/curlew-grid/tierkv/internal/rangewalk"
+	"github.com/curlew-grid/tierkv/internal/operations/backup"
+	"github.com/curlew-grid/tierkv/internal/routing/rangewalk"
+	"github.com/curlew-grid/tierkv/internal/tiering/gc"
 )
 
 func newRestoreCommand() *cobra.Command {

@@ -3,14 +3,15 @@ package main
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/expiry"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/retention"
-	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
+	"github.com/curlew-grid/tierkv/internal/storage/expiry"
+	"github.com/curlew-grid/tierkv/internal/tiering/retention"
 )
 
 func newRetentionCommand() *cobra.Command {
@@ -38,8 +39,10 @@ const pauseNotice = "the rules are paused, and remove nothing until `tierkv rete
 func newRetentionResumeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "resume",
-		Short: "Let the rules that a restore or a cluster recovery has adopted remove keys",
-		Args:  cobra.NoArgs,
+		Short: "Let paused rules remove keys, and count the cluster's downtime toward their age",
+		Long: `Let the rules that a restore or a recovery has paused remove keys, and count the cluster's downtime toward the age of keys.
+Only the date says how long the cluster was down, so check the nodes' clocks and the output of --dry-run first.`,
+		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command, shortTimeout)
 	isDryRun := command.Flags().Bool("dry-run", false, "only print what the rules would remove")
@@ -173,6 +176,8 @@ type ruleJSON struct {
 	Prefix    *string `json:"prefix,omitempty"`
 	PrefixHex string  `json:"prefix_hex,omitempty"`
 	Duration  string  `json:"duration"`
+	// DelaySeconds is the downtime that does not count toward Duration.
+	DelaySeconds float64 `json:"delay_seconds,omitempty"`
 }
 
 func newRuleJSON(rule expiry.Rule) ruleJSON {
@@ -184,25 +189,30 @@ func newRuleJSON(rule expiry.Rule) ruleJSON {
 func newRetentionListCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List the rules", Args: cobra.NoArgs}
 	flags := addClientFlags(command, shortTimeout)
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		return flags.runWithRouter(command, func(current invocation) error {
-			state, err := retention.GetRules(current.router, current.deadline)
-			if err != nil {
-				return err
-			}
-			encoded, rows := []ruleJSON{}, [][]any{{"PREFIX", "DURATION"}}
-			for _, rule := range state.Rules {
-				encoded = append(encoded, newRuleJSON(rule))
-				rows = append(rows, []any{fmt.Sprintf("%q", rule.Prefix), rule.Duration})
-			}
-			if current.isJSON {
-				return printJSON(current.output, encoded)
-			}
-			if err = printTable(current.output, rows); err == nil && state.IsPaused {
-				_, err = fmt.Fprint(current.output, pauseNotice)
-			}
-			return err
-		})
-	}
+	command.RunE = func(command *cobra.Command, _ []string) error { return flags.runWithRouter(command, listRules) }
 	return command
+}
+
+func listRules(current invocation) error {
+	state, err := retention.GetRules(current.router, current.deadline)
+	if err != nil {
+		return err
+	}
+	var maxDelay time.Duration
+	encoded, rows := make([]ruleJSON, len(state.Rules)), [][]any{{"PREFIX", "DURATION"}}
+	for index, rule := range state.Rules {
+		delay := state.GetDelay(rule.Duration, time.Unix(0, state.Timeline.Time))
+		encoded[index], maxDelay = newRuleJSON(rule), max(maxDelay, delay)
+		encoded[index].DelaySeconds = delay.Seconds()
+		rows = append(rows, []any{fmt.Sprintf("%q", rule.Prefix), rule.Duration})
+	}
+	if current.isJSON {
+		return printJSON(current.output, encoded)
+	}
+	if err = printTable(current.output, rows); err == nil && state.IsPaused {
+		_, err = fmt.Fprint(current.output, pauseNotice)
+	} else if err == nil && maxDelay > 0 {
+		_, err = fmt.Fprintf(current.output, "keys expire up to %s later: downtime does not count until `tierkv retention resume`\n", maxDelay)
+	}
+	return err
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/curlew-grid/tierkv/internal/version"
+	"github.com/curlew-grid/tierkv/internal/base/version"
 )
 
 func newRootCommand() *cobra.Command {
@@ -41,6 +41,7 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 		newExplainCommand(),
 		newConfigCommand(),
 		newRangeCommand(),
+		newUpgradeCommand(),
 	)
 	addCommands(root, "Securing a cluster:",
 		newCertCommand(),
@@ -49,9 +50,14 @@ Exit codes: 0 success, 1 key not found or a check failed, 2 invalid usage or inp
 	)
 	addCommands(root, "Maintaining stored data:",
 		newGCCommand(),
+		newBucketCommand(),
 		newRetentionCommand(),
+		newKeyGroupCommand(),
 		newVerifyCommand(),
+		newSnapshotCommand(), newExportCommand(),
+		newFeedCommand(),
 		newBackupCommand(),
+		newImportCommand(),
 		newRestoreCommand(),
 		newRecoverCommand(),
 	)

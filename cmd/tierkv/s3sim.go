@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/s3sim"
+	"github.com/curlew-grid/tierkv/internal/devtools/s3sim"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 const (
@@ -82,6 +82,14 @@ func newS3simFaultCommand() *cobra.Command {
 	flags.Float64Var(&faults.PartialWriteRate, "partial-write-rate", 0,
 		"share of puts that are truncated, reported as failed or landed late, and of gets with a short or corrupt body")
 	flags.IntVar(&faults.Throttle, "throttle", 0, "requests per second above which the server answers 503 SlowDown (default: no limit)")
+	flags.BoolVar(&faults.OmitsChecksums, "omit-checksums", false, "report no CRC-32C")
+	flags.BoolVar(&faults.FailsOpenConnections, "fail-open-connections", false, "answer 503 on the connections that are open now")
+	flags.StringVar(&faults.ThrottledNamePart, "throttle-names", "", "answer 503 SlowDown for objects whose names contain this `text`")
+	flags.StringVar(&faults.UndeletableNamePart, "undeletable-names", "", "in bulk deletes, report AccessDenied for objects whose names contain this `text`")
+	flags.BoolVar(&faults.IsTokenExpired, "expire-tokens", false, "answer 400 ExpiredToken to requests with a session token")
+	flags.StringVar(&faults.RequiredKMSKey, "require-kms-key", "", "deny puts that do not name this KMS `key`")
+	flags.BoolVar(&faults.IsKMSKeyDisabled, "disable-kms-key", false, "answer 400 KMS.DisabledException to puts and gets")
+	flags.BoolVar(&faults.IsDirectoryBucket, "directory-bucket", false, "refuse to list a prefix that does not end in /")
 	setS3simCall(command, func(ctx context.Context, endpoint string) error {
 		if err := faults.Validate(); err != nil {
 			return newUsageError("%w", err)

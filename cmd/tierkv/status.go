@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
 )
 
 // These keep the text form of status on one screen. The JSON form has everything.
@@ -34,13 +34,19 @@ type statusJSON struct {
 	HotBytes             int64              `json:"hot_bytes"`
 	PendingBytes         int64              `json:"pending_bytes"`
 	ColdBytes            int64              `json:"cold_bytes"`
-	// SecondsUntilRefusal is null while uploads keep up.
+	// SecondsUntilRefusal is null while uploads keep up, and while it is unknown.
 	SecondsUntilRefusal *float64    `json:"seconds_until_writes_refused"`
 	HotSpots            []rangeJSON `json:"hot_spots"`
 	Nodes               []nodeJSON  `json:"nodes"`
 	// These are null without a recovery point.
 	RecoveryPointAge *float64 `json:"recovery_point_age_seconds"`
 	LossWindow       *float64 `json:"recovery_loss_window_seconds"`
+	// UnknownLoadCount is the number of ranges that Load omits.
+	UnknownLoadCount int  `json:"unknown_load_range_count"`
+	IsRefusalUnknown bool `json:"time_until_writes_refused_unknown"`
+	SnapshotCount    int  `json:"snapshot_count"`
+	// SnapshotRetainedBytes is the size of the objects that only named snapshots keep.
+	SnapshotRetainedBytes int64 `json:"snapshot_retained_bytes"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -74,8 +80,11 @@ func newStatusJSON(status *admin.Status) statusJSON {
 		OutOfSpaceCount: status.OutOfSpaceCount, Load: math.Round(status.Load), HotBytes: status.HotBytes, PendingBytes: status.PendingBytes, ColdBytes: status.ColdBytes,
 		HotSpots: newRangesJSON(status.HotSpots), Nodes: newNodesJSON(status.Nodes),
 	}
-	if remaining, nodeID := status.EstimateTimeUntilRefusal(); nodeID != 0 {
-		result.SecondsUntilRefusal = new(remaining.Seconds())
+	result.SnapshotCount, result.SnapshotRetainedBytes = len(status.State.Snapshots.Published), status.State.Snapshots.RetainedBytes
+	refusal := status.EstimateRefusal()
+	result.UnknownLoadCount, result.IsRefusalUnknown = status.UnknownLoadCount, refusal.IsUnknown
+	if refusal.NodeID != 0 {
+		result.SecondsUntilRefusal = new(refusal.Remaining.Seconds())
 	}
 	if age, lossWindow, hasPoint := status.MeasureRecoveryPoint(); hasPoint {
 		result.RecoveryPointAge, result.LossWindow = new(age.Seconds()), new(lossWindow.Seconds())
@@ -89,10 +98,13 @@ func printStatus(output io.Writer, status *admin.Status) error {
 		{"Health:", status.GetHealth()},
 		{"Nodes:", fmt.Sprintf("%d of %d up", status.CountLiveNodes(), len(status.Nodes))},
 		{"Ranges:", fmt.Sprintf("%d with replicas=%d", status.RangeCount, status.State.Settings.Replicas)},
-		{"Load:", fmt.Sprintf("%.0f requests/s", status.Load)},
+		{"Load:", describeLoad(status)},
 		{"Data:", fmt.Sprintf("%s hot, %s cold", formatSize(status.HotBytes), formatSize(status.ColdBytes))},
 		{"Upload backlog:", formatSize(status.PendingBytes) + "; " + describeBacklog(status)},
 		{"Recovery point:", status.DescribeRecoveryPoint()},
+	}
+	if snapshots := status.State.Snapshots; len(snapshots.Published) > 0 {
+		rows = append(rows, []any{"Snapshots:", fmt.Sprintf("%d, which keep %s that no range needs", len(snapshots.Published), formatSize(snapshots.RetainedBytes))})
 	}
 	problems := status.ListProblems()
 	if len(problems) > 0 {
@@ -131,13 +143,26 @@ func printWorstNodes(output io.Writer, nodes []admin.NodeInfo, maxCount int) err
 	return err
 }
 
-func describeBacklog(status *admin.Status) string {
-	switch remaining, nodeID := status.EstimateTimeUntilRefusal(); {
-	case nodeID == 0:
-		return "no refusal of writes is expected"
-	case remaining == 0:
-		return fmt.Sprintf("node %d is at its disk limit and refuses writes", nodeID)
+func describeLoad(status *admin.Status) string {
+	switch status.UnknownLoadCount {
+	case status.RangeCount:
+		return "unknown"
+	case 0:
+		return fmt.Sprintf("%.0f requests/s", status.Load)
 	default:
-		return fmt.Sprintf("if it keeps growing at this rate, node %d refuses writes in %s", nodeID, remaining)
+		return fmt.Sprintf("at least %.0f requests/s; unknown in %d of %d ranges", status.Load, status.UnknownLoadCount, status.RangeCount)
+	}
+}
+
+func describeBacklog(status *admin.Status) string {
+	switch refusal := status.EstimateRefusal(); {
+	case refusal.IsUnknown:
+		return "the time until writes are refused is unknown"
+	case refusal.NodeID == 0:
+		return "no refusal of writes is expected"
+	case refusal.Remaining == 0:
+		return fmt.Sprintf("node %d is at its disk limit and refuses writes", refusal.NodeID)
+	default:
+		return fmt.Sprintf("if it keeps growing at this rate, node %d refuses writes in %s", refusal.NodeID, refusal.Remaining)
 	}
 }

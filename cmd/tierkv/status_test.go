@@ -5,9 +5,9 @@ import (
 	"testing"
 	"unicode"
 
-	"github.com/curlew-grid/tierkv/internal/admin"
-	"github.com/curlew-grid/tierkv/internal/admin/admintest"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/operations/admin/admintest"
 )
 
 func TestStatusOfLargeClusterFitsOneScreen(t *testing.T) {
@@ -42,5 +42,20 @@ func TestStatusOfLargeClusterFitsOneScreen(t *testing.T) {
 		if len(problem.Summary) > maxLineLength || strings.ContainsFunc(problem.Summary, unicode.IsControl) {
 			t.Errorf("summary %q has a control character or more than %d bytes", problem.Summary, maxLineLength)
 		}
+	}
+}
+
+func TestUnknownLoadIsNotPrintedAsZero(t *testing.T) {
+	status := admintest.NewStatus(3, 2)
+	status.Ranges[1].Stats.HasLoad, status.Load, status.UnknownLoadCount = false, 54, 1
+	if actual, expected := describeLoad(status), "at least 54 requests/s; unknown in 1 of 2 ranges"; actual != expected {
+		t.Errorf("the load is %q, expected %q", actual, expected)
+	}
+	var output strings.Builder
+	if err := printRanges(&output, status.Ranges, &hexFlag{}); err != nil || !strings.HasSuffix(output.String(), " -\n") {
+		t.Errorf("the table is %q with error %v, expected no load in its last row", output.String(), err)
+	}
+	if ranges := newRangesJSON(status.Ranges); ranges[0].IsLoadUnknown || !ranges[1].IsLoadUnknown {
+		t.Errorf("the ranges are %+v, expected IsLoadUnknown only in the second", ranges)
 	}
 }

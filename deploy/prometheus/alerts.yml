@@ -164,6 +164,15 @@ groups:
         annotations:
           summary: A range is above split_load, and no split would divide its load.
           runbook: "`tierkv status` names the key. Cache it in the application, or change the key design so that its requests spread."
+      - alert: TierkvFeedConsumerLagging
+        expr: max by (feed, consumer, part) (tierkv_feed_consumer_lag_seconds) > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Consumer {{ $labels.consumer }} of feed {{ $labels.feed }} is {{ $value | humanizeDuration }} behind."
+          runbook: >-
+            If `tierkv status` shows no range without a leader and no failing bucket, the consumer is too slow: run more with --part.
+            Raise feed_retention before the lag reaches it. `tierkv feed list` shows the retained bytes.
   - name: tierkv-security
     rules:
       - alert: TierkvCertificateExpiring

@@ -37,7 +37,8 @@ tests:
       - {series: 'tierkv_request_duration_seconds_bucket{class="cold_get",le="5"}', values: "0+100x510"}
       - {series: 'tierkv_request_duration_seconds_bucket{class="cold_get",le="+Inf"}', values: "0+100x510"}
       - {series: tierkv_hot_spot_ranges, values: "0x10 1x500"}
+      - {series: tierkv_feed_consumer_lag_seconds, values: "0x10 0+60x500"}
       - {series: tierkv_certificate_expiry_timestamp_seconds, values: "1220000x510"}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 8h, exp_samples: [{labels: "{}", value: 18}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 8h, exp_samples: [{labels: "{}", value: 19}]}

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -10,10 +9,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/auth"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
+	"github.com/curlew-grid/tierkv/internal/server/auth"
 )
 
 // resultDuration is how much earlier the reads of a batch end for each key, so that all results reach the caller before its deadline.
@@ -79,15 +78,7 @@ func (s *kvService) BatchWrite(ctx context.Context, batch *tierkvv1.BatchWriteRe
 	requests, authorization := make([]kv.Request, len(batch.GetWrites())), findAuthorization(ctx)
 	for i, write := range batch.GetWrites() {
 		var err error
-		switch kind := write.GetKind().(type) {
-		case *tierkvv1.Write_Put:
-			requests[i], err = newPutRequest(kind.Put)
-		case *tierkvv1.Write_Delete:
-			requests[i], err = newDeleteRequest(kind.Delete)
-		default:
-			err = errors.New("write sets neither put nor delete")
-		}
-		if err != nil {
+		if requests[i], err = newWriteRequest(write); err != nil {
 			return nil, status.Errorf(codes.InvalidArgument, "batch index %d: %v", i, err)
 		}
 		requests[i].Authorization = authorization

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 func newPutWrite(key string, value []byte, condition *tierkvv1.Condition) *tierkvv1.Write {

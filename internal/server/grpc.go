@@ -15,16 +15,19 @@ import (
 	"google.golang.org/grpc/tap"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/audit"
-	"github.com/curlew-grid/tierkv/internal/auth"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/server/audit"
+	"github.com/curlew-grid/tierkv/internal/server/auth"
+	"github.com/curlew-grid/tierkv/internal/server/rpcserver"
 )
 
 const (
 	// maxConcurrentCalls bounds the unary calls of one connection.
 	maxConcurrentCalls = 4096
+	// callWorkerCount goroutines keep their stacks between calls. Growing a new one was 7% of a put through gRPC.
+	callWorkerCount = 256
 	// healthInterval is how often the health service samples the node's readiness.
 	healthInterval = 100 * time.Millisecond
 	// streamDrainDelay lets the requests in flight on a stream finish, which saves their retries.
@@ -50,10 +53,14 @@ type GRPC struct {
 func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) *GRPC {
 	server := &GRPC{streamsEnded: make(chan struct{})}
 	auditLogger := audit.FindLogger(ctx)
+	limiter := new(callLimiter)
 	admitCall := func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
 		connection := getConnection(ctx)
 		if !connection.admitSender(info.Header) {
 			return nil, status.Error(codes.Unavailable, "the node has too many connections")
+		}
+		if err := limiter.checkCall(ctx, info.FullMethodName); err != nil {
+			return nil, err
 		}
 		if authenticator != nil {
 			if ctx, err = authenticateCall(ctx, info, authenticator); err != nil {
@@ -67,26 +74,29 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 	writes := &writeBudget{capacity: budget.GetMemoryLimit() / writeBudgetDivisor}
 	acceptor := connectionAcceptor{insecure.NewCredentials(), budget, writes, authenticator != nil}
 	options := []grpc.ServerOption{
-		grpc.Creds(acceptor), grpc.ReadBufferSize(0), grpc.ChainUnaryInterceptor(reserveResponseMemory, limitCallTime, auditCall),
+		grpc.Creds(acceptor), grpc.ReadBufferSize(0), grpc.ChainUnaryInterceptor(limiter.countCall, reserveResponseMemory, limitCallTime, auditCall),
+		grpc.NumStreamWorkers(callWorkerCount),
 		grpc.InTapHandle(admitCall), grpc.UnaryInterceptor(handleReceivedCall), grpc.StreamInterceptor(server.serveStreamUntilDrained),
 		grpc.ForceServerCodecV2(newBatchCodec()), grpc.MaxConcurrentStreams(maxConcurrentCalls), grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(transferTimeout),
 	}
 	if authenticator != nil {
 		options = append(options, grpc.ChainUnaryInterceptor(authorizeCall), grpc.ChainStreamInterceptor(authenticateStream))
 	}
-	server.Server = rpc.NewServer(node.GetRouter().GetScheduler(), node, options...)
-	server.RegisterService(newKVDescription(), &kvService{router: node.GetRouter()})
+	server.Server = rpcserver.NewServer(node.GetRouter().GetScheduler(), node, options...)
+	server.RegisterService(newKVDescription(), &kvService{router: node.GetRouter(), node: node})
 	healthServer := health.NewServer()
 	grpc_health_v1.RegisterHealthServer(server, healthServer)
 	reflection.Register(server)
 	updateHealth(healthServer, node)
 	go func() {
-		ticker := time.NewTicker(healthInterval)
-		defer ticker.Stop()
+		timer := time.NewTimer(0)
+		defer timer.Stop()
 		for {
+			timer.Reset(time.Until(sched.AlignTick(time.Now(), healthInterval)))
 			select {
-			case <-ticker.C:
+			case <-timer.C:
 				updateHealth(healthServer, node)
+				limiter.updateLimit(time.Now(), isRunQueueSaturated())
 			case <-ctx.Done():
 				healthServer.Shutdown()
 				return

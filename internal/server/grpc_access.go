@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"sync/atomic"
@@ -13,11 +14,11 @@ import (
 	"google.golang.org/grpc/tap"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/access"
-	"github.com/curlew-grid/tierkv/internal/auth"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/base/access"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
+	"github.com/curlew-grid/tierkv/internal/server/auth"
 )
 
 // authenticateCall runs in a tap. Unlike an interceptor, that precedes any message, so a caller without credentials cannot make the node buffer one.
@@ -84,7 +85,7 @@ func authorizeCall(ctx context.Context, message any, _ *grpc.UnaryServerInfo, ha
 	return response, err
 }
 
-// authenticateStream covers reflection and the health service's Watch. A router's stream authorizes each request itself.
+// authenticateStream covers ReadFeed, reflection and the health service's Watch. A router's stream authorizes each request itself.
 func authenticateStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 	caller, isFound := auth.FindCaller(stream.Context())
 	if !isFound {
@@ -123,18 +124,24 @@ func authorizeMessage(principal *access.Principal, message any) error {
 		return authorizeWrite(principal, kv.KindDelete, message.GetKey(), message.GetCondition())
 	case *tierkvv1.ScanRequest:
 		return authorizeSpan(principal, kv.KindScan, message)
+	case *tierkvv1.SnapshotGetRequest:
+		return principal.Authorize(&kv.Request{Kind: kv.KindGet, Key: message.GetKey()})
+	case *tierkvv1.SnapshotScanRequest:
+		return authorizeSpan(principal, kv.KindScan, message.GetScan())
 	case *tierkvv1.DeleteRangeRequest:
 		return authorizeSpan(principal, kv.KindDeleteRange, message)
 	case *tierkvv1.BatchGetRequest:
 		return authorizeEach(message.GetKeys(), func(key []byte) error { return principal.Authorize(&kv.Request{Kind: kv.KindGet, Key: key}) })
 	case *tierkvv1.BatchWriteRequest:
-		return authorizeEach(message.GetWrites(), func(write *tierkvv1.Write) error {
-			if put := write.GetPut(); put != nil {
-				return authorizeMessage(principal, put)
-			}
-			return authorizeMessage(principal, write.GetDelete())
-		})
+		return authorizeWrites(principal, message.GetWrites())
+	case *tierkvv1.WriteAtomicallyRequest:
+		return authorizeWrites(principal, message.GetWrites())
+	case *tierkvv1.BatchWriteAtomicallyRequest:
+		return authorizeEach(message.GetAtomicWrites(), func(item *tierkvv1.WriteAtomicallyRequest) error { return authorizeMessage(principal, item) })
 	default:
+		if request := cmp.Or(findSnapshotRequest(message), findFeedRequest(message)); request != nil {
+			return principal.Authorize(request)
+		}
 		return kv.NewError(kv.StatusDenied, "no right allows a message of type %T", message)
 	}
 }
@@ -149,11 +156,18 @@ func authorizeEach[Item any](items []Item, authorize func(Item) error) error {
 	return nil
 }
 
+func authorizeWrites(principal *access.Principal, writes []*tierkvv1.Write) error {
+	return authorizeEach(writes, func(write *tierkvv1.Write) error {
+		if put := write.GetPut(); put != nil {
+			return authorizeMessage(principal, put)
+		}
+		return authorizeMessage(principal, write.GetDelete())
+	})
+}
+
 func authorizeWrite(principal *access.Principal, kind kv.Kind, key []byte, condition *tierkvv1.Condition) error {
-	request := kv.Request{Kind: kind, Key: key}
-	if _, isComparison := condition.GetKind().(*tierkvv1.Condition_Equals); isComparison {
-		request.Condition = kv.ConditionEquals
-	}
+	// The handler reports an invalid condition.
+	request, _ := addCondition(kv.Request{Kind: kind, Key: key}, condition)
 	return principal.Authorize(&request)
 }
 

@@ -13,11 +13,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/auth"
-	"github.com/curlew-grid/tierkv/internal/auth/authtest"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/server/auth"
+	"github.com/curlew-grid/tierkv/internal/server/auth/authtest"
+	"github.com/curlew-grid/tierkv/internal/server/rpctest"
 )
 
 func TestAcceptedCallEndsWithItsUsersRights(t *testing.T) {

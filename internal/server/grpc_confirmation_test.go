@@ -12,10 +12,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/access"
-	"github.com/curlew-grid/tierkv/internal/audit"
-	"github.com/curlew-grid/tierkv/internal/auth"
-	"github.com/curlew-grid/tierkv/internal/system"
+	"github.com/curlew-grid/tierkv/internal/base/access"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
+	"github.com/curlew-grid/tierkv/internal/server/audit"
+	"github.com/curlew-grid/tierkv/internal/server/auth"
 )
 
 // restartedUsers has stored users, which it confirms at confirmationTime.

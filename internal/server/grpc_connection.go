@@ -11,10 +11,10 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
-	"github.com/curlew-grid/tierkv/internal/certificate"
-	"github.com/curlew-grid/tierkv/internal/responsebudget"
-	"github.com/curlew-grid/tierkv/internal/rpc"
-	"github.com/curlew-grid/tierkv/internal/transport"
+	"github.com/curlew-grid/tierkv/internal/platform/certificate"
+	"github.com/curlew-grid/tierkv/internal/platform/transport"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 )
 
 // grpcConnection is an accepted connection. It is its own credentials.AuthInfo, the only way for a call to reach it.
@@ -40,6 +40,9 @@ func getConnection(ctx context.Context) *grpcConnection {
 func (c *grpcConnection) admitSender(header metadata.MD) bool {
 	if !c.isAdmitted {
 		isNode := certificate.HasNodeCertificate(c.tlsState) || c.tlsState == nil && len(header.Get(rpc.NodeHeader)) > 0
+		if isNode {
+			transport.SetCallerKind(c.Conn, transport.CallerNode)
+		}
 		c.isAdmitted = transport.AdmitConnection(c.Conn, isNode)
 	}
 	return c.isAdmitted

@@ -3,7 +3,8 @@ package server
 import (
 	"context"
 	"errors"
-	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -11,10 +12,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/responsebudget"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/version"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 )
 
 const (
@@ -22,11 +23,6 @@ const (
 	defaultCallTimeout = 30 * time.Second
 	// maxDeadlineMargin is how early a call times out, so that the caller learns whether its write had an effect.
 	maxDeadlineMargin = 100 * time.Millisecond
-	// A scan page stays below the 4 MiB that gRPC clients accept by default, unless its only entry is larger.
-	maxPageSize       = 1 << 20
-	maxPageEntryCount = 10_000
-	// pageExtensionTimeout bounds how long the entries of a page hold memory while more are fetched.
-	pageExtensionTimeout = 250 * time.Millisecond
 	// refusedWriteCode is not UNAVAILABLE, with which gRPC itself reports a broken connection, and which so cannot promise that a write had no effect.
 	refusedWriteCode = codes.Aborted
 )
@@ -34,11 +30,24 @@ const (
 // kvService forwards unary calls through the node's router.
 type kvService struct {
 	tierkvv1.UnimplementedKVServer
-	router *router.Router
+	router          *router.Router
+	node            Node
+	feedStreamCount atomic.Int64
 }
 
 func (s *kvService) Get(ctx context.Context, request *tierkvv1.GetRequest) (*tierkvv1.GetResponse, error) {
-	response := s.executeReads(ctx, kv.Request{Kind: kv.KindGet}, request.GetKey())[0]
+	return executeGet(ctx, request.GetKey(), s.executeRead)
+}
+
+// readExecutor runs a get, or one page of a scan.
+type readExecutor func(context.Context, kv.Request) kv.Response
+
+func (s *kvService) executeRead(ctx context.Context, request kv.Request) kv.Response {
+	return s.executeReads(ctx, request, request.Key)[0]
+}
+
+func executeGet(ctx context.Context, key []byte, execute readExecutor) (*tierkvv1.GetResponse, error) {
+	response := execute(ctx, kv.Request{Kind: kv.KindGet, Key: key})
 	return &tierkvv1.GetResponse{Value: response.Value}, convertError(response.GetError(), codes.Unavailable)
 }
 
@@ -81,67 +90,17 @@ func addCondition(request kv.Request, condition *tierkvv1.Condition) (kv.Request
 		}
 	case *tierkvv1.Condition_Equals:
 		request.Condition, request.Expected = kv.ConditionEquals, kind.Equals
+	case *tierkvv1.Condition_Newer:
+		var err error
+		request.Condition, err = kv.NewNewerCondition(int(kind.Newer))
+		return request, err
 	default:
 		// A kind from a newer client must not turn into an unconditional write.
 		if condition != nil {
-			return request, errors.New("condition sets neither exists nor equals")
+			return request, errors.New("condition sets neither exists nor equals nor newer")
 		}
 	}
 	return request, nil
-}
-
-func (s *kvService) Scan(ctx context.Context, request *tierkvv1.ScanRequest) (*tierkvv1.ScanResponse, error) {
-	span, err := router.NewScanSpan(request.GetPrefix(), request.GetStart(), request.GetEnd())
-	if err != nil {
-		return nil, convertError(err, codes.Unavailable)
-	}
-	options := router.ScanOptions{Span: span, Limit: maxPageEntryCount, IsReverse: request.GetReverse()}
-	if limit := request.GetLimit(); limit > 0 {
-		options.Limit = int(min(limit, maxPageEntryCount))
-	}
-	response, size, fetchCount := &tierkvv1.ScanResponse{}, 0, 0
-	// A page with entries ends after half of the call's time, which leaves enough to send it.
-	partialPageDeadline := time.Now().Add(time.Until(getDeadline(ctx)) / 2)
-	fetchPage := func(request kv.Request) kv.Response {
-		timeout := time.Until(getDeadline(ctx))
-		if size > responsebudget.MaxUnreservedSize {
-			timeout = min(time.Until(partialPageDeadline), pageExtensionTimeout)
-		} else if size > 0 {
-			timeout = time.Until(partialPageDeadline)
-		}
-		pageContext, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		page := s.executeReads(pageContext, request, request.Key)[0]
-		if fetchCount++; fetchCount > 1 && page.Status == kv.StatusRetry {
-			// All keys before this request's are read, so the next call need not repeat them.
-			if response.ResumeKey = request.Key; request.IsReverse {
-				response.ResumeKey = request.End
-			}
-		}
-		return page
-	}
-	for entry, err := range router.Scan(options, fetchPage) {
-		if response.ResumeKey != nil {
-			return response, nil
-		} else if err != nil {
-			return nil, convertError(err, codes.Unavailable)
-		}
-		if size += len(entry.Key) + len(entry.Value); size > maxPageSize && len(response.Entries) > 0 {
-			break
-		}
-		response.Entries = append(response.Entries, &tierkvv1.Entry{Key: entry.Key, Value: entry.Value})
-		// Asking for another entry would fetch a whole page from the range, only to drop it.
-		if size >= maxPageSize {
-			break
-		}
-	}
-	if size >= maxPageSize || len(response.Entries) == options.Limit {
-		response.ResumeKey = response.Entries[len(response.Entries)-1].Key
-		if !options.IsReverse {
-			response.ResumeKey = append(slices.Clip(response.ResumeKey), 0)
-		}
-	}
-	return response, nil
 }
 
 // limitCallTime ends the call's context shortly before its deadline. A router notices that at once, but a deadline only at its next tick.
@@ -176,6 +135,11 @@ func convertError(err error, unavailableCode codes.Code) error {
 		code = codes.InvalidArgument
 	case kv.StatusDiskLimit:
 		code = codes.ResourceExhausted
+	case kv.StatusFailed:
+		// Clients retry unavailableCode. Only the text of the error crosses the network.
+		if strings.Contains(err.Error(), version.ErrNotFinalized.Error()) {
+			code = codes.Unimplemented
+		}
 	case kv.StatusUnknown:
 		code = codes.Unknown
 	case kv.StatusUnauthenticated:

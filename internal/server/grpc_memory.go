@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/server/pipeline"
 )
 
@@ -48,7 +48,7 @@ func (b *deliveryBuffer) Free() {
 
 func isRead(request any) bool {
 	switch request.(type) {
-	case *tierkvv1.GetRequest, *tierkvv1.BatchGetRequest, *tierkvv1.ScanRequest:
+	case *tierkvv1.GetRequest, *tierkvv1.BatchGetRequest, *tierkvv1.ScanRequest, *tierkvv1.SnapshotGetRequest, *tierkvv1.SnapshotScanRequest:
 		return true
 	default:
 		return false

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/testcheck"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 )
 
 func TestHeartbeatsAfterAnnouncementNeedInput(t *testing.T) {
@@ -19,7 +19,7 @@ func TestHeartbeatsAfterAnnouncementNeedInput(t *testing.T) {
 		connection := startServerWithoutCluster(t, grpc.WithStaticConnWindowSize(1<<20))
 		stream, err := tierkvv1.NewBatchClient(connection).Exchange(t.Context())
 		testcheck.RequireNoError(t, err)
-		testcheck.RequireNoError(t, stream.Send(&tierkvv1.Frame{Data: kv.FinishFrame(kv.BeginFrame(nil, kv.NewStamp(time.Now())))}))
+		testcheck.RequireNoError(t, stream.Send(&tierkvv1.Frame{Data: kv.FinishFrame(kv.BeginFrame(nil, kv.NewDeduplicationTime(time.Now())))}))
 		heartbeats := make(chan struct{}, 1000)
 		go func() {
 			for _, err := stream.Recv(); err == nil; _, err = stream.Recv() {

@@ -3,8 +3,8 @@ package server
 import (
 	"net/http"
 
-	"github.com/curlew-grid/tierkv/internal/auth"
-	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/server/auth"
 )
 
 // RestrictHTTP makes a result of NewHTTPHandler, on a TLS listener, check its callers. The probes are open, because orchestrators send them

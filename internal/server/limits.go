@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,8 +13,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 )
 
 const (
@@ -53,23 +54,31 @@ func (c batchCodec) Marshal(message any) (mem.BufferSlice, error) {
 }
 
 func (c batchCodec) Unmarshal(data mem.BufferSlice, message any) error {
+	batch, isBudgeted := message.(budgetedBatch)
+	if isBudgeted {
+		message = batch.Message
+	}
+	truncate := truncateBatch
 	switch message.(type) {
-	case *tierkvv1.BatchGetRequest, *tierkvv1.BatchWriteRequest, budgetedBatch:
-		buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
-		defer buffer.Free()
-		encoded, itemCount := truncateBatch(buffer.ReadOnlyData())
-		if batch, isBudgeted := message.(budgetedBatch); isBudgeted && !batch.call.reserveWrites(itemCount) {
-			return nil // receiveUnlessRefused reports the refusal. gRPC would turn an error into INTERNAL.
-		}
-		return proto.Unmarshal(encoded, message.(proto.Message))
+	case *tierkvv1.BatchGetRequest, *tierkvv1.BatchWriteRequest, *tierkvv1.WriteAtomicallyRequest:
+	case *tierkvv1.BatchWriteAtomicallyRequest:
+		truncate = truncateAtomicBatch
 	default:
 		return c.CodecV2.Unmarshal(data, message)
 	}
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	encoded, itemCount := truncate(buffer.ReadOnlyData())
+	if isBudgeted && !batch.call.reserveWrites(itemCount) {
+		return nil // receiveUnlessRefused reports the refusal. gRPC would turn an error into INTERNAL.
+	}
+	return proto.Unmarshal(encoded, message.(proto.Message))
 }
+
+const itemsFieldNumber = 1
 
 // truncateBatch cuts a batch message after its first item above kv.MaxBatchCount. It leaves malformed input to the decoder.
 func truncateBatch(encoded []byte) (_ []byte, itemCount int) {
-	const itemsFieldNumber = 1
 	size := 0
 	for itemCount <= kv.MaxBatchCount {
 		number, wireType, length := protowire.ConsumeField(encoded[size:])
@@ -81,4 +90,23 @@ func truncateBatch(encoded []byte) (_ []byte, itemCount int) {
 		}
 	}
 	return encoded[:size], itemCount
+}
+
+// truncateAtomicBatch is truncateBatch for a batch whose items are lists of writes, and counts those writes.
+func truncateAtomicBatch(encoded []byte) (_ []byte, writeCount int) {
+	for size := 0; ; {
+		number, wireType, length := protowire.ConsumeField(encoded[size:])
+		if length < 0 {
+			return encoded, writeCount
+		}
+		if number == itemsFieldNumber && wireType == protowire.BytesType {
+			_, _, tagLength := protowire.ConsumeTag(encoded[size:])
+			item, _ := protowire.ConsumeBytes(encoded[size+tagLength:])
+			item, itemCount := truncateBatch(item)
+			if writeCount += max(itemCount, 1); writeCount > kv.MaxBatchCount {
+				return protowire.AppendBytes(slices.Clip(encoded[:size+tagLength]), item), writeCount
+			}
+		}
+		size += length
+	}
 }

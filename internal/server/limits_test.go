@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc/mem"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/server/rpctest"
 )
 
 func TestCallWithoutMessageIsCancelled(t *testing.T) {

@@ -6,6 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/curlew-grid/tierkv/internal/platform/parallelism"
+	"github.com/curlew-grid/tierkv/internal/platform/rawio"
 )
 
 const (
@@ -55,7 +58,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		counted := &countedConnection{TCPConn: connection, listener: l}
+		counted := &countedConnection{Socket: rawio.NewSocket(connection), listener: l}
 		counted.recordActivity()
 		excess := l.addConnection(counted)
 		if excess != nil {
@@ -120,7 +123,7 @@ func (l *limitedListener) removeCandidate(connection *countedConnection) bool {
 }
 
 type countedConnection struct {
-	*net.TCPConn
+	*rawio.Socket
 	listener *limitedListener
 	// activeAt is the time of the last input, in nanoseconds since the listener's start.
 	activeAt atomic.Int64
@@ -149,8 +152,10 @@ func (c *countedConnection) recordActivity() {
 }
 
 func (c *countedConnection) Read(buffer []byte) (int, error) {
-	defer c.recordActivity()
-	return c.TCPConn.Read(buffer)
+	count, err := c.Socket.Read(buffer)
+	c.recordActivity()
+	parallelism.ObserveInput(count)
+	return count, err
 }
 
 func (c *countedConnection) Close() error {
@@ -158,5 +163,5 @@ func (c *countedConnection) Close() error {
 	delete(c.listener.connections, c)
 	c.listener.removeCandidate(c)
 	c.listener.mutex.Unlock()
-	return c.TCPConn.Close()
+	return c.Socket.Close()
 }

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/grpc/codes"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 func TestScanReturnsItsProgressWhenARangeIsSlow(t *testing.T) {

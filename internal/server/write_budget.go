@@ -8,9 +8,10 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
 )
 
 const (
@@ -24,7 +25,10 @@ const (
 	writeStateSize = 1 << 10
 )
 
-var writeMethods = []string{tierkvv1.KV_Put_FullMethodName, tierkvv1.KV_Delete_FullMethodName, tierkvv1.KV_BatchWrite_FullMethodName}
+var writeMethods = []string{
+	tierkvv1.KV_Put_FullMethodName, tierkvv1.KV_Delete_FullMethodName, tierkvv1.KV_BatchWrite_FullMethodName,
+	tierkvv1.KV_WriteAtomically_FullMethodName, tierkvv1.KV_BatchWriteAtomically_FullMethodName,
+}
 
 // writeBudget bounds the messages and batch state of a node's unary writes; see canAdmit. It refuses a call instead of
 // delaying it: a connection interleaves its messages, so pausing it would also stop those that can free the memory.
@@ -85,7 +89,7 @@ type writeCall struct {
 
 // budgetedBatch makes batchCodec count a batch's writes against the budget before it decodes them.
 type budgetedBatch struct {
-	*tierkvv1.BatchWriteRequest
+	proto.Message
 	call *writeCall
 }
 
@@ -195,8 +199,9 @@ func receiveUnlessRefused(ctx context.Context, receive func(any) error, message 
 	if !isWrite {
 		return receive(message)
 	}
-	if batch, isBatch := message.(*tierkvv1.BatchWriteRequest); isBatch {
-		message = budgetedBatch{batch, call}
+	switch message.(type) {
+	case *tierkvv1.BatchWriteRequest, *tierkvv1.WriteAtomicallyRequest, *tierkvv1.BatchWriteAtomicallyRequest:
+		message = budgetedBatch{message.(proto.Message), call}
 	}
 	result := make(chan error, 1)
 	go func() { result <- receive(message) }()

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 )
 
 // BenchmarkSmallTables uploads 20 runs of the main job in each of 64 ranges, with automatic compaction. The figures are

@@ -9,15 +9,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/admission"
-	"github.com/curlew-grid/tierkv/internal/deletion"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/manifest"
-	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/rangestate"
-	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/admission"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
+	"github.com/curlew-grid/tierkv/internal/storage/table"
 )
 
 const (
@@ -30,7 +30,8 @@ const (
 type compactor struct {
 	dispatcher
 
-	sweeps compactionSweeps
+	sweeps      compactionSweeps
+	hiddenBytes hiddenByteSampler
 
 	objectsMutex sync.Mutex
 	// isSparse holds the mostly dead objects that the last collection cycle found. It is replaced, never modified.
@@ -56,6 +57,7 @@ type refusedRequest struct {
 
 func startCompactor(s *service) *compactor {
 	c := &compactor{damagedAt: map[manifest.ObjectID]time.Time{}}
+	c.hiddenBytes.samples = map[keyspace.RangeID]*hidingSample{}
 	c.dispatcher = dispatcher{
 		service: s, kind: "compaction", pollInterval: compactionPollCount * s.options.PollInterval,
 		findDueTasks: c.findDueCompactions, runJob: c.runCompactions,
@@ -89,6 +91,7 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 	schedule := NewPurgeSchedule(c.Host.GetSystemState().Settings)
 	yielder := c.Scheduler.NewYielder()
 	isSwept, segments := c.advanceSweeps(leaders), c.Host.GetSystemState().Retention.Rules.ListSegments()
+	isMostlyHidden := c.hiddenBytes.findMostlyHidden(c.service, leaders)
 	for i := range leaders {
 		yielder.YieldIfDue()
 		state := leaders[i].State
@@ -99,18 +102,27 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 			usableCount++
 		}
 		plan, options := compactionPlan{}, c.options.applyRetention(state, segments)
-		if isSwept[i] && usableCount == len(runs) {
+		if usableCount == len(runs) && usableCount <= maxInputRunCount && isMostlyHidden[state.Descriptor.ID] {
+			plan = planFullCompaction(state.Manifest, state.Descriptor.Span)
+		} else if c.ActiveVersion.IsFinalized() {
+			if plan = planJoin(state, options); plan.isJoin {
+				tasks = append(tasks, &task{state: state, plan: plan, isUrgent: usableCount > c.options.MaxRunCount})
+				continue
+			}
+		}
+		if plan.isEmpty() && isSwept[i] && usableCount == len(runs) {
 			// Only the run limit makes a swept range due before its turn.
 			plan, options.FanIn = c.sweeps.planCompaction(state, options), math.MaxInt
 		}
 		if plan.isEmpty() {
 			plan = planCompaction(state, usableCount, options)
 		}
-		// With pending pairs, only their upload would prune the map.
-		if plan.isEmpty() && usableCount == len(runs) && usableCount <= maxInputRunCount && leaders[i].HasLargeDeletionMap && len(state.Pending) == 0 {
+		// With pending pairs or an import, only their end would prune the map.
+		mayPrune := len(state.Pending) == 0 && len(state.Import.Holds) == 0
+		if plan.isEmpty() && usableCount == len(runs) && usableCount <= maxInputRunCount && leaders[i].HasLargeDeletionMap && mayPrune {
 			plan = planFullCompaction(state.Manifest, state.Descriptor.Span)
 		}
-		if plan.isEmpty() && usableCount == len(runs) {
+		if plan.isEmpty() && usableCount == len(runs) && len(state.Import.Holds) == 0 {
 			plan = planTombstoneRemoval(&leaders[i], now)
 		}
 		if plan.isEmpty() {
@@ -155,7 +167,9 @@ func (c *compactor) runCompactions(tasks []*task) {
 	var references []manifest.Reference
 	sources := make([]runSource, len(tasks))
 	for i, t := range tasks {
-		if sources[i], t.err = c.prepareStep(t); t.err == nil {
+		if t.plan.isJoin {
+			t.command, t.err = newJoinCommand(t.state, t.plan), nil
+		} else if sources[i], t.err = c.prepareStep(t); t.err == nil {
 			references = append(references, slices.Concat(sources[i].replaced...)...)
 		}
 	}
@@ -164,6 +178,9 @@ func (c *compactor) runCompactions(tasks []*task) {
 	packer := c.newPacker(objstore.PriorityCompaction, c.metrics.compactionBytes, manifest.Run(references).GetBytes(), admission.Compaction)
 	defer packer.releaseBuffer()
 	for i, t := range tasks {
+		if t.plan.isJoin {
+			continue
+		}
 		if t.err == nil && loadErr == nil {
 			runBytes := manifest.Manifest{Runs: sources[i].replaced}.GetBytes()
 			// A compaction that an operator asked for may be the run's last.
@@ -181,7 +198,7 @@ func (c *compactor) runCompactions(tasks []*task) {
 	for _, t := range tasks {
 		if damage, isDamage := errors.AsType[*DamageError](t.err); isDamage {
 			c.handleDamage(t, damage)
-		} else if t.err == nil && len(t.command.CommitCompaction.Inputs) > 1 {
+		} else if t.err == nil && len(t.command.CommitCompaction.Inputs) > 1 && !t.plan.isJoin {
 			c.sweeps.recordRun(t.command.CommitCompaction.Output.GetLevel())
 		}
 	}
@@ -239,7 +256,9 @@ func prepareEdit(state *rangestate.State, plan compactionPlan) (*rangestate.Comm
 	source.deeperRuns = slices.Concat(older.Runs, runs[len(runs)-min(plan.depth, len(runs)):])
 	clippedRuns := state.Manifest.Clip(span).Runs
 	source.shallowerRuns = clippedRuns[:len(clippedRuns)-len(older.Runs)-len(source.replaced)]
-	return &rangestate.CommitCompaction{Epoch: state.Descriptor.Epoch, Span: span, Inputs: plan.inputs.Runs, Depth: plan.depth}, source, nil
+	edit := &rangestate.CommitCompaction{Epoch: state.Descriptor.Epoch, Span: span, Inputs: plan.inputs.Runs, Depth: plan.depth}
+	edit.Drop.BeginCount, source.drop = state.Import.BeginCount, &edit.Drop
+	return edit, source, nil
 }
 
 // refreshEpoch lets an edit survive the splits and merges that happened during its job, if they left its inputs as they were.

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/expiry"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/manifest"
-	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/storage/expiry"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
 
 const (
@@ -32,6 +32,8 @@ type compactionPlan struct {
 	inputs manifest.Manifest
 	// depth is the number of runs below the oldest input when the plan was made. All steps put their output there.
 	depth int
+	// isJoin replaces the rewrite by an edit of the manifest: see planJoin.
+	isJoin bool
 }
 
 func (p compactionPlan) isEmpty() bool { return len(p.inputs.Runs) == 0 }
@@ -49,7 +51,7 @@ func planFullCompaction(m manifest.Manifest, span keyspace.Span) compactionPlan 
 // planCompaction returns the automatic compaction that a range needs, if any. Only the newest usableCount runs can be read.
 func planCompaction(state *rangestate.State, usableCount int, options Options) compactionPlan {
 	m, span := state.Manifest, state.Descriptor.Span
-	if usableCount == len(m.Runs) && usableCount <= maxInputRunCount && (isMostlyDeleted(m) || hasManyRangeDeletions(m)) {
+	if usableCount == len(m.Runs) && usableCount <= maxInputRunCount && (isMostlyDeleted(m) && len(state.Import.Holds) == 0 || hasManyRangeDeletions(m)) {
 		return planFullCompaction(m, span)
 	}
 	smallBytes, isOverLimit := options.ObjectSize/8, len(m.Runs) > options.MaxRunCount

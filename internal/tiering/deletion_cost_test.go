@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/node"
-	"github.com/curlew-grid/tierkv/internal/nodetest"
-	"github.com/curlew-grid/tierkv/internal/rangestate"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/server/node"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
@@ -119,7 +119,7 @@ func TestCompactionReadsTableWithVersion1CutsOnce(t *testing.T) {
 		c.EvictAll()
 		for meter := range deletedMeterCount {
 			span, id := getFirstReadingSpan(meter), kv.OperationID{Client: 1, Sequence: uint64(meter)}
-			command := &rangestate.Command{DeleteRange: &rangestate.DeleteRange{Span: span, ID: id, Stamp: kv.NewStamp(c.Now())}}
+			command := &rangestate.Command{DeleteRange: &rangestate.DeleteRange{Span: span, ID: id, DeduplicationTime: kv.NewDeduplicationTime(c.Now())}}
 			_, err := c.Nodes[0].GetHost().Propose(keyspace.FirstUserRangeID, command).Wait(time.Time{})
 			c.RequireNoError(err)
 		}

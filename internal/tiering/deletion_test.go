@@ -8,16 +8,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/multiraft"
-	"github.com/curlew-grid/tierkv/internal/node"
-	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/nodetest"
-	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/sched"
-	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/server/node"
+	"github.com/curlew-grid/tierkv/internal/storage/table"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
@@ -286,7 +286,7 @@ func TestRepairInFlightDoesNotRestoreErasedKeys(t *testing.T) {
 
 func TestRetriedErasureSparesLaterWrites(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{Tuning: node.Tuning{Raft: multiraft.Tuning{DeduplicationWindow: time.Hour}}}, func(c *nodetest.Cluster) {
-		request := kv.Request{Kind: kv.KindDeleteRange, Key: []byte("b"), End: []byte("y"), ID: kv.OperationID{Client: 1}, Stamp: kv.NewStamp(c.Now())}
+		request := kv.Request{Kind: kv.KindDeleteRange, Key: []byte("b"), End: []byte("y"), ID: kv.OperationID{Client: 1}, DeduplicationTime: kv.NewDeduplicationTime(c.Now())}
 		// A router would give each attempt that was answered a new ID.
 		sendAttempt := func() bool {
 			for _, member := range c.Nodes {

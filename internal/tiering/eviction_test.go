@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/nodetest"
-	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 func waitForFreedTables(c *nodetest.Cluster, maxBytes float64) {

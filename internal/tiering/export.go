@@ -1,13 +1,13 @@
 package tiering
 
 import (
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/manifest"
-	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/rangestate"
-	"github.com/curlew-grid/tierkv/internal/rangewalk"
-	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/routing/rangewalk"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
 
 var exportRange = kv.Method[nodeapi.CallerVersion, ExportedRange]{Name: "tiering.export_range"}
@@ -32,7 +32,7 @@ func ExportRanges(r *router.Router, options rangewalk.Options, visit func(Export
 // serveExportRange admits no expiry between the seal and the manifest that it returns. One could remove a key's old
 // value while its new one is only hot.
 func (u *uploader) serveExportRange(target nodeapi.RangeTarget, caller nodeapi.CallerVersion) (ExportedRange, error) {
-	if err := caller.CheckEqual(); err != nil {
+	if err := caller.CheckSupport(u.ActiveVersion); err != nil {
 		return ExportedRange{}, err
 	}
 	rangeID := target.State.Descriptor.ID

@@ -2,7 +2,9 @@ package tiering
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,17 +12,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/curlew-grid/tierkv/internal/admission"
-	"github.com/curlew-grid/tierkv/internal/bytepool"
-	"github.com/curlew-grid/tierkv/internal/codec"
-	"github.com/curlew-grid/tierkv/internal/expiry"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/manifest"
-	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/rangestate"
-	"github.com/curlew-grid/tierkv/internal/sched"
-	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/base/bytepool"
+	"github.com/curlew-grid/tierkv/internal/base/codec"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/admission"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/storage/expiry"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
+	"github.com/curlew-grid/tierkv/internal/storage/table"
 )
 
 // packerBuffers is the memory of a packer: one object, and the scratch space of its table writer.
@@ -28,11 +30,15 @@ type packerBuffers struct {
 	buffer *bytes.Buffer
 	writer *table.Writer
 	pacer  *admission.Pacer
+	logger *slog.Logger
 }
 
 func newPackerBuffers() *packerBuffers {
 	b, options := new(packerBuffers), table.ColdOptions
 	options.Yield = func() { b.pacer.YieldIfDue() }
+	options.OnCodecMismatch = func(err error) {
+		b.logger.Error("a columnar block did not decode to its input, and was replaced by row blocks", "error", err)
+	}
 	b.writer = table.NewWriter(nil, options)
 	return b
 }
@@ -98,6 +104,8 @@ type runSource struct {
 	entries table.Iterator
 	// older holds the runs below the new one. A tombstone is kept only if they can hold its key (I3).
 	older manifest.Manifest
+	// drop, if set, records the dropped tombstones.
+	drop *rangestate.TombstoneDrop
 	// boundaries holds further keys, in any order, at which a new table begins.
 	boundaries []keyspace.Key
 	// writeTimes, oldestGeneration and newestGeneration are those of an upload.
@@ -117,6 +125,13 @@ type runSource struct {
 	isAgeGroup bool
 	// replaced lists the runs that the new one replaces, so that the block cache can follow.
 	replaced []manifest.Run
+}
+
+func (s *runSource) recordDrop(key []byte) {
+	if s.drop != nil && s.state.Import.HasHistory {
+		span := keyspace.Span{Start: keyspace.Key(key), End: keyspace.Key(key) + "\x00"}
+		s.drop.Span = new(span.Enclose(*cmp.Or(s.drop.Span, &span)))
+	}
 }
 
 // setAges records when the writes in the span of a new reference were made.
@@ -157,9 +172,14 @@ func (s *runSource) findNewestExcluded(span keyspace.Span) keyspace.Generation {
 // newPacker returns a packer for about inputBytes of input.
 func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.Counter, inputBytes int64, class admission.Class) *packer {
 	buffers := s.buffers.takeBuffer()
-	buffers.pacer = s.Admission.NewPacer(class)
+	buffers.pacer, buffers.logger = s.Admission.NewPacer(class), s.Logger
 	buffers.writer.SetBlockFormat(s.options.BlockSize, table.ColdOptions.Compression)
-	buffers.writer.SetVersion1(s.options.Version1Share > 0 && s.Scheduler.Random().Float64() < s.options.Version1Share)
+	isVersion1, columnarBlockSize := s.options.Version1Share > 0 && s.Scheduler.Random().Float64() < s.options.Version1Share, 0
+	if !isVersion1 && s.ActiveVersion.IsFinalized() {
+		columnarBlockSize = table.ColumnarBlockFactor * s.options.BlockSize
+	}
+	buffers.writer.SetVersion1(isVersion1)
+	buffers.writer.SetColumnarBlockSize(columnarBlockSize)
 	// Growth by doubling would take twice the memory for an object just above ObjectSize.
 	if inputBytes > s.options.ObjectSize/8 {
 		inputBytes = s.options.ObjectSize
@@ -169,8 +189,8 @@ func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.C
 	return &packer{service: s, priority: priority, storedBytes: storedBytes, segments: segments, packerBuffers: buffers}
 }
 
-// chooseBlockFormat prepares for a run of about runBytes. Compaction will rewrite a small one, so it may take a tenth more space
-// for a third of the CPU, in writing it and in each get.
+// chooseBlockFormat prepares for a run of about runBytes. Compaction will rewrite a small one, so its nearly incompressible
+// values get S2, for a third of the CPU in writing them and in each get. The writer chooses the codec of other values.
 func (p *packer) chooseBlockFormat(runBytes int64) {
 	if runBytes < p.options.ObjectSize/2 {
 		p.writer.SetBlockFormat(p.options.BlockSize/2, table.CompressionFast)
@@ -193,7 +213,8 @@ func (p *packer) writeRun(state *rangestate.State, source runSource, run *manife
 	slices.Sort(boundaries)
 	for p.err == nil && source.entries.Next() {
 		key, value, isTombstone := source.entries.GetEntry()
-		if isTombstone && !source.older.MayContain(key) {
+		if isTombstone && !source.older.MayContain(key) && !state.Import.HoldsKey(key) {
+			source.recordDrop(key)
 			continue
 		}
 		for ; len(boundaries) > 0 && string(key) >= string(boundaries[0]); boundaries = boundaries[1:] {
@@ -286,7 +307,23 @@ func (p *packer) sendObject(onConfirmed func()) error {
 	directorySize := p.appendDirectory()
 	data := p.buffer.Bytes()
 	id := manifest.NewObjectID(max(p.gcEpoch, p.Host.GetSystemState().GCEpoch), p.Scheduler.Random())
-	name := id.GetName(p.ClusterID)
+	if err := p.putObject(id.GetName(p.ClusterID), data, onConfirmed); err != nil {
+		return err
+	}
+	yielder := p.Scheduler.NewYielder()
+	for _, position := range p.unstored {
+		yielder.YieldIfDue()
+		stored := &(*position.run)[position.index].Table
+		stored.Object, stored.ObjectSize, stored.DirectorySize = id, int64(len(data)), directorySize
+		p.reader.AdoptTable(*stored, data[stored.Offset:][:stored.Info.Size], position.replaced)
+	}
+	p.buffer.Reset()
+	p.unstored = p.unstored[:0]
+	return nil
+}
+
+// putObject stores and verifies data, and adds its confirmation.
+func (p *packer) putObject(name string, data []byte, onConfirmed func()) error {
 	deadline := p.getTransferDeadline().Add(p.Objects.GetExtraPutTime(int64(len(data))))
 	confirm, err := p.Objects.PutUnconfirmed(p.priority, name, data, deadline)
 	if err != nil {
@@ -304,14 +341,5 @@ func (p *packer) sendObject(onConfirmed func()) error {
 		}
 		confirmation.Resolve(kv.Empty{}, nil)
 	})
-	yielder := p.Scheduler.NewYielder()
-	for _, position := range p.unstored {
-		yielder.YieldIfDue()
-		stored := &(*position.run)[position.index].Table
-		stored.Object, stored.ObjectSize, stored.DirectorySize = id, int64(len(data)), directorySize
-		p.reader.AdoptTable(*stored, data[stored.Offset:][:stored.Info.Size], position.replaced)
-	}
-	p.buffer.Reset()
-	p.unstored = p.unstored[:0]
 	return nil
 }

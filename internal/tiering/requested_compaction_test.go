@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/nodetest"
-	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 func TestRequestedCompactionSupersedesAnAutomaticOne(t *testing.T) {

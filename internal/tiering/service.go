@@ -11,12 +11,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/curlew-grid/tierkv/internal/cold"
-	"github.com/curlew-grid/tierkv/internal/expiry"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/quorumclock"
-	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/storage/expiry"
+	"github.com/curlew-grid/tierkv/internal/storage/table"
+	"github.com/curlew-grid/tierkv/internal/tiering/cold"
+	"github.com/curlew-grid/tierkv/internal/tiering/quorumclock"
 )
 
 // Options holds the thresholds that are not cluster settings. Zero values select the defaults; simulations make them small.
@@ -77,9 +77,9 @@ type service struct {
 }
 
 type metrics struct {
-	uploadBytes, compactionBytes, repairBytes prometheus.Counter
-	edits                                     *prometheus.CounterVec
-	compactionBacklogBytes                    prometheus.Gauge
+	uploadBytes, compactionBytes, repairBytes, importBytes prometheus.Counter
+	edits                                                  *prometheus.CounterVec
+	compactionBacklogBytes                                 prometheus.Gauge
 }
 
 // Start registers the tiering methods and starts the upload and compaction tasks.
@@ -92,6 +92,7 @@ func Start(services *nodeapi.Services, reader *cold.Reader, clock *quorumclock.C
 		uploadBytes:     newCounter("tierkv_upload_bytes_total", "Bytes of objects written by uploads."),
 		compactionBytes: newCounter("tierkv_cold_compaction_bytes_total", "Bytes of objects written by cold compactions."),
 		repairBytes:     newCounter("tierkv_cold_repair_bytes_total", "Bytes of objects rebuilt from hot copies."),
+		importBytes:     newCounter("tierkv_import_bytes_total", "Bytes of objects written by imports."),
 		compactionBacklogBytes: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "tierkv_cold_compaction_backlog_bytes", Help: "Input bytes of the cold compactions that are due in the ranges that the node leads.",
 		}),
@@ -101,6 +102,7 @@ func Start(services *nodeapi.Services, reader *cold.Reader, clock *quorumclock.C
 	}}
 	compactions := startCompactor(s)
 	uploads := startUploader(s, compactions)
+	startImporter(s, uploads.timeFloor)
 	nodeapi.RegisterRangeMethod(s.Methods, tierRange, uploads.serveTierRange)
 	nodeapi.RegisterRangeMethod(s.Methods, exportRange, uploads.serveExportRange)
 	nodeapi.RegisterRangeMethod(s.Methods, compactRange, compactions.serveCompactRange)

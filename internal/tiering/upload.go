@@ -5,17 +5,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/admission"
-	"github.com/curlew-grid/tierkv/internal/engine"
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/manifest"
-	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/objstore"
-	"github.com/curlew-grid/tierkv/internal/quorumclock"
-	"github.com/curlew-grid/tierkv/internal/rangestate"
-	"github.com/curlew-grid/tierkv/internal/sched"
-	"github.com/curlew-grid/tierkv/internal/table"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/admission"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
+	"github.com/curlew-grid/tierkv/internal/storage/table"
+	"github.com/curlew-grid/tierkv/internal/tiering/quorumclock"
+	"github.com/curlew-grid/tierkv/internal/tiering/retention"
 )
 
 // uploadConcurrency lets one job encode while another transfers.
@@ -34,10 +35,14 @@ const usualBacklogShare, fullBacklogShare = 0.6, 0.9
 // requestRunTime estimates the CPU time, on all replicas, of a call of tierRange and of its two log entries.
 const requestRunTime = 300 * time.Microsecond
 
+// timeFloorTimeout bounds an upload's wait for the system range.
+const timeFloorTimeout = 500 * time.Millisecond
+
 type uploader struct {
 	dispatcher
 	policy    uploadPolicy
 	compactor *compactor
+	timeFloor *retention.WriteTimeFloor
 	// encoding is held by the job that builds tables. Two at once would leave a node with four cores none for the network.
 	encoding *sched.Mutex
 }
@@ -45,7 +50,7 @@ type uploader struct {
 func startUploader(s *service, c *compactor) *uploader {
 	u := &uploader{policy: uploadPolicy{options: s.options}, compactor: c, encoding: sched.NewMutex(s.Scheduler)}
 	u.dispatcher = dispatcher{service: s, kind: "upload", pollInterval: s.options.PollInterval, runJob: u.runUploads}
-	u.class = admission.Upload
+	u.class, u.timeFloor = admission.Upload, retention.NewWriteTimeFloor(s.Services, timeFloorTimeout)
 	u.measureBacklog = func([]*task) float64 {
 		load := s.Host.GetNodeLoad()
 		return (load.GetBacklogShare() - usualBacklogShare) / (fullBacklogShare - usualBacklogShare)
@@ -57,7 +62,7 @@ func startUploader(s *service, c *compactor) *uploader {
 	return u
 }
 
-// runUploads turns all pending pairs of each range into one run.
+// runUploads turns the pending pairs of each range, up to any snapshot barrier, into one run.
 func (u *uploader) runUploads(tasks []*task) {
 	u.sealGenerations(tasks)
 	rangeIDs := make([]keyspace.RangeID, len(tasks))
@@ -74,25 +79,36 @@ func (u *uploader) runUploads(tasks []*task) {
 	descriptors := make([]*keyspace.Descriptor, len(views))
 	for i, view := range views {
 		// An upload can wait long for the bucket, and must not keep evicted tables on the disk meanwhile.
-		pending := u.Engine.NewVersion(engine.SelectPending(view.Hot.GetReferences(), view.State.Pending))
+		pending := u.Engine.NewVersion(hotlist.SelectPending(view.Hot.GetReferences(), view.State.ListUploadPairs()))
 		viewByRange[view.State.Descriptor.ID] = nodeapi.View{State: view.State, Hot: pending.AttachDeletions(view.Hot.GetDeletions())}
 		descriptors[i] = &view.State.Descriptor
 		view.Release()
 	}
 	// The clocks are read after the views, so their time follows every uploaded write.
 	clocks := u.clock.ReadClocks(descriptors)
+	changeClocks := clocks
+	minWriteTime, isTimeKnown := u.timeFloor.ReadFloor(clocks, descriptors)
+	if !isTimeKnown {
+		// Retention fills in the write times later.
+		clocks = nil
+	}
 	packer := u.newPacker(objstore.PriorityUpload, u.metrics.uploadBytes, inputBytes, class)
+	changes := packer.newChangeUploader(changeClocks, descriptors, func() { u.reportJobProgress(descriptors) })
 	u.encoding.Lock()
 	for _, t := range tasks {
 		if view, isFound := viewByRange[t.getRangeID()]; isFound {
 			packer.chooseBlockFormat(t.bytes)
-			t.command, t.err = u.writeUpload(packer, view, clocks)
+			t.command, t.err = u.writeUpload(packer, view, clocks, minWriteTime)
+			if t.command != nil {
+				t.err = u.addChanges(changes, view, t.command.CommitUpload)
+			}
 			view.Release()
 		} else {
 			t.err = kv.NewError(kv.StatusRetry, "the sealed data of range %d is not available (flush error: %v)", t.getRangeID(), acquireErr)
 		}
 	}
 	u.encoding.Unlock()
+	changes.Flush()
 	packer.err = packer.sendObject(nil)
 	packer.releaseBuffer()
 	if !packer.awaitConfirmations(u.Scheduler.Now().Add(slotHoldTimeout)) {
@@ -151,21 +167,22 @@ func (u *uploader) sealGenerations(tasks []*task) {
 
 // writeUpload takes a view of the pending tables. It returns a nil command if nothing is pending.
 func (u *uploader) writeUpload(
-	packer *packer, view nodeapi.View, clocks quorumclock.Readings,
+	packer *packer, view nodeapi.View, clocks quorumclock.Readings, minWriteTime int64,
 ) (*rangestate.Command, error) {
-	state := view.State
-	if len(state.Pending) == 0 {
+	state, pairs := view.State, view.State.ListUploadPairs()
+	if len(pairs) == 0 {
 		return nil, nil
 	}
-	upload := &rangestate.CommitUpload{Epoch: state.Descriptor.Epoch, Pairs: state.Pending, ErasureCount: state.Erasures.Count}
-	source := runSource{older: state.Manifest, newestGeneration: state.Pending[len(state.Pending)-1].Generation}
+	upload := &rangestate.CommitUpload{Epoch: state.Descriptor.Epoch, Pairs: pairs, ErasureCount: state.Erasures.Count}
+	upload.Drop.BeginCount = state.Import.BeginCount
+	source := runSource{older: state.Manifest, drop: &upload.Drop, newestGeneration: pairs[len(pairs)-1].Generation}
 	// Writes at the disk limit wait only while uploads progress, and a large one commits too late to show that.
 	source.reportProgress = func() { u.reportRangeProgress(state.Descriptor.ID) }
 	if now, isFound := clocks.FindAgreement(&state.Descriptor); isFound {
-		source.writeTimes = manifest.NewWriteTimes(time.Unix(0, now.Latest))
+		source.writeTimes = manifest.NewWriteTimes(time.Unix(0, max(now.Latest, minWriteTime)))
 	}
 	// The two sides of a merge get tables of their own. With the other side's OldestGeneration, a table would seem to have lost its hot copies.
-	for _, pair := range listOldestPairs(state.Pending) {
+	for _, pair := range listOldestPairs(pairs) {
 		source.entries = u.Engine.NewIterator(view.Hot.GetReferences(), view.Hot.GetDeletions(), pair.Span, table.Forward)
 		source.oldestGeneration = pair.Generation
 		err := packer.writeRun(state, source, &upload.Run)

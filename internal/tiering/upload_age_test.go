@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/nodetest"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 )
 
 // Each case repeats an event that rewrites, copies or replays the hot data, while further writes keep the range busy.

@@ -3,9 +3,9 @@ package tiering
 import (
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/nodeapi"
-	"github.com/curlew-grid/tierkv/internal/settings"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/settings"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 )
 
 const (
@@ -13,6 +13,8 @@ const (
 	maxPendingPairCount = 16
 	// pressurePollCount is how many polls disk pressure waits for a backlog that is worth an object.
 	pressurePollCount = 10
+	// minRepairUploadBytes is the least backlog for which a shorter snapshot is worth a run.
+	minRepairUploadBytes = 128 << 10
 )
 
 // uploadPolicy decides which ranges to upload: by size, by age, or because a replica needs the disk space.
@@ -27,6 +29,8 @@ type uploadPolicy struct {
 	ages []time.Duration
 	// pressureSince is when disk pressure began to wait, or zero.
 	pressureSince time.Time
+	// repairSince is since when some range has awaited a new member, or zero.
+	repairSince time.Time
 }
 
 // pendingKey changes when a range's oldest data is uploaded.
@@ -45,6 +49,7 @@ func (p *uploadPolicy) findDueUploads(leaders []nodeapi.ReplicaStatus, values se
 		minAge /= 2
 	}
 	pressureBytes, hasPressure := p.getPressureThreshold(leaders, now)
+	repairDuration := p.measureRepair(leaders, now)
 	var tasks []*task
 	for i := range leaders {
 		replica := &leaders[i]
@@ -52,8 +57,12 @@ func (p *uploadPolicy) findDueUploads(leaders []nodeapi.ReplicaStatus, values se
 		isDue := backlog >= values.UploadSize || ages[i] >= minAge || pairCount > maxPendingPairCount ||
 			// Pending pairs keep range deletions from being pruned.
 			pairCount > 0 && (replica.State.Manifest.Deletions.IsRewriteDue(0) || replica.HasLargeDeletionMap) || replica.HasDenseTombstones ||
-			hasPressure && replica.HasDiskPressure && backlog >= pressureBytes
-		if isDue && (backlog > 0 || pairCount > 0) {
+			hasPressure && replica.HasDiskPressure && backlog >= pressureBytes ||
+			// The new member's snapshot leaves out what is uploaded by then. The age makes this happen once.
+			replica.LacksMember && backlog >= minRepairUploadBytes && ages[i] > repairDuration
+		if replica.State.IsAwaitingCapture() {
+			tasks = append(tasks, &task{state: replica.State, bytes: replica.SealedBytes, isUrgent: true})
+		} else if isDue && (backlog > 0 || pairCount > 0) {
 			// While uploads fail, sealing only in proportion to the backlog keeps the pending list short.
 			tasks = append(tasks, &task{state: replica.State, bytes: backlog, needsSeal: replica.OpenBytes > replica.SealedBytes/8})
 		}
@@ -111,4 +120,18 @@ func (p *uploadPolicy) getPressureThreshold(leaders []nodeapi.ReplicaStatus, now
 	p.pressureSince = now
 	// A range far below the mean would gain a run and free almost nothing.
 	return totalBytes / rangeCount / 4, true
+}
+
+// measureRepair returns for how long some range has awaited a new member.
+func (p *uploadPolicy) measureRepair(leaders []nodeapi.ReplicaStatus, now time.Time) time.Duration {
+	for i := range leaders {
+		if leaders[i].LacksMember {
+			if p.repairSince.IsZero() {
+				p.repairSince = now
+			}
+			return now.Sub(p.repairSince).Abs()
+		}
+	}
+	p.repairSince = time.Time{}
+	return 0
 }

@@ -1,5 +1,5 @@
 /** @import { Page } from "playwright-core" */
-/** @import { Status } from "../../internal/console/assets/types.js" */
+/** @import { Status } from "../../internal/server/console/assets/types.js" */
 import path from "node:path";
 
 let refreshCount = 0;

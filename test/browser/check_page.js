@@ -81,6 +81,7 @@ async function checkLargeCluster(page) {
 async function checkRestartedNode(page) {
   await waitForText(page, "#tiles", "3 of 3");
   await waitForText(page, "#request-chart .legend", "partial");
+  await waitForText(page, "#change-note", /Partial: a node started \d+ s ago/);
   await waitForText(page, "#cost-note", /Leaves out .* of partial data/);
   await waitForText(page, ".tile", /^Bucket cost\$/);
 }

@@ -175,8 +175,45 @@ async function checkStates(page) {
   await waitForText(page, "#nodes tr", /node-2\..*slow-disk.*a sync takes 250 ms/);
   await waitForText(page, "#nodes tr", /node-3\..*no-lease/);
   await waitForText(page, ".problem", "retention rules remove nothing");
-  await waitForText(page, ".tile.warning", /Recovery point.*30 h old.*lacks 36 h of writes/);
+  await waitForText(page, ".tile.warning", /Recovery point.*30 h old.*lacks writes of the last 36 h/);
   await saveScreenshot(page, "states");
+}
+
+/** @param {Page} page @returns {Promise<void>} */
+async function checkUnknownFigures(page) {
+  await refreshStatus(page, (status) => {
+    Object.assign(status, { is_refusal_unknown: true, pending_bytes: 0 });
+    Object.assign(status.busiest_ranges[0], { load: 0, unknown_load_count: 1 });
+    Object.assign(status.nodes[0], { load: 12, unknown_load_count: 1 });
+  });
+  await waitForText(page, ".tile", "time until full unknown");
+  await waitForText(page, ".tile", "lacks writes, if any, of the last 36 h");
+  await waitForText(page, "#busiest tbody tr:first-child", "unknown");
+  await waitForText(page, "#nodes tr", /node-1\..*≥ 12/);
+}
+
+/** @param {Page} page @returns {Promise<void>} */
+async function checkUnresponsiveNode(page) {
+  await page.clock.install();
+  await page.clock.pauseAt(Date.now() + 60_000);
+  await refreshStatus(page);
+  await page.route(/status\.json/, () => {});
+  await page.clock.runFor(9000);
+  assert.equal(await page.innerText("#health"), "unknown");
+  assert.match(await page.innerText("#error"), /The data below is from.*no response within/s);
+  await refreshStatus(page);
+  assert.ok(await page.locator("#error").isHidden());
+}
+
+/** @param {Page} page @returns {Promise<void>} */
+async function checkLongBadge(page) {
+  await page.setViewportSize({ width: 1280, height: 900 });
+  await refreshStatus(page, (status) => Object.assign(status.nodes[100], { state: "decommissioning" })
+    && Object.assign(status.nodes[400], { state: "decommissioning" }));
+  await page.fill("#node-filter", "decommissioning");
+  await saveScreenshot(page, "long-badge");
+  await page.fill("#node-filter", "");
+  await requireNoOverflow(page, ".scroller:has(#nodes)");
 }
 
 export const interactionScenarios = {
@@ -191,4 +228,7 @@ export const interactionScenarios = {
   partial_data: checkPartialData,
   causes: checkCauses,
   states: checkStates,
+  unknown_figures: checkUnknownFigures,
+  unresponsive_node: checkUnresponsiveNode,
+  long_badge: checkLongBadge,
 };

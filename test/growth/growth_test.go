@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/client"
-	"github.com/curlew-grid/tierkv/internal/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 const (

@@ -21,6 +21,67 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Change_Kind int32
+
+const (
+	Change_KIND_UNSPECIFIED Change_Kind = 0
+	Change_KIND_PUT         Change_Kind = 1
+	Change_KIND_DELETE      Change_Kind = 2
+	// A range deletion.
+	Change_KIND_SPAN_DELETED Change_Kind = 3
+	// A retention rule has removed some keys of the span.
+	Change_KIND_SPAN_EXPIRED Change_Kind = 4
+	// An import, a restore or a recovery has changed some keys of the span. A copy must read them again.
+	Change_KIND_SPAN_REPLACED Change_Kind = 5
+)
+
+// Enum value maps for Change_Kind.
+var (
+	Change_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_PUT",
+		2: "KIND_DELETE",
+		3: "KIND_SPAN_DELETED",
+		4: "KIND_SPAN_EXPIRED",
+		5: "KIND_SPAN_REPLACED",
+	}
+	Change_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED":   0,
+		"KIND_PUT":           1,
+		"KIND_DELETE":        2,
+		"KIND_SPAN_DELETED":  3,
+		"KIND_SPAN_EXPIRED":  4,
+		"KIND_SPAN_REPLACED": 5,
+	}
+)
+
+func (x Change_Kind) Enum() *Change_Kind {
+	p := new(Change_Kind)
+	*p = x
+	return p
+}
+
+func (x Change_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Change_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_tierkv_v1_tierkv_proto_enumTypes[0].Descriptor()
+}
+
+func (Change_Kind) Type() protoreflect.EnumType {
+	return &file_tierkv_v1_tierkv_proto_enumTypes[0]
+}
+
+func (x Change_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Change_Kind.Descriptor instead.
+func (Change_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{41, 0}
+}
+
 // Frame holds a batch of requests or responses, in the encoding that docs/formats.md describes.
 type Frame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -73,6 +134,7 @@ type Condition struct {
 	//
 	//	*Condition_Exists
 	//	*Condition_Equals
+	//	*Condition_Newer
 	Kind          isCondition_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -133,6 +195,15 @@ func (x *Condition) GetEquals() []byte {
 	return nil
 }
 
+func (x *Condition) GetNewer() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Condition_Newer); ok {
+			return x.Newer
+		}
+	}
+	return 0
+}
+
 type isCondition_Kind interface {
 	isCondition_Kind()
 }
@@ -147,9 +218,17 @@ type Condition_Equals struct {
 	Equals []byte `protobuf:"bytes,2,opt,name=equals,proto3,oneof"`
 }
 
+type Condition_Newer struct {
+	// Only for a put. Requires that the key has no value, or that this many first bytes of the new value, 1 to 32,
+	// sort after those of the current one.
+	Newer uint32 `protobuf:"varint,3,opt,name=newer,proto3,oneof"`
+}
+
 func (*Condition_Exists) isCondition_Kind() {}
 
 func (*Condition_Equals) isCondition_Kind() {}
+
+func (*Condition_Newer) isCondition_Kind() {}
 
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -563,7 +642,9 @@ type ScanResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Set if more entries may follow: the start of the next request, or its end if the scan is reversed.
-	ResumeKey     []byte `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	ResumeKey []byte `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
+	// Set by SnapshotScan, for the next request's snapshot_id.
+	SnapshotId    uint64 `protobuf:"fixed64,3,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,6 +693,13 @@ func (x *ScanResponse) GetResumeKey() []byte {
 	return nil
 }
 
+func (x *ScanResponse) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
+}
+
 // Result is the outcome for one key of a batch.
 type Result struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -619,9 +707,11 @@ type Result struct {
 	Code    int32  `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// The value that a get found.
-	Value         []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Value []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	// As in WriteAtomicallyResponse.
+	SkippedIndexes []uint32 `protobuf:"varint,4,rep,packed,name=skipped_indexes,json=skippedIndexes,proto3" json:"skipped_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -671,6 +761,13 @@ func (x *Result) GetMessage() string {
 func (x *Result) GetValue() []byte {
 	if x != nil {
 		return x.Value
+	}
+	return nil
+}
+
+func (x *Result) GetSkippedIndexes() []uint32 {
+	if x != nil {
+		return x.SkippedIndexes
 	}
 	return nil
 }
@@ -937,6 +1034,142 @@ func (x *BatchWriteResponse) GetResults() []*Result {
 	return nil
 }
 
+type WriteAtomicallyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 64, with at most 4 MiB of keys and values. Each condition sees the writes before it.
+	Writes        []*Write `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteAtomicallyRequest) Reset() {
+	*x = WriteAtomicallyRequest{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteAtomicallyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteAtomicallyRequest) ProtoMessage() {}
+
+func (x *WriteAtomicallyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteAtomicallyRequest.ProtoReflect.Descriptor instead.
+func (*WriteAtomicallyRequest) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *WriteAtomicallyRequest) GetWrites() []*Write {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+type WriteAtomicallyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The puts whose `newer` condition did not hold, in ascending order.
+	SkippedIndexes []uint32 `protobuf:"varint,1,rep,packed,name=skipped_indexes,json=skippedIndexes,proto3" json:"skipped_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WriteAtomicallyResponse) Reset() {
+	*x = WriteAtomicallyResponse{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteAtomicallyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteAtomicallyResponse) ProtoMessage() {}
+
+func (x *WriteAtomicallyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteAtomicallyResponse.ProtoReflect.Descriptor instead.
+func (*WriteAtomicallyResponse) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *WriteAtomicallyResponse) GetSkippedIndexes() []uint32 {
+	if x != nil {
+		return x.SkippedIndexes
+	}
+	return nil
+}
+
+type BatchWriteAtomicallyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 10,000 writes in all, with at most 32 MiB of keys and values. Two atomic writes may share a key only
+	// if they have the same `newer` condition on it, or write it identically without a condition.
+	AtomicWrites  []*WriteAtomicallyRequest `protobuf:"bytes,1,rep,name=atomic_writes,json=atomicWrites,proto3" json:"atomic_writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchWriteAtomicallyRequest) Reset() {
+	*x = BatchWriteAtomicallyRequest{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchWriteAtomicallyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchWriteAtomicallyRequest) ProtoMessage() {}
+
+func (x *BatchWriteAtomicallyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchWriteAtomicallyRequest.ProtoReflect.Descriptor instead.
+func (*BatchWriteAtomicallyRequest) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *BatchWriteAtomicallyRequest) GetAtomicWrites() []*WriteAtomicallyRequest {
+	if x != nil {
+		return x.AtomicWrites
+	}
+	return nil
+}
+
 // DeleteRangeRequest sets either prefix, or end and optionally start.
 type DeleteRangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -951,7 +1184,7 @@ type DeleteRangeRequest struct {
 
 func (x *DeleteRangeRequest) Reset() {
 	*x = DeleteRangeRequest{}
-	mi := &file_tierkv_v1_tierkv_proto_msgTypes[17]
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1196,7 @@ func (x *DeleteRangeRequest) String() string {
 func (*DeleteRangeRequest) ProtoMessage() {}
 
 func (x *DeleteRangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tierkv_v1_tierkv_proto_msgTypes[17]
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1209,7 @@ func (x *DeleteRangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRangeRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRangeRequest) Descriptor() ([]byte, []int) {
-	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{17}
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteRangeRequest) GetStart() []byte {
@@ -1008,7 +1241,7 @@ type DeleteRangeResponse struct {
 
 func (x *DeleteRangeResponse) Reset() {
 	*x = DeleteRangeResponse{}
-	mi := &file_tierkv_v1_tierkv_proto_msgTypes[18]
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1253,7 @@ func (x *DeleteRangeResponse) String() string {
 func (*DeleteRangeResponse) ProtoMessage() {}
 
 func (x *DeleteRangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tierkv_v1_tierkv_proto_msgTypes[18]
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1266,1158 @@ func (x *DeleteRangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRangeResponse.ProtoReflect.Descriptor instead.
 func (*DeleteRangeResponse) Descriptor() ([]byte, []int) {
-	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{18}
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{21}
+}
+
+type Snapshot struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Prefix []byte                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// In Unix seconds.
+	CreateTime int64 `protobuf:"varint,3,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	ExpireTime int64 `protobuf:"varint,4,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	// The estimated stored size.
+	Bytes int64 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The size of its objects that no range referenced in the last collection cycle.
+	RetainedBytes int64 `protobuf:"varint,6,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	// Differs between snapshots that had the same name.
+	Id            uint64 `protobuf:"fixed64,7,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Snapshot) Reset() {
+	*x = Snapshot{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Snapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Snapshot) ProtoMessage() {}
+
+func (x *Snapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
+func (*Snapshot) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Snapshot) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Snapshot) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *Snapshot) GetCreateTime() int64 {
+	if x != nil {
+		return x.CreateTime
+	}
+	return 0
+}
+
+func (x *Snapshot) GetExpireTime() int64 {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return 0
+}
+
+func (x *Snapshot) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Snapshot) GetRetainedBytes() int64 {
+	if x != nil {
+		return x.RetainedBytes
+	}
+	return 0
+}
+
+func (x *Snapshot) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+type CreateSnapshotRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A name that is in use is INVALID_ARGUMENT.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The time after which the snapshot is deleted, from 1 second to 100 years.
+	TtlSeconds uint32 `protobuf:"varint,2,opt,name=ttl_seconds,json=ttlSeconds,proto3" json:"ttl_seconds,omitempty"`
+	// Limits the snapshot to the keys that start with it.
+	Prefix        []byte `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateSnapshotRequest) Reset() {
+	*x = CreateSnapshotRequest{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateSnapshotRequest) ProtoMessage() {}
+
+func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CreateSnapshotRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CreateSnapshotRequest) GetTtlSeconds() uint32 {
+	if x != nil {
+		return x.TtlSeconds
+	}
+	return 0
+}
+
+func (x *CreateSnapshotRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+type CreateSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateSnapshotResponse) Reset() {
+	*x = CreateSnapshotResponse{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateSnapshotResponse) ProtoMessage() {}
+
+func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CreateSnapshotResponse) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+type ListSnapshotsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSnapshotsRequest) Reset() {
+	*x = ListSnapshotsRequest{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSnapshotsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSnapshotsRequest) ProtoMessage() {}
+
+func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
+func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{25}
+}
+
+type ListSnapshotsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Snapshots     []*Snapshot `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSnapshotsResponse) Reset() {
+	*x = ListSnapshotsResponse{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSnapshotsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSnapshotsResponse) ProtoMessage() {}
+
+func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
+func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+type DeleteSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteSnapshotRequest) Reset() {
+	*x = DeleteSnapshotRequest{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteSnapshotRequest) ProtoMessage() {}
+
+func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *DeleteSnapshotRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type DeleteSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteSnapshotResponse) Reset() {
+	*x = DeleteSnapshotResponse{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteSnapshotResponse) ProtoMessage() {}
+
+func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{28}
+}
+
+type SnapshotGetRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The snapshot's name.
+	Snapshot string `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Unless it is 0, the call fails with INVALID_ARGUMENT if the name now belongs to a snapshot with another ID.
+	SnapshotId    uint64 `protobuf:"fixed64,2,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	Key           []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotGetRequest) Reset() {
+	*x = SnapshotGetRequest{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotGetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotGetRequest) ProtoMessage() {}
+
+func (x *SnapshotGetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotGetRequest.ProtoReflect.Descriptor instead.
+func (*SnapshotGetRequest) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *SnapshotGetRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *SnapshotGetRequest) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
+}
+
+func (x *SnapshotGetRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type SnapshotScanRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in SnapshotGetRequest.
+	Snapshot   string `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	SnapshotId uint64 `protobuf:"fixed64,2,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// If it is not set, the scan reads all keys.
+	Scan          *ScanRequest `protobuf:"bytes,3,opt,name=scan,proto3" json:"scan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotScanRequest) Reset() {
+	*x = SnapshotScanRequest{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotScanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotScanRequest) ProtoMessage() {}
+
+func (x *SnapshotScanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotScanRequest.ProtoReflect.Descriptor instead.
+func (*SnapshotScanRequest) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SnapshotScanRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *SnapshotScanRequest) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
+}
+
+func (x *SnapshotScanRequest) GetScan() *ScanRequest {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
+type Feed struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Prefix []byte                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// In Unix seconds.
+	CreateTime int64 `protobuf:"varint,3,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	// False after an interrupted CreateFeed.
+	Active bool `protobuf:"varint,4,opt,name=active,proto3" json:"active,omitempty"`
+	// True once every read fails with OUT_OF_RANGE.
+	Interrupted bool `protobuf:"varint,5,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	// The size of the changes in the bucket, which all feeds share, or -1 if that is unknown.
+	RetainedBytes int64 `protobuf:"varint,6,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	// Those that have read in the last 30 s.
+	Consumers     []*FeedConsumer `protobuf:"bytes,7,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Feed) Reset() {
+	*x = Feed{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Feed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Feed) ProtoMessage() {}
+
+func (x *Feed) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Feed.ProtoReflect.Descriptor instead.
+func (*Feed) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Feed) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Feed) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *Feed) GetCreateTime() int64 {
+	if x != nil {
+		return x.CreateTime
+	}
+	return 0
+}
+
+func (x *Feed) GetActive() bool {
+	if x != nil {
+		return x.Active
+	}
+	return false
+}
+
+func (x *Feed) GetInterrupted() bool {
+	if x != nil {
+		return x.Interrupted
+	}
+	return false
+}
+
+func (x *Feed) GetRetainedBytes() int64 {
+	if x != nil {
+		return x.RetainedBytes
+	}
+	return 0
+}
+
+func (x *Feed) GetConsumers() []*FeedConsumer {
+	if x != nil {
+		return x.Consumers
+	}
+	return nil
+}
+
+type FeedConsumer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// I/N, where I starts at 1.
+	Part          string  `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
+	LagSeconds    float64 `protobuf:"fixed64,3,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedConsumer) Reset() {
+	*x = FeedConsumer{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedConsumer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedConsumer) ProtoMessage() {}
+
+func (x *FeedConsumer) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedConsumer.ProtoReflect.Descriptor instead.
+func (*FeedConsumer) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *FeedConsumer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *FeedConsumer) GetPart() string {
+	if x != nil {
+		return x.Part
+	}
+	return ""
+}
+
+func (x *FeedConsumer) GetLagSeconds() float64 {
+	if x != nil {
+		return x.LagSeconds
+	}
+	return 0
+}
+
+type CreateFeedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A name that is in use is INVALID_ARGUMENT.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Prefix        []byte `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateFeedRequest) Reset() {
+	*x = CreateFeedRequest{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateFeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateFeedRequest) ProtoMessage() {}
+
+func (x *CreateFeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateFeedRequest.ProtoReflect.Descriptor instead.
+func (*CreateFeedRequest) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *CreateFeedRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CreateFeedRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+type CreateFeedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateFeedResponse) Reset() {
+	*x = CreateFeedResponse{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateFeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateFeedResponse) ProtoMessage() {}
+
+func (x *CreateFeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateFeedResponse.ProtoReflect.Descriptor instead.
+func (*CreateFeedResponse) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{34}
+}
+
+type ListFeedsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFeedsRequest) Reset() {
+	*x = ListFeedsRequest{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFeedsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFeedsRequest) ProtoMessage() {}
+
+func (x *ListFeedsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFeedsRequest.ProtoReflect.Descriptor instead.
+func (*ListFeedsRequest) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{35}
+}
+
+type ListFeedsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Feeds         []*Feed `protobuf:"bytes,1,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFeedsResponse) Reset() {
+	*x = ListFeedsResponse{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFeedsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFeedsResponse) ProtoMessage() {}
+
+func (x *ListFeedsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFeedsResponse.ProtoReflect.Descriptor instead.
+func (*ListFeedsResponse) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ListFeedsResponse) GetFeeds() []*Feed {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
+}
+
+type DeleteFeedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteFeedRequest) Reset() {
+	*x = DeleteFeedRequest{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteFeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteFeedRequest) ProtoMessage() {}
+
+func (x *DeleteFeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteFeedRequest.ProtoReflect.Descriptor instead.
+func (*DeleteFeedRequest) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *DeleteFeedRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type DeleteFeedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteFeedResponse) Reset() {
+	*x = DeleteFeedResponse{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteFeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteFeedResponse) ProtoMessage() {}
+
+func (x *DeleteFeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteFeedResponse.ProtoReflect.Descriptor instead.
+func (*DeleteFeedResponse) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{38}
+}
+
+type ReadFeedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// From a response for the same feed, prefix and part. Without one, the stream starts right after snapshot, or else
+	// at the feed's creation.
+	Cursor   string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Snapshot string `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Narrows the feed's prefix.
+	Prefix []byte `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Selects one of part_count shares of the keys, from 0. Every part gets the span changes, which apply to its own keys.
+	PartIndex uint32 `protobuf:"varint,5,opt,name=part_index,json=partIndex,proto3" json:"part_index,omitempty"`
+	PartCount uint32 `protobuf:"varint,6,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	// Waits for further changes, instead of ending after those that were acknowledged before the call.
+	Follow bool `protobuf:"varint,7,opt,name=follow,proto3" json:"follow,omitempty"`
+	// Names the caller in ListFeeds and in the metrics.
+	Consumer      string `protobuf:"bytes,8,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadFeedRequest) Reset() {
+	*x = ReadFeedRequest{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFeedRequest) ProtoMessage() {}
+
+func (x *ReadFeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFeedRequest.ProtoReflect.Descriptor instead.
+func (*ReadFeedRequest) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *ReadFeedRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ReadFeedRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadFeedRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *ReadFeedRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *ReadFeedRequest) GetPartIndex() uint32 {
+	if x != nil {
+		return x.PartIndex
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *ReadFeedRequest) GetFollow() bool {
+	if x != nil {
+		return x.Follow
+	}
+	return false
+}
+
+func (x *ReadFeedRequest) GetConsumer() string {
+	if x != nil {
+		return x.Consumer
+	}
+	return ""
+}
+
+// A response comes at least once a second. It can have 6 MiB, and never divides an atomic write.
+type ReadFeedResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The position after this response. It is set in the first and the last, and at least once a second.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Set with cursor: the age of the newest instant before which all acknowledged changes have been sent.
+	LagSeconds    float64 `protobuf:"fixed64,3,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadFeedResponse) Reset() {
+	*x = ReadFeedResponse{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFeedResponse) ProtoMessage() {}
+
+func (x *ReadFeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFeedResponse.ProtoReflect.Descriptor instead.
+func (*ReadFeedResponse) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ReadFeedResponse) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ReadFeedResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadFeedResponse) GetLagSeconds() float64 {
+	if x != nil {
+		return x.LagSeconds
+	}
+	return 0
+}
+
+type Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Change_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=tierkv.v1.Change_Kind" json:"kind,omitempty"`
+	// Increases with each change of a key, and is the same in a repeated delivery.
+	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Key      []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Value    []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	// The bounds of a span change. An empty end is above all keys.
+	Start         []byte `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_tierkv_v1_tierkv_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_tierkv_v1_tierkv_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Change) GetKind() Change_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Change_KIND_UNSPECIFIED
+}
+
+func (x *Change) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Change) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Change) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Change) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Change) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
 }
 
 var File_tierkv_v1_tierkv_proto protoreflect.FileDescriptor
@@ -1042,10 +2426,11 @@ const file_tierkv_v1_tierkv_proto_rawDesc = "" +
 	"\n" +
 	"\x16tierkv/v1/tierkv.proto\x12\ttierkv.v1\"\x1b\n" +
 	"\x05Frame\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"G\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"_\n" +
 	"\tCondition\x12\x18\n" +
 	"\x06exists\x18\x01 \x01(\bH\x00R\x06exists\x12\x18\n" +
-	"\x06equals\x18\x02 \x01(\fH\x00R\x06equalsB\x06\n" +
+	"\x06equals\x18\x02 \x01(\fH\x00R\x06equals\x12\x16\n" +
+	"\x05newer\x18\x03 \x01(\rH\x00R\x05newerB\x06\n" +
 	"\x04kind\"\x1e\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
@@ -1070,15 +2455,18 @@ const file_tierkv_v1_tierkv_proto_rawDesc = "" +
 	"\x06prefix\x18\x05 \x01(\fR\x06prefix\"/\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"Y\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"z\n" +
 	"\fScanResponse\x12*\n" +
 	"\aentries\x18\x01 \x03(\v2\x10.tierkv.v1.EntryR\aentries\x12\x1d\n" +
 	"\n" +
-	"resume_key\x18\x02 \x01(\fR\tresumeKey\"L\n" +
+	"resume_key\x18\x02 \x01(\fR\tresumeKey\x12\x1f\n" +
+	"\vsnapshot_id\x18\x03 \x01(\x06R\n" +
+	"snapshotId\"u\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\x05R\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\"%\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12'\n" +
+	"\x0fskipped_indexes\x18\x04 \x03(\rR\x0eskippedIndexes\"%\n" +
 	"\x0fBatchGetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"?\n" +
 	"\x10BatchGetResponse\x12+\n" +
@@ -1090,12 +2478,106 @@ const file_tierkv_v1_tierkv_proto_rawDesc = "" +
 	"\x11BatchWriteRequest\x12(\n" +
 	"\x06writes\x18\x01 \x03(\v2\x10.tierkv.v1.WriteR\x06writes\"A\n" +
 	"\x12BatchWriteResponse\x12+\n" +
-	"\aresults\x18\x01 \x03(\v2\x11.tierkv.v1.ResultR\aresults\"T\n" +
+	"\aresults\x18\x01 \x03(\v2\x11.tierkv.v1.ResultR\aresults\"B\n" +
+	"\x16WriteAtomicallyRequest\x12(\n" +
+	"\x06writes\x18\x01 \x03(\v2\x10.tierkv.v1.WriteR\x06writes\"B\n" +
+	"\x17WriteAtomicallyResponse\x12'\n" +
+	"\x0fskipped_indexes\x18\x01 \x03(\rR\x0eskippedIndexes\"e\n" +
+	"\x1bBatchWriteAtomicallyRequest\x12F\n" +
+	"\ratomic_writes\x18\x01 \x03(\v2!.tierkv.v1.WriteAtomicallyRequestR\fatomicWrites\"T\n" +
 	"\x12DeleteRangeRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"\x15\n" +
-	"\x13DeleteRangeResponse2\xd5\x03\n" +
+	"\x13DeleteRangeResponse\"\xc5\x01\n" +
+	"\bSnapshot\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1f\n" +
+	"\vcreate_time\x18\x03 \x01(\x03R\n" +
+	"createTime\x12\x1f\n" +
+	"\vexpire_time\x18\x04 \x01(\x03R\n" +
+	"expireTime\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12%\n" +
+	"\x0eretained_bytes\x18\x06 \x01(\x03R\rretainedBytes\x12\x0e\n" +
+	"\x02id\x18\a \x01(\x06R\x02id\"d\n" +
+	"\x15CreateSnapshotRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vttl_seconds\x18\x02 \x01(\rR\n" +
+	"ttlSeconds\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"I\n" +
+	"\x16CreateSnapshotResponse\x12/\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x13.tierkv.v1.SnapshotR\bsnapshot\"\x16\n" +
+	"\x14ListSnapshotsRequest\"J\n" +
+	"\x15ListSnapshotsResponse\x121\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x13.tierkv.v1.SnapshotR\tsnapshots\"+\n" +
+	"\x15DeleteSnapshotRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x18\n" +
+	"\x16DeleteSnapshotResponse\"c\n" +
+	"\x12SnapshotGetRequest\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1f\n" +
+	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
+	"snapshotId\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"~\n" +
+	"\x13SnapshotScanRequest\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1f\n" +
+	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
+	"snapshotId\x12*\n" +
+	"\x04scan\x18\x03 \x01(\v2\x16.tierkv.v1.ScanRequestR\x04scan\"\xeb\x01\n" +
+	"\x04Feed\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1f\n" +
+	"\vcreate_time\x18\x03 \x01(\x03R\n" +
+	"createTime\x12\x16\n" +
+	"\x06active\x18\x04 \x01(\bR\x06active\x12 \n" +
+	"\vinterrupted\x18\x05 \x01(\bR\vinterrupted\x12%\n" +
+	"\x0eretained_bytes\x18\x06 \x01(\x03R\rretainedBytes\x125\n" +
+	"\tconsumers\x18\a \x03(\v2\x17.tierkv.v1.FeedConsumerR\tconsumers\"W\n" +
+	"\fFeedConsumer\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04part\x18\x02 \x01(\tR\x04part\x12\x1f\n" +
+	"\vlag_seconds\x18\x03 \x01(\x01R\n" +
+	"lagSeconds\"?\n" +
+	"\x11CreateFeedRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\"\x14\n" +
+	"\x12CreateFeedResponse\"\x12\n" +
+	"\x10ListFeedsRequest\":\n" +
+	"\x11ListFeedsResponse\x12%\n" +
+	"\x05feeds\x18\x01 \x03(\v2\x0f.tierkv.v1.FeedR\x05feeds\"'\n" +
+	"\x11DeleteFeedRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
+	"\x12DeleteFeedResponse\"\xe3\x01\n" +
+	"\x0fReadFeedRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\x12\x16\n" +
+	"\x06prefix\x18\x04 \x01(\fR\x06prefix\x12\x1d\n" +
+	"\n" +
+	"part_index\x18\x05 \x01(\rR\tpartIndex\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x06 \x01(\rR\tpartCount\x12\x16\n" +
+	"\x06follow\x18\a \x01(\bR\x06follow\x12\x1a\n" +
+	"\bconsumer\x18\b \x01(\tR\bconsumer\"x\n" +
+	"\x10ReadFeedResponse\x12+\n" +
+	"\achanges\x18\x01 \x03(\v2\x11.tierkv.v1.ChangeR\achanges\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1f\n" +
+	"\vlag_seconds\x18\x03 \x01(\x01R\n" +
+	"lagSeconds\"\xa4\x02\n" +
+	"\x06Change\x12*\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x16.tierkv.v1.Change.KindR\x04kind\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\x12\x14\n" +
+	"\x05start\x18\x05 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x06 \x01(\fR\x03end\"\x81\x01\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
+	"\bKIND_PUT\x10\x01\x12\x0f\n" +
+	"\vKIND_DELETE\x10\x02\x12\x15\n" +
+	"\x11KIND_SPAN_DELETED\x10\x03\x12\x15\n" +
+	"\x11KIND_SPAN_EXPIRED\x10\x04\x12\x16\n" +
+	"\x12KIND_SPAN_REPLACED\x10\x052\xdd\n" +
+	"\n" +
 	"\x02KV\x129\n" +
 	"\x03Get\x12\x15.tierkv.v1.GetRequest\x1a\x16.tierkv.v1.GetResponse\"\x03\x90\x02\x01\x124\n" +
 	"\x03Put\x12\x15.tierkv.v1.PutRequest\x1a\x16.tierkv.v1.PutResponse\x12=\n" +
@@ -1103,8 +2585,21 @@ const file_tierkv_v1_tierkv_proto_rawDesc = "" +
 	"\x04Scan\x12\x16.tierkv.v1.ScanRequest\x1a\x17.tierkv.v1.ScanResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\bBatchGet\x12\x1a.tierkv.v1.BatchGetRequest\x1a\x1b.tierkv.v1.BatchGetResponse\"\x03\x90\x02\x01\x12I\n" +
 	"\n" +
-	"BatchWrite\x12\x1c.tierkv.v1.BatchWriteRequest\x1a\x1d.tierkv.v1.BatchWriteResponse\x12L\n" +
-	"\vDeleteRange\x12\x1d.tierkv.v1.DeleteRangeRequest\x1a\x1e.tierkv.v1.DeleteRangeResponse2;\n" +
+	"BatchWrite\x12\x1c.tierkv.v1.BatchWriteRequest\x1a\x1d.tierkv.v1.BatchWriteResponse\x12X\n" +
+	"\x0fWriteAtomically\x12!.tierkv.v1.WriteAtomicallyRequest\x1a\".tierkv.v1.WriteAtomicallyResponse\x12]\n" +
+	"\x14BatchWriteAtomically\x12&.tierkv.v1.BatchWriteAtomicallyRequest\x1a\x1d.tierkv.v1.BatchWriteResponse\x12L\n" +
+	"\vDeleteRange\x12\x1d.tierkv.v1.DeleteRangeRequest\x1a\x1e.tierkv.v1.DeleteRangeResponse\x12U\n" +
+	"\x0eCreateSnapshot\x12 .tierkv.v1.CreateSnapshotRequest\x1a!.tierkv.v1.CreateSnapshotResponse\x12W\n" +
+	"\rListSnapshots\x12\x1f.tierkv.v1.ListSnapshotsRequest\x1a .tierkv.v1.ListSnapshotsResponse\"\x03\x90\x02\x01\x12U\n" +
+	"\x0eDeleteSnapshot\x12 .tierkv.v1.DeleteSnapshotRequest\x1a!.tierkv.v1.DeleteSnapshotResponse\x12I\n" +
+	"\vSnapshotGet\x12\x1d.tierkv.v1.SnapshotGetRequest\x1a\x16.tierkv.v1.GetResponse\"\x03\x90\x02\x01\x12L\n" +
+	"\fSnapshotScan\x12\x1e.tierkv.v1.SnapshotScanRequest\x1a\x17.tierkv.v1.ScanResponse\"\x03\x90\x02\x01\x12I\n" +
+	"\n" +
+	"CreateFeed\x12\x1c.tierkv.v1.CreateFeedRequest\x1a\x1d.tierkv.v1.CreateFeedResponse\x12K\n" +
+	"\tListFeeds\x12\x1b.tierkv.v1.ListFeedsRequest\x1a\x1c.tierkv.v1.ListFeedsResponse\"\x03\x90\x02\x01\x12I\n" +
+	"\n" +
+	"DeleteFeed\x12\x1c.tierkv.v1.DeleteFeedRequest\x1a\x1d.tierkv.v1.DeleteFeedResponse\x12J\n" +
+	"\bReadFeed\x12\x1a.tierkv.v1.ReadFeedRequest\x1a\x1b.tierkv.v1.ReadFeedResponse\"\x03\x90\x02\x010\x012;\n" +
 	"\x05Batch\x122\n" +
 	"\bExchange\x12\x10.tierkv.v1.Frame\x1a\x10.tierkv.v1.Frame(\x010\x01B6Z4github.com/curlew-grid/tierkv/api/tierkv/v1;tierkvv1b\x06proto3"
 
@@ -1120,58 +2615,114 @@ func file_tierkv_v1_tierkv_proto_rawDescGZIP() []byte {
 	return file_tierkv_v1_tierkv_proto_rawDescData
 }
 
-var file_tierkv_v1_tierkv_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tierkv_v1_tierkv_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tierkv_v1_tierkv_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_tierkv_v1_tierkv_proto_goTypes = []any{
-	(*Frame)(nil),               // 0: tierkv.v1.Frame
-	(*Condition)(nil),           // 1: tierkv.v1.Condition
-	(*GetRequest)(nil),          // 2: tierkv.v1.GetRequest
-	(*GetResponse)(nil),         // 3: tierkv.v1.GetResponse
-	(*PutRequest)(nil),          // 4: tierkv.v1.PutRequest
-	(*PutResponse)(nil),         // 5: tierkv.v1.PutResponse
-	(*DeleteRequest)(nil),       // 6: tierkv.v1.DeleteRequest
-	(*DeleteResponse)(nil),      // 7: tierkv.v1.DeleteResponse
-	(*ScanRequest)(nil),         // 8: tierkv.v1.ScanRequest
-	(*Entry)(nil),               // 9: tierkv.v1.Entry
-	(*ScanResponse)(nil),        // 10: tierkv.v1.ScanResponse
-	(*Result)(nil),              // 11: tierkv.v1.Result
-	(*BatchGetRequest)(nil),     // 12: tierkv.v1.BatchGetRequest
-	(*BatchGetResponse)(nil),    // 13: tierkv.v1.BatchGetResponse
-	(*Write)(nil),               // 14: tierkv.v1.Write
-	(*BatchWriteRequest)(nil),   // 15: tierkv.v1.BatchWriteRequest
-	(*BatchWriteResponse)(nil),  // 16: tierkv.v1.BatchWriteResponse
-	(*DeleteRangeRequest)(nil),  // 17: tierkv.v1.DeleteRangeRequest
-	(*DeleteRangeResponse)(nil), // 18: tierkv.v1.DeleteRangeResponse
+	(Change_Kind)(0),                    // 0: tierkv.v1.Change.Kind
+	(*Frame)(nil),                       // 1: tierkv.v1.Frame
+	(*Condition)(nil),                   // 2: tierkv.v1.Condition
+	(*GetRequest)(nil),                  // 3: tierkv.v1.GetRequest
+	(*GetResponse)(nil),                 // 4: tierkv.v1.GetResponse
+	(*PutRequest)(nil),                  // 5: tierkv.v1.PutRequest
+	(*PutResponse)(nil),                 // 6: tierkv.v1.PutResponse
+	(*DeleteRequest)(nil),               // 7: tierkv.v1.DeleteRequest
+	(*DeleteResponse)(nil),              // 8: tierkv.v1.DeleteResponse
+	(*ScanRequest)(nil),                 // 9: tierkv.v1.ScanRequest
+	(*Entry)(nil),                       // 10: tierkv.v1.Entry
+	(*ScanResponse)(nil),                // 11: tierkv.v1.ScanResponse
+	(*Result)(nil),                      // 12: tierkv.v1.Result
+	(*BatchGetRequest)(nil),             // 13: tierkv.v1.BatchGetRequest
+	(*BatchGetResponse)(nil),            // 14: tierkv.v1.BatchGetResponse
+	(*Write)(nil),                       // 15: tierkv.v1.Write
+	(*BatchWriteRequest)(nil),           // 16: tierkv.v1.BatchWriteRequest
+	(*BatchWriteResponse)(nil),          // 17: tierkv.v1.BatchWriteResponse
+	(*WriteAtomicallyRequest)(nil),      // 18: tierkv.v1.WriteAtomicallyRequest
+	(*WriteAtomicallyResponse)(nil),     // 19: tierkv.v1.WriteAtomicallyResponse
+	(*BatchWriteAtomicallyRequest)(nil), // 20: tierkv.v1.BatchWriteAtomicallyRequest
+	(*DeleteRangeRequest)(nil),          // 21: tierkv.v1.DeleteRangeRequest
+	(*DeleteRangeResponse)(nil),         // 22: tierkv.v1.DeleteRangeResponse
+	(*Snapshot)(nil),                    // 23: tierkv.v1.Snapshot
+	(*CreateSnapshotRequest)(nil),       // 24: tierkv.v1.CreateSnapshotRequest
+	(*CreateSnapshotResponse)(nil),      // 25: tierkv.v1.CreateSnapshotResponse
+	(*ListSnapshotsRequest)(nil),        // 26: tierkv.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),       // 27: tierkv.v1.ListSnapshotsResponse
+	(*DeleteSnapshotRequest)(nil),       // 28: tierkv.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),      // 29: tierkv.v1.DeleteSnapshotResponse
+	(*SnapshotGetRequest)(nil),          // 30: tierkv.v1.SnapshotGetRequest
+	(*SnapshotScanRequest)(nil),         // 31: tierkv.v1.SnapshotScanRequest
+	(*Feed)(nil),                        // 32: tierkv.v1.Feed
+	(*FeedConsumer)(nil),                // 33: tierkv.v1.FeedConsumer
+	(*CreateFeedRequest)(nil),           // 34: tierkv.v1.CreateFeedRequest
+	(*CreateFeedResponse)(nil),          // 35: tierkv.v1.CreateFeedResponse
+	(*ListFeedsRequest)(nil),            // 36: tierkv.v1.ListFeedsRequest
+	(*ListFeedsResponse)(nil),           // 37: tierkv.v1.ListFeedsResponse
+	(*DeleteFeedRequest)(nil),           // 38: tierkv.v1.DeleteFeedRequest
+	(*DeleteFeedResponse)(nil),          // 39: tierkv.v1.DeleteFeedResponse
+	(*ReadFeedRequest)(nil),             // 40: tierkv.v1.ReadFeedRequest
+	(*ReadFeedResponse)(nil),            // 41: tierkv.v1.ReadFeedResponse
+	(*Change)(nil),                      // 42: tierkv.v1.Change
 }
 var file_tierkv_v1_tierkv_proto_depIdxs = []int32{
-	1,  // 0: tierkv.v1.PutRequest.condition:type_name -> tierkv.v1.Condition
-	1,  // 1: tierkv.v1.DeleteRequest.condition:type_name -> tierkv.v1.Condition
-	9,  // 2: tierkv.v1.ScanResponse.entries:type_name -> tierkv.v1.Entry
-	11, // 3: tierkv.v1.BatchGetResponse.results:type_name -> tierkv.v1.Result
-	4,  // 4: tierkv.v1.Write.put:type_name -> tierkv.v1.PutRequest
-	6,  // 5: tierkv.v1.Write.delete:type_name -> tierkv.v1.DeleteRequest
-	14, // 6: tierkv.v1.BatchWriteRequest.writes:type_name -> tierkv.v1.Write
-	11, // 7: tierkv.v1.BatchWriteResponse.results:type_name -> tierkv.v1.Result
-	2,  // 8: tierkv.v1.KV.Get:input_type -> tierkv.v1.GetRequest
-	4,  // 9: tierkv.v1.KV.Put:input_type -> tierkv.v1.PutRequest
-	6,  // 10: tierkv.v1.KV.Delete:input_type -> tierkv.v1.DeleteRequest
-	8,  // 11: tierkv.v1.KV.Scan:input_type -> tierkv.v1.ScanRequest
-	12, // 12: tierkv.v1.KV.BatchGet:input_type -> tierkv.v1.BatchGetRequest
-	15, // 13: tierkv.v1.KV.BatchWrite:input_type -> tierkv.v1.BatchWriteRequest
-	17, // 14: tierkv.v1.KV.DeleteRange:input_type -> tierkv.v1.DeleteRangeRequest
-	0,  // 15: tierkv.v1.Batch.Exchange:input_type -> tierkv.v1.Frame
-	3,  // 16: tierkv.v1.KV.Get:output_type -> tierkv.v1.GetResponse
-	5,  // 17: tierkv.v1.KV.Put:output_type -> tierkv.v1.PutResponse
-	7,  // 18: tierkv.v1.KV.Delete:output_type -> tierkv.v1.DeleteResponse
-	10, // 19: tierkv.v1.KV.Scan:output_type -> tierkv.v1.ScanResponse
-	13, // 20: tierkv.v1.KV.BatchGet:output_type -> tierkv.v1.BatchGetResponse
-	16, // 21: tierkv.v1.KV.BatchWrite:output_type -> tierkv.v1.BatchWriteResponse
-	18, // 22: tierkv.v1.KV.DeleteRange:output_type -> tierkv.v1.DeleteRangeResponse
-	0,  // 23: tierkv.v1.Batch.Exchange:output_type -> tierkv.v1.Frame
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	2,  // 0: tierkv.v1.PutRequest.condition:type_name -> tierkv.v1.Condition
+	2,  // 1: tierkv.v1.DeleteRequest.condition:type_name -> tierkv.v1.Condition
+	10, // 2: tierkv.v1.ScanResponse.entries:type_name -> tierkv.v1.Entry
+	12, // 3: tierkv.v1.BatchGetResponse.results:type_name -> tierkv.v1.Result
+	5,  // 4: tierkv.v1.Write.put:type_name -> tierkv.v1.PutRequest
+	7,  // 5: tierkv.v1.Write.delete:type_name -> tierkv.v1.DeleteRequest
+	15, // 6: tierkv.v1.BatchWriteRequest.writes:type_name -> tierkv.v1.Write
+	12, // 7: tierkv.v1.BatchWriteResponse.results:type_name -> tierkv.v1.Result
+	15, // 8: tierkv.v1.WriteAtomicallyRequest.writes:type_name -> tierkv.v1.Write
+	18, // 9: tierkv.v1.BatchWriteAtomicallyRequest.atomic_writes:type_name -> tierkv.v1.WriteAtomicallyRequest
+	23, // 10: tierkv.v1.CreateSnapshotResponse.snapshot:type_name -> tierkv.v1.Snapshot
+	23, // 11: tierkv.v1.ListSnapshotsResponse.snapshots:type_name -> tierkv.v1.Snapshot
+	9,  // 12: tierkv.v1.SnapshotScanRequest.scan:type_name -> tierkv.v1.ScanRequest
+	33, // 13: tierkv.v1.Feed.consumers:type_name -> tierkv.v1.FeedConsumer
+	32, // 14: tierkv.v1.ListFeedsResponse.feeds:type_name -> tierkv.v1.Feed
+	42, // 15: tierkv.v1.ReadFeedResponse.changes:type_name -> tierkv.v1.Change
+	0,  // 16: tierkv.v1.Change.kind:type_name -> tierkv.v1.Change.Kind
+	3,  // 17: tierkv.v1.KV.Get:input_type -> tierkv.v1.GetRequest
+	5,  // 18: tierkv.v1.KV.Put:input_type -> tierkv.v1.PutRequest
+	7,  // 19: tierkv.v1.KV.Delete:input_type -> tierkv.v1.DeleteRequest
+	9,  // 20: tierkv.v1.KV.Scan:input_type -> tierkv.v1.ScanRequest
+	13, // 21: tierkv.v1.KV.BatchGet:input_type -> tierkv.v1.BatchGetRequest
+	16, // 22: tierkv.v1.KV.BatchWrite:input_type -> tierkv.v1.BatchWriteRequest
+	18, // 23: tierkv.v1.KV.WriteAtomically:input_type -> tierkv.v1.WriteAtomicallyRequest
+	20, // 24: tierkv.v1.KV.BatchWriteAtomically:input_type -> tierkv.v1.BatchWriteAtomicallyRequest
+	21, // 25: tierkv.v1.KV.DeleteRange:input_type -> tierkv.v1.DeleteRangeRequest
+	24, // 26: tierkv.v1.KV.CreateSnapshot:input_type -> tierkv.v1.CreateSnapshotRequest
+	26, // 27: tierkv.v1.KV.ListSnapshots:input_type -> tierkv.v1.ListSnapshotsRequest
+	28, // 28: tierkv.v1.KV.DeleteSnapshot:input_type -> tierkv.v1.DeleteSnapshotRequest
+	30, // 29: tierkv.v1.KV.SnapshotGet:input_type -> tierkv.v1.SnapshotGetRequest
+	31, // 30: tierkv.v1.KV.SnapshotScan:input_type -> tierkv.v1.SnapshotScanRequest
+	34, // 31: tierkv.v1.KV.CreateFeed:input_type -> tierkv.v1.CreateFeedRequest
+	36, // 32: tierkv.v1.KV.ListFeeds:input_type -> tierkv.v1.ListFeedsRequest
+	38, // 33: tierkv.v1.KV.DeleteFeed:input_type -> tierkv.v1.DeleteFeedRequest
+	40, // 34: tierkv.v1.KV.ReadFeed:input_type -> tierkv.v1.ReadFeedRequest
+	1,  // 35: tierkv.v1.Batch.Exchange:input_type -> tierkv.v1.Frame
+	4,  // 36: tierkv.v1.KV.Get:output_type -> tierkv.v1.GetResponse
+	6,  // 37: tierkv.v1.KV.Put:output_type -> tierkv.v1.PutResponse
+	8,  // 38: tierkv.v1.KV.Delete:output_type -> tierkv.v1.DeleteResponse
+	11, // 39: tierkv.v1.KV.Scan:output_type -> tierkv.v1.ScanResponse
+	14, // 40: tierkv.v1.KV.BatchGet:output_type -> tierkv.v1.BatchGetResponse
+	17, // 41: tierkv.v1.KV.BatchWrite:output_type -> tierkv.v1.BatchWriteResponse
+	19, // 42: tierkv.v1.KV.WriteAtomically:output_type -> tierkv.v1.WriteAtomicallyResponse
+	17, // 43: tierkv.v1.KV.BatchWriteAtomically:output_type -> tierkv.v1.BatchWriteResponse
+	22, // 44: tierkv.v1.KV.DeleteRange:output_type -> tierkv.v1.DeleteRangeResponse
+	25, // 45: tierkv.v1.KV.CreateSnapshot:output_type -> tierkv.v1.CreateSnapshotResponse
+	27, // 46: tierkv.v1.KV.ListSnapshots:output_type -> tierkv.v1.ListSnapshotsResponse
+	29, // 47: tierkv.v1.KV.DeleteSnapshot:output_type -> tierkv.v1.DeleteSnapshotResponse
+	4,  // 48: tierkv.v1.KV.SnapshotGet:output_type -> tierkv.v1.GetResponse
+	11, // 49: tierkv.v1.KV.SnapshotScan:output_type -> tierkv.v1.ScanResponse
+	35, // 50: tierkv.v1.KV.CreateFeed:output_type -> tierkv.v1.CreateFeedResponse
+	37, // 51: tierkv.v1.KV.ListFeeds:output_type -> tierkv.v1.ListFeedsResponse
+	39, // 52: tierkv.v1.KV.DeleteFeed:output_type -> tierkv.v1.DeleteFeedResponse
+	41, // 53: tierkv.v1.KV.ReadFeed:output_type -> tierkv.v1.ReadFeedResponse
+	1,  // 54: tierkv.v1.Batch.Exchange:output_type -> tierkv.v1.Frame
+	36, // [36:55] is the sub-list for method output_type
+	17, // [17:36] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tierkv_v1_tierkv_proto_init() }
@@ -1182,6 +2733,7 @@ func file_tierkv_v1_tierkv_proto_init() {
 	file_tierkv_v1_tierkv_proto_msgTypes[1].OneofWrappers = []any{
 		(*Condition_Exists)(nil),
 		(*Condition_Equals)(nil),
+		(*Condition_Newer)(nil),
 	}
 	file_tierkv_v1_tierkv_proto_msgTypes[14].OneofWrappers = []any{
 		(*Write_Put)(nil),
@@ -1192,13 +2744,14 @@ func file_tierkv_v1_tierkv_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tierkv_v1_tierkv_proto_rawDesc), len(file_tierkv_v1_tierkv_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   19,
+			NumEnums:      1,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
 		GoTypes:           file_tierkv_v1_tierkv_proto_goTypes,
 		DependencyIndexes: file_tierkv_v1_tierkv_proto_depIdxs,
+		EnumInfos:         file_tierkv_v1_tierkv_proto_enumTypes,
 		MessageInfos:      file_tierkv_v1_tierkv_proto_msgTypes,
 	}.Build()
 	File_tierkv_v1_tierkv_proto = out.File

@@ -19,13 +19,24 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	KV_Get_FullMethodName         = "/tierkv.v1.KV/Get"
-	KV_Put_FullMethodName         = "/tierkv.v1.KV/Put"
-	KV_Delete_FullMethodName      = "/tierkv.v1.KV/Delete"
-	KV_Scan_FullMethodName        = "/tierkv.v1.KV/Scan"
-	KV_BatchGet_FullMethodName    = "/tierkv.v1.KV/BatchGet"
-	KV_BatchWrite_FullMethodName  = "/tierkv.v1.KV/BatchWrite"
-	KV_DeleteRange_FullMethodName = "/tierkv.v1.KV/DeleteRange"
+	KV_Get_FullMethodName                  = "/tierkv.v1.KV/Get"
+	KV_Put_FullMethodName                  = "/tierkv.v1.KV/Put"
+	KV_Delete_FullMethodName               = "/tierkv.v1.KV/Delete"
+	KV_Scan_FullMethodName                 = "/tierkv.v1.KV/Scan"
+	KV_BatchGet_FullMethodName             = "/tierkv.v1.KV/BatchGet"
+	KV_BatchWrite_FullMethodName           = "/tierkv.v1.KV/BatchWrite"
+	KV_WriteAtomically_FullMethodName      = "/tierkv.v1.KV/WriteAtomically"
+	KV_BatchWriteAtomically_FullMethodName = "/tierkv.v1.KV/BatchWriteAtomically"
+	KV_DeleteRange_FullMethodName          = "/tierkv.v1.KV/DeleteRange"
+	KV_CreateSnapshot_FullMethodName       = "/tierkv.v1.KV/CreateSnapshot"
+	KV_ListSnapshots_FullMethodName        = "/tierkv.v1.KV/ListSnapshots"
+	KV_DeleteSnapshot_FullMethodName       = "/tierkv.v1.KV/DeleteSnapshot"
+	KV_SnapshotGet_FullMethodName          = "/tierkv.v1.KV/SnapshotGet"
+	KV_SnapshotScan_FullMethodName         = "/tierkv.v1.KV/SnapshotScan"
+	KV_CreateFeed_FullMethodName           = "/tierkv.v1.KV/CreateFeed"
+	KV_ListFeeds_FullMethodName            = "/tierkv.v1.KV/ListFeeds"
+	KV_DeleteFeed_FullMethodName           = "/tierkv.v1.KV/DeleteFeed"
+	KV_ReadFeed_FullMethodName             = "/tierkv.v1.KV/ReadFeed"
 )
 
 // KVClient is the client API for KV service.
@@ -50,9 +61,33 @@ type KVClient interface {
 	// BatchGet reads keys concurrently; it is not a snapshot. The call fails only if the batch is invalid or denied.
 	BatchGet(ctx context.Context, in *BatchGetRequest, opts ...grpc.CallOption) (*BatchGetResponse, error)
 	// BatchWrite applies writes of distinct keys concurrently; it is not atomic. An invalid batch fails as a whole, without effect.
+	// Only puts with the same `newer` condition may share a key.
 	BatchWrite(ctx context.Context, in *BatchWriteRequest, opts ...grpc.CallOption) (*BatchWriteResponse, error)
+	// WriteAtomically applies the writes of one key group in order, together or not at all. A put whose `newer` condition
+	// does not hold is skipped. If any other condition does not hold, the call fails with FAILED_PRECONDITION.
+	WriteAtomically(ctx context.Context, in *WriteAtomicallyRequest, opts ...grpc.CallOption) (*WriteAtomicallyResponse, error)
+	// BatchWriteAtomically runs atomic writes concurrently, each by itself. An invalid batch fails as a whole, without effect.
+	BatchWriteAtomically(ctx context.Context, in *BatchWriteAtomicallyRequest, opts ...grpc.CallOption) (*BatchWriteResponse, error)
 	// DeleteRange removes the keys of a span, atomically within each range. If it fails after erasing some ranges, the code is UNKNOWN.
 	DeleteRange(ctx context.Context, in *DeleteRangeRequest, opts ...grpc.CallOption) (*DeleteRangeResponse, error)
+	// CreateSnapshot records one instant of the call. It uploads the backlog, so it may need a long deadline.
+	CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*CreateSnapshotResponse, error)
+	ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
+	// DeleteSnapshot fails with NOT_FOUND if no snapshot has the name.
+	DeleteSnapshot(ctx context.Context, in *DeleteSnapshotRequest, opts ...grpc.CallOption) (*DeleteSnapshotResponse, error)
+	// SnapshotGet is Get at a snapshot's instant. An unknown snapshot, or a key outside its prefix, is INVALID_ARGUMENT.
+	// It is a method, and no field of GetRequest, because a node of an older release ignores an unknown field.
+	SnapshotGet(ctx context.Context, in *SnapshotGetRequest, opts ...grpc.CallOption) (*GetResponse, error)
+	// SnapshotScan is Scan at a snapshot's instant, with the errors of SnapshotGet.
+	SnapshotScan(ctx context.Context, in *SnapshotScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
+	// Returns once every later change under the prefix will be recorded. Repeating it finishes an interrupted call.
+	CreateFeed(ctx context.Context, in *CreateFeedRequest, opts ...grpc.CallOption) (*CreateFeedResponse, error)
+	ListFeeds(ctx context.Context, in *ListFeedsRequest, opts ...grpc.CallOption) (*ListFeedsResponse, error)
+	// An unknown name is NOT_FOUND.
+	DeleteFeed(ctx context.Context, in *DeleteFeedRequest, opts ...grpc.CallOption) (*DeleteFeedResponse, error)
+	// Streams every change after the cursor, in order for each key. OUT_OF_RANGE means that some no longer exist.
+	// After UNAVAILABLE, call any node with the last cursor.
+	ReadFeed(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadFeedResponse], error)
 }
 
 type kVClient struct {
@@ -123,6 +158,26 @@ func (c *kVClient) BatchWrite(ctx context.Context, in *BatchWriteRequest, opts .
 	return out, nil
 }
 
+func (c *kVClient) WriteAtomically(ctx context.Context, in *WriteAtomicallyRequest, opts ...grpc.CallOption) (*WriteAtomicallyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteAtomicallyResponse)
+	err := c.cc.Invoke(ctx, KV_WriteAtomically_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) BatchWriteAtomically(ctx context.Context, in *BatchWriteAtomicallyRequest, opts ...grpc.CallOption) (*BatchWriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BatchWriteResponse)
+	err := c.cc.Invoke(ctx, KV_BatchWriteAtomically_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *kVClient) DeleteRange(ctx context.Context, in *DeleteRangeRequest, opts ...grpc.CallOption) (*DeleteRangeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DeleteRangeResponse)
@@ -132,6 +187,105 @@ func (c *kVClient) DeleteRange(ctx context.Context, in *DeleteRangeRequest, opts
 	}
 	return out, nil
 }
+
+func (c *kVClient) CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*CreateSnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CreateSnapshotResponse)
+	err := c.cc.Invoke(ctx, KV_CreateSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSnapshotsResponse)
+	err := c.cc.Invoke(ctx, KV_ListSnapshots_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) DeleteSnapshot(ctx context.Context, in *DeleteSnapshotRequest, opts ...grpc.CallOption) (*DeleteSnapshotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteSnapshotResponse)
+	err := c.cc.Invoke(ctx, KV_DeleteSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) SnapshotGet(ctx context.Context, in *SnapshotGetRequest, opts ...grpc.CallOption) (*GetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetResponse)
+	err := c.cc.Invoke(ctx, KV_SnapshotGet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) SnapshotScan(ctx context.Context, in *SnapshotScanRequest, opts ...grpc.CallOption) (*ScanResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ScanResponse)
+	err := c.cc.Invoke(ctx, KV_SnapshotScan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) CreateFeed(ctx context.Context, in *CreateFeedRequest, opts ...grpc.CallOption) (*CreateFeedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CreateFeedResponse)
+	err := c.cc.Invoke(ctx, KV_CreateFeed_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) ListFeeds(ctx context.Context, in *ListFeedsRequest, opts ...grpc.CallOption) (*ListFeedsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListFeedsResponse)
+	err := c.cc.Invoke(ctx, KV_ListFeeds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) DeleteFeed(ctx context.Context, in *DeleteFeedRequest, opts ...grpc.CallOption) (*DeleteFeedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteFeedResponse)
+	err := c.cc.Invoke(ctx, KV_DeleteFeed_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *kVClient) ReadFeed(ctx context.Context, in *ReadFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadFeedResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &KV_ServiceDesc.Streams[0], KV_ReadFeed_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadFeedRequest, ReadFeedResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type KV_ReadFeedClient = grpc.ServerStreamingClient[ReadFeedResponse]
 
 // KVServer is the server API for KV service.
 // All implementations must embed UnimplementedKVServer
@@ -155,9 +309,33 @@ type KVServer interface {
 	// BatchGet reads keys concurrently; it is not a snapshot. The call fails only if the batch is invalid or denied.
 	BatchGet(context.Context, *BatchGetRequest) (*BatchGetResponse, error)
 	// BatchWrite applies writes of distinct keys concurrently; it is not atomic. An invalid batch fails as a whole, without effect.
+	// Only puts with the same `newer` condition may share a key.
 	BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteResponse, error)
+	// WriteAtomically applies the writes of one key group in order, together or not at all. A put whose `newer` condition
+	// does not hold is skipped. If any other condition does not hold, the call fails with FAILED_PRECONDITION.
+	WriteAtomically(context.Context, *WriteAtomicallyRequest) (*WriteAtomicallyResponse, error)
+	// BatchWriteAtomically runs atomic writes concurrently, each by itself. An invalid batch fails as a whole, without effect.
+	BatchWriteAtomically(context.Context, *BatchWriteAtomicallyRequest) (*BatchWriteResponse, error)
 	// DeleteRange removes the keys of a span, atomically within each range. If it fails after erasing some ranges, the code is UNKNOWN.
 	DeleteRange(context.Context, *DeleteRangeRequest) (*DeleteRangeResponse, error)
+	// CreateSnapshot records one instant of the call. It uploads the backlog, so it may need a long deadline.
+	CreateSnapshot(context.Context, *CreateSnapshotRequest) (*CreateSnapshotResponse, error)
+	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
+	// DeleteSnapshot fails with NOT_FOUND if no snapshot has the name.
+	DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error)
+	// SnapshotGet is Get at a snapshot's instant. An unknown snapshot, or a key outside its prefix, is INVALID_ARGUMENT.
+	// It is a method, and no field of GetRequest, because a node of an older release ignores an unknown field.
+	SnapshotGet(context.Context, *SnapshotGetRequest) (*GetResponse, error)
+	// SnapshotScan is Scan at a snapshot's instant, with the errors of SnapshotGet.
+	SnapshotScan(context.Context, *SnapshotScanRequest) (*ScanResponse, error)
+	// Returns once every later change under the prefix will be recorded. Repeating it finishes an interrupted call.
+	CreateFeed(context.Context, *CreateFeedRequest) (*CreateFeedResponse, error)
+	ListFeeds(context.Context, *ListFeedsRequest) (*ListFeedsResponse, error)
+	// An unknown name is NOT_FOUND.
+	DeleteFeed(context.Context, *DeleteFeedRequest) (*DeleteFeedResponse, error)
+	// Streams every change after the cursor, in order for each key. OUT_OF_RANGE means that some no longer exist.
+	// After UNAVAILABLE, call any node with the last cursor.
+	ReadFeed(*ReadFeedRequest, grpc.ServerStreamingServer[ReadFeedResponse]) error
 	mustEmbedUnimplementedKVServer()
 }
 
@@ -186,8 +364,41 @@ func (UnimplementedKVServer) BatchGet(context.Context, *BatchGetRequest) (*Batch
 func (UnimplementedKVServer) BatchWrite(context.Context, *BatchWriteRequest) (*BatchWriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method BatchWrite not implemented")
 }
+func (UnimplementedKVServer) WriteAtomically(context.Context, *WriteAtomicallyRequest) (*WriteAtomicallyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method WriteAtomically not implemented")
+}
+func (UnimplementedKVServer) BatchWriteAtomically(context.Context, *BatchWriteAtomicallyRequest) (*BatchWriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method BatchWriteAtomically not implemented")
+}
 func (UnimplementedKVServer) DeleteRange(context.Context, *DeleteRangeRequest) (*DeleteRangeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteRange not implemented")
+}
+func (UnimplementedKVServer) CreateSnapshot(context.Context, *CreateSnapshotRequest) (*CreateSnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateSnapshot not implemented")
+}
+func (UnimplementedKVServer) ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSnapshots not implemented")
+}
+func (UnimplementedKVServer) DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteSnapshot not implemented")
+}
+func (UnimplementedKVServer) SnapshotGet(context.Context, *SnapshotGetRequest) (*GetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SnapshotGet not implemented")
+}
+func (UnimplementedKVServer) SnapshotScan(context.Context, *SnapshotScanRequest) (*ScanResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SnapshotScan not implemented")
+}
+func (UnimplementedKVServer) CreateFeed(context.Context, *CreateFeedRequest) (*CreateFeedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateFeed not implemented")
+}
+func (UnimplementedKVServer) ListFeeds(context.Context, *ListFeedsRequest) (*ListFeedsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListFeeds not implemented")
+}
+func (UnimplementedKVServer) DeleteFeed(context.Context, *DeleteFeedRequest) (*DeleteFeedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteFeed not implemented")
+}
+func (UnimplementedKVServer) ReadFeed(*ReadFeedRequest, grpc.ServerStreamingServer[ReadFeedResponse]) error {
+	return status.Error(codes.Unimplemented, "method ReadFeed not implemented")
 }
 func (UnimplementedKVServer) mustEmbedUnimplementedKVServer() {}
 func (UnimplementedKVServer) testEmbeddedByValue()            {}
@@ -318,6 +529,42 @@ func _KV_BatchWrite_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KV_WriteAtomically_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WriteAtomicallyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).WriteAtomically(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_WriteAtomically_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).WriteAtomically(ctx, req.(*WriteAtomicallyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_BatchWriteAtomically_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BatchWriteAtomicallyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).BatchWriteAtomically(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_BatchWriteAtomically_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).BatchWriteAtomically(ctx, req.(*BatchWriteAtomicallyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _KV_DeleteRange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DeleteRangeRequest)
 	if err := dec(in); err != nil {
@@ -335,6 +582,161 @@ func _KV_DeleteRange_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _KV_CreateSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).CreateSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_CreateSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).CreateSnapshot(ctx, req.(*CreateSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_ListSnapshots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSnapshotsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).ListSnapshots(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_ListSnapshots_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).ListSnapshots(ctx, req.(*ListSnapshotsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_DeleteSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).DeleteSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_DeleteSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).DeleteSnapshot(ctx, req.(*DeleteSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_SnapshotGet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SnapshotGetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).SnapshotGet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_SnapshotGet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).SnapshotGet(ctx, req.(*SnapshotGetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_SnapshotScan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SnapshotScanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).SnapshotScan(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_SnapshotScan_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).SnapshotScan(ctx, req.(*SnapshotScanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_CreateFeed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateFeedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).CreateFeed(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_CreateFeed_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).CreateFeed(ctx, req.(*CreateFeedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_ListFeeds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListFeedsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).ListFeeds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_ListFeeds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).ListFeeds(ctx, req.(*ListFeedsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_DeleteFeed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteFeedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KVServer).DeleteFeed(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KV_DeleteFeed_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KVServer).DeleteFeed(ctx, req.(*DeleteFeedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KV_ReadFeed_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadFeedRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(KVServer).ReadFeed(m, &grpc.GenericServerStream[ReadFeedRequest, ReadFeedResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type KV_ReadFeedServer = grpc.ServerStreamingServer[ReadFeedResponse]
 
 // KV_ServiceDesc is the grpc.ServiceDesc for KV service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -368,11 +770,57 @@ var KV_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _KV_BatchWrite_Handler,
 		},
 		{
+			MethodName: "WriteAtomically",
+			Handler:    _KV_WriteAtomically_Handler,
+		},
+		{
+			MethodName: "BatchWriteAtomically",
+			Handler:    _KV_BatchWriteAtomically_Handler,
+		},
+		{
 			MethodName: "DeleteRange",
 			Handler:    _KV_DeleteRange_Handler,
 		},
+		{
+			MethodName: "CreateSnapshot",
+			Handler:    _KV_CreateSnapshot_Handler,
+		},
+		{
+			MethodName: "ListSnapshots",
+			Handler:    _KV_ListSnapshots_Handler,
+		},
+		{
+			MethodName: "DeleteSnapshot",
+			Handler:    _KV_DeleteSnapshot_Handler,
+		},
+		{
+			MethodName: "SnapshotGet",
+			Handler:    _KV_SnapshotGet_Handler,
+		},
+		{
+			MethodName: "SnapshotScan",
+			Handler:    _KV_SnapshotScan_Handler,
+		},
+		{
+			MethodName: "CreateFeed",
+			Handler:    _KV_CreateFeed_Handler,
+		},
+		{
+			MethodName: "ListFeeds",
+			Handler:    _KV_ListFeeds_Handler,
+		},
+		{
+			MethodName: "DeleteFeed",
+			Handler:    _KV_DeleteFeed_Handler,
+		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "ReadFeed",
+			Handler:       _KV_ReadFeed_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "tierkv/v1/tierkv.proto",
 }
 

@@ -10,8 +10,8 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
 )
 
 const testMemoryLimit = 128 << 20

@@ -3,7 +3,8 @@ package pipeline
 import (
 	"slices"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 // KeySet holds single keys and spans. The zero value is empty, and a nil set stays empty.
@@ -12,17 +13,29 @@ type KeySet struct {
 	spans []keyspace.Span
 }
 
-func (k *KeySet) containsKey(key []byte) bool {
-	return k != nil && (k.keys[keyspace.Key(key)] || slices.ContainsFunc(k.spans, func(span keyspace.Span) bool { return span.Contains(key) }))
+func (k *KeySet) containsAnyKey(write *kv.Request) bool {
+	if k == nil || len(k.keys)+len(k.spans) == 0 {
+		return false
+	}
+	cursor := write.OpenMutations()
+	for cursor.Next() {
+		if k.keys[keyspace.Key(cursor.Key)] || slices.ContainsFunc(k.spans, func(span keyspace.Span) bool { return span.Contains(cursor.Key) }) {
+			return true
+		}
+	}
+	return false
 }
 
-func (k *KeySet) addKey(key []byte) {
+func (k *KeySet) addKeys(write *kv.Request) {
 	if k == nil {
 		return
 	} else if k.keys == nil {
 		k.keys = map[keyspace.Key]bool{}
 	}
-	k.keys[keyspace.Key(key)] = true
+	cursor := write.OpenMutations()
+	for cursor.Next() {
+		k.keys[keyspace.Key(cursor.Key)] = true
+	}
 }
 
 // AddSpan adds all keys of span. The set must not be nil.

@@ -4,8 +4,8 @@ import (
 	"container/heap"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 // laneKind says what an attempt of a read may wait for. Each lane has its own window, so a read never waits for one

@@ -4,8 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/scanpage"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
 )
 
 const (
@@ -32,8 +33,12 @@ func (p *Pipeline) recordValueSize(s *Step) {
 	if s.index >= c.limitIndex {
 		s.Response = p.options.OversizeResponse
 	}
-	c.valuesSize += (len(s.Response.Value) - s.keptSize) * s.copyCount
-	for s.keptSize = len(s.Response.Value); c.valuesSize > p.options.MaxValuesSize; {
+	size := len(s.Response.Value)
+	if s.Request.Kind == kv.KindScan {
+		size = scanpage.GetDecodedSize(s.Response.Value)
+	}
+	c.valuesSize += (size - s.keptSize) * s.copyCount
+	for s.keptSize = size; c.valuesSize > p.options.MaxValuesSize; {
 		c.limitIndex--
 		excluded := c.steps[c.limitIndex]
 		c.valuesSize -= excluded.source.keptSize

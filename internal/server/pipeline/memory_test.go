@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 func TestBatchesThatWaitForAColdKeyDoNotBlockOtherReads(t *testing.T) {

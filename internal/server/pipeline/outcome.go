@@ -5,8 +5,8 @@ import (
 	"container/heap"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 // maxClonedSize is the size up to which a value is copied out of its frame, which also holds values that are dropped.
@@ -47,7 +47,7 @@ func (completer *stepCompleter) CompleteOperation(*router.Operation) {
 	s.ValueSize = len(s.Response.Value)
 	if s.Request.Kind.IsWrite() {
 		if p.leaveWriteWindow(s); s.Response.Status == kv.StatusUnknown {
-			p.options.UnknownKeys.addKey(s.Request.Key)
+			p.options.UnknownKeys.addKeys(&s.Request)
 		}
 	} else {
 		p.leaveLane(s)
@@ -58,9 +58,12 @@ func (completer *stepCompleter) CompleteOperation(*router.Operation) {
 			s.Response = *denial
 		}
 	}
-	if p.deferRead(s) {
+	if !s.Request.Kind.IsWrite() && p.deferRead(s) {
 		p.notifyRun()
 		return
+	}
+	if s.Request.Kind.IsWrite() && (s.Response.Status == kv.StatusRetry || s.Response.Status == kv.StatusUnknown) {
+		p.hasTimedOut = true
 	}
 	if p.options.IsReadFailureShared && !s.Request.Kind.IsWrite() && s.Response.Status == kv.StatusRetry && s.index < s.command.limitIndex {
 		// Unlike StatusRetry, this status does not extend to the later steps of the keys that are skipped.
@@ -70,7 +73,7 @@ func (completer *stepCompleter) CompleteOperation(*router.Operation) {
 		s.Response.Value = bytes.Clone(s.Response.Value)
 	}
 	p.acceptResponse(s)
-	if len(p.ready) > 0 || p.hasDeferredSteps() || p.commands[p.headIndex].pendingCount == 0 {
+	if len(p.ready) > 0 || p.mayAdmitWrites(s.command) || p.hasDeferredSteps() || p.commands[p.headIndex].pendingCount == 0 {
 		p.notifyRun()
 	}
 }
@@ -89,6 +92,7 @@ func (p *Pipeline) acceptResponse(s *Step) {
 	}
 	if !c.keepsValues {
 		s.Response.Value = nil
+		s.applyProbedSize()
 	}
 	c.pendingCount--
 	p.recordValueSize(s)

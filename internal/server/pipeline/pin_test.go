@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 func TestPinnedValuesAreBoundedAndNeverDropped(t *testing.T) {

@@ -3,6 +3,7 @@
 // A command has one step for each key. A step waits only for the earlier steps of its key, so each has its own outcome.
 // A value for which there is no memory is dropped and read again, so the later steps of its key wait until it is pinned or delivered.
 // A read that would wait for its range or the bucket moves to a lane with its own window, so it delays no other.
+// With an Output, a write also waits until that has space for the replies of all earlier commands.
 package pipeline
 
 import (
@@ -14,9 +15,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/responsebudget"
-	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 // maxPooledStepCount keeps the steps of a very long command out of the pool.
@@ -51,6 +52,8 @@ type Options struct {
 	// Deliver gets the steps of each command in order. Flush is called when the next command is slow.
 	Deliver func(steps []*Step)
 	Flush   func()
+	// Output, if set, receives the replies that Deliver writes.
+	Output Output
 
 	// skipsLaterLanes fails the reads that would wait.
 	skipsLaterLanes bool
@@ -71,6 +74,8 @@ type Step struct {
 	router.Operation
 	// ValueSize is set even if the command keeps no values.
 	ValueSize int
+	// OmitsMessage is set in the first step of a command if Output has space only for the code of its failure.
+	OmitsMessage bool
 
 	command *command
 	index   int
@@ -94,6 +99,10 @@ type Step struct {
 	isLastAttempt bool
 	// isPinned is set once the value is covered by PinBudget, and so is never dropped.
 	isPinned bool
+	// expectedSize, if hasExpectedSize is set, is the size of the key's value after the step unless another caller writes it.
+	// With only followsWrite, it covers the key's conditional writes, but not the value that they may leave in place.
+	hasExpectedSize, followsWrite bool
+	expectedSize                  int
 }
 
 type command struct {
@@ -105,6 +114,10 @@ type command struct {
 	// readFailure, if set, is the response of the reads that have not started.
 	readFailure *kv.Response
 	pinnedSize  int
+	// probedReads, in a command of addSizeProbe, has the read whose size each step estimates.
+	probedReads []*Step
+	// literalSize is the sum of AddLiteral, and admittedSize the space that the command has in Output.
+	literalSize, admittedSize int
 	// valuesSize is the known size of the values of the first limitIndex steps.
 	valuesSize, limitIndex int
 	// Of the steps that are their own source, pendingCount are not done, and unattemptedCount of those have had no result.
@@ -129,6 +142,11 @@ type Pipeline struct {
 	timer     *time.Timer
 	// addedReadCount excludes the gets that follow a get of their key.
 	addedReadCount int
+	// unsizedReads is the input of the next addSizeProbe.
+	unsizedReads []*Step
+	// atomicKeys has the hashes of all keys of the atomic writes, and atomicSize their bytes.
+	atomicKeys map[uint64]bool
+	atomicSize int
 
 	// mutex guards the fields below, and the commands and steps during Run.
 	mutex sync.Mutex
@@ -144,7 +162,9 @@ var (
 // New returns an empty Pipeline.
 func New(options Options) *Pipeline {
 	p := pipelines.Get().(*Pipeline)
-	p.options, p.addedReadCount = options, 0
+	p.options, p.addedReadCount, p.unsizedReads = options, 0, nil
+	p.atomicSize = 0
+	clear(p.atomicKeys)
 	return p
 }
 
@@ -162,14 +182,19 @@ func extendSlice[Element any](elements *[]*Element) *Element {
 
 // AddCommand adds a command that sends request for each key. Unless keepsValues is set, its steps have only a ValueSize.
 func (p *Pipeline) AddCommand(request kv.Request, keys [][]byte, keepsValues bool) {
-	c, firstIndex := extendSlice(&p.commands), len(p.steps)
-	*c = command{pipeline: p, index: len(p.commands) - 1, keepsValues: keepsValues, limitIndex: len(keys), reservation: p.options.Reservation}
+	if len(p.unsizedReads) > 0 && request.Kind.IsWrite() {
+		p.addSizeProbe()
+	}
+	if request.Kind == kv.KindAtomic {
+		p.addAtomicKeys(&request)
+	}
+	c, firstIndex := p.appendCommand(len(keys), keepsValues), len(p.steps)
 	for index, key := range keys {
-		s := extendSlice(&p.steps)
-		s.Request, s.command, s.index, s.source = request, c, index, s
+		s := p.appendStep(c, index)
+		s.Request = request
 		s.Request.Key, s.keyHash = key, maphash.Bytes(hashSeed, key)
-		s.Completer = (*stepCompleter)(s)
 		last := p.lastSteps[s.keyHash]
+		s.setExpectedSize(last)
 		isRepeatedGet := last != nil && isSameGet(last, s)
 		if !isRepeatedGet && !request.Kind.IsWrite() {
 			p.addedReadCount++
@@ -179,6 +204,7 @@ func (p *Pipeline) AddCommand(request kv.Request, keys [][]byte, keepsValues boo
 		} else {
 			if p.lastSteps[s.keyHash] = s; last != nil {
 				last.next = s
+				p.recordUnsizedRead(s)
 			} else {
 				p.markReady(s)
 			}
@@ -188,6 +214,21 @@ func (p *Pipeline) AddCommand(request kv.Request, keys [][]byte, keepsValues boo
 	}
 	c.steps, c.unattemptedCount = p.steps[firstIndex:], c.pendingCount
 }
+
+func (p *Pipeline) appendCommand(keyCount int, keepsValues bool) *command {
+	c := extendSlice(&p.commands)
+	*c = command{pipeline: p, index: len(p.commands) - 1, keepsValues: keepsValues, limitIndex: keyCount, reservation: p.options.Reservation}
+	return c
+}
+
+func (p *Pipeline) appendStep(c *command, index int) *Step {
+	s := extendSlice(&p.steps)
+	s.command, s.index, s.source, s.Completer = c, index, s, (*stepCompleter)(s)
+	return s
+}
+
+// AddLiteral counts size bytes that Deliver sends after the reply of the last command.
+func (p *Pipeline) AddLiteral(size int) { p.commands[len(p.commands)-1].literalSize += size }
 
 func isSameGet(x, y *Step) bool {
 	return x.Request.Kind == kv.KindGet && y.Request.Kind == kv.KindGet && bytes.Equal(x.Request.Key, y.Request.Key)

@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/auth"
-	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/server/auth"
 )
 
 const (
@@ -42,6 +42,7 @@ type runState struct {
 	isRestarting bool
 	// hasRetriedQueue is set by retryQueuedReads.
 	hasRetriedQueue bool
+	outputState
 }
 
 // Run delivers every command, or after a stop's grace all up to the last that has started. The others have no effect.
@@ -75,6 +76,7 @@ func (p *Pipeline) Run(ctx context.Context) {
 			break
 		}
 		p.yieldMemory(head)
+		p.releaseHeldWrites()
 		needsMemory := p.startSteps(ctx, deadline, isStopping)
 		switch {
 		case len(p.submitted) > 0:
@@ -83,6 +85,8 @@ func (p *Pipeline) Run(ctx context.Context) {
 		case needsMemory:
 			p.waitForMemory(head, deadline)
 		case head.pendingCount == 0:
+		case p.isHeld(head):
+			p.waitForOutput(head)
 		case p.needsFlush && p.options.Flush != nil:
 			p.needsFlush = false
 			p.runUnlocked(p.options.Flush)
@@ -162,7 +166,7 @@ func (p *Pipeline) startSteps(ctx context.Context, deadline time.Time, isStoppin
 			refusal = &p.options.OversizeResponse
 		case c.readFailure != nil:
 			refusal = c.readFailure
-		case isWrite && p.options.UnknownKeys.containsKey(s.Request.Key):
+		case isWrite && p.options.UnknownKeys.containsAnyKey(&s.Request):
 			refusal = &UnorderedResponse
 		case s.hasResult && !s.isReserved() && (isExpired || c.hasWaitFailed):
 			refusal = &NoMemoryResponse
@@ -170,6 +174,8 @@ func (p *Pipeline) startSteps(ctx context.Context, deadline time.Time, isStoppin
 			refusal = &StoppingResponse
 		case isExpired:
 			refusal = &expiredResponse
+		case isWrite && !p.admitWrite(s):
+			continue
 		case isWrite && p.writeCount >= maxWriteCount, !isWrite && p.isLaneFull(laneFirst):
 			return false
 		case s.hasResult && c.unattemptedCount > 0 && !c.isBackpressured:
@@ -187,7 +193,7 @@ func (p *Pipeline) startSteps(ctx context.Context, deadline time.Time, isStoppin
 			continue
 		}
 		if s.isInWindow = isWrite; isWrite {
-			p.writeCount++
+			p.writeCount, p.lastWriteIndex = p.writeCount+1, max(p.lastWriteIndex, c.index)
 		} else {
 			p.enterLane(s, laneFirst)
 		}
@@ -270,7 +276,9 @@ func (p *Pipeline) deliverCommand(c *command) {
 			s.Response, s.ValueSize = s.source.Response, s.source.ValueSize
 		}
 	}
-	p.runUnlocked(func() { p.options.Deliver(c.steps) })
+	if p.releaseOutput(c); !c.isSizeProbe() {
+		p.runUnlocked(func() { p.options.Deliver(c.steps) })
+	}
 	if p.options.Reservation == nil {
 		p.releaseMemory(c)
 	}

@@ -1,6 +1,6 @@
 package pipeline
 
-import "github.com/curlew-grid/tierkv/internal/rpc"
+import "github.com/curlew-grid/tierkv/internal/routing/rpc"
 
 // Windows bounds a caller's reads in flight by the sizes of its values. It can outlive a pipeline.
 type Windows struct{ hot, bucket window }

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
-	"github.com/curlew-grid/tierkv/internal/testcheck"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
+	"github.com/curlew-grid/tierkv/internal/server/rpctest"
 )
 
 const clientTimeout = 2 * minClientTimeout
@@ -131,7 +131,7 @@ func TestTimeoutDuringPauseIsDetectedDespiteLaterInput(t *testing.T) {
 		closeErr := client.Close()
 		_, readErr := io.ReadAll(accepted)
 		testcheck.RequireNoError(t, firstErr, lastErr, closeErr, readErr)
-		if monitor.recordRead(time.Now()); monitor.checkRequest(&kv.Request{Kind: kv.KindPut}) == nil {
+		if monitor.recordRead(time.Now(), 0); monitor.checkRequest(&kv.Request{Kind: kv.KindPut}) == nil {
 			t.Errorf("the write may start with isTLS %t", isTLS)
 		}
 	}
@@ -150,7 +150,7 @@ func TestResetEndsOnlyWritesThatHaveWaited(t *testing.T) {
 	}
 	// The session was busy since its previous read, so the input may be that old.
 	monitor := abandonmentMonitor{connection: accepted, readAt: time.Now().Add(-clientTimeout)}
-	if monitor.recordRead(time.Now().Add(time.Hour)); monitor.checkRequest(&kv.Request{Kind: kv.KindPut}) == nil {
+	if monitor.recordRead(time.Now().Add(time.Hour), 0); monitor.checkRequest(&kv.Request{Kind: kv.KindPut}) == nil {
 		t.Error("a reset does not end a write that has waited")
 	}
 }
@@ -166,17 +166,6 @@ func TestAcknowledgementAfterEndOfInputIsNoTimeout(t *testing.T) {
 	if time.Sleep(2 * time.Second); hasTimedOut || monitor.hasClientTimedOut(clientTimeout) {
 		t.Error("a client that closed its output at once has timed out")
 	}
-}
-
-func TestKnownIssueUnsentInputHidesClientTimeout(t *testing.T) {
-	client, accepted := openSocketPair(t)
-	testcheck.RequireNoError(t, client.SetWriteDeadline(time.Now().Add(clientTimeout)))
-	for input, err := make([]byte, 1<<20), error(nil); err == nil; {
-		_, err = client.Write(input)
-	}
-	testcheck.RequireNoError(t, client.Close())
-	monitor := abandonmentMonitor{connection: accepted}
-	testcheck.ExpectFailure(t, !monitor.hasClientTimedOut(clientTimeout), "the first writes of a pipeline start although its client has timed out")
 }
 
 func TestKnownIssueLateHalfCloseCountsAsTimeout(t *testing.T) {

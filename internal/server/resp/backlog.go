@@ -22,8 +22,8 @@ const (
 
 const errBacklogFull limitError = "the node's memory for pipelines with unread replies is in use; this command and all later ones were not run"
 
-// writeWithBacklog reads input while the write blocks, since many clients read no reply until they have sent a whole pipeline.
-func (c *limitedConnection) writeWithBacklog(data []byte) (int, error) {
+// sendWithBacklog reads input while send blocks, since many clients read no reply until they have sent a whole pipeline.
+func (c *limitedConnection) sendWithBacklog(send func() error) error {
 	writeContext, endWrite := context.WithCancel(context.Background())
 	isFinished := make(chan struct{})
 	timer := time.AfterFunc(backlogDelay, func() {
@@ -32,21 +32,14 @@ func (c *limitedConnection) writeWithBacklog(data []byte) (int, error) {
 			c.discardDuringWrite(writeContext)
 		}
 	})
-	count, err := c.Conn.Write(data)
+	err := send()
 	if endWrite(); !timer.Stop() {
-		c.blockedWriteEnd = time.Now()
 		_ = c.SetReadDeadline(time.Now())
 		<-isFinished
 		// The timer's function may have cleared the deadline afterwards. The session sets a new one before it next needs input.
 		_ = c.SetReadDeadline(time.Now())
 	}
-	return count, err
-}
-
-// isOutputOverdue reports whether a write has blocked in the last 3/10 of a stop's shutdownTimeout.
-func (c *limitedConnection) isOutputOverdue() bool {
-	stopDeadline := c.getStopDeadline()
-	return !stopDeadline.IsZero() && stopDeadline.Sub(c.blockedWriteEnd) < c.shutdownTimeout*3/10
+	return err
 }
 
 // fillBacklog runs until writeContext ends, a stop's grace is over or the input is refused. It leaves errors to the session's next read, which meets them again.
@@ -182,7 +175,7 @@ func (c *limitedConnection) detectPipelineEnd() {
 
 // canFinishPipeline reports whether a stopping node expects more input in the current pipeline, and may still run it.
 func (c *limitedConnection) canFinishPipeline() bool {
-	hasMoreInput := c.readTimeout != idleTimeout || !c.hasPipelineEnded
+	hasMoreInput := c.readTimeout != idleTimeout && c.readTimeout != pipelineBufferTimeout || !c.hasPipelineEnded
 	return hasMoreInput && !c.hasDiscardedInput && !pipeline.IsStopGraceOver(c.getStopDeadline(), c.shutdownTimeout)
 }
 

@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/curlew-grid/tierkv/internal/responsebudget"
-	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
-	"github.com/curlew-grid/tierkv/internal/sched"
-	"github.com/curlew-grid/tierkv/internal/testcheck"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/server/rpctest"
 )
 
 // startBlockedSession returns an unbuffered connection whose session is writing the reply to a PING.

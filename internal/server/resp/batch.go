@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/auth"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/responsebudget"
-	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/server/auth"
 	"github.com/curlew-grid/tierkv/internal/server/pipeline"
 )
 
@@ -77,8 +77,11 @@ func (b *batch) getOptions() pipeline.Options {
 	return b.Options
 }
 
-// tryAddCommand reports false if there is no memory for the keys now.
+// tryAddCommand reports false if there is no memory for the keys now, or if the batch must run first.
 func (b *batch) tryAddCommand(request kv.Request, keys [][]byte, keepsValues bool) bool {
+	if b.commands != nil && !b.commands.CanAddCommand(&request, keys) {
+		return false
+	}
 	isSingleWrite := len(keys) == 1 && request.Kind.IsWrite()
 	if (!isSingleWrite || request.Condition != kv.ConditionNone) && !b.writes.tryMarkMixed() {
 		return false

@@ -3,11 +3,12 @@ package resp
 import (
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 
 	"github.com/tidwall/redcon"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 const (
@@ -38,6 +39,7 @@ var commands = map[string]command{
 	"DEL":    {1, unbounded, func(s *session, keys [][]byte) { s.addRequests(replyCount, deleteRequest, keys) }},
 	"UNLINK": {1, unbounded, func(s *session, keys [][]byte) { s.addRequests(replyCount, deleteRequest, keys) }},
 	"SET":    {2, unbounded, (*session).addSet},
+	"MSET":   {2, unbounded, (*session).addAtomicSet},
 	"SETNX": {2, 2, func(s *session, arguments [][]byte) {
 		s.addRequests(replyCount, kv.Request{Kind: kv.KindPut, Value: arguments[1], Condition: kv.ConditionAbsent}, arguments[:1])
 	}},
@@ -61,14 +63,14 @@ var commands = map[string]command{
 
 const (
 	noExpiry       = "keys do not expire"
-	noAtomicity    = "writes of several keys are not atomic"
+	noAtomicity    = "only MSET writes several keys atomically"
 	noTransactions = "there are no transactions"
 )
 
 // refusals explains why tierkv cannot keep the guarantee of some common commands.
 var refusals = map[string]string{
 	"SETEX": noExpiry, "PSETEX": noExpiry, "EXPIRE": noExpiry, "PEXPIRE": noExpiry, "EXPIREAT": noExpiry, "GETEX": noExpiry,
-	"MSET": noAtomicity, "MSETNX": noAtomicity, "RENAME": noAtomicity,
+	"MSETNX": noAtomicity, "RENAME": noAtomicity,
 	"MULTI": noTransactions, "EXEC": noTransactions, "DISCARD": noTransactions, "WATCH": noTransactions,
 }
 
@@ -129,7 +131,11 @@ func (s *session) addUnknownCommand(name []byte) {
 	}
 }
 
-func (s *session) addLiteral(literal []byte) { s.replies = append(s.replies, reply{literal: literal}) }
+func (s *session) addLiteral(literal []byte) {
+	if s.replies = append(s.replies, reply{literal: literal}); s.batch.commands != nil {
+		s.batch.commands.AddLiteral(len(literal))
+	}
+}
 
 func (s *session) addOK() { s.addLiteral(redcon.AppendOK(nil)) }
 
@@ -155,6 +161,26 @@ func (s *session) addRequests(kind replyKind, request kv.Request, keys [][]byte)
 	s.addSteps(kind, request, keys)
 }
 
+// addAtomicSet serves MSET, whose keys must be in one key group unless there is only one.
+func (s *session) addAtomicSet(arguments [][]byte) {
+	if len(arguments)%2 != 0 {
+		s.addError("wrong number of arguments for 'mset' command")
+		return
+	} else if len(arguments) == 2 {
+		s.addSet(arguments)
+		return
+	}
+	mutations := make([]kv.Mutation, 0, 4)
+	for ; len(arguments) > 0 && len(mutations) <= kv.MaxAtomicCount; arguments = arguments[2:] {
+		mutations = append(mutations, kv.Mutation{Key: arguments[0], Value: arguments[1]})
+	}
+	if request, err := kv.NewAtomicRequest(nil, mutations); err != nil {
+		s.addError("%v", err)
+	} else {
+		s.addRequests(replyOK, request, [][]byte{request.Key})
+	}
+}
+
 func (s *session) addSet(arguments [][]byte) {
 	request := kv.Request{Kind: kv.KindPut, Value: arguments[1]}
 	for options := arguments[2:]; len(options) > 0; options = options[1:] {
@@ -167,6 +193,16 @@ func (s *session) addSet(arguments [][]byte) {
 		case option == "IFEQ" && isUnconditional && len(options) > 1:
 			options = options[1:]
 			request.Condition, request.Expected = kv.ConditionEquals, options[0]
+		case option == "IFNEWER" && isUnconditional && len(options) > 1:
+			options = options[1:]
+			versionSize, err := strconv.Atoi(string(options[0]))
+			if err == nil {
+				request.Condition, err = kv.NewNewerCondition(versionSize)
+			}
+			if err != nil {
+				s.addError("IFNEWER has the version size %s, expected 1 to %d", quoteArgument(options[0]), kv.MaxVersionSize)
+				return
+			}
 		case option == "KEEPTTL":
 		case option == "EX" || option == "PX" || option == "EXAT" || option == "PXAT":
 			s.addError("SET option %s is not supported: %s", option, noExpiry)

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/responsebudget"
-	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
-	"github.com/curlew-grid/tierkv/internal/testcheck"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/server/rpctest"
 )
 
 // observedWriter calls onWrite before each write.
@@ -82,7 +82,7 @@ func TestCommandWithoutMemoryForItsKeysIsRefusedWithoutEffect(t *testing.T) {
 	}
 }
 
-// isWriteDelayed reports whether a write behind unreadableCount gets starts only after their timeout.
+// isWriteDelayed reports whether a write behind unreadableCount reads without values starts only after their timeout.
 func isWriteDelayed(t *testing.T, unreadableCount int) bool {
 	cluster := rpctest.StartCluster(t)
 	var hasTimedOut, isDelayed bool
@@ -93,7 +93,7 @@ func isWriteDelayed(t *testing.T, unreadableCount int) bool {
 		}
 		call.Complete(serve())
 	})
-	input := "GET " + strings.Join(listKeys("cold", unreadableCount), "\nGET ") + "\nSET hot 1\n"
+	input := "EXISTS " + strings.Join(listKeys("c", unreadableCount), "\nEXISTS ") + "\nSET hot 1\n"
 	runObservedSession(t, cluster, input, 3*time.Second, func(*batch) {
 		if !hasTimedOut {
 			hasTimedOut, isDelayed = true, cluster.GetWriteCount() == 0

@@ -6,10 +6,10 @@ import (
 
 	"github.com/tidwall/redcon"
 
-	"github.com/curlew-grid/tierkv/internal/auth"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/rpc"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
+	"github.com/curlew-grid/tierkv/internal/server/auth"
 	"github.com/curlew-grid/tierkv/internal/server/pipeline"
 )
 
@@ -40,7 +40,8 @@ func (s *session) deleteSpan(prefix, start, end []byte) {
 	if !span.IsEmpty() && !s.authorizeRequest(&kv.Request{Kind: kv.KindDeleteRange, Key: []byte(span.Start), End: []byte(span.End)}) {
 		return
 	}
-	if s.writeReplies() != nil || s.isClosing || pipeline.IsStopGraceOver(s.batch.GetStopDeadline(), s.batch.Timeout) {
+	if s.writeReplies() != nil || s.isClosing || !s.waitForReplySpace() ||
+		pipeline.IsStopGraceOver(s.batch.GetStopDeadline(), s.batch.Timeout) {
 		s.isClosing = true
 		return
 	}
@@ -56,6 +57,11 @@ func (s *session) deleteSpan(prefix, start, end []byte) {
 		return
 	}
 	s.addOK()
+}
+
+// waitForReplySpace reports whether the socket has space for the reply of a write outside a batch.
+func (s *session) waitForReplySpace() bool {
+	return s.batch.Output == nil || s.batch.Output.WaitForSpace() == nil
 }
 
 // executeDeletion runs the part of a range deletion that one range holds.

@@ -12,14 +12,21 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 const (
-	maxConnectionCount = 10_000
+	// maxConnectionCount applies if the memory limit, less nodeMemorySize, has connectionMemorySize for each connection.
+	// That covers its read and write buffers, its stack and its unreserved steps.
+	maxConnectionCount                   = 10_000
+	nodeMemorySize, connectionMemorySize = 64 << 20, 64 << 10
+	// If memory lowers that limit, the connections beyond 1/compactDivisor of it are compact: they have a smaller write buffer and fewer unreserved writes.
+	compactDivisor, compactWriteBufferSize, compactUnreservedCount = 8, 2 << 10, 4
 	// idleTimeout is the longest wait for a command's first byte, and transferTimeout for the rest of it, or for the client to accept a part of a reply.
 	idleTimeout     = 10 * time.Minute
 	transferTimeout = 30 * time.Second
-	// largeBufferBudget bounds the read buffers above pipelineBufferSize of all connections together, as does an eighth of the memory limit.
+	// largeBufferBudget bounds the read buffers above commandReader.getBaseSize of all connections together, as does an eighth of the memory limit.
 	largeBufferBudget = 512 << 20
 	// maxBacklogSize bounds the backlogs of all connections together, as does a sixteenth of the memory limit.
 	maxBacklogSize = 256 << 20
@@ -40,6 +47,9 @@ type limiter interface {
 	reserveBuffer(size int) error
 	// tryReserveBuffer is reserveBuffer for a larger size, without waiting.
 	tryReserveBuffer(size int) bool
+	// tryReservePipelineBuffer reserves pipelineBufferSize bytes of a separate budget, 1/32 of the memory limit.
+	tryReservePipelineBuffer() bool
+	releasePipelineBuffer()
 }
 
 // limitedConnection implements limiter. When ctx ends, its reads end with the current pipeline, its commands get shutdownTimeout, and their replies lingerTimeout more.
@@ -48,6 +58,10 @@ type limitedConnection struct {
 	ctx             context.Context //nolint:containedctx // Read and Write take no context.
 	shutdownTimeout time.Duration
 	budget          *semaphore.Weighted
+	// maxReservedSize, unless zero, is the capacity of budget. A larger buffer takes the overdraft.
+	maxReservedSize int
+	// pipelineBudget is nil if there is no limit.
+	pipelineBudget *semaphore.Weighted
 	// overdraft lets one connection's buffer grow beyond budget. Otherwise each could hold a part of it and wait for more.
 	overdraft    *semaphore.Weighted
 	hasOverdraft bool
@@ -64,8 +78,9 @@ type limitedConnection struct {
 	isInputRefused bool
 	// hasDiscardedInput also covers a stop. detectPipelineEnd sets hasPipelineEnded.
 	hasDiscardedInput, hasPipelineEnded bool
-	// blockedWriteEnd is the end of the last write that took backlogDelay or more.
-	blockedWriteEnd time.Time
+	// freeOutputSize is a lower bound of the free part of getSendCapacity.
+	freeOutputSize  int
+	hasOutputFailed bool
 	reservedSize    int
 	readTimeout     time.Duration
 	stopOnce        sync.Once
@@ -98,21 +113,11 @@ func (c *limitedConnection) interruptTransfers() {
 func (c *limitedConnection) Read(buffer []byte) (int, error) {
 	startTime := time.Now()
 	count, err := c.readInput(buffer)
-	c.abandonment.recordRead(startTime)
+	c.abandonment.recordRead(startTime, count)
 	if errors.Is(err, os.ErrDeadlineExceeded) && c.readTimeout == transferTimeout && c.ctx.Err() == nil {
 		err = limitError(fmt.Sprintf("the command did not arrive within %s", transferTimeout))
 	}
 	return count, err
-}
-
-func (c *limitedConnection) Write(data []byte) (int, error) {
-	if c.ctx.Err() == nil {
-		_ = c.SetWriteDeadline(time.Now().Add(transferTimeout))
-	}
-	if c.backlogBudget == nil || !c.isAuthenticated() {
-		return c.Conn.Write(data)
-	}
-	return c.writeWithBacklog(data)
 }
 
 func (c *limitedConnection) reserveBuffer(size int) error {
@@ -133,7 +138,7 @@ func (c *limitedConnection) reserveBuffer(size int) error {
 	defer cancel()
 	defer c.cancelAfterStopGrace(cancel)()
 	var err error
-	if c.reservedSize > 0 {
+	if c.reservedSize > 0 || size > c.maxReservedSize && c.maxReservedSize > 0 {
 		err = c.overdraft.Acquire(ctx, 1)
 		c.hasOverdraft = err == nil
 	} else if err = c.budget.Acquire(ctx, int64(size)); err == nil {
@@ -153,6 +158,33 @@ func (c *limitedConnection) tryReserveBuffer(size int) bool {
 	return isReserved
 }
 
+func (c *limitedConnection) tryReservePipelineBuffer() bool {
+	return c.pipelineBudget == nil || c.pipelineBudget.TryAcquire(pipelineBufferSize)
+}
+
+func (c *limitedConnection) releasePipelineBuffer() {
+	if c.pipelineBudget != nil {
+		c.pipelineBudget.Release(pipelineBufferSize)
+	}
+}
+
+// getLargeBufferBudget takes a zero memoryLimit for none. The smallest limit admits one largest value, since each later stage copies it.
+func getLargeBufferBudget(memoryLimit int64) int64 {
+	if memoryLimit == 0 {
+		return largeBufferBudget
+	}
+	const minBudget, minMemoryLimit = kv.MaxValueSize * 3 / 2, 128 << 20
+	return max(minBudget, min(minBudget+(memoryLimit-minMemoryLimit)/4, memoryLimit/8, largeBufferBudget))
+}
+
+// getConnectionLimit takes a zero memoryLimit for none.
+func getConnectionLimit(memoryLimit int64) int64 {
+	if memoryLimit == 0 {
+		return maxConnectionCount
+	}
+	return min(max(memoryLimit-nodeMemorySize, memoryLimit/2)/connectionMemorySize, maxConnectionCount)
+}
+
 // discardInput ends the output and then reads until the client closes, for at least lingerTimeout. A closed socket answers
 // input with a reset, which discards replies. So it continues while some are undelivered, and at a stop or after errBacklogFull also while the client sends.
 func (c *limitedConnection) discardInput() {
@@ -170,7 +202,7 @@ func (c *limitedConnection) discardInput() {
 	}
 }
 
-// refuseConnection answers a connection above maxConnectionCount as Redis does.
+// refuseConnection answers a connection above getConnectionLimit as Redis does.
 func refuseConnection(connection net.Conn) {
 	defer connection.Close()
 	_ = connection.SetDeadline(time.Now().Add(lingerTimeout))

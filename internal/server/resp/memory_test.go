@@ -13,13 +13,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/rpc"
-	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
-	"github.com/curlew-grid/tierkv/internal/sched"
-	"github.com/curlew-grid/tierkv/internal/testcheck"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/rpc"
+	"github.com/curlew-grid/tierkv/internal/server/rpctest"
 )
 
 // startLimitedServer returns a function that connects to a server with a memory limit of 128 MiB.
@@ -27,7 +27,7 @@ func startLimitedServer(t *testing.T, cluster *rpctest.Cluster) (connect func() 
 	clusterRouter := router.New(router.Options{Scheduler: sched.NewReal(), Dialer: rpc.Dialer{}, Endpoints: cluster.Addresses, MemoryLimit: 128 << 20})
 	listener, served := rpctest.Listen(t), make(chan error)
 	ctx, stop := context.WithCancel(t.Context())
-	go func() { served <- Serve(ctx, listener, clusterRouter, time.Minute, nil) }()
+	go func() { served <- serveIgnoringPauses(ctx, listener, clusterRouter, time.Minute) }()
 	t.Cleanup(func() {
 		stop()
 		testcheck.RequireNoError(t, <-served)
@@ -197,5 +197,22 @@ func TestPipelinedWritesAreBoundedAndDoNotBlockOthers(t *testing.T) {
 	runWrites(connect(), "other")
 	if count := pendingCount.Load(); count > maxPendingCount {
 		t.Errorf("%d writes are in progress, expected at most %d", count, maxPendingCount)
+	}
+}
+
+func TestInputBuffersOfManyConnectionsStayWithinMemoryLimit(t *testing.T) {
+	const memoryLimit = 128 << 20
+	command := encodeCommand("SET", "a", strings.Repeat("x", 2*readBufferSize))
+	connect, initialSize := startLimitedServer(t, rpctest.StartCluster(t)), measureLiveHeap()
+	for range getConnectionLimit(memoryLimit) {
+		if reply := readReplyLine(connect(), command); reply != "+OK" {
+			t.Fatalf("SET replied %q", reply)
+		}
+	}
+	if size := measureLiveHeap() - initialSize; size > memoryLimit/2 {
+		t.Errorf("%d connections hold %d bytes, expected at most %d", getConnectionLimit(memoryLimit), size, memoryLimit/2)
+	}
+	if reply := readReplyLine(connect(), "PING\n"); reply != "-ERR max number of clients reached" {
+		t.Errorf("a connection above the limit got the reply %q", reply)
 	}
 }

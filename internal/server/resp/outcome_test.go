@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
-	"github.com/curlew-grid/tierkv/internal/testcheck"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
+	"github.com/curlew-grid/tierkv/internal/server/rpctest"
 )
 
 func TestFailingKeyDoesNotFailOtherCommands(t *testing.T) {
@@ -76,7 +76,11 @@ func TestRepeatedReadsKeepTheOrderOfEachKey(t *testing.T) {
 		actual := make([]byte, len(expected))
 		_, readErr := io.ReadFull(replies, actual)
 		if testcheck.RequireNoError(t, err, readErr); string(actual) != expected {
-			t.Fatalf("the replies to %.40q differ from those of sequential commands", input)
+			index := 0
+			for actual[index] == expected[index] {
+				index++
+			}
+			t.Fatalf("the replies to %.40q differ from those of sequential commands, from byte %d on: %.100q", input, index, actual[index:])
 		}
 	}
 	input, expected := "GET slow\n", "$-1\r\n"

@@ -11,10 +11,7 @@ import (
 
 // inspectSocket does not call inspect unless connection has an open socket.
 func inspectSocket(connection net.Conn, inspect func(descriptor int)) {
-	if secured, isTLS := connection.(*tls.Conn); isTLS {
-		connection = secured.NetConn()
-	}
-	if socket, isSocket := connection.(syscall.Conn); isSocket {
+	if socket, isSocket := unwrapTLS(connection).(syscall.Conn); isSocket {
 		if raw, err := socket.SyscallConn(); err == nil {
 			_ = raw.Control(func(descriptor uintptr) { inspect(int(descriptor)) })
 		}
@@ -28,11 +25,41 @@ func getUndeliveredSize(connection net.Conn) (byteCount int) {
 	return byteCount
 }
 
+// getUnreadSize returns the bytes of input in the socket.
+func getUnreadSize(connection net.Conn) (byteCount int) {
+	inspectSocket(connection, func(descriptor int) { byteCount, _ = unix.IoctlGetInt(descriptor, unix.SIOCINQ) })
+	return byteCount
+}
+
+// getSendCapacity returns the undelivered bytes that the socket accepts. It leaves a quarter for the overhead of the kernel and of TLS.
+func getSendCapacity(connection net.Conn) int {
+	capacity := defaultSendCapacity
+	inspectSocket(connection, func(descriptor int) {
+		if size, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF); err == nil {
+			capacity = size * 3 / 4
+		}
+	})
+	return capacity
+}
+
+// getTimeSinceOutput returns the age of the last output, or of the connection if it has had none. It is zero without a socket.
+func getTimeSinceOutput(connection net.Conn) time.Duration {
+	if info := getTCPInfo(connection); info != nil {
+		return time.Duration(info.Last_data_sent) * time.Millisecond
+	}
+	return 0
+}
+
+// getTCPInfo returns nil unless connection has an open socket.
+func getTCPInfo(connection net.Conn) (info *unix.TCPInfo) {
+	inspectSocket(connection, func(descriptor int) { info, _ = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO) })
+	return info
+}
+
 // hasClientTimedOut reports whether the client has closed or reset the connection after waiting for a reply.
 // commandAge is the longest time since the arrival of the commands in progress.
 func (m *abandonmentMonitor) hasClientTimedOut(commandAge time.Duration) bool {
-	var info *unix.TCPInfo
-	inspectSocket(m.connection, func(descriptor int) { info, _ = unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO) })
+	info := getTCPInfo(m.connection)
 	if info == nil {
 		return false
 	}

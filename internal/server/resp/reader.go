@@ -5,18 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strconv"
 	"time"
 
 	"github.com/tidwall/redcon"
 
-	"github.com/curlew-grid/tierkv/internal/kv"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
 const (
 	// A connection reads into readBufferSize bytes, and into pipelineBufferSize while that fills, so that one read yields a whole window of small commands.
 	readBufferSize     = 16 << 10
 	pipelineBufferSize = 128 << 10
+	// pipelineBufferTimeout is how long a connection without input keeps the larger buffer.
+	pipelineBufferTimeout = time.Second
 	// One batch gathers input for at most gatherTimeout, and in at most maxGatheredSize bytes of buffers.
 	gatherTimeout   = 5 * time.Millisecond
 	maxGatheredSize = 16 << 20
@@ -39,6 +42,8 @@ type commandReader struct {
 	// isGathering is set from the first waitForMoreInput to the next readMore, and heldSize is the earlier buffers that arguments alias meanwhile.
 	isGathering bool
 	heldSize    int
+	// hasPipelineBuffer is set from a successful limiter.tryReservePipelineBuffer to its release.
+	hasPipelineBuffer bool
 }
 
 // waitForMoreInput briefly waits for the rest of an incomplete command, and reports whether any arrived. The arguments of parsed commands stay valid.
@@ -49,7 +54,7 @@ func (r *commandReader) waitForMoreInput() bool {
 	}
 	if len(r.buffer) == cap(r.buffer) {
 		size, heldSize := max(r.neededSize+readBufferSize, pipelineBufferSize), r.heldSize+cap(r.buffer)
-		if heldSize+size > maxGatheredSize || !r.limiter.tryReserveBuffer(heldSize+size-pipelineBufferSize) {
+		if heldSize+size > maxGatheredSize || !r.tryReservePipelineBuffer() || !r.limiter.tryReserveBuffer(heldSize+size-r.getBaseSize()) {
 			return false
 		}
 		r.buffer = append(make([]byte, 0, size), r.unparsed...)
@@ -72,7 +77,10 @@ func (r *commandReader) readMore() error {
 	if err := r.prepareBuffer(); err != nil {
 		return err
 	}
-	if len(r.buffer) == 0 {
+	mayBecomeIdle := len(r.buffer) == 0 && r.hasPipelineBuffer
+	if mayBecomeIdle {
+		r.limiter.setReadTimeout(pipelineBufferTimeout)
+	} else if len(r.buffer) == 0 {
 		r.limiter.setReadTimeout(idleTimeout)
 	} else if !r.isTimed {
 		r.limiter.setReadTimeout(transferTimeout)
@@ -83,24 +91,44 @@ func (r *commandReader) readMore() error {
 	r.unparsed = r.buffer
 	if count > 0 {
 		return nil
+	} else if mayBecomeIdle && errors.Is(err, os.ErrDeadlineExceeded) {
+		return r.readMore()
 	}
 	return err
 }
 
+func (r *commandReader) tryReservePipelineBuffer() bool {
+	r.hasPipelineBuffer = r.hasPipelineBuffer || r.limiter.tryReservePipelineBuffer()
+	return r.hasPipelineBuffer
+}
+
+// getBaseSize returns the part of the buffers that limiter.reserveBuffer need not cover.
+func (r *commandReader) getBaseSize() int {
+	if r.hasPipelineBuffer {
+		return pipelineBufferSize
+	}
+	return readBufferSize
+}
+
 // prepareBuffer moves the unparsed bytes to the start of a buffer that has space for more.
 func (r *commandReader) prepareBuffer() error {
-	size := cap(r.buffer)
+	size, inputSize := cap(r.buffer), r.heldSize+len(r.buffer)
+	if r.hasPipelineBuffer && len(r.unparsed) == 0 && inputSize < readBufferSize {
+		r.limiter.releasePipelineBuffer()
+		r.hasPipelineBuffer = false
+	} else if inputSize >= readBufferSize {
+		r.tryReservePipelineBuffer()
+	}
+	baseSize := r.getBaseSize()
 	switch {
-	case len(r.unparsed) == 0 && len(r.buffer) < readBufferSize:
-		size = readBufferSize
-	case len(r.unparsed) == size && size >= pipelineBufferSize:
+	case len(r.unparsed) == size && size >= baseSize:
 		// A declared length alone allocates nothing. Growing in one step, a connection seldom waits for memory while it holds some.
 		size = max(r.neededSize+readBufferSize, size+size/4)
-	case r.neededSize < pipelineBufferSize && size > pipelineBufferSize, len(r.buffer) == size && size < pipelineBufferSize:
-		size = pipelineBufferSize
+	case r.neededSize < baseSize, size < baseSize:
+		size = baseSize
 	}
 	r.isGathering, r.heldSize = false, 0
-	if err := r.limiter.reserveBuffer(max(size-pipelineBufferSize, 0)); err != nil {
+	if err := r.limiter.reserveBuffer(size - baseSize); err != nil {
 		return err
 	}
 	if size != cap(r.buffer) {
@@ -108,6 +136,8 @@ func (r *commandReader) prepareBuffer() error {
 	} else if len(r.unparsed) < len(r.buffer) {
 		r.buffer = r.buffer[:copy(r.buffer, r.unparsed)]
 	}
+	// Even an empty suffix would keep the former buffer for as long as the connection is idle.
+	r.unparsed = r.buffer
 	return nil
 }
 

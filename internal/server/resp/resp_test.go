@@ -17,17 +17,19 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/server/rpctest"
 )
 
 type noLimiter struct{}
 
-func (noLimiter) setReadTimeout(time.Duration) {}
-func (noLimiter) tryReserveBuffer(int) bool    { return true }
-func (noLimiter) reserveBuffer(int) error      { return nil }
+func (noLimiter) setReadTimeout(time.Duration)   {}
+func (noLimiter) tryReservePipelineBuffer() bool { return true }
+func (noLimiter) releasePipelineBuffer()         {}
+func (noLimiter) tryReserveBuffer(int) bool      { return true }
+func (noLimiter) reserveBuffer(int) error        { return nil }
 
 func newTestBatch(clusterRouter *router.Router, timeout time.Duration) *batch {
 	return newBatch(clusterRouter, clusterRouter.GetForwardingBudget().OpenAccount(func() {}), timeout)
@@ -57,7 +59,7 @@ var scripts = map[string]string{
 	"SET a 1 XX;SET a 1 nx;SET a 2 NX;SET a 3 XX;SETNX a 4;GET a":                      `\$-1 \+OK \$-1 \+OK :0 \$1 3`,
 	"SET a 1;SET a 2 IFEQ 0;SET a 3 IFEQ 1 KEEPTTL;GET a":                              `\+OK \$-1 \+OK \$1 3`,
 	`SET a "";SET z 2;MGET a i z;EXISTS a a i z;UNLINK a z`:                            `\+OK \+OK \*3 \$0  \$-1 \$1 2 :3 :2`,
-	"SET a 1 EX 5;SET a 1 GET;SET a 1 NX XX;SET a 1 IFEQ;MSET a 1;SETEX a 5 1;GET a":   `(-ERR [^-]+ ){6}\$-1`,
+	"SET a 1 EX 5;SET a 1 GET;SET a 1 NX XX;SET a 1 IFEQ;MSETNX a 1;SETEX a 5 1;GET a": `(-ERR [^-]+ ){6}\$-1`,
 	`SET a 1;DEL a "";GET;GET a b;NOPE;GET a`:                                          `\+OK -ERR key has 0 bytes[^-]+(-ERR wrong number[^-]+){2}-ERR unknown command "NOPE" \$1 1`,
 	"MULTI;SET a 1;EXEC;GET a;MULTI;SET a 1;DISCARD;GET a":                             `\+OK -ERR [^-]+ -EXECABORT [^-]+ \$-1 \+OK -ERR [^-]+ \+OK \$-1`,
 	"PING;;PING x;ECHO y;SELECT 0;SELECT 1;QUIT;PING":                                  `\+PONG \$1 x \$1 y \+OK -ERR [^-]+ \+OK`,

@@ -13,9 +13,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/curlew-grid/tierkv/internal/audit"
-	"github.com/curlew-grid/tierkv/internal/auth"
-	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/server/audit"
+	"github.com/curlew-grid/tierkv/internal/server/auth"
 )
 
 const (
@@ -29,26 +29,37 @@ const (
 // With an authenticator, listener is a TLS listener and every session must authenticate; nil gives every session all rights.
 // Audit records go to the logger of audit.NewContext in ctx.
 func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Router, timeout time.Duration, authenticator *auth.Authenticator) error {
-	var sessions sync.WaitGroup
+	var pauses pauseMonitor
+	pauseContext, stopPauseChecks := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopPauseChecks()
 	var sessionCount atomic.Int64
-	budget, overdraft := semaphore.NewWeighted(max(getMemoryShare(clusterRouter, 8, largeBufferBudget), maxCommandSize)), semaphore.NewWeighted(1)
+	go pauses.runChecks(pauseContext, &sessionCount)
+	return serveSessions(ctx, listener, clusterRouter, timeout, authenticator, &pauses, &sessionCount)
+}
+
+// serveSessions is Serve, and keeps sessionCount current. With nil for pauses, it detects no pause of the process.
+func serveSessions(
+	ctx context.Context, listener net.Listener, clusterRouter *router.Router, timeout time.Duration, authenticator *auth.Authenticator,
+	pauses *pauseMonitor, sessionCount *atomic.Int64,
+) error {
+	var sessions sync.WaitGroup
+	memoryLimit := clusterRouter.GetForwardingBudget().GetMemoryLimit()
+	budget, overdraft := semaphore.NewWeighted(getLargeBufferBudget(memoryLimit)), semaphore.NewWeighted(1)
 	backlogBudget := semaphore.NewWeighted(getMemoryShare(clusterRouter, 16, maxBacklogSize))
 	pinBudgetSize := getMemoryShare(clusterRouter, 32, maxPinBudgetSize)
 	pinBudget := semaphore.NewWeighted(pinBudgetSize)
 	writeBudget := newWriteBudget(getMemoryShare(clusterRouter, 16, maxWriteBudgetSize))
-	var pauses pauseMonitor
-	pauseContext, stopPauseChecks := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopPauseChecks()
-	go pauses.runChecks(pauseContext)
+	pipelineBudget := semaphore.NewWeighted(getMemoryShare(clusterRouter, 32, maxConnectionCount*pipelineBufferSize))
+	connectionLimit := getConnectionLimit(memoryLimit)
 	defer sessions.Wait()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	for {
 		connection, err := listener.Accept()
 		switch {
-		case err == nil && sessionCount.Load() >= maxConnectionCount:
+		case err == nil && sessionCount.Load() >= connectionLimit:
 			sessions.Go(func() { refuseConnection(connection) })
 		case err == nil:
-			sessionCount.Add(1)
+			isCompact := sessionCount.Add(1) > connectionLimit/compactDivisor && connectionLimit < maxConnectionCount
 			sessions.Go(func() {
 				defer sessionCount.Add(-1)
 				// Closing a TLS connection can block.
@@ -56,10 +67,12 @@ func Serve(ctx context.Context, listener net.Listener, clusterRouter *router.Rou
 				defer account.Close()
 				limited := &limitedConnection{
 					Conn: connection, ctx: ctx, shutdownTimeout: timeout, budget: budget, overdraft: overdraft, backlogBudget: backlogBudget,
+					pipelineBudget: pipelineBudget, maxReservedSize: int(getLargeBufferBudget(memoryLimit)),
 				}
-				limited.abandonment.pauses = &pauses
+				limited.abandonment.pauses = pauses
 				commands := newBatch(clusterRouter, account, timeout)
 				commands.PinBudget, commands.MaxPinnedSize, commands.writes.budget = pinBudget, int(pinBudgetSize/2), writeBudget
+				commands.writes.isCompact = isCompact
 				serveConnection(limited, commands, authenticator)
 			})
 		case ctx.Err() != nil:
@@ -82,10 +95,11 @@ func serveConnection(connection *limitedConnection, commands *batch, authenticat
 	commands.GetStopDeadline = connection.getStopDeadline
 	connection.recordInput = commands.Account.RecordInput
 	connection.abandonment.connection, connection.abandonment.readTimeout = connection.Conn, commands.Timeout
+	connection.abandonment.establishedAt = time.Now().Add(-getTimeSinceOutput(connection.Conn))
 	commands.IsAbandoned = connection.abandonment.areReadsAbandoned
 	commands.checkConnection, commands.Authorize = connection.abandonment.checkRequest, connection.abandonment.checkRequest
 	s := newSession(connection, connection, commands)
-	s.detectPipelineEnd, s.isOutputOverdue = connection.detectPipelineEnd, connection.isOutputOverdue
+	s.detectPipelineEnd, commands.Output = connection.detectPipelineEnd, sessionOutput{s, connection}
 	connection.isAuthenticated = func() bool { return s.login == nil || s.login.timer == nil }
 	s.recorder = audit.Recorder{
 		Logger: audit.FindLogger(connection.ctx), Protocol: "resp", RemoteAddress: connection.RemoteAddr().String(),
@@ -99,7 +113,9 @@ func serveConnection(connection *limitedConnection, commands *batch, authenticat
 	if isShuttingDown {
 		<-isInterrupted
 	}
-	connection.releaseBacklog()
+	if connection.releaseBacklog(); s.reader.hasPipelineBuffer {
+		connection.releasePipelineBuffer()
+	}
 	if _ = connection.reserveBuffer(0); s.isClosing || isShuttingDown {
 		connection.discardInput()
 	}

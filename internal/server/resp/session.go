@@ -4,14 +4,13 @@ import (
 	"bufio"
 	"errors"
 	"io"
-	"slices"
 	"strconv"
 
 	"github.com/tidwall/redcon"
 
-	"github.com/curlew-grid/tierkv/internal/audit"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/router"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/server/audit"
 	"github.com/curlew-grid/tierkv/internal/server/pipeline"
 )
 
@@ -36,7 +35,6 @@ type reply struct {
 	kind    replyKind
 	literal []byte
 	isRESP3 bool
-	isWrite bool
 }
 
 // session is one client connection.
@@ -51,8 +49,6 @@ type session struct {
 	recorder audit.Recorder
 	// detectPipelineEnd, if set, is limitedConnection.detectPipelineEnd.
 	detectPipelineEnd func()
-	// isOutputOverdue, if set, is limitedConnection.isOutputOverdue.
-	isOutputOverdue func() bool
 
 	name    string
 	isRESP3 bool
@@ -62,9 +58,13 @@ type session struct {
 }
 
 func newSession(connection io.ReadWriter, limits limiter, commands *batch) *session {
+	bufferSize := writeBufferSize
+	if commands.writes.isCompact {
+		bufferSize = compactWriteBufferSize
+	}
 	s := &session{
 		reader: commandReader{source: connection, limiter: limits},
-		writer: bufio.NewWriterSize(connection, writeBufferSize), batch: commands,
+		writer: bufio.NewWriterSize(connection, bufferSize), batch: commands,
 	}
 	commands.Deliver, commands.Flush = s.deliverReply, func() { _ = s.flushOutput() }
 	return s
@@ -106,7 +106,7 @@ func (s *session) addSteps(kind replyKind, request kv.Request, keys [][]byte) {
 		}
 		isAdded = s.batch.tryAddCommand(request, keys, keepsValues)
 	}
-	if s.replies = append(s.replies, reply{kind: kind, isRESP3: s.isRESP3, isWrite: request.Kind.IsWrite()}); isAdded {
+	if s.replies = append(s.replies, reply{kind: kind, isRESP3: s.isRESP3}); isAdded {
 		return
 	}
 	if !s.batch.runQueuedCommand(request, keys, keepsValues) {
@@ -146,19 +146,9 @@ func (s *session) writeReplies() error {
 
 // deliverReply writes the reply of the next command with steps, and the literal ones that follow it.
 func (s *session) deliverReply(steps []*pipeline.Step) {
-	if s.mustOmitValues() {
-		steps = newFailedSteps(pipeline.StoppingResponse)
-	}
 	s.writeReply(s.replies[0], steps)
 	s.replies = s.replies[1:]
 	s.writeLiterals()
-}
-
-// mustOmitValues reports whether the next reply's values could delay that of a write beyond the end of a stop.
-// Writes run ahead of earlier replies, and the client would resend one that is unanswered.
-func (s *session) mustOmitValues() bool {
-	return s.replies[0].kind.hasValues() && s.isOutputOverdue != nil && s.isOutputOverdue() &&
-		slices.ContainsFunc(s.replies, func(later reply) bool { return later.isWrite })
 }
 
 func newFailedSteps(response kv.Response) []*pipeline.Step {
@@ -262,7 +252,9 @@ func describeFailure(steps []*pipeline.Step) string {
 	if mayHaveEffect {
 		code = getErrorCode(kv.StatusUnknown)
 	}
-	if failure.Message == "" {
+	if steps[0].OmitsMessage {
+		return code
+	} else if failure.Message == "" {
 		return code + failure.Status.String()
 	}
 	return code + failure.Message

@@ -13,11 +13,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/kv/kvtest"
-	"github.com/curlew-grid/tierkv/internal/router"
-	"github.com/curlew-grid/tierkv/internal/testcheck"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
+	"github.com/curlew-grid/tierkv/internal/routing/kvtest"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 // slowLinkScenario is a stop during a pipeline of pairCount pairs of a GET and a SET.
@@ -82,13 +82,11 @@ func TestStopKeepsValuesThatItCanDeliver(t *testing.T) {
 	}
 }
 
-func TestKnownIssueStopCutsSlowReply(t *testing.T) {
-	testcheck.ExpectTriggeredFailure(t, "a stop leaves an executed write unanswered", func(isSlow bool) bool {
-		scenario := slowLinkScenario{pairCount: 1, valueSize: kv.MaxValueSize, bytesPerSecond: 1_000_000}
-		if isSlow {
-			scenario.bytesPerSecond = 100_000
+func TestStopExecutesNoWriteBehindAReplyThatItCuts(t *testing.T) {
+	for bytesPerSecond, expectedCount := range map[int]int{100_000: 0, 1_000_000: 1} {
+		executedCount, replies := slowLinkScenario{pairCount: 1, valueSize: kv.MaxValueSize, bytesPerSecond: bytesPerSecond}.runStop(t)
+		if okCount := strings.Count(replies, "+OK"); executedCount != expectedCount || okCount != expectedCount {
+			t.Errorf("at %d bytes/s, %d writes were executed and %d answered, expected %d", bytesPerSecond, executedCount, okCount, expectedCount)
 		}
-		executedCount, replies := scenario.runStop(t)
-		return executedCount > strings.Count(replies, "+OK")
-	})
+	}
 }

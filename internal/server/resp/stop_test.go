@@ -11,17 +11,17 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/keyspace"
-	"github.com/curlew-grid/tierkv/internal/kv"
-	"github.com/curlew-grid/tierkv/internal/rpc/rpctest"
-	"github.com/curlew-grid/tierkv/internal/testcheck"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
+	"github.com/curlew-grid/tierkv/internal/server/rpctest"
 )
 
 // connectToServer serves one connection until ctx ends.
 func connectToServer(ctx context.Context, t *testing.T, cluster *rpctest.Cluster, timeout time.Duration) net.Conn {
 	clusterRouter, listener := cluster.NewRouter(t), rpctest.Listen(t)
 	served := make(chan error)
-	go func() { served <- Serve(ctx, listener, clusterRouter, timeout, nil) }()
+	go func() { served <- serveIgnoringPauses(ctx, listener, clusterRouter, timeout) }()
 	connection, err := net.Dial("tcp", listener.Addr().String())
 	testcheck.RequireNoError(t, err)
 	t.Cleanup(func() { testcheck.RequireNoError(t, connection.Close(), <-served) })

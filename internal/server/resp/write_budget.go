@@ -3,7 +3,7 @@ package resp
 import (
 	"golang.org/x/sync/semaphore"
 
-	"github.com/curlew-grid/tierkv/internal/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
 )
 
 const (
@@ -28,13 +28,19 @@ type writeReservation struct {
 	writeCount   int
 	reservedSize int64
 	isMixed      bool
+	// isCompact lowers the number of unreserved writes to compactUnreservedCount.
+	isCompact bool
 }
 
-// tryAddWrite always succeeds for the first MaxUnreservedKeyCount writes, so no write waits for another connection.
+// tryAddWrite always succeeds for the unreserved writes, so no write waits for another connection.
 func (r *writeReservation) tryAddWrite() bool {
 	const chunkLength = responsebudget.MaxUnreservedKeyCount
 	const chunkSize = chunkLength * writeMemorySize
-	if r.budget != nil && r.writeCount > 0 && r.writeCount%chunkLength == 0 {
+	unreservedCount := chunkLength
+	if r.isCompact {
+		unreservedCount = compactUnreservedCount
+	}
+	if r.budget != nil && r.writeCount >= unreservedCount && (r.writeCount-unreservedCount)%chunkLength == 0 {
 		if !r.budget.total.TryAcquire(chunkSize) {
 			return false
 		} else if r.isMixed && !r.budget.mixed.TryAcquire(chunkSize) {
@@ -59,5 +65,5 @@ func (r *writeReservation) releaseMemory() {
 			r.budget.mixed.Release(r.reservedSize)
 		}
 	}
-	*r = writeReservation{budget: r.budget}
+	*r = writeReservation{budget: r.budget, isCompact: r.isCompact}
 }

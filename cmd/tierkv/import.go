@@ -1,0 +1,123 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/spf13/cobra"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/routing/importapi"
+)
+
+func newImportCommand() *cobra.Command {
+	return newGroupCommand("import", "Load files straight into the cold tier",
+		newImportRunCommand(), newImportBeginCommand(), newImportStatusCommand(), newImportAbortCommand())
+}
+
+// addImportPrefixFlag returns a function that decodes --prefix.
+func addImportPrefixFlag(command *cobra.Command, isRequired bool) func() (keyspace.Key, error) {
+	encoding, text := addHexFlag(command), command.Flags().String("prefix", "", "the `key` with which all imported keys start; it identifies the import")
+	return func() (keyspace.Key, error) {
+		if isRequired && !command.Flags().Changed("prefix") {
+			return "", newUsageError("--prefix is missing; '' means all keys")
+		}
+		prefix, err := encoding.decodeArgument("--prefix", *text)
+		if err == nil && len(prefix) > kv.MaxKeySize {
+			err = newUsageError("--prefix has %d bytes, expected at most %d", len(prefix), kv.MaxKeySize)
+		}
+		return keyspace.Key(prefix), err
+	}
+}
+
+func addDeletedKeysFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("allow-deleted-keys", false, "accept that keys which were deleted before the import began may return")
+}
+
+func newImportClient(current invocation) importapi.Client {
+	return importapi.Client{Router: current.router, Deadline: current.deadline, CheckCanceled: current.streamContext.Err}
+}
+
+func newImportStepCommand(use, short string, isPrefixRequired bool, run func(invocation, keyspace.Key) error) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs}
+	flags, getPrefix := addClientFlags(command, noTimeout), addImportPrefixFlag(command, isPrefixRequired)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		prefix, err := getPrefix()
+		if err != nil {
+			return err
+		}
+		return flags.runWithRouter(command, func(current invocation) error {
+			if err := run(current, prefix); err != nil {
+				return fmt.Errorf("import %s: %w", command.Name(), err)
+			}
+			return nil
+		})
+	}
+	return command
+}
+
+func newImportBeginCommand() *cobra.Command {
+	var allowsDeletedKeys *bool
+	const short = "Remember deletions under a prefix from now on, so that a later import cannot revive a key"
+	command := newImportStepCommand("begin --prefix P", short, true, func(current invocation, prefix keyspace.Key) error {
+		if _, _, err := newImportClient(current).BeginImport(importapi.Options{Prefix: prefix, AllowsDeletedKeys: *allowsDeletedKeys}); err != nil {
+			return err
+		}
+		return printWriteResult(current, kv.Response{})
+	})
+	allowsDeletedKeys = addDeletedKeysFlag(command)
+	return command
+}
+
+func newImportAbortCommand() *cobra.Command {
+	const short = "End an open import; the rows that it has loaded stay"
+	return newImportStepCommand("abort --prefix P", short, true, func(current invocation, prefix keyspace.Key) error {
+		if wasOpen, err := newImportClient(current).AbortImport(prefix); err != nil {
+			return err
+		} else if !wasOpen {
+			return newCheckError("no import of prefix %q is open", prefix)
+		}
+		return printWriteResult(current, kv.Response{})
+	})
+}
+
+type importStatusJSON struct {
+	Prefix           *string `json:"prefix,omitempty"`
+	PrefixHex        string  `json:"prefix_hex,omitempty"`
+	RangeCount       int     `json:"ranges"`
+	LoadedRangeCount int     `json:"ranges_with_rows"`
+}
+
+func newImportStatusCommand() *cobra.Command {
+	return newImportStepCommand("status [--prefix P]", "List the open imports", false, func(current invocation, prefix keyspace.Key) error {
+		status, err := newImportClient(current).GetStatus(prefix)
+		if err != nil {
+			return err
+		}
+		slices.SortFunc(status.RangeSpans, func(a, b keyspace.Span) int { return cmp.Compare(a.Start, b.Start) })
+		hasRows := map[keyspace.Key]map[int]bool{}
+		for _, hold := range status.Holds {
+			if hasRows[hold.Prefix] == nil {
+				hasRows[hold.Prefix] = map[int]bool{}
+			}
+			index := sort.Search(len(status.RangeSpans), func(i int) bool { return status.RangeSpans[i].Start > hold.Span.Start })
+			hasRows[hold.Prefix][index] = hasRows[hold.Prefix][index] || hold.InputID != 0
+		}
+		encoded, rows := []importStatusJSON{}, [][]any{{"PREFIX", "RANGES", "WITH ROWS"}}
+		for _, prefix := range slices.Sorted(maps.Keys(hasRows)) {
+			row := importStatusJSON{RangeCount: len(hasRows[prefix])}
+			maps.DeleteFunc(hasRows[prefix], func(_ int, isLoaded bool) bool { return !isLoaded })
+			row.LoadedRangeCount = len(hasRows[prefix])
+			row.Prefix, row.PrefixHex = encodeJSONBytes(prefix)
+			encoded, rows = append(encoded, row), append(rows, []any{formatBytes(prefix), row.RangeCount, row.LoadedRangeCount})
+		}
+		if current.isJSON {
+			return printJSON(current.output, encoded)
+		}
+		return printTable(current.output, rows)
+	})
+}

@@ -1,0 +1,52 @@
+package kv
+
+import (
+	"encoding/binary"
+
+	"github.com/curlew-grid/tierkv/internal/base/codec"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+)
+
+// compactPutKind is the kind byte of an unconditional first attempt of a put that has the client and stamp of the
+// frame's previous write, and the next sequence. Its record omits those fields.
+const compactPutKind = 31
+
+// FrameContext encodes or decodes the requests of one frame, in order. Its zero value is the start of a frame.
+type FrameContext struct {
+	// nextID and stamp are those of a compact put, once hasWrite is set.
+	nextID   OperationID
+	stamp    DeduplicationTime
+	hasWrite bool
+}
+
+func (c *FrameContext) recordRequest(request *Request) {
+	if request.Kind.IsWrite() {
+		*c = FrameContext{OperationID{request.ID.Client, request.ID.Sequence + 1}, request.DeduplicationTime, true}
+	}
+}
+
+// AppendRequest is the function of that name for a node with GetRoutesResponse.CanReadCompactPuts.
+func (c *FrameContext) AppendRequest(frame []byte, tag uint64, request *Request) []byte {
+	isCompact := c.hasWrite && request.Kind == KindPut && request.ID == c.nextID && request.DeduplicationTime == c.stamp &&
+		request.Condition == ConditionNone && request.BypassedLeader == 0 && request.Authorization == nil &&
+		!request.IsAmbiguous && !request.AvoidsBucket
+	if c.recordRequest(request); !isCompact {
+		return AppendRequest(frame, tag, request)
+	}
+	frame = binary.AppendUvarint(append(binary.AppendUvarint(frame, tag), compactPutKind), uint64(request.RangeID))
+	return codec.AppendBytes(codec.AppendBytes(frame, request.Key), request.Value)
+}
+
+// ReadRequest is the function of that name, and also reads a compact put.
+func (c *FrameContext) ReadRequest(reader *codec.Reader, request *Request) (tag uint64) {
+	start := *reader
+	if tag = reader.ReadUvarint(); reader.ReadUint8() == compactPutKind && c.hasWrite {
+		request.Kind, request.ID, request.DeduplicationTime = KindPut, c.nextID, c.stamp
+		request.RangeID, request.Key, request.Value = keyspace.RangeID(reader.ReadUvarint()), reader.ReadBytes(), reader.ReadBytes()
+	} else {
+		*reader = start
+		tag = ReadRequest(reader, request)
+	}
+	c.recordRequest(request)
+	return tag
+}

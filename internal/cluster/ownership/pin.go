@@ -1,0 +1,56 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+)
+
+// pinDisplacedObjects precedes the first token of a cluster that may be a copy, so that no collection deletes what the
+// original references. An operator who has deleted the record has given up the original.
+func (r *renewer) pinDisplacedObjects(stored *ownerRecord, state *system.State, isMoved bool) error {
+	wasStored := len(state.Ownership.LastTokens) > 0 && !state.Ownership.IsFirstRecordPending
+	if stored.IsUnowned && wasStored || !isMoved && r.hasVoterOnOwnerMachine() {
+		return nil
+	}
+	_, err := r.commitCommand(system.Command{SetObjectsPinned: new(true)})
+	return err
+}
+
+// isOnOwnerMachine reports whether this machine has run the owner, and has not rebooted since. No copy of a disk includes that.
+func (g *Guard) isOnOwnerMachine(peers Peers) bool {
+	return g.IsOwner() || peers.HasMachineContinuity()
+}
+
+// hasVoterOnOwnerMachine asks the voters of the system range for isOnOwnerMachine, until the first one affirms it.
+func (r *renewer) hasVoterOnOwnerMachine() bool {
+	if r.guard.isOnOwnerMachine(r.peers) {
+		return true
+	}
+	replica, isFound := r.Host.GetReplica(keyspace.SystemRangeID)
+	if !isFound {
+		return false
+	}
+	answers, pendingCount := sched.NewQueue[bool](r.Scheduler), 0
+	for _, member := range replica.State.Descriptor.Replicas {
+		if member.NodeID == r.NodeID || member.Role == keyspace.RoleLearner || !r.peers.IsAlive(member.NodeID) {
+			continue
+		}
+		pendingCount++
+		r.Scheduler.Go(func() {
+			view, err := router.CallNode(r.Router, describeMember, member.NodeID, r.NodeID, r.Scheduler.Now().Add(probeTimeout))
+			answers.Push(err == nil && (view.IsOwner || view.HasMachineContinuity))
+		})
+	}
+	for pendingCount > 0 {
+		taken := answers.TakeAll(nil, time.Time{})
+		if pendingCount -= len(taken); slices.Contains(taken, true) {
+			return true
+		}
+	}
+	return false
+}

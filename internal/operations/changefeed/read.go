@@ -1,0 +1,228 @@
+package changefeed
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/curlew-grid/tierkv/internal/base/bytepool"
+	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
+	"github.com/curlew-grid/tierkv/internal/platform/admission"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
+	"github.com/curlew-grid/tierkv/internal/tiering/changelog"
+	"github.com/curlew-grid/tierkv/internal/tiering/snapshotstore"
+)
+
+const (
+	lookupTimeout = 2 * time.Second
+	// pageBytes ends a response, after the log entry or segment that reaches it.
+	pageBytes       = 448 << 10
+	pageBufferBytes = 512 << 10
+	// memoryPerRead limits the reads in progress, each of which can hold a few copies of the largest log entry.
+	memoryPerRead                          = 32 << 20
+	minReadConcurrency, maxReadConcurrency = 4, 64
+	permitTimeout                          = time.Second
+	// coldPageRunTime estimates the CPU time of a page from the bucket, which counts as that of a scan.
+	coldPageRunTime = time.Millisecond
+)
+
+var errOverloaded = kv.NewError(kv.StatusRetry, nodeapi.OverloadMessage)
+
+// readServer keeps nothing for a consumer, so a slow or absent one costs the node nothing.
+type readServer struct {
+	*nodeapi.Services
+	replicas Replicas
+	reader   *changelog.Reader
+	// Reads that wait for the bucket have permits of their own, so they do not delay the consumers that have caught up.
+	hotPermits, coldPermits *sched.Semaphore
+	sentBytes, gaps         prometheus.Counter
+	isOwner                 func() bool
+	// hasCurrentFeeds is set once the node has read the system state after isOwner returned true.
+	hasCurrentFeeds atomic.Bool
+}
+
+func startReadServer(services *nodeapi.Services, options Options) {
+	concurrency, factory := min(max(options.MemoryLimit/memoryPerRead, minReadConcurrency), maxReadConcurrency), promauto.With(services.Metrics)
+	s := &readServer{
+		Services: services, replicas: options.Replicas, reader: changelog.NewReader(services), isOwner: options.IsOwner,
+		hotPermits: sched.NewSemaphore(services.Scheduler, concurrency), coldPermits: sched.NewSemaphore(services.Scheduler, concurrency),
+		sentBytes: factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_feed_sent_bytes_total", Help: "Bytes of changes that the node sent to consumers."}),
+		gaps:      factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_feed_gaps_total", Help: "Reads of a feed that the node answered with a gap."}),
+	}
+	nodeapi.RegisterRangeMethod(s.Methods, feedapi.ReadRangeMethod, s.serveReadRange)
+	nodeapi.RegisterNodeMethod(s.Methods, feedapi.ReadNodeMethod, s.serveReadNode)
+	nodeapi.RegisterNodeMethod(s.Methods, feedapi.LocateSnapshotMethod, s.serveLocateSnapshot)
+}
+
+// findCurrentFeed fails with kv.StatusRetry until the node knows whether a return to old disks has interrupted the feeds.
+// Writes reuse sequences before that, so an old cursor would skip them.
+func (s *readServer) findCurrentFeed(reference feedapi.Reference) (feedmeta.Descriptor, error) {
+	if s.hasCurrentFeeds.Load() {
+		return findFeed(s.Services, reference)
+	} else if !s.isOwner() {
+		return feedmeta.Descriptor{}, kv.NewError(kv.StatusRetry, "node %d has not confirmed since its start that the cluster owns its objects", s.NodeID)
+	}
+	reference.SystemVersion = ^uint64(0)
+	feed, err := findFeed(s.Services, reference)
+	if err == nil {
+		s.hasCurrentFeeds.Store(true)
+	}
+	return feed, err
+}
+
+// checkRequest fails unless all positions lie in the feed, and in the span that the caller's rights were checked for.
+func (s *readServer) checkRequest(request *feedapi.ReadRequest) (feedmeta.Descriptor, error) {
+	if len(request.Reads) == 0 || len(request.Reads) > feedapi.MaxReadCount {
+		return feedmeta.Descriptor{}, kv.NewError(kv.StatusInvalid, "the request has %d reads, expected 1 to %d", len(request.Reads), feedapi.MaxReadCount)
+	}
+	feed, err := s.findCurrentFeed(request.Feed)
+	if err != nil {
+		return feed, err
+	}
+	span := request.Span.Intersect(feed.GetSpan())
+	for _, read := range request.Reads {
+		if err := read.Positions.Validate(); err != nil {
+			return feed, kv.NewError(kv.StatusInvalid, "%v", err)
+		} else if span.IsEmpty() || !span.ContainsSpan(read.Positions.GetSpan()) {
+			return feed, kv.NewError(kv.StatusInvalid, "the positions of %.200s are outside %.200s", read.Positions.GetSpan(), span)
+		}
+	}
+	return feed, request.Part.Validate()
+}
+
+// readPage clips the request to the range. It fails with a *changelog.GapError, changelog.ErrNeedsBucket or kv.StatusRetry.
+// A deposed leader is a safe source: it has applied only committed entries, and a position means the same on every replica.
+func (s *readServer) readPage(rangeID keyspace.RangeID, request *changelog.Request, buffer []byte) (page changelog.Page, route kv.Route, _ error) {
+	view, term, isLeader := s.replicas.AcquireLeaderView(rangeID)
+	if !isLeader {
+		return page, route, kv.NewError(kv.StatusRetry, "node %d no longer leads range %d", s.NodeID, rangeID)
+	}
+	defer view.Release()
+	route = kv.Route{Descriptor: view.State.Descriptor, Leader: s.NodeID, Term: term}
+	span := route.Descriptor.Span
+	// A frozen range may already be part of another one, which has later changes.
+	if view.State.IsFrozen() || !span.ContainsKey(request.Positions[0].Span.Start) {
+		return page, route, kv.NewError(kv.StatusRetry, "range %d is being split or merged", rangeID)
+	}
+	request.Positions = request.Positions.Clip(span)
+	page, isHotError, err := s.reader.ReadPage(&view, request, buffer)
+	if isHotError {
+		s.Host.ReportHotError(rangeID, err)
+	}
+	isAhead := func(position feedmeta.Position) bool { return position.Sequence > page.LastSequence }
+	if _, isGap := errors.AsType[*changelog.GapError](err); err != nil && !isGap && !errors.Is(err, changelog.ErrNeedsBucket) {
+		err = kv.NewError(kv.StatusRetry, "changes of range %d: %v", rangeID, err)
+	} else if err == nil && slices.ContainsFunc(page.Positions, isAhead) {
+		err = &changelog.GapError{Reason: fmt.Sprintf("the cursor is ahead of range %d, so the cluster has returned to an earlier time", rangeID)}
+	}
+	return page, route, err
+}
+
+func (s *readServer) runWithPermit(permits *sched.Semaphore, run func() error) error {
+	if !permits.Acquire(1, s.Scheduler.Now().Add(permitTimeout)) {
+		return errOverloaded
+	}
+	defer permits.Release(1)
+	return run()
+}
+
+func (s *readServer) serveReadRange(target nodeapi.RangeTarget, request feedapi.ReadRequest) (response feedapi.ReadResponse, _ error) {
+	feed, err := s.checkRequest(&request)
+	if err != nil {
+		return response, err
+	}
+	read := &changelog.Request{Feed: &feed, Part: request.Part, Positions: request.Reads[0].Positions, AvoidsBucket: true, MaxBytes: pageBytes}
+	readRange := func() error {
+		page, route, err := s.readPage(target.State.Descriptor.ID, read, bytepool.Take(pageBufferBytes))
+		response = feedapi.ReadResponse{Changes: page.Changes, Route: &route, Results: []feedapi.RangeResult{{LastSequence: page.LastSequence, Positions: page.Positions}}}
+		return err
+	}
+	if feed.IsInterrupted {
+		err = &changelog.GapError{Reason: "the cluster has returned to an earlier time; delete the feed and create it again"}
+	} else if err = s.runWithPermit(s.hotPermits, readRange); errors.Is(err, changelog.ErrNeedsBucket) {
+		if err, read.AvoidsBucket = errOverloaded, false; s.Admission.AwaitAllowanceUntil(admission.Scan, coldPageRunTime, s.Scheduler.Now().Add(permitTimeout)) {
+			err = s.runWithPermit(s.coldPermits, readRange)
+		}
+	}
+	if gap, isGap := errors.AsType[*changelog.GapError](err); isGap {
+		// Ranges stop recording a deleted feed, of which this node may not have learned yet.
+		request.Feed.SystemVersion = ^uint64(0)
+		if _, err := findFeed(s.Services, request.Feed); err != nil {
+			return feedapi.ReadResponse{}, err
+		}
+		s.gaps.Inc()
+		return feedapi.ReadResponse{Gap: gap.Reason}, nil
+	}
+	s.sentBytes.Add(float64(len(response.Changes)))
+	return response, err
+}
+
+// serveReadNode leaves every failure, gaps included, to serveReadRange, whose state is known to be current.
+func (s *readServer) serveReadNode(request feedapi.ReadRequest) (response feedapi.ReadResponse, _ error) {
+	feed, err := s.checkRequest(&request)
+	if err != nil {
+		return response, err
+	} else if feed.IsInterrupted {
+		return response, kv.NewError(kv.StatusFailed, "feed %q is interrupted", feed.Name)
+	}
+	err = s.runWithPermit(s.hotPermits, func() error {
+		response.Changes, response.Results = bytepool.Take(pageBufferBytes), make([]feedapi.RangeResult, 0, len(request.Reads))
+		pageRequest, yielder := &changelog.Request{Feed: &feed, Part: request.Part, AvoidsBucket: true, MaxBytes: pageBytes}, s.Scheduler.NewYielder()
+		for i := 0; i < len(request.Reads) && pageRequest.MaxBytes > 0; i++ {
+			yielder.YieldIfDue()
+			var result feedapi.RangeResult
+			pageRequest.Positions = request.Reads[i].Positions
+			if positions := pageRequest.Positions; len(positions) == 1 && s.replicas.IsAtLastChange(request.Reads[i].RangeID, positions[0]) {
+				result.LastSequence = positions[0].Sequence
+			} else if page, _, err := s.readPage(request.Reads[i].RangeID, pageRequest, response.Changes); err == nil {
+				response.Changes, pageRequest.MaxBytes, result.LastSequence = page.Changes, pageRequest.MaxBytes-page.ReadBytes, page.LastSequence
+				if page.Positions[0] != (feedmeta.Position{Span: positions.GetSpan(), Sequence: page.LastSequence}) {
+					result.Positions = page.Positions
+				}
+			}
+			response.Results = append(response.Results, result)
+		}
+		return nil
+	})
+	s.sentBytes.Add(float64(len(response.Changes)))
+	return response, err
+}
+
+func (s *readServer) serveLocateSnapshot(request feedapi.LocateRequest) (positions feedmeta.Positions, _ error) {
+	feed, err := findFeed(s.Services, request.Feed)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, isFound := s.Host.GetSystemState().Snapshots.FindByID(snapshotmeta.ID(request.Snapshot))
+	switch {
+	case !isFound:
+		return nil, kv.NewError(kv.StatusInvalid, "the snapshot has been deleted or has expired")
+	case !slices.Contains(snapshot.FeedIDs, feed.ID):
+		return nil, kv.NewError(kv.StatusInvalid, "snapshot %q is older than feed %q; create the snapshot after the feed", snapshot.Name, feed.Name)
+	case request.Span.IsEmpty() || !snapshot.GetSpan().ContainsSpan(request.Span):
+		return nil, kv.NewError(kv.StatusInvalid, "snapshot %q holds only the keys with prefix %.80q; read the feed with that prefix", snapshot.Name, snapshot.Prefix)
+	}
+	store := snapshotstore.Store{Objects: s.Objects, Scheduler: s.Scheduler, Priority: objstore.PriorityRead, RequestTimeout: requestTimeout}
+	index, err := store.ReadIndex(snapshot)
+	if err != nil && !objstore.IsDamage(err) {
+		return nil, kv.NewError(kv.StatusRetry, "%v", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("snapshot %q is damaged: %w", snapshot.Name, err)
+	}
+	for _, entry := range index.SelectOverlapping(request.Span) {
+		position := feedmeta.Position{Span: entry.Span.Intersect(request.Span), Sequence: feedmeta.NewSequence(entry.NextGeneration, 0)}
+		positions = feedmeta.AppendPosition(positions, position)
+	}
+	return positions, nil
+}

@@ -1,0 +1,192 @@
+// Package importfile reads the rows of an import from CSV, JSON lines and Parquet files.
+package importfile
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/rowformat"
+	"github.com/curlew-grid/tierkv/internal/routing/importapi"
+)
+
+const (
+	bufferSize = 256 << 10
+	// maxRecordSize admits the largest value with every byte escaped as \u00XX.
+	maxRecordSize = 7 * kv.MaxValueSize
+	parquetMagic  = "PAR1"
+)
+
+// Options says how files become rows.
+type Options struct {
+	Format rowformat.Format
+	// The templates default to the columns key and value.
+	KeyTemplate, ValueTemplate string
+	// Prefix is required of every key.
+	Prefix []byte
+	// TemporaryDirectory takes the copy of a Parquet file that has no random access.
+	TemporaryDirectory string
+}
+
+// Parser is immutable.
+type Parser struct {
+	options    Options
+	columns    []string
+	key, value template
+}
+
+// NewParser checks the options.
+func NewParser(options Options) (*Parser, error) {
+	p := &Parser{options: options}
+	var keyErr, valueErr error
+	p.key, keyErr = parseTemplate(cmp.Or(options.KeyTemplate, "{{key}}"), &p.columns)
+	p.value, valueErr = parseTemplate(cmp.Or(options.ValueTemplate, "{{value}}"), &p.columns)
+	return p, cmp.Or(rowformat.Options{Format: options.Format}.Validate(), keyErr, valueErr)
+}
+
+// recordReader reads the parser's columns from one file.
+type recordReader interface {
+	// readRecord sets fields, which are valid until the next call. It returns io.EOF after the last record.
+	readRecord(fields [][]byte, isHex []bool) error
+	// getPosition returns the line or row number of the last record or error.
+	getPosition() int64
+}
+
+// ReadRows calls visit with each valid row and its line or row number. An error names that position.
+func (p *Parser) ReadRows(input io.Reader, visit func(key, value []byte, position int64) error) error {
+	records, release, err := p.openRecords(input)
+	defer release()
+	if err != nil {
+		return err
+	}
+	fields, isHex, decoded := make([][]byte, len(p.columns)), make([]bool, len(p.columns)), make([][]byte, len(p.columns))
+	var key, value []byte
+	for {
+		err := records.readRecord(fields, isHex)
+		if err == io.EOF { //nolint:errorlint // A wrapped one is a truncation.
+			return nil
+		}
+		for index := 0; index < len(fields) && err == nil; index++ {
+			if isHex[index] {
+				decoded[index], err = hex.AppendDecode(decoded[index][:0], fields[index])
+				fields[index] = decoded[index]
+			}
+		}
+		if err == nil {
+			key, value, err = p.renderRow(key[:0], value[:0], fields)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", p.FormatPosition(records.getPosition()), err)
+		}
+		if err := visit(key, value, records.getPosition()); err != nil {
+			return err
+		}
+	}
+}
+
+// FormatPosition returns "line N" or "row N".
+func (p *Parser) FormatPosition(position int64) string {
+	if p.options.Format == rowformat.Parquet {
+		return fmt.Sprint("row ", position)
+	}
+	return fmt.Sprint("line ", position)
+}
+
+func (p *Parser) renderRow(key, value []byte, fields [][]byte) (_, _ []byte, err error) {
+	if key, err = p.key.renderRow(key, p.columns, fields); err != nil {
+		return nil, nil, err
+	}
+	if value, err = p.value.renderRow(value, p.columns, fields); err != nil {
+		return nil, nil, err
+	}
+	return key, value, importapi.CheckRow(p.options.Prefix, key, value)
+}
+
+// openRecords returns a release function also with an error.
+func (p *Parser) openRecords(input io.Reader) (_ recordReader, release func(), err error) {
+	file, _ := input.(*os.File)
+	buffered, release := bufio.NewReaderSize(input, bufferSize), func() {}
+	if start, _ := buffered.Peek(2); string(start) == "\x1f\x8b" {
+		decompressed, err := gzip.NewReader(buffered)
+		if err != nil {
+			return nil, release, err
+		}
+		file, buffered = nil, bufio.NewReaderSize(decompressed, bufferSize)
+	}
+	start, err := buffered.Peek(len(parquetMagic))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, release, err
+	}
+	if isParquet := string(start) == parquetMagic; isParquet != (p.options.Format == rowformat.Parquet) {
+		return nil, release, fmt.Errorf("the format is %s, but the file starts with %q; Parquet, and only it, starts with %q", p.options.Format, start, parquetMagic)
+	} else if isParquet {
+		return p.openParquet(file, buffered)
+	}
+	decoder := unicode.BOMOverride(transform.Nop)
+	if bytes.HasPrefix(start, []byte("\xff\xfe")) || bytes.HasPrefix(start, []byte("\xfe\xff")) {
+		decoder = transform.Chain(decoder, replacementRefuser{})
+	}
+	text := bufio.NewReaderSize(transform.NewReader(buffered, decoder), bufferSize)
+	hasTemplate := p.options.ValueTemplate != "" || p.options.KeyTemplate != ""
+	if p.options.Format == rowformat.JSONLines {
+		return newJSONReader(text, p.columns, hasTemplate), release, nil
+	}
+	records, err := newCSVReader(text, p.columns, hasTemplate)
+	return records, release, err
+}
+
+// replacementRefuser fails at the U+FFFD that a decoder has put for invalid UTF-16.
+type replacementRefuser struct{ transform.NopResetter }
+
+func (replacementRefuser) Transform(output, input []byte, isAtEOF bool) (_, _ int, _ error) {
+	valid, _, isFound := bytes.Cut(input, []byte("\ufffd"))
+	outputCount, inputCount, err := transform.Nop.Transform(output, valid, isAtEOF)
+	if err == nil && isFound {
+		err = errors.New("the UTF-16 text is truncated or invalid")
+	}
+	return outputCount, inputCount, err
+}
+
+// matchColumn reports whether a file's column name supplies column, and whether in hexadecimal.
+func matchColumn(name []byte, column string) (isMatch, isHex bool) {
+	const hexSuffix = "_hex"
+	name = bytes.TrimSpace(name)
+	if len(name) == len(column)+len(hexSuffix) && strings.EqualFold(string(name[len(column):]), hexSuffix) {
+		name, isHex = name[:len(column)], true
+	}
+	return strings.EqualFold(string(name), column), isHex
+}
+
+// errAmbiguous marks a header that is found, but has a column twice.
+var errAmbiguous = errors.New("the columns are ambiguous")
+
+// findColumns returns the index of each of columns in names.
+func findColumns(names, columns []string) (indexes []int, isHex []bool, _ error) {
+	var ambiguity error
+	for _, column := range columns {
+		found, isFoundHex := -1, false
+		for index, name := range names {
+			if isMatch, isNameHex := matchColumn([]byte(name), column); isMatch && found >= 0 {
+				ambiguity = fmt.Errorf("%w: both %q and %q supply %q", errAmbiguous, names[found], name, column)
+			} else if isMatch {
+				found, isFoundHex = index, isNameHex
+			}
+		}
+		if found < 0 {
+			return nil, nil, fmt.Errorf("the columns %.60q lack %q", names[:min(len(names), 20)], column)
+		}
+		indexes, isHex = append(indexes, found), append(isHex, isFoundHex)
+	}
+	return indexes, isHex, ambiguity
+}

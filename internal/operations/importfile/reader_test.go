@@ -1,0 +1,189 @@
+package importfile
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/curlew-grid/tierkv/internal/base/rowformat"
+	"github.com/curlew-grid/tierkv/internal/routing/importsort"
+)
+
+var formats = []rowformat.Format{rowformat.CSV, rowformat.JSONLines, rowformat.Parquet}
+
+func readAll(options Options, content string) (rows []string, _ error) {
+	parser, err := NewParser(options)
+	if err == nil {
+		err = parser.ReadRows(strings.NewReader(content), func(key, value []byte, _ int64) error {
+			rows = append(rows, string(key), string(value))
+			return nil
+		})
+	}
+	return rows, err
+}
+
+func compressText(text string) string {
+	var output bytes.Buffer
+	writer := gzip.NewWriter(&output)
+	_, _ = io.WriteString(writer, text)
+	_ = writer.Close()
+	return output.String()
+}
+
+func FuzzExportedRowsImportUnchanged(f *testing.F) {
+	for _, value := range []string{"", " ", "a,b;c", "\"", "a\r\nb\r\r\n\n\r", "\r", "\xff\xfe\x00", "\ufeff", `\.`, strings.Repeat("x", bufferSize-8) + strings.Repeat("\r\n", 9)} {
+		f.Add(value, value)
+	}
+	f.Fuzz(func(t *testing.T, key, value string) {
+		expected := []string{"a" + key[:min(len(key), 100)], value, "b", value}
+		for index, format := range slices.Repeat(formats, 2) {
+			var output bytes.Buffer
+			writer := rowformat.NewWriter(&output, rowformat.Options{Format: format, IsHex: index >= len(formats)})
+			for row := range slices.Chunk(expected, 2) {
+				_ = writer.WriteRow([]byte(row[0]), []byte(row[1])) // A buffer does not fail.
+			}
+			_ = writer.Close()
+			for _, content := range []string{output.String(), compressText(output.String())} {
+				if rows, err := readAll(Options{Format: format}, content); err != nil || !slices.Equal(rows, expected) {
+					t.Fatalf("%s gives %.80q and the error %v, expected %.80q", format, rows, err, expected)
+				}
+			}
+		}
+	})
+}
+
+func FuzzReadRows(f *testing.F) {
+	for _, content := range []string{"key;value\na;\"b\r\n\"", `{"key":"a","value_hex":"00"}`, "PAR1", "\x1f\x8b"} {
+		f.Add(content)
+	}
+	f.Fuzz(func(t *testing.T, content string) {
+		for _, format := range formats {
+			rows, _ := readAll(Options{Format: format, Prefix: []byte("a")}, content)
+			for row := range slices.Chunk(rows, 2) {
+				if !strings.HasPrefix(row[0], "a") {
+					t.Fatalf("key %q is accepted", row[0])
+				}
+			}
+		}
+	})
+}
+
+func TestFilesWorkAsPeopleSaveThem(t *testing.T) {
+	utf16Text, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("key\tvalue\r\na\t1\r\nb\té, 2\r\n")
+	for _, content := range []string{
+		"key,value\na,1\nb,\"é, 2\"",
+		"\ufeffKey;VALUE\r\na;1\r\n\r\n;\r\n  \r\nb;é, 2\r\n",
+		"Readings of \"January\n\nsep=;\nnote;\"value\";\"key\"\nx;1;a\ny;é, 2;b\n",
+		"key, value\na, 1\nb, \"é, 2\"\n",
+		utf16Text,
+		"\ufeff{\"Key\": \"a\", \"value\": \"1\", \"other\": [1]}\r\n\r\n\ufeff {\"key_hex\": \"62\", \"value\": \"\\u00e9, 2\"}",
+	} {
+		options := Options{Format: rowformat.CSV}
+		if strings.Contains(content, "{") {
+			options.Format = rowformat.JSONLines
+		}
+		if rows, err := readAll(options, content); err != nil || !slices.Equal(rows, []string{"a", "1", "b", "é, 2"}) {
+			t.Errorf("%q gives %q and the error %v", content, rows, err)
+		}
+	}
+}
+
+func TestBadInputNamesLineAndCause(t *testing.T) {
+	csvOptions, jsonOptions := Options{Format: rowformat.CSV, Prefix: []byte("a")}, Options{Format: rowformat.JSONLines}
+	truncated := compressText("key,value\na,1\n")
+	for _, test := range []struct {
+		options           Options
+		content, expected string
+	}{
+		{csvOptions, "", "is a header"},
+		{csvOptions, "id,value\na,1", `lack "key"`},
+		{csvOptions, "key,Key,value\na,b,1", "line 1: the columns are ambiguous"},
+		{csvOptions, "title\nkey,value\n\na,1,5", "line 4: the row has 3 fields"},
+		{csvOptions, "key,value\na,\"1\n\"\nab,\"2\n", "line 4: extraneous or missing"},
+		{csvOptions, "key,value\nb,1", `line 2: invalid argument: key "b" lacks the prefix`},
+		{csvOptions, "key,value\n" + strings.Repeat("a", 5000) + ",1", "line 2: key has 5000 bytes"},
+		{csvOptions, "key,value_hex\na,0x", "line 2: encoding/hex"},
+		{csvOptions, truncated[:len(truncated)-4], "unexpected EOF"},
+		{csvOptions, "PAR1", "the format is csv"},
+		{jsonOptions, "\nkey,value", "line 2: the line starts with"},
+		{jsonOptions, `{"key":"a"}`, `line 1: the object lacks "value"`},
+		{jsonOptions, `{"key":"a","value":"","delete":true}`, "is a deletion"},
+		{Options{Format: rowformat.CSV, KeyTemplate: "m/{{key}}"}, "key,value\na,1\nkey,value\n", "line 3: the row repeats the header"},
+		{Options{Format: rowformat.CSV, ValueTemplate: "{{key}}"}, "\xff\xfek\x00e\x00y\x00\n\x00a", "UTF-16 text is truncated"},
+		{jsonOptions, `{"key":"a","value":1}`, "expected a string"},
+		{jsonOptions, `{"key":"a","key_hex":"61","value":""}`, "two members"},
+		{jsonOptions, `{"key":"a","value":""} {"key":"b","value":""}`, "exactly one"},
+		{jsonOptions, `{"key":"a","value":"","x`, "line 1"},
+		{Options{Format: rowformat.Parquet}, "key,value", "the format is parquet"},
+		{Options{Format: rowformat.CSV, KeyTemplate: "{{key|pad 2}}"}, "key,value\n123,", `line 2: column "key": "123" is not a number of 1 to 2 digits`},
+		{Options{Format: rowformat.CSV, ValueTemplate: "{{value|number}}"}, "key;value\na;1,5", "is not a JSON number"},
+		{Options{Format: rowformat.CSV, KeyTemplate: "{{key|upper}}"}, "", "the filter is"},
+		{Options{Format: rowformat.CSV, KeyTemplate: "{key}"}, "", "names no column"},
+	} {
+		if _, err := readAll(test.options, test.content); err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("%.60q gives the error %.200v, expected %q", test.content, err, test.expected)
+		}
+	}
+}
+
+func TestTemplatesFormatParquetTypes(t *testing.T) {
+	type reading struct {
+		Meter  uint32
+		Time   time.Time `parquet:"time,timestamp(microsecond)"`
+		Day    int32     `parquet:"day,date"`
+		Energy int64     `parquet:"energy,decimal(3:10)"`
+		Volts  float32
+		Note   *string
+	}
+	var output bytes.Buffer
+	readings := []reading{{42, time.Date(2025, 1, 31, 23, 30, 0, 0, time.UTC), 20119, -25, 230.1, new(`a "b"`)}, {}}
+	if err := parquet.Write(&output, readings); err != nil {
+		t.Fatal(err)
+	}
+	rows, err := readAll(Options{
+		Format: rowformat.Parquet, KeyTemplate: "m/{{meter|pad 8}}/{{day|digits}}/{{time|digits|slice 8 14}}",
+		ValueTemplate: `{"note":{{note|trim|json}},"kwh":{{energy}},"v":{{ volts | number }}}`,
+	}, output.String())
+	expected := []string{"m/00000042/20250131/233000", `{"note":"a \"b\"","kwh":-0.025,"v":230.1}`}
+	if !slices.Equal(rows, expected) || err == nil || !strings.Contains(err.Error(), `row 2: column "Note": the value is null`) {
+		t.Errorf("the rows are %q and the error is %v, expected %q and then a null", rows, err, expected)
+	}
+}
+
+func TestDuplicateKeyNamesBothRows(t *testing.T) {
+	newFile := func(name, content string) File {
+		return File{name, func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader("key,value\n" + content)), nil }}
+	}
+	parser, _ := NewParser(Options{Format: rowformat.CSV})
+	sorter, err := importsort.NewSorter(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer sorter.Close()
+	stager := Stager{Parser: parser, Sorter: sorter, MemoryLimit: 1 << 20}
+	_, err = stager.StageFiles(context.Background(), []File{newFile("first", "b,1\na,1\n"), newFile("second", "a,1\nc,1\na,2\n")})
+	if err == nil || !strings.HasSuffix(err.Error(), "first, line 3 and second, line 4") {
+		t.Errorf("the error is %v, expected both positions", err)
+	}
+}
+
+func TestTimeFilterGuessesNoOrder(t *testing.T) {
+	for _, test := range [][3]string{
+		{"", "2025-01-31 23:30:00", "20250131233000"}, {"", "2025-02-01T00:30+01:00", "20250131233000"}, {"", "2025-01-31T23:30:00.000Z", "20250131233000"},
+		{"", "2025-01-31 22:30:00-01", "20250131233000"}, {"", "2025-01-31T18:00:00-0530", "20250131233000"},
+		{"", "2025/1/31", "20250131000000"}, {"dmy", "1.2.2025 3:04", "20250201030400"},
+		{"mdy", "01/02/2025", "20250102000000"}, {"", "01/02/2025", ""}, {"mdy", "31/01/2025", ""}, {"", "45688.98", ""}, {"", "2025-01-31 23:30:00.5", ""},
+	} {
+		if actual, err := newTimeFilter(test[0])([]byte(test[1]), 0); string(actual) != test[2] || (err != nil) != (test[2] == "") {
+			t.Errorf("%q gives %q and the error %v", test, actual, err)
+		}
+	}
+}

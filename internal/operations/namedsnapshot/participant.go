@@ -1,0 +1,204 @@
+package namedsnapshot
+
+import (
+	"errors"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
+	"github.com/curlew-grid/tierkv/internal/tiering/snapshotstore"
+)
+
+const (
+	// MaxHoldDuration is the longest time for which a node holds its writes.
+	MaxHoldDuration = 150 * time.Millisecond
+	// pauseDuration outlasts a round of the coordinator, which renews the pause with each.
+	pauseDuration = 2 * time.Second
+	// captureWait bounds one call of collectMethod, so that the coordinator can tell a slow upload from a lost quorum.
+	captureWait         = 2 * time.Second
+	capturePollInterval = 20 * time.Millisecond
+	// idleScanInterval is how soon a new leader finds the barrier of an attempt that ended earlier.
+	idleScanInterval = 10 * time.Second
+	// releaseChunkLength is the number of releases that are proposed in one millisecond.
+	releaseChunkLength = 8
+)
+
+var (
+	// pauseMethod pauses the node's range changes, and returns Replicas.ListStableSpans.
+	pauseMethod = kv.Method[keyspace.Span, []keyspace.Span]{Name: "snapshot.pause_changes", IsReadOnly: true}
+	holdMethod  = kv.Method[keyspace.Span, holdToken]{Name: "snapshot.hold_writes", IsReadOnly: true, IsUrgent: true}
+	// releaseMethod returns the spans in which it has proposed the barrier.
+	releaseMethod = kv.Method[releaseRequest, []keyspace.Span]{Name: "snapshot.release_writes", IsUrgent: true}
+	// collectMethod is a range method.
+	collectMethod = kv.Method[collectRequest, capturedRange]{Name: "snapshot.get_capture", IsReadOnly: true}
+)
+
+// holdToken is random. A release must name it, so that a delayed one cannot end a hold that began after the instant.
+type holdToken uint64
+
+type releaseRequest struct {
+	Token holdToken `cbor:"1,keyasint"`
+	// Barrier is nil if another node has not confirmed its hold.
+	Barrier *rangestate.SnapshotBarrier `cbor:"2,keyasint,omitempty"`
+}
+
+type collectRequest struct {
+	ID   snapshotmeta.ID `cbor:"1,keyasint"`
+	Span keyspace.Span   `cbor:"2,keyasint"`
+}
+
+// capturedRange has an empty span while the range's upload is in progress, which makes a walk call it again.
+type capturedRange struct {
+	Entry   snapshotstore.Entry   `cbor:"1,keyasint"`
+	Content snapshotstore.Content `cbor:"2,keyasint"`
+}
+
+func (r capturedRange) GetSpan() keyspace.Span { return r.Entry.Span }
+
+// participant is the part of an attempt that runs on the leaders of the user ranges.
+type participant struct {
+	*nodeapi.Services
+	replicas    Replicas
+	holdSeconds prometheus.Counter
+
+	holdMutex *sched.Mutex
+	hold      *activeHold
+}
+
+type activeHold struct {
+	token     holdToken
+	startTime time.Time
+	release   func(*rangestate.SnapshotBarrier) []keyspace.Span
+}
+
+func startParticipant(services *nodeapi.Services, replicas Replicas) {
+	p := &participant{Services: services, replicas: replicas, holdMutex: sched.NewMutex(services.Scheduler)}
+	p.holdSeconds = promauto.With(p.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "tierkv_named_snapshot_hold_seconds_total", Help: "Time for which the node has held its writes for named snapshots.",
+	})
+	nodeapi.RegisterNodeMethod(p.Methods, pauseMethod, p.servePause)
+	nodeapi.RegisterNodeMethod(p.Methods, holdMethod, p.serveHold)
+	nodeapi.RegisterNodeMethod(p.Methods, releaseMethod, p.serveRelease)
+	nodeapi.RegisterRangeMethod(p.Methods, collectMethod, p.serveCollect)
+	p.Scheduler.Go(p.monitorBarriers)
+}
+
+func (p *participant) servePause(span keyspace.Span) ([]keyspace.Span, error) {
+	p.replicas.PauseRangeChanges(pauseDuration)
+	p.liftRestoreFences(span)
+	return p.replicas.ListStableSpans(span), nil
+}
+
+// liftRestoreFences logs the end of a restore in the ranges that have had no request since. They would refuse the barrier.
+func (p *participant) liftRestoreFences(span keyspace.Span) {
+	ended, replicas := rangestate.NewRestoreFence(p.Host.GetSystemState()), p.Host.ListNonFollowers()
+	defer nodeapi.StatusPool.ClearAndRecycle(replicas)
+	for i := range replicas {
+		state := replicas[i].State
+		if replicas[i].IsLeader && state.RestoreFence.IsActive && !state.RestoreFence.SelectNewer(ended).IsActive && state.Descriptor.Span.Overlaps(span) {
+			p.Host.Propose(state.Descriptor.ID, &rangestate.Command{Fence: &rangestate.Fence{Restore: ended}})
+		}
+	}
+}
+
+func (p *participant) serveHold(span keyspace.Span) (holdToken, error) {
+	if err := p.ActiveVersion.CheckFinalized("a named snapshot"); err != nil {
+		return 0, err
+	}
+	p.holdMutex.Lock()
+	defer p.holdMutex.Unlock()
+	if p.hold != nil {
+		return 0, errors.New("the node is holding its writes for an earlier request")
+	}
+	hold := &activeHold{token: holdToken(p.Scheduler.Random().Uint64() | 1), startTime: p.Scheduler.Now()}
+	p.hold, hold.release = hold, p.replicas.HoldWrites(span.Intersect(keyspace.UserSpan))
+	p.Scheduler.Go(func() {
+		p.Scheduler.Sleep(min(MaxHoldDuration, hold.startTime.Add(MaxHoldDuration).Sub(p.Scheduler.Now())))
+		_, _ = p.serveRelease(releaseRequest{Token: hold.token})
+	})
+	return hold.token, nil
+}
+
+func (p *participant) serveRelease(request releaseRequest) ([]keyspace.Span, error) {
+	p.holdMutex.Lock()
+	defer p.holdMutex.Unlock()
+	hold := p.hold
+	if hold == nil || hold.token != request.Token {
+		return nil, errors.New("the hold has timed out")
+	}
+	p.hold = nil
+	spans := hold.release(request.Barrier)
+	p.holdSeconds.Add(p.Scheduler.Now().Sub(hold.startTime).Abs().Seconds())
+	if request.Barrier != nil {
+		p.replicas.PauseRangeChanges(0)
+	}
+	return spans, nil
+}
+
+func (p *participant) serveCollect(target nodeapi.RangeTarget, request collectRequest) (captured capturedRange, _ error) {
+	state, rangeID := target.State, target.State.Descriptor.ID
+	for deadline := p.Scheduler.Now().Add(captureWait); ; {
+		if state.Snapshot == nil || state.Snapshot.Barrier.ID != request.ID {
+			return captured, kv.NewError(kv.StatusFailed, "range %d has no barrier: its leader has changed, or cannot upload", rangeID)
+		} else if !state.IsAwaitingCapture() {
+			break
+		} else if p.Scheduler.Now().After(deadline) {
+			captured.Entry.Span = keyspace.Span{Start: keyspace.MinKey, End: keyspace.MinKey}
+			return captured, nil
+		}
+		p.Scheduler.Sleep(capturePollInterval)
+		replica, isFound := p.Host.GetReplica(rangeID)
+		if !isFound || !replica.IsLeader {
+			return captured, kv.NewError(kv.StatusRetry, "node %d no longer leads range %d", p.NodeID, rangeID)
+		}
+		state = replica.State
+	}
+	span := state.Descriptor.Span.Intersect(request.Span)
+	captured.Entry = snapshotstore.Entry{Span: span, IsManualBoundary: state.Descriptor.IsManualBoundary && span.Start == state.Descriptor.Span.Start}
+	captured.Entry.NextGeneration = state.Snapshot.NextGeneration
+	if !span.IsEmpty() {
+		captured.Content = snapshotstore.Content{Manifest: state.Snapshot.Manifest.Clip(span), Purges: state.Snapshot.Purges}
+	}
+	return captured, nil
+}
+
+// monitorBarriers scans the node's leaders often only while they may have barriers.
+func (p *participant) monitorBarriers() {
+	var seenVersion system.Version
+	for scanTime, hasBarriers := p.Scheduler.Now(), false; ; p.Scheduler.Sleep(maintenanceInterval) {
+		state, now := p.Host.GetSystemState(), p.Scheduler.Now()
+		if hasBarriers || state.Snapshots.AttemptID != 0 || state.Snapshots.ChangeVersion != seenVersion || now.Sub(scanTime).Abs() >= idleScanInterval {
+			seenVersion, scanTime, hasBarriers = state.Snapshots.ChangeVersion, now, p.releaseBarriers(state)
+		}
+	}
+}
+
+// releaseBarriers releases those of ended attempts, and those that would block range deletions during an outage of the bucket.
+func (p *participant) releaseBarriers(state *system.State) (hasBarriers bool) {
+	replicas, releaseCount := p.Host.ListNonFollowers(), 0
+	defer nodeapi.StatusPool.ClearAndRecycle(replicas)
+	for i := range replicas {
+		rangeState := replicas[i].State
+		if rangeState.Snapshot == nil {
+			continue
+		}
+		hasBarriers = true
+		barrier := rangeState.Snapshot.Barrier
+		hasEnded := state.Version >= barrier.SystemVersion && state.Snapshots.AttemptID != barrier.ID
+		if replicas[i].IsLeader && (hasEnded || rangeState.IsAwaitingCapture() && p.Objects.IsUnavailable()) {
+			p.Host.Propose(rangeState.Descriptor.ID, &rangestate.Command{ReleaseSnapshot: &rangestate.ReleaseSnapshot{ID: barrier.ID}})
+			if releaseCount++; releaseCount%releaseChunkLength == 0 {
+				p.Scheduler.Sleep(time.Millisecond)
+			}
+		}
+	}
+	return hasBarriers
+}

@@ -1,0 +1,237 @@
+// Package recovery returns a span or a whole cluster to a recovery point, and replaces ranges without a majority.
+//
+// The commands run in the client and keep no record of their progress: each step may be repeated. The client reads
+// only a point's summary. Each range's leader reads its own manifest from the bucket, and only a data object that
+// may await deletion is copied.
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replication/replica"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
+	"github.com/curlew-grid/tierkv/internal/storage/table"
+	"github.com/curlew-grid/tierkv/internal/tiering/recoverypoint"
+)
+
+const (
+	// chunkSize is the most bytes of a summary in one response.
+	chunkSize = 4 << 20
+	// requestTimeout bounds one request of a node to the bucket or to the system range, with its retries.
+	requestTimeout = time.Minute
+)
+
+// Node methods.
+var (
+	listPoints       = kv.Method[kv.Empty, []system.RecoveryPoint]{Name: "recovery.list_points", IsReadOnly: true}
+	readSummaryChunk = kv.Method[chunkRequest, []byte]{Name: "recovery.read_summary", IsReadOnly: true}
+	// checkSource fails where fenceSource would.
+	checkSource = kv.Method[keyspace.ClusterID, kv.Empty]{Name: "recovery.check_source", IsReadOnly: true}
+	// checkNoAdoption fails if this cluster has begun to recover another, and has published no point since.
+	checkNoAdoption = kv.Method[kv.Empty, kv.Empty]{Name: "recovery.check_no_adoption", IsReadOnly: true}
+	fenceSource     = kv.Method[keyspace.ClusterID, kv.Empty]{Name: "recovery.fence_source"}
+)
+
+// Range methods. The first two are routed by keyspace.SystemKey.
+var (
+	commitCommand = kv.Method[commitRequest, *system.State]{Name: "recovery.commit_command"}
+	// confirmPin returns the GC epoch, and fails unless the pin is current.
+	confirmPin = kv.Method[system.RecoveryPin, keyspace.GCEpoch]{Name: "recovery.confirm_pin", IsReadOnly: true}
+	// loadEntry returns the span that it has loaded: the part of the entry that the range owns.
+	loadEntry = kv.Method[loadRequest, keyspace.Span]{Name: "recovery.load_entry"}
+)
+
+var errSuperseded = kv.NewError(kv.StatusFailed, "another command has continued, completed or aborted the recovery")
+
+// commitRequest names the caller's version, since an earlier release does not fence its loads.
+type commitRequest struct {
+	system.RecoveryCommand
+	Caller nodeapi.CallerVersion `cbor:"100,keyasint"`
+	// Survey, if set, is the condition of ExcludeNodes.
+	Survey *surveyCondition `cbor:"101,keyasint,omitempty"`
+}
+
+type chunkRequest struct {
+	Point  system.RecoveryPoint `cbor:"1,keyasint"`
+	Offset uint32               `cbor:"2,keyasint"`
+}
+
+type loadRequest struct {
+	Pin          system.RecoveryPin   `cbor:"1,keyasint"`
+	Point        system.RecoveryPoint `cbor:"2,keyasint"`
+	Entry        recoverypoint.Entry  `cbor:"3,keyasint"`
+	SetsBoundary bool                 `cbor:"4,keyasint,omitempty"`
+	Choices      Choices              `cbor:"5,keyasint,omitzero"`
+}
+
+// Replicas gives access to a node's replicas outside their Raft groups.
+type Replicas interface {
+	// CaptureReplica returns a replica's data and unapplied entries. The caller releases the view.
+	CaptureReplica(keyspace.RangeID) (replica.Capture, bool)
+	// CaptureDetachedCopies returns the copies of replaced replicas that overlap a span, later epochs first.
+	// The caller releases the views.
+	CaptureDetachedCopies(keyspace.Span) []replica.Capture
+	// CopyTombstones returns, for each range of which the node has removed a replica, the lowest ID that it may still hold.
+	CopyTombstones() map[keyspace.RangeID]keyspace.ReplicaID
+	// InstallRange durably creates the only replica of a range, and destroys the replicas that it supersedes.
+	// It fails while another overlaps it.
+	InstallRange(*rangestate.State, consensus.Position) error
+}
+
+// Options connects the service to its node.
+type Options struct {
+	Replicas Replicas
+	// StoreRun is tiering.RunStore.StoreRun, and RenewOwnership is ownership.Guard.RenewToken.
+	StoreRun       func(*rangestate.State, table.Iterator) (manifest.Run, error)
+	RenewOwnership func(deadline time.Time) error
+	// FenceLostNodes is that method of ownership.Guard.
+	FenceLostNodes func(nodeapi.RangeTarget, ownership.TokenObservation, []keyspace.NodeID, func() error) error
+}
+
+type service struct {
+	*nodeapi.Services
+	options           Options
+	points            recoverypoint.Store
+	extractionPermits *sched.Semaphore
+	// installMutex orders the creation of a range and the fence of a later command.
+	installMutex *sched.Mutex
+	tokenWatch   ownership.TokenWatch
+}
+
+// Start registers the methods that the commands call.
+func Start(services *nodeapi.Services, options Options) {
+	s := &service{Services: services, points: recoverypoint.Store{
+		Objects: services.Objects, Scheduler: services.Scheduler, Priority: objstore.PriorityRead,
+	}}
+	s.options, s.installMutex = options, sched.NewMutex(s.Scheduler)
+	s.extractionPermits = sched.NewSemaphore(s.Scheduler, extractionConcurrency)
+	nodeapi.RegisterNodeMethod(s.Methods, listReplicas, s.serveListReplicas)
+	nodeapi.RegisterNodeMethod(s.Methods, checkOwnerStopped, s.serveCheckOwnerStopped)
+	nodeapi.RegisterNodeMethod(s.Methods, applyFence, s.serveApplyFence)
+	nodeapi.RegisterNodeMethod(s.Methods, storeFence, s.serveStoreFence)
+	nodeapi.RegisterNodeMethod(s.Methods, createSystemRange, s.serveCreateSystemRange)
+	nodeapi.RegisterNodeMethod(s.Methods, createRange, s.serveCreateRange)
+	nodeapi.RegisterNodeMethod(s.Methods, extractPiece, s.serveExtractPiece)
+	nodeapi.RegisterNodeMethod(s.Methods, inspectPiece, s.serveInspectPiece)
+	nodeapi.RegisterNodeMethod(s.Methods, findMissingObjects, s.serveFindMissingObjects)
+	nodeapi.RegisterNodeMethod(s.Methods, listPoints, func(kv.Empty) ([]system.RecoveryPoint, error) {
+		// The bucket learns of a dropped point only after the system range.
+		points, err := s.points.ListPoints()
+		return slices.DeleteFunc(points, s.Host.GetSystemState().HasDroppedPoint), err
+	})
+	nodeapi.RegisterNodeMethod(s.Methods, checkLastCopies, s.serveCheckLastCopies)
+	nodeapi.RegisterNodeMethod(s.Methods, checkOwnerRecord, s.serveCheckOwnerRecord)
+	nodeapi.RegisterNodeMethod(s.Methods, readSummaryChunk, s.serveReadSummaryChunk)
+	nodeapi.RegisterNodeMethod(s.Methods, checkSource, s.serveCheckSource)
+	nodeapi.RegisterNodeMethod(s.Methods, checkNoAdoption, func(kv.Empty) (kv.Empty, error) {
+		return kv.Empty{}, s.checkRecoveryFinished(s.ClusterID)
+	})
+	nodeapi.RegisterNodeMethod(s.Methods, fenceSource, s.serveFenceSource)
+	nodeapi.RegisterRangeMethod(s.Methods, commitCommand, s.serveCommitCommand)
+	nodeapi.RegisterRangeMethod(s.Methods, confirmPin, serveConfirmPin)
+	nodeapi.RegisterRangeMethod(s.Methods, checkEntry, s.serveCheckEntry)
+	nodeapi.RegisterRangeMethod(s.Methods, loadEntry, s.serveLoadEntry)
+}
+
+func (s *service) getDeadline() time.Time { return s.Scheduler.Now().Add(requestTimeout) }
+
+func (s *service) serveReadSummaryChunk(request chunkRequest) ([]byte, error) {
+	data, err := s.points.ReadEncodedSummary(request.Point)
+	data = data[min(int(request.Offset), len(data)):]
+	return data[:min(chunkSize, len(data))], err
+}
+
+func (s *service) serveCommitCommand(target nodeapi.RangeTarget, request commitRequest) (*system.State, error) {
+	if err := request.Caller.CheckSupport(s.ActiveVersion); err != nil {
+		return nil, err
+	}
+	change := request.RecoveryCommand
+	if target.State.System == nil {
+		return nil, kv.NewError(kv.StatusInvalid, "range %d is not the system range", target.State.Descriptor.ID)
+	}
+	if request.Survey != nil {
+		if err := s.checkSilence(request.Survey.Lost); err != nil {
+			return nil, err
+		}
+		if err := request.Survey.checkState(target.State.System); err != nil {
+			return nil, err
+		}
+	}
+	command := &system.Command{Recovery: &change}
+	// CommitCommand would make the caller repeat a refused command.
+	if _, _, err := system.Apply(target.State.System, command); err != nil {
+		return nil, err
+	}
+	var result rangestate.Result
+	commitChange := func() (err error) {
+		result, err = s.CommitCommand(keyspace.SystemRangeID, &rangestate.Command{System: command})
+		return err
+	}
+	var err error
+	if survey := request.Survey; survey != nil && survey.Token != nil {
+		err = s.options.FenceLostNodes(target, *survey.Token, survey.Lost, commitChange)
+	} else {
+		err = commitChange()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return result.State.System, nil
+}
+
+func serveConfirmPin(target nodeapi.RangeTarget, pin system.RecoveryPin) (keyspace.GCEpoch, error) {
+	if state := target.State.System; state != nil && state.Recovery.Pin == pin {
+		return state.GCEpoch, nil
+	}
+	return 0, errSuperseded
+}
+
+// readContent applies choices to the content of entry. If that is missing and accepted, reads of the result fail.
+func (s *service) readContent(point system.RecoveryPoint, entry recoverypoint.Entry, choices Choices) (recoverypoint.Content, error) {
+	content, err := s.points.ReadContent(point, entry)
+	if recoverypoint.IsMissingObject(err) && choices.AcceptsMissingObjects {
+		return recoverypoint.NewUnreadableContent(entry), nil
+	}
+	if choices.UncertainKeys == DropUncertainKeys {
+		content = deleteSpans(content, listDeletedSpans(entry, choices.precedesReport))
+	}
+	return content, err
+}
+
+func (s *service) serveLoadEntry(target nodeapi.RangeTarget, request loadRequest) (keyspace.Span, error) {
+	descriptor := &target.State.Descriptor
+	if !request.Entry.Span.ContainsKey(target.Key) || target.State.System != nil ||
+		request.Pin.PointID != request.Point.ID {
+		return keyspace.Span{}, kv.NewError(kv.StatusInvalid, "cannot load span %s of point %d at key %q with pin %+v",
+			request.Entry.Span, request.Point.ID, target.Key, request.Pin)
+	}
+	entry := request.Entry.ClipToSpan(descriptor.Span)
+	epoch, err := router.CallRange(s.Router, confirmPin, keyspace.SystemKey, request.Pin, s.getDeadline())
+	if err != nil {
+		return keyspace.Span{}, err
+	}
+	content, err := s.readContent(request.Point, entry, request.Choices)
+	if err != nil {
+		return keyspace.Span{}, err
+	}
+	command := &rangestate.RecoverSpan{
+		Epoch: descriptor.Epoch, RecoveryCount: target.State.RecoveryCount, GCEpoch: epoch,
+		Span: entry.Span, Manifest: content.Manifest, Purges: content.Purges, RecordsSpan: true,
+	}
+	if request.SetsBoundary && entry.Span.Start == descriptor.Span.Start {
+		command.IsManualBoundary = &entry.IsManualBoundary
+	}
+	_, err = s.CommitCommand(descriptor.ID, &rangestate.Command{RecoverSpan: command})
+	return entry.Span, err
+}

@@ -1,0 +1,120 @@
+package consensus
+
+import "github.com/curlew-grid/tierkv/internal/base/keyspace"
+
+// MaxStreamFollowerCount is the most receivers of a StreamAppend.
+const MaxStreamFollowerCount = 4
+
+// StreamAppend is the steady state's Output in one value: the entry at PreviousIndex+1, for several followers.
+// That entry changes no members, and both it and its predecessor have the leader's Term. Commit is at most PreviousIndex.
+type StreamAppend struct {
+	Leader keyspace.ReplicaID
+	// Followers is zero after the last follower.
+	Followers             [MaxStreamFollowerCount]keyspace.ReplicaID
+	Term                  keyspace.Term
+	PreviousIndex, Commit keyspace.LogIndex
+	Data                  []byte
+}
+
+// FollowerNodes are the nodes of StreamAppend.Followers, in ascending order.
+type FollowerNodes [MaxStreamFollowerCount]keyspace.NodeID
+
+// FillMessage overwrites message with the equivalent append for one follower.
+func (a *StreamAppend) FillMessage(message *Message, followerIndex int) {
+	*message = Message{
+		Kind: MessageAppend, From: a.Leader, To: a.Followers[followerIndex], Term: a.Term, Index: a.PreviousIndex, LogTerm: a.Term, Commit: a.Commit,
+		Entries: append(message.Entries[:0], Entry{Index: a.PreviousIndex + 1, Term: a.Term, Data: a.Data}),
+	}
+}
+
+// FillAcknowledgement overwrites message with the response of a follower whose AcceptStreamAppend has succeeded.
+func (a *StreamAppend) FillAcknowledgement(message *Message, followerIndex int) {
+	message.Kind, message.From, message.To, message.Term = MessageAppendResponse, a.Followers[followerIndex], a.Leader, a.Term
+	message.Index, message.LogTerm, message.Commit = a.PreviousIndex+1, 0, a.Commit
+	message.IsRejected, message.RejectHint, message.Context, message.Entries = false, 0, 0, message.Entries[:0]
+}
+
+// isWrittenUpTo reports whether outputs have covered the term, the vote, all messages and the log up to index, which is of the current term.
+func (c *Core) isWrittenUpTo(index keyspace.LogIndex) bool {
+	return c.writtenIndex == index && c.written.Term == c.state.Term && c.written.Vote == c.state.Vote &&
+		c.acknowledgedIndex == 0 && len(c.messages) == 0 && c.replacedLog == nil && c.log.hasEntry(index, c.state.Term)
+}
+
+// PrepareStreamAppend reports whether the next Output would write one entry and send only that entry, and then describes it in a and nodes.
+// One of the followers is a voter, so the leader cannot commit alone. The call changes nothing. a.Data is valid until the next call on the Core.
+func (c *Core) PrepareStreamAppend(a *StreamAppend, nodes *FollowerNodes) bool {
+	previousIndex := c.log.getLastIndex() - 1
+	if c.role != RoleLeader || !c.isWrittenUpTo(previousIndex) || c.state.Commit > previousIndex {
+		return false
+	}
+	entry, followerCount, hasVoter := &c.log.buffer[len(c.log.buffer)-1], 0, false
+	a.Followers, *nodes = [MaxStreamFollowerCount]keyspace.ReplicaID{}, FollowerNodes{}
+	for memberIndex := range c.leadership.progress {
+		p := &c.leadership.progress[memberIndex]
+		if p.id == c.id || p.mode == modeSnapshot || p.mode == modeProbe && p.isPaused {
+			continue
+		}
+		if p.mode != modeStream || p.next != entry.Index || p.getSendableBytes() <= 0 || followerCount == MaxStreamFollowerCount {
+			return false
+		}
+		index, nodeID := followerCount, c.members[memberIndex].NodeID
+		for ; index > 0 && nodes[index-1] > nodeID; index-- {
+			nodes[index], a.Followers[index] = nodes[index-1], a.Followers[index-1]
+		}
+		nodes[index], a.Followers[index] = nodeID, p.id
+		followerCount, hasVoter = followerCount+1, hasVoter || c.members[memberIndex].Role == keyspace.RoleVoter
+	}
+	a.Leader, a.Term, a.PreviousIndex, a.Commit, a.Data = c.id, c.state.Term, previousIndex, c.state.Commit, entry.Data
+	return hasVoter && !entry.IsMembershipChange
+}
+
+// TakeStreamAppend directly follows a successful PrepareStreamAppend, and removes a from the next Output.
+// The owner writes the entry with a.Term, a.Commit and vote, sends it, and passes syncToken to MarkSynced once that write is synced.
+func (c *Core) TakeStreamAppend(a *StreamAppend) (vote keyspace.ReplicaID, syncToken uint64) {
+	c.writtenIndex, c.written.Commit = a.PreviousIndex+1, a.Commit
+	for i := range c.leadership.progress {
+		if p := &c.leadership.progress[i]; p.id != c.id && p.mode == modeStream {
+			p.recordSent(c.writtenIndex, int64(len(a.Data))+entryOverheadBytes)
+		}
+	}
+	return c.state.Vote, c.issueSyncToken()
+}
+
+// HandleStreamAcknowledgement is Step for the result of FillAcknowledgement, on the leader that took a. It refuses any other, without an effect.
+func (c *Core) HandleStreamAcknowledgement(a *StreamAppend, followerIndex int) (isHandled bool) {
+	if c.role != RoleLeader || c.id != a.Leader || c.state.Term != a.Term || a.PreviousIndex >= c.writtenIndex {
+		return false
+	}
+	if p := c.findProgress(a.Followers[followerIndex]); p != nil {
+		p.commit = a.Commit
+		c.handleAcknowledgement(p, a.PreviousIndex+1)
+	}
+	return true
+}
+
+// HasLeaderOutput is false only on a leader whose next Output would be empty.
+func (c *Core) HasLeaderOutput() bool {
+	l, lastIndex := c.leadership, c.log.getLastIndex()
+	if c.role != RoleLeader || c.writtenIndex != lastIndex || len(c.messages) > 0 || l.needsHeartbeats || len(l.reads) > 0 {
+		return true
+	}
+	for i := range l.progress {
+		if p := &l.progress[i]; p.id != c.id && p.needsAppend(lastIndex) {
+			return true
+		}
+	}
+	return false
+}
+
+// AcceptStreamAppend is Step and TakeOutput for an append that only extends the log of a follower of that leader. It refuses any other, without an effect.
+// The owner writes the entry with a.Term, a.Commit and vote. Once that write is synced, it may send the result of FillAcknowledgement.
+func (c *Core) AcceptStreamAppend(a *StreamAppend, followerIndex int) (vote keyspace.ReplicaID, isAccepted bool) {
+	isFollower := c.role == RoleFollower && c.id == a.Followers[followerIndex] && c.leader == a.Leader && c.state.Term == a.Term
+	if !isFollower || c.log.getLastIndex() != a.PreviousIndex || !c.isWrittenUpTo(a.PreviousIndex) ||
+		a.Commit < c.state.Commit || a.Commit > a.PreviousIndex || c.conflictIndex != 0 || c.hasUnknownFloor {
+		return 0, false
+	}
+	c.log.appendCopy(Entry{Index: a.PreviousIndex + 1, Term: a.Term, Data: a.Data})
+	c.writtenIndex, c.state.Commit, c.written.Commit = a.PreviousIndex+1, a.Commit, a.Commit
+	return c.state.Vote, true
+}

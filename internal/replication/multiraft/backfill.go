@@ -1,0 +1,223 @@
+package multiraft
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/codec"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/admission"
+	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
+	"github.com/curlew-grid/tierkv/internal/replication/replica"
+	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
+	"github.com/curlew-grid/tierkv/internal/storage/engine"
+)
+
+// A snapshot may leave out the uploaded tables, so that the replica counts toward its range's redundancy sooner. The
+// replica is then cold, until a backfill has put another member's older tables at the old end of its list.
+
+// backfillTimeout bounds the wait for one backfill. The transfer itself may continue past it.
+const backfillTimeout = 10 * time.Minute
+
+var (
+	// sendBackfillMethod makes a member offer its tables to a cold replica, and returns once that has installed them.
+	sendBackfillMethod = kv.Method[backfillRequest, backfillResponse]{Name: "node.send_backfill"}
+
+	errBackfillObsolete = errors.New("the replica has changed since the backfill was requested")
+)
+
+type backfillRequest struct {
+	RangeID keyspace.RangeID `cbor:"1,keyasint"`
+	Replica keyspace.Replica `cbor:"2,keyasint"`
+	// EvictedGenerations are the cold replica's.
+	EvictedGenerations deletion.Map `cbor:"3,keyasint,omitzero"`
+}
+
+type backfillResponse struct {
+	// IsCold means that the member has sent nothing, since it needs a backfill too.
+	IsCold bool `cbor:"1,keyasint,omitempty"`
+}
+
+// isLacking reports whether the cold replica may lack writes of reference.
+func (q *backfillRequest) isLacking(reference engine.Reference) bool {
+	return deletion.Number(reference.Generation) <= q.EvictedGenerations.FindMax(reference.Span)
+}
+
+// requestBackfill asks the other voters, followers first, until one has sent its tables.
+func (s *hostedReplica) requestBackfill() error {
+	m := s.worker.manager
+	var request backfillRequest
+	var sources []keyspace.NodeID
+	s.runWithReplica(func(r *replica.Replica) {
+		if r.GetState() == nil || !r.GetHot().NeedsBackfill {
+			return
+		}
+		descriptor := &r.GetState().Descriptor
+		request = backfillRequest{s.rangeID, keyspace.Replica{ID: r.GetID(), NodeID: m.NodeID}, r.GetHot().EvictedGenerations}
+		for _, member := range descriptor.Replicas {
+			switch {
+			case member.NodeID == m.NodeID || member.Role == keyspace.RoleLearner:
+			case member.NodeID == r.GetLeaderNode():
+				sources = append(sources, member.NodeID)
+			default:
+				sources = slices.Insert(sources, 0, member.NodeID)
+			}
+		}
+	})
+	if request.RangeID == 0 {
+		return nil
+	}
+	var lastErr error
+	for _, nodeID := range sources {
+		if !m.IsNodeAlive(nodeID) {
+			lastErr = cmp.Or(lastErr, fmt.Errorf("node %d is suspected", nodeID))
+		} else if response, err := router.CallNode(m.Router, sendBackfillMethod, nodeID, request, m.getDeadline(backfillTimeout)); err != nil {
+			lastErr = err
+		} else if !response.IsCold {
+			return nil
+		}
+	}
+	if lastErr != nil {
+		return lastErr
+	}
+	return s.finishBackfill(&request, nil, nil)
+}
+
+func (m *Manager) sendBackfill(request backfillRequest) (response backfillResponse, err error) {
+	s := m.findReplica(request.RangeID)
+	if s == nil {
+		return response, fmt.Errorf("node %d has no replica of range %d", m.NodeID, request.RangeID)
+	}
+	if response.IsCold, err = m.checkCold(request.RangeID); err == nil && !response.IsCold {
+		err = s.offerBackfill(&request)
+	}
+	if err != nil {
+		// A wrapped status would make the router repeat the call, instead of the caller asking the next member.
+		err = kv.NewError(kv.StatusFailed, "%v", err)
+	}
+	return response, err
+}
+
+func (s *hostedReplica) offerBackfill(request *backfillRequest) error {
+	m := s.worker.manager
+	needsFlush := false
+	s.runWithReplica(func(r *replica.Replica) { needsFlush = r.HasSealedMemtable() || r.HasUnsavedDeletions() })
+	if needsFlush {
+		if err := m.flushReplicas(m.Admission.NewPacer(admission.Flush), s); err != nil {
+			return err
+		}
+	}
+	s.trimTables(func(reference engine.Reference, version *engine.Version) bool {
+		return request.isLacking(reference) && (isShared(reference) || version.GetDeletions().OverlapsSpan(reference.Span, reference.LastDeletion))
+	})
+	offer := raftSnapshotOffer{ID: snapshotID(m.Scheduler.Random().Uint64()), From: m.NodeID, To: request.Replica.ID, Backfill: request}
+	var view replica.View
+	s.runWithReplica(func(r *replica.Replica) {
+		if r.CanCombineTables() && !r.GetHot().NeedsBackfill {
+			view, offer.Applied = r.AcquireView(), r.GetApplied()
+		}
+	})
+	if view.State == nil {
+		return errSnapshotAbandoned
+	}
+	defer view.Release()
+	span := view.State.Descriptor.Span
+	source := &snapshotSource{rangeID: s.rangeID, version: view.Hot}
+	source.references = slices.DeleteFunc(slices.Clone(view.Hot.GetReferences()), func(reference engine.Reference) bool {
+		return !request.isLacking(reference) || reference.IsDeletedBy(view.Hot.GetDeletions())
+	})
+	// Every write of a lacking generation must be applied, and in a table.
+	lastLacking := keyspace.Generation(request.EvictedGenerations.FindMax(span))
+	isLacking := func(memtable engine.MemtableSnapshot) bool { return memtable.GetGeneration() <= lastLacking }
+	if view.State.OpenGeneration <= lastLacking || slices.ContainsFunc(view.Memtables, isLacking) ||
+		!hotlist.IsSelfContained(source.references, view.Hot.GetDeletions()) {
+		return fmt.Errorf("the tables of range %d on node %d are incomplete or have deleted keys", s.rangeID, m.NodeID)
+	}
+	offer.BackfillSpan, offer.Hot = span, replicarecord.Hot{References: source.references, EvictedGenerations: view.EvictedGenerations}
+	m.outgoingSnapshots.setSource(offer.ID, source)
+	defer m.outgoingSnapshots.setSource(offer.ID, nil)
+	return m.offerSnapshot(request.Replica.NodeID, offer, source, func() bool { return m.IsNodeAlive(request.Replica.NodeID) })
+}
+
+// installBackfill is installSnapshot for an offer with Backfill set.
+func (m *Manager) installBackfill(offer *raftSnapshotOffer) (snapshotResult, error) {
+	err := errReplicaRemoved
+	if s := m.findReplica(offer.Backfill.RangeID); s != nil {
+		err = s.receiveBackfill(offer)
+	}
+	switch {
+	case errors.Is(err, codec.ErrCorrupt):
+		return snapshotResult{Corruption: err.Error()}, nil
+	case err != nil:
+		return snapshotResult{}, kv.NewError(kv.StatusFailed, "%v", err)
+	}
+	return snapshotResult{}, nil
+}
+
+func (s *hostedReplica) receiveBackfill(offer *raftSnapshotOffer) error {
+	m := s.worker.manager
+	// A follower learns of a commit with the next append or heartbeat.
+	m.waitUntil(stepTimeout, func() (hasApplied bool) {
+		return !s.runWithReplica(func(r *replica.Replica) { hasApplied = r.GetApplied().Index >= offer.Applied.Index }) || hasApplied
+	})
+	isUsable := false
+	if s.runWithReplica(func(r *replica.Replica) { isUsable = canUseBackfill(r, offer.Backfill, offer) }); !isUsable {
+		return errBackfillObsolete
+	}
+	// A disk without room would soon evict the tables again.
+	byteCount := sumTableSizes(offer.Hot.References)
+	if byteCount == 0 || !m.disk.ReserveOptional(byteCount) {
+		return s.finishBackfill(offer.Backfill, offer, nil)
+	}
+	defer m.disk.ReleaseSpace(byteCount)
+	writer, err := m.engine.NewFileWriter()
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	imported, err := s.importTables(offer, offer.Hot.References, writer, m.paceBackfill)
+	if err != nil {
+		return err
+	}
+	return s.finishBackfill(offer.Backfill, offer, imported)
+}
+
+// canUseBackfill reports whether r has applied the entries of offer's tables and no later range deletion or boundary
+// change, and has evicted nothing since request. offer may be nil.
+func canUseBackfill(r *replica.Replica, request *backfillRequest, offer *raftSnapshotOffer) bool {
+	if !r.CanCombineTables() || r.GetID() != request.Replica.ID || !r.GetHot().NeedsBackfill ||
+		engine.HasOverflowTable(r.GetHot().Version.GetReferences()) ||
+		!bytes.Equal(codec.Marshal(r.GetHot().EvictedGenerations), codec.Marshal(request.EvictedGenerations)) {
+		return false
+	}
+	return offer == nil || r.GetState().Descriptor.Span == offer.BackfillSpan && r.GetAdditiveSince() <= offer.Applied.Index &&
+		replica.PrecedesPosition(offer.Applied, r.GetApplied(), r.GetTermStarts())
+}
+
+// finishBackfill ends the replica's cold state, and adds imported, which are the tables of offer or none.
+func (s *hostedReplica) finishBackfill(request *backfillRequest, offer *raftSnapshotOffer, imported []engine.Reference) error {
+	m, err := s.worker.manager, errBackfillObsolete
+	addTables := func(_ *hostedReplica, record *replicarecord.Hot) bool {
+		if !canUseBackfill(s.replica, request, offer) {
+			return false
+		}
+		if record.NeedsBackfill, err = false, nil; len(imported) > 0 {
+			for i := range imported {
+				imported[i].LastDeletion, imported[i].LastIndex = record.Deletions.GetLast(), replica.InitialPosition.Index
+			}
+			record.References, record.EvictedGenerations = slices.Concat(record.References, imported), offer.Hot.EvictedGenerations
+		}
+		return true
+	}
+	if m.waitUntil(stepTimeout, func() bool { return len(m.editHotLists([]*hostedReplica{s}, addTables)) == 0 }); err == nil {
+		m.metrics.backfillBytes.Add(float64(sumTableSizes(imported)))
+	}
+	return err
+}

@@ -1,0 +1,172 @@
+package multiraft_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/version"
+	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+)
+
+const coldReplicasMetric = "tierkv_cold_replicas"
+
+// runWithUploadedBulk makes a copy of the range's hot tables take 16 s.
+func runWithUploadedBulk(t *testing.T, options nodetest.Options, test func(c testCluster)) {
+	options.NodeCount, options.Settings = 5, []string{"snapshot_rate=128KiB"}
+	runCluster(t, options, func(c testCluster) {
+		c.putBulk("old", bulkKeyCount)
+		c.TierAll()
+		c.PutValue("recent", "k001")
+		test(c)
+		c.Bucket.SetFaults(objstore.Faults{})
+	})
+}
+
+func (c testCluster) waitUntilWarm() {
+	c.WaitUntil("no replica is cold", func() bool { return c.SumMetric(coldReplicasMetric) == 0 })
+}
+
+// moveFollower replaces a follower other than kept, and returns the new member.
+func (c testCluster) moveFollower(kept ...*nodetest.Member) *nodetest.Member {
+	route, to := c.describeRange(leftKey), c.listSpareNodes(leftKey)[0]
+	followers := slices.DeleteFunc(route.Descriptor.ListNodes(), func(id keyspace.NodeID) bool {
+		return id == route.Leader || slices.Contains(kept, c.findMember(id))
+	})
+	c.RequireNoError(c.changeReplicas(leftKey, c.planMove(leftKey, followers[0], to)))
+	return c.findMember(to)
+}
+
+func (c testCluster) requireColdCount(expected float64) {
+	c.t.Helper()
+	if count := c.SumMetric(coldReplicasMetric); count != expected {
+		c.t.Fatalf("%v replicas are cold, expected %v", count, expected)
+	}
+}
+
+// requireBulkIsHotOn reads the bulk keys from member while the bucket is down.
+func (c testCluster) requireBulkIsHotOn(member *nodetest.Member) {
+	c.t.Helper()
+	c.WaitUntil("the member leads", func() bool { return c.requestTransfer(leftKey, member) == nil })
+	c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+	for index := range 20 {
+		response := c.GetKey(fmt.Sprintf("k%03d", index))
+		c.RequireNoError(response.GetError())
+	}
+	c.Bucket.SetFaults(objstore.Faults{})
+}
+
+func TestMoveCopiesUploadedTablesAfterwards(t *testing.T) {
+	runWithUploadedBulk(t, nodetest.Options{}, func(c testCluster) {
+		startTime := c.Now()
+		added := c.moveFollower()
+		if duration := c.Now().Sub(startTime); duration > 2*time.Second {
+			t.Errorf("the move took %s of simulated time", duration)
+		}
+		c.requireColdCount(1)
+		c.CutPower(added)
+		c.StartNode(added)
+		c.WaitUntil("the node is ready", added.IsReady)
+		c.requireColdCount(1)
+		c.waitUntilWarm()
+		c.requireBulkIsHotOn(added)
+		c.requireContentsOn(added)
+	})
+}
+
+func TestMoveCopiesAllTablesUnlessAWarmMajorityRemains(t *testing.T) {
+	for name, move := range map[string]func(testCluster) *nodetest.Member{
+		"another member is cold": func(c testCluster) *nodetest.Member {
+			cold := c.moveFollower()
+			c.requireColdCount(1)
+			return c.moveFollower(cold)
+		},
+		"two members move": func(c testCluster) *nodetest.Member {
+			spare := c.listSpareNodes(leftKey)
+			c.RequireNoError(c.changeReplicas(leftKey, append(spare, c.describeRange(leftKey).Leader)))
+			c.requireColdCount(0)
+			return c.findMember(spare[0])
+		},
+		"the bucket is down": func(c testCluster) *nodetest.Member {
+			c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+			c.GetKey("b")
+			return c.moveFollower()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithUploadedBulk(t, nodetest.Options{}, func(c testCluster) {
+				added := move(c)
+				if status, _ := added.GetHost().GetReplica(leftID); status.HotBytes < bulkBytes {
+					t.Errorf("the new member has %d hot bytes, expected %d", status.HotBytes, bulkBytes)
+				}
+			})
+		})
+	}
+}
+
+func TestNoReplicaIsColdBeforeFinalization(t *testing.T) {
+	runWithUploadedBulk(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c testCluster) {
+		c.moveFollower()
+		c.requireColdCount(0)
+	})
+}
+
+func TestColdReplicaLeavesLeadershipToAWarmOne(t *testing.T) {
+	// The order of campaigns depends on the range ID, which a split changes.
+	for _, key := range []keyspace.Key{"", "0"} {
+		t.Run(string(key), func(t *testing.T) {
+			runWithUploadedBulk(t, nodetest.Options{}, func(c testCluster) {
+				if key != "" {
+					c.SplitAt(key)
+				}
+				cold := c.moveFollower()
+				_ = c.requestTransfer(leftKey, cold)
+				c.Sleep(200 * time.Millisecond)
+				route := c.describeRange(leftKey)
+				if route.Leader == cold.GetNodeID() {
+					t.Fatal("the cold replica has kept the leadership")
+				}
+				leader := c.findMember(route.Leader)
+				c.KillNode(leader)
+				c.PutValue("later", leftKey)
+				if next := c.describeRange(leftKey); next.Leader == cold.GetNodeID() || next.Term != route.Term+1 {
+					t.Errorf("node %d leads term %d after term %d, and node %d is cold", next.Leader, next.Term, route.Term, cold.GetNodeID())
+				}
+				c.requireColdCount(1)
+				c.StartNode(leader)
+			})
+		})
+	}
+}
+
+func TestBackfillRevivesNoKey(t *testing.T) {
+	for _, delay := range []time.Duration{0, 5 * time.Second} {
+		for name, change := range map[string]func(testCluster){
+			"range deletion": func(c testCluster) { c.DeleteRange(keyspace.Span{Start: "k030", End: "k040"}) },
+			"eviction":       func(c testCluster) { c.DeleteKeys("k030"); c.PutValue("newer", "k031"); c.EvictAll() },
+			"split":          func(c testCluster) { c.SplitAt("k035"); c.DeleteKeys("k030", "k040") },
+			"split and merge": func(c testCluster) {
+				c.SplitAt("k035")
+				c.DeleteRange(keyspace.Span{Start: "k036", End: "k040"})
+				c.MergeAt("k035")
+			},
+		} {
+			t.Run(fmt.Sprint(name, " after ", delay), func(t *testing.T) {
+				runWithUploadedBulk(t, nodetest.Options{}, func(c testCluster) {
+					added := c.moveFollower()
+					c.Sleep(delay)
+					c.requireColdCount(1)
+					change(c)
+					c.waitUntilWarm()
+					if name != "eviction" {
+						c.requireBulkIsHotOn(added)
+					}
+					c.requireContentsOn(added)
+				})
+			})
+		}
+	}
+}

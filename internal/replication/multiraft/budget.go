@@ -1,0 +1,180 @@
+package multiraft
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/platform/admission"
+	"github.com/curlew-grid/tierkv/internal/replication/peer"
+	"github.com/curlew-grid/tierkv/internal/replication/replica"
+	"github.com/curlew-grid/tierkv/internal/storage/diskbudget"
+)
+
+type memoryState int32
+
+const (
+	memoryNormal memoryState = iota
+	// memoryTight refuses clients' writes.
+	memoryTight
+	// memoryExhausted also drops replicated writes.
+	memoryExhausted
+)
+
+// budget is the node's latest view of its memory, and what it tells the disk budget.
+type budget struct {
+	// refreshedMemtableBytes is memtableBytes as of the last refreshBudget.
+	memtableBytes, refreshedMemtableBytes atomic.Int64
+	// callBytes sums the workers' calls in progress as of their last batches.
+	callBytes atomic.Int64
+	// expiredSequence ends the last WAL segment that the flusher had to free.
+	expiredSequence atomic.Uint64
+	// canMoveTails is set if the disk had space for the tails in that segment.
+	canMoveTails atomic.Bool
+	// retiredBytes is what earlier nodes left in the data directory.
+	retiredBytes atomic.Int64
+	memoryState  atomic.Int32
+}
+
+func (b *budget) getMemoryState() memoryState { return memoryState(b.memoryState.Load()) }
+
+// fixedMemoryBytes covers the executable, the runtime and the copies of one largest value along the write path.
+const fixedMemoryBytes = 104 << 20
+
+// getWriteMemoryLimit returns the base of the budgets for buffered writes. It equals MemoryLimit from three times fixedMemoryBytes on.
+func (m *Manager) getWriteMemoryLimit() int64 {
+	return min(m.MemoryLimit, max((m.MemoryLimit-fixedMemoryBytes)*3/2, m.MemoryLimit/4))
+}
+
+func (m *Manager) getMemtableBudget() int64 {
+	// A budget above the size at which writes are refused would start no flush to end the refusals.
+	return min(m.getWriteMemoryLimit()/4, cmp.Or(m.Tuning.MemtableBudget, m.disk.GetLimit()/12))
+}
+
+// isOverCallBudget bounds the calls in progress. Leaders that filled their disks' reserves with their own uncommitted writes could not store each other's.
+func (w *worker) isOverCallBudget() bool {
+	m := w.manager
+	workerBytes, nodeBytes := m.getCallBudgets()
+	return w.callBytes > workerBytes || m.budget.callBytes.Load()+w.callBytes-w.publishedCallBytes > nodeBytes
+}
+
+func (m *Manager) getCallBudgets() (workerBytes, nodeBytes int64) {
+	return m.getWriteMemoryLimit() / 16 / int64(len(m.workers)), m.disk.GetLimit() / 64
+}
+
+// getWALBudget returns the freeable WAL bytes above which the oldest segment must be freed.
+// It also bounds the time and memory of recovery.
+func (m *Manager) getWALBudget(usage *diskbudget.Usage) int64 {
+	return min(2*m.getMemtableBudget(), usage.GetWALLimit())
+}
+
+// isWALOverBudget is also true while the WAL has an erased segment, whose records checkpoints must replace.
+func (m *Manager) isWALOverBudget() bool {
+	usage := m.disk.MeasureUsage()
+	return usage.GetFreeableWALBytes() > m.getWALBudget(&usage) || m.log.HasErasedSegment()
+}
+
+func (w *worker) publishCallBytes() {
+	if delta := w.callBytes - w.publishedCallBytes; delta != 0 {
+		w.manager.budget.callBytes.Add(delta)
+		w.publishedCallBytes = w.callBytes
+	}
+}
+
+// canMembersStoreTail bounds the uncommitted entries by the smallest member's disk. After a change of leader they
+// commit only all together, so a voter without space for all would stop the range. One entry is always allowed,
+// so that ranges that cannot commit do not stop the others.
+func (s *hostedReplica) canMembersStoreTail() bool {
+	if !s.replica.HasUnappliedEntries() {
+		return true
+	}
+	for _, member := range s.replica.GetMembers() {
+		if !s.worker.admitter.HasTailSpace(s.worker.getNodeView(member.NodeID).diskLimit) {
+			return false
+		}
+	}
+	return true
+}
+
+// measureLogGrowth returns the change of the replica's unapplied bytes since the last call.
+func (s *hostedReplica) measureLogGrowth() int64 {
+	growth := s.replica.GetUnappliedBytes() - s.unappliedBytes
+	s.unappliedBytes += growth
+	return growth
+}
+
+// publishReplayedBytes must precede the tasks, which would otherwise take the replayed tails for freeable WAL.
+func (w *worker) publishReplayedBytes() {
+	var growth int64
+	for _, s := range w.sortedReplicas {
+		growth += s.measureLogGrowth()
+	}
+	w.admitter.SettleBatch(growth)
+}
+
+// refreshBudget derives the states that admission reads, and wakes the tasks that free space.
+func (m *Manager) refreshBudget() {
+	b, usage := &m.budget, m.disk.MeasureUsage()
+	memtableBytes, memory := b.memtableBytes.Load(), memoryNormal
+	switch bufferedBytes := memtableBytes + 2*m.log.GetUnsyncedBytes(); {
+	case bufferedBytes > m.getWriteMemoryLimit()/2:
+		memory = memoryExhausted
+	case bufferedBytes > m.getWriteMemoryLimit()/8*3:
+		memory = memoryTight
+	}
+	b.memoryState.Store(int32(memory))
+	if memtableBytes > b.refreshedMemtableBytes.Swap(memtableBytes) {
+		m.Admission.ObserveRequests()
+	}
+
+	flushBacklog := m.measureFlushBacklog(&usage)
+	m.Admission.SetBacklog(admission.Flush, flushBacklog)
+	if flushBacklog > 0 {
+		m.flushSignal.Notify()
+	}
+	if usage.GetEvictionTarget() > 0 {
+		m.evictionSignal.Notify()
+	}
+}
+
+func (m *Manager) getHealth() peer.Health {
+	diskState, isFreeingSpace := m.disk.GetState(), m.disk.IsFreeingSpace()
+	if m.Checkpoints != nil && m.Checkpoints.IsErased() {
+		// A write needs a majority without this node, and uploads begin, but its replicas can still be copied.
+		diskState, isFreeingSpace = max(diskState, diskbudget.AtLimit), false
+	}
+	return peer.Health{
+		IsDiskStalled: m.isDiskStalled.Load(), IsLeaving: m.isLeaving.Load(), IsBacklogged: m.isBacklogged(),
+		Disk: diskState, DiskLimit: m.disk.GetLimit(), IsFreeingSpace: isFreeingSpace,
+		Report: m.getReport(), QueueDelay: m.Admission.Delays.GetRange(),
+	}
+}
+
+func (m *Manager) getNodeHealth(nodeID keyspace.NodeID) peer.Health {
+	if nodeID == m.NodeID {
+		return m.getHealth()
+	}
+	return m.peers.GetHealth(nodeID)
+}
+
+func (m *Manager) getHeadroom(nodeID keyspace.NodeID) replica.Headroom {
+	switch m.getNodeHealth(nodeID).Disk {
+	case diskbudget.Full, diskbudget.OutOfSpace:
+		return replica.HeadroomNone
+	case diskbudget.AtLimit:
+		return replica.HeadroomReserve
+	default:
+		return replica.HeadroomNormal
+	}
+}
+
+// ShouldTransferForSpace implements replica.Host. Under overload, equal nodes reach their limits in turn,
+// and each transfer would void the upload in progress that is about to free space on all of them.
+func (s *hostedReplica) ShouldTransferForSpace(to keyspace.NodeID) bool {
+	m := s.worker.manager
+	// Such a node is briefly free of pressure after each eviction or snapshot.
+	const minReliefDuration = 5 * time.Second
+	hasLastingSpace := m.getNodeHealth(to).Disk == diskbudget.Normal && s.worker.now.Sub(s.worker.pressureTimes[to]) >= minReliefDuration
+	return !m.disk.IsFreeingSpace() || hasLastingSpace
+}

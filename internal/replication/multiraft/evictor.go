@@ -1,0 +1,298 @@
+package multiraft
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/bytepool"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/admission"
+	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
+	"github.com/curlew-grid/tierkv/internal/storage/engine"
+)
+
+const evictTimeout = 5 * time.Second
+
+// retentionWindow holds the creation times, in Unix nanoseconds, of the tables that stay. The zero value keeps none.
+// It has an end because a table from a clock that was years ahead would keep all newer ones too.
+type retentionWindow struct{ start, end int64 }
+
+func (w retentionWindow) isExpired(createdAt int64) bool {
+	return createdAt <= w.start || createdAt > w.end
+}
+
+// leaderAgeShift makes a full disk keep a leader's uploaded tables eight times as long as a follower's. Only leaders
+// serve reads, and a follower needs just the recent data in order to take over (journal/eviction.md).
+const leaderAgeShift = 3
+
+// retentionWindows holds the window of followers, and that of all other replicas.
+type retentionWindows struct{ follower, leader retentionWindow }
+
+func (s *hostedReplica) isFollower() bool {
+	return s.route.Leader != 0 && s.route.Leader != s.worker.manager.NodeID
+}
+
+func (w retentionWindows) selectWindow(s *hostedReplica) retentionWindow {
+	if s.isFollower() {
+		return w.follower
+	}
+	return w.leader
+}
+
+// countExpired returns how many of the oldest references state allows to be evicted and were created outside window.
+func countExpired(references []engine.Reference, state *rangestate.State, window retentionWindow) int {
+	if len(references) == 0 || !window.isExpired(references[len(references)-1].CreatedAt) {
+		return 0
+	}
+	count, evictableCount := 0, hotlist.CountEvictable(references, state)
+	for count < evictableCount && window.isExpired(references[len(references)-1-count].CreatedAt) {
+		count++
+	}
+	return count
+}
+
+// SetEvictionGuard must be called before Start.
+func (m *Manager) SetEvictionGuard(guard nodeapi.EvictionGuard) { m.evictionGuard = guard }
+
+// runEvictor evicts uploaded tables by age and by disk use, and measures the backlog.
+// On an idle node it also empties the caches in memory.
+func (m *Manager) runEvictor() {
+	var idle nodeapi.ScanPacer
+	var isEvictingByAge atomic.Bool
+	for {
+		if !m.evictionSignal.Wait(m.getDeadline(m.Tuning.MaintenanceInterval)) && idle.ShouldSkip(m) {
+			continue
+		}
+		if m.CountSkippableScans() > 0 {
+			m.releaseIdleMemory()
+		}
+		now, retention := m.Scheduler.Now().UnixNano(), int64(m.System.GetSystemState().Settings.HotRetention)
+		window := retentionWindow{start: now - retention, end: now + min(retention, math.MaxInt64-now)}
+		usage, hasExpired := m.measureTierUsage(window)
+		// Evicted tables count as stored until the file system has freed them, which can take seconds.
+		diskUsage := m.disk.MeasureUsage()
+		diskUsage.TableBytes -= m.engine.GetReleasedBytes()
+		if byteCount := diskUsage.GetEvictionTarget(); byteCount > 0 && usage.evictableSince != math.MaxInt64 {
+			result := m.evictExpired(m.narrowWindow(window, now, byteCount), nodeapi.EvictionByDiskPressure)
+			usage.evictableBytes -= result.evictedBytes
+		} else if hasExpired && !isEvictingByAge.Swap(true) {
+			// The guard waits for the bucket, which must not delay an eviction for disk space.
+			m.Scheduler.Go(func() {
+				defer isEvictingByAge.Store(false)
+				m.evictExpired(retentionWindows{window, window}, nodeapi.EvictionByAge)
+			})
+		}
+		m.updateRewriteThreshold(usage.deferredDeletions)
+		m.pendingBytes.Store(usage.pendingBytes)
+		m.maxRunCount.Store(usage.runCount)
+		// Tables that a full disk keeps from being evicted do not matter here, since writes are refused then anyway.
+		m.disk.SetTierUsage(usage.backlogBytes, max(usage.evictableBytes, 0))
+		// Workers signal after every batch while the disk is above the threshold, even if nothing is evictable,
+		// and freed extents leave the allocated bytes only a moment later.
+		m.Scheduler.Sleep(m.Tuning.MaintenanceInterval / 5)
+	}
+}
+
+func (m *Manager) evictExpired(windows retentionWindows, cause nodeapi.EvictionCause) evictionResult {
+	return m.evictTables(windows, cause, func(s *hostedReplica) bool { return s.usage.hasExpired(windows.selectWindow(s)) })
+}
+
+// narrowWindow returns the parts of window outside which evictable tables hold byteCount bytes.
+func (m *Manager) narrowWindow(window retentionWindow, now, byteCount int64) retentionWindows {
+	// The tables of one flush share their creation time.
+	bytesByAge := map[int64]int64{}
+	m.visitSelectedReplicas(func(s *hostedReplica) bool { return s.usage.evictableSince != math.MaxInt64 }, func(s *hostedReplica) {
+		references := s.replica.GetHot().Version.GetReferences()
+		// A table goes only with all older ones, whose creation times may be later if they came from another clock.
+		createdAt := int64(math.MinInt64)
+		for _, reference := range slices.Backward(references[len(references)-countExpired(references, s.replica.GetState(), retentionWindow{}):]) {
+			createdAt = max(createdAt, reference.CreatedAt)
+			age := now - createdAt
+			if !s.isFollower() {
+				age >>= leaderAgeShift
+			}
+			bytesByAge[age] += reference.Bytes
+		}
+	})
+	for _, age := range slices.Backward(slices.Sorted(maps.Keys(bytesByAge))) {
+		if byteCount -= bytesByAge[age]; byteCount <= 0 {
+			return retentionWindows{
+				follower: retentionWindow{max(window.start, now-age), window.end},
+				leader:   retentionWindow{max(window.start, now-age<<leaderAgeShift), window.end},
+			}
+		}
+	}
+	return retentionWindows{}
+}
+
+var evictionPool bytepool.Sized[nodeapi.Eviction]
+
+type evictionResult struct {
+	evictedBytes  int64
+	hasReachedAll bool
+}
+
+// evictTables evicts the tables outside windows in the replicas that have data and that isSelected accepts.
+func (m *Manager) evictTables(windows retentionWindows, cause nodeapi.EvictionCause, isSelected func(s *hostedReplica) bool) evictionResult {
+	var candidates, staleCandidates []flushCandidate
+	var evictions []nodeapi.Eviction
+	type evictionPlan struct {
+		state  *rangestate.State
+		window retentionWindow
+	}
+	plans := map[*hostedReplica]evictionPlan{}
+	m.visitSelectedReplicas(isSelected, func(s *hostedReplica) {
+		if s.replica.GetState() == nil {
+			return
+		}
+		references, window := s.replica.GetHot().Version.GetReferences(), windows.selectWindow(s)
+		if count := countExpired(references, s.replica.GetState(), window); count > 0 {
+			record := replicarecord.NewHot(s.replica.GetHot().Version, s.replica.GetHot().EvictedGenerations)
+			eviction := nodeapi.Eviction{State: s.replica.GetState(), Before: record.EvictedGenerations}
+			plans[s] = evictionPlan{eviction.State, window}
+			record.DropOldest(count)
+			eviction.After = record.EvictedGenerations
+			candidates, evictions = append(candidates, newFlushCandidate(s)), evictionPool.Append(evictions, eviction)
+			// Only the durable state counts (I2), so an upload that no checkpoint records yet needs one first.
+			if countExpired(references, s.durableState, window) < count {
+				staleCandidates = append(staleCandidates, newFlushCandidate(s))
+			}
+		}
+	})
+	var evictedBytes int64
+	hasReachedAll := true
+	if m.evictionGuard != nil {
+		for index, isHeld := range m.evictionGuard(cause, evictions) {
+			if isHeld {
+				candidates[index].hostedReplica, hasReachedAll = nil, false
+			}
+		}
+		candidates = slices.DeleteFunc(candidates, func(c flushCandidate) bool { return c.hostedReplica == nil })
+	}
+	evictionPool.ClearAndRecycle(evictions)
+	for chunk := range slices.Chunk(listCandidateReplicas(m.sortCandidates(staleCandidates)), maxFlushReplicaCount) {
+		locked, busy := tryAcquireCheckpointLocks(chunk)
+		err := m.flushLockedReplicas(locked, m.Admission.NewPacer(admission.Flush))
+		if err != nil {
+			m.requestOverflowFlush(selectUploadedReplicas(locked)...)
+		}
+		hasReachedAll = hasReachedAll && err == nil && len(busy) == 0
+	}
+	busy := m.editHotLists(listCandidateReplicas(m.sortCandidates(candidates)), func(s *hostedReplica, record *replicarecord.Hot) bool {
+		// The guard has not seen the uploads that were committed after the plan.
+		plan := plans[s]
+		count := min(countExpired(record.References, s.durableState, plan.window), countExpired(record.References, plan.state, plan.window))
+		evictedBytes += record.DropOldest(count)
+		return count > 0
+	})
+	m.metrics.evictedBytes.Add(float64(evictedBytes))
+	return evictionResult{evictedBytes, hasReachedAll && len(busy) == 0}
+}
+
+func (m *Manager) evictSpan(request nodeapi.EvictRequest) (kv.Empty, error) {
+	isSelected := func(s *hostedReplica) bool {
+		return s.route.Descriptor.ID != 0 && s.route.Descriptor.Span.Overlaps(request.Span)
+	}
+	var hostedReplicas []*hostedReplica
+	hasApplied := m.waitUntil(evictTimeout, func() bool {
+		hasApplied := true
+		hostedReplicas = hostedReplicas[:0]
+		m.visitReplicas(func(s *hostedReplica) {
+			if index, isListed := request.AppliedIndexes[s.rangeID]; isListed && s.replica.GetApplied().Index < index {
+				hasApplied = false
+			}
+			if isSelected(s) {
+				hostedReplicas = append(hostedReplicas, s)
+			}
+		})
+		return hasApplied
+	})
+	if !hasApplied {
+		return kv.Empty{}, kv.NewError(kv.StatusRetry, "node %d has not applied the uploads of %s", m.NodeID, request.Span)
+	}
+	if err := m.flushReplicas(m.Scheduler.NewYielder(), hostedReplicas...); err != nil {
+		m.requestOverflowFlush(hostedReplicas...)
+		return kv.Empty{}, kv.NewError(kv.StatusRetry, "%v", err)
+	}
+	isEvicted := func() bool {
+		return m.evictTables(retentionWindows{}, nodeapi.EvictionByRequest, isSelected).hasReachedAll
+	}
+	if !m.waitUntil(evictTimeout, isEvicted) {
+		return kv.Empty{}, kv.NewError(kv.StatusRetry, "replicas of %s on node %d are busy, or their objects are not confirmed yet", request.Span, m.NodeID)
+	}
+	for _, s := range hostedReplicas {
+		if state := s.getState(); state != nil {
+			m.getRangeReader().DropCachedBlocks(state.Manifest)
+		}
+	}
+	return kv.Empty{}, nil
+}
+
+// tierUsage is what the evictor needs to know of a replica.
+type tierUsage struct {
+	// pendingBytes is the sealed part of backlogBytes on a leader, and zero elsewhere.
+	backlogBytes, pendingBytes, evictableBytes int64
+	runCount                                   int64
+	// deferredDeletions is as in replica.DeletionSizes.
+	deferredDeletions deletion.Size
+	// evictableSince is the creation time of the table that would be evicted first, or math.MaxInt64 if none is evictable.
+	evictableSince int64
+	// state and hot are what the evictable tables were computed from.
+	state *rangestate.State
+	hot   *engine.Version
+}
+
+func (u *tierUsage) hasExpired(window retentionWindow) bool {
+	return u.evictableSince <= window.start || u.evictableSince != math.MaxInt64 && window.isExpired(u.evictableSince)
+}
+
+func (s *hostedReplica) refreshUsage() {
+	s.setScanFlag(scanUsage, false)
+	state, hot := s.replica.GetState(), s.replica.GetHot().Version
+	if state == nil {
+		s.usage = tierUsage{evictableSince: math.MaxInt64}
+		return
+	}
+	if s.usage.state != state || s.usage.hot != hot {
+		s.usage = tierUsage{evictableSince: math.MaxInt64, runCount: int64(len(state.Manifest.Runs)), state: state, hot: hot}
+		references := hot.GetReferences()
+		if evictable := references[len(references)-hotlist.CountEvictable(references, state):]; len(evictable) > 0 {
+			s.usage.evictableBytes, s.usage.evictableSince = engine.SumBytes(evictable), evictable[len(evictable)-1].CreatedAt
+		}
+	}
+	s.usage.deferredDeletions = s.replica.MeasureDeletions().SumDeferred()
+	usage := s.replica.GetUsage()
+	if s.usage.backlogBytes, s.usage.pendingBytes = usage.OpenBytes+usage.SealedBytes, 0; s.replica.IsLeader() {
+		s.usage.pendingBytes = usage.SealedBytes
+	}
+}
+
+// measureTierUsage brings every hosted replica's usage up to date, and returns the sums of the bytes and the extremes of the other fields.
+func (m *Manager) measureTierUsage(window retentionWindow) (total tierUsage, hasExpired bool) {
+	total = tierUsage{evictableSince: math.MaxInt64}
+	addUsage := func(usage *tierUsage) {
+		hasExpired = hasExpired || usage.hasExpired(window)
+		total.backlogBytes += usage.backlogBytes
+		total.deferredDeletions = total.deferredDeletions.Add(usage.deferredDeletions)
+		total.pendingBytes += usage.pendingBytes
+		total.evictableBytes += usage.evictableBytes
+		total.runCount, total.evictableSince = max(total.runCount, usage.runCount), min(total.evictableSince, usage.evictableSince)
+	}
+	m.visitSelectedReplicas(func(s *hostedReplica) bool {
+		if !s.needsScan(scanUsage) {
+			addUsage(&s.usage)
+		}
+		return s.needsScan(scanUsage)
+	}, func(s *hostedReplica) {
+		s.refreshUsage()
+		addUsage(&s.usage)
+	})
+	return total, hasExpired
+}

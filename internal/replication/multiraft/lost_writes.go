@@ -1,0 +1,243 @@
+package multiraft
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/vfs"
+	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replication/replica"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/storage/table"
+)
+
+// LostWritesDirectory keeps the hot data of replicas whose range has continued from a disk that was rolled back.
+// Only an operator deletes it.
+const LostWritesDirectory = "lost-writes"
+
+// exportedWrite is a line of input for `tierkv batch write`.
+type exportedWrite struct {
+	KeyHex   string  `json:"key_hex"`
+	ValueHex *string `json:"value_hex,omitempty"`
+	IsDelete bool    `json:"delete,omitempty"`
+}
+
+// rangeTermStarts has the first committed entry of each of a range's recent terms.
+type rangeTermStarts struct {
+	RangeID    keyspace.RangeID     `cbor:"1,keyasint"`
+	TermStarts []consensus.Position `cbor:"2,keyasint"`
+}
+
+var listTermStartsMethod = kv.Method[kv.Empty, rangeTermStarts]{Name: "range.list_term_starts", IsReadOnly: true}
+
+func (s *hostedReplica) listTermStarts(nodeapi.RangeTarget, kv.Empty) (rangeTermStarts, error) {
+	answer := rangeTermStarts{RangeID: s.rangeID}
+	s.runWithReplica(func(r *replica.Replica) { answer.TermStarts = r.GetTermStarts() })
+	return answer, nil
+}
+
+// saveLostWritesBeforeRemoval compares the log of a replica that has missed its removal or merge, since no append or snapshot does.
+// A replica that no leader has compared is exported or kept (I15).
+func (s *hostedReplica) saveLostWritesBeforeRemoval(isMerged bool) error {
+	if err := s.compareAncestors(); err != nil {
+		return err
+	}
+	ownerID, err := s.compareWithLeader()
+	switch {
+	case err != nil:
+		return cmp.Or(s.saveLostWrites(nil), s.checkConflictSaved())
+	case isMerged || ownerID != 0 && ownerID != s.rangeID:
+		return s.exportMergedReplica()
+	case ownerID == 0:
+		return s.exportUncomparedReplica()
+	}
+	return nil
+}
+
+// compareWithLeader saves the lost writes of a replica that no leader contacts, and fails if any remain unsaved.
+// ownerID is the range that has answered for the replica's first key, or zero. A replica that needs no comparison counts as answered.
+func (s *hostedReplica) compareWithLeader() (ownerID keyspace.RangeID, _ error) {
+	m := s.worker.manager
+	var state *rangestate.State
+	s.runWithReplica(func(r *replica.Replica) {
+		if r.GetLeaderNode() == 0 {
+			state = r.GetState()
+		}
+	})
+	if state == nil {
+		return s.rangeID, s.checkConflictSaved()
+	}
+	answer, err := router.CallRange(m.Router, listTermStartsMethod, state.Descriptor.Span.Start, kv.Empty{}, m.getDeadline(stepTimeout))
+	if err != nil {
+		return 0, s.checkConflictSaved()
+	}
+	if answer.RangeID == s.rangeID {
+		s.runWithReplica(func(r *replica.Replica) { r.CompareTermStarts(answer.TermStarts) })
+		err = s.saveLostWrites(answer.TermStarts)
+	}
+	return answer.RangeID, cmp.Or(err, s.checkConflictSaved())
+}
+
+// exportUncomparedReplica follows a comparison that no leader has answered. It fails, so that the replica waits for one,
+// unless it blocks another replica on this node, without which a range may never have a leader.
+func (s *hostedReplica) exportUncomparedReplica() error {
+	var hasMissedRemoval, isBlocking bool
+	s.runWithReplica(func(r *replica.Replica) {
+		state := r.GetState()
+		hasMissedRemoval = state != nil && !replica.IsRemovedBy(&state.Descriptor, r.GetID(), state)
+		isBlocking = s.isBlockingSuccessor || s.isBlockingInstall
+	})
+	if !hasMissedRemoval || s.rangeID == keyspace.SystemRangeID {
+		return nil
+	} else if !isBlocking {
+		return fmt.Errorf("no leader of range %d has answered within %s, so its replica may hold lost writes", s.rangeID, stepTimeout)
+	}
+	return s.exportUnverifiedReplica("exporting a replaced replica, since it blocks a new one and no leader has answered to exclude lost writes")
+}
+
+// exportUnverifiedReplica logs warning and exports a replica that may hold lost writes.
+func (s *hostedReplica) exportUnverifiedReplica(warning string) error {
+	s.worker.manager.Logger.Warn(warning, "range", s.rangeID, "directory", LostWritesDirectory)
+	// A removal and a snapshot can export the same file at once.
+	s.acquireCheckpointLock()
+	defer s.releaseCheckpointLock()
+	return s.exportReplica()
+}
+
+func (s *hostedReplica) checkConflictSaved() (err error) {
+	s.runWithReplica(func(r *replica.Replica) {
+		if r.HasUnsavedConflict() {
+			err = replica.ErrConflictUnsaved
+		}
+	})
+	return err
+}
+
+// saveLostWrites reports a conflict of committed entries, and exports the replica's hot data, which may be the last
+// copy of the writes that the leader lacks (I15). Only then may a snapshot replace it. leaderTermStarts may be nil.
+func (s *hostedReplica) saveLostWrites(leaderTermStarts []consensus.Position) error {
+	m := s.worker.manager
+	s.acquireCheckpointLock()
+	defer s.releaseCheckpointLock()
+	var conflictIndex keyspace.LogIndex
+	var capture replica.Capture
+	s.runWithReplica(func(r *replica.Replica) {
+		if conflictIndex = r.GetUnsavedConflict(); conflictIndex != 0 {
+			capture = r.CaptureState()
+		}
+	})
+	if conflictIndex == 0 {
+		return nil
+	}
+	defer capture.View.Release()
+	proof := fmt.Errorf("node %d and the leader of range %d have committed different entries at index %d", m.NodeID, s.rangeID, conflictIndex)
+	var err error
+	if m.RecordLostWrites != nil {
+		err = m.RecordLostWrites(proof)
+	}
+	if err == nil && s.rangeID != keyspace.SystemRangeID {
+		err = m.exportHotData(&capture, formatExportName(&capture.Checkpoint))
+	}
+	if err == nil {
+		err = m.discardLostDescendants(capture.View.State.Descriptor, conflictIndex, leaderTermStarts)
+	}
+	if err != nil {
+		m.Logger.Error("cannot save the writes that a range has lost", "proof", proof, "error", err)
+		return err
+	}
+	m.Logger.Error("a range has lost acknowledged writes, because another node served from an old copy of its disk", "proof", proof)
+	s.runWithReplica(func(r *replica.Replica) { r.MarkConflictSaved() })
+	return nil
+}
+
+// ExportReplicas writes the hot data of all user ranges to LostWritesDirectory.
+func (m *Manager) ExportReplicas() (err error) {
+	var replicas []*hostedReplica
+	m.visitReplicaFields(func(s *hostedReplica) { replicas = append(replicas, s) })
+	for _, s := range replicas {
+		if err == nil && s.rangeID != keyspace.SystemRangeID {
+			err = s.exportReplica()
+		}
+	}
+	return err
+}
+
+func (s *hostedReplica) exportReplica() error {
+	var capture *replica.Capture
+	s.runWithReplica(func(r *replica.Replica) {
+		if r.GetState() != nil {
+			capture = new(r.CaptureState())
+		}
+	})
+	if capture == nil {
+		return nil
+	}
+	defer capture.View.Release()
+	return s.worker.manager.exportHotData(capture, formatExportName(&capture.Checkpoint))
+}
+
+func formatExportName(saved *replica.Checkpoint) string {
+	return path.Join(LostWritesDirectory, fmt.Sprintf("range-%d-%d-%d.jsonl", saved.RangeID, saved.Applied.Term, saved.Applied.Index))
+}
+
+func (m *Manager) exportHotData(capture *replica.Capture, name string) error {
+	if err := m.FS.CreateDirectory(LostWritesDirectory); err != nil {
+		return err
+	}
+	temporaryName := name + ".tmp"
+	file, err := m.FS.Create(temporaryName)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writeHotData(capture, vfs.NewAppender(file)), file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, m.FS.Remove(temporaryName))
+	}
+	if err := m.FS.Rename(temporaryName, name); err != nil {
+		return err
+	}
+	return m.FS.SyncDirectory(LostWritesDirectory)
+}
+
+// exportSink implements rangestate.Sink. Its encoder's bufio.Writer keeps the first error for Flush.
+type exportSink struct{ encoder *json.Encoder }
+
+func (s exportSink) Put(key, value []byte) {
+	_ = s.encoder.Encode(exportedWrite{KeyHex: hex.EncodeToString(key), ValueHex: new(hex.EncodeToString(value))})
+}
+
+func (s exportSink) Delete(key []byte) {
+	_ = s.encoder.Encode(exportedWrite{KeyHex: hex.EncodeToString(key), IsDelete: true})
+}
+
+// writeHotData ends with the writes of the log's tail, since the replica may not have learned of their commit.
+func writeHotData(capture *replica.Capture, output io.Writer) error {
+	view, buffered := &capture.View, bufio.NewWriterSize(output, 64<<10)
+	span, sink := view.State.Descriptor.Span, exportSink{json.NewEncoder(buffered)}
+	entries := table.Merge(table.Forward, append(view.OpenMemtables(span, table.Forward), view.Hot.NewIterator(span, table.Forward))...)
+	defer table.Close(entries)
+	for entries.Next() {
+		if key, value, isTombstone := entries.GetEntry(); isTombstone {
+			sink.Delete(key)
+		} else {
+			sink.Put(key, value)
+		}
+	}
+	scope := view.State.GetWriteScope()
+	deduplicator, err := rangestate.DecodeDeduplicator(capture.Checkpoint.Deduplication)
+	for _, entry := range capture.Checkpoint.Entries {
+		if err == nil && rangestate.IsWriteBatch(entry.Data) {
+			_, err = rangestate.ApplyWriteBatch(&scope, deduplicator, entry.Data, sink, nil)
+		}
+	}
+	return errors.Join(err, entries.GetError(), buffered.Flush())
+}

@@ -1,0 +1,56 @@
+package multiraft
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	droppedMessageBytes, conditionLookups, streamedEntries      prometheus.Counter
+	flushBytes, hotCompactionBytes, evictedBytes, snapshotBytes prometheus.Counter
+	splits, merges, mergeAborts                                 prometheus.Counter
+	installedSnapshots, absorbedReplicas, overflowBytes         prometheus.Counter
+	incrementalSnapshots, backfillBytes                         prometheus.Counter
+	removedReplicas, damagedReplicas, overloadRefusals          prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: "tierkv_" + name + "_total", Help: help})
+	}
+	return &metrics{
+		flushBytes:           newCounter("flush_bytes", "Bytes of hot tables written from memtables."),
+		hotCompactionBytes:   newCounter("hot_compaction_bytes", "Bytes of hot tables written by compaction."),
+		evictedBytes:         newCounter("evicted_bytes", "Bytes of uploaded hot tables evicted."),
+		snapshotBytes:        newCounter("snapshot_sent_bytes", "Bytes of tables sent in snapshots."),
+		overflowBytes:        newCounter("overflow_bytes", "Bytes of hot tables stored in the bucket for lack of disk space."),
+		splits:               newCounter("splits", "Splits applied as leader."),
+		merges:               newCounter("merges", "Merges applied as leader."),
+		mergeAborts:          newCounter("merge_aborts", "Merges aborted as leader."),
+		installedSnapshots:   newCounter("snapshots_installed", "Snapshots installed."),
+		incrementalSnapshots: newCounter("snapshots_incremental", "Installed snapshots that kept the replica's tables and copied only newer ones."),
+		backfillBytes:        newCounter("backfill_bytes", "Bytes of uploaded tables that cold replicas received after their snapshots."),
+		absorbedReplicas:     newCounter("replicas_absorbed", "Merged replicas destroyed by a snapshot."),
+		removedReplicas:      newCounter("replicas_removed", "Replicas destroyed after leaving their range."),
+		damagedReplicas:      newCounter("replicas_damaged", "Replicas in which a corrupt hot table was found."),
+		droppedMessageBytes:  newCounter("overload_dropped_bytes", "Bytes of Raft messages dropped because a worker's inbox was full."),
+		streamedEntries:      newCounter("streamed_entries", "Log entries sent as leader in the frames of replication streams."),
+		conditionLookups:     newCounter("condition_lookups", "Keys of conditional writes that were read from tables."),
+		overloadRefusals:     newCounter("overload_refusals", "Requests refused for lack of memory or CPU time."),
+	}
+}
+
+func (m *Manager) registerGauges() {
+	addGauge := func(name, help string, getValue func() int64) {
+		promauto.With(m.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "tierkv_" + name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	addGauge("disk_allocated_bytes", "Bytes that the node's files occupy.", m.getAllocatedBytes)
+	addGauge("disk_limit_bytes", "The effective disk limit.", m.disk.GetLimit)
+	addGauge("memtable_bytes", "Memory that memtables use.", m.budget.memtableBytes.Load)
+	addGauge("version_cache_bytes", "Memory that the versions of newest-wins writes use.", m.replicaOptions.VersionBudget.GetUsedBytes)
+	addGauge("backlog_bytes", "Local data that is not uploaded yet.",
+		func() int64 { return m.disk.MeasureUsage().BacklogBytes })
+	addGauge("pending_bytes", "Sealed data of the ranges that this node leads that is not uploaded yet.", m.pendingBytes.Load)
+	addGauge("cold_replicas", "Replicas that still lack the hot copies of uploaded data.", m.backfills.countCold)
+	addGauge("cold_runs_max", "The most runs in the manifest of a local replica.", m.maxRunCount.Load)
+}

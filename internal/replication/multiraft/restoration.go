@@ -1,0 +1,53 @@
+package multiraft
+
+import (
+	"errors"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+)
+
+// tableCheckInterval bounds the time for which a deleted table file exists only as an open descriptor.
+const tableCheckInterval = 2 * time.Second
+
+// RestoreFiles precedes a shutdown. It returns once the disk again holds what another process has deleted or emptied, as far as
+// this process still has it. It has no timeout, since an exit would lose that data.
+func (m *Manager) RestoreFiles() error {
+	err := errors.Join(m.log.RestoreFiles(), m.Checkpoints.RestoreFiles())
+	for ; err == nil && m.log.HasErasedSegment(); err = m.log.RestoreFiles() {
+		m.flushSignal.Notify()
+		m.Scheduler.Sleep(m.Tuning.TickInterval)
+	}
+	return errors.Join(err, m.engine.RestoreFiles(m.log.RestoreFiles))
+}
+
+func (m *Manager) monitorTableFiles() {
+	for {
+		sched.SleepUntilTick(m.Scheduler, tableCheckInterval)
+		if err := m.engine.RestoreFiles(m.log.RestoreFiles); err != nil {
+			m.Logger.Error("cannot restore the deleted files of hot tables", "error", err)
+		}
+		m.isRepairingTables.Store(m.reportDamagedTables())
+	}
+}
+
+// reportDamagedTables starts the repair of the replicas that lack a file, while other members still have the data.
+// It is repeated, since a split or merge passes references on to other replicas. It reports whether one of them has a leader.
+func (m *Manager) reportDamagedTables() (isRepairing bool) {
+	if !m.engine.HasDamagedFiles() {
+		return false
+	}
+	var rangeIDs []keyspace.RangeID
+	var errs []error
+	m.visitReplicas(func(s *hostedReplica) {
+		if err := m.engine.CheckReferences(s.replica.GetHot().Version.GetReferences()); err != nil {
+			rangeIDs, errs = append(rangeIDs, s.rangeID), append(errs, err)
+			isRepairing = isRepairing || s.replica.GetLeaderlessDuration() <= orphanAge
+		}
+	})
+	for i, rangeID := range rangeIDs {
+		m.ReportHotError(rangeID, errs[i])
+	}
+	return isRepairing
+}

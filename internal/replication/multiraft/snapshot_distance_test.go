@@ -1,0 +1,31 @@
+package multiraft_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+)
+
+func TestSnapshotChunksGrowDespiteALongRoundTrip(t *testing.T) {
+	const valueCount, valueSize, roundTrip = 16, 1 << 20, 220 * time.Millisecond
+	tuning := shortLog
+	tuning.Raft.MaintenanceInterval = 0
+	runCluster(t, nodetest.Options{Tuning: tuning}, func(c testCluster) {
+		keys, _ := listRangeKeys(valueCount)
+		follower := c.findFollower()
+		c.KillNode(follower)
+		c.Sleep(time.Second)
+		c.PutValue(newRandomValue(valueSize), keys...)
+		c.Sleep(quietPeriod)
+		c.SetLinkFaults(nodetest.LinkFaults{Delay: roundTrip / 2, LargeResponseDelay: roundTrip}, follower, c.Nodes...)
+		startTime, receivedBytes := c.Now(), follower.Traffic.ReceivedBytes
+		c.StartNode(follower)
+		c.WaitUntil("the values have arrived", func() bool { return follower.Traffic.ReceivedBytes-receivedBytes > valueCount*valueSize*7/8 })
+		// Chunks of 64 KiB would take 224 round trips.
+		if duration := c.Now().Sub(startTime); duration > 100*roundTrip {
+			t.Errorf("the snapshot took %s, expected at most 100 round trips of %s", duration, roundTrip)
+		}
+		c.SetLinkFaults(nodetest.LinkFaults{}, follower, c.Nodes...)
+	})
+}

@@ -1,0 +1,152 @@
+package multiraft
+
+import (
+	"sync"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/prefetch"
+	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/replica"
+	"github.com/curlew-grid/tierkv/internal/replication/stream"
+)
+
+// streamRangeID marks an envelope that holds a stream.Message. No range has this ID.
+const streamRangeID keyspace.RangeID = 0
+
+// streamReceiver is the memory in which a worker handles one frame.
+type streamReceiver struct {
+	decoder  stream.Decoder
+	votes    stream.Votes
+	accepted stream.AcceptedSet
+}
+
+// findStreamWorker returns the worker for the body of a stream's envelope. It returns nil if the sender divides its ranges among another number of workers.
+func (m *Manager) findStreamWorker(body []byte) *worker {
+	message, err := stream.DecodeMessage(body)
+	if err != nil || message.WorkerCount != len(m.workers) {
+		return nil
+	}
+	return m.workers[message.WorkerIndex]
+}
+
+// dispatchAsEnvelopes converts a frame that findStreamWorker has no worker for.
+func (m *Manager) dispatchAsEnvelopes(from keyspace.NodeID, body []byte) {
+	expander := expanders.Get().(*frameExpander)
+	defer expanders.Put(expander)
+	if envelopes, err := expander.expandFrame(body); err != nil {
+		m.Logger.Error("dropped a malformed message", "from", from, "error", err)
+	} else if len(envelopes) > 0 {
+		m.dispatchMessages(from, envelopes)
+		// The leader counts its own sync only once it has an answer. This one accepts nothing.
+		message, _ := stream.DecodeMessage(body)
+		message.Kind, message.Body = stream.MessageAcknowledgement, nil
+		m.peers.Send(from, appendStreamEnvelope(nil, &message))
+	}
+}
+
+// frameExpander is the memory in which a frame becomes envelopes. A node with another worker count than its peers needs it for every frame.
+type frameExpander struct {
+	decoder   stream.Decoder
+	message   consensus.Message
+	envelopes []byte
+}
+
+var expanders = sync.Pool{New: func() any { return new(frameExpander) }}
+
+// expandFrame returns the envelopes that are equivalent to the frame in a stream's envelope, which are none for an acknowledgement.
+// They are valid until the next call.
+func (e *frameExpander) expandFrame(body []byte) ([]byte, error) {
+	message, err := stream.DecodeMessage(body)
+	if err != nil || message.Kind != stream.MessageFrame {
+		return nil, err
+	}
+	appends, err := e.decoder.DecodeFrame(message.Body)
+	var envelope replica.Envelope
+	e.envelopes = e.envelopes[:0]
+	for i := range appends {
+		fillAppend(&envelope, &e.message, &appends[i], message.FollowerIndex)
+		e.envelopes = appendEnvelope(e.envelopes, &envelope)
+	}
+	return e.envelopes, err
+}
+
+func fillAppend(envelope *replica.Envelope, message *consensus.Message, a *stream.Append, followerIndex int) {
+	a.FillMessage(message, followerIndex)
+	*envelope = replica.Envelope{RangeID: a.RangeID, GroupID: a.GroupID, ReplicatedIndex: a.ReplicatedIndex, Message: message}
+}
+
+func (w *worker) deliverStreamMessage(from keyspace.NodeID, body []byte) {
+	message, err := stream.DecodeMessage(body)
+	if err == nil && message.Kind == stream.MessageAcknowledgement {
+		w.sender.window.recordAcknowledgement(from, &message)
+	} else if err == nil {
+		err = w.deliverFrame(from, &message)
+	}
+	if err != nil {
+		w.manager.Logger.Error("dropped a malformed message", "from", from, "error", err)
+	}
+}
+
+// deliverFrame logs a frame for the followers that accept their appends. The other appends become ordinary messages.
+func (w *worker) deliverFrame(from keyspace.NodeID, message *stream.Message) error {
+	receiver := &w.receiver
+	appends, err := receiver.decoder.DecodeFrame(message.Body)
+	if err != nil {
+		return err
+	}
+	receiver.votes, receiver.accepted = receiver.votes[:0], receiver.accepted[:0]
+	if w.admitFrame(appends) {
+		w.acceptAppends(from, appends, message.FollowerIndex)
+	}
+	if len(receiver.accepted) > 0 {
+		w.record = stream.AppendLoggedFrame(w.record, message.FollowerIndex, message.Body, receiver.votes)
+	}
+	message.Kind, message.Body = stream.MessageAcknowledgement, receiver.accepted
+	w.current.outbox.addStreamMessage(from, message)
+	for i := range appends {
+		if a := &appends[i]; !receiver.accepted.Contains(i) && w.manager.getWorker(a.RangeID) == w {
+			fillAppend(&w.envelope, &w.message, a, message.FollowerIndex)
+			w.deliverEnvelope(from, &w.envelope)
+		}
+	}
+	w.processUncached()
+	return nil
+}
+
+// admitFrame reports whether the node has space for a whole frame.
+func (w *worker) admitFrame(appends []stream.Append) bool {
+	var byteCount int64
+	for i := range appends {
+		byteCount += int64(len(appends[i].Data))
+	}
+	return w.isStreaming && w.admitAppend(byteCount)
+}
+
+// acceptAppends logs nothing else meanwhile, so the frame precedes the later log updates of its ranges.
+func (w *worker) acceptAppends(from keyspace.NodeID, appends []stream.Append, followerIndex int) {
+	receiver, targets, mayBeOldCopy := &w.receiver, w.targets, w.manager.peers.MayBeOldCopy()
+	for i := range appends {
+		targets = append(targets, eventTarget{rangeID: appends[i].RangeID, lines: followerLines})
+	}
+	w.guessReplicas(targets)
+	loadReplica := func(index int) { targets[index].prefetchReplica() }
+	loadQueues := func(index int) { targets[index].prefetchQueues() }
+	for index := range prefetch.Iterate(len(targets), loadReplica, loadQueues) {
+		a := &appends[index]
+		s := w.hostedReplicas.findReplica(a.RangeID)
+		if s == nil || s.isDirty || w.hasUnknownFloor(a.RangeID) || mayBeOldCopy && s.oldCopyFilter.isApplicable(w.manager.peers, s.replica, from) {
+			receiver.votes = receiver.votes.AddRefused()
+			continue
+		}
+		vote, isAccepted := s.replica.AcceptStreamAppend(a, followerIndex)
+		if !isAccepted {
+			receiver.votes = receiver.votes.AddRefused()
+			continue
+		}
+		receiver.votes, receiver.accepted = receiver.votes.AddAccepted(vote), receiver.accepted.Add(index)
+		s.recordPersisted(a.PreviousIndex + 1)
+		w.finishLogs(s, s.replica.FinishEvents(&w.scratch))
+	}
+	clear(targets)
+	w.targets = targets[:0]
+}

@@ -1,0 +1,169 @@
+package multiraft
+
+import (
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/base/codec"
+	"github.com/curlew-grid/tierkv/internal/base/prefetch"
+	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/replica"
+	"github.com/curlew-grid/tierkv/internal/replication/stream"
+)
+
+// maxOpenFrameCount bounds the search for a frame. The ranges with further sets of followers use envelopes.
+const maxOpenFrameCount = 16
+
+// openFrame collects the entries for one set of followers.
+type openFrame struct {
+	sent    *sentFrame
+	encoder stream.Encoder
+	votes   stream.Votes
+}
+
+// streamSender is the leaders' side of a worker's replication streams. No frame stays open after its batch.
+type streamSender struct {
+	frames []openFrame
+	// epoch counts the calls of closeFrames. A repeated value only closes frames early.
+	epoch  uint16
+	window frameWindow
+
+	next       stream.Append
+	nodes      consensus.FollowerNodes
+	compressed []byte
+}
+
+// streamEntry moves a leader's new entry to a frame, if that is all that it has to log and to append.
+func (w *worker) streamEntry(s *hostedReplica) (isStreamed bool) {
+	sender := &w.sender
+	a := &sender.next
+	if !w.isStreaming || !s.replica.PrepareStreamAppend(a, &sender.nodes) {
+		return false
+	}
+	frame := sender.ensureFrame()
+	if frame == nil {
+		return false
+	}
+	// An earlier entry of the range may be in another frame.
+	if !frame.encoder.HasCapacity(a) || len(sender.frames) > 1 && s.streamEpoch == sender.epoch {
+		w.closeFrames()
+		frame = sender.ensureFrame()
+	}
+	frame.encoder.AddAppend(a)
+	vote, token := s.replica.TakeStreamAppend(a)
+	frame.votes, a.Data = frame.votes.AddAccepted(vote), nil
+	frame.sent.entries = append(frame.sent.entries, sentEntry{syncWaiter{s, token}, *a})
+	s.streamEpoch = sender.epoch
+	s.recordPersisted(a.PreviousIndex + 1)
+	return true
+}
+
+// ensureFrame returns the open frame for sender.nodes, or nil if too many are open.
+func (sender *streamSender) ensureFrame() *openFrame {
+	for i := range sender.frames {
+		if sender.frames[i].sent.nodes == sender.nodes {
+			return &sender.frames[i]
+		}
+	}
+	if len(sender.frames) == maxOpenFrameCount {
+		return nil
+	}
+	// Growing within the capacity reuses the buffers of an earlier frame.
+	sender.frames = slices.Grow(sender.frames, 1)[:len(sender.frames)+1]
+	frame := &sender.frames[len(sender.frames)-1]
+	frame.sent, frame.votes = sender.window.newFrame(sender.nodes), frame.votes[:0]
+	return frame
+}
+
+// closeOwnFrame precedes a replica's log update or append outside the frames, which must follow its entries in them.
+func (s *hostedReplica) closeOwnFrame() {
+	if s.streamEpoch == s.worker.sender.epoch {
+		s.worker.closeFrames()
+	}
+}
+
+// closeFrames adds the open frames to the WAL record and to the outbox.
+func (w *worker) closeFrames() {
+	sender := &w.sender
+	for i := range sender.frames {
+		frame := &sender.frames[i]
+		if len(frame.sent.entries) == 0 {
+			continue
+		}
+		sender.compressed = frame.encoder.FinishFrame(sender.compressed[:0])
+		w.record = stream.AppendLoggedFrame(w.record, stream.LeaderIndex, sender.compressed, frame.votes)
+		w.current.frames = append(w.current.frames, frame.sent)
+		message := stream.Message{
+			Kind: stream.MessageFrame, WorkerIndex: w.index, WorkerCount: len(w.manager.workers),
+			FrameID: sender.window.addFrame(frame.sent, w.now), Body: sender.compressed,
+		}
+		for index, nodeID := range frame.sent.nodes {
+			if message.FollowerIndex = index; nodeID != 0 {
+				w.outbox.addStreamMessage(nodeID, &message)
+			}
+		}
+		w.manager.metrics.streamedEntries.Add(float64(len(frame.sent.entries)))
+	}
+	sender.frames = sender.frames[:0]
+	sender.epoch++
+}
+
+// recordEarlyAcknowledgements lets the acknowledgements of a batch overtake its other messages, since callers wait for them.
+// They stay behind a rejection, which the leader would otherwise take for a stale one.
+func (w *worker) recordEarlyAcknowledgements(events *inbox) {
+	for from, envelopes := range events.listRuns {
+		lookahead := prefetch.NewLookahead(envelopes)
+		for reader := codec.NewReader(envelopes); reader.HasMore() && len(w.sender.window.frames) > 0; {
+			lookahead.Advance(reader.GetRemaining())
+			rangeID, body := readEnvelopeHeader(&reader)
+			if rangeID != streamRangeID {
+				if consensus.IsRejectedAppend(body) {
+					return
+				}
+			} else if message, err := stream.DecodeMessage(body); err == nil && message.Kind == stream.MessageAcknowledgement {
+				w.sender.window.recordAcknowledgement(from, &message)
+			}
+		}
+	}
+}
+
+func (w *worker) deliverResponses() {
+	w.sender.window.deliverResponses(w.now, w.deliverFrameResponses)
+	w.finishEvents()
+}
+
+// deliverFrameResponses gives each range of a frame the new responses.
+func (w *worker) deliverFrameResponses(frame *sentFrame) {
+	entries, isLate := frame.entries, frame.deliveredCount >= minResponseCount
+	loadReplica := func(index int) { prefetch.LoadLines(entries[index].hostedReplica, leaderLines) }
+	loadQueues := func(index int) { entries[index].hostedReplica.inlineReplica.PrefetchQueues() }
+	if isLate {
+		loadReplica, loadQueues = func(index int) { prefetch.LoadLines(entries[index].hostedReplica, progressLines) }, func(int) {}
+	}
+	mayBeOldCopy := w.manager.peers.MayBeOldCopy()
+	for index := range prefetch.Iterate(len(entries), loadReplica, loadQueues) {
+		entry := &entries[index]
+		s := entry.hostedReplica
+		for followerIndex, nodeID := range frame.nodes {
+			if !frame.accepted[followerIndex].Contains(index) {
+				continue
+			}
+			if s.isDestroyed || mayBeOldCopy && s.oldCopyFilter.isApplicable(w.manager.peers, s.replica, nodeID) ||
+				!s.replica.HandleStreamAcknowledgement(&entry.Append, followerIndex) {
+				fillAcknowledgement(&w.envelope, &w.message, &entry.Append, followerIndex)
+				w.deliverEnvelope(nodeID, &w.envelope)
+			}
+		}
+		if frame.hasNewSync {
+			s.replica.MarkStreamSynced(entry.token)
+		}
+		if !s.isDirty && !s.isDestroyed && s.replica.NeedsFinishing(isLate) {
+			w.finishLogs(s, s.replica.FinishEvents(&w.scratch))
+		}
+		w.processUncached()
+	}
+}
+
+func fillAcknowledgement(envelope *replica.Envelope, message *consensus.Message, a *stream.Append, followerIndex int) {
+	a.FillAcknowledgement(message, followerIndex)
+	envelope.RangeID, envelope.GroupID, envelope.ReplicatedIndex, envelope.Message, envelope.Configurations = a.RangeID, a.GroupID, 0, message, nil
+}

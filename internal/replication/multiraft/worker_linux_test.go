@@ -1,0 +1,200 @@
+package multiraft_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/pprof"
+	"testing"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+)
+
+var (
+	workerRangeCount = flag.Int("worker-ranges", 3000, "ranges of BenchmarkWorkers")
+	workerProfile    = flag.String("worker-profile", "", "file for a CPU profile of BenchmarkWorkers without its setup")
+)
+
+const (
+	// putInterval is the time between two puts to one range of the dense layout, at 667,000 puts/s.
+	putInterval      = 18 * time.Millisecond
+	putsPerRound     = 240
+	putsPerReport    = 2
+	putsPerGet       = 40
+	randomValueBytes = 64
+)
+
+func readCPUTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now)
+	return time.Duration(now.Nano())
+}
+
+// timedSignal adds up the CPU time between the waits of a worker. The simulation runs one task at a time.
+type timedSignal struct {
+	sched.Signal
+	total  *time.Duration
+	wokeAt time.Duration
+}
+
+func (s *timedSignal) Wait(deadline time.Time) bool {
+	if s.wokeAt != 0 {
+		*s.total += readCPUTime() - s.wokeAt
+	}
+	isNotified := s.Signal.Wait(deadline)
+	s.wokeAt = readCPUTime()
+	return isNotified
+}
+
+type loadedRange struct {
+	id          keyspace.RangeID
+	start       keyspace.Key
+	leaderIndex int
+}
+
+// workerLoad submits calls directly to the leaders: 81% to all ranges in turn, and 19% to 2% of the ranges.
+type workerLoad struct {
+	*nodetest.Cluster
+	managers                  []*multiraft.Manager
+	ranges                    []loadedRange
+	batches                   [3][]*kv.Call
+	freeCalls                 []*kv.Call
+	nextRangeIndex            int
+	submittedCount, doneCount int
+	failureCount              int
+}
+
+func (l *workerLoad) CompleteCall(call *kv.Call) {
+	if status := call.Response.Status; status != kv.StatusOK && status != kv.StatusNotFound {
+		l.failureCount++
+	}
+	l.doneCount++
+	l.freeCalls = append(l.freeCalls, call)
+}
+
+func (l *workerLoad) drawRange() loadedRange {
+	if l.Random().IntN(100) < 19 {
+		return l.ranges[l.Random().IntN(len(l.ranges)/50+1)]
+	}
+	l.nextRangeIndex = (l.nextRangeIndex + 1) % len(l.ranges)
+	return l.ranges[l.nextRangeIndex]
+}
+
+func (l *workerLoad) addCall(kind kv.Kind, target loadedRange) {
+	if len(l.freeCalls) == 0 {
+		l.freeCalls = append(l.freeCalls, &kv.Call{Request: kv.Request{Key: make([]byte, 0, 160)}, Completer: l})
+	}
+	call := l.freeCalls[len(l.freeCalls)-1]
+	l.freeCalls = l.freeCalls[:len(l.freeCalls)-1]
+	l.submittedCount++
+	key := binary.BigEndian.AppendUint64(append(call.Key[:0], target.start...), l.Random().Uint64())
+	call.Request = kv.Request{Kind: kind, RangeID: target.id, Key: key}
+	if kind == kv.KindPut {
+		call.Value, call.DeduplicationTime = key[len(key):cap(key)], kv.NewDeduplicationTime(l.Now())
+		for offset := len(call.Value) - randomValueBytes; offset < len(call.Value); offset += 8 {
+			binary.LittleEndian.PutUint64(call.Value[offset:], l.Random().Uint64())
+		}
+		call.ID = kv.OperationID{Client: 1, Sequence: uint64(l.submittedCount)}
+	}
+	l.batches[target.leaderIndex] = append(l.batches[target.leaderIndex], call)
+}
+
+func (l *workerLoad) submitPuts(putCount int) {
+	var target loadedRange
+	for number := 1; number <= putCount; number++ {
+		if number%putsPerReport == 1 {
+			target = l.drawRange()
+		}
+		if l.addCall(kv.KindPut, target); number%putsPerGet == 0 {
+			l.addCall(kv.KindGet, l.drawRange())
+		}
+		if number%putsPerRound == 0 || number == putCount {
+			for index, manager := range l.managers {
+				manager.SubmitCalls(l.batches[index])
+				l.batches[index] = l.batches[index][:0]
+			}
+			l.Sleep(putInterval * putsPerRound / time.Duration(len(l.ranges)))
+		}
+	}
+}
+
+func newWorkerLoad(c *nodetest.Cluster, workerTime *time.Duration) *workerLoad {
+	var boundaries []keyspace.Key
+	for index := range *workerRangeCount {
+		boundaries = append(boundaries, keyspace.Key(fmt.Sprintf("meter/%09d/", index)))
+	}
+	c.SplitAt(boundaries...)
+	c.RequireNoError(admin.WaitUntilBalanced(c.Router, c.GetDeadline()))
+	c.SetSetting("auto_balance", "false")
+	c.Sleep(time.Second)
+	load := &workerLoad{Cluster: c}
+	for index, member := range c.Nodes {
+		manager := member.GetHost().(interface{ GetManager() *multiraft.Manager }).GetManager()
+		manager.WrapWorkerSignals(func(signal sched.Signal) sched.Signal {
+			return &timedSignal{Signal: signal, total: workerTime}
+		})
+		load.managers = append(load.managers, manager)
+		for _, status := range manager.ListNonFollowers() {
+			if descriptor := &status.State.Descriptor; status.IsLeader && descriptor.Span.Start >= boundaries[0] {
+				load.ranges = append(load.ranges, loadedRange{descriptor.ID, descriptor.Span.Start, index})
+			}
+		}
+	}
+	ranges := load.ranges
+	c.Random().Shuffle(len(ranges), func(i, j int) { ranges[i], ranges[j] = ranges[j], ranges[i] })
+	return load
+}
+
+// prepareHeap gives the heap free, mapped, huge pages, as a node has. The advice fails outside the heap.
+func prepareHeap() {
+	const hugePageSize, radius = 2 << 20, 2 << 30
+	defer runtime.GC()
+	ballast := bytes.Repeat([]byte{1}, 1<<30)
+	center := uintptr(unsafe.Pointer(&ballast[0])) &^ (hugePageSize - 1)
+	for address := center - radius; address < center+radius; address += hugePageSize {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, hugePageSize, unix.MADV_COLLAPSE)
+	}
+}
+
+// BenchmarkWorkers measures the CPU time of a node's workers for one put. All three nodes share one core's cache.
+// Run it with -cpu 1 -benchtime 500000x.
+func BenchmarkWorkers(b *testing.B) {
+	nodetest.Run(b, nodetest.Options{MemoryLimit: 256 << 20}, func(c *nodetest.Cluster) {
+		var workerTime time.Duration
+		load := newWorkerLoad(c, &workerTime)
+		load.submitPuts(150 * len(load.ranges))
+		defer debug.SetGCPercent(debug.SetGCPercent(-1))
+		prepareHeap()
+		if *workerProfile != "" {
+			file, err := os.Create(*workerProfile)
+			c.RequireNoError(err)
+			c.RequireNoError(pprof.StartCPUProfile(file))
+			defer pprof.StopCPUProfile()
+		}
+		workerTime = 0
+		putCount := 0
+		for b.Loop() {
+			if putCount++; putCount%putsPerRound == 0 {
+				load.submitPuts(putsPerRound)
+			}
+		}
+		b.ReportMetric(float64(workerTime)/float64(putCount*len(c.Nodes)), "worker-ns/put/node")
+		c.WaitUntil("all calls are complete", func() bool { return load.doneCount == load.submittedCount })
+		if load.failureCount > 0 {
+			b.Errorf("%d of %d calls failed", load.failureCount, load.submittedCount)
+		}
+	})
+}

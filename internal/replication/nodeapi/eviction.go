@@ -1,0 +1,34 @@
+package nodeapi
+
+import (
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
+)
+
+// EvictionCause says why tables are evicted.
+type EvictionCause uint8
+
+// The values of EvictionCause.
+const (
+	EvictionByAge EvictionCause = iota
+	// EvictionByRequest also covers corrupt tables.
+	EvictionByRequest
+	EvictionByDiskPressure
+)
+
+// Eviction is a replica's plan to drop hot tables.
+type Eviction struct {
+	State *rangestate.State
+	// Before and After are the replica's evicted generations.
+	Before, After deletion.Map
+}
+
+// PreventsRebuild reports whether the replica has the hot copies of a cold reference before the eviction, but not after it.
+func (e *Eviction) PreventsRebuild(reference *manifest.Reference) bool {
+	return reference.HasHotCopies(e.Before, deletion.Map{}) && !reference.HasHotCopies(e.After, deletion.Map{})
+}
+
+// EvictionGuard reports, for each eviction, whether it must wait.
+// It is thread-safe. It awaits the bucket for EvictionByAge, about a second for EvictionByRequest, and never for EvictionByDiskPressure.
+type EvictionGuard func(cause EvictionCause, evictions []Eviction) (isHeld []bool)

@@ -1,0 +1,124 @@
+package nodeapi
+
+import (
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/settings"
+	"github.com/curlew-grid/tierkv/internal/base/version"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+)
+
+// Range methods. Each returns when its change has taken effect, and succeeds at once if it already has.
+// A transient blocking reason, such as a merge in progress, is kv.StatusRetry; a lasting one is kv.StatusFailed.
+// A request names the versions that its caller has read, so that a delayed attempt cannot undo a later change. A split
+// or merge with obsolete versions is kv.StatusConditionFailed, and its caller reads them again.
+var (
+	// DescribeRange returns the route of the range that owns the key, linearizably.
+	DescribeRange = kv.Method[kv.Empty, kv.Route]{Name: "range.describe", IsReadOnly: true}
+	// SplitRange makes the routing key a boundary.
+	SplitRange = kv.Method[SplitRequest, kv.Empty]{Name: "range.split"}
+	// MergeRange makes the range that owns the routing key absorb its right neighbour.
+	MergeRange = kv.Method[MergeRequest, kv.Empty]{Name: "range.merge"}
+	// ChangeReplicas moves the range to a set of nodes through learners, snapshots and a joint configuration.
+	// It blocks while snapshots are sent; a repeated call resumes. A leader that is not in the set hands over, and the router's retry continues there.
+	// A change that its caller abandons is finished or rolled back by the leader.
+	ChangeReplicas = kv.Method[ChangeReplicasRequest, kv.Route]{Name: "range.change_replicas"}
+	// TransferLeadership makes a voter the leader. It fails if that voter is suspected or far behind.
+	TransferLeadership = kv.Method[TransferRequest, kv.Empty]{Name: "range.transfer_leadership"}
+)
+
+// Node methods. A node that has not joined a cluster serves only Initialize, IdentifyProcess and GetNodeStatus.
+var (
+	// Initialize creates a cluster on a node that has none. Package bootstrap has the conditions.
+	Initialize = kv.Method[InitializeRequest, InitializeResponse]{Name: "node.initialize"}
+	// GetNodeStatus needs no quorum.
+	GetNodeStatus = kv.Method[kv.Empty, NodeStatus]{Name: "node.get_status", IsReadOnly: true}
+	// EvictSpan drops this node's uploaded hot tables and cached blocks of the ranges that overlap the span.
+	// It first waits until the replicas have applied the given indexes.
+	EvictSpan = kv.Method[EvictRequest, kv.Empty]{Name: "node.evict_span"}
+)
+
+// SplitRequest is the request of SplitRange.
+type SplitRequest struct {
+	// IsManual protects the boundary from automatic merges, also if it already exists.
+	IsManual bool `cbor:"1,keyasint"`
+	// Reason is shown to operators. Empty means that one asked for the change.
+	Reason string `cbor:"2,keyasint,omitempty"`
+	// Epoch, unless zero, is the expected epoch of the range that owns the routing key.
+	Epoch keyspace.Epoch `cbor:"3,keyasint,omitempty"`
+}
+
+// MergeRequest is the request of MergeRange. Both ranges must already be on the same nodes.
+type MergeRequest struct {
+	// Boundary is the boundary to remove. The call fails if the range ends before it.
+	Boundary keyspace.Key `cbor:"1,keyasint"`
+	// IsManual allows the removal of a manual boundary.
+	IsManual bool `cbor:"2,keyasint"`
+	// Reason is as in SplitRequest.
+	Reason string `cbor:"3,keyasint,omitempty"`
+	// RightEpoch, unless zero, and RightConfigVersion are the expected versions of the range that starts at Boundary.
+	RightEpoch         keyspace.Epoch         `cbor:"4,keyasint,omitempty"`
+	RightConfigVersion keyspace.ConfigVersion `cbor:"5,keyasint,omitempty"`
+}
+
+// ChangeReplicasRequest is the request of ChangeReplicas.
+type ChangeReplicasRequest struct {
+	// RangeID makes the call fail if another range owns the routing key.
+	RangeID keyspace.RangeID  `cbor:"1,keyasint"`
+	Nodes   []keyspace.NodeID `cbor:"2,keyasint"`
+	// Reason is as in SplitRequest.
+	Reason string `cbor:"3,keyasint,omitempty"`
+	// VoterIDs, unless empty, are the voters that the move starts from. It fails once the range has others, except Nodes.
+	// A move changes ConfigVersion by its own steps, and node IDs can return, but replica IDs never do.
+	VoterIDs []keyspace.ReplicaID `cbor:"4,keyasint,omitempty"`
+}
+
+// NewChangeReplicasRequest returns the request that moves a range from the voters of descriptor to nodeIDs.
+func NewChangeReplicasRequest(descriptor *keyspace.Descriptor, nodeIDs []keyspace.NodeID) ChangeReplicasRequest {
+	request := ChangeReplicasRequest{RangeID: descriptor.ID, Nodes: nodeIDs}
+	for _, voter := range rangestate.ListVotersAfterJoint(descriptor.Replicas) {
+		request.VoterIDs = append(request.VoterIDs, voter.ID)
+	}
+	return request
+}
+
+// TransferRequest is the request of TransferLeadership.
+type TransferRequest struct {
+	NodeID keyspace.NodeID `cbor:"1,keyasint"`
+	// IsOptional makes the call fail if that node is too busy to take over promptly.
+	IsOptional bool `cbor:"2,keyasint,omitempty"`
+}
+
+// InitializeRequest is the request of Initialize.
+type InitializeRequest struct {
+	// ClusterID is chosen by the caller, which makes a retry idempotent.
+	ClusterID      keyspace.ClusterID `cbor:"1,keyasint"`
+	Settings       settings.Settings  `cbor:"2,keyasint"`
+	ClusterVersion int                `cbor:"3,keyasint"`
+}
+
+// InitializeResponse is the response of Initialize.
+type InitializeResponse struct {
+	// BlockingReason, if set, says why the call had no effect and should be repeated.
+	BlockingReason string `cbor:"1,keyasint,omitempty"`
+}
+
+// EvictRequest is the request of EvictSpan.
+type EvictRequest struct {
+	Span           keyspace.Span                          `cbor:"1,keyasint"`
+	AppliedIndexes map[keyspace.RangeID]keyspace.LogIndex `cbor:"2,keyasint"`
+}
+
+// NodeStatus is the response of GetNodeStatus. ClusterID and NodeID are zero until the node has joined.
+type NodeStatus struct {
+	ClusterID keyspace.ClusterID `cbor:"1,keyasint"`
+	NodeID    keyspace.NodeID    `cbor:"2,keyasint"`
+	Address   string             `cbor:"3,keyasint"`
+	Zone      string             `cbor:"4,keyasint"`
+	Load      NodeLoad           `cbor:"5,keyasint"`
+	// Metrics holds every counter and gauge, under keys such as `tierkv_object_requests_total{operation="get"}`.
+	Metrics map[string]float64 `cbor:"6,keyasint"`
+	Build   version.Build      `cbor:"20,keyasint"`
+	// ProcessID changes with each start of the node.
+	ProcessID uint64 `cbor:"100,keyasint,omitempty"`
+}

@@ -1,0 +1,78 @@
+package nodeapi
+
+import (
+	"bytes"
+
+	"github.com/curlew-grid/tierkv/internal/base/bytepool"
+	"github.com/curlew-grid/tierkv/internal/base/codec"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+)
+
+// RangeTarget is the range that a range method runs on.
+type RangeTarget struct {
+	// Key is the key that the call was routed by.
+	Key keyspace.Key
+	// State is the leader's state after a ReadIndex that began after the call arrived. It contains Key, and may be frozen.
+	State *rangestate.State
+}
+
+// MethodHandler decodes a request, runs it and encodes the response. target is zero for a node method.
+type MethodHandler func(target RangeTarget, request []byte) ([]byte, error)
+
+type methodKey struct {
+	kind kv.Kind
+	name string
+}
+
+// Registry maps method names to handlers. It is filled before the node serves any of them.
+type Registry struct{ handlers map[methodKey]MethodHandler }
+
+// NewRegistry returns an empty Registry.
+func NewRegistry() *Registry { return &Registry{handlers: map[methodKey]MethodHandler{}} }
+
+// FindHandler returns the handler of a range or node method.
+func (r *Registry) FindHandler(kind kv.Kind, name string) (MethodHandler, bool) {
+	handler, isFound := r.handlers[methodKey{kind, name}]
+	return handler, isFound
+}
+
+// RegisterRangeMethod serves method on range leaders. Each call has its own task, so handle may block.
+func RegisterRangeMethod[Request, Response any](r *Registry, method kv.Method[Request, Response], handle func(RangeTarget, Request) (Response, error)) {
+	r.handlers[methodKey{kv.KindRangeMethod, method.Name}] = newHandler(handle)
+}
+
+// RegisterNodeMethod serves method on this node. Each call has its own task, so handle may block.
+func RegisterNodeMethod[Request, Response any](r *Registry, method kv.Method[Request, Response], handle func(Request) (Response, error)) {
+	r.handlers[methodKey{kv.KindNodeMethod, method.Name}] = newHandler(func(_ RangeTarget, request Request) (Response, error) { return handle(request) })
+}
+
+func newHandler[Request, Response any](handle func(RangeTarget, Request) (Response, error)) MethodHandler {
+	return func(target RangeTarget, data []byte) ([]byte, error) {
+		var request Request
+		if err := codec.Unmarshal(data, &request); err != nil {
+			return nil, kv.NewError(kv.StatusInvalid, "%v", err)
+		}
+		response, err := handle(target, request)
+		if err != nil {
+			return nil, err
+		}
+		return encodeResponse(response), nil
+	}
+}
+
+// RecyclableResponse is a handler's response whose memory is reused once it is encoded.
+type RecyclableResponse interface{ RecycleMemory() }
+
+var responseBuffers bytepool.Shared[bytes.Buffer]
+
+func encodeResponse(response any) []byte {
+	buffer := responseBuffers.Take()
+	defer responseBuffers.Recycle(buffer)
+	if recyclable, isRecyclable := response.(RecyclableResponse); isRecyclable {
+		defer recyclable.RecycleMemory()
+	}
+	buffer.Reset()
+	return bytepool.Clone(codec.MarshalInto(buffer, response))
+}

@@ -1,0 +1,36 @@
+package replica
+
+import "cmp"
+
+// A follower serves no reads, so that of a busy range applies its writes in groups. An append then touches only the
+// log, and the cache misses on the memtable and the deduplication records are shared (journal/workers.md).
+const (
+	// applyGroupLength lets a group and the entry after it fit in the log's inline array.
+	applyGroupLength = 7
+	maxDeferredBytes = 4 << 10
+
+	defaultFrequentWriteCount = 64
+)
+
+// hasFrequentWrites reports whether the range had several writes a second in the last deduplication window.
+func (r *Replica) hasFrequentWrites() bool {
+	return r.EstimateRecordCount() >= cmp.Or(r.options.FrequentWriteCount, defaultFrequentWriteCount)
+}
+
+// canDeferApply reports whether the committed entries are a few small writes of a follower that expects another event.
+// It does while its last entry is uncommitted: the leader will announce that commit, or be replaced.
+func (r *Replica) canDeferApply() bool {
+	committedCount := r.group.CountCommitted()
+	expectsEvent := r.IsFollowing() && committedCount < int(r.persistedIndex-r.applied.Index)
+	return expectsEvent && committedCount < applyGroupLength &&
+		r.lastCommandIndex <= r.applied.Index && r.unappliedBytes <= maxDeferredBytes && r.hasFrequentWrites()
+}
+
+// ApplyDeferredWrites applies what the last ProcessEvents left for later. It sends and persists nothing.
+// No event may have followed that ProcessEvents.
+func (r *Replica) ApplyDeferredWrites(scratch *Scratch) {
+	if !r.isSuspended && r.canDeferApply() {
+		r.group.PrefetchCommitted()
+		r.applyCommitted(scratch)
+	}
+}

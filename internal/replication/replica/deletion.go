@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
+	"github.com/curlew-grid/tierkv/internal/storage/engine"
+)
+
+// DeletionBacklogMessage explains the refusal of a range deletion for the size of the earlier ones.
+const DeletionBacklogMessage = "too many range deletions await compaction"
+
+// IsDeletionMapFull reports whether a tier's map would reach its limit with addedBytes.
+func (r *Replica) IsDeletionMapFull(addedBytes int64) bool {
+	hot, cold := r.hot.Version.GetDeletions().GetSize(), r.state.Manifest.Deletions.GetSize()
+	return max(hot.EncodedBytes, cold.EncodedBytes)+addedBytes >= deletion.MaxEncodedBytes
+}
+
+// hasRoomForDeletion includes the range deletions that are proposed but not applied.
+func (r *Replica) hasRoomForDeletion(span keyspace.Span) bool {
+	return !r.IsDeletionMapFull(r.proposedDeletionBytes + deletion.MeasureSpan(span).EncodedBytes)
+}
+
+// proposeDeleteRange logs an admitted call of kind kv.KindDeleteRange.
+func (r *Replica) proposeDeleteRange(call *kv.Call) {
+	command := &rangestate.DeleteRange{
+		Span: call.GetSpan(), Epoch: call.Epoch, ID: call.ID, DeduplicationTime: call.DeduplicationTime, IsNumbered: true, ShouldPurge: true,
+		ShouldShortenPurge: true, Horizon: min(r.getNextHorizon(), call.DeduplicationTime),
+	}
+	byteCount := deletion.MeasureSpan(command.Span).EncodedBytes
+	r.proposedDeletionBytes += byteCount
+	r.ProposeCommand(&rangestate.Command{DeleteRange: command}, func(_ rangestate.Result, err error) {
+		r.proposedDeletionBytes -= byteCount
+		switch status := kv.GetStatus(err); status {
+		case kv.StatusWrongRange:
+			r.host.RedirectCall(call)
+		case kv.StatusStampExpired:
+			r.host.CompleteCall(call, kv.Response{Status: status, DeduplicationTime: r.getFreshStamp()})
+		default:
+			r.host.CompleteCall(call, kv.Response{Status: status, Route: r.GetRoute()})
+		}
+	})
+	r.restartLatches(command.Span)
+	r.host.ScheduleProcessing()
+}
+
+// restartLatches makes the conditional writes in span read their keys again, after the end of the log. Their outcomes will follow
+// the range deletion in the log, so they must not rest on a value from before it.
+func (r *Replica) restartLatches(span keyspace.Span) {
+	if r.versions != nil {
+		r.versions.MarkInexact(len(r.writes.calls))
+	}
+	for i, latch := range r.latches {
+		if span.Contains(latch.key) {
+			r.restartLatch(i)
+		}
+	}
+}
+
+// applyDeleteRange changes only memory. Like a write, it is replayed from the log until a checkpoint includes it.
+func (r *Replica) applyDeleteRange(position consensus.Position, command *rangestate.DeleteRange) {
+	status, next := rangestate.ApplyDeleteRange(r.state, &r.deduplicator, command)
+	r.markApplied(position, nil)
+	if next != nil {
+		r.setState(next)
+		r.deleteLocalSpan(command.Span)
+		if r.scope.HasFeed {
+			r.recordSpanChanges(feedmeta.KindSpanDeleted, command.Span)
+		}
+		r.host.NotifyChange()
+	}
+	if callback := r.takeProposal(position).callback; callback != nil {
+		callback(rangestate.Result{}, (&kv.Response{Status: status}).GetError())
+	}
+}
+
+func (r *Replica) deleteLocalSpan(span keyspace.Span) {
+	r.additiveSince = r.applied.Index
+	for i := range r.memtables {
+		memtable := &r.memtables[i]
+		if memtable.DeleteSpan(span); span == r.state.Descriptor.Span {
+			memtable.deletedBytes = memtable.GetDataBytes()
+		}
+	}
+	// A flush in progress may be turning a memtable into a table, and a backfill may be adding tables.
+	if version := r.hot.Version; len(version.GetReferences())+len(r.memtables) > 0 || r.hot.NeedsBackfill {
+		r.hot.Version = version.AttachDeletions(version.GetDeletions().Add(span))
+	}
+}
+
+// HasUnsavedDeletions reports whether the hot tables have range deletions that no checkpoint includes.
+func (r *Replica) HasUnsavedDeletions() bool {
+	return r.hot.Version.GetDeletions().GetLast() > r.durableDeletions.GetLast()
+}
+
+// IsDeletionCheckpointDue reports whether the hot map has outgrown what a checkpoint, which prunes it, would write again.
+func (r *Replica) IsDeletionCheckpointDue() bool {
+	const minGrowthBytes = 1 << 20
+	if !r.HasUnsavedDeletions() {
+		return false
+	}
+	savedBytes, coldBytes := r.durableDeletions.GetSize().MemoryBytes, r.state.Manifest.Deletions.GetSize().MemoryBytes
+	return r.hot.Version.GetDeletions().GetSize().MemoryBytes-savedBytes >= minGrowthBytes+(savedBytes+coldBytes)/2
+}
+
+// DeletionSizes divides a replica's deleted spans by what will remove them.
+type DeletionSizes struct {
+	// Due sums the maps that are large enough for their tables to be rewritten.
+	Due deletion.Size
+	// Deferred is the other maps of the hot and the cold tier, as far as this node can rewrite their tables.
+	Deferred [2]deletion.Size
+}
+
+// MeasureDeletions returns the sizes of the maps of both tiers.
+func (r *Replica) MeasureDeletions() (sizes DeletionSizes) {
+	if r.state == nil {
+		return sizes
+	}
+	hot, cold := r.hot.Version.GetDeletions(), r.state.Manifest.Deletions
+	if hot.IsRewriteDue(0) && hot.IsRewriteDue(engine.SumBytes(r.hot.Version.GetReferences())) {
+		sizes.Due = hot.GetSize()
+	} else {
+		sizes.Deferred[0] = hot.GetSize()
+	}
+	if cold.IsRewriteDue(0) && cold.IsRewriteDue(r.state.Manifest.GetBytes()) {
+		sizes.Due = sizes.Due.Add(cold.GetSize())
+	} else if r.isLeader && len(r.state.Manifest.Runs)+len(r.state.Pending) > 0 {
+		sizes.Deferred[1] = cold.GetSize()
+	}
+	return sizes
+}
+
+// SumDeferred returns the total of Deferred.
+func (s DeletionSizes) SumDeferred() deletion.Size { return s.Deferred[0].Add(s.Deferred[1]) }
+
+// GetDurableHot is GetHot as of the last checkpoint. An edit of the stored list starts from it, so that the list never
+// reflects a log entry that the rest of the checkpoint lacks.
+func (r *Replica) GetDurableHot() HotTier {
+	hot := r.hot
+	hot.Version = hot.Version.AttachDeletions(r.durableDeletions)
+	return hot
+}

@@ -1,0 +1,82 @@
+package replica
+
+import "github.com/curlew-grid/tierkv/internal/base/prefetch"
+
+// ListFollowerFields returns the memory that a follower's append uses.
+func (r *Replica) ListFollowerFields() []prefetch.Interval {
+	return append(r.group.ListFollowerFields(), prefetch.NewInterval(&r.host, &r.state), prefetch.NewInterval(&r.applied, &r.deduplicator))
+}
+
+// ListLeaderFields returns the memory that a leader's events use.
+func (r *Replica) ListLeaderFields() []prefetch.Interval {
+	return append(r.group.ListLeaderFields(), prefetch.NewInterval(&r.host, &r.inlineMemtables), prefetch.NewInterval(&r.writes, &r.load))
+}
+
+// ListProgressFields returns the memory that an acknowledgement uses if it commits nothing.
+func (r *Replica) ListProgressFields() []prefetch.Interval {
+	return append(r.group.ListLeaderFields(), prefetch.NewInterval(&r.leader, &r.state))
+}
+
+// PrefetchEntries precedes PrefetchApply, and starts loading the parts of the replica that only Apply uses on a follower.
+func (r *Replica) PrefetchEntries() {
+	if !r.isLeader {
+		prefetch.LoadValue(&r.scope)
+		prefetch.LoadValue(&r.memtables)
+		prefetch.LoadValue(&r.inlineMemtables)
+		r.group.PrefetchEntries()
+	}
+}
+
+// PrefetchSync starts loading what MarkSynced reads.
+func (r *Replica) PrefetchSync() {
+	prefetch.LoadValue(&r.groupNumber)
+	r.group.PrefetchProgress()
+}
+
+// PrefetchState starts loading what a status report reads beyond the replica's own fields.
+func (r *Replica) PrefetchState() {
+	if r.state != nil {
+		prefetch.LoadValue(r.state)
+	}
+}
+
+// PrefetchQueues starts loading what an event and ProcessEvents read beyond the replica's own fields.
+func (r *Replica) PrefetchQueues() {
+	r.group.PrefetchQueues()
+	if r.isLeader {
+		prefetch.LoadSlice(r.reads.rounds)
+		// The queues of a busy range have outgrown their inline arrays.
+		if cap(r.writes.calls) > len(r.inlineCalls) {
+			prefetch.LoadSlice(r.writes.calls)
+			prefetch.LoadSlice(r.writes.proposals)
+		}
+	}
+}
+
+// PrefetchApply starts loading what Apply reads beyond the replica's own fields.
+func (r *Replica) PrefetchApply() {
+	r.group.PrefetchCommitted()
+	r.deduplicator.Prefetch(r.estimateWriteCount())
+	if len(r.memtables) > 0 {
+		prefetch.LoadValue(r.memtables[0].Memtable)
+	}
+	if r.isLeader {
+		for _, call := range r.writes.calls[:min(len(r.writes.calls), len(r.inlineCalls))] {
+			prefetch.AcquireValue(call)
+		}
+	}
+}
+
+// PrefetchMemtable follows PrefetchApply, and starts loading the memory that the write will fill.
+func (r *Replica) PrefetchMemtable() {
+	if len(r.memtables) > 0 {
+		r.memtables[0].Prefetch(r.estimateWriteCount())
+	}
+}
+
+// estimateWriteCount returns about the number of small writes that Apply starts with.
+func (r *Replica) estimateWriteCount() int {
+	const typicalWriteBytes = 192
+	unappliedCount := max(int(r.persistedIndex-r.applied.Index), 1)
+	return (int(min(r.unappliedBytes, maxDeferredBytes))*r.group.CountCommitted()/unappliedCount + typicalWriteBytes - 1) / typicalWriteBytes
+}

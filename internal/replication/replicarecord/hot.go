@@ -1,0 +1,44 @@
+package replicarecord
+
+import (
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
+	"github.com/curlew-grid/tierkv/internal/storage/engine"
+)
+
+// Hot is the record of a replica's hot tables, newest first.
+type Hot struct {
+	References []engine.Reference `cbor:"1,keyasint,omitempty"`
+	// EvictedGeneration applies to all keys. Only data directories before version 3 have it.
+	EvictedGeneration keyspace.Generation `cbor:"2,keyasint,omitempty"`
+	// EvictedGenerations is as in replica.HotTier.
+	EvictedGenerations deletion.Map `cbor:"3,keyasint,omitzero"`
+	// Deletions is numbered by this replica, independently of the manifest's.
+	Deletions deletion.Map `cbor:"15,keyasint,omitzero"`
+	// NeedsBackfill is as in replica.HotTier. It is stored from cluster version 4.
+	NeedsBackfill bool `cbor:"30,keyasint,omitempty"`
+}
+
+// NewHot returns the record of version.
+func NewHot(version *engine.Version, evicted deletion.Map) Hot {
+	return Hot{References: version.GetReferences(), Deletions: version.GetDeletions(), EvictedGenerations: evicted}
+}
+
+// GetEvictedGenerations combines the two fields that give the evicted generations.
+func (r *Hot) GetEvictedGenerations() deletion.Map {
+	return r.EvictedGenerations.RaiseSpan(keyspace.Span{}, deletion.Number(r.EvictedGeneration))
+}
+
+// PruneDeletions drops the deleted spans that no reference needs.
+func (r *Hot) PruneDeletions() { r.Deletions = engine.PruneDeletions(r.Deletions, r.References) }
+
+// DropOldest removes count references from the end of the list and returns their bytes.
+func (r *Hot) DropOldest(count int) (byteCount int64) {
+	keptCount := len(r.References) - count
+	for _, reference := range r.References[keptCount:] {
+		r.EvictedGenerations = r.EvictedGenerations.RaiseSpan(reference.Span, deletion.Number(reference.Generation))
+		byteCount += reference.Bytes
+	}
+	r.References = r.References[:keptCount]
+	return byteCount
+}

@@ -1,0 +1,64 @@
+// Package importapi is the protocol of imports, which add rows to the cold tier without passing them through the log. See docs/import.md.
+package importapi
+
+import (
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+)
+
+// The range methods. Each acts on the part of its span or prefix that the range owns.
+var (
+	DescribeRange = kv.Method[SpanRequest, RangeStatus]{Name: "import.describe_range", IsReadOnly: true}
+	BeginRange    = kv.Method[BeginRequest, RangeStatus]{Name: "import.begin_range"}
+	LoadRows      = kv.Method[LoadRequest, RangeStatus]{Name: "import.load_rows"}
+	EndRange      = kv.Method[SpanRequest, RangeStatus]{Name: "import.end_range"}
+)
+
+// SpanRequest names an import. In every request, the caller needs the admin right on Span.
+type SpanRequest struct {
+	Span keyspace.Span `cbor:"1,keyasint"`
+	ID   uint64        `cbor:"2,keyasint,omitempty"`
+}
+
+// BeginRequest holds the keys under Prefix, whose span must be Span.
+type BeginRequest struct {
+	Span              keyspace.Span `cbor:"1,keyasint"`
+	ID                uint64        `cbor:"2,keyasint"`
+	Prefix            keyspace.Key  `cbor:"3,keyasint"`
+	AllowsDeletedKeys bool          `cbor:"4,keyasint,omitempty"`
+}
+
+// LoadRequest carries all rows of one input inside Span. Its blocks may hold further rows, which are ignored.
+type LoadRequest struct {
+	Span    keyspace.Span `cbor:"1,keyasint"`
+	ID      uint64        `cbor:"2,keyasint"`
+	InputID uint64        `cbor:"3,keyasint"`
+	// WriteTime is in Unix seconds, or zero for the time of the call.
+	WriteTime int64    `cbor:"4,keyasint,omitempty"`
+	Blocks    [][]byte `cbor:"5,keyasint"`
+}
+
+// RangeStatus describes a range after a call.
+type RangeStatus struct {
+	Span keyspace.Span `cbor:"1,keyasint"`
+	// Holds are those that overlap the request's span.
+	Holds []Hold `cbor:"2,keyasint,omitempty"`
+	// HasRetention is set if a retention rule covers some of those keys.
+	HasRetention bool `cbor:"3,keyasint,omitempty"`
+	// ForgottenSpan is a part of the span, outside the holds, that may have had a deletion.
+	ForgottenSpan *keyspace.Span `cbor:"4,keyasint,omitempty"`
+	// EndedID is that of the last import that the range has ended.
+	EndedID uint64 `cbor:"5,keyasint,omitempty"`
+}
+
+// GetSpan implements rangewalk.Response.
+func (s RangeStatus) GetSpan() keyspace.Span { return s.Span }
+
+// Hold is a part of an open import.
+type Hold struct {
+	ID     uint64        `cbor:"1,keyasint"`
+	Prefix keyspace.Key  `cbor:"2,keyasint"`
+	Span   keyspace.Span `cbor:"3,keyasint"`
+	// InputID names the input whose rows in Span are loaded, if any.
+	InputID uint64 `cbor:"4,keyasint,omitempty"`
+}

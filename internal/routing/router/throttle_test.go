@@ -1,0 +1,59 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+)
+
+func TestWriteHasNoEffectOnlyIfEveryAbandonedAttemptWasShed(t *testing.T) {
+	for expected, isSecondAnswered := range map[kv.Status]bool{kv.StatusRetry: true, kv.StatusUnknown: false} {
+		runSimulated(t, func(f *simulatedFixture) {
+			attemptCount := 0
+			f.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) {
+				if attemptCount++; attemptCount > 2 {
+					call.Complete(kv.Response{Status: kv.StatusRetry})
+				} else if attemptCount == 1 || isSecondAnswered {
+					f.runAfter(20*time.Second, func() { call.Complete(kv.OverloadedResponse) })
+				}
+			})
+			f.requireStatus(newPut("k", "v"), expected)
+		})
+	}
+}
+
+func TestBurstThatMeetsItsDeadlinesIsThrottledButNotRefused(t *testing.T) {
+	const serviceTime, maxBacklog, putCount = time.Millisecond, 500 * time.Millisecond, 40_000
+	runSimulated(t, func(f *simulatedFixture) {
+		f.requireStatus(newGet("k"), kv.StatusNotFound)
+		idleTime, refusalCount := f.Now(), 0
+		f.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+			if delay := max(0, idleTime.Sub(f.Now())) + serviceTime; delay > maxBacklog {
+				refusalCount++
+				call.Complete(kv.OverloadedResponse)
+			} else {
+				idleTime = f.Now().Add(delay)
+				f.runAfter(delay, func() { call.Complete(serve()) })
+			}
+		})
+		failureCount := f.submitPuts(putCount, func(int) time.Duration { return serviceTime / 10 })
+		if failureCount != 0 || refusalCount > putCount/4 {
+			f.t.Errorf("%d puts failed and %d attempts were refused, expected 0 and at most %d", failureCount, refusalCount, putCount/4)
+		}
+	})
+}
+
+func TestRepeatedlyShedWriteFailsBeforeItsDeadline(t *testing.T) {
+	runSimulated(t, func(f *simulatedFixture) {
+		f.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) {
+			f.runAfter(400*time.Millisecond, func() { call.Complete(kv.OverloadedResponse) })
+		})
+		for timeout := 5 * time.Second; timeout < 6*time.Second; timeout += 100 * time.Millisecond {
+			if response := f.router.Execute(newPut("k", "v"), f.Now().Add(timeout)); !response.IsOverloaded() {
+				f.t.Errorf("with a timeout of %v the result is %v, expected %v", timeout, response.GetError(), kv.OverloadedResponse.GetError())
+			}
+		}
+	})
+}

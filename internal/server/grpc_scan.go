@@ -1,0 +1,177 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/scanpage"
+	"github.com/curlew-grid/tierkv/internal/platform/admission"
+	"github.com/curlew-grid/tierkv/internal/platform/parallelism"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+)
+
+const (
+	// A scan page stays below the 4 MiB that gRPC clients accept by default, unless its only entry is larger.
+	maxPageSize       = 1 << 20
+	maxPageEntryCount = 10_000
+	// A page of minFullPageSize is not extended by another one of a range, which would be opened for a few entries.
+	minFullPageSize = maxPageSize / 2
+	maxDecoderCount = 4
+	// A page checks its allowance of CPU time after each pacedEntryCount entries.
+	pacedEntryCount = 256
+	// pageExtensionTimeout bounds how long the entries of a page hold memory while more are fetched.
+	pageExtensionTimeout = 250 * time.Millisecond
+)
+
+// The tags of ScanResponse.entries, and of Entry.key and Entry.value.
+const (
+	entriesTag = 1<<3 | byte(protowire.BytesType)
+	keyTag     = 1<<3 | byte(protowire.BytesType)
+	valueTag   = 2<<3 | byte(protowire.BytesType)
+	// usualEntryOverhead covers the three tags and lengths of an entry below 16 KiB.
+	usualEntryOverhead = 9
+)
+
+// admissionProvider is a Node whose scans give way to puts and gets.
+type admissionProvider interface {
+	// GetAdmission may return nil.
+	GetAdmission() *admission.Controller
+}
+
+// scanResponseBuilder joins the pages of ranges into one response. It encodes the entries itself, since a message for
+// each would cost as much as decoding them.
+type scanResponseBuilder struct {
+	isReverse bool
+	// admission, unless it is nil, paces the decoding, which the range's leader has left to this node.
+	admission *admission.Controller
+
+	encoded []byte
+	// lastKey aliases encoded.
+	lastKey []byte
+	// size is the total length of the keys and values.
+	entryCount, size int
+}
+
+// addPage returns false if an entry did not fit, or if deadline has passed during a wait for CPU time.
+func (b *scanResponseBuilder) addPage(page []byte, deadline time.Time) (isComplete bool, err error) {
+	b.encoded = slices.Grow(b.encoded, min(scanpage.GetDecodedSize(page)+usualEntryOverhead*scanpage.CountEntries(page), 2*maxPageSize))
+	var pacer *admission.Pacer
+	decodeBlocks := func(blockCount int, decodeBlock func(index int)) {
+		b.runPacedTasks(blockCount, decodeBlock)
+		pacer = b.newPacer()
+	}
+	return scanpage.VisitBorrowedEntries(page, b.isReverse, decodeBlocks, func(key, value []byte) bool {
+		if b.size += len(key) + len(value); b.size > maxPageSize && b.entryCount > 0 {
+			return false
+		}
+		encoded := protowire.AppendVarint(append(b.encoded, entriesTag), uint64(2+protowire.SizeBytes(len(key))+protowire.SizeBytes(len(value))))
+		encoded = protowire.AppendBytes(append(encoded, keyTag), key)
+		b.lastKey, b.encoded = encoded[len(encoded)-len(key):], protowire.AppendBytes(append(encoded, valueTag), value)
+		if b.entryCount++; b.entryCount%pacedEntryCount != 0 || pacer == nil {
+			return true
+		}
+		pacer.YieldIfDue()
+		return time.Now().Before(deadline)
+	})
+}
+
+func (b *scanResponseBuilder) newPacer() *admission.Pacer {
+	if b.admission == nil {
+		return nil
+	}
+	return b.admission.NewPacer(admission.Scan)
+}
+
+// runPacedTasks uses several cores, since a caller sends its next request only after this response.
+func (b *scanResponseBuilder) runPacedTasks(taskCount int, runTask func(index int)) {
+	var nextIndex atomic.Int64
+	var helpers sync.WaitGroup
+	runRemaining := func() {
+		for pacer, index := b.newPacer(), nextIndex.Add(1)-1; index < int64(taskCount); index = nextIndex.Add(1) - 1 {
+			if runTask(int(index)); pacer != nil {
+				pacer.YieldIfDue()
+			}
+		}
+	}
+	for range min(taskCount/2, parallelism.GetCoreCount(), maxDecoderCount) - 1 {
+		helpers.Go(runRemaining)
+	}
+	runRemaining()
+	helpers.Wait()
+}
+
+func (b *scanResponseBuilder) getKeyAfterLastEntry() []byte {
+	if b.isReverse {
+		return b.lastKey
+	}
+	return append(slices.Clip(b.lastKey), 0)
+}
+
+func (b *scanResponseBuilder) buildResponse(resumeKey []byte) *tierkvv1.ScanResponse {
+	response := &tierkvv1.ScanResponse{ResumeKey: resumeKey}
+	response.ProtoReflect().SetUnknown(b.encoded)
+	return response
+}
+
+func (s *kvService) Scan(ctx context.Context, message *tierkvv1.ScanRequest) (*tierkvv1.ScanResponse, error) {
+	return s.executeScan(ctx, message, s.executeRead)
+}
+
+func (s *kvService) executeScan(ctx context.Context, message *tierkvv1.ScanRequest, execute readExecutor) (*tierkvv1.ScanResponse, error) {
+	span, err := router.NewScanSpan(message.GetPrefix(), message.GetStart(), message.GetEnd())
+	if err != nil {
+		return nil, convertError(err, codes.Unavailable)
+	}
+	options := router.ScanOptions{Span: span, Limit: maxPageEntryCount, IsReverse: message.GetReverse()}
+	if limit := message.GetLimit(); limit > 0 {
+		options.Limit = int(min(limit, maxPageEntryCount))
+	}
+	builder := scanResponseBuilder{isReverse: options.IsReverse}
+	if provider, isProvider := s.node.(admissionProvider); isProvider {
+		builder.admission = provider.GetAdmission()
+	}
+	// A page with entries ends after half of the call's time, which leaves enough to send it.
+	partialPageDeadline := time.Now().Add(time.Until(getDeadline(ctx)) / 2)
+	request, hasMore := router.NewScanRequest(options)
+	for isFirst := true; hasMore && builder.size < minFullPageSize; isFirst = false {
+		timeout := time.Until(getDeadline(ctx))
+		if builder.size > responsebudget.MaxUnreservedSize {
+			timeout = min(time.Until(partialPageDeadline), pageExtensionTimeout)
+		} else if builder.size > 0 {
+			timeout = time.Until(partialPageDeadline)
+		}
+		pageContext, cancel := context.WithTimeout(ctx, timeout)
+		// A range that returned more than fits would have read it in vain, and would drop its read-ahead.
+		request.MaxPageSize = uint32(maxPageSize - builder.size)
+		page := execute(pageContext, request)
+		if cancel(); !isFirst && page.Status == kv.StatusRetry {
+			break
+		} else if err := page.GetError(); err != nil {
+			return nil, convertError(err, codes.Unavailable)
+		}
+		if isComplete, err := builder.addPage(page.Value, partialPageDeadline); err != nil {
+			return nil, convertError(kv.NewError(kv.StatusFailed, "scan page: %v", err), codes.Unavailable)
+		} else if !isComplete {
+			return builder.buildResponse(builder.getKeyAfterLastEntry()), nil
+		}
+		hasMore = router.AdvanceScanRequest(&request, &page)
+	}
+	switch {
+	case builder.entryCount == options.Limit:
+		return builder.buildResponse(builder.getKeyAfterLastEntry()), nil
+	case !hasMore:
+		return builder.buildResponse(nil), nil
+	case options.IsReverse:
+		return builder.buildResponse(request.End), nil
+	}
+	return builder.buildResponse(request.Key), nil
+}

@@ -1,0 +1,130 @@
+package node_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+)
+
+const (
+	openLoopRangeCount = 12
+	openLoopTimeout    = 10 * time.Second
+	cpuTimePerByte     = 2 * time.Microsecond
+)
+
+// openLoopResult describes the puts of one offerPuts.
+type openLoopResult struct {
+	statusCounts     map[kv.Status]int
+	refusalLatencies []time.Duration
+	// acknowledgedRate is per second, while puts were offered.
+	acknowledgedRate int
+}
+
+// offerPuts submits rate puts per second for duration, and waits for their results.
+func offerPuts(c *nodetest.Cluster, routers []*router.Router, rate int, duration time.Duration) openLoopResult {
+	const burstsPerSecond = 50
+	result, pendingCount := openLoopResult{statusCounts: map[kv.Status]int{}}, 0
+	// LimitCPU charges for the bytes that are sent, so the values must not shrink in a stream's frames.
+	values := rand.NewChaCha8([32]byte{})
+	for endTime := c.Now().Add(duration); c.Now().Before(endTime); c.Sleep(time.Second / burstsPerSecond) {
+		startTime := c.Now()
+		completer := router.CompleterFunc(func(operation *router.Operation) {
+			pendingCount--
+			if result.statusCounts[operation.Response.Status]++; operation.Response.Status == kv.StatusRetry {
+				result.refusalLatencies = append(result.refusalLatencies, c.Now().Sub(startTime))
+			}
+		})
+		for index := range rate / burstsPerSecond {
+			pendingCount++
+			key := fmt.Appendf(nil, "k%02d/%d", c.Random().IntN(openLoopRangeCount), c.Random().IntN(100))
+			request := kv.Request{Kind: kv.KindPut, Key: key, Value: make([]byte, 128)}
+			_, _ = values.Read(request.Value)
+			routers[index%len(routers)].Submit(&router.Operation{Request: request, Deadline: startTime.Add(openLoopTimeout), Completer: completer})
+		}
+	}
+	result.acknowledgedRate = result.statusCounts[kv.StatusOK] / int(duration/time.Second)
+	c.WaitUntil("all puts have a result", func() bool { return pendingCount == 0 })
+	slices.Sort(result.refusalLatencies)
+	return result
+}
+
+func sumReplicaTerms(c *nodetest.Cluster) (total keyspace.Term) {
+	for _, member := range c.Nodes {
+		for _, replica := range member.GetHost().ListReplicas() {
+			total += replica.Term
+		}
+	}
+	return total
+}
+
+// prepareLimitedCluster limits the peak to about 2,500 puts/s, and returns the clients.
+func prepareLimitedCluster(c *nodetest.Cluster) []*router.Router {
+	for index := 1; index < openLoopRangeCount; index++ {
+		c.SplitAt(keyspace.Key(fmt.Sprintf("k%02d", index)))
+	}
+	c.RequireNoError(admin.WaitUntilBalanced(c.Router, c.GetDeadline()))
+	c.LimitCPU(cpuTimePerByte)
+	return []*router.Router{c.NewRouter(), c.NewRouter(), c.NewRouter(), c.NewRouter()}
+}
+
+func TestOverloadIsRefusedWithoutElections(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
+	t.Parallel()
+	const sustainableRate = 2000
+	nodetest.Run(t, nodetest.Options{Settings: []string{"auto_split=false"}}, func(c *nodetest.Cluster) {
+		routers := prepareLimitedCluster(c)
+		requireSustained := func() {
+			if result := offerPuts(c, routers, sustainableRate, 10*time.Second); len(result.statusCounts) != 1 || result.statusCounts[kv.StatusOK] == 0 {
+				t.Errorf("%d puts/s have the results %v", sustainableRate, result.statusCounts)
+			}
+		}
+		if requireSustained(); c.SumMetric("tierkv_overload_refusals_total") > 0 {
+			t.Errorf("the nodes refuse attempts at %d puts/s", sustainableRate)
+		}
+		initialTerms := sumReplicaTerms(c)
+		c.Go(func() {
+			for ; ; c.Sleep(time.Second) {
+				if health := c.GetStatus().GetHealth(); health != admin.HealthOK {
+					t.Errorf("health is %s", health)
+				}
+			}
+		})
+		result := offerPuts(c, routers, 4*sustainableRate, 2*time.Minute)
+		t.Logf("%d puts/s acknowledged, results %v", result.acknowledgedRate, result.statusCounts)
+		if result.acknowledgedRate < sustainableRate || result.statusCounts[kv.StatusUnknown] > 0 || len(result.refusalLatencies) == 0 {
+			t.Fatalf("expected %d puts/s, refusals and no unknown outcome", sustainableRate)
+		}
+		if latency := result.refusalLatencies[len(result.refusalLatencies)*9/10]; latency > time.Second {
+			t.Errorf("p90 of the refusals is %v", latency)
+		}
+		if terms := sumReplicaTerms(c); terms != initialTerms {
+			t.Errorf("the sum of the terms rose from %d to %d", initialTerms, terms)
+		}
+		requireSustained()
+	})
+}
+
+// Leaders admit, and routers predict their queues, by the throughput of the last seconds.
+func TestKnownIssueCPULossInOverloadLosesOutcomes(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
+	t.Parallel()
+	testcheck.ExpectTriggeredFailure(t, "writes end as unknown", func(losesCPU bool) (hasFailed bool) {
+		nodetest.Run(t, nodetest.Options{Settings: []string{"auto_split=false"}}, func(c *nodetest.Cluster) {
+			routers := prepareLimitedCluster(c)
+			if losesCPU {
+				c.GoAfter(5*time.Second, func() { c.LimitCPU(4 * cpuTimePerByte) })
+			}
+			hasFailed = offerPuts(c, routers, 8000, 20*time.Second).statusCounts[kv.StatusUnknown] > 0
+		})
+		return hasFailed
+	})
+}

@@ -1,0 +1,69 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+)
+
+// mergeWithoutWitness replaces the second node's replicas while it is down, merges the ranges, and waits until it has removed the right one.
+func mergeWithoutWitness(c *nodetest.Cluster, isRolledBack bool) {
+	restored, witness, lagging := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	c.SplitAt("m")
+	c.PutValue("stale", "z")
+	witnessID, rightID := witness.GetNodeID(), c.ListRanges()[1].Descriptor.ID
+	c.KillNode(lagging)
+	c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+	c.Sleep(3 * time.Second)
+	snapshot := restored.TakeSnapshot()
+	for range 10 {
+		c.PutValue("lost", "z")
+	}
+	c.Sleep(time.Second)
+	applyToNodes(c.KillNode, witness, restored)
+	if restored.IsStopAllowed = isRolledBack; isRolledBack {
+		restored.RestoreSnapshot(snapshot, true)
+	}
+	applyToNodes(c.StartNode, restored, lagging)
+	c.Router = c.NewRouter()
+	c.PutValue("later", "a", "y")
+	added := c.AddNode()
+	c.Sleep(10 * time.Second)
+	for _, info := range c.ListRanges() {
+		c.RequireNoError(admin.MoveReplica(c.Router, info.Descriptor.ID, witnessID, added.GetNodeID(), c.GetDeadline()))
+	}
+	c.MergeAt("m")
+	c.StartNode(witness)
+	c.Bucket.SetFaults(objstore.Faults{})
+	c.Sleep(20 * time.Second)
+	c.WaitUntil("the witness has removed the right range", func() bool {
+		_, hasData := witness.GetHost().GetReplica(rightID)
+		return !hasData
+	})
+}
+
+func TestWitnessExportsLostWritesOfMergedRange(t *testing.T) {
+	nodetest.Run(t, lostSplitOptions, func(c *nodetest.Cluster) {
+		mergeWithoutWitness(c, true)
+		expected := fmt.Sprintf(`{"key_hex":"%x","value_hex":"%x"}`, "z", "lost")
+		if lines := readLostWrites(c, c.Nodes[1]); !strings.Contains(lines, expected) {
+			t.Errorf("the witness has saved %q, expected the line %s", lines, expected)
+		}
+	})
+}
+
+func TestMergedRangeIsNotExportedWithoutRollback(t *testing.T) {
+	nodetest.Run(t, lostSplitOptions, func(c *nodetest.Cluster) {
+		mergeWithoutWitness(c, false)
+		if names, _ := c.Nodes[1].Disk.ListDirectory(multiraft.LostWritesDirectory); len(names) > 0 {
+			t.Errorf("the returning node has exported %q, expected nothing", names)
+		}
+		c.RequireContents()
+	})
+}

@@ -1,0 +1,116 @@
+package node_test
+
+import (
+	"encoding/hex"
+	"fmt"
+	"path"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/vfs"
+	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/server/retirement"
+)
+
+// serveFromRollback loses lostCount overwrites that only the second node has. That node, the witness, crashes crashDelay
+// after them, and starts again after the others have acknowledged laterCount more writes.
+func serveFromRollback(c *nodetest.Cluster, lostCount int, crashDelay time.Duration, laterCount int) (restored *nodetest.Member) {
+	restored = serveWithoutWitness(c, lostCount, crashDelay, laterCount)
+	c.StartNode(c.Nodes[1])
+	c.Bucket.SetFaults(objstore.Faults{})
+	c.Sleep(3 * time.Second)
+	return restored
+}
+
+func serveWithoutWitness(c *nodetest.Cluster, lostCount int, crashDelay time.Duration, laterCount int) (restored *nodetest.Member) {
+	restored, witness, lagging := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	c.PutValue("stale", "key")
+	c.KillNode(lagging)
+	c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+	c.Sleep(2 * time.Second)
+	c.PutValue("stale", "key")
+	c.Sleep(time.Second)
+	snapshot := restored.TakeSnapshot()
+	for range lostCount - 1 {
+		c.PutValue("earlier", "key")
+	}
+	c.PutValue("current", "key")
+	c.Sleep(crashDelay)
+	c.KillNode(witness)
+	c.KillNode(restored)
+	restored.RestoreSnapshot(snapshot, true)
+	restored.IsStopAllowed = true
+	c.StartNode(restored)
+	c.StartNode(lagging)
+	for range laterCount {
+		c.PutValue("later", "other")
+	}
+	return restored
+}
+
+func readLostWrites(c *nodetest.Cluster, member *nodetest.Member) (lines string) {
+	names, err := member.Disk.ListDirectory(multiraft.LostWritesDirectory)
+	c.RequireNoError(err)
+	for _, name := range names {
+		data, err := vfs.ReadFile(member.Disk, path.Join(multiraft.LostWritesDirectory, name))
+		c.RequireNoError(err)
+		lines += string(data)
+	}
+	return lines
+}
+
+func TestReturningWitnessSavesLostWritesAndRejoinsRange(t *testing.T) {
+	// Only after the delay has the witness saved the position that retires the restored node.
+	for _, crashDelay := range []time.Duration{0, time.Second} {
+		// The leader's log then ends before or after the witness's.
+		for _, laterCount := range []int{1, 10} {
+			t.Run(fmt.Sprint(crashDelay, "/", laterCount), func(t *testing.T) {
+				nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+					restored, witness := serveFromRollback(c, 5, crashDelay, laterCount), c.Nodes[1]
+					c.WaitUntil("status reports the loss", func() bool { return findProblem(c, "writes_lost").Code != "" })
+					if restored.Node != nil {
+						c.KillNode(restored)
+					}
+					c.PutValue("repeated", "key")
+					expected := fmt.Sprintf(`{"key_hex":%q,"value_hex":%q}`, hex.EncodeToString([]byte("key")), hex.EncodeToString([]byte("current")))
+					if lines := readLostWrites(c, witness); !strings.Contains(lines, expected) {
+						t.Fatalf("the witness has saved %q, expected the line %s", lines, expected)
+					}
+					c.KillNode(witness)
+					c.StartNode(witness)
+					c.PutValue("restarted", "third")
+					c.RequireContents()
+					if findProblem(c, "writes_lost").Code == "" {
+						t.Fatal("a restart has ended the report")
+					}
+					c.RequireNoError(witness.Disk.Remove(retirement.RollbackFileName))
+					c.WaitUntil("the problem ends", func() bool { return findProblem(c, "writes_lost").Code == "" })
+				})
+			})
+		}
+	}
+}
+
+func TestSnapshotExposesLostWritesOfWitness(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		restored, witness := serveWithoutWitness(c, 5, 0, 10), c.Nodes[1]
+		// The checkpoints of a split and a restart discard the logs up to there.
+		c.SplitAt("z")
+		c.Sleep(2 * time.Second)
+		for _, member := range []*nodetest.Member{restored, c.Nodes[2]} {
+			c.KillNode(member)
+			c.StartNode(member)
+		}
+		c.PutValue("restarted", "other")
+		c.StartNode(witness)
+		c.Sleep(10 * time.Second)
+		if lines := readLostWrites(c, witness); !strings.Contains(lines, hex.EncodeToString([]byte("current"))) || findProblem(c, "writes_lost").Code == "" {
+			t.Fatalf("the witness has saved %q, and status has the problem %+v", lines, findProblem(c, "writes_lost"))
+		}
+		c.PutValue("repeated", "key")
+		c.RequireContents()
+	})
+}

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/server/retirement"
+)
+
+// rollbackPollInterval bounds how long status reports a rollback after the operator has deleted its record.
+const rollbackPollInterval = 2 * time.Second
+
+// watchRollbackRecord reports that a node has served from an old copy, until the record of that is deleted.
+func (m *member) watchRollbackRecord() {
+	for m.refreshRollbackRecord() {
+		m.Scheduler.Sleep(rollbackPollInterval)
+	}
+}
+
+// refreshRollbackRecord returns false once the record is known to be absent.
+func (m *member) refreshRollbackRecord() bool {
+	m.rollbackMutex.Lock()
+	defer m.rollbackMutex.Unlock()
+	hasRecord, err := retirement.HasRollbackRecord(m.FS)
+	if err == nil {
+		m.hasRollbackRecord.Store(hasRecord)
+	}
+	return hasRecord || err != nil
+}
+
+// recordLostWrites implements multiraft.Options.RecordLostWrites.
+func (m *member) recordLostWrites(proof error) error {
+	m.rollbackMutex.Lock()
+	defer m.rollbackMutex.Unlock()
+	err := retirement.RecordRollback(m.Ballast, proof)
+	if err == nil && !m.hasRollbackRecord.Swap(true) {
+		m.Scheduler.Go(m.watchRollbackRecord)
+	}
+	return err
+}

@@ -1,0 +1,260 @@
+package table
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"math/bits"
+
+	"github.com/curlew-grid/tierkv/internal/base/codec"
+	"github.com/curlew-grid/tierkv/internal/base/columnar"
+)
+
+const (
+	// maxEntrySize bounds a key plus its value, and WriterOptions.BlockSize.
+	maxEntrySize = 16 << 20
+	// A value above maxSharedValueSize and the block size gets a block of its own.
+	maxSharedValueSize = 16 << 10
+	// maxBlockSize bounds a decompressed block and the sum of its keys.
+	maxBlockSize = 4 * maxEntrySize
+	// maxTableSize bounds the offsets that a decoder accepts.
+	maxTableSize = math.MaxUint32
+)
+
+// WriterOptions configures a Writer.
+type WriterOptions struct {
+	// BlockSize is the number of key and value bytes at which a block ends.
+	BlockSize   int
+	Compression Compression
+	// ColumnarBlockSize, unless it is 0, selects format version 3, which only a finalized cluster may write. Blocks of
+	// this many key and value bytes are then columnar where that saves space, and zstd replaces S2 where that does.
+	ColumnarBlockSize int
+	// OnCodecMismatch, if set, is told of a columnar block that did not decode to its input, with the decoder's error if
+	// there was one. Row blocks are written instead.
+	OnCodecMismatch func(error)
+	// HasCompactIndex spends CPU on smaller metadata: ribbon filters, and key bounds in place of the hashes of a series.
+	HasCompactIndex bool
+	// Yield, if set, is called between blocks. Building tables is a node's main background work, and must not keep a core from requests.
+	Yield func()
+}
+
+// ColumnarBlockFactor is the ratio of ColumnarBlockSize to BlockSize at which both have a similar stored size.
+const ColumnarBlockFactor = 4
+
+// The options of the two tiers. A hot read pays per decompressed byte and a cold read per request, hence the block sizes.
+var (
+	HotOptions  = WriterOptions{BlockSize: 4 << 10, Compression: CompressionFast}
+	ColdOptions = WriterOptions{BlockSize: 32 << 10, Compression: CompressionZstd, ColumnarBlockSize: ColumnarBlockFactor * 32 << 10, HasCompactIndex: true}
+)
+
+// Writer builds tables one after another, reusing its buffers. It writes each block with one call of Write.
+type Writer struct {
+	output  io.Writer
+	options WriterOptions
+
+	entries        []byte // the open row block
+	blockDataBytes int
+	stored         []byte // scratch space for a stored block
+	lastKey        []byte
+	index          *indexBuilder
+	trial          *codecTrial
+	// class is that of the staged entries or of the open row block, or nil.
+	class *valueClass
+	// source, if not nil, is positioned at the entry that Add receives.
+	source         WriteOrderer
+	lastWriteOrder int64
+	entryCount     int64
+	writtenBytes   int64
+	err            error
+}
+
+// NewWriter returns a Writer of tables to output.
+func NewWriter(output io.Writer, options WriterOptions) *Writer {
+	options.BlockSize = min(options.BlockSize, maxEntrySize)
+	pageSize := min(maxPageSize, options.BlockSize)
+	index := &indexBuilder{pageSize: pageSize, isCompact: options.HasCompactIndex, yield: options.Yield}
+	writer := &Writer{output: output, options: options, index: index, trial: new(codecTrial)}
+	writer.SetColumnarBlockSize(options.ColumnarBlockSize)
+	return writer
+}
+
+// Reset discards the open table and any error, and directs the next table to output.
+func (w *Writer) Reset(output io.Writer) {
+	*w = Writer{
+		output: output, options: w.options, entries: w.entries[:0], stored: w.stored, index: w.index, trial: w.trial,
+	}
+	w.trial.resetStaged()
+	w.trial.seriesLength, w.trial.lastSharedLength = 0, 0
+	w.index.resetTable()
+}
+
+// SetSource names the iterator whose current entry each Add of the open table receives. If it is a WriteOrderer,
+// the filter keeps whole keys wherever they were not written in key order.
+func (w *Writer) SetSource(source Iterator) { w.source, _ = source.(WriteOrderer) }
+
+// SetBlockFormat changes the size and codec of the blocks that follow.
+func (w *Writer) SetBlockFormat(blockSize int, compression Compression) {
+	w.options.BlockSize, w.options.Compression = min(blockSize, maxEntrySize), compression
+}
+
+// SetColumnarBlockSize changes WriterOptions.ColumnarBlockSize. It must precede the first Add of a table.
+func (w *Writer) SetColumnarBlockSize(size int) {
+	if w.options.ColumnarBlockSize, w.index.pageVersion = min(size, columnar.MaxDecodedSize/2), formatVersion; size == 0 {
+		w.index.pageVersion = rowFormatVersion
+	}
+}
+
+// SetVersion1 selects format version 1 for the tables that follow. It gains nothing in production, and exists so that
+// simulations hold tables of both formats: see journal/table-format.md.
+func (w *Writer) SetVersion1(isVersion1 bool) { w.index.isVersion1 = isVersion1 }
+
+// SetLargePages selects index pages that speed up a lookup if they are cached, and slow it down otherwise.
+// It must precede the first Add of a table.
+func (w *Writer) SetLargePages(isLarge bool) {
+	if w.index.pageSize = min(maxPageSize, w.options.BlockSize); isLarge {
+		w.index.pageSize *= largePageFactor
+	}
+}
+
+// SetOmitsPrefixes leaves all but whole keys out of the filters of the hot tables that follow. They are then faster
+// to build, but a scan must read a block of each.
+func (w *Writer) SetOmitsPrefixes(omitsPrefixes bool) { w.index.omitsPrefixes = omitsPrefixes }
+
+// GetEntryCount returns the number of entries in the open table.
+func (w *Writer) GetEntryCount() int64 { return w.entryCount }
+
+// GetError returns the first failure of the open table, which Finish also returns.
+func (w *Writer) GetError() error { return w.err }
+
+// EstimateSize returns the approximate size that the open table would have if it were finished now.
+func (w *Writer) EstimateSize() int64 {
+	return w.writtenBytes + int64(len(w.entries)+w.trial.stagedBytes+len(w.trial.staged.Entries)+w.index.estimateSize())
+}
+
+// AddAll adds the remaining entries of a forward iterator, and returns its error.
+func (w *Writer) AddAll(source Iterator) error {
+	hasEntry := source.Next()
+	// The last input of a concatenation is read directly, which saves three calls per entry.
+	if outer, isOuter := source.(*concatenation); hasEntry && isOuter && outer.firstInput >= outer.endInput {
+		source = outer.current.iterator
+	}
+	for w.SetSource(source); hasEntry; hasEntry = source.Next() {
+		w.Add(source.GetEntry())
+	}
+	return source.GetError()
+}
+
+// Add appends an entry, whose key must be greater than the previous one. A tombstone's value is ignored.
+// After a failure Add does nothing, and Finish returns the error.
+func (w *Writer) Add(key, value []byte, isTombstone bool) {
+	if w.err != nil {
+		return
+	}
+	if isTombstone {
+		value = nil
+	}
+	sharedLength := CountSharedPrefix(w.lastKey, key)
+	if w.entryCount > 0 && (sharedLength == len(key) || sharedLength < len(w.lastKey) && key[sharedLength] < w.lastKey[sharedLength]) {
+		w.err = fmt.Errorf("key %q is not greater than the previous key %q", key, w.lastKey)
+		return
+	}
+	if len(key)+len(value) > maxEntrySize {
+		w.err = fmt.Errorf("entry of %d bytes exceeds the limit of %d", len(key)+len(value), maxEntrySize)
+		return
+	}
+	previousWriteOrder := w.lastWriteOrder
+	if w.source != nil && !w.index.omitsPrefixes {
+		w.lastWriteOrder = w.source.GetWriteOrder()
+	}
+	isOutOfOrder := w.lastWriteOrder < previousWriteOrder
+	w.entryCount++
+	if len(w.entries) > 0 || w.options.ColumnarBlockSize == 0 || !w.stageEntry(key, value, isTombstone, isOutOfOrder, sharedLength) {
+		w.addRow(key, value, isTombstone, isOutOfOrder, sharedLength)
+	}
+}
+
+// addRow adds an entry to the open row block.
+func (w *Writer) addRow(key, value []byte, isTombstone, isOutOfOrder bool, sharedLength int) {
+	// A read of a small entry must not decompress a large neighbour.
+	if len(value) > max(w.options.BlockSize, maxSharedValueSize) && len(w.entries) > 0 {
+		w.finishBlock()
+	}
+	if w.lastKey = w.index.addKey(key, sharedLength, len(w.entries) == 0, isOutOfOrder); len(w.entries) == 0 {
+		sharedLength = 0
+	}
+	w.index.addValue(key, value, isTombstone)
+	w.entries = appendEntry(w.entries, key, value, isTombstone, sharedLength)
+	w.blockDataBytes += len(key) + len(value)
+	if w.blockDataBytes >= w.options.BlockSize {
+		w.finishBlock()
+	}
+}
+
+func (w *Writer) finishBlock() {
+	compression := w.options.Compression
+	if w.class != nil {
+		if w.class.skipBytes -= w.blockDataBytes; w.class.prefersZstd {
+			compression = CompressionZstd
+		}
+	}
+	w.stored = appendBlock(w.stored[:0], w.entries, compression)
+	w.writeStoredBlock()
+	w.entries, w.blockDataBytes = w.entries[:0], 0
+}
+
+func (w *Writer) writeStoredBlock() {
+	w.index.addBlock(Block{w.writtenBytes, int64(len(w.stored)), codec.ComputeChecksum(w.stored)})
+	w.writeBytes(w.stored)
+	w.yieldIfSet()
+}
+
+func (w *Writer) yieldIfSet() {
+	if w.options.Yield != nil {
+		w.options.Yield()
+	}
+}
+
+func (w *Writer) writeBytes(data []byte) {
+	if w.err != nil {
+		return
+	}
+	w.writtenBytes += int64(len(data))
+	if w.writtenBytes > maxTableSize {
+		w.err = fmt.Errorf("table of %d bytes exceeds the limit of %d", w.writtenBytes, int64(maxTableSize))
+		return
+	}
+	_, w.err = w.output.Write(data)
+}
+
+// Finish completes the table. The next Add starts another table on the same output.
+func (w *Writer) Finish() (Info, error) {
+	defer w.Reset(w.output)
+	if w.flushStaged(); len(w.entries) > 0 {
+		w.finishBlock()
+	}
+	metadata, root := w.index.finishTable()
+	w.writeBytes(metadata)
+	if w.err != nil {
+		return Info{}, fmt.Errorf("write table: %w", w.err)
+	}
+	info := Info{Size: w.writtenBytes, MetadataSize: int64(len(metadata)), EntryCount: w.entryCount}
+	if info.Checksum = codec.ComputeChecksum(root); !w.index.isVersion1 {
+		info.RootSize = uint32(len(root))
+	}
+	return info, nil
+}
+
+// CountSharedPrefix returns the length of the longest common prefix of a and b.
+func CountSharedPrefix(a, b []byte) int {
+	limit, length := min(len(a), len(b)), 0
+	for ; length+8 <= limit; length += 8 {
+		if difference := binary.LittleEndian.Uint64(a[length:]) ^ binary.LittleEndian.Uint64(b[length:]); difference != 0 {
+			return length + bits.TrailingZeros64(difference)/8
+		}
+	}
+	for length < limit && a[length] == b[length] {
+		length++
+	}
+	return length
+}

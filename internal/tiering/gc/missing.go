@@ -1,0 +1,126 @@
+package gc
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
+	"github.com/curlew-grid/tierkv/internal/routing/rangewalk"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
+	"github.com/curlew-grid/tierkv/internal/tiering"
+)
+
+const (
+	// repairConcurrency is high because a node packs the tables that it rebuilds at the same time into one object.
+	repairConcurrency = 2048
+	repairTimeout     = 10 * time.Minute
+)
+
+// repairObjects makes a range rebuild its references to the objects with the given fingerprints.
+var repairObjects = kv.Method[[]fingerprint, repairResponse]{Name: "gc.repair_objects"}
+
+type repairResponse struct {
+	Span     keyspace.Span       `cbor:"1,keyasint"`
+	Repaired []manifest.ObjectID `cbor:"2,keyasint,omitempty"`
+	Lost     []manifest.ObjectID `cbor:"3,keyasint,omitempty"`
+}
+
+func (r repairResponse) GetSpan() keyspace.Span { return r.Span }
+
+func (c *collector) serveRepairObjects(target nodeapi.RangeTarget, missing []fingerprint) (repairResponse, error) {
+	// A stale manifest names objects that another cycle has rightly deleted.
+	state, err := tiering.ReadCurrentState(c.Services, target.State.Descriptor.ID)
+	if err != nil {
+		return repairResponse{}, err
+	}
+	response := repairResponse{Span: state.Descriptor.Span}
+	for reference := range state.Manifest.ListReferences() {
+		object := reference.Table.Object
+		if !slices.Contains(missing, object.GetFingerprint()) {
+			continue
+		}
+		// A listing can end early, so only a request for the object proves that it is missing.
+		attributes, err := c.Objects.GetAttributes(objstore.PriorityCollection, c.GetObjectName(object), c.getDeadline())
+		if err != nil && !errors.Is(err, objstore.ErrNotFound) {
+			return response, kv.NewError(kv.StatusFailed, "%v", err)
+		} else if attributes.Size >= reference.Table.ObjectSize {
+			continue
+		}
+		switch err := tiering.RepairReference(c.Services, state, *reference); {
+		case err == nil:
+			response.Repaired = append(response.Repaired, object)
+		case kv.GetStatus(err) == kv.StatusRetry:
+			return response, err
+		default:
+			response.Lost = append(response.Lost, object)
+		}
+	}
+	return response, nil
+}
+
+// repairMissingObjects has the referenced objects that the listing lacks rebuilt, and counts them in the report.
+// Each was stored before its commit, which preceded the walk, so the listing cannot have been too early.
+func (c *collector) repairMissingObjects(found *findings) error {
+	var mutex sync.Mutex
+	isRepaired, isLost := map[manifest.ObjectID]bool{}, map[manifest.ObjectID]bool{}
+	collectResponse := func(response repairResponse) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, id := range response.Repaired {
+			isRepaired[id] = true
+		}
+		for _, id := range response.Lost {
+			isLost[id] = true
+		}
+	}
+	missing := found.uses.listMissing()
+	err := sched.RunParallel(c.Scheduler, len(missing), repairConcurrency, func(index int) error {
+		options := rangewalk.Options{Span: missing[index].span, Concurrency: 1, CallTimeout: repairTimeout}
+		return rangewalk.CallAll(c.Router, repairObjects, missing[index].fingerprints, options, collectResponse)
+	})
+	maps.DeleteFunc(isRepaired, func(id manifest.ObjectID, _ bool) bool { return isLost[id] })
+	found.report.RepairedObjects, found.report.LostObjects = len(isRepaired), len(isLost)
+	if len(isRepaired) > 0 {
+		c.Logger.Warn("rebuilt objects that were missing from the bucket", "object_count", len(isRepaired))
+	}
+	if len(isLost) > 0 {
+		first := c.GetObjectName(slices.MinFunc(slices.Collect(maps.Keys(isLost)), manifest.ObjectID.Compare))
+		c.Logger.Error("referenced objects are missing from the bucket", "object_count", len(isLost), "first", first)
+		found.report.FirstLostObject = first
+	}
+	return err
+}
+
+// detectVersioning examines an object, since reading the bucket's configuration needs a further permission.
+// It repeats the previous result if that fails.
+func (c *collector) detectVersioning(newest manifest.ObjectID) bool {
+	if newest != (manifest.ObjectID{}) {
+		name, deadline := c.GetObjectName(newest), c.getDeadline()
+		if attributes, err := c.Objects.GetAttributes(objstore.PriorityCollection, name, deadline); err == nil {
+			return attributes.IsVersioned
+		}
+	}
+	return c.getSystemState().BucketFindings.IsVersioned
+}
+
+// publishFindings stores in the system state what status and the alerts must show until the next cycle.
+func (c *collector) publishFindings(report Report) error {
+	current := system.BucketFindings{
+		LostObjectCount: report.LostObjects, FirstLostObject: report.FirstLostObject, IsVersioned: report.IsVersioned,
+	}
+	if current == c.getSystemState().BucketFindings {
+		return nil
+	}
+	command := &rangestate.Command{System: &system.Command{SetBucketFindings: &current}}
+	_, err := c.CommitCommand(keyspace.SystemRangeID, command)
+	return err
+}

@@ -1,0 +1,176 @@
+package tiering
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/admission"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/routing/importapi"
+	"github.com/curlew-grid/tierkv/internal/storage/expiry"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
+	"github.com/curlew-grid/tierkv/internal/storage/table"
+	"github.com/curlew-grid/tierkv/internal/tiering/retention"
+)
+
+// importConcurrency lets one load encode while another transfers.
+const importConcurrency = 2
+
+// importer serves the methods of importapi for the ranges that the node leads.
+type importer struct {
+	*service
+	timeFloor *retention.WriteTimeFloor
+	slots     *sched.Semaphore
+}
+
+func startImporter(s *service, timeFloor *retention.WriteTimeFloor) {
+	i := &importer{service: s, timeFloor: timeFloor, slots: sched.NewSemaphore(s.Scheduler, importConcurrency)}
+	nodeapi.RegisterRangeMethod(s.Methods, importapi.DescribeRange, i.serveDescribeRange)
+	nodeapi.RegisterRangeMethod(s.Methods, importapi.BeginRange, i.serveBeginRange)
+	nodeapi.RegisterRangeMethod(s.Methods, importapi.LoadRows, i.serveLoadRows)
+	nodeapi.RegisterRangeMethod(s.Methods, importapi.EndRange, i.serveEndRange)
+}
+
+func (i *importer) describeRange(state *rangestate.State, span keyspace.Span) importapi.RangeStatus {
+	segments := i.Host.GetSystemState().Retention.Rules.ListSegments().SelectOverlapping(span.Intersect(state.Descriptor.Span))
+	hasLimit := func(segment expiry.Segment) bool { return segment.Duration != expiry.Forever }
+	status := importapi.RangeStatus{Span: state.Descriptor.Span, HasRetention: slices.ContainsFunc(segments, hasLimit), EndedID: state.Import.EndedID}
+	if forgotten := state.ListForgottenSpans(span); len(forgotten) > 0 {
+		status.ForgottenSpan = &forgotten[0]
+	}
+	for _, hold := range state.Import.ClipHolds(span) {
+		status.Holds = append(status.Holds, importapi.Hold{ID: hold.ID, Prefix: hold.Prefix, Span: hold.Span, InputID: hold.InputID})
+	}
+	return status
+}
+
+func (i *importer) commitAndDescribe(rangeID keyspace.RangeID, command *rangestate.Command, span keyspace.Span) (importapi.RangeStatus, error) {
+	result, err := i.CommitCommand(rangeID, command)
+	if err != nil {
+		return importapi.RangeStatus{}, err
+	}
+	return i.describeRange(result.State, span), nil
+}
+
+func (i *importer) serveDescribeRange(target nodeapi.RangeTarget, request importapi.SpanRequest) (importapi.RangeStatus, error) {
+	return i.describeRange(target.State, request.Span), i.ActiveVersion.CheckFinalized("import")
+}
+
+func (i *importer) serveBeginRange(target nodeapi.RangeTarget, request importapi.BeginRequest) (importapi.RangeStatus, error) {
+	if request.Span != importapi.GetSpan(request.Prefix) || len(request.Prefix) > kv.MaxKeySize {
+		return importapi.RangeStatus{}, kv.NewError(kv.StatusInvalid, "span %.200s is not that of the valid prefix %.80q", request.Span, request.Prefix)
+	}
+	begin := &rangestate.BeginImport{ID: request.ID, Prefix: request.Prefix, AllowsDeletedKeys: request.AllowsDeletedKeys}
+	status := i.describeRange(target.State, request.Span)
+	if unheld, err := target.State.PlanImport(begin); err != nil {
+		return status, kv.NewError(kv.StatusInvalid, "%v", err)
+	} else if len(unheld) == 0 {
+		return status, nil
+	} else if status.ForgottenSpan != nil && !request.AllowsDeletedKeys {
+		return status, importapi.NewDeletedKeysError(*status.ForgottenSpan)
+	}
+	return i.commitAndDescribe(target.State.Descriptor.ID, &rangestate.Command{BeginImport: begin}, request.Span)
+}
+
+func (i *importer) serveEndRange(target nodeapi.RangeTarget, request importapi.SpanRequest) (importapi.RangeStatus, error) {
+	isOutside := func(hold rangestate.ImportHold) bool {
+		return hold.ID == request.ID && !request.Span.ContainsSpan(hold.Span)
+	}
+	if request.ID == 0 || slices.ContainsFunc(target.State.Import.Holds, isOutside) {
+		return importapi.RangeStatus{}, kv.NewError(kv.StatusInvalid, "import %d is not inside span %.200s", request.ID, request.Span)
+	}
+	return i.commitAndDescribe(target.State.Descriptor.ID, &rangestate.Command{EndImport: &rangestate.EndImport{ID: request.ID}}, request.Span)
+}
+
+func (i *importer) serveLoadRows(target nodeapi.RangeTarget, request importapi.LoadRequest) (importapi.RangeStatus, error) {
+	state := target.State
+	span := request.Span.Intersect(state.Descriptor.Span)
+	if request.InputID == 0 || len(state.Import.ListUnheldSpans(request.ID, span)) > 0 {
+		return importapi.RangeStatus{}, kv.NewError(kv.StatusFailed, "the import was aborted, or a recovery or restore has replaced %.200s; run it again", span)
+	}
+	holds := slices.DeleteFunc(state.Import.ClipHolds(span), func(hold rangestate.ImportHold) bool { return hold.InputID == request.InputID })
+	if len(holds) == 0 {
+		return i.describeRange(state, request.Span), nil
+	}
+	if !i.slots.Acquire(1, i.getTransferDeadline()) {
+		return importapi.RangeStatus{}, kv.NewError(kv.StatusRetry, "node %d is busy with other parts of imports", i.NodeID)
+	}
+	run, err := i.storeRows(state, holds, &request)
+	if i.slots.Release(1); err != nil {
+		return importapi.RangeStatus{}, err
+	}
+	commit := &rangestate.CommitImport{
+		ID: request.ID, InputID: request.InputID, Epoch: state.Descriptor.Epoch, Span: span, Run: run,
+		BeginCount: state.Import.BeginCount,
+	}
+	// The tables depend only on the holds, which splits and merges preserve.
+	if replica, isFound := i.Host.GetReplica(state.Descriptor.ID); isFound {
+		commit.Epoch = replica.State.Descriptor.Epoch
+	}
+	status, err := i.commitAndDescribe(state.Descriptor.ID, &rangestate.Command{CommitImport: commit}, request.Span)
+	// Keys that a merge has added meanwhile were not loaded.
+	status.Span = status.Span.Intersect(state.Descriptor.Span)
+	return status, err
+}
+
+// getWriteTimes returns zero if the clocks do not agree. Retention then fills the times in.
+func (i *importer) getWriteTimes(state *rangestate.State, request *importapi.LoadRequest) manifest.WriteTimes {
+	if request.WriteTime > 0 {
+		return manifest.NewWriteTimes(time.Unix(request.WriteTime, 0))
+	}
+	descriptors := []*keyspace.Descriptor{&state.Descriptor}
+	clocks := i.clock.ReadClocks(descriptors)
+	minWriteTime, isTimeKnown := i.timeFloor.ReadFloor(clocks, descriptors)
+	if now, isFound := clocks.FindAgreement(&state.Descriptor); isFound && isTimeKnown {
+		return manifest.NewWriteTimes(time.Unix(0, max(now.Latest, minWriteTime)))
+	}
+	return manifest.WriteTimes{}
+}
+
+// storeRows uploads the request's rows inside holds, without those that a range deletion has removed since.
+func (i *importer) storeRows(state *rangestate.State, holds []rangestate.ImportHold, request *importapi.LoadRequest) (run manifest.Run, _ error) {
+	source, inputBytes := runSource{writeTimes: i.getWriteTimes(state, request)}, int64(0)
+	for _, block := range request.Blocks {
+		inputBytes += int64(len(block))
+	}
+	packer := i.newPacker(objstore.PriorityCompaction, i.metrics.importBytes, inputBytes, admission.Maintenance)
+	defer packer.releaseBuffer()
+	rows := &importedRows{RowReader: importapi.NewRowReader(len(request.Blocks), func(index int) ([]byte, error) { return request.Blocks[index], nil })}
+	for _, hold := range holds {
+		rows.span = hold.Span
+		source.entries = state.Manifest.Deletions.Filter(rows, hold.Span, hold.LastDeletion, table.Forward)
+		if err := packer.writeRun(state, source, &run); rows.GetError() != nil {
+			return nil, kv.NewError(kv.StatusInvalid, "the rows to import are invalid: %v", rows.GetError())
+		} else if err != nil {
+			break
+		}
+	}
+	if err := packer.storeObject(); err != nil {
+		return nil, kv.NewError(kv.StatusRetry, "%v", err)
+	}
+	return run, nil
+}
+
+// importedRows yields the rows inside span, which may then be replaced by a later one.
+type importedRows struct {
+	*importapi.RowReader
+	span        keyspace.Span
+	isPastBound bool
+}
+
+func (r *importedRows) Next() bool {
+	for r.isPastBound || r.RowReader.Next() {
+		key, _, _ := r.GetEntry()
+		if r.isPastBound = r.span.End != "" && string(key) >= string(r.span.End); r.isPastBound {
+			return false
+		} else if string(key) >= string(r.span.Start) {
+			return true
+		}
+	}
+	return false
+}

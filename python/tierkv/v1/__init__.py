@@ -1,0 +1,1 @@
+"""Messages that `.ci/python stubs` generates from api/tierkv/v1/tierkv.proto."""
