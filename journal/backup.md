@@ -50,7 +50,7 @@ The same record makes nodes refuse reads and writes. Without that, a get would a
 
 ## Planted bugs
 
-Each was caught by `go test ./internal/backup`: keeping `OldestGeneration`; skipping the upload step; treating a range with a collected object as complete; skipping the check for keys and tombstones;
+Each was caught by `go test ./internal/operations/backup`: keeping `OldestGeneration`; skipping the upload step; treating a range with a collected object as complete; skipping the check for keys and tombstones;
 loading only the first range of a span that the target has split.
 
 ## Measurements

@@ -19,7 +19,7 @@ its acknowledgement raises the floor to that: everything lower had finished befo
 tables. Values are derived from the run, key and version, so none is stored. History keys are written once and need no counters.
 
 That is 12 bytes a key, or 690 MB with the 17.3 million tiered readings, and no pointers for the garbage collector.
-`go test ./internal/bench -bench Report` gave 504 ns per put and no allocation for choosing the meter, encoding, tracking and recording,
+`go test ./internal/devtools/bench -bench Report` gave 504 ns per put and no allocation for choosing the meter, encoding, tracking and recording,
 on a busy AMD EPYC VM. The client's own cost comes on top: the whole load generator used about one core at 50,000 puts/s and 2.2 at 145,000.
 
 ## What it cannot see

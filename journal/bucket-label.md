@@ -22,7 +22,7 @@ They were compared by reasoning; only the last was built.
 - A node with a wrong bucket keeps running, as in an outage. Exiting would let one deleted object stop every node that restarts, hot data included.
 - Uploads are allowed while the cluster has no label, so they never wait for the system range. That leaves the cluster's first moments with a reachable bucket unprotected.
 - A read that finds no object checks the label first, so a wrong bucket is not taken for damage.
-- The [confirmation of a restarted disk](../docs/failure-detection.md#restored-disks-i11) does not check the label. A wrong bucket there equals a bucket that has lost its records.
+- The [confirmation of a restarted disk](../docs/failure-detection.md#restored-disks) does not check the label. A wrong bucket there equals a bucket that has lost its records.
 
 The new task changed the simulated schedule, and `TestInterruptedRestoreBlocksClientsAndCollection` failed. It closed its router from another task, which now ran only after the last
 manifest was loaded, so the restore completed. The test now closes the router at once, and requires that a manifest's load was the step that failed.

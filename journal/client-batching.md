@@ -9,7 +9,7 @@ The first router sent whatever had queued while the previous frame was being wri
 large by itself. It did not: gRPC's `Send` only queues the message, so the sender never falls behind. `BenchmarkWriter` showed four allocations
 per put where the per-put code makes none, and system calls at the top of the profile.
 
-A fixed delay would cost every lone request its full length. The rule chosen instead (`internal/router/pacer.go`) waits until the batch has
+A fixed delay would cost every lone request its full length. The rule chosen instead (`internal/routing/router/pacer.go`) waits until the batch has
 an eighth of the stream's outstanding requests, for at most 0.5 ms. Outstanding requests are rate times latency, so the wait is a fixed share
 of the latency and is zero for a few callers. The node's responses use the same rule.
 

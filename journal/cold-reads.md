@@ -52,7 +52,7 @@ Every replica fetching each new table's metadata from the bucket would be three 
 So the uploader keeps the metadata and the others copy it in batches. When nobody had it, all three replicas at first downloaded it a round apart; a follower now asks its leader twice more before it tries the bucket.
 
 ## The aged cluster
-[docs/object-storage.md](../docs/object-storage.md#on-an-aged-cluster) has two runs, of `1889e89`. During the aging, the job sent about 7,000 GETs a second and had no error, and the windows' put p99 was 171 to 7,176 ms.
+[docs/object-storage.md](figures-of-0.3.md#on-an-aged-cluster) has two runs, of `1889e89`. During the aging, the job sent about 7,000 GETs a second and had no error, and the windows' put p99 was 171 to 7,176 ms.
 A first run had 1.13 GETs per get and 5.23 per scan; its failover is void, because a second benchmark started during it. Three more ended because the node was not failed in time.
 The SIGKILL run came four minutes after another node's restart.
 
@@ -93,5 +93,5 @@ Each column is one run of about 3 minutes, with all processes on 10 cores of a b
 
 The p99 includes reads that wait for the elections of other ranges, so it can pass 2x when the nodes are short of CPU, as in a later SIGKILL run with 2.37x, whose GET figures met their targets.
 
-The capacity of `s3sim`: with client and server sharing 4 cores of an AMD EPYC machine, `go test ./internal/objstore -run '^$' -bench S3sim -cpu 4` gives 910 MB/s of 16 MiB PUTs,
+The capacity of `s3sim`: with client and server sharing 4 cores of an AMD EPYC machine, `go test ./internal/platform/objstore -run '^$' -bench S3sim -cpu 4` gives 910 MB/s of 16 MiB PUTs,
 3.9 GB/s of 8 MiB GETs, and 6,700 GETs of 16 KiB a second.

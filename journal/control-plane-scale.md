@@ -113,7 +113,7 @@ The nodes are in three zones and have no client load. Each cell is the phase's s
 CPU delays nothing in a simulation, so a share above 100% means that a real phase would take longer.
 
 ```sh
-go test ./internal/control -run LifeCycle -v -timeout 0 -nodes 600 -ranges 12000    # 9 minutes, 12 GB
+go test ./internal/cluster/control -run LifeCycle -v -timeout 0 -nodes 600 -ranges 12000    # 9 minutes, 12 GB
 ```
 
 | Nodes; ranges | 600; 12,000 | 1,000; 20,000 | 120; 100,000 |
@@ -142,7 +142,7 @@ A stale directory costs a redirect, not an outage. A change of a setting sends t
 ## The planner alone
 
 The planner alone, on a model that starts with all ranges on three or five nodes and applies each plan at once
-(`go test ./internal/placement -run GrowthBalances -full -v -bench Plan`, one AMD EPYC core of a shared machine):
+(`go test ./internal/cluster/placement -run GrowthBalances -full -v -bench Plan`, one AMD EPYC core of a shared machine):
 
 | Nodes | Ranges | Replicas | Copies over the minimum | Replicas per node | Most peers | Neighbours on the same nodes | One plan, settled |
 |---|---|---|---|---|---|---|---|
@@ -160,7 +160,7 @@ Measured with 12,000 empty ranges, on 12 cores of that machine while other jobs 
 
 ## Sizes at 400 TB
 
-Simulated: 12,000 ranges with synthetic references to 6.03 million objects (`go test ./internal/gc -run LargeManifests -v -timeout 0 -ranges 12000`; 3 minutes, 14 GB).
+Simulated: 12,000 ranges with synthetic references to 6.03 million objects (`go test ./internal/tiering/gc -run LargeManifests -v -timeout 0 -ranges 12000`; 3 minutes, 14 GB).
 
 | Item | Size |
 |---|---|
@@ -171,3 +171,11 @@ Simulated: 12,000 ranges with synthetic references to 6.03 million objects (`go 
 | Its requests | 6,093 listings in sequence, which is 10 minutes at 100 ms each (extrapolated) |
 
 The collector's memory and listing time grow in proportion to the cold data.
+
+## 75,000 ranges
+
+24 nodes on four shared cores, from `tools/fleet prepare`.
+
+- **`status`** took 4.9 and 6.3 s, of which the command itself computed for 4. It inserted each node's ranges between those of the others, one by one. With one sorted merge it takes 1.1 and 0.9 s.
+- **A restart of all nodes** is bound by CPU time, and was not changed. Every range had a leader after about 45 core-seconds, or 1.9 for a node with 9,375 replicas. Six such nodes on the four cores, under 12,000 puts/s, stalled for 4.1 s from SIGKILL:
+  2 s until they had started, and 2 s of elections in which the workers took half the CPU time. No timer showed in the logs. A node with four cores of its own should take half of that or less, which was not measured.

@@ -13,7 +13,7 @@ and each flush encodes a range's records into its checkpoint.
   sized from the previous interval. Failed conditions go to a second table that is normally empty.
 
 ## Measurement
-`go test ./internal/rangestate -run '^$' -bench ApplyWriteBatch` on a shared 32-core EPYC machine, one run: 12,000 ranges, 8 clients, 667,000 stamps a second.
+`go test ./internal/replication/rangestate -run '^$' -bench ApplyWriteBatch` on a shared 32-core EPYC machine, one run: 12,000 ranges, 8 clients, 667,000 stamps a second.
 
 | | |
 |---|---|

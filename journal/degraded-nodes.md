@@ -39,7 +39,7 @@ Each mechanism was removed in turn from the directed tests: without the monitor,
 ## At half of the peak
 
 With the benchmark's own load and a put p99 of about 100 ms as the limit, the peak is near 1,000,000 puts/s on 12 pinned cores (42 and 471 ms in two windows; 60 and 44 ms at 750,000),
-and near 900,000 on six 4-core machines (92 and 177 ms; 36 and 43 ms at 600,000; seconds at 1,200,000). The [final runs](../docs/performance.md#gray-failures) miss G16 in 4 of 21 cases on one machine:
+and near 900,000 on six 4-core machines (92 and 177 ms; 36 and 43 ms at 600,000; seconds at 1,200,000). The [final runs](figures-of-0.3.md#gray-failures) miss G16 in 4 of 21 cases on one machine:
 
 - `disk`, 1.52 and 1.59. RESP get rose from 5.1 and 4.8 ms to 7.7 and 7.6 ms; with other faults it mostly rises to about 6 ms. Not explained. `bc0087f` stays at 1.0, since two followers commit without the leader's sync: for this fault, shedding gains nothing within 11 s.
 - `cpu`, 13.7. One second, 9 s into the fault, had a put p99 of 266 ms, while RESP p99 stayed at 16 ms. The host was busy in that run.

@@ -57,7 +57,7 @@ Such a range refuses writes with `ErrDiskLimit` until the bucket or the other re
 | Memtables | A quarter of `--memory-limit` or a twelfth of the disk limit, whichever is less |
 | WAL, with the segments that it keeps for reuse | Twice that, or an eighth of the disk limit |
 | Calls in progress | A sixteenth of `--memory-limit` or 1/64 of the disk limit; further writes get a retryable refusal |
-| Responses to reads (`responsebudget`) | 1/32 of `--memory-limit` for each [class](../docs/limits.md#memory-for-responses); further reads wait |
+| Responses to reads (`responsebudget`) | 1/32 of `--memory-limit` for each [class](../internal/routing/responsebudget/README.md#memory-for-responses); further reads wait |
 | Raft messages that wait for a worker | 1/32 of `--memory-limit`; further ones are dropped and sent again |
 | Block cache; cold indexes and filters | `block_cache_size`, at most a tenth of the disk limit; 1/8 of it (down to 1/24 on a small disk), or `metadata_cache_size` up to 1/5 |
 | `BALLAST` file | 1/32 of the disk limit, at most 32 MiB |

@@ -75,3 +75,21 @@ About one disk fill in 40 left a range without a working leader permanently. No 
 - **A full follower, and then a lost disk.** The follower needs room for its old copy and the snapshot side by side, and the upload that would shrink the snapshot
   needs its vote. It takes one range with a backlog of about 40% of the limit. Dropping the old copy first would break I6. Sending only the missing writes would solve it.
   [Overflow objects](overflow-objects.md) solved it instead.
+
+## Splits at the limit
+
+Simulator seed 5565 at `9a08209a` exceeded a limit of 3 MiB by 12 KB in a bucket outage. The tables stayed at 2.3 MB while automatic splits made about 40 ranges of them,
+and the checkpoints grew from 86 KB to 647 KB. Each new range gets its own list of table references (4 to 7 KB) and its retry records (1.7 KB), and no space is reserved for them.
+
+| Part of the checkpoints | Size |
+|---|---|
+| Live records | 264 KB |
+| Replaced records and open segments; compaction starts at twice the live data | 297 KB |
+| Allocated but not counted by the log, which sums file sizes and not blocks; the seed's segments are 8 KiB | 86 KB |
+
+| Option | Peak disk use of that node |
+|---|---|
+| No automatic split while the leader's node is at its limit and frees no space | 99.9%: the series starts before the outage is detected |
+| No automatic split while the leader's node is at its limit (chosen) | 87% |
+
+Not covered: manual splits, and a follower that is at its limit while the leader is not. The log's rounding error remains, below one block for each segment.

@@ -8,12 +8,12 @@ A memtable is touched 55 times a second, so it is rarely in the processor's cach
 ## Design
 
 A put appends a record to a chunk and does nothing else. `Get` first indexes the records added since the previous `Get`, so followers build no index;
-a put catches the index up only after 8,192 records, which bounds the first read after a failover. A flush radix-sorts 8-byte digests taken after the keys' common prefix.
+a put catches the index up only after 32,768 records, which bounds the first read after a failover. A flush radix-sorts 8-byte digests taken after the keys' common prefix.
 Chunks grow by a quarter of the data so far, since a fixed chunk size would be multiplied by 12,000.
 
 ## Measurements
 
-`go test -bench . -cpu 1 ./internal/engine`, with `-benchtime 20000000x` or more for `Put`, on a 32-core AMD EPYC virtual machine that other jobs were loading (load average 4 to 87).
+`go test -bench . -cpu 1 ./internal/storage/engine`, with `-benchtime 20000000x` or more for `Put`, on a 32-core AMD EPYC virtual machine that other jobs were loading (load average 4 to 87).
 Each pair ran alternately three times; the ranges are lowest to highest, in ns per record. Pairs ran at different loads, so compare only within a row.
 
 | Change | Without | With |

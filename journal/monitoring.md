@@ -75,5 +75,5 @@ These figures are from a shared AMD EPYC virtual machine, one run each:
 | Cluster | Cost of an open page | Command |
 |---|---|---|
 | 3 nodes on 12 cores, 12,000 ranges, 150,000 puts/s | A refresh takes 90 to 280 ms. Over four 15 s windows each, the nodes use 129 to 134 CPU-seconds with the page and 131 to 136 without; write p99 is 9.6 to 15.9 ms and 9.9 to 14.5 ms. | `tierkv dev`, `tierkv bench meters --tiered-meters 600 --rate 150000`, and a GET of `/status.json` every 5 s |
-| 600 simulated nodes, 12,000 ranges | Under 5 ms of CPU per refresh on each answering node, the system leader included | `go test ./internal/control -run LifeCycle -v -nodes 600 -ranges 12000` |
-| Generated data of 600 nodes and 12,000 ranges | A response of 277 kB, which Chromium redraws, if it is unchanged, in 48 to 58 ms (two runs) | `go test ./internal/console -v`, `.ci/monitoring -v` |
+| 600 simulated nodes, 12,000 ranges | Under 5 ms of CPU per refresh on each answering node, the system leader included | `go test ./internal/cluster/control -run LifeCycle -v -nodes 600 -ranges 12000` |
+| Generated data of 600 nodes and 12,000 ranges | A response of 277 kB, which Chromium redraws, if it is unchanged, in 48 to 58 ms (two runs) | `go test ./internal/server/console -v`, `.ci/monitoring -v` |

@@ -73,7 +73,7 @@ and timed the next successful writes. It had 8 shared cores, tmpfs and 5,000 put
 The guess was one PUT and one HEAD per table. But a snapshot of 155 MB had only 84 references, which is 8 s at that rate, and it took 88 s. Other requests take most of the bucket's rate, so a put needed
 6.2 attempts and 3.4 s on average, whatever its size: 368 bytes took 5.9 s. The writer waited for the slowest table of each 8 MiB. **The cost is the number of requests in series.**
 
-Four paths had such a series. The times are simulated, from `internal/node/overflow_throttle_test.go`, where three of four attempts are refused.
+Four paths had such a series. The times are simulated, from `internal/server/node/overflow_throttle_test.go`, where three of four attempts are refused.
 
 | Path | Change | Before | With packing only | After | After, with random seeds |
 |---|---|---|---|---|---|

@@ -20,7 +20,7 @@ Load and disk moves are guarded against each other only by thresholds, so termin
 
 ## Measurements
 
-The model in `internal/placement` starts 12,000 ranges on three of 600 nodes in three zones and applies each plan at once. The minimum is 35,820 copies.
+The model in `internal/cluster/placement` starts 12,000 ranges on three of 600 nodes in three zones and applies each plan at once. The minimum is 35,820 copies.
 Each row changes one thing.
 
 | Variant | Plans | Copies | Leader transfers | Most peers | Neighbours on the same nodes |

@@ -1,6 +1,6 @@
 # Planted bugs
 
-**Problem.** Seeds that pass show nothing unless the simulator can fail. `internal/sim/planted_test.go` holds 14 bugs as exact source replacements and builds each through
+**Problem.** Seeds that pass show nothing unless the simulator can fail. `internal/devtools/sim/planted_test.go` holds 14 bugs as exact source replacements and builds each through
 `go run -overlay`, so none can reach a binary. Build tags or a switch in the product would not go stale, but would put the bugs in its source. A stale replacement fails the test instead.
 
 ## Results
@@ -84,3 +84,10 @@ Twenty one-line mutations were run against the tests of [races.md](races.md) in 
 - A split that commits the child first was missed because each power-loss run had its own seed. The disk operations shifted between runs, and the sweep skipped the one that mattered.
 
 A test with a tiny log budget also passed through the log, not the snapshot that it was written for, because of the same 2 s hold. Those tests now count snapshots or check the replica's state.
+
+## Two edits of one file
+
+"Upload crosses a snapshot barrier" survived 2,000 seeds. The first guess was that no seed seals a generation between a barrier and its upload, and extra `range tier` calls were added. It still survived.
+The test had applied each edit to the original file, so the second replaced the first, and the remaining edit was harmless. With both, 10 of 100 seeds fail, or 16 with the extra calls, which were dropped.
+
+At commit `3100157`, the test found each of the 36 bugs of that time within 98 seeds.

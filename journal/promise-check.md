@@ -289,7 +289,7 @@ A lease is checked when a request arrives, not when it is answered, so paused no
 
 ## Each promise and its tests
 
-The fault test below is `TestPromisesHoldUnderFaults`. It and the [simulator](../docs/simulator.md) check all five promises; the other tests are directed at one.
+The fault test below is `TestPromisesHoldUnderFaults`. It and the [simulator](../internal/devtools/sim/README.md) check all five promises; the other tests are directed at one.
 
 ### P1: an acknowledged write is durable
 
@@ -298,7 +298,7 @@ power loss of the whole cluster.
 
 | | |
 |---|---|
-| Limits | With `replicas=1` the majority is one disk. A disk restored from a copy can go [undetected](../docs/failure-detection.md#limits) in a few combinations of failures; start a node with an empty directory instead. |
+| Limits | With `replicas=1` the majority is one disk. A disk restored from a copy can go [undetected](../internal/replication/peer/README.md#undetected-rollbacks) in a few combinations of failures; start a node with an empty directory instead. |
 | Check | Keys that are written only once are all read back, so no later write can hide a loss. |
 | Tests | [Power loss on separate machines](../docs/testing.md#separate-machines), `TestClusterServesAfterFullCrash`, `TestDataSurvivesWipingEveryNodeInTurn`, `TestDamagedDiskServesNoStaleValue` |
 
@@ -339,7 +339,7 @@ If uploads are only slower than the clients, writes wait instead. A bucket that 
 
 | | |
 |---|---|
-| Limits | The limit covers every file of a node, so refusals start [before values fill it](../docs/architecture.md#memory-and-disk-budgets). Deletes are refused too. A cluster that restarts without some of its nodes after a clean shutdown [needs the bucket](../docs/failure-detection.md#restored-disks-i11) to serve again. |
+| Limits | The limit covers every file of a node, so refusals start [before values fill it](../docs/architecture.md#memory-and-disk-budgets). Deletes are refused too. A cluster that restarts without some of its nodes after a clean shutdown [needs the bucket](../docs/failure-detection.md#restored-disks) to serve again. |
 | Check | Puts continue during an outage until they are refused, and a node is killed at the limit. Acknowledged puts must then be present, and refused ones absent. |
 | Tests | `TestWritesStopAtDiskLimitAndResume`, `TestWritesWaitAtDiskLimitOnlyWhileUploadsProgress`, `TestBurstLargerThanDiskStaysWithinLimit`, `TestFailoverAtLimitLeavesNoOutcomeUnknown`, `TestRangeRecoversWhenBacklogExceedsFollowerDisk` |
 
@@ -370,7 +370,7 @@ The history check applies these rules to every write through the Go client and g
 | Either the system range or the bucket grants [leases](../docs/copies.md#leases) | Writes must succeed during bucket outages. | The fault test, `TestEitherSystemRangeOrBucketGrantsLeases` |
 | A [recovery](../docs/recovery.md) loses nothing that its point holds | Each key's version lies between the point's and the last one sent. | `TestLostMajorityIsRecoveredUnderLoad`, `TestLossOfAllDisksIsRecoveredFromTheBucket`, `TestWrongRangeDeletionIsRecoveredUnderLoad` |
 | A [copy](../docs/copies.md) never displaces a running original | The copies must exit, and the original keep its data. | `TestCopiesOfClusterStopAndLeaveOriginalIntact` |
-| A [restored disk](../docs/failure-detection.md#restored-disks-i11) neither votes nor serves | Its node must retire, and the history stay linearizable. | The fault test, `TestEvidenceForDisksWhileMinorityIsDown` |
+| A [restored disk](../docs/failure-detection.md#restored-disks) neither votes nor serves | Its node must retire, and the history stay linearizable. | The fault test, `TestEvidenceForDisksWhileMinorityIsDown` |
 
 ## Power loss, TLS and RESP on local processes
 
@@ -386,3 +386,12 @@ The history check applies these rules to every write through the Go client and g
 A first version let flushes succeed after the cut and relied on SIGSTOP, which does not take effect at once. They now fail.
 
 `TestPromisesHoldUnderFaultsWithTLSAndRESP` runs the fault test as `root` under TLS, with a go-redis client of each node.
+
+## Long runs of release 0.3
+
+These runs of commit `7897728` all passed.
+
+| Run | Hardware | Faults | Checked operations |
+|---|---|---|---|
+| Fault test, 25 minutes each with 3 and 5 replicas | 8 cores | 607 | 8.5 million |
+| `tierkv-check`, 11 minutes, with 3 and 5 replicas | Six servers of 2 cores | 12 power losses, 11 of them of all servers. | 1.7 million |

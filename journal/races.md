@@ -4,12 +4,12 @@ Systems that combine many Raft groups with shared object storage are prone to th
 Tests are named without their `Test` prefix, after their package under `internal/`; `test` is the process-level suite. I1 to I16 are the [invariants](../docs/architecture.md#invariants).
 
 ```sh
-go test ./internal/replica ./internal/multiraft ./internal/gc
-go test ./internal/multiraft -run TestLeaderFailsAtEachStepOfAMergeAbort -v
+go test ./internal/replication/replica ./internal/replication/multiraft ./internal/tiering/gc
+go test ./internal/replication/multiraft -run TestLeaderFailsAtEachStepOfAMergeAbort -v
 ```
 
 `replica` tests step three replicas through a fake host, with explicit delivery and syncs. `multiraft` and `gc` tests run real nodes in simulated time;
-`nodetest.Cluster.AddFilter` lets them lose one range's messages from a chosen log command on. The [simulator](../docs/simulator.md) covers combinations.
+`nodetest.Cluster.AddFilter` lets them lose one range's messages from a chosen log command on. The [simulator](../internal/devtools/sim/README.md) covers combinations.
 
 ## Failures at every step
 

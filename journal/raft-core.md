@@ -8,7 +8,7 @@ What the library allows had been tried: dropping commit-only appends halved the 
 the state when the owner takes the output, so several appends in one batch get one acknowledgement. A leader's sync token encodes the log index, so
 tokens need no list. The log reuses its array, and the progress of three members is inline.
 
-`go test ./internal/consensus -run '^$' -bench ReplicateEntry -cpu 1 -benchtime 200000x`, alternating, on a busy 32-CPU EPYC virtual machine:
+`go test ./internal/replication/consensus -run '^$' -bench ReplicateEntry -cpu 1 -benchtime 200000x`, alternating, on a busy 32-CPU EPYC virtual machine:
 
 | Core | µs per entry | Allocations |
 |---|---|---|

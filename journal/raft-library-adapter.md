@@ -19,7 +19,7 @@ These four come from reading the source; each but the second has a directed test
 
 ## Measurements
 
-`go test -bench ReplicateEntry -cpu 1 -benchtime 60000x ./internal/consensus`, on a 32-core EPYC machine that ran other builds.
+`go test -bench ReplicateEntry -cpu 1 -benchtime 60000x ./internal/replication/consensus`, on a 32-core EPYC machine that ran other builds.
 One 160-byte entry on three replicas, in turn on 12,000 ranges, with message encoding and no I/O. The variants ran alternately.
 
 | Variant | µs per entry | Allocations |
@@ -38,7 +38,7 @@ exceeds the 18 µs per write that G1 allows.
 - **An election deadlock, in 20 of 5,000 schedules.** A leader commits the end of a joint configuration, becomes a learner and holds
   the longest log. The others missed the commit, still need its vote, and cannot get it. Demoting instead of removing does not help.
   Pre-votes and their responses now carry the committed position. After that, 30,000 schedules passed
-  (`go test ./internal/consensus -schedules 30000`).
+  (`go test ./internal/replication/consensus -schedules 30000`).
 
 Seven planted bugs were all caught, but three of them only by directed tests: vote requests before the sync, a read confirmed by an
 old heartbeat response, and the missing empty append. The default 300 schedules are no substitute for those.

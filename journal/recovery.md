@@ -53,3 +53,12 @@ and on the system range or the bucket. A survivor's answer to the first heartbea
 ## Planted bugs
 
 Forgetting the oldest kept point was found by the first seed, and keeping hot data in a recovered span by the third.
+
+## Measured cost
+
+Single runs with 12,000 ranges, on four cores per process of a shared AMD EPYC machine, with a bucket latency of 30 ms (p99 150 ms):
+
+| Cluster | Result | Command |
+|---|---|---|
+| Three nodes, one key per range | On a busy machine: `gc run` 2.2 s; `recover cluster` 17 s; `recover range --all` 105 s, without the latency and with the 57 s for the token | `go test ./test -run TestRecoveryOfManyRanges -full -v` |
+| One simulated node, 400 TB of synthetic manifests | A point takes 258 MB in 15 objects, and `recover cluster` 44 s of CPU on a busy machine. | `go test ./internal/operations/recovery -run Large -v -ranges 12000` |

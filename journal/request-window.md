@@ -14,7 +14,7 @@ A timeout that follows the slowest recent request was rejected: 1% of requests t
 
 ## Measured
 
-Uncached gets a second, and in parentheses GETs a second, on one node in simulated time: `go test ./internal/cold -run SlowBucket -v -readers N`.
+Uncached gets a second, and in parentheses GETs a second, on one node in simulated time: `go test ./internal/tiering/cold -run SlowBucket -v -readers N`.
 The three parts of change 1 were not measured apart.
 
 | Readers | Bucket p50, p99 | Before | Change 1 | Both |

@@ -133,7 +133,7 @@ tierkv init --set disk_limit=6GiB
 tierkv bench preload --meters METERS --ranges RANGES --tiered-meters TIERED
 ```
 
-The load then comes from [several machines](../docs/benchmark.md#several-load-machines). `--batch-interval` is for machines like these: on 24 of them at 1,111 puts/s per node,
+The load then comes from [several machines](../internal/devtools/bench/README.md#several-load-machines). `--batch-interval` is for machines like these: on 24 of them at 1,111 puts/s per node,
 put p99 was 86 ms without it and, in a second run, 73 to 79 ms with 6 to 11 ms. Leave it at 0 where a node has idle CPU.
 
 ## Puts per node (G12)
@@ -153,7 +153,7 @@ client streams and peers per node, and so smaller frames. The job also sends 19%
 
 **Overload.** At 15,000 puts/s per node, the 96 nodes still acknowledged 14,100 each, but a few fell many seconds behind.
 The measured build retried every request after a fixed 4 s, which kept those nodes saturated, and 2.7% of the step's puts failed.
-The router's [timeout follows a node's backlog](../docs/api.md#routing-and-retries); that is tested in simulation (`go test ./internal/router -run Backlogged`) and not measured on these machines.
+The router's [timeout follows a node's backlog](../docs/api.md#routing-and-retries); that is tested in simulation (`go test ./internal/routing/router -run Backlogged`) and not measured on these machines.
 
 ## 600 nodes (G11)
 
@@ -196,7 +196,30 @@ Stalls were measured in a way that could miss the wait of a retried put, and the
 
 ## G12 at eadc599
 
-With [adaptive batching](adaptive-batching.md), partitions and leader balancing, 96 nodes sustained 15,000 puts/s each instead of 7,500; [docs/scaling.md](../docs/scaling.md#one-core-machines-g12) has the runs.
+With [adaptive batching](adaptive-batching.md), partitions and leader balancing, 96 nodes sustained 15,000 puts/s each instead of 7,500; [docs/scaling.md](figures-of-0.3.md#one-core-machines-g12) has the runs.
 Six nodes gained nothing, although uploads now ran during the steps. The guess that they would reach 40,000 made the steps too coarse: 75% is one step of 5,000.
 At 20,000 the median machine had no idle time, of which its host took a fifth, and the system range was on one-core machines.
 In the overload the nodes logged 1,182 suspicions, and 474 times that they could not reach the system range. Why retries outlasted the deduplication window was not diagnosed.
+
+## Two questions for separate machines
+
+`tools/fleet` has the steps of both. On loopback it has run 250 million meters in zone-local partitions on 6 nodes and two `s3sim` processes through a zone's loss, and prepared 75,000 ranges on 24 nodes.
+That found that the benchmark stopped at 100 million meters. The script's host names, and 600 nodes, have not been run.
+
+**G28: does a zone catch up under 4.17 million puts/s on real links and disks?** One machine cannot tell, since its nodes share cores and one disk.
+
+- The script's defaults are this run: 24 nodes of four cores, 12 load machines of 8 cores, and 20 bucket machines with 40 GB each. Machine `i` is in zone `i % 3`. Cut the power of the nodes of zone 0 at 840 s, and `start` them at 900 s.
+- Each node is offered 174,000 puts/s as leader, and 260,000 while the zone is down. The last build sustained 155,000 to 180,000, so the outage itself is the first risk. Run `FLEET_NODES=6` with a quarter of the meters, ranges and rate first.
+- A range misses about 3,300 puts, which is near the 256 KiB at which its leader prefers [tables to the log](catch-up.md), so both will be used. Read `snapshots_incremental_total` against `snapshots_installed_total`, and the log line "caught up with all leaders".
+- Each of up to 9,375 snapshots of a node takes a file and five syncs. If that limits the catch-up, snapshots must share files. If the senders are slow instead, try a lower `snapshot_rate`, of which a busy node still uses a quarter.
+- The load machines stay up when their zone's nodes fail, so a third of the puts then cross zones.
+
+**G11: do 600 one-core nodes hold 667,000 puts/s within 20 ms of the round trips, and a burst of 3 million?** The last run had saturated load machines and no partitions.
+
+```sh
+export FLEET_NODES=600 FLEET_LOADS=24 FLEET_BUCKETS=8 FLEET_METERS=40000000 FLEET_RANGES=12000 FLEET_TIERED_METERS=24000 FLEET_MEMORY_LIMIT=3GiB \
+  FLEET_SETTINGS="disk_limit=6GiB upload_age=30s hot_retention=2m auto_split=false auto_merge=false" \
+  FLEET_SCHEDULE=warm:667000:120s,hold:667000:120s,burst:3000000:60s,rest:667000:30s,down:667000:30s,back:667000:60s
+```
+
+A share then writes to about 25 nodes of its zone. `GENERATOR CORES` and `LAG P99` show whether the load machines had spare capacity. The system leader's CPU at a restart of all nodes is the other thing to watch.

@@ -144,3 +144,22 @@ No failure was a lost write or a wrong answer. [The journal](simulator-bugs.md#l
 | Nodes retired | 24,679 | 18,223 |
 
 No fault damages a committed object, so the repair of one from hot copies never runs here. Backup and restore do not run either.
+
+## Batches before release 0.4
+
+The largest recent batches ran `-seed S -count 100000 -duration D` on 16 machines of eight cores, each with its own S.
+
+| Commit | D | Seeds | Failures |
+|---|---|---|---|
+| `7a8db9f` | `9m` | 52,617 | 0 |
+| `a460d66` | `330s` | 31,854 | 1, fixed by the next: a collection started late |
+| `df51687` | `340s` | 31,933 | 1, [fixed](bugs/retry-expired-by-own-entry.md): a put's outcome was unknown while one node was degraded |
+
+Smaller batches on one machine followed:
+
+| Commit | First seed | Seeds | Failures |
+|---|---|---|---|
+| `15edbbe` | 200,000 | 4,000 | 1, [fixed](bugs/unstored-owner-record-pauses-retention.md): a new cluster paused its retention rules |
+| `9bed883` | 300,000 | 4,721 | 1, [fixed](bugs/only-voter-waits-for-a-leader.md): a range's only voter was never elected |
+
+The journal has [earlier batches and their event counts](#large-batches-and-their-coverage).

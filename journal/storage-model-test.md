@@ -2,11 +2,11 @@
 
 ## Problem
 
-P4 fails through sequences, such as split, compact one child, merge, that directed tests miss. `TestStorageMatchesMap` in `internal/engine` runs the real engine, table, manifest and range state code
+P4 fails through sequences, such as split, compact one child, merge, that directed tests miss. `TestStorageMatchesMap` in `internal/storage/engine` runs the real engine, table, manifest and range state code
 through random writes, retries, flushes, compactions, seals, uploads, evictions, snapshots, splits, merges, aborts, disk failures and power losses, and compares gets and scans in both directions with a map.
 Jobs are prepared at one step and committed at a later one, so stale edits occur. The test itself stands in for Raft, the checkpoint store, the bucket and the scheduling in `node` and `tiering`; the simulator covers those.
 
-    go test ./internal/engine -run StorageMatchesMap -model.seed=1 -model.seeds=60
+    go test ./internal/storage/engine -run StorageMatchesMap -model.seed=1 -model.seeds=60
 
 The default is 60 seeds of 1,000 steps, about 4 s. A further 6,000 seeds passed. The test found no bug in the production code.
 

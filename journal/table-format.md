@@ -9,7 +9,7 @@ A cold get should be one ranged read once a table's index and filter are local. 
 
 Go benchmarks on one core of a 32-core AMD EPYC virtual machine that other jobs were loading (load average up to 42), three alternating rounds, lowest to highest.
 Read them as ratios. The table has 600 entries with 33-byte keys and 128-byte values, half random, in memory, with 4 KiB blocks and a 12-bit filter.
-Ours is `go test -bench Table -cpu 1 ./internal/table`; Pebble v2.1.7 ran in a scratch module with Snappy, without cgo and without its block cache.
+Ours is `go test -bench Table -cpu 1 ./internal/storage/table`; Pebble v2.1.7 ran in a scratch module with Snappy, without cgo and without its block cache.
 
 | | Write, ns/entry | Allocations per table | Bytes/entry | Open, µs | Get, µs |
 |---|---|---|---|---|---|

@@ -39,13 +39,13 @@ The suite then grew to over 15 minutes. These runs used two virtual machines wit
 
 **The goal of 5 minutes is met only with a full build cache.** Compiling and vetting take about 6 minutes, of which 2.5 are a second
 compilation of every dependency with `cmd/tierkv/default.pgo`. The file stays there, since `go install` would otherwise not use it.
-With a full cache, `test/` takes 76 to 84 s, `internal/node` 18 to 32 s and `internal/multiraft` 10 to 16 s.
+With a full cache, `test/` takes 76 to 84 s, `internal/server/node` 18 to 32 s and `internal/replication/multiraft` 10 to 16 s.
 
 | Change | Gain by itself |
 |---|---|
 | 45 of about 1,030 tests need `LONG_TESTS=1` or `-run`, and five run a quarter of their seeds without it | Nearly all of the above. On a busy machine the disk limit test took 118 s of CPU, and the regression seeds 60 s. |
 | The tested binary has no DWARF, and the race detector's build no PGO | Not measured |
-| `GOGC=400` in simulations (rejected) | `internal/node` took 32 s of CPU instead of 34, and the same wall time |
+| `GOGC=400` in simulations (rejected) | `internal/server/node` took 32 s of CPU instead of 34, and the same wall time |
 
 `-full` could not select these tests, because it also enlarges them, and CI must keep the default sizes too.
 On eight cores, `make test` takes 6 minutes, `make test-large` 4 and `make test-race` 9 to 10. The first and last also passed concurrently there, in 12.

@@ -24,7 +24,7 @@ or memory maps, which the simulator cannot run.
 
 ## Measurements
 
-One run each, on a shared 32-core EPYC virtual machine with ext4: `go test ./internal/wal ./internal/checkpoint -run '^$' -bench . -benchtime 3000x`.
+One run each, on a shared 32-core EPYC virtual machine with ext4: `go test ./internal/storage/wal ./internal/storage/checkpoint -run '^$' -bench . -benchtime 3000x`.
 
 | Benchmark | Result |
 |---|---|

@@ -9,7 +9,7 @@ It fell by about 23%.
 core, and adds up the CPU time between the workers' waits. A range gets its puts at the rate of the dense job.
 
 ```sh
-go test ./internal/multiraft -run '^$' -bench Workers -cpu 1 -benchtime 500000x
+go test ./internal/replication/multiraft -run '^$' -bench Workers -cpu 1 -benchtime 500000x
 ```
 
 It has no traffic between cores and no compiler profile, and it includes the simulated network's copy of each frame.

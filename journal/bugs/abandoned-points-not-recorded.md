@@ -14,4 +14,4 @@ Found by a model-run check of the fixes to recovery.
 
 **Cost.** One object, one skipped GC epoch, and a HEAD for each cluster in a listing of points.
 
-**Tests.** `TestAbandonedPointIsIgnoredWithoutASystemReplica` and `TestClusterRecoveryIgnoresAbandonedPoints` in `internal/recovery`.
+**Tests.** `TestAbandonedPointIsIgnoredWithoutASystemReplica` and `TestClusterRecoveryIgnoresAbandonedPoints` in `internal/operations/recovery`.

@@ -14,4 +14,4 @@ A node that is no member in any answer needs no such rule. The earlier boot can 
 
 **Not examined.** With four voters, an absent leader may likewise have applied a change to three, for which the exception for an even voter count does not hold. That was [shown and fixed later](absent-target-of-move-leads.md).
 
-**Tests.** `TestFloorOfLearnerAllowsForPromotionByAbsentVoter` in internal/multiraft fails without the fix. `TestRebootOfLearnerBlocksNoReplacementOfDeadVoter` in internal/node checks that the replacement of a dead voter ends, with three and five replicas.
+**Tests.** `TestFloorOfLearnerAllowsForPromotionByAbsentVoter` in internal/replication/multiraft fails without the fix. `TestRebootOfLearnerBlocksNoReplacementOfDeadVoter` in internal/server/node checks that the replacement of a dead voter ends, with three and five replicas.

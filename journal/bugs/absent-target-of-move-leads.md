@@ -26,4 +26,4 @@ The answer has a new CBOR field, which earlier releases ignore. They do not send
 
 **Rerun.** On real processes, the put was acknowledged in five runs of each build, since the handover selects D at random. It was lost in all five before the fix, and in none after it.
 
-**Tests.** `TestRollbackOfOutgoingLeaderLosesNoWrite` and `TestRollbackDuringChangeFromFourVotersLosesNoWrite` in internal/node fail without the fix. `TestFloorDuringMoveNeedsEveryPossibleLeader` in internal/multiraft states the rule, and `TestRebootOfIncomingVoterBlocksNoReplacementOfDeadVoter` in internal/node checks that a repair ends.
+**Tests.** `TestRollbackOfOutgoingLeaderLosesNoWrite` and `TestRollbackDuringChangeFromFourVotersLosesNoWrite` in internal/server/node fail without the fix. `TestFloorDuringMoveNeedsEveryPossibleLeader` in internal/replication/multiraft states the rule, and `TestRebootOfIncomingVoterBlocksNoReplacementOfDeadVoter` in internal/server/node checks that a repair ends.

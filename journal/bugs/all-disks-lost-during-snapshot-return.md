@@ -14,4 +14,4 @@
 
 **Cost.** One HEAD. A bucket that has lost the owner record for another reason needs `--point` too.
 
-**Test.** `TestLossOfAllDisksDuringSnapshotReturn` in internal/recovery.
+**Test.** `TestLossOfAllDisksDuringSnapshotReturn` in internal/operations/recovery.

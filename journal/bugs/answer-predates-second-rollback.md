@@ -17,5 +17,5 @@ A voter that answers and fails before its second answer now counts as absent. Th
 
 **The same elsewhere.** The floor of an erased replica counts discarded answers as incomplete witnesses. With five voters it is now unknown in that case, until a leader's append.
 
-**Tests.** `TestRollbackOfLeaderAfterLateCommitLosesNoWrite` and `TestFiveVotersRecoverFromPowerLossOfAll` in internal/node; `TestAnswersBeforeIncompleteWitnessAreStale` in internal/multiraft.
+**Tests.** `TestRollbackOfLeaderAfterLateCommitLosesNoWrite` and `TestFiveVotersRecoverFromPowerLossOfAll` in internal/server/node; `TestAnswersBeforeIncompleteWitnessAreStale` in internal/replication/multiraft.
 The case of four incomplete witnesses in `TestFloorOfFiveReplicasAllowsForSecondRollback` now states that its answers were requested again.

@@ -8,4 +8,4 @@
 
 **Fix.** The manifest tells whether an object has a directory. `checksAllTables` is set only for such objects, and then a missing magic is corruption. `backup verify` still checks only the referenced tables.
 
-**Test.** `TestBackupReplacesCopyWithCorruptDirectoryMagic` in internal/backup.
+**Test.** `TestBackupReplacesCopyWithCorruptDirectoryMagic` in internal/operations/backup.

@@ -1,4 +1,4 @@
-# Backups took each listing as complete (partly open)
+# Backups took each listing as complete
 
 **Found by** a model-run check of the operator's commands, on real processes.
 
@@ -20,6 +20,10 @@
 
 **Cost.** Backup commands send twice the listings. On SeaweedFS every listing takes one more request.
 
-**Open.** Over 64,000 consecutive delete markers still end a listing, and a proxy that replaces the `Server` header disables the repetition. A listing of several directories can still omit the end of one; backups list single directories. A backup whose summary and confirmation are both hidden is not seen by `restore`.
+**What that left.** Over 64,000 consecutive delete markers still end a listing, and a proxy that replaces the `Server` header disables the repetition. With a backup's summary and confirmation both hidden, `restore` took an older one.
 
-**Tests.** `TestShortListingHidesNoBackupAndNoObject`, `TestExpireKeepsObjectsOfUnlistedBackup`, `TestBucketLocationCorrectsCorruptListing` and `TestKnownIssueShortListingsHideNewestBackup` in internal/backup; `TestSeaweedFSKeepsContract` in internal/objstore.
+**Third fix.** The [catalog](../backup-catalog.md) names every backup, and HEAD requests check objects. It replaces the third listing and the expiry's refusal; a hidden summary is now used.
+
+**Open.** A cluster that is not finalized writes no catalog. Its backup is hidden if the listings of its summary, marker and confirmation all omit it, and the import then misses it too.
+
+**Tests.** `TestShortListingsDoNotHideNewestBackup`, `TestBackupsNeedNoListing`, `TestShortListingHidesNoBackupAndNoObject`, `TestExpireKeepsObjectsOfUnlistedBackup` and `TestCorruptListingHidesNoBackup` in internal/operations/backup; `TestSeaweedFSKeepsContract` in internal/platform/objstore.

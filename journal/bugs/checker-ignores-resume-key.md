@@ -13,4 +13,4 @@ The history does not hold `resume_key`, so this cause is inferred from the timin
 
 **Cost.** None.
 
-**Test.** `TestGRPCScanFollowsResumeKey` in internal/checker.
+**Test.** `TestGRPCScanFollowsResumeKey` in internal/devtools/checker.

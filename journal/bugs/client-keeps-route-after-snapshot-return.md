@@ -12,4 +12,4 @@ Nodes keep the strict rule: their directories return with their disks, and prove
 
 **Cost.** During an outage, a lagging node's hint can replace newer routes in a client, which then learns them again by redirects.
 
-**Test.** `TestRunningClientFollowsAReturnToSnapshots` in `internal/recovery`.
+**Test.** `TestRunningClientFollowsAReturnToSnapshots` in `internal/operations/recovery`.

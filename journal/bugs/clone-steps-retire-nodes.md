@@ -13,4 +13,4 @@ They could elect a leader that replaces entries which the third node has applied
 
 **Cost.** None. With snapshots of one instant and no restart of the original, the earlier steps still work.
 
-**Test.** `TestCloneFromSnapshotsOfOneInstant` in internal/recovery follows the steps, with and without a restart of each original node before the copy of the bucket.
+**Test.** `TestCloneFromSnapshotsOfOneInstant` in internal/operations/recovery follows the steps, with and without a restart of each original node before the copy of the bucket.

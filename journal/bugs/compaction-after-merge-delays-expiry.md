@@ -12,4 +12,4 @@ Found by a model-run check of the core. A model-run check of tiering found the m
 
 **Cost.** One more table for each such gap.
 
-**Tests.** `TestCompactionAfterMergesDoesNotPostponeExpiry` and `TestCompactionBelowOlderTableDoesNotPostponeExpiry` in internal/retention.
+**Tests.** `TestCompactionAfterMergesDoesNotPostponeExpiry` and `TestCompactionBelowOlderTableDoesNotPostponeExpiry` in internal/tiering/retention.

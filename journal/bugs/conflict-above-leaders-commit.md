@@ -14,4 +14,4 @@ The leader's snapshot then precedes the conflict, so the witness accepts one fro
 
 **Cost.** The exception is not stored. After a restart, a deposed leader that overwrote an entry which a later leader committed could cause a wrong `writes_lost`. No data is lost then, since a majority without the witness has that entry.
 
-**Test.** `TestWitnessDetectsConflictAboveCommitIndexOfLeader` in internal/node.
+**Test.** `TestWitnessDetectsConflictAboveCommitIndexOfLeader` in internal/server/node.

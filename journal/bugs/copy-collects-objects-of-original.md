@@ -15,6 +15,15 @@ No automatic release is safe: the erasure of removed values after a move and the
 **Cost.** After a move, removed values from before it stay in the bucket until `gc unpin`. `status` shows `objects_pinned`, and `gc run --grace 0s` exits with 1 instead of claiming an erasure.
 The system state has one more field. Two tests that collect in a moved cluster, and the simulator's final check, now unpin first.
 
-**Still open.** A copy with the original's addresses, host names and paths does not count as moved. It sees what a restart of all nodes sees, after which garbage must be collected unattended.
+**Identical copies.** A copy with the original's addresses, host names and paths does not count as moved, and stayed open at first: it sees what a reboot of all machines sees.
+The wrong guess was that both runs must then collect unattended. Pinning is safe in both. A takeover now also pins, unless a voter of the system range runs on a machine that has run the owner and has not rebooted since.
+The leader asks the voters only if its own machine does not qualify.
 
-**Tests.** `TestCopyKeepsObjectsOfStoppedCluster`, `TestMovedClusterCollectsNewObjectsAndUnpinnedOnes`; `TestKnownIssueIdenticalCopyCollectsObjects` is expected to fail.
+- The machine's record alone is not enough. A copy's first confirmed boot writes one, so a restart before its first token would match. An empty file beside the record preserves the reboot until the node knows that it is the owner.
+- A boot object for the previous boot would show the same, but two quick restarts, or two in an outage, would pin.
+- A further byte in the record would fail the checksum after a return to 0.3, which overwrites the file in place.
+- `tierkv dev` deleted its machine records at each exit. It now keeps them, and confirms the disks itself if its whole directory was restored.
+
+**Cost of that.** `gc unpin` after all voters of the system range have rebooted together, or have restarted without a lasting `/dev/shm`. A copy that includes the machines' memory remains a limit.
+
+**Tests.** `TestCopyKeepsObjectsOfStoppedCluster`, `TestMovedClusterCollectsNewObjectsAndUnpinnedOnes`, `TestIdenticalCopyKeepsObjectsOfOriginal`, `TestRebootOfAllMachinesNeedsUnpin`, `TestRestartWithMachineRecordPinsNothing`.

@@ -14,4 +14,4 @@ That covers a replica without data. Older configurations do not count, since a s
 
 **Cost.** The list follows the message, where earlier releases ignore it. Their candidates send none, so they still get the vote.
 
-**Test.** `TestReplicaThatMissedVoterChangeElectsNoLeader` in internal/node.
+**Test.** `TestReplicaThatMissedVoterChangeElectsNoLeader` in internal/server/node.

@@ -13,4 +13,4 @@ The eviction guard keeps the tables while one of their objects is missing.
 
 **Cost.** Those keys are read from the bucket. A damaged replica without a leader reads all its tables, at intervals that double up to a minute.
 
-**Tests.** `TestCorruptUploadedTableDoesNotStopRange` and `TestCorruptTableIsKeptWhileItsObjectIsMissing` in internal/verify.
+**Tests.** `TestCorruptUploadedTableDoesNotStopRange` and `TestCorruptTableIsKeptWhileItsObjectIsMissing` in internal/operations/verify.

@@ -12,4 +12,4 @@ A damaged replica without a leader may also lead again once all its tables pass 
 
 **Cost.** The sender reads its tables once more for each snapshot that fails this way.
 
-**Tests.** `TestCorruptingReceiverDoesNotDamageSenders` and `TestReplicaLeadsAgainAfterTransientCorruption` in internal/verify.
+**Tests.** `TestCorruptingReceiverDoesNotDamageSenders` and `TestReplicaLeadsAgainAfterTransientCorruption` in internal/operations/verify.

@@ -14,4 +14,4 @@ Both entries raise `RecoveryCount`, so a delayed load of `recover cluster` canno
 
 **Cost.** Two entries per range. The first request to each range after a restore waits for one commit. A restore waits for a range that cannot reach the system range.
 
-**Tests.** `TestRestoreKeepsWriteOfCutOffRange`, `TestClusterRecoveryKeepsWriteOfCutOffRange`, and `fence_test.go` in `internal/rangestate` and `internal/replica`.
+**Tests.** `TestRestoreKeepsWriteOfCutOffRange`, `TestClusterRecoveryKeepsWriteOfCutOffRange`, and `fence_test.go` in `internal/replication/rangestate` and `internal/replication/replica`.

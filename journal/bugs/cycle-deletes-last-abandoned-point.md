@@ -16,4 +16,4 @@ The list includes all published points, so it does not depend on `abandoned-poin
 
 **Cost.** The abandoned points and their objects stay until the range answers or is given up. A cycle whose point lacks a span reads the ignored summaries.
 
-**Tests.** `TestCyclesKeepLastAbandonedPoint` and `TestCycleDeletesAbandonedPointOnceItsRangeAnswers` in internal/recovery.
+**Tests.** `TestCyclesKeepLastAbandonedPoint` and `TestCycleDeletesAbandonedPointOnceItsRangeAnswers` in internal/operations/recovery.

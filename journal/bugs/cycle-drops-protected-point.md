@@ -14,4 +14,4 @@ The summary is stored before that entry, so it lists all earlier points, and the
 
 **Cost.** `gc run --grace 0s` repeats its cycle if another administrative command is accepted during its walk, and needs the command of the cluster's release. A cycle that is in progress at a pause still stores its point.
 
-**Tests.** `TestRunningCycleKeepsProtectedPoint`, `TestListOmitsPointAsSoonAsItIsDropped` and `TestDelayedFullCollectionDropsNoLaterPoint` in internal/gc.
+**Tests.** `TestRunningCycleKeepsProtectedPoint`, `TestListOmitsPointAsSoonAsItIsDropped` and `TestDelayedFullCollectionDropsNoLaterPoint` in internal/tiering/gc.

@@ -15,4 +15,4 @@ It steps down once the live members have committed the log, or 1.7 s after the c
 
 **Cost.** Such a range elects two leaders in turn, and serves about 2 s later. Reads of the damaged tables fail during the first term. No format changes.
 
-**Tests.** `TestDamagedWitnessKeepsAcknowledgedWrite` and `TestDamagedReplicaWithLongestLogBlocksNoElection` in internal/node.
+**Tests.** `TestDamagedWitnessKeepsAcknowledgedWrite` and `TestDamagedReplicaWithLongestLogBlocksNoElection` in internal/server/node.

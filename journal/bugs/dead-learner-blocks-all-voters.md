@@ -15,4 +15,4 @@ If the votes exclude that, the floor is known without the learner. Its term is s
 
 **Open.** A later model-run check showed the wait after a second power loss, for a source that never led, in 8 of 11 runs on real processes; `6dae8d5` served. A start takes the saved term for the last vote, even if only a floor raised it. Saving the last vote would end that, but changes a stored format and was not attempted. `TestKnownIssueVotersWaitForDeadLearner` shows the same unequal terms.
 
-**Tests.** `TestDeadSourceOrTargetBlocksNoRecoveryFromPowerLoss` in internal/node fails without the fix, and `TestFloorNeedsAbsentLearnerOnlyIfItMayBeElected` in internal/multiraft states the rule. The rerun on real processes passed.
+**Tests.** `TestDeadSourceOrTargetBlocksNoRecoveryFromPowerLoss` in internal/server/node fails without the fix, and `TestFloorNeedsAbsentLearnerOnlyIfItMayBeElected` in internal/replication/multiraft states the rule. The rerun on real processes passed.

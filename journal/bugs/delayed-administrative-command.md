@@ -21,5 +21,5 @@ A delayed report of a node's earlier process can still record its old address; i
 **Cost.** One more round trip per command and per split key. Concurrent commands retry with a random backoff. The system state grows by at most 2.3 KB (cluster version 3).
 The command line of an earlier release is refused for these changes of the system range.
 
-**Tests.** `internal/fencing/fencing_test.go`, `internal/system/ticket_test.go`, `internal/admin/delayed_attempts_test.go` and `TestFailedRevocationCancelsDelayedGrant`.
+**Tests.** `internal/replication/fencing/fencing_test.go`, `internal/replication/system/ticket_test.go`, `internal/operations/admin/delayed_attempts_test.go` and `TestFailedRevocationCancelsDelayedGrant`.
 The simulator now stalls such commands. It found an ignored ticket after 7 seeds, and a split without an epoch after 18. Stalling at random found the latter in none of 150: the second command of a pair must be left unimpaired.

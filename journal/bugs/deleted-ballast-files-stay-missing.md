@@ -10,6 +10,6 @@
 
 **Cost.** Two directory listings every two ticks.
 
-**Test.** `TestResizeRecreatesDeletedFiles` in internal/ballast.
+**Test.** `TestResizeRecreatesDeletedFiles` in internal/storage/ballast.
 
 **Later.** That check compared only names, like [that of the table files](running-node-misses-emptied-tables.md), so an emptied `BALLAST` stayed empty. It now reads the size (`TestResizeRefillsEmptiedFile`).

@@ -20,4 +20,4 @@ The same holds if both names are deleted. Table files have no links yet, so thei
 **Cost.** Two more directory syncs for each new segment and two for each truncation, off the writer's path, and four directory operations for each segment at a start.
 Tools that ignore hard links count or copy the logs twice. A file system without hard links has no protection.
 
-**Tests.** `TestSyncedRecordsSurviveDeletionAndImmediateCrash` in internal/wal; `TestDeletedLogsSurviveCrashOfAllNodes` and `TestKnownIssueEmptiedLogsBeforeCrashOfAllNodes` in internal/node.
+**Tests.** `TestSyncedRecordsSurviveDeletionAndImmediateCrash` in internal/storage/wal; `TestDeletedLogsSurviveCrashOfAllNodes` and `TestFaultModelLimitEmptiedLogsBeforeCrashOfAllNodes` in internal/server/node.

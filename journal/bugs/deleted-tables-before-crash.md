@@ -14,4 +14,4 @@ A link that the file system refuses fails neither a write nor a start, and the p
 
 **What stays open.** A truncation, or the deletion of both names.
 
-**Tests.** `TestDeletedTablesSurviveCrashOfAllNodes` in internal/node, and internal/engine/links_test.go. Tests that need a lost table file now remove both names.
+**Tests.** `TestDeletedTablesSurviveCrashOfAllNodes` in internal/server/node, and internal/storage/engine/links_test.go. Tests that need a lost table file now remove both names.

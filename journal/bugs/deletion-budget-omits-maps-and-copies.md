@@ -17,4 +17,4 @@ A follower's cold maps that are not due count on their leader. The leader sums t
 
 **Cost.** In an outage, deletions with long bounds are refused up to four times sooner. A node whose maps exceed half of the budget rewrites tables earlier. Peaks in the same test are 102 to 109 MiB.
 
-**Tests.** `TestLongRangeDeletionsStayWithinMemoryLimit` in test, `TestDeletionMapsOfManyRangesShareTheBudget` in internal/node and `TestOnlyProposedDeletionsTakeRoomInTheMap` in internal/replica.
+**Tests.** `TestLongRangeDeletionsStayWithinMemoryLimit` in test, `TestDeletionMapsOfManyRangesShareTheBudget` in internal/server/node and `TestOnlyProposedDeletionsTakeRoomInTheMap` in internal/replication/replica.

@@ -6,12 +6,13 @@
 
 **Cause.** No known descriptor had a voter with at least that ID, so the member looked like a new learner.
 
-**Partial fix.** The candidate of a witness's last vote counts as a voter too.
+**First fix.** The candidate of a witness's last vote counts as a voter too. That missed a member whose electors had since voted again or restarted in a later term.
 
-**Cost.** That of the earlier fix, in this further case. None in format.
+**Fix, in cluster version 4.** The entry that leaves a joint configuration stores the highest demoted ID until the range has no learner, and each witness's answer carries it.
 
-**Still open.** No last vote names the member if its electors have since voted again or restarted in a later term, or run an earlier release. A witness that is still in its term can then complete its majority.
+**Cost.** That of the earlier fix, in this further case, and a field of the replicated state. A demotion before `upgrade finalize` has only the first fix.
 
-**Rejected.** Awaiting every learner that the last votes do not exclude would extend [the wait for a dead one](dead-learner-blocks-all-voters.md) to the whole snapshot transfer of each move. An exact rule needs a stored record of the demotion, which changes a format.
+**Rejected.** Awaiting every learner that the last votes do not exclude would extend [the wait for a dead one](dead-learner-blocks-all-voters.md) to the whole snapshot transfer of each move.
+A flag on the member would have changed the descriptor, and so the routes that clients decode.
 
-**Tests.** `TestLastVoteRevealsDemotedVoter` in internal/multiraft fails without the fix. `TestKnownIssueFloorOmitsDemotedVoter` shows the rest.
+**Tests.** `TestStoredDemotionRevealsDemotedVoter` and `TestLastVoteRevealsDemotedVoter` in internal/replication/votebound, and `TestEvidenceNamesDemotedVoter` in internal/server/node.

@@ -12,4 +12,4 @@
 
 **Not covered.** A change to fewer voters demotes the highest ID, all witnesses have applied that, and the copy predates that member's promotion. See [the later attempt](demoted-voter-has-highest-id.md).
 
-**Test.** `TestFloorNeedsAnswerOfDemotedVoter` in internal/multiraft fails without the fix. The rerun on real processes kept the put.
+**Test.** `TestFloorNeedsAnswerOfDemotedVoter` in internal/replication/multiraft fails without the fix. The rerun on real processes kept the put.

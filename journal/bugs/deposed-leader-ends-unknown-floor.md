@@ -11,4 +11,4 @@ A leader is ignored until its answer has taken effect; after a crash, its node's
 
 **Cost.** After a reboot, a replica that missed a move or split waits up to 2 s for the other voters, and then forces an election without its vote. If they have no majority without it, the range waits for the absent voter or for `node confirm-disk`. None in format.
 
-**Test.** All three cases of `TestDeposedLeaderEndsNoFloorOfCopyBeforeMove` in internal/node fail without the fix. `TestFloorCoversEveryMajorityOfNewestMembers` had required the old term, and now requires the next. Both variants passed the rerun on real processes.
+**Test.** All three cases of `TestDeposedLeaderEndsNoFloorOfCopyBeforeMove` in internal/server/node fail without the fix. `TestFloorCoversEveryMajorityOfNewestMembers` had required the old term, and now requires the next. Both variants passed the rerun on real processes.

@@ -11,4 +11,4 @@ They needed the restored node's vote, which it withheld although all four had an
 
 **Not examined.** With three replicas, an erased replica in a joint configuration may still lack an answer that a restart has discarded. Its floor then stays unknown until a leader's append.
 
-**Test.** `TestErasedReplicaRequestsDiscardedAnswersAgain` in internal/node.
+**Test.** `TestErasedReplicaRequestsDiscardedAnswersAgain` in internal/server/node.

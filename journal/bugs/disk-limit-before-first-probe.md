@@ -12,4 +12,4 @@
 
 **Cost.** In an outage, a node that fills within a moment refuses writes up to three seconds later, still within the five of P5.
 
-**Test.** `TestWritesFailOnlyOnceProbeIsOverdue` in internal/diskbudget.
+**Test.** `TestWritesFailOnlyOnceProbeIsOverdue` in internal/storage/diskbudget.

@@ -14,4 +14,4 @@ Found by a model-run check of disk faults.
 
 **Cost.** A new kind of entry, once for each full object of an upload.
 
-**Test.** `TestWritesAtLimitWaitForUploadOfManyObjects` in internal/node.
+**Test.** `TestWritesAtLimitWaitForUploadOfManyObjects` in internal/server/node.

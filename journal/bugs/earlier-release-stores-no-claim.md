@@ -6,8 +6,14 @@ Found by a model-run check of [the claims](short-run-leaves-no-claim.md).
 
 **Cause.** Claims are newer than both releases.
 
-**No fix.** The released program cannot change, and it stores nothing about its start until it has replaced the token. The copies therefore see the same bucket as after a move whose old directories never ran, which must work. The manual now states the limit.
+**Wrong guess.** That there is no fix, since the released program cannot change, and the copies see the same bucket as after a move whose old directories never ran. That move need not work in one start.
 
-**Test.** `TestKnownIssueEarlierReleaseStoresNoClaim` is expected to fail. It drops the claims of the current build, since the suite has no released binary.
+**Fix.** A data directory of a version below 3 refuses a start at a new location, or with an unfinished move, before anything marks it. After an upgrade in place the old release refuses it, so every directory that a later move leaves behind stores claims. The check is per node, so it covers a partial move.
 
-**Independent check.** The argument holds: a copy that waits for the bucket finds nothing there. It covers a partial move too, which the README's row now says. In one run of that, with two old directories of five on `f6a8410`, the copies served nothing, and second copies retired, so the write was unreachable.
+**Cost.** Two steps. A container without a stable host name has no start in place, so `--allow-moved-upgrade` overrides the check. `tierkv dev` passes it, since a copy of its directory has its own bucket.
+
+**Rejected.** Writing `STALE_COPY`, whose deletion would be the override. It would also block the upgrade in place that the error recommends, and needs a record of the deletion in a directory that the old release must still open.
+
+**Remainder.** Version 1 stores no location, so only a new address shows its move.
+
+**Tests.** `TestMoveAndUpgradeInOneStartIsRefused` and `TestEarlierReleaseMovesAfterUpgradeInPlace`. They lower the directory's version and drop the claims of the current build.

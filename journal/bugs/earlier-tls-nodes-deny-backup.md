@@ -8,4 +8,4 @@
 
 **Fix.** The version check of backups and the first check of `recover span` do too.
 
-**Test.** `TestDenialOfUnknownMethodIsInvalidArgument` in internal/recovery.
+**Test.** `TestDenialOfUnknownMethodIsInvalidArgument` in internal/operations/recovery.

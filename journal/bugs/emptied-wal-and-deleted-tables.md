@@ -19,4 +19,4 @@ The check now repeats while any file is damaged, and readiness waits for the rep
 
 **Cost.** One directory listing every 2 s, and more open descriptors. A stop on a full disk with an emptied WAL waits until the supervisor kills it.
 
-**Tests.** `TestRunningNodesSurviveLogCleaner`, `TestChildOfMissedSplitIsRepairedBeforeNodeIsReady` and `TestLostTableFileIsRepairedWithoutRetirement` in internal/node.
+**Tests.** `TestRunningNodesSurviveLogCleaner`, `TestChildOfMissedSplitIsRepairedBeforeNodeIsReady` and `TestLostTableFileIsRepairedWithoutRetirement` in internal/server/node.

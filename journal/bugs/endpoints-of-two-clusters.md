@@ -14,4 +14,4 @@
 
 **Cost.** A silent endpoint that is an alias, such as a DNS name of a node that advertises its IP address, delays a start by up to 5 s instead of 100 ms.
 
-**Tests.** `TestSlowEndpointOfOtherClusterIsRefused` and `TestSilentEndpointLeavesTimeForRequests` in internal/router.
+**Tests.** `TestSlowEndpointOfOtherClusterIsRefused` and `TestSilentEndpointLeavesTimeForRequests` in internal/routing/router.

@@ -18,4 +18,4 @@ The rewrite of a single run still joins both sides, and so does a leader that ha
 
 **Cost.** A new field in the hot record and the snapshot offer; the old number still applies to all keys. One more table per run and merge, while hot copies from before the merge exist.
 
-**Tests.** `TestMissingObjectIsRebuiltDespiteEvictionsOfOtherKeys` and `TestTableThatJoinsMergedRangesIsRebuilt` in internal/gc, `TestDigestsCoverKeysThatMergedWithEvictedOnes` in internal/verify, and `TestRaiseKeepsMaximumOfEachKey` in internal/deletion.
+**Tests.** `TestMissingObjectIsRebuiltDespiteEvictionsOfOtherKeys` and `TestTableThatJoinsMergedRangesIsRebuilt` in internal/tiering/gc, `TestDigestsCoverKeysThatMergedWithEvictedOnes` in internal/operations/verify, and `TestRaiseKeepsMaximumOfEachKey` in internal/storage/deletion.

@@ -13,4 +13,4 @@ after the change, even if the rule stayed the same, because the command may repe
 
 **Cost.** One entry per range under the prefix. While one of them has no quorum, the rule changes but the command exits with 4.
 
-**Tests.** `internal/retention/rule_change_test.go`. The simulator no longer waits a second after it deletes the rules.
+**Tests.** `internal/tiering/retention/rule_change_test.go`. The simulator no longer waits a second after it deletes the rules.

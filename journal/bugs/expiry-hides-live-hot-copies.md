@@ -12,4 +12,4 @@ Found by a model-run check of the core.
 
 **Cost.** A few more spans in `GenerationFloors` after a merge.
 
-**Tests.** `TestExpiryKeepsHotCopiesOfOtherKeys` in internal/retention, and `TestFloorsOfConsecutiveKeysDoNotAccumulate` in internal/rangestate.
+**Tests.** `TestExpiryKeepsHotCopiesOfOtherKeys` in internal/tiering/retention, and `TestFloorsOfConsecutiveKeysDoNotAccumulate` in internal/replication/rangestate.

@@ -8,4 +8,4 @@
 
 **Fix.** The survivor is also older if the point has a later uploaded generation, range deletion or expiry. A log position in the point was rejected: it is not comparable across splits and merges, and stored points lack it.
 
-**Test.** `TestSurvivorWithOnlyFirstEntryOfCycleIsOlderThanPoint` in internal/recovery.
+**Test.** `TestSurvivorWithOnlyFirstEntryOfCycleIsOlderThanPoint` in internal/operations/recovery.

@@ -8,4 +8,4 @@
 
 **Fix.** A lower open generation proves it too, and the cycle seals one before each entry. Using every case in which the survivor counts as older was rejected: a released object does not prove the order, and a wrong guess would hide later writes.
 
-**Test.** `TestPointWithoutUploadHidesWritesOfSurvivorWithFirstEntryOfCycle` in internal/recovery.
+**Test.** `TestPointWithoutUploadHidesWritesOfSurvivorWithFirstEntryOfCycle` in internal/operations/recovery.

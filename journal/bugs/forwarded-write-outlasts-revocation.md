@@ -6,7 +6,7 @@ Found by a model-run check of the Redis protocol.
 
 **Cause.** A forwarded write arrives under a node's certificate. The leader knows neither its user nor when it was authorized, and [counts the wait](waiting-write-outlasts-its-user.md) only from its arrival. The follower acknowledges the revocation while the write is in transit.
 
-**Attempt.** In a prototype, a node's router put its version of the system state into each attempt of a write. The leader kept the version at which it last saw the users change, and refused older writes on arrival and, one by one, in `FinishLookup`. The test below then no longer showed the bug, and the two tests of `internal/node/revocation_test.go` still passed. It ran only in such in-process tests, and did not end the [failures during a rotation](token-rotation-fails-contended-writes.md).
+**Attempt.** In a prototype, a node's router put its version of the system state into each attempt of a write. The leader kept the version at which it last saw the users change, and refused older writes on arrival and, one by one, in `FinishLookup`. The test below then no longer showed the bug, and the two tests of `internal/server/node/revocation_test.go` still passed. It ran only in such in-process tests, and did not end the [failures during a rotation](token-rotation-fails-contended-writes.md).
 
 The prototype was not kept. It lacked these parts:
 

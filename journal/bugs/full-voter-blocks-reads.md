@@ -17,4 +17,4 @@ A required snapshot that meets a full file system starts again, into overflow ob
 
 **Cost.** A full disk can have half as much ballast left for everything else.
 
-**Tests.** `TestFullVoterStoresInheritedWritesInItsBallast` and `TestRequiredSnapshotOverflowsWhenTableFilesAreRefused` in internal/node.
+**Tests.** `TestFullVoterStoresInheritedWritesInItsBallast` and `TestRequiredSnapshotOverflowsWhenTableFilesAreRefused` in internal/server/node.

@@ -17,4 +17,4 @@
 
 **Cost.** The system leader holds the names of the garbage of one grace period.
 
-**Tests.** `TestPointsAreStoredDuringGrace`, `TestCycleWithoutPointIsRepeatedSoon` and `TestPointTimeFollowsTheChangesThatItHolds` in internal/gc.
+**Tests.** `TestPointsAreStoredDuringGrace`, `TestCycleWithoutPointIsRepeatedSoon` and `TestPointTimeFollowsTheChangesThatItHolds` in internal/tiering/gc.

@@ -13,4 +13,4 @@ The new position has the leader's term, so a log that reaches it has all that ea
 
 **Cost.** None in speed or format. The position is not stored, so after a further restart the replica needs another append.
 
-**Test.** `TestAppendResolvesUnknownFloor` in internal/consensus.
+**Test.** `TestAppendResolvesUnknownFloor` in internal/replication/consensus.

@@ -17,6 +17,9 @@ Found by a model-run check of the limits. Open.
 
 The followers then stayed below 120 MiB, but the leader's live heap still reached 128 to 142 MB. None of these changes was kept.
 
+**Partial fix.** The [smaller budgets](small-writes-exceed-minimum-memory.md), and pool classes with 128 KiB of padding, in which a value and its headers no longer take 8 MiB.
+On four cores the leader's anonymous memory fell from 131 to 112 MiB, in one run each. With the mapped executable, or on 32 cores, it still exceeds the limit.
+
 **Not tried.** Sharing one buffer between the stream, the log, the WAL and the send queues, which changes the ownership of buffers along the whole write path. A higher minimum would only withdraw the promise.
 
 **Test.** `TestKnownIssueLargeWritesExceedMinimumMemoryLimit` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** Two more listings. A backup also fails if an expiry that overlapped its start has stalled with a list that names one of its objects.
 
-**Test.** `TestLateMarkerDoesNotConfirmCancelledBackup` in internal/backup.
+**Test.** `TestLateMarkerDoesNotConfirmCancelledBackup` in internal/operations/backup.

@@ -8,4 +8,4 @@
 
 **Fix.** `CommitWithView` acquires the view while the entry is applied. A retry was rejected, since a stream of deletions defeats it.
 
-**Test.** `TestRangeDeletionAfterEntryOfCycleKeepsDeletedSpansInPoint` in internal/recovery.
+**Test.** `TestRangeDeletionAfterEntryOfCycleKeepsDeletedSpansInPoint` in internal/operations/recovery.

@@ -16,5 +16,5 @@ One more term suffices only if no candidate is further ahead. So a voter now ent
 
 **Cost.** A reboot of one of five voters causes one election in each of its ranges if another voter is absent. The range then waits if a further one fails before that election. A granted pre-vote waits for pending syncs.
 
-**Tests.** `TestAcknowledgementOfRolledBackBootCommitsNoLostWrite` and `TestRebootedVoterOfIdleRangeVotesAgainWithoutFifthVoter` in internal/node; `TestPreVoteRaisesTermToThatOfItsSender` in internal/replica.
-Two cases in internal/multiraft/floor_rule_test.go expected the unsafe floor, and now expect the stricter one.
+**Tests.** `TestAcknowledgementOfRolledBackBootCommitsNoLostWrite` and `TestRebootedVoterOfIdleRangeVotesAgainWithoutFifthVoter` in internal/server/node; `TestPreVoteRaisesTermToThatOfItsSender` in internal/replication/replica.
+Two cases in internal/replication/votebound/bound_test.go expected the unsafe floor, and now expect the stricter one.

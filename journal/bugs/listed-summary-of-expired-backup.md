@@ -1,4 +1,4 @@
-# The listed summary of an expired backup counted as damage (partly open)
+# The listed summary of an expired backup counted as damage
 
 **Found by** a model-run check of backups, on real processes.
 
@@ -12,6 +12,10 @@
 
 **Cost.** One listing and one read for each such summary.
 
-**Open.** That server also lists the deleted marker, so expiries delete no object. Ignoring the marker is not enough: `checkNotCancelled` and `--trust-stored-objects` take listed objects as stored, so a backup could be confirmed without its objects. An expiry that is interrupted there between a summary and its parts still looks like a loss. In a cluster's own bucket, each `gc run` reports the same deleted objects again.
+**What that left.** That server also lists the deleted marker, so expiries deleted no object. Ignoring the marker was not enough: `checkNotCancelled` and `--trust-stored-objects` took listed objects as stored. An expiry that was interrupted between a summary and its parts looked like a loss.
 
-**Tests.** `TestListedSummaryOfExpiredBackupIsSkipped`, `TestListedSummaryThatIsLostIsDamage`, `TestLostNewestBackupOfSelectedClusterIsDamage` and `TestKnownIssueListedDeletedMarkerKeepsObjects` in internal/backup.
+**Second fix.** A listed file that the [catalog](../backup-catalog.md) lacks counts only if a HEAD request finds it, and so does every object. An expiry removes a summary from the catalog before it deletes the file.
+
+**Open.** On that server, a summary that an operator has deleted, or an interrupted expiry without a catalog, still counts as damage until `ranges/ID/0` is deleted. In a cluster's own bucket, each `gc run` reports the same deleted objects again.
+
+**Tests.** `TestListedDeletedMarkerKeepsNoObject`, `TestListedDeletedObjectIsNotTrusted`, `TestListedSummaryOfInterruptedExpiryIsSkipped`, `TestListedSummaryOfExpiredBackupIsSkipped`, `TestListedSummaryThatIsLostIsDamage` and `TestLostNewestBackupOfSelectedClusterIsDamage` in internal/operations/backup.

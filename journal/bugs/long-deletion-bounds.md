@@ -15,4 +15,4 @@ Only a checkpoint prunes a hot map, so its growth, or a refusal, now causes one.
 
 This fix was [incomplete](deletion-budget-omits-maps-and-copies.md), and deletions still [stop in an outage](range-deletions-stop-in-outage.md).
 
-**Tests.** `TestLongDeletionBoundsAreLimitedByTheirBytes`, `TestLongDeletionBoundsOverAMemtableNeedNoBucket` and `TestMergeWaitsForTheCompactionOfLargeDeletionMaps` in internal/node.
+**Tests.** `TestLongDeletionBoundsAreLimitedByTheirBytes`, `TestLongDeletionBoundsOverAMemtableNeedNoBucket` and `TestMergeWaitsForTheCompactionOfLargeDeletionMaps` in internal/server/node.

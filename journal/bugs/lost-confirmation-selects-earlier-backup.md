@@ -14,4 +14,4 @@ Refusing after every cancelled backup: a cancellation would break scheduled chec
 
 **Cost.** One more listing if a summary has no confirmation. A command that is both cancelled and interrupted after its summary makes `--backup` necessary until the next backup.
 
-**Test.** `TestLostConfirmationSelectsNoEarlierBackup` in internal/backup.
+**Test.** `TestLostConfirmationSelectsNoEarlierBackup` in internal/operations/backup.

@@ -17,4 +17,4 @@ Without the object and its hot copies, the nodes hold nothing that names a key i
 
 **Remedy.** A range deletion of the span that `verify` names.
 
-**Test.** `TestKnownIssueLostObjectOutlastsPrefixDeletions` in internal/gc.
+**Test.** `TestKnownIssueLostObjectOutlastsPrefixDeletions` in internal/tiering/gc.

@@ -6,16 +6,26 @@
 
 **Cause.** The allocator was rolled back too. Every child starts at the same position, so two ranges with different spans formed one Raft group, with equal terms and no conflict to detect.
 
-**Fix.** While a member of the system range is down, an allocation skips a [random number](rebuild-reuses-range-ids.md) of IDs. Such a rollback serves only while its witness is down, so the IDs differ except by chance.
+**First fix.** While a node is down, an allocation skips a [random number](rebuild-reuses-range-ids.md) of IDs. [A second attempt](repair-of-system-range-reuses-range-id.md) widened that.
+No allocator can exclude the rest: after an undetected rollback, its inputs equal those of the lost allocation. The witness also kept the lost child, which blocked the snapshots of the real ranges.
 
-**Still open.** The witness keeps the lost child, which overlaps the real ranges and is not exported. Once the restored node has retired, those keys have no majority until `recover range`.
-A repair needs proof that the child descends from the conflicting entries, which no replica stores. Later allocations can also reach the lost ID while that child remains.
+**Fix, in cluster version 4.** Three things were wrong, and each has its own part.
 
-**Rejected.** A different initial term for each child: the lost child could win the election. An identity of the group in each message would be exact, but changes the protocol.
+| Problem | Fix |
+|---|---|
+| Two groups with one range ID exchanged messages | The split draws a 31-bit group ID. Messages and snapshots of another group are refused. |
+| Nothing linked the child to the conflict in its parent | The child stores the positions of its last eight ancestral splits. A conflict exports each descendant, and replaces it by a replica without data. A tombstone would have blocked the real range with that ID. |
+| The lost routes spread to every directory, where the higher epoch wins | The witness has the serving ranges raise their epochs above the lost ones, and stores that request until they have. Meanwhile a route alone no longer removes a replica that is not frozen: the leader of its first key must agree. |
 
-**A second attempt** removed [a reuse that needed no chance](repair-of-system-range-reuses-range-id.md). No allocator can exclude the rest: after an undetected rollback, its disks, memory and bucket equal those of the lost allocation, and a restored clock can too.
-So only a random number separates the two. An exact fix needs the group's identity in replicated state and in every Raft message, including the compact ones. That raises the `Cluster` and `Peer` versions, and was not tried.
+**Rejected.**
+- A different initial term for each child: the lost child could win the election.
+- Random 64-bit range IDs need no format, but operators type these IDs, and each WAL record would grow.
+- A group ID only in the messages that are not compact: both children lead the same first term, whose appends are compact.
+- Discarding a child because another range serves its first key: once the restored node retires, that range needs the witness for its majority.
+- Letting a leader raise its epoch whenever a directory hides it: the old majority of a rebuilt range would then displace the new one.
 
-**Cost.** Range IDs have gaps after an outage.
+**Cost.** Four bytes and two comparisons for each message of a range that a split created.
 
-**Tests.** `TestLostSplitHidesNoLaterWrite` and `TestKnownIssueLostSplitStopsRightHalf` in internal/node.
+**Remaining.** The rolled-back writes are [a limit of the fault model](rollback-without-witness.md). A split of cluster version 3 has no lineage, so the random gap stays.
+
+**Tests.** `TestLostSplitIsExportedAndHidesNoLaterWrite` in internal/server/node has ten scenarios, including a reused ID and a crash of the witness.

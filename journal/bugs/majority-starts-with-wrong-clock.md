@@ -15,4 +15,4 @@ Until the bucket has answered, the node has no time. A difference within the hea
 
 **Cost.** One HEAD for each start. After a restart during a bucket outage, expiry waits for the bucket.
 
-**Test.** `TestAllNodesStartingWithWrongClockExpireNothingEarly` in internal/retention.
+**Test.** `TestAllNodesStartingWithWrongClockExpireNothingEarly` in internal/tiering/retention.

@@ -17,7 +17,7 @@ A and B then start with the same bytes on their disks, in their machines' memory
 so one failure during a bucket outage would stop writes, which the promise about outages forbids.
 File identities and change times are restored with a block snapshot. A timeout is the same in both executions.
 
-**Test.** `TestKnownIssueMajorityWaitsAfterPowerLoss` in internal/node.
+**Test.** `TestKnownIssueMajorityWaitsAfterPowerLoss` in internal/server/node.
 
 **Five voters, one absent.** The two power losses need not be simultaneous. In simulated time, four nodes also stayed unavailable if the second came up to 2 s after the first node's start, but not after 4 s.
 Until the first has reached its floor, it is no complete witness for the second.

@@ -10,4 +10,4 @@ Found by a model-run check of the core.
 
 **Cost.** A flag in `ExpireData`; entries without it replay under the old rule.
 
-**Tests.** `TestMergeDoesNotPostponeExpiry` in internal/retention, and `TestFloorStaysBelowPendingGeneration` in internal/rangestate.
+**Tests.** `TestMergeDoesNotPostponeExpiry` in internal/tiering/retention, and `TestFloorStaysBelowPendingGeneration` in internal/replication/rangestate.

@@ -8,4 +8,4 @@
 
 **Fix.** A surviving leader counts as such proof only if its range has a node that does not answer.
 
-**Test.** `TestLeaderOfMergedRangeDoesNotStopRecovery` in internal/recovery.
+**Test.** `TestLeaderOfMergedRangeDoesNotStopRecovery` in internal/operations/recovery.

@@ -13,5 +13,5 @@ So it is if the parent's floor is from an earlier boot and a voter has not answe
 
 **Cost.** Such a child votes only after its new voters have answered or elected a leader. None in format.
 
-**Tests.** `TestReplayedSplitWhoseChildHasMovedLosesNoWrite` in internal/node fails without the fix, and the rerun on real processes passed.
-Delayed requests did not make a split precede the answers of a later boot, so only `TestChildMayHaveMovedIfRestartDiscardedAnswers` in internal/multiraft covers that order.
+**Tests.** `TestReplayedSplitWhoseChildHasMovedLosesNoWrite` in internal/server/node fails without the fix, and the rerun on real processes passed.
+Delayed requests did not make a split precede the answers of a later boot, so only `TestChildMayHaveMovedIfRestartDiscardedAnswers` in internal/replication/multiraft covers that order.

@@ -8,6 +8,6 @@
 
 **Fix.** A second round probes the addresses that the peers name. Objections of both rounds count.
 
-**Not changed.** Nodes of `f6a8410` and `911430a` do not report whether they have moved, so they may be stale copies, and trusting them would bring the loss back. The node still waits, and the upgrade runbook says so.
+**Not changed.** Nodes of `f6a8410` and `911430a` do not report whether they have moved, so they may be stale copies, and trusting them would bring the loss back. They cannot run beside 0.4, so the known issue and the fallback to `IsOwner` were deleted.
 
 **Tests.** `TestMovedNodeFindsNewAddressesOfPeersInOutage`. No test failed with a constant `IsSettled`; `TestMovedNodeAwaitsBucketWhilePeerIsUnsettled` does.

@@ -15,10 +15,10 @@ That the wait had no side effects: the first version ignored SIGTERM, and kept t
 
 **Cost.** In an outage, a node that moves while another is down answers on no port, so `status` shows it as down. That narrows P5 and I5. Three tests started copies in an outage to get none of their markers, and now delete them.
 
-**Open.** If the old directories run long enough to replace the token, no claim is current, and an abandoned copy still retires the nodes whose copies it ran with. It cannot tell that those never served, and its objection is the one that exposes a rollback. That showed on real processes too. [A later fix](abandoned-copy-retires-peers.md) covers part of it.
+**Remainder.** If the old directories run long enough to replace the token, no claim is current, and an abandoned copy still retires the nodes whose copies it ran with. It cannot tell that those never served, and its objection is the one that exposes a rollback. That showed on real processes too. [A later fix](abandoned-copy-retires-peers.md) covers it.
 
 **Leads that did not show** on real processes, in one or two schedules each:
 - A moved node stores no claim. Two copies acknowledged a write before the first new token, and other copies replaced them. Those retired, and served nothing.
 - A follower votes before its claim is stored. With its claim delayed, both copies were stale. With its claim blocked, the pair acknowledged nothing. The leader needs a claim, which stops its own copy.
 
-**Tests.** `TestStaleCopiesAwaitBucket`, `TestSecondCopiesKeepWriteOfOldDirectories`, `TestNodesMoveOneAtATimeInOutage`; `TestKnownIssueAbandonedCopyRetiresPeers` is expected to fail.
+**Tests.** `TestStaleCopiesAwaitBucket`, `TestSecondCopiesKeepWriteOfOldDirectories`, `TestNodesMoveOneAtATimeInOutage`; `TestAbandonedCopyRetiresNoPeerWithoutBootObject`.

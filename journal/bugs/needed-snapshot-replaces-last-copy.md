@@ -14,4 +14,4 @@ The same step precedes the removal of a replica that is in a needed snapshot's w
 
 **Cost.** A new checkpoint record. Until its keys are served, the copy's tables cannot be evicted, only [moved](detached-copy-fills-disk.md), and the node asks for its ranges once per maintenance interval.
 
-**Tests.** `TestNeededSnapshotKeepsLastCopy`, `TestFullDiskKeepsLastCopyInTheBucket` and `TestDetachedCopyIsRemovedOnceItsKeysAreServed` in internal/recovery.
+**Tests.** `TestNeededSnapshotKeepsLastCopy`, `TestFullDiskKeepsLastCopyInTheBucket` and `TestDetachedCopyIsRemovedOnceItsKeysAreServed` in internal/operations/recovery.

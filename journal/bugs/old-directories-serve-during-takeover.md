@@ -18,9 +18,11 @@ This covers old directories on another network, and those that start after the t
 **Narrowed later.** Whoever reaches the bucket before the takeover ends now stores a claim that blocks it: [the old node](short-run-leaves-no-claim.md) once its outage ends, or [the copy that finds it](takeover-ends-without-stale-copies.md).
 If neither does, a finder's `STALE_COPY` is the only evidence, and the other copies can take over without that node. They could notice it only by waiting for every node, but a move must work with a node lost.
 
+**Export.** A node records that its last lease rested on an outage, and then exports its hot data when it learns that it was replaced. An unconditional export was rejected: each old directory or removed node would report a loss and fill its disk.
+
 **Cost.** Two calls a second for each moved node during the takeover. A copy with its own bucket now exits if it reaches an original that starts in those 30 s.
 Two tests started an original then: one now isolates the copy, to keep testing the token, and the other waits for the takeover.
 
-**Tests.** `TestOldDirectoriesWithoutBucketStopTakeover`; `TestKnownIssueOldDirectoriesServeWithoutBucket` is expected to fail.
+**Tests.** `TestOldDirectoriesWithoutBucketStopTakeover`; `TestFaultModelLimitOldDirectoriesServeWithoutBucket`.
 
 **Independent check.** The argument holds. A wait for the bucket, as [moved nodes have](moved-node-starts-without-bucket.md), would have to apply to every restart of all nodes, since an old directory has not changed and cannot know of its copy. That gives up P5 for plain restarts.

@@ -12,4 +12,4 @@ The table's entry count proves nothing for a clipped reference, or once a newer 
 
 **Bound.** Tables of this release record each side's generation. An old one is affected only while its hot copies last; after their eviction no table can be rebuilt.
 
-**Test.** `TestKnownIssueOldJoinedTableIsNotRebuiltAfterExpiry` in internal/retention.
+**Test.** `TestKnownIssueOldJoinedTableIsNotRebuiltAfterExpiry` in internal/tiering/retention.

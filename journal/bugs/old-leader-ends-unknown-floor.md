@@ -17,4 +17,4 @@ An append that was held for a split is dropped when the floor becomes unknown.
 
 **Cost.** Such a replica follows a leader only after that node has saved its boot, which takes an exchange of heartbeats and one sync. One map lookup for each append or heartbeat.
 
-**Test.** `TestHeartbeatOfLeaderWithoutBootRecordEndsNoFloor` in internal/node. No test covers the held append or the missed move.
+**Test.** `TestHeartbeatOfLeaderWithoutBootRecordEndsNoFloor` in internal/server/node. No test covers the held append or the missed move.

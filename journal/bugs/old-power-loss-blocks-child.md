@@ -15,4 +15,4 @@ Ignoring nodes that joined later: that is safe, but in a large cluster most vote
 
 **Cost.** One survey after a power loss, repeated up to once a minute while any range is unavailable. Until it succeeds, the child still waits.
 
-**Test.** `TestOldPowerLossBlocksNoChild` in internal/node.
+**Test.** `TestWitnessedPowerLossBlocksNoChild` in internal/server/node. If the failed voter has never met the node, the child [waits for another reason](unmarked-move-confirms-old-directory.md).

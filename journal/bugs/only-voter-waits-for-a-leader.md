@@ -13,4 +13,4 @@ That first fix missed the joint configuration one step earlier, which seed 96565
 
 **Cost.** None. A rollback of a range's only voter was never detectable by floors.
 
-**Test.** `TestOnlyVoterDoesNotWaitForAnotherLeader` and `TestOnlyIncomingVoterTakesTheFloorOfTheOutgoingOne` in internal/multiraft. The seed passes with the fix at that commit.
+**Test.** `TestOnlyVoterDoesNotWaitForAnotherLeader` and `TestOnlyIncomingVoterTakesTheFloorOfTheOutgoingOne` in internal/replication/multiraft. The seed passes with the fix at that commit.

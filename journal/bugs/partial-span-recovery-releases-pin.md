@@ -10,4 +10,4 @@ Found by a model-run check of the fixes to recovery.
 
 **Cost.** One more field in the system state. An urgent part can be recovered first only after `recover abort`.
 
-**Tests.** `TestRecoveryOfAnotherSpanKeepsThePointOfAnInterruptedOne` in `internal/recovery`. `TestDelayedLoadDoesNotFollowRecoveryOfAnotherSpan` used the exception, and now inherits its span from an interrupted abort.
+**Tests.** `TestRecoveryOfAnotherSpanKeepsThePointOfAnInterruptedOne` in `internal/operations/recovery`. `TestDelayedLoadDoesNotFollowRecoveryOfAnotherSpan` used the exception, and now inherits its span from an interrupted abort.

@@ -12,4 +12,4 @@
 
 **Cost.** Two more reads of the owner record, and up to 2 s with several survivors.
 
-**Test.** `TestPausedRangeRecoveryRechecksOwnershipToken` in internal/recovery.
+**Test.** `TestPausedRangeRecoveryRechecksOwnershipToken` in internal/operations/recovery.

@@ -17,4 +17,4 @@ The nodes check this before they propose, so no log entry changes. Nodes of `911
 
 **Left to [a later fix](recovery-fails-after-range-leaves-survivors.md).** If a healthy range leaves all survivors after the pin, the command still fails with `more ranges lack a majority than were reported`.
 
-**Tests.** `TestPausedRangeRecoveryDoesNotFollowItsRepetition` and `TestPausedRangeRecoveryRemovesNoNodeThatHasReturned` in internal/recovery.
+**Tests.** `TestPausedRangeRecoveryDoesNotFollowItsRepetition` and `TestPausedRangeRecoveryRemovesNoNodeThatHasReturned` in internal/operations/recovery.

@@ -12,4 +12,4 @@
 
 **Open.** A split that has passed its check depends only on the range's epoch. It still takes effect if that is unchanged, as after `restore --abort`. It changes no value. A fix needs a condition in the split's log entry, such as `RecoveryCount`, and a fence of all ranges at the end.
 
-**Tests.** `TestCheckedChangeDoesNotFollowCompletedRestore`, `TestPausedRestoreAddsNoBoundaryAfterItsRepetition` and `TestKnownIssueCheckedSplitFollowsAbortedRestore` in internal/recovery.
+**Tests.** `TestCheckedChangeDoesNotFollowCompletedRestore`, `TestPausedRestoreAddsNoBoundaryAfterItsRepetition` and `TestKnownIssueCheckedSplitFollowsAbortedRestore` in internal/operations/recovery.

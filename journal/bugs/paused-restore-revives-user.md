@@ -14,4 +14,4 @@ Any command that follows the end of the restore supersedes a ticket that has pas
 **Left to [a later fix](paused-restore-follows-completion.md).** A paused command may still split ranges at its source's boundaries, which changes no value.
 If it was paused between a check and its request, that one change can follow another run's completion, but no later change of users, settings or rules.
 
-**Test.** `TestPausedCommandRevivesNoUserAndNoSetting` in internal/recovery.
+**Test.** `TestPausedCommandRevivesNoUserAndNoSetting` in internal/operations/recovery.

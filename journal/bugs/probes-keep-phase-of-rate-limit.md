@@ -10,4 +10,4 @@
 
 **Cost.** None on average. The end of an outage can be noticed 100 ms later.
 
-**Test.** `TestProbesDoNotKeepThePhaseOfARateLimit` in internal/objstore.
+**Test.** `TestProbesDoNotKeepThePhaseOfARateLimit` in internal/platform/objstore.

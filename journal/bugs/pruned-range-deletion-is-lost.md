@@ -1,4 +1,4 @@
-# A recovery point had no record of a range deletion that no table needed (partly open)
+# A recovery point had no record of a range deletion that no table needed
 
 **Found by** the tests of an [earlier fix](stale-survivor-revives-deleted-span.md). It also showed on real processes.
 
@@ -16,7 +16,7 @@ A cycle runs only while the bucket answers, so an outage is not affected, and no
 **Cost.** One upload per cycle for such a range, and up to 7.5 s for each 64 of them if uploads are slow.
 A survivor that missed this upload is older than the point, so `recover range` stops at a damaged table of the point instead of rebuilding it from that survivor.
 
-**Open.** If the upload fails or takes longer, the point is stored without it. Not answering would keep the previous point, which lacks the deletion as well as newer uploads, and a range with slow uploads might then never answer.
+**[Fixed later](failed-upload-omits-range-deletion.md).** If the upload fails or takes longer, the point is stored without it. Not answering would keep the previous point, which lacks the deletion as well as newer uploads, and a range with slow uploads might then never answer.
 
-**Tests.** `TestPrunedRangeDeletionHidesWritesOfStaleSurvivor` and `TestKnownIssueFailedUploadOmitsRangeDeletion` in internal/recovery.
+**Tests.** `TestPrunedRangeDeletionHidesWritesOfStaleSurvivor` and `TestRecoveryStopsAtDeletionThatWasNotUploaded` in internal/operations/recovery.
 The tests of the point's deletion numbers now make the cycle's upload fail, since they would otherwise pass without the code that they cover.

@@ -10,4 +10,4 @@
 
 **Cost.** While its uploads fail, a range can gain one purge per cycle, and each cycle waits 2 minutes for it. A slow upload adds one log entry per cycle.
 
-**Test.** `TestPurgeLastsUntilItsRangeIsUploaded` and `TestPurgeEndsDespiteSlowUploads` in internal/recovery.
+**Test.** `TestPurgeLastsUntilItsRangeIsUploaded` and `TestPurgeEndsDespiteSlowUploads` in internal/operations/recovery.

@@ -14,4 +14,4 @@
 **Cost.** One field in the entry. If many keys share a prefix of more than 64 bytes, a deletion among them makes the collector rewrite older objects that hold any removed key with that prefix.
 Lists that `f6a8410` stored keep their bounds until the collector ends them.
 
-**Test.** `TestPurgeHasShortBoundsThatContainTheDeletion` in internal/rangestate.
+**Test.** `TestPurgeHasShortBoundsThatContainTheDeletion` in internal/replication/rangestate.

@@ -14,4 +14,4 @@ A minimum of one byte per part would change how logged splits are applied.
 
 **Cost.** Six bytes per cold reference. Tables from before the upgrade have neither field; `range compact` rewrites them.
 
-**Test.** `TestErasedBytesLeaveBucketWhateverTheObjectsHistory` in internal/gc.
+**Test.** `TestErasedBytesLeaveBucketWhateverTheObjectsHistory` in internal/tiering/gc.

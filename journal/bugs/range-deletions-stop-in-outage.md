@@ -14,4 +14,4 @@
 **What a fix needs.** Maps on disk, or range tombstones in hot tables. Either changes the replicated state, and every reader of it: gets, scans, compaction, snapshots, `verify`, backups and recovery.
 That is possible, but was not built. A mistake in any reader would revive deleted keys, whereas the refusal is retryable and has no effect.
 
-**Test.** `TestKnownIssueRangeDeletionsStopInABucketOutage` in internal/node.
+**Test.** `TestKnownIssueRangeDeletionsStopInABucketOutage` in internal/server/node.

@@ -8,4 +8,4 @@
 
 **Fix.** Every incoming voter must be live too.
 
-**Test.** `TestDeadIncomingVoterMakesRangeUnderReplicated` in internal/admin. The case was not reproduced on real processes.
+**Test.** `TestDeadIncomingVoterMakesRangeUnderReplicated` in internal/operations/admin. The case was not reproduced on real processes.

@@ -13,4 +13,4 @@ The rule for floors is unchanged, and the wait is equivalent to a slow network, 
 
 **Cost.** While another voter is absent, a rebooted node of five takes part up to 2 s later, in all its ranges. A fourth answer that is later than that still costs one election.
 
-**Test.** `TestRebootedVoterOfFiveCausesNoElection` in internal/node.
+**Test.** `TestRebootedVoterOfFiveCausesNoElection` in internal/server/node.

@@ -11,4 +11,4 @@ That leaves room for gaps of up to 524,288. Two blocks of 64 IDs after a rollbac
 
 **Cost.** Range IDs have 13 digits after such a rebuild.
 
-**Test.** `TestRebuildSkipsTheRangeIDsOfALongOutage` in internal/control.
+**Test.** `TestRebuildSkipsTheRangeIDsOfALongOutage` in internal/cluster/control.

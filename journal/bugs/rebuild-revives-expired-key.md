@@ -16,4 +16,4 @@ The edit is refused at apply if an expiry has hidden a generation that it may ha
 
 **Cost.** New fields in references and in `CommitCompaction`.
 
-**Tests.** `TestRebuildAfterMergeRevivesNoExpiredKey` in internal/retention, and `TestRebuildIsRefusedAfterExpiryOfItsGenerations` in internal/rangestate.
+**Tests.** `TestRebuildAfterMergeRevivesNoExpiredKey` in internal/tiering/retention, and `TestRebuildIsRefusedAfterExpiryOfItsGenerations` in internal/replication/rangestate.

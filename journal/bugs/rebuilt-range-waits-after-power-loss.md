@@ -9,4 +9,4 @@
 **Rejected,** by reading and without a trial: ignoring the removed nodes. The remaining peers have no log of those ranges, and their records lag the voter's writes.
 They would confirm a copy from just before an acknowledged write, so the fix would add a way to lose data. A single node waits for the same reason.
 
-**Test.** `TestKnownIssueRebuiltRangeWaitsAfterPowerLoss` in internal/recovery.
+**Test.** `TestKnownIssueRebuiltRangeWaitsAfterPowerLoss` in internal/operations/recovery.

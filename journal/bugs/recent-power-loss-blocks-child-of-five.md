@@ -19,4 +19,4 @@ A restart would need the order of the answers on disk, which is a change of form
 
 **Cost.** With five replicas, up to one more call to each voter after a power loss, and two after a restart before the survey. The answers stay in memory until then.
 
-**Test.** `TestRecentPowerLossBlocksNoChildOfFiveVoters` in internal/node. The further calls change the seed's schedule, so its success proves nothing.
+**Test.** `TestRecentPowerLossBlocksNoChildOfFiveVoters` in internal/server/node. The further calls change the seed's schedule, so its success proves nothing.

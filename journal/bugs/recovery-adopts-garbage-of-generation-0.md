@@ -15,4 +15,4 @@ If the chosen manifest still names such an object, because of a damaged point or
 
 **Cost.** In those two cases the command copies whole objects, also those that an older point keeps.
 
-**Tests.** `TestRecoveredRangeNamesNoReleasedObjectOfSpanRecovery` and `TestRecoveredRangeNamesNoReleasedObjectInsteadOfDamagedOne` in internal/recovery. `TestSpanRecoveryAfterThePointSurvivesTwoRangeRecoveries` checks that a later survivor still counts as later.
+**Tests.** `TestRecoveredRangeNamesNoReleasedObjectOfSpanRecovery` and `TestRecoveredRangeNamesNoReleasedObjectInsteadOfDamagedOne` in internal/operations/recovery. `TestSpanRecoveryAfterThePointSurvivesTwoRangeRecoveries` checks that a later survivor still counts as later.

@@ -10,4 +10,4 @@
 
 **Left to [a later fix](recovery-adopts-garbage-of-generation-0.md).** Tables of generation 0 prove nothing, since `recover span` adds those with any epoch. With a damaged table in the point, an older survivor's own objects are still used if they exist, since the alternative is that table.
 
-**Test.** `TestRecoveredRangeNamesNoObjectThatAwaitsDeletion` in internal/recovery.
+**Test.** `TestRecoveredRangeNamesNoObjectThatAwaitsDeletion` in internal/operations/recovery.

@@ -12,4 +12,4 @@ Found by a model-run check of the fixes to recovery.
 
 **Cost.** A field in the range state, the entry and the point. It is never pruned, and grows by at most two spans per range for each `recover span` or `recover cluster`. Entries of cluster version 2 keep the old rule.
 
-**Test.** `TestLaterDeletionDoesNotPassForAnUncommittedSpanRecovery` in `internal/recovery`.
+**Test.** `TestLaterDeletionDoesNotPassForAnUncommittedSpanRecovery` in `internal/operations/recovery`.

@@ -12,4 +12,4 @@ Found by a model-run check of the operator's tools.
 
 **Cost.** None.
 
-**Test.** `TestSurvivorWithTheSameLogReplacesADamagedOne` in `internal/recovery`.
+**Test.** `TestSurvivorWithTheSameLogReplacesADamagedOne` in `internal/operations/recovery`.

@@ -10,4 +10,4 @@
 
 **Search.** The other reads without `Verify` check their bytes afterwards: compaction inputs, object directories in the collector, witness objects, the owner record, and the chunks of a backup. `verify` reads one byte and ignores it.
 
-**Tests.** `TestRecoveryCopiesNoCorruptResponse` and `TestRecoveryCopiesObjectWithDamagedDirectory` in internal/recovery.
+**Tests.** `TestRecoveryCopiesNoCorruptResponse` and `TestRecoveryCopiesObjectWithDamagedDirectory` in internal/operations/recovery.

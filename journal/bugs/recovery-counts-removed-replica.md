@@ -12,4 +12,4 @@ Found by a model-run check of recovery.
 
 **Cost.** Each node's list includes its tombstones, about 10 bytes each.
 
-**Test.** `TestRemovedReplicaDoesNotCountTowardsAMajority` in `internal/recovery`.
+**Test.** `TestRemovedReplicaDoesNotCountTowardsAMajority` in `internal/operations/recovery`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestRootMayCallEachMethodOfTheCommands` in internal/recovery.
+**Test.** `TestRootMayCallEachMethodOfTheCommands` in internal/operations/recovery.

@@ -14,4 +14,4 @@ Installing several ranges in one checkpoint would need a second path through the
 
 **Cost.** One more round of creations for each such dependency.
 
-**Test.** `TestSourceOfSeparateSpansIsDestroyedLast` in `internal/recovery`, which also crashes all survivors as soon as the source is gone.
+**Test.** `TestSourceOfSeparateSpansIsDestroyedLast` in `internal/operations/recovery`, which also crashes all survivors as soon as the source is gone.

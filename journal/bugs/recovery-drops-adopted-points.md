@@ -14,4 +14,4 @@ If no survivor knows of the recovery at all, although the source's fence names t
 
 **Cost.** Without the system range, one read of an owner record for each cluster in the bucket.
 
-**Tests.** `TestRebuiltSystemRangeKeepsAdoptedPoints`, `TestClusterRecoveryContinuesAtItsPointAfterALostMajority` and `TestSurvivorThatMissedTheAdoptionIsRefused` in `internal/recovery`.
+**Tests.** `TestRebuiltSystemRangeKeepsAdoptedPoints`, `TestClusterRecoveryContinuesAtItsPointAfterALostMajority` and `TestSurvivorThatMissedTheAdoptionIsRefused` in `internal/operations/recovery`.

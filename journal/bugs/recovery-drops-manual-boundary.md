@@ -8,4 +8,4 @@
 
 **Fix.** The boundary is manual if the point or the source replica says so.
 
-**Test.** `TestRecoveredRangeKeepsManualBoundaryOfItsSurvivor` in internal/recovery.
+**Test.** `TestRecoveredRangeKeepsManualBoundaryOfItsSurvivor` in internal/operations/recovery.

@@ -18,4 +18,4 @@ hot copies revived keys that had expired before the point; and after a merge, a 
 
 **Cost.** A point's extent also holds the pending generations. Older points lack them, and keep the minimum.
 
-**Tests.** `internal/recovery/log_tail_test.go`. The simulator deleted all retention rules before its recoveries; it now keeps them, and finds a planted drop of the expiry within 25 seeds.
+**Tests.** `internal/operations/recovery/log_tail_test.go`. The simulator deleted all retention rules before its recoveries; it now keeps them, and finds a planted drop of the expiry within 25 seeds.

@@ -12,4 +12,4 @@ Found by a model-run chain of random runbooks on five nodes, which checked the o
 
 **Cost.** None.
 
-**Test.** `TestHealthyRangeMayMoveToReplacementsDuringARecovery` in `internal/recovery`.
+**Test.** `TestHealthyRangeMayMoveToReplacementsDuringARecovery` in `internal/operations/recovery`.

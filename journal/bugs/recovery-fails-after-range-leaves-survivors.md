@@ -10,4 +10,4 @@
 
 **Cost.** A real second loss is reported 10 s later.
 
-**Tests.** `TestHealthyRangeMayLeaveAllSurvivorsDuringARecovery` in internal/recovery. `TestRangeThatLosesItsMajorityDuringARecoveryIsNotReplaced` checks the refusal.
+**Tests.** `TestHealthyRangeMayLeaveAllSurvivorsDuringARecovery` in internal/operations/recovery. `TestRangeThatLosesItsMajorityDuringARecoveryIsNotReplaced` checks the refusal.

@@ -15,4 +15,4 @@ The fence follows the step after which a recovery cannot be aborted, so such a c
 
 **Cost.** One read of an owner record for each cluster with points in the bucket.
 
-**Test.** `TestUnfinishedSuccessorIsRefusedAsASource` in `internal/recovery`.
+**Test.** `TestUnfinishedSuccessorIsRefusedAsASource` in `internal/operations/recovery`.

@@ -12,6 +12,6 @@
 
 **Cost.** One listing for each observation. A lost node that restarts with the bucket fails the command even without a majority, so one that keeps restarting must be stopped.
 
-**Open.** Nodes that resume from a pause store no claim, and can serve before their next renewal. A later model-run check showed the same on real processes for nodes that restart before the command, and reconnect to each other 2 s before its wait ends. Nodes that start between the last check and the fence are not seen either. A claim before each lease would close only the first window. Closing both needs a revocable fence that precedes the check and that every lease reads. The present fence retires the nodes that read it, so a refusal after it would save nothing. That change of the protocol was not attempted.
+**The remaining windows** were closed [later](majority-returns-before-fence.md).
 
-**Tests.** `TestPausedRangeRecoverySeesRestartBeforeFirstRenewal` and `TestKnownIssueMajorityReturnsBeforeFence` in internal/recovery.
+**Test.** `TestPausedRangeRecoverySeesRestartBeforeFirstRenewal` in internal/operations/recovery.

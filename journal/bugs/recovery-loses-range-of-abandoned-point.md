@@ -14,4 +14,4 @@ Found by a model-run check of the record of abandoned points.
 
 **Cost.** A manual step in that state, and a few bucket reads when a span has neither a replica nor a point.
 
-**Tests.** `TestRangeRecoveryRefusesToLoseKeysOfAnAbandonedPoint`, `TestRangeRecoveryRefusesUntilIgnoredSummariesAreDeleted` and `TestClusterRecoveryUsesThePointThatRangeRecoveryRefuses` in `internal/recovery`.
+**Tests.** `TestRangeRecoveryRefusesToLoseKeysOfAnAbandonedPoint`, `TestRangeRecoveryRefusesUntilIgnoredSummariesAreDeleted` and `TestClusterRecoveryUsesThePointThatRangeRecoveryRefuses` in `internal/operations/recovery`.

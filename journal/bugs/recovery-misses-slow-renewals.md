@@ -14,4 +14,4 @@ A test at 7 s was therefore a wrong guess: such a majority is in a bucket outage
 
 **Cost.** Without the system range, the first command takes 53 s longer. The wait does not count towards `--timeout`.
 
-**Tests.** `TestLeaderOnASlowBucketIsNotRemoved` and `TestDryRunCountsTowardsTheTokenCheck` in `internal/recovery`.
+**Tests.** `TestLeaderOnASlowBucketIsNotRemoved` and `TestDryRunCountsTowardsTheTokenCheck` in `internal/operations/recovery`.

@@ -12,4 +12,4 @@ A `recover span` of other keys released the pin too. It is now refused, unless i
 
 **Cost.** One more field in the system state. Spans must be recovered one at a time; before, a second command made the first one fail.
 
-**Tests.** `TestRangeRecoveryKeepsThePointOfAnInterruptedSpanRecovery` and `TestRecoveryOfAnotherSpanKeepsThePointOfAnInterruptedOne` in `internal/recovery`.
+**Tests.** `TestRangeRecoveryKeepsThePointOfAnInterruptedSpanRecovery` and `TestRecoveryOfAnotherSpanKeepsThePointOfAnInterruptedOne` in `internal/operations/recovery`.

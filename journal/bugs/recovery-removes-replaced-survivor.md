@@ -11,4 +11,4 @@ A node now always tells a client its own address, since no list of members has t
 
 **Cost.** None.
 
-**Test.** `TestReplacedNodeWhoseDiskHasReturnedIsUsed` in `internal/recovery`.
+**Test.** `TestReplacedNodeWhoseDiskHasReturnedIsUsed` in `internal/operations/recovery`.

@@ -16,4 +16,4 @@ Both sides compare cluster versions: the command builds the new system state, an
 
 **Cost.** 5 s more if the point names a silent member that no survivor knows. `NodeDescription` has the node's ID.
 
-**Tests.** `TestMemberThatAStaleSurvivorDoesNotKnowIsUsed`, `TestNodeThatReturnsDuringTheTokenCheckIsUsed` and `TestCommandOfAnotherClusterVersionIsRefused` in `internal/recovery`.
+**Tests.** `TestMemberThatAStaleSurvivorDoesNotKnowIsUsed`, `TestNodeThatReturnsDuringTheTokenCheckIsUsed` and `TestCommandOfAnotherClusterVersionIsRefused` in `internal/operations/recovery`.

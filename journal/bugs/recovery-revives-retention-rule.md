@@ -13,4 +13,4 @@ No survivor can know whether its rules are current, so the pause has no conditio
 
 **Not covered.** A return to snapshots of all disks also brings back old rules. The nodes cannot tell it from a restart, so the runbook only says so.
 
-**Test.** `TestRebuiltSystemRangePausesRetention` in `internal/recovery`.
+**Test.** `TestRebuiltSystemRangePausesRetention` in `internal/operations/recovery`.

@@ -8,4 +8,4 @@
 
 **Fix.** Between replicas of one range that are at most one split or merge apart, the log decides. Doing so at any distance was rejected: after a split and a merge, the applied replica has the writes of the temporary right half, which are in no entry of the log. The entry of a second change carries the commit index of the first.
 
-**Test.** `TestSourceHasTheLongestLogAcrossOneSplitOrMerge` in internal/recovery.
+**Test.** `TestSourceHasTheLongestLogAcrossOneSplitOrMerge` in internal/operations/recovery.

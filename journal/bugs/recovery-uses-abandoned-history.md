@@ -11,4 +11,4 @@ The newest point is also ignored while the owner record and its backup are absen
 
 **Wrong guess.** A first fix compared the ownership tokens of the two histories. That missed several cases, and has been removed.
 
-**Test.** `TestPointOfAnAbandonedHistoryIsIgnored` in `internal/recovery`.
+**Test.** `TestPointOfAnAbandonedHistoryIsIgnored` in `internal/operations/recovery`.

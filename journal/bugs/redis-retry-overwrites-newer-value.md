@@ -1,6 +1,6 @@
 # A Redis library's retry can overwrite a newer value
 
-Found by a model-run audit of the promises. One of its two orders is fixed; the other is open.
+Found by a model-run audit of the promises. One of its two orders is fixed; the other is a limit of the fault model.
 
 **Symptom.** The original runs last: a client timed out at a paused node, resent its `SET` to another and wrote a newer value. The resumed node then ran the original, in 3 of 3 runs. The resent command runs last: the reply was lost, and another client had written in between.
 
@@ -14,4 +14,4 @@ Found by a model-run audit of the promises. One of its two orders is fixed; the 
 
 **Cost.** One system call for a connection's writes, at most every 10 ms; only on Linux. With TLS, a client that closes only its output gets errors for writes that have had no reply for 500 ms.
 
-**Tests.** `TestWriteEndsWhenItsClientTimesOut`, `TestTimeoutIsDetectedBeforeInputIsRead`, `TestWriteIsRetriedIfInputEndsWithIt`; `TestKnownIssueClientRetryOverwritesNewerValue` is expected to fail.
+**Tests.** `TestWriteEndsWhenItsClientTimesOut`, `TestTimeoutIsDetectedBeforeInputIsRead`, `TestWriteIsRetriedIfInputEndsWithIt`, `TestFaultModelLimitClientRetryOverwritesNewerValue`.

@@ -1,4 +1,4 @@
-# A removed system majority serves while it lacks the bucket (open)
+# A removed system majority serves while it lacks the bucket (a limit of the fault model)
 
 Found by a model-run check of the known bugs.
 
@@ -13,8 +13,9 @@ Node 3 cannot refuse the recovery either. It sees the same as in execution C, wh
 **A 403 is the same.** In A the credentials have expired, which the runbook treats as an outage, and in B only those of nodes 1 and 2 have. The answers are equal, and hold nothing that a recovery could have written.
 
 **Considered.** A limit on the time without the bucket, which the recovery would wait out, refuses writes below the disk limit. Leases from all nodes make one crash stop the cluster in an outage.
-A generation number in clients protects only those that have reached the survivor.
+
+**What is built.** The handshake names the removed nodes and the number of rebuilds. A router that has reached a survivor closes its connections to replaced nodes and refuses new ones, at no cost for a request. Other clients stay unprotected.
 
 **What was fixed.** These answers now show the fence: [slow ones](slow-bucket-hides-fence.md), [corrupt bodies, and listings while GETs fail](fence-read-late-after-outage.md) [or hang](fences-listed-after-silent-get.md).
 
-**Test.** `TestKnownIssueRemovedMajorityServesWithoutBucket` is expected to fail.
+**Test.** `TestFaultModelLimitRemovedMajorityServesWithoutBucket`.

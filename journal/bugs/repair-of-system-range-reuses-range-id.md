@@ -7,10 +7,10 @@ The next split got the lost ID in 8 of 8 seeds. Once the witness returned, a get
 
 **Cause.** Neither allocation had a gap: no node was down at the first, and no member of the system range at the second.
 
-**Fix.** An allocation skips the gap while any node that is not decommissioned is suspected or sends no reports. In 24 seeds, no ID was reused and no get was wrong. In 19 of them the keys were unavailable, which is the known issue `LostSplitStopsRightHalf`.
+**Fix.** An allocation skips the gap while any node that is not decommissioned is suspected or sends no reports. In 24 seeds, no ID was reused and no get was wrong. In 19 of them the keys were unavailable, which the group ID and the export of the lost child have since fixed.
 
 **Still open.** A new system leader notices a down node that shares no range with it only after the down timeout. An allocation after the witness's return has no gap either, if the restored node has not retired.
 
 **Cost.** Range IDs have gaps after the outage of any node.
 
-**Test.** `TestLostRangeIDIsNotReusedAfterRepairOfSystemRange` in internal/node.
+**Test.** `TestLostRangeIDIsNotReusedAfterRepairOfSystemRange` in internal/server/node.

@@ -14,4 +14,4 @@ A, B and D then have the same disks as in a harmless execution. This is [the pai
 
 **Considered.** Confirming A if its own disk has applied the joint configuration. E's pre-vote can precede that, and its vote request and the response carry no commit index, so step 2 remains possible.
 
-**Test.** `TestKnownIssueRepairWaitsAfterPowerLoss` in internal/node.
+**Test.** `TestKnownIssueRepairWaitsAfterPowerLoss` in internal/server/node.

@@ -8,8 +8,16 @@
 
 **Fix.** Before it is removed, a replica without a leader asks its range's leader for the first entries of the recent terms. If they conflict, it exports its hot keys first, and stays until that has succeeded.
 
-**Not covered.** The replica does not wait for a leader that fails to answer within 2 s, since the range may need this node for a new member. It also proves nothing if another range now owns its first key.
+The first fix removed the replica anyway if no leader answered within 2 s, or if another range owned its first key. Now:
 
-**Cost.** One call for each replica that has missed its removal.
+| The comparison finds | The replica |
+|---|---|
+| No answer | Stays, and asks again |
+| No answer, while it blocks a later member of its range or a snapshot | Is exported and removed, since a range may need that replica to elect a leader |
+| Another range | Is treated as [merged away](merged-range-is-not-exported.md) |
 
-**Test.** `TestWitnessSavesLostWritesOfReplicaThatRepairHasReplaced` in internal/node.
+An export after every timeout was rejected: each failover during a node's return would leave copies of hot data that only an operator deletes.
+
+**Cost.** One call for each replica that has missed its removal, repeated while its range has no leader.
+
+**Tests.** `TestWitnessSavesLostWritesOfReplicaThatRepairHasReplaced` and `TestReplacedWitness...` in internal/server/node.

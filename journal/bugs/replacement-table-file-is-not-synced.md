@@ -14,4 +14,4 @@
 
 **Cost.** Two syncs for each adopted file.
 
-**Test.** `TestReplacementIsSyncedBeforeLinkIsReplaced` in internal/engine.
+**Test.** `TestReplacementIsSyncedBeforeLinkIsReplaced` in internal/storage/engine.

@@ -15,4 +15,4 @@
 
 **Cost.** Four more bytes for each generation that a rebuilt range stores.
 
-**Test.** `TestReplicaFromBeforeARebuildDoesNotOverwriteThePoint` in internal/recovery.
+**Test.** `TestReplicaFromBeforeARebuildDoesNotOverwriteThePoint` in internal/operations/recovery.

@@ -15,4 +15,4 @@ The node then refuses writes until it has created them again. It syncs their dir
 
 **Cost.** A new directory, `BALLAST-INODES`, and 64 inodes.
 
-**Tests.** `TestRestartNeedsNoFreeInode` in internal/node and `TestCreateTakesReservedInode` in internal/ballast.
+**Tests.** `TestRestartNeedsNoFreeInode` in internal/server/node and `TestCreateTakesReservedInode` in internal/storage/ballast.

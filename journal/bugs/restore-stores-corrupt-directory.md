@@ -12,4 +12,4 @@
 
 **Cost.** An object with such damage, or with unreferenced tables and no directory, is read twice.
 
-**Test.** `TestRestoreStoresNoCorruptDirectory` in internal/backup.
+**Test.** `TestRestoreStoresNoCorruptDirectory` in internal/operations/backup.

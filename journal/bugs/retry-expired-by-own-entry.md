@@ -12,4 +12,4 @@
 
 **Cost.** One comparison for each write.
 
-**Test.** `TestRetryIsNotExpiredByItsOwnEntry` in internal/replica.
+**Test.** `TestRetryIsNotExpiredByItsOwnEntry` in internal/replication/replica.

@@ -19,4 +19,4 @@ The starts of the last eight terms are kept, so a witness that needs a snapshot 
 
 **Cost.** One comparison for an append at or below the commit index. A flag in rejections, up to eight positions in each checkpoint and snapshot, and a directory that only an operator deletes.
 
-**Tests.** `TestReturningWitnessSavesLostWritesAndRejoinsRange`, `TestSnapshotExposesLostWritesOfWitness` and `TestKnownIssueRecentRollbackIsUnreported` in internal/node.
+**Tests.** `TestReturningWitnessSavesLostWritesAndRejoinsRange`, `TestSnapshotExposesLostWritesOfWitness` and `TestFaultModelLimitRecentRollbackIsUnreported` in internal/server/node.

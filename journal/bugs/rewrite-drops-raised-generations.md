@@ -12,4 +12,4 @@ Found by a model-run check of tiering, which saw it once after an upgrade. It ne
 
 **Cost.** One span in `RaisedGenerations` for such a table.
 
-**Tests.** `TestRewrittenHalfOfJoinedTableIsRebuilt` in internal/retention, and `TestRewriteOfClippedReferenceKeepsRaisedGenerations` in internal/manifest.
+**Tests.** `TestRewrittenHalfOfJoinedTableIsRebuilt` in internal/tiering/retention, and `TestRewriteOfClippedReferenceKeepsRaisedGenerations` in internal/storage/manifest.

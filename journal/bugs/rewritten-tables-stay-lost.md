@@ -14,4 +14,4 @@ Lost bytes need their checksums even in the original inode, since a copy in prog
 
 **Cost.** While a lost table is referenced, each check opens both names of its file, and reads at most the tables up to that one.
 
-**Tests.** `TestRangesServeAfterTruncatedTablesAreRewritten` in internal/node; `TestLostTablesAreIntactAfterRewrite` and `TestLostTablesStayLostAfterExtensionWithZeros` in internal/engine.
+**Tests.** `TestRangesServeAfterTruncatedTablesAreRewritten` in internal/server/node; `TestLostTablesAreIntactAfterRewrite` and `TestLostTablesStayLostAfterExtensionWithZeros` in internal/storage/engine.

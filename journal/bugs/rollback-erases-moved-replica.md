@@ -20,4 +20,4 @@ A first version dropped the new floor in a later boot that followed a clean shut
 
 **Follow-ups.** [A voter that learns of the move after its answer](voter-learns-of-move-after-answer.md), and [the end of this state](old-power-loss-blocks-child.md).
 
-**Test.** `TestRollbackOfMoveOntoNodeLosesNoWrite` in internal/node.
+**Test.** `TestRollbackOfMoveOntoNodeLosesNoWrite` in internal/server/node.

@@ -16,4 +16,4 @@ The apply then met a right replica that was not frozen, which it treated as impo
 
 **Cost.** None.
 
-**Test.** `TestRollbackOfFreezeRetiresNode` in internal/node.
+**Test.** `TestRollbackOfFreezeRetiresNode` in internal/server/node.

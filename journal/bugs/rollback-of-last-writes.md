@@ -35,4 +35,4 @@ Without further witnesses, the node cannot tell that case from a rollback. The c
 
 **Not covered here.** [Two disks of five](rollback-of-two-of-five-disks.md) that are restored together.
 
-**Tests.** `TestFloorCoversEveryMajorityOfNewestMembers` in internal/multiraft; `TestRollbackWithinPeersRecordLosesNoWrite`, `TestDamagedReplicaWithLongestLogBlocksNoElection` and `TestOperatorEndsWaitForAbsentVotersLog` in internal/node.
+**Tests.** `TestFloorCoversEveryMajorityOfNewestMembers` in internal/replication/multiraft; `TestRollbackWithinPeersRecordLosesNoWrite`, `TestDamagedReplicaWithLongestLogBlocksNoElection` and `TestOperatorEndsWaitForAbsentVotersLog` in internal/server/node.

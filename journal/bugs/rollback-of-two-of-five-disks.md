@@ -19,4 +19,4 @@ Passing a witness's own floor on: an unknown position would spread to nodes that
 **Cost.** If two or more of four returning voters lost power, the range waits for the fifth or for `node confirm-disk`. After a power loss of all five, it can wait for a longest log that answered and failed again.
 When two voters of a working range reboot together, it can hold one more election. One field in the answer; no stored format changes.
 
-**Tests.** `TestRollbackOfTwoOfFiveDisksLosesNoWrite` and `TestFourOfFiveServeAfterOnePowerLossOrConfirmation` in internal/node; `TestFloorOfFiveReplicasAllowsForSecondRollback` in internal/multiraft.
+**Tests.** `TestRollbackOfTwoOfFiveDisksLosesNoWrite` and `TestFourOfFiveServeAfterOnePowerLossOrConfirmation` in internal/server/node; `TestFloorOfFiveReplicasAllowsForSecondRollback` in internal/replication/multiraft.

@@ -19,4 +19,4 @@ A witness that saved no later position [uses its log](returning-witness-stops-ra
 
 **Cost.** One more checkpoint write after such a confirmation.
 
-**Tests.** `TestReturningWitnessReportsDiskThatServedAfterRollback` and `TestKnownIssueRollbackWithoutWitness` in internal/node.
+**Tests.** `TestReturningWitnessReportsDiskThatServedAfterRollback` and `TestFaultModelLimitRollbackWithoutWitness` in internal/server/node.

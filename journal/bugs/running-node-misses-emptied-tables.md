@@ -23,5 +23,5 @@ A start cannot tell which of two separate files of equal size is the original, a
 
 **Cost.** Two `stat` calls for each table file every 2 s, in place of two directory listings, and one for each 256 KiB written.
 
-**Tests.** internal/engine/restoration_test.go; `TestTruncatedTablesOfRunningNodeAreRepaired`, `TestCleanerDuringFlushStopsNoNode` and `TestRunningNodesSurviveLogCleaner` in internal/node.
+**Tests.** internal/storage/engine/restoration_test.go; `TestTruncatedTablesOfRunningNodeAreRepaired`, `TestCleanerDuringFlushStopsNoNode` and `TestRunningNodesSurviveLogCleaner` in internal/server/node.
 The cases of the last that remove the links too fail without `copyFile`, or without the check at shutdown.

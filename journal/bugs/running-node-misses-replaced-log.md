@@ -16,4 +16,4 @@ At a start, a link replaces a separate file if it has all of that file's written
 
 **Cost.** One `fstat` for each group, and three `stat` calls for each segment every 2 s. The first start after a copy that separated the links reads both files of each segment.
 
-**Tests.** internal/wal/changed_files_test.go. `TestRestoredCheckpointsRetireNode` now removes the links, since a start otherwise recovers the current checkpoints from them.
+**Tests.** internal/storage/wal/changed_files_test.go. `TestRestoredCheckpointsRetireNode` now removes the links, since a start otherwise recovers the current checkpoints from them.

@@ -14,4 +14,4 @@ The gRPC handler ends a page with entries after half of the call's time. At its 
 
 **Cost.** A gRPC page can be empty although more entries follow.
 
-**Tests.** `TestColdScanPassesManyDeletedPrefixes` in internal/multiraft, and `TestScanReturnsItsProgressWhenARangeIsSlow` in internal/server.
+**Tests.** `TestColdScanPassesManyDeletedPrefixes` in internal/replication/multiraft, and `TestScanReturnsItsProgressWhenARangeIsSlow` in internal/server.

@@ -12,4 +12,4 @@
 
 **Cost.** One checkpoint write at such an exit.
 
-**Test.** `TestUnconfirmedBootKeepsRecordOfCleanShutdown` in internal/node.
+**Test.** `TestUnconfirmedBootKeepsRecordOfCleanShutdown` in internal/server/node.

@@ -14,4 +14,4 @@ A HEAD confirms each summary, and each referenced object, that a listing lacks.
 **Cost.** One HEAD, one PUT and one listing more per cycle, and two new kinds of object. A cluster that has stored no point since its upgrade is still found only by the listing of summaries.
 Garbage that such a server does not list is not collected, but a versioned bucket frees nothing by a deletion anyway.
 
-**Test.** `TestShortListingHidesNoPointAndLosesNoObject` in internal/gc.
+**Test.** `TestShortListingHidesNoPointAndLosesNoObject` in internal/tiering/gc.

@@ -14,4 +14,4 @@ Above that, the bucket counts as down between its answers: leases from answers a
 
 **Cost.** Up to 30 open requests on the system leader while the bucket hangs. On a slow bucket, leases have 4 s instead of 10 s left for a failover.
 
-**Tests.** `TestFenceStopsMajorityWithSlowBucket`; `TestKnownIssueRemovedMajorityServesWithoutBucket` is expected to fail.
+**Tests.** `TestFenceStopsMajorityWithSlowBucket` and `TestFaultModelLimitRemovedMajorityServesWithoutBucket`.

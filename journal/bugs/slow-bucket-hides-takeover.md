@@ -14,4 +14,4 @@ Found by a model-run check of [the takeover](moved-cluster-serves-before-takeove
 
 **Cost.** The first lease comes up to 8 s later if an outage begins between the two requests.
 
-**Tests.** `TestOldDirectoriesOnSlowBucketSeeAnnouncement`; `TestKnownIssueOldDirectoriesServeWithoutBucket` is expected to fail.
+**Tests.** `TestOldDirectoriesOnSlowBucketSeeAnnouncement`; `TestFaultModelLimitOldDirectoriesServeWithoutBucket`.

@@ -20,4 +20,4 @@ It still steps down after it has sent `MessageTimeoutNow`, since new entries wou
 **Cost.** After a stall, a failed vote that needs the same node is repeated up to 12 s later, not 3 s, until that node has made [some fast syncs](passing-stall-counts-as-slow-disk.md). Leader counts stay uneven while disks are slow, and the refusals count as failed placement operations.
 The first campaign is as early as before. No format changes.
 
-**Tests.** In internal/multiraft: `TestFailoverWithSlowSyncsTakesOneTerm`, `TestElectionWaitsForSlowVoterIfFastOneIsSilent`, `TestTransferWaitsForSyncsOfTransferee`, `TestLeaderKeepsTermIfTransfereeNeverGetsWholeLog` and `TestOptionalTransferIsRefusedWithSlowSyncs`.
+**Tests.** In internal/replication/multiraft: `TestFailoverWithSlowSyncsTakesOneTerm`, `TestElectionWaitsForSlowVoterIfFastOneIsSilent`, `TestTransferWaitsForSyncsOfTransferee`, `TestLeaderKeepsTermIfTransfereeNeverGetsWholeLog` and `TestOptionalTransferIsRefusedWithSlowSyncs`.

@@ -14,4 +14,4 @@
 
 That limit and the disks of others were [the next bug](slow-syncs-outlast-election-timer.md).
 
-**Test.** `TestFailoverOfFiveWithSlowSyncs` in internal/node.
+**Test.** `TestFailoverOfFiveWithSlowSyncs` in internal/server/node.

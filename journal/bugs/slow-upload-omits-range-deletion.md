@@ -11,7 +11,7 @@ A longer timeout for the call was rejected: every range without a quorum would d
 
 **Cost.** While uploads are slow or fail, a cycle with recent range deletions takes up to 2 minutes longer, plus a second call for each such range. During an upgrade, an older collector ignores the mark, so those uploads get only 3.75 s.
 
-**Open.** An upload that fails, or takes over 2 minutes, is still `FailedUploadOmitsRangeDeletion`.
+An upload that fails, or takes over 2 minutes, was [fixed later](failed-upload-omits-range-deletion.md).
 
 **Test.** `TestPointAwaitsSlowUploadOfRangeDeletion`, with and without a leader change. Its first version delayed every HEAD by 12 s, at which no witness confirms an upload at all.
 `TestPointUsesFirstResponseOfRangeThatStopsDuringUpload` fails without the use of the first answer.

@@ -14,4 +14,4 @@ A merge itself still aborts after 2 s, which is promised.
 
 **Cost.** Such a repair holds a range's writes for up to two syncs of the slow voter, or for four if that voter is alive but does not answer. No format changes.
 
-**Tests.** In internal/multiraft: `TestRepairCompletesWithSlowVoter`, `TestSplitGetsRangeIDWithSlowSyncs` and `TestAbortedMergeFinishesWithSlowSyncs`.
+**Tests.** In internal/replication/multiraft: `TestRepairCompletesWithSlowVoter`, `TestSplitGetsRangeIDWithSlowSyncs` and `TestAbortedMergeFinishesWithSlowSyncs`.

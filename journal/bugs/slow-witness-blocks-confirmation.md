@@ -10,4 +10,4 @@
 
 **Cost.** A call to a slow witness that then fails ends after up to 8 s.
 
-**Test.** `TestRebootedNodeGetsEvidenceFromSlowWitnesses` in internal/multiraft.
+**Test.** `TestRebootedNodeGetsEvidenceFromSlowWitnesses` in internal/replication/multiraft.

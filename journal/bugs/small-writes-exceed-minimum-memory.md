@@ -1,11 +1,25 @@
-# Small writes exceed the minimum memory limit
+# Small writes exceeded the minimum memory limit
 
-Found by a model-run check of the [write budget](pipelined-writes-exceed-memory.md). It is open, and older than that budget.
+Found by a model-run check of the [write budget](pipelined-writes-exceed-memory.md). It is older than that budget.
 
 **Symptom.** With 36 RESP connections that pipeline values of up to 600 bytes, the peak RSS was 178 to 196 MiB at a limit of 128 MiB, and 145 to 163 MiB on the node without clients. At 256 MiB it was 260 MiB, and up to 321 MiB with TLS and stops.
 
 **Cause.** At 128 MiB, Go's soft limit is 107 MiB, and mapped files add 33 MiB. The anonymous part alone also reached 145 MiB. One sampled heap profile of the clients' node had 98 MiB in use, with no dominant owner: 21 MiB of sized pool buffers, 11 MiB of other byte buffers, 11 MiB of RESP input, 9 MiB of gRPC buffers and 8 MiB of pipeline steps and commands. Another node had 67 MiB.
 
-No fix was tried. A soft limit with room for the mapped files would be below that heap, so several budgets would have to shrink together.
+**Fix.** The soft limit leaves room for the whole executable, so it is 79 MiB. Below 312 MiB, memtables and calls take their shares of 1.5 times what exceeds 104 MiB, the fixed cost of a node.
+Input buffers of 128 KiB have a budget, and that for larger ones falls from 16 MiB to 6 MiB.
 
-**Test.** `TestKnownIssueSmallRedisWritesExceedMinimumMemoryLimit`, which checks the peak RSS with mapped files.
+Peak RSS of the clients' node in MiB, and acknowledged writes, for loads of 12 s. Each is one run, with three clusters on four cores of a busy machine.
+
+| Limit and change | 36 pipelines of 600 bytes | 1,000 connections | 30 `SET`s of 4 MiB |
+|---|---|---|---|
+| 128 MiB, none | 161; 262,000 | 227; 167,000 | 189; 83 |
+| Soft limit, shares, budget for input buffers, padded pool classes | 118; 170,000 | 165; 95,000 | 173; 71 |
+| Also 6 MiB for large input, and compact connections | 114; 174,000 | 151; 115,000 | 129; 79 |
+| 256 MiB, as in the second row | 222; 400,000 | 214; 296,000 | 233; 126 |
+
+The changes within a row were not measured separately.
+
+**Cost.** A third of the throughput of these pipelines at 128 MiB. The soft limit is unchanged from 576 MiB on.
+
+**Test.** `TestSmallRedisWritesStayWithinMinimumMemoryLimit`, which checks the peak RSS with mapped files.

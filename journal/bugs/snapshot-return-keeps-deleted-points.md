@@ -10,4 +10,4 @@ Found by a model-run check of the record of abandoned points.
 
 **Cost.** One HEAD for each point in that takeover, and one field in the command.
 
-**Test.** `TestSnapshotReturnDropsDeletedPoints` in `internal/recovery`.
+**Test.** `TestSnapshotReturnDropsDeletedPoints` in `internal/operations/recovery`.

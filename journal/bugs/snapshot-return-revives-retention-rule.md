@@ -12,4 +12,4 @@ Found by a model-run check of the fixes to recovery.
 
 **Cost.** After a restart of all nodes, expiry waits 6 s, and for the bucket. A return or a clone needs `retention resume`.
 
-**Test.** `TestRetentionRulesOfSnapshotsRemoveNothingUntilResumed` in `internal/recovery`.
+**Test.** `TestRetentionRulesOfSnapshotsRemoveNothingUntilResumed` in `internal/operations/recovery`.

@@ -14,4 +14,4 @@ An attempt that confirmed the pin has an older count, and a later one finds no p
 
 **Cost.** One entry per range and one more in the system range. `recover span` and `recover abort` exit with 4 while a range of the span has no quorum.
 
-**Tests.** `internal/recovery/delayed_load_test.go`.
+**Tests.** `internal/operations/recovery/delayed_load_test.go`.

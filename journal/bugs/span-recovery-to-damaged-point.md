@@ -14,4 +14,4 @@ Found by a model-run check of the operator's tools.
 
 **Cost.** `recover span` reads the point's tables that are still hot or were rewritten since. The point of `verify` counts against `recovery_points`.
 
-**Tests.** `TestNewestPointHasTablesThatVerifyRepaired` and `TestSpanRecoveryKeepsLastCopyOfDamagedTable` in internal/recovery.
+**Tests.** `TestNewestPointHasTablesThatVerifyRepaired` and `TestSpanRecoveryKeepsLastCopyOfDamagedTable` in internal/operations/recovery.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestSparseCopyIsAllocatedAgain` in internal/ballast.
+**Test.** `TestSparseCopyIsAllocatedAgain` in internal/storage/ballast.

@@ -25,4 +25,4 @@ It still acknowledges committed entries, so it catches up past such a configurat
 - A replica without data knows no members, so it votes. Its copy could vote again in that term.
 - A node that an earlier release moved has no saved mark of it.
 
-**Tests.** `TestStaleStopObjectLosesNoWrite`, `TestRecordOfFormerMachineLosesNoWrite`, `TestAbstentionEnds` and `TestMoveAfterCleanShutdownNeedsNoNewWitness` in internal/node.
+**Tests.** `TestStaleStopObjectLosesNoWrite`, `TestRecordOfFormerMachineLosesNoWrite`, `TestAbstentionEnds` and `TestMoveAfterCleanShutdownNeedsNoNewWitness` in internal/server/node.

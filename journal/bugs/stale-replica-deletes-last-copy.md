@@ -18,4 +18,4 @@ The second joined required offers that were up to 6 s apart, and another check l
 
 **Cost.** A replica that missed a split makes one call for each range that now holds its other keys. While one of those has no majority, the node cannot catch up in the others, unless they need it.
 
-**Tests.** `TestSurvivorThatMissedSplitKeepsRightHalf` and `TestSurvivorThatMissedSplitServesLeftHalfThatNeedsIt` in internal/recovery.
+**Tests.** `TestSurvivorThatMissedSplitKeepsRightHalf` and `TestSurvivorThatMissedSplitServesLeftHalfThatNeedsIt` in internal/operations/recovery.

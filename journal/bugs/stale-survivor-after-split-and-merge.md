@@ -12,4 +12,4 @@ Found by a model-run check of the fixes to recovery.
 
 **Cost.** Up to one more object for each part.
 
-**Test.** `TestStaleSurvivorDoesNotOverwriteThePointAfterASplitAndAMerge` in `internal/recovery`.
+**Test.** `TestStaleSurvivorDoesNotOverwriteThePointAfterASplitAndAMerge` in `internal/operations/recovery`.

@@ -23,4 +23,4 @@
 - A missed `recover span`, suspected: its deletion is pruned in the same way, and `laterDeletions` ignores the point's `RecoveredSpans`, which is never pruned. It [showed](stale-survivor-undoes-span-recovery.md) too.
 - Splits and merges keep each key's deletion numbers, and the last number never falls, so a missed deletion has a number above the survivor's last. A merge makes both open generations pending, which `splitAtPairs` handles.
 
-**Test.** `TestRangeDeletionOfThePointHidesWritesOfStaleSurvivor` in internal/recovery.
+**Test.** `TestRangeDeletionOfThePointHidesWritesOfStaleSurvivor` in internal/operations/recovery.

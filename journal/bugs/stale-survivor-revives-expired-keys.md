@@ -12,4 +12,4 @@ Floors that are derived from the manifest alone would work for older points too.
 
 **Limit.** A point of an earlier release has no floors. The first cycle after the upgrade stores one that has.
 
-**Tests.** `TestMissedExpiryHidesWritesOfStaleSurvivor` and `TestMissedDeletionHidesTablesOfStaleSurvivor` in internal/recovery.
+**Tests.** `TestMissedExpiryHidesWritesOfStaleSurvivor` and `TestMissedDeletionHidesTablesOfStaleSurvivor` in internal/operations/recovery.

@@ -9,4 +9,4 @@ If the node held an unapplied range deletion from before the `recover span`, the
 
 **Fix.** The point's `RecoveredSpans`, which is never pruned, hides the survivor's earlier writes, and protects those keys from the earlier entries of its tail.
 
-**Tests.** `TestMissedSpanRecoveryHidesWritesOfStaleSurvivor`, `TestCompactedSpanRecoveryHidesWritesOfStaleSurvivor` and `TestLaterSpanRecoveryOutlastsUnappliedDeletion` in internal/recovery.
+**Tests.** `TestMissedSpanRecoveryHidesWritesOfStaleSurvivor`, `TestCompactedSpanRecoveryHidesWritesOfStaleSurvivor` and `TestLaterSpanRecoveryOutlastsUnappliedDeletion` in internal/operations/recovery.

@@ -16,4 +16,4 @@ The flusher skips a replica whose tail cannot move, since its repeated checkpoin
 **Cost.** On a full file system, a range that cannot commit a large tail keeps the WAL's segments until it commits or space returns.
 A quota does not show in the free space, so under one the check applies only once a write has failed.
 
-**Test.** `TestStartOnFullDiskMovesNoTailIntoBallast` in internal/node.
+**Test.** `TestStartOnFullDiskMovesNoTailIntoBallast` in internal/server/node.

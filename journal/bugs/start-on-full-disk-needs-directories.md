@@ -20,4 +20,4 @@ The start needs four new segments and two directories, and the only inodes that 
 
 **Cost.** Until space returns, a table file can have one name. A new directory, `BALLAST-DIRECTORIES`, and seven inodes.
 
-**Tests.** `TestStartWithoutDirectoryNeedsNoSpace` in internal/engine, `TestOpenNeedsNoSpaceForDirectory` in internal/blockcache, `TestCreateDirectoryTakesReservedDirectories` in internal/ballast, and `TestRestartNeedsNoInodeForMissingDirectory` in internal/node.
+**Tests.** `TestStartWithoutDirectoryNeedsNoSpace` in internal/storage/engine, `TestOpenNeedsNoSpaceForDirectory` in internal/storage/blockcache, `TestCreateDirectoryTakesReservedDirectories` in internal/storage/ballast, and `TestRestartNeedsNoInodeForMissingDirectory` in internal/server/node.

@@ -10,4 +10,4 @@
 
 **Cost.** A start opens each segment once more.
 
-**Test.** `TestSyncedRecordsSurviveRotationAndImmediateCrash` in internal/wal.
+**Test.** `TestSyncedRecordsSurviveRotationAndImmediateCrash` in internal/storage/wal.

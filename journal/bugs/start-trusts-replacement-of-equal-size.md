@@ -12,4 +12,4 @@
 
 **Cost.** The first start after a copy without hard links reads all hot tables once. Other starts read none.
 
-**Tests.** In internal/engine: the case "other content of equal size/stopped" of `TestChangedFileIsRestoredOrReported`, and `TestCorruptTableInCopiedDirectoryAffectsNoOtherTable`.
+**Tests.** In internal/storage/engine: the case "other content of equal size/stopped" of `TestChangedFileIsRestoredOrReported`, and `TestCorruptTableInCopiedDirectoryAffectsNoOtherTable`.

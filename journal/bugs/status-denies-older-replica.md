@@ -13,4 +13,4 @@ An operator could have given up data that `recover range` would have saved.
 
 **Cost.** The text of `ranges_missing` has changed; its code has not.
 
-**Test.** `TestStatusDoesNotDenyAReplicaThatMissedASplit` in internal/recovery.
+**Test.** `TestStatusDoesNotDenyAReplicaThatMissedASplit` in internal/operations/recovery.

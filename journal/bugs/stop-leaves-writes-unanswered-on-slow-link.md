@@ -6,22 +6,25 @@ Found by a model-run check of the clients. `f6a8410` has it too.
 
 **Cause.** Writes run ahead of the replies of earlier reads, and the connection ends 11 s after the stop. Those values took longer.
 
-**Fix.** Once the output has blocked more than 7 s after the stop, a `GET` or `MGET` that precedes a write of its part gets `-UNAVAILABLE` instead of its values. The same case has 175 answered and 175 stored.
+**Fix.** A write starts only once the socket has space for all replies up to its own (`pipeline.Output`): three quarters of `SO_SNDBUF`, less `SIOCOUTQ`. The kernel delivers those after the close.
+The session asks the kernel only when its last measurement is used up. Each reply without values counts 15 bytes, so plain writes still start together; an error that would exceed its space loses its message.
+A `GET` has a size once it is done, so small reads delay the writes behind them by one round, and large ones until the client has read them. Input goes to the backlog during that wait.
 
-**Rejected.** Starting a write only after all earlier replies are sent: one cold read would delay every later write, also outside a stop. Waiting for the client: the stop would have no bound.
-Omitting values at the end of the grace, or without blocked output: reads would fail that can still be delivered.
+**Options.**
 
-**Cost.** Those reads fail even if their values would have arrived in the last 4 s.
-
-**Still open.** A reply that has begun cannot be withdrawn. If it and the socket's buffer take more than those 4 s, the writes behind it stay unanswered (`TestKnownIssueStopCutsSlowReply`).
-
-**Attempts.** Two prototypes each ended that test's failure, and each broke another promise. Neither was kept.
-
-| Prototype | Result |
+| Option | Result |
 |---|---|
-| A write starts only after the earlier values of its pipeline are in the socket | A write waits for the timeout of an unreadable key, as it would in a bucket outage (P5). `TestUnreadableKeysDoNotDelayLaterCommands` and `TestWritesAfterLargeReadsOfDistinctKeysRunConcurrently` failed. |
-| The stop does not end a connection that has an unanswered write, while its client accepts data | The test's stop took 43 s instead of at most 11 s. An `MGET` of 128 MiB would take 22 minutes at that rate. The supplied deployments kill a node after 60 s, which loses the reply and also the record of the shutdown. A longer bound only moves the threshold. |
+| 0.3: from 7 s after the stop, a read before a write gets `-UNAVAILABLE` | Fixed the case above, but a reply that has begun cannot be withdrawn: one value of 4 MiB at 100 KB/s still lost the reply behind it. Removed. |
+| The stop waits for a client that accepts data | The stop took 43 s instead of 11 s; an `MGET` of 128 MiB would take 22 minutes. The supplied deployments kill a node after 60 s. |
+| A write waits until the earlier replies are written | Replies are ordered, so each pair of a `GET` and a `SET` takes a round of replication. `TestWritesAfterLargeReadsOfDistinctKeysRunConcurrently` failed. |
+| A write passes a read that has stalled for 2 s, which then fails if its value is large | Not built. A slow bucket would fail valid reads, and the client sees the write's reply no earlier. |
 
-The three promises conflict. A write behind a slow read runs before the value's size or the stop is known. Its reply must follow that value, which cannot be withdrawn once it has begun, and the client decides how long that takes.
+Two chains needed more. In pairs of a `SET` and a `GET` of one key, each read waits for its write and the next write for that read, so such a read counts with the size that was written.
+It gets `-UNAVAILABLE` if it finds a value that no longer fits. Writes to an unavailable range between large reads took one timeout each, 1,000 s for 100, so after the first timeout they get one attempt.
 
-**Tests.** `TestStopAnswersExecutedWritesOnASlowLink`, `TestStopKeepsValuesThatItCanDeliver`.
+**Cost.** A write behind an unreadable key starts after that key's 10 s. Pairs of a `SET NX` or `SET IFEQ` and a `GET` of its key take one round each.
+
+**What remains.** Input that arrives after the close resets the connection, which discards the socket's replies. The client then sees a broken connection, as after a crash.
+
+**Tests.** `TestStopExecutesNoWriteBehindAReplyThatItCuts`, `TestClientThatReadsAfterAStopGetsTheReplyOfEveryExecutedWrite`, `TestWritesWaitOnlyForRepliesThatMayBeLarge`, `TestHeldWritesDoNotBlockAClientThatSendsBeforeItReads`,
+`TestStopAnswersExecutedWritesOnASlowLink`, `TestStopKeepsValuesThatItCanDeliver`.

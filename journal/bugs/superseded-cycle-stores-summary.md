@@ -13,4 +13,4 @@ Its manifests can name objects of the later epoch. `recover cluster` adopts only
 
 **Cost.** One entry in the system range per cycle.
 
-**Test.** `TestSupersededCycleStoresNoSummaryWithLaterObjects` in internal/gc.
+**Test.** `TestSupersededCycleStoresNoSummaryWithLaterObjects` in internal/tiering/gc.

@@ -12,4 +12,4 @@
 
 **Cost.** A node that loses power in a joint configuration waits for witnesses of both sides, or for `node confirm-disk`, as it would in either configuration alone. None in speed or format.
 
-**Test.** `TestJointConfigurationNeedsWitnessesOfBothSides` in internal/peer.
+**Test.** `TestJointConfigurationNeedsWitnessesOfBothSides` in internal/replication/peer.

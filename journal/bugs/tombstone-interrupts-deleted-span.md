@@ -8,4 +8,4 @@
 
 **Fix.** It skips a tombstone whose key lies in no table. Skipping all was rejected: in a widened purge, that would hide the survivor's own tombstone and revive a cold value. If a table covers a range-deleted key, the manifest has the deletion's number.
 
-**Test.** `TestPointWithoutUploadHidesWritesThatAreDeletedAgain` in internal/recovery.
+**Test.** `TestPointWithoutUploadHidesWritesThatAreDeletedAgain` in internal/operations/recovery.

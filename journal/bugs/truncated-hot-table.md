@@ -11,4 +11,4 @@ The repair starts with the node and does not wait for a read: otherwise the same
 
 **Cost.** None.
 
-**Test.** `TestLostTableFileIsRepairedWithoutRetirement` in internal/node.
+**Test.** `TestLostTableFileIsRepairedWithoutRetirement` in internal/server/node.

@@ -15,6 +15,9 @@ A token in an object's name needs constant deletions.
 Disks, messages and the bucket's errors are equal, and so is the machines' memory after a reboot or a memory snapshot. In A the cluster must serve (writes survive a restart of all nodes, and continue in an outage),
 and in B it must not (no stale read). The same holds if the bucket has stored no intact record since T. The cluster stops once the bucket shows a later token.
 
+**Records that were ignored.** A machine's record of a later boot lapsed if the bucket lacked that boot, which an outage causes too. A disk that its machine contradicted still confirmed its peers. A claim stopped only moved nodes. All three now refuse the disk.
+The first version of the last retired an original on the late claim of an old copy, so a disk that the owner record contradicts stores no claim.
+
 **Cost.** One more HEAD every 2 s, two GETs for each new leader, and the object `owner-backup-2`. The test of idle requests allows that HEAD.
 
-**Tests.** `TestTruncatedPutsDoNotHideRollbackOfAllDisks`, `TestTwoTruncatedOwnerObjectsDoNotHideRollbackOfAllDisks`; `TestKnownIssueRollbackOfAllDisksWithoutOwnerRecord` is expected to fail.
+**Tests.** `TestTruncatedPutsDoNotHideRollbackOfAllDisks`, `TestTwoTruncatedOwnerObjectsDoNotHideRollbackOfAllDisks`, `TestOneMachineRecordStopsRollbackOfAllDisks`, `TestClaimsStopRollbackOfAllDisks`, `TestFaultModelLimitRollbackOfAllDisksWithoutOwnerRecord`.

@@ -9,4 +9,4 @@
 **Fix.** Each write is compared by the last number before it: applied writes by the applied number, and those of the log tail by the number at their entry. A write that has seen the number of a replaced entry was replaced too, so its outcome is unknown.
 Using the applied number for all writes would have been wrong: a committed deletion in the tail would hide the acknowledged writes after it.
 
-**Test.** `TestUncommittedDeletionDoesNotMaskThatOfThePoint` in internal/recovery.
+**Test.** `TestUncommittedDeletionDoesNotMaskThatOfThePoint` in internal/operations/recovery.

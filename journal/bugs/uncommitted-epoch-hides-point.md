@@ -8,4 +8,4 @@
 
 **Fix.** An unapplied epoch counts only if the log has the point's entry, or if that entry is from an adopted cluster. Without that exception, an unapplied `recover cluster --point` would be replaced by the newest point.
 
-**Tests.** `TestUncommittedEpochDoesNotMakeSurvivorCurrent` and `TestUnappliedClusterRecoveryFollowsAdoptedPoints` in internal/recovery.
+**Tests.** `TestUncommittedEpochDoesNotMakeSurvivorCurrent` and `TestUnappliedClusterRecoveryFollowsAdoptedPoints` in internal/operations/recovery.

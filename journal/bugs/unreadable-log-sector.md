@@ -13,4 +13,4 @@ Only a block that fails every time, on a disk that passes every probe, is corrup
 
 **Cost.** Such a start takes three seconds longer.
 
-**Test.** `TestOnlyLastingReadErrorOnWorkingDiskIsCorruption` in internal/wal.
+**Test.** `TestOnlyLastingReadErrorOnWorkingDiskIsCorruption` in internal/storage/wal.

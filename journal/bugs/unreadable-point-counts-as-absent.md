@@ -17,4 +17,4 @@ Publishing without the range and keeping the old point: `recover range` uses the
 **Cost.** If a point is really damaged while a range has no quorum, no point is stored until the range returns or the operator deletes the object that the error names.
 Points of earlier releases have no publication record. For them, the client's comparison of the body with the object's checksum decides.
 
-**Tests.** `TestUnreadablePointStillSuppliesSilentRange`, `TestPointWithEarlierManifestStatesItsAge` and `TestUnreadableSummarySelectsNoOlderPoint` in internal/gc.
+**Tests.** `TestUnreadablePointStillSuppliesSilentRange`, `TestPointWithEarlierManifestStatesItsAge` and `TestUnreadableSummarySelectsNoOlderPoint` in internal/tiering/gc.

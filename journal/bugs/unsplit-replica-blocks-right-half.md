@@ -10,4 +10,4 @@ The right half accepts no write until the left has a leader, or `recover range` 
 **Designed, not built.** Detaching a copy and emptying the replica. It must keep its term and vote, and needs a floor at its log's end: it may hold the only record of a change of members that an older voter lacks.
 The existing floors would not do, since a peer's evidence or `node confirm-disk` can lower them. The range could then get two leaders.
 
-**Test.** `TestKnownIssueUnsplitReplicaBlocksRightHalf` in internal/recovery.
+**Test.** `TestKnownIssueUnsplitReplicaBlocksRightHalf` in internal/operations/recovery.

@@ -14,4 +14,4 @@ States of earlier releases lack it, and count as having stored a record.
 
 **Cost.** Two more entries of the system range in a cluster's life.
 
-**Test.** `TestRestartBeforeFirstOwnerRecordIsNoSnapshotReturn` in internal/ownership.
+**Test.** `TestRestartBeforeFirstOwnerRecordIsNoSnapshotReturn` in internal/cluster/ownership.

@@ -15,4 +15,4 @@ Automatic eviction asks only once the replica has no backlog, so that it moves n
 
 **Cost.** On a full disk, each replica's memtables cost one more PUT, and the leader's a GET. `range tier --evict` retries there instead of failing with the disk limit error.
 
-**Tests.** `TestUploadNeedsNoSpaceForFlush` and `TestFullDisksEvictTablesBelowUnflushedMemtables` in internal/node, and `TestChangesDuringOverflowFlushAreKept` in internal/multiraft.
+**Tests.** `TestUploadNeedsNoSpaceForFlush` and `TestFullDisksEvictTablesBelowUnflushedMemtables` in internal/server/node, and `TestChangesDuringOverflowFlushAreKept` in internal/replication/multiraft.

@@ -12,4 +12,4 @@ The new answer replaces the old one, since an empty answer of the same node woul
 
 **Cost.** In the first seconds after a power loss, such a vote waits for one call and three syncs. It also waits for a voter that has not answered since the reboot.
 
-**Test.** `TestVoterThatLearnsOfMoveAfterItsAnswerLosesNoWrite` in internal/node.
+**Test.** `TestVoterThatLearnsOfMoveAfterItsAnswerLosesNoWrite` in internal/server/node.

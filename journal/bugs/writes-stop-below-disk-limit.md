@@ -18,4 +18,4 @@ A fix that comes much closer to the limit is therefore not ruled out. The bug is
 
 **What could still be gained.** The caches could give their share, up to 30% of the limit, to the backlog. Cold reads in an outage depend on exactly those caches.
 
-**Test.** `TestKnownIssueWritesStopBelowDiskLimit` in internal/node.
+**Test.** `TestKnownIssueWritesStopBelowDiskLimit` in internal/server/node.

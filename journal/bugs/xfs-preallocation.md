@@ -13,4 +13,4 @@ There, a `Truncate` for each record would make XFS write the previous one back. 
 
 **Cost.** One more system call for each sync of a segment that grows, and for each 256 KiB of a table. Reused segments need none.
 
-**Tests.** `TestLogsAndTablesCauseNoPreallocation` in internal/node and `TestFullSegmentsKeepNoPreallocation` in internal/blockcache, on a model of this behaviour in `vfs.Memory`.
+**Tests.** `TestLogsAndTablesCauseNoPreallocation` in internal/server/node and `TestFullSegmentsKeepNoPreallocation` in internal/storage/blockcache, on a model of this behaviour in `vfs.Memory`.
