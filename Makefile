@@ -33,8 +33,11 @@ schema:
 	go test ./internal/replication/rangestate -count=1 -run '^TestSchemaChanges' -write-schema
 
 # A plain `go test` skips the long tests and runs fewer seeds.
+# The process-level tests run in real time, so they do not share the machine with the simulations of the other packages.
+UNIT_PACKAGES = $(filter-out %/tierkv/test,$(shell go list ./...))
 test:
-	LONG_TESTS=1 go test -timeout 30m ./...
+	LONG_TESTS=1 go test -timeout 30m $(UNIT_PACKAGES)
+	LONG_TESTS=1 go test -timeout 30m ./test
 
 # The variants of -full that CI runs. The last fills two 1 GiB disks.
 test-large:
@@ -54,9 +57,9 @@ $(PREVIOUS_RELEASE)/previous_client: test/testdata/previous_client/main.go
 		go build -C "$$source_directory" -trimpath -pgo=off -o $(CURDIR)/$(@D)/ ./cmd/tierkv ./cmd/previous_client
 
 # The tests under test/ run the nodes as separate processes, which the race detector does not instrument.
-# The tests that are built on internal/devtools/nodetest skip themselves.
+# The tests that are built on internal/devtools/nodetest skip themselves. An instrumented package can take several GB, hence -p.
 test-race:
-	LONG_TESTS=1 go test -race -pgo=off -timeout 45m $$(go list ./... | grep -v '/tierkv/test$$')
+	LONG_TESTS=1 go test -race -pgo=off -p 12 -timeout 45m $(UNIT_PACKAGES)
 
 # The checks that install other programs.
 test-external:

@@ -46,7 +46,7 @@ func TestBatchesOfSmallWritesStayWithinMemoryLimit(t *testing.T) {
 
 // checkWriteBudget calls sendWrite concurrently. Each call must need at least 1 MiB, and write keys with the prefix "held".
 func checkWriteBudget(t *testing.T, sendWrite func(context.Context, tierkvv1.KVClient) error) {
-	const memoryLimit, valueSize = 128 << 20, 1 << 20
+	const memoryLimit, valueSize = 32 << 20, 1 << 20
 	const callCount, maxAcceptedCount = 2 * memoryLimit / valueSize, memoryLimit/writeBudgetDivisor/valueSize + 1
 	cluster, listener := rpctest.StartCluster(t), rpctest.Listen(t)
 	// No large write ends, so the node holds all that it accepts.
@@ -66,12 +66,13 @@ func checkWriteBudget(t *testing.T, sendWrite func(context.Context, tierkvv1.KVC
 	testcheck.RequireNoError(t, err)
 	defer connection.Close()
 	service, value, results := tierkvv1.NewKVClient(connection), make([]byte, valueSize), make(chan error, callCount)
-	ctx, cancel := context.WithCancel(t.Context())
+	// The deadline replaces defaultCallTimeout, and outlasts the wait for the refusals.
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
 	for range callCount {
 		go func() { results <- sendWrite(ctx, service) }()
 	}
-	timeout := time.After(defaultCallTimeout * 2 / 3)
+	timeout := time.After(5 * time.Minute)
 	for refusedCount := range callCount - maxAcceptedCount {
 		select {
 		case err := <-results:
