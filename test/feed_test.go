@@ -52,7 +52,8 @@ func TestFeedCommands(t *testing.T) {
 		{"feed read fraud --cursor-file DIR/a --json", 0, "^$"},
 		{"feed read fraud --cursor-file DIR/a --part 1/2", 2, "belongs to part 1/1"},
 		{"range tier --evict", 0, ""},
-		{"gc run --grace 0s", 0, ""},
+		{"range compact", 0, ""},
+		{"gc run --grace 0s", 1, `stay for the snapshots \["base"\]`},
 		{"feed read fraud --cursor-file DIR/b --from-snapshot base --hex", 0, `^\d+\tput\t6d2fff\t00ff\n\d+\tdelete\t6d2f31\n$`},
 		{"feed list --json", 0, `"name":"fraud","prefix":"m/".*"state":"active","retained_bytes":[1-9].*"name":"b","part":"1/1"`},
 	} {
