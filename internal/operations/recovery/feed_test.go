@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
+	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
 func requireFeedLog(t *testing.T, copied *nodetest.FeedCopy, expected ...string) {
@@ -58,6 +59,36 @@ func TestRangeRecoveryIsAGapOfAFeed(t *testing.T) {
 		killNodes(c, c.Nodes[:2]...)
 		c.RequireNoError(newClient(c).RecoverRanges(nil))
 		requireGapUntilRecreation(t, c, copied.Options)
+	})
+}
+
+// The generation of a rebuilt range is above all others, but the half of it that a sequence holds is not.
+func TestMergeWithARebuiltRangeKeepsSequencesIncreasing(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(5), func(c *nodetest.Cluster) {
+		c.SplitAt("m")
+		moveRange(c, keyspace.SystemKey, c.Nodes[2:]...)
+		moveRange(c, "a", c.Nodes[2:]...)
+		moveRange(c, "z", c.Nodes[:3]...)
+		publishAll(c)
+		killNodes(c, c.Nodes[:2]...)
+		c.RequireNoError(newClient(c).RecoverRanges(nil))
+		for range 10 {
+			c.PutValue("earlier", "a")
+			_, err := tiering.TierSpan(c.Router, keyspace.Span{Start: "a", End: "b"}, false, c.GetDeadline())
+			c.RequireNoError(err)
+		}
+		copied := c.CreateFeed("all", "")
+		c.PutValue("1", "a")
+		requireFeedLog(t, copied, "a=1")
+		c.PutValue("2", "a")
+		c.MergeAt("m")
+		expected := []string{"a=2"}
+		for range 20 {
+			c.PutValue("3", "a")
+			c.TierAll()
+			expected = append(expected, "a=3")
+		}
+		requireFeedLog(t, copied, expected...)
 	})
 }
 

@@ -5,6 +5,7 @@ package rangestate
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
@@ -164,6 +165,11 @@ func Merge(left, right *State) *State {
 	merged.Descriptor.Span.End = right.Descriptor.Span.End
 	merged.Descriptor.Epoch = max(left.Descriptor.Epoch, right.Descriptor.Epoch) + 1
 	merged.OpenGeneration = max(left.OpenGeneration, right.OpenGeneration) + 1
+	if left.Feeds != nil || right.Feeds != nil {
+		// A sequence has only the low half of a generation, which starts again in a rebuilt range.
+		low := max(uint32(left.OpenGeneration), uint32(right.OpenGeneration)) + 1
+		merged.OpenGeneration = merged.OpenGeneration&^math.MaxUint32 | keyspace.Generation(low)
+	}
 	merged.GCEpoch = max(left.GCEpoch, right.GCEpoch)
 	merged.Pending = coalescePairs(slices.Concat(left.Pending, right.Pending, []Pair{left.getOpenPair(), right.getOpenPair()}))
 	merged.Manifest = manifest.Merge(left.Manifest, right.Manifest)
