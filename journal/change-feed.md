@@ -42,7 +42,7 @@ One call reads up to 1,024 ranges of a node from their leaders, without a quorum
 A rebuilt range lacks the feed's registration, which is a gap by construction. A return to old disks reuses sequences, so it interrupts all feeds. That commit follows the restart by some seconds.
 Wrong guess: that refusing a cursor ahead of its range would cover those. Two writes sufficed to skip a change. A node now serves no feed until the ownership takeover has ended and it has read the system state again.
 
-`node confirm-disk --accept-data-loss` needs no quorum, so its interruption is asynchronous and a crash loses it. A marker file would survive the crash, but another replica can lead the range and serve an old cursor before the commit. That is open; a complete fix probably needs an epoch in the range's own log and in the cursor.
+`node confirm-disk --accept-data-loss` needs no quorum, so its interruption is asynchronous and a crash loses it. A marker file would survive the crash, but another replica can lead the range and serve an old cursor before the commit. So cursors and ranges have [epochs](bugs/accepted-loss-hides-feed-gap.md).
 
 ## Measurements
 

@@ -3,6 +3,7 @@ package feedmeta
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
@@ -11,11 +12,21 @@ import (
 // MaxSequence is a position that no change follows.
 const MaxSequence Sequence = math.MaxUint64
 
+// Epoch tells apart the histories of a key that give one sequence to different changes, after a rollback of disks.
+type Epoch uint64
+
 // Position says that the changes of Span up to Sequence have been read.
 type Position struct {
 	_        struct{} `cbor:",toarray"`
 	Span     keyspace.Span
 	Sequence Sequence
+	// Epoch is that of the range which last confirmed the position.
+	Epoch Epoch
+}
+
+func (p Position) replaceSpan(span keyspace.Span) Position {
+	p.Span = span
+	return p
 }
 
 // Positions covers a span with adjacent spans in key order. It names no range, so it stays valid across splits and
@@ -49,7 +60,7 @@ func (p Positions) GetSpan() keyspace.Span {
 func AppendPosition(list Positions, position Position) Positions {
 	switch last := len(list) - 1; {
 	case position.Span.IsEmpty():
-	case last >= 0 && list[last].Sequence == position.Sequence && list[last].Span.End == position.Span.Start:
+	case last >= 0 && list[last].Sequence == position.Sequence && list[last].Epoch == position.Epoch && list[last].Span.End == position.Span.Start:
 		list[last].Span.End = position.Span.End
 	default:
 		list = append(list, position)
@@ -72,7 +83,7 @@ func (p Positions) Clip(span keyspace.Span) (clipped Positions) {
 		return p
 	}
 	for _, position := range p.selectOverlapping(span) {
-		clipped = append(clipped, Position{Span: position.Span.Intersect(span), Sequence: position.Sequence})
+		clipped = append(clipped, position.replaceSpan(position.Span.Intersect(span)))
 	}
 	return clipped
 }
@@ -96,14 +107,26 @@ func (p Positions) Update(span keyspace.Span, compute func(Sequence) Sequence) P
 			continue
 		}
 		if position.Span.Start < inside.Start {
-			updated = AppendPosition(updated, Position{Span: keyspace.Span{Start: position.Span.Start, End: inside.Start}, Sequence: position.Sequence})
+			updated = AppendPosition(updated, position.replaceSpan(keyspace.Span{Start: position.Span.Start, End: inside.Start}))
 		}
-		updated = AppendPosition(updated, Position{Span: inside, Sequence: compute(position.Sequence)})
+		updated = AppendPosition(updated, Position{Span: inside, Sequence: compute(position.Sequence), Epoch: position.Epoch})
 		if inside.End != position.Span.End {
-			updated = AppendPosition(updated, Position{Span: keyspace.Span{Start: inside.End, End: position.Span.End}, Sequence: position.Sequence})
+			updated = AppendPosition(updated, position.replaceSpan(keyspace.Span{Start: inside.End, End: position.Span.End}))
 		}
 	}
 	return updated
+}
+
+// ReplaceEpochs returns the positions with the given epoch.
+func (p Positions) ReplaceEpochs(epoch Epoch) (replaced Positions) {
+	if !slices.ContainsFunc(p, func(position Position) bool { return position.Epoch != epoch }) {
+		return p
+	}
+	for _, position := range p {
+		position.Epoch = epoch
+		replaced = AppendPosition(replaced, position)
+	}
+	return replaced
 }
 
 // Raise returns the positions with none in span below sequence.

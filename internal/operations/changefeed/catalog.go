@@ -129,7 +129,7 @@ func (s *service) serveDelete(state *system.State, reference feedapi.Reference) 
 var interruptMethod = kv.Method[kv.Empty, kv.Empty]{Name: "feed.interrupt"}
 
 // InterruptFeeds gives all consumers a gap, once the system range answers. It follows an operator's acceptance of lost
-// writes, whose sequences later writes would take.
+// writes. A cursor that has read any of those has a gap even without it, by its epoch.
 func InterruptFeeds(r *router.Router) {
 	_, _ = router.CallRange(r, interruptMethod, keyspace.SystemKey, kv.Empty{}, time.Time{}) // It fails only before finalization.
 }

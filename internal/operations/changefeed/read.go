@@ -187,7 +187,7 @@ func (s *readServer) serveReadNode(request feedapi.ReadRequest) (response feedap
 				result.LastSequence = positions[0].Sequence
 			} else if page, _, err := s.readPage(request.Reads[i].RangeID, pageRequest, response.Changes); err == nil {
 				response.Changes, pageRequest.MaxBytes, result.LastSequence = page.Changes, pageRequest.MaxBytes-page.ReadBytes, page.LastSequence
-				if page.Positions[0] != (feedmeta.Position{Span: positions.GetSpan(), Sequence: page.LastSequence}) {
+				if page.Positions[0] != (feedmeta.Position{Span: positions.GetSpan(), Sequence: page.LastSequence, Epoch: positions[0].Epoch}) {
 					result.Positions = page.Positions
 				}
 			}
@@ -221,7 +221,7 @@ func (s *readServer) serveLocateSnapshot(request feedapi.LocateRequest) (positio
 		return nil, fmt.Errorf("snapshot %q is damaged: %w", snapshot.Name, err)
 	}
 	for _, entry := range index.SelectOverlapping(request.Span) {
-		position := feedmeta.Position{Span: entry.Span.Intersect(request.Span), Sequence: feedmeta.NewSequence(entry.NextGeneration, 0)}
+		position := feedmeta.Position{Span: entry.Span.Intersect(request.Span), Sequence: feedmeta.NewSequence(entry.NextGeneration, 0), Epoch: entry.FeedEpoch}
 		positions = feedmeta.AppendPosition(positions, position)
 	}
 	return positions, nil

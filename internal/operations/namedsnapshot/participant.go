@@ -163,7 +163,7 @@ func (p *participant) serveCollect(target nodeapi.RangeTarget, request collectRe
 	}
 	span := state.Descriptor.Span.Intersect(request.Span)
 	captured.Entry = snapshotstore.Entry{Span: span, IsManualBoundary: state.Descriptor.IsManualBoundary && span.Start == state.Descriptor.Span.Start}
-	captured.Entry.NextGeneration = state.Snapshot.NextGeneration
+	captured.Entry.NextGeneration, captured.Entry.FeedEpoch = state.Snapshot.NextGeneration, state.Snapshot.FeedEpoch
 	if !span.IsEmpty() {
 		captured.Content = snapshotstore.Content{Manifest: state.Snapshot.Manifest.Clip(span), Purges: state.Snapshot.Purges}
 	}

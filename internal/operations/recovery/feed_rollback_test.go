@@ -80,12 +80,10 @@ func TestAcceptedDataLossIsAGapOfAFeed(t *testing.T) {
 	})
 }
 
-func TestKnownIssueCrashAfterAcceptedLossHidesFeedGap(t *testing.T) {
-	nodetest.RunKnownIssue(t, newSingleReplicaOptions(), "the old cursor skips a change without a gap", func(c *nodetest.Cluster, crashesFirst bool) bool {
-		log, err := readAfterAcceptedLoss(t, c, crashesFirst)
-		if !errors.Is(err, feedapi.ErrGap) {
-			c.RequireNoError(err)
+func TestAcceptedDataLossIsAGapOfAFeedAfterACrash(t *testing.T) {
+	nodetest.Run(t, newSingleReplicaOptions(), func(c *nodetest.Cluster) {
+		if log, err := readAfterAcceptedLoss(t, c, true); !errors.Is(err, feedapi.ErrGap) || len(log) > 0 {
+			t.Fatalf("the old cursor gave %q and error %v, expected only a gap", log, err)
 		}
-		return len(log) > 0 && log[0] != "b=new"
 	})
 }

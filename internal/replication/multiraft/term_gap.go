@@ -13,3 +13,7 @@ func (s *hostedReplica) IsBootWitnessed(members []keyspace.Replica) bool {
 func (s *hostedReplica) GetBootInterval() (bootTime, now time.Time) {
 	return s.worker.manager.peers.GetBootInterval()
 }
+
+func (s *hostedReplica) GetAcceptedLossTime() time.Time {
+	return s.worker.manager.peers.GetAcceptedLossTime()
+}

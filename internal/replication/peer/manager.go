@@ -45,6 +45,9 @@ type Manager struct {
 	isConfirmedByMachine, isConfirmedByShutdown atomic.Bool
 	// mayHaveStopObject is set while staleRecords.AfterStop is.
 	mayHaveStopObject atomic.Bool
+	// hasSavedLoss follows hasAcceptedLoss, once bootOutcome.AcceptedLossTime is durable.
+	hasAcceptedLoss, hasSavedLoss atomic.Bool
+	earlierLossTime               time.Time
 	// nextVersionWarning is in Unix nanoseconds.
 	nextVersionWarning atomic.Int64
 	// minRoundTrip is in nanoseconds.
@@ -159,7 +162,7 @@ func newManager(options Options, saved *savedState) *Manager {
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tierkv_peer_min_round_trip_seconds", Help: "Median round trip to the nearest peer, which paces batches.",
 	}, func() float64 { return time.Duration(m.minRoundTrip.Load()).Seconds() })
-	m.boot = m.history.getCurrentBoot()
+	m.boot, m.earlierLossTime = m.history.getCurrentBoot(), m.history.findAcceptedLossTime()
 	m.addresses.Store(new(map[keyspace.NodeID]string))
 	table := &peerTable{byID: map[keyspace.NodeID]*peerState{}}
 	for _, record := range saved.Peers {

@@ -108,7 +108,8 @@ func (m *Manager) runSaves() {
 			m.options.Logger.Error("save peer records", "error", err)
 		} else {
 			saved = state
-			if state.History[len(state.History)-1].IsUnused {
+			outcome := state.History[len(state.History)-1].bootOutcome
+			if m.hasSavedLoss.Store(outcome.AcceptedLossTime != 0); outcome.IsUnused {
 				m.unusedSignal.Notify()
 			}
 			m.sendHeartbeats(m.markSaved(state.Peers)...)

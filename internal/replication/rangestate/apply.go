@@ -91,7 +91,7 @@ func Apply(state *State, command *Command, index keyspace.LogIndex, term keyspac
 	case command.ChangeReplicas != nil:
 		err = next.applyChangeReplicas(command.ChangeReplicas)
 	case command.StartFeed != nil:
-		err = next.applyStartFeed(command.StartFeed)
+		err = next.applyStartFeed(command.StartFeed, term)
 	case command.StopFeed != nil:
 		next.applyStopFeed(command.StopFeed)
 	case command.SnapshotBarrier != nil:

@@ -59,6 +59,9 @@ func (s *State) applySplit(split *Split, position UnsettledSplit) (parent, child
 	parent.Descriptor.Epoch++
 	child.Descriptor.Epoch++
 	parent.UnsettledSplit = position
+	if child.Feeds != nil {
+		child.Feeds.Term = 0
+	}
 	child.Descriptor.ID, child.Descriptor.IsManualBoundary = split.ChildID, split.IsManual
 	child.Lineage = s.Lineage.deriveChild(SplitRecord{
 		ParentID: s.Descriptor.ID, ParentEpoch: split.Epoch, Index: position.Index, Term: position.Term, ChildGroupID: split.ChildGroupID,

@@ -24,6 +24,12 @@ type FeedState struct {
 	Registrations []FeedRegistration `cbor:"1,keyasint"`
 	// Segments holds the uploaded changes.
 	Segments changeindex.List `cbor:"2,keyasint,omitempty"`
+	// Epoch rises with each Term. Unlike that, it continues across splits and merges.
+	Epoch feedmeta.Epoch `cbor:"3,keyasint,omitempty"`
+	// Term is that of the last entry, or zero before the first entry of a split's child.
+	Term keyspace.Term `cbor:"4,keyasint,omitempty"`
+	// Forks is sorted by Epoch.
+	Forks []FeedFork `cbor:"5,keyasint,omitempty"`
 }
 
 // StartFeed registers a feed for the range's keys in Span that lack it. It seals the open generation if there are any.
@@ -63,14 +69,15 @@ func (s *State) NeedsChangeTable(generation keyspace.Generation, span keyspace.S
 		slices.ContainsFunc(s.Feeds.Registrations, func(r FeedRegistration) bool { return r.FirstGeneration <= generation })
 }
 
-func (s *State) applyStartFeed(start *StartFeed) error {
+func (s *State) applyStartFeed(start *StartFeed, term keyspace.Term) error {
 	spans := s.Feeds.ListUnregisteredSpans(start.ID, start.Span.Intersect(s.Descriptor.Span))
 	if len(spans) == 0 || !start.Span.Overlaps(s.Descriptor.Span) {
 		return nil
 	}
-	var next FeedState
+	next := FeedState{Term: term}
 	if s.Feeds != nil {
-		next = FeedState{slices.Clone(s.Feeds.Registrations), s.Feeds.Segments}
+		next = *s.Feeds
+		next.Registrations = slices.Clone(next.Registrations)
 	}
 	for _, span := range spans {
 		next.Registrations = append(next.Registrations, FeedRegistration{start.ID, start.SystemVersion, span, s.OpenGeneration + 1})
@@ -82,15 +89,18 @@ func (s *State) applyStartFeed(start *StartFeed) error {
 func (s *State) applyStopFeed(stop *StopFeed) {
 	if s.Feeds != nil {
 		isStopped := func(registration FeedRegistration) bool { return registration.ID == stop.ID }
-		s.Feeds = newFeedState(slices.DeleteFunc(slices.Clone(s.Feeds.Registrations), isStopped), s.Feeds.Segments)
+		s.Feeds = s.Feeds.replaceRegistrations(slices.DeleteFunc(slices.Clone(s.Feeds.Registrations), isStopped))
 	}
 }
 
-func newFeedState(registrations []FeedRegistration, segments changeindex.List) *FeedState {
+// replaceRegistrations returns a copy, or nil if there are none.
+func (f *FeedState) replaceRegistrations(registrations []FeedRegistration) *FeedState {
 	if len(registrations) == 0 {
 		return nil
 	}
-	return &FeedState{registrations, segments}
+	next := *f
+	next.Registrations = registrations
+	return &next
 }
 
 // replaceSegments applies CommitUpload.ChangeSegments. Only uploads and boundary changes edit the list, and either
@@ -99,7 +109,9 @@ func (f *FeedState) replaceSegments(segments changeindex.List) *FeedState {
 	if f == nil || segments == nil {
 		return f
 	}
-	return &FeedState{f.Registrations, segments}
+	next := *f
+	next.Segments = segments
+	return &next
 }
 
 func (f *FeedState) clipToSpan(span keyspace.Span) *FeedState {
@@ -112,7 +124,11 @@ func (f *FeedState) clipToSpan(span keyspace.Span) *FeedState {
 			registrations = append(registrations, registration)
 		}
 	}
-	return newFeedState(registrations, f.Segments.Clip(span))
+	clipped := f.replaceRegistrations(registrations)
+	if clipped != nil {
+		clipped.Segments, clipped.Forks = f.Segments.Clip(span), clipForks(f.Forks, span)
+	}
+	return clipped
 }
 
 // mergeFeedStates keeps each side's first generation, since the generations of ranges that merge are unrelated.
@@ -133,7 +149,10 @@ func mergeFeedStates(left, right *FeedState) *FeedState {
 			registrations = append(registrations, added)
 		}
 	}
-	return &FeedState{registrations, changeindex.Concatenate(left.Segments, right.Segments)}
+	return &FeedState{
+		Registrations: registrations, Segments: changeindex.Concatenate(left.Segments, right.Segments),
+		Epoch: max(left.Epoch, right.Epoch), Term: left.Term, Forks: mergeForks(left.Forks, right.Forks),
+	}
 }
 
 // ListSpanChanges returns what feeds report of an accepted command that turned previous into next.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
@@ -37,6 +38,8 @@ type SnapshotState struct {
 	Purges   PurgeList         `cbor:"4,keyasint,omitempty"`
 	// NextGeneration is the generation that the barrier opened, with which a feed continues the snapshot.
 	NextGeneration keyspace.Generation `cbor:"60,keyasint,omitempty"`
+	// FeedEpoch is FeedState.Epoch at the barrier.
+	FeedEpoch feedmeta.Epoch `cbor:"61,keyasint,omitempty"`
 }
 
 // IsAwaitingCapture reports whether some writes before a barrier are not uploaded. Meanwhile the range refuses range
@@ -68,7 +71,7 @@ func (s *State) applySnapshotBarrier(barrier *SnapshotBarrier) error {
 	if s.HasMerge() && !s.Merge.IsAborted || s.RestoreFence.IsActive || s.System != nil {
 		return errors.New("the system range, or a range with a merge or restore in progress, cannot be part of a snapshot")
 	}
-	s.Snapshot = &SnapshotState{Barrier: *barrier, PendingGeneration: s.OpenGeneration, NextGeneration: s.OpenGeneration + 1}
+	s.Snapshot = &SnapshotState{Barrier: *barrier, PendingGeneration: s.OpenGeneration, NextGeneration: s.OpenGeneration + 1, FeedEpoch: s.Feeds.GetEpoch()}
 	return s.applySeal(&Seal{Generation: s.OpenGeneration})
 }
 
@@ -95,7 +98,9 @@ func (s *State) updateSnapshot(command *Command) error {
 			return ErrSnapshotInProgress
 		}
 		if s.GetNextUploadGeneration() > generation {
-			s.Snapshot = &SnapshotState{Barrier: s.Snapshot.Barrier, Manifest: s.Manifest, Purges: s.Purges, NextGeneration: s.Snapshot.NextGeneration}
+			captured := *s.Snapshot
+			captured.PendingGeneration, captured.Manifest, captured.Purges = 0, s.Manifest, s.Purges
+			s.Snapshot = &captured
 		}
 	}
 	return nil

@@ -19,6 +19,9 @@ func (r *Replica) applyCommitted(scratch *Scratch) {
 			return
 		}
 		position := consensus.Position{Index: entry.Index, Term: entry.Term}
+		if r.scope.HasFeed {
+			r.advanceFeedEpoch(entry.Term)
+		}
 		switch {
 		case len(entry.Data) == 0:
 			r.markApplied(position, nil)

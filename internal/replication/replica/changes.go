@@ -31,14 +31,27 @@ func (v *View) ListMemtableChanges() []engine.MemtableChanges {
 	})
 }
 
-// IsAtLastChange reports whether the range has the position's keys, and no change after it. It allocates nothing.
-func (r *Replica) IsAtLastChange(position feedmeta.Position) bool {
+// countOpenChanges returns the number of changes in the open generation of a range with a feed.
+func (r *Replica) countOpenChanges() uint32 {
 	count := engine.CountStoredChanges(r.hot.Version.GetReferences(), r.scope.Generation)
 	for i := range r.memtables {
 		if memtable := &r.memtables[i]; memtable.GetGeneration() == r.scope.Generation {
 			count += memtable.CountChanges()
 		}
 	}
-	return position.Sequence == feedmeta.NewSequence(r.scope.Generation, count) && r.scope.HasFeed && !r.scope.IsFrozen &&
-		r.state.Descriptor.Span.ContainsSpan(position.Span)
+	return count
+}
+
+// advanceFeedEpoch precedes each entry in a range with a feed.
+func (r *Replica) advanceFeedEpoch(term keyspace.Term) {
+	if r.state.Feeds.Term != term && !r.scope.IsFrozen {
+		r.setState(r.state.AdvanceFeedEpoch(term, r.countOpenChanges()))
+		r.host.NotifyChange()
+	}
+}
+
+// IsAtLastChange reports whether the range has the position's keys and epoch, and no change after it. It allocates nothing.
+func (r *Replica) IsAtLastChange(position feedmeta.Position) bool {
+	return r.scope.HasFeed && !r.scope.IsFrozen && position.Sequence == feedmeta.NewSequence(r.scope.Generation, r.countOpenChanges()) &&
+		position.Epoch == r.state.Feeds.Epoch && r.state.Descriptor.Span.ContainsSpan(position.Span)
 }

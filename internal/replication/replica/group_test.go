@@ -255,6 +255,7 @@ func (hostAdapter) GetJitter(time.Duration) time.Duration          { return 0 }
 func (a hostAdapter) IsAlive(nodeID keyspace.NodeID) bool          { return nodeID != a.h.suspectedNode }
 func (hostAdapter) GetSyncLatency(keyspace.NodeID) time.Duration   { return 0 }
 func (a hostAdapter) IsBootWitnessed([]keyspace.Replica) bool      { return true }
+func (a hostAdapter) GetAcceptedLossTime() time.Time               { return time.Time{} }
 func (a hostAdapter) GetBootInterval() (_, _ time.Time)            { return a.GetTime(), a.GetTime() }
 func (hostAdapter) IsDegraded() bool                               { return false }
 func (hostAdapter) CanCampaign() bool                              { return true }

@@ -31,6 +31,8 @@ type Clock interface {
 	AdvanceStamp(minimum kv.DeduplicationTime) kv.DeduplicationTime
 	// GetBootInterval returns the start of the process and the current time, both by the logical clock.
 	GetBootInterval() (bootTime, now time.Time)
+	// GetAcceptedLossTime returns the start of the last earlier boot in which an operator accepted a rollback of the disk, or the zero time.
+	GetAcceptedLossTime() time.Time
 	// GetJitter returns a random duration below limit.
 	GetJitter(limit time.Duration) time.Duration
 }

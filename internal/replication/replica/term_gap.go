@@ -5,6 +5,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 )
 
 // A disk that too few voters have checked may be an old copy, while the absent voters hold the log that it has lost.
@@ -13,7 +14,7 @@ import (
 // Unix time in milliseconds, which rises faster than elections raise a term.
 
 // minTermGap is the least skip. With a random addition, it separates the two logs if the clock is behind the replica's term.
-const minTermGap = 1024
+const minTermGap = rangestate.MinTermGap
 
 // TermTimeBits is the number of low bits of a term that a gap can set. The others count the rebuilds of the system range.
 const TermTimeBits = 44
@@ -42,12 +43,19 @@ func (r *Replica) ensureTermGap(senderTerm keyspace.Term, configurations []Confi
 	}
 	r.termGap.isChecked = true
 	// Release 0.3 would rebuild the system range in a term below the gap.
-	if r.host.IsBootWitnessed(members) || r.rangeID == keyspace.SystemRangeID && !r.options.ActiveVersion.IsFinalized() {
+	if r.rangeID == keyspace.SystemRangeID && !r.options.ActiveVersion.IsFinalized() {
+		return
+	}
+	currentTerm := r.group.GetStatus().Term
+	// The boot that accepted a loss may have ended before it saved this replica's gap, or applied a split in its log.
+	if lossTime := r.host.GetAcceptedLossTime(); !lossTime.IsZero() {
+		r.termGap.maxLostTerm = convertTimeToTerm(lossTime, currentTerm)
+	}
+	if r.host.IsBootWitnessed(members) && (r.termGap.maxLostTerm == 0 || currentTerm > r.termGap.maxLostTerm) {
 		return
 	}
 	bootTime, now := r.host.GetBootInterval()
-	currentTerm := r.group.GetStatus().Term
-	r.termGap.maxLostTerm = max(convertTimeToTerm(bootTime, currentTerm), currentTerm+minTermGap)
+	r.termGap.maxLostTerm = max(r.termGap.maxLostTerm, convertTimeToTerm(bootTime, currentTerm), currentTerm+minTermGap)
 	term := r.termGap.maxLostTerm + 1
 	if senderTerm <= term {
 		term = max(convertTimeToTerm(now, currentTerm), term+keyspace.Term(r.host.GetJitter(minTermGap)))

@@ -128,6 +128,7 @@ type RangeResult struct {
 	_ struct{} `cbor:",toarray"`
 	// LastSequence is that of the range's newest change. It is zero if only ReadRangeMethod can serve the read.
 	LastSequence feedmeta.Sequence
-	// Positions follows the returned changes, and starts where the read does. ReadNodeMethod omits it if it has only LastSequence.
+	// Positions follows the returned changes, and starts where the read does. ReadNodeMethod omits it if it has only
+	// LastSequence, with the epoch of the read's first position.
 	Positions feedmeta.Positions
 }

@@ -28,7 +28,7 @@ func (s *share) advanceTo(result RangeResult) (rest *share) {
 	span := s.positions.GetSpan()
 	if len(result.Positions) == 0 {
 		if len(s.positions) > 1 || s.positions[0].Sequence != result.LastSequence {
-			s.positions = feedmeta.NewPositions(span, result.LastSequence)
+			s.positions = feedmeta.Positions{{Span: span, Sequence: result.LastSequence, Epoch: s.positions[0].Epoch}}
 		}
 		return nil
 	}

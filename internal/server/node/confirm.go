@@ -48,8 +48,13 @@ func (m *member) confirmDisk(request nodeapi.ConfirmDiskRequest, processID uint6
 		return done, kv.NewError(kv.StatusFailed, "node %d has moved, and cannot record that in the bucket: %v; repair "+
 			"the bucket, or ensure that the old data directory never starts and add --accept-data-loss", m.NodeID, err)
 	}
-	if request.AcceptsDataLoss && !peers.IsConfirmed(nil) && m.System.GetSystemState().Feeds.ChangeVersion != 0 {
-		m.Scheduler.Go(func() { changefeed.InterruptFeeds(m.Router) })
+	if request.AcceptsDataLoss && !peers.IsConfirmed(nil) {
+		if err := peers.RecordAcceptedLoss(m.Scheduler.Now().Add(surveyTimeout)); err != nil {
+			return done, kv.NewError(kv.StatusRetry, "node %d cannot record the accepted loss: %v", m.NodeID, err)
+		}
+		if m.System.GetSystemState().Feeds.ChangeVersion != 0 {
+			m.Scheduler.Go(func() { changefeed.InterruptFeeds(m.Router) })
+		}
 	}
 	peers.ConfirmByOperator()
 	if m.DiscardFloors(); !peers.IsConfirmed(nil) {

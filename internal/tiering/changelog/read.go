@@ -96,6 +96,12 @@ func (r *Reader) ReadPage(view *nodeapi.View, request *Request, buffer []byte) (
 		return Page{}, false, err
 	}
 	state, span := view.State, p.positions.GetSpan()
+	for _, position := range request.Positions {
+		if !state.Feeds.ContainsPosition(position) {
+			return Page{}, false, newGapError(position.Span, "that the cursor has read may have been lost in a rollback of disks; delete the feed and create it again")
+		}
+	}
+	p.positions = p.positions.ReplaceEpochs(state.Feeds.Epoch)
 	if err := p.readSegments(state.Feeds.Segments, span); err != nil {
 		return Page{}, false, err
 	}

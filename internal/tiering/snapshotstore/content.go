@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/keygroup"
+	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
@@ -48,6 +49,8 @@ type Entry struct {
 	Bytes int64 `cbor:"4,keyasint,omitempty"`
 	// NextGeneration is the first whose writes follow the snapshot.
 	NextGeneration keyspace.Generation `cbor:"60,keyasint,omitempty"`
+	// FeedEpoch is that of the position with which a feed continues the snapshot.
+	FeedEpoch feedmeta.Epoch `cbor:"61,keyasint,omitempty"`
 }
 
 // Index lists the ranges of a snapshot.
