@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/operations/backup"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
 )
 
 func listSnapshotNames(c *nodetest.Cluster) (names []string) {
@@ -114,6 +115,22 @@ func TestDeletionsAndCrashAtEveryObjectOfABackup(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBackupWaitsForAnotherSnapshot(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.PutValue("value", "key")
+		listSnapshotNames(c)
+		c.Bucket.SetFaults(objstore.Faults{LatencyP50: time.Second})
+		c.Go(func() {
+			_, err := c.NewSnapshotClient().CreateSnapshot(snapshotapi.CreateOptions{Name: "other", TTL: time.Hour}, nil)
+			c.RequireNoError(err)
+		})
+		c.Sleep(100 * time.Millisecond)
+		if report := createBackup(c, backup.Options{Location: backup.DirectoryLocation(t.TempDir())}); report.InstantNotice != "" {
+			t.Error(report.InstantNotice)
+		}
+	})
 }
 
 func TestBackupWithoutASnapshotSaysSo(t *testing.T) {

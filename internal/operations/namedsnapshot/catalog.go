@@ -129,7 +129,8 @@ func (s *service) serveList(state *system.State, _ kv.Empty) (snapshotapi.Catalo
 	if reconciled, err := s.getReconciledState(lookupTimeout); err == nil {
 		state = reconciled
 	}
-	return snapshotapi.Catalog{SystemVersion: uint64(state.Version), Snapshots: state.Snapshots.Published, IsCreating: state.Snapshots.AttemptID != 0}, nil
+	isCreating := state.Snapshots.AttemptID != 0 || s.isCreating.Load()
+	return snapshotapi.Catalog{SystemVersion: uint64(state.Version), Snapshots: state.Snapshots.Published, IsCreating: isCreating}, nil
 }
 
 // serveGet needs the bucket's catalog, since a recovered state may list a deleted snapshot or lack a live one.

@@ -37,6 +37,8 @@ func (s *service) serveCreate(state *system.State, request snapshotapi.CreateReq
 		return descriptor, kv.NewError(kv.StatusConditionFailed, "another snapshot is being created")
 	}
 	defer s.attemptPermit.Release(1)
+	s.isCreating.Store(true)
+	defer s.isCreating.Store(false)
 	// This also completes the publication of an earlier attempt, and spares the writes a hold during an outage of the bucket.
 	if state, err = s.reconcileCatalog(requestTimeout); err != nil {
 		return descriptor, newAttemptError(err)

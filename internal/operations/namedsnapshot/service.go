@@ -55,6 +55,8 @@ type service struct {
 	store   snapshotstore.Store
 	// attemptPermit is held by the coordinator of an attempt. It is taken before catalogPermit.
 	attemptPermit *sched.Semaphore
+	// isCreating also covers the requests to the bucket before and after the system state shows the attempt.
+	isCreating atomic.Bool
 	// catalogPermit orders this node's changes of the published snapshots.
 	catalogPermit *sched.Semaphore
 	// reconciledAt is nil while the system state and the bucket's catalog may differ.
