@@ -55,13 +55,21 @@ func TestFeedCommands(t *testing.T) {
 		{"range compact", 0, ""},
 		{"gc run --grace 0s", 1, `stay for the snapshots \["base"\]`},
 		{"feed read fraud --cursor-file DIR/b --from-snapshot base --hex", 0, `^\d+\tput\t6d2fff\t00ff\n\d+\tdelete\t6d2f31\n$`},
-		{"feed list --json", 0, `"name":"fraud","prefix":"m/".*"state":"active","retained_bytes":[1-9].*"name":"b","part":"1/1"`},
 	} {
 		result := runLine(step.commandLine)
 		if result.exitCode != step.exitCode || !regexp.MustCompile(step.pattern).MatchString(result.output+result.errorOutput) {
 			t.Fatalf("%s gave %+v, expected exit code %d and %q", step.commandLine, result, step.exitCode, step.pattern)
 		}
 	}
+	// A consumer waits only briefly for its report, and the list only briefly for the bucket.
+	waitUntil(t, func() error {
+		runLine("feed read fraud --cursor-file DIR/b").requireSuccess(t)
+		pattern := regexp.MustCompile(`"name":"fraud","prefix":"m/".*"state":"active","retained_bytes":[1-9].*"name":"b","part":"1/1"`)
+		if list := c.runCommand("feed", "list", "--json"); !pattern.MatchString(list) {
+			return fmt.Errorf("feed list printed %s, expected %q", list, pattern)
+		}
+		return nil
+	})
 	lines := runLine("feed read fraud --cursor-file DIR/c --json").requireSuccess(t)
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "lines"), []byte(lines), 0o600))
 	runLine("batch write --file DIR/lines").requireSuccess(t)
