@@ -39,7 +39,7 @@ type Descriptor struct {
 	SystemVersion uint64 `cbor:"5,keyasint,omitempty"`
 	// IsActive is set once all ranges of the prefix record their changes. Until then the feed cannot be read.
 	IsActive bool `cbor:"6,keyasint,omitempty"`
-	// IsInterrupted is set once the cluster has returned to an earlier time, after which it reuses sequences.
+	// IsInterrupted is set once some of its keys have returned to an earlier time, or a recovery has rebuilt their range.
 	IsInterrupted bool `cbor:"7,keyasint,omitempty"`
 	// KeyGroups are the rules at the feed's creation. They assign keys to parts, so they never change.
 	KeyGroups keygroup.Rules `cbor:"8,keyasint,omitempty"`

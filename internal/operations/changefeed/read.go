@@ -149,7 +149,7 @@ func (s *readServer) serveReadRange(target nodeapi.RangeTarget, request feedapi.
 		return err
 	}
 	if feed.IsInterrupted {
-		err = &changelog.GapError{Reason: "the cluster has returned to an earlier time; delete the feed and create it again"}
+		err = &changelog.GapError{Reason: "a recovery or a rollback of disks has interrupted the feed; delete the feed and create it again"}
 	} else if err = s.runWithPermit(s.hotPermits, readRange); errors.Is(err, changelog.ErrNeedsBucket) {
 		if err, read.AvoidsBucket = errOverloaded, false; s.Admission.AwaitAllowanceUntil(admission.Scan, coldPageRunTime, s.Scheduler.Now().Add(permitTimeout)) {
 			err = s.runWithPermit(s.coldPermits, readRange)

@@ -51,13 +51,21 @@ func TestSpanRecoveryIsASpanChangeOfAFeed(t *testing.T) {
 func TestRangeRecoveryIsAGapOfAFeed(t *testing.T) {
 	nodetest.Run(t, newRangeOptions(5), func(c *nodetest.Cluster) {
 		moveRange(c, keyspace.SystemKey, c.Nodes[2:]...)
+		c.SplitAt("m")
 		moveRange(c, "a", c.Nodes[:3]...)
-		copied := c.CreateFeed("all", "")
+		moveRange(c, "z", c.Nodes[2:]...)
+		copied, unaffected := c.CreateFeed("all", ""), c.CreateFeed("unaffected", "z")
 		publishAll(c)
 		c.PutValue("1", "a")
 		requireFeedLog(t, copied, "a=1")
 		killNodes(c, c.Nodes[:2]...)
 		c.RequireNoError(newClient(c).RecoverRanges(nil))
+		catalog, err := c.NewFeedClient().ListFeeds()
+		if c.RequireNoError(err); !catalog.Feeds[0].IsInterrupted || catalog.Feeds[1].IsInterrupted {
+			t.Errorf("the feeds are %+v, expected that only the first is interrupted", catalog.Feeds)
+		}
+		c.PutValue("1", "z")
+		requireFeedLog(t, unaffected, "z=1")
 		requireGapUntilRecreation(t, c, copied.Options)
 	})
 }

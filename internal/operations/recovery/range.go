@@ -294,6 +294,11 @@ func (c Client) rebuildUserRanges(s *survey, reported []lostSpan, condition *sur
 		return errors.New("more ranges lack a majority than were reported")
 	}
 	c.waitForLeaseExpiry(c.Router.GetScheduler().Now())
+	if ids := s.state.Feeds.ListOverlappingIDs(listSpans(lost)); len(ids) > 0 {
+		if _, err := c.commitIfSurveyHolds(system.RecoveryCommand{InterruptedFeedIDs: ids}, nil); err != nil {
+			return err
+		}
+	}
 	if err := c.createRanges(s, point, s.planRanges(lost, summary)); err != nil {
 		return err
 	}

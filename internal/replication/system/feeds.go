@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 )
 
 // MaxFeedCount bounds the system state, and that of each range.
@@ -46,11 +47,25 @@ func (f *Feeds) ListActiveIDs() (ids []feedmeta.ID) {
 	return ids
 }
 
-// interruptFeeds gives all consumers a gap.
-func (f *Feeds) interruptFeeds(includesActive bool) {
+// ListOverlappingIDs returns the feeds that record any key of spans.
+func (f *Feeds) ListOverlappingIDs(spans []keyspace.Span) (ids []feedmeta.ID) {
+	for _, feed := range f.Descriptors {
+		if slices.ContainsFunc(spans, feed.GetSpan().Overlaps) {
+			ids = append(ids, feed.ID)
+		}
+	}
+	return ids
+}
+
+func (f *Feeds) interruptAllFeeds() {
+	f.interruptFeeds(func(feedmeta.Descriptor) bool { return true })
+}
+
+// interruptFeeds gives all consumers of the selected feeds a gap.
+func (f *Feeds) interruptFeeds(isSelected func(feedmeta.Descriptor) bool) {
 	f.Descriptors = slices.Clone(f.Descriptors)
 	for i := range f.Descriptors {
-		if feed := &f.Descriptors[i]; includesActive || !feed.IsActive {
+		if feed := &f.Descriptors[i]; isSelected(*feed) {
 			feed.IsActive, feed.IsInterrupted = true, true
 		}
 	}
@@ -86,7 +101,7 @@ func (s *State) applyFeedCommand(command *FeedCommand) error {
 		}
 		feeds.Descriptors[index].IsActive = true
 	case command.IsInterruption:
-		feeds.interruptFeeds(true)
+		feeds.interruptAllFeeds()
 	case command.Remove != 0:
 		feeds.Descriptors = slices.DeleteFunc(feeds.Descriptors, func(feed feedmeta.Descriptor) bool { return feed.ID == command.Remove })
 		if feeds.ChangeVersion = s.Version; len(feeds.Descriptors) == 0 {

@@ -3,6 +3,7 @@ package system
 import (
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 )
 
@@ -39,7 +40,7 @@ func (s *State) RebuildWithout(lostIDs []keyspace.NodeID) *State {
 	next.Commands = CommandHistory{Sequence: CommandSequence(next.Version)}
 	next.NextNodeID, next.NextRangeID = s.NextNodeID+skippedNodeIDCount, s.NextRangeID+skippedRangeIDCount
 	// Such a feed may have had consumers. Finishing its creation would hide the gaps of rebuilt ranges from them.
-	next.Feeds.interruptFeeds(false)
+	next.Feeds.interruptFeeds(func(feed feedmeta.Descriptor) bool { return !feed.IsActive })
 	// The lost majority may have lengthened or deleted a rule.
 	next.Retention.IsPaused = len(s.Retention.Rules) > 0
 	next.Retention.Sequence += 1 << rebuildVersionBits

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 )
 
@@ -87,6 +88,8 @@ type RecoveryCommand struct {
 	IsSnapshotReturn bool `cbor:"6,keyasint,omitempty"`
 	// DeletedPointNonces accompanies IsSnapshotReturn, and drops the points that the abandoned history has deleted.
 	DeletedPointNonces []uint64 `cbor:"7,keyasint,omitempty"`
+	// InterruptedFeedIDs lists the feeds whose ranges a recovery is about to rebuild.
+	InterruptedFeedIDs []feedmeta.ID `cbor:"8,keyasint,omitempty" since:"4"`
 }
 
 // ExcludeNodes removes nodes whatever replicas they hold.
@@ -173,8 +176,11 @@ func (s *State) applyRecoveryCommand(command *RecoveryCommand) error {
 	case command.ExcludeNodes != nil:
 		s.excludeNodes(command.ExcludeNodes.IDs)
 		return nil
+	case len(command.InterruptedFeedIDs) > 0:
+		s.Feeds.interruptFeeds(func(feed feedmeta.Descriptor) bool { return slices.Contains(command.InterruptedFeedIDs, feed.ID) })
+		return nil
 	case command.IsSnapshotReturn:
-		s.Feeds.interruptFeeds(true)
+		s.Feeds.interruptAllFeeds()
 		s.Retention.IsPaused = len(s.Retention.Rules) > 0
 		s.Retention.Sequence++
 		s.GCEpoch++
