@@ -8,10 +8,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 )
 
 func TestBlockedOutputBlocksOnlyAuditRecords(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		const recordCount = 100_000
 		reader, writer := io.Pipe()
 		log, err := newNodeLog(writer, "info", "text")

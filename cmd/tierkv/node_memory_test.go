@@ -5,11 +5,12 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
-	"testing/synctest"
+
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 )
 
 func TestMemoryLimitFollowsCgroup(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		sizes, limits := []int64{8e9, 2e9, 2e9, 1, 9e9}, []int64(nil)

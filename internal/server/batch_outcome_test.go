@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,6 +14,7 @@ import (
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/kvtest"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
@@ -64,5 +64,5 @@ func TestColdKeysDoNotFailTheOtherKeysOfABatch(t *testing.T) {
 	resetPool := func() { runtime.GC(); runtime.GC() }
 	resetPool()
 	defer resetPool()
-	synctest.Test(t, func(t *testing.T) { checkColdBatch(t, startColdKeyServer(t, 10), 100, 200, 3*time.Second) })
+	testcheck.RunInBubble(t, func(t *testing.T) { checkColdBatch(t, startColdKeyServer(t, 10), 100, 200, 3*time.Second) })
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -14,6 +13,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
@@ -30,7 +30,7 @@ func (c delayedConnection) Read(buffer []byte) (int, error) {
 }
 
 func TestDrainAnswersCallSentBeforeClientSawGoaway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		const readDelay = 500 * time.Millisecond
 		node, listener := &modelNode{router: router.New(router.Options{Scheduler: sched.NewReal()})}, bufconn.Listen(1<<20)
 		defer node.router.Close()

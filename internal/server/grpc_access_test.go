@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -15,6 +14,7 @@ import (
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/server/auth"
 	"github.com/curlew-grid/tierkv/internal/server/auth/authtest"
 	"github.com/curlew-grid/tierkv/internal/server/rpctest"
@@ -35,7 +35,7 @@ func TestAcceptedCallEndsWithItsUsersRights(t *testing.T) {
 		{put, true, codes.Unknown, codes.Unknown},
 		{put, false, codes.OK, codes.OK},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testcheck.RunInBubble(t, func(t *testing.T) {
 			var users authtest.Users
 			var hasTimedOut atomic.Bool
 			_, err := authorizeCall(auth.NewContext(t.Context(), users.NewCaller()), test.message, nil, func(ctx context.Context, _ any) (any, error) {

@@ -2,7 +2,6 @@ package server
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -14,7 +13,7 @@ import (
 )
 
 func TestHeartbeatsAfterAnnouncementNeedInput(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		// As in a router, a static window turns off the pings that would follow each heartbeat.
 		connection := startServerWithoutCluster(t, grpc.WithStaticConnWindowSize(1<<20))
 		stream, err := tierkvv1.NewBatchClient(connection).Exchange(t.Context())

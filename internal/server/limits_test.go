@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,11 +14,12 @@ import (
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/server/rpctest"
 )
 
 func TestCallWithoutMessageIsCancelled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		connection := startServerWithoutCluster(t)
 		startTime := time.Now()
 		stream, err := connection.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, tierkvv1.KV_Put_FullMethodName)

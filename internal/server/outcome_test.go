@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -19,6 +18,7 @@ import (
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
@@ -60,7 +60,7 @@ func startServerInMemory(t *testing.T, routerOptions router.Options, options ...
 }
 
 func TestKeepalivePingsDoNotEndACall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		pings := keepalive.ClientParameters{Time: 10 * time.Second, PermitWithoutStream: true}
 		connection := startServerWithoutCluster(t, grpc.WithKeepaliveParams(pings))
 		ctx, cancel := context.WithCancel(t.Context())

@@ -81,9 +81,13 @@ func TestRetryDialsAnotherAddress(t *testing.T) {
 	if err != nil {
 		t.Skipf("no second loopback address: %v", err)
 	}
+	var failureCount atomic.Int64
 	failing := &httptest.Server{Listener: listener, Config: &http.Server{
 		ReadHeaderTimeout: time.Minute,
-		Handler:           http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusBadGateway) }),
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			failureCount.Add(1)
+			writer.WriteHeader(http.StatusBadGateway)
+		}),
 	}}
 	failing.Start()
 	t.Cleanup(failing.Close)
@@ -91,8 +95,13 @@ func TestRetryDialsAnotherAddress(t *testing.T) {
 		store := openTestS3(t, "http://localhost:"+port)
 		store.transport.lookupHost = func(context.Context, string) ([]string, error) { return []string{"127.0.0.2", "127.0.0.1"}, nil }
 		sendRequest := listRequestKinds(store)[kind]
-		if firstErr, retryErr := sendRequest(), sendRequest(); firstErr == nil || retryErr != nil {
-			t.Errorf("%s gave %v and then %v, expected a failure and a success", kind, firstErr, retryErr)
+		firstErr, retryErr := sendRequest(), sendRequest()
+		if retryErr != nil {
+			// net/http removes the closed connection from its pool asynchronously, so one retry can take it.
+			retryErr = sendRequest()
+		}
+		if count := failureCount.Swap(0); firstErr == nil || retryErr != nil || count != 1 {
+			t.Errorf("%s gave %v and then %v after %d requests to the failing address, expected one failure and a success", kind, firstErr, retryErr, count)
 		}
 	}
 }

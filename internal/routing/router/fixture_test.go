@@ -4,11 +4,11 @@ import (
 	"errors"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/kvtest"
 )
@@ -33,7 +33,7 @@ type fixture struct {
 }
 
 func runWithFixture(t *testing.T, run func(*fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		f := &fixture{
 			Cluster: kvtest.NewCluster(keyspace.ClusterID{1}, "n1", "n2", "n3"), t: t, scheduler: sched.NewReal(),
 			streams: map[string][]Stream{}, isPaused: map[string]bool{},

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
@@ -24,7 +25,7 @@ func newPageSource(fetchCount *atomic.Int64, stalledKey byte) func(context.Conte
 }
 
 func TestScanPrefetchesAtMostAsManyPagesAsWereFinished(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		const pageCount = 25
 		var fetchCount atomic.Int64
 		index := 0
@@ -45,7 +46,7 @@ func TestScanPrefetchesAtMostAsManyPagesAsWereFinished(t *testing.T) {
 func TestScanEndsItsPrefetch(t *testing.T) {
 	for _, isCanceled := range []bool{false, true} {
 		// The test fails if a goroutine stays blocked.
-		synctest.Test(t, func(t *testing.T) {
+		testcheck.RunInBubble(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			var lastErr error

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 )
 
 type channelHandler chan *kv.Call
@@ -19,7 +20,7 @@ func (h channelHandler) Submit(calls []*kv.Call) {
 }
 
 func TestBlockedOutputDelaysOnlyAuditedCalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		reader, writer := io.Pipe()
 		submitted := make(channelHandler, 2)
 		recorder := Recorder{Logger: slog.New(slog.NewTextHandler(writer, nil))}

@@ -7,13 +7,14 @@ import (
 	"testing/synctest"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 )
 
 func (h channelHandler) CompleteCall(call *kv.Call) { h <- call }
 
 // The next handler authorizes later, and could allow the call after a grant or a confirmation of the users.
 func TestCallThatIsRecordedAsDeniedIsNotExecuted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		submitted, completed := make(channelHandler, 1), make(channelHandler, 1)
 		recorder := Recorder{Logger: slog.New(slog.NewTextHandler(io.Discard, nil))}
 		handler := recorder.NewHandler(submitted, func(*kv.Request) (string, error) { return "user", kv.NewError(kv.StatusDenied, "no right") })

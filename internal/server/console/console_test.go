@@ -10,11 +10,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/admin/admintest"
 	"github.com/curlew-grid/tierkv/internal/operations/telemetry"
@@ -38,7 +38,7 @@ func getPage(t *testing.T, handler http.Handler, query string) (page pageJSON, s
 
 // With the real clock, an interval could end between the answers of two nodes.
 func TestLargeClusterIsCollectedOnceAndIncrementally(t *testing.T) {
-	synctest.Test(t, checkLargeClusterCollection)
+	testcheck.RunInBubble(t, checkLargeClusterCollection)
 }
 
 func checkLargeClusterCollection(t *testing.T) {

@@ -7,11 +7,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/kvtest"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
@@ -40,7 +40,7 @@ func runWithNode(t *testing.T, memoryLimit int64, valueSize int, run func(*testN
 	resetPool := func() { runtime.GC(); runtime.GC() }
 	resetPool()
 	defer resetPool()
-	synctest.Test(t, func(*testing.T) {
+	testcheck.RunInBubble(t, func(*testing.T) {
 		cluster := kvtest.NewCluster(keyspace.ClusterID{1}, "n1")
 		n := &testNode{scheduler: sched.NewReal(), value: make([]byte, valueSize), responseTimes: map[string]time.Time{}}
 		defer n.scheduler.Stop()

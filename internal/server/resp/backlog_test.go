@@ -39,7 +39,7 @@ func TestStopAnswersClientThatSendsBeforeItReads(t *testing.T) {
 		"during a read":              {time.Second, maxBacklogSize, echoCount},
 		"without backlog budget":     {time.Second, 0, 0},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testcheck.RunInBubble(t, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			defer stop()
 			connection := startBlockedSession(ctx, t, semaphore.NewWeighted(test.budgetSize))
@@ -56,7 +56,7 @@ func TestStopAnswersClientThatSendsBeforeItReads(t *testing.T) {
 }
 
 func TestBacklogResumesWhenItsBudgetIsReleased(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		budget := semaphore.NewWeighted(maxBacklogSize)
 		testcheck.RequireNoError(t, budget.Acquire(t.Context(), maxBacklogSize))
 		time.AfterFunc(4*time.Second, func() { budget.Release(maxBacklogSize) })
@@ -72,7 +72,7 @@ func TestBacklogResumesWhenItsBudgetIsReleased(t *testing.T) {
 }
 
 func TestPipelineAboveBacklogBudgetIsRefusedAfterItsReplies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		const budgetSize = 4 * backlogChunkSize
 		budget, startTime := semaphore.NewWeighted(budgetSize), time.Now()
 		connection := startBlockedSession(t.Context(), t, budget)
@@ -87,7 +87,7 @@ func TestPipelineAboveBacklogBudgetIsRefusedAfterItsReplies(t *testing.T) {
 }
 
 func TestClientWithoutFurtherInputIsNotRefusedForAFullBacklogBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		connection := startBlockedSession(t.Context(), t, semaphore.NewWeighted(0))
 		time.Sleep(3*backlogTimeout + time.Second)
 		go func() { _, _ = io.WriteString(connection, "QUIT\n") }()
@@ -115,7 +115,7 @@ func TestPipelineAboveBudgetDoesNotStall(t *testing.T) {
 }
 
 func TestStopKeepsTheOrderOfProbedInputAndBacklog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		budget := semaphore.NewWeighted(maxBacklogSize)

@@ -3,9 +3,9 @@ package resp
 import (
 	"runtime"
 	"testing"
-	"testing/synctest"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/kvtest"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
@@ -17,7 +17,7 @@ func runWithFakeClock(t *testing.T, test func(*testing.T, *kvtest.Cluster, *rout
 	resetPool := func() { runtime.GC(); runtime.GC() }
 	resetPool()
 	defer resetPool()
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		cluster, scheduler := kvtest.NewCluster(keyspace.ClusterID{1}, "n1"), sched.NewReal()
 		defer scheduler.Stop()
 		test(t, cluster, router.New(router.Options{Scheduler: scheduler, Local: cluster.GetHandler(1), LocalAddress: "n1"}))

@@ -4,15 +4,16 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 )
 
 func TestInputWaitsForMemoryAsLongAsTheServersTimeout(t *testing.T) {
 	for _, timeout := range []time.Duration{DefaultTimeout / 2, 3 * DefaultTimeout} {
-		synctest.Test(t, func(t *testing.T) {
+		testcheck.RunInBubble(t, func(t *testing.T) {
 			connection, startTime := &limitedConnection{ctx: t.Context(), shutdownTimeout: timeout, budget: semaphore.NewWeighted(0)}, time.Now()
 			_, isRefused := errors.AsType[limitError](connection.reserveBuffer(1))
 			if elapsed := time.Since(startTime); !isRefused || elapsed != timeout {
@@ -24,7 +25,7 @@ func TestInputWaitsForMemoryAsLongAsTheServersTimeout(t *testing.T) {
 
 func TestCommandWaitsForItsBufferDuringTheGraceOfAStop(t *testing.T) {
 	for releaseDelay, isBufferExpected := range map[time.Duration]bool{2 * time.Second: true, 4 * time.Second: false} {
-		synctest.Test(t, func(t *testing.T) {
+		testcheck.RunInBubble(t, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			connection := &limitedConnection{ctx: ctx, shutdownTimeout: 10 * time.Second, budget: semaphore.NewWeighted(1)}
 			connection.budget.TryAcquire(1)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/server/rpctest"
@@ -41,7 +42,7 @@ func TestSlowAndIdleConnectionsAreClosed(t *testing.T) {
 		{"oversized", []string{"*2\r\n$3\r\nGET\r\n$99999999\r\n"}, "-ERR protocol error: command has more than 16777216 bytes\r\n", lingerTimeout},
 		{"too many arguments", []string{"*999999\r\n"}, "-ERR protocol error: command has more than 131072 arguments\r\n", lingerTimeout},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		testcheck.RunInBubble(t, func(t *testing.T) {
 			connection, startTime := startSession(t, semaphore.NewWeighted(0)), time.Now()
 			for index, input := range test.inputs {
 				time.AfterFunc(time.Duration(index)*7*time.Second, func() { _, _ = io.WriteString(connection, input) })
@@ -55,7 +56,7 @@ func TestSlowAndIdleConnectionsAreClosed(t *testing.T) {
 }
 
 func TestClientThatDoesNotReadIsClosed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		connection := startSession(t, semaphore.NewWeighted(0))
 		_, _ = io.WriteString(connection, "PING\n")
 		time.Sleep(transferTimeout + time.Second)
@@ -66,7 +67,7 @@ func TestClientThatDoesNotReadIsClosed(t *testing.T) {
 }
 
 func TestLargeCommandsShareOneBudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
 		budget, command := semaphore.NewWeighted(3<<19), encodeCommand("SELECT", strings.Repeat("1", 1<<20))
 		sendCommand := func(connection net.Conn, input string) string {
 			go func() { _, _ = io.WriteString(connection, input) }()

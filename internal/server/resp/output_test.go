@@ -15,7 +15,11 @@ import (
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
-const roundDuration = 10 * time.Millisecond
+const (
+	roundDuration = 10 * time.Millisecond
+	// maxRoundDuration adds the longest delay for batching a request and its response, which depends on the order of goroutines.
+	maxRoundDuration = roundDuration + 2*16*time.Millisecond
+)
 
 // answerByPrefix answers after roundDuration. Keys with the prefix "down" are unavailable, and those with "large" exceed the send buffer.
 func answerByPrefix(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) {
@@ -35,14 +39,14 @@ func TestWritesWaitOnlyForRepliesThatMayBeLarge(t *testing.T) {
 		maxDuration         time.Duration
 		okCount, errorCount int
 	}{
-		"writes":                 {"SET a%d 1\n", roundDuration, repeatCount, 0},
-		"reads without values":   {"EXISTS large%d\nSET a%[1]d 1\n", 3 * roundDuration, repeatCount, 0},
-		"small reads":            {"GET a%d\nSET b%[1]d 1\n", 4 * roundDuration, repeatCount, 0},
-		"reads of written keys":  {"SET a%d 1\nGET a%[1]d\n", 4 * roundDuration, repeatCount, 0},
+		"writes":                 {"SET a%d 1\n", maxRoundDuration, repeatCount, 0},
+		"reads without values":   {"EXISTS large%d\nSET a%[1]d 1\n", 3 * maxRoundDuration, repeatCount, 0},
+		"small reads":            {"GET a%d\nSET b%[1]d 1\n", 4 * maxRoundDuration, repeatCount, 0},
+		"reads of written keys":  {"SET a%d 1\nGET a%[1]d\n", 4 * maxRoundDuration, repeatCount, 0},
 		"unreadable keys":        {"GET down%d\nSET a%[1]d 1\n", DefaultTimeout + time.Second, repeatCount, repeatCount},
 		"unavailable writes":     {"GET large%d\nSET down%[1]d 1\nSET a%[1]d 1\n", 2 * DefaultTimeout, repeatCount, repeatCount},
 		"unavailable conditions": {"SETNX down%d 1\nGET down%[1]d\n", 3*DefaultTimeout + time.Second, 0, 2 * repeatCount},
-		"reads after conditions": {"SET a%d 1 NX\nGET a%[1]d\n", 5 * roundDuration, repeatCount, 0},
+		"reads after conditions": {"SET a%d 1 NX\nGET a%[1]d\n", 5 * maxRoundDuration, repeatCount, 0},
 		"large retained values":  {"SET large%d 1 IFEQ 2\nMGET a large%[1]d\n", 5 * repeatCount * roundDuration, repeatCount, 0},
 		// Only the last value delays the reply of no write.
 		"concurrently enlarged values": {"SET large%d 1\nGET large%[1]d\n", time.Second, repeatCount, repeatCount - 1},
