@@ -29,8 +29,8 @@ func ExportRanges(r *router.Router, options rangewalk.Options, visit func(Export
 	return rangewalk.CallAll(r, exportRange, nodeapi.GetCallerVersion(), options, visit)
 }
 
-// serveExportRange admits no expiry between the seal and the manifest that it returns. One could remove a key's old
-// value while its new one is only hot.
+// serveExportRange admits no expiry or import between the seal and the manifest that it returns. Either could change a key's
+// cold value while its newest one is only hot.
 func (u *uploader) serveExportRange(target nodeapi.RangeTarget, caller nodeapi.CallerVersion) (ExportedRange, error) {
 	if err := caller.CheckSupport(u.ActiveVersion); err != nil {
 		return ExportedRange{}, err

@@ -15,7 +15,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/storage/expiry"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 	"github.com/curlew-grid/tierkv/internal/storage/table"
-	"github.com/curlew-grid/tierkv/internal/tiering/retention"
 )
 
 // importConcurrency lets one load encode while another transfers.
@@ -24,14 +23,15 @@ const importConcurrency = 2
 // importer serves the methods of importapi for the ranges that the node leads.
 type importer struct {
 	*service
-	timeFloor *retention.WriteTimeFloor
-	slots     *sched.Semaphore
+	uploads *uploader
+	slots   *sched.Semaphore
 }
 
-func startImporter(s *service, timeFloor *retention.WriteTimeFloor) {
-	i := &importer{service: s, timeFloor: timeFloor, slots: sched.NewSemaphore(s.Scheduler, importConcurrency)}
+func startImporter(s *service, uploads *uploader) {
+	i := &importer{service: s, uploads: uploads, slots: sched.NewSemaphore(s.Scheduler, importConcurrency)}
 	nodeapi.RegisterRangeMethod(s.Methods, importapi.DescribeRange, i.serveDescribeRange)
 	nodeapi.RegisterRangeMethod(s.Methods, importapi.BeginRange, i.serveBeginRange)
+	nodeapi.RegisterRangeMethod(s.Methods, importapi.UploadRange, i.serveUploadRange)
 	nodeapi.RegisterRangeMethod(s.Methods, importapi.LoadRows, i.serveLoadRows)
 	nodeapi.RegisterRangeMethod(s.Methods, importapi.EndRange, i.serveEndRange)
 }
@@ -87,6 +87,11 @@ func (i *importer) serveEndRange(target nodeapi.RangeTarget, request importapi.S
 	return i.commitAndDescribe(target.State.Descriptor.ID, &rangestate.Command{EndImport: &rangestate.EndImport{ID: request.ID}}, request.Span)
 }
 
+func (i *importer) serveUploadRange(target nodeapi.RangeTarget, _ importapi.SpanRequest) (importapi.RangeStatus, error) {
+	response, err := i.uploads.serveTierRange(target, kv.Empty{})
+	return importapi.RangeStatus{Span: response.Span}, err
+}
+
 func (i *importer) serveLoadRows(target nodeapi.RangeTarget, request importapi.LoadRequest) (importapi.RangeStatus, error) {
 	state := target.State
 	span := request.Span.Intersect(state.Descriptor.Span)
@@ -125,7 +130,7 @@ func (i *importer) getWriteTimes(state *rangestate.State, request *importapi.Loa
 	}
 	descriptors := []*keyspace.Descriptor{&state.Descriptor}
 	clocks := i.clock.ReadClocks(descriptors)
-	minWriteTime, isTimeKnown := i.timeFloor.ReadFloor(clocks, descriptors)
+	minWriteTime, isTimeKnown := i.uploads.timeFloor.ReadFloor(clocks, descriptors)
 	if now, isFound := clocks.FindAgreement(&state.Descriptor); isFound && isTimeKnown {
 		return manifest.NewWriteTimes(time.Unix(0, max(now.Latest, minWriteTime)))
 	}

@@ -13,6 +13,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
+	"github.com/curlew-grid/tierkv/internal/routing/rangewalk"
+	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
 type importFixture struct {
@@ -80,6 +82,7 @@ func TestImportUploadsEachRowOnceAndOverwritesNone(t *testing.T) {
 		f.SplitAt(keyspace.Key(f.keys[700]), keyspace.Key(f.keys[1250]))
 		f.EvictAll()
 		f.PutValue("hot", f.keys[20])
+		f.TierAll()
 		uploadedBytes := f.SumMetric("tierkv_upload_bytes_total")
 		f.RequireNoError(f.runImport())
 		if f.SumMetric("tierkv_upload_bytes_total") != uploadedBytes || f.SumMetric("tierkv_import_bytes_total") > 1.1*float64(f.GetManifest().GetBytes()) {
@@ -195,6 +198,33 @@ func TestRangeDeletionDuringLoadHidesRows(t *testing.T) {
 			t.Errorf("the first table does not precede the range deletion: %+v", m)
 		}
 		f.requireImported(f.keys[10:20]...)
+	})
+}
+
+func TestExportedRangeHasNoRowsThatLaterWritesHide(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		f.beginImport()
+		f.Bucket.SetFaults(objstore.Faults{LatencyP50: 2 * time.Second})
+		imported, exported := sched.NewFuture[kv.Empty](f), sched.NewFuture[kv.Empty](f)
+		f.Go(func() { imported.Resolve(kv.Empty{}, f.runImport()) })
+		f.Sleep(time.Second)
+		f.PutValue("before the seal", f.keys[1])
+		f.Bucket.SetFaults(objstore.Faults{LatencyP50: 5 * time.Second})
+		runCount, options := 0, rangewalk.Options{Span: keyspace.UserSpan, Deadline: f.GetDeadline()}
+		f.Go(func() {
+			exported.Resolve(kv.Empty{}, tiering.ExportRanges(f.Router, options, func(r tiering.ExportedRange) { runCount = len(r.Manifest.Runs) }))
+		})
+		f.Sleep(100 * time.Millisecond)
+		f.PutValue("after the seal", f.keys[2])
+		f.Bucket.SetFaults(objstore.Faults{})
+		for _, future := range []*sched.Future[kv.Empty]{exported, imported} {
+			_, err := future.Wait(f.GetDeadline())
+			f.RequireNoError(err)
+		}
+		if runCount != 1 {
+			t.Errorf("the exported manifest has %d runs, expected only that of the upload", runCount)
+		}
+		f.requireImported()
 	})
 }
 

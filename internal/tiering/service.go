@@ -102,7 +102,7 @@ func Start(services *nodeapi.Services, reader *cold.Reader, clock *quorumclock.C
 	}}
 	compactions := startCompactor(s)
 	uploads := startUploader(s, compactions)
-	startImporter(s, uploads.timeFloor)
+	startImporter(s, uploads)
 	nodeapi.RegisterRangeMethod(s.Methods, tierRange, uploads.serveTierRange)
 	nodeapi.RegisterRangeMethod(s.Methods, exportRange, uploads.serveExportRange)
 	nodeapi.RegisterRangeMethod(s.Methods, compactRange, compactions.serveCompactRange)

@@ -36,6 +36,7 @@ var methodScopes = map[string]methodScope{
 	"import.describe_range": scopeSpanAdmin,
 	"import.end_range":      scopeSpanAdmin,
 	"import.load_rows":      scopeSpanAdmin,
+	"import.upload_range":   scopeSpanAdmin,
 	"feed.get":              scopeUsers,
 	"feed.locate_snapshot":  scopeSpanRead,
 	"feed.read_node":        scopeSpanRead,

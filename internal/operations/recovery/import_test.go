@@ -59,3 +59,14 @@ func TestSpanRecoveryFailsImportInProgress(t *testing.T) {
 		c.RequireIntact()
 	})
 }
+
+func TestPointWithImportedRowsHasEarlierWrites(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+		c.PutValue("live", "a")
+		c.DeleteKeys("b")
+		c.RequireNoError(runImport(c, importapi.Options{}))
+		c.ExpectImported(importedRows, "b")
+		c.RequireNoError(newClient(c).RecoverSpan(keyspace.UserSpan, publishPoint(c)))
+		c.RequireContents()
+	})
+}

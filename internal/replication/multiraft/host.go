@@ -73,7 +73,7 @@ func (s *hostedReplica) propose(command *rangestate.Command) *sched.Future[range
 func (s *hostedReplica) proposeWithHook(command *rangestate.Command, onApplied func(*replica.Replica)) *sched.Future[rangestate.Result] {
 	future := sched.NewFuture[rangestate.Result](s.worker.manager.Scheduler)
 	isPresent := s.runWithReplica(func(r *replica.Replica) {
-		if command.ExpireData != nil && s.expiryHoldCount > 0 {
+		if (command.ExpireData != nil || command.CommitImport != nil) && s.expiryHoldCount > 0 {
 			future.Resolve(rangestate.Result{}, kv.NewError(kv.StatusRetry, "range %d is being exported for a backup", s.rangeID))
 			return
 		}

@@ -67,7 +67,7 @@ type Host interface {
 	// CommitWithView is Propose for a command that keeps the range's bounds. It waits until deadline, and returns the data at the command's entry.
 	// The caller releases the view unless there is an error.
 	CommitWithView(rangeID keyspace.RangeID, command *rangestate.Command, deadline time.Time) (View, error)
-	// HoldExpiry makes Propose refuse ExpireData for a range until release is called. It returns the replica's term, or zero.
+	// HoldExpiry makes Propose refuse ExpireData and CommitImport for a range until release is called. It returns the replica's term, or zero.
 	HoldExpiry(rangeID keyspace.RangeID) (term keyspace.Term, release func())
 	// AcquireSealed returns, for each range, a state and a hot version that holds all the data of that state's pending pairs.
 	// It first flushes sealed memtables, packed together. Ranges without a local replica are left out. The caller releases each version.

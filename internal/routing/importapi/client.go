@@ -162,7 +162,7 @@ func (s *Status) checkBegin(options Options) error {
 // NewDeletedKeysError refuses to begin an import.
 func NewDeletedKeysError(span keyspace.Span) error {
 	return kv.NewError(kv.StatusInvalid, "keys in %.200s may have been deleted, and the import could revive them; --allow-deleted-keys accepts that. "+
-		"Do not use it to repeat an import that is no longer open: that one has finished, unless it was aborted", span)
+		"Do not use it to repeat an import that is no longer open: that one has finished, unless an abort, a restore or a recovery ended it", span)
 }
 
 // RunImport begins an import if necessary, loads the parts of input that are missing, and ends it.
@@ -179,6 +179,13 @@ func (c Client) RunImport(options Options, input Input) error {
 		return err
 	}
 	loads := planLoads(input, &status, span)
+	if len(loads) > 0 {
+		// A recovery point must not hold a row without the earlier write or tombstone that hides it.
+		loadSpan := loads[0].span.Enclose(loads[len(loads)-1].span)
+		if _, err := walkRanges(c, UploadRange, SpanRequest{loadSpan, id}, loadSpan); err != nil {
+			return err
+		}
+	}
 	if err := c.runLoads(id, options, input, loads); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 var (
 	DescribeRange = kv.Method[SpanRequest, RangeStatus]{Name: "import.describe_range", IsReadOnly: true}
 	BeginRange    = kv.Method[BeginRequest, RangeStatus]{Name: "import.begin_range"}
+	UploadRange   = kv.Method[SpanRequest, RangeStatus]{Name: "import.upload_range"}
 	LoadRows      = kv.Method[LoadRequest, RangeStatus]{Name: "import.load_rows"}
 	EndRange      = kv.Method[SpanRequest, RangeStatus]{Name: "import.end_range"}
 )
