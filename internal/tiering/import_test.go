@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/upgrade"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
@@ -274,6 +275,30 @@ func TestOpenImportSuspendsRetention(t *testing.T) {
 		f.Sleep(8 * time.Minute)
 		f.ExpectAbsent(f.keys...)
 		f.RequireContents()
+	})
+}
+
+func TestStatusReportsOpenImport(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		requireSeverity := func(step string, expected admin.Severity) {
+			var actual admin.Severity
+			for _, problem := range f.GetStatus().ListProblems() {
+				if problem.Code == "import_open" {
+					actual = problem.Severity
+				}
+			}
+			if actual != expected {
+				t.Errorf("%s, import_open has the severity %q, expected %q", step, actual, expected)
+			}
+		}
+		requireSeverity("before the import", "")
+		f.beginImport()
+		requireSeverity("without a retention rule", admin.SeverityNotice)
+		f.SetRetention("", time.Hour)
+		requireSeverity("with a retention rule", admin.SeverityWarning)
+		f.options.WriteTime = f.Now()
+		f.RequireNoError(f.runImport())
+		requireSeverity("after the import", "")
 	})
 }
 

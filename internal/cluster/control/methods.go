@@ -140,6 +140,8 @@ type RangeReport struct {
 	Stats placement.RangeStats `cbor:"2,keyasint"`
 	// BacklogInflow is the growth of Stats.PendingBytes per second. Only DescribeNode sets it, once the leader has measured it.
 	BacklogInflow *float64 `cbor:"170,keyasint,omitempty"`
+	// HasOpenImport is set, only by DescribeNode, while an import holds some of the range's keys.
+	HasOpenImport bool `cbor:"171,keyasint,omitempty"`
 }
 
 // reportRequest is a node's periodic message to the coordinator. It doubles as the node's heartbeat.

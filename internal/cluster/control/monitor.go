@@ -291,6 +291,7 @@ func (m *monitor) describeNode(request DescribeNodeRequest) (NodeDescription, er
 	for i := range replicas {
 		replica := &replicas[i]
 		report := newRangeReport(replica)
+		report.HasOpenImport = len(replica.State.Import.Holds) > 0
 		if monitored := m.ranges[replica.State.Descriptor.ID]; monitored.isCurrent(replica) {
 			monitored.fillStats(&report.Stats)
 			if rate, isMeasured := monitored.inflow.getRate(m.Scheduler.Now()); isMeasured {

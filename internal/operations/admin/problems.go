@@ -71,6 +71,7 @@ func (s *Status) ListProblems() []Problem {
 	s.checkMaintenance(&problems)
 	s.checkUpgrade(&problems)
 	s.checkRetentionDelay(&problems)
+	s.checkOpenImports(&problems)
 	order := []Severity{SeverityCritical, SeverityWarning, SeverityNotice}
 	slices.SortStableFunc(problems, func(a, b Problem) int { return slices.Index(order, a.Severity) - slices.Index(order, b.Severity) })
 	return problems

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/storage/expiry"
 )
 
@@ -23,4 +24,24 @@ func (s *Status) checkRetentionDelay(problems *problemList) {
 			fmt.Sprintf("Retention is delayed by up to %s: the date advanced that much while the cluster was down.", maxDelay),
 			"If the date is right, check `tierkv retention resume --dry-run`, and then run `tierkv retention resume`.")
 	}
+}
+
+// checkOpenImports gives a warning instead of a notice if the cluster has retention rules, which an open import suspends.
+func (s *Status) checkOpenImports(problems *problemList) {
+	var rangeIDs []keyspace.RangeID
+	for _, info := range s.Ranges {
+		if info.hasOpenImport {
+			rangeIDs = append(rangeIDs, info.Descriptor.ID)
+		}
+	}
+	if len(rangeIDs) == 0 {
+		return
+	}
+	severity := SeverityNotice
+	if len(s.State.Retention.Rules) > 0 {
+		severity = SeverityWarning
+	}
+	problems.addProblem("import_open", severity,
+		"An import is open in "+formatIDs("range", rangeIDs)+": under its prefix no key expires, and tombstones accumulate.",
+		"`tierkv import status` names the prefix. Complete it with `tierkv import run`, or end it with `tierkv import abort`.")
 }

@@ -30,6 +30,7 @@ type RangeInfo struct {
 	Stats      placement.RangeStats
 	// backlogInflow is the growth of Stats.PendingBytes per second, or nil if it is unknown.
 	backlogInflow *float64
+	hasOpenImport bool
 }
 
 // ListVoters returns the sorted nodes that hold the range. During a move, these are the old nodes until the new ones have become voters.
@@ -151,7 +152,10 @@ func (s *survey) listRanges(span keyspace.Span) []RangeInfo {
 	ranges := make([]RangeInfo, len(routes))
 	for i, route := range routes {
 		report := s.reports[route.Descriptor.ID]
-		ranges[i] = RangeInfo{Descriptor: route.Descriptor, Leader: report.Route.Leader, Stats: report.Stats, backlogInflow: report.BacklogInflow}
+		ranges[i] = RangeInfo{
+			Descriptor: route.Descriptor, Leader: report.Route.Leader, Stats: report.Stats,
+			backlogInflow: report.BacklogInflow, hasOpenImport: report.HasOpenImport,
+		}
 	}
 	return ranges
 }
