@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
 )
 
 const valueBatchLength = 1024
@@ -70,11 +72,13 @@ func newParquetReader(input io.ReaderAt, size int64, columns []string) (_ *parqu
 	}
 	indexes, isHex, err := findColumns(names, columns)
 	r := &parquetReader{rowGroups: file.RowGroups(), isHex: isHex}
+	// Groups have no physical type.
+	leafElements := slices.DeleteFunc(slices.Clone(file.Metadata().Schema), func(element format.SchemaElement) bool { return !element.Type.Valid })
 	for _, index := range indexes {
 		leaf, _ := file.Schema().Lookup(paths[index]...)
-		formatValue, isSupported := selectFormatter(leaf.Node.Type())
+		formatValue, isSupported := selectFormatter(leaf.Node.Type(), leafElements[index])
 		if !isSupported || leaf.MaxRepetitionLevel > 0 {
-			return nil, fmt.Errorf("column %q is a list or has the unsupported type %s; cast it to a string", names[index], leaf.Node.Type())
+			return nil, fmt.Errorf("column %q is a list or has the unsupported type %s; cast it to a string", names[index], formatType(leaf.Node.Type(), leafElements[index]))
 		}
 		r.columns = append(r.columns, parquetColumn{name: names[index], index: index, formatValue: formatValue, batch: make([]parquet.Value, valueBatchLength)})
 	}

@@ -1,11 +1,13 @@
 package importfile
 
 import (
+	"fmt"
 	"math/big"
 	"slices"
 	"strconv"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
 )
@@ -13,8 +15,8 @@ import (
 // valueFormatter appends the text of a value that is not null.
 type valueFormatter func(output []byte, value parquet.Value) []byte
 
-// selectFormatter returns nil for a type whose bytes are its text.
-func selectFormatter(columnType parquet.Type) (_ valueFormatter, isSupported bool) {
+// selectFormatter returns nil for a type whose bytes are its text. element is the column's entry in the file's schema.
+func selectFormatter(columnType parquet.Type, element format.SchemaElement) (_ valueFormatter, isSupported bool) {
 	var logical format.LogicalTypeValue
 	if annotation := columnType.LogicalType(); annotation != nil {
 		logical = annotation.Value
@@ -31,6 +33,8 @@ func selectFormatter(columnType parquet.Type) (_ valueFormatter, isSupported boo
 		}, true
 	case *format.TimestampType:
 		return newTimestampFormatter(logical), true
+	case *format.UUIDType:
+		return formatUUID, element.Type.V == format.FixedLenByteArray && element.TypeLength.V == int32(len(uuid.Nil))
 	case *format.DecimalType:
 		const maxScale = 100
 		return newDecimalFormatter(int(logical.Scale)), logical.Scale >= 0 && logical.Scale <= maxScale
@@ -54,10 +58,24 @@ func selectFormatter(columnType parquet.Type) (_ valueFormatter, isSupported boo
 		}, true
 	case parquet.Int96:
 		return formatSparkTimestamp, true
+	case parquet.FixedLenByteArray:
+		// columnType lacks the annotations that the library does not implement, such as FLOAT16.
+		return nil, element.LogicalType.Value == nil && !element.ConvertedType.Valid
 	default:
-		// The library drops some annotations of fixed-length bytes, such as FLOAT16.
 		return nil, columnType.Kind() == parquet.ByteArray
 	}
+}
+
+// formatType prefers the annotation in element, which columnType can lack.
+func formatType(columnType parquet.Type, element format.SchemaElement) string {
+	if element.LogicalType.Value != nil {
+		return fmt.Sprint(element.LogicalType.Value)
+	}
+	return columnType.String()
+}
+
+func formatUUID(output []byte, value parquet.Value) []byte {
+	return append(output, uuid.UUID(value.ByteArray()).String()...)
 }
 
 func getInteger(value parquet.Value) int64 {

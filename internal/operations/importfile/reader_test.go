@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/curlew-grid/tierkv/internal/base/rowformat"
@@ -155,6 +156,43 @@ func TestTemplatesFormatParquetTypes(t *testing.T) {
 	expected := []string{"m/00000042/20250131/233000", `{"note":"a \"b\"","kwh":-0.025,"v":230.1}`}
 	if !slices.Equal(rows, expected) || err == nil || !strings.Contains(err.Error(), `row 2: column "Note": the value is null`) {
 		t.Errorf("the rows are %q and the error is %v, expected %q and then a null", rows, err, expected)
+	}
+}
+
+// float16Type adds the annotation for which the library has no type.
+type float16Type struct{ parquet.Type }
+
+func (float16Type) LogicalType() *format.LogicalType {
+	return &format.LogicalType{Value: &format.Float16Type{}}
+}
+
+func TestFixedLengthParquetColumnsFollowTheirAnnotation(t *testing.T) {
+	schema := parquet.NewSchema("reading", parquet.Group{
+		"a_group": parquet.Group{"serial": parquet.Leaf(parquet.FixedLenByteArrayType(3))},
+		"b_half":  parquet.Leaf(float16Type{parquet.FixedLenByteArrayType(2)}),
+		"c_id":    parquet.UUID(),
+		"d_hash":  parquet.Leaf(parquet.FixedLenByteArrayType(16)),
+	})
+	const id = "\x00\x11\x22\x33\x44\x55\x66\x77\x88\x99\xaa\xbb\xcc\xdd\xee\xff"
+	var row parquet.Row
+	for index, field := range []string{"a\x00\xff", "\x00\x3c", id, id} {
+		row = append(row, parquet.FixedLenByteArrayValue([]byte(field)).Level(0, 0, index))
+	}
+	var output bytes.Buffer
+	writer := parquet.NewWriter(&output, schema)
+	if _, err := writer.WriteRows([]parquet.Row{row}); err != nil {
+		t.Fatal(err)
+	} else if err := writer.Close(); err != nil {
+		t.Fatal(err)
+	}
+	options := Options{Format: rowformat.Parquet, KeyTemplate: "m/{{c_id}}", ValueTemplate: "{{a_group.serial}}{{d_hash}}"}
+	expected := []string{"m/00112233-4455-6677-8899-aabbccddeeff", "a\x00\xff" + id}
+	if rows, err := readAll(options, output.String()); err != nil || !slices.Equal(rows, expected) {
+		t.Errorf("the rows are %q and the error is %v, expected %q", rows, err, expected)
+	}
+	options.ValueTemplate = "{{b_half}}"
+	if _, err := readAll(options, output.String()); err == nil || !strings.Contains(err.Error(), "unsupported type FLOAT16") {
+		t.Errorf("the error is %v, expected a refusal of FLOAT16", err)
 	}
 }
 
