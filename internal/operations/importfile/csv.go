@@ -32,8 +32,13 @@ func newCSVReader(text *bufio.Reader, columns []string, hasTemplate bool) (*csvR
 	var firstErr error
 	for lineNumber := 1; lineNumber <= maxHeaderLine; lineNumber++ {
 		line, readErr := text.ReadSlice('\n')
-		if readErr != nil && !errors.Is(readErr, io.EOF) {
+		if content := bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r")); bytes.ContainsRune(content, '\r') {
+			// encoding/csv would take the rows as further columns of the header, or keep a CR in each last field.
+			return nil, fmt.Errorf("line %d has a CR without an LF after it; convert the line endings to LF or CRLF", lineNumber)
+		} else if readErr != nil && !errors.Is(readErr, io.EOF) {
 			return nil, fmt.Errorf("line %d, in search of the header: %w", lineNumber, readErr)
+		} else if lineNumber == 1 && len(line) == 0 {
+			return nil, fmt.Errorf("the file is empty, expected a header with the columns %q", columns)
 		}
 		for _, delimiter := range ",;\t|" {
 			r := &csvReader{input: &quotedReturnKeeper{input: text}, headerLine: lineNumber, buffers: make([][]byte, len(columns))}
@@ -78,8 +83,10 @@ func (r *csvReader) readRecord(fields [][]byte, isHex []bool) error {
 		}
 		r.line, _ = r.records.FieldPos(0)
 	}
-	if len(record) != r.fieldCount {
+	if len(record) > r.fieldCount {
 		return fmt.Errorf("the row has %d fields, and the header %d; a field with a %q needs quotes", len(record), r.fieldCount, r.records.Comma)
+	} else if len(record) < r.fieldCount {
+		return fmt.Errorf("the row %.60q has only %d of the header's %d fields", strings.Join(record, string(r.records.Comma)), len(record), r.fieldCount)
 	}
 	if len(r.header) > 0 && strings.TrimPrefix(record[0], "\ufeff") == r.header[0] && slices.Equal(record[1:], r.header[1:]) {
 		return errors.New("the row repeats the header; pass concatenated files separately")

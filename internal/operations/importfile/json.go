@@ -54,7 +54,7 @@ func (r *jsonReader) readRecord(fields [][]byte, isHex []bool) error {
 		}
 	}
 	if _, err := r.decoder.ReadToken(); err != nil || r.decoder.InputOffset() != int64(len(line)) {
-		return errors.Join(errors.New("expected exactly one whole JSON object on the line"), err)
+		return errors.Join(errors.New("expected exactly one whole JSON object on the line, and then LF or CRLF"), err)
 	}
 	if index := slices.IndexFunc(fields, func(field []byte) bool { return field == nil }); index >= 0 {
 		return fmt.Errorf("the object lacks %q", r.columns[index])
@@ -80,7 +80,9 @@ func (r *jsonReader) readMember(fields [][]byte, isHex []bool) error {
 			return fmt.Errorf("two members supply %q", r.columns[index])
 		case value.Kind() == '"':
 			r.buffers[index], _ = jsontext.AppendUnquote(buffer, value)
-		case r.allowsAnyKind && value.Kind() != 'n':
+		case value.Kind() == 'n':
+			return fmt.Errorf("%q is null, expected a value", r.name)
+		case r.allowsAnyKind:
 			r.buffers[index] = append(buffer, value...)
 		default:
 			return fmt.Errorf("%q is %.40s, expected a string", r.name, value)

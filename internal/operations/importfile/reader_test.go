@@ -104,7 +104,13 @@ func TestBadInputNamesLineAndCause(t *testing.T) {
 		options           Options
 		content, expected string
 	}{
-		{csvOptions, "", "is a header"},
+		{csvOptions, "", "the file is empty"},
+		{csvOptions, "title\n", "is a header"},
+		{csvOptions, "key,value,note\ra,1,x\r", "line 1 has a CR without an LF"},
+		{csvOptions, "key,value\r\r\na,1\r\r\n", "line 1 has a CR without an LF"},
+		{csvOptions, "key,value\r" + strings.Repeat("a,1\r", bufferSize), "line 1 has a CR without an LF"},
+		{csvOptions, "key,value\na,1\nEnd of report", `line 3: the row "End of report" has only 1 of the header's 2 fields`},
+		{Options{Format: rowformat.JSONLines, ValueTemplate: "{{wh|number}}"}, `{"key":"a","wh":null}`, `line 1: "wh" is null, expected a value`},
 		{csvOptions, "id,value\na,1", `lack "key"`},
 		{csvOptions, "key,Key,value\na,b,1", "line 1: the columns are ambiguous"},
 		{csvOptions, "title\nkey,value\n\na,1,5", "line 4: the row has 3 fields"},
