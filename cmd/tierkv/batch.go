@@ -305,7 +305,9 @@ func (b *batchRun) summarizeResults(stopErr error) error {
 		exitCode = exitOutcomeUnknown
 	}
 	err := fmt.Errorf("%d of %d keys did not succeed", totalCount-b.counts[exitSuccess], totalCount)
-	if stopErr != nil {
+	if stopErr != nil && totalCount == 0 {
+		err = fmt.Errorf("nothing was sent: %w", stopErr)
+	} else if stopErr != nil {
 		err = errors.Join(err, fmt.Errorf("nothing after line %d was sent: %w", b.lastPrinted, stopErr))
 	}
 	return &exitError{err, exitCode}

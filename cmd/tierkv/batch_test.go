@@ -106,3 +106,11 @@ func TestFirstBatchIsSentWithRoutes(t *testing.T) {
 		t.Errorf("the write was sent %d times without a route, expected 0", count)
 	}
 }
+
+func TestBatchWriteOfCSVSaysThatNothingWasSent(t *testing.T) {
+	startModelCluster(t)
+	const expected = `tierkv: nothing was sent: line 1 starts with "key,value"`
+	if _, message := requireExitCode(t, t.Context(), "batch write", "key,value\na,1\n", exitUsage); !strings.HasPrefix(message, expected) {
+		t.Errorf("standard error is %q, expected the prefix %q", message, expected)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-grid/tierkv/internal/operations/export"
@@ -109,7 +110,7 @@ func printExportReport(output io.Writer, isJSON bool, report export.Report) erro
 	if isJSON {
 		return printJSON(output, report)
 	}
-	text := fmt.Sprintf("Exported %d rows in %d files (%s)", report.RowCount, report.FileCount, formatSize(report.Bytes))
+	text := fmt.Sprintf("Exported %s in %s (%s)", english.Plural(int(report.RowCount), "row", ""), english.Plural(int(report.FileCount), "file", ""), formatSize(report.Bytes))
 	if report.ResumedPartitionCount > 0 {
 		text += fmt.Sprintf("; %d of %d partitions were already finished", report.ResumedPartitionCount, report.PartitionCount)
 	}

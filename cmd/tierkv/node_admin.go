@@ -15,9 +15,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
-// progressInterval is the least time between two progress messages.
-const progressInterval = 2 * time.Second
-
 type nodeJSON struct {
 	ID            keyspace.NodeID  `json:"id"`
 	Address       string           `json:"address"`
@@ -119,23 +116,14 @@ func newNodeStateCommand(name, summary string, timeout time.Duration, changeStat
 			return err
 		}
 		return flags.runWithRouter(command, func(current invocation) error {
-			if err := changeState(current.router, nodeIDs, newProgressPrinter(command), current.deadline); err != nil {
+			printer := progressPrinter{command: command}
+			reportProgress := func(progresses []placement.Progress) { printer.printProgress(admin.FormatProgress(progresses), time.Now()) }
+			if err := changeState(current.router, nodeIDs, reportProgress, current.deadline); err != nil {
 				return err
 			}
+			printer.printCompletion()
 			return printWriteResult(current, kv.Response{})
 		})
 	}
 	return command
-}
-
-// newProgressPrinter prints progress to standard error when it has changed.
-func newProgressPrinter(command *cobra.Command) admin.ProgressFunc {
-	var printedAt time.Time
-	var printed string
-	return func(progresses []placement.Progress) {
-		if text := admin.FormatProgress(progresses); text != printed && time.Since(printedAt) >= progressInterval {
-			command.PrintErrln(text)
-			printed, printedAt = text, time.Now()
-		}
-	}
 }

@@ -20,13 +20,8 @@ Run it between the steps of a rolling restart. After --timeout it names the reas
 	flags := addClientFlags(command, noTimeout)
 	zone := command.Flags().String("zone", "", "also wait until every range has a majority outside this zone, so that all its nodes can stop at once")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		var printedAt time.Time
-		printBlockingReason := func(blockingReason error) {
-			if time.Since(printedAt) >= progressInterval {
-				command.PrintErrf("waiting: %v\n", blockingReason)
-				printedAt = time.Now()
-			}
-		}
+		printer := progressPrinter{command: command}
+		printBlockingReason := func(blockingReason error) { printer.printProgress("waiting: "+blockingReason.Error(), time.Now()) }
 		return flags.runWithRouter(command, func(current invocation) error {
 			var err error
 			if command.Flags().Changed("zone") {
@@ -37,6 +32,7 @@ Run it between the steps of a rolling restart. After --timeout it names the reas
 			if err != nil {
 				return err
 			}
+			printer.printCompletion()
 			return printWriteResult(current, kv.Response{})
 		})
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
@@ -79,8 +80,8 @@ Until the snapshot expires or is deleted, the bucket keeps its values, even thos
 			if current.isJSON {
 				return printJSON(current.output, created)
 			}
-			_, err = fmt.Fprintf(current.output, "Created snapshot %s of %d ranges (%s) at %s. It expires at %s.\n",
-				created.Name, created.RangeCount, formatSize(created.Bytes), created.Time, created.ExpireTime)
+			_, err = fmt.Fprintf(current.output, "Created snapshot %s of %s (%s) at %s. It expires at %s.\n",
+				created.Name, english.Plural(created.RangeCount, "range", ""), formatSize(created.Bytes), created.Time, created.ExpireTime)
 			return err
 		})
 	}
