@@ -117,7 +117,9 @@ func newNodeStateCommand(name, summary string, timeout time.Duration, changeStat
 		}
 		return flags.runWithRouter(command, func(current invocation) error {
 			printer := progressPrinter{command: command}
-			reportProgress := func(progresses []placement.Progress) { printer.printProgress(admin.FormatProgress(progresses), time.Now()) }
+			reportProgress := func(progresses []placement.Progress) {
+				printer.printProgress(admin.FormatProgress(progresses), time.Now())
+			}
 			if err := changeState(current.router, nodeIDs, reportProgress, current.deadline); err != nil {
 				return err
 			}
