@@ -78,6 +78,10 @@ func (s *hostedReplica) splitRange(target nodeapi.RangeTarget, request nodeapi.S
 		_, err = s.commitCommand(rangestate.Command{SetManualBoundary: &rangestate.SetManualBoundary{IsManual: true, FencesMerges: true}})
 		return done, err
 	}
+	// Nothing reserves space for the checkpoint of the new range.
+	if m := s.worker.manager; m.getHealth().Disk == diskbudget.Full {
+		return done, kv.NewError(kv.StatusDiskLimit, "node %d, which leads range %d, has no space for another range until uploads free some", m.NodeID, s.rangeID)
+	}
 	state, err := s.prepareBoundaryChange(flushAheadTimeout, false)
 	if err == nil {
 		err = s.admitRecordCopy()

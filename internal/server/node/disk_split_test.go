@@ -1,10 +1,14 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
@@ -25,4 +29,32 @@ func TestAutomaticSplitsWaitForDiskSpace(t *testing.T) {
 		l.startWriters()
 		l.WaitUntil("a range splits", func() bool { return len(l.ListRanges()) > rangeCount })
 	})
+}
+
+func TestManualSplitsStayWithinDiskLimit(t *testing.T) {
+	for name, largeNodeCount := range map[string]int{"equal disks": 0, "small minority": 2} {
+		t.Run(name, func(t *testing.T) {
+			runWithLoad(t, func(nodeIndex int, member *nodetest.Member) {
+				limit := int64(8 * mebibyte)
+				if nodeIndex < largeNodeCount {
+					limit *= 2
+				}
+				enforceDiskLimit(t, member, limit)
+			}, func(l *diskLoad) {
+				l.Bucket.SetFaults(objstore.Faults{IsDown: true})
+				l.waitForRefusal()
+				var key keyspace.Key
+				var err error
+				for index := 0; err == nil && !t.Failed(); index++ {
+					key = keyspace.Key(fmt.Sprintf("%d/%d", index%rangeCount, 1000+index))
+					err = admin.SplitKeys(l.Router, []keyspace.Key{key}, l.GetDeadline())
+				}
+				if kv.GetStatus(err) != kv.StatusDiskLimit {
+					t.Errorf("the splits ended with the error %v, expected StatusDiskLimit", err)
+				}
+				l.Bucket.SetFaults(objstore.Faults{})
+				l.WaitUntil("the refused split succeeds", func() bool { return admin.SplitKeys(l.Router, []keyspace.Key{key}, l.GetDeadline()) == nil })
+			})
+		})
+	}
 }
