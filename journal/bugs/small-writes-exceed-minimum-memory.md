@@ -22,4 +22,14 @@ The changes within a row were not measured separately.
 
 **Cost.** A third of the throughput of these pipelines at 128 MiB. The soft limit is unchanged from 576 MiB on.
 
+**Second fix.** On 32 CPUs the test still failed in 2 of 7 runs, with peaks of 118 to 132 MiB; on 4 CPUs it reached 121 MiB. The live heap of the clients' node was often 70 MB, above the collector's goal, with 14 MB of pipeline steps, up to 9 MB of RESP input and 12 MB of frames.
+The RESP budgets for writes and input buffers still took their shares of the whole limit, so they admitted four times the writes that the call budget accepts. They now use the same smaller base.
+
+| Change | Peak RSS in MiB on 32 CPUs | On 4 or 8 CPUs |
+|---|---|---|
+| Smaller RESP budgets | 106, 107 | 115 |
+| Also 40 MiB instead of 36 for the executable, of which up to 39 were resident | 98, 101 | 105, 108 |
+
+The test took 27 s instead of 41 to 57 s on 32 shared CPUs.
+
 **Test.** `TestSmallRedisWritesStayWithinMinimumMemoryLimit`, which checks the peak RSS with mapped files.

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
 	"github.com/curlew-grid/tierkv/internal/replication/peer"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
+	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
 	"github.com/curlew-grid/tierkv/internal/storage/diskbudget"
 )
 
@@ -39,12 +40,8 @@ type budget struct {
 
 func (b *budget) getMemoryState() memoryState { return memoryState(b.memoryState.Load()) }
 
-// fixedMemoryBytes covers the executable, the runtime and the copies of one largest value along the write path.
-const fixedMemoryBytes = 104 << 20
-
-// getWriteMemoryLimit returns the base of the budgets for buffered writes. It equals MemoryLimit from three times fixedMemoryBytes on.
 func (m *Manager) getWriteMemoryLimit() int64 {
-	return min(m.MemoryLimit, max((m.MemoryLimit-fixedMemoryBytes)*3/2, m.MemoryLimit/4))
+	return responsebudget.GetWriteMemoryLimit(m.MemoryLimit)
 }
 
 func (m *Manager) getMemtableBudget() int64 {

@@ -65,6 +65,13 @@ func New(scheduler sched.Scheduler, memoryLimit int64) *Budget {
 	return b
 }
 
+// GetWriteMemoryLimit returns the base of a node's budgets for buffered writes. It equals memoryLimit from three times fixedMemoryBytes on.
+func GetWriteMemoryLimit(memoryLimit int64) int64 {
+	// fixedMemoryBytes covers the executable, the runtime and the copies of one largest value along the write path.
+	const fixedMemoryBytes = 104 << 20
+	return min(memoryLimit, max((memoryLimit-fixedMemoryBytes)*3/2, memoryLimit/4))
+}
+
 // GetMemoryLimit returns the argument of New.
 func (b *Budget) GetMemoryLimit() int64 { return b.memoryLimit }
 

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -57,6 +58,11 @@ func getMemoryShare(clusterRouter *router.Router, divisor, maxSize int64) int64 
 		return min(limit/divisor, maxSize)
 	}
 	return maxSize
+}
+
+// getWriteMemoryShare is getMemoryShare for buffered writes, which get less of a small memoryLimit.
+func getWriteMemoryShare(memoryLimit, divisor, maxSize int64) int64 {
+	return min(cmp.Or(responsebudget.GetWriteMemoryLimit(memoryLimit)/divisor, maxSize), maxSize)
 }
 
 func (b *batch) getStepCount() int {
