@@ -270,7 +270,7 @@ From the step of 20,000 on, 233,519 puts failed, and all sampled errors were `Er
 
 ## 600 nodes (G11)
 
-This run on one-core machines used commit bf55d00 with the change of a56a326, which has neither [adaptive batching](../docs/architecture.md#batching) nor partitioned ingest.
+This run on one-core machines used commit bf55d00 with the change of a56a326, which has neither [adaptive batching](../internal/replication/README.md#batching) nor partitioned ingest.
 The tunnel and the disk left a node's process about 0.3 cores. The [journal](scale-out.md#machines-and-method) has the commands and every phase.
 
 | Target | Result |

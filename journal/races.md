@@ -1,7 +1,7 @@
 # Races
 
 Systems that combine many Raft groups with shared object storage are prone to the races below. Each row gives the defence and the tests that force the race.
-Tests are named without their `Test` prefix, after their package under `internal/`; `test` is the process-level suite. I1 to I16 are the [invariants](../docs/architecture.md#invariants).
+Tests are named without their `Test` prefix, after their package under `internal/`; `test` is the process-level suite. I1 to I16 are the [invariants](../internal/README.md).
 
 ```sh
 go test ./internal/replication/replica ./internal/replication/multiraft ./internal/tiering/gc
