@@ -42,14 +42,23 @@ type FeedPhase struct {
 	ServerMicroseconds float64 `json:"server_us_per_put"`
 	// Lag is the time from when a put was due until the consumer had its change. It includes the put's latency.
 	Lag Distribution `json:"lag"`
+	// PutBacklogSeconds is the offered load that was due but not acknowledged at the phase's end.
+	PutBacklogSeconds float64 `json:"put_backlog_seconds"`
+	// CheckShare is the part of the phase in which the consumer checked changes instead of reading.
+	CheckShare float64      `json:"check_share"`
+	Servers    ServerReport `json:"servers"`
 }
 
-// String returns a line for each phase.
+// String returns two lines for each phase.
 func (r *FeedReport) String() string {
 	var text strings.Builder
 	for _, p := range r.Phases {
 		fmt.Fprintf(&text, "%-12s %5.1f s  %8.0f puts/s  %6.2f µs/put  %8.0f changes/s  lag p50 %.0f ms, p99 %.0f ms, max %.0f ms\n",
 			p.Name, p.DurationSeconds, p.PutsPerSecond, p.ServerMicroseconds, p.ChangesPerSecond, p.Lag.P50, p.Lag.P99, p.Lag.Max)
+		formatRate := func(byteCount int64) string { return formatBytes(int64(float64(byteCount) / p.DurationSeconds)) }
+		fmt.Fprintf(&text, "  puts %.2f s behind, %.1f cores, flushed %s/s, uploaded %s/s, %.0f GETs/s, disk %s, checks %.0f%%\n",
+			p.PutBacklogSeconds, p.Servers.ServerCores, formatRate(p.Servers.FlushBytes), formatRate(p.Servers.UploadBytes),
+			p.Servers.ObjectReadRate, formatBytes(p.Servers.MaxDiskBytes), 100*p.CheckShare)
 	}
 	fmt.Fprintf(&text, "%d changes checked, %d wrong answers, %d errors\n%s", r.CheckedCount, r.WrongAnswerCount, r.ErrorCount, r.formatExamples())
 	return text.String()
@@ -68,6 +77,7 @@ type feedRun struct {
 	// isReceived has an element for each number, and lastStates one for each meter.
 	isReceived []bool
 	lastStates []uint64
+	checkTime  time.Duration
 	report     FeedReport
 }
 
@@ -180,21 +190,30 @@ func (r *feedRun) measurePhase(ctx context.Context, name string, reader *client.
 	r.options.printProgress("phase: %s", name)
 	before, lags, duration := r.store.GetMetrics(ctx), newHistogram(), r.options.Duration
 	startTime, startPutCount, startChangeCount := time.Now(), r.acknowledgedCount.Load(), r.report.CheckedCount
-	if reader == nil {
+	if r.checkTime = 0; reader == nil {
 		err = sleepFor(ctx, duration)
 	} else if isCatchUp {
 		duration *= 10
 	}
-	for err == nil && time.Since(startTime) < duration && (!isCatchUp || reader.GetLag() > caughtUpLag) {
+	for lagTime := startTime; err == nil && time.Since(startTime) < duration; {
+		// GetLag visits every range.
+		if isCatchUp && time.Since(lagTime) >= caughtUpLag/10 {
+			if lagTime = time.Now(); reader.GetLag() <= caughtUpLag {
+				break
+			}
+		}
 		// The first changes have waited for the metrics, or are the end of the catch-up.
 		if err = r.checkBatch(ctx, reader, lags); !isCatchUp && time.Since(startTime) < caughtUpLag*3/2 {
 			lags.Reset()
 		}
 	}
 	seconds, putCount := time.Since(startTime).Seconds(), float64(max(r.acknowledgedCount.Load()-startPutCount, 1))
+	putBacklog, after := time.Since(r.getDueTime(uint64(r.acknowledgedCount.Load()))), r.store.GetMetrics(ctx)
 	r.report.Phases = append(r.report.Phases, FeedPhase{
 		Name: name, DurationSeconds: seconds, PutsPerSecond: putCount / seconds, ChangesPerSecond: float64(r.report.CheckedCount-startChangeCount) / seconds,
-		ServerMicroseconds: r.store.GetMetrics(ctx).getIncrease(before, metricCPUSeconds) * 1e6 / putCount, Lag: lags.summarizeDistribution(),
+		ServerMicroseconds: after.getIncrease(before, metricCPUSeconds) * 1e6 / putCount, Lag: lags.summarizeDistribution(),
+		PutBacklogSeconds: putBacklog.Seconds(), CheckShare: r.checkTime.Seconds() / seconds,
+		Servers: summarizeServers(before, after, time.Duration(seconds*float64(time.Second))),
 	})
 	return err
 }
@@ -221,6 +240,7 @@ func (r *feedRun) checkBatch(ctx context.Context, reader *client.FeedReader, lag
 		}
 		lags.recordDuration(now.Sub(r.getDueTime(number)))
 	}
+	r.checkTime += time.Since(now)
 	return err
 }
 
