@@ -12,7 +12,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/bytepool"
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
-	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
@@ -33,8 +32,8 @@ const (
 	memoryPerRead                          = 32 << 20
 	minReadConcurrency, maxReadConcurrency = 4, 64
 	permitTimeout                          = time.Second
-	// coldPageRunTime estimates the CPU time of a page from the bucket, which counts as that of a scan.
-	coldPageRunTime = time.Millisecond
+	// viewChunkLength bounds the views that a poll acquires at once, and so the time for which it stops a worker.
+	viewChunkLength = 256
 )
 
 var errOverloaded = kv.NewError(kv.StatusRetry, nodeapi.OverloadMessage)
@@ -103,20 +102,14 @@ func (s *readServer) checkRequest(request *feedapi.ReadRequest) (feedmeta.Descri
 
 // readPage clips the request to the range. It fails with a *changelog.GapError, changelog.ErrNeedsBucket or kv.StatusRetry.
 // A deposed leader is a safe source: it has applied only committed entries, and a position means the same on every replica.
-func (s *readServer) readPage(rangeID keyspace.RangeID, request *changelog.Request, buffer []byte) (page changelog.Page, route kv.Route, _ error) {
-	view, term, isLeader := s.replicas.AcquireLeaderView(rangeID)
-	if !isLeader {
-		return page, route, kv.NewError(kv.StatusRetry, "node %d no longer leads range %d", s.NodeID, rangeID)
-	}
-	defer view.Release()
-	route = kv.Route{Descriptor: view.State.Descriptor, Leader: s.NodeID, Term: term}
-	span := route.Descriptor.Span
+func (s *readServer) readPage(view *nodeapi.View, request *changelog.Request, buffer []byte) (page changelog.Page, _ error) {
+	rangeID, span := view.State.Descriptor.ID, view.State.Descriptor.Span
 	// A frozen range may already be part of another one, which has later changes.
 	if view.State.IsFrozen() || !span.ContainsKey(request.Positions[0].Span.Start) {
-		return page, route, kv.NewError(kv.StatusRetry, "range %d is being split or merged", rangeID)
+		return page, kv.NewError(kv.StatusRetry, "range %d is being split or merged", rangeID)
 	}
 	request.Positions = request.Positions.Clip(span)
-	page, isHotError, err := s.reader.ReadPage(&view, request, buffer)
+	page, isHotError, err := s.reader.ReadPage(view, request, buffer)
 	if isHotError {
 		s.Host.ReportHotError(rangeID, err)
 	}
@@ -126,7 +119,7 @@ func (s *readServer) readPage(rangeID keyspace.RangeID, request *changelog.Reque
 	} else if err == nil && slices.ContainsFunc(page.Positions, isAhead) {
 		err = &changelog.GapError{Reason: fmt.Sprintf("the cursor is ahead of range %d, so the cluster has returned to an earlier time", rangeID)}
 	}
-	return page, route, err
+	return page, err
 }
 
 func (s *readServer) runWithPermit(permits *sched.Semaphore, run func() error) error {
@@ -143,15 +136,25 @@ func (s *readServer) serveReadRange(target nodeapi.RangeTarget, request feedapi.
 		return response, err
 	}
 	read := &changelog.Request{Feed: &feed, Part: request.Part, Positions: request.Reads[0].Positions, AvoidsBucket: true, MaxBytes: pageBytes}
+	buffer := bytepool.Take(pageBufferBytes)
 	readRange := func() error {
-		page, route, err := s.readPage(target.State.Descriptor.ID, read, bytepool.Take(pageBufferBytes))
+		view, term, isLeader := s.replicas.AcquireLeaderView(target.State.Descriptor.ID)
+		if !isLeader {
+			return kv.NewError(kv.StatusRetry, "node %d no longer leads range %d", s.NodeID, target.State.Descriptor.ID)
+		}
+		defer view.Release()
+		page, err := s.readPage(&view, read, buffer)
+		if !read.AvoidsBucket {
+			s.Admission.ChargeRunTime(admission.Feed, admission.EstimateTransfers(0, int64(page.ReadBytes)))
+		}
+		route := kv.Route{Descriptor: view.State.Descriptor, Leader: s.NodeID, Term: term}
 		response = feedapi.ReadResponse{Changes: page.Changes, Route: &route, Results: []feedapi.RangeResult{{LastSequence: page.LastSequence, Positions: page.Positions}}}
 		return err
 	}
 	if feed.IsInterrupted {
 		err = &changelog.GapError{Reason: "a recovery or a rollback of disks has interrupted the feed; delete the feed and create it again"}
 	} else if err = s.runWithPermit(s.hotPermits, readRange); errors.Is(err, changelog.ErrNeedsBucket) {
-		if err, read.AvoidsBucket = errOverloaded, false; s.Admission.AwaitAllowanceUntil(admission.Scan, coldPageRunTime, s.Scheduler.Now().Add(permitTimeout)) {
+		if err, read.AvoidsBucket = errOverloaded, false; s.Admission.AwaitAllowanceUntil(admission.Feed, admission.EstimateTransfers(1, 0), s.Scheduler.Now().Add(permitTimeout)) {
 			err = s.runWithPermit(s.coldPermits, readRange)
 		}
 	}
@@ -179,24 +182,45 @@ func (s *readServer) serveReadNode(request feedapi.ReadRequest) (response feedap
 	err = s.runWithPermit(s.hotPermits, func() error {
 		response.Changes, response.Results = bytepool.Take(pageBufferBytes), make([]feedapi.RangeResult, 0, len(request.Reads))
 		pageRequest, yielder := &changelog.Request{Feed: &feed, Part: request.Part, AvoidsBucket: true, MaxBytes: pageBytes}, s.Scheduler.NewYielder()
-		for i := 0; i < len(request.Reads) && pageRequest.MaxBytes > 0; i++ {
-			yielder.YieldIfDue()
-			var result feedapi.RangeResult
-			pageRequest.Positions = request.Reads[i].Positions
-			if positions := pageRequest.Positions; len(positions) == 1 && s.replicas.IsAtLastChange(request.Reads[i].RangeID, positions[0]) {
-				result.LastSequence = positions[0].Sequence
-			} else if page, _, err := s.readPage(request.Reads[i].RangeID, pageRequest, response.Changes); err == nil {
-				response.Changes, pageRequest.MaxBytes, result.LastSequence = page.Changes, pageRequest.MaxBytes-page.ReadBytes, page.LastSequence
-				if page.Positions[0] != (feedmeta.Position{Span: positions.GetSpan(), Sequence: page.LastSequence, Epoch: positions[0].Epoch}) {
-					result.Positions = page.Positions
+		views := make([]nodeapi.FeedView, 0, min(len(request.Reads), viewChunkLength))
+		for reads := range slices.Chunk(request.Reads, viewChunkLength) {
+			if pageRequest.MaxBytes <= 0 {
+				break
+			}
+			views = views[:0]
+			for _, read := range reads {
+				views = append(views, nodeapi.FeedView{RangeID: read.RangeID, Positions: read.Positions})
+			}
+			s.replicas.AcquireFeedViews(views)
+			for i := range views {
+				if yielder.YieldIfDue(); pageRequest.MaxBytes > 0 {
+					s.appendResult(&response, &views[i], pageRequest)
+				}
+				if views[i].View.State != nil {
+					views[i].View.Release()
 				}
 			}
-			response.Results = append(response.Results, result)
 		}
 		return nil
 	})
 	s.sentBytes.Add(float64(len(response.Changes)))
 	return response, err
+}
+
+// appendResult reads one range of a poll, and subtracts its work from request.MaxBytes.
+func (s *readServer) appendResult(response *feedapi.ReadResponse, view *nodeapi.FeedView, request *changelog.Request) {
+	var result feedapi.RangeResult
+	if request.Positions = view.Positions; view.IsAtLastChange {
+		result.LastSequence = view.Positions[0].Sequence
+	} else if view.View.State != nil {
+		if page, err := s.readPage(&view.View, request, response.Changes); err == nil {
+			response.Changes, request.MaxBytes, result.LastSequence = page.Changes, request.MaxBytes-page.ReadBytes, page.LastSequence
+			if page.Positions[0] != (feedmeta.Position{Span: view.Positions.GetSpan(), Sequence: page.LastSequence, Epoch: view.Positions[0].Epoch}) {
+				result.Positions = page.Positions
+			}
+		}
+	}
+	response.Results = append(response.Results, result)
 }
 
 func (s *readServer) serveLocateSnapshot(request feedapi.LocateRequest) (positions feedmeta.Positions, _ error) {

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
@@ -21,7 +20,7 @@ const requestTimeout = 20 * time.Second
 // Replicas is the part of multiraft.Manager that reads need.
 type Replicas interface {
 	AcquireLeaderView(rangeID keyspace.RangeID) (_ nodeapi.View, _ keyspace.Term, isLeader bool)
-	IsAtLastChange(rangeID keyspace.RangeID, position feedmeta.Position) bool
+	AcquireFeedViews(views []nodeapi.FeedView)
 }
 
 // Options holds the other services that this one uses.

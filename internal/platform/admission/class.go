@@ -28,6 +28,8 @@ const (
 	// RequestedUpload encodes the uploads that only a caller waits for, such as a backup. Uploads that become due wait
 	// for such a job, so it must not queue behind Maintenance.
 	RequestedUpload
+	// Feed reads changes from the bucket. Its consumers must outpace the writes, or they never catch up.
+	Feed
 	classCount
 )
 
@@ -45,6 +47,7 @@ var policies = [classCount]struct {
 	Maintenance:     {"maintenance", 0.02, 0.02, true},
 	RangeDeletion:   {"range_deletion", 0.05, 0.05, true},
 	RequestedUpload: {"requested_upload", 0.05, 0.05, true},
+	Feed:            {"feed", 0.15, 0.15, true},
 }
 
 type classState struct {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -76,8 +75,28 @@ func (m *Manager) AcquireLeaderView(rangeID keyspace.RangeID) (view nodeapi.View
 	return view, term, isLeader
 }
 
-// IsAtLastChange is replica.Replica.IsAtLastChange for a range that this node believes to lead.
-func (m *Manager) IsAtLastChange(rangeID keyspace.RangeID, position feedmeta.Position) (isAtLast bool) {
-	m.runWithData(rangeID, func(s *hostedReplica) { isAtLast = s.replica.IsLeader() && s.replica.IsAtLastChange(position) })
-	return isAtLast
+// AcquireFeedViews fills in each element for a range that this node believes to lead. It locks each worker once,
+// since a busy one releases its mutex only between batches.
+func (m *Manager) AcquireFeedViews(views []nodeapi.FeedView) {
+	for _, w := range m.workers {
+		isOwned := func(view nodeapi.FeedView) bool { return m.getWorker(view.RangeID) == w }
+		if !slices.ContainsFunc(views, isOwned) {
+			continue
+		}
+		w.runLocked(func() {
+			for i := range views {
+				view := &views[i]
+				if m.getWorker(view.RangeID) != w {
+					continue
+				}
+				s := w.hostedReplicas.findReplica(view.RangeID)
+				if s == nil || s.replica.GetState() == nil || !s.replica.IsLeader() {
+					continue
+				}
+				if view.IsAtLastChange = len(view.Positions) == 1 && s.replica.IsAtLastChange(view.Positions[0]); !view.IsAtLastChange {
+					view.View = s.replica.AcquireView()
+				}
+			}
+		})
+	}
 }
