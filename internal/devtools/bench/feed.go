@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 const (
 	feedName           = "bench"
 	feedGeneratorCount = 4
+	contentCheckCount  = 4
 	// caughtUpLag ends the catch-up.
 	caughtUpLag = time.Second
 )
@@ -75,10 +77,11 @@ type feedRun struct {
 	endNumbers [feedGeneratorCount]uint64
 
 	// isReceived has an element for each number, and lastStates one for each meter.
-	isReceived []bool
-	lastStates []uint64
-	checkTime  time.Duration
-	report     FeedReport
+	isReceived    []bool
+	lastStates    []uint64
+	checkTime     time.Duration
+	contentChecks errgroup.Group
+	report        FeedReport
 }
 
 // RunFeed writes the main job's reports at Options.Rate to a temporary cluster, in phases without a feed, with a feed
@@ -92,6 +95,7 @@ func RunFeed(ctx context.Context, layoutOptions LayoutOptions, options Options) 
 		return nil, err
 	}
 	r := &feedRun{lastStates: make([]uint64, options.MeterCount)}
+	r.contentChecks.SetLimit(contentCheckCount)
 	err = useTemporaryCluster(ctx, layoutOptions.ParentDirectory, clusterOptions, options, func(ctx context.Context, cluster *devcluster.Cluster) error {
 		return useLiveCluster(ctx, cluster.GetEndpoints(), cluster.GetRootCredentials(), func(store *liveCluster) error {
 			r.job, r.cluster = newJob(store, options.fillDefaults()), store
@@ -101,7 +105,7 @@ func RunFeed(ctx context.Context, layoutOptions LayoutOptions, options Options) 
 			return r.runPhases(ctx, cluster, layoutOptions)
 		})
 	})
-	if err != nil {
+	if err = errors.Join(err, r.contentChecks.Wait()); err != nil {
 		return nil, err
 	}
 	r.report.Failures = r.summarizeFailures()
@@ -223,17 +227,18 @@ func (r *feedRun) checkBatch(ctx context.Context, reader *client.FeedReader, lag
 	now := time.Now()
 	dueCount := int(now.Sub(r.startTime).Seconds()*float64(r.options.Rate)) + 1
 	r.isReceived = append(r.isReceived, make([]bool, max(dueCount-len(r.isReceived), 0))...)
-	var key []byte
-	for _, change := range changes {
+	batch := slices.Clone(changes)
+	r.contentChecks.Go(func() error { r.checkContents(batch); return nil })
+	for i := range changes {
+		change := &changes[i]
 		if r.report.CheckedCount++; len(change.Value) != valueSize || binary.LittleEndian.Uint64(change.Value) >= uint64(dueCount) {
-			r.wrongAnswers.addFailure(change.Key, fmt.Errorf("no put has the change %+v", change))
+			r.wrongAnswers.addFailure(change.Key, fmt.Errorf("no put has the change %+v", *change))
 			continue
 		}
 		number := binary.LittleEndian.Uint64(change.Value)
-		s, put := r.getPut(number)
-		_, _, valueErr := s.parseValue(change.Value, put)
-		if key = s.appendKey(key[:0], put); valueErr != nil || !bytes.Equal(key, change.Key) || r.isReceived[number] || put.kind == kindState && number < r.lastStates[put.meter] {
-			r.wrongAnswers.addFailure(change.Key, fmt.Errorf("the change of put %d is repeated, out of order or corrupt", number))
+		_, put := r.getPut(number)
+		if r.isReceived[number] || put.kind == kindState && number < r.lastStates[put.meter] {
+			r.wrongAnswers.addFailure(change.Key, fmt.Errorf("the change of put %d is repeated or out of order", number))
 		}
 		if r.isReceived[number] = true; put.kind == kindState {
 			r.lastStates[put.meter] = number
@@ -242,6 +247,22 @@ func (r *feedRun) checkBatch(ctx context.Context, reader *client.FeedReader, lag
 	}
 	r.checkTime += time.Since(now)
 	return err
+}
+
+// checkContents runs beside the consumer, which could not check three times the rate of puts by itself.
+func (r *feedRun) checkContents(changes []client.Change) {
+	var key []byte
+	for i := range changes {
+		change := &changes[i]
+		if len(change.Value) != valueSize {
+			continue
+		}
+		s, put := r.getPut(binary.LittleEndian.Uint64(change.Value))
+		_, _, valueErr := s.parseValue(change.Value, put)
+		if key = s.appendKey(key[:0], put); valueErr != nil || !bytes.Equal(key, change.Key) {
+			r.wrongAnswers.addFailure(change.Key, fmt.Errorf("the change of put %d is corrupt", s.runID))
+		}
+	}
 }
 
 // checkCompleteness reads the rest of the feed, and requires a change for each put from firstNumber on.
