@@ -122,7 +122,8 @@ func (l *feedLoad) finishLoad(snapshots []*recordedSnapshot) error {
 	}
 	w.counts["changes checked in the feed"] = int64(feed.CountChanges())
 	imprecision := history.Imprecision{
-		IsOmitted: func(value history.ValueID) bool { return w.isOmittedBurstValue(value, history.Instant{}) },
+		IsOmitted:           func(value history.ValueID) bool { return w.isOmittedBurstValue(value, history.Instant{}) },
+		OmittedDeleteCounts: w.omittedDeleteCounts,
 		// DEL is conditional, since it returns the number of keys that existed.
 		SkipsAbsentKey: func(o *history.Operation) bool { return strings.HasPrefix(o.Client, "resp") },
 	}

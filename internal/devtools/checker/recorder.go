@@ -39,10 +39,12 @@ type recorder struct {
 	history    history.History
 	counts     map[string]int64
 	violations []error
+	// omittedDeleteCounts has, for each key, the number of acknowledged deletes that history lacks.
+	omittedDeleteCounts map[string]int
 }
 
 func newRecorder() *recorder {
-	return &recorder{startTime: time.Now(), history: history.History{}, counts: map[string]int64{}}
+	return &recorder{startTime: time.Now(), history: history.History{}, counts: map[string]int64{}, omittedDeleteCounts: map[string]int{}}
 }
 
 // encodeValue returns the ID and then bytes derived from it, so that a reader can check every byte. It returns nil for no value.
@@ -84,6 +86,12 @@ func (r *recorder) countOutcome(name string, status kv.Status) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.counts[name+": "+status.String()]++
+}
+
+func (r *recorder) countOmittedDelete(key string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.omittedDeleteCounts[key]++
 }
 
 // finishCall counts a call. A permanent failure is a violation, because no fault damages stored data.

@@ -94,6 +94,8 @@ func (w *Workload) recordBurst(ctx context.Context, s namedStore, writes []burst
 			w.recordOperation(s, write.key, write.operation)
 		} else if write.operation.Value != history.ValueAbsent {
 			w.omittedValueEnds.Store(write.operation.Value, w.getInstant())
+		} else {
+			w.countOmittedDelete(write.key)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)

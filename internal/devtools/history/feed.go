@@ -132,8 +132,10 @@ func (f *Feed) Clone() *Feed { return &Feed{f.keys, maps.Clone(f.changes), maps.
 type Imprecision struct {
 	// HasImports allows the tombstone that a deletion of an absent key leaves for an import, although its condition fails.
 	HasImports bool
-	// IsOmitted accepts the values of puts that took effect but are not recorded. With it, deletes may be omitted too.
+	// IsOmitted accepts the values of puts that took effect but are not recorded.
 	IsOmitted func(ValueID) bool
+	// OmittedDeleteCounts has, for each key, the number of deletes that may have taken effect but are not recorded.
+	OmittedDeleteCounts map[string]int
 	// SkipsAbsentKey accepts the deletes that write nothing if their key is absent.
 	SkipsAbsentKey func(*Operation) bool
 }
@@ -142,7 +144,7 @@ type Imprecision struct {
 // began after creation and took effect before start, and no write that was refused.
 func (f *Feed) CheckHistory(h History, creation, start Instant, imprecision Imprecision) error {
 	for _, key := range f.keys {
-		if err := checkKeyHistory(f.changes[key], h[key], creation, start, imprecision); err != nil {
+		if err := checkKeyHistory(key, f.changes[key], h[key], creation, start, imprecision); err != nil {
 			return fmt.Errorf("the feed of key %q %w; its changes are %+v", key, err, f.changes[key])
 		}
 	}
@@ -152,7 +154,7 @@ func (f *Feed) CheckHistory(h History, creation, start Instant, imprecision Impr
 // deleteSlot is a deletion in the feed. The puts around it bound its time.
 type deleteSlot struct{ earliest, latest int64 }
 
-func checkKeyHistory(changes []feedChange, operations []*Operation, creation, start Instant, imprecision Imprecision) error {
+func checkKeyHistory(key string, changes []feedChange, operations []*Operation, creation, start Instant, imprecision Imprecision) error {
 	puts, isRead := map[ValueID]*Operation{}, map[ValueID]bool{}
 	var deletes []*Operation
 	for _, o := range operations {
@@ -199,8 +201,8 @@ func checkKeyHistory(changes []feedChange, operations []*Operation, creation, st
 			return fmt.Errorf("lacks %v", puts[value])
 		}
 	}
-	if len(slots) > len(deletes) && imprecision.IsOmitted == nil {
-		return fmt.Errorf("has %d deletions, but only %d can have taken effect", len(slots), len(deletes))
+	if maxCount := len(deletes) + imprecision.OmittedDeleteCounts[key]; len(slots) > maxCount {
+		return fmt.Errorf("has %d deletions, but only %d can have taken effect", len(slots), maxCount)
 	}
 	// Both bounds of the slots increase, so giving each delete, in the order of their ends, its first slot finds a matching if one exists.
 	slices.SortFunc(deletes, func(a, b *Operation) int { return cmp.Compare(a.End.Order, b.End.Order) })

@@ -13,6 +13,7 @@ func TestFeedCheckRejectsMissingRepeatedAndReorderedChanges(t *testing.T) {
 		h["k"] = append(h["k"], &Operation{IsWrite: true, Value: value, Start: Instant{Order: int64(2*index + 1)}, End: Instant{Order: int64(2*index + 2)}})
 	}
 	lenient := Imprecision{SkipsAbsentKey: func(*Operation) bool { return true }}
+	withOmissions := Imprecision{IsOmitted: func(value ValueID) bool { return value == 9 }, OmittedDeleteCounts: map[string]int{"k": 1}}
 	for _, test := range []struct {
 		values      []ValueID
 		imprecision Imprecision
@@ -27,6 +28,8 @@ func TestFeedCheckRejectsMissingRepeatedAndReorderedChanges(t *testing.T) {
 		{[]ValueID{1, 0, 2, 0, 3}, Imprecision{}, false},
 		{[]ValueID{1, 2, 2, 0, 0, 3}, Imprecision{}, false},
 		{[]ValueID{1, 2, 0, 0, 0, 3}, Imprecision{}, false},
+		{[]ValueID{1, 2, 0, 9, 0, 0, 3}, withOmissions, true},
+		{[]ValueID{1, 2, 0, 9, 0, 0, 0, 3}, withOmissions, false},
 	} {
 		feed := NewFeed([]string{"k"})
 		for index, value := range test.values {
