@@ -33,6 +33,7 @@ The allowance is a guaranteed share of the cores, plus an equal part of the spar
 | Flush | 5% to 100% | Memtables or WAL beyond their budget |
 | Upload | 3% to 50% | The data that awaits upload, and the time since uploads were last idle |
 | Compaction | 2% to 25% | Runs beyond the limit, and the time since compaction was last idle |
+| [Changes of feeds](change-feed.md) from the bucket, as a batch job | 15% | |
 | Scans; range deletions; uploads that only a command waits for; warming, backups and `verify` | A few percent each | |
 
 The last four are **batch jobs**. They start with a tenth of the spare capacity, get all of it within 4 s while the mean delay stays under 125 µs, and lose it above that.
