@@ -158,6 +158,22 @@ func TestUnavailabilityIsNotReportedAsDamage(t *testing.T) {
 	})
 }
 
+func TestShortPauseLeavesNoReplicaUnchecked(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.PutValue("value", "a")
+		for _, member := range c.Nodes {
+			c.PauseNode(member)
+			c.Go(func() {
+				c.Sleep(3 * time.Second)
+				c.ResumeNode(member)
+			})
+			c.Sleep(time.Second)
+			c.RequireIntact()
+			c.Sleep(3 * time.Second)
+		}
+	})
+}
+
 func TestCorruptHotTableIsReportedAndReplaced(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		c.PutValue("value", "a", "z")

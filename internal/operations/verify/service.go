@@ -35,6 +35,8 @@ const (
 	// compareAttemptCount allows for replicas that move or take a snapshot during a comparison.
 	compareAttemptCount = 3
 	objectTimeout       = 30 * time.Second
+	// suspicionTimeout is how long comparisons wait for a suspected node, which may only have stalled.
+	suspicionTimeout, suspicionPollInterval = 5 * time.Second, 100 * time.Millisecond
 )
 
 var getDigest = kv.Method[rangestate.DigestID, digestResponse]{Name: "verify.get_digest", IsReadOnly: true}
@@ -64,12 +66,14 @@ type service struct {
 	digests map[rangestate.DigestID]*digestEntry
 	// creationOrder lists the digests for expiry.
 	creationOrder []*digestEntry
+	// suspicionTimes holds when a comparison first found each node suspected, so that a dead node delays only the first ranges.
+	suspicionTimes map[keyspace.NodeID]time.Time
 }
 
 // Start registers the verification methods and the digest handler.
 func Start(services *nodeapi.Services) {
 	s := &service{
-		Services: services, digests: map[rangestate.DigestID]*digestEntry{},
+		Services: services, digests: map[rangestate.DigestID]*digestEntry{}, suspicionTimes: map[keyspace.NodeID]time.Time{},
 		digestSlots: sched.NewSemaphore(services.Scheduler, digestConcurrency), checkSlots: sched.NewSemaphore(services.Scheduler, checkConcurrency),
 	}
 	s.Host.SetDigestHandler(s.handleDigestEntry)
@@ -125,10 +129,28 @@ func (s *service) serveGetDigest(id rangestate.DigestID) (response digestRespons
 	return response, nil
 }
 
+// measureSuspicion returns for how long comparisons have found the node suspected.
+func (s *service) measureSuspicion(nodeID keyspace.NodeID) (_ time.Duration, isSuspected bool) {
+	isAlive, now := nodeID == s.NodeID || s.Host.IsNodeAlive(nodeID), s.Scheduler.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isAlive {
+		delete(s.suspicionTimes, nodeID)
+		return 0, false
+	}
+	if _, isFound := s.suspicionTimes[nodeID]; !isFound {
+		s.suspicionTimes[nodeID] = now
+	}
+	return now.Sub(s.suspicionTimes[nodeID]).Abs(), true
+}
+
 func (s *service) fetchDigest(nodeID keyspace.NodeID, id rangestate.DigestID) (digest, error) {
 	for applyDeadline := s.Scheduler.Now().Add(applyTimeout); ; {
-		if nodeID != s.NodeID && !s.Host.IsNodeAlive(nodeID) {
+		if duration, isSuspected := s.measureSuspicion(nodeID); duration > suspicionTimeout {
 			return digest{}, errors.New("the node is down")
+		} else if isSuspected {
+			s.Scheduler.Sleep(suspicionPollInterval)
+			continue
 		}
 		response, err := router.CallNode(s.Router, getDigest, nodeID, id, s.Scheduler.Now().Add(applyTimeout))
 		switch {
