@@ -223,3 +223,6 @@ export FLEET_NODES=600 FLEET_LOADS=24 FLEET_BUCKETS=8 FLEET_METERS=40000000 FLEE
 ```
 
 A share then writes to about 25 nodes of its zone. `GENERATOR CORES` and `LAG P99` show whether the load machines had spare capacity. The system leader's CPU at a restart of all nodes is the other thing to watch.
+
+
+**The rehearsal's question:** do 8 cores for each load machine and 2 for each bucket machine leave spare capacity at G28's rate per node, and which rate per node holds? It takes 6 nodes, 3 load machines and 7 bucket machines.
