@@ -226,3 +226,17 @@ A share then writes to about 25 nodes of its zone. `GENERATOR CORES` and `LAG P9
 
 
 **The rehearsal's question:** do 8 cores for each load machine and 2 for each bucket machine leave spare capacity at G28's rate per node, and which rate per node holds? It takes 6 nodes, 3 load machines and 7 bucket machines.
+
+## The rehearsal on 6 machines
+
+62.5 million meters, 18,750 ranges, one run. 117,311 writes were read back, and no answer was wrong.
+
+| Phase | Offered puts/s | Put p50, p99 in ms | Node's process, cores | Machine busy, cores |
+|---|---|---|---|---|
+| Steps of 60 s | 600,000; 800,000 | 10, 45; 13, 36 | 1.5; 1.8 | 2.6; 2.7 |
+| G28's rate per node, 120 s | 1,042,000 | 139, 9,175 | 2.3 | 3.3 |
+| A zone down for 60 s | 700,000 | 520, 13,632 | 2.2 | 3.2 |
+| The next 120 s; the zone caught up after 96 s | 700,000 | 60, 9,372 | 2.1 | 3.2 |
+| Power loss of all nodes, 60 s | 700,000 | 7,963, 21,103; 41,516 puts unknown | | 2.9 |
+
+The load machines used at most 2.6 of 8 cores, and the bucket machines 1.0 of 2, so 6 and 2 cores suffice. The next question is the same on 24 nodes, first in steps up to G28's rate.
