@@ -240,3 +240,18 @@ A share then writes to about 25 nodes of its zone. `GENERATOR CORES` and `LAG P9
 | Power loss of all nodes, 60 s | 700,000 | 7,963, 21,103; 41,516 puts unknown | | 2.9 |
 
 The load machines used at most 2.6 of 8 cores, and the bucket machines 1.0 of 2, so 6 and 2 cores suffice. The next question is the same on 24 nodes, first in steps up to G28's rate.
+
+## Steps on 24 machines
+
+250 million meters, 75,000 ranges, one run. 209,031 writes were read back, no answer was wrong and no put failed. In the overload, 189,060 reads and merges reached their deadlines.
+
+| Offered puts/s | Acknowledged | Put p50, p99 in ms | Node's process: median, busiest | Machine busy: median, busiest |
+|---|---|---|---|---|
+| 2,400,000, 30 s after 90 s | All | 16, 60 | 1.6, 2.0 | 2.8, 3.2 |
+| 2,800,000, 60 s | All | 18, 114 | 1.7, 2.0 | 2.9, 3.2 |
+| 3,200,000, 60 s | 2,943,000 | 71, 21,758 | 2.0, 2.3 | 3.1, 3.4 |
+| 3,600,000, 60 s | 3,025,000 | 2,130, 32,113 | 2.1, 2.4 | 3.2, 3.6 |
+| 4,170,000, 60 s | 2,424,000 | 9,896, 41,157 | 2.0, 2.3 | 3.2, 3.5 |
+
+The hosts took up to 2 of a machine's 4 cores for a minute at a time. Nodes declared themselves degraded 63 times, and at 2,800,000 four of them led nothing, while others led 4,300 ranges instead of 3,125.
+The next question, on the same machines: at 2,000,000 puts/s, what limits a zone's return and a restart of all nodes?
