@@ -175,9 +175,8 @@ func openNodeListeners(options *nodeOptions, certificates *certificate.Source) (
 	}
 	// Hot tables get half of the descriptors that the listeners leave.
 	options.node.MaxOpenTableFiles = int(min(fileLimit.Cur/4, math.MaxInt32))
-	// Each endpoint of the bucket can keep an idle connection for every request that was in flight.
-	endpointCount := uint64(strings.Count(options.s3.Endpoint, ",") + 1)
-	options.node.Tuning.Objects.MaxRequestCount = int(min(max(fileLimit.Cur/16/endpointCount, 1), math.MaxInt32))
+	options.node.Tuning.Objects.MaxRequestCount = int(min(max(fileLimit.Cur/16, 1), math.MaxInt32))
+	options.s3.MaxIdleConnectionCount = options.node.Tuning.Objects.MaxRequestCount
 	for _, current := range []struct {
 		flagName, address string
 		listener          *net.Listener

@@ -61,6 +61,9 @@ type S3Config struct {
 	UseDefaultCredentials bool
 	// CAPath, if set, names a PEM file whose certificates replace the system's authorities.
 	CAPath string
+	// MaxIdleConnectionCount, unless it is zero, lowers the bound of 512 idle connections in each of an endpoint's two
+	// pools. OpenBucket divides it among the endpoints.
+	MaxIdleConnectionCount int
 }
 
 // loadAuthorities returns nil for the system's authorities.
@@ -121,7 +124,9 @@ func OpenBucket(scheduler sched.Scheduler, config S3Config) (Bucket, error) {
 		return nil, err
 	}
 	var shards []Store
-	for _, config.Endpoint = range strings.Split(config.Endpoint, ",") {
+	endpoints := strings.Split(config.Endpoint, ",")
+	config.MaxIdleConnectionCount = (config.MaxIdleConnectionCount + len(endpoints) - 1) / len(endpoints)
+	for _, config.Endpoint = range endpoints {
 		shard, err := NewS3(config)
 		if err != nil {
 			return nil, err
@@ -158,7 +163,7 @@ func NewS3(config S3Config) (*S3, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport := newS3Transport(authorities)
+	transport := newS3Transport(authorities, min(cmp.Or(config.MaxIdleConnectionCount, maxWindow), maxWindow))
 	options := s3.Options{
 		Region:       config.Region,
 		UsePathStyle: config.UsePathStyle,

@@ -29,6 +29,8 @@ type httpConnection struct {
 
 // connectionPool holds the idle connections to one host, the most recently used last.
 type connectionPool struct {
+	maxIdleCount int
+
 	mutex sync.Mutex
 	idle  []*httpConnection
 	// isExpiryScheduled is set while a timer will call closeExpired.
@@ -51,6 +53,10 @@ func (p *connectionPool) takeIdle() *httpConnection {
 func (p *connectionPool) returnConnection(connection *httpConnection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if len(p.idle) >= p.maxIdleCount {
+		_ = connection.Close() // no exchange is in progress
+		return
+	}
 	connection.idleSince, p.idle = time.Now(), append(p.idle, connection)
 	if !p.isExpiryScheduled {
 		p.isExpiryScheduled = true

@@ -46,13 +46,14 @@ type s3Transport struct {
 	poolResetTime time.Time
 }
 
-func newS3Transport(authorities *x509.CertPool) *s3Transport {
+func newS3Transport(authorities *x509.CertPool, maxIdleCount int) *s3Transport {
 	defaults := awshttp.NewBuildableClient()
 	t := &s3Transport{
 		sdkTransport: defaults.GetTransport(), dialer: defaults.GetDialer(),
 		lookupHost: net.DefaultResolver.LookupHost, failureTimes: map[string]time.Time{},
 	}
-	t.sdkTransport.MaxIdleConns, t.sdkTransport.MaxIdleConnsPerHost = maxWindow, maxWindow
+	t.sdkTransport.MaxIdleConns, t.sdkTransport.MaxIdleConnsPerHost = maxIdleCount, maxIdleCount
+	t.extentConnections.maxIdleCount = maxIdleCount
 	t.sdkTransport.DialContext = t.dialHost
 	t.sdkTransport.TLSClientConfig.RootCAs = authorities
 	// HTTP/2 would send all requests and their retries on one connection, and keep it after a timeout.
