@@ -21,6 +21,7 @@ func TestBenchPartitionStallsRangesUntilTheyFailOver(t *testing.T) {
 }
 
 func TestBenchShapesRunsOnlyTheNamedShape(t *testing.T) {
+	skipUnlessLong(t)
 	acquireClusterSlot(t)
 	output := runProgram(t, nil, "bench", "shapes", "sequential", "--json", "--unpinned", "--data-dir", makeTestDirectory(t), "--duration", "1s").requireSuccess(t)
 	if report := decodeJSON[bench.ShapesReport](t, output); len(report.Shapes) != 1 || report.Shapes[0].CallsPerSecond == 0 || report.ErrorCount > 0 {

@@ -56,6 +56,7 @@ func runOnNode(t *testing.T, node devcluster.NodeDescription, arguments ...strin
 }
 
 func TestDevReopensItsDirectoryOnOtherPorts(t *testing.T) {
+	skipUnlessLong(t)
 	acquireClusterSlot(t)
 	directory := makeTestDirectory(t)
 	dev, description := startDevCommand(t, directory, "--nodes", "4", "--set", "hot_retention=7m")

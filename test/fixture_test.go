@@ -162,6 +162,7 @@ func TestWriteFixture(t *testing.T) {
 }
 
 func TestStoredClustersOpen(t *testing.T) {
+	skipUnlessLong(t)
 	acquireClusterSlot(t)
 	paths, err := filepath.Glob(fixtureDirectory + "/*.zip")
 	if err != nil || len(paths) == 0 {

@@ -8,6 +8,7 @@ import (
 )
 
 func TestInitIsRefusedWhileJoinAddressIsSilent(t *testing.T) {
+	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{})
 	c.killNodes(c.Nodes...)
 	wiped, directory := c.Nodes[0], t.TempDir()

@@ -276,6 +276,7 @@ func TestForwardedPipelinesSurviveEveryKindOfStop(t *testing.T) {
 }
 
 func TestErrorsWithoutQuorumMatchWhatHappened(t *testing.T) {
+	skipUnlessLong(t)
 	cluster := startCluster(t, clusterOptions{})
 	remainingNode := cluster.findLeader("k")
 	others := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *devcluster.Node) bool { return node == remainingNode })

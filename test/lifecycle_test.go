@@ -134,6 +134,7 @@ func TestWritesSurviveTieringBoundaryChangesAndCrashes(t *testing.T) {
 }
 
 func TestDataSurvivesWipingEveryNodeInTurn(t *testing.T) {
+	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{})
 	model := newKeyModel(c)
 	model.putKeys(1, "cold")

@@ -79,6 +79,7 @@ func TestWipedNodeIsRefilledAtSnapshotRateWithoutColdData(t *testing.T) {
 }
 
 func TestNodeReturnsAtNewAddress(t *testing.T) {
+	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{})
 	load := c.startLoad(loadOptions{})
 	load.waitForProgress(100)

@@ -133,6 +133,7 @@ func TestRollingRestartGivesNoErrorOnAnyProtocol(t *testing.T) {
 }
 
 func TestRestartedNodeIsNotReadyUntilItHasCaughtUp(t *testing.T) {
+	skipUnlessLong(t)
 	// The retained log is an eighth of the memory limit, so the node needs a snapshot, which takes seconds.
 	const missedBytes = 24 * mebibyte
 	c := startCluster(t, clusterOptions{settings: []string{"snapshot_rate=12MiB", "auto_split=false"}, nodeArguments: []string{"--memory-limit", "128MiB"}})

@@ -39,6 +39,7 @@ func requireSubstrings(t *testing.T, text string, substrings ...string) {
 }
 
 func TestStatusAndExplainAnswerWithoutQuorum(t *testing.T) {
+	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{})
 	c.runCommand("range", "split", "m")
 	c.waitForProblems("ok")

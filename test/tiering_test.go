@@ -243,6 +243,7 @@ func TestTenDaysOfOverwritesSplitsAndMergesDoNotGrowManifests(t *testing.T) {
 }
 
 func TestThreeChildrenShareAnObjectAndMergeBack(t *testing.T) {
+	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{})
 	expected := map[string]string{"a": "left", "i": "deleted", "j": "overwritten", "k": "middle", "z": "right"}
 	c.putAll(expected)

@@ -25,6 +25,7 @@ type listedBuild struct {
 }
 
 func TestVersionListsTheBuildOfEachNode(t *testing.T) {
+	skipUnlessLong(t)
 	c := startCluster(t, clusterOptions{})
 	expected := decodeJSON[listedBuild](t, c.runCommand("version", "--json"))
 	if expected.Version == "" || expected.Formats["peer"] != version.Peer {

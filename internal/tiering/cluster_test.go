@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
@@ -248,6 +249,7 @@ func TestUploadsResumeAfterAnOutageAndALeaderCrash(t *testing.T) {
 }
 
 func TestUploadsAndCompactionsCommitUnderConstantSplitsAndMerges(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	nodetest.Run(t, nodetest.Options{Settings: []string{"upload_age=100ms"}}, func(c *nodetest.Cluster) {
 		c.Bucket.SetFaults(objstore.Faults{LatencyP50: 30 * time.Millisecond, LatencyP99: 150 * time.Millisecond})
 		maxRunCount := 0

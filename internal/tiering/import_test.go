@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/upgrade"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
@@ -230,6 +231,7 @@ func TestExportedRangeHasNoRowsThatLaterWritesHide(t *testing.T) {
 }
 
 func TestImportResumesAfterEachCall(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for allowedCount, isFinished := 0, false; !isFinished; allowedCount++ {
 		runImportTest(t, func(f *importFixture) {
 			f.SplitAt(keyspace.Key(f.keys[1000]))
@@ -261,6 +263,7 @@ func TestImportResumesAfterEachCall(t *testing.T) {
 }
 
 func TestOpenImportSuspendsRetention(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runImportTest(t, func(f *importFixture) {
 		f.SetRetention("", 10*time.Minute)
 		f.requireRefusal("needs a write time")

@@ -7,10 +7,12 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 )
 
 func TestManualMoveOutlastsSystemLeader(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	nodetest.Run(t, nodetest.Options{NodeCount: 4, Settings: []string{"auto_balance=false"}}, func(c *nodetest.Cluster) {
 		c.SplitAt("b", "c", "d", "e", "f", "g", "h")
 		c.Sleep(5 * time.Second)

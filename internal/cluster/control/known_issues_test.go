@@ -7,11 +7,13 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 func TestKnownIssueLaggingFullNodeBlocksKeyRotation(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	var failure error
 	wrapStore := func(store objstore.Store) objstore.Store { return failingPutStore{store, &failure} }
 	options := nodetest.Options{WrapStore: wrapStore, Settings: []string{"upload_age=30s"}, MemoryLimit: 128 << 20}

@@ -87,6 +87,7 @@ func restartAllNodes(t *testing.T, c *nodetest.Cluster, stopNode func(*nodetest.
 }
 
 func TestCallsOfLargeClusterShareReadIndexRounds(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runLargeCluster(t, func(c *nodetest.Cluster) {
 		c.Sleep(3 * time.Second)
 		// Real nodes have independent timers.
@@ -109,6 +110,7 @@ func TestCallsOfLargeClusterShareReadIndexRounds(t *testing.T) {
 }
 
 func TestLargeClusterKeepsBrieflyDegradedSystemLeader(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runLargeCluster(t, func(c *nodetest.Cluster) {
 		c.RequireNoError(admin.WaitUntilBalanced(c.Router, c.GetDeadline()))
 		leader := c.FindSystemLeader()

@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -32,6 +33,7 @@ func startSteadyLoad(c *nodetest.Cluster, rangeCount int) {
 }
 
 func TestProbesPassUnderSteadyLoad(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	const rangeCount = 12
 	for name, changeRange := range map[string]func(*nodetest.Cluster, keyspace.Key){
 		"writes": func(*nodetest.Cluster, keyspace.Key) {},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 )
 
@@ -21,6 +22,7 @@ func listSystemNodes(c *nodetest.Cluster) []keyspace.NodeID {
 
 // A cut receiver cannot report, so it counts as down, and with the lost member so does most of their zone.
 func TestSystemRepairAvoidsCutReceiverAfterZoneRepairDelay(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	t.Run("cut", func(t *testing.T) { testSystemRepair(t, true) })
 	t.Run("connected", func(t *testing.T) { testSystemRepair(t, false) })
 }

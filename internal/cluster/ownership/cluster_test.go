@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
@@ -129,6 +130,7 @@ func TestCopyRefusesToStartAfterItsOriginalHasMoved(t *testing.T) {
 }
 
 func TestIsolatedCopyDeletesNothingAndStops(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for name, test := range map[string]struct{ keepsAddresses, hasOutage, isOriginalStopped bool }{
 		"new addresses":          {},
 		"same addresses":         {keepsAddresses: true},

@@ -9,11 +9,13 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 // Nodes 1 to 3 restart, and the copies of 4 and 5 join them. The old directories of those reach only the bucket.
 func TestOriginalsThatStartWithTheirCopiesLoseNoWrite(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, copyDelay := range []time.Duration{0, time.Second, 1500 * time.Millisecond, 2 * time.Second, 3 * time.Second} {
 		t.Run(copyDelay.String(), func(t *testing.T) {
 			runWithDataOnLastNodes(t, func(c *nodetest.Cluster) {

@@ -79,6 +79,7 @@ func fillDisks(c *nodetest.Cluster) {
 }
 
 func TestDiskPressureAwaitsLateVeto(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runWithEndpoints(t, 3, func(c *nodetest.Cluster, endpoints []*switchedStore) {
 		fillDisks(c)
 		// A put needs only a majority, and node 3 must catch up before it can lead.
@@ -167,6 +168,7 @@ func writePastDiskLimit(t *testing.T, failedCount int) (isRefused bool, longestD
 }
 
 func TestWritesAtDiskLimitWaitOnlyForUploadWithVote(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for failedCount, expectsRefusal := range map[int]bool{1: false, 2: true} {
 		isRefused, longestDuration := writePastDiskLimit(t, failedCount)
 		if isRefused != expectsRefusal || longestDuration < 15*time.Second || longestDuration > firstUploadTimeout {
@@ -177,6 +179,7 @@ func TestWritesAtDiskLimitWaitOnlyForUploadWithVote(t *testing.T) {
 }
 
 func TestKnownIssueSlowWitnessStallsFullDisks(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	testcheck.ExpectTriggeredFailure(t, "a put waits over 10 s although two of three nodes reach the bucket", func(hasFailedWitness bool) bool {
 		failedCount := 0
 		if hasFailedWitness {

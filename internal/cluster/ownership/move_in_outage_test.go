@@ -7,6 +7,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 )
@@ -75,6 +76,7 @@ func copyNodesTwice(c *nodetest.Cluster, faults objstore.Faults, originalRunDura
 }
 
 func TestSecondCopiesKeepWriteOfOldDirectories(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for name, faults := range startFaults {
 		t.Run(name, func(t *testing.T) {
 			runWithDataOnLastNodes(t, func(c *nodetest.Cluster) {

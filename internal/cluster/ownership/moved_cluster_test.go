@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/storage/overflow"
@@ -81,6 +82,7 @@ func TestMovedClusterCollectsNewObjectsAndUnpinnedOnes(t *testing.T) {
 }
 
 func TestOldDirectoriesWithoutBucketStopTakeover(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, delaySeconds := range []int{0, 5, 20, 27} {
 		t.Run(fmt.Sprint(delaySeconds), func(t *testing.T) {
 			runWithData(t, func(c *nodetest.Cluster) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
@@ -48,6 +49,7 @@ func rollBackShortRun(c *nodetest.Cluster, faults objstore.Faults, rebootCount i
 }
 
 func TestOneMachineRecordStopsRollbackOfAllDisks(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for name, test := range map[string]struct {
 		rebootCount  int
 		isBucketDown bool

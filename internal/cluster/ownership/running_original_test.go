@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/tiering/gc"
 )
@@ -83,6 +84,7 @@ func stopRunningNodes(c *nodetest.Cluster) {
 var staleCopyRemedies = []string{"old directories", "new copies", "deleted markers"}
 
 func TestLateOriginalStopsItsCopyAndBlocksTakeover(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, delaySeconds := range []int{0, 4, 20} {
 		for _, remedy := range staleCopyRemedies {
 			t.Run(fmt.Sprint(delaySeconds, " ", remedy), func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/tiering"
@@ -56,6 +57,7 @@ func TestEvictionChecksDoNotReportSlowBucketAsFailing(t *testing.T) {
 }
 
 func TestSlowBucketKeepsHealthDegraded(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runWithData(t, func(c *nodetest.Cluster) {
 		requireHealth := func(faults objstore.Faults, delay time.Duration, expected admin.Health) {
 			t.Helper()

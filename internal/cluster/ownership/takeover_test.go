@@ -8,10 +8,12 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
 func TestOnlyWinnerOfTakeoverAcknowledgesWrites(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for index, delaySeconds := range slices.Repeat([]int{0, 10, 24, 27, 29, 31, 33, 45}, 2) {
 		// On separate networks, only the bucket decides.
 		isIsolated := index >= 8

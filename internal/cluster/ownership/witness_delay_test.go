@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -182,6 +183,7 @@ func uploadBeforeVeto(t *testing.T, c *nodetest.Cluster, endpoints []*switchedSt
 }
 
 func TestLateVetoKeepsHotCopyAcrossRestarts(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for name, isCorrected := range map[string]bool{"on the slow original": true, "on the copy": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithEndpoints(t, 3, func(c *nodetest.Cluster, endpoints []*switchedStore) {

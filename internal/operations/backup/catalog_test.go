@@ -11,6 +11,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/backup"
 	"github.com/curlew-grid/tierkv/internal/operations/upgrade"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
@@ -42,6 +43,7 @@ func TestBackupsNeedNoListing(t *testing.T) {
 }
 
 func TestConcurrentCommandsLoseNoCatalogEntry(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	nodetest.Run(t, sourceOptions, func(c *nodetest.Cluster) {
 		c.PutValue("value", "key")
 		for range 20 {

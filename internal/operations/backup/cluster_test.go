@@ -17,6 +17,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/backup"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
@@ -260,6 +261,7 @@ func TestCollectionDuringBackupWithoutASnapshot(t *testing.T) {
 }
 
 func TestBadTransfersAreNotReportedAsDamage(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	nodetest.Run(t, nodetest.Options{Seed: 1}, func(c *nodetest.Cluster) {
 		putRandomValues(c, 1<<20, listKeys(0, 13))
 		c.EvictAll()

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/backup"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
@@ -62,6 +63,7 @@ func TestBackupIsOneInstantDuringWrites(t *testing.T) {
 }
 
 func TestDeletionsAndCrashAtEveryObjectOfABackup(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for name, endSnapshot := range map[string]func(*nodetest.Cluster){
 		"kept": nil,
 		"deleted": func(c *nodetest.Cluster) {

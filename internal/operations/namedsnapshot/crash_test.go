@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/tiering/gc"
@@ -158,6 +159,7 @@ func TestOperationAndCrashAtEveryStepOfAnAttempt(t *testing.T) {
 }
 
 func TestCrashAtEveryStepOfADeletion(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for delay := time.Duration(0); delay < 60*time.Millisecond; delay += 5 * time.Millisecond {
 		nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 			fillBothTiers(c)

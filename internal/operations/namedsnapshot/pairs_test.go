@@ -162,6 +162,7 @@ func runAtEveryDelay(t *testing.T, maxDelay time.Duration, run func(t *testing.T
 }
 
 func TestAttemptAndCrashAtEveryStepOfAnAbortedMerge(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	testcheck.SkipSimulationUnderRace(t)
 	var abortCount atomic.Int64
 	runAtEveryDelay(t, 6*time.Second, func(_ *testing.T, c *nodetest.Cluster, delay time.Duration, runCrash func(*nodetest.Cluster)) {
@@ -194,6 +195,7 @@ func TestAttemptAndCrashAtEveryStepOfAnAbortedMerge(t *testing.T) {
 }
 
 func TestAtomicWritesAndCrashAtEveryStepOfAnAttempt(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	const groupCount = 4
 	runAtEveryDelay(t, 300*time.Millisecond, func(t *testing.T, c *nodetest.Cluster, delay time.Duration, runCrash func(*nodetest.Cluster)) {
 		c.RequireNoError(grouping.ChangeRule(c.Router, keygroup.Rule{Prefix: "m/", ComponentCount: 2}, c.GetDeadline()))

@@ -11,12 +11,14 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 )
 
 // The majority returns before the conditional put whose name contains namePart, and is killed after its first write.
 func TestRecoveryKeepsWritesOfMajorityThatReturnsWithoutOwnerRecord(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, outageName := range []string{"pause", "partition", "restart", "partition after a restart"} {
 		for _, namePart := range []string{"/takeover-", "/fence-", "/owner", "/fence-lost-"} {
 			t.Run(outageName+" until "+namePart, func(t *testing.T) {

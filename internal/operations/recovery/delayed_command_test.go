@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/backup"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
@@ -86,6 +87,7 @@ func runWithPausedRangeRecovery(t *testing.T, duringPause func(c *nodetest.Clust
 }
 
 func TestPausedRangeRecoveryDoesNotFollowItsRepetition(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runWithPausedRangeRecovery(t, func(c *nodetest.Cluster, _ bool) {
 		c.RequireNoError(newClient(c).RecoverRanges(nil))
 		moveRange(c, "a", addNodes(c, 3)...)
@@ -94,6 +96,7 @@ func TestPausedRangeRecoveryDoesNotFollowItsRepetition(t *testing.T) {
 }
 
 func TestPausedRangeRecoveryRemovesNoNodeThatHasReturned(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, shouldMove := range []bool{false, true} {
 		runWithPausedRangeRecovery(t, func(c *nodetest.Cluster, isFenced bool) {
 			if isFenced {

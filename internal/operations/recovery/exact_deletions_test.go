@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 )
 
@@ -46,6 +47,7 @@ func prepareRecovery(c *nodetest.Cluster, command string) (_ *nodetest.Cluster, 
 
 // The reporting replica has applied the deletions. After a compaction, its manifest no longer has their spans.
 func TestRecoveryRemovesOnlyDeletedKeysOfReportedDeletions(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for name, prefixes := range listWidenedPrefixes() {
 		for _, command := range recoveryCommands {
 			for _, shouldCompact := range []bool{false, true} {
@@ -131,6 +133,7 @@ func TestDropKeepsUploadAfterEarlierReportedDeletion(t *testing.T) {
 
 // The survivors and the bucket are in the same state as if the lost majority had never received the deletion.
 func TestFaultModelLimitUnreportedDeletionIsUndone(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, command := range []string{"range with survivor", "range without survivor", "cluster"} {
 		t.Run(command, func(t *testing.T) {
 			runWithSeparateSystemRange(t, version.Cluster, func(c *nodetest.Cluster, _ keyspace.RangeID) {

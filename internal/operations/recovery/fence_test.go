@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/server/node"
 )
@@ -63,6 +64,7 @@ func requireStopErrors(t *testing.T, expected error, members []*nodetest.Member)
 var slowBucket = objstore.Faults{LatencyP50: 200 * time.Millisecond, LatencyP99: 300 * time.Millisecond}
 
 func TestRemovedVotersThatReachNoSurvivorServeNothing(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for outageName := range outages {
 		for _, nodeCount := range []int{3, 5} {
 			t.Run(fmt.Sprintf("%s nodes=%d", outageName, nodeCount), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
@@ -37,6 +38,7 @@ func mergeOnFullDisk(c *nodetest.Cluster, survivor *nodetest.Member, isFull *boo
 
 // A follower with a full disk accepts no puts, but it accepts the range deletion. It flushes to the bucket if that is up.
 func TestRecoveryKeepsEntriesAfterMergeOnFullDisk(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for variant := range 4 {
 		shouldRestart, isBucketDown := variant&1 != 0, variant&2 != 0
 		t.Run(fmt.Sprintf("restart %t, outage %t", shouldRestart, isBucketDown), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
@@ -37,6 +38,7 @@ func requireIgnoredPointRefusal(t *testing.T, c *nodetest.Cluster) (message stri
 }
 
 func TestRangeRecoveryRefusesToLoseKeysOfAnAbandonedPoint(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	nodetest.Run(t, newRangeOptions(4), func(c *nodetest.Cluster) {
 		moveRange(c, keyspace.SystemKey, c.Nodes[:3]...)
 		moveRange(c, "a", c.Nodes[:3]...)
@@ -51,6 +53,7 @@ func TestRangeRecoveryRefusesToLoseKeysOfAnAbandonedPoint(t *testing.T) {
 }
 
 func TestRangeRecoveryRefusesUntilIgnoredSummariesAreDeleted(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, deletesList := range []bool{false, true} {
 		nodetest.Run(t, newRangeOptions(6), func(c *nodetest.Cluster) {
 			moveRange(c, keyspace.SystemKey, c.Nodes[:3]...)
@@ -72,6 +75,7 @@ func TestRangeRecoveryRefusesUntilIgnoredSummariesAreDeleted(t *testing.T) {
 }
 
 func TestSnapshotReturnDropsDeletedPoints(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	nodetest.Run(t, newRangeOptions(5), func(c *nodetest.Cluster) {
 		moveRange(c, keyspace.SystemKey, c.Nodes[:3]...)
 		moveRange(c, "a", c.Nodes[2:]...)
@@ -86,6 +90,7 @@ func TestSnapshotReturnDropsDeletedPoints(t *testing.T) {
 }
 
 func TestClusterRecoveryUsesThePointThatRangeRecoveryRefuses(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	nodetest.Run(t, newRangeOptions(6), func(c *nodetest.Cluster) {
 		moveRange(c, keyspace.SystemKey, c.Nodes[:3]...)
 		moveRange(c, "a", c.Nodes[3:]...)
@@ -113,6 +118,7 @@ func deleteNamedObjects(c *nodetest.Cluster, text string) {
 }
 
 func TestCyclesKeepLastAbandonedPoint(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	// With the higher count, the IDs of the new points exceed that of the abandoned one.
 	for _, cycleCount := range []int{0, 25} {
 		nodetest.Run(t, newRangeOptions(6), func(c *nodetest.Cluster) {

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 )
@@ -102,6 +103,7 @@ func runWithMissedChange(t *testing.T, change func(c *nodetest.Cluster, recoverS
 }
 
 func TestMissedSpanRecoveryHidesWritesOfStaleSurvivor(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runWithMissedChange(t, func(_ *nodetest.Cluster, recoverSpan func(keyspace.Span)) {
 		recoverSpan(keyspace.Span{Start: "a", End: "c"})
 	})

@@ -6,10 +6,12 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 )
 
 // The survivor misses a split at "m", and then has the last copy of the right half. News of the left half must not destroy it.
 func TestSurvivorThatMissedSplitKeepsRightHalf(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for name, test := range map[string]struct {
 		isMember, isMerged, isAddedAgain bool
 		leaderChangeCount                int

@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/tiering"
@@ -126,6 +127,7 @@ func TestSpanRecoveryChecksObjects(t *testing.T) {
 }
 
 func TestRangeRecoveryChecksObjects(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, lostCount := range []int{2, 3} {
 		runWithEachDamage(t, 6, func(t *testing.T, c *nodetest.Cluster, damage string) {
 			moveRange(c, keyspace.SystemKey, c.Nodes[3:]...)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
@@ -31,6 +32,7 @@ func requireOnlySnapshot(t *testing.T, c *nodetest.Cluster, expected nodetest.Co
 }
 
 func TestRecoveryOfTheSystemRangeAtEveryStepOfANamedSnapshot(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for delay, isCreated := time.Duration(0), false; !isCreated; delay += 40 * time.Millisecond {
 		nodetest.Run(t, newRangeOptions(5), func(c *nodetest.Cluster) {
 			lost := slices.DeleteFunc(slices.Clone(c.Nodes), func(member *nodetest.Member) bool { return member == c.FindSystemLeader() })

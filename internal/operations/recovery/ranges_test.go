@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
@@ -284,6 +285,7 @@ func TestRecoveryRefusesRangesThatAreNotLostOrNotNamed(t *testing.T) {
 
 // Two nodes fail at a random message of a split, merge or move, and the command is then interrupted at every step.
 func TestRangesAreRecoveredDuringChanges(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			options := newRangeOptions(5)

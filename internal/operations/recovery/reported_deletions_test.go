@@ -10,11 +10,13 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 )
 
 // Only the first of two cycles without the range reaches a replica that has the unapplied deletion of the uploaded key "m".
 func TestChoiceDecidesOnUploadedKeysOfReportedDeletion(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, command := range recoveryCommands {
 		for _, choice := range []recovery.UncertainKeysChoice{recovery.KeepUncertainKeys, recovery.DropUncertainKeys} {
 			t.Run(fmt.Sprint(command, " with choice ", choice), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
@@ -72,6 +73,7 @@ func tryPutNewValue(c *nodetest.Cluster) (isAcknowledged bool) {
 }
 
 func TestRecoveryKeepsWritesOfMajorityThatReturnsBeforeFence(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, outageName := range []string{"pause", "partition", "restart", "partition after a restart"} {
 		for _, step := range []string{"recovery.apply_fence", "/takeover-", "/owner", "recovery.create_system_range"} {
 			t.Run(outageName+" until "+step, func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
@@ -93,6 +94,7 @@ func runWithLargeManifests(t *testing.T, count int, test func(*nodetest.Cluster,
 
 // The point of 200 ranges satisfies recoverypoint.HasManyReferences.
 func TestLargePointDoesNotTrustListingOfDeletedObject(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runWithLargeManifests(t, 200, func(c *nodetest.Cluster, synthetic *syntheticObjects) {
 		pointID, client := publishPoint(c), newClient(c)
 		synthetic.deletedName, client.IsDryRun = synthetic.objects[0].Name, true
@@ -109,6 +111,7 @@ func TestLargePointDoesNotTrustListingOfDeletedObject(t *testing.T) {
 
 // The last object follows more objects of its listing shard than the sample holds.
 func TestLargePointReportsListedDeletedObjectOutsideSample(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runWithLargeManifests(t, 200, func(c *nodetest.Cluster, synthetic *syntheticObjects) {
 		pointID, sourceID := publishPoint(c), c.ReadSystemState().ClusterID
 		synthetic.deletedName = synthetic.objects[len(synthetic.objects)-1].Name

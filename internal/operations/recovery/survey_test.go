@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
@@ -106,6 +107,7 @@ func TestCommandOfAnotherClusterVersionIsRefused(t *testing.T) {
 }
 
 func TestLeaderOnASlowBucketIsNotRemoved(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, latency := range []time.Duration{2500 * time.Millisecond, 5 * time.Second} {
 		options := newRangeOptions(2)
 		options.Settings = append(options.Settings, "replicas=1")
@@ -162,6 +164,7 @@ func TestRebuiltSystemRangePausesRetention(t *testing.T) {
 }
 
 func TestHealthyRangeMayMoveToReplacementsDuringARecovery(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	nodetest.Run(t, newRangeOptions(5), func(c *nodetest.Cluster) {
 		lost := c.Nodes[2:]
 		c.SplitAt("m")

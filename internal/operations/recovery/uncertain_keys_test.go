@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
@@ -146,6 +147,7 @@ func publishWithoutRange(t *testing.T, c *nodetest.Cluster, expectedDeletionCoun
 }
 
 func TestRecoveryStopsAtDeletionOfRangeThatDidNotAnswer(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for name, stoppedIndex := range map[string]int{"follower answers": 0, "leader answers": 1} {
 		t.Run(name, func(t *testing.T) {
 			runWithSeparateSystemRange(t, version.Cluster, func(c *nodetest.Cluster, _ keyspace.RangeID) {
@@ -267,6 +269,7 @@ func TestSummaryHasFormat2OnlyAfterFinalization(t *testing.T) {
 
 // The survivor misses the deletion, and the splits and merges after a random step.
 func TestUncertainKeysFollowSplitsAndMerges(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for seed := range uint64(*boundarySeedCount) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			runWithUploadFault(t, func(c *nodetest.Cluster, publishWithoutUpload func()) {

@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
@@ -209,6 +210,7 @@ func TestSystemLeaderGrantsNoLeaseDuringExclusion(t *testing.T) {
 }
 
 func TestUserMajorityAcknowledgesNothingAfterLastListingOfClaims(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for outageName := range outages {
 		t.Run(outageName, func(t *testing.T) {
 			runWithClaimHooks(t, func(c *nodetest.Cluster, hooks *claimHooks) {

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
@@ -78,6 +79,7 @@ func TestMoveCopiesUploadedTablesAfterwards(t *testing.T) {
 }
 
 func TestMoveCopiesAllTablesUnlessAWarmMajorityRemains(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for name, move := range map[string]func(testCluster) *nodetest.Member{
 		"another member is cold": func(c testCluster) *nodetest.Member {
 			cold := c.moveFollower()
@@ -143,6 +145,7 @@ func TestColdReplicaLeavesLeadershipToAWarmOne(t *testing.T) {
 }
 
 func TestBackfillRevivesNoKey(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, delay := range []time.Duration{0, 5 * time.Second} {
 		for name, change := range map[string]func(testCluster){
 			"range deletion": func(c testCluster) { c.DeleteRange(keyspace.Span{Start: "k030", End: "k040"}) },

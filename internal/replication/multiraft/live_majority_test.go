@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/settings"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
@@ -170,6 +171,7 @@ func TestWaitersOfOneColdKeyLeaveTheCallBudgetToOthers(t *testing.T) {
 }
 
 func TestUnknownDiskLimitBoundsTheUncommittedEntries(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runCluster(t, nodetest.Options{MemoryLimit: 4 << 30}, func(c testCluster) {
 		absent, others := c.Nodes[2], c.Nodes[:2]
 		c.KillNode(absent)

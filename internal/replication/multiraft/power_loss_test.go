@@ -78,6 +78,7 @@ func TestPowerFailsAtEachDiskOperationOfASplit(t *testing.T) {
 }
 
 func TestPowerFailsAtEachDiskOperationOfAMerge(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	forEachDiskOperation(t, nodetest.Options{}, func(c testCluster, operationIndex int) bool {
 		c.SplitAt(boundary)
 		c.PutValue("after the split", leftKey, rightKey)
@@ -86,6 +87,7 @@ func TestPowerFailsAtEachDiskOperationOfAMerge(t *testing.T) {
 }
 
 func TestPowerFailsAtEachDiskOperationOfAnAbsorbingSnapshot(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	forEachDiskOperation(t, nodetest.Options{Tuning: shortLog}, func(c testCluster, operationIndex int) bool {
 		follower, _, restore := c.mergeWithoutFollower()
 		c.Sleep(time.Second)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
 	"github.com/curlew-grid/tierkv/internal/server/node"
 )
@@ -34,6 +35,7 @@ func TestReturningNodeCatchesUpFromAPackedLog(t *testing.T) {
 
 // A worker processes its events in another order once it has more replicas than fit in the cache.
 func TestFailoverWithMoreReplicasThanTheCacheHolds(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	const rangeCount = 600
 	runCluster(t, nodetest.Options{}, func(c testCluster) {
 		var keys []string

@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
@@ -126,6 +127,7 @@ func TestSplitGetsRangeIDWithSlowSyncs(t *testing.T) {
 }
 
 func TestRebootedNodeGetsEvidenceFromSlowWitnesses(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runForSyncLatencies(t, 3, func(c testCluster, latency time.Duration) {
 		defer c.slowDownSyncs(latency, c.Nodes...)()
 		rebooted := c.findFollower()

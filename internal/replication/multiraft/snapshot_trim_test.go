@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 )
 
 func TestConcurrentMovesAfterASplitWaitForTrimSpace(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	const rangeCount, valueSize, sentMetric = 24, 512 << 10, "tierkv_snapshot_sent_bytes_total"
 	runCluster(t, nodetest.Options{NodeCount: 4}, func(c testCluster) {
 		for _, member := range c.Nodes {

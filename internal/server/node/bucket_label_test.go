@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
@@ -17,6 +18,7 @@ import (
 )
 
 func TestNodeWithAnotherBucketUploadsNothing(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, test := range []struct {
 		name       string
 		startNodes func(*nodetest.Cluster)

@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/server/node"
@@ -48,6 +49,7 @@ func cleanFiles(c *nodetest.Cluster, prefix, suffix string, clean fileCleaner) {
 }
 
 func TestRunningNodesSurviveLogCleaner(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, test := range []struct {
 		name, prefix, suffix string
 		clean                fileCleaner

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
@@ -34,6 +35,7 @@ func deleteUntilRefused(c *nodetest.Cluster, prefix string, boundSize, maxCount 
 }
 
 func TestLongDeletionBoundsAreLimitedByTheirBytes(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, test := range []struct {
 		name                                 string
 		boundSize                            int

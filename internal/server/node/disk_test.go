@@ -95,6 +95,7 @@ func TestFailedSyncStopsNode(t *testing.T) {
 }
 
 func TestDefaultLimitFitsSmallDisk(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	useSmallDisk := func(_ int, member *nodetest.Member) {
 		if err := member.Disk.Remove(ballast.FileName); err != nil {
 			t.Fatal(err)
@@ -115,6 +116,7 @@ func TestDefaultLimitFitsSmallDisk(t *testing.T) {
 }
 
 func TestSuddenlyFullDisksRefuseWritesAndRestart(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runWithLoad(t, keepDefaults, func(l *diskLoad) {
 		l.Bucket.SetFaults(objstore.Faults{IsDown: true})
 		l.waitForWrites(4 * mebibyte)
@@ -163,6 +165,7 @@ func TestSuddenlyFullDisksEvictUploadedTables(t *testing.T) {
 }
 
 func TestNodesOutlastDiskThatStaysFull(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runWithLoad(t, keepDefaults, func(l *diskLoad) {
 		l.waitForWrites(mebibyte)
 		// No block is ever free, so the ballast does not help.

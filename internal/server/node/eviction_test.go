@@ -7,9 +7,11 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 )
 
 func TestFullDiskKeepsMoreOfTheRangesThatItLeads(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		for _, member := range c.Nodes {
 			c.KillNode(member)

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
@@ -96,6 +97,7 @@ func TestFaultModelLimitRecentRollbackIsUnreported(t *testing.T) {
 
 // No second name protects a file's content. A key whose copies are all destroyed fails, and never reads as missing.
 func TestFaultModelLimitEmptiedLogsBeforeCrashOfAllNodes(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for name, emptyFiles := range map[string]func(*testing.T, *nodetest.Cluster, bool){"WAL": emptyWALBeforeCrash, "tables": emptyTablesOnAllReplicas} {
 		t.Run(name, func(t *testing.T) {
 			nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
@@ -39,6 +40,7 @@ func loseWriteOnTwoDisks(c *nodetest.Cluster) (holder *nodetest.Member) {
 }
 
 func TestRollbackOfTwoOfFiveDisksLosesNoWrite(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, shouldCrashAgain := range []bool{false, true} {
 		nodetest.Run(t, fiveReplicaOptions, func(c *nodetest.Cluster) {
 			holder := loseWriteOnTwoDisks(c)

@@ -8,11 +8,13 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 )
 
 // The dead voter never answers, so the learner's floor is unknown until the other voters have held an election.
 func TestRebootOfLearnerBlocksNoReplacementOfDeadVoter(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, replicaCount := range []int{3, 5} {
 		for _, isDeadLeader := range []bool{false, true} {
 			t.Run(fmt.Sprintf("replicas=%d,isDeadLeader=%t", replicaCount, isDeadLeader), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
@@ -69,6 +70,7 @@ func separateRange(c *nodetest.Cluster) (_ keyspace.RangeID, restored, holder, l
 }
 
 func TestRollbackOfMoveOntoNodeLosesNoWrite(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	// After a second start, the machine's record or the bucket confirms the disk.
 	for name, stopAgain := range map[string]func(*nodetest.Cluster, *nodetest.Member){
 		"one start": nil,

@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
@@ -102,6 +103,7 @@ func (s formerMachinesScenario) runScenario(t *testing.T, c *nodetest.Cluster) {
 }
 
 func TestTwoFormerMachinesLoseNoWrite(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, scenario := range []formerMachinesScenario{{}, {keepsLeadership: true}, {hasEmptyCopies: true}, {keepsLeadership: true, hasEmptyCopies: true}} {
 		t.Run(fmt.Sprintf("%+v", scenario), func(t *testing.T) {
 			nodetest.Run(t, formerMachinesOptions, func(c *nodetest.Cluster) { scenario.runScenario(t, c) })

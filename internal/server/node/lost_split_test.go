@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
@@ -128,6 +129,7 @@ func (s lostSplitScenario) runScenario(t *testing.T, c *nodetest.Cluster) {
 var lostSplitOptions = nodetest.Options{Settings: []string{"auto_balance=false", "auto_merge=false"}}
 
 func TestLostSplitIsExportedAndHidesNoLaterWrite(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	type keys = []keyspace.Key
 	for name, scenario := range map[string]lostSplitScenario{
 		"equal epochs":                     {lostKeys: keys{"m"}, laterKeys: keys{"f"}},

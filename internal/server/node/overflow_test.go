@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/verify"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
@@ -224,6 +225,7 @@ func TestEmptyReferencesDoNotKeepDiskFull(t *testing.T) {
 }
 
 func TestFollowerWithOverflowTablesIsCompleteReplica(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	t.Parallel()
 	for name, test := range map[string]func(t *testing.T, c outageCluster){
 		"as leader after a restart and a collection": func(_ *testing.T, c outageCluster) {

@@ -85,6 +85,7 @@ func TestManyTablesAreMovedToThrottledBucket(t *testing.T) {
 }
 
 func TestLeaderUploadsOverflowTablesFromThrottledBucket(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runWithSmallTables(t, func(c outageCluster) {
 		c.overflowFollower()
 		c.transferLeadership(c.follower)

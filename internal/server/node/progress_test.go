@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
 	"github.com/curlew-grid/tierkv/internal/server/node"
@@ -71,6 +72,7 @@ func TestLogOutlivesSlowSnapshot(t *testing.T) {
 }
 
 func TestEvictionPassesTableFromFutureClock(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	const diskLimit = 8 * mebibyte
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		for _, member := range c.Nodes {

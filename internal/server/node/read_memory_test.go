@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
@@ -59,6 +60,7 @@ func getTotalAllocation() uint64 {
 }
 
 func TestValuesAreNotReadBeforeThereIsMemoryForThem(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		const readCount = 1000
 		value := make([]byte, mebibyte)

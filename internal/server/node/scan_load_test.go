@@ -9,9 +9,11 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 )
 
 func TestFewCostlyReadsSplitTheirRange(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for name, test := range map[string]struct {
 		request             kv.Request
 		keyCount, valueSize int

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -106,6 +107,7 @@ func TestEvictedWritesOfDiscardedReplicaStayRecoverable(t *testing.T) {
 
 // Without a term gap, one lost election gives both logs equal terms at equal indexes, and more let the witness win.
 func TestReturningWitnessReplacesNoLaterWrite(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for name, history := range map[string]lostHistory{
 		"no election":                 {},
 		"equal terms":                 {electionCount: 1},

@@ -11,6 +11,7 @@ import (
 	"unsafe"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
 )
 
@@ -58,6 +59,7 @@ func (n *testNode) runDeletionWithStop(keys [][]byte, getStopDeadline func() tim
 }
 
 func TestBatchesOfSmallValuesStayWithinMemoryLimit(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for keyCount, batchCount := range map[int]int{4000: 40, 400: 400} {
 		runWithNode(t, testMemoryLimit, responsebudget.MaxUnreservedSize, func(n *testNode) {
 			var callers sync.WaitGroup
@@ -84,6 +86,7 @@ func TestBatchesOfSmallValuesStayWithinMemoryLimit(t *testing.T) {
 }
 
 func TestKeysOfWaitingBatchesStayWithinMemoryLimit(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	const batchCount, hotCount = 50, 10
 	for _, prefix := range []string{"cold", "down"} {
 		runWithNode(t, testMemoryLimit, 10, func(n *testNode) {
@@ -168,6 +171,7 @@ func runWithSlowClient(t *testing.T, run func(*testNode)) {
 }
 
 func TestSlowClientDoesNotKeepOtherBatchesQueued(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	runWithSlowClient(t, func(n *testNode) {
 		startCallers(20, func(int) { requireHotBatch(t, n, kv.MaxBatchCount, 5*time.Second) }).Wait()
 	})
@@ -187,6 +191,7 @@ func TestStalledClientIsClosedWhenBatchesQueueForItsPool(t *testing.T) {
 }
 
 func TestLargeBatchesWithFewColdKeysWaitConcurrently(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	const coldCount = 20
 	runWithNode(t, 256<<20, 100, func(n *testNode) {
 		n.bucketLatency = 500 * time.Millisecond

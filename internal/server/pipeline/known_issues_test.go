@@ -25,6 +25,7 @@ func TestKnownIssueUnreadableObjectsFailOtherColdKeysOfABatch(t *testing.T) {
 }
 
 func TestKnownIssueSlowClientsKeepLargeBatchesQueued(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	testcheck.ExpectTriggeredFailure(t, "a batch of hot keys gets no memory before its deadline", func(hasSecondClient bool) (hasFailed bool) {
 		runWithNode(t, testMemoryLimit, 10, func(n *testNode) {
 			var callers sync.WaitGroup

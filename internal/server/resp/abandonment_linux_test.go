@@ -60,6 +60,7 @@ func TestWriteIsRetriedIfInputEndsWithIt(t *testing.T) {
 
 // A paused node reads the command only after its client has closed. With TLS, the closure is preceded by an alert.
 func TestTimeoutIsDetectedBeforeInputIsRead(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for _, isTLS := range []bool{false, true} {
 		listener := rpctest.Listen(t)
 		client, dialErr := net.Dial("tcp", listener.Addr().String())

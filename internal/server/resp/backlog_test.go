@@ -98,6 +98,7 @@ func TestClientWithoutFurtherInputIsNotRefusedForAFullBacklogBudget(t *testing.T
 }
 
 func TestPipelineAboveBudgetDoesNotStall(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	// The pipeline of 128 MiB exceeds the budget of 8 MiB and all socket buffers.
 	const commandCount, argumentSize = 2048, 64 << 10
 	connection, argument := startLimitedServer(t, rpctest.StartCluster(t))(), strings.Repeat("x", argumentSize)

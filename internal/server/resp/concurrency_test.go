@@ -65,6 +65,7 @@ func TestBatchHoldsOnlyTheSmallValuesThatItHasReserved(t *testing.T) {
 }
 
 func TestCommandWithoutMemoryForItsKeysIsRefusedWithoutEffect(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	cluster := rpctest.StartCluster(t)
 	clusterRouter := cluster.NewRouter(t)
 	account := clusterRouter.GetForwardingBudget().OpenAccount(nil)

@@ -142,6 +142,7 @@ func TestClientMaySendAWholePipelineBeforeItReads(t *testing.T) {
 }
 
 func TestClientsThatDoNotReadCannotKeepResponseMemory(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	cluster, value := rpctest.StartCluster(t), make([]byte, kv.MaxValueSize)
 	cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, _ func() kv.Response) {
 		call.Complete(kv.Response{Value: value})

@@ -17,6 +17,7 @@ import (
 )
 
 func TestFailingKeyDoesNotFailOtherCommands(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for script, pattern := range map[string]string{
 		"GET cold;SET hot 1;SET hot 2;GET hot":            `^-UNAVAILABLE [^-]+ \+OK \+OK \$1 2$`,
 		"GET cold;SETNX cold 1;SET cold 2;SET cold 3":     `^(-UNAVAILABLE [^-]+ ){2}\+OK \+OK$`,
@@ -116,6 +117,7 @@ func TestUnknownOutcomeRefusesWritesOfItsKeyInTheNextPart(t *testing.T) {
 }
 
 func TestUnknownOutcomeRefusesWritesThatOverlapARangeDeletion(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	const unknown, refused = `-UNKNOWN [^-]+ `, `-UNAVAILABLE not sent[^-]+ `
 	for name, test := range map[string]struct{ input, pattern string }{
 		"key after prefix":  {"DELPREFIX lost\nSET lost1 1\nDEL lost2\nGET lost1\nSET other 1\n", unknown + refused + refused + `\$-1 \+OK`},

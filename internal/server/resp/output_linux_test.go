@@ -47,6 +47,7 @@ func openSmallSocketPair(t *testing.T) (client *net.TCPConn, accepted net.Conn) 
 }
 
 func TestClientThatReadsAfterAStopGetsTheReplyOfEveryExecutedWrite(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for name, input := range map[string]string{
 		"values":   encodePairs("GET a\n"),
 		"literals": encodePairs(encodeCommand("ECHO", strings.Repeat("e", testValueSize))),

@@ -47,6 +47,7 @@ func encodeWrites(writeCount, valueSize int) string {
 }
 
 func TestTimeoutBehindUnsentInputStartsNoWrite(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	for name, input := range map[string]string{
 		"small values":   encodeWrites(1000, 100),
 		"large values":   encodeWrites(1, 1<<20),

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/tiering/gc"
 )
@@ -113,6 +114,7 @@ func (s scratchDamagingStore) Get(name string, offset, length int64, deadline ti
 }
 
 func TestCycleWithUnreadableReferencesDeletesNoObject(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
 	var damage func([]byte) ([]byte, error)
 	options := nodetest.Options{WrapStore: func(store objstore.Store) objstore.Store { return scratchDamagingStore{store, &damage} }}
 	runWithSegments(t, options, func(c *nodetest.Cluster) {
