@@ -8,7 +8,8 @@ A position from before the gap is refused if its epoch or sequence is beyond the
 
 - The epoch rises with every term, not only at gaps. An old copy can hold an uncommitted entry at the index where a lost leader committed another, and then only the epoch differs.
 - Terms of ranges are unrelated, so the epoch is a counter of its own: a split copies it, and a merge takes the maximum. At a gap it becomes the term, which is a time, and so exceeds what lost merges can have reached.
-- A frozen range must not change, since each replica merges its own copy. The merge applies the left range's term to it instead.
+- A frozen range must not change, since each replica merges its own copy. The merge applies the left range's term to it instead, and an `Unfreeze` its own.
+  At first the entry after the `Unfreeze` did. If that was a split, apply paused with the new epoch at the old index, which simulator seed 7200041108 reported as a divergence.
 - A named snapshot stores the epoch of its barrier, since it can hold lost writes too.
 - A range keeps 64 forks. Older ones are folded into one that refuses every earlier position.
 

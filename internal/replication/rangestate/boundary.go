@@ -8,6 +8,9 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 )
 
+// InitialTerm is the term at which the log of a new range begins.
+const InitialTerm keyspace.Term = 5
+
 // checkNoBoundaryChange fails while a split or merge of this range is unfinished.
 func (s *State) checkNoBoundaryChange() error {
 	if s.HasMerge() {
@@ -60,7 +63,7 @@ func (s *State) applySplit(split *Split, position UnsettledSplit) (parent, child
 	child.Descriptor.Epoch++
 	parent.UnsettledSplit = position
 	if child.Feeds != nil {
-		child.Feeds.Term = 0
+		child.Feeds.Term = InitialTerm
 	}
 	child.Descriptor.ID, child.Descriptor.IsManualBoundary = split.ChildID, split.IsManual
 	child.Lineage = s.Lineage.deriveChild(SplitRecord{

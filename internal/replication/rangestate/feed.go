@@ -26,7 +26,7 @@ type FeedState struct {
 	Segments changeindex.List `cbor:"2,keyasint,omitempty"`
 	// Epoch rises with each Term. Unlike that, it continues across splits and merges.
 	Epoch feedmeta.Epoch `cbor:"3,keyasint,omitempty"`
-	// Term is that of the last entry, or zero before the first entry of a split's child.
+	// Term is that of the last applied entry, unless the range is frozen.
 	Term keyspace.Term `cbor:"4,keyasint,omitempty"`
 	// Forks is sorted by Epoch.
 	Forks []FeedFork `cbor:"5,keyasint,omitempty"`

@@ -113,6 +113,8 @@ func (r *Replica) applyCommand(position consensus.Position, data []byte) {
 			r.deleteLocalSpan(span)
 		}
 		if r.scope.HasFeed {
+			// An Unfreeze catches up itself. The next entry may be a split or merge, at which apply pauses with this index.
+			r.advanceFeedEpoch(position.Term)
 			kind, spans := command.ListSpanChanges(previous, r.state)
 			r.recordSpanChanges(kind, spans...)
 		}

@@ -15,7 +15,7 @@ import (
 )
 
 // InitialPosition is where every range's log begins. It is above zero so that a replica without data cannot replay the log: it needs the split or a snapshot.
-var InitialPosition = consensus.Position{Index: 10, Term: 5}
+var InitialPosition = consensus.Position{Index: 10, Term: rangestate.InitialTerm}
 
 // Replica is the local member of one range. Its host embeds it and does not copy it after Initialize.
 // The fields that a write touches are contiguous and hold their small arrays inline, because each further object costs a cache and TLB miss.
