@@ -232,7 +232,7 @@ func TestForwardedPipelinesSurviveEveryKindOfStop(t *testing.T) {
 	skipUnlessLong(t)
 	cluster := startCluster(t, clusterOptions{})
 	cluster.runCommand("range", "split", "2", "4", "6")
-	ctx, redisClient := newOperationContext(t), dialRedis(t, cluster.Nodes[0])
+	redisClient := dialRedis(t, cluster.Nodes[0])
 	var roundCount atomic.Int64
 	var isStopping atomic.Bool
 	var workers sync.WaitGroup
@@ -241,12 +241,14 @@ func TestForwardedPipelinesSurviveEveryKindOfStop(t *testing.T) {
 	for workerIndex := range 8 {
 		workers.Go(func() {
 			for round := 0; !isStopping.Load(); round++ {
+				ctx, cancel := context.WithTimeout(t.Context(), operationTimeout)
 				key, pipeline := fmt.Sprint(workerIndex, "/", round), redisClient.Pipeline()
 				first, second := pipeline.SetNX(ctx, key, "first", 0), pipeline.SetNX(ctx, key, "second", 0)
 				value, deletedCount := pipeline.Get(ctx, key), pipeline.Del(ctx, key, key)
 				if _, err := pipeline.Exec(ctx); err != nil || !first.Val() || second.Val() || value.Val() != "first" || deletedCount.Val() != 1 {
 					t.Errorf("replies are %v; %v; %v; %v", first, second, value, deletedCount)
 				}
+				cancel()
 				roundCount.Add(1)
 			}
 		})
