@@ -125,7 +125,12 @@ func (m *Manager) HasWitnessInEveryMajority(descriptor *keyspace.Descriptor) boo
 }
 
 // ConfirmByVoters confirms the disk. The caller has checked HasWitnessInEveryMajority for all its current ranges.
-func (m *Manager) ConfirmByVoters() { m.addEvidence(evidenceOfVoters) }
+// It keeps the evidence that has confirmed the disk during the caller's survey, which may be stronger.
+func (m *Manager) ConfirmByVoters() {
+	if !m.isConfirmed.Load() {
+		m.addEvidence(evidenceOfVoters)
+	}
+}
 
 // ConfirmByOperator confirms the disk despite any objection of the machine. Other proof still retires the node.
 func (m *Manager) ConfirmByOperator() {

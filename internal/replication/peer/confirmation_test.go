@@ -62,6 +62,18 @@ func TestRestoredDiskIsConfirmedByNoRestart(t *testing.T) {
 	}
 }
 
+func TestLateSurveyKeepsConfirmationOfOperator(t *testing.T) {
+	runWithoutWitness(t, func(cluster *testCluster, node, _ *testNode) {
+		node.process.Kill()
+		node.volatile = nil
+		cluster.startNodes(node)
+		cluster.requireUnconfirmed(node)
+		node.ConfirmByOperator()
+		node.ConfirmByVoters()
+		cluster.requireTrue(node.IsDiskComplete(), "the survey has replaced the operator's confirmation")
+	})
+}
+
 func TestCleanShutdownConfirmsOneBoot(t *testing.T) {
 	runWithoutWitness(t, func(cluster *testCluster, node, _ *testNode) {
 		node.shutDown()
