@@ -46,6 +46,10 @@ type FeedPhase struct {
 	Lag Distribution `json:"lag"`
 	// PutBacklogSeconds is the offered load that was due but not acknowledged at the phase's end.
 	PutBacklogSeconds float64 `json:"put_backlog_seconds"`
+	// MaxBacklogBytes is the most that a node had not uploaded at the phase's end.
+	MaxBacklogBytes int64 `json:"max_backlog_bytes"`
+	// SyncMilliseconds is the mean duration of a WAL sync.
+	SyncMilliseconds float64 `json:"wal_sync_ms"`
 	// CheckShare is the part of the phase in which the consumer checked changes instead of reading.
 	CheckShare float64      `json:"check_share"`
 	Servers    ServerReport `json:"servers"`
@@ -58,9 +62,9 @@ func (r *FeedReport) String() string {
 		fmt.Fprintf(&text, "%-12s %5.1f s  %8.0f puts/s  %6.2f µs/put  %8.0f changes/s  lag p50 %.0f ms, p99 %.0f ms, max %.0f ms\n",
 			p.Name, p.DurationSeconds, p.PutsPerSecond, p.ServerMicroseconds, p.ChangesPerSecond, p.Lag.P50, p.Lag.P99, p.Lag.Max)
 		formatRate := func(byteCount int64) string { return formatBytes(int64(float64(byteCount) / p.DurationSeconds)) }
-		fmt.Fprintf(&text, "  puts %.2f s behind, %.1f cores, flushed %s/s, uploaded %s/s, %.0f GETs/s, disk %s, checks %.0f%%\n",
+		fmt.Fprintf(&text, "  puts %.2f s behind, %.1f cores, flushed %s/s, uploaded %s/s, %.0f GETs/s, backlog %s, syncs %.1f ms, checks %.0f%%\n",
 			p.PutBacklogSeconds, p.Servers.ServerCores, formatRate(p.Servers.FlushBytes), formatRate(p.Servers.UploadBytes),
-			p.Servers.ObjectReadRate, formatBytes(p.Servers.MaxDiskBytes), 100*p.CheckShare)
+			p.Servers.ObjectReadRate, formatBytes(p.MaxBacklogBytes), p.SyncMilliseconds, 100*p.CheckShare)
 	}
 	fmt.Fprintf(&text, "%d changes checked, %d wrong answers, %d errors\n%s", r.CheckedCount, r.WrongAnswerCount, r.ErrorCount, r.formatExamples())
 	return text.String()
@@ -216,6 +220,8 @@ func (r *feedRun) measurePhase(ctx context.Context, name string, reader *client.
 	r.report.Phases = append(r.report.Phases, FeedPhase{
 		Name: name, DurationSeconds: seconds, PutsPerSecond: putCount / seconds, ChangesPerSecond: float64(r.report.CheckedCount-startChangeCount) / seconds,
 		ServerMicroseconds: after.getIncrease(before, metricCPUSeconds) * 1e6 / putCount, Lag: lags.summarizeDistribution(),
+		MaxBacklogBytes:   after.getMaximum(metricBacklogBytes),
+		SyncMilliseconds:  after.getIncrease(before, "tierkv_wal_sync_seconds_total") * 1e3 / max(after.getIncrease(before, "tierkv_wal_syncs_total"), 1),
 		PutBacklogSeconds: putBacklog.Seconds(), CheckShare: r.checkTime.Seconds() / seconds,
 		Servers: summarizeServers(before, after, time.Duration(seconds*float64(time.Second))),
 	})
