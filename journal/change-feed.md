@@ -71,6 +71,34 @@ After that, and a shortcut for ranges without new changes, the run above gave a 
 | Following | 653,000 | 12.9 µs | Lag p99 24.8 s |
 | A node killed | 417,000 | | Lag p99 32 s |
 
-The puts fell about 10 s behind during the catch-up and never recovered, and the lag counts from when a put was due. The cause is not known. The nodes used 8 of their 12 cores.
-At a twentieth of the rate, ranges and disk limit, the puts kept up, catch-up ran at four times their rate, and lag p99 was 221 ms, so the doubled backlog alone does not explain it.
-Untested suspects: the one goroutine that checks every change, in the load generator's process; the disk's bandwidth for twice the flushes; and the scans' allowance, which paces reads from the bucket.
+The puts fell about 10 s behind during the catch-up and never recovered, and the lag counts from when a put was due. The nodes used 8 of their 12 cores.
+At a twentieth of the rate, ranges and disk limit, the puts kept up, catch-up ran at four times their rate, and lag p99 was 221 ms. So the benchmark now also prints how far the puts are behind, the upload backlog and the sync latency.
+
+## Catch-up
+
+`tierkv bench feed --unpinned --rate 100000 --ranges 2000 --meters 660000 --duration 12s --warmup 10s --set disk_limit=1GiB`, all processes on four cores of a busy machine, one run each:
+
+| Build | Catch-up | GETs/s | Following, lag p99 |
+|---|---|---|---|
+| Before | 227,000 changes/s | 305 | 168 ms |
+| With the first two changes below | 679,000 changes/s | 968 | 168 ms |
+
+| Change | Reason |
+|---|---|
+| An admission class of 15% for pages from the bucket, which pay by their size | Each paid 1 ms of the scans' 5%, so a busy node of four cores served about 200 a second, however small. A consumer that is slower than the writes never catches up. |
+| A poll locks each worker once for up to 256 ranges | It locked twice for each range, and a busy worker releases its mutex only between batches. Its gain was not measured by itself, and at this size the lag shows none. |
+| The benchmark checks contents on other goroutines, and asks for the lag ten times a second | A check took 0.44 µs, which alone is nearly three times the target's rate, and `GetLag` visits every range. |
+
+Tried and not kept: encoding a job's changes after it has released the uploads' encoding mutex. On one idle node, `range tier` of 2.8 million puts took 3.4 to 4.0 s against 4.1 to 4.5 s in three alternating runs.
+The guess was that one encoder cannot keep up, but that is 660,000 puts/s for a node that needs 222,000.
+
+At full size with these changes (`--warmup 25s --duration 15s`), on a host so busy that the job without a feed had stalled for seconds in the run before, 40.9 million changes were checked and none was wrong:
+
+| Phase | Puts/s | Puts behind | Flushed | Consumer |
+|---|---|---|---|---|
+| No feed | 667,000 | 0.01 s | 156 MiB/s | |
+| No consumer | 643,000 | 0.6 s | 193 MiB/s | |
+| Catch-up, 26 s | 511,000 | 6.6 s | 283 MiB/s | 892,000 changes/s |
+| Following | 389,000 | 12.9 s | 193 MiB/s | Lag p99 15.5 s |
+
+So the consumer keeps up with the puts that commit, and the lag is mostly their backlog.
