@@ -3,6 +3,7 @@ package vfs
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -195,13 +196,9 @@ func (f *osFile) WriteAt(data []byte, offset int64) (int, error) {
 	return count, classifyError(err)
 }
 
-func (f *osFile) GetSize() (int64, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
-}
+// GetSize avoids fstat. From Linux 6.13 on, the write after an fstat gets a new timestamp, so that its sync may also write the inode
+// (journal/steady-state-tail.md). No method uses the file position.
+func (f *osFile) GetSize() (int64, error) { return f.Seek(0, io.SeekEnd) }
 
 func (f *osFile) GetStatus() (FileStatus, error) { return convertFileInfo(f.Stat()) }
 
