@@ -169,10 +169,10 @@ func (b *bucket) readETag(name string) (string, error) {
 // deleteObjects durably removes the named objects that exist.
 func (b *bucket) deleteObjects(names []string) error {
 	for _, name := range names {
-		lock := b.getNameLock(name)
-		lock.Lock()
-		err := os.Remove(b.getPath(name))
-		lock.Unlock()
+		largeFile, err := b.unlinkObject(name)
+		if largeFile != nil {
+			go truncateInSteps(largeFile)
+		}
 		b.etags.entries.Delete(name)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

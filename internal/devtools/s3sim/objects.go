@@ -77,7 +77,7 @@ func (s *Server) applyLatePut(e exchange, staged *stagedObject, condition putCon
 
 // getObject serves GET and HEAD.
 func (s *Server) getObject(e exchange) error {
-	file, err := os.Open(s.bucket.getPath(e.name))
+	file, err := s.bucket.openObject(e.name)
 	if err != nil {
 		return err
 	}
