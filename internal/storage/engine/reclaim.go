@@ -11,6 +11,11 @@ const (
 	// reclaimDelay lets the releases of one eviction round accumulate, so that a file is removed once instead of punched per table.
 	reclaimDelay      = 50 * time.Millisecond
 	reclaimRetryDelay = 5 * time.Second
+	// A disk that is mounted with "discard" can serve no sync while it frees space (journal/steady-state-tail.md). After freeing
+	// minPacedBytes of a file, the task pauses pauseFactor times as long, for at most maxTotalPause in one pass.
+	minPacedBytes = 1 << 20
+	pauseFactor   = 7
+	maxTotalPause = time.Second
 )
 
 type extent struct{ start, end int64 }
@@ -28,7 +33,7 @@ func (s *Store) runReclaimLoop() {
 	for {
 		s.reclaimSignal.Wait(time.Time{})
 		s.options.Scheduler.Sleep(reclaimDelay)
-		if !s.reclaimDirtyFiles() {
+		if !s.reclaimDirtyFiles(maxTotalPause) {
 			s.options.Scheduler.Sleep(reclaimRetryDelay)
 		}
 	}
@@ -36,7 +41,7 @@ func (s *Store) runReclaimLoop() {
 
 // reclaimDirtyFiles frees dead extents, and reports whether it freed all. A file that fails stays queued.
 // Nothing is synced: whatever a crash restores, OpenStore frees again.
-func (s *Store) reclaimDirtyFiles() bool {
+func (s *Store) reclaimDirtyFiles(pauseBudget time.Duration) bool {
 	s.reclaimMutex.Lock()
 	defer s.reclaimMutex.Unlock()
 	s.mutex.Lock()
@@ -45,6 +50,7 @@ func (s *Store) reclaimDirtyFiles() bool {
 	s.mutex.Unlock()
 	var lastError error
 	for _, file := range files {
+		startTime, startBytes := s.options.Scheduler.Now(), file.allocatedBytes
 		if err := s.reclaimFile(file); err != nil {
 			lastError = err
 			s.mutex.Lock()
@@ -52,6 +58,11 @@ func (s *Store) reclaimDirtyFiles() bool {
 				s.enqueueFile(file)
 			}
 			s.mutex.Unlock()
+		}
+		pause := min(pauseFactor*s.options.Scheduler.Now().Sub(startTime), pauseBudget)
+		if pause > 0 && startBytes-file.allocatedBytes >= minPacedBytes {
+			pauseBudget -= pause
+			s.options.Scheduler.Sleep(pause)
 		}
 	}
 	if lastError != nil {

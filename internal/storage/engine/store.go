@@ -133,7 +133,7 @@ func OpenStore(options Options, lists [][]Reference) (*Store, []*Version, error)
 		versions[i] = store.NewVersion(list)
 	}
 	// The first pass is synchronous, so that the node does not evict live tables to make up for dead ones.
-	store.reclaimDirtyFiles()
+	store.reclaimDirtyFiles(0)
 	store.registerMetrics()
 	options.Scheduler.Go(store.runReclaimLoop)
 	return store, versions, nil

@@ -217,6 +217,37 @@ func TestReclaimRetriesAfterErrors(t *testing.T) {
 	})
 }
 
+func TestReclaimPausesAfterLargeFilesWithinItsBudget(t *testing.T) {
+	const fileCount = 4
+	for _, test := range []struct {
+		entryCount int
+		latency    time.Duration
+		isPaced    bool
+	}{{100, time.Millisecond, false}, {40_000, time.Millisecond, true}, {40_000, time.Second, false}} {
+		runWithStore(t, func(store *Store, disk *vfs.Memory) {
+			var versions []*Version
+			for range fileCount {
+				versions = append(versions, writeFile(t, store, createEntries(test.entryCount, 1))...)
+			}
+			scheduler := store.options.Scheduler
+			scheduler.Sleep(time.Minute)
+			disk.SetFaults(vfs.Faults{Latency: test.latency})
+			startTime := scheduler.Now()
+			for _, version := range versions {
+				version.Release()
+			}
+			for store.GetAllocatedBytes() > 0 {
+				scheduler.Sleep(test.latency / 10)
+			}
+			// Each file has two names, and an operation takes at most twice the latency.
+			elapsed, maxRemovalTime := scheduler.Now().Sub(startTime)-reclaimDelay, 2*2*fileCount*test.latency
+			if isPaced := elapsed > maxRemovalTime; isPaced != test.isPaced {
+				t.Errorf("freeing %d files took %s with %+v", fileCount, elapsed, test)
+			}
+		})
+	}
+}
+
 func TestFindMiddleKey(t *testing.T) {
 	runWithStore(t, func(store *Store, _ *vfs.Memory) {
 		versions := writeFile(t, store, createEntries(2000, 1), createEntries(10000, 2))
