@@ -7,6 +7,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/storage/changeindex"
@@ -57,20 +58,22 @@ func (u *Uploader) AddRange(state *rangestate.State, pairs []rangestate.Pair, ho
 			added, u.changes = append(added, open), u.changes[:0]
 		}
 	}
-	for _, source := range listTableSources(hot, pairs, 0) {
-		if source.span != open.Span {
+	finishChunk := func(lastSequence feedmeta.Sequence) bool {
+		if open.LastSequence = lastSequence; len(u.changes) >= targetSegmentBytes {
 			finishSegment()
-			open = changeindex.Segment{Span: source.span}
 		}
-		err := reader.readSource(&source, func(lastSequence feedmeta.Sequence) bool {
-			if open.LastSequence = lastSequence; len(u.changes) >= targetSegmentBytes {
+		u.Yielder.YieldIfDue()
+		return true
+	}
+	for _, source := range listTableSources(hot, pairs, 0) {
+		for _, source.span = range listUnreadSpans(reader.positions, source) {
+			if source.span != open.Span {
 				finishSegment()
+				open = changeindex.Segment{Span: source.span}
 			}
-			u.Yielder.YieldIfDue()
-			return true
-		})
-		if err != nil {
-			return nil, err
+			if err := reader.readSource(&source, finishChunk); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if finishSegment(); added == nil {
@@ -79,6 +82,23 @@ func (u *Uploader) AddRange(state *rangestate.State, pairs []rangestate.Pair, ho
 	return changeindex.Concatenate(state.Feeds.Segments, added).Collapse(func(children changeindex.List) changeindex.Extent {
 		return u.appendExtent(codec.Marshal(children))
 	}), nil
+}
+
+// listUnreadSpans divides a source where an overlapping one has been read for some of its keys. Consumers read segments
+// in the order of LastSequence, so a key must not be in a segment that ends before an earlier one with its changes.
+func listUnreadSpans(positions feedmeta.Positions, source hotSource) (spans []keyspace.Span) {
+	for _, position := range positions.Clip(source.span).Update(source.span, func(current feedmeta.Sequence) feedmeta.Sequence {
+		if current == feedmeta.MaxSequence {
+			// No segment has changes of a key outside all feeds.
+			return source.start
+		}
+		return max(current, source.start)
+	}) {
+		if position.Sequence < source.end {
+			spans = append(spans, position.Span)
+		}
+	}
+	return spans
 }
 
 func (u *Uploader) appendExtent(content []byte) changeindex.Extent {
