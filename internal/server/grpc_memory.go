@@ -27,10 +27,7 @@ type deliveryPool struct {
 	endDelivery func()
 }
 
-func (p deliveryPool) Put(buffer *[]byte) {
-	recycleScanBuffer(*buffer)
-	p.endDelivery()
-}
+func (p deliveryPool) Put(*[]byte) { p.endDelivery() }
 
 // deliveryBuffer also ends its delivery if the stream was reset before the response was queued: gRPC then drops the
 // buffer without returning it. A later reset makes gRPC return it.
@@ -69,7 +66,7 @@ func reserveResponseMemory(
 	response, err := handle(context.WithValue(ctx, reservationKey{}, reservation), request)
 	var encoded []byte
 	if err == nil && !reservation.IsEmpty() {
-		encoded, err = marshalResponse(response.(proto.Message))
+		encoded, err = proto.Marshal(response.(proto.Message))
 	}
 	if err != nil || mem.IsBelowBufferPoolingThreshold(len(encoded)) {
 		reservation.Release()

@@ -9,10 +9,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/internal/base/bytepool"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/scanpage"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
@@ -43,34 +41,6 @@ const (
 	usualEntryOverhead = 9
 )
 
-// scanBufferSize holds the encoded entries of a full page.
-const scanBufferSize = maxPageSize + usualEntryOverhead*maxPageEntryCount
-
-var scanBuffers bytepool.Shared[[scanBufferSize]byte]
-
-// recycleScanBuffer ignores a buffer that is not from scanBuffers. Nothing else may refer to its memory.
-func recycleScanBuffer(buffer []byte) {
-	if cap(buffer) == scanBufferSize {
-		scanBuffers.Recycle((*[scanBufferSize]byte)(buffer[:scanBufferSize]))
-	}
-}
-
-// marshalResponse is proto.Marshal, but appends the other fields to the entries in one of scanBuffers instead of copying those.
-// Such a response is invalid afterwards.
-func marshalResponse(response proto.Message) ([]byte, error) {
-	entries := response.ProtoReflect().GetUnknown()
-	if cap(entries) != scanBufferSize || len(entries) < minFullPageSize {
-		return proto.Marshal(response)
-	}
-	// The response budget counts only the length of a buffer.
-	if len(entries) < scanBufferSize/4*3 {
-		defer recycleScanBuffer(entries)
-		return proto.Marshal(response)
-	}
-	response.ProtoReflect().SetUnknown(nil)
-	return proto.MarshalOptions{}.MarshalAppend(entries, response)
-}
-
 // admissionProvider is a Node whose scans give way to puts and gets.
 type admissionProvider interface {
 	// GetAdmission may return nil.
@@ -93,11 +63,7 @@ type scanResponseBuilder struct {
 
 // addPage returns false if an entry did not fit, or if deadline has passed during a wait for CPU time.
 func (b *scanResponseBuilder) addPage(page []byte, deadline time.Time) (isComplete bool, err error) {
-	encodedSize := min(scanpage.GetDecodedSize(page)+usualEntryOverhead*scanpage.CountEntries(page), 2*maxPageSize)
-	if b.encoded == nil && encodedSize >= minFullPageSize && encodedSize <= scanBufferSize {
-		b.encoded = scanBuffers.Take()[:0]
-	}
-	b.encoded = slices.Grow(b.encoded, encodedSize)
+	b.encoded = slices.Grow(b.encoded, min(scanpage.GetDecodedSize(page)+usualEntryOverhead*scanpage.CountEntries(page), 2*maxPageSize))
 	var pacer *admission.Pacer
 	decodeBlocks := func(blockCount int, decodeBlock func(index int)) {
 		b.runPacedTasks(blockCount, decodeBlock)
