@@ -1,6 +1,7 @@
 package main
 
 import (
+	"runtime"
 	"strings"
 	"time"
 
@@ -38,6 +39,7 @@ The jobs are ` + strings.Join(bench.ListBatchJobNames(), ", ") + ".",
 			return newUsageError("%w", err)
 		}
 		options.JobNames, options.MemoryLimit, options.Progress = names, limit, command.ErrOrStderr()
+		defer runtime.KeepAlive(reserveGeneratorHeap(options.Rate))
 		report, err := bench.RunIsolation(command.Context(), layoutOptions, options)
 		return printBenchReport(command, report, err, *isJSON)
 	}

@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/curlew-grid/tierkv/internal/base/prefetch"
 )
@@ -28,8 +29,9 @@ type register struct {
 	issued version
 	// completed is the highest version such that it and all lower versions have an outcome.
 	completed version
-	// floor is the lowest version that is not provably overwritten.
-	floor version
+	// floor is the lowest version that is not provably overwritten. It is read without the stripe's mutex: a scan reads
+	// hundreds, and would delay the writes that the generator times.
+	floor atomic.Uint32
 }
 
 // writeTicket describes a write in flight.
@@ -95,7 +97,7 @@ func (l *ledger) finishWrite(ticket writeTicket, outcome writeOutcome) {
 	stripe, r := l.lockRegister(ticket.registerIndex)
 	defer stripe.mutex.Unlock()
 	if outcome == outcomeAcknowledged {
-		r.floor = max(r.floor, ticket.floor)
+		r.floor.Store(max(r.floor.Load(), uint32(ticket.floor)))
 	} else {
 		if stripe.failed[ticket.registerIndex] == nil {
 			stripe.failed[ticket.registerIndex] = map[version]writeOutcome{}
@@ -118,9 +120,7 @@ func (l *ledger) finishWrite(ticket writeTicket, outcome writeOutcome) {
 
 // getFloor returns the lowest version that a read may return. Call it before the read is sent.
 func (l *ledger) getFloor(registerIndex uint32) version {
-	stripe, r := l.lockRegister(registerIndex)
-	defer stripe.mutex.Unlock()
-	return r.floor
+	return version(l.registers[registerIndex].floor.Load())
 }
 
 // checkVersion fails if a read that started at floor, and has now returned, may not observe the given version.

@@ -58,11 +58,15 @@ func (j *job) scanAndCheck(ctx context.Context, store Store, meter uint32) (isAn
 	defer cancel()
 	start, end := j.checker.getTieredDayBounds(meter)
 	reads := j.checker.beginScan(meter)
-	entries := make([]client.Entry, 0, readingsPerDay)
+	var entries []client.Entry
 	for entry, err := range store.Scan(ctx, client.ScanOptions{Start: start, End: end}) {
 		if err != nil {
 			j.failedOperations.addFailure(start, err)
 			return false
+		}
+		if entries == nil {
+			// Scans that start together would otherwise all allocate at once.
+			entries = make([]client.Entry, 0, readingsPerDay)
 		}
 		entries = append(entries, entry)
 	}
