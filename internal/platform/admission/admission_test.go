@@ -61,6 +61,8 @@ func TestClassGetsItsShareAndTheSpareCapacity(t *testing.T) {
 		{"many tasks share one allowance", Scan, 1000, 0, 5 * targetDelay, 0.2},
 		{"half the target delay", Flush, 1000, 0, targetDelay / 2, 1.2},
 		{"batch job above its target delay", Scan, 1000, 0, 2 * batchTargetDelay, 0.2},
+		{"scans between the target delays", Scan, 1000, 0, 100 * time.Microsecond, 0.2},
+		{"deletions between the target delays", RangeDeletion, 1000, 0, 100 * time.Microsecond, 0.57},
 	} {
 		cores := measureCores(t, test.class, test.taskCount, test.backlog, test.queueDelay)
 		if math.Abs(cores/test.expectedCores-1) > 0.1 {

@@ -58,6 +58,7 @@ type classState struct {
 	lastSliceEnd            time.Time
 	runSeconds, waitSeconds prometheus.Counter
 	isBatchJob              bool
+	batchShare              *batchShare
 	lastWaitTime            time.Time
 	// stepTurn is held between BeginStep and EndStep.
 	stepTurn *sched.Semaphore

@@ -48,18 +48,19 @@ type Controller struct {
 	mutex   sync.Mutex
 	classes [classCount]classState
 	// delay is the mean over time of the workers' queue delay, in nanoseconds, as of delayTime.
-	delay            float64
-	delayTime        time.Time
-	usualSyncLatency time.Duration
-	syncCount        int
-	maxQueueDelay    time.Duration
-	batchShare       batchShare
-	lastRequestTime  time.Time
+	delay                 float64
+	delayTime             time.Time
+	usualSyncLatency      time.Duration
+	syncCount             int
+	maxQueueDelay         time.Duration
+	batchShare, scanShare batchShare
+	lastRequestTime       time.Time
 }
 
 // NewController returns the Controller of a node whose workerCount workers report their delays. metrics may be nil.
 func NewController(scheduler sched.Scheduler, workerCount int, metrics prometheus.Registerer) *Controller {
 	c := &Controller{scheduler: scheduler, coreCount: float64(workerCount) * coresPerWorker, workerCount: float64(workerCount)}
+	c.batchShare.targetDelay, c.scanShare.targetDelay = batchTargetDelay, scanTargetDelay
 	factory := promauto.With(metrics)
 	runSeconds := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "tierkv_background_run_seconds_total", Help: "Time for which background jobs computed.",
@@ -70,10 +71,11 @@ func NewController(scheduler sched.Scheduler, workerCount int, metrics prometheu
 	for class, policy := range policies {
 		c.classes[class] = classState{
 			turn: sched.NewSemaphore(scheduler, 1), guaranteedCores: policy.minShare * c.coreCount,
-			isBatchJob: policy.isBatchJob, stepTurn: sched.NewSemaphore(scheduler, 1),
+			isBatchJob: policy.isBatchJob, batchShare: &c.batchShare, stepTurn: sched.NewSemaphore(scheduler, 1),
 			runSeconds: runSeconds.WithLabelValues(policy.name), waitSeconds: waitSeconds.WithLabelValues(policy.name),
 		}
 	}
+	c.classes[Scan].batchShare = &c.scanShare
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tierkv_spare_capacity_ratio", Help: "Part of the node that background jobs may use beyond their guaranteed shares.",
 	}, c.getSpareShare)
@@ -128,7 +130,9 @@ func (c *Controller) addDelay(now time.Time, delay time.Duration) {
 	if delay > 0 {
 		weight := float64(delay) / float64(delayTimeConstant) / c.workerCount
 		c.delay, c.delayTime = min(c.computeDelay(now)+weight*float64(delay), float64(maxDelay)), now
-		c.batchShare.addDelay(min(delay, maxDelay)/time.Duration(c.workerCount), delay)
+		meanDelay := min(delay, maxDelay) / time.Duration(c.workerCount)
+		c.batchShare.addDelay(meanDelay, delay)
+		c.scanShare.addDelay(meanDelay, delay)
 	}
 }
 

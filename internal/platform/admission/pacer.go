@@ -83,12 +83,12 @@ func (c *Controller) chargeClass(class *classState, runTime time.Duration) (wait
 	}
 	spareShare := c.computeSpareShare(now)
 	if class.isBatchJob {
-		spareShare *= c.batchShare.advanceShare(now)
+		spareShare *= class.batchShare.advanceShare(now)
 	}
 	cores := class.guaranteedCores + c.coreCount*spareShare/float64(activeCount)
 	class.limiter.AddCost(now, time.Duration(float64(runTime)/cores))
 	if wait = class.limiter.GetWait(now); wait > 0 && class.isBatchJob {
-		class.lastWaitTime, c.batchShare.lastWaitTime = now, now
+		class.lastWaitTime, class.batchShare.lastWaitTime = now, now
 	}
 	return wait, class.guaranteedCores
 }
