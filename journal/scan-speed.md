@@ -35,3 +35,17 @@ The first version planned the prefetch on every page, for 7% of the node's time,
 
 A page that ended before the GETs of its later runs had returned dropped them. Keeping them lowered a month through gRPC from 3.2 to 2.8 GETs.
 Decoding is 55% of a node's time for a gRPC page, so its blocks are decoded on up to four cores. The busy machine's noise exceeded that gain.
+
+## Buffers of gRPC pages
+Clearing a page's buffer was 9% of the serving node's profile, and copying it in `proto.Marshal` 8%. Single runs of 100 meters on four busy CPUs, in the order of each row's pairs:
+
+| Variant | Node ns per row, one caller | 128 callers |
+|---|---|---|
+| Before, against the next row | 1,343, 1,704 | 754, 930 |
+| The other fields are appended to the entries, without a copy | 1,720, 2,069 | 923, 972 |
+| Before, against the next row | 1,674 | 1,021 |
+| **The same, and full pages use pooled buffers** | 1,044, 1,456 | 728, 838 |
+
+Saving the copy alone gained nothing. Probably the cost was the first touch of new memory, which only the pool avoids.
+
+An export to Parquet spends a third of its time in zstd and a quarter in rebuilding values. Its profile showed no cheap gain, and it is unchanged.
