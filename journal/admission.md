@@ -36,7 +36,7 @@ The allowance is a guaranteed share of the cores, plus an equal part of the spar
 | [Changes of feeds](change-feed.md) from the bucket, as a batch job | 15% | |
 | Scans; range deletions; uploads that only a command waits for; warming, backups and `verify` | A few percent each | |
 
-The last four are **batch jobs**. They start with a tenth of the spare capacity, get all of it within 4 s while the mean delay stays under 125 µs, and lose it above that.
+The last four are **batch jobs**. They start with a tenth of the spare capacity, get all of it within 4 s while the mean delay stays under 125 µs, or 50 µs for scans, and lose it above that.
 On a node without puts and gets they have no limit. A page of a scan counts as one from its first GET or its 256th key on, or from its first cold block unless its limit is under 256 keys. It waits once for its turn, and gets a retryable refusal after 1.75 s.
 An upload or compaction of many ranges proposes their entries eight per millisecond.
 

@@ -60,6 +60,39 @@ A trace of every second showed that single seconds decide a window's p99. The fi
 The last run measures the host. **Scans miss the target** in the other two. Those runs had no trace, so whether the first second is still the cause is unknown.
 The scanners also share a process with the load generator.
 
+## Cheaper scans
+After [scans became cheaper](scan-speed.md), put p99 beside them rose 1.7 to 5 times. Two runs of `bench isolation --rate 333000 scans scans ...` on a quiet machine changed one switch for each window of 7 or 9 s.
+Without a job, the workers' mean delay was mostly 16 to 42 µs, put p99 4.1 to 4.8 ms and hot get p99 3.5 to 3.9 ms. Ratios are to the preceding window.
+
+| First run | Scans/s | Mean delay, µs | Put and get ratio | Put p99 of the first second, and the median second, in ms |
+|---|---|---|---|---|
+| Unchanged | 3,962 | 87 | 1.93, 2.20 | 32, 7 |
+| The generator collects no garbage, as in all rows below but the marked one | 3,689, 4,335 | 84, 85 | 1.87, 2.19; 1.48, 1.64 | 34, 6; 8, 7 |
+| At most 20% of the spare capacity | 2,659 | 32 | 1.49, 1.70 | 44, 5 |
+| 10% | 1,548 | 50 | 1.23, 1.19 | 12, 5 |
+| 10%, with collections | 1,692 | 27 | 1.23, 1.28 | 15, 5 |
+| 5%; two nodes' collections fell in the window | 1,038 | 145 | 1.93, 1.67 | 21, 6 |
+| 2% | 828 | 35 | 1.24, 1.26 | 15, 5 |
+| A target delay of 90 µs, after a slow baseline | 2,927 | 76 | 0.92, 1.22 | 11, 6 |
+| 60 µs | 2,012 | 52 | 1.22, 1.23 | 11, 6 |
+
+**The first second was slow at any share, and the benchmark was wrong a third time.** Before it sent a scan, the generator locked 720 stripes of the ledger that its puts also use, and allocated 35 KB.
+A profile of the first 90 ms had half of the generator's time in those 1,000 starts. It now reads the ledger without locks, allocates at the first entry, and maps its heap in advance. The three changes were measured together. The scans still start at once.
+
+| Second run, with that generator | Scans/s | Mean delay, µs | Put and get ratio | Put p99 of the first second, ms |
+|---|---|---|---|---|
+| 125 µs, as before | 4,106 | 77 | 1.57, 1.72 | 8 |
+| 125 µs, paced starts | 2,853 | 100 | 1.31, 1.57 | 6 |
+| 70 µs | 2,918, 2,032, 2,116 | 51, 53, 100 | 1.25, 1.32; 1.20, 1.27; 1.53, 1.65 | 7, 6, 26 |
+| 70 µs, paced starts | 3,128, 3,401, 1,905 | 53, 74, 71 | 1.27, 1.39; 1.44, 1.49; 1.47, 1.53 | 8, 8, 10 |
+| 70 µs, and the callers start over 250 ms | 2,188 | 125 | 1.46, 1.39 | 6 |
+
+- **Scans now have a target of 50 µs.** Every window with a mean delay of 50 to 53 µs had ratios below 1.4, and a long job settles at its target, which these short windows mostly did not reach. The value itself was in neither run.
+  The other jobs keep 125 µs, at which they met the target.
+- Paced starts gave the serialized first steps of pages a tenth of the cores. They showed no gain, and are not kept.
+- A limit by the measured latency of puts had given put ratios of 1.21 to 1.38 at about 2,200 scans/s. It needs a baseline, which a job of hours never renews, and the lower target does about as well.
+- A node's garbage collection in a window of seconds still decides that window, with or without a job.
+
 ## Cost to G1
 In a 60 s CPU profile of one aged dense node at 667,000 puts/s, reporting delays and backlogs took 0.22%, the waits and yields of all background jobs 1.0%, those of scans 0.10%, and the paced proposals 0.05%.
 The profile precedes the last four rows of [Bursts](#bursts).

@@ -44,8 +44,8 @@ Clearing a page's buffer was 9% of the serving node's profile, and copying it in
 | Before, against the next row | 1,343, 1,704 | 754, 930 |
 | The other fields are appended to the entries, without a copy | 1,720, 2,069 | 923, 972 |
 | Before, against the next row | 1,674 | 1,021 |
-| **The same, and full pages use pooled buffers** | 1,044, 1,456 | 728, 838 |
+| The same, and full pages use pooled buffers | 1,044, 1,456 | 728, 838 |
 
-Saving the copy alone gained nothing. Probably the cost was the first touch of new memory, which only the pool avoids.
+The pool's gain was noise: on a quiet machine, one caller read 682,000 rows/s with it, against 0.68 million before. Neither variant is kept.
 
 An export to Parquet spends a third of its time in zstd and a quarter in rebuilding values. Its profile showed no cheap gain, and it is unchanged.

@@ -32,11 +32,13 @@ gain: `growslice` fell from 33% to 13% of the samples. The rest is the first tou
 
 ## A regression that did not repeat
 
-One pair of runs had `large-values` and `connections` 10% slower than in 0.3. Alternating runs of 4 to 7 s on four busy CPUs do not confirm it:
+One pair of runs had `large-values` and `connections` 10% slower than in 0.3. Alternating runs do not confirm it:
 
 | Shape, calls/s | `52b897d` | 0.4 |
 |---|---|---|
-| `large-values` | 110, 173, 177, 188, 154, 144 | 106, 204, 239, 205, 183, 145 |
-| `connections` | 17,853, 10,944, 7,314 | 12,697, 11,805, 13,819 |
+| `large-values`, quiet machine | 437, 474, 442 | 501, 428, 488 |
+| `connections`, quiet machine | 171,000, 161,000, 157,000 | 166,000, 155,000, 158,000 |
+| `large-values`, four busy CPUs | 110, 173, 177, 188, 154, 144 | 106, 204, 239, 205, 183, 145 |
+| `connections`, four busy CPUs | 17,853, 10,944, 7,314 | 12,697, 11,805, 13,819 |
 
 The profiles of `large-values` have the same parts in both releases. The largest is the first touch of a growing heap, so a window of seconds measures mostly the host's page faults.
