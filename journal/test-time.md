@@ -50,6 +50,24 @@ With a full cache, `test/` takes 76 to 84 s, `internal/server/node` 18 to 32 s a
 `-full` could not select these tests, because it also enlarges them, and CI must keep the default sizes too.
 On eight cores, `make test` takes 6 minutes, `make test-large` 4 and `make test-race` 9 to 10. The first and last also passed concurrently there, in 12.
 
+## Third attempt: the README's flags, and 105 more long tests
+
+The suite grew again. These are single runs on two pinned CPUs of a 32-core AMD EPYC machine with a load average of 60 to 770, each after the demo with an empty build cache.
+The load inflates CPU time too, by an unknown factor. Other work shared the two CPUs in the first two rows.
+
+| Run | Wall time | CPU time |
+|---|---|---|
+| Before | 19:45 | 1,694 s |
+| Before, full build cache, `-count=1` | 10:57 | 819 s |
+| With `SkipUnlessLong` in 105 more tests | 12:47 | 1,373 s |
+| Also `-pgo=off` in both commands, and `-vet=off` | 8:30 | 890 s |
+
+In the third row, `-debug-actiongraph` attributes 818 s to the toolchain: 332 s to compile the project and its tests, 148 s for dependencies, 137 s for both again with the profile,
+114 s to vet and 84 s to link. The wrong guess was that the demo had already cached the build with the profile: `go test` compiled it again. Why was not investigated.
+
+The slowest packages were `test/` (265 s, then 88 s), `recovery` (130 s, then 78 s), `resp` (90 s, nearly all waits, then 43 s) and `ownership` (86 s, then 55 s).
+`TestStoredClustersOpen` alone took 231 s in one run; its fixed ports were shared with other test runs. What remains in `recovery` and `ownership` is about 280 tests of under 2 s each.
+
 ## Failures of the harness
 
 | Failure | Cause and fix |
