@@ -3,7 +3,8 @@
 ## Problem
 
 At 667,000 puts/s the dense job had a put p99 of 8 to 12 ms on a young cluster, and 33 to 35 ms once uploads, eviction and compaction ran.
-Hot gets stayed at 9.4 ms. They pass the same workers, but no disk. **The slowest puts wait for the disk, which the three nodes and `s3sim` share.**
+Hot gets stayed at 9.4 ms. They pass the same workers, but no disk. **The slowest puts wait for the disk, which the three nodes and `s3sim` share.
+The changes here shorten syncs in microbenchmarks, but the job shows no gain in p99.**
 
 ## Method
 
@@ -61,6 +62,23 @@ They changed every 10 s for 240 s, with `--tiered-meters 4800`. Cells leave out 
 
 These runs rank nothing. Their p99 was 1.4 and 3.1 s, because the disk was slow for up to 10 s at a time, with syncs of up to 315 ms, also without discards and without the bucket.
 
+## Before and after
+
+`c850c31e` and the same with all three changes ran alternately, with `--tiered-meters 4800`, 40 s of warm-up and one window of 30 s at each rate. Those are too short to count as steady.
+
+| | Before | After |
+|---|---|---|
+| 667,000 puts/s: put p50, ms | 3.8, 4.8, 4.0 | 3.4, 16.9, 4.5 |
+| Put p99, ms | 32, 65, 26 | 40, 189, 65 |
+| Delay at a split, p99 in ms | 59, 159, 72 | 92, 475, 160 |
+| Delay at a merge, p99 in ms | 126, 352, 61 | 117, 803, 219 |
+| CPU per put, µs | 13.3, 13.4, 13.8 | 13.3, 12.5, 14.0 |
+| 800,000 puts/s: put p99, ms | 2,097, 3,473, 1,044 | 971, 241, 2,114 |
+| CPU per put, µs | 12.0, 12.4, 12.5 | 11.6, 11.9, 11.9 |
+
+**At 667,000 puts/s, p99 was worse after the changes in all three pairs.** At 800,000 it was better in two. The ranges overlap, and the disk's slow periods decide each cell, so neither a gain nor a loss is established.
+The changes stay on the evidence of the microbenchmarks. If a steadier disk confirms the loss, the spread discards are the first suspect: they send more requests, over a longer time.
+
 ## Wrong guesses
 
 - **Garbage collections, background jobs or the workers' mutexes.** The nodes use less CPU in a slow interval than in a fast one. Collections take 0.16% of the 1% that a p99 of 20 ms allows.
@@ -70,6 +88,8 @@ These runs rank nothing. Their p99 was 1.4 and 3.1 s, because the disk was slow 
 
 ## What is left
 
+The cause of the disk's slow periods was not found. The long ones began 80 to 120 s after the load did, which suggests a limit of the host after 40 to 50 GB of writes, or the bucket's first deletions.
+A run with a disk for each node would show how much of the tail belongs to the store; none was made for this entry.
 A node cannot hide a slow disk that all three replicas share. Without the slow intervals, 3% of the puts still took over 10 ms before these changes.
 
 CPU time was not reduced. At 800,000 puts/s, `4e081b23` spent 41.5% in the workers, 13.0% in reads, 12.1% in flushes, 7.0% in uploads, and 1.9% each in cold compaction and eviction.
