@@ -102,3 +102,16 @@ At full size with these changes (`--warmup 25s --duration 15s`), on a host so bu
 | Following | 389,000 | 12.9 s | 193 MiB/s | Lag p99 15.5 s |
 
 So the consumer keeps up with the puts that commit, and the lag is mostly their backlog.
+
+One run on a quiet host, of a build that also had the overlap of uploads above, checked 37.0 million changes and found none wrong:
+
+| Phase | Puts/s | CPU per put | Puts behind | Mean WAL sync | Consumer |
+|---|---|---|---|---|---|
+| No feed | 667,000 | 11.2 µs | 0 s | 0.6 ms | |
+| No consumer | 667,000 | 11.9 µs | 0.01 s | 0.7 ms | |
+| Catch-up, 6 s | 663,000 | 14.0 µs | 0.05 s | 1.5 ms | 2,300,000 changes/s |
+| Following | 477,000 | 15.6 µs | 4.3 s | 18.9 ms | Lag p99 7.6 s |
+| A node killed | 732,000 | 9.6 µs | 2.8 s | 3.4 ms | Lag p99 10.2 s |
+
+**The catch-up meets its target, and the lag does not.** The puts fell behind when syncs became 30 times slower, with the upload backlog at 1.9 GiB, far below its limit.
+The three nodes share one disk, and a feed raises their flushes from 162 to 284 MiB/s. That this volume is what slows the disk is a guess: no run has given each node its own disk, or compared the same minute without a feed.
