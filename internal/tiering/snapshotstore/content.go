@@ -8,8 +8,8 @@ import (
 	"unsafe"
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
-	"github.com/curlew-grid/tierkv/internal/base/keygroup"
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
+	"github.com/curlew-grid/tierkv/internal/base/keygroup"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
