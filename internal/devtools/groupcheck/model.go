@@ -26,7 +26,20 @@ type operation struct {
 	status     kv.Status
 	skipped    kv.MutationSet
 	read       contents
+	// mayBeAbsent has the keys that a read may lack regardless of the other keys.
+	mayBeAbsent [keysPerGroup]bool
 }
+
+func (o *operation) matchesContents(state contents) bool {
+	for index, value := range o.read {
+		if value != state[index] && (value != "" || !o.mayBeAbsent[index]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (o *operation) isRangeDeletion() bool { return !o.isAtomic && len(o.mutations) > 1 }
 
 func getKeyIndex(key []byte) int { return int(key[len(key)-1] - '0') }
 
@@ -85,7 +98,7 @@ func (g *group) checkHistory() error {
 		Step: func(state, input, _ any) (bool, any) {
 			o := input.(*operation)
 			if len(o.mutations) == 0 {
-				return o.read == state, state
+				return o.matchesContents(state.(contents)), state
 			}
 			after, status, skipped := o.applyTo(state.(contents))
 			return o.status == kv.StatusUnknown || status == o.status && skipped == o.skipped, after

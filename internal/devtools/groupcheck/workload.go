@@ -186,16 +186,32 @@ func (w *Workload) CheckHistory() error {
 
 // RecordRecovery follows a recovery, during which no operation has run. CheckHistory then requires each group to have
 // had its recovered contents at one position since start. The groups continue from those contents.
-func (w *Workload) RecordRecovery(start int64, execute Execute) error {
+// With dropsPuts, the recovery may also have kept the deletions of single keys that followed that position.
+func (w *Workload) RecordRecovery(start int64, dropsPuts bool, execute Execute) error {
 	for _, g := range w.listGroups() {
 		recovered, err := w.readGroup(g, start, execute)
 		if err != nil {
 			return err
 		}
+		if dropsPuts {
+			g.operations[len(g.operations)-1].mayBeAbsent = g.findDeletedKeys(start)
+		}
 		w.ended = append(w.ended, new(*g))
 		g.initial, g.operations, g.unknownCount = recovered, nil, 0
 	}
 	return nil
+}
+
+// findDeletedKeys returns the keys that a write may have deleted since the position start.
+func (g *group) findDeletedKeys(start int64) (isDeleted [keysPerGroup]bool) {
+	for _, o := range g.operations {
+		for _, mutation := range o.mutations {
+			if mutation.IsDelete && (o.status == kv.StatusUnknown || o.status == kv.StatusOK && o.end > start) && !o.isRangeDeletion() {
+				isDeleted[getKeyIndex(mutation.Key)] = true
+			}
+		}
+	}
+	return isDeleted
 }
 
 // ChangeRanges splits, merges, evicts or transfers the range of an active group. Some splits try to divide the group.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -81,7 +82,7 @@ func (c *client) checkRecoveries() error {
 		c.logger.Info("fault: recovery of a " + step.name)
 		start := c.groups.TakePosition()
 		step.run(c)
-		c.auditor.resumeGroups(start)
+		c.auditor.resumeGroups(start, strings.HasPrefix(step.name, "range") && c.scenario.UncertainKeys == recovery.DropUncertainKeys)
 		c.requireSuccess("resuming retention", c.waitUntil(c.auditor.resumeRetention))
 		c.requireSuccess("read-back", c.auditor.readAllKeys())
 		c.requireSuccess("feeds", c.auditor.checkFeedsAfterRecovery(step.name != "span"))

@@ -108,10 +108,10 @@ func (c *client) checkGroupBoundaries() error {
 }
 
 // resumeGroups follows a recovery to a point that was taken after start.
-func (c *client) resumeGroups(start int64) {
+func (c *client) resumeGroups(start int64, dropsPuts bool) {
 	if c.scenario.HasKeyGroups {
 		c.requireSuccess("key group boundaries", c.waitUntil(c.checkGroupBoundaries))
-		c.requireSuccess("key groups", c.groups.RecordRecovery(start, c.newGroupExecutor(progressTimeout)))
+		c.requireSuccess("key groups", c.groups.RecordRecovery(start, dropsPuts, c.newGroupExecutor(progressTimeout)))
 	}
 	c.areGroupsPaused = false
 }
