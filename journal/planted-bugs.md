@@ -62,6 +62,7 @@ refills what was lost. That finds the cause without the coincidence. A rolled-ba
 all before the child has a leader. Isolating whole nodes had not produced that, because a healed link also lets the child settle. Losing the messages of one range does.
 The first version of the fault needed 2, 117 and 238 seeds. A leader keeps its log for 2 s after a snapshot, and the fault reconnected the holder after 1.5 s, so it usually
 caught up from the log. With 3 s it needs 2, 6 and 20.
+In release 0.4 it survived 1,381 seeds, and 600 of its own profile, although a quarter of those reach the path: the check for a last copy refuses the same snapshot. With both removed it needs 149. The other 66 bugs were found as they were, the slowest after 486 seeds.
 
 **The old disk** made some seeds exchange heartbeats without end, until the five-minute limit in real time. More than 20,000 frames between two polls is now a violation.
 

@@ -199,6 +199,8 @@ var plantedBugs = []struct {
 	}},
 	{"truncate past an unsettled split", []sourceEdit{
 		{"replication/replica/snapshot.go", "case state.HasUnsettledSplit() &&", "case false &&"},
+		// The check for a last copy would refuse the snapshot too.
+		{"replication/multiraft/last_copy.go", "state.Descriptor.Span.Start >= span.Start", "state.Descriptor.Span.Start > span.Start"},
 	}},
 	{"refuse a snapshot that a majority needs", []sourceEdit{
 		{"replication/multiraft/snapshot_receive.go", "err != nil && offer.IsRequired", "false"},
