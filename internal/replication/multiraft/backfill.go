@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
@@ -76,9 +77,9 @@ func (s *hostedReplica) requestBackfill() error {
 	}
 	var lastErr error
 	for _, nodeID := range sources {
-		if !m.IsNodeAlive(nodeID) {
-			lastErr = cmp.Or(lastErr, fmt.Errorf("node %d is suspected", nodeID))
-		} else if response, err := router.CallNode(m.Router, sendBackfillMethod, nodeID, request, m.getDeadline(backfillTimeout)); err != nil {
+		if err := s.checkBackfillSource(nodeID); err != nil {
+			lastErr = cmp.Or(lastErr, err)
+		} else if response, err := s.callBackfillSource(nodeID, request); err != nil {
 			lastErr = err
 		} else if !response.IsCold {
 			return nil
@@ -88,6 +89,29 @@ func (s *hostedReplica) requestBackfill() error {
 		return lastErr
 	}
 	return s.finishBackfill(&request, nil, nil)
+}
+
+// checkBackfillSource also fails for a former member, which gets no heartbeats and so counts as alive.
+func (s *hostedReplica) checkBackfillSource(nodeID keyspace.NodeID) error {
+	if state := s.getState(); state == nil || !slices.Contains(state.Descriptor.ListNodes(), nodeID) || !s.worker.manager.IsNodeAlive(nodeID) {
+		return fmt.Errorf("node %d is suspected, or no longer a member", nodeID)
+	}
+	return nil
+}
+
+// callBackfillSource stops waiting once the source has failed, since the router would repeat the call until backfillTimeout.
+func (s *hostedReplica) callBackfillSource(nodeID keyspace.NodeID, request backfillRequest) (backfillResponse, error) {
+	m := s.worker.manager
+	outcome, deadline := sched.NewFuture[backfillResponse](m.Scheduler), m.getDeadline(backfillTimeout)
+	m.Scheduler.Go(func() { outcome.Resolve(router.CallNode(m.Router, sendBackfillMethod, nodeID, request, deadline)) })
+	for {
+		if _, _ = outcome.Wait(m.getDeadline(m.Tuning.MaintenanceInterval)); outcome.IsResolved() {
+			return outcome.Wait(time.Time{})
+		}
+		if err := s.checkBackfillSource(nodeID); err != nil {
+			return backfillResponse{}, err
+		}
+	}
 }
 
 func (m *Manager) sendBackfill(request backfillRequest) (response backfillResponse, err error) {

@@ -109,6 +109,25 @@ func TestMoveCopiesAllTablesUnlessAWarmMajorityRemains(t *testing.T) {
 	}
 }
 
+func TestBackfillDoesNotWaitForASilentSource(t *testing.T) {
+	runWithUploadedBulk(t, nodetest.Options{}, func(c testCluster) {
+		added := c.moveFollower()
+		c.Sleep(5 * time.Second)
+		c.requireColdCount(1)
+		route := c.describeRange(leftKey)
+		source := c.findMember(slices.DeleteFunc(route.Descriptor.ListNodes(), func(id keyspace.NodeID) bool {
+			return id == route.Leader || id == added.GetNodeID()
+		})[0])
+		c.PauseNode(source)
+		c.Sleep(time.Minute)
+		c.requireColdCount(0)
+		c.ResumeNode(source)
+		c.Sleep(time.Minute)
+		c.requireBulkIsHotOn(added)
+		c.requireContentsOn(added)
+	})
+}
+
 func TestNoReplicaIsColdBeforeFinalization(t *testing.T) {
 	runWithUploadedBulk(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c testCluster) {
 		c.moveFollower()
