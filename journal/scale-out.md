@@ -255,3 +255,21 @@ The load machines used at most 2.6 of 8 cores, and the bucket machines 1.0 of 2,
 
 The hosts took up to 2 of a machine's 4 cores for a minute at a time. Nodes declared themselves degraded 63 times, and at 2,800,000 four of them led nothing, while others led 4,300 ranges instead of 3,125.
 The next question, on the same machines: at 2,000,000 puts/s, what limits a zone's return and a restart of all nodes?
+
+**One cause was the bucket's window.** From 3,200,000 on, half the nodes had 8,192 cold reads waiting. The window of 512 requests was divided by the 26 endpoints and limited by 20,000 descriptors, which left 48, or 1,000 GETs a second.
+Only idle connections are divided now.
+
+## Faults on 24 machines
+
+The same machines with that fix, one run. 234,848 writes were read back, and no answer was wrong.
+
+| Phase | Offered puts/s | Put p50, p99 in ms | Failed puts | Nodes that led under 100 ranges |
+|---|---|---|---|---|
+| 100 s | 2,000,000 | 15, 82 to 95 | 0 | 2 |
+| A zone down for 60 s | 2,000,000 | 19, 315 | 0 | 2 of 16 |
+| The next 130 s; the zone caught up after 67 to 86 s | 2,000,000 | 20, 2,359 | 192,896 | 7 at the end |
+| Steps of 60 s | 2,800,000; 3,200,000; 3,600,000 | 38, 10,486; 70, 15,270; 156, 20,316 | 3.5 million | 5; 2; 2 |
+| Power loss of all nodes, 80 s | 2,000,000 | 2,818, 36,700 | 1.9 million | 2 |
+
+The fix raised the acknowledged rate at 3,600,000 from 3,025,000 to 3,454,000, with up to 32,000 GETs a second. But leadership was uneven: held nodes were idle, while others led 6,400 ranges and refused puts.
+The next question is G11's, as above, with 24 load machines of 6 cores and 12 bucket machines. The six join addresses have four cores, since five of them hold the system range.
