@@ -273,3 +273,4 @@ The same machines with that fix, one run. 234,848 writes were read back, and no 
 
 The fix raised the acknowledged rate at 3,600,000 from 3,025,000 to 3,454,000, with up to 32,000 GETs a second. But leadership was uneven: held nodes were idle, while others led 6,400 ranges and refused puts.
 The next question is G11's, as above, with 24 load machines of 6 cores and 12 bucket machines. The six join addresses have four cores, since five of them hold the system range.
+At most 500 machines were available, so the run has 450 nodes, and three quarters of the meters, ranges, rates, load machines and bucket machines.
