@@ -274,3 +274,8 @@ The same machines with that fix, one run. 234,848 writes were read back, and no 
 The fix raised the acknowledged rate at 3,600,000 from 3,025,000 to 3,454,000, with up to 32,000 GETs a second. But leadership was uneven: held nodes were idle, while others led 6,400 ranges and refused puts.
 The next question is G11's, as above, with 24 load machines of 6 cores and 12 bucket machines. The six join addresses have four cores, since five of them hold the system range.
 At most 500 machines were available, so the run has 450 nodes, and three quarters of the meters, ranges, rates, load machines and bucket machines.
+
+## 450 one-core machines
+
+Hold p99 76 ms, burst 88 ms with nothing lost, a zone down 253 ms, a restart of all nodes 64 s. 354,044 writes were read back, and no answer was wrong.
+The next question, on 24 machines again: does ending a hold when one peer is overloaded even out the leaders, and what holds for 20 minutes?
