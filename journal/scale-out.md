@@ -279,3 +279,5 @@ At most 500 machines were available, so the run has 450 nodes, and three quarter
 
 Hold p99 76 ms, burst 88 ms with nothing lost, a zone down 253 ms, a restart of all nodes 64 s. 354,044 writes were read back, and no answer was wrong.
 The next question, on 24 machines again: does ending a hold when one peer is overloaded even out the leaders, and what holds for 20 minutes?
+
+Ending holds did not help on slower machines: p99 was 14 s with the zone down at 2,000,000, and 237,225 writes were read back with no wrong answer. The last run is 20 minutes of the released code, with its faults at 1,500,000.
