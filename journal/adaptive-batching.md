@@ -1,6 +1,6 @@
 # Batching that follows the load
 
-The machines are those of [docs/scaling.md](../docs/scaling.md). "Machine" is the busy time of the median node's four cores, with the network tunnel and the disk's loop device.
+The machines are those of [figures-of-0.3.md](figures-of-0.3.md#four-core-machines). "Machine" is the busy time of the median node's four cores, with the network tunnel and the disk's loop device.
 
 ## Why a light load cost 110 µs a put
 

@@ -210,14 +210,14 @@ Calls on separate connections cannot share a frame, so `connections` is bound by
 | G7, G8 | On an aged cluster, a day scan costs 5.2 GETs instead of 3, and the p99 of G8 was 2.07x in one of two failovers. The rest is met; see [object-storage.md](#on-an-aged-cluster). |
 | G9 | Runs and rewrites are met, and the bucket's size from a range's third day on; see [tiering.md](../docs/tiering.md#measured-cost). Rewrites are missed under a [retention](../docs/retention.md#measured-cost) longer than `purge_age`. |
 | G10 | Restart, the memory limit and idle memory are met. Idle CPU is up to 6.9% on virtual machines; see [Restart and idle use](#restart-and-idle-use). |
-| G11 | Missed: 600 nodes held 667,000 puts/s, but at a p99 of 309 ms, and the burst reached 2,030,000; see [scaling.md](../docs/scaling.md). |
-| G12 | Missed: 75%; see [scaling.md](../docs/scaling.md). |
+| G11 | Missed: 600 nodes held 667,000 puts/s, but at a p99 of 309 ms, and the burst reached 2,030,000; see [below](#600-nodes-g11). |
+| G12 | Missed: 75%; see [below](#one-core-machines-g12). |
 | G13 | After 600 million puts, G1 held in one of three runs, and 500,000 puts/s in the one that tried it. On [separate machines](#an-hour-on-separate-machines), the ratio holds only through one slow early window; p99 otherwise rose by half or more. |
 | G14 | Met, but the CPU time of a get only on busy one-core nodes; see [object-storage.md](#depth). |
 | G15 | No range stalls over 250 ms. The ratio is missed on one machine, and met in two of four runs on six; see [The evening peak](#the-evening-peak). |
 | G16 | Met for five [faults](#gray-failures) on six machines, in one run each. On one machine, missed in 4 of 21 runs: twice for RESP gets with a slow disk, once with a slow processor and once with a narrow link. |
 | G17 | Missed for scans. Met for the other [batch jobs](#batch-jobs) in the two runs on a quiet host. |
-| G18 | Met in one run: 13.9 million puts/s on 96 machines, and narrowly for the rate per node; see [scaling.md](../docs/scaling.md). |
+| G18 | Met in one run: 13.9 million puts/s on 96 machines, and narrowly for the rate per node; see [below](#four-core-machines). |
 | G19 | Met; see [recovery.md](../docs/recovery.md). |
 
 ## Targets
@@ -286,7 +286,58 @@ That is not tested on 600 machines.
 
 ## Four-core machines
 
-The runs in [scaling.md](../docs/scaling.md) used commit `eadc599`.
+These runs used commit `eadc599`. None had a wrong answer or lost an acknowledged write. One more, on 6 nodes with 40 million meters, 12,000 ranges and `--memory-limit 8GiB`, held 667,000 puts/s at a p99 of 31 ms over 120 s, and 770 ms in the 40 s after a zone lost power.
+
+![Put p99 against puts per second and node, for 6, 24 and 96 nodes](scaling-of-0.3.svg)
+
+Put p99 in ms over steps of 60 s, for each run. Every step's offered rate was acknowledged, and no put failed.
+
+| Puts/s per node | 105,000 | 130,000 | 145,000 | 155,000 | 180,000 | 205,000 |
+|---|---|---|---|---|---|---|
+| 6 nodes | 29, 27, 26 | 31, 44, 33 | | 41, 54, 40 | 72, 72, 138 | 182, 248, 387 |
+| 24 nodes | 38, 35, 36 | 50, 47, 49 | | 74, 68, 70 | 3,015, 109, 143 | |
+| 96 nodes | 39 | 48 | 58 | 112 | | |
+
+**The limit** is the busiest machine. It falls behind at about 3.1 busy cores, of which the node's process has 2.0 to 2.3. The network tunnel and the disk's loop device take the rest.
+
+**The clients** use [partitioned ingest](../docs/api.md#partitioned-ingest), which keeps the syncs and packets per put constant from 24 nodes on. With 32 clients that each wrote to all of 24 nodes,
+a node made five times as many client reads and writes, and p99 at 60,000 puts/s per node was 65 ms instead of 43.
+
+### Power loss on 96 nodes
+
+The same run continued at 11.9 million puts/s, which is 86% of its highest step within 100 ms. No put failed.
+
+| Phase | Put p50 | Put p99 | Worst range stall |
+|---|---|---|---|
+| Before, 15 s | 21 ms | 59 ms | 0.2 s |
+| One node is down, 20 s | 21 ms | 57 ms | 0.8 s |
+| Its zone of 32 nodes is down, 30 s | 28 ms | 356 ms | 1.9 s |
+| The zone has restarted, 55 s | 33 ms | 1,835 ms | 3.5 s |
+
+The return is worse than the outage. The other nodes still lead most ranges, and catch-up raises their output from 40 to 60 MB/s, and to 96 on the busiest.
+The zone caught up only in the 30 s after the load ended. 631,172 acknowledged writes were then read back.
+
+### Method
+
+The machines are AMD EPYC virtual machines on shared hosts, in three zones. They differ in speed by up to a factor of two, and a round trip takes 2 to 4 ms.
+Each node has 20 ranges, 66,667 meters and 40 tiered meters. Uploads and compaction run in every step, and eviction from the second on. The busy regions move at the start of each step.
+The runs are too short for an [aged cluster](../docs/benchmark.md#steady-state), and caches answer nearly all cold reads.
+
+There is one load machine of 8 cores for three nodes. On 96 nodes, the busiest averaged 4.4 cores in the step of 145,000, and the busiest of 22 `s3sim` machines 0.7 of its 2.
+
+```sh
+tierkv s3sim serve --address 0.0.0.0:7400 --data-dir bucket        # on each bucket machine
+tierkv s3sim fault --latency-p50 30ms --latency-p99 150ms
+tierkv node --data-dir data --address HOST:7401 --listen-address 0.0.0.0:7401 --insecure --zone ZONE --join SIX_NODES \
+  --s3-endpoint ALL_BUCKET_URLS --s3-bucket tierkv --s3-path-style --s3-access-key dev --s3-secret-key dev
+tierkv init --set disk_limit=6GiB --set upload_age=30s --set hot_retention=2m --set auto_split=false
+SIZES="--meters 6400032 --ranges 1920 --tiered-meters 3840"
+tierkv bench preload $SIZES --partitions 32
+tierkv bench meters $SIZES --share I/32 --seed 4 --start-time TIME --recording share-I \
+  --schedule warm:5760000:60s,step:10080000:60s,step:12480000:60s,step:13920000:60s,step:14880000:60s
+```
+
+### Cost per put
 
 | At 130,000 puts/s per node | 6 nodes | 24 | 96 |
 |---|---|---|---|
@@ -348,7 +399,7 @@ Balancing ended after 35 s on 8 AMD EPYC cores, and after up to 106 s on 12 busy
 of 1,200 replicas and at most 18 Raft peers, and no call failed.
 
 600 nodes with 12,000 ranges, measured once: the system range on five one-core virtual machines, and 595 more processes on seven machines of 8 cores, which they saturated while starting.
-The commands were `tierkv node`, `tierkv bench preload --ranges 12000`, and a power loss of every machine. [scaling.md](../docs/scaling.md) has 600 machines under load.
+The commands were `tierkv node`, `tierkv bench preload --ranges 12000`, and a power loss of every machine. [A section above](#600-nodes-g11) has 600 machines under load.
 
 | Phase | Time | System leader's process | Its machine, with the network tunnel |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # From 6 to 96 machines of four cores
 
-[docs/scaling.md](../docs/scaling.md) has the method and the final runs. The designs are in [adaptive-batching.md](adaptive-batching.md) and [partitioned-ingest.md](partitioned-ingest.md).
+[figures-of-0.3.md](figures-of-0.3.md#four-core-machines) has the method and the final runs. The designs are in [adaptive-batching.md](adaptive-batching.md) and [partitioned-ingest.md](partitioned-ingest.md).
 
 ## What ended the curve at 120,000 puts/s a node
 

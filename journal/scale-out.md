@@ -196,7 +196,7 @@ Stalls were measured in a way that could miss the wait of a retried put, and the
 
 ## G12 at eadc599
 
-With [adaptive batching](adaptive-batching.md), partitions and leader balancing, 96 nodes sustained 15,000 puts/s each instead of 7,500; [docs/scaling.md](figures-of-0.3.md#one-core-machines-g12) has the runs.
+With [adaptive batching](adaptive-batching.md), partitions and leader balancing, 96 nodes sustained 15,000 puts/s each instead of 7,500; [figures-of-0.3.md](figures-of-0.3.md#one-core-machines-g12) has the runs.
 Six nodes gained nothing, although uploads now ran during the steps. The guess that they would reach 40,000 made the steps too coarse: 75% is one step of 5,000.
 At 20,000 the median machine had no idle time, of which its host took a fifth, and the system range was on one-core machines.
 In the overload the nodes logged 1,182 suspicions, and 474 times that they could not reach the system range. Why retries outlasted the deduplication window was not diagnosed.
