@@ -1,6 +1,6 @@
 # From 6 to 600 machines
 
-The [last sections](#machines-and-method) have the machines, the method and the final figures. Every comparison here is one run of 10 to 20 s per variant unless it says otherwise,
+[Later sections](#machines-and-method) have the machines, the method and the figures of release 0.3, and [the last](#release-04-on-separate-machines) those of 0.4. Every comparison here is one run of 10 to 20 s per variant unless it says otherwise,
 not the three alternating runs that a small difference needs.
 
 ## Packets and syncs, not puts
@@ -204,7 +204,7 @@ In the overload the nodes logged 1,182 suspicions, and 474 times that they could
 ## Two questions for separate machines
 
 `tools/fleet` has the steps of both. On loopback it has run 250 million meters in zone-local partitions on 6 nodes and two `s3sim` processes through a zone's loss, and prepared 75,000 ranges on 24 nodes.
-That found that the benchmark stopped at 100 million meters. The script's host names, and 600 nodes, have not been run.
+That found that the benchmark stopped at 100 million meters.
 
 **G28: does a zone catch up under 4.17 million puts/s on real links and disks?** One machine cannot tell, since its nodes share cores and one disk.
 
@@ -225,25 +225,33 @@ export FLEET_NODES=600 FLEET_LOADS=24 FLEET_BUCKETS=8 FLEET_METERS=40000000 FLEE
 A share then writes to about 25 nodes of its zone. `GENERATOR CORES` and `LAG P99` show whether the load machines had spare capacity. The system leader's CPU at a restart of all nodes is the other thing to watch.
 
 
-**The rehearsal's question:** do 8 cores for each load machine and 2 for each bucket machine leave spare capacity at G28's rate per node, and which rate per node holds? It takes 6 nodes, 3 load machines and 7 bucket machines.
+## Release 0.4 on separate machines
 
-## The rehearsal on 6 machines
+Six runs on four clusters took 485 core-hours. [docs/scaling.md](../docs/scaling.md) has the machines and the method. None had a wrong answer or lost an acknowledged write. No run was repeated, and the clusters differed more than any two builds.
 
-62.5 million meters, 18,750 ranges, one run. 117,311 writes were read back, and no answer was wrong.
+| Target | Result |
+|---|---|
+| G28 | Missed. 2,800,000 puts/s held for a minute at a p99 of 114 ms. No phase on 24 machines had a p99 within 50 ms, and no zone's loss one within 150 ms, even at 1,500,000. The zone caught up within 2 minutes in every run. |
+| G11 | Not measured at 600 machines, of which 500 were available. On 450 with the same load per node, the burst lost nothing, and the latency was missed: 76 ms, against round trips with a p99 of 26 and 41 ms and a median of 2 ms. |
+| G12 | Not measured. The highest step per node on 24 four-core machines was 88% of that on 6, in coarse steps and at three times the p99. |
+
+### 1. The rehearsal on 6 machines
+
+The question: do the load and bucket machines have spare capacity at G28's rate per node, and which rate holds? A quarter of the meters and ranges; 117,311 writes were read back.
 
 | Phase | Offered puts/s | Put p50, p99 in ms | Node's process, cores | Machine busy, cores |
 |---|---|---|---|---|
 | Steps of 60 s | 600,000; 800,000 | 10, 45; 13, 36 | 1.5; 1.8 | 2.6; 2.7 |
 | G28's rate per node, 120 s | 1,042,000 | 139, 9,175 | 2.3 | 3.3 |
 | A zone down for 60 s | 700,000 | 520, 13,632 | 2.2 | 3.2 |
-| The next 120 s; the zone caught up after 96 s | 700,000 | 60, 9,372 | 2.1 | 3.2 |
-| Power loss of all nodes, 60 s | 700,000 | 7,963, 21,103; 41,516 puts unknown | | 2.9 |
+| The next 120 s; one node of the zone caught up after 96 s | 700,000 | 60, 9,372 | 2.1 | 3.2 |
+| Power loss of all nodes, 60 s | 700,000 | 7,963, 21,103; 41,516 puts failed | | 2.9 |
 
-The load machines used at most 2.6 of 8 cores, and the bucket machines 1.0 of 2, so 6 and 2 cores suffice. The next question is the same on 24 nodes, first in steps up to G28's rate.
+The generators used at most 2.6 of 8 cores, and the bucket machines 1.0 of 2. The later load machines had 6 cores.
 
-## Steps on 24 machines
+### 2. Steps on 24 machines
 
-250 million meters, 75,000 ranges, one run. 209,031 writes were read back, no answer was wrong and no put failed. In the overload, 189,060 reads and merges reached their deadlines.
+The question: which rate holds with all 75,000 ranges? 209,031 writes were read back, and no put failed. In the overload, 189,060 other calls did.
 
 | Offered puts/s | Acknowledged | Put p50, p99 in ms | Node's process: median, busiest | Machine busy: median, busiest |
 |---|---|---|---|---|
@@ -253,31 +261,71 @@ The load machines used at most 2.6 of 8 cores, and the bucket machines 1.0 of 2,
 | 3,600,000, 60 s | 3,025,000 | 2,130, 32,113 | 2.1, 2.4 | 3.2, 3.6 |
 | 4,170,000, 60 s | 2,424,000 | 9,896, 41,157 | 2.0, 2.3 | 3.2, 3.5 |
 
-The hosts took up to 2 of a machine's 4 cores for a minute at a time. Nodes declared themselves degraded 63 times, and at 2,800,000 four of them led nothing, while others led 4,300 ranges instead of 3,125.
-The next question, on the same machines: at 2,000,000 puts/s, what limits a zone's return and a restart of all nodes?
+**One cause was the bucket's window.** From 3,200,000 on, half the nodes had 8,192 cold reads waiting. A sixteenth of 20,000 descriptors, divided by 26 endpoints, left 48 requests in flight, or 1,000 GETs a second.
+Only idle connections are divided now. The rehearsal's 7 endpoints had left 178.
 
-**One cause was the bucket's window.** From 3,200,000 on, half the nodes had 8,192 cold reads waiting. The window of 512 requests was divided by the 26 endpoints and limited by 20,000 descriptors, which left 48, or 1,000 GETs a second.
-Only idle connections are divided now.
+### 3. Faults on 24 machines
 
-## Faults on 24 machines
-
-The same machines with that fix, one run. 234,848 writes were read back, and no answer was wrong.
+The question: what limits a zone's return and a restart? The same machines with that fix; 234,848 writes were read back.
 
 | Phase | Offered puts/s | Put p50, p99 in ms | Failed puts | Nodes that led under 100 ranges |
 |---|---|---|---|---|
-| 100 s | 2,000,000 | 15, 82 to 95 | 0 | 2 |
+| 60 s and 40 s | 2,000,000 | 17, 95; 14, 82 | 0 | 2 |
 | A zone down for 60 s | 2,000,000 | 19, 315 | 0 | 2 of 16 |
 | The next 130 s; the zone caught up after 67 to 86 s | 2,000,000 | 20, 2,359 | 192,896 | 7 at the end |
 | Steps of 60 s | 2,800,000; 3,200,000; 3,600,000 | 38, 10,486; 70, 15,270; 156, 20,316 | 3.5 million | 5; 2; 2 |
 | Power loss of all nodes, 80 s | 2,000,000 | 2,818, 36,700 | 1.9 million | 2 |
 
-The fix raised the acknowledged rate at 3,600,000 from 3,025,000 to 3,454,000, with up to 32,000 GETs a second. But leadership was uneven: held nodes were idle, while others led 6,400 ranges and refused puts.
-The next question is G11's, as above, with 24 load machines of 6 cores and 12 bucket machines. The six join addresses have four cores, since five of them hold the system range.
-At most 500 machines were available, so the run has 450 nodes, and three quarters of the meters, ranges, rates, load machines and bucket machines.
+At 3,600,000 the nodes acknowledged 3,454,000 instead of 3,025,000, and sent up to 32,000 GETs a second. But the step of 2,800,000, which had held on a new cluster, did not hold after the zone's return.
 
-## 450 one-core machines
+### 4. 450 one-core machines
 
-Hold p99 76 ms, burst 88 ms with nothing lost, a zone down 253 ms, a restart of all nodes 64 s. 354,044 writes were read back, and no answer was wrong.
-The next question, on 24 machines again: does ending a hold when one peer is overloaded even out the leaders, and what holds for 20 minutes?
+The question was G11's. docs/scaling.md has the phases. Preparing the cluster took 150 s, and no node had more than 9 Raft peers, where the earlier run reached 112.
 
-Ending holds did not help on slower machines: p99 was 14 s with the zone down at 2,000,000, and 237,225 writes were read back with no wrong answer. The last run is 20 minutes of the released code, with its faults at 1,500,000.
+- **The hold** costs 1.1 socket writes to peers and 0.18 syncs per put, and the burst a quarter of that, so 4.5 times the load raised the process only from 0.24 to 0.26 cores.
+  System calls were 34% of ten nodes' profiles, the workers 24%, peer connections 17%, the WAL 12% and the Go scheduler 10%. Nodes declared themselves degraded 345 times before the last power loss.
+- **The restart** had no answer for 13 s, and 7% to 90% of the rate for most of the next minute, although all nodes but one had caught up within 20 s and logged only about 100 slow puts.
+  Two of nine bucket machines were saturated and did not accept connections in time, which failed cold reads for minutes. The load machines read three times as many frames per put, and their round trips rose from 2 to 21 ms (p99 146).
+  Which of these held up the puts was not diagnosed. The guess that a bucket at 20% of its cores had enough reserve was wrong.
+
+### 5. Ending a hold when one peer is overloaded
+
+A hold ends early only when the median peer is as slow as the node was, and held nodes keep that median low. The trial also ended it when one healthy peer with 40% CPU waited 50 ms or more for a processor, and at least as long as the node had.
+It repeated the start of run 3 on new machines, which were slower: the median node needed 1.77 cores instead of 1.47. 237,225 writes were read back.
+
+| Phase | Put p99 in run 3 | In the trial | Failed puts in run 3 | In the trial |
+|---|---|---|---|---|
+| 2,000,000 puts/s | 82 ms | 141 ms | 0 | 0 |
+| A zone down | 315 ms | 14.5 s | 0 | 16,006 |
+| Its return | 2.4 s | 20.3 s | 192,896 | 493,937 |
+| 2,800,000 | 10.5 s | 16.4 s | 1,824,730 | 135,545 |
+
+In the overload no node was left without leaders in one sample, and one in the other, but latency showed no gain. The change was not kept. A fair comparison needs both builds on the same machines.
+
+### 6. Twenty minutes on 24 machines
+
+The question: what holds for G28's duration, on the machines of run 5 and without its change? docs/scaling.md has the phases. The guess that 2,000,000 would hold was wrong: most seconds had a p99 of 60 ms to 2 s, and three episodes of a minute or more reached 9 to 19 s.
+The zone installed 8,073 snapshots, 7,275 of them incremental. Nodes declared themselves degraded 203 times. The hosts also took up to 2.8 cores of a load machine and 1.2 of a bucket machine, and the p99 of round trips was 27 to 44 ms.
+
+### Why G28 is missed
+
+| Part of the process | 6 nodes, 174,000 puts/s each | 24 nodes, 150,000 offered | 24 nodes, 83,000 after 11 minutes |
+|---|---|---|---|
+| Cores | 2.3 | 2.1 | 1.5 |
+| Workers | 49% | 42% | 38% |
+| Flushes | 13% | 10% | 11% |
+| Reads of tables; their GETs | 8%; 2% | 9%; 4% | 8%; 4% |
+| Uploads and cold compaction | Not extracted | 10% | 8% |
+| System calls, within all parts | 15% | 13% | 15% |
+
+1. **CPU.** A machine saturates when the process has 2.3 cores, at about 170,000 puts/s as leader. G28 needs 174,000, and 260,000 with a zone down. The profile has no single large item.
+2. **Slow machines.** The hosts took up to 2.5 of four cores. Such a node sheds all its leaders, and its hold grows to minutes. In one sample of run 6, seven nodes led at most 20 ranges, and others up to 6,282 instead of 3,125.
+3. **One overloaded node decides the p99,** and stayed overloaded for a minute while most others waited under 10 ms. Why the leader balancer did not relieve it was not diagnosed.
+4. **A restart leaves leaders uneven:** 0 to 6,153 on a node after 35 s, with the busiest overloaded.
+
+While the heap grew at a zone's return in run 3, mapping its pages took 8.5% of the survivors' CPU.
+
+### 600 local nodes
+
+This failed again, on 32 CPUs that also ran other work. 60 nodes had passed a zone's loss and a restart on three CPUs. The 600, with `GOMAXPROCS=2`, joined in 27 s.
+The split into 12,000 ranges had not ended after 4.5 minutes, with no idle CPU, a load average of 1,800 and 21,300 suspicions. The run was stopped, and not profiled.
