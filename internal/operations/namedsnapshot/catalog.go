@@ -8,7 +8,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
-	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
@@ -92,14 +91,20 @@ func (s *service) reconcileCatalog(timeout time.Duration) (*system.State, error)
 	return state, err
 }
 
-// compareCatalog stores the missing publication records, and returns the commands that make state agree with catalog.
+// compareCatalog stores the missing and damaged publication records, and returns the commands that make state agree with catalog.
 func (s *service) compareCatalog(
 	store snapshotstore.Store, state *system.State, catalog snapshotstore.Catalog,
 ) (commands []system.SnapshotCommand, _ error) {
+	// An interrupted put can leave a part of a record.
+	records, damageErrs, err := store.ReadDescriptors(catalog.Live)
+	if err != nil {
+		return nil, err
+	}
 	for _, descriptor := range state.Snapshots.Published {
-		if location := snapshotstore.GetLocation(descriptor); catalog.IsDeleted[location] {
+		location := snapshotstore.GetLocation(descriptor)
+		if index := slices.Index(catalog.Live, location); catalog.IsDeleted[location] {
 			commands = append(commands, system.SnapshotCommand{Remove: descriptor.ID})
-		} else if !slices.Contains(catalog.Live, location) {
+		} else if index < 0 || damageErrs[index] != nil {
 			if err := s.renewOwnership(); err != nil {
 				return nil, err
 			}
@@ -108,17 +113,13 @@ func (s *service) compareCatalog(
 			}
 		}
 	}
-	for _, location := range catalog.Live {
-		if _, isFound := state.Snapshots.FindByID(location.ID); isFound {
-			continue
-		}
-		switch descriptor, err := store.ReadDescriptor(location); {
-		case objstore.IsDamage(err):
-			s.Logger.Warn("a snapshot keeps its objects, but its publication record is damaged", "error", err)
-		case err != nil:
-			return nil, err
+	for index, location := range catalog.Live {
+		switch _, isFound := state.Snapshots.FindByID(location.ID); {
+		case isFound:
+		case damageErrs[index] != nil:
+			s.Logger.Warn("a snapshot keeps its objects, but its publication record is damaged", "error", damageErrs[index])
 		default:
-			commands = append(commands, system.SnapshotCommand{Adopt: &descriptor})
+			commands = append(commands, system.SnapshotCommand{Adopt: &records[index]})
 		}
 	}
 	return commands, nil

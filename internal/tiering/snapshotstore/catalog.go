@@ -140,8 +140,8 @@ func (c *Catalog) addRecord(object objstore.ObjectInfo) {
 	}
 }
 
-// ReadDescriptor returns the publication record of a snapshot.
-func (s Store) ReadDescriptor(location Location) (descriptor snapshotmeta.Descriptor, _ error) {
+// readDescriptor returns the publication record of a snapshot.
+func (s Store) readDescriptor(location Location) (descriptor snapshotmeta.Descriptor, _ error) {
 	name := location.getPublicationName()
 	if err := s.readRecord(name, 0, -1, &descriptor); err != nil {
 		return descriptor, err
@@ -152,19 +152,30 @@ func (s Store) ReadDescriptor(location Location) (descriptor snapshotmeta.Descri
 	return descriptor, nil
 }
 
+// ReadDescriptors returns, for each location, its publication record or the error that shows it to be missing or damaged.
+func (s Store) ReadDescriptors(locations []Location) (descriptors []snapshotmeta.Descriptor, damageErrs []error, _ error) {
+	descriptors, damageErrs = make([]snapshotmeta.Descriptor, len(locations)), make([]error, len(locations))
+	err := sched.RunParallel(s.Scheduler, len(locations), descriptorConcurrency, func(index int) (err error) {
+		if descriptors[index], err = s.readDescriptor(locations[index]); objstore.IsDamage(err) {
+			damageErrs[index], err = err, nil
+		}
+		return err
+	})
+	return descriptors, damageErrs, err
+}
+
 // ListSnapshots is ReadCatalog for the descriptors of the live snapshots, oldest first.
 func (s Store) ListSnapshots(clusterIDs ...keyspace.ClusterID) ([]snapshotmeta.Descriptor, error) {
 	catalog, err := s.ReadCatalog(clusterIDs...)
 	if err != nil {
 		return nil, err
 	}
-	descriptors := make([]snapshotmeta.Descriptor, len(catalog.Live))
-	err = sched.RunParallel(s.Scheduler, len(descriptors), descriptorConcurrency, func(index int) (err error) {
-		if descriptors[index], err = s.ReadDescriptor(catalog.Live[index]); errors.Is(err, objstore.ErrNotFound) {
-			return nil
+	descriptors, damageErrs, err := s.ReadDescriptors(catalog.Live)
+	for _, damageErr := range damageErrs {
+		if err == nil && !errors.Is(damageErr, objstore.ErrNotFound) {
+			err = damageErr
 		}
-		return err
-	})
+	}
 	descriptors = slices.DeleteFunc(descriptors, func(d snapshotmeta.Descriptor) bool { return d.ID == 0 })
 	slices.SortStableFunc(descriptors, func(a, b snapshotmeta.Descriptor) int { return cmp.Compare(a.CreateTime, b.CreateTime) })
 	return descriptors, err
