@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 )
 
 // maxMovesPerRange bounds the mean number of terms that one degraded node costs a range.
@@ -83,9 +84,10 @@ func (c *cluster) probeDegradedNode() {
 		if c.hasChangedAddress && slices.ContainsFunc(c.machines, func(m *machine) bool { return m.node == nil || !m.node.IsOwner() }) {
 			return
 		}
-		initialTerms, initialCommandCount, hasEnded := c.listTerms(), c.countOperatorMoves(), false
+		terms, initialCommandCount, moveCount, hasEnded := c.listTerms(), c.countOperatorMoves(), 0, false
 		c.process.Go(func() { c.degradeNode(); hasEnded = true })
 		for ; !hasEnded; c.process.Sleep(pollInterval) {
+			moveCount += c.countNewTerms(terms)
 			key, startTime := c.workload.drawKey(c.random), c.simulation.GetElapsedTime()
 			if key == counterKey {
 				continue
@@ -96,16 +98,25 @@ func (c *cluster) probeDegradedNode() {
 				c.failRun("while only one node is degraded, a put of key %q took %v", key, latency)
 			}
 		}
-		moveCount, limit := 0, maxMovesPerRange*(len(initialTerms)+c.countOperatorMoves()-initialCommandCount)
-		for rangeID, term := range c.listTerms() {
-			if initial, isOld := initialTerms[rangeID]; isOld {
-				moveCount += term - initial
-			}
-		}
-		if moveCount > limit {
+		limit := maxMovesPerRange * (len(terms) + c.countOperatorMoves() - initialCommandCount)
+		if moveCount += c.countNewTerms(terms); moveCount > limit {
 			c.failRun("one degraded node moved leaderships %d times, the limit is %d", moveCount, limit)
 		}
 	})
+}
+
+// countNewTerms advances the ranges of terms to their current terms. A term gap, which a restarted replica can leave, is one election.
+func (c *cluster) countNewTerms(terms map[keyspace.RangeID]int) (count int) {
+	for rangeID, term := range c.listTerms() {
+		if previous, isOld := terms[rangeID]; isOld && term > previous {
+			if terms[rangeID] = term; term-previous < rangestate.MinTermGap {
+				count += term - previous
+			} else {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 func (c *cluster) listTerms() map[keyspace.RangeID]int {
