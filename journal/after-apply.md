@@ -84,7 +84,7 @@ In Go it took 65 ns per record, and with an SSE2 comparison 53, against 74 to 10
 That is about 0.1 µs per put for 200 lines and assembly.
 
 **Deferring jobs while Go's collector marks.** The pacer inferred the mark phase from `runtime/metrics`, and then cut each guaranteed share to an eighth unless its backlog was full.
-Collections were forced in all runs. No gain was shown, so it was not merged (commit "Defer background jobs while the garbage collector marks", on the branch `engine-gc`).
+Collections were forced in all runs. No gain was shown, so it was not merged.
 
 | Put p99, ms | Without | With |
 |---|---|---|
