@@ -9,3 +9,7 @@
 **Fix.** Every incoming voter must be live too.
 
 **Test.** `TestDeadIncomingVoterMakesRangeUnderReplicated` in internal/operations/admin. The case was not reproduced on real processes.
+
+**A second case**, with kept logs. The fault test gave a range a fourth voter and wiped that node at once. Three live voters counted as enough, so the cluster was ready, and the next fault took the range's majority.
+A range now also counts as under-replicated if its surplus voters raise the majority so far that it survives fewer failures (`TestRangeWithSurplusVotersIsUnderReplicatedIfItSurvivesFewerFailures`).
+The repair was late because its plan kept the dead node, and was retried for 20 s. That is unchanged.

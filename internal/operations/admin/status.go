@@ -37,7 +37,7 @@ type Status struct {
 	UnavailableRanges []keyspace.RangeID
 	// ReadOnlyRanges lists those with a leader, but with too few voters or too little disk space for writes.
 	ReadOnlyRanges []keyspace.RangeID
-	// UnderReplicatedCount counts the ranges, the system range included, with fewer voters on live nodes than they should have.
+	// UnderReplicatedCount counts the ranges, the system range included, that would survive fewer failures than with all their replicas.
 	UnderReplicatedCount int
 	// LaggingCount counts the ranges with a voter that is suspected or far behind.
 	LaggingCount int
@@ -259,8 +259,11 @@ func (s *Status) CountLiveNodes() int {
 }
 
 // isUnderReplicated also checks the incoming voters, since a joint configuration needs a majority of each side.
+// A surplus voter raises the majority, so three live voters of four survive no failure.
 func (i *RangeInfo) isUnderReplicated(replicaCount int, countLiveNodes func([]keyspace.NodeID) int) bool {
-	return countLiveNodes(i.ListVoters()) < replicaCount || slices.ContainsFunc(i.Descriptor.Replicas, func(member keyspace.Replica) bool {
+	voters := i.ListVoters()
+	requiredCount := replicaCount + max(len(voters)/2-replicaCount/2, 0)
+	return countLiveNodes(voters) < requiredCount || slices.ContainsFunc(i.Descriptor.Replicas, func(member keyspace.Replica) bool {
 		return member.Role == keyspace.RoleIncoming && countLiveNodes([]keyspace.NodeID{member.NodeID}) == 0
 	})
 }

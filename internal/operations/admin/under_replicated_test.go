@@ -25,3 +25,16 @@ func TestDeadIncomingVoterMakesRangeUnderReplicated(t *testing.T) {
 		}
 	}
 }
+
+func TestRangeWithSurplusVotersIsUnderReplicatedIfItSurvivesFewerFailures(t *testing.T) {
+	for _, test := range []struct {
+		replicaCount, voterCount, liveCount int
+		expected                            bool
+	}{{3, 4, 4, false}, {3, 4, 3, true}, {3, 5, 4, false}, {3, 5, 3, true}, {5, 6, 6, false}, {5, 6, 5, true}, {1, 2, 2, false}, {3, 2, 2, true}} {
+		var info RangeInfo
+		info.Descriptor.Replicas = make([]keyspace.Replica, test.voterCount)
+		if actual := info.isUnderReplicated(test.replicaCount, func([]keyspace.NodeID) int { return test.liveCount }); actual != test.expected {
+			t.Errorf("%+v: isUnderReplicated returned %v", test, actual)
+		}
+	}
+}
