@@ -40,7 +40,7 @@ The layouts are those of [benchmark.md](../docs/benchmark.md).
 | Goal | State |
 |---|---|
 | No known loss | None is known inside the fault model; the rest are [limits](../docs/guarantees.md#limits-of-the-fault-model). The [final check](final-check.md) lists six promises that have become weaker, none at a risk to data. |
-| 30,000 fresh simulator seeds | Not reached: about 20,000 ran, on successive commits near the final one. Seven failed: four product bugs and two wrong checks are fixed, and the copy's claim below is a refusal by design. All 67 planted bugs are found. |
+| 30,000 fresh simulator seeds | Not reached: about 23,000 ran, 4,000 of them on the final code and the others on commits shortly before it. Seven failed: four product bugs and two wrong checks are fixed, and the copy's claim below is a refusal by design. All 67 planted bugs were found, also on earlier commits. |
 | Rolling upgrade: no error, no stall over 1 s | Met with the real 0.3: the longest call took under 100 ms on 3 nodes and 502 ms on 30. The Kubernetes steps have not been run. |
 | Overload at three times the peak: no election, no unknown outcome, 80% of the peak | Met in 40 of 40 simulated schedules for the Go client. RESP and unary gRPC still have unknown outcomes. |
 | Legal input stays within `--memory-limit` | Missed at 128 MiB, for values of 4 MiB and for 1,000 busy Redis connections. Caches follow a lowered cgroup limit only after a restart. |
@@ -53,6 +53,7 @@ The layouts are those of [benchmark.md](../docs/benchmark.md).
 None is known to lose data.
 
 - On separate machines, a degraded node leads nothing for minutes while its peers overload, and one overloaded node can go unrelieved for a minute. A power loss of all nodes under load takes 90 s or more to recover from ([runs](scale-out.md#release-04-on-separate-machines)).
+- A repair of a range with a surplus voter can [keep a node that has just died](bugs/ready-before-repair-of-retired-node.md), and is then retried for 20 s or more.
 - The first window of a cluster of 30 local nodes has a p99 of 1.5 to 2.9 s, in 0.3 too. The cause is unknown.
 - If a copy of a cluster has stored a claim, and most originals move before that is void, an original exits as a copy and needs the operator. The simulator rejects that exit, in one seed so far, and would do so for a restored node whose witnesses are down.
 - On a throttled and failing bucket without the system range, [leases lapse more often](bugs/claim-renewals-starve-leases.md) than in 0.3.
