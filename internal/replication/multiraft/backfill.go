@@ -234,7 +234,7 @@ func (s *hostedReplica) finishBackfill(request *backfillRequest, offer *raftSnap
 		}
 		if record.NeedsBackfill, err = false, nil; len(imported) > 0 {
 			for i := range imported {
-				imported[i].LastDeletion, imported[i].LastIndex = record.Deletions.GetLast(), replica.InitialPosition.Index
+				imported[i].LastDeletion = record.Deletions.GetLast()
 			}
 			record.References, record.EvictedGenerations = slices.Concat(record.References, imported), offer.Hot.EvictedGenerations
 		}

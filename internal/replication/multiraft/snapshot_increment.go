@@ -40,7 +40,10 @@ func (s *hostedReplica) planIncrement(offer *raftSnapshotOffer) (newer []engine.
 	}
 	offered, span := slices.Clone(offer.Hot.References), offer.State.Descriptor.Span
 	for i := range offered {
-		offered[i].LastIndex = offer.LastIndexes[i]
+		// Release 0.4 reports the initial index for each backfilled table, whatever writes it holds.
+		if offered[i].LastIndex = offer.LastIndexes[i]; offered[i].LastIndex == replica.InitialPosition.Index {
+			offered[i].LastIndex = 0
+		}
 	}
 	var needsFlush bool
 	selectBase := func(r *replica.Replica) {

@@ -2,6 +2,7 @@ package multiraft_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,10 +96,43 @@ func TestSnapshotIsNotIncrementalAcrossARemoval(t *testing.T) {
 	}
 }
 
-func (c testCluster) evictOnLiveNodes() {
+func TestIncrementIncludesBackfilledTables(t *testing.T) {
+	runWithUploadedBulk(t, nodetest.Options{Tuning: fastFlush}, func(c testCluster) {
+		c.Sleep(quietPeriod)
+		leader, backfilled := c.findMember(c.describeRange(leftKey).Leader), c.moveFollower()
+		returning := c.findOtherVoter(leader, backfilled)
+		c.Sleep(time.Second)
+		c.KillNode(returning)
+		c.Sleep(time.Second)
+		c.DeleteKeys("k050")
+		c.PutValue("added", "k100")
+		c.putBulk("new", bulkKeyCount/4)
+		c.evictOn(backfilled)
+		c.requireColdCount(1)
+		c.waitUntilWarm()
+		c.KillNode(leader)
+		c.StartNode(returning)
+		c.PutValue("later", leftKey)
+		if count := c.SumMetric(incrementsMetric); count != 1 {
+			t.Errorf("the returning node installed %v incremental snapshots, expected 1", count)
+		}
+		c.StartNode(leader)
+		c.requireContentsOn(returning)
+	})
+}
+
+// findOtherVoter returns a running member of leftKey's range that is not in excluded.
+func (c testCluster) findOtherVoter(excluded ...*nodetest.Member) *nodetest.Member {
+	descriptor := c.describeRange(leftKey).Descriptor
+	return c.findMember(slices.DeleteFunc(descriptor.ListNodes(), func(id keyspace.NodeID) bool { return slices.Contains(excluded, c.findMember(id)) })[0])
+}
+
+func (c testCluster) evictOnLiveNodes() { c.evictOn(c.Nodes...) }
+
+func (c testCluster) evictOn(members ...*nodetest.Member) {
 	c.TierAll()
 	c.Sleep(time.Second)
-	for _, member := range c.Nodes {
+	for _, member := range members {
 		if member.Node != nil {
 			_, err := router.CallNode(c.Router, nodeapi.EvictSpan, member.GetNodeID(), nodeapi.EvictRequest{Span: keyspace.UserSpan}, c.GetDeadline())
 			c.RequireNoError(err)
