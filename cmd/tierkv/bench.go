@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/base/settings"
 	"github.com/curlew-grid/tierkv/internal/devtools/bench"
 	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
 	"github.com/curlew-grid/tierkv/internal/platform/transport"
@@ -107,7 +106,7 @@ func addLayoutFlags(command *cobra.Command) func() (bench.LayoutOptions, error) 
 	command.Flags().IntVar(&layoutOptions.BasePort, "base-port", 0,
 		"first `port` of the cluster's 100 (default: any free block)")
 	return func() (_ bench.LayoutOptions, err error) {
-		if layoutOptions.Settings, err = settings.ParseAssignments(*assignments); err != nil {
+		if layoutOptions.Settings, err = parseDistinctAssignments(*assignments); err != nil {
 			return layoutOptions, newUsageError("--set: %w", err)
 		}
 		if layoutOptions.Program == "" {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/base/settings"
 	"github.com/curlew-grid/tierkv/internal/devtools/bench"
 )
 
@@ -51,7 +50,7 @@ The command then overwrites keys under m/, changes block_cache_size for a while,
 				return printBenchReport(command, report, err, current.isJSON)
 			})
 		}
-		if options.Settings, err = settings.ParseAssignments(*assignments); err != nil {
+		if options.Settings, err = parseDistinctAssignments(*assignments); err != nil {
 			return newUsageError("--set: %w", err)
 		}
 		if options.Program, err = os.Executable(); err != nil {

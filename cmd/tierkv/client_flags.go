@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -33,7 +34,7 @@ const (
 
 // clientFlags are the flags of every command that talks to a cluster.
 type clientFlags struct {
-	endpoints   string
+	endpoints   []string
 	timeout     time.Duration
 	isJSON      bool
 	credentials credentialFlags
@@ -56,7 +57,7 @@ type invocation struct {
 // addClientFlags adds --endpoints, --timeout, --json and the credentials to command.
 func addClientFlags(command *cobra.Command, defaultTimeout time.Duration) *clientFlags {
 	flags := &clientFlags{}
-	command.Flags().StringVar(&flags.endpoints, "endpoints", "",
+	command.Flags().StringArrayVar(&flags.endpoints, "endpoints", nil,
 		fmt.Sprintf("comma-separated `addresses` of nodes (default $%s, or %s)", endpointsVariable, defaultAddress))
 	command.Flags().DurationVar(&flags.timeout, "timeout", defaultTimeout, "time limit of the command; 0 means none")
 	command.Flags().BoolVar(&flags.isJSON, "json", false, "print JSON")
@@ -65,8 +66,13 @@ func addClientFlags(command *cobra.Command, defaultTimeout time.Duration) *clien
 }
 
 // getEndpoints returns the addresses from the flag, the environment or the default.
-func (f *clientFlags) getEndpoints() []string {
-	return splitAddresses(cmp.Or(f.endpoints, os.Getenv(endpointsVariable), defaultAddress))
+func (f *clientFlags) getEndpoints() (addresses []string) {
+	for _, address := range splitAddresses(cmp.Or(strings.Join(f.endpoints, ","), os.Getenv(endpointsVariable), defaultAddress)) {
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 func splitAddresses(list string) []string {
@@ -79,7 +85,7 @@ func (f *clientFlags) runWithRouter(command *cobra.Command, run func(invocation)
 		return newUsageError("--timeout is %s, expected 0 or more", f.timeout)
 	}
 	// The default would send a script's `--endpoints "$UNSET"` to another cluster.
-	if command.Flags().Changed("endpoints") && f.endpoints == "" {
+	if slices.Contains(f.endpoints, "") {
 		return newUsageError("--endpoints is empty, expected at least one HOST:PORT")
 	}
 	credentials, err := f.credentials.getCredentials()

@@ -65,7 +65,7 @@ func newConfigSetCommand() *cobra.Command {
 		if len(arguments) == 2 && !strings.Contains(arguments[0], "=") {
 			arguments = []string{arguments[0] + "=" + arguments[1]}
 		}
-		assignments, err := settings.ParseAssignments(arguments)
+		assignments, err := parseDistinctAssignments(arguments)
 		if err != nil {
 			return newUsageError("%w", err)
 		}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/base/settings"
 	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
 )
 
@@ -37,7 +36,7 @@ A process that ends is not restarted.`,
 		if options.DataDirectory == "" {
 			return newUsageError("--data-dir is required")
 		}
-		if options.Settings, err = settings.ParseAssignments(*assignments); err != nil {
+		if options.Settings, err = parseDistinctAssignments(*assignments); err != nil {
 			return newUsageError("--set: %w", err)
 		}
 		return runDevCluster(command, options)

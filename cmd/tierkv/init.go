@@ -33,7 +33,7 @@ Writes are refused until three nodes have joined, unless replicas is 1.`,
 			return newUsageError("--cluster-version is %d, expected %d or %d", *clusterVersion, version.PreviousCluster, version.Cluster)
 		}
 		values := settings.GetDefaults()
-		assignments, err := settings.ParseAssignments(*arguments)
+		assignments, err := parseDistinctAssignments(*arguments)
 		if err == nil {
 			values, err = values.ApplyAssignments(assignments)
 		}

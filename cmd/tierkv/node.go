@@ -29,6 +29,9 @@ A flag that is left out is read from the environment (--data-dir from TIERKV_DAT
 		if names := listUnknownVariables(command.Flags()); len(names) > 0 {
 			log.logger.Warn("ignoring environment variables that name no flag", "names", names)
 		}
+		if names := listOverriddenFlags(command.Flags()); len(names) > 0 {
+			log.logger.Warn("using only the last value of repeated flags", "names", names)
+		}
 		return runNode(command.Context(), &options, log)
 	}
 	command.AddCommand(newNodeAdminCommands()...)

@@ -132,6 +132,7 @@ func newGroupCommand(name, summary string, subcommands ...*cobra.Command) *cobra
 func runCommandLine(ctx context.Context, arguments []string, input io.Reader, output, errorOutput io.Writer) int {
 	root := newRootCommand()
 	root.SetArgs(arguments)
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return checkRepeatedFlags(command, arguments) }
 	root.SetIn(input)
 	root.SetOut(output)
 	root.SetErr(errorOutput)
