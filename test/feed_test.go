@@ -46,6 +46,7 @@ func TestFeedCommands(t *testing.T) {
 		{"feed read fraud --cursor-file DIR/missing/a", 2, "--cursor-file"},
 		{"feed read fraud --cursor-file DIR/damaged", 2, "checksum"},
 		{"feed read fraud --cursor-file DIR/a --part 0/2", 2, "--part"},
+		{"feed read fraud --cursor-file DIR/a --prefix m", 2, "records only the keys"},
 		{"feed read other --cursor-file DIR/a", 2, "no feed is named"},
 		{"feed read fraud --cursor-file DIR/a --json", 0,
 			`^{"key":"m/1","value":"old","sequence":\d+}\n{"key_hex":"6d2fff","value_hex":"00ff","sequence":\d+}\n{"key":"m/1","delete":true,"sequence":\d+}\n$`},

@@ -55,13 +55,14 @@ func (d Descriptor) GetSpan() keyspace.Span {
 	return keyspace.NewPrefixSpan(d.Prefix).Intersect(keyspace.UserSpan)
 }
 
-// ClipReadSpan returns the part of span that the snapshot holds. It fails with kv.StatusInvalid if there is none, since
-// "not found" would be a wrong answer.
+// ClipReadSpan replaces the absent bounds of span by the snapshot's. It fails with kv.StatusInvalid if another bound is
+// outside the snapshot, since a result without those keys would be a wrong answer.
 func (d Descriptor) ClipReadSpan(span keyspace.Span) (keyspace.Span, error) {
-	if !span.Overlaps(d.GetSpan()) {
-		return span, kv.NewError(kv.StatusInvalid, "snapshot %q holds only the keys with prefix %.80q", d.Name, d.Prefix)
+	clipped := span.Intersect(d.GetSpan())
+	if clipped.IsEmpty() || span.Start > keyspace.MinKey && span.Start != clipped.Start || span.End != "" && span.End != clipped.End {
+		return span, kv.NewError(kv.StatusInvalid, "snapshot %q holds only the keys with prefix %.80q, not all of %.200s", d.Name, d.Prefix, span)
 	}
-	return span.Intersect(d.GetSpan()), nil
+	return clipped, nil
 }
 
 // ValidateName returns a kv.StatusInvalid error unless a snapshot can have the name.

@@ -151,7 +151,11 @@ func TestSnapshotOfPrefixRefusesOtherKeys(t *testing.T) {
 		c.RequireSnapshot("b", expected)
 		handle, err := client.OpenSnapshot("b")
 		c.RequireNoError(err)
-		for _, request := range []kv.Request{{Kind: kv.KindGet, Key: []byte("a/0001")}, {Kind: kv.KindScan, Key: []byte("c/")}} {
+		for _, request := range []kv.Request{
+			{Kind: kv.KindGet, Key: []byte("a/0001")}, {Kind: kv.KindScan, Key: []byte("c/")},
+			{Kind: kv.KindScan, Key: []byte("a/"), End: []byte("b/5")}, {Kind: kv.KindScan, Key: []byte("b/5"), End: []byte("c/")},
+			{Kind: kv.KindScan, Key: []byte("b")}, {Kind: kv.KindScan, Key: []byte(keyspace.MinKey), End: []byte("c"), IsReverse: true},
+		} {
 			response := client.ExecuteRead(handle, request)
 			requireStatus(t, response.GetError(), kv.StatusInvalid, `only the keys with prefix "b/"`)
 		}

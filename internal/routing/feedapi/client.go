@@ -98,7 +98,7 @@ type ReadOptions struct {
 // findReadSpan returns the keys that a consumer with the options reads.
 func (o *ReadOptions) findReadSpan(feed *feedmeta.Descriptor) (keyspace.Span, error) {
 	span := keyspace.NewPrefixSpan(o.Prefix).Intersect(feed.GetSpan())
-	if span.IsEmpty() {
+	if !strings.HasPrefix(string(o.Prefix), string(feed.Prefix)) && o.Prefix != "" {
 		return span, kv.NewError(kv.StatusInvalid, "feed %q records only the keys with prefix %.80q, not %.80q", feed.Name, feed.Prefix, o.Prefix)
 	}
 	return span, nil
