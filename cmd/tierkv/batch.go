@@ -130,7 +130,8 @@ func addBatchFlags(command *cobra.Command) *batchRun {
 					return err
 				}
 			}
-			err = b.addInput(arguments, &interruptibleReader{ctx: current.streamContext, reader: input})
+			flushLines := func(isAtLineEnd bool) error { return cmp.Or(b.runCompleteLines(isAtLineEnd), output.Flush()) }
+			err = b.addInput(arguments, newFlushingReader(current.streamContext, input, flushLines))
 			if b.showsProgress {
 				b.printProgress(0)
 			}
@@ -141,7 +142,7 @@ func addBatchFlags(command *cobra.Command) *batchRun {
 }
 
 // addInput runs the arguments, or else the lines of input.
-func (b *batchRun) addInput(arguments []string, input io.Reader) error {
+func (b *batchRun) addInput(arguments []string, input *flushingReader) error {
 	for index, argument := range arguments {
 		if err := b.addLine(index+1, []byte(argument)); err != nil {
 			return err
@@ -171,7 +172,9 @@ func (b *batchRun) addInput(arguments []string, input io.Reader) error {
 			return err
 		}
 	}
-	if errors.Is(scanner.Err(), errBlocked) {
+	if input.flushErr != nil {
+		return input.flushErr
+	} else if errors.Is(scanner.Err(), errBlocked) {
 		return fmt.Errorf("read the input: %w", scanner.Err())
 	}
 	runRemaining := b.runLines
@@ -184,13 +187,23 @@ func (b *batchRun) addInput(arguments []string, input io.Reader) error {
 	return newUsageError("read the input, whose lines may have %d bytes: %w", maxLineSize, scanner.Err())
 }
 
+// runCompleteLines runs the collected lines, except those of an atomic write that the next line may continue.
+func (b *batchRun) runCompleteLines(isAtLineEnd bool) error {
+	if b.isAtomic {
+		return b.atomic.runCompleteWrites(isAtLineEnd)
+	} else if len(b.lines) == 0 {
+		return nil
+	}
+	return b.runLines()
+}
+
 func (b *batchRun) addLine(number int, text []byte) error {
 	line := batchLine{number: number}
 	if line.request, line.err = b.parseLine(text); line.err == nil {
 		line.err = line.request.Validate()
 	}
 	if b.isAtomic {
-		return b.atomic.addLine(line)
+		return b.atomic.addLine(line, isFeedLine(text))
 	}
 	request, maxCount := &line.request, kv.MaxBatchCount
 	if request.Kind == kv.KindGet {

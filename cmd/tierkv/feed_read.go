@@ -1,7 +1,7 @@
 package main
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -52,8 +52,7 @@ type feedRead struct {
 	name, cursorPath string
 	options          feedapi.ReadOptions
 	encoding         *hexFlag
-	// outputFile is nil unless standard output is a regular file.
-	outputFile *os.File
+	output           *feedOutput
 }
 
 func newFeedReadCommand() *cobra.Command {
@@ -61,8 +60,9 @@ func newFeedReadCommand() *cobra.Command {
 		Use:   "read NAME --cursor-file FILE",
 		Short: "Print a feed's changes, in order for each key",
 		Long: `Print a feed's changes, in order for each key. With --json, each put and delete is a line for ` + "`tierkv batch write`" + `.
-The cursor file is replaced once a second and at the end, after the changes before it have been printed. So a run after a
-crash repeats some changes, and skips none. Without the file, the command starts after --from-snapshot, or else at the feed's creation.
+The cursor file is replaced once a second and at the end, after the changes before it have been synced to a file, or taken
+from a pipe. So a run after a crash repeats some changes, and skips none.
+Without the file, the command starts after --from-snapshot, or else at the feed's creation.
 Without --follow, it ends once it has printed all changes that were acknowledged before its start.
 The exit code is 1 if changes after the cursor no longer exist.`,
 		Example: `  tierkv feed read fraud --cursor-file fraud.cursor --follow --json
@@ -92,12 +92,9 @@ The exit code is 1 if changes after the cursor no longer exist.`,
 		if name := filepath.Base(read.cursorPath); read.options.Consumer == "" && feedmeta.ValidateName("consumer", name) == nil {
 			read.options.Consumer = name
 		}
-		if file, isFile := command.OutOrStdout().(*os.File); isFile {
-			if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-				read.outputFile = file
-			}
-		}
 		return flags.runWithRouter(command, func(current invocation) error {
+			read.output = openFeedOutput(command.OutOrStdout(), current.output)
+			defer read.output.close()
 			if err := read.printChanges(command.Context(), current); errors.Is(err, feedapi.ErrGap) {
 				return newCheckError("feed read: %w", err)
 			} else if err != nil {
@@ -148,19 +145,21 @@ func (r *feedRead) printChanges(signalContext context.Context, current invocatio
 	if err := r.storeCursor(consumer); err != nil {
 		return newUsageError("%w", err)
 	}
-	output := bufio.NewWriterSize(current.output, 256<<10)
-	for storeTime := time.Now(); ; {
+	var lines bytes.Buffer
+	for storeTime := time.Now(); ; lines.Reset() {
 		changes, readErr := rpc.ReadFeedBatch(current.streamContext, consumer, cursorInterval)
 		for _, change := range changes {
-			if err := r.printChange(output, change, current.isJSON); err != nil {
+			if err := r.printChange(&lines, change, current.isJSON); err != nil {
 				return err
 			}
 		}
-		if err := output.Flush(); err != nil {
+		if err := r.output.writeLines(current.streamContext, lines.Bytes()); err != nil {
 			return err
 		}
 		if readErr != nil || time.Since(storeTime) >= cursorInterval {
-			if err := r.storeCursor(consumer); err != nil {
+			if err := r.output.waitUntilDelivered(current.streamContext); err != nil {
+				return fmt.Errorf("the next run repeats the last changes: %w", err)
+			} else if err := r.storeCursor(consumer); err != nil {
 				return err
 			}
 			storeTime = time.Now()
@@ -173,20 +172,14 @@ func (r *feedRead) printChanges(signalContext context.Context, current invocatio
 	}
 }
 
-// storeCursor first syncs an output file, so that a power loss cannot leave the cursor ahead of it.
 func (r *feedRead) storeCursor(consumer *feedapi.Consumer) error {
-	if r.outputFile != nil {
-		if err := r.outputFile.Sync(); err != nil {
-			return err
-		}
-	}
 	if err := vfs.ReplaceOSFile(r.cursorPath, append(consumer.GetCursor(), '\n')); err != nil {
 		return fmt.Errorf("--cursor-file: %w", err)
 	}
 	return nil
 }
 
-func (r *feedRead) printChange(output *bufio.Writer, change feedmeta.Change, isJSON bool) error {
+func (r *feedRead) printChange(output *bytes.Buffer, change feedmeta.Change, isJSON bool) error {
 	line := output.AvailableBuffer()
 	switch {
 	case !isJSON:

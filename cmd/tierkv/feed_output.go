@@ -1,0 +1,106 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+
+	"golang.org/x/sys/unix"
+)
+
+// changeLinePattern matches the start of a line of `feed read`.
+var changeLinePattern = regexp.MustCompile(`^(\{("|$)|\d+\t)`)
+
+// feedOutput is the standard output of `feed read`.
+type feedOutput struct {
+	writer io.Writer
+	// file is nil unless the output is a regular file. reader is that file opened for reading, or nil if that has failed.
+	file, reader *os.File
+	hasWritten   bool
+
+	pipeDescriptor int
+	isPipe         bool
+}
+
+// openFeedOutput takes the stream and a writer to it.
+func openFeedOutput(stream, writer io.Writer) *feedOutput {
+	o := &feedOutput{writer: writer}
+	o.pipeDescriptor, o.isPipe = findPipe(stream)
+	if file, isFile := stream.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			o.file = file
+			o.reader, _ = os.Open(fmt.Sprintf("/dev/fd/%d", file.Fd()))
+		}
+	}
+	return o
+}
+
+func (o *feedOutput) close() {
+	if o.reader != nil {
+		_ = o.reader.Close()
+	}
+}
+
+// writeLines never continues a line that a killed run has left in the file. The runs of several parts may share one.
+func (o *feedOutput) writeLines(ctx context.Context, lines []byte) error {
+	if len(lines) == 0 {
+		return nil
+	}
+	if o.file != nil {
+		descriptor := int(o.reader.Fd())
+		_, lockErr := runInterruptibly(ctx, outputGracePeriod, func() (any, error) { return nil, unix.Flock(descriptor, unix.LOCK_EX) })
+		defer unix.Flock(descriptor, unix.LOCK_UN) //nolint:errcheck // The lock also ends with the process.
+		if err := o.finishLastLine(lockErr == nil); err != nil {
+			return err
+		}
+	}
+	o.hasWritten = true
+	_, err := o.writer.Write(lines)
+	return err
+}
+
+// finishLastLine removes a partial change, which a later run repeats. It ends any other text with a newline.
+func (o *feedOutput) finishLastLine(canTruncate bool) error {
+	info, err := o.file.Stat()
+	if err != nil {
+		return err
+	}
+	line, readErr := o.readPartialLine(info.Size())
+	if readErr == nil && len(line) == 0 || readErr != nil && o.hasWritten {
+		return nil
+	} else if canTruncate && changeLinePattern.Match(line) && !json.Valid(line) && o.file.Truncate(info.Size()-int64(len(line))) == nil {
+		_, err = o.file.Seek(0, io.SeekEnd)
+		return err
+	}
+	_, err = io.WriteString(o.writer, "\n")
+	return err
+}
+
+// readPartialLine returns what follows the last newline of the first fileSize bytes. It fails beyond maxLineSize.
+func (o *feedOutput) readPartialLine(fileSize int64) ([]byte, error) {
+	for size := min(1, fileSize); size > 0; size = min(64*size, fileSize, maxLineSize) {
+		tail := make([]byte, size)
+		if _, err := o.reader.ReadAt(tail, fileSize-size); err != nil {
+			return nil, err
+		} else if index := bytes.LastIndexByte(tail, '\n'); index >= 0 || size == fileSize {
+			return tail[index+1:], nil
+		} else if size == maxLineSize {
+			return nil, fmt.Errorf("the last line has over %d bytes", maxLineSize)
+		}
+	}
+	return nil, nil
+}
+
+// waitUntilDelivered returns once a cursor may pass all lines: a file is synced, and a pipe's reader has taken them.
+func (o *feedOutput) waitUntilDelivered(ctx context.Context) error {
+	if o.file != nil {
+		return o.file.Sync()
+	} else if o.isPipe {
+		return waitUntilEmpty(ctx, o.pipeDescriptor)
+	}
+	return nil
+}

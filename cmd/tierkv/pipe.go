@@ -1,0 +1,144 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// An empty pipe is an acknowledgement: `feed read` stores its cursor only while its output pipe is empty, and
+// `batch write` leaves a byte in its input pipe until it has applied all lines that it has read.
+
+const (
+	// flushDelay is how long collected lines wait for further input.
+	flushDelay = 50 * time.Millisecond
+	// pipePollInterval applies to the changes of a pipe's length that poll does not report.
+	pipePollInterval = time.Millisecond
+)
+
+var errPipeClosed = errors.New("the reader of the output has ended before it took all changes")
+
+// findPipe returns the descriptor of stream, if that is a pipe whose length the system reports.
+func findPipe(stream any) (descriptor int, isPipe bool) {
+	file, isFile := stream.(*os.File)
+	if !isFile {
+		return 0, false
+	} else if info, err := file.Stat(); err != nil || info.Mode().Type() != fs.ModeNamedPipe {
+		return 0, false
+	}
+	_, err := countUnreadBytes(int(file.Fd()))
+	return int(file.Fd()), err == nil
+}
+
+// pollDescriptor returns the events that occur within timeout. An interrupted call has none.
+func pollDescriptor(descriptor int, events int16, timeout time.Duration) int16 {
+	request := []unix.PollFd{{Fd: int32(descriptor), Events: events}}
+	_, _ = unix.Poll(request, int(max(timeout.Milliseconds(), 0)))
+	return request[0].Revents
+}
+
+// waitUntilEmpty waits for the reader of a pipe, for at most outputGracePeriod after ctx has ended.
+func waitUntilEmpty(ctx context.Context, descriptor int) error {
+	for activeTime, isClosed := time.Now(), false; ; isClosed = pollDescriptor(descriptor, 0, pipePollInterval) != 0 {
+		switch count, err := countUnreadBytes(descriptor); {
+		case err != nil || count == 0:
+			return err
+		case isClosed:
+			return errPipeClosed
+		case ctx.Err() == nil:
+			activeTime = time.Now()
+		case time.Since(activeTime) > outputGracePeriod:
+			return fmt.Errorf("%w: %w", errBlocked, ctx.Err())
+		}
+	}
+}
+
+// flushingReader calls flush before it waits for a file, so that an idle input delays no line.
+type flushingReader struct {
+	ctx        context.Context //nolint:containedctx // Read has no parameter for it.
+	reader     io.Reader
+	descriptor int
+	isPipe     bool
+	// flush processes all complete lines that Read has returned. flushErr is its first error.
+	flush       func(isAtLineEnd bool) error
+	flushErr    error
+	isAtLineEnd bool
+	// flushTime is zero if Read has returned nothing since the last flush.
+	flushTime time.Time
+	// hasPeeked is set while the last byte that Read has returned is still in the pipe.
+	hasPeeked bool
+}
+
+func newFlushingReader(ctx context.Context, input io.Reader, flush func(isAtLineEnd bool) error) *flushingReader {
+	r := &flushingReader{ctx: ctx, reader: &interruptibleReader{ctx: ctx, reader: input}, descriptor: -1, flush: flush}
+	if file, isFile := input.(*os.File); isFile {
+		_, r.isPipe = findPipe(file)
+		r.descriptor = int(file.Fd())
+	}
+	return r
+}
+
+func (r *flushingReader) Read(output []byte) (count int, err error) {
+	if r.descriptor < 0 || len(output) == 0 {
+		return r.reader.Read(output)
+	}
+	if !r.flushTime.IsZero() && !r.waitForInput() {
+		if r.flushTime, r.flushErr = (time.Time{}), r.flush(r.isAtLineEnd); r.flushErr != nil {
+			return 0, r.flushErr
+		}
+	}
+	if r.isPipe {
+		count, err = r.readPipe(output)
+	} else {
+		count, err = r.reader.Read(output)
+	}
+	if r.isAtLineEnd = count > 0 && output[count-1] == '\n'; r.flushTime.IsZero() {
+		r.flushTime = time.Now().Add(flushDelay)
+	}
+	return count, err
+}
+
+// waitForInput returns false if there is no further input at flushTime, or a pipe has ended.
+func (r *flushingReader) waitForInput() bool {
+	if !r.isPipe {
+		return pollDescriptor(r.descriptor, unix.POLLIN, time.Until(r.flushTime)) != 0
+	}
+	for isLast := false; ; isLast = pollDescriptor(r.descriptor, 0, pipePollInterval) != 0 {
+		if count, _ := countUnreadBytes(r.descriptor); count > 1 || count == 1 && !r.hasPeeked {
+			return true
+		} else if isLast || !time.Now().Before(r.flushTime) {
+			return false
+		}
+	}
+}
+
+// readPipe empties the pipe only right after a flush.
+func (r *flushingReader) readPipe(output []byte) (int, error) {
+	if r.hasPeeked {
+		if _, err := io.ReadFull(r.reader, output[:1]); err != nil {
+			return 0, err
+		}
+		r.hasPeeked = false
+	}
+	for r.ctx.Err() == nil {
+		isReady := pollDescriptor(r.descriptor, unix.POLLIN, flushDelay) != 0
+		switch count, err := countUnreadBytes(r.descriptor); {
+		case err != nil:
+			return 0, err
+		case count > 1:
+			return r.reader.Read(output[:min(len(output), count-1)])
+		case count == 1:
+			r.hasPeeked = true
+			return peekByte(r.descriptor, output)
+		case isReady:
+			return 0, io.EOF
+		}
+	}
+	return 0, fmt.Errorf("%w: %w", errBlocked, r.ctx.Err())
+}
