@@ -18,7 +18,6 @@ import (
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
 	"github.com/curlew-grid/tierkv/client"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 )
 
 var setGroupRuleArguments = []string{"key-group", "set", "--prefix", "m/", "--components", "2"}
@@ -286,35 +285,4 @@ func TestRightsApplyToEachKeyOfAtomicWrite(t *testing.T) {
 	user.checkCommandFails(3, "admin right", "key-group", "delete", "--prefix", "m/")
 	c.checkAuditRecords("user=root allowed=true .* action=key_group.change_rules .*m/.* to 2 components",
 		"user=ingest allowed=false .* action=key_group.change_rules .*delete the rule")
-}
-
-func (c *testCluster) requireAtomicWritesRefused() {
-	for _, result := range []commandResult{
-		c.tryCommand(setGroupRuleArguments...), c.tryCommand("key-group", "list"), c.tryCommand("key-group", "delete", "--prefix", "m/"),
-		c.tryCommand("put", "--if-newer", "1", "a", "1"), c.tryAtomicBatch(`{"key":"m/1/a","value":""}`),
-	} {
-		result.requireFailure(c.t, 3, "upgrade finalize")
-	}
-	_, err := c.client.WriteAtomically(newOperationContext(c.t), newReportWrites("m/1/", "1"))
-	if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "upgrade finalize") {
-		c.t.Errorf("WriteAtomically gave %v, expected a refusal that names `upgrade finalize`", err)
-	}
-	c.requireScan("")
-}
-
-func TestAtomicWritesNeedFinalization(t *testing.T) {
-	c := startCluster(t, clusterOptions{clusterVersion: version.PreviousCluster})
-	c.requireAtomicWritesRefused()
-	ctx, service := newOperationContext(t), tierkvv1.NewKVClient(dialGRPC(t, c.Nodes[1]))
-	if _, err := service.WriteAtomically(ctx, newReportMessage("m/1/", "1")); status.Code(err) != codes.Unimplemented || len(status.Convert(err).Details()) != 1 {
-		t.Errorf("WriteAtomically gave %v, expected UNIMPLEMENTED with the NO_EFFECT detail", err)
-	}
-	c.runCommand("upgrade", "finalize")
-	c.runCommand(setGroupRuleArguments...)
-	c.tryAtomicBatch(`{"key":"m/1/a","value":"1","if_newer":1}`).requireSuccess(t)
-}
-
-func TestRollingUpgradeRefusesAtomicWritesOnOldNodes(t *testing.T) {
-	c := startMixedCluster(t, clusterOptions{})
-	c.selectCommands(c.newProgram).requireAtomicWritesRefused()
 }

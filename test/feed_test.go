@@ -32,9 +32,6 @@ func TestFeedCommands(t *testing.T) {
 		exitCode    int
 		pattern     string
 	}{
-		{"feed create fraud --prefix m/", 3, "upgrade finalize"},
-		{"feed list", 3, "upgrade finalize"},
-		{"upgrade finalize", 0, ""},
 		{"feed create a/b", 2, "feed name"},
 		{"feed create fraud --prefix m/", 0, "Created feed fraud"},
 		{"feed create fraud --prefix m/", 2, "already exists"},

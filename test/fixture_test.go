@@ -17,7 +17,9 @@ import (
 
 	"github.com/curlew-grid/tierkv/client"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
+	"github.com/curlew-grid/tierkv/internal/operations/upgrade"
 	"github.com/curlew-grid/tierkv/internal/platform/certificate"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/routing/rpc"
@@ -212,6 +214,13 @@ func checkFixture(t *testing.T, path string) {
 		actual.Values, expected.Values = nil, nil
 		t.Fatalf("the cluster has %+v, expected %+v", actual, expected)
 	}
+
+	waitUntil(t, func() error {
+		if status := decodeJSON[upgrade.Status](t, c.root.runCommand("upgrade", "status", "--json")); status.ActiveVersion != version.PreviousCluster {
+			return fmt.Errorf("the status is %+v, expected active version %d", status, version.PreviousCluster)
+		}
+		return nil
+	})
 
 	// This release must also rewrite the old tables, and mix its own with them.
 	model.putKeys(23, "new release")

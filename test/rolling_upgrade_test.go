@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"os"
@@ -10,11 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
-	"github.com/curlew-grid/tierkv/client"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/devcluster"
 	"github.com/curlew-grid/tierkv/internal/operations/upgrade"
@@ -41,7 +37,7 @@ func startMixedCluster(t *testing.T, options clusterOptions) *mixedCluster {
 		t.Skip("needs -previous-release; run `make test-upgrade`")
 	}
 	c := &mixedCluster{oldProgram: filepath.Join(*previousRelease, "tierkv"), newProgram: getProgram(t), backupURL: "file://" + t.TempDir()}
-	options.program, options.clusterVersion = c.oldProgram, version.PreviousCluster
+	options.program, options.clusterVersion = c.oldProgram, cmp.Or(options.clusterVersion, version.PreviousCluster)
 	options.settings, options.nodeArguments = []string{"upload_age=1s", "hot_retention=2s"}, []string{"--shutdown-delay", "200ms"}
 	c.testCluster = startCluster(t, options)
 	return c
@@ -93,6 +89,44 @@ func (c *testCluster) runDataCommands() {
 	}
 }
 
+// writeImportFile returns the path of a file whose one row has key and the value "imported".
+func (c *mixedCluster) writeImportFile(key string) string {
+	path := filepath.Join(c.t.TempDir(), "rows.jsonl")
+	requireNoError(c.t, os.WriteFile(path, fmt.Appendf(nil, `{"key":%q,"value":"imported"}`+"\n", key), 0o600))
+	return path
+}
+
+// useFeatures uses atomic writes, feeds, snapshots, export and import. It also reads the feed and the snapshot of the
+// previous call, which another release may have created.
+func (c *mixedCluster) useFeatures(commands *testCluster) {
+	name, previousName := fmt.Sprint("round", c.roundCount), fmt.Sprint("round", c.roundCount-1)
+	commands.runCommand("key-group", "set", "--prefix", "group/", "--components", "2")
+	commands.runCommand("feed", "create", name, "--prefix", "group/")
+	if c.roundCount == 1 {
+		commands.runCommand("put", "group/1/state", "0")
+	}
+	commands.runCommand("snapshot", "create", name, "--ttl", "1h", "--prefix", "group/")
+	value := fmt.Sprint(c.roundCount % 10)
+	path := filepath.Join(c.t.TempDir(), "writes.jsonl")
+	requireNoError(c.t, os.WriteFile(path, fmt.Appendf(nil, `{"key":"group/1/state","value":%q}`+"\n"+`{"key":"group/1/%s","value":"1","if_absent":true}`+"\n", value, name), 0o600))
+	commands.runCommand("batch", "write", "--atomic", "--file", path)
+	commands.requireValue("group/1/state", value)
+	if c.roundCount > 1 {
+		if output := commands.runCommand("feed", "read", previousName, "--cursor-file", path+".cursor", "--json"); strings.Count(output, "\n") < 4 {
+			c.t.Errorf("feed %s has the changes %q, expected those of two atomic writes", previousName, output)
+		}
+		if output, expected := commands.runCommand("get", "--snapshot", previousName, "group/1/state"), fmt.Sprintln((c.roundCount-2)%10); output != expected {
+			c.t.Errorf("snapshot %s has the value %q, expected %q", previousName, output, expected)
+		}
+		commands.runCommand("export", "--snapshot", previousName, "--format", "csv", "--to", "file://"+c.t.TempDir())
+		commands.runCommand("feed", "delete", previousName)
+		commands.runCommand("snapshot", "delete", previousName)
+	}
+	prefix := "import/" + name + "/"
+	commands.runCommand("import", "run", "--prefix", prefix, "--format", "jsonl", "--allow-deleted-keys", c.writeImportFile(prefix+"1"))
+	commands.requireValue(prefix+"1", "imported")
+}
+
 // runOperatorCommands also reads the recovery point and the backup of the previous call, which another release may have written.
 func (c *mixedCluster) runOperatorCommands(program string) {
 	commands := c.selectCommands(program)
@@ -105,6 +139,7 @@ func (c *mixedCluster) runOperatorCommands(program string) {
 	}
 	c.roundCount++
 	commands.runDataCommands()
+	c.useFeatures(commands)
 	for line := range strings.Lines(fmt.Sprintf(`put round %[1]d
 		put expiring/%[1]d value
 		retention set --prefix expiring/ 1s
@@ -327,33 +362,40 @@ func TestRollingUpgradeIsolatesReplacedNodeOfPreviousRelease(t *testing.T) {
 	commands.runDataCommands()
 }
 
-// The previous release ignores an unknown protobuf field, so a new meaning must never depend on one.
-func TestRollingUpgradeNewCallsFailOnPreviousRelease(t *testing.T) {
-	c := startMixedCluster(t, clusterOptions{})
-	c.runCommand("put", "key", "5")
-	service, ctx, key := tierkvv1.NewKVClient(dialGRPC(t, c.Nodes[0])), newOperationContext(t), []byte("key")
-	requireCode := func(expected codes.Code) func(any, error) {
-		return func(response any, err error) {
-			t.Helper()
-			if status.Code(err) != expected {
-				t.Errorf("the call gave %v and error %v, expected %s", response, err, expected)
-			}
-		}
-	}
-	put := &tierkvv1.PutRequest{Key: key, Value: []byte("1"), Condition: &tierkvv1.Condition{Kind: &tierkvv1.Condition_Newer{Newer: 1}}}
-	writes := []*tierkvv1.Write{{Kind: &tierkvv1.Write_Put{Put: put}}}
-	requireCode(codes.Unimplemented)(service.SnapshotGet(ctx, &tierkvv1.SnapshotGetRequest{Snapshot: "bill", Key: key}))
-	requireCode(codes.Unimplemented)(service.SnapshotScan(ctx, &tierkvv1.SnapshotScanRequest{Snapshot: "bill"}))
-	requireCode(codes.Unimplemented)(service.WriteAtomically(ctx, &tierkvv1.WriteAtomicallyRequest{Writes: writes}))
-	requireCode(codes.InvalidArgument)(service.Put(ctx, put))
-	requireCode(codes.InvalidArgument)(service.BatchWrite(ctx, &tierkvv1.BatchWriteRequest{Writes: writes}))
+// The cluster has cluster version 3, which this release does not write.
+func TestRollingUpgradeMigratesUnfinalizedPreviousReleaseAfterStop(t *testing.T) {
+	c := startMixedCluster(t, clusterOptions{clusterVersion: version.PreviousCluster - 1})
+	model := newKeyModel(c.testCluster)
+	model.putKeys(1, "cold")
+	c.runCommand("range", "tier", "--evict")
+	model.putKeys(2, "hot")
+	c.runCommand("backup", "create", "--to", c.backupURL)
 
-	_, openErr := c.client.OpenSnapshot(ctx, "bill")
-	_, atomicErr := c.client.WriteAtomically(ctx, []client.Write{{Key: key, Value: []byte("2")}, {Key: key, Value: []byte("3")}})
-	for index, err := range []error{openErr, atomicErr, c.client.PutIf(ctx, key, []byte("4"), client.RequireNewer(1))} {
-		if err == nil || !strings.Contains(err.Error(), "upgrade finalize") {
-			t.Errorf("call %d of the Go client gave %v, expected a refusal that names upgrade finalize", index, err)
-		}
+	// A node that is upgraded alone takes no part, and can return.
+	member := c.Nodes[2]
+	member.Stop()
+	member.Command[0] = c.newProgram
+	requireNoError(t, member.Start())
+	waitUntil(t, func() error { return checkLogLine(member, "the cluster protocol of the sender has format version") })
+	model.putKeys(3, "without the upgraded node")
+	member.Stop()
+	c.restartOnProgram(member, c.oldProgram)
+
+	for _, node := range c.Nodes {
+		node.Stop()
+		node.Command[0] = c.newProgram
 	}
-	c.requireValue("key", "5")
+	c.restartNodes(c.Nodes...)
+	commands := c.selectCommands(c.newProgram)
+	commands.runCommand("node", "wait-ready", "--timeout", operationTimeout.String())
+	model.checkKeys()
+	c.runOperatorCommands(c.newProgram)
+	if status := c.getUpgradeStatus(); status.ActiveVersion != version.PreviousCluster {
+		t.Errorf("the status is %+v, expected active version %d", status, version.PreviousCluster)
+	}
+	if result := commands.tryCommand("import", "run", "--prefix", "old/", "--format", "jsonl", c.writeImportFile("old/1")); !strings.Contains(result.errorOutput, "may have been deleted") {
+		t.Errorf("an import into a cluster without a record of its deletions gave %+v, expected a refusal", result)
+	}
+	commands.runCommand("upgrade", "finalize")
+	model.checkKeys()
 }

@@ -17,18 +17,11 @@ import (
 
 func TestSnapshotCommands(t *testing.T) {
 	c := startCluster(t, clusterOptions{clusterVersion: version.PreviousCluster})
-	_, err := tierkvv1.NewKVClient(dialGRPC(t, c.Nodes[1])).ListSnapshots(newOperationContext(t), &tierkvv1.ListSnapshotsRequest{})
-	if status.Code(err) != codes.Unimplemented {
-		t.Errorf("before finalization, ListSnapshots gave %v, expected UNIMPLEMENTED", err)
-	}
 	for _, step := range []struct {
 		commandLine string
 		exitCode    int
 		text        string
 	}{
-		{"snapshot create bill --ttl 90d", 3, "upgrade finalize"},
-		{"get --snapshot bill m/1", 3, "upgrade finalize"},
-		{"upgrade finalize", 0, ""},
 		{"put m/1 old", 0, ""},
 		{"snapshot create bill", 2, "--ttl"},
 		{"snapshot create a/b --ttl 1h", 2, "snapshot name"},

@@ -48,7 +48,7 @@ func buildOtherRelease(t *testing.T, namePattern string) string {
 	requireNoError(t, err)
 	source, err := os.ReadFile(sourcePath)
 	requireNoError(t, err)
-	changed := regexp.MustCompile(`\t(`+namePattern+`) += \d+`).ReplaceAll(source, fmt.Appendf(nil, "\t$1 = %d", unknownVersion))
+	changed := regexp.MustCompile(`\t(`+namePattern+`) += \w+`).ReplaceAll(source, fmt.Appendf(nil, "\t$1 = %d", unknownVersion))
 	if bytes.Equal(changed, source) {
 		t.Fatalf("%s has no constant %s", sourcePath, namePattern)
 	}

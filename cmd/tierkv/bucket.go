@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 )
@@ -54,13 +53,6 @@ Copy all objects there first. Other endpoints are permitted again once they are 
 			return err
 		}
 		return flags.runWithRouter(command, func(current invocation) error {
-			state, err := admin.GetSystemState(current.router, current.deadline)
-			if err != nil {
-				return err
-			}
-			if err := version.CheckFinalized("bucket accept", state.GetClusterVersion()); err != nil {
-				return err
-			}
 			endpoint, err := ownership.GetBucketEndpoint(current.router, nodeIDs[0], current.deadline)
 			if err != nil {
 				return fmt.Errorf("get the endpoint of node %d: %w", nodeIDs[0], err)

@@ -151,8 +151,6 @@ Without --all, the command refuses if a range lacks a majority because of other 
 	flags := addRecoveryFlags(command)
 	selectsAll := command.Flags().Bool("all", false, "rebuild every range without a majority")
 	acceptsLoss := command.Flags().Bool("accept-data-loss", false, "confirm that the nodes are permanently lost")
-	areNodesStopped := command.Flags().Bool("confirm-nodes-stopped", false,
-		"confirm that no lost node runs or can start again; needed only until an upgrade is finalized")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var rangeIDs []keyspace.RangeID
 		for _, argument := range arguments {
@@ -169,7 +167,6 @@ Without --all, the command refuses if a range lacks a majority because of other 
 			return newUsageError("--accept-data-loss is required; --dry-run prints what would be lost")
 		}
 		return flags.runRecovery(command, func(client recovery.Client) error {
-			client.AreLostNodesStopped = *areNodesStopped
 			return client.RecoverRanges(rangeIDs)
 		})
 	}

@@ -101,14 +101,13 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 		for usableCount < len(runs) && (len(damagedAt) == 0 || !slices.ContainsFunc(runs[usableCount], isDamaged)) {
 			usableCount++
 		}
-		plan, options := compactionPlan{}, c.options.applyRetention(state, segments)
+		var plan compactionPlan
+		options := c.options.applyRetention(state, segments)
 		if usableCount == len(runs) && usableCount <= maxInputRunCount && isMostlyHidden[state.Descriptor.ID] {
 			plan = planFullCompaction(state.Manifest, state.Descriptor.Span)
-		} else if c.ActiveVersion.IsFinalized() {
-			if plan = planJoin(state, options); plan.isJoin {
-				tasks = append(tasks, &task{state: state, plan: plan, isUrgent: usableCount > c.options.MaxRunCount})
-				continue
-			}
+		} else if plan = planJoin(state, options); plan.isJoin {
+			tasks = append(tasks, &task{state: state, plan: plan, isUrgent: usableCount > c.options.MaxRunCount})
+			continue
 		}
 		if plan.isEmpty() && isSwept[i] && usableCount == len(runs) {
 			// Only the run limit makes a swept range due before its turn.

@@ -58,7 +58,7 @@ func (i *importer) commitAndDescribe(rangeID keyspace.RangeID, command *rangesta
 }
 
 func (i *importer) serveDescribeRange(target nodeapi.RangeTarget, request importapi.SpanRequest) (importapi.RangeStatus, error) {
-	return i.describeRange(target.State, request.Span), i.ActiveVersion.CheckFinalized("import")
+	return i.describeRange(target.State, request.Span), nil
 }
 
 func (i *importer) serveBeginRange(target nodeapi.RangeTarget, request importapi.BeginRequest) (importapi.RangeStatus, error) {

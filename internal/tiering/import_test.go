@@ -7,11 +7,9 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
-	"github.com/curlew-grid/tierkv/internal/operations/upgrade"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
@@ -332,21 +330,6 @@ func TestOverlappingImportIsRefusedUntilAbort(t *testing.T) {
 		if wasOpen, err := f.getClient().AbortImport(other.Prefix); !wasOpen || err != nil {
 			t.Fatalf("the abort gives %t and the error %v", wasOpen, err)
 		}
-		f.RequireNoError(f.runImport())
-		f.requireImported()
-	})
-}
-
-func TestImportNeedsFinalizedUpgrade(t *testing.T) {
-	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
-		f := &importFixture{Cluster: c, t: t, rows: map[string]string{"a": "1"}}
-		if err := f.runImport(); err == nil || !strings.Contains(err.Error(), "finalize") {
-			t.Fatalf("the error is %v, expected one that names the finalization", err)
-		}
-		err := upgrade.FinalizeUpgrade(c.Router, c.GetDeadline())
-		c.RequireNoError(err)
-		f.requireRefusal("may have been deleted")
-		f.options.AllowsDeletedKeys = true
 		f.RequireNoError(f.runImport())
 		f.requireImported()
 	})

@@ -7,16 +7,14 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/scanpage"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
-	"github.com/curlew-grid/tierkv/internal/operations/upgrade"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
 
 func TestDisjointRunsAreJoinedWithoutARewrite(t *testing.T) {
 	const uploadCount, keysPerUpload = 16, 20
-	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		getValue := newValueSource(rand.New(rand.NewPCG(1, 1)))
 		// uploadKeys returns how many of the uploaded tables are still referenced.
 		uploadKeys := func(firstUpload int) (keptCount int) {
@@ -40,13 +38,10 @@ func TestDisjointRunsAreJoinedWithoutARewrite(t *testing.T) {
 			c.RequireIntact()
 			return keptCount
 		}
-		if keptCount := uploadKeys(0); keptCount == uploadCount {
-			t.Error("no table was rewritten before finalization")
-		}
-		c.RequireNoError(upgrade.FinalizeUpgrade(c.Router, c.GetDeadline()))
-		if keptCount, runCount := uploadKeys(uploadCount), len(c.GetManifest().Runs); keptCount != uploadCount || runCount >= 5 {
+		if keptCount, runCount := uploadKeys(0), len(c.GetManifest().Runs); keptCount != uploadCount || runCount >= 5 {
 			t.Errorf("%d of %d tables remain, in %d runs; expected all, in fewer than 5", keptCount, uploadCount, runCount)
 		}
+		uploadKeys(uploadCount)
 		uploadKeys(2 * uploadCount)
 		if count := c.GetManifest().CountReferences(); count > 32 {
 			t.Errorf("the manifest has %d references, expected small tables beyond 32 to be rewritten", count)

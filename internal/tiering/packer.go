@@ -175,7 +175,7 @@ func (s *service) newPacker(priority objstore.Priority, storedBytes prometheus.C
 	buffers.pacer, buffers.logger = s.Admission.NewPacer(class), s.Logger
 	buffers.writer.SetBlockFormat(s.options.BlockSize, table.ColdOptions.Compression)
 	isVersion1, columnarBlockSize := s.options.Version1Share > 0 && s.Scheduler.Random().Float64() < s.options.Version1Share, 0
-	if !isVersion1 && s.ActiveVersion.IsFinalized() {
+	if !isVersion1 {
 		columnarBlockSize = table.ColumnarBlockFactor * s.options.BlockSize
 	}
 	buffers.writer.SetVersion1(isVersion1)

@@ -13,7 +13,7 @@ def find_free_addresses():
 
 @pytest.fixture
 def secure_node(tmp_path, monkeypatch):
-    """Yields the address of a node with TLS and cluster version 3, and the token of the user ingest."""
+    """Yields the address of a node with TLS, and the token of the user ingest."""
     monkeypatch.chdir(tmp_path)
     bucket_address, address = find_free_addresses()
     for subject in ("ca", "node a --hosts 127.0.0.1", "user root", "user ingest"):
@@ -23,7 +23,7 @@ def secure_node(tmp_path, monkeypatch):
         --s3-endpoint http://{bucket_address} --s3-bucket tierkv --s3-path-style --s3-access-key dev --s3-secret-key dev"""
     root_flags = f"--endpoints {address} --tls-ca certs/ca.crt --tls-cert certs/user-root.crt --tls-key certs/user-root.key".split()
     with start_process("s3sim", "serve", "--data-dir", "bucket", "--address", bucket_address), start_process(*node_command.split()):
-        for command in ("init --set replicas=1 --cluster-version 3", "user create ingest", "user grant ingest read,write --prefix m/"):
+        for command in ("init --set replicas=1", "user create ingest", "user grant ingest read,write --prefix m/"):
             run_command(*command.split(), *root_flags)
         yield address, run_command("token", "create", "ingest", *root_flags)
 
@@ -36,8 +36,6 @@ def test_credentials_and_rights(secure_node):
             assert client.get("m/1") == b"value"
             with pytest.raises(tierkv.PermissionDeniedError):
                 client.put("other", "value")
-            with pytest.raises(tierkv.UpgradeNotFinalizedError):
-                client.put("m/1", "value", if_newer=1)
     with tierkv.Client(address, ca_file="certs/ca.crt") as client, pytest.raises(tierkv.UnauthenticatedError):
         client.put("m/1", "other")
     with tierkv.Client(address, timeout=1) as client, pytest.raises(tierkv.UnavailableError):

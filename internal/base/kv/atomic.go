@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
-	"strings"
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 )
 
 // An atomic write has at most MaxAtomicCount mutations, whose keys, values and expected values total at most MaxAtomicSize bytes.
@@ -24,8 +22,6 @@ const (
 	deleteBit = 1 << 7
 	// mutationOverhead bounds the condition byte and the length prefixes of a valid mutation.
 	mutationOverhead = 11
-	// unknownConditionMessage is also how release 0.3 refuses an atomic or newest-wins write.
-	unknownConditionMessage = "unknown condition "
 )
 
 // MutationSet has a bit for each index of an atomic write.
@@ -185,15 +181,5 @@ func (r *Request) validateAtomic() error {
 	return ValidateAtomicCount(summary.count)
 }
 
-// IsAtomicOrNewer reports whether the request is a write that needs cluster version 4.
+// IsAtomicOrNewer reports whether the request is an atomic or newest-wins write.
 func (r *Request) IsAtomicOrNewer() bool { return r.Kind == KindAtomic || r.Condition.IsNewer() }
-
-// NewNotFinalizedResponse refuses such a write before that version is active.
-func NewNotFinalizedResponse() Response {
-	return Response{Status: StatusFailed, Message: version.CheckFinalized("an atomic or newest-wins write", version.PreviousCluster).Error()}
-}
-
-// IsUnknownCondition reports whether r comes from a node whose release lacks such writes.
-func (r *Response) IsUnknownCondition() bool {
-	return r.Status == StatusInvalid && strings.HasPrefix(r.Message, unknownConditionMessage)
-}

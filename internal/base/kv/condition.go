@@ -89,7 +89,7 @@ func (m *Mutation) Validate() error {
 		return fmt.Errorf("expected value has %d bytes, the limit is %d", len(m.Expected), MaxValueSize)
 	case m.Condition <= ConditionEquals:
 	case !m.Condition.IsNewer():
-		return fmt.Errorf("%s%d", unknownConditionMessage, m.Condition)
+		return fmt.Errorf("unknown condition %d", m.Condition)
 	case m.IsDelete:
 		return fmt.Errorf("the delete of key %.200q has no value, so it cannot require a newer version", m.Key)
 	case len(m.Value) < m.Condition.GetVersionSize():

@@ -5,7 +5,7 @@ import (
 	"strconv"
 )
 
-// GetFieldVersion returns the cluster version in a field's tag, as in `since:"4"`, or zero.
+// GetFieldVersion returns the cluster version in a field's tag, as in `since:"5"`, or zero.
 func GetFieldVersion(field reflect.StructField) int {
 	number, _ := strconv.Atoi(field.Tag.Get("since"))
 	return number
@@ -38,8 +38,8 @@ func checkValue(value reflect.Value, activeVersion int) error {
 			if !field.IsExported() || isOmitted(member) {
 				continue
 			}
-			if GetFieldVersion(field) > activeVersion {
-				return CheckFinalized(value.Type().String()+"."+field.Name, activeVersion)
+			if fieldVersion := GetFieldVersion(field); fieldVersion > activeVersion {
+				return RequireVersion(value.Type().String()+"."+field.Name, fieldVersion, activeVersion)
 			}
 			if err := checkValue(member, activeVersion); err != nil {
 				return err

@@ -8,16 +8,20 @@ import (
 )
 
 // Release is the number of this release.
-const Release = "0.4"
+const Release = "0.5"
+
+// Cluster5 is the cluster version of release 0.5. A gate names the version that introduced its format, and never
+// Cluster, so that the next release's upgrade leaves it open.
+const Cluster5 = 5
 
 // The version of each format.
 const (
 	// Client covers client frames and the methods that they carry, between nodes too.
 	Client = 1
 	// Cluster covers log entries, replicated state and the rules that apply the one to the other.
-	Cluster = 4
+	Cluster = Cluster5
 	// PreviousCluster is that of the previous release, whose formats a cluster writes until its upgrade is finalized.
-	PreviousCluster = 3
+	PreviousCluster = 4
 	// Peer covers peer frames with their Raft messages.
 	Peer = 2
 	// Witness covers the saved boot history and the witness objects.

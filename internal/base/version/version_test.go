@@ -8,7 +8,7 @@ import (
 func TestCheckFieldsFindsNewFieldAtAnyDepth(t *testing.T) {
 	type element struct {
 		Released int
-		Added    []int `since:"4"`
+		Added    []int `since:"5"`
 	}
 	type record struct {
 		Pointer *element
@@ -46,6 +46,8 @@ func TestSenderMustSupportActiveVersion(t *testing.T) {
 		{PreviousCluster, PreviousCluster, 0, true},
 		{PreviousCluster, Cluster, Cluster, true},
 		{PreviousCluster, PreviousCluster - 1, 0, false},
+		{PreviousCluster, PreviousCluster - 1, PreviousCluster, true},
+		{Cluster, PreviousCluster - 1, PreviousCluster, false},
 		{Cluster, PreviousCluster, Cluster, true},
 		{Cluster, PreviousCluster, 0, false},
 		{Cluster, Cluster, Cluster + 1, true},

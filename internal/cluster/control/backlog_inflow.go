@@ -1,7 +1,6 @@
 package control
 
 import (
-	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/cluster/placement"
@@ -34,32 +33,4 @@ func (f *rangeInflow) addSample(now time.Time, stats *placement.RangeStats) {
 func (f *rangeInflow) getRate(now time.Time) (float64, bool) {
 	rate, _ := f.estimator.GetRate()
 	return max(rate, 0), f.pendingBytes == 0 || now.Sub(f.startTime) >= minInflowDuration
-}
-
-// inflowEstimator measures NodeDescription.BacklogInflow.
-type inflowEstimator struct {
-	uploadCount uint64
-	samples     []backlogSample
-}
-
-type backlogSample struct {
-	time  time.Time
-	bytes int64
-}
-
-func (e *inflowEstimator) addSample(now time.Time, bytes int64, uploadCount uint64) {
-	if uploadCount != e.uploadCount {
-		e.uploadCount, e.samples = uploadCount, e.samples[:0]
-	}
-	// The backlog falls a moment after an upload is applied.
-	isObsolete := func(s backlogSample) bool { return s.bytes > bytes || now.Sub(s.time).Abs() > backlogTimeConstant }
-	e.samples = append(slices.DeleteFunc(e.samples, isObsolete), backlogSample{now, bytes})
-}
-
-func (e *inflowEstimator) getRate() float64 {
-	if len(e.samples) == 0 {
-		return 0
-	}
-	first, last := e.samples[0], e.samples[len(e.samples)-1]
-	return float64(last.bytes-first.bytes) / max(last.time.Sub(first.time), monitorInterval).Seconds()
 }

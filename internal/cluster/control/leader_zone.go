@@ -31,9 +31,6 @@ func (s *service) setLeaderZone(target nodeapi.RangeTarget, request zoneplan.Req
 	if err != nil || described.LeaderZone == request.Zone {
 		return described, err
 	}
-	if err := s.ActiveVersion.CheckFinalized("leader zones"); err != nil {
-		return described, err
-	}
 	isInZone := func(node system.Node) bool { return node.Zone == request.Zone }
 	if request.Zone != "" && !slices.ContainsFunc(s.Host.GetSystemState().Nodes, isInZone) {
 		return described, kv.NewError(kv.StatusInvalid, "no node is in zone %q", request.Zone)

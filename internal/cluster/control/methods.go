@@ -109,8 +109,6 @@ type NodeDescription struct {
 	Load nodeapi.NodeLoad `cbor:"1,keyasint"`
 	// BacklogGrowth is the smoothed change of Load.BacklogBytes per second.
 	BacklogGrowth float64 `cbor:"2,keyasint"`
-	// BacklogInflow is its growth per second since the last upload. Only release 0.3 reads it.
-	BacklogInflow float64 `cbor:"45,keyasint,omitempty"`
 	// State is nil unless it is newer than the caller's.
 	State  *system.State `cbor:"3,keyasint,omitempty"`
 	Ranges []RangeReport `cbor:"4,keyasint,omitempty"`

@@ -36,7 +36,6 @@ type monitor struct {
 	reports []RangeReport
 	load    nodeapi.NodeLoad
 	backlog placement.RateEstimator
-	inflow  inflowEstimator
 	splits  splitQueue
 }
 
@@ -90,7 +89,6 @@ func (m *monitor) inspectReplicas() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.backlog.AddSample(now, float64(load.BacklogBytes), backlogTimeConstant)
-	m.inflow.addSample(now, load.BacklogBytes, load.UploadCount)
 	reports := m.reports[:0]
 	hotSpotCount, nodeLoad := 0, 0.0
 	var dueSplits []dueSplit
@@ -287,7 +285,6 @@ func (m *monitor) describeNode(request DescribeNodeRequest) (NodeDescription, er
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	description.BacklogGrowth, _ = m.backlog.GetRate()
-	description.BacklogInflow = m.inflow.getRate()
 	for i := range replicas {
 		replica := &replicas[i]
 		report := newRangeReport(replica)

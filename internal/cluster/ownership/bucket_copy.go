@@ -111,7 +111,7 @@ func (c *bucketComparer) runProbes() {
 // waitForNextProbe also returns once a witness has not found an upload, which a collection may cause too.
 func (c *bucketComparer) waitForNextProbe() {
 	for elapsed := renewalInterval; !c.probeSignal.Wait(c.Scheduler.Now().Add(renewalInterval)); elapsed += renewalInterval {
-		isDue := elapsed >= leaderProbeInterval && c.ActiveVersion.IsFinalized() && c.isSystemLeader() && c.hasSeenUpload.Swap(false)
+		isDue := elapsed >= leaderProbeInterval && c.isSystemLeader() && c.hasSeenUpload.Swap(false)
 		if isDue || c.needsRegistration() || c.rollback.isSuspected.Load() {
 			return
 		}

@@ -83,7 +83,7 @@ func (c *bucketComparer) getBucketIdentity() system.BucketIdentity {
 }
 
 func (c *bucketComparer) needsRegistration() bool {
-	return c.ActiveVersion.IsFinalized() && !slices.Contains(c.getBucketIdentity().Endpoints, c.endpoint)
+	return !slices.Contains(c.getBucketIdentity().Endpoints, c.endpoint)
 }
 
 // registerEndpoint follows a probe that the witnesses have found.

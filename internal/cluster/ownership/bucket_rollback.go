@@ -44,7 +44,7 @@ func (c *bucketComparer) isSystemLeader() bool {
 // confirmToken follows a probe that the witnesses have found. stored, which may be nil, precedes that probe.
 func (c *bucketComparer) confirmToken(stored *ownerRecord) error {
 	detector := c.rollback
-	if stored == nil || !c.ActiveVersion.IsFinalized() || !c.isSystemLeader() {
+	if stored == nil || !c.isSystemLeader() {
 		detector.isSuspected.Store(false)
 		return nil
 	}

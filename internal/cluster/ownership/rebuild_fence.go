@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
@@ -82,10 +81,6 @@ func (f *rebuildFence) replaceRecord(fence ownerRecord) (TokenObservation, error
 		}
 		if err := current.CheckUnchanged(f.watched, nil); err != nil {
 			return current, err
-		}
-		if record.isAbsent && f.rebuilt.GetClusterVersion() < version.Cluster {
-			// A leader of 0.3 ignores IsUnowned, so the record must stay absent. Its readers list the fences instead.
-			return current, f.checkClaimsUnchanged()
 		}
 		if err := f.announceFence(); err != nil {
 			return current, err

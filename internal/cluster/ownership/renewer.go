@@ -218,7 +218,7 @@ func (r *renewer) renewToken(current *rangestate.State) error {
 		Token: state.Ownership.GetNewestToken(), NodeID: r.NodeID, Address: r.Address,
 		LostNodes: state.Recovery.LostNodes, RebuildCount: state.CountRebuilds(),
 		Positions: r.positions.takeReports(state, stored.Positions), LastLeases: r.lastLeases.takeReports(state, stored.LastLeases),
-		IsRepair: stored.isSubstitute && !stored.isAbsent && r.ActiveVersion.IsFinalized(),
+		IsRepair: stored.isSubstitute && !stored.isAbsent,
 	}
 	name, putTime := GetObjectName(r.ClusterID), r.Scheduler.Now()
 	err = r.Objects.PutIfVersion(objstore.PriorityProbe, name, encodeRecord(r.written), storedVersion, r.getDeadline())

@@ -31,7 +31,7 @@ type TokenObservation struct {
 	ClaimCounts map[keyspace.NodeID]int `cbor:"6,keyasint,omitempty"`
 	// IsUnowned is set if no leader has stored a token since the record was absent.
 	IsUnowned bool `cbor:"7,keyasint,omitempty"`
-	// SystemTerm is set, by the command, if the system range has survived and the upgrade is finalized.
+	// SystemTerm is set, by the command, if the system range has survived.
 	SystemTerm keyspace.Term `cbor:"8,keyasint,omitempty"`
 }
 

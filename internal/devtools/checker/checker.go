@@ -9,11 +9,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/bench"
 	"github.com/curlew-grid/tierkv/internal/platform/certificate"
 	"github.com/curlew-grid/tierkv/internal/routing/rpc"
@@ -154,7 +152,7 @@ func (r *run) runWorkload(ctx context.Context) error {
 	}
 	// The faults may have failed all earlier snapshots.
 	return retryUntilSuccess(ctx, func(context.Context) error {
-		if err := r.snapshots.createSnapshot(); err != nil && !strings.Contains(err.Error(), version.ErrNotFinalized.Error()) {
+		if err := r.snapshots.createSnapshot(); err != nil {
 			return fmt.Errorf("create a snapshot: %w", err)
 		}
 		return nil

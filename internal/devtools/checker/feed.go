@@ -14,7 +14,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/history"
 	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
@@ -30,7 +29,6 @@ type receivedChange struct {
 type feedLoad struct {
 	workload *Workload
 	router   *router.Router
-	// name is empty in a cluster that is not finalized.
 	name     string
 	creation history.Instant
 	cursor   []byte
@@ -39,10 +37,8 @@ type feedLoad struct {
 
 func startFeedLoad(workload *Workload, r *router.Router) (*feedLoad, error) {
 	l := &feedLoad{workload: workload, router: r, name: fmt.Sprintf("check-%016x", rand.Uint64())}
-	if _, err := l.newClient(recoveryTimeout).CreateFeed(l.name, workload.prefix); err != nil && !strings.Contains(err.Error(), version.ErrNotFinalized.Error()) {
+	if _, err := l.newClient(recoveryTimeout).CreateFeed(l.name, workload.prefix); err != nil {
 		return nil, fmt.Errorf("create a feed: %w", err)
-	} else if err != nil {
-		l.name = ""
 	}
 	l.creation = workload.getInstant()
 	return l, nil
@@ -54,9 +50,6 @@ func (l *feedLoad) newClient(timeout time.Duration) feedapi.Client {
 
 func (l *feedLoad) runStep(_ context.Context, random *rand.Rand) time.Duration {
 	const maxStepDuration = 4 * time.Second
-	if l.name == "" {
-		return maxStepDuration
-	}
 	options := feedapi.ReadOptions{Cursor: l.cursor, ShouldFollow: true, Consumer: "check"}
 	cursor, err := l.readFeed(options, time.Second+time.Duration(random.Int64N(int64(maxStepDuration))), &l.received)
 	if kv.GetStatus(err) != kv.StatusRetry {
@@ -112,9 +105,6 @@ func (l *feedLoad) finishReading(options feedapi.ReadOptions, received *[]receiv
 
 // finishLoad compares the feed with the history, and with its continuation from each snapshot. It then deletes the feed.
 func (l *feedLoad) finishLoad(snapshots []*recordedSnapshot) error {
-	if l.name == "" {
-		return nil
-	}
 	w, start := l.workload, l.workload.getInstant()
 	feed, cursor, err := l.finishReading(feedapi.ReadOptions{Cursor: l.cursor}, &l.received)
 	if err != nil {

@@ -2,7 +2,6 @@ package checker
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,9 +10,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/groupcheck"
-	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/grouping"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/routing/rpc"
@@ -24,27 +21,17 @@ const groupWorkerCount = 6
 // groupLoad is the recorded traffic of atomic and newest-wins writes.
 type groupLoad struct {
 	*groupcheck.Workload
-	recorder *recorder
-	router   *router.Router
-	// isEnabled is unset in a cluster whose upgrade is not finalized.
-	isEnabled  bool
+	recorder   *recorder
+	router     *router.Router
 	hasSuccess atomic.Bool
 }
 
 func startGroupLoad(recorder *recorder, r *router.Router) (*groupLoad, error) {
 	load := &groupLoad{Workload: groupcheck.NewWorkload(keyspace.Key(fmt.Sprintf("check-%08x/", rand.Uint32()))), recorder: recorder, router: r}
-	deadline := time.Now().Add(recoveryTimeout)
-	state, err := admin.GetSystemState(r, deadline)
-	if load.isEnabled = err == nil && state.GetClusterVersion() >= version.Cluster; load.isEnabled {
-		err = grouping.ChangeRule(r, load.Rule, deadline)
-	}
-	return load, err
+	return load, grouping.ChangeRule(r, load.Rule, time.Now().Add(recoveryTimeout))
 }
 
 func (g *groupLoad) listTasks() []task {
-	if !g.isEnabled {
-		return nil
-	}
 	return append(slices.Repeat([]task{g.runOperation}, groupWorkerCount), func(_ context.Context, random *rand.Rand) time.Duration {
 		name, err := g.ChangeRanges(random, g.router, time.Now().Add(adminTimeout))
 		g.recorder.countOutcome("group "+name, kv.GetStatus(err))
@@ -71,11 +58,6 @@ func (g *groupLoad) runOperation(ctx context.Context, random *rand.Rand) time.Du
 
 // finishLoad reads every group and deletes the rule.
 func (g *groupLoad) finishLoad(ctx context.Context) error {
-	if !g.isEnabled {
-		return nil
-	} else if !g.hasSuccess.Load() {
-		return errors.New("no atomic write was served")
-	}
 	if err := retryUntilSuccess(ctx, func(ctx context.Context) error { return g.ReadAllGroups(g.newExecutor(ctx, recoveryTimeout)) }); err != nil {
 		return err
 	}

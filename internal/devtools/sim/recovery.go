@@ -137,7 +137,7 @@ func (c *client) runUnderLoad(run func()) {
 
 func (c *client) newRecoveryClient() recovery.Client {
 	return recovery.Client{
-		Router: c.router, Deadline: c.getDeadline(progressTimeout), AreLostNodesStopped: true,
+		Router: c.router, Deadline: c.getDeadline(progressTimeout),
 		// The checks accept any value that was written after the last complete point, and no older one.
 		Choices:    recovery.Choices{UncertainKeys: c.scenario.UncertainKeys},
 		ReportLoss: func(sentence string) { c.logger.Debug("recovery", "loss", sentence) },

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/groupcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/grouping"
@@ -77,11 +76,6 @@ func (c *client) checkGroups() error {
 		state, err := admin.GetSystemState(c.router, c.getDeadline(progressTimeout))
 		if err != nil {
 			return err
-		}
-		if state.GetClusterVersion() < version.Cluster {
-			// No rule can be set, so a group may stay divided and have no read of one instant.
-			c.scenario.HasKeyGroups = false
-			return nil
 		}
 		if len(state.KeyGroups) == 0 {
 			_ = grouping.ChangeRule(c.router, c.groups.Rule, c.getDeadline(progressTimeout)) // The next step checks its effect.

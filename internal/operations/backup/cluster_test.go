@@ -15,7 +15,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/access"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
@@ -23,6 +22,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
 	"github.com/curlew-grid/tierkv/internal/server/node"
 	"github.com/curlew-grid/tierkv/internal/tiering"
 	"github.com/curlew-grid/tierkv/internal/tiering/gc"
@@ -126,6 +126,20 @@ func requireError(t *testing.T, err, expected error, text string) {
 	if err == nil || expected != nil && !errors.Is(err, expected) || !strings.Contains(err.Error(), text) {
 		t.Fatalf("error is %v, expected one that wraps %v and contains %q", err, expected, text)
 	}
+}
+
+func createBackupWithoutSnapshot(c *nodetest.Cluster, options backup.Options) backup.Report {
+	r := c.NewFilteredRouter(func(request *kv.Request) error {
+		if request.Method == snapshotapi.CreateMethod.Name {
+			return kv.NewError(kv.StatusInvalid, "the test refuses snapshots")
+		}
+		return nil
+	})
+	defer r.Close()
+	options.Deadline = c.GetDeadline()
+	report, err := backup.Create(r, options)
+	c.RequireNoError(err)
+	return report
 }
 
 func createBackup(c *nodetest.Cluster, options backup.Options) backup.Report {
@@ -233,10 +247,9 @@ func TestObjectOfManyChunksSurvivesNodeFailure(t *testing.T) {
 }
 
 func TestCollectionDuringBackupWithoutASnapshot(t *testing.T) {
-	location, unfinalizedOptions := backup.DirectoryLocation(t.TempDir()), sourceOptions
-	unfinalizedOptions.ClusterVersion = version.PreviousCluster
+	location := backup.DirectoryLocation(t.TempDir())
 	var contents map[string]string
-	nodetest.Run(t, unfinalizedOptions, func(c *nodetest.Cluster) {
+	nodetest.Run(t, sourceOptions, func(c *nodetest.Cluster) {
 		fillSource(c)
 		options := hookObject(location, 4, func() error {
 			c.MergeAt("k0200", "k0600")
@@ -252,7 +265,7 @@ func TestCollectionDuringBackupWithoutASnapshot(t *testing.T) {
 				roundCount++
 			}
 		}
-		if createBackup(c, options); roundCount != 2 {
+		if createBackupWithoutSnapshot(c, options); roundCount != 2 {
 			t.Fatalf("the manifests were read %d times, expected 2", roundCount)
 		}
 		contents = scanContents(c)

@@ -148,12 +148,9 @@ func (c *creator) beginBackup() error {
 	return nil
 }
 
-// adoptClusterVersion selects the format. Until its upgrade is finalized, a cluster writes that of release 0.3.
+// adoptClusterVersion selects the format.
 func (c *creator) adoptClusterVersion(clusterVersion int) error {
-	if clusterVersion < firstCatalogVersion {
-		return nil
-	}
-	c.summary.ClusterVersion = clusterVersion
+	c.summary.ClusterVersion = max(clusterVersion, version.PreviousCluster)
 	return c.indexed.importCluster(c.summary.ClusterID)
 }
 

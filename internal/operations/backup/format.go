@@ -62,7 +62,7 @@ type Summary struct {
 }
 
 // getFormatVersion returns that of the summary and the parts, which is the oldest cluster version that can restore them.
-func (s *Summary) getFormatVersion() int { return max(s.ClusterVersion, version.PreviousCluster) }
+func (s *Summary) getFormatVersion() int { return max(s.ClusterVersion, markerVersion) }
 
 // CheckComplete returns an error that wraps ErrIncomplete and says what the backup lacks, if anything.
 func (s *Summary) CheckComplete() error {

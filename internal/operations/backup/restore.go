@@ -122,8 +122,8 @@ func (s *restorer) beginRestore(options RestoreOptions) (err error) {
 	if err := s.CheckComplete(); err != nil && !options.AllowsIncomplete {
 		return fmt.Errorf("%w; select another with --backup, or accept that with --allow-incomplete", err)
 	}
-	if activeVersion := s.state.GetClusterVersion(); s.getFormatVersion() > activeVersion {
-		return version.CheckFinalized("backup "+s.ID, activeVersion)
+	if err := version.RequireVersion("backup "+s.ID, s.getFormatVersion(), s.state.GetClusterVersion()); err != nil {
+		return err
 	}
 	if err := s.checkObjectSizes(s.Location); err != nil {
 		if errors.Is(err, ErrDamaged) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/operations/namedsnapshot"
 	"github.com/curlew-grid/tierkv/internal/routing/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
@@ -32,9 +31,7 @@ func (c *creator) newSnapshotClient(timeout time.Duration) snapshotapi.Client {
 // copyInstant returns the ranges of one temporary snapshot, whose objects it has copied.
 // If one of those has gone, it takes another snapshot, and copies only the objects that are new.
 func (c *creator) copyInstant() ([]Range, error) {
-	if err := version.CheckFinalized("a backup of one instant", max(c.summary.ClusterVersion, version.PreviousCluster)); err != nil {
-		return nil, fmt.Errorf("%w: %w", errNoSnapshot, err)
-	} else if c.summary.HasUnconfirmedSettings {
+	if c.summary.HasUnconfirmedSettings {
 		return nil, fmt.Errorf("%w: the system range has no quorum", errNoSnapshot)
 	}
 	for roundNumber, ttl := 1, minSnapshotTTL; ; roundNumber++ {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/backup"
@@ -136,10 +135,10 @@ func TestBackupWaitsForAnotherSnapshot(t *testing.T) {
 }
 
 func TestBackupWithoutASnapshotSaysSo(t *testing.T) {
-	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
 		c.PutValue("value", "key")
-		report := createBackup(c, backup.Options{Location: backup.DirectoryLocation(t.TempDir())})
-		if !report.SnapshotTime.IsZero() || !strings.Contains(report.InstantNotice, "upgrade finalize") {
+		report := createBackupWithoutSnapshot(c, backup.Options{Location: backup.DirectoryLocation(t.TempDir())})
+		if !report.SnapshotTime.IsZero() || !strings.Contains(report.InstantNotice, "refuses snapshots") {
 			t.Errorf("the report is %+v", report)
 		}
 	})

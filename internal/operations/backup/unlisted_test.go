@@ -31,7 +31,7 @@ func (l shortListings) ListFiles(directory string) (map[string]int64, error) {
 	return sizes, err
 }
 
-// runAtBothVersions runs test on a cluster that writes no catalog, and on one that does.
+// runAtBothVersions runs test before and after finalization.
 func runAtBothVersions(t *testing.T, test func(*nodetest.Cluster)) {
 	options := sourceOptions
 	for _, options.ClusterVersion = range []int{version.PreviousCluster, version.Cluster} {

@@ -16,7 +16,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/operations/grouping"
-	"github.com/curlew-grid/tierkv/internal/operations/upgrade"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
@@ -359,15 +358,11 @@ func TestAbsentConsumerKeepsNothingOnTheDisks(t *testing.T) {
 
 func TestInvalidCallsAndDeletion(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
-		_, err := c.NewFeedClient().CreateFeed("meters", "m/")
-		requireStatus(t, err, kv.StatusFailed, "upgrade finalize")
-		err = upgrade.FinalizeUpgrade(c.Router, c.GetDeadline())
-		c.RequireNoError(err)
 		copied := c.CreateFeed("meters", "m/")
 		c.CreateFeed("other", "m/")
 		requireLog(t, copied)
 		cursor := copied.Options.Cursor
-		_, err = c.NewFeedClient().CreateFeed("meters", "m/")
+		_, err := c.NewFeedClient().CreateFeed("meters", "m/")
 		requireStatus(t, err, kv.StatusInvalid, "already exists")
 		for _, test := range []struct {
 			name    string

@@ -7,7 +7,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
@@ -70,9 +69,6 @@ func registerSystemMethod[Request, Response any](
 		if state == nil {
 			return response, kv.NewError(kv.StatusInvalid, "method %q needs the system key, not key %q", method.Name, target.Key)
 		}
-		if err := version.CheckFinalized("a change feed", state.GetClusterVersion()); err != nil {
-			return response, err
-		}
 		return handle(state, request)
 	})
 }
@@ -80,5 +76,5 @@ func registerSystemMethod[Request, Response any](
 // mayHaveChanges is false in a cluster that has never had a feed. A recovered state may have forgotten one.
 func mayHaveChanges(state *system.State) bool {
 	isRecovered := state.CountRebuilds() > 0 || len(state.Recovery.Ancestors) > 0
-	return state.Feeds.ChangeVersion != 0 || isRecovered && state.GetClusterVersion() > version.PreviousCluster
+	return state.Feeds.ChangeVersion != 0 || isRecovered
 }

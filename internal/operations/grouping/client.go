@@ -8,7 +8,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keygroup"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/replication/fencing"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
@@ -34,18 +33,13 @@ func GetRules(r *router.Router, deadline time.Time) (keygroup.Rules, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := version.CheckFinalized(featureName, state.GetClusterVersion()); err != nil {
-		return nil, kv.NewError(kv.StatusFailed, "%v", err)
-	}
 	return state.KeyGroups, nil
 }
 
 // GetCachedRules returns any node's copy of the rules, to any user.
 func GetCachedRules(r *router.Router, deadline time.Time) (keygroup.Rules, error) {
 	rules, err := router.CallNode(r, getCachedRules, 0, kv.Empty{}, deadline)
-	if fencing.IsUnknownMethod(err) {
-		return nil, kv.NewError(kv.StatusFailed, "%v", version.CheckFinalized(featureName, version.PreviousCluster))
-	} else if err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("read the key group rules: %w", err)
 	}
 	return rules, nil

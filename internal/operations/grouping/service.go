@@ -47,7 +47,7 @@ func Start(services *nodeapi.Services) {
 		Name: "tierkv_key_groups_divided", Help: "Led ranges that start inside a key group, whose atomic writes may be refused.",
 	})
 	nodeapi.RegisterNodeMethod(s.Methods, getCachedRules, func(kv.Empty) (keygroup.Rules, error) {
-		return s.Host.GetSystemState().KeyGroups, s.ActiveVersion.CheckFinalized(featureName)
+		return s.Host.GetSystemState().KeyGroups, nil
 	})
 	nodeapi.RegisterRangeMethod(s.Methods, changeRules, s.serveChange)
 	nodeapi.RegisterRangeMethod(s.Methods, checkRange, s.serveCheck)

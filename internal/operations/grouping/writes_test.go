@@ -2,16 +2,13 @@ package grouping_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keygroup"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
-	"github.com/curlew-grid/tierkv/internal/operations/grouping"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
@@ -202,23 +199,6 @@ func TestBucketOutageRefusesOnlyUncachedColdStates(t *testing.T) {
 		c.Bucket.SetFaults(objstore.Faults{})
 		c.requireEntries("m/1/h4=4 m/1/h5=5 m/1/h6=6 m/1/state=6 m/2/state=5")
 		c.requireWrite(coldReport, kv.StatusOK, stateSkipped)
-	})
-}
-
-func TestWritesAndRulesNeedFinalization(t *testing.T) {
-	runCluster(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c cluster) {
-		_, listErr := grouping.GetCachedRules(c.Router, c.GetDeadline())
-		errs := []error{listErr, grouping.ChangeRule(c.Router, meterRule, c.GetDeadline())}
-		for _, request := range []kv.Request{newReport("1"), newSingle(newNewerPut("a", "1"))} {
-			response := c.Router.Execute(request, c.GetDeadline())
-			errs = append(errs, response.GetError())
-		}
-		for index, err := range errs {
-			if kv.GetStatus(err) != kv.StatusFailed || !strings.Contains(err.Error(), "upgrade finalize") {
-				t.Errorf("error %d is %v, expected a refusal that names `upgrade finalize`", index, err)
-			}
-		}
-		c.requireEntries("")
 	})
 }
 

@@ -177,11 +177,11 @@ func (s *service) deleteSnapshot(id snapshotmeta.ID) error {
 	return nil
 }
 
-// maintainCatalog works while the node leads the system range of a finalized cluster.
+// maintainCatalog works while the node leads the system range.
 func (s *service) maintainCatalog() {
 	s.Scheduler.Sleep(reconcileDelay)
 	for reconcileTime := s.Scheduler.Now(); ; s.Scheduler.Sleep(maintenanceInterval) {
-		if _, _, err := s.getLeaderState(); err != nil || !s.ActiveVersion.IsFinalized() {
+		if _, _, err := s.getLeaderState(); err != nil {
 			continue
 		}
 		if now := s.Scheduler.Now(); now.Sub(reconcileTime).Abs() >= reconcileInterval {

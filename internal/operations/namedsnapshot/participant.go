@@ -110,9 +110,6 @@ func (p *participant) liftRestoreFences(span keyspace.Span) {
 }
 
 func (p *participant) serveHold(span keyspace.Span) (holdToken, error) {
-	if err := p.ActiveVersion.CheckFinalized("a named snapshot"); err != nil {
-		return 0, err
-	}
 	p.holdMutex.Lock()
 	defer p.holdMutex.Unlock()
 	if p.hold != nil {

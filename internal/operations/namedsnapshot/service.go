@@ -15,7 +15,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -89,9 +88,6 @@ func registerSystemMethod[Request, Response any](
 		state := target.State.System
 		if state == nil {
 			return response, kv.NewError(kv.StatusInvalid, "method %q needs the system key, not key %q", method.Name, target.Key)
-		}
-		if err := version.CheckFinalized("a named snapshot", state.GetClusterVersion()); err != nil {
-			return response, err
 		}
 		return handle(state, request)
 	})

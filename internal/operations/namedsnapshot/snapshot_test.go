@@ -11,9 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyselect"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
-	"github.com/curlew-grid/tierkv/internal/operations/upgrade"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
 	"github.com/curlew-grid/tierkv/internal/tiering/bulkread"
@@ -179,17 +177,6 @@ func TestHandleNeverReadsALaterSnapshotWithItsName(t *testing.T) {
 		c.Sleep(5 * time.Second)
 		response := client.ExecuteRead(handle, kv.Request{Kind: kv.KindGet, Key: []byte("key")})
 		requireStatus(t, response.GetError(), kv.StatusInvalid, "has been deleted")
-	})
-}
-
-func TestSnapshotsNeedFinalization(t *testing.T) {
-	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
-		fillBothTiers(c)
-		_, err := c.NewSnapshotClient().CreateSnapshot(snapshotapi.CreateOptions{Name: "bill", TTL: time.Hour}, nil)
-		requireStatus(t, err, kv.StatusFailed, "tierkv upgrade finalize")
-		requireStatus(t, c.NewSnapshotClient().DeleteSnapshot("bill"), kv.StatusFailed, "tierkv upgrade finalize")
-		c.RequireNoError(upgrade.FinalizeUpgrade(c.Router, c.GetDeadline()))
-		c.RequireSnapshot("bill", c.CreateSnapshot("bill"))
 	})
 }
 

@@ -40,8 +40,6 @@ type Client struct {
 	IsDryRun bool
 	// ReportWait, if set, receives the reason for each wait of several seconds, before the wait begins.
 	ReportWait func(reason string)
-	// AreLostNodesStopped is the operator's confirmation, which RecoverRanges needs until the upgrade is finalized.
-	AreLostNodesStopped bool
 	Choices
 
 	// nodeID is the node that accesses the bucket for the command, or zero for any.

@@ -125,8 +125,8 @@ func (c Client) readSource(sourceID keyspace.ClusterID, pointID keyspace.GCEpoch
 
 // checkAdoptable fails if the cluster of target lacks the formats of source, or the selected point needs a choice of the operator.
 func (c Client) checkAdoptable(source clusterSource, target *system.State) error {
-	if source.clusterVersion > target.GetClusterVersion() {
-		return version.CheckFinalized("the recovery of a finalized cluster", target.GetClusterVersion())
+	if err := version.RequireVersion("the recovery of that cluster", source.clusterVersion, target.GetClusterVersion()); err != nil {
+		return err
 	}
 	point := source.selected.Point
 	return errors.Join(c.checkObjects(point, keyspace.UserSpan, source.adoption.Points), c.checkOlderEntries(point, source.selected.Entries))
@@ -205,7 +205,7 @@ func (c *Client) loadCluster(
 	*checked = source
 	summary := source.selected
 	source.adoption.Restore = state.Restore
-	if epoch, err := namedsnapshot.GetLastEpoch(c.Router, sourceID, c.Deadline); err != nil && !isUnknownMethod(err) {
+	if epoch, err := namedsnapshot.GetLastEpoch(c.Router, sourceID, c.Deadline); err != nil {
 		return nil, fmt.Errorf("read the snapshots of cluster %s: %w", sourceID, err)
 	} else if points := source.adoption.Points; epoch > points[len(points)-1].ID {
 		source.adoption.SnapshotEpoch = epoch

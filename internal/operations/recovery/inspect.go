@@ -1,10 +1,8 @@
 package recovery
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
@@ -74,15 +72,13 @@ func (c Client) inspectSources(s *survey, lost []lostSpan, summary *recoverypoin
 		return err
 	}
 	var pieces []piece
-	var targetIDs []keyspace.NodeID
 	for _, plan := range s.planRanges(lost, summary) {
 		pieces = append(pieces, plan.pieces...)
-		targetIDs = append(targetIDs, slices.Repeat([]keyspace.NodeID{plan.nodeID}, len(plan.pieces))...)
 	}
 	inspections := make([]inspection, len(pieces))
 	err = c.runUntilError(len(pieces), func(index int) (err error) {
 		inspections[index], err = c.inspectSource(extractRequest{summary.Point, pieces[index], c.Choices}, pointMissing)
-		return cmp.Or(err, s.checkChoiceSupport(pieces[index], targetIDs[index], inspections[index], c.Choices))
+		return err
 	})
 	if err != nil {
 		return err
@@ -131,12 +127,6 @@ func (c Client) inspectSource(request extractRequest, pointMissing []recoverypoi
 		var response inspection
 		if response, err = router.CallNode(c.Router, inspectPiece, nodeID, inspect, c.Deadline); err == nil {
 			found.Missing, found.Uncertain, found.Deleted = response.Missing, response.Uncertain, response.Deleted
-			return found, nil
-		} else if isUnknownMethod(err) {
-			// A node of release 0.3 can rule out neither a missing object nor a missed range deletion.
-			if part.sourceGCEpoch < request.Point.ID {
-				found.Uncertain = []keyspace.Span{part.Entry.Span}
-			}
 			return found, nil
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/tiering/recoverypoint"
 )
 
@@ -45,10 +46,8 @@ func (c Client) listMissingObjects(point system.RecoveryPoint, spans []keyspace.
 	if point.ID == 0 || len(spans) == 0 {
 		return nil, nil
 	}
-	missing, err := c.callFindMissingObjects(objectsRequest{point, spans, c.allowsListing})
-	if isUnknownMethod(err) {
-		c.reportLoss("All nodes run release 0.3, which cannot check the objects of point %d, so run `tierkv verify` afterwards.", point.ID)
-	} else if err != nil {
+	missing, err := router.CallNode(c.Router, findMissingObjects, c.nodeID, objectsRequest{point, spans, c.allowsListing}, c.Deadline)
+	if err != nil {
 		return nil, fmt.Errorf("check the objects of recovery point %d: %w", point.ID, err)
 	}
 	return missing, nil
@@ -132,6 +131,6 @@ func (c Client) isPointComplete(point system.RecoveryPoint, spans []keyspace.Spa
 	if err != nil || slices.ContainsFunc(clipEntries(summary, spans), recoverypoint.Entry.IsMissing) {
 		return false, err
 	}
-	missing, err := c.callFindMissingObjects(objectsRequest{point, spans, c.allowsListing})
+	missing, err := router.CallNode(c.Router, findMissingObjects, c.nodeID, objectsRequest{point, spans, c.allowsListing}, c.Deadline)
 	return len(missing) == 0, err
 }

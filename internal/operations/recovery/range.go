@@ -8,7 +8,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/cluster/control"
 	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
@@ -57,7 +56,7 @@ func (c Client) RecoverRanges(rangeIDs []keyspace.RangeID) error {
 			return err
 		}
 	}
-	if err := errors.Join(c.reportRangeLoss(s, lost, isSystemLost), c.checkLostNodesObservable(s)); err != nil || c.IsDryRun {
+	if err := c.reportRangeLoss(s, lost, isSystemLost); err != nil || c.IsDryRun {
 		return err
 	}
 	if isSystemLost {
@@ -111,12 +110,12 @@ func (c *Client) confirmSystemLoss(s *survey) (*survey, error) {
 }
 
 // watchClaims fails if a lost node renews its claim, as it does while it acknowledges writes out of the survivors' reach.
-// It returns the first observation, or nil if no node is lost or all survivors run 0.3.
+// It returns the first observation, or nil if no node is lost.
 func (c *Client) watchClaims(s *survey) (*ownership.TokenObservation, error) {
-	if len(s.lost) == 0 || !slices.Contains(s.upgradedNodes, c.nodeID) {
+	if len(s.lost) == 0 {
 		return nil, nil
 	}
-	term, err := c.readSystemTerm(s)
+	term, err := ownership.GetSystemTerm(c.Router, c.Deadline)
 	if err != nil {
 		return nil, err
 	}
@@ -134,14 +133,6 @@ func (c *Client) watchClaims(s *survey) (*ownership.TokenObservation, error) {
 	// The surviving system leader keeps replacing the token.
 	last.Token, last.Version = first.Token, first.Version
 	return &first, last.CheckUnchanged(first, s.lost)
-}
-
-// readSystemTerm returns 0 until the upgrade is finalized, since a leader of 0.3 keeps no history of its leases.
-func (c Client) readSystemTerm(s *survey) (keyspace.Term, error) {
-	if s.state.GetClusterVersion() < version.Cluster {
-		return 0, nil
-	}
-	return ownership.GetSystemTerm(c.Router, c.Deadline)
 }
 
 // checkConsent accepts the ID of a range that no longer exists, since a repeated command has replaced it.

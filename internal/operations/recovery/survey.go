@@ -34,8 +34,6 @@ type survey struct {
 
 	isAsked     map[callTarget]bool
 	hasAnswered map[keyspace.NodeID]bool
-	// upgradedNodes have answered with a later release than 0.3.
-	upgradedNodes []keyspace.NodeID
 	// token is the owner record that confirmSystemLoss has found unchanged.
 	token ownership.TokenObservation
 }
@@ -85,8 +83,7 @@ func (c *Client) findSurvivors() (*survey, error) {
 		if s.classifyNodes(); len(s.survivors) == 0 {
 			return nil, errNoSurvivor
 		}
-		// A node of release 0.3 stores no fence before it rebuilds the system range.
-		c.nodeID = s.survivors[max(0, slices.IndexFunc(s.survivors, func(id keyspace.NodeID) bool { return slices.Contains(s.upgradedNodes, id) }))]
+		c.nodeID = s.survivors[0]
 		if err := c.collectReplicas(s, keyspace.Span{}); err != nil {
 			return nil, err
 		}
@@ -155,9 +152,6 @@ func (c Client) askNodes(s *survey, addresses []string) error {
 			if version.CheckCluster("the node", answer.ClusterVersion) != nil {
 				return kv.NewError(kv.StatusInvalid, "the node at %s has cluster version %d, expected %d; use the command of "+
 					"its release", targets[i].address, answer.ClusterVersion, version.Cluster)
-			}
-			if answer.NewestClusterVersion != 0 {
-				s.upgradedNodes = append(s.upgradedNodes, answer.NodeID)
 			}
 			if s.hasAnswered[answer.NodeID] = true; answer.State.Version > s.state.Version {
 				s.state = answer.State

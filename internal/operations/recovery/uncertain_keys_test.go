@@ -18,7 +18,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/tiering/gc"
-	"github.com/curlew-grid/tierkv/internal/tiering/recoverypoint"
 )
 
 var boundarySeedCount = flag.Int("boundary-seeds", 4, "seeds of TestUncertainKeysFollowSplitsAndMerges")
@@ -37,7 +36,6 @@ func recoverUncertainKeys(t *testing.T, c *nodetest.Cluster, choice recovery.Unc
 		t.Fatalf("the refused recovery has removed nodes %v", lost)
 	}
 	client, report := newClient(c), ""
-	client.AreLostNodesStopped = true
 	client.UncertainKeys, client.ReportLoss = choice, func(sentence string) { report += sentence }
 	if c.RequireNoError(client.RecoverRanges(nil)); !strings.Contains(report, "a range deletion may have removed") {
 		t.Errorf("the report names no uncertain span: %s", report)
@@ -250,21 +248,6 @@ func TestKeptKeysExcludeDeletionThatSurvivorHas(t *testing.T) {
 		recoverUncertainKeys(t, c, recovery.KeepUncertainKeys)
 		c.RequireIntact()
 	})
-}
-
-func TestSummaryHasFormat2OnlyAfterFinalization(t *testing.T) {
-	for clusterVersion, expectedFormat := range map[int]int{version.PreviousCluster: 1, version.Cluster: 2} {
-		nodetest.Run(t, nodetest.Options{ClusterVersion: clusterVersion}, func(c *nodetest.Cluster) {
-			publishPoint(c)
-			summaries := c.Bucket.ListObjects("recovery-points/" + c.ReadSystemState().ClusterID.String())
-			data, err := c.Bucket.Get(summaries[len(summaries)-1].Name, 0, -1, c.GetDeadline())
-			c.RequireNoError(err)
-			_, err = recoverypoint.DecodeSummary(data)
-			if format := int(data[len("tierkvrp")]); err != nil || format != expectedFormat {
-				t.Errorf("cluster version %d stored format %d with decoding error %v, expected format %d", clusterVersion, format, err, expectedFormat)
-			}
-		})
-	}
 }
 
 // The survivor misses the deletion, and the splits and merges after a random step.

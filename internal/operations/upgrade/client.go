@@ -71,7 +71,7 @@ func GetStatus(r *router.Router, deadline time.Time) (Status, error) {
 
 func getNodeStatus(r *router.Router, node *admin.NodeInfo, deadline time.Time) (NodeStatus, error) {
 	stored := storedVersions{Directory: node.ClusterVersion, Active: node.ClusterVersion}
-	if node.NewestClusterVersion >= version.Cluster {
+	if node.NewestClusterVersion >= version.PreviousCluster {
 		var err error
 		if stored, err = router.CallNode(r, getVersions, node.ID, kv.Empty{}, deadline); err != nil {
 			return NodeStatus{}, fmt.Errorf("get the versions of node %d: %w", node.ID, err)

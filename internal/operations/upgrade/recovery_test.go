@@ -12,7 +12,7 @@ import (
 )
 
 func newRecoveryClient(c *nodetest.Cluster) recovery.Client {
-	return recovery.Client{Router: c.Router, Deadline: c.GetDeadline(), AreLostNodesStopped: true}
+	return recovery.Client{Router: c.Router, Deadline: c.GetDeadline()}
 }
 
 func TestUnfinishedRecoveryExcludesFinalization(t *testing.T) {

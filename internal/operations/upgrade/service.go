@@ -49,6 +49,9 @@ func Start(services *nodeapi.Services, dataDirectory DataDirectory) {
 	promauto.With(s.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tierkv_cluster_version", Help: "Cluster version whose formats this node writes.",
 	}, func() float64 { return float64(s.ActiveVersion.GetVersion()) })
+	if s.needsMigration() {
+		s.Scheduler.Go(s.migrateOldCluster)
+	}
 }
 
 func checkRequestedVersion(clusterVersion int) error {
@@ -69,12 +72,16 @@ func (s service) serveCommitVersion(target nodeapi.RangeTarget, request system.F
 	if err := checkRequestedVersion(request.ClusterVersion); err != nil {
 		return nil, err
 	}
-	state, command := target.State.System, &system.Command{FinalizeVersion: &request}
-	if state == nil {
+	if target.State.System == nil {
 		return nil, kv.NewError(kv.StatusInvalid, "key %q is not in the system range", target.Key)
 	}
+	return s.commitClusterVersion(target.State.System, request)
+}
+
+func (s service) commitClusterVersion(state *system.State, request system.FinalizeVersion) (*system.State, error) {
+	command := &system.Command{FinalizeVersion: &request}
 	// Even an entry that is refused at apply would stop a replica of the previous release that has just joined.
-	if _, _, err := system.Apply(state, command); err != nil || state.GetClusterVersion() == request.ClusterVersion {
+	if _, _, err := system.Apply(state, command); err != nil || state.GetClusterVersion() >= request.ClusterVersion {
 		return state, err
 	}
 	result, err := s.CommitCommand(keyspace.SystemRangeID, &rangestate.Command{System: command})

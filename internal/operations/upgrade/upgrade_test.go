@@ -195,18 +195,16 @@ func TestRestoreExcludesFinalization(t *testing.T) {
 	})
 }
 
-func TestNewFieldIsNotProposedBeforeFinalization(t *testing.T) {
+func TestJoinThatWasAdmittedBeforeFinalizationIsRefused(t *testing.T) {
 	runBeforeFinalization(t, func(c *nodetest.Cluster) {
-		join := &system.JoinNode{Address: "node4:7401", Token: system.Token{4}, ClusterVersion: version.Cluster}
+		join := &system.JoinNode{Address: "node4:7401", Token: system.Token{4}, ClusterVersion: version.PreviousCluster}
 		proposeJoin := func() error {
 			command := &rangestate.Command{System: &system.Command{JoinNode: join}}
 			_, err := c.FindSystemLeader().GetHost().Propose(keyspace.SystemRangeID, command).Wait(c.GetDeadline())
 			return err
 		}
-		requireError(t, proposeJoin(), kv.StatusFailed, "JoinNode.ClusterVersion needs cluster version")
 		finalizeAndCheck(t, c)
 		// The leader has admitted this node before the finalization, so it may run the previous release.
-		join.ClusterVersion = 0
 		requireError(t, proposeJoin(), kv.StatusFailed, "finalized during the join")
 	})
 }

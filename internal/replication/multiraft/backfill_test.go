@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
@@ -125,13 +124,6 @@ func TestBackfillDoesNotWaitForASilentSource(t *testing.T) {
 		c.Sleep(time.Minute)
 		c.requireBulkIsHotOn(added)
 		c.requireContentsOn(added)
-	})
-}
-
-func TestNoReplicaIsColdBeforeFinalization(t *testing.T) {
-	runWithUploadedBulk(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c testCluster) {
-		c.moveFollower()
-		c.requireColdCount(0)
 	})
 }
 

@@ -134,7 +134,7 @@ func (m *Manager) listColdNodes(descriptor *keyspace.Descriptor) (nodeIDs []keys
 // majority is warm, among the voters and among the nodes of a move in progress.
 func (s *hostedReplica) maySkipUploaded(to keyspace.Replica) bool {
 	m := s.worker.manager
-	if !m.ActiveVersion.IsFinalized() || m.IsBucketHealthy == nil || !m.IsBucketHealthy() {
+	if m.IsBucketHealthy == nil || !m.IsBucketHealthy() {
 		return false
 	}
 	var warm, voters, target []keyspace.NodeID

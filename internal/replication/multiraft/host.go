@@ -177,7 +177,6 @@ func (m *Manager) GetNodeLoad() nodeapi.NodeLoad {
 		IsCatchingUp:  m.isCatchingUp(), IsRolledBack: m.peers.GetRollbackError() != nil,
 		Degradation: health.Report.Verdict, UnreachablePeers: m.peers.ListUnreachablePeers(), OverloadedPeers: m.peers.ListOverloadedPeers(),
 		IsFreeingSpace:       health.IsFreeingSpace,
-		UploadCount:          m.disk.GetUploadCount(),
 		HasErasedCheckpoints: m.Checkpoints.IsErased(),
 	}
 	load.ReplicaCount, load.LeaderCount = m.countReplicas()

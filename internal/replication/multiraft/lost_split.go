@@ -145,10 +145,7 @@ func (m *Manager) waitUntilRangeIDIsFree(child *rangestate.State) {
 	}
 }
 
-// generateGroupID returns the identity of a split's child, which is zero until the upgrade is finalized.
+// generateGroupID returns the identity of a split's child, which is never zero.
 func (m *Manager) generateGroupID() rangestate.GroupID {
-	if !m.ActiveVersion.IsFinalized() {
-		return 0
-	}
 	return 1 + rangestate.GroupID(m.Scheduler.Random().IntN(int(rangestate.MaxGroupID)))
 }

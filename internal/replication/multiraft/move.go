@@ -117,7 +117,7 @@ func planLearners(descriptor *keyspace.Descriptor, nodeIDs []keyspace.NodeID) []
 
 func (s *hostedReplica) commitMembers(descriptor *keyspace.Descriptor, members []keyspace.Replica) error {
 	_, err := s.commitCommand(rangestate.Command{ChangeReplicas: &rangestate.ChangeReplicas{
-		ConfigVersion: descriptor.ConfigVersion, Replicas: members, RecordsDemotion: descriptor.IsJoint() && s.worker.manager.ActiveVersion.IsFinalized(),
+		ConfigVersion: descriptor.ConfigVersion, Replicas: members, RecordsDemotion: descriptor.IsJoint(),
 	}})
 	return err
 }

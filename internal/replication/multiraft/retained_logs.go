@@ -75,7 +75,7 @@ func cutLongestLogs(logs []retainedLog, budgetBytes int64) (keptBytes int64) {
 func (s *hostedReplica) prefersIncrement(logBytes int64) bool {
 	const chunkDivisor, maxIncrementFactor = 4, 3
 	m := s.worker.manager
-	if logBytes < m.Tuning.SnapshotChunkSize/chunkDivisor || !m.ActiveVersion.IsFinalized() {
+	if logBytes < m.Tuning.SnapshotChunkSize/chunkDivisor {
 		return false
 	}
 	byteCount, isPossible := s.replica.EstimateIncrement()

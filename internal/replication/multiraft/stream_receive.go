@@ -119,7 +119,7 @@ func (w *worker) admitFrame(appends []stream.Append) bool {
 	for i := range appends {
 		byteCount += int64(len(appends[i].Data))
 	}
-	return w.isStreaming && w.admitAppend(byteCount)
+	return w.admitAppend(byteCount)
 }
 
 // acceptAppends logs nothing else meanwhile, so the frame precedes the later log updates of its ranges.

@@ -36,7 +36,7 @@ type streamSender struct {
 func (w *worker) streamEntry(s *hostedReplica) (isStreamed bool) {
 	sender := &w.sender
 	a := &sender.next
-	if !w.isStreaming || !s.replica.PrepareStreamAppend(a, &sender.nodes) {
+	if !s.replica.PrepareStreamAppend(a, &sender.nodes) {
 		return false
 	}
 	frame := sender.ensureFrame()

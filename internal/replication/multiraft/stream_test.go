@@ -8,9 +8,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
-	"github.com/curlew-grid/tierkv/internal/operations/upgrade"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
 	"github.com/curlew-grid/tierkv/internal/replication/stream"
@@ -48,18 +46,6 @@ func TestStreamedEntriesSurviveAPowerLossOfAllNodes(t *testing.T) {
 			c.StartNode(member)
 		}
 		c.RequireContents()
-	})
-}
-
-func TestStreamsStartAtFinalization(t *testing.T) {
-	runCluster(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c testCluster) {
-		if count := c.countStreamedPuts("e"); count != 0 {
-			t.Fatalf("%d entries were streamed before finalization", count)
-		}
-		c.Sleep(quietPeriod)
-		c.RequireNoError(upgrade.FinalizeUpgrade(c.Router, c.GetDeadline()))
-		c.Sleep(quietPeriod)
-		c.requireStreamedPuts("f")
 	})
 }
 

@@ -98,10 +98,8 @@ type worker struct {
 	unsynced          []*syncBatch
 	spareBatches      []*syncBatch
 
-	// isStreaming is set once the cluster is finalized.
-	isStreaming bool
-	sender      streamSender
-	receiver    streamReceiver
+	sender   streamSender
+	receiver streamReceiver
 
 	scratch  replica.Scratch
 	targets  []eventTarget
@@ -170,7 +168,6 @@ func (w *worker) processBatch(events inbox) time.Time {
 	w.refreshView()
 	w.minRecordSequence = m.log.GetLastSequence() + 1
 	w.scratch.MayDeferApply = w.isUncached() && w.hasSpaceForDeferredWrites()
-	w.isStreaming = m.ActiveVersion.IsFinalized()
 	w.releaseSyncedBatches()
 	for _, change := range events.peerChanges {
 		w.recordActivity()

@@ -156,8 +156,6 @@ type NodeLoad struct {
 	HasErasedCheckpoints bool `cbor:"31,keyasint,omitempty"`
 	// IsCatchingUp is set from a boot until the node holds the writes that it missed.
 	IsCatchingUp bool `cbor:"20,keyasint,omitempty"`
-	// UploadCount counts the uploads, and reports of their progress, that this process has applied.
-	UploadCount uint64 `cbor:"-"`
 	// Degradation is the node's verdict on itself.
 	Degradation degradation.Verdict `cbor:"45,keyasint,omitzero"`
 	// UnreachablePeers share a range with the node and do not answer it.

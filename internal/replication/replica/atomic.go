@@ -8,11 +8,8 @@ import (
 // dividedGroupResponse refuses an atomic write between the change of a rule and the realignment of the boundaries.
 var dividedGroupResponse = kv.Response{Status: kv.StatusRetry, Message: "a range boundary still divides the key group"}
 
-// checkAtomicOrNewer holds the part of checkAdmission for the writes of cluster version 4.
+// checkAtomicOrNewer holds the part of checkAdmission for atomic and newest-wins writes.
 func (r *Replica) checkAtomicOrNewer(call *kv.Call) kv.Response {
-	if !r.options.ActiveVersion.IsFinalized() {
-		return kv.NewNotFinalizedResponse()
-	}
 	if call.Kind != kv.KindAtomic {
 		return kv.Response{}
 	}

@@ -42,10 +42,6 @@ func (r *Replica) ensureTermGap(senderTerm keyspace.Term, configurations []Confi
 		return
 	}
 	r.termGap.isChecked = true
-	// Release 0.3 would rebuild the system range in a term below the gap.
-	if r.rangeID == keyspace.SystemRangeID && !r.options.ActiveVersion.IsFinalized() {
-		return
-	}
 	currentTerm := r.group.GetStatus().Term
 	// The boot that accepted a loss may have ended before it saved this replica's gap, or applied a split in its log.
 	if lossTime := r.host.GetAcceptedLossTime(); !lossTime.IsZero() {

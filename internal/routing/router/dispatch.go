@@ -284,11 +284,6 @@ func (r *Router) handleResponse(operation *Operation, source *connection, now ti
 		} else {
 			operation.complete()
 		}
-	case kv.StatusInvalid:
-		if operation.Request.IsAtomicOrNewer() && response.IsUnknownCondition() {
-			*response = kv.NewNotFinalizedResponse()
-		}
-		operation.complete()
 	default:
 		operation.complete()
 	}

@@ -4,14 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
@@ -41,16 +39,11 @@ func NewClient(r *router.Router, deadline time.Time) Client {
 func callMethod[Request, Response any](c Client, kind kv.Kind, method kv.Method[Request, Response], request Request) (result Response, _ error) {
 	operation := router.NewMethodOperation(c.Router, kind, method, request)
 	c.Execute(operation)
-	switch response := &operation.Response; {
-	case response.Status == kv.StatusOK:
-		err := codec.Unmarshal(response.Value, &result)
-		return result, err
-	case strings.HasPrefix(response.Message, "unknown method") || strings.HasPrefix(response.Message, "only nodes may call method"):
-		// The node runs the previous release, without or with TLS.
-		return result, kv.NewError(kv.StatusFailed, "%v", version.CheckFinalized("a named snapshot", version.PreviousCluster))
-	default:
+	if response := &operation.Response; response.Status != kv.StatusOK {
 		return result, response.GetError()
 	}
+	err := codec.Unmarshal(operation.Response.Value, &result)
+	return result, err
 }
 
 // ListSnapshots returns the published snapshots, oldest first.

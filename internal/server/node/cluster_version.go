@@ -38,7 +38,7 @@ func (s *versionStore) MarkDirectory(clusterVersion int) error {
 
 // activateVersion lets the node write the formats of clusterVersion, once the data directory is marked with it.
 func (s *versionStore) activateVersion(clusterVersion int) error {
-	if clusterVersion <= s.active.GetVersion() {
+	if clusterVersion < version.PreviousCluster {
 		return nil
 	}
 	return s.raiseVersions(clusterVersion, clusterVersion)

@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
@@ -18,28 +16,22 @@ import (
 
 func TestEvidenceNamesDemotedVoter(t *testing.T) {
 	getEvidence := kv.Method[kv.Empty, votebound.PeerEvidence]{Name: "node.get_evidence", IsReadOnly: true}
-	options := spareNodeOptions
-	for options.ClusterVersion = version.PreviousCluster; options.ClusterVersion <= version.Cluster; options.ClusterVersion++ {
-		nodetest.Run(t, options, func(c *nodetest.Cluster) {
-			s := newJointScenario(c)
-			descriptor := &s.info.Descriptor
-			// The move stops before it removes the demoted voter.
-			s.isLost = func(message nodetest.RaftMessage) bool {
-				return slices.ContainsFunc(multiraft.ListCommands(message.Message), func(command *rangestate.Command) bool {
-					return command.ChangeReplicas != nil && len(command.ChangeReplicas.Replicas) == len(descriptor.Replicas)
-				})
-			}
-			if admin.MoveReplica(c.Router, descriptor.ID, s.second.GetNodeID(), s.spare.GetNodeID(), c.Now().Add(3*time.Second)) == nil {
-				t.Fatal("the move has finished")
-			}
-			var expected keyspace.Replica
-			if options.ClusterVersion == version.Cluster {
-				expected, _ = descriptor.FindReplicaOnNode(s.second.GetNodeID())
-			}
-			answer, err := router.CallNode(c.Router, getEvidence, s.leader.GetNodeID(), kv.Empty{}, c.GetDeadline())
-			if c.RequireNoError(err); answer.Replicas[descriptor.ID].MaxDemotedID != expected.ID {
-				t.Errorf("cluster version %d: the evidence is %+v, expected MaxDemotedID %d", options.ClusterVersion, answer.Replicas[descriptor.ID], expected.ID)
-			}
-		})
-	}
+	nodetest.Run(t, spareNodeOptions, func(c *nodetest.Cluster) {
+		s := newJointScenario(c)
+		descriptor := &s.info.Descriptor
+		// The move stops before it removes the demoted voter.
+		s.isLost = func(message nodetest.RaftMessage) bool {
+			return slices.ContainsFunc(multiraft.ListCommands(message.Message), func(command *rangestate.Command) bool {
+				return command.ChangeReplicas != nil && len(command.ChangeReplicas.Replicas) == len(descriptor.Replicas)
+			})
+		}
+		if admin.MoveReplica(c.Router, descriptor.ID, s.second.GetNodeID(), s.spare.GetNodeID(), c.Now().Add(3*time.Second)) == nil {
+			t.Fatal("the move has finished")
+		}
+		expected, _ := descriptor.FindReplicaOnNode(s.second.GetNodeID())
+		answer, err := router.CallNode(c.Router, getEvidence, s.leader.GetNodeID(), kv.Empty{}, c.GetDeadline())
+		if c.RequireNoError(err); answer.Replicas[descriptor.ID].MaxDemotedID != expected.ID {
+			t.Errorf("the evidence is %+v, expected MaxDemotedID %d", answer.Replicas[descriptor.ID], expected.ID)
+		}
+	})
 }

@@ -42,8 +42,8 @@ type identity struct {
 	ActiveVersion int `cbor:"4,keyasint,omitempty"`
 }
 
-// upgradeIdentity marks the data directory of release 0.1 or 0.2 before any replica writes to it,
-// so that such a release refuses it from then on.
+// upgradeIdentity marks the data directory of a cluster version below version.PreviousCluster before any replica
+// writes to it, so that the releases without that version refuse it from then on.
 func (n *Node) upgradeIdentity(records map[string][]byte) error {
 	var stored identity
 	if err := codec.Unmarshal(records[identityKey], &stored); err != nil || stored.FormatVersion >= version.PreviousCluster {
@@ -99,6 +99,9 @@ func (n *Node) requestJoin(deadline time.Time) (control.JoinResponse, error) {
 	if err != nil {
 		return control.JoinResponse{}, err
 	}
+	if err := version.CheckCluster("the cluster", state.GetClusterVersion()); err != nil {
+		return control.JoinResponse{}, err
+	}
 	request := control.JoinRequest{
 		Node:        system.JoinNode{Address: n.config.Address, Zone: n.config.Zone, Token: n.token, NextNodeID: state.NextNodeID},
 		PeerVersion: version.Peer, ClusterVersion: version.PreviousCluster, NewestClusterVersion: version.Cluster,
@@ -151,7 +154,7 @@ func listRangeChanges(rangeID keyspace.RangeID, span keyspace.Span, systemState 
 	if rangeID == keyspace.SystemRangeID {
 		state.System = systemState
 	} else {
-		state.Import.HasHistory = systemState.GetClusterVersion() > version.PreviousCluster
+		state.Import.HasHistory = true
 	}
 	return replicarecord.ListInitialChanges(&replica.Checkpoint{RangeID: rangeID, ReplicaID: 1, State: state, Applied: replica.InitialPosition})
 }

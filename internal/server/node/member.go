@@ -168,7 +168,7 @@ func (n *Node) openReplicas(m *member, records map[string][]byte, isNew bool) (e
 		ClusterID: m.identity.ClusterID, NodeID: m.identity.NodeID, Address: config.Address, JoinAddresses: config.Join,
 		IgnoresSavedAddresses: m.guard.IsDetached(), IsOwner: m.guard.IsOwner, IsMoved: m.guard.IsMoved(), OnDisplaced: m.guard.StopDisplacedNode,
 		IsLost:        func(id keyspace.NodeID) bool { return m.GetSystemState().IsLost(id) },
-		IsProvisional: func() bool { return m.guard.IsProvisional() && m.versions.active.IsFinalized() },
+		IsProvisional: m.guard.IsProvisional,
 		HasLease:      func() bool { return m.guard.CheckLease() == nil }, OnAbandoned: n.stopAbandonedCopy,
 		HeartbeatInterval: config.Tuning.HeartbeatInterval, SuspicionTimeout: config.Tuning.SuspicionTimeout,
 		VolatileFS: environment.VolatileFS, ActiveVersion: m.versions.active,

@@ -41,9 +41,7 @@ func (n *Node) saveOutageRecord(m *member, isPending bool) error {
 	if m.outageWrites.isPending == isPending {
 		return nil
 	}
-	if m.outageWrites.isPending = isPending; !m.versions.active.IsFinalized() {
-		return nil
-	} else if isPending {
+	if m.outageWrites.isPending = isPending; isPending {
 		return n.saveRecord(outageKey, []byte{1})
 	}
 	return n.saveRecord(outageKey, nil)

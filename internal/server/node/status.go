@@ -35,7 +35,7 @@ func (m *member) getRoutes(request kv.GetRoutesRequest) (kv.GetRoutesResponse, e
 		addresses, recoveries = nil, nil
 	}
 	return kv.GetRoutesResponse{
-		CanReadCompactPuts: m.versions.active.IsFinalized(),
+		CanReadCompactPuts: true,
 
 		ClusterID: m.identity.ClusterID, Routes: m.Directory.SelectRoutes(request), Recoveries: recoveries, RebuildCount: state.CountRebuilds(),
 		Addresses: addresses, AddressDigest: digest, Capabilities: kv.AllCapabilities, CanPackPages: true, NodeID: m.identity.NodeID,

@@ -32,8 +32,6 @@ type Budget struct {
 
 	shortages                       [OutOfSpace + 1]countdown
 	refusal, upload, bucketResponse countdown
-
-	uploadCount atomic.Uint64
 }
 
 // New returns a budget without a limit yet. Refused work must be retried within shortageDuration.

@@ -21,11 +21,7 @@ const (
 // ReportUpload records that an upload has reduced the backlog, or has stored one of several objects.
 func (b *Budget) ReportUpload() {
 	b.upload.setDuration(uploadTimeout)
-	b.uploadCount.Add(1)
 }
-
-// GetUploadCount returns the number of calls of ReportUpload.
-func (b *Budget) GetUploadCount() uint64 { return b.uploadCount.Load() }
 
 // IsFreeingSpace reports whether a write should wait for space instead of failing.
 func (b *Budget) IsFreeingSpace() bool {

@@ -27,7 +27,7 @@ type WriterOptions struct {
 	// BlockSize is the number of key and value bytes at which a block ends.
 	BlockSize   int
 	Compression Compression
-	// ColumnarBlockSize, unless it is 0, selects format version 3, which only a finalized cluster may write. Blocks of
+	// ColumnarBlockSize, unless it is 0, selects format version 3. Blocks of
 	// this many key and value bytes are then columnar where that saves space, and zstd replaces S2 where that does.
 	ColumnarBlockSize int
 	// OnCodecMismatch, if set, is told of a columnar block that did not decode to its input, with the decoder's error if

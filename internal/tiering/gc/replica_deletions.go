@@ -7,7 +7,6 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
@@ -67,9 +66,7 @@ func (c *collector) addReplicaDeletions(state *system.State, gaps []keyspace.Spa
 	for _, response := range responses {
 		deletions = append(deletions, response.Deletions...)
 	}
-	if writer.SetReportedDeletions(deletions); state.GetClusterVersion() < version.Cluster {
-		return
-	}
+	writer.SetReportedDeletions(deletions)
 	contents := make([][]recoverypoint.ReplicaContent, len(responses))
 	_ = sched.RunParallel(c.Scheduler, len(responses), len(responses), func(index int) error {
 		contents[index] = c.readReplicaContents(responses[index].Replicas)

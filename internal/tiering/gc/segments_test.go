@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
@@ -52,25 +51,24 @@ func replaceAllObjects(c *nodetest.Cluster) {
 }
 
 func TestSegmentedPointKeepsItsObjects(t *testing.T) {
-	for clusterVersion, expectedSegmentCount := range map[int]int{version.PreviousCluster: 0, version.Cluster: 3} {
-		runWithSegments(t, nodetest.Options{ClusterVersion: clusterVersion}, func(c *nodetest.Cluster) {
-			c.CollectGarbage()
-			if names := listNamesContaining(c, "/objects-"); len(names) != expectedSegmentCount {
-				t.Fatalf("cluster version %d stored the segments %v, expected %d", clusterVersion, names, expectedSegmentCount)
-			}
-			replaceAllObjects(c)
-			if report := collectAndKeepPoints(c); report.RetainedObjects != 7 || report.DeletedObjects == 0 {
-				t.Fatalf("the report is %+v, expected 7 retained objects and the later upload deleted", report)
-			}
-			if report := c.CollectGarbage(); report.DeletedObjects != 7 || report.KeptBytes != report.ReferencedBytes {
-				t.Fatalf("the report is %+v, expected 7 deleted objects", report)
-			}
-			if names := listNamesContaining(c, "/scratch-"); len(names) > 0 {
-				t.Fatalf("the temporary objects %v remain", names)
-			}
-			c.RequireIntact()
-		})
-	}
+	const expectedSegmentCount = 3
+	runWithSegments(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.CollectGarbage()
+		if names := listNamesContaining(c, "/objects-"); len(names) != expectedSegmentCount {
+			t.Fatalf("the segments are %v, expected %d", names, expectedSegmentCount)
+		}
+		replaceAllObjects(c)
+		if report := collectAndKeepPoints(c); report.RetainedObjects != 7 || report.DeletedObjects == 0 {
+			t.Fatalf("the report is %+v, expected 7 retained objects and the later upload deleted", report)
+		}
+		if report := c.CollectGarbage(); report.DeletedObjects != 7 || report.KeptBytes != report.ReferencedBytes {
+			t.Fatalf("the report is %+v, expected 7 deleted objects", report)
+		}
+		if names := listNamesContaining(c, "/scratch-"); len(names) > 0 {
+			t.Fatalf("the temporary objects %v remain", names)
+		}
+		c.RequireIntact()
+	})
 }
 
 func TestPointWithoutASegmentKeepsAllOlderObjects(t *testing.T) {

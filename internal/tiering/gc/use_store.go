@@ -29,8 +29,7 @@ const (
 // until the last addUse.
 type useStore struct {
 	*collector
-	namePrefix string
-	// segmentLength is zero if all references stay in memory.
+	namePrefix    string
 	segmentLength int
 	useCount      int
 	// shards holds the encoded references that are in no segment.
@@ -69,7 +68,7 @@ func (s *useStore) addUse(use objectUse, holderIndex int) {
 		*shard = binary.LittleEndian.AppendUint32(*shard, uint32(field))
 	}
 	*shard = append(*shard, flags)
-	if s.useCount++; s.segmentLength > 0 && s.useCount%s.segmentLength == 0 {
+	if s.useCount++; s.useCount%s.segmentLength == 0 {
 		s.storeSegment()
 	}
 }

@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"testing"
@@ -13,7 +14,7 @@ func TestNodesLearnOnlyOfObjectsThatTheirRangesReference(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	shared, private, unreferenced := manifest.NewObjectID(1, random), manifest.NewObjectID(1, random), manifest.NewObjectID(1, random)
 	index := useIndex{holders: []holder{{nodeIDs: []keyspace.NodeID{1, 2}}, {nodeIDs: []keyspace.NodeID{2, 3}}, {nodeIDs: []keyspace.NodeID{4}}}}
-	var store useStore
+	store := useStore{segmentLength: math.MaxInt}
 	for holderIndex, uses := range [][]objectUse{{{Object: shared}, {Object: private}, {Object: shared, IsPartlyErased: true}}, {{Object: shared}}} {
 		for _, use := range uses {
 			store.addUse(use, holderIndex)

@@ -30,7 +30,7 @@ const (
 	headerSize    = len(recordMagic) + 1
 	checksumSize  = 8
 	maxRecordSize = 1 << 30
-	// firstRecordVersion is that of all records but the summaries of a finalized cluster.
+	// firstRecordVersion is that of all records but the summaries since cluster version 4.
 	firstRecordVersion = 1
 )
 
@@ -162,12 +162,8 @@ func decodeContent(data []byte, span keyspace.Span) (content Content, _ error) {
 	return content.ClipToSpan(span), nil
 }
 
-// encodeSummary uses the format of release 0.3 until the upgrade is finalized.
 func encodeSummary(summary Summary) []byte {
-	if summary.State.GetClusterVersion() >= version.Cluster {
-		return encodeVersionedRecord(summary, version.RecoveryPoint)
-	}
-	return encodeRecord(summary)
+	return encodeVersionedRecord(summary, version.RecoveryPoint)
 }
 
 func encodeRecord(value any) []byte { return encodeVersionedRecord(value, firstRecordVersion) }

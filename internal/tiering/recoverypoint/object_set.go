@@ -50,11 +50,7 @@ func decodeObjectSet(data []byte) (set objectSet, err error) {
 }
 
 // GetSegmentLength returns the number of references after which a cycle moves them from memory to the bucket.
-// It is zero until the upgrade is finalized, since release 0.3 reads no segments.
 func (w *Writer) GetSegmentLength() int {
-	if w.summary.State.GetClusterVersion() < version.Cluster {
-		return 0
-	}
 	return cmp.Or(w.store.SegmentLength, defaultSegmentLength)
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
-	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 )
@@ -44,9 +43,6 @@ func (e carriedEntry) lacksDeletion(reported ReportedDeletion) bool {
 // addReportedDeletions returns the entry of carried with the deletions that its content lacks.
 func (w *Writer) addReportedDeletions(carried carriedEntry) Entry {
 	entry := carried.Entry
-	if w.summary.State.GetClusterVersion() < version.Cluster {
-		return entry
-	}
 	for _, reported := range w.deletions {
 		if !carried.lacksDeletion(reported) {
 			continue

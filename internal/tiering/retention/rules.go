@@ -78,7 +78,7 @@ func registerMethods(s *nodeapi.Services) {
 	}
 	nodeapi.RegisterRangeMethod(s.Methods, getRules, serveGet)
 	serveChange := func(_ nodeapi.RangeTarget, request fencing.Request[system.ChangeRetention]) (kv.Empty, error) {
-		if request.Change.ConfirmedTime = 0; request.Change.EndsPause && s.ActiveVersion.IsFinalized() {
+		if request.Change.ConfirmedTime = 0; request.Change.EndsPause {
 			// After a restart, this also covers the gap that is not recorded yet.
 			request.Change.ConfirmedTime = max(s.Scheduler.Now().UnixNano(), s.Host.GetSystemState().Retention.Timeline.Time)
 		}

@@ -4,7 +4,6 @@ package retention
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -137,9 +136,6 @@ func (s *service) readTimeline(isNeeded bool) expiry.Timeline {
 	current, err := GetRules(s.Router, s.Scheduler.Now().Add(stepTimeout))
 	if err != nil {
 		return expiry.Timeline{}
-	} else if current.Timeline.Time == 0 && !s.ActiveVersion.IsFinalized() {
-		// Cluster version 3 has no timeline, and counts all time.
-		return expiry.Timeline{Time: math.MaxInt64}
 	}
 	return current.Timeline
 }

@@ -42,7 +42,7 @@ func (r *timeRecorder) runChecks() {
 		}
 		r.Scheduler.Sleep(min(interval, time.Second))
 		replica, isFound := r.Host.GetReplica(keyspace.SystemRangeID)
-		if !isFound || replica.State.System == nil || !r.ActiveVersion.IsFinalized() {
+		if !isFound || replica.State.System == nil {
 			continue
 		}
 		current, now := replica.State.System.Retention, r.Scheduler.Now()

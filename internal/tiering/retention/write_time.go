@@ -35,7 +35,7 @@ func NewWriteTimeFloor(services *nodeapi.Services, readTimeout time.Duration) *W
 // set, they must give none. It asks the system range at the first call, and while a range's date is behind the last answer.
 func (f *WriteTimeFloor) ReadFloor(readings quorumclock.Readings, descriptors []*keyspace.Descriptor) (floor int64, isKnown bool) {
 	s := f.services
-	if len(descriptors) == 0 || !s.ActiveVersion.IsFinalized() {
+	if len(descriptors) == 0 {
 		return 0, true
 	}
 	earliestDate := int64(math.MaxInt64)
