@@ -121,7 +121,7 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 		if plan.isEmpty() && usableCount == len(runs) && usableCount <= maxInputRunCount && leaders[i].HasLargeDeletionMap && mayPrune {
 			plan = planFullCompaction(state.Manifest, state.Descriptor.Span)
 		}
-		if plan.isEmpty() && usableCount == len(runs) && len(state.Import.Holds) == 0 {
+		if plan.isEmpty() && usableCount == len(runs) {
 			plan = planTombstoneRemoval(&leaders[i], now)
 		}
 		if plan.isEmpty() {

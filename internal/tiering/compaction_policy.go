@@ -51,8 +51,10 @@ func planFullCompaction(m manifest.Manifest, span keyspace.Span) compactionPlan 
 // planCompaction returns the automatic compaction that a range needs, if any. Only the newest usableCount runs can be read.
 func planCompaction(state *rangestate.State, usableCount int, options Options) compactionPlan {
 	m, span := state.Manifest, state.Descriptor.Span
-	if usableCount == len(m.Runs) && usableCount <= maxInputRunCount && (isMostlyDeleted(m) && len(state.Import.Holds) == 0 || hasManyRangeDeletions(m)) {
-		return planFullCompaction(m, span)
+	if usableCount == len(m.Runs) && usableCount <= maxInputRunCount {
+		if plan := planDeletionRemoval(state); !plan.isEmpty() {
+			return plan
+		}
 	}
 	smallBytes, isOverLimit := options.ObjectSize/8, len(m.Runs) > options.MaxRunCount
 	if isOverLimit && len(options.segments) > 0 {
@@ -78,6 +80,21 @@ func planCompaction(state *rangestate.State, usableCount int, options Options) c
 		availableBytes, maxBytes := getRewriteBudget(state, options)
 		if runBytes := m.Runs[index].GetBytes(); runBytes <= availableBytes || runBytes > maxBytes {
 			return newPlan(m, index, index+1, span)
+		}
+	}
+	return compactionPlan{}
+}
+
+// planDeletionRemoval rewrites all runs of a range with many range deletions, or of a mostly deleted part whose tombstones no import keeps.
+func planDeletionRemoval(state *rangestate.State) compactionPlan {
+	m, span := state.Manifest, state.Descriptor.Span
+	if hasManyRangeDeletions(m) || len(state.Import.Holds) == 0 && isMostlyDeleted(m) {
+		return planFullCompaction(m, span)
+	} else if len(state.Import.Holds) > 0 {
+		for _, part := range state.Import.ListSpansWithoutHolds(span) {
+			if plan := planFullCompaction(m, part); isMostlyDeleted(plan.inputs) {
+				return plan
+			}
 		}
 	}
 	return compactionPlan{}
@@ -180,10 +197,12 @@ func planTombstoneRemoval(leader *nodeapi.ReplicaStatus, now time.Time) compacti
 	if span.IsEmpty() {
 		return compactionPlan{}
 	}
-	plan := planFullCompaction(leader.State.Manifest, span)
-	for reference := range plan.inputs.ListReferences() {
-		if reference.Table.TombstoneCount > 0 && len(plan.inputs.Runs) <= maxInputRunCount {
-			return plan
+	for _, part := range leader.State.Import.ListSpansWithoutHolds(span) {
+		plan := planFullCompaction(leader.State.Manifest, part)
+		for reference := range plan.inputs.ListReferences() {
+			if reference.Table.TombstoneCount > 0 && len(plan.inputs.Runs) <= maxInputRunCount {
+				return plan
+			}
 		}
 	}
 	return compactionPlan{}

@@ -93,6 +93,15 @@ func (i *ImportState) ClipHolds(span keyspace.Span) (clipped []ImportHold) {
 	return clipped
 }
 
+// ListSpansWithoutHolds returns the parts of span, which is not empty, that no import holds.
+func (i *ImportState) ListSpansWithoutHolds(span keyspace.Span) []keyspace.Span {
+	var held []keyspace.Span
+	for _, hold := range i.Holds {
+		held = append(held, hold.Span)
+	}
+	return span.ListGaps(held)
+}
+
 // ListUnheldSpans returns the parts of span that no hold of id covers.
 func (i *ImportState) ListUnheldSpans(id uint64, span keyspace.Span) []keyspace.Span {
 	if span.IsEmpty() {
@@ -175,11 +184,7 @@ func (s *State) ListForgottenSpans(span keyspace.Span) (forgotten []keyspace.Spa
 	if span = span.Intersect(s.Descriptor.Span); span.IsEmpty() {
 		return nil
 	}
-	var held []keyspace.Span
-	for _, hold := range s.Import.Holds {
-		held = append(held, hold.Span)
-	}
-	for _, gap := range span.ListGaps(held) {
+	for _, gap := range s.Import.ListSpansWithoutHolds(span) {
 		if !s.Import.HasHistory {
 			forgotten = append(forgotten, gap)
 		}

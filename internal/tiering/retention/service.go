@@ -161,10 +161,13 @@ func (s *service) listCandidates(segments expiry.Segments) (states []*rangestate
 // planCommand returns nil if nothing is due. state must have been read before now.
 func planCommand(state *rangestate.State, segments expiry.Segments, timeline expiry.Timeline, now quorumclock.Interval) *rangestate.Command {
 	segments = segments.SelectOverlapping(state.Descriptor.Span)
-	cutoffs := timeline.ListCutoffs(segments, state.Descriptor.Span, time.Unix(0, now.Earliest))
+	var cutoffs []manifest.Cutoff
+	for _, span := range state.Import.ListSpansWithoutHolds(state.Descriptor.Span) {
+		cutoffs = append(cutoffs, timeline.ListCutoffs(segments, span, time.Unix(0, now.Earliest))...)
+	}
 	cutoffs = slices.DeleteFunc(cutoffs, func(cutoff manifest.Cutoff) bool {
 		_, removed := state.Manifest.ExpireReferences(cutoff)
-		return len(removed) == 0 || state.Import.HoldsAnyKey(cutoff.Span)
+		return len(removed) == 0
 	})
 	switch {
 	case len(cutoffs) > 0:
