@@ -49,8 +49,8 @@ func (i *importer) describeRange(state *rangestate.State, span keyspace.Span) im
 	return status
 }
 
-func (i *importer) commitAndDescribe(rangeID keyspace.RangeID, command *rangestate.Command, span keyspace.Span) (importapi.RangeStatus, error) {
-	result, err := i.CommitCommand(rangeID, command)
+func (i *importer) commitAndDescribe(target nodeapi.RangeTarget, command *rangestate.Command, span keyspace.Span) (importapi.RangeStatus, error) {
+	result, err := i.CommitForCaller(target, command)
 	if err != nil {
 		return importapi.RangeStatus{}, err
 	}
@@ -74,7 +74,7 @@ func (i *importer) serveBeginRange(target nodeapi.RangeTarget, request importapi
 	} else if status.ForgottenSpan != nil && !request.AllowsDeletedKeys {
 		return status, importapi.NewDeletedKeysError(*status.ForgottenSpan)
 	}
-	return i.commitAndDescribe(target.State.Descriptor.ID, &rangestate.Command{BeginImport: begin}, request.Span)
+	return i.commitAndDescribe(target, &rangestate.Command{BeginImport: begin}, request.Span)
 }
 
 func (i *importer) serveEndRange(target nodeapi.RangeTarget, request importapi.SpanRequest) (importapi.RangeStatus, error) {
@@ -84,7 +84,7 @@ func (i *importer) serveEndRange(target nodeapi.RangeTarget, request importapi.S
 	if request.ID == 0 || slices.ContainsFunc(target.State.Import.Holds, isOutside) {
 		return importapi.RangeStatus{}, kv.NewError(kv.StatusInvalid, "import %d is not inside span %.200s", request.ID, request.Span)
 	}
-	return i.commitAndDescribe(target.State.Descriptor.ID, &rangestate.Command{EndImport: &rangestate.EndImport{ID: request.ID}}, request.Span)
+	return i.commitAndDescribe(target, &rangestate.Command{EndImport: &rangestate.EndImport{ID: request.ID}}, request.Span)
 }
 
 func (i *importer) serveUploadRange(target nodeapi.RangeTarget, _ importapi.SpanRequest) (importapi.RangeStatus, error) {
@@ -117,7 +117,7 @@ func (i *importer) serveLoadRows(target nodeapi.RangeTarget, request importapi.L
 	if replica, isFound := i.Host.GetReplica(state.Descriptor.ID); isFound {
 		commit.Epoch = replica.State.Descriptor.Epoch
 	}
-	status, err := i.commitAndDescribe(state.Descriptor.ID, &rangestate.Command{CommitImport: commit}, request.Span)
+	status, err := i.commitAndDescribe(target, &rangestate.Command{CommitImport: commit}, request.Span)
 	// Keys that a merge has added meanwhile were not loaded.
 	status.Span = status.Span.Intersect(state.Descriptor.Span)
 	return status, err

@@ -81,5 +81,7 @@ type GetRoutesResponse struct {
 	Recoveries *Recoveries `cbor:"30,keyasint,omitempty"`
 	// CanPackPages is set if the node reads Request.MaxPageSize.
 	CanPackPages bool `cbor:"36,keyasint,omitempty"`
+	// CanReadImportFields is set if the node reads Request.IsCountedDelete, and the Authorization of a range method.
+	CanReadImportFields bool `cbor:"50,keyasint,omitempty"`
 	Capabilities
 }

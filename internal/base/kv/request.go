@@ -68,10 +68,13 @@ type Request struct {
 	DeduplicationTime DeduplicationTime // writes
 	Condition         Condition         // writes
 	Expected          []byte            // writes with ConditionEquals
-	// Authorization is set on a user's write by the node that authenticated the user. A router omits it for a node that lacks support.
+	// Authorization is set on a user's write or range method by the node that authenticated the user. A router omits it for a node that lacks support.
 	Authorization *Authorization
 	// IsAmbiguous is set by the router on a write of which an earlier attempt may have taken effect, so that a refusal would not be a result.
 	IsAmbiguous bool
+	// IsCountedDelete marks a delete whose ConditionPresent only reports whether the key was present, as for a Redis DEL.
+	// An open import honours it either way. A router clears it for a node that lacks support.
+	IsCountedDelete bool
 
 	// AvoidsBucket makes a get that would wait for the bucket fail with NeedsBucketResponse. A router clears it for a node that lacks support.
 	// A router also sets it in the attempts of a conditional write, until one gets that response.

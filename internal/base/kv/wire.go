@@ -33,11 +33,17 @@ const authorizationBit = 1 << 6
 // atomicCondition, as a put's condition, stands for KindAtomic. Release 0.3 refuses an unknown condition, but closes the stream at an unknown kind.
 const atomicCondition Condition = 4
 
+// countedCondition, as a delete's condition, stands for ConditionPresent with Request.IsCountedDelete.
+const countedCondition Condition = 5
+
 // relayBit, in a request's kind byte, announces Request.BypassedLeader.
 const relayBit = 1 << 7
 
 // avoidsBucketBit, in a request's kind byte, is Request.AvoidsBucket.
 const avoidsBucketBit = 1 << 6
+
+// authorizedMethodKind is the kind byte of a range method that ends with Request.Authorization.
+const authorizedMethodKind = KindRangeMethod | avoidsBucketBit
 
 // packedPageBit, in a scan's direction byte, announces Request.MaxPageSize.
 const packedPageBit = 1 << 1
@@ -85,8 +91,13 @@ func (r *Request) EstimateSize() int {
 func AppendRequest(frame []byte, tag uint64, request *Request) []byte {
 	frame = binary.AppendUvarint(frame, tag)
 	kind, condition := byte(request.Kind), request.Condition
-	if request.Kind == KindAtomic {
+	switch {
+	case request.Kind == KindAtomic:
 		kind, condition = byte(KindPut), atomicCondition
+	case request.IsCountedDelete:
+		condition = countedCondition
+	case request.Kind == KindRangeMethod && request.Authorization != nil:
+		kind = byte(authorizedMethodKind)
 	}
 	if request.AvoidsBucket {
 		kind |= avoidsBucketBit
@@ -133,6 +144,9 @@ func AppendRequest(frame []byte, tag uint64, request *Request) []byte {
 		frame = append(frame, request.ClusterID[:]...)
 		frame = binary.AppendUvarint(frame, uint64(request.NodeID))
 		frame = codec.AppendBytes(frame, request.Value)
+		if request.Kind == KindRangeMethod && request.Authorization != nil {
+			frame = appendAuthorization(frame, request.Authorization)
+		}
 	}
 	return frame
 }
@@ -166,6 +180,10 @@ func ReadRequest(reader *codec.Reader, request *Request) (tag uint64) {
 			if request.Value = reader.ReadBytes(); request.Condition == atomicCondition && len(request.Value) > 0 {
 				request.Kind, request.Condition = KindAtomic, Condition(request.Value[0])
 			}
+		case KindDelete:
+			if request.Condition == countedCondition {
+				request.Condition, request.IsCountedDelete = ConditionPresent, true
+			}
 		case KindDeleteRange:
 			request.End, request.Epoch = reader.ReadBytes(), keyspace.Epoch(reader.ReadUvarint())
 		}
@@ -176,11 +194,13 @@ func ReadRequest(reader *codec.Reader, request *Request) (tag uint64) {
 		if request.IsReverse = flags&^packedPageBit != 0; flags&packedPageBit != 0 {
 			request.MaxPageSize = reader.ReadUint32()
 		}
-	case KindRangeMethod, KindNodeMethod:
+	case KindRangeMethod, KindNodeMethod, authorizedMethodKind:
 		request.Method = string(reader.ReadBytes())
 		copy(request.ClusterID[:], reader.ReadFixed(uint64(len(request.ClusterID))))
 		request.NodeID = keyspace.NodeID(reader.ReadUvarint())
-		request.Value = reader.ReadBytes()
+		if request.Value = reader.ReadBytes(); request.Kind == authorizedMethodKind {
+			request.Kind, request.Authorization = KindRangeMethod, readAuthorization(reader)
+		}
 	default:
 		reader.MarkCorrupt()
 	}

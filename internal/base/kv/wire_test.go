@@ -19,6 +19,8 @@ var (
 		{Kind: KindDelete, Key: []byte("k"), ID: OperationID{1, 2}, DeduplicationTime: 3, Condition: ConditionPresent, IsAmbiguous: true},
 		{Kind: KindPut, Key: []byte("k"), Value: []byte("v"), Authorization: &Authorization{SystemVersion: 300, TokenHash: [32]byte{31: 1}}},
 		{Kind: KindDelete, Key: []byte("k"), Condition: ConditionEquals, Expected: []byte("e"), IsAmbiguous: true, Authorization: &Authorization{UserName: "u", IssueTime: 4}},
+		{Kind: KindDelete, Key: []byte("k"), Condition: ConditionPresent, IsCountedDelete: true, AvoidsBucket: true},
+		{Kind: KindRangeMethod, Key: []byte("k"), Method: "m", Value: []byte("v"), BypassedLeader: 2, Authorization: &Authorization{UserName: "u"}},
 		{Kind: KindScan, Key: []byte("a"), End: []byte("b"), Limit: 1000, IsReverse: true},
 		{Kind: KindRangeMethod, Key: []byte("k"), Method: "m", Value: []byte("v"), ClusterID: keyspace.ClusterID{9}, NodeID: 600},
 	}

@@ -35,7 +35,7 @@ func (s *service) setLeaderZone(target nodeapi.RangeTarget, request zoneplan.Req
 	if request.Zone != "" && !slices.ContainsFunc(s.Host.GetSystemState().Nodes, isInZone) {
 		return described, kv.NewError(kv.StatusInvalid, "no node is in zone %q", request.Zone)
 	}
-	result, err := s.CommitCommand(target.State.Descriptor.ID, &rangestate.Command{SetLeaderZone: &rangestate.SetLeaderZone{Zone: request.Zone}})
+	result, err := s.CommitForCaller(target, &rangestate.Command{SetLeaderZone: &rangestate.SetLeaderZone{Zone: request.Zone}})
 	if err != nil {
 		return described, err
 	}

@@ -37,8 +37,13 @@ func (m *Manager) GetReplica(rangeID keyspace.RangeID) (status nodeapi.ReplicaSt
 
 // Propose implements nodeapi.Host.
 func (m *Manager) Propose(rangeID keyspace.RangeID, command *rangestate.Command) *sched.Future[rangestate.Result] {
+	return m.ProposeIf(rangeID, command, nil)
+}
+
+// ProposeIf implements nodeapi.Host.
+func (m *Manager) ProposeIf(rangeID keyspace.RangeID, command *rangestate.Command, check func() error) *sched.Future[rangestate.Result] {
 	if s := m.findReplica(rangeID); s != nil {
-		return s.propose(command)
+		return s.proposeWithHooks(command, check, nil)
 	}
 	future := sched.NewFuture[rangestate.Result](m.Scheduler)
 	future.Resolve(rangestate.Result{}, newNotLeaderError(rangeID))
@@ -54,7 +59,7 @@ func (m *Manager) CommitWithView(rangeID keyspace.RangeID, command *rangestate.C
 	var view nodeapi.View
 	// The entry and the deadline race for isDecided, so that exactly one side owns the view.
 	var isDecided atomic.Bool
-	_, err := s.proposeWithHook(command, func(r *replica.Replica) {
+	_, err := s.proposeWithHooks(command, nil, func(r *replica.Replica) {
 		if view = r.AcquireView(); isDecided.Swap(true) {
 			view.Release()
 		}
@@ -66,13 +71,22 @@ func (m *Manager) CommitWithView(rangeID keyspace.RangeID, command *rangestate.C
 }
 
 func (s *hostedReplica) propose(command *rangestate.Command) *sched.Future[rangestate.Result] {
-	return s.proposeWithHook(command, nil)
+	return s.proposeWithHooks(command, nil, nil)
 }
 
-// proposeWithHook calls onApplied, unless it is nil, after the command has taken effect and before the next entry does.
-func (s *hostedReplica) proposeWithHook(command *rangestate.Command, onApplied func(*replica.Replica)) *sched.Future[rangestate.Result] {
+// proposeWithHooks calls check right before the command is logged, and onApplied after it has taken effect and before the
+// next entry does. Either may be nil.
+func (s *hostedReplica) proposeWithHooks(
+	command *rangestate.Command, check func() error, onApplied func(*replica.Replica),
+) *sched.Future[rangestate.Result] {
 	future := sched.NewFuture[rangestate.Result](s.worker.manager.Scheduler)
 	isPresent := s.runWithReplica(func(r *replica.Replica) {
+		if check != nil {
+			if err := check(); err != nil {
+				future.Resolve(rangestate.Result{}, err)
+				return
+			}
+		}
 		if (command.ExpireData != nil || command.CommitImport != nil) && s.expiryHoldCount > 0 {
 			future.Resolve(rangestate.Result{}, kv.NewError(kv.StatusRetry, "range %d is being exported for a backup", s.rangeID))
 			return

@@ -55,7 +55,11 @@ func registerReplicaMethod[Request, Response any](m *Manager, method kv.Method[R
 
 func (s *hostedReplica) runMethod(call *kv.Call, state *rangestate.State) {
 	m := s.worker.manager
-	response := RunMethod(m.methods, call, nodeapi.RangeTarget{Key: keyspace.Key(call.Key), State: state})
+	target := nodeapi.RangeTarget{Key: keyspace.Key(call.Key), State: state}
+	if call.Authorization != nil {
+		target.CheckRights = func() error { return m.ReauthorizeWrite(&call.Request) }
+	}
+	response := RunMethod(m.methods, call, target)
 	if response.Status == kv.StatusNotLeader {
 		response.Route = m.Directory.Find(call.Key)
 	}
@@ -68,6 +72,12 @@ func RunMethod(methods *nodeapi.Registry, call *kv.Call, target nodeapi.RangeTar
 	handle, isFound := methods.FindHandler(call.Kind, call.Method)
 	if !isFound {
 		return kv.NewErrorResponse(kv.NewError(kv.StatusInvalid, "unknown method %q", call.Method))
+	}
+	// The call may have waited long for its ReadIndex.
+	if target.CheckRights != nil {
+		if err := target.CheckRights(); err != nil {
+			return kv.NewErrorResponse(err)
+		}
 	}
 	value, err := handle(target, call.Value)
 	if err != nil {

@@ -16,6 +16,8 @@ type RangeTarget struct {
 	Key keyspace.Key
 	// State is the leader's state after a ReadIndex that began after the call arrived. It contains Key, and may be frozen.
 	State *rangestate.State
+	// CheckRights fails if the caller has lost the right to the call since it arrived. It does not block, and is nil if the caller is a node.
+	CheckRights func() error
 }
 
 // MethodHandler decodes a request, runs it and encodes the response. target is zero for a node method.

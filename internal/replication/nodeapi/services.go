@@ -64,6 +64,8 @@ type Host interface {
 	ListRangeChanges() []RangeChange
 	// Propose commits a command through the local leader and resolves when it is applied, or when leadership is lost. It never blocks.
 	Propose(rangeID keyspace.RangeID, command *rangestate.Command) *sched.Future[rangestate.Result]
+	// ProposeIf is Propose that fails with the error of check, which may be nil. No entry is logged between check and the command.
+	ProposeIf(rangeID keyspace.RangeID, command *rangestate.Command, check func() error) *sched.Future[rangestate.Result]
 	// CommitWithView is Propose for a command that keeps the range's bounds. It waits until deadline, and returns the data at the command's entry.
 	// The caller releases the view unless there is an error.
 	CommitWithView(rangeID keyspace.RangeID, command *rangestate.Command, deadline time.Time) (View, error)

@@ -50,3 +50,18 @@ func TestNodeWithoutAllCapabilitiesIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestImportFieldsReachOnlyNodesThatReadThem(t *testing.T) {
+	request := kv.Request{Kind: kv.KindDelete, Key: []byte("k"), Condition: kv.ConditionPresent, IsCountedDelete: true}
+	method := kv.Request{Kind: kv.KindRangeMethod, Key: []byte("k"), Method: "m", Authorization: &kv.Authorization{UserName: "alice"}}
+	for _, isSupported := range []bool{false, true} {
+		c := &connection{canReadImportFields: isSupported}
+		var sentRequest, sentMethod kv.Request
+		reader := codec.NewReader(c.appendRequest(c.appendRequest(nil, 1, classData, &request), 2, classData, &method))
+		kv.ReadRequest(&reader, &sentRequest)
+		kv.ReadRequest(&reader, &sentMethod)
+		if sentRequest.Condition != kv.ConditionPresent || sentRequest.IsCountedDelete != isSupported || (sentMethod.Authorization != nil) != isSupported {
+			t.Errorf("with support %t, the node receives %+v and %+v", isSupported, sentRequest, sentMethod)
+		}
+	}
+}

@@ -97,9 +97,10 @@ type connection struct {
 	throttle    throttle
 	sequence    uint64
 
-	// canCompactPuts comes from the handshake. frameContext belongs to the frame that is being encoded.
-	canCompactPuts bool
-	frameContext   kv.FrameContext
+	// canCompactPuts and canReadImportFields come from the handshake. frameContext belongs to the frame that is being encoded.
+	canCompactPuts      bool
+	canReadImportFields bool
+	frameContext        kv.FrameContext
 
 	isHandshakeQueued   bool
 	isHandshakeInFlight bool
@@ -263,7 +264,7 @@ func (c *connection) finishHandshake(response *kv.Response) {
 	switch {
 	case c.state == stateFailed:
 	case err == nil:
-		c.state, c.canCompactPuts = stateReady, cluster.CanReadCompactPuts
+		c.state, c.canCompactPuts, c.canReadImportFields = stateReady, cluster.CanReadCompactPuts, cluster.CanReadImportFields
 		c.isCompressing.Store(c.shouldCompress())
 	case c.state != stateReady:
 		c.setFailure(err)

@@ -152,6 +152,12 @@ func (c *connection) appendRequest(frame []byte, tag uint64, class requestClass,
 		attempt := *request
 		attempt.MaxPageSize, request = 0, &attempt
 	}
+	if !c.canReadImportFields && (request.IsCountedDelete || request.Kind == kv.KindRangeMethod) {
+		attempt := *request
+		if attempt.IsCountedDelete, request = false, &attempt; attempt.Kind == kv.KindRangeMethod {
+			attempt.Authorization = nil
+		}
+	}
 	if c.canCompactPuts {
 		return c.frameContext.AppendRequest(frame, tag, request)
 	}

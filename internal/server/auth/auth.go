@@ -192,7 +192,7 @@ func (h *callerHandler) Submit(calls []*kv.Call) {
 			call.Complete(kv.NewErrorResponse(err))
 		} else if call.Kind == kv.KindGet || call.Kind == kv.KindScan {
 			call.Completer = &readCompleter{caller: h.caller, next: call.Completer}
-		} else if call.Kind.IsWrite() {
+		} else if call.Kind.IsWrite() || call.Kind == kv.KindRangeMethod {
 			// This also replaces any that the client has sent.
 			call.Authorization = authorization
 		}

@@ -42,3 +42,14 @@ func TestWriteOfStreamIsReauthorizedOnlyByNewerUsers(t *testing.T) {
 		t.Errorf("a leader with an older system state refuses a new user: %v", err)
 	}
 }
+
+func TestRangeMethodCarriesItsUsersAuthorization(t *testing.T) {
+	var users authtest.Users
+	var next waitingHandler
+	forged := kv.Request{Kind: kv.KindRangeMethod, Method: "feed.get", Authorization: &kv.Authorization{UserName: "root"}}
+	users.NewCaller().NewHandler(&next).Submit([]*kv.Call{{Request: forged}})
+	users.DeleteUser()
+	if err := auth.NewAuthenticator(&users, 0).ReauthorizeWrite(&next.calls[0].Request); kv.GetStatus(err) != kv.StatusUnauthenticated {
+		t.Errorf("the method of a deleted user has error %v, expected a rejection", err)
+	}
+}

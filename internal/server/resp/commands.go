@@ -28,7 +28,7 @@ type command struct {
 var (
 	getRequest = kv.Request{Kind: kv.KindGet}
 	// The condition yields the count of removed keys.
-	deleteRequest = kv.Request{Kind: kv.KindDelete, Condition: kv.ConditionPresent}
+	deleteRequest = kv.Request{Kind: kv.KindDelete, Condition: kv.ConditionPresent, IsCountedDelete: true}
 )
 
 var commands = map[string]command{
