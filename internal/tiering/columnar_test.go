@@ -28,7 +28,7 @@ func TestCompactionWritesColumnarBlocks(t *testing.T) {
 		for reference := range c.GetManifest().ListReferences() {
 			blockBytes += reference.Table.Info.GetMetadataOffset()
 		}
-		if maxBytes := int64(3000 * 4); blockBytes > maxBytes {
+		if maxBytes := int64(3000); blockBytes > maxBytes {
 			t.Errorf("the blocks have %d bytes, expected at most %d", blockBytes, maxBytes)
 		}
 	})
