@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	tierkvv1 "github.com/curlew-grid/tierkv/api/tierkv/v1"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/scanpage"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
@@ -123,10 +124,19 @@ func (b *scanResponseBuilder) buildResponse(resumeKey []byte) *tierkvv1.ScanResp
 }
 
 func (s *kvService) Scan(ctx context.Context, message *tierkvv1.ScanRequest) (*tierkvv1.ScanResponse, error) {
-	return s.executeScan(ctx, message, s.executeRead)
+	return s.executeScan(ctx, message, s.executeRead, s.isRangeBoundary)
 }
 
-func (s *kvService) executeScan(ctx context.Context, message *tierkvv1.ScanRequest, execute readExecutor) (*tierkvv1.ScanResponse, error) {
+func (s *kvService) isRangeBoundary(key []byte) bool {
+	route := s.router.GetDirectory().Find(key)
+	return route != nil && route.Descriptor.Span.Start == keyspace.Key(key)
+}
+
+// executeScan continues a page with another read only at a key that canJoin accepts both before and after that read.
+// Two reads of one range are two instants, and would show part of an atomic write.
+func (s *kvService) executeScan(
+	ctx context.Context, message *tierkvv1.ScanRequest, execute readExecutor, canJoin func(key []byte) bool,
+) (*tierkvv1.ScanResponse, error) {
 	span, err := router.NewScanSpan(message.GetPrefix(), message.GetStart(), message.GetEnd())
 	if err != nil {
 		return nil, convertError(err, codes.Unavailable)
@@ -142,7 +152,7 @@ func (s *kvService) executeScan(ctx context.Context, message *tierkvv1.ScanReque
 	// A page with entries ends after half of the call's time, which leaves enough to send it.
 	partialPageDeadline := time.Now().Add(time.Until(getDeadline(ctx)) / 2)
 	request, hasMore := router.NewScanRequest(options)
-	for isFirst := true; hasMore && builder.size < minFullPageSize; isFirst = false {
+	for joinKey := []byte(nil); hasMore && builder.size < minFullPageSize && (joinKey == nil || canJoin(joinKey)); {
 		timeout := time.Until(getDeadline(ctx))
 		if builder.size > responsebudget.MaxUnreservedSize {
 			timeout = min(time.Until(partialPageDeadline), pageExtensionTimeout)
@@ -153,7 +163,7 @@ func (s *kvService) executeScan(ctx context.Context, message *tierkvv1.ScanReque
 		// A range that returned more than fits would have read it in vain, and would drop its read-ahead.
 		request.MaxPageSize = uint32(maxPageSize - builder.size)
 		page := execute(pageContext, request)
-		if cancel(); !isFirst && page.Status == kv.StatusRetry {
+		if cancel(); joinKey != nil && (page.Status == kv.StatusRetry || !canJoin(joinKey)) {
 			break
 		} else if err := page.GetError(); err != nil {
 			return nil, convertError(err, codes.Unavailable)
@@ -163,7 +173,7 @@ func (s *kvService) executeScan(ctx context.Context, message *tierkvv1.ScanReque
 		} else if !isComplete {
 			return builder.buildResponse(builder.getKeyAfterLastEntry()), nil
 		}
-		hasMore = router.AdvanceScanRequest(&request, &page)
+		hasMore, joinKey = router.AdvanceScanRequest(&request, &page), page.ResumeKey
 	}
 	switch {
 	case builder.entryCount == options.Limit:

@@ -76,7 +76,7 @@ func (s *kvService) SnapshotScan(ctx context.Context, request *tierkvv1.Snapshot
 	if err != nil {
 		return nil, err
 	}
-	response, err := s.executeScan(ctx, request.GetScan(), s.newSnapshotExecutor(handle))
+	response, err := s.executeScan(ctx, request.GetScan(), s.newSnapshotExecutor(handle), func([]byte) bool { return true })
 	if err == nil {
 		response.SnapshotId = uint64(handle.Descriptor.ID)
 	}
