@@ -1,11 +1,14 @@
 package test
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -285,4 +288,24 @@ func TestRightsApplyToEachKeyOfAtomicWrite(t *testing.T) {
 	user.checkCommandFails(3, "admin right", "key-group", "delete", "--prefix", "m/")
 	c.checkAuditRecords("user=root allowed=true .* action=key_group.change_rules .*m/.* to 2 components",
 		"user=ingest allowed=false .* action=key_group.change_rules .*delete the rule")
+}
+
+func TestAtomicBatchStopsOnceItsRuleHasChanged(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	c.runCommand("key-group", "set", "--prefix", "m/", "--components", "3")
+	command := exec.CommandContext(newOperationContext(t), getProgram(t), "batch", "write", "--atomic", "--endpoints", c.Nodes[0].Address)
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	requireNoError(t, errors.Join(inputErr, outputErr, command.Start()))
+	_, err := io.WriteString(input, `{"key":"m/0/a/s","value":"1"}`+"\n"+`{"key":"m/1/a/s","value":"1","if_present":true}`+"\n")
+	requireNoError(t, err)
+	_, err = bufio.NewReader(output).ReadString('\n')
+	requireNoError(t, err)
+	c.runCommand(setGroupRuleArguments...)
+	_, err = io.WriteString(input, `{"key":"m/1/b/s","value":"1"}`+"\n")
+	requireNoError(t, errors.Join(err, input.Close()))
+	if err := command.Wait(); command.ProcessState.ExitCode() != 4 {
+		t.Errorf("the command ended with %v, expected exit code 4", err)
+	}
+	c.requireScan("m/0/a/s=1")
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/keygroup"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
@@ -15,7 +16,7 @@ import (
 // skippedStatus is printed for a newest-wins put that its atomic write left out.
 const skippedStatus = "skipped"
 
-var unsentResponse = kv.Response{Status: kv.StatusRetry, Message: "not sent, since the cluster did not serve an earlier write"}
+var unsentResponse = kv.Response{Status: kv.StatusRetry, Message: "not sent, since an earlier request has failed"}
 
 // atomicWrite is consecutive lines of one key group.
 type atomicWrite struct {
@@ -46,7 +47,7 @@ type atomicBatch struct {
 }
 
 func newAtomicBatch(run *batchRun) (*atomicBatch, error) {
-	rules, err := grouping.GetCachedRules(run.router, run.getStepDeadline())
+	rules, err := grouping.GetRulesAsUser(run.router, run.getStepDeadline())
 	if err == nil {
 		_ = run.router.LoadRoutes(keyspace.UserSpan, run.getStepDeadline()) // The writes report a failure.
 	}
@@ -142,7 +143,8 @@ func (a *atomicBatch) finishInput(readErr error) error {
 
 // runClosed is batchRun.runLines for atomic writes.
 func (a *atomicBatch) runClosed() error {
-	var failure, printErr error
+	var printErr error
+	failure := a.checkRules()
 	for index := 0; index < len(a.rounds) && failure == nil; index++ {
 		failure = a.runRound(a.rounds[index])
 	}
@@ -162,6 +164,25 @@ func (a *atomicBatch) runClosed() error {
 	clear(a.nextRoundByKey)
 	a.closed, a.rounds, a.lineCount, a.size = nil, nil, 0, 0
 	return cmp.Or(printErr, failure)
+}
+
+// checkRules fails if the current rules put a line of closed in another group. The input can outlast a change of the rules.
+func (a *atomicBatch) checkRules() error {
+	if len(a.rounds) == 0 {
+		return nil
+	}
+	rules, err := grouping.GetRulesAsUser(a.run.router, a.run.getStepDeadline())
+	if err != nil || slices.Equal(rules, a.rules) {
+		return err
+	}
+	for _, write := range a.closed {
+		for _, line := range write.lines {
+			if key := line.request.Key; !bytes.Equal(rules.FindGroup(key), a.rules.FindGroup(key)) {
+				return fmt.Errorf("the key group rule of line %d has changed since the command's start", line.number)
+			}
+		}
+	}
+	return nil
 }
 
 // runRound returns the first error that shows that the cluster did not serve a write.

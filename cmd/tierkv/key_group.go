@@ -118,7 +118,7 @@ func listKeyGroups(current invocation) error {
 
 // checkGroupBoundaries refuses a list of split keys before any takes effect. The leaders check each key again.
 func checkGroupBoundaries(current invocation, keys []keyspace.Key) error {
-	rules, _ := grouping.GetCachedRules(current.router, current.getStepDeadline()) // After a failure, only the leaders check.
+	rules, _ := grouping.GetRulesAsUser(current.router, current.getStepDeadline()) // After a failure, only the leaders check.
 	for _, key := range keys {
 		if err := rules.CheckBoundary(key); err != nil {
 			return newUsageError("%w", err)

@@ -21,8 +21,8 @@ const (
 )
 
 var (
-	getCachedRules = kv.Method[kv.Empty, keygroup.Rules]{Name: "key_group.get_rules", IsReadOnly: true}
-	changeRules    = kv.Method[fencing.Request[system.ChangeKeyGroups], *system.State]{Name: "key_group.change_rules"}
+	getRules    = kv.Method[kv.Empty, keygroup.Rules]{Name: "key_group.get_rules", IsReadOnly: true}
+	changeRules = kv.Method[fencing.Request[system.ChangeKeyGroups], *system.State]{Name: "key_group.change_rules"}
 	// checkRange is refused with StatusRetry until the range obeys the rules of a system version.
 	checkRange = kv.Method[system.Version, kv.Route]{Name: "key_group.check_range", IsReadOnly: true}
 )
@@ -36,9 +36,9 @@ func GetRules(r *router.Router, deadline time.Time) (keygroup.Rules, error) {
 	return state.KeyGroups, nil
 }
 
-// GetCachedRules returns any node's copy of the rules, to any user.
-func GetCachedRules(r *router.Router, deadline time.Time) (keygroup.Rules, error) {
-	rules, err := router.CallNode(r, getCachedRules, 0, kv.Empty{}, deadline)
+// GetRulesAsUser is GetRules for any user.
+func GetRulesAsUser(r *router.Router, deadline time.Time) (keygroup.Rules, error) {
+	rules, err := router.CallNode(r, getRules, 0, kv.Empty{}, deadline)
 	if err != nil {
 		return nil, fmt.Errorf("read the key group rules: %w", err)
 	}

@@ -30,6 +30,8 @@ const (
 	minScanInterval    = 250 * time.Millisecond
 	realignConcurrency = 16
 	realignTimeout     = time.Minute
+	// After readRulesTimeout, the caller tries another node.
+	readRulesTimeout = time.Second
 )
 
 // service realigns the start of each range that the node leads.
@@ -46,12 +48,15 @@ func Start(services *nodeapi.Services) {
 	s.dividedGroups = promauto.With(s.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "tierkv_key_groups_divided", Help: "Led ranges that start inside a key group, whose atomic writes may be refused.",
 	})
-	nodeapi.RegisterNodeMethod(s.Methods, getCachedRules, func(kv.Empty) (keygroup.Rules, error) {
-		return s.Host.GetSystemState().KeyGroups, nil
-	})
+	nodeapi.RegisterNodeMethod(s.Methods, getRules, s.serveGetRules)
 	nodeapi.RegisterRangeMethod(s.Methods, changeRules, s.serveChange)
 	nodeapi.RegisterRangeMethod(s.Methods, checkRange, s.serveCheck)
 	s.Scheduler.Go(s.runScans)
+}
+
+// serveGetRules never answers from the node's copy, by which a client would divide an atomic write.
+func (s *service) serveGetRules(kv.Empty) (keygroup.Rules, error) {
+	return GetRules(s.Router, s.Scheduler.Now().Add(readRulesTimeout))
 }
 
 func (s *service) serveChange(_ nodeapi.RangeTarget, request fencing.Request[system.ChangeKeyGroups]) (*system.State, error) {
