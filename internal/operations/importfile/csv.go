@@ -3,128 +3,158 @@ package importfile
 import (
 	"bufio"
 	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
-	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // maxHeaderLine bounds the title lines above the header.
 const maxHeaderLine = 50
 
+// delimiterHintPattern matches the line with which Excel is told the delimiter.
+var delimiterHintPattern = regexp.MustCompile(`^"?sep=."?\s*$`)
+
 type csvReader struct {
-	records *csv.Reader
-	input   *quotedReturnKeeper
+	lines   *lineReader
+	parser  csvParser
 	indexes []int
 	isHex   []bool
-	buffers [][]byte
-	// fieldCount is that of the header, which is on headerLine.
-	fieldCount int
-	// header is set if a row that equals it is an error.
-	header           []string
-	headerLine, line int
+	header  []string
+	// names holds the header's fields after foldName.
+	names  map[string]bool
+	folded []byte
+	// refusesHeader is set if a row that equals the header is an error.
+	refusesHeader bool
+	line          int
 }
 
 // newCSVReader takes the first line that has all columns as the header, and its delimiter as the file's.
-func newCSVReader(text *bufio.Reader, columns []string, hasTemplate bool) (*csvReader, error) {
+// isRow reports whether the columns' fields make a valid row.
+func newCSVReader(text *bufio.Reader, columns []string, hasTemplate bool, isRow func(fields [][]byte, isHex []bool) bool) (*csvReader, error) {
+	// An export can hold the key "key" with the value "value".
+	r := &csvReader{lines: &lineReader{input: text}, refusesHeader: hasTemplate}
+	var titles [][]byte
 	var firstErr error
 	for lineNumber := 1; lineNumber <= maxHeaderLine; lineNumber++ {
-		line, readErr := text.ReadSlice('\n')
-		if content := bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r")); bytes.ContainsRune(content, '\r') {
-			// encoding/csv would take the rows as further columns of the header, or keep a CR in each last field.
-			return nil, fmt.Errorf("line %d has a CR without an LF after it; convert the line endings to LF or CRLF", lineNumber)
-		} else if readErr != nil && !errors.Is(readErr, io.EOF) {
-			return nil, fmt.Errorf("line %d, in search of the header: %w", lineNumber, readErr)
-		} else if lineNumber == 1 && len(line) == 0 {
+		line, err := r.lines.readLine()
+		if bytes.ContainsRune(trimLineEnding(line), '\r') {
+			return nil, fmt.Errorf("line %d has %w", lineNumber, errBareReturn)
+		} else if isAtEnd := err == io.EOF; isAtEnd && lineNumber == 1 { //nolint:errorlint // A wrapped one is a failure of the input.
 			return nil, fmt.Errorf("the file is empty, expected a header with the columns %q", columns)
+		} else if isAtEnd {
+			break
+		} else if err != nil {
+			return nil, fmt.Errorf("line %d, in search of the header: %w", lineNumber, err)
+		} else if len(line) > bufferSize {
+			return nil, fmt.Errorf("line %d has more than %d bytes, expected a header with the columns %q", lineNumber, bufferSize, columns)
 		}
-		for _, delimiter := range ",;\t|" {
-			r := &csvReader{input: &quotedReturnKeeper{input: text}, headerLine: lineNumber, buffers: make([][]byte, len(columns))}
-			header := csv.NewReader(bytes.NewReader(line))
-			header.Comma, header.TrimLeadingSpace = delimiter, delimiter != '\t' && bytes.Contains(line, []byte(string(delimiter)+" "))
-			names, err := header.Read()
-			if err != nil {
-				continue
-			}
-			if r.indexes, r.isHex, err = findColumns(names, columns); err == nil {
-				r.records, r.fieldCount = csv.NewReader(r.input), len(names)
-				r.records.Comma, r.records.TrimLeadingSpace, r.records.ReuseRecord, r.records.FieldsPerRecord = delimiter, header.TrimLeadingSpace, true, -1
-				// An export can hold the key "key" with the value "value".
-				if hasTemplate {
-					r.header = names
-				}
-				return r, nil
+		for _, delimiter := range []byte(",;\t|") {
+			if err := r.parseHeader(line, delimiter, columns); err == nil {
+				return r, r.checkTitles(titles, isRow)
 			} else if errors.Is(err, errAmbiguous) {
 				return nil, fmt.Errorf("line %d: %w", lineNumber, err)
-			} else if firstErr == nil && len(names) > 1 {
+			} else if firstErr == nil && len(r.header) > 1 {
 				firstErr = fmt.Errorf("in line %d, %w", lineNumber, err)
 			}
 		}
+		titles = append(titles, slices.Clone(line))
 	}
 	return nil, errors.Join(fmt.Errorf("none of the first %d lines is a header with the columns %q", maxHeaderLine, columns), firstErr)
 }
 
-func (r *csvReader) getPosition() int64 { return int64(r.headerLine + r.line) }
+// parseHeader also finds the padding. Spaces are padding only if the header has one after every delimiter.
+func (r *csvReader) parseHeader(line []byte, delimiter byte, columns []string) (err error) {
+	r.header, r.names, r.parser = nil, map[string]bool{}, csvParser{delimiter: delimiter, skipsSpaces: true}
+	if err := r.parser.parseRecord(line, newLineSource(nil)); err != nil {
+		return err
+	}
+	for _, field := range r.parser.fields {
+		r.header, r.names[string(foldName(&r.folded, field))] = append(r.header, string(field)), true
+	}
+	r.parser.skipsSpaces = delimiter != '\t' && len(r.header) > 1 && r.parser.paddedCount == len(r.header)-1
+	r.indexes, r.isHex, err = findColumns(r.header, columns)
+	return err
+}
 
-func (r *csvReader) readRecord(fields [][]byte, isHex []bool) error {
-	var record []string
-	for !slices.ContainsFunc(record, func(field string) bool { return field != "" }) || len(record) == 1 && r.fieldCount > 1 && strings.TrimSpace(record[0]) == "" {
-		var err error
-		r.input.recordSize = 0
-		if record, err = r.records.Read(); err != nil {
-			if parseErr, isParseError := errors.AsType[*csv.ParseError](err); isParseError {
-				r.line, err = parseErr.StartLine, parseErr.Err
-			} else {
-				r.line++
-			}
-			return err
+func newLineSource(lines [][]byte) func() ([]byte, error) {
+	return func() (line []byte, _ error) {
+		if len(lines) == 0 {
+			return nil, io.EOF
 		}
-		r.line, _ = r.records.FieldPos(0)
+		line, lines = lines[0], lines[1:]
+		return line, nil
 	}
-	if len(record) > r.fieldCount {
-		return fmt.Errorf("the row has %d fields, and the header %d; a field with a %q needs quotes", len(record), r.fieldCount, r.records.Comma)
-	} else if len(record) < r.fieldCount {
-		return fmt.Errorf("the row %.60q has only %d of the header's %d fields", strings.Join(record, string(r.records.Comma)), len(record), r.fieldCount)
+}
+
+// checkTitles fails if a line above the header starts a valid row, as after a file is sorted.
+func (r *csvReader) checkTitles(titles [][]byte, isRow func(fields [][]byte, isHex []bool) bool) error {
+	fields := make([][]byte, len(r.indexes))
+	for index, line := range titles {
+		if r.parser.parseRecord(line, newLineSource(titles[index+1:])) != nil || r.isBlank() || len(r.parser.fields) != len(r.header) || delimiterHintPattern.Match(line) {
+			continue
+		}
+		if r.selectFields(fields); isRow(fields, r.isHex) {
+			return fmt.Errorf("line %d: %.60q is a valid row above the header in line %d; move the header to the top, or delete the line if it is a title",
+				index+1, trimLineEnding(line), len(titles)+1)
+		}
 	}
-	if len(r.header) > 0 && strings.TrimPrefix(record[0], "\ufeff") == r.header[0] && slices.Equal(record[1:], r.header[1:]) {
-		return errors.New("the row repeats the header; pass concatenated files separately")
-	}
-	for column, index := range r.indexes {
-		r.buffers[column] = append(r.buffers[column][:0], record[index]...)
-	}
-	copy(fields, r.buffers)
-	copy(isHex, r.isHex)
 	return nil
 }
 
-// quotedReturnKeeper doubles the CR of each CRLF inside quotes, since encoding/csv removes one. It also bounds a record.
-type quotedReturnKeeper struct {
-	input              *bufio.Reader
-	pending, buffer    []byte
-	isQuoted, isReturn bool
-	recordSize         int
+func (r *csvReader) getPosition() int64 { return int64(r.line) }
+
+func (r *csvReader) isBlank() bool {
+	record := r.parser.fields
+	return !slices.ContainsFunc(record, func(field []byte) bool { return len(field) > 0 }) || len(record) == 1 && len(r.header) > 1 && len(bytes.TrimSpace(record[0])) == 0
 }
 
-func (k *quotedReturnKeeper) Read(output []byte) (int, error) {
-	if len(k.pending) == 0 {
-		line, err := k.input.ReadSlice('\n')
-		if len(line) == 0 {
-			return 0, err
-		} else if err != nil && !errors.Is(err, bufio.ErrBufferFull) && !errors.Is(err, io.EOF) {
-			return 0, err
-		} else if k.recordSize += len(line); k.recordSize > maxRecordSize {
-			return 0, fmt.Errorf("the row exceeds %d bytes, or has an unclosed quote", maxRecordSize)
-		}
-		endsWithCRLF := bytes.HasSuffix(line, []byte("\r\n")) || k.isReturn && string(line) == "\n"
-		k.isQuoted, k.isReturn = k.isQuoted != (bytes.Count(line, []byte(`"`))%2 == 1), line[len(line)-1] == '\r'
-		if k.pending = line; k.isQuoted && endsWithCRLF {
-			k.buffer = append(append(k.buffer[:0], line[:len(line)-1]...), "\r\n"...)
-			k.pending = k.buffer
+// isHeader reports whether the record has only the header's names, in any order and letter case.
+func (r *csvReader) isHeader() bool {
+	for _, field := range r.parser.fields {
+		if !r.names[string(foldName(&r.folded, field))] {
+			return false
 		}
 	}
-	count := copy(output, k.pending)
-	k.pending = k.pending[count:]
-	return count, nil
+	return true
+}
+
+// foldName returns name in lower case, in buffer. Concatenated files have a byte-order mark on later lines too, before any quote.
+func foldName(buffer *[]byte, name []byte) []byte {
+	*buffer = (*buffer)[:0]
+	for _, character := range string(bytes.Trim(bytes.TrimPrefix(name, []byte("\ufeff")), `" `)) {
+		*buffer = utf8.AppendRune(*buffer, unicode.ToLower(character))
+	}
+	return *buffer
+}
+
+func (r *csvReader) selectFields(fields [][]byte) {
+	for column, index := range r.indexes {
+		fields[column] = r.parser.fields[index]
+	}
+}
+
+func (r *csvReader) readRecord(fields [][]byte, isHex []bool) error {
+	for isBlank := true; isBlank; isBlank = r.isBlank() {
+		line, err := r.lines.readLine()
+		if r.line = r.lines.lineCount; err == nil {
+			err = r.parser.parseRecord(line, r.lines.readLine)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if record := r.parser.fields; len(record) > len(r.header) {
+		return fmt.Errorf("the row has %d fields, and the header %d; a field with a %q needs quotes", len(record), len(r.header), r.parser.delimiter)
+	} else if len(record) < len(r.header) {
+		return fmt.Errorf("the row %.60q has only %d of the header's %d fields", bytes.Join(record, []byte{r.parser.delimiter}), len(record), len(r.header))
+	} else if r.refusesHeader && r.isHeader() {
+		return errors.New("the row repeats the header; pass concatenated files separately")
+	}
+	r.selectFields(fields)
+	copy(isHex, r.isHex)
+	return nil
 }

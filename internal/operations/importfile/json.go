@@ -3,18 +3,15 @@ package importfile
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
 
 type jsonReader struct {
-	lines   *bufio.Scanner
-	line    int64
+	lines   lineReader
 	columns []string
 	// allowsAnyKind lets a template take the JSON text of a number, boolean, array or object.
 	allowsAnyKind bool
@@ -24,23 +21,23 @@ type jsonReader struct {
 	buffers       [][]byte
 }
 
-func newJSONReader(text io.Reader, columns []string, allowsAnyKind bool) *jsonReader {
-	r := &jsonReader{lines: bufio.NewScanner(text), columns: columns, allowsAnyKind: allowsAnyKind, buffers: make([][]byte, len(columns))}
-	r.lines.Buffer(make([]byte, bufferSize), maxRecordSize)
-	return r
+func newJSONReader(text *bufio.Reader, columns []string, allowsAnyKind bool) *jsonReader {
+	return &jsonReader{lines: lineReader{input: text}, columns: columns, allowsAnyKind: allowsAnyKind, buffers: make([][]byte, len(columns))}
 }
 
-func (r *jsonReader) getPosition() int64 { return r.line }
+func (r *jsonReader) getPosition() int64 { return int64(r.lines.lineCount) }
 
 func (r *jsonReader) readRecord(fields [][]byte, isHex []bool) error {
 	var line []byte
 	for len(line) == 0 {
-		// After an error, Scan returns the truncated line.
-		if r.line++; !r.lines.Scan() || r.lines.Err() != nil {
-			return cmp.Or(r.lines.Err(), io.EOF)
+		text, err := r.lines.readLine()
+		if errors.Is(err, errLongRecord) {
+			return fmt.Errorf("%w; expected one JSON object on each line", err)
+		} else if err != nil {
+			return err
 		}
 		// Concatenated files have a byte-order mark on later lines too.
-		line = bytes.TrimSpace(bytes.TrimPrefix(r.lines.Bytes(), []byte("\ufeff")))
+		line = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff")))
 	}
 	clear(fields)
 	r.input = *bytes.NewBuffer(line)

@@ -1,8 +1,8 @@
 package importfile
 
 import (
+	"bufio"
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,20 +13,17 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 )
 
-const valueBatchLength = 1024
-
 type parquetColumn struct {
-	name  string
-	index int
+	name string
 	// formatValue is nil for bytes.
-	formatValue   valueFormatter
-	values        parquet.ColumnChunkValueReader
-	batch, unread []parquet.Value
-	buffer        []byte
+	formatValue valueFormatter
+	values      chunkReader
+	buffer      []byte
 }
 
 type parquetReader struct {
-	rowGroups      []parquet.RowGroup
+	file           *parquet.File
+	rowGroups      []format.RowGroup
 	remainingCount int64
 	row            int64
 	columns        []parquetColumn
@@ -61,46 +58,58 @@ func convertPanic(err *error) {
 
 func newParquetReader(input io.ReaderAt, size int64, columns []string) (_ *parquetReader, err error) {
 	defer convertPanic(&err)
-	file, err := parquet.OpenFile(input, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(bufferSize))
+	file, err := parquet.OpenFile(input, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
 	if err != nil {
 		return nil, err
 	}
-	paths := file.Schema().Columns()
-	names := make([]string, len(paths))
-	for index, path := range paths {
-		names[index] = strings.Join(path, ".")
+	leaves := listLeaves(file.Root())
+	names := make([]string, len(leaves))
+	for index, leaf := range leaves {
+		names[index] = strings.Join(leaf.Path(), ".")
 	}
 	indexes, isHex, err := findColumns(names, columns)
-	r := &parquetReader{rowGroups: file.RowGroups(), isHex: isHex}
+	r := &parquetReader{file: file, rowGroups: file.Metadata().RowGroups, isHex: isHex}
 	// Groups have no physical type.
 	leafElements := slices.DeleteFunc(slices.Clone(file.Metadata().Schema), func(element format.SchemaElement) bool { return !element.Type.Valid })
 	for _, index := range indexes {
-		leaf, _ := file.Schema().Lookup(paths[index]...)
-		formatValue, isSupported := selectFormatter(leaf.Node.Type(), leafElements[index])
-		if !isSupported || leaf.MaxRepetitionLevel > 0 {
-			return nil, fmt.Errorf("column %q is a list or has the unsupported type %s; cast it to a string", names[index], formatType(leaf.Node.Type(), leafElements[index]))
+		leaf := leaves[index]
+		formatValue, isSupported := selectFormatter(leaf.Type(), leafElements[index])
+		if !isSupported || leaf.MaxRepetitionLevel() > 0 {
+			return nil, fmt.Errorf("column %q is a list or has the unsupported type %s; cast it to a string", names[index], formatType(leafElements[index]))
 		}
-		r.columns = append(r.columns, parquetColumn{name: names[index], index: index, formatValue: formatValue, batch: make([]parquet.Value, valueBatchLength)})
+		r.columns = append(r.columns, parquetColumn{name: names[index], formatValue: formatValue, values: chunkReader{column: leaf, input: bufio.NewReader(nil)}})
 	}
 	return r, err
+}
+
+// listLeaves returns the columns that have values, in the order of a row group's chunks.
+func listLeaves(column *parquet.Column) (leaves []*parquet.Column) {
+	if column.Leaf() {
+		return []*parquet.Column{column}
+	}
+	for _, child := range column.Columns() {
+		leaves = append(leaves, listLeaves(child)...)
+	}
+	return leaves
 }
 
 func (r *parquetReader) getPosition() int64 { return r.row }
 
 func (r *parquetReader) readRecord(fields [][]byte, isHex []bool) (err error) {
 	defer convertPanic(&err)
-	for r.row++; r.remainingCount <= 0; r.rowGroups = r.rowGroups[1:] {
-		if len(r.rowGroups) == 0 {
+	for r.row++; r.remainingCount == 0; r.rowGroups = r.rowGroups[1:] {
+		if len(r.rowGroups) == 0 && r.row <= r.file.NumRows() {
+			return fmt.Errorf("the row groups end here, and the footer counts %d rows", r.file.NumRows())
+		} else if len(r.rowGroups) == 0 {
 			return io.EOF
 		}
+		r.remainingCount = r.rowGroups[0].NumRows
 		for index := range r.columns {
-			column := &r.columns[index]
-			if column.values != nil {
-				_ = column.values.Close() // It only releases buffers.
+			values := &r.columns[index].values
+			if err := values.openChunk(r.file, &r.rowGroups[0].Columns[values.column.Index()], r.remainingCount); err != nil {
+				return fmt.Errorf("column %q: %w", r.columns[index].name, err)
 			}
-			column.values, column.unread = parquet.NewColumnChunkValueReader(r.rowGroups[0].ColumnChunks()[column.index]), nil
 		}
-		r.remainingCount = r.rowGroups[0].NumRows()
 	}
 	r.remainingCount--
 	for index := range r.columns {
@@ -113,19 +122,10 @@ func (r *parquetReader) readRecord(fields [][]byte, isHex []bool) (err error) {
 }
 
 func (c *parquetColumn) readField() ([]byte, error) {
-	if len(c.unread) == 0 {
-		count, err := c.values.ReadValues(c.batch)
-		if count == 0 || err != nil && !errors.Is(err, io.EOF) {
-			return nil, cmp.Or(err, io.ErrNoProgress)
-		}
-		c.unread = c.batch[:count]
+	value, err := c.values.readValue()
+	if err != nil || c.formatValue == nil {
+		return value.ByteArray(), err
 	}
-	value := c.unread[0]
-	if c.unread = c.unread[1:]; value.IsNull() {
-		return nil, errors.New("the value is null")
-	} else if c.formatValue == nil {
-		return value.ByteArray(), nil
-	}
-	c.buffer = c.formatValue(c.buffer[:0], value)
-	return c.buffer, nil
+	c.buffer, err = c.formatValue(c.buffer[:0], value)
+	return c.buffer, err
 }

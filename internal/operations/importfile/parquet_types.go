@@ -1,6 +1,7 @@
 package importfile
 
 import (
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -12,70 +13,81 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 )
 
-// valueFormatter appends the text of a value that is not null.
-type valueFormatter func(output []byte, value parquet.Value) []byte
+// valueFormatter appends the text of a value that is not null. It fails for one that the column's type cannot have.
+type valueFormatter func(output []byte, value parquet.Value) ([]byte, error)
 
 // selectFormatter returns nil for a type whose bytes are its text. element is the column's entry in the file's schema.
 func selectFormatter(columnType parquet.Type, element format.SchemaElement) (_ valueFormatter, isSupported bool) {
-	var logical format.LogicalTypeValue
-	if annotation := columnType.LogicalType(); annotation != nil {
-		logical = annotation.Value
-	}
-	switch logical := logical.(type) {
-	case nil, *format.StringType, *format.EnumType, *format.JsonType, *format.BsonType:
-	case *format.IntType:
-		if !logical.IsSigned {
-			return formatUnsigned, true
-		}
-	case *format.DateType:
-		return func(output []byte, value parquet.Value) []byte {
-			return time.Unix(int64(value.Int32())*24*3600, 0).UTC().AppendFormat(output, time.DateOnly)
-		}, true
-	case *format.TimestampType:
-		return newTimestampFormatter(logical), true
-	case *format.UUIDType:
-		return formatUUID, element.Type.V == format.FixedLenByteArray && element.TypeLength.V == int32(len(uuid.Nil))
-	case *format.DecimalType:
-		const maxScale = 100
-		return newDecimalFormatter(int(logical.Scale)), logical.Scale >= 0 && logical.Scale <= maxScale
-	default:
+	if element.LogicalType.Value == nil && !element.ConvertedType.Valid {
+		return selectPhysicalFormatter(element)
+	} else if !hasAnnotation(columnType, element) {
 		return nil, false
 	}
-	switch columnType.Kind() {
-	case parquet.Boolean:
-		return func(output []byte, value parquet.Value) []byte { return strconv.AppendBool(output, value.Boolean()) }, true
-	case parquet.Int32, parquet.Int64:
-		return func(output []byte, value parquet.Value) []byte {
-			return strconv.AppendInt(output, getInteger(value), 10)
+	switch physical := element.Type.V; logical := columnType.LogicalType().Value.(type) {
+	case *format.StringType, *format.EnumType, *format.JsonType, *format.BsonType:
+		return nil, physical == format.ByteArray
+	case *format.IntType:
+		return newIntegerFormatter(logical), physical == format.Int32 && logical.BitWidth > 0 && logical.BitWidth <= 32 || physical == format.Int64 && logical.BitWidth == 64
+	case *format.DateType:
+		return func(output []byte, value parquet.Value) ([]byte, error) {
+			return time.Unix(int64(value.Int32())*24*3600, 0).UTC().AppendFormat(output, time.DateOnly), nil
+		}, physical == format.Int32
+	case *format.TimestampType:
+		return newTimestampFormatter(logical), physical == format.Int64 && logical.Unit.Value != nil
+	case *format.UUIDType:
+		return formatUUID, physical == format.FixedLenByteArray && element.TypeLength.V == int32(len(uuid.Nil))
+	case *format.DecimalType:
+		const maxScale = 100
+		return newDecimalFormatter(int(logical.Scale)), logical.Scale >= 0 && logical.Scale <= maxScale &&
+			slices.Contains([]format.Type{format.Int32, format.Int64, format.ByteArray, format.FixedLenByteArray}, physical)
+	}
+	return nil, false
+}
+
+// hasAnnotation reports whether columnType has the annotation of element. The library drops one that it does not
+// implement, or that does not fit the physical type.
+func hasAnnotation(columnType parquet.Type, element format.SchemaElement) bool {
+	logical, converted := columnType.LogicalType(), columnType.ConvertedType()
+	if logical != nil && element.LogicalType.Value != nil {
+		return logical.String() == element.LogicalType.String()
+	}
+	return logical != nil && converted != nil && *converted == element.ConvertedType.V
+}
+
+func selectPhysicalFormatter(element format.SchemaElement) (_ valueFormatter, isSupported bool) {
+	switch element.Type.V {
+	case format.Boolean:
+		return func(output []byte, value parquet.Value) ([]byte, error) {
+			return strconv.AppendBool(output, value.Boolean()), nil
 		}, true
-	case parquet.Float:
-		return func(output []byte, value parquet.Value) []byte {
-			return strconv.AppendFloat(output, float64(value.Float()), 'f', -1, 32)
+	case format.Int32, format.Int64:
+		return newIntegerFormatter(&format.IntType{BitWidth: 64, IsSigned: true}), true
+	case format.Float:
+		return func(output []byte, value parquet.Value) ([]byte, error) {
+			return strconv.AppendFloat(output, float64(value.Float()), 'f', -1, 32), nil
 		}, true
-	case parquet.Double:
-		return func(output []byte, value parquet.Value) []byte {
-			return strconv.AppendFloat(output, value.Double(), 'f', -1, 64)
+	case format.Double:
+		return func(output []byte, value parquet.Value) ([]byte, error) {
+			return strconv.AppendFloat(output, value.Double(), 'f', -1, 64), nil
 		}, true
-	case parquet.Int96:
+	case format.Int96:
 		return formatSparkTimestamp, true
-	case parquet.FixedLenByteArray:
-		// columnType lacks the annotations that the library does not implement, such as FLOAT16.
-		return nil, element.LogicalType.Value == nil && !element.ConvertedType.Valid
-	default:
-		return nil, columnType.Kind() == parquet.ByteArray
 	}
+	return nil, element.Type.V == format.ByteArray || element.Type.V == format.FixedLenByteArray && element.TypeLength.V > 0
 }
 
-// formatType prefers the annotation in element, which columnType can lack.
-func formatType(columnType parquet.Type, element format.SchemaElement) string {
+// formatType names the annotation, if there is one, and the physical type.
+func formatType(element format.SchemaElement) string {
 	if element.LogicalType.Value != nil {
-		return fmt.Sprint(element.LogicalType.Value)
+		return fmt.Sprintf("%s, stored as %s", element.LogicalType.Value, element.Type.V)
+	} else if element.ConvertedType.Valid {
+		return fmt.Sprintf("%s with the converted type %d", element.Type.V, element.ConvertedType.V)
 	}
-	return columnType.String()
+	return element.Type.V.String()
 }
 
-func formatUUID(output []byte, value parquet.Value) []byte {
-	return append(output, uuid.UUID(value.ByteArray()).String()...)
+func formatUUID(output []byte, value parquet.Value) ([]byte, error) {
+	return append(output, uuid.UUID(value.ByteArray()).String()...), nil
 }
 
 func getInteger(value parquet.Value) int64 {
@@ -85,18 +97,30 @@ func getInteger(value parquet.Value) int64 {
 	return value.Int64()
 }
 
-func formatUnsigned(output []byte, value parquet.Value) []byte {
-	if value.Kind() == parquet.Int32 {
-		return strconv.AppendUint(output, uint64(value.Uint32()), 10)
+func newIntegerFormatter(integer *format.IntType) valueFormatter {
+	unusedBitCount := 64 - int(integer.BitWidth)
+	return func(output []byte, value parquet.Value) ([]byte, error) {
+		number := getInteger(value)
+		if integer.IsSigned && number<<unusedBitCount>>unusedBitCount == number {
+			return strconv.AppendInt(output, number, 10), nil
+		}
+		// An unsigned number with all bits of its physical type is stored as a negative one.
+		if unsigned := uint64(number) << unusedBitCount >> unusedBitCount; !integer.IsSigned && (integer.BitWidth >= 32 || unsigned == uint64(number)) {
+			return strconv.AppendUint(output, unsigned, 10), nil
+		}
+		return nil, fmt.Errorf("the value %d is outside the type %s", number, integer)
 	}
-	return strconv.AppendUint(output, value.Uint64(), 10)
 }
 
 // formatSparkTimestamp reads the nanoseconds of a day and its Julian number.
-func formatSparkTimestamp(output []byte, value parquet.Value) []byte {
+func formatSparkTimestamp(output []byte, value parquet.Value) ([]byte, error) {
 	const unixEpochDay = 2440588
 	words := value.Int96()
-	return time.Unix((int64(words[2])-unixEpochDay)*24*3600, int64(words[1])<<32|int64(words[0])).UTC().AppendFormat(output, time.RFC3339Nano)
+	day, timeOfDay := int64(int32(words[2])), time.Duration(int64(words[1])<<32|int64(words[0]))
+	if timeOfDay.Abs() > 24*time.Hour {
+		return nil, fmt.Errorf("the INT96 timestamp has the time of day %s", timeOfDay)
+	}
+	return time.Unix((day-unixEpochDay)*24*3600, int64(timeOfDay)).UTC().AppendFormat(output, time.RFC3339Nano), nil
 }
 
 func newTimestampFormatter(timestamp *format.TimestampType) valueFormatter {
@@ -110,17 +134,19 @@ func newTimestampFormatter(timestamp *format.TimestampType) valueFormatter {
 	case *format.MicroSeconds:
 		convert = time.UnixMicro
 	}
-	return func(output []byte, value parquet.Value) []byte {
-		return convert(value.Int64()).UTC().AppendFormat(output, layout)
+	return func(output []byte, value parquet.Value) ([]byte, error) {
+		return convert(value.Int64()).UTC().AppendFormat(output, layout), nil
 	}
 }
 
 func newDecimalFormatter(scale int) valueFormatter {
-	return func(output []byte, value parquet.Value) []byte {
+	return func(output []byte, value parquet.Value) ([]byte, error) {
 		var unscaled big.Int
 		if kind := value.Kind(); kind == parquet.Int32 || kind == parquet.Int64 {
 			unscaled.SetInt64(getInteger(value))
-		} else if data := value.ByteArray(); unscaled.SetBytes(data).Bit(max(8*len(data)-1, 0)) == 1 {
+		} else if data := value.ByteArray(); len(data) == 0 {
+			return nil, errors.New("the decimal has no bytes")
+		} else if unscaled.SetBytes(data).Bit(8*len(data)-1) == 1 {
 			// The bytes are in two's complement.
 			unscaled.Sub(&unscaled, new(big.Int).Lsh(big.NewInt(1), uint(8*len(data))))
 		}
@@ -132,8 +158,8 @@ func newDecimalFormatter(scale int) valueFormatter {
 			output = slices.Insert(output, start, '0')
 		}
 		if scale == 0 {
-			return output
+			return output, nil
 		}
-		return slices.Insert(output, len(output)-scale, '.')
+		return slices.Insert(output, len(output)-scale, '.'), nil
 	}
 }

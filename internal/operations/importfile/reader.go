@@ -65,31 +65,26 @@ type recordReader interface {
 
 // ReadRows calls visit with each valid row and its line or row number. An error names that position.
 func (p *Parser) ReadRows(input io.Reader, visit func(key, value []byte, position int64) error) error {
-	records, release, err := p.openRecords(input)
+	file, _ := input.(*os.File)
+	content := &failureKeeper{input: input}
+	records, release, err := p.openRecords(file, content)
 	defer release()
 	if err != nil {
-		return err
+		return cmp.Or(content.failure, err)
 	}
-	fields, isHex, decoded := make([][]byte, len(p.columns)), make([]bool, len(p.columns)), make([][]byte, len(p.columns))
-	var key, value []byte
+	fields, isHex, builder := make([][]byte, len(p.columns)), make([]bool, len(p.columns)), p.newRowBuilder()
 	for {
 		err := records.readRecord(fields, isHex)
 		if err == io.EOF { //nolint:errorlint // A wrapped one is a truncation.
-			return nil
-		}
-		for index := 0; index < len(fields) && err == nil; index++ {
-			if isHex[index] {
-				decoded[index], err = hex.AppendDecode(decoded[index][:0], fields[index])
-				fields[index] = decoded[index]
-			}
+			return content.failure
 		}
 		if err == nil {
-			key, value, err = p.renderRow(key[:0], value[:0], fields)
+			err = builder.buildRow(fields, isHex)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", p.FormatPosition(records.getPosition()), err)
 		}
-		if err := visit(key, value, records.getPosition()); err != nil {
+		if err := visit(builder.key, builder.value, records.getPosition()); err != nil {
 			return err
 		}
 	}
@@ -103,29 +98,48 @@ func (p *Parser) FormatPosition(position int64) string {
 	return fmt.Sprint("line ", position)
 }
 
-func (p *Parser) renderRow(key, value []byte, fields [][]byte) (_, _ []byte, err error) {
-	if key, err = p.key.renderRow(key, p.columns, fields); err != nil {
-		return nil, nil, err
-	}
-	if value, err = p.value.renderRow(value, p.columns, fields); err != nil {
-		return nil, nil, err
-	}
-	return key, value, importapi.CheckRow(p.options.Prefix, key, value)
+// rowBuilder holds the last row of one file.
+type rowBuilder struct {
+	parser     *Parser
+	decoded    [][]byte
+	key, value []byte
 }
 
-// openRecords returns a release function also with an error.
-func (p *Parser) openRecords(input io.Reader) (_ recordReader, release func(), err error) {
-	file, _ := input.(*os.File)
+func (p *Parser) newRowBuilder() *rowBuilder {
+	return &rowBuilder{parser: p, decoded: make([][]byte, len(p.columns))}
+}
+
+// buildRow fails unless fields make a valid row. It replaces the hexadecimal ones.
+func (b *rowBuilder) buildRow(fields [][]byte, isHex []bool) (err error) {
+	for index := range fields {
+		if isHex[index] {
+			if b.decoded[index], err = hex.AppendDecode(b.decoded[index][:0], fields[index]); err != nil {
+				return err
+			}
+			fields[index] = b.decoded[index]
+		}
+	}
+	if b.key, err = b.parser.key.renderRow(b.key[:0], b.parser.columns, fields); err != nil {
+		return err
+	}
+	if b.value, err = b.parser.value.renderRow(b.value[:0], b.parser.columns, fields); err != nil {
+		return err
+	}
+	return importapi.CheckRow(b.parser.options.Prefix, b.key, b.value)
+}
+
+// openRecords returns a release function also with an error. file is nil, or the source of input.
+func (p *Parser) openRecords(file *os.File, input *failureKeeper) (_ recordReader, release func(), err error) {
 	buffered, release := bufio.NewReaderSize(input, bufferSize), func() {}
 	if start, _ := buffered.Peek(2); string(start) == "\x1f\x8b" {
 		decompressed, err := gzip.NewReader(buffered)
 		if err != nil {
 			return nil, release, err
 		}
-		file, buffered = nil, bufio.NewReaderSize(decompressed, bufferSize)
+		file, buffered = nil, bufio.NewReaderSize(&failureKeeper{input: decompressed}, bufferSize)
 	}
 	start, err := buffered.Peek(len(parquetMagic))
-	if err != nil && !errors.Is(err, io.EOF) {
+	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped one is a truncation.
 		return nil, release, err
 	}
 	if isParquet := string(start) == parquetMagic; isParquet != (p.options.Format == rowformat.Parquet) {
@@ -142,7 +156,7 @@ func (p *Parser) openRecords(input io.Reader) (_ recordReader, release func(), e
 	if p.options.Format == rowformat.JSONLines {
 		return newJSONReader(text, p.columns, hasTemplate), release, nil
 	}
-	records, err := newCSVReader(text, p.columns, hasTemplate)
+	records, err := newCSVReader(text, p.columns, hasTemplate, func(fields [][]byte, isHex []bool) bool { return p.newRowBuilder().buildRow(fields, isHex) == nil })
 	return records, release, err
 }
 

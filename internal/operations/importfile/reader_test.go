@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -82,6 +85,7 @@ func TestFilesWorkAsPeopleSaveThem(t *testing.T) {
 	for _, content := range []string{
 		"key,value\na,1\nb,\"é, 2\"",
 		"\ufeffKey;VALUE\r\na;1\r\n\r\n;\r\n  \r\nb;é, 2\r\n",
+		"sep=;\n;\nkey;value\na;1\nb;é, 2\n",
 		"Readings of \"January\n\nsep=;\nnote;\"value\";\"key\"\nx;1;a\ny;é, 2;b\n",
 		"key, value\na, 1\nb, \"é, 2\"\n",
 		utf16Text,
@@ -93,6 +97,52 @@ func TestFilesWorkAsPeopleSaveThem(t *testing.T) {
 		}
 		if rows, err := readAll(options, content); err != nil || !slices.Equal(rows, []string{"a", "1", "b", "é, 2"}) {
 			t.Errorf("%q gives %q and the error %v", content, rows, err)
+		}
+	}
+}
+
+func TestCSVKeepsTheBytesOfFields(t *testing.T) {
+	for content, expected := range map[string]string{
+		"key,value,\"energy, Wh\"\na,   17,1\n":        "   17",
+		"key,value, note\na, ,1\n":                     " ",
+		"key, value\na, \t5\n":                         "\t5",
+		"key\tvalue\na\t{\"wh\":17,\"l\":\"1\"}\n":     `{"wh":17,"l":"1"}`,
+		"key,value,note\r\na,3/4\" inlet,\"\r\n\"\r\n": `3/4" inlet`,
+		"note,key,value\r\n3/4\",a,\"1\r\n2\"\r\n":     "1\r\n2",
+		"Readings,\nkey,value\na,1\n":                  "1",
+	} {
+		if rows, err := readAll(Options{Format: rowformat.CSV, Prefix: []byte("a")}, content); err != nil || !slices.Equal(rows, []string{"a", expected}) {
+			t.Errorf("%q gives %q and the error %v, expected the value %q", content, rows, err, expected)
+		}
+	}
+}
+
+// singleFailureReader fails once, and then reports its end.
+type singleFailureReader struct{ failure error }
+
+func (r *singleFailureReader) Read([]byte) (int, error) {
+	err := r.failure
+	r.failure = io.EOF
+	return 0, err
+}
+
+func TestReadErrorAtAnyOffsetFailsTheFile(t *testing.T) {
+	// A connection that closes early gives such an error.
+	failure := fmt.Errorf("connection closed: %w", io.EOF)
+	for _, format := range formats {
+		var output bytes.Buffer
+		writer := rowformat.NewWriter(&output, rowformat.Options{Format: format})
+		parser, err := NewParser(Options{Format: format, TemporaryDirectory: t.TempDir()})
+		if err := errors.Join(err, writer.WriteRow([]byte("a"), []byte("1")), writer.Close()); err != nil {
+			t.Fatal(err)
+		}
+		for _, content := range []string{output.String(), compressText(output.String())} {
+			for size := range len(content) + 1 {
+				input := io.MultiReader(iotest.HalfReader(strings.NewReader(content[:size])), &singleFailureReader{failure})
+				if err := parser.ReadRows(input, func(_, _ []byte, _ int64) error { return nil }); !errors.Is(err, failure) {
+					t.Fatalf("a failure after %d bytes of %q gives the error %v", size, content, err)
+				}
+			}
 		}
 	}
 }
@@ -111,6 +161,14 @@ func TestBadInputNamesLineAndCause(t *testing.T) {
 		{csvOptions, "key,value\r" + strings.Repeat("a,1\r", bufferSize), "line 1 has a CR without an LF"},
 		{csvOptions, "key,value\na,1\nEnd of report", `line 3: the row "End of report" has only 1 of the header's 2 fields`},
 		{Options{Format: rowformat.JSONLines, ValueTemplate: "{{wh|number}}"}, `{"key":"a","wh":null}`, `line 1: "wh" is null, expected a value`},
+		{csvOptions, "title\na,1\nkey,value\nab,2\n", `line 2: "a,1" is a valid row above the header in line 3`},
+		{csvOptions, "a;\"1\n2\"\nkey;value\n", "line 1: \"a;\\\"1\" is a valid row above the header"},
+		{csvOptions, "key,value\na,1\r2\n", "line 2: the row has a CR without an LF"},
+		{csvOptions, "key,value\na,\"1\"2\n", "line 2: extraneous or missing quote: field 2 continues"},
+		{csvOptions, "key,value\na, \"1\"\n", "line 2: field 2 has a space before its opening quote"},
+		{csvOptions, "key,value\na,\"" + strings.Repeat(strings.Repeat("x", 999)+"\n", maxRecordSize/999), "or has an unclosed quote"},
+		{jsonOptions, "[" + strings.Repeat("1,", maxRecordSize/2), fmt.Sprint("line 1: the row exceeds the limit of ", maxRecordSize)},
+		{Options{Format: rowformat.CSV, KeyTemplate: "m/{{key}}"}, "key,value\na,1\n\ufeff\"Value\",KEY\n", "line 3: the row repeats the header"},
 		{csvOptions, "id,value\na,1", `lack "key"`},
 		{csvOptions, "key,Key,value\na,b,1", "line 1: the columns are ambiguous"},
 		{csvOptions, "title\nkey,value\n\na,1,5", "line 4: the row has 3 fields"},
@@ -225,6 +283,9 @@ func TestTimeFilterGuessesNoOrder(t *testing.T) {
 		{"", "2025-01-31 22:30:00-01", "20250131233000"}, {"", "2025-01-31T18:00:00-0530", "20250131233000"},
 		{"", "2025/1/31", "20250131000000"}, {"dmy", "1.2.2025 3:04", "20250201030400"},
 		{"mdy", "01/02/2025", "20250102000000"}, {"", "01/02/2025", ""}, {"mdy", "31/01/2025", ""}, {"", "45688.98", ""}, {"", "2025-01-31 23:30:00.5", ""},
+		{"dmy", "31.01.2027 23:30-24:00", ""}, {"dmy", "31.01.2027 08:00-09:00", ""}, {"", "2027-01-31 23:45-00:00", ""}, {"", "2027-01-31 0800-0900", ""},
+		{"", "2027-01-31T08:00-08:30", ""}, {"", "2027-01-31T12:00-13:00", ""}, {"", "2027-01-31 23:30:00+24:00", ""}, {"", "2027-01-31 08:00:00-08:30:00", ""},
+		{"", "2027-01-31T04:00-05:00", "20270131090000"}, {"", "2027-01-31T04:00-03:30", "20270131073000"}, {"dmy", "31.01.2027 08:00+01:00", "20270131070000"},
 	} {
 		if actual, err := newTimeFilter(test[0])([]byte(test[1]), 0); string(actual) != test[2] || (err != nil) != (test[2] == "") {
 			t.Errorf("%q gives %q and the error %v", test, actual, err)

@@ -65,6 +65,11 @@ func (a Attributes) ContradictsBody(body []byte) bool {
 	return a.HasMD5Version && !a.Version.isDigestOf(body)
 }
 
+// ConfirmsBody reports whether body is provably the whole content of the object.
+func (a Attributes) ConfirmsBody(body []byte) bool {
+	return a.Size == int64(len(body)) && (a.HasChecksum && a.Checksum == codec.ComputeChecksum(body) || a.Version.isDigestOf(body))
+}
+
 func (v Version) isDigestOf(body []byte) bool {
 	digest := md5.Sum(body)
 	return strings.EqualFold(strings.Trim(string(v), `"`), hex.EncodeToString(digest[:]))
