@@ -20,6 +20,7 @@ import (
 // recordedFeed is a feed whose creation succeeded, and what its consumer has received.
 type recordedFeed struct {
 	name     string
+	prefix   keyspace.Key
 	keys     []string
 	creation history.Instant
 	received *history.Feed
@@ -68,7 +69,7 @@ func (c *client) runFeed(name string, prefix keyspace.Key, maxDelay time.Duratio
 		}
 	}
 	keys := slices.DeleteFunc(slices.Clone(c.workload.keys), func(key string) bool { return !strings.HasPrefix(key, string(prefix)) })
-	feed := &recordedFeed{name: name, keys: keys, creation: c.takeInstant(), received: history.NewFeed(keys)}
+	feed := &recordedFeed{name: name, prefix: prefix, keys: keys, creation: c.takeInstant(), received: history.NewFeed(keys)}
 	c.workload.feeds = append(c.workload.feeds, feed)
 	c.runTasks(1, func() {
 		options := feedapi.ReadOptions{Cursor: feed.cursor, ShouldFollow: random.IntN(4) > 0}
@@ -159,7 +160,8 @@ func (c *client) checkContinuation(feed *recordedFeed, snapshot *recordedSnapsho
 	again, options := &recordedFeed{name: feed.name, received: feed.received}, feedapi.ReadOptions{}
 	if snapshot != nil {
 		keys := slices.DeleteFunc(slices.Clone(feed.keys), func(key string) bool { return !strings.HasPrefix(key, string(snapshot.options.Prefix)) })
-		again.received, options = history.NewFeed(keys), feedapi.ReadOptions{Snapshot: snapshot.options.Name, Prefix: snapshot.options.Prefix}
+		// One prefix starts with the other, and the read must stay within both.
+		again.received, options = history.NewFeed(keys), feedapi.ReadOptions{Snapshot: snapshot.options.Name, Prefix: max(snapshot.options.Prefix, feed.prefix)}
 	}
 	if err := c.readFeed(again, options, progressTimeout, func([]byte) {}); err != nil || snapshot == nil {
 		return err
