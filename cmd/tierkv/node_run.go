@@ -39,9 +39,9 @@ const (
 	bucketCheckTimeout = 3 * time.Second
 	// restartCheckTimeout is how long a restart waits for that check, since the first lease waits for a silent bucket too (I5).
 	restartCheckTimeout = 250 * time.Millisecond
-	// handoverTimeout bounds the leadership transfers of a shutdown, and drainTimeout the forwarded requests that follow them.
+	// handoverTimeout bounds the leadership transfers of a shutdown, and drainTimeout the gRPC calls that follow them.
 	handoverTimeout = 5 * time.Second
-	drainTimeout    = resp.DefaultTimeout + time.Second
+	drainTimeout    = 12 * time.Second
 )
 
 // nodeListeners holds a node's sockets; resp and http are nil when turned off.
@@ -299,13 +299,9 @@ func serveNode(
 	}
 	drainRequests := func() {
 		drainRESP()
-		drains.Go(grpcServer.Drain)
-		drained, markDrained := context.WithTimeout(context.Background(), drainTimeout)
-		go func() {
-			drains.Wait()
-			markDrained()
-		}()
-		<-drained.Done()
+		isRESPDrained := startWithTimeout(drains.Wait, resp.StopTimeout)
+		<-startWithTimeout(grpcServer.Drain, drainTimeout)
+		<-isRESPDrained
 	}
 	select {
 	case err := <-failures:
@@ -323,6 +319,16 @@ func serveNode(
 	drainRequests()
 	running.RecordShutdown(time.Now().Add(bucketCheckTimeout))
 	return nil
+}
+
+// startWithTimeout runs task on a goroutine. The channel is closed once task has returned or timeout has passed.
+func startWithTimeout(task func(), timeout time.Duration) <-chan struct{} {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	go func() {
+		defer cancel()
+		task()
+	}()
+	return ctx.Done()
 }
 
 // restartProcess replaces the process with a new run of the same command, which keeps its process ID for a supervisor.

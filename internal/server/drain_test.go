@@ -59,3 +59,42 @@ func TestDrainAnswersCallSentBeforeClientSawGoaway(t *testing.T) {
 		requireCode(t, <-results, codes.OK)
 	})
 }
+
+func TestDrainEndsWaitingCall(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		node, listener := &modelNode{router: router.New(router.Options{Scheduler: sched.NewReal()})}, bufconn.Listen(1<<20)
+		defer node.router.Close()
+		server := NewGRPC(t.Context(), node, nil)
+		server.RegisterService(&grpc.ServiceDesc{ServiceName: "test.Waiter", Methods: []grpc.MethodDesc{{
+			MethodName: "Wait",
+			Handler: func(_ any, ctx context.Context, _ func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
+				return intercept(ctx, nil, &grpc.UnaryServerInfo{}, func(ctx context.Context, _ any) (any, error) {
+					<-ctx.Done()
+					return &grpc_health_v1.HealthCheckResponse{}, nil
+				})
+			},
+		}}}, nil)
+		go func() { _ = server.Serve(listener) }()
+		connection, err := grpc.NewClient("passthrough:///memory", grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+		requireCode(t, err, codes.OK)
+		defer time.Sleep(time.Minute) // The bubble must outlive the server's timers.
+		defer connection.Close()
+		time.AfterFunc(time.Second, server.Drain)
+		time.AfterFunc(2*time.Second+callDrainTimeout, server.Stop)
+		requireCode(t, connection.Invoke(t.Context(), "/test.Waiter/Wait", &grpc_health_v1.HealthCheckRequest{}, &grpc_health_v1.HealthCheckResponse{}), codes.OK)
+	})
+}
+
+func TestCallEndsEarlyEnoughForSlowLink(t *testing.T) {
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		_, _ = (&GRPC{callContext: t.Context()}).limitCallTime(ctx, nil, nil, func(callContext context.Context, _ any) (any, error) {
+			if margin := getDeadline(ctx).Sub(getDeadline(callContext)); margin < time.Second {
+				t.Errorf("the call ends %s before its deadline, expected at least 1s", margin)
+			}
+			return callContext, nil
+		})
+	})
+}

@@ -32,6 +32,8 @@ const (
 	healthInterval = 100 * time.Millisecond
 	// streamDrainDelay lets the requests in flight on a stream finish, which saves their retries.
 	streamDrainDelay = 50 * time.Millisecond
+	// callDrainTimeout ends the calls that still wait, so that their results are sent before the node exits.
+	callDrainTimeout = 10 * time.Second
 )
 
 // Node is what the gRPC server needs from a node.
@@ -45,6 +47,9 @@ type Node interface {
 type GRPC struct {
 	*grpc.Server
 	streamsEnded chan struct{}
+	// callContext ends the unary calls.
+	callContext context.Context //nolint:containedctx // An interceptor gets only the context of its call.
+	endCalls    context.CancelFunc
 }
 
 // NewGRPC returns a server with the Batch, KV, health and reflection services. When ctx ends, the health service reports NOT_SERVING.
@@ -52,6 +57,7 @@ type GRPC struct {
 // Audit records go to the logger of audit.NewContext in ctx.
 func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) *GRPC {
 	server := &GRPC{streamsEnded: make(chan struct{})}
+	server.callContext, server.endCalls = context.WithCancel(context.Background())
 	auditLogger := audit.FindLogger(ctx)
 	limiter := new(callLimiter)
 	admitCall := func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
@@ -74,7 +80,7 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 	writes := &writeBudget{capacity: budget.GetMemoryLimit() / writeBudgetDivisor}
 	acceptor := connectionAcceptor{insecure.NewCredentials(), budget, writes, authenticator != nil}
 	options := []grpc.ServerOption{
-		grpc.Creds(acceptor), grpc.ReadBufferSize(0), grpc.ChainUnaryInterceptor(limiter.countCall, reserveResponseMemory, limitCallTime, auditCall),
+		grpc.Creds(acceptor), grpc.ReadBufferSize(0), grpc.ChainUnaryInterceptor(limiter.countCall, reserveResponseMemory, server.limitCallTime, auditCall),
 		grpc.NumStreamWorkers(callWorkerCount),
 		grpc.InTapHandle(admitCall), grpc.UnaryInterceptor(handleReceivedCall), grpc.StreamInterceptor(server.serveStreamUntilDrained),
 		grpc.ForceServerCodecV2(newBatchCodec()), grpc.MaxConcurrentStreams(maxConcurrentCalls), grpc.MaxHeaderListSize(maxHeaderSize), grpc.ConnectionTimeout(transferTimeout),
@@ -128,6 +134,7 @@ func (s *GRPC) serveStreamUntilDrained(service any, stream grpc.ServerStream, _ 
 // It ends the streams of routers, which retry elsewhere. It may be called once.
 func (s *GRPC) Drain() {
 	time.AfterFunc(streamDrainDelay, func() { close(s.streamsEnded) })
+	defer time.AfterFunc(callDrainTimeout, s.endCalls).Stop()
 	s.GracefulStop()
 }
 

@@ -22,7 +22,8 @@ const (
 	// defaultCallTimeout bounds a unary call without a deadline.
 	defaultCallTimeout = 30 * time.Second
 	// maxDeadlineMargin is how early a call times out, so that the caller learns whether its write had an effect.
-	maxDeadlineMargin = 100 * time.Millisecond
+	// It covers the round trip and the transfer of a batch's results.
+	maxDeadlineMargin = 2 * time.Second
 	// refusedWriteCode is not UNAVAILABLE, with which gRPC itself reports a broken connection, and which so cannot promise that a write had no effect.
 	refusedWriteCode = codes.Aborted
 )
@@ -103,8 +104,9 @@ func addCondition(request kv.Request, condition *tierkvv1.Condition) (kv.Request
 	return request, nil
 }
 
-// limitCallTime ends the call's context shortly before its deadline. A router notices that at once, but a deadline only at its next tick.
-func limitCallTime(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+// limitCallTime ends the call's context shortly before its deadline, or callDrainTimeout after Drain has begun.
+// A router notices that at once, but a deadline only at its next tick.
+func (s *GRPC) limitCallTime(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	timeout := defaultCallTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = time.Until(deadline)
@@ -112,6 +114,7 @@ func limitCallTime(ctx context.Context, request any, _ *grpc.UnaryServerInfo, ha
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	defer context.AfterFunc(s.callContext, cancel)()
 	return handle(ctx, request)
 }
 

@@ -83,5 +83,7 @@ type GetRoutesResponse struct {
 	CanPackPages bool `cbor:"36,keyasint,omitempty"`
 	// CanReadImportFields is set if the node reads Request.IsCountedDelete, and the Authorization of a range method.
 	CanReadImportFields bool `cbor:"50,keyasint,omitempty"`
+	// CanReadDeadlines is set if the node reads Request.Deadline.
+	CanReadDeadlines bool `cbor:"55,keyasint,omitempty"`
 	Capabilities
 }

@@ -66,10 +66,12 @@ type Request struct {
 
 	ID                OperationID       // writes
 	DeduplicationTime DeduplicationTime // writes
-	Condition         Condition         // writes
-	Expected          []byte            // writes with ConditionEquals
+	// Deadline, unless it is zero, is the time of the receiving node's clock from which it refuses a write. Only FrameContext encodes it.
+	Deadline DeduplicationTime
+	Expected []byte // writes with ConditionEquals
 	// Authorization is set on a user's write or range method by the node that authenticated the user. A router omits it for a node that lacks support.
 	Authorization *Authorization
+	Condition     Condition // writes
 	// IsAmbiguous is set by the router on a write of which an earlier attempt may have taken effect, so that a refusal would not be a result.
 	IsAmbiguous bool
 	// IsCountedDelete marks a delete whose ConditionPresent only reports whether the key was present, as for a Redis DEL.

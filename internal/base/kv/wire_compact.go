@@ -11,22 +11,30 @@ import (
 // frame's previous write, and the next sequence. Its record omits those fields.
 const compactPutKind = 31
 
+// deadlineKind is the kind byte of a record that precedes a write, and sets the Deadline of the frame's later writes.
+const deadlineKind = 30
+
 // FrameContext encodes or decodes the requests of one frame, in order. Its zero value is the start of a frame.
 type FrameContext struct {
 	// nextID and stamp are those of a compact put, once hasWrite is set.
 	nextID   OperationID
 	stamp    DeduplicationTime
 	hasWrite bool
+	deadline DeduplicationTime
 }
 
 func (c *FrameContext) recordRequest(request *Request) {
 	if request.Kind.IsWrite() {
-		*c = FrameContext{OperationID{request.ID.Client, request.ID.Sequence + 1}, request.DeduplicationTime, true}
+		c.nextID, c.stamp, c.hasWrite = OperationID{request.ID.Client, request.ID.Sequence + 1}, request.DeduplicationTime, true
 	}
 }
 
 // AppendRequest is the function of that name for a node with GetRoutesResponse.CanReadCompactPuts.
 func (c *FrameContext) AppendRequest(frame []byte, tag uint64, request *Request) []byte {
+	if request.Deadline != c.deadline && request.Kind.IsWrite() {
+		c.deadline = request.Deadline
+		frame = binary.LittleEndian.AppendUint64(append(binary.AppendUvarint(frame, tag), deadlineKind), uint64(c.deadline))
+	}
 	isCompact := c.hasWrite && request.Kind == KindPut && request.ID == c.nextID && request.DeduplicationTime == c.stamp &&
 		request.Condition == ConditionNone && request.BypassedLeader == 0 && request.Authorization == nil &&
 		!request.IsAmbiguous && !request.AvoidsBucket
@@ -40,13 +48,21 @@ func (c *FrameContext) AppendRequest(frame []byte, tag uint64, request *Request)
 // ReadRequest is the function of that name, and also reads a compact put.
 func (c *FrameContext) ReadRequest(reader *codec.Reader, request *Request) (tag uint64) {
 	start := *reader
-	if tag = reader.ReadUvarint(); reader.ReadUint8() == compactPutKind && c.hasWrite {
+	tag, kind := reader.ReadUvarint(), reader.ReadUint8()
+	if kind == deadlineKind {
+		c.deadline = DeduplicationTime(reader.ReadUint64())
+		start = *reader
+		tag, kind = reader.ReadUvarint(), reader.ReadUint8()
+	}
+	if kind == compactPutKind && c.hasWrite {
 		request.Kind, request.ID, request.DeduplicationTime = KindPut, c.nextID, c.stamp
 		request.RangeID, request.Key, request.Value = keyspace.RangeID(reader.ReadUvarint()), reader.ReadBytes(), reader.ReadBytes()
 	} else {
 		*reader = start
 		tag = ReadRequest(reader, request)
 	}
-	c.recordRequest(request)
+	if c.recordRequest(request); request.Kind.IsWrite() {
+		request.Deadline = c.deadline
+	}
 	return tag
 }

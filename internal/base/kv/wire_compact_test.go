@@ -43,6 +43,7 @@ func TestCompactPutOmitsOnlyImpliedFields(t *testing.T) {
 		func(r *Request) { r.Condition = ConditionAbsent }, func(r *Request) { r.BypassedLeader = 2 },
 		func(r *Request) { r.AvoidsBucket = true }, func(r *Request) { r.Kind, r.Value = KindDelete, nil },
 		func(r *Request) { r.Authorization = &Authorization{UserName: "user"} },
+		func(r *Request) { r.Deadline = 6 }, func(r *Request) { r.Kind, r.Value, r.Deadline = KindDelete, nil, 6 },
 		func(r *Request) { *r = Request{Kind: KindGet, Key: r.Key} },
 	} {
 		expected := []Request{first, next, newNumberedPut(3), newNumberedPut(4)}

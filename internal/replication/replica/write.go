@@ -121,9 +121,14 @@ func (r *Replica) checkAdmission(call *kv.Call) kv.Response {
 	}
 }
 
-// reauthorizeWrite must follow the call's last wait before the log. A write then precedes all that arrive after the node has acknowledged its revocation.
+var errDeadlinePassed = kv.NewError(kv.StatusRetry, "the write reached its leader after its deadline")
+
+// reauthorizeWrite must follow the call's last wait before the log. A write then precedes all that arrive after the node has acknowledged its revocation,
+// and all that its caller sends after the deadline.
 func (r *Replica) reauthorizeWrite(call *kv.Call) error {
-	if call.Authorization == nil {
+	if call.Deadline != 0 && r.host.AdvanceStamp(0) >= call.Deadline {
+		return errDeadlinePassed
+	} else if call.Authorization == nil {
 		return nil
 	}
 	return r.host.ReauthorizeWrite(&call.Request)

@@ -100,7 +100,9 @@ type connection struct {
 	// canCompactPuts and canReadImportFields come from the handshake. frameContext belongs to the frame that is being encoded.
 	canCompactPuts      bool
 	canReadImportFields bool
-	frameContext        kv.FrameContext
+	// sendsDeadlines is set if this router belongs to a node, and the handshake has CanReadDeadlines.
+	sendsDeadlines bool
+	frameContext   kv.FrameContext
 
 	isHandshakeQueued   bool
 	isHandshakeInFlight bool
@@ -265,6 +267,7 @@ func (c *connection) finishHandshake(response *kv.Response) {
 	case c.state == stateFailed:
 	case err == nil:
 		c.state, c.canCompactPuts, c.canReadImportFields = stateReady, cluster.CanReadCompactPuts, cluster.CanReadImportFields
+		c.sendsDeadlines = cluster.CanReadDeadlines && c.router.options.Local != nil
 		c.isCompressing.Store(c.shouldCompress())
 	case c.state != stateReady:
 		c.setFailure(err)

@@ -9,11 +9,11 @@ import (
 )
 
 // Operation is a request with all its attempts. The submitter sets Request, Deadline and Completer; the router sets the request's
-// RangeID, ID and DeduplicationTime. Once it has completed, the router keeps no reference to it or to its slices, and it may be submitted again.
+// RangeID, ID, DeduplicationTime and Deadline. Once it has completed, the router keeps no reference to it or to its slices, and it may be submitted again.
 type Operation struct {
 	// Request is sent to the leader that owns its key. A node method goes to Request.NodeID, or to any node if that is zero.
 	Request kv.Request
-	// Deadline ends the retries. A zero Deadline never passes.
+	// Deadline ends the retries. A zero Deadline never passes. For a node's router, it also ends the time in which a leader accepts a write.
 	Deadline time.Time
 	// SkipsBackoff makes the operation complete with its failure where it would wait for its next attempt.
 	SkipsBackoff bool

@@ -38,6 +38,8 @@ func (c *relayedCall) CompleteCall(call *kv.Call) {
 		operation.attempts.mayWaitForBucket = !call.AvoidsBucket
 		if operation.Request.BypassedLeader = 0; operation.isMethod() {
 			operation.Deadline = now.Add(relayMethodTimeout)
+		} else if call.Deadline != 0 {
+			operation.Deadline = now.Add(min(relayTimeout, time.UnixMilli(int64(call.Deadline)).Sub(r.scheduler.GetLogicalClock().GetTime(now))))
 		}
 		if r.enqueueAtNode(leader, operation, now) {
 			return

@@ -132,7 +132,12 @@ func (c *connection) encodeFrame(now time.Time, sendable *sendQueues) *frameBuff
 				prefetch.LoadSlice(operation.Request.Value)
 			}
 			for _, operation := range chunk {
-				c.beginAttempt(operation, stamp)
+				if c.beginAttempt(operation, stamp); c.sendsDeadlines && !operation.Deadline.IsZero() {
+					// stamp is behind the node's clock by the delay of its last frame, so this is never late.
+					operation.Request.Deadline = stamp + kv.DeduplicationTime(operation.Deadline.Sub(now).Milliseconds())
+				} else {
+					operation.Request.Deadline = 0
+				}
 				frame.data = c.appendRequest(frame.data, c.inFlight.addOperation(operation, c.tick), class, &operation.Request)
 			}
 		}

@@ -40,6 +40,7 @@ func (m *member) getRoutes(request kv.GetRoutesRequest) (kv.GetRoutesResponse, e
 		ClusterID: m.identity.ClusterID, Routes: m.Directory.SelectRoutes(request), Recoveries: recoveries, RebuildCount: state.CountRebuilds(),
 		Addresses: addresses, AddressDigest: digest, Capabilities: kv.AllCapabilities, CanPackPages: true, NodeID: m.identity.NodeID,
 		CanReadImportFields: true,
+		CanReadDeadlines:    true,
 	}, nil
 }
 

@@ -47,7 +47,7 @@ func (completer *stepCompleter) CompleteOperation(*router.Operation) {
 	s.ValueSize = len(s.Response.Value)
 	if s.Request.Kind.IsWrite() {
 		if p.leaveWriteWindow(s); s.Response.Status == kv.StatusUnknown {
-			p.options.UnknownKeys.addKeys(&s.Request)
+			p.options.UnknownKeys.addKeys(&s.Request, s.Deadline)
 		}
 	} else {
 		p.leaveLane(s)

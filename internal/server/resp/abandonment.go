@@ -66,6 +66,12 @@ func (m *abandonmentMonitor) recordRead(startTime time.Time, byteCount int) {
 	m.readAt = now
 }
 
+func (m *abandonmentMonitor) getTimeSinceRead() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return time.Since(m.readAt)
+}
+
 // isInputNewer reports whether the input of a read from startTime to now has arrived after the pause.
 func (m *abandonmentMonitor) isInputNewer(last pause, startTime, now time.Time) bool {
 	runningDuration := now.Sub(last.resumedAt)

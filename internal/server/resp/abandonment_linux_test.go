@@ -182,3 +182,17 @@ func TestKnownIssueLateHalfCloseCountsAsTimeout(t *testing.T) {
 		return (&abandonmentMonitor{connection: accepted}).hasClientTimedOut(clientTimeout)
 	})
 }
+
+func TestClosureBehindUnsentInputEndsRetries(t *testing.T) {
+	cluster := rpctest.StartCluster(t)
+	endOutage := startOutage(cluster)
+	defer time.AfterFunc(20*time.Second, endOutage).Stop()
+	connection := connectToServer(t.Context(), t, cluster, time.Minute)
+	// The input exceeds the buffers of both sockets.
+	_, err := io.WriteString(connection, "SET a old\n"+strings.Repeat(encodeCommand("SET", "filler", strings.Repeat("v", 100_000)), 300))
+	time.Sleep(clientTimeout)
+	testcheck.RequireNoError(t, err, connection.(*net.TCPConn).CloseWrite())
+	if reply, _ := io.ReadAll(connection); len(reply) == 0 || reply[0] != '-' {
+		t.Errorf("the replies begin with %.20q, expected an error", reply)
+	}
+}

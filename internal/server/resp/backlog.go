@@ -16,6 +16,8 @@ const (
 	backlogChunkSize = 64 << 10
 	// backlogTimeout is how long a client that has more to send may accept no reply while the backlog budget is full.
 	backlogTimeout = 5 * time.Second
+	// stallDuration, without input or output, starts to read ahead. It is far enough below minClientTimeout to find the end of most inputs before that.
+	stallDuration = 100 * time.Millisecond
 	// stopInputTimeout is how long a stopping node waits for the next part of a pipeline.
 	stopInputTimeout = 250 * time.Millisecond
 )
@@ -52,21 +54,47 @@ func (c *limitedConnection) fillBacklog(writeContext context.Context) {
 		if _ = c.SetReadDeadline(time.Time{}); ctx.Err() != nil || c.hasDiscardedInput {
 			return
 		}
-		if last := len(c.backlog) - 1; last < 0 || len(c.backlog[last]) == cap(c.backlog[last]) {
-			if !c.reserveChunk(ctx) {
-				return
-			} else if last >= 0 {
-				c.recordInput()
-			}
-			c.backlog = append(c.backlog, make([]byte, 0, backlogChunkSize))
-		}
-		chunk := &c.backlog[len(c.backlog)-1]
-		count, err := c.Conn.Read((*chunk)[len(*chunk):cap(*chunk)])
-		if *chunk = (*chunk)[:len(*chunk)+count]; err == nil {
+		if err := c.readIntoBacklog(func() bool { return c.reserveChunk(ctx) }); err == nil {
 			c.renewWriteDeadline()
 		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}
+	}
+}
+
+// readIntoBacklog reads once. It returns errBacklogFull if it needs a chunk, and reserveChunk reports false.
+func (c *limitedConnection) readIntoBacklog(reserveChunk func() bool) error {
+	if last := len(c.backlog) - 1; last < 0 || len(c.backlog[last]) == cap(c.backlog[last]) {
+		if !reserveChunk() {
+			return errBacklogFull
+		} else if last >= 0 {
+			c.recordInput()
+		}
+		c.backlog = append(c.backlog, make([]byte, 0, backlogChunkSize))
+	}
+	chunk := &c.backlog[len(c.backlog)-1]
+	count, err := c.Conn.Read((*chunk)[len(*chunk):cap(*chunk)])
+	*chunk = (*chunk)[:len(*chunk)+count]
+	return err
+}
+
+// readAheadIfStalled empties the socket while the commands in progress get no result, since a client's closure waits
+// behind its unsent input. It leaves errors to the session's next read, and spareBacklogSize bytes to blocked writes.
+func (c *limitedConnection) readAheadIfStalled() {
+	if c.ctx.Err() != nil || c.hasDiscardedInput || c.backlogBudget == nil || !c.isAuthenticated() ||
+		getUnreadSize(c.Conn) < minHidingInputSize || min(c.abandonment.getTimeSinceRead(), getTimeSinceOutput(c.Conn)) < stallDuration {
+		return
+	}
+	reserveChunk := func() bool {
+		isReserved := c.backlogBudget.TryAcquire(backlogChunkSize + c.spareBacklogSize)
+		if isReserved {
+			c.backlogBudget.Release(c.spareBacklogSize)
+		}
+		return isReserved
+	}
+	_ = c.SetReadDeadline(time.Now().Add(backlogDelay))
+	for c.readIntoBacklog(reserveChunk) == nil {
+		continue
 	}
 }
 

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/tidwall/redcon"
@@ -49,8 +50,17 @@ func (s *session) deleteSpan(prefix, start, end []byte) {
 		s.addLiteral(redcon.AppendError(nil, getErrorCode(pipeline.UnorderedResponse.Status)+pipeline.UnorderedResponse.Message))
 		return
 	}
-	if err = s.batch.Router.DeleteRange(span, s.executeDeletion); kv.GetStatus(err) == kv.StatusUnknown {
-		s.batch.UnknownKeys.AddSpan(span)
+	var mutex sync.Mutex
+	var lastDeadline time.Time
+	err = s.batch.Router.DeleteRange(span, func(request kv.Request) kv.Response {
+		mutex.Lock()
+		deadline := time.Now().Add(s.batch.Timeout)
+		lastDeadline = deadline
+		mutex.Unlock()
+		return s.executeDeletion(request, deadline)
+	})
+	if kv.GetStatus(err) == kv.StatusUnknown {
+		s.batch.UnknownKeys.AddSpan(span, lastDeadline)
 	}
 	if err != nil {
 		s.addLiteral(redcon.AppendError(nil, getErrorCode(kv.GetStatus(err))+err.Error()))
@@ -65,8 +75,8 @@ func (s *session) waitForReplySpace() bool {
 }
 
 // executeDeletion runs the part of a range deletion that one range holds.
-func (s *session) executeDeletion(request kv.Request) kv.Response {
-	deadline, mayStart := s.batch.limitDeadline(time.Now().Add(s.batch.Timeout))
+func (s *session) executeDeletion(request kv.Request, deadline time.Time) kv.Response {
+	deadline, mayStart := s.batch.limitDeadline(deadline)
 	if !mayStart {
 		return pipeline.StoppingResponse
 	}

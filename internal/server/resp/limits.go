@@ -26,6 +26,8 @@ const (
 	// idleTimeout is the longest wait for a command's first byte, and transferTimeout for the rest of it, or for the client to accept a part of a reply.
 	idleTimeout     = 10 * time.Minute
 	transferTimeout = 30 * time.Second
+	// stopTimeoutFactor times a command's timeout is how long a stop waits for a client to accept its replies. By default that is transferTimeout.
+	stopTimeoutFactor = 3
 	// largeBufferBudget bounds the read buffers above commandReader.getBaseSize of all connections together, as does an eighth of the memory limit.
 	largeBufferBudget = 512 << 20
 	// maxBacklogSize bounds the backlogs of all connections together, as does a sixteenth of the memory limit.
@@ -66,10 +68,11 @@ type limitedConnection struct {
 	overdraft    *semaphore.Weighted
 	hasOverdraft bool
 	// backlog has, in order, all input that was read ahead of the session. A blocked write fills it only once isAuthenticated returns true.
-	backlog         [][]byte
-	backlogBudget   *semaphore.Weighted
-	isAuthenticated func() bool
-	abandonment     abandonmentMonitor
+	backlog          [][]byte
+	backlogBudget    *semaphore.Weighted
+	spareBacklogSize int64
+	isAuthenticated  func() bool
+	abandonment      abandonmentMonitor
 	// isFirstChunkUnreserved is set while backlog starts with the input of detectPipelineEnd, which cannot wait for backlogBudget.
 	isFirstChunkUnreserved bool
 	// recordInput is responsebudget.Account.RecordInput.
@@ -195,7 +198,12 @@ func (c *limitedConnection) discardInput() {
 		_ = c.SetReadDeadline(time.Now().Add(lingerTimeout))
 		count, err := io.Copy(io.Discard, c.Conn)
 		deadline := c.getStopDeadline()
-		isActive := count > 0 && (!deadline.IsZero() || c.isInputRefused) || getUndeliveredSize(c.Conn) > 0
+		isActive := count > 0 && (!deadline.IsZero() || c.isInputRefused)
+		if getUndeliveredSize(c.Conn) > 0 {
+			if isActive = true; !deadline.IsZero() {
+				deadline = deadline.Add(c.shutdownTimeout * (stopTimeoutFactor - 1))
+			}
+		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) || !isActive || time.Now().After(cmp.Or(deadline, startTime.Add(transferTimeout))) {
 			return
 		}

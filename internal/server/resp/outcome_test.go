@@ -144,3 +144,29 @@ func TestUnknownOutcomeRefusesWritesThatOverlapARangeDeletion(t *testing.T) {
 		})
 	}
 }
+
+func TestUnknownWriteRefusesItsKeyUntilItsDeadline(t *testing.T) {
+	for _, command := range []string{"SET lost 1\n", "DELPREFIX lost\n"} {
+		cluster := rpctest.StartCluster(t)
+		var attemptCount atomic.Int64
+		// The second answer ends the write long before its deadline.
+		cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+			if !call.Kind.IsWrite() {
+				call.Complete(serve())
+			} else if count := attemptCount.Add(1); count <= 2 {
+				call.Complete(kv.Response{Status: []kv.Status{kv.StatusUnknown, kv.StatusFailed}[count-1]})
+			} else {
+				call.Complete(serve())
+			}
+		})
+		connection := connectToServer(t.Context(), t, cluster, time.Minute)
+		replies := bufio.NewReader(connection)
+		for _, step := range [][2]string{{command, "-UNKNOWN"}, {"SET lost 2\n", "-UNAVAILABLE"}, {"SET other 2\n", "+OK"}} {
+			_, err := io.WriteString(connection, step[0])
+			reply, readErr := replies.ReadString('\n')
+			if testcheck.RequireNoError(t, err, readErr); !strings.HasPrefix(reply, step[1]) {
+				t.Errorf("%q has the reply %q, expected %s", step[0], reply, step[1])
+			}
+		}
+	}
+}

@@ -21,6 +21,8 @@ import (
 const (
 	// DefaultTimeout bounds the retries of a command.
 	DefaultTimeout = 10 * time.Second
+	// StopTimeout bounds Serve after the end of its context, with DefaultTimeout.
+	StopTimeout = stopTimeoutFactor*DefaultTimeout + 2*lingerTimeout
 	// acceptBackoff follows a failed accept, such as one at the limit of open files.
 	acceptBackoff = 100 * time.Millisecond
 )
@@ -45,7 +47,8 @@ func serveSessions(
 	var sessions sync.WaitGroup
 	memoryLimit := clusterRouter.GetForwardingBudget().GetMemoryLimit()
 	budget, overdraft := semaphore.NewWeighted(getLargeBufferBudget(memoryLimit)), semaphore.NewWeighted(1)
-	backlogBudget := semaphore.NewWeighted(getMemoryShare(clusterRouter, 16, maxBacklogSize))
+	backlogSize := getMemoryShare(clusterRouter, 16, maxBacklogSize)
+	backlogBudget := semaphore.NewWeighted(backlogSize)
 	pinBudgetSize := getMemoryShare(clusterRouter, 32, maxPinBudgetSize)
 	pinBudget := semaphore.NewWeighted(pinBudgetSize)
 	writeBudget := newWriteBudget(getWriteMemoryShare(memoryLimit, 16, maxWriteBudgetSize))
@@ -67,7 +70,7 @@ func serveSessions(
 				defer account.Close()
 				limited := &limitedConnection{
 					Conn: connection, ctx: ctx, shutdownTimeout: timeout, budget: budget, overdraft: overdraft, backlogBudget: backlogBudget,
-					pipelineBudget: pipelineBudget, maxReservedSize: int(getLargeBufferBudget(memoryLimit)),
+					spareBacklogSize: backlogSize / 2, pipelineBudget: pipelineBudget, maxReservedSize: int(getLargeBufferBudget(memoryLimit)),
 				}
 				limited.abandonment.pauses = pauses
 				commands := newBatch(clusterRouter, account, timeout)
@@ -100,6 +103,11 @@ func serveConnection(connection *limitedConnection, commands *batch, authenticat
 	commands.checkConnection, commands.Authorize = connection.abandonment.checkRequest, connection.abandonment.checkRequest
 	s := newSession(connection, connection, commands)
 	s.detectPipelineEnd, commands.Output = connection.detectPipelineEnd, sessionOutput{s, connection}
+	commands.Flush = func() {
+		if s.flushOutput() == nil {
+			connection.readAheadIfStalled()
+		}
+	}
 	connection.isAuthenticated = func() bool { return s.login == nil || s.login.timer == nil }
 	s.recorder = audit.Recorder{
 		Logger: audit.FindLogger(connection.ctx), Protocol: "resp", RemoteAddress: connection.RemoteAddr().String(),

@@ -118,8 +118,8 @@ func (s *session) addSteps(kind replyKind, request kv.Request, keys [][]byte) {
 
 // readMore tells the client of a limit that ends the session.
 func (s *session) readMore() error {
-	// The client may have sent the next input after it saw the unknown outcomes.
-	*s.batch.UnknownKeys = pipeline.KeySet{}
+	// The client may have sent the next input after it saw the unknown outcomes. No leader accepts such a write after its deadline.
+	s.batch.UnknownKeys.RemoveExpired()
 	err := s.reader.readMore()
 	if limit, isLimit := errors.AsType[limitError](err); isLimit {
 		s.addError("%v", limit)

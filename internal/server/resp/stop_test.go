@@ -65,11 +65,22 @@ func TestStopAnswersEveryExecutedCommand(t *testing.T) {
 }
 
 func TestStopDeliversRepliesToSlowClientThatKeepsSending(t *testing.T) {
+	requireRepliesAfterStop(t, time.Minute, 2*lingerTimeout)
+}
+
+func TestStopDeliversRepliesAfterTimeoutOfCommands(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
+	t.Parallel()
+	const timeout = 5 * time.Second
+	requireRepliesAfterStop(t, timeout, timeout+2*lingerTimeout)
+}
+
+func requireRepliesAfterStop(t *testing.T, timeout, readDelay time.Duration) {
 	const pairCount = 40
 	cluster := rpctest.StartCluster(t)
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	connection := connectToServer(ctx, t, cluster, time.Minute)
+	connection := connectToServer(ctx, t, cluster, timeout)
 	value := strings.Repeat("v", 10_000)
 	input := encodeCommand("SET", "large", value)
 	for index := range pairCount {
@@ -81,7 +92,7 @@ func TestStopDeliversRepliesToSlowClientThatKeepsSending(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	stop()
-	time.Sleep(2 * lingerTimeout)
+	time.Sleep(readDelay)
 	// A closed socket would answer this with a reset, and drop the replies that it has not sent.
 	_, err = io.WriteString(connection, "PING\n")
 	testcheck.RequireNoError(t, err)
