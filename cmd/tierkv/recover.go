@@ -71,7 +71,7 @@ func addRecoveryFlags(command *cobra.Command) recoveryFlags {
 		acceptsMissingObjects: command.Flags().Bool("accept-missing-objects", false,
 			"recover although objects are missing or truncated; reads of their keys then fail"),
 		uncertainKeys: command.Flags().String("uncertain-keys", "",
-			"`keep|drop` the keys that a missed range deletion may have removed (default: stop)"),
+			"`keep|drop` the keys that a missed range deletion or an uncertain log entry may have replaced (default: stop)"),
 	}
 }
 

@@ -21,12 +21,16 @@ import (
 	"github.com/curlew-grid/tierkv/internal/tiering/retention"
 )
 
-const rangeConcurrency = 256
+const (
+	rangeConcurrency  = 256
+	supersededMessage = "another command has continued, completed or aborted the restore, or `tierkv recover range` has stopped it; " +
+		"run it again if `tierkv status` still reports it"
+)
 
 // ErrNotEmpty is wrapped by the error for a cluster that already holds data.
 var ErrNotEmpty = errors.New("a restore needs an empty cluster")
 
-var errRestoreSuperseded = errors.New("another command has continued, completed or aborted the restore")
+var errRestoreSuperseded = errors.New(supersededMessage)
 
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
@@ -45,6 +49,8 @@ type restorer struct {
 	router *router.Router
 	// state is the system state after the last change of its Restore.
 	state *system.State
+	// objectEpoch names the copies of the objects.
+	objectEpoch keyspace.GCEpoch
 }
 
 // Restore loads a backup into an empty cluster, or continues an interrupted restore. The cluster refuses reads and writes until it is complete.
@@ -53,6 +59,7 @@ func Restore(r *router.Router, options RestoreOptions) (_ Report, err error) {
 	if err := s.beginRestore(options); err != nil {
 		return Report{}, err
 	}
+	s.objectEpoch = s.state.GCEpoch
 	err = s.restoreContent(options)
 	// The cluster holds nothing of a backup that cannot be restored, so it returns to service.
 	if !s.state.Restore.IsLoading && (errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotEmpty)) {
@@ -222,9 +229,9 @@ func (s *restorer) splitRanges() error {
 	return admin.SplitKeys(s.router, keys, s.Deadline, s.checkCurrent)
 }
 
-// getTargetID returns the ID of an object's copy. It stays the same until the restore ends, since the epoch does.
+// getTargetID returns the ID of an object's copy. It stays the same until the restore ends, unless `recover range` raises the epoch.
 func (s *restorer) getTargetID(source manifest.ObjectID) manifest.ObjectID {
-	return manifest.ObjectID{GCEpoch: s.state.GCEpoch, Random: source.Random}
+	return manifest.ObjectID{GCEpoch: s.objectEpoch, Random: source.Random}
 }
 
 func (s *restorer) copyObjects() error {

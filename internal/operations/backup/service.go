@@ -83,6 +83,14 @@ type restoreStatus struct {
 	Fence   rangestate.RestoreFence `cbor:"3,keyasint"`
 }
 
+// checkObjectEpoch fails for an object that was named before a recovery raised the epoch, which a range may refuse for ever.
+func (s restoreStatus) checkObjectEpoch(id manifest.ObjectID) error {
+	if id.GCEpoch != s.GCEpoch {
+		return kv.NewError(kv.StatusInvalid, "object %s does not have GC epoch %d", id, s.GCEpoch)
+	}
+	return nil
+}
+
 type objectPage struct {
 	Objects   []objstore.ObjectInfo `cbor:"1,keyasint,omitempty"`
 	NextToken string                `cbor:"2,keyasint,omitempty"`
@@ -167,7 +175,7 @@ func serveGetRestore(target nodeapi.RangeTarget, _ kv.Empty) (restoreStatus, err
 func (s service) confirmRestore(expected system.Restore) (restoreStatus, error) {
 	status, err := router.CallRange(s.Router, getRestore, keyspace.SystemKey, kv.Empty{}, s.getDeadline())
 	if err == nil && (status.Restore != expected || !expected.IsActive()) {
-		err = kv.NewError(kv.StatusFailed, "another command has advanced, completed or aborted the restore of backup %q", expected.BackupID)
+		err = kv.NewError(kv.StatusFailed, "backup %q: %s", expected.BackupID, supersededMessage)
 	}
 	return status, err
 }
@@ -177,8 +185,8 @@ func (s service) storeRestoredObject(restore system.Restore, id manifest.ObjectI
 	if err != nil {
 		return err
 	}
-	if id.GCEpoch != status.GCEpoch {
-		return kv.NewError(kv.StatusInvalid, "object %s does not have GC epoch %d", id, status.GCEpoch)
+	if err := status.checkObjectEpoch(id); err != nil {
+		return err
 	}
 	return s.Objects.PutVerified(objstore.PriorityUpload, id.GetName(s.ClusterID), data, s.getDeadline())
 }
@@ -227,11 +235,17 @@ func (s service) serveLoadManifest(target nodeapi.RangeTarget, request loadReque
 		return keyspace.Span{}, kv.NewError(kv.StatusInvalid, "cannot load span %s at key %q in restore %+v (manifest error: %v)", request.Range.Span, target.Key, request.Restore, err)
 	}
 	replica, err := s.getLeader(target)
-	if err == nil {
-		_, err = s.confirmRestore(request.Restore)
-	}
 	if err != nil {
 		return keyspace.Span{}, err
+	}
+	status, err := s.confirmRestore(request.Restore)
+	if err != nil {
+		return keyspace.Span{}, err
+	}
+	for reference := range request.Range.Manifest.ListReferences() {
+		if err := status.checkObjectEpoch(reference.Table.Object); err != nil {
+			return keyspace.Span{}, err
+		}
 	}
 	descriptor := &replica.State.Descriptor
 	// A range lacks the fence if an earlier release began the restore, or if a recovery has rebuilt it.

@@ -91,7 +91,18 @@ func checkTarget(state *system.State, sourceID keyspace.ClusterID) error {
 	case state.Restore.IsRecovery && state.Restore.BackupID == sourceID.String():
 		return nil
 	}
-	return state.Restore.CheckInactive()
+	return cmp.Or(state.Restore.CheckInactive(), checkNoSnapshots(state))
+}
+
+// checkNoSnapshots fails if the target has a named snapshot, whose objects the adoption would assign to the source cluster.
+func checkNoSnapshots(state *system.State) error {
+	if published := state.Snapshots.Published; len(published) > 0 {
+		return fmt.Errorf("%w, and this one has %d snapshots, including %q; delete them, or use a new cluster",
+			backup.ErrNotEmpty, len(published), published[0].Name)
+	} else if state.Snapshots.AttemptID != 0 {
+		return fmt.Errorf("%w, and this one is creating a snapshot", backup.ErrNotEmpty)
+	}
+	return nil
 }
 
 func (c Client) readSource(sourceID keyspace.ClusterID, pointID keyspace.GCEpoch) (source clusterSource, _ error) {
@@ -177,8 +188,11 @@ func (c Client) suspendService(
 	if state, err = admin.SetRestore(c.Router, restore, c.Deadline); err != nil || restore.IsLoading {
 		return state, err
 	}
-	// A write may have arrived since the first check.
-	if err := backup.FenceEmptyCluster(c.Router, restore, c.Deadline); err != nil {
+	// A snapshot or a write may have arrived since the first checks.
+	if err = checkNoSnapshots(state); err == nil {
+		err = backup.FenceEmptyCluster(c.Router, restore, c.Deadline)
+	}
+	if err != nil {
 		_, abortErr := admin.SetRestore(c.Router, system.Restore{Sequence: restore.Sequence + 1}, c.Deadline)
 		return nil, errors.Join(err, abortErr)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/keygroup"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
@@ -30,7 +31,7 @@ const (
 )
 
 // extractPiece is the node method that turns the sources of a piece into cold data. It changes no replica.
-var extractPiece = kv.Method[extractRequest, recoverypoint.Content]{Name: "recovery.extract_piece"}
+var extractPiece = kv.Method[extractRequest, extraction]{Name: "recovery.extract_piece"}
 
 type extractRequest struct {
 	Point   system.RecoveryPoint `cbor:"1,keyasint"`
@@ -38,12 +39,20 @@ type extractRequest struct {
 	Choices Choices              `cbor:"3,keyasint,omitzero"`
 }
 
-func (s *service) serveExtractPiece(request extractRequest) (extracted recoverypoint.Content, _ error) {
+type extraction struct {
+	recoverypoint.Content
+	// Horizon is above the stamps of the replica's writes, whose deduplication records the new range lacks (I10).
+	Horizon kv.DeduplicationTime `cbor:"100,keyasint,omitempty"`
+}
+
+func (s *service) serveExtractPiece(request extractRequest) (extracted extraction, err error) {
 	if request.Piece.RangeID == 0 {
-		return s.readContent(request.Point, request.Piece.Entry, request.Choices)
+		extracted.Content, err = s.readContent(request.Point, request.Piece.Entry, request.Choices)
+		return extracted, err
 	}
-	err := s.visitSourceParts(request, func(part sourcePart) error {
+	err = s.visitSourceParts(request, func(part sourcePart) error {
 		span := part.entry.Span
+		extracted.Horizon = part.tail.horizon
 		from, err := s.chooseSources(part)
 		if err == nil {
 			err = from.resolveUncertainKeys(part, request.Choices.UncertainKeys)
@@ -74,6 +83,9 @@ type sourcePart struct {
 	entry   recoverypoint.Entry
 	point   recoverypoint.Content
 	pointID keyspace.GCEpoch
+	// isWholeSpanMarked is the result of service.isWholeSpanMarked.
+	isWholeSpanMarked bool
+	keyGroups         keygroup.Rules
 }
 
 // visitSourceParts replays the log of the piece's replica, and calls visit for each part until that fails.
@@ -96,9 +108,18 @@ func (s *service) visitSourceParts(request extractRequest, visit func(sourcePart
 	tail := &logTail{
 		state: capture.View.State, lastAppliedDeletion: capture.View.State.Manifest.Deletions.GetLast(),
 		entry: entry, point: content.Manifest, recoveredSpans: content.RecoveredSpans, isLoadedObject: map[manifest.ObjectID]bool{},
+		nextGeneration: content.NextGeneration, openGeneration: content.OpenGeneration, choice: request.Choices.UncertainKeys,
 	}
 	defer tail.releaseMemtables()
-	if err := tail.applyEntries(&capture.Checkpoint); err != nil {
+	history, err := s.readLogHistory(request, content.History)
+	if err == nil {
+		err = tail.applyEntries(&capture.Checkpoint, history)
+	}
+	if err != nil {
+		return err
+	}
+	part := sourcePart{applied: capture.View, tail: tail, pointID: pointID, keyGroups: s.Host.GetSystemState().KeyGroups}
+	if part.isWholeSpanMarked, err = s.isWholeSpanMarked(entry, capture.View.State, pointID); err != nil {
 		return err
 	}
 	for _, state := range append(tail.children, tail.state) {
@@ -106,12 +127,30 @@ func (s *service) visitSourceParts(request extractRequest, visit func(sourcePart
 			continue
 		}
 		for _, span := range splitAtPairs(entry.Span.Intersect(state.Descriptor.Span), content.Pending, state.Pending) {
-			if err := visit(sourcePart{capture.View, tail, state, entry.ClipToSpan(span), content.ClipToSpan(span), pointID}); err != nil {
+			part.state, part.entry, part.point = state, entry.ClipToSpan(span), content.ClipToSpan(span)
+			if err := visit(part); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// readLogHistory returns what the point records of the log of the piece's replica. pieceHistory is from the piece's own entry.
+func (s *service) readLogHistory(request extractRequest, pieceHistory recoverypoint.LogHistory) (recoverypoint.LogHistory, error) {
+	switch entry := request.Piece.HistoryEntry; {
+	case request.Point.ClusterID != s.ClusterID || s.isAdoptedEntry(request.Piece.Entry) || !entry.IsMissing() && s.isAdoptedEntry(entry):
+		// The range IDs are those of another cluster.
+		return recoverypoint.LogHistory{}, nil
+	case pieceHistory.RangeID == request.Piece.RangeID:
+		return pieceHistory, nil
+	default:
+		content, err := s.points.ReadContent(request.Point, entry)
+		if recoverypoint.IsMissingObject(err) {
+			return recoverypoint.LogHistory{}, nil
+		}
+		return content.History, err
+	}
 }
 
 // captureSource returns the newest local data of a range that includes span. The caller releases the view.

@@ -24,7 +24,8 @@ type inspection struct {
 	Missing   []recoverypoint.MissingObject `cbor:"1,keyasint,omitempty"`
 	Uncertain []keyspace.Span               `cbor:"2,keyasint,omitempty"`
 	// Deleted has the spans of the reported deletions that the sources may lack.
-	Deleted []keyspace.Span `cbor:"3,keyasint,omitempty"`
+	Deleted []keyspace.Span  `cbor:"3,keyasint,omitempty"`
+	Entries []uncertainEntry `cbor:"4,keyasint,omitempty"`
 	// lacksManifest is set, by the command, if the point's manifest of the piece is missing.
 	lacksManifest bool
 }
@@ -32,6 +33,7 @@ type inspection struct {
 func (s *service) serveInspectPiece(request inspectRequest) (found inspection, _ error) {
 	err := s.visitSourceParts(request.extractRequest, func(part sourcePart) error {
 		found.Deleted = append(found.Deleted, part.listMissedDeletions()...)
+		found.Entries = part.tail.uncertainEntries
 		shouldCheckObjects := request.ShouldCheckObjects
 		if !shouldCheckObjects && part.state.GCEpoch >= part.entry.Epoch {
 			isStored, err := s.hasAllObjects(part.state.Manifest.Clip(part.entry.Span), part.point.Manifest)
@@ -48,13 +50,11 @@ func (s *service) serveInspectPiece(request inspectRequest) (found inspection, _
 			return err
 		}
 		uncertain, err := from.listSpansWithUncertainKeys(part)
-		if found.Uncertain = append(found.Uncertain, uncertain...); err != nil || !shouldCheckObjects {
-			return err
+		if found.Uncertain = append(found.Uncertain, uncertain...); err == nil && request.Choices.UncertainKeys == DropUncertainKeys {
+			err = from.dropUncertainKeys(part, uncertain)
 		}
-		if request.Choices.UncertainKeys == DropUncertainKeys {
-			if err := from.dropUncertainKeys(part, uncertain); err != nil {
-				return err
-			}
+		if err != nil || !shouldCheckObjects {
+			return err
 		}
 		missing, err := s.listMissingReferences(from.cold.Manifest.Clip(part.entry.Span), manifest.Manifest{})
 		found.Missing = append(found.Missing, missing...)
@@ -93,7 +93,7 @@ func (c Client) inspectSources(s *survey, lost []lostSpan, summary *recoverypoin
 	var uncertainPieces []piece
 	for index, found := range inspections {
 		all.Missing, all.Uncertain = append(all.Missing, found.Missing...), append(all.Uncertain, found.Uncertain...)
-		all.Deleted = append(all.Deleted, found.Deleted...)
+		all.Deleted, all.Entries = append(all.Deleted, found.Deleted...), append(all.Entries, found.Entries...)
 		if len(found.Missing) > 0 {
 			incompleteSpans = append(incompleteSpans, pieces[index].Entry.Span)
 		}
@@ -107,7 +107,7 @@ func (c Client) inspectSources(s *survey, lost []lostSpan, summary *recoverypoin
 		advice := "after this recovery, `tierkv recover span` can return those spans to it"
 		err = fmt.Errorf("%w. %s", err, c.describeCompletePoint(s.state.Recovery.Points, summary.Point, incompleteSpans, advice))
 	}
-	return errors.Join(err, c.reportUncertainKeys(all.Uncertain), c.reportDeletedSpans(all.Deleted))
+	return errors.Join(err, c.reportUncertainKeys(all.Uncertain), c.reportDeletedSpans(all.Deleted), c.reportUncertainEntries(all.Entries))
 }
 
 // inspectSource takes the missing objects that the point has in any of the lost spans.
@@ -126,8 +126,8 @@ func (c Client) inspectSource(request extractRequest, pointMissing []recoverypoi
 	for _, nodeID := range append([]keyspace.NodeID{part.NodeID}, part.SpareNodeIDs...) {
 		var response inspection
 		if response, err = router.CallNode(c.Router, inspectPiece, nodeID, inspect, c.Deadline); err == nil {
-			found.Missing, found.Uncertain, found.Deleted = response.Missing, response.Uncertain, response.Deleted
-			return found, nil
+			response.lacksManifest = found.lacksManifest
+			return response, nil
 		}
 	}
 	return found, fmt.Errorf("inspect span %s on node %d: %w", part.Entry.Span, part.NodeID, err)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
@@ -22,6 +23,12 @@ type logTail struct {
 	entry          recoverypoint.Entry
 	point          manifest.Manifest
 	recoveredSpans deletion.Map
+	// nextGeneration and openGeneration are those of the point's content.
+	nextGeneration, openGeneration keyspace.Generation
+	// choice decides on uncertainEntries, which lie above commitIndex.
+	choice           UncertainKeysChoice
+	commitIndex      keyspace.LogIndex
+	uncertainEntries []uncertainEntry
 
 	// state follows the last entry, and children are the ranges that its splits have created.
 	state    *rangestate.State
@@ -38,6 +45,8 @@ type logTail struct {
 	pointEdits    []pointEdit
 	// isLoadedObject holds the objects that the entries of a span recovery or restore add.
 	isLoadedObject map[manifest.ObjectID]bool
+	// horizon is above the stamp of every write that the replica has applied, or that the entries apply.
+	horizon kv.DeduplicationTime
 }
 
 // tailMemtable has the writes of one generation that follow the same deletion. snapshot is its final content.
@@ -57,18 +66,24 @@ type pointEdit struct {
 
 // applyEntries needs no other range's keys. A leader accepts the keys of a merge only once it has applied it, and
 // sends its commit index with them. It fails if the replica has that index, and is still applying the merge.
-func (t *logTail) applyEntries(checkpoint *replica.Checkpoint) error {
+func (t *logTail) applyEntries(checkpoint *replica.Checkpoint, history recoverypoint.LogHistory) error {
 	deduplicator, err := rangestate.DecodeDeduplicator(checkpoint.Deduplication)
-	for index, isReplaced := 0, false; err == nil && !isReplaced && index < len(checkpoint.Entries); index++ {
-		switch entry := checkpoint.Entries[index]; {
+	if err != nil {
+		return err
+	}
+	var entries []consensus.Entry
+	entries, t.commitIndex = history.TrimLog(checkpoint)
+	for index, isReplaced := 0, false; err == nil && !isReplaced && index < len(entries); index++ {
+		switch entry := entries[index]; {
 		case len(entry.Data) == 0:
 		case rangestate.IsWriteBatch(entry.Data):
 			scope := t.state.GetWriteScope()
 			_, err = rangestate.ApplyWriteBatch(&scope, deduplicator, entry.Data, t.getOpenMemtable(), nil)
 		default:
-			isReplaced, err = t.applyCommand(deduplicator, entry, checkpoint.HardState.Commit)
+			isReplaced, err = t.applyCommand(deduplicator, entry, checkpoint.HardState.Commit, index == len(entries)-1)
 		}
 	}
+	t.horizon = deduplicator.GetUnusedStamp()
 	for index, memtable := range t.memtables {
 		t.memtables[index].snapshot = memtable.Snapshot()
 	}
@@ -92,7 +107,7 @@ func (t *logTail) releaseMemtables() {
 
 // applyCommand does nothing if the point proves that a later leader has replaced entry, and so all that follow.
 func (t *logTail) applyCommand(
-	deduplicator *rangestate.Deduplicator, entry consensus.Entry, commitIndex keyspace.LogIndex,
+	deduplicator *rangestate.Deduplicator, entry consensus.Entry, localCommitIndex keyspace.LogIndex, isLast bool,
 ) (isReplaced bool, _ error) {
 	command, err := rangestate.DecodeCommand(entry.Data)
 	if err != nil {
@@ -108,11 +123,20 @@ func (t *logTail) applyCommand(
 	result, refusal := rangestate.Apply(t.state, command, entry.Index, entry.Term)
 	switch next := result.State; {
 	case refusal != nil:
-	case result.NeedsRight && entry.Index <= commitIndex:
+	case result.NeedsRight && entry.Index <= localCommitIndex:
 		return false, fmt.Errorf("the replica of range %d has not finished a merge, so its disk is slow or full; "+
 			"free space if needed, and run the command again", next.Descriptor.ID)
+	case command.Seal != nil && entry.Index > t.commitIndex && !isLast && t.isSealUncertain(command.Seal):
+		t.uncertainEntries = append(t.uncertainEntries, uncertainEntry{Span: t.entry.Span})
+		isReplaced = t.choice == DropUncertainKeys
 	case command.RecoverSpan != nil:
 		load := command.RecoverSpan
+		if entry.Index > t.commitIndex && t.isLoadUncertain(load, next) {
+			t.uncertainEntries = append(t.uncertainEntries, uncertainEntry{Span: load.Span.Intersect(t.entry.Span), IsSpanRecovery: true})
+			if t.choice != DropUncertainKeys {
+				return false, nil
+			}
+		}
 		isReplaced = !t.tryLoadSpan(load.Span, load.Manifest, next, load.RecordsSpan)
 	case command.LoadManifest != nil:
 		// The leader had no hot data, so even an entry without ReplacesHotData leaves only the loaded keys.
@@ -145,10 +169,7 @@ func haveSameTables(a, b manifest.Manifest) bool {
 // is later and lacks the entry. Unless isRecorded, any range deletion with the entry's number passes for it.
 func (t *logTail) tryLoadSpan(span keyspace.Span, loaded manifest.Manifest, next *rangestate.State, isRecorded bool) bool {
 	number := next.Manifest.Deletions.GetLast()
-	isPointLater, hasNumber := t.entry.Epoch > next.GCEpoch, t.point.Deletions.GetLast() >= number
-	if isRecorded && span.Overlaps(t.entry.Span) {
-		hasNumber = t.recoveredSpans.CoversSpan(span.Intersect(t.entry.Span), t.state.Manifest.Deletions.GetLast())
-	}
+	isPointLater, hasNumber := t.entry.Epoch > next.GCEpoch, t.hasPointNumber(span, next, isRecorded)
 	if isPointLater && !hasNumber {
 		return false
 	}
@@ -159,6 +180,14 @@ func (t *logTail) tryLoadSpan(span keyspace.Span, loaded manifest.Manifest, next
 	maps.Copy(t.isLoadedObject, listObjects(loaded))
 	t.replaceSpan(span, func(m manifest.Manifest) manifest.Manifest { return m.RecoverSpan(span, loaded) })
 	return true
+}
+
+// hasPointNumber reports whether the point has the deletion number of the entry that tryLoadSpan takes.
+func (t *logTail) hasPointNumber(span keyspace.Span, next *rangestate.State, isRecorded bool) bool {
+	if isRecorded && span.Overlaps(t.entry.Span) {
+		return t.recoveredSpans.CoversSpan(span.Intersect(t.entry.Span), t.state.Manifest.Deletions.GetLast())
+	}
+	return t.point.Deletions.GetLast() >= next.Manifest.Deletions.GetLast()
 }
 
 // replaceSpan hides all earlier writes of span, which then has only the keys that edit leaves.

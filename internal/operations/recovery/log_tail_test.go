@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -36,7 +37,14 @@ func recoverFromTail(t *testing.T, c *nodetest.Cluster, isSelected func(*rangest
 	}
 	killNodes(c, c.Nodes[:2]...)
 	removeFilter()
-	c.RequireNoError(newClient(c).RecoverRanges(nil))
+	client := newClient(c)
+	err := client.RecoverRanges(nil)
+	if isSelected(&rangestate.Command{RecoverSpan: &rangestate.RecoverSpan{}}) && errors.Is(err, recovery.ErrUncertainKeys) {
+		// Without a later point, the survivor's log is the same as after an aborted span recovery.
+		client.Deadline, client.UncertainKeys = c.GetDeadline(), recovery.DropUncertainKeys
+		err = client.RecoverRanges(nil)
+	}
+	c.RequireNoError(err)
 	c.RequireIntact()
 }
 

@@ -122,3 +122,29 @@ func TestSpanRecoveryAtEveryStepOfANamedSnapshot(t *testing.T) {
 		})
 	}
 }
+
+func TestClusterRecoveryRefusesTargetWithSnapshot(t *testing.T) {
+	for _, isConcurrent := range []bool{false, true} {
+		nodetest.Run(t, newRangeOptions(3), func(source *nodetest.Cluster) {
+			c, commands := prepareRestore(t, source)
+			var expected nodetest.Contents
+			createSnapshot := func() {
+				c.PutValue("target", "b")
+				expected = c.CreateSnapshot("bill")
+				c.DeleteRange(keyspace.UserSpan)
+			}
+			r := c.Router
+			if isConcurrent {
+				r = newPausingRouter(t, c, "control.set_restore", createSnapshot)
+			} else {
+				createSnapshot()
+			}
+			if err := commands["recover cluster"](r); err == nil || !strings.Contains(err.Error(), `"bill"`) {
+				t.Fatalf("isConcurrent %t: the error is %v, expected a refusal that names the snapshot", isConcurrent, err)
+			}
+			c.RequireSnapshot("bill", expected)
+			c.RequireNoError(c.NewSnapshotClient().DeleteSnapshot("bill"))
+			c.RequireNoError(commands["recover cluster"](c.Router))
+		})
+	}
+}

@@ -80,6 +80,8 @@ type piece struct {
 	RangeID keyspace.RangeID    `cbor:"3,keyasint,omitempty"`
 	// SpareNodeIDs hold replicas of RangeID with the same log, in case that of NodeID is damaged.
 	SpareNodeIDs []keyspace.NodeID `cbor:"4,keyasint,omitempty"`
+	// HistoryEntry holds the start key of that replica, and so the log history of RangeID, even after a split.
+	HistoryEntry recoverypoint.Entry `cbor:"5,keyasint,omitzero"`
 	// sourceStart and sourceGCEpoch are the start key and GC epoch of that replica. Only the command uses them.
 	sourceStart   keyspace.Key
 	sourceGCEpoch keyspace.GCEpoch
@@ -91,12 +93,13 @@ func groupPieces(lost []lostSpan, summary *recoverypoint.Summary) (groups [][]pi
 	for _, part := range lost {
 		var group []piece
 		source := cmp.Or(part.source, &knownReplica{Descriptor: keyspace.Descriptor{Span: part.span}})
+		historyEntry := summary.ClipEntries(source.Descriptor.Span)[0]
 		for _, entry := range summary.ClipEntries(part.span) {
 			if entry.Span.Start == source.Descriptor.Span.Start && source.Descriptor.IsManualBoundary {
 				entry.IsManualBoundary = true
 			}
 			group = append(group, piece{
-				Entry: entry, NodeID: source.NodeID, RangeID: source.Descriptor.ID,
+				Entry: entry, NodeID: source.NodeID, RangeID: source.Descriptor.ID, HistoryEntry: historyEntry,
 				sourceStart: source.Descriptor.Span.Start, sourceGCEpoch: source.GCEpoch,
 			})
 		}

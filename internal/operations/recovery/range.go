@@ -200,6 +200,9 @@ func (c Client) reportRangeLoss(s *survey, lost []lostSpan, isSystemLost bool) e
 		c.reportLoss("If its old majority runs where it reaches clients, but neither the bucket nor a surviving node, " +
 			"the removed nodes serve old values and acknowledge writes that are lost. Keep them off such a network.")
 	}
+	if restore := s.state.Restore; restore.IsActive() && !restore.IsRecovery {
+		c.reportLoss("The restore of backup %s will stop. Run `tierkv restore` again after this recovery.", restore.BackupID)
+	}
 	for _, part := range lost {
 		subject := fmt.Sprint("Span ", part.span)
 		if part.owner != nil {
@@ -261,6 +264,9 @@ func (c Client) rebuildUserRanges(s *survey, reported []lostSpan, condition *sur
 	if err := condition.checkState(s.state); err != nil {
 		return err
 	}
+	if s.state, err = c.supersedeRestore(s.state); err != nil {
+		return err
+	}
 	point, _ := s.state.Recovery.GetNewestPoint()
 	if s.state, err = c.pinForRanges(s.state, point); err != nil {
 		return err
@@ -294,6 +300,21 @@ func (c Client) rebuildUserRanges(s *survey, reported []lostSpan, condition *sur
 		return err
 	}
 	return c.releaseRangesPin(s.state)
+}
+
+// supersedeRestore makes a running restore fail, since it would not load the rebuilt ranges again. Its repetition does.
+// The recovery of a cluster is superseded by the pin instead.
+func (c Client) supersedeRestore(state *system.State) (*system.State, error) {
+	restore := state.Restore
+	if !restore.IsActive() || restore.IsRecovery {
+		return state, nil
+	}
+	restore.Sequence++
+	next, err := admin.SetRestore(c.Router, restore, c.Deadline)
+	if err == nil && next.Recovery.Pin != state.Recovery.Pin {
+		err = errSuperseded
+	}
+	return next, err
 }
 
 // addCurrentRoutes asks the leaders of spans for their descriptors, since a healthy range may have left all survivors.

@@ -14,7 +14,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
-	"github.com/curlew-grid/tierkv/internal/tiering/recoverypoint"
 )
 
 // A new range starts its counters at a multiple of these powers of two, above any value that lost replicas can hold.
@@ -111,11 +110,11 @@ func (s *service) newRangeState(
 }
 
 // installRange waits until the local replicas that overlap state are destroyed, as long as isCurrent holds.
-func (s *service) installRange(state *rangestate.State, position consensus.Position, isCurrent func() bool) error {
+func (s *service) installRange(state *rangestate.State, position consensus.Position, horizon kv.DeduplicationTime, isCurrent func() bool) error {
 	for deadline := s.getDeadline(); ; s.Scheduler.Sleep(installRetryInterval) {
 		err := errSuperseded
 		if s.installMutex.Lock(); isCurrent() {
-			err = s.options.Replicas.InstallRange(state, position)
+			err = s.options.Replicas.InstallRange(state, position, horizon)
 		}
 		s.installMutex.Unlock()
 		if err == nil || errors.Is(err, errSuperseded) || s.Scheduler.Now().After(deadline) {
@@ -147,7 +146,7 @@ func (s *service) serveCreateSystemRange(request fenceRequest) (_ kv.Empty, err 
 	state.System, state.Descriptor.ConfigVersion = rebuilt, keyspace.ConfigVersion(counter)
 	position := consensus.Position{Index: keyspace.LogIndex(counter), Term: keyspace.Term(rebuildCount) << replica.TermTimeBits}
 	isCurrent := func() bool { return s.Host.GetSystemState().CountRebuilds() == rebuildCount }
-	if err := s.installRange(state, position, isCurrent); err != nil {
+	if err := s.installRange(state, position, 0, isCurrent); err != nil {
 		return kv.Empty{}, err
 	}
 	return kv.Empty{}, s.options.RenewOwnership(s.getDeadline())
@@ -167,6 +166,7 @@ func (s *service) serveCreateRange(request createRequest) (kv.Empty, error) {
 	// A later recovery compares generations to decide whether a surviving replica has writes that its point lacks.
 	state.OpenGeneration = keyspace.Generation(request.Pin.Sequence) << counterBits
 	state.Descriptor.IsManualBoundary = request.Pieces[0].Entry.IsManualBoundary
+	var horizon kv.DeduplicationTime
 	for _, part := range request.Pieces {
 		content, err := s.fetchPiece(extractRequest{request.Point, part, request.Choices})
 		if err != nil {
@@ -174,15 +174,16 @@ func (s *service) serveCreateRange(request createRequest) (kv.Empty, error) {
 		}
 		state.Manifest = state.Manifest.RecoverSpan(part.Entry.Span, content.Manifest)
 		state.Purges = addPurges(state.Purges, content.Purges, part.Entry.Span)
+		horizon = max(horizon, content.Horizon)
 	}
 	// Until now every cycle has kept all objects of these keys, since no range has answered for them.
 	state.GCEpoch = s.Host.GetSystemState().GCEpoch
 	isCurrent := func() bool { return s.Host.GetSystemState().Recovery.Pin == request.Pin }
-	return kv.Empty{}, s.installRange(state, replica.InitialPosition, isCurrent)
+	return kv.Empty{}, s.installRange(state, replica.InitialPosition, horizon, isCurrent)
 }
 
 // fetchPiece tries each of the piece's sources, and returns the first one's error if all fail.
-func (s *service) fetchPiece(request extractRequest) (_ recoverypoint.Content, firstErr error) {
+func (s *service) fetchPiece(request extractRequest) (_ extraction, firstErr error) {
 	part := request.Piece
 	for _, nodeID := range append([]keyspace.NodeID{cmp.Or(part.NodeID, s.NodeID)}, part.SpareNodeIDs...) {
 		deadline := s.Scheduler.Now().Add(extractionTimeout)
@@ -192,5 +193,5 @@ func (s *service) fetchPiece(request extractRequest) (_ recoverypoint.Content, f
 		}
 		firstErr = cmp.Or(firstErr, err)
 	}
-	return recoverypoint.Content{}, firstErr
+	return extraction{}, firstErr
 }

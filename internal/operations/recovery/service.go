@@ -85,8 +85,8 @@ type Replicas interface {
 	// CopyTombstones returns, for each range of which the node has removed a replica, the lowest ID that it may still hold.
 	CopyTombstones() map[keyspace.RangeID]keyspace.ReplicaID
 	// InstallRange durably creates the only replica of a range, and destroys the replicas that it supersedes.
-	// It fails while another overlaps it.
-	InstallRange(*rangestate.State, consensus.Position) error
+	// It fails while another overlaps it. The range refuses the stamps below horizon, and those that have expired.
+	InstallRange(_ *rangestate.State, _ consensus.Position, horizon kv.DeduplicationTime) error
 }
 
 // Options connects the service to its node.
@@ -95,6 +95,8 @@ type Options struct {
 	// StoreRun is tiering.RunStore.StoreRun, and RenewOwnership is ownership.Guard.RenewToken.
 	StoreRun       func(*rangestate.State, table.Iterator) (manifest.Run, error)
 	RenewOwnership func(deadline time.Time) error
+	// WasSuspected is that method of peer.Manager.
+	WasSuspected func() (bool, error)
 	// FenceLostNodes is that method of ownership.Guard.
 	FenceLostNodes func(nodeapi.RangeTarget, ownership.TokenObservation, []keyspace.NodeID, func() error) error
 }
@@ -107,11 +109,12 @@ type service struct {
 	// installMutex orders the creation of a range and the fence of a later command.
 	installMutex *sched.Mutex
 	tokenWatch   ownership.TokenWatch
+	startTime    time.Time
 }
 
 // Start registers the methods that the commands call.
 func Start(services *nodeapi.Services, options Options) {
-	s := &service{Services: services, points: recoverypoint.Store{
+	s := &service{Services: services, startTime: services.Scheduler.Now(), points: recoverypoint.Store{
 		Objects: services.Objects, Scheduler: services.Scheduler, Priority: objstore.PriorityRead,
 	}}
 	s.options, s.installMutex = options, sched.NewMutex(s.Scheduler)

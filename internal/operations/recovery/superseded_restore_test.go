@@ -1,10 +1,12 @@
 package recovery_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/access"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
@@ -29,6 +31,8 @@ func prepareRestore(t *testing.T, source *nodetest.Cluster) (*nodetest.Cluster, 
 	return source.StartEmptyCluster("next-"), map[string]func(*router.Router) error{
 		"recover cluster": func(r *router.Router) error { return recovery.Client{Router: r}.RecoverCluster(sourceID, 0) },
 		"restore": func(r *router.Router) error {
+			options := options
+			options.Deadline = source.Now().Add(10 * time.Minute)
 			_, err := backup.Restore(r, backup.RestoreOptions{Options: options, ShouldRestoreUsers: true})
 			return err
 		},
@@ -112,4 +116,39 @@ func TestKnownIssueCheckedSplitFollowsAbortedRestore(t *testing.T) {
 		}
 		return hasRestoredBoundary(c)
 	})
+}
+
+func TestRecoveryOfRangesStopsWaitingRestore(t *testing.T) {
+	for name, test := range map[string]struct {
+		method       string
+		isSystemLost bool
+	}{
+		"splits":                    {nodeapi.SplitRange.Name, true},
+		"loads":                     {"backup.load_manifest", true},
+		"users, with system leader": {"control.change_user", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodetest.Run(t, newRangeOptions(5), func(source *nodetest.Cluster) {
+				source.PutValue("value", "a", "z")
+				c, commands := prepareRestore(t, source)
+				publishPoint(c)
+				moveRange(c, "a", c.Nodes[:3]...)
+				lost := c.Nodes[:3]
+				if moveRange(c, keyspace.SystemKey, c.Nodes[2:]...); test.isSystemLost {
+					lost = c.Nodes[1:4]
+				}
+				err := commands["restore"](newPausingRouter(t, c, test.method, func() {
+					killNodes(c, lost...)
+					c.AddNode()
+					c.RequireNoError(newClient(c).RecoverRanges(nil))
+				}))
+				if err == nil || !strings.Contains(err.Error(), "recover range") || !c.ReadSystemState().Restore.IsActive() {
+					t.Fatalf("the restore gave error %v, expected one that names the recovery and leaves it in progress", err)
+				}
+				c.RequireNoError(commands["restore"](c.Router))
+				c.RevertExpected(keyspace.UserSpan, source.CopyExpected())
+				c.RequireIntact()
+			})
+		})
+	}
 }

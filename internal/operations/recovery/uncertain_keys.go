@@ -1,11 +1,14 @@
 package recovery
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 	"github.com/curlew-grid/tierkv/internal/storage/table"
@@ -16,7 +19,7 @@ import (
 const maxNamedSpanCount = 8
 
 // ErrUncertainKeys is wrapped by the error of a recovery that needs Choices.UncertainKeys.
-var ErrUncertainKeys = errors.New("the recovery has keys that a range deletion may have removed")
+var ErrUncertainKeys = errors.New("the recovery has uncertain keys")
 
 // UncertainKeysChoice decides on the values that a surviving replica holds and the recovery point lacks, in spans where
 // the point marks a range deletion that the replica may have missed. A mark can be wider than its deletions, so keeping
@@ -31,7 +34,7 @@ const (
 )
 
 func newUncertainKeysError(spans []keyspace.Span) error {
-	return fmt.Errorf("%w, in %d spans including %v. Use --uncertain-keys keep, which can bring back deleted keys, or "+
+	return fmt.Errorf("%w, which a range deletion may have removed, in %d spans including %v. Use --uncertain-keys keep, which can bring back deleted keys, or "+
 		"--uncertain-keys drop, which loses the puts in those spans that were not uploaded; with --dry-run either lists all spans",
 		ErrUncertainKeys, len(spans), spans[:min(len(spans), maxNamedSpanCount)])
 }
@@ -72,15 +75,26 @@ func (c Client) reportUncertainKeys(spans []keyspace.Span) error {
 }
 
 // isWholeSpanMarked reports whether the point has no manifest from its own cycle, and the replica precedes that cycle too.
-// The lost majority may then have committed any range deletion before the point.
-func (p sourcePart) isWholeSpanMarked() bool {
-	return max(p.entry.Epoch, p.applied.State.GCEpoch) < p.pointID
+// It also requires evidence of a range deletion since entry, or of a time in which the replica would have missed one.
+// Without either, the unanswered cycle says no more than if it had not run.
+func (s *service) isWholeSpanMarked(entry recoverypoint.Entry, applied *rangestate.State, pointID keyspace.GCEpoch) (bool, error) {
+	if max(entry.Epoch, applied.GCEpoch) >= pointID {
+		return false, nil
+	}
+	if !entry.HasNoReport || applied.GCEpoch < entry.Epoch || s.startTime.UnixNano() > entry.CompleteUntil {
+		return true, nil
+	}
+	wasSuspected, err := s.options.WasSuspected()
+	if err != nil {
+		return false, kv.NewError(kv.StatusRetry, "read the witness records of node %d: %v", s.NodeID, err)
+	}
+	return wasSuspected, nil
 }
 
 // listUncertainSpans returns the disjoint spans in which the point marks a range deletion that the replica may lack.
 // The purges of the point's manifest are such marks only if the replica precedes that manifest.
 func (p sourcePart) listUncertainSpans(precedesManifest bool) []keyspace.Span {
-	if p.isWholeSpanMarked() {
+	if p.isWholeSpanMarked {
 		return []keyspace.Span{p.entry.Span}
 	}
 	var marked []keyspace.Span
@@ -98,6 +112,8 @@ func (from *sources) resolveUncertainKeys(part sourcePart, choice UncertainKeysC
 	spans, err := from.listSpansWithUncertainKeys(part)
 	deletedSpans := part.listMissedDeletions()
 	switch {
+	case choice == 0 && len(part.tail.uncertainEntries) > 0:
+		return newUncertainEntryError(part.tail.uncertainEntries)
 	case err != nil || len(spans)+len(deletedSpans) == 0 || choice == KeepUncertainKeys:
 		return err
 	case choice == DropUncertainKeys:
@@ -113,7 +129,7 @@ func (from *sources) listSpansWithUncertainKeys(part sourcePart) (spans []keyspa
 	}
 	for _, span := range part.listUncertainSpans(from.precedesPoint) {
 		cold := from.cold.Manifest.Clip(span)
-		hasValue := part.isWholeSpanMarked() && len(cold.Runs) > 0 || from.hasOlderTables && !containsTables(part.point.Manifest, cold)
+		hasValue := part.isWholeSpanMarked && len(cold.Runs) > 0 || from.hasOlderTables && !containsTables(part.point.Manifest, cold)
 		writes := from.openHotWrites(part.tail, span)
 		for !hasValue && writes.Next() {
 			_, _, isTombstone := writes.GetEntry()
@@ -143,6 +159,9 @@ func containsTables(outer, inner manifest.Manifest) bool {
 }
 
 func (from *sources) dropUncertainKeys(part sourcePart, spans []keyspace.Span) error {
+	if err := from.checkAtomicWrites(part, spans); err != nil {
+		return err
+	}
 	switch from.droppedSpans = spans; {
 	case from.hasOlderTables:
 		point := part.tail.editPoint(part.point.Manifest, 0, from.missed.recoveredSpans)
@@ -157,6 +176,36 @@ func (from *sources) dropUncertainKeys(part sourcePart, spans []keyspace.Span) e
 	return nil
 }
 
+// checkAtomicWrites fails if a key group would lose a put in droppedSpans, and keep another hot write. The two may be one
+// atomic write, and dropping both could revive a key. A put in the exact span of a reported deletion is deleted, not dropped.
+func (from *sources) checkAtomicWrites(part sourcePart, droppedSpans []keyspace.Span) error {
+	if len(droppedSpans) == 0 || len(part.keyGroups) == 0 {
+		return nil
+	}
+	var group []byte
+	var hasDroppedWrite, hasKeptWrite bool
+	writes, deletedSpans := from.openHotWrites(part.tail, part.entry.Span), part.listMissedDeletions()
+	defer table.Close(writes)
+	for writes.Next() {
+		key, _, isTombstone := writes.GetEntry()
+		if keyGroup := part.keyGroups.FindGroup(key); keyGroup == nil || containsKey(deletedSpans, key) {
+			continue
+		} else if !bytes.Equal(keyGroup, group) {
+			group, hasDroppedWrite, hasKeptWrite = append(group[:0], keyGroup...), false, false
+		}
+		isDropped := !isTombstone && containsKey(droppedSpans, key)
+		if hasDroppedWrite, hasKeptWrite = hasDroppedWrite || isDropped, hasKeptWrite || !isDropped; hasDroppedWrite && hasKeptWrite {
+			return fmt.Errorf("--uncertain-keys drop could leave a part of an atomic write in key group %q; "+
+				"use keep, and repeat the range deletions afterwards", group)
+		}
+	}
+	return writes.GetError()
+}
+
+func containsKey(spans []keyspace.Span, key []byte) bool {
+	return slices.ContainsFunc(spans, func(span keyspace.Span) bool { return span.Contains(key) })
+}
+
 // putFilter omits the puts in droppedSpans. It keeps the tombstones, without which cold values would return.
 type putFilter struct {
 	table.Iterator
@@ -166,7 +215,7 @@ type putFilter struct {
 func (f putFilter) Next() bool {
 	for f.Iterator.Next() {
 		key, _, isTombstone := f.GetEntry()
-		if isTombstone || !slices.ContainsFunc(f.droppedSpans, func(span keyspace.Span) bool { return span.Contains(key) }) {
+		if isTombstone || !containsKey(f.droppedSpans, key) {
 			return true
 		}
 	}

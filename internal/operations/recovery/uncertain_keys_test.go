@@ -9,11 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/keygroup"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
+	"github.com/curlew-grid/tierkv/internal/operations/grouping"
 	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
@@ -211,7 +213,9 @@ func TestDropDiscardsNoLastCopyOfUploadedWrites(t *testing.T) {
 		c.PutValue("uploaded", "b")
 		c.TierAll()
 		c.PutValue("hot", "z")
-		killNodes(c, c.Nodes[:2]...)
+		// The survivor's restart makes its keys uncertain.
+		killNodes(c, c.Nodes[:3]...)
+		c.StartNode(c.Nodes[2])
 		publishWithoutRange(t, c, 0)
 		c.RequireNoError(c.Bucket.Delete([]string{findAddedObject(c, earlier)}, c.GetDeadline()))
 		client := newClient(c)
@@ -308,4 +312,46 @@ func replaceStoppedVoter(c *nodetest.Cluster) *nodetest.Member {
 		moveRange(c, key, c.Nodes[0], c.Nodes[1], added)
 	}
 	return added
+}
+
+// runWithAtomicWrite gives test a range whose only hot writes are an atomic delete and put, which all its replicas have.
+func runWithAtomicWrite(t *testing.T, test func(c *nodetest.Cluster)) {
+	runWithSeparateSystemRange(t, version.Cluster, func(c *nodetest.Cluster, _ keyspace.RangeID) {
+		c.RequireNoError(grouping.ChangeRule(c.Router, keygroup.Rule{Prefix: "m/", ComponentCount: 2}, c.GetDeadline()))
+		c.PutValue("100", "m/1/pending")
+		publishAll(c)
+		request, err := kv.NewAtomicRequest(nil, []kv.Mutation{{Key: []byte("m/1/pending"), IsDelete: true}, {Key: []byte("m/1/billed"), Value: []byte("100")}})
+		c.RequireNoError(err)
+		response := c.Router.Execute(request, c.GetDeadline())
+		c.RequireNoError(response.GetError())
+		c.ExpectAbsent("m/1/pending")
+		c.ExpectImported(map[string]string{"m/1/billed": "100"})
+		c.Sleep(time.Second)
+		test(c)
+		c.RequireIntact()
+	})
+}
+
+func TestUnansweredCyclesAloneNeedNoChoice(t *testing.T) {
+	runWithAtomicWrite(t, func(c *nodetest.Cluster) {
+		killNodes(c, c.Nodes[:2]...)
+		publishWithoutRange(t, c, 0)
+		publishWithoutRange(t, c, 0)
+		c.RequireNoError(newClient(c).RecoverRanges(nil))
+	})
+}
+
+func TestDropLeavesNoPartOfAnAtomicWrite(t *testing.T) {
+	runWithAtomicWrite(t, func(c *nodetest.Cluster) {
+		c.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, c.Nodes[2], c.Nodes[:2]...)
+		c.Sleep(5 * time.Second)
+		killNodes(c, c.Nodes[:2]...)
+		publishWithoutRange(t, c, 0)
+		client := newClient(c)
+		client.UncertainKeys = recovery.DropUncertainKeys
+		if err := client.RecoverRanges(nil); err == nil || !strings.Contains(err.Error(), `atomic write in key group "m/1/"`) {
+			t.Fatalf("the error is %v, expected a refusal that names the key group", err)
+		}
+		recoverUncertainKeys(t, c, recovery.KeepUncertainKeys)
+	})
 }

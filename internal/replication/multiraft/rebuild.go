@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
@@ -31,12 +32,14 @@ func (m *Manager) CopyTombstones() map[keyspace.RangeID]keyspace.ReplicaID {
 }
 
 // InstallRange implements recovery.Replicas, with a snapshot that has no hot tables.
-func (m *Manager) InstallRange(state *rangestate.State, position consensus.Position) error {
+func (m *Manager) InstallRange(state *rangestate.State, position consensus.Position, horizon kv.DeduplicationTime) error {
 	// The operator has given up the entries that only lost voters had.
 	m.dropFloors(func(rangeID keyspace.RangeID, _ *hostedReplica) bool { return rangeID == state.Descriptor.ID })
+	// The range has no record of the writes that its data includes, so it must refuse their retries (I10).
+	horizon = max(horizon, getPastStamp(m.Scheduler, m.Tuning.DeduplicationWindow))
 	_, err := m.installSnapshot(raftSnapshotOffer{
 		From: m.NodeID, To: state.Descriptor.Replicas[0].ID, State: state, Applied: position, IsRequired: true,
-		Deduplication: new(rangestate.Deduplicator).AppendEncoded(nil),
+		Deduplication: rangestate.NewDeduplicator(horizon).AppendEncoded(nil),
 	})
 	return err
 }

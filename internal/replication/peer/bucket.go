@@ -175,6 +175,26 @@ func (m *Manager) readRecord(object objstore.ObjectInfo, baseName string) (posit
 	return decodeWitnessObject(data)
 }
 
+// WasSuspected reports whether the bucket shows that another node has suspected this one since its start.
+func (m *Manager) WasSuspected() (bool, error) {
+	prefix, ownName := m.formatPrefix(m.options.NodeID), fmt.Sprint(witnessNamePrefix, m.options.NodeID)
+	for token, isListed := "", false; !isListed; isListed = token == "" {
+		objects, nextToken, err := m.options.ObjectStore.List(prefix+witnessNamePrefix, token, m.getBucketDeadline())
+		if token = nextToken; err != nil {
+			return false, err
+		}
+		for _, object := range objects {
+			if baseName := strings.TrimPrefix(object.Name, prefix); baseName != ownName {
+				// A truncated record has no boot, and may be recent.
+				if seen, err := m.readRecord(object, baseName); err != nil || seen.Boot == m.boot || seen == (position{}) {
+					return true, err
+				}
+			}
+		}
+	}
+	return false, nil
+}
+
 func encodeWitnessObject(seen position) []byte {
 	return sealEnvelope(appendPosition(make([]byte, envelopeSize, witnessObjectSize), seen), nil)
 }

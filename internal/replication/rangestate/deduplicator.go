@@ -55,6 +55,14 @@ func compareRecords(a, b record) int {
 	return cmp.Or(cmp.Compare(a.id.Client, b.id.Client), cmp.Compare(a.id.Sequence, b.id.Sequence))
 }
 
+// NewDeduplicator returns one without records, which refuses the stamps below horizon.
+func NewDeduplicator(horizon kv.DeduplicationTime) *Deduplicator {
+	return &Deduplicator{horizon: horizon}
+}
+
+// GetUnusedStamp returns a stamp above those of all writes that were applied.
+func (d *Deduplicator) GetUnusedStamp() kv.DeduplicationTime { return max(d.horizon, d.newestStamp+1) }
+
 // GetHorizon returns the lowest stamp that the range accepts.
 func (d *Deduplicator) GetHorizon() kv.DeduplicationTime { return d.horizon }
 

@@ -172,6 +172,9 @@ type View struct {
 	Hot       *engine.Version
 	// EvictedGenerations is as in HotTier.
 	EvictedGenerations deletion.Map
+	// Applied and TermStarts are as in Checkpoint.
+	Applied    consensus.Position
+	TermStarts []consensus.Position
 }
 
 // HotTier is a replica's durable hot tables.

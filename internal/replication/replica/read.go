@@ -149,5 +149,5 @@ func (r *Replica) AcquireTables() View {
 	if r.state != nil {
 		hot = hot.AttachFloors(r.state.GenerationFloors)
 	}
-	return View{State: r.state, Hot: hot, EvictedGenerations: r.hot.EvictedGenerations}
+	return View{State: r.state, Hot: hot, EvictedGenerations: r.hot.EvictedGenerations, Applied: r.applied, TermStarts: r.termStarts}
 }

@@ -39,6 +39,8 @@ func (s *State) RebuildWithout(lostIDs []keyspace.NodeID) *State {
 	next.Version = Version(s.CountRebuilds()+1) << rebuildVersionBits
 	next.Commands = CommandHistory{Sequence: CommandSequence(next.Version)}
 	next.NextNodeID, next.NextRangeID = s.NextNodeID+skippedNodeIDCount, s.NextRangeID+skippedRangeIDCount
+	// A restore that still runs has named its objects with the former GC epoch, and may have loaded ranges that are lost.
+	next.Restore.Sequence += 1 << rebuildVersionBits
 	// Such a feed may have had consumers. Finishing its creation would hide the gaps of rebuilt ranges from them.
 	next.Feeds.interruptFeeds(func(feed feedmeta.Descriptor) bool { return !feed.IsActive })
 	// The lost majority may have lengthened or deleted a rule.

@@ -201,7 +201,7 @@ func (n *Node) startServices(m *member) error {
 	upgrade.Start(services, m.versions)
 	m.guard.Start(services, m.GetPeers())
 	recovery.Start(services, recovery.Options{
-		Replicas: m.Manager, RenewOwnership: m.guard.RenewToken, FenceLostNodes: m.guard.FenceLostNodes,
+		Replicas: m.Manager, RenewOwnership: m.guard.RenewToken, FenceLostNodes: m.guard.FenceLostNodes, WasSuspected: m.GetPeers().WasSuspected,
 		StoreRun: tiering.NewRunStore(services, coldReader, tuning.Tiering).StoreRun,
 	})
 	backup.Start(services, n.config.MemoryLimit, environment.OpenBucket)

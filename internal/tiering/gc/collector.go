@@ -206,9 +206,14 @@ func (c *collector) serveAdvanceEpoch(target nodeapi.RangeTarget, advance ranges
 	if !target.State.Descriptor.Span.ContainsSpan(state.Descriptor.Span) {
 		return advanceResponse{}, kv.NewError(kv.StatusRetry, "range %d has absorbed another range", state.Descriptor.ID)
 	}
+	var history recoverypoint.LogHistory
+	if view, isFound := c.Host.AcquireView(state.Descriptor.ID); isFound {
+		history = recoverypoint.NewLogHistory(view)
+		view.Release()
+	}
 	return advanceResponse{
 		Span: state.Descriptor.Span, Nodes: state.Descriptor.ListNodes(), Uses: listObjectUses(state.Manifest), Purges: state.Purges,
-		Content: recoverypoint.EncodeContent(state, uploadedSpans...), IsManualBoundary: state.Descriptor.IsManualBoundary,
+		Content: recoverypoint.EncodeContent(state, history, uploadedSpans...), IsManualBoundary: state.Descriptor.IsManualBoundary,
 		CompleteUntil: completeUntil, Leader: c.NodeID, NeedsUpload: needsUpload,
 	}, nil
 }

@@ -129,6 +129,7 @@ func (c *collector) serveReadReplicaContent(reference replicaReference) (content
 		state := capture.Checkpoint.State
 		if state.Descriptor.ID == reference.RangeID && state.Descriptor.Span == reference.Span && !state.RestoreFence.IsActive {
 			content = recoverypoint.ReplicaContent{Span: reference.Span, Epoch: state.GCEpoch, Content: recoverypoint.NewContent(state)}
+			content.Content.History = recoverypoint.NewLogHistory(capture.View)
 		}
 	}
 	return content, nil

@@ -49,6 +49,8 @@ type Content struct {
 	GenerationFloors deletion.Map `cbor:"7,keyasint,omitzero"`
 	// UploadedSpans have no write that Manifest lacks, in any generation. They are set only if a cycle's upload has failed.
 	UploadedSpans []keyspace.Span `cbor:"8,keyasint,omitempty"`
+	// History includes every entry that Manifest reflects.
+	History LogHistory `cbor:"20,keyasint,omitzero"`
 }
 
 // NewContent returns the cold data of a range.
@@ -89,6 +91,8 @@ type Entry struct {
 	Extent        Extent `cbor:"5,keyasint,omitzero"`
 	// Deletions follow the extent, and may lie outside Span. They are stored from cluster version 4.
 	Deletions []ReportedDeletion `cbor:"6,keyasint,omitempty"`
+	// HasNoReport is set if the range has not answered since Epoch, and no replica has reported a range deletion to those cycles.
+	HasNoReport bool `cbor:"20,keyasint,omitempty"`
 }
 
 // IsMissing reports whether no manifest was available for the entry's keys.
@@ -146,9 +150,9 @@ func DecodeSummary(data []byte) (*Summary, error) {
 }
 
 // EncodeContent returns the extent of a range.
-func EncodeContent(state *rangestate.State, uploadedSpans ...keyspace.Span) []byte {
+func EncodeContent(state *rangestate.State, history LogHistory, uploadedSpans ...keyspace.Span) []byte {
 	content := NewContent(state)
-	content.UploadedSpans = uploadedSpans
+	content.History, content.UploadedSpans = history, uploadedSpans
 	return encodeRecord(content)
 }
 

@@ -119,8 +119,11 @@ func (w *Writer) carryForward(point system.RecoveryPoint, gaps []keyspace.Span) 
 		entries = append(entries, previous.ClipEntries(gap)...)
 	}
 	mutex := sched.NewMutex(w.store.Scheduler)
+	newest, _ := w.summary.State.Recovery.GetNewestPoint()
 	err = sched.RunParallel(w.store.Scheduler, len(entries), carryConcurrency, func(index int) error {
 		entry := entries[index]
+		entry.HasNoReport = point.ID == newest.ID && (entry.HasNoReport || entry.Epoch == point.ID) &&
+			!slices.ContainsFunc(w.deletions, entry.precedesDeletion)
 		content, err := w.store.ReadContent(point, entry)
 		mutex.Lock()
 		defer mutex.Unlock()
