@@ -221,7 +221,7 @@ func (s service) serveFenceRange(target nodeapi.RangeTarget, restore system.Rest
 	}
 	status, err := s.confirmRestore(restore)
 	if err == nil {
-		_, err = s.CommitCommand(target.State.Descriptor.ID, &rangestate.Command{Fence: &rangestate.Fence{Restore: status.Fence}})
+		_, err = s.CommitForCaller(target, &rangestate.Command{Fence: &rangestate.Fence{Restore: status.Fence}})
 	}
 	if err != nil {
 		return rangeSize{}, err
@@ -257,6 +257,6 @@ func (s service) serveLoadManifest(target nodeapi.RangeTarget, request loadReque
 		PreviousIndex: replica.AppliedIndex, Span: owned.Span, Manifest: owned.Manifest,
 		IsManualBoundary: owned.IsManualBoundary, ReplacesHotData: true, Purges: owned.Purges,
 	}
-	_, err = s.CommitCommand(descriptor.ID, &rangestate.Command{LoadManifest: load})
+	_, err = s.CommitForCaller(target, &rangestate.Command{LoadManifest: load})
 	return owned.Span, err
 }

@@ -26,8 +26,6 @@ type inspection struct {
 	// Deleted has the spans of the reported deletions that the sources may lack.
 	Deleted []keyspace.Span  `cbor:"3,keyasint,omitempty"`
 	Entries []uncertainEntry `cbor:"4,keyasint,omitempty"`
-	// lacksManifest is set, by the command, if the point's manifest of the piece is missing.
-	lacksManifest bool
 }
 
 func (s *service) serveInspectPiece(request inspectRequest) (found inspection, _ error) {
@@ -112,21 +110,20 @@ func (c Client) inspectSources(s *survey, lost []lostSpan, summary *recoverypoin
 
 // inspectSource takes the missing objects that the point has in any of the lost spans.
 func (c Client) inspectSource(request extractRequest, pointMissing []recoverypoint.MissingObject) (found inspection, err error) {
-	part := request.Piece
+	part, lacksManifest := request.Piece, false
 	found.Deleted = listDeletedSpans(part.Entry, nil)
 	for _, object := range pointMissing {
 		if object.Span.Overlaps(part.Entry.Span) {
-			found.Missing, found.lacksManifest = append(found.Missing, object), found.lacksManifest || object.HoldsManifest
+			found.Missing, lacksManifest = append(found.Missing, object), lacksManifest || object.HoldsManifest
 		}
 	}
-	if part.RangeID == 0 || found.lacksManifest && !c.AcceptsMissingObjects {
+	if part.RangeID == 0 || lacksManifest && !c.AcceptsMissingObjects {
 		return found, nil
 	}
 	inspect := inspectRequest{request, len(found.Missing) > 0 || len(pointMissing) == recoverypoint.MaxMissingCount}
 	for _, nodeID := range append([]keyspace.NodeID{part.NodeID}, part.SpareNodeIDs...) {
 		var response inspection
 		if response, err = router.CallNode(c.Router, inspectPiece, nodeID, inspect, c.Deadline); err == nil {
-			response.lacksManifest = found.lacksManifest
 			return response, nil
 		}
 	}

@@ -178,7 +178,7 @@ func (s *service) serveCommitCommand(target nodeapi.RangeTarget, request commitR
 	}
 	var result rangestate.Result
 	commitChange := func() (err error) {
-		result, err = s.CommitCommand(keyspace.SystemRangeID, &rangestate.Command{System: command})
+		result, err = s.CommitForCaller(target, &rangestate.Command{System: command})
 		return err
 	}
 	var err error
@@ -235,6 +235,6 @@ func (s *service) serveLoadEntry(target nodeapi.RangeTarget, request loadRequest
 	if request.SetsBoundary && entry.Span.Start == descriptor.Span.Start {
 		command.IsManualBoundary = &entry.IsManualBoundary
 	}
-	_, err = s.CommitCommand(descriptor.ID, &rangestate.Command{RecoverSpan: command})
+	_, err = s.CommitForCaller(target, &rangestate.Command{RecoverSpan: command})
 	return entry.Span, err
 }
