@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/access"
 	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/settings"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
@@ -161,6 +162,8 @@ func (s *restorer) setRestore(backupID string, isLoading bool) error {
 	state, err := admin.SetRestore(s.router, next, s.Deadline)
 	if err == nil {
 		s.state = state
+	} else if kv.GetStatus(err) == kv.StatusFailed && errors.Is(s.checkCurrent(), errRestoreSuperseded) {
+		return errRestoreSuperseded
 	}
 	return err
 }
