@@ -16,7 +16,7 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify",
 		Short: "Compare replicas and check every referenced object",
 		Long: `Compare the replicas of each range at one log index, and read every referenced table from the bucket.
-A damaged object is rebuilt if a replica still has a hot copy of its data.
+A damaged object is rebuilt if a replica still has a hot copy of its data. Without a lower bound, each node also reads its WAL and checkpoints.
 
 The exit code is 1 if anything was wrong, even if it has been repaired, and 3 if a replica or the bucket could not be checked.`,
 		Args: cobra.NoArgs,

@@ -126,6 +126,7 @@ var methodScopes = map[string]methodScope{
 	"upgrade.commit_version":       scopeClusterAdmin,
 	"upgrade.get_versions":         scopeClusterAdmin,
 	"upgrade.mark_directory":       scopeClusterAdmin,
+	"verify.check_logs":            scopeClusterAdmin,
 	"verify.check_range":           scopeClusterAdmin,
 }
 

@@ -138,7 +138,9 @@ func createBackupWithoutSnapshot(c *nodetest.Cluster, options backup.Options) ba
 	defer r.Close()
 	options.Deadline = c.GetDeadline()
 	report, err := backup.Create(r, options)
-	c.RequireNoError(err)
+	if !errors.Is(err, backup.ErrIncomplete) {
+		c.RequireNoError(fmt.Errorf("the error is %w, expected ErrIncomplete", err))
+	}
 	return report
 }
 
@@ -270,7 +272,13 @@ func TestCollectionDuringBackupWithoutASnapshot(t *testing.T) {
 		}
 		contents = scanContents(c)
 	})
-	requireRestorable(t, location, contents)
+	nodetest.Run(t, targetOptions, func(c *nodetest.Cluster) {
+		_, err := restoreBackup(c, backup.Options{Location: location})
+		requireError(t, err, backup.ErrIncomplete, "not one instant")
+		_, err = backup.Restore(c.Router, backup.RestoreOptions{Options: backup.Options{Location: location}, AllowsIncomplete: true})
+		c.RequireNoError(err)
+		requireContents(t, c, contents)
+	})
 }
 
 func TestBadTransfersAreNotReportedAsDamage(t *testing.T) {

@@ -42,9 +42,7 @@ type creator struct {
 }
 
 // Create adds a backup to options.Location. It includes every write that was acknowledged before the call.
-// If it had to leave out ranges, it returns the report together with the error of Summary.CheckComplete.
-//
-// The backup is one instant, unless Report.InstantNotice says why the cluster took no snapshot.
+// If it had to leave out ranges, or is not one instant, it returns the report together with the error of Summary.CheckComplete.
 func Create(r *router.Router, options Options) (Report, error) {
 	c := &creator{job: job{Options: options, scheduler: r.GetScheduler()}, router: r, damages: map[manifest.ObjectID]error{}}
 	c.wasSuspected = map[manifest.ObjectID]bool{}

@@ -26,6 +26,8 @@ const (
 	maxObjectSize = 256 << 20
 	// firstCatalogVersion is the first format version whose backups are all in the catalog.
 	firstCatalogVersion = 4
+	// firstSnapshotVersion is the first format version whose backups are expected to be one instant.
+	firstSnapshotVersion = 4
 	// markerVersion is the format version of markers, confirmations and deletion lists, which release 0.3 must obey too.
 	markerVersion = 3
 )
@@ -78,7 +80,9 @@ func (s *Summary) CheckComplete() error {
 	if s.HasUnconfirmedSettings {
 		omissions = append(omissions, "any recent change of settings and users")
 	}
-	if omissions == nil {
+	if omissions == nil && s.SnapshotTime.IsZero() && s.ClusterVersion >= firstSnapshotVersion {
+		return fmt.Errorf("%w: the cluster took no snapshot, so %s is not one instant across keys", ErrIncomplete, s.ID)
+	} else if omissions == nil {
 		return nil
 	}
 	return fmt.Errorf("%w: ranges had no quorum, so %s lacks %s", ErrIncomplete, s.ID, strings.Join(omissions, " and "))

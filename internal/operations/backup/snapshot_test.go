@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/backup"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
 )
 
@@ -161,4 +162,17 @@ func TestTemporarySnapshotIsDeletedOrReported(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBackupIsOneInstantAtLimitOfSnapshots(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.PutValue("value", "key")
+		for index := range system.MaxSnapshotCount {
+			c.CreateSnapshot(fmt.Sprint("snapshot", index))
+		}
+		if report := createBackup(c, backup.Options{Location: backup.DirectoryLocation(t.TempDir())}); report.SnapshotTime.IsZero() {
+			t.Errorf("the report is %+v, expected a snapshot", report)
+		}
+	})
 }

@@ -48,7 +48,7 @@ func (s *service) serveCreate(state *system.State, request snapshotapi.CreateReq
 		return existing, s.confirmPublication()
 	case isFound:
 		return descriptor, kv.NewError(kv.StatusInvalid, "a snapshot named %q already exists", existing.Name)
-	case len(state.Snapshots.Published) >= system.MaxSnapshotCount:
+	case len(state.Snapshots.Published) >= getSnapshotLimit(request.Options):
 		return descriptor, fmt.Errorf("the cluster has %d snapshots, which is the limit; delete one first", len(state.Snapshots.Published))
 	}
 	readState, id := *state, snapshotmeta.ID(s.Scheduler.Random().Uint64()|1)
@@ -151,4 +151,13 @@ func (s *service) confirmPublication() error {
 		return kv.NewError(kv.StatusUnknown, "%v", err)
 	}
 	return nil
+}
+
+// getSnapshotLimit reserves snapshots for backups, so that users' snapshots cannot keep them from being one instant.
+func getSnapshotLimit(options snapshotapi.CreateOptions) int {
+	const reservedCount = 16
+	if options.IsTemporary {
+		return system.MaxSnapshotCount + reservedCount
+	}
+	return system.MaxSnapshotCount
 }

@@ -28,6 +28,8 @@ const (
 	ProblemHotData ProblemKind = "hot_data"
 	// ProblemObject means that a referenced object is missing, truncated or corrupt.
 	ProblemObject ProblemKind = "object"
+	// ProblemLog means that a node's WAL or checkpoints are damaged. It has no range.
+	ProblemLog ProblemKind = "log"
 	// ProblemUnchecked means that a replica did not answer.
 	ProblemUnchecked ProblemKind = "unchecked"
 )
@@ -49,6 +51,9 @@ func (p Problem) IsFault() bool { return p.Kind != ProblemUnchecked }
 
 // String describes the problem.
 func (p Problem) String() string {
+	if p.RangeID == 0 {
+		return fmt.Sprintf("node %d: %s", p.NodeID, p.Detail)
+	}
 	text := fmt.Sprintf("range %d, keys %s: ", p.RangeID, p.Span)
 	if p.Object != "" {
 		text += fmt.Sprintf("object %s is damaged: ", p.Object)
@@ -77,7 +82,7 @@ type Report struct {
 	Problems []Problem
 }
 
-// CheckSpan verifies the ranges that overlap span, and the system range if span starts at or before the first user key.
+// CheckSpan verifies the ranges that overlap span, and the system range and the nodes' logs if span starts at or before the first user key.
 // After an error the report holds what was found so far. A zero deadline never passes.
 func CheckSpan(r *router.Router, span keyspace.Span, deadline time.Time) (Report, error) {
 	var report Report
@@ -96,6 +101,11 @@ func CheckSpan(r *router.Router, span keyspace.Span, deadline time.Time) (Report
 		var checked rangeReport
 		checked, err = router.CallRange(r, checkRange, keyspace.SystemKey, kv.Empty{}, deadline)
 		report.Problems = append(report.Problems, checked.Problems...)
+	}
+	if err == nil && span.Start <= keyspace.MinKey {
+		var problems []Problem
+		problems, err = checkNodeLogs(r, deadline)
+		report.Problems = append(report.Problems, problems...)
 	}
 	// The newest recovery point may name the damaged objects.
 	if slices.ContainsFunc(report.Problems, func(p Problem) bool { return p.IsRepaired }) {

@@ -70,14 +70,15 @@ type service struct {
 	suspicionTimes map[keyspace.NodeID]time.Time
 }
 
-// Start registers the verification methods and the digest handler.
-func Start(services *nodeapi.Services) {
+// Start registers the verification methods and the digest handler. verifyLogs describes the damage in the node's logs.
+func Start(services *nodeapi.Services, verifyLogs func() ([]string, error)) {
 	s := &service{
 		Services: services, digests: map[rangestate.DigestID]*digestEntry{}, suspicionTimes: map[keyspace.NodeID]time.Time{},
 		digestSlots: sched.NewSemaphore(services.Scheduler, digestConcurrency), checkSlots: sched.NewSemaphore(services.Scheduler, checkConcurrency),
 	}
 	s.Host.SetDigestHandler(s.handleDigestEntry)
 	nodeapi.RegisterNodeMethod(s.Methods, getDigest, s.serveGetDigest)
+	nodeapi.RegisterNodeMethod(s.Methods, checkLogs, func(kv.Empty) ([]string, error) { return verifyLogs() })
 	nodeapi.RegisterRangeMethod(s.Methods, checkRange, s.serveCheckRange)
 }
 

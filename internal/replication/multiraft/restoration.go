@@ -11,15 +11,30 @@ import (
 // tableCheckInterval bounds the time for which a deleted table file exists only as an open descriptor.
 const tableCheckInterval = 2 * time.Second
 
-// RestoreFiles precedes a shutdown. It returns once the disk again holds what another process has deleted or emptied, as far as
+// RestoreFiles precedes a shutdown. It returns once the disk again holds what another process has deleted, emptied or overwritten, as far as
 // this process still has it. It has no timeout, since an exit would lose that data.
 func (m *Manager) RestoreFiles() error {
+	_, verifyErr := m.VerifyLogs()
 	err := errors.Join(m.log.RestoreFiles(), m.Checkpoints.RestoreFiles())
 	for ; err == nil && m.log.HasErasedSegment(); err = m.log.RestoreFiles() {
 		m.flushSignal.Notify()
 		m.Scheduler.Sleep(m.Tuning.TickInterval)
 	}
-	return errors.Join(err, m.engine.RestoreFiles(m.log.RestoreFiles))
+	return errors.Join(verifyErr, err, m.engine.RestoreFiles(m.log.RestoreFiles))
+}
+
+// VerifyLogs reads the WAL and the checkpoints, and describes each that is damaged. The flusher replaces a damaged WAL from memory.
+func (m *Manager) VerifyLogs() (damages []string, _ error) {
+	isLogIntact, logErr := m.log.VerifySegments()
+	if logErr == nil && !isLogIntact {
+		m.flushSignal.Notify()
+		damages = append(damages, "the WAL is damaged, so the node stores its content again from memory")
+	}
+	areCheckpointsIntact, checkpointErr := m.Checkpoints.VerifyFiles()
+	if checkpointErr == nil && !areCheckpointsIntact {
+		damages = append(damages, "the checkpoints are damaged; see `tierkv status`")
+	}
+	return damages, errors.Join(logErr, checkpointErr)
 }
 
 func (m *Manager) monitorTableFiles() {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"path"
@@ -14,6 +15,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/devtools/testcheck"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/operations/verify"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/server/node"
 )
@@ -26,6 +28,21 @@ func truncateFile(disk vfs.FS, name string) error {
 		return err
 	}
 	return file.Close()
+}
+
+// overwriteLastSector leaves the size and the first sector, which the periodic check reads.
+func overwriteLastSector(disk vfs.FS, name string) error {
+	data, err := vfs.ReadFile(disk, name)
+	offset := (len(bytes.TrimRight(data, "\x00")) - 1) / vfs.SectorSize * vfs.SectorSize
+	if err != nil || offset <= 0 {
+		return err
+	}
+	file, err := disk.Open(name)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(bytes.Repeat([]byte("x"), vfs.SectorSize), int64(offset))
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 func rotateFile(disk vfs.FS, name string) error {
@@ -62,6 +79,7 @@ func TestRunningNodesSurviveLogCleaner(t *testing.T) {
 		{name: "rotated segments", suffix: ".log", clean: rotateFile},
 		{name: "truncated WAL", prefix: "wal/", clean: truncateFile},
 		{name: "truncated WAL before shutdown", prefix: "wal/", clean: truncateFile, isShutDownAtOnce: true},
+		{name: "overwritten WAL before shutdown", prefix: "wal/", clean: overwriteLastSector, isShutDownAtOnce: true},
 		{name: "deleted tables", prefix: "tables/", clean: vfs.FS.Remove},
 		{name: "deleted tables before shutdown", prefix: "tables/", clean: vfs.FS.Remove, isShutDownAtOnce: true},
 		{name: "deleted tables and links", prefix: "tables/", clean: removeTableAndLinks},
@@ -289,5 +307,26 @@ func TestErasedCheckpointsRefuseWritesUntilRollingRestart(t *testing.T) {
 		}
 		c.PutValue("value", "other")
 		c.RequireIntact()
+	})
+}
+
+func TestVerifyFindsAndReplacesOverwrittenLog(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		c.PutValue("value", "a", "b")
+		c.Sleep(time.Second)
+		cleanFiles(c, "wal/", ".log", overwriteLastSector)
+		problems := c.FindProblems()
+		if len(problems) != len(c.Nodes) || problems[0].Kind != verify.ProblemLog {
+			t.Errorf("the problems are %v, expected a damaged log on each node", problems)
+		}
+		c.Sleep(5 * time.Second)
+		c.RequireIntact()
+		for _, member := range c.Nodes {
+			c.KillNode(member)
+		}
+		for _, member := range c.Nodes {
+			c.StartNode(member)
+		}
+		c.RequireContents()
 	})
 }

@@ -196,7 +196,7 @@ func (n *Node) startServices(m *member) error {
 	retention.Start(services, clock, m.guard.IsOwner)
 	gc.Start(services, m.Manager, m.guard.RenewToken)
 	m.SetEvictionGuard(gc.NewEvictionGuard(services))
-	verify.Start(services)
+	verify.Start(services, m.VerifyLogs)
 	grouping.Start(services)
 	upgrade.Start(services, m.versions)
 	m.guard.Start(services, m.GetPeers())

@@ -127,7 +127,10 @@ func (s *Store) GetAllocatedBytes() int64 { return s.log.GetAllocatedBytes() }
 // RestoreFiles writes the files again that another process has deleted.
 func (s *Store) RestoreFiles() error { return s.log.RestoreFiles() }
 
-// IsErased reports whether another process has emptied a file. Commits still succeed, but Open will not.
+// VerifyFiles reads the store's files, and reports whether they are intact. If not, IsErased is true from then on.
+func (s *Store) VerifyFiles() (isIntact bool, _ error) { return s.log.VerifySegments() }
+
+// IsErased reports whether another process has emptied or overwritten a file. Commits still succeed, but Open will not.
 func (s *Store) IsErased() bool { return s.log.HasErasedSegment() }
 
 // appendRecord logs changes. The caller holds s.mutex.

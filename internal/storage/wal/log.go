@@ -83,7 +83,7 @@ type syncWaiter struct {
 	signal   sched.Signal
 }
 
-// Log is an open log. Its methods are thread-safe, and only WaitSynced, ReplayOldestSegment and RestoreFiles block.
+// Log is an open log. Its methods are thread-safe, and only WaitSynced, ReplayOldestSegment, RestoreFiles and VerifySegments block.
 // It ends with its Scheduler.
 type Log struct {
 	options Options

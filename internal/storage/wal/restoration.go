@@ -40,7 +40,7 @@ func (l *Log) RestoreFiles() error {
 	return l.failure
 }
 
-// HasErasedSegment reports whether another process has emptied or truncated a segment inside the bounds.
+// HasErasedSegment reports whether another process has emptied, truncated or overwritten a segment inside the bounds.
 // Recovery then fails, so the log's user must store those records elsewhere and truncate them.
 func (l *Log) HasErasedSegment() bool { return l.erasedCount.Load() > 0 }
 
