@@ -9,4 +9,7 @@
 **Fix.** `Summary.CheckComplete` fails for a backup of format 4 or later without a snapshot. It is still stored, `create` and `verify` exit with 1, `restore` needs `--allow-incomplete`, and an expiry does not count it.
 That needs no new field, so it covers the backups that 0.4 has stored. Earlier formats never promised an instant. Backups also have 16 snapshots beyond the limit, which removes this trigger.
 
-**Tests.** `TestCollectionDuringBackupWithoutASnapshot`, `TestBackupWithoutASnapshotSaysSo`, `TestBackupIsOneInstantAtLimitOfSnapshots`.
+The stricter check failed two older tests, which showed that a bucket outage of 40 s at the start silently gave such a backup too. The fallback waits for the bucket, so if it has reached every range, the command now takes another snapshot and copies what is new.
+`TestBadTransfersAreNotReportedAsDamage` still accepts a backup that is no instant, as it did before, and now says so.
+
+**Tests.** `TestSlowUploadLeavesBackupComplete`, `TestCollectionDuringBackupWithoutASnapshot`, `TestBackupWithoutASnapshotSaysSo`, `TestBackupIsOneInstantAtLimitOfSnapshots`.

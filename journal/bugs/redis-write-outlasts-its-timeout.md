@@ -27,4 +27,6 @@ The session forgot its unknown keys at its next read. In the third case the clie
 
 **Cost.** 10 bytes in a frame between nodes wherever the deadline changes. Go clients send none. A client that closes only its output counts as timed out if its input takes over 500 ms to read ahead during a stall.
 
+`TestForwardedWriteEndsWithRevocation` ended its write by a deadline, which now refuses it in any case. It cancels the write instead.
+
 **Tests.** `TestLeaderRefusesForwardedWriteAfterItsDeadline`, `TestUnknownWriteRefusesItsKeyUntilItsDeadline`, `TestClosureBehindUnsentInputEndsRetries`.

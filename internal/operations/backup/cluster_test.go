@@ -288,7 +288,11 @@ func TestBadTransfersAreNotReportedAsDamage(t *testing.T) {
 		c.EvictAll()
 		c.Bucket.SetFaults(objstore.Faults{PartialWriteRate: 0.7})
 		for range 4 {
-			createBackup(c, backup.Options{Location: backup.DirectoryLocation(t.TempDir())})
+			// The faults can also fail every attempt at a snapshot.
+			report, err := backup.Create(c.Router, backup.Options{Location: backup.DirectoryLocation(t.TempDir()), Deadline: c.GetDeadline()})
+			if !errors.Is(err, backup.ErrIncomplete) || len(report.MissingSpans) > 0 || report.HasUnconfirmedSettings {
+				c.RequireNoError(err)
+			}
 		}
 	})
 }

@@ -37,6 +37,8 @@ type creator struct {
 	checkedTables map[manifest.ObjectID]map[int64]table.Info
 	// damages holds the reason for each object that the cluster could not supply.
 	damages map[manifest.ObjectID]error
+	// roundCount counts the temporary snapshots that were requested.
+	roundCount int
 	// wasSuspected holds the objects that have had their second read.
 	wasSuspected map[manifest.ObjectID]bool
 }
@@ -53,8 +55,7 @@ func Create(r *router.Router, options Options) (Report, error) {
 	}
 	ranges, err := c.copyInstant()
 	if errors.Is(err, errNoSnapshot) {
-		c.report.InstantNotice = "The backup is not one instant across keys, since " + err.Error()
-		ranges, err = c.copyEachRange()
+		ranges, err = c.copyAfterSnapshotFailure(err)
 	}
 	if err != nil {
 		return Report{}, err
@@ -63,6 +64,20 @@ func Create(r *router.Router, options Options) (Report, error) {
 		return Report{}, err
 	}
 	return c.finishBackup(ranges)
+}
+
+// copyAfterSnapshotFailure copies each range by itself, which waits for the bucket. If all ranges were available, the
+// cause of snapshotErr has probably ended, and another snapshot needs few further objects.
+func (c *creator) copyAfterSnapshotFailure(snapshotErr error) ([]Range, error) {
+	ranges, err := c.copyEachRange()
+	if err == nil && len(c.summary.MissingSpans) == 0 {
+		var instantRanges []Range
+		if instantRanges, snapshotErr = c.copyInstant(); !errors.Is(snapshotErr, errNoSnapshot) {
+			return instantRanges, snapshotErr
+		}
+	}
+	c.report.InstantNotice = "The backup is not one instant across keys, since " + snapshotErr.Error()
+	return ranges, err
 }
 
 // copyEachRange pins nothing in the cluster. A span whose object the collector has deleted is exported and copied again.

@@ -34,10 +34,11 @@ func (c *creator) copyInstant() ([]Range, error) {
 	if c.summary.HasUnconfirmedSettings {
 		return nil, fmt.Errorf("%w: the system range has no quorum", errNoSnapshot)
 	}
-	for roundNumber, ttl := 1, minSnapshotTTL; ; roundNumber++ {
+	for ttl := minSnapshotTTL; ; {
+		c.roundCount++
 		startTime := c.scheduler.Now()
 		ranges, isComplete, err := c.copySnapshot(snapshotapi.CreateOptions{
-			Name: fmt.Sprintf("backup-%s-%d", c.summary.ID, roundNumber), TTL: ttl, IsTemporary: true,
+			Name: fmt.Sprintf("backup-%s-%d", c.summary.ID, c.roundCount), TTL: ttl, IsTemporary: true,
 		})
 		if err != nil || isComplete {
 			return ranges, err

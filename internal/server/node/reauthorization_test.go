@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/server/auth"
 )
 
@@ -67,8 +68,10 @@ func TestForwardedWriteEndsWithRevocation(t *testing.T) {
 				t.Errorf("the write that opens the stream has status %v, expected %v", response.Status, kv.StatusOK)
 			}
 			c.SetLinkFaults(nodetest.LinkFaults{RequestDelay: 400 * time.Millisecond}, follower, leader)
-			c.Go(func() { follower.GetRouter().Execute(test.write, c.Now().Add(20*time.Millisecond)) })
+			operation := &router.Operation{Request: test.write, Deadline: c.GetDeadline(), Completer: router.CompleterFunc(func(*router.Operation) {})}
+			follower.GetRouter().Submit(operation)
 			c.Sleep(20 * time.Millisecond)
+			follower.GetRouter().Cancel(operation)
 			c.SetLinkFaults(nodetest.LinkFaults{}, follower, leader)
 			distributeUserChange(c, test.change)
 			c.PutValue("operator", "key")
