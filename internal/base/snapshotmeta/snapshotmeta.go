@@ -55,6 +55,11 @@ func (d Descriptor) GetSpan() keyspace.Span {
 	return keyspace.NewPrefixSpan(d.Prefix).Intersect(keyspace.UserSpan)
 }
 
+// GetLifetime returns the TTL plus the duration of the creation.
+func (d Descriptor) GetLifetime() time.Duration {
+	return time.Duration(max(d.ExpireTime-d.CreateTime, 0))
+}
+
 // ClipReadSpan replaces the absent bounds of span by the snapshot's. It fails with kv.StatusInvalid if another bound is
 // outside the snapshot, since a result without those keys would be a wrong answer.
 func (d Descriptor) ClipReadSpan(span keyspace.Span) (keyspace.Span, error) {

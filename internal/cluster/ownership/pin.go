@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
@@ -17,7 +18,15 @@ func (r *renewer) pinDisplacedObjects(stored *ownerRecord, state *system.State, 
 	if stored.IsUnowned && wasStored || !isMoved && r.hasVoterOnOwnerMachine() {
 		return nil
 	}
-	_, err := r.commitCommand(system.Command{SetObjectsPinned: new(true)})
+	command := system.Command{SetObjectsPinned: new(true)}
+	if state.GetClusterVersion() >= version.Cluster5 {
+		// This node's clock may be behind the original's.
+		command.PinnedTime = max(r.Scheduler.Now().UnixNano(), state.Retention.Timeline.Time, state.PinnedTime)
+		for _, snapshot := range state.Snapshots.Published {
+			command.PinnedTime = max(command.PinnedTime, snapshot.CreateTime)
+		}
+	}
+	_, err := r.commitCommand(command)
 	return err
 }
 

@@ -19,6 +19,18 @@ func (s *Status) checkRetentionDelay(problems *problemList) {
 			maxDelay = max(maxDelay, delay)
 		}
 	}
+	var durations []time.Duration
+	if len(s.State.Feeds.Descriptors) > 0 {
+		durations = append(durations, s.State.Settings.GetFeedRetention())
+	}
+	for _, snapshot := range s.State.Snapshots.Published {
+		durations = append(durations, min(snapshot.GetLifetime(), s.Time.Sub(time.Unix(0, snapshot.CreateTime))))
+	}
+	for _, duration := range durations {
+		if delay := s.State.Retention.GetDelay(expiry.Duration(max(duration, time.Second)), s.Time); delay > maxUnreportedDelay {
+			maxDelay = max(maxDelay, delay)
+		}
+	}
 	if maxDelay > 0 {
 		problems.addProblem("retention_delayed", SeverityNotice,
 			fmt.Sprintf("Retention is delayed by up to %s: the date advanced that much while the cluster was down.", maxDelay),

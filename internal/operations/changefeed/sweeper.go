@@ -1,6 +1,7 @@
 package changefeed
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/storage/changeindex"
+	"github.com/curlew-grid/tierkv/internal/tiering/quorumclock"
 )
 
 const (
@@ -51,7 +53,9 @@ func (s *sweeper) runSweeps() {
 			s.retainedBytes.Store(-1)
 		} else if now.Sub(sweepTime).Abs() >= min(state.Settings.GetFeedRetention()/sweepsPerRetention, maxSweepInterval) {
 			sweepTime = now
-			if err := s.deleteExpiredObjects(replica.State.System, &replica.State.Descriptor); err != nil {
+			if err := s.deleteExpiredObjects(replica.State.System, &replica.State.Descriptor); objstore.IsPartialDelete(err) {
+				s.Logger.Warn("the bucket refuses to delete expired changes of feeds, which may hold erased values", "error", err)
+			} else if err != nil {
 				s.Logger.Info("cannot delete the expired changes of feeds", "error", err)
 			}
 		}
@@ -60,11 +64,13 @@ func (s *sweeper) runSweeps() {
 
 func (s *sweeper) getDeadline() time.Time { return s.Scheduler.Now().Add(requestTimeout) }
 
-// listObjects returns the objects that were uploaded before cutoff, and the size of the others.
-func (s *sweeper) listObjects(state *system.State, cutoff time.Time, getDeadline func() time.Time) (expired []string, keptBytes int64, _ error) {
+// listObjects returns the expired objects, and the size of the others.
+func (s *sweeper) listObjects(
+	state *system.State, isExpired func(uploadTime time.Time) bool, getDeadline func() time.Time,
+) (expired []string, keptBytes int64, _ error) {
 	for _, clusterID := range state.ListObjectClusters() {
 		err := s.Objects.VisitObjects(objstore.PriorityCollection, changeindex.GetObjectPrefix(clusterID), getDeadline, func(object objstore.ObjectInfo) {
-			if uploadTime, isValid := changeindex.ParseUploadTime(clusterID, object.Name); isValid && uploadTime.Before(cutoff) {
+			if uploadTime, isValid := changeindex.ParseUploadTime(clusterID, object.Name); isValid && isExpired(uploadTime) {
 				expired = append(expired, object.Name)
 			} else {
 				keptBytes += object.Size
@@ -83,7 +89,7 @@ func (s *sweeper) measureBytes(state *system.State) int64 {
 		return 0
 	}
 	deadline := s.Scheduler.Now().Add(listTimeout)
-	if _, byteCount, err := s.listObjects(state, time.Time{}, func() time.Time { return deadline }); err == nil {
+	if _, byteCount, err := s.listObjects(state, func(time.Time) bool { return false }, func() time.Time { return deadline }); err == nil {
 		s.retainedBytes.Store(byteCount)
 	}
 	return s.retainedBytes.Load()
@@ -91,26 +97,35 @@ func (s *sweeper) measureBytes(state *system.State) int64 {
 
 // deleteExpiredObjects deletes nothing unless a majority of the clocks of the system range's members agree.
 func (s *sweeper) deleteExpiredObjects(state *system.State, members *keyspace.Descriptor) error {
-	var cutoff time.Time
-	if now, isAgreed := s.options.Clock.ReadClocks([]*keyspace.Descriptor{members}).FindAgreement(members); isAgreed && !state.Settings.GCPaused {
-		cutoff = time.Unix(0, now.Earliest).Add(-state.Settings.GetFeedRetention())
+	now, isAgreed := s.options.Clock.ReadClocks([]*keyspace.Descriptor{members}).FindAgreement(members)
+	// The name of an object can be ahead of its upload by the error of the clocks.
+	cutoff, pinnedTime := state.FindFeedCutoff(now.Earliest), state.GetPinnedTime()
+	isExpired := func(uploadTime time.Time) bool {
+		return isAgreed && !state.Settings.GCPaused && uploadTime.UnixNano() < cutoff && uploadTime.Add(-quorumclock.MaxError).UnixNano() > pinnedTime
 	}
-	expired, keptBytes, err := s.listObjects(state, cutoff, s.getDeadline)
+	expired, keptBytes, err := s.listObjects(state, isExpired, s.getDeadline)
 	if err != nil {
 		return err
 	}
+	var partialErr error
 	for names := range slices.Chunk(expired, objstore.MaxDeleteCount) {
 		if err := s.options.RenewOwnership(s.getDeadline()); err != nil {
 			return err
 		}
-		// The settings may have changed during the listing.
-		if current := s.Host.GetSystemState().Settings; current.GCPaused || current.GetFeedRetention() > state.Settings.GetFeedRetention() {
+		// The settings may have changed during the listing, and a pin precedes the first renewal.
+		if replica, _ := s.Host.GetReplica(keyspace.SystemRangeID); !replica.IsLeader || keepsMoreChanges(replica.State.System, state) {
 			return nil
 		}
-		if err := s.Objects.Delete(objstore.PriorityCollection, names, s.getDeadline()); err != nil {
+		if err := s.Objects.Delete(objstore.PriorityCollection, names, s.getDeadline()); objstore.IsPartialDelete(err) {
+			partialErr = cmp.Or(partialErr, err)
+		} else if err != nil {
 			return err
 		}
 	}
 	s.retainedBytes.Store(keptBytes)
-	return nil
+	return partialErr
+}
+
+func keepsMoreChanges(current, earlier *system.State) bool {
+	return current.Settings.GCPaused || current.Settings.GetFeedRetention() > earlier.Settings.GetFeedRetention() || current.GetPinnedTime() > earlier.GetPinnedTime()
 }

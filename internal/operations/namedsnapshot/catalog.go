@@ -1,13 +1,16 @@
 package namedsnapshot
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
@@ -19,6 +22,8 @@ const (
 	lookupTimeout = 2 * time.Second
 	// reconcileInterval is how soon a record is noticed that landed after its request had failed.
 	reconcileInterval = time.Hour
+	// recordRetryInterval replaces it while a record is unreadable.
+	recordRetryInterval = time.Minute
 	// reconcileDelay follows a failure, and the start of the node, whose first requests to the bucket are more urgent.
 	reconcileDelay = 5 * time.Second
 )
@@ -55,74 +60,104 @@ func (s *service) getLeaderState() (*system.State, catalogPeriod, error) {
 	return state, catalogPeriod{replica.Term, state.Restore.Sequence, len(state.Recovery.Ancestors)}, nil
 }
 
+// reconciliation is the result of comparing the system state with the bucket's catalog.
+type reconciliation struct {
+	period catalogPeriod
+	// unreadErr is set if the state lacks a live snapshot whose record is unreadable, and which may have any name.
+	unreadErr error
+}
+
 // getReconciledState is reconcileCatalog, unless this leader has done that already.
 func (s *service) getReconciledState(timeout time.Duration) (*system.State, error) {
 	state, period, err := s.getLeaderState()
-	if reconciled := s.reconciledAt.Load(); err != nil || reconciled != nil && *reconciled == period {
+	if reconciled := s.reconciled.Load(); err != nil || reconciled != nil && reconciled.period == period {
 		return state, err
 	}
-	return s.reconcileCatalog(timeout)
+	state, _, err = s.reconcileCatalog(timeout, lookupTimeout)
+	return state, err
 }
 
 // reconcileCatalog finishes interrupted publications and deletions, and adopts the snapshots that a recovery has left
-// out of the system state. timeout bounds each request to the bucket.
-func (s *service) reconcileCatalog(timeout time.Duration) (*system.State, error) {
+// out of the system state. recordTimeout bounds the read of each of their records, and timeout every other request.
+func (s *service) reconcileCatalog(timeout, recordTimeout time.Duration) (_ *system.State, result reconciliation, _ error) {
 	if !s.catalogPermit.Acquire(1, s.Scheduler.Now().Add(timeout)) {
-		return nil, errors.New("another change of the snapshots is waiting for the bucket")
+		return nil, result, errors.New("another change of the snapshots is waiting for the bucket")
 	}
 	defer s.catalogPermit.Release(1)
 	state, period, err := s.getLeaderState()
 	if err != nil {
-		return nil, err
+		return nil, result, err
 	}
-	store := s.store
-	store.RequestTimeout = timeout
-	catalog, err := store.ReadCatalog(state.ListObjectClusters()...)
+	catalog, err := s.newStore(timeout).ReadCatalog(state.ListObjectClusters()...)
 	if err != nil {
-		return nil, err
+		return nil, result, err
 	}
-	commands, err := s.compareCatalog(store, state, catalog)
+	commands, unreadErr := s.planAdoptions(state, catalog, recordTimeout)
+	for _, descriptor := range state.Snapshots.Published {
+		if location := snapshotstore.GetLocation(descriptor); catalog.IsDeleted[location] {
+			commands = slices.Insert(commands, 0, system.SnapshotCommand{Remove: descriptor.ID})
+		} else if !slices.Contains(catalog.Live, location) {
+			if err := s.republishSnapshot(descriptor, timeout); err != nil {
+				s.Logger.Warn("cannot store the publication record of a snapshot", "name", descriptor.Name, "error", err)
+			}
+		}
+	}
 	for i := 0; err == nil && i < len(commands); i++ {
 		state, err = s.commitCommand(state, commands[i])
 	}
-	if err == nil {
-		s.reconciledAt.Store(&period)
+	if result = (reconciliation{period, unreadErr}); err == nil {
+		s.reconciled.Store(new(result))
 	}
-	return state, err
+	return state, result, err
 }
 
-// compareCatalog stores the missing and damaged publication records, and returns the commands that make state agree with catalog.
-func (s *service) compareCatalog(
-	store snapshotstore.Store, state *system.State, catalog snapshotstore.Catalog,
-) (commands []system.SnapshotCommand, _ error) {
-	// An interrupted put can leave a part of a record.
-	records, damageErrs, err := store.ReadDescriptors(catalog.Live)
-	if err != nil {
-		return nil, err
+func (s *service) newStore(timeout time.Duration) snapshotstore.Store {
+	store := s.store
+	store.RequestTimeout = timeout
+	return store
+}
+
+func (s *service) republishSnapshot(descriptor snapshotmeta.Descriptor, timeout time.Duration) error {
+	if err := s.renewOwnership(); err != nil {
+		return err
 	}
-	for _, descriptor := range state.Snapshots.Published {
-		location := snapshotstore.GetLocation(descriptor)
-		if index := slices.Index(catalog.Live, location); catalog.IsDeleted[location] {
-			commands = append(commands, system.SnapshotCommand{Remove: descriptor.ID})
-		} else if index < 0 || damageErrs[index] != nil {
-			if err := s.renewOwnership(); err != nil {
-				return nil, err
-			}
-			if err := store.PublishSnapshot(descriptor); err != nil {
-				return nil, err
-			}
-		}
-	}
-	for index, location := range catalog.Live {
-		switch _, isFound := state.Snapshots.FindByID(location.ID); {
-		case isFound:
-		case damageErrs[index] != nil:
-			s.Logger.Warn("a snapshot keeps its objects, but its publication record is damaged", "error", damageErrs[index])
+	return s.newStore(timeout).PublishSnapshot(descriptor)
+}
+
+// planAdoptions reads only the records of the live snapshots that state lacks.
+func (s *service) planAdoptions(
+	state *system.State, catalog snapshotstore.Catalog, timeout time.Duration,
+) (commands []system.SnapshotCommand, unreadErr error) {
+	unknown := slices.DeleteFunc(slices.Clone(catalog.Live), func(location snapshotstore.Location) bool {
+		_, isFound := state.Snapshots.FindByID(location.ID)
+		return isFound
+	})
+	for _, record := range s.newStore(timeout).ReadRecords(unknown) {
+		switch {
+		case record.Err == nil:
+			commands = append(commands, system.SnapshotCommand{Adopt: &record.Descriptor})
+		case objstore.IsDamage(record.Err):
+			s.Logger.Warn("a snapshot keeps its objects, but its publication record is damaged", "error", record.Err)
 		default:
-			commands = append(commands, system.SnapshotCommand{Adopt: &records[index]})
+			unreadErr = fmt.Errorf("snapshot %s may have that name, but its record is unreadable: %w", record.Location.ID, record.Err)
 		}
 	}
-	return commands, nil
+	return commands, unreadErr
+}
+
+// repairRecords stores the missing and damaged publication records again. An interrupted put can leave a part of one.
+func (s *service) repairRecords(state *system.State) (err error) {
+	var locations []snapshotstore.Location
+	for _, descriptor := range state.Snapshots.Published {
+		locations = append(locations, snapshotstore.GetLocation(descriptor))
+	}
+	for index, record := range s.newStore(requestTimeout).ReadRecords(locations) {
+		if objstore.IsDamage(record.Err) {
+			record.Err = s.republishSnapshot(state.Snapshots.Published[index], requestTimeout)
+		}
+		err = cmp.Or(err, record.Err)
+	}
+	return err
 }
 
 // serveList also answers during an outage of the bucket.
@@ -141,6 +176,17 @@ func (s *service) serveGet(_ *system.State, name string) (snapshotapi.Handle, er
 		return snapshotapi.Handle{}, kv.NewError(kv.StatusRetry, "%v", err)
 	}
 	descriptor, isFound := state.Snapshots.FindByName(name)
+	if reconciled := s.reconciled.Load(); !isFound && (reconciled == nil || reconciled.unreadErr != nil) {
+		var result reconciliation
+		if state, result, err = s.reconcileCatalog(requestTimeout, requestTimeout); err == nil {
+			if descriptor, isFound = state.Snapshots.FindByName(name); !isFound {
+				err = result.unreadErr
+			}
+		}
+		if err != nil {
+			return snapshotapi.Handle{}, kv.NewError(kv.StatusRetry, "%v", err)
+		}
+	}
 	if !isFound {
 		return snapshotapi.Handle{}, kv.NewError(kv.StatusInvalid, "no snapshot is named %.200q", name)
 	}
@@ -165,12 +211,15 @@ func (s *service) deleteSnapshot(id snapshotmeta.ID) error {
 	descriptor, isFound := state.Snapshots.FindByID(id)
 	if !isFound {
 		return nil
+	} else if state.IsSnapshotPinned(descriptor) {
+		return fmt.Errorf("snapshot %q stays, since all nodes have moved or rebooted; unless this is a copy whose original "+
+			"still needs its data, run `tierkv gc unpin` and repeat this command", descriptor.Name)
 	}
 	if err = s.store.MarkDeleted(snapshotstore.GetLocation(descriptor)); err == nil {
 		_, err = s.commitCommand(s.Host.GetSystemState(), system.SnapshotCommand{Remove: id})
 	}
 	if err != nil {
-		s.reconciledAt.Store(nil)
+		s.reconciled.Store(nil)
 		return kv.NewError(kv.StatusUnknown, "delete snapshot %q: %v", descriptor.Name, err)
 	}
 	s.Logger.Info("deleted a snapshot", "name", descriptor.Name, "id", id)
@@ -180,23 +229,41 @@ func (s *service) deleteSnapshot(id snapshotmeta.ID) error {
 // maintainCatalog works while the node leads the system range.
 func (s *service) maintainCatalog() {
 	s.Scheduler.Sleep(reconcileDelay)
+	var checked *reconciliation
 	for reconcileTime := s.Scheduler.Now(); ; s.Scheduler.Sleep(maintenanceInterval) {
 		if _, _, err := s.getLeaderState(); err != nil {
 			continue
 		}
-		if now := s.Scheduler.Now(); now.Sub(reconcileTime).Abs() >= reconcileInterval {
-			s.reconciledAt.Store(nil)
+		interval := reconcileInterval
+		if s.hasUnreadRecord.Load() {
+			interval = recordRetryInterval
+		}
+		if now := s.Scheduler.Now(); now.Sub(reconcileTime).Abs() >= interval && !s.isCheckingRecords.Load() {
+			s.reconciled.Store(nil)
 			reconcileTime = now
 		}
 		s.endAbandonedAttempt()
 		state, err := s.getReconciledState(requestTimeout)
 		if err == nil {
+			if current := s.reconciled.Load(); current != nil && current != checked && !s.isCheckingRecords.Swap(true) {
+				checked = current
+				s.Scheduler.Go(func() { s.checkRecords(state, current.unreadErr) })
+			}
 			err = s.expireSnapshots(state)
 		}
 		if err != nil {
 			s.Logger.Debug("the maintenance of the snapshots failed", "error", err)
 			s.Scheduler.Sleep(reconcileDelay)
 		}
+	}
+}
+
+// checkRecords has a task of its own, since nothing waits for the record of a snapshot that the state has.
+func (s *service) checkRecords(state *system.State, unreadErr error) {
+	defer s.isCheckingRecords.Store(false)
+	err := cmp.Or(s.repairRecords(state), unreadErr)
+	if s.hasUnreadRecord.Store(err != nil); err != nil {
+		s.Logger.Warn("cannot read or repair the publication record of a snapshot", "error", err)
 	}
 }
 
@@ -208,13 +275,13 @@ func (s *service) endAbandonedAttempt() {
 	}
 }
 
-func (s *service) expireSnapshots(state *system.State) error {
+// expireSnapshots continues after a failure, which may concern one record.
+func (s *service) expireSnapshots(state *system.State) (err error) {
 	for _, descriptor := range state.Snapshots.Published {
-		if descriptor.ExpireTime < s.Scheduler.Now().UnixNano() && descriptor.ExpireTime < s.readClocks().Earliest {
-			if err := s.deleteSnapshot(descriptor.ID); err != nil {
-				return err
-			}
+		if state.HasSnapshotExpired(descriptor, s.Scheduler.Now().UnixNano()) && !state.IsSnapshotPinned(descriptor) &&
+			state.HasSnapshotExpired(descriptor, s.readClocks().Earliest) {
+			err = cmp.Or(s.deleteSnapshot(descriptor.ID), err)
 		}
 	}
-	return nil
+	return err
 }

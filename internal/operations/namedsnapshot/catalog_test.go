@@ -2,10 +2,17 @@ package namedsnapshot_test
 
 import (
 	"bytes"
+	"errors"
+	"path"
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
+	"github.com/curlew-grid/tierkv/internal/tiering/bulkread"
+	"github.com/curlew-grid/tierkv/internal/tiering/snapshotstore"
 )
 
 // A coordinator can lose power between a partial put and its verification.
@@ -23,5 +30,64 @@ func TestNextLeaderReplacesPartialPublicationRecord(t *testing.T) {
 			return bytes.Equal(stored, record)
 		})
 		c.RequireSnapshot("bill", expected)
+	})
+}
+
+// unreadableStore fails each read of one object.
+type unreadableStore struct {
+	objstore.Store
+	name *string
+}
+
+func (s unreadableStore) Get(name string, offset, length int64, deadline time.Time) ([]byte, error) {
+	if name == *s.name {
+		return nil, errors.New("internal error")
+	}
+	return s.Store.Get(name, offset, length, deadline)
+}
+
+func TestUnreadableRecordStopsNoOtherSnapshot(t *testing.T) {
+	var unreadableName string
+	wrapStore := func(store objstore.Store) objstore.Store { return unreadableStore{store, &unreadableName} }
+	nodetest.Run(t, nodetest.Options{WrapStore: wrapStore}, func(c *nodetest.Cluster) {
+		c.PutValue("value", "key")
+		expected := c.CreateSnapshot("unreadable")
+		recordName := c.Bucket.ListObjects("snapshots/")[0].Name
+		c.CreateSnapshot("bill")
+		createSnapshot(c, "short", 20*time.Second)
+		unreadableName = recordName
+		c.KillNode(c.FindSystemLeader())
+		c.RequireSnapshot("bill", expected)
+		c.RequireSnapshot("unreadable", expected)
+		c.CreateSnapshot("next")
+		c.Sleep(30 * time.Second)
+		requireNames(t, c, "unreadable", "bill", "next")
+
+		objects := objstore.NewClient(wrapStore(c.Bucket.WithScheduler(c.Process)), c.Process, nil, objstore.ClientOptions{})
+		store := snapshotstore.Store{Objects: objects, Scheduler: c.Process, RequestTimeout: time.Second}
+		_, err := bulkread.Open(store, "bill", "")
+		c.RequireNoError(err)
+		if _, err := bulkread.Open(store, "unreadable", ""); err == nil || kv.GetStatus(err) == kv.StatusInvalid {
+			t.Errorf("the direct read of the unreadable snapshot gave %v, expected the bucket's error", err)
+		}
+	})
+}
+
+func TestUnreadableRecordOfUnknownSnapshotReservesEveryName(t *testing.T) {
+	var unreadableName string
+	wrapStore := func(store objstore.Store) objstore.Store { return unreadableStore{store, &unreadableName} }
+	nodetest.Run(t, nodetest.Options{WrapStore: wrapStore}, func(c *nodetest.Cluster) {
+		c.PutValue("value", "key")
+		expected := c.CreateSnapshot("bill")
+		unreadableName = path.Dir(c.Bucket.ListObjects("snapshots/")[0].Name) + "/0000000000000001"
+		c.RequireNoError(c.Bucket.Put(unreadableName, []byte("record"), time.Time{}))
+		c.KillNode(c.FindSystemLeader())
+		c.RequireSnapshot("bill", expected)
+		_, err := c.NewSnapshotClient().CreateSnapshot(snapshotapi.CreateOptions{Name: "backup", TTL: time.Hour, IsTemporary: true}, nil)
+		c.RequireNoError(err)
+		_, err = c.NewSnapshotClient().CreateSnapshot(snapshotapi.CreateOptions{Name: "next", TTL: time.Hour}, func(string) bool { return false })
+		requireStatus(t, err, kv.StatusConditionFailed, "record is unreadable")
+		_, err = c.NewSnapshotClient().OpenSnapshot("other")
+		requireStatus(t, err, kv.StatusRetry, "record is unreadable")
 	})
 }

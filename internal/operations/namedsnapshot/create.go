@@ -40,14 +40,24 @@ func (s *service) serveCreate(state *system.State, request snapshotapi.CreateReq
 	s.isCreating.Store(true)
 	defer s.isCreating.Store(false)
 	// This also completes the publication of an earlier attempt, and spares the writes a hold during an outage of the bucket.
-	if state, err = s.reconcileCatalog(requestTimeout); err != nil {
+	recordTimeout := requestTimeout
+	if request.Options.IsTemporary {
+		recordTimeout = lookupTimeout
+	}
+	state, reconciled, err := s.reconcileCatalog(requestTimeout, recordTimeout)
+	if err != nil {
 		return descriptor, newAttemptError(err)
 	}
 	switch existing, isFound := state.Snapshots.FindByName(request.Options.Name); {
 	case isFound && existing.RequestID == request.RequestID:
+		if err := s.republishSnapshot(existing, requestTimeout); err != nil {
+			return existing, kv.NewError(kv.StatusUnknown, "publish snapshot %q: %v", existing.Name, err)
+		}
 		return existing, s.confirmPublication()
 	case isFound:
 		return descriptor, kv.NewError(kv.StatusInvalid, "a snapshot named %q already exists", existing.Name)
+	case reconciled.unreadErr != nil && !request.Options.IsTemporary:
+		return descriptor, newAttemptError(reconciled.unreadErr)
 	case len(state.Snapshots.Published) >= getSnapshotLimit(request.Options):
 		return descriptor, fmt.Errorf("the cluster has %d snapshots, which is the limit; delete one first", len(state.Snapshots.Published))
 	}
@@ -139,7 +149,7 @@ func (s *service) publishSnapshot(attemptState *system.State, descriptor snapsho
 		err = s.store.PublishSnapshot(descriptor)
 	}
 	if err != nil {
-		s.reconciledAt.Store(nil)
+		s.reconciled.Store(nil)
 		return kv.NewError(kv.StatusUnknown, "publish snapshot %q: %v", descriptor.Name, err)
 	}
 	return s.confirmPublication()

@@ -58,9 +58,11 @@ type service struct {
 	isCreating atomic.Bool
 	// catalogPermit orders this node's changes of the published snapshots.
 	catalogPermit *sched.Semaphore
-	// reconciledAt is nil while the system state and the bucket's catalog may differ.
-	reconciledAt atomic.Pointer[catalogPeriod]
-	attempts     *prometheus.CounterVec
+	// reconciled is nil while the system state and the bucket's catalog may differ.
+	reconciled atomic.Pointer[reconciliation]
+	// hasUnreadRecord is the result of the last check of the publication records.
+	isCheckingRecords, hasUnreadRecord atomic.Bool
+	attempts                           *prometheus.CounterVec
 }
 
 // Start registers the snapshot methods, and starts the tasks that release barriers and expire snapshots.

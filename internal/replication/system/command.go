@@ -36,6 +36,8 @@ type Command struct {
 	SetFirstRecordPending *bool `cbor:"32,keyasint,omitzero"`
 	// SetObjectsPinned sets State.PinnedEpoch to the current GC epoch, or to zero.
 	SetObjectsPinned *bool `cbor:"33,keyasint,omitzero"`
+	// PinnedTime accompanies SetObjectsPinned, and replaces State.PinnedTime.
+	PinnedTime int64 `cbor:"165,keyasint,omitempty" since:"5"`
 
 	SetBucketFindings *BucketFindings `cbor:"40,keyasint,omitempty"`
 	ChangeBucket      *ChangeBucket   `cbor:"135,keyasint,omitempty" since:"4"`
@@ -184,7 +186,7 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 	case command.SetFirstRecordPending != nil:
 		next.Ownership.IsFirstRecordPending = *command.SetFirstRecordPending
 	case command.SetObjectsPinned != nil:
-		if next.PinnedEpoch, next.Version = 0, state.Version+1; *command.SetObjectsPinned {
+		if next.PinnedEpoch, next.PinnedTime, next.Version = 0, command.PinnedTime, state.Version+1; *command.SetObjectsPinned {
 			next.PinnedEpoch = state.GCEpoch
 		}
 	case command.SetBucketFindings != nil:

@@ -87,6 +87,8 @@ type State struct {
 	Ownership Ownership `cbor:"30,keyasint,omitzero"`
 	// PinnedEpoch, unless zero, is the GC epoch at the takeover of a moved cluster. No data object up to it is collected.
 	PinnedEpoch keyspace.GCEpoch `cbor:"31,keyasint,omitempty"`
+	// PinnedTime is the time of that takeover, in Unix nanoseconds, or zero if an earlier cluster version did not record it.
+	PinnedTime int64 `cbor:"165,keyasint,omitempty" since:"5"`
 	// BucketFindings is replicated so that a restart or failover does not hide a loss until the next cycle.
 	BucketFindings BucketFindings `cbor:"40,keyasint,omitzero"`
 	Retention      Retention      `cbor:"90,keyasint,omitzero"`

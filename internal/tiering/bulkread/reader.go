@@ -7,6 +7,7 @@ package bulkread
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keygroup"
@@ -48,7 +49,7 @@ func Open(store snapshotstore.Store, name, clusterID string) (*Reader, error) {
 	if err := snapshotmeta.ValidateName(name); err != nil {
 		return nil, err
 	}
-	descriptors, err := store.ListSnapshots()
+	descriptors, unread, err := store.ListReadableSnapshots()
 	if err != nil {
 		return nil, err
 	}
@@ -57,6 +58,12 @@ func Open(store snapshotstore.Store, name, clusterID string) (*Reader, error) {
 	for _, descriptor := range descriptors {
 		if creator := descriptor.ClusterID.String(); descriptor.Name == name && (clusterID == "" || clusterID == creator) {
 			found, creators = descriptor, append(creators, creator)
+		}
+	}
+	for _, record := range unread {
+		// Names are unique only within a cluster.
+		if creator := record.Location.ClusterID.String(); (clusterID == "" || clusterID == creator) && !slices.Contains(creators, creator) {
+			return nil, fmt.Errorf("cluster %s may have a snapshot named %q: %w", creator, name, record.Err)
 		}
 	}
 	switch {

@@ -7,6 +7,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
+	"github.com/curlew-grid/tierkv/internal/storage/expiry"
 	"github.com/curlew-grid/tierkv/internal/tiering/quorumclock"
 )
 
@@ -35,6 +36,17 @@ func getMaxRecordInterval(current system.Retention) time.Duration {
 	return maxTimelineLag
 }
 
+// getExpiryInterval keeps the timeline from delaying the expiry of snapshots and of the changes of feeds.
+func getExpiryInterval(state *system.State, now time.Time) time.Duration {
+	for _, snapshot := range state.Snapshots.Published {
+		delay := state.Retention.GetDelay(expiry.Duration(snapshot.GetLifetime()), now)
+		if now.Add(-delay).UnixNano() > snapshot.ExpireTime && !state.HasSnapshotExpired(snapshot, now.UnixNano()) {
+			return maxTimelineLag
+		}
+	}
+	return max(state.Settings.GetFeedRetention()/expiry.CheckCount, maxTimelineLag)
+}
+
 func (r *timeRecorder) runChecks() {
 	for interval, startTime := maxCheckInterval, r.Scheduler.Now(); ; {
 		if r.recordedTime == 0 {
@@ -49,6 +61,7 @@ func (r *timeRecorder) runChecks() {
 		if interval = getMaxRecordInterval(current); len(current.Rules) > 0 {
 			interval = min(getCheckInterval(replica.State.System), interval)
 		}
+		interval = min(interval, getExpiryInterval(replica.State.System, now))
 		if current.Timeline.Time != r.recordedTime {
 			r.recordedTime, r.observedAt, r.isOwnRecord = current.Timeline.Time, now, false
 		}

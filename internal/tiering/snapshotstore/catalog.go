@@ -152,33 +152,45 @@ func (s Store) readDescriptor(location Location) (descriptor snapshotmeta.Descri
 	return descriptor, nil
 }
 
-// ReadDescriptors returns, for each location, its publication record or the error that shows it to be missing or damaged.
-func (s Store) ReadDescriptors(locations []Location) (descriptors []snapshotmeta.Descriptor, damageErrs []error, _ error) {
-	descriptors, damageErrs = make([]snapshotmeta.Descriptor, len(locations)), make([]error, len(locations))
-	err := sched.RunParallel(s.Scheduler, len(locations), descriptorConcurrency, func(index int) (err error) {
-		if descriptors[index], err = s.readDescriptor(locations[index]); objstore.IsDamage(err) {
-			damageErrs[index], err = err, nil
-		}
-		return err
+// Record is the publication record of a snapshot, or the error of its read.
+type Record struct {
+	Location   Location
+	Descriptor snapshotmeta.Descriptor
+	Err        error
+}
+
+// ReadRecords returns a Record for each location, so that one failure affects no other snapshot.
+func (s Store) ReadRecords(locations []Location) []Record {
+	records := make([]Record, len(locations))
+	_ = sched.RunParallel(s.Scheduler, len(locations), descriptorConcurrency, func(index int) error {
+		descriptor, err := s.readDescriptor(locations[index])
+		records[index] = Record{locations[index], descriptor, err}
+		return nil
 	})
-	return descriptors, damageErrs, err
+	return records
 }
 
 // ListSnapshots is ReadCatalog for the descriptors of the live snapshots, oldest first.
 func (s Store) ListSnapshots(clusterIDs ...keyspace.ClusterID) ([]snapshotmeta.Descriptor, error) {
-	catalog, err := s.ReadCatalog(clusterIDs...)
-	if err != nil {
-		return nil, err
+	descriptors, unread, err := s.ListReadableSnapshots(clusterIDs...)
+	if len(unread) > 0 {
+		err = unread[0].Err
 	}
-	descriptors, damageErrs, err := s.ReadDescriptors(catalog.Live)
-	for _, damageErr := range damageErrs {
-		if err == nil && !errors.Is(damageErr, objstore.ErrNotFound) {
-			err = damageErr
+	return descriptors, err
+}
+
+// ListReadableSnapshots is ListSnapshots, but returns the records that it cannot read instead of failing.
+func (s Store) ListReadableSnapshots(clusterIDs ...keyspace.ClusterID) (descriptors []snapshotmeta.Descriptor, unread []Record, _ error) {
+	catalog, err := s.ReadCatalog(clusterIDs...)
+	for _, record := range s.ReadRecords(catalog.Live) {
+		if record.Err == nil {
+			descriptors = append(descriptors, record.Descriptor)
+		} else if !errors.Is(record.Err, objstore.ErrNotFound) {
+			unread = append(unread, record)
 		}
 	}
-	descriptors = slices.DeleteFunc(descriptors, func(d snapshotmeta.Descriptor) bool { return d.ID == 0 })
 	slices.SortStableFunc(descriptors, func(a, b snapshotmeta.Descriptor) int { return cmp.Compare(a.CreateTime, b.CreateTime) })
-	return descriptors, err
+	return descriptors, unread, err
 }
 
 // ContentObject is a part, object set or index of a snapshot or of a failed attempt.
