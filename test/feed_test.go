@@ -12,7 +12,9 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -231,4 +233,40 @@ func TestMirrorExampleFollowsThroughKills(t *testing.T) {
 	startMirror()
 	writeRound()
 	waitForEquality()
+}
+
+func TestRevocationEndsFeedStreamsThatDoNotReceive(t *testing.T) {
+	const streamLimit = 8
+	acquireClusterSlot(t)
+	c := openSecureCluster(t, makeTestDirectory(t), 0, "--memory-limit", "512MiB")
+	user, _ := c.createUser("fraud", "read", "m/")
+	c.root.runCommand("feed", "create", "meters")
+	requireNoError(t, c.root.connectClient())
+	// The first value fills a stream's window, and the send of a later one blocks.
+	for index := range 3 {
+		requireNoError(t, c.root.goClient.Put(newOperationContext(t), fmt.Appendf(nil, "m/%d", index), make([]byte, 2<<20)))
+	}
+	c.waitUntilUsersAgree()
+	connection, err := grpc.NewClient("passthrough:///"+c.Nodes[0].Address, grpc.WithNoProxy(),
+		grpc.WithTransportCredentials(credentials.NewTLS(user.newTLSConfig())), grpc.WithStaticStreamWindowSize(1<<16))
+	requireNoError(t, err)
+	defer connection.Close()
+	openStream := func(service tierkvv1.KVClient) error {
+		stream, err := service.ReadFeed(t.Context(), &tierkvv1.ReadFeedRequest{Name: "meters", Prefix: []byte("m/"), Follow: true})
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		return err
+	}
+	for range streamLimit {
+		requireNoError(t, openStream(tierkvv1.NewKVClient(connection)))
+	}
+	waitUntil(t, func() error {
+		if size := c.sumMetric("tierkv_feed_sent_bytes_total"); size < streamLimit*2*(2<<20) {
+			return fmt.Errorf("the streams have read %.0f bytes, expected two values each", size)
+		}
+		return nil
+	})
+	c.root.runCommand("user", "delete", "fraud")
+	waitUntil(t, func() error { return openStream(c.root.grpcClient) })
 }

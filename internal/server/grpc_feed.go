@@ -46,12 +46,12 @@ func findFeedRequest(message any) *kv.Request {
 }
 
 func (s *kvService) CreateFeed(ctx context.Context, request *tierkvv1.CreateFeedRequest) (*tierkvv1.CreateFeedResponse, error) {
-	_, err := rpc.NewFeedClient(ctx, s.router).CreateFeed(request.GetName(), keyspace.Key(request.GetPrefix()))
+	_, err := feedapi.Client(s.newAdminClient(ctx)).CreateFeed(request.GetName(), keyspace.Key(request.GetPrefix()))
 	return &tierkvv1.CreateFeedResponse{}, convertError(err, refusedWriteCode)
 }
 
 func (s *kvService) ListFeeds(ctx context.Context, _ *tierkvv1.ListFeedsRequest) (*tierkvv1.ListFeedsResponse, error) {
-	catalog, err := rpc.NewFeedClient(ctx, s.router).ListFeeds()
+	catalog, err := feedapi.Client(s.newAdminClient(ctx)).ListFeeds()
 	response := &tierkvv1.ListFeedsResponse{}
 	for _, feed := range catalog.Feeds {
 		message := &tierkvv1.Feed{
@@ -67,7 +67,7 @@ func (s *kvService) ListFeeds(ctx context.Context, _ *tierkvv1.ListFeedsRequest)
 }
 
 func (s *kvService) DeleteFeed(ctx context.Context, request *tierkvv1.DeleteFeedRequest) (*tierkvv1.DeleteFeedResponse, error) {
-	return &tierkvv1.DeleteFeedResponse{}, convertError(rpc.NewFeedClient(ctx, s.router).DeleteFeed(request.GetName()), refusedWriteCode)
+	return &tierkvv1.DeleteFeedResponse{}, convertError(feedapi.Client(s.newAdminClient(ctx)).DeleteFeed(request.GetName()), refusedWriteCode)
 }
 
 // authorizeFeedRead checks the caller's current right, since the node reads under its own certificate.
@@ -106,7 +106,23 @@ func (s *kvService) ReadFeed(request *tierkvv1.ReadFeedRequest, stream tierkvv1.
 	if err != nil {
 		return convertError(err, codes.Unavailable)
 	}
+	span, finished := consumer.GetSpan(), make(chan error, 1)
+	ctx, stopWatch := auth.WatchRights(ctx, func() error { return authorizeFeedRead(stream.Context(), span) })
+	defer stopWatch()
+	// Only the return of this handler ends a send that flow control blocks.
+	go func() { finished <- s.sendChanges(stream, consumer) }()
+	select {
+	case err := <-finished:
+		return err
+	case <-ctx.Done():
+		return convertError(context.Cause(ctx), codes.Unavailable)
+	}
+}
+
+// sendChanges closes consumer.
+func (s *kvService) sendChanges(stream tierkvv1.KV_ReadFeedServer, consumer *feedapi.Consumer) (err error) {
 	defer consumer.Close()
+	ctx := stream.Context()
 	var changes []feedmeta.Change
 	// The first response has only the cursor, from which a caller can always reconnect.
 	for cursorTime, isLast := time.Now(), false; ; {

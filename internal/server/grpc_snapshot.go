@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/scanpage"
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
 	"github.com/curlew-grid/tierkv/internal/routing/responsebudget"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/routing/rpc"
 	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
 	"github.com/curlew-grid/tierkv/internal/server/pipeline"
@@ -45,13 +46,22 @@ func newSnapshotMessage(d snapshotmeta.Descriptor) *tierkvv1.Snapshot {
 	}
 }
 
+// newAdminClient passes the caller's credentials on, so that the system leader checks them again after its waits.
+func (s *kvService) newAdminClient(ctx context.Context) snapshotapi.Client {
+	client := rpc.NewSnapshotClient(ctx, s.router)
+	return snapshotapi.Client{Router: s.router, Execute: func(operation *router.Operation) {
+		operation.Request.Authorization = findAuthorization(ctx)
+		client.Execute(operation)
+	}}
+}
+
 func (s *kvService) CreateSnapshot(ctx context.Context, request *tierkvv1.CreateSnapshotRequest) (*tierkvv1.CreateSnapshotResponse, error) {
-	descriptor, err := rpc.NewSnapshotClient(ctx, s.router).CreateSnapshot(newCreateOptions(request), nil)
+	descriptor, err := s.newAdminClient(ctx).CreateSnapshot(newCreateOptions(request), nil)
 	return &tierkvv1.CreateSnapshotResponse{Snapshot: newSnapshotMessage(descriptor)}, convertError(err, refusedWriteCode)
 }
 
 func (s *kvService) ListSnapshots(ctx context.Context, _ *tierkvv1.ListSnapshotsRequest) (*tierkvv1.ListSnapshotsResponse, error) {
-	descriptors, err := rpc.NewSnapshotClient(ctx, s.router).ListSnapshots()
+	descriptors, err := s.newAdminClient(ctx).ListSnapshots()
 	response := &tierkvv1.ListSnapshotsResponse{}
 	for _, descriptor := range descriptors {
 		response.Snapshots = append(response.Snapshots, newSnapshotMessage(descriptor))
@@ -60,7 +70,7 @@ func (s *kvService) ListSnapshots(ctx context.Context, _ *tierkvv1.ListSnapshots
 }
 
 func (s *kvService) DeleteSnapshot(ctx context.Context, request *tierkvv1.DeleteSnapshotRequest) (*tierkvv1.DeleteSnapshotResponse, error) {
-	return &tierkvv1.DeleteSnapshotResponse{}, convertError(rpc.NewSnapshotClient(ctx, s.router).DeleteSnapshot(request.GetName()), refusedWriteCode)
+	return &tierkvv1.DeleteSnapshotResponse{}, convertError(s.newAdminClient(ctx).DeleteSnapshot(request.GetName()), refusedWriteCode)
 }
 
 func (s *kvService) SnapshotGet(ctx context.Context, request *tierkvv1.SnapshotGetRequest) (*tierkvv1.GetResponse, error) {

@@ -2,11 +2,13 @@ package changefeed
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/cluster/control"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -34,11 +36,13 @@ type startResponse struct {
 
 func (r startResponse) GetSpan() keyspace.Span { return r.Span }
 
-func (s *service) serveList(state *system.State, _ kv.Empty) (feedapi.Catalog, error) {
+func (s *service) serveList(target nodeapi.RangeTarget, _ kv.Empty) (feedapi.Catalog, error) {
+	state := target.State.System
 	return feedapi.Catalog{Feeds: state.Feeds.Descriptors, Consumers: s.consumers.listReports(), RetainedBytes: s.sweeper.measureBytes(state)}, nil
 }
 
-func serveGet(state *system.State, name string) (feedapi.Lookup, error) {
+func serveGet(target nodeapi.RangeTarget, name string) (feedapi.Lookup, error) {
+	state := target.State.System
 	lookup := feedapi.Lookup{SystemVersion: uint64(state.Version)}
 	if feed, isFound := state.Feeds.FindByName(name); isFound {
 		lookup.Feed = &feed
@@ -46,8 +50,8 @@ func serveGet(state *system.State, name string) (feedapi.Lookup, error) {
 	return lookup, nil
 }
 
-func (s *service) commitFeedCommand(command system.FeedCommand) (*system.State, error) {
-	result, err := s.CommitCommand(keyspace.SystemRangeID, &rangestate.Command{System: &system.Command{Feed: &command}})
+func (s *service) commitFeedCommand(target nodeapi.RangeTarget, command system.FeedCommand) (*system.State, error) {
+	result, err := s.CommitForCaller(target, &rangestate.Command{System: &system.Command{Feed: &command}})
 	if err != nil {
 		return nil, err
 	}
@@ -56,10 +60,11 @@ func (s *service) commitFeedCommand(command system.FeedCommand) (*system.State, 
 }
 
 // serveCreate is repeated by the router after any step that fails.
-func (s *service) serveCreate(state *system.State, request feedapi.CreateRequest) (feed feedmeta.Descriptor, err error) {
+func (s *service) serveCreate(target nodeapi.RangeTarget, request feedapi.CreateRequest) (feed feedmeta.Descriptor, err error) {
+	state := target.State.System
 	feed, isFound := state.Feeds.FindByName(request.Feed.Name)
 	if !isFound {
-		if state, err = s.addFeed(state, request); err != nil {
+		if state, err = s.addFeed(target, request); err != nil {
 			return feed, err
 		}
 		feed, _ = state.Feeds.FindByID(request.Feed.ID)
@@ -74,7 +79,7 @@ func (s *service) serveCreate(state *system.State, request feedapi.CreateRequest
 	if err := rangewalk.CallAll(s.Router, startMethod, reference, options, func(startResponse) {}); err != nil {
 		return feed, kv.NewError(kv.StatusUnknown, "feed %q is not recorded yet by the %v", feed.Name, err)
 	}
-	if _, err := s.commitFeedCommand(system.FeedCommand{Activate: feed.ID}); err != nil {
+	if _, err := s.commitFeedCommand(target, system.FeedCommand{Activate: feed.ID}); err != nil {
 		return feed, kv.NewError(kv.StatusUnknown, "%v", err)
 	}
 	s.Logger.Info("created a feed", "name", feed.Name, "id", feed.ID)
@@ -82,7 +87,8 @@ func (s *service) serveCreate(state *system.State, request feedapi.CreateRequest
 	return feed, nil
 }
 
-func (s *service) addFeed(state *system.State, request feedapi.CreateRequest) (*system.State, error) {
+func (s *service) addFeed(target nodeapi.RangeTarget, request feedapi.CreateRequest) (*system.State, error) {
+	state := target.State.System
 	_, isIDInUse := state.Feeds.FindByID(request.Feed.ID)
 	readVersion := system.Version(request.Feed.SystemVersion)
 	switch err := feedmeta.ValidateName("feed", request.Feed.Name); {
@@ -98,7 +104,7 @@ func (s *service) addFeed(state *system.State, request feedapi.CreateRequest) (*
 		return nil, kv.NewError(kv.StatusConditionFailed, "another feed was created or deleted meanwhile")
 	}
 	feed := &feedmeta.Descriptor{ID: request.Feed.ID, Name: request.Feed.Name, Prefix: request.Prefix, CreateTime: s.Scheduler.Now().UnixNano()}
-	return s.commitFeedCommand(system.FeedCommand{ReadVersion: readVersion, Add: feed})
+	return s.commitFeedCommand(target, system.FeedCommand{ReadVersion: readVersion, Add: feed})
 }
 
 // serveStart never registers an active feed. That would hide the gap of a range that a recovery has rebuilt.
@@ -115,9 +121,10 @@ func (s *service) serveStart(target nodeapi.RangeTarget, reference feedapi.Refer
 	return startResponse{result.State.Descriptor.Span}, nil
 }
 
-func (s *service) serveDelete(state *system.State, reference feedapi.Reference) (_ kv.Empty, err error) {
+func (s *service) serveDelete(target nodeapi.RangeTarget, reference feedapi.Reference) (_ kv.Empty, err error) {
+	state := target.State.System
 	if feed, isFound := state.Feeds.FindByID(reference.ID); isFound {
-		if _, err = s.commitFeedCommand(system.FeedCommand{Remove: feed.ID}); err != nil {
+		if _, err = s.commitFeedCommand(target, system.FeedCommand{Remove: feed.ID}); err != nil {
 			return kv.Empty{}, kv.NewError(kv.StatusUnknown, "%v", err)
 		}
 		s.Logger.Info("deleted a feed", "name", feed.Name, "id", feed.ID)
@@ -126,17 +133,32 @@ func (s *service) serveDelete(state *system.State, reference feedapi.Reference) 
 }
 
 // interruptMethod is routed by keyspace.SystemKey.
-var interruptMethod = kv.Method[kv.Empty, kv.Empty]{Name: "feed.interrupt"}
+var interruptMethod = kv.Method[interruptRequest, kv.Empty]{Name: "feed.interrupt"}
 
-// InterruptFeeds gives all consumers a gap, once the system range answers. It follows an operator's acceptance of lost
-// writes. A cursor that has read any of those has a gap even without it, by its epoch.
-func InterruptFeeds(r *router.Router) {
-	_, _ = router.CallRange(r, interruptMethod, keyspace.SystemKey, kv.Empty{}, time.Time{}) // It fails only before finalization.
+type interruptRequest struct {
+	// IDs keeps a delayed attempt from interrupting a later feed (I17). Release 0.4 sends none, which means all feeds.
+	IDs []feedmeta.ID `cbor:"1,keyasint,omitempty"`
 }
 
-func (s *service) serveInterrupt(state *system.State, _ kv.Empty) (_ kv.Empty, err error) {
-	if len(state.Feeds.Descriptors) > 0 {
-		_, err = s.commitFeedCommand(system.FeedCommand{IsInterruption: true})
+// InterruptFeeds gives the consumers of feeds a gap, once the system range answers. It follows an operator's acceptance
+// of lost writes. A cursor that has read any of those has a gap even without it, by its epoch.
+func InterruptFeeds(r *router.Router, feeds []feedmeta.Descriptor) {
+	var request interruptRequest
+	for _, feed := range feeds {
+		request.IDs = append(request.IDs, feed.ID)
+	}
+	_, _ = router.CallRange(r, interruptMethod, keyspace.SystemKey, request, time.Time{}) // It is repeated until the node stops.
+}
+
+func (s *service) serveInterrupt(target nodeapi.RangeTarget, request interruptRequest) (_ kv.Empty, err error) {
+	state, command := target.State.System, system.FeedCommand{IsInterruption: true}
+	if state.GetClusterVersion() >= version.Cluster5 {
+		command.InterruptedIDs = request.IDs
+	}
+	if slices.ContainsFunc(state.Feeds.Descriptors, func(feed feedmeta.Descriptor) bool {
+		return !feed.IsInterrupted && (request.IDs == nil || slices.Contains(request.IDs, feed.ID))
+	}) {
+		_, err = s.commitFeedCommand(target, command)
 	}
 	return kv.Empty{}, err
 }

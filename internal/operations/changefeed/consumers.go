@@ -51,11 +51,11 @@ func compareConsumers(a, b consumerEntry) int {
 		cmp.Compare(max(a.Part.Count, 1), max(b.Part.Count, 1)), cmp.Compare(a.Part.Index, b.Part.Index))
 }
 
-func (t *consumerTable) serveReport(state *system.State, report feedapi.Report) (kv.Empty, error) {
+func (t *consumerTable) serveReport(target nodeapi.RangeTarget, report feedapi.Report) (kv.Empty, error) {
 	if err := cmp.Or(feedmeta.ValidateName("consumer", report.Consumer), report.Part.Validate()); err != nil {
 		return kv.Empty{}, err
 	}
-	if feed, isFound := state.Feeds.FindByID(report.FeedID); !isFound || !feed.GetSpan().Overlaps(report.Span) {
+	if feed, isFound := target.State.System.Feeds.FindByID(report.FeedID); !isFound || !feed.GetSpan().Overlaps(report.Span) {
 		return kv.Empty{}, kv.NewError(kv.StatusInvalid, "no feed with ID %s records %.200s", report.FeedID, report.Span)
 	}
 	entry := consumerEntry{report, t.Scheduler.Now()}

@@ -15,6 +15,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/operations/changefeed"
 	"github.com/curlew-grid/tierkv/internal/operations/grouping"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -435,4 +436,22 @@ func moveLeadership(c *nodetest.Cluster, key keyspace.Key, member *nodetest.Memb
 	c.RequireNoError(err)
 	_, err = router.CallRange(c.Router, nodeapi.TransferLeadership, key, nodeapi.TransferRequest{NodeID: member.GetNodeID()}, c.GetDeadline())
 	c.RequireNoError(err)
+}
+
+func TestDelayedInterruptionSparesLaterFeed(t *testing.T) {
+	for _, clusterVersion := range []int{version.PreviousCluster, version.Cluster} {
+		nodetest.Run(t, nodetest.Options{ClusterVersion: clusterVersion}, func(c *nodetest.Cluster) {
+			first := c.CreateFeed("first", "")
+			feeds := c.ReadSystemState().Feeds.Descriptors
+			if clusterVersion < version.Cluster5 {
+				changefeed.InterruptFeeds(c.Router, feeds)
+			}
+			second := c.CreateFeed("second", "")
+			changefeed.InterruptFeeds(c.Router, feeds)
+			c.Sleep(time.Second)
+			if firstErr, secondErr := first.CatchUp(nil), second.CatchUp(nil); !errors.Is(firstErr, feedapi.ErrGap) || secondErr != nil {
+				t.Errorf("in version %d the reads gave %v and %v, expected a gap only in the first feed", clusterVersion, firstErr, secondErr)
+			}
+		})
+	}
 }

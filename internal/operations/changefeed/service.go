@@ -62,14 +62,13 @@ func Start(services *nodeapi.Services, options Options) (observeState func(*syst
 }
 
 func registerSystemMethod[Request, Response any](
-	s *service, method kv.Method[Request, Response], handle func(*system.State, Request) (Response, error),
+	s *service, method kv.Method[Request, Response], handle func(nodeapi.RangeTarget, Request) (Response, error),
 ) {
 	nodeapi.RegisterRangeMethod(s.Methods, method, func(target nodeapi.RangeTarget, request Request) (response Response, _ error) {
-		state := target.State.System
-		if state == nil {
+		if target.State.System == nil {
 			return response, kv.NewError(kv.StatusInvalid, "method %q needs the system key, not key %q", method.Name, target.Key)
 		}
-		return handle(state, request)
+		return handle(target, request)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
@@ -161,7 +162,8 @@ func (s *service) repairRecords(state *system.State) (err error) {
 }
 
 // serveList also answers during an outage of the bucket.
-func (s *service) serveList(state *system.State, _ kv.Empty) (snapshotapi.Catalog, error) {
+func (s *service) serveList(target nodeapi.RangeTarget, _ kv.Empty) (snapshotapi.Catalog, error) {
+	state := target.State.System
 	if reconciled, err := s.getReconciledState(lookupTimeout); err == nil {
 		state = reconciled
 	}
@@ -170,7 +172,7 @@ func (s *service) serveList(state *system.State, _ kv.Empty) (snapshotapi.Catalo
 }
 
 // serveGet needs the bucket's catalog, since a recovered state may list a deleted snapshot or lack a live one.
-func (s *service) serveGet(_ *system.State, name string) (snapshotapi.Handle, error) {
+func (s *service) serveGet(_ nodeapi.RangeTarget, name string) (snapshotapi.Handle, error) {
 	state, err := s.getReconciledState(requestTimeout)
 	if err != nil {
 		return snapshotapi.Handle{}, kv.NewError(kv.StatusRetry, "%v", err)
@@ -193,12 +195,12 @@ func (s *service) serveGet(_ *system.State, name string) (snapshotapi.Handle, er
 	return snapshotapi.Handle{Descriptor: descriptor, SystemVersion: uint64(state.Version)}, nil
 }
 
-func (s *service) serveDelete(_ *system.State, reference snapshotapi.Reference) (kv.Empty, error) {
-	return kv.Empty{}, s.deleteSnapshot(reference.ID)
+func (s *service) serveDelete(target nodeapi.RangeTarget, reference snapshotapi.Reference) (kv.Empty, error) {
+	return kv.Empty{}, s.deleteSnapshot(target, reference.ID)
 }
 
 // deleteSnapshot stores the deletion record first, so that no leader adopts the snapshot again.
-func (s *service) deleteSnapshot(id snapshotmeta.ID) error {
+func (s *service) deleteSnapshot(caller nodeapi.RangeTarget, id snapshotmeta.ID) error {
 	if err := s.renewOwnership(); err != nil {
 		return kv.NewError(kv.StatusRetry, "%v", err)
 	}
@@ -214,6 +216,8 @@ func (s *service) deleteSnapshot(id snapshotmeta.ID) error {
 	} else if state.IsSnapshotPinned(descriptor) {
 		return fmt.Errorf("snapshot %q stays, since all nodes have moved or rebooted; unless this is a copy whose original "+
 			"still needs its data, run `tierkv gc unpin` and repeat this command", descriptor.Name)
+	} else if err := caller.Reauthorize(); err != nil {
+		return err
 	}
 	if err = s.store.MarkDeleted(snapshotstore.GetLocation(descriptor)); err == nil {
 		_, err = s.commitCommand(s.Host.GetSystemState(), system.SnapshotCommand{Remove: id})
@@ -280,7 +284,7 @@ func (s *service) expireSnapshots(state *system.State) (err error) {
 	for _, descriptor := range state.Snapshots.Published {
 		if state.HasSnapshotExpired(descriptor, s.Scheduler.Now().UnixNano()) && !state.IsSnapshotPinned(descriptor) &&
 			state.HasSnapshotExpired(descriptor, s.readClocks().Earliest) {
-			err = cmp.Or(s.deleteSnapshot(descriptor.ID), err)
+			err = cmp.Or(s.deleteSnapshot(nodeapi.RangeTarget{}, descriptor.ID), err)
 		}
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/rangewalk"
@@ -26,11 +27,11 @@ const (
 // newAttemptError makes the caller begin another attempt.
 func newAttemptError(cause error) error { return kv.NewError(kv.StatusConditionFailed, "%v", cause) }
 
-func (s *service) serveCreate(state *system.State, request snapshotapi.CreateRequest) (descriptor snapshotmeta.Descriptor, err error) {
+func (s *service) serveCreate(target nodeapi.RangeTarget, request snapshotapi.CreateRequest) (descriptor snapshotmeta.Descriptor, err error) {
 	if err := request.Options.Validate(); err != nil {
 		return descriptor, err
 	}
-	if err := state.Restore.CheckInactive(); err != nil {
+	if err := target.State.System.Restore.CheckInactive(); err != nil {
 		return descriptor, err
 	}
 	if !s.attemptPermit.TryAcquire(1) {
@@ -71,7 +72,7 @@ func (s *service) serveCreate(state *system.State, request snapshotapi.CreateReq
 		_, _ = s.commitCommand(state, system.SnapshotCommand{SetAttempt: new(snapshotmeta.ID)})
 		err = newAttemptError(err)
 	} else {
-		err = s.publishSnapshot(state, descriptor)
+		err = s.publishSnapshot(target, state, descriptor)
 	}
 	if err != nil {
 		s.attempts.WithLabelValues("failed").Inc()
@@ -136,7 +137,7 @@ func (s *service) readClocks() quorumclock.Interval {
 }
 
 // publishSnapshot commits first: a publication record of an attempt that has ended could name collected objects.
-func (s *service) publishSnapshot(attemptState *system.State, descriptor snapshotmeta.Descriptor) error {
+func (s *service) publishSnapshot(target nodeapi.RangeTarget, attemptState *system.State, descriptor snapshotmeta.Descriptor) error {
 	s.catalogPermit.Acquire(1, time.Time{})
 	defer s.catalogPermit.Release(1)
 	// A deletion may have changed the snapshots meanwhile. A rebuilt system range may have forgotten the attempt's end.
@@ -144,8 +145,11 @@ func (s *service) publishSnapshot(attemptState *system.State, descriptor snapsho
 	if state.CountRebuilds() != attemptState.CountRebuilds() {
 		return kv.NewError(kv.StatusConditionFailed, "the system range was rebuilt during the attempt")
 	}
-	_, err := s.commitCommand(state, system.SnapshotCommand{Publish: &descriptor})
-	if err == nil {
+	_, err := s.CommitForCaller(target, newRangeCommand(state, system.SnapshotCommand{Publish: &descriptor}))
+	if status := kv.GetStatus(err); status == kv.StatusDenied || status == kv.StatusUnauthenticated {
+		// maintainCatalog ends the attempt.
+		return err
+	} else if err == nil {
 		err = s.store.PublishSnapshot(descriptor)
 	}
 	if err != nil {

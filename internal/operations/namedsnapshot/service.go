@@ -84,14 +84,13 @@ func Start(services *nodeapi.Services, options Options) {
 }
 
 func registerSystemMethod[Request, Response any](
-	s *service, method kv.Method[Request, Response], handle func(*system.State, Request) (Response, error),
+	s *service, method kv.Method[Request, Response], handle func(nodeapi.RangeTarget, Request) (Response, error),
 ) {
 	nodeapi.RegisterRangeMethod(s.Methods, method, func(target nodeapi.RangeTarget, request Request) (response Response, _ error) {
-		state := target.State.System
-		if state == nil {
+		if target.State.System == nil {
 			return response, kv.NewError(kv.StatusInvalid, "method %q needs the system key, not key %q", method.Name, target.Key)
 		}
-		return handle(state, request)
+		return handle(target, request)
 	})
 }
 
@@ -115,10 +114,14 @@ func (s *service) renewOwnership() error { return s.options.RenewOwnership(s.get
 
 // commitCommand commits a command that was planned from state, and returns the next state.
 func (s *service) commitCommand(state *system.State, command system.SnapshotCommand) (*system.State, error) {
-	command.ReadVersion = state.Version
-	result, err := s.CommitCommand(keyspace.SystemRangeID, &rangestate.Command{System: &system.Command{Snapshot: &command}})
+	result, err := s.CommitCommand(keyspace.SystemRangeID, newRangeCommand(state, command))
 	if err != nil {
 		return nil, err
 	}
 	return result.State.System, nil
+}
+
+func newRangeCommand(state *system.State, command system.SnapshotCommand) *rangestate.Command {
+	command.ReadVersion = state.Version
+	return &rangestate.Command{System: &system.Command{Snapshot: &command}}
 }

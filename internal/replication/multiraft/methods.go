@@ -55,11 +55,7 @@ func registerReplicaMethod[Request, Response any](m *Manager, method kv.Method[R
 
 func (s *hostedReplica) runMethod(call *kv.Call, state *rangestate.State) {
 	m := s.worker.manager
-	target := nodeapi.RangeTarget{Key: keyspace.Key(call.Key), State: state}
-	if call.Authorization != nil {
-		target.CheckRights = func() error { return m.ReauthorizeWrite(&call.Request) }
-	}
-	response := RunMethod(m.methods, call, target)
+	response := RunMethod(m.methods, call, nodeapi.RangeTarget{Key: keyspace.Key(call.Key), State: state}, m.ReauthorizeWrite)
 	if response.Status == kv.StatusNotLeader {
 		response.Route = m.Directory.Find(call.Key)
 	}
@@ -67,14 +63,15 @@ func (s *hostedReplica) runMethod(call *kv.Call, state *rangestate.State) {
 	m.deliverResponses(call)
 }
 
-// RunMethod runs the handler of a method call. It blocks.
-func RunMethod(methods *nodeapi.Registry, call *kv.Call, target nodeapi.RangeTarget) kv.Response {
+// RunMethod runs the handler of a method call. It blocks. reauthorize is as Options.ReauthorizeWrite.
+func RunMethod(methods *nodeapi.Registry, call *kv.Call, target nodeapi.RangeTarget, reauthorize func(*kv.Request) error) kv.Response {
 	handle, isFound := methods.FindHandler(call.Kind, call.Method)
 	if !isFound {
 		return kv.NewErrorResponse(kv.NewError(kv.StatusInvalid, "unknown method %q", call.Method))
 	}
-	// The call may have waited long for its ReadIndex.
-	if target.CheckRights != nil {
+	if call.Authorization != nil {
+		target.CheckRights = func() error { return reauthorize(&call.Request) }
+		// The call may have waited long for its ReadIndex.
 		if err := target.CheckRights(); err != nil {
 			return kv.NewErrorResponse(err)
 		}

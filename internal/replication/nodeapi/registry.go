@@ -20,7 +20,15 @@ type RangeTarget struct {
 	CheckRights func() error
 }
 
-// MethodHandler decodes a request, runs it and encodes the response. target is zero for a node method.
+// Reauthorize is CheckRights for any caller.
+func (t RangeTarget) Reauthorize() error {
+	if t.CheckRights == nil {
+		return nil
+	}
+	return t.CheckRights()
+}
+
+// MethodHandler decodes a request, runs it and encodes the response. For a node method, target has only CheckRights.
 type MethodHandler func(target RangeTarget, request []byte) ([]byte, error)
 
 type methodKey struct {
@@ -42,21 +50,25 @@ func (r *Registry) FindHandler(kind kv.Kind, name string) (MethodHandler, bool) 
 
 // RegisterRangeMethod serves method on range leaders. Each call has its own task, so handle may block.
 func RegisterRangeMethod[Request, Response any](r *Registry, method kv.Method[Request, Response], handle func(RangeTarget, Request) (Response, error)) {
-	r.handlers[methodKey{kv.KindRangeMethod, method.Name}] = newHandler(handle)
+	r.handlers[methodKey{kv.KindRangeMethod, method.Name}] = newHandler(method, handle)
 }
 
 // RegisterNodeMethod serves method on this node. Each call has its own task, so handle may block.
 func RegisterNodeMethod[Request, Response any](r *Registry, method kv.Method[Request, Response], handle func(Request) (Response, error)) {
-	r.handlers[methodKey{kv.KindNodeMethod, method.Name}] = newHandler(func(_ RangeTarget, request Request) (Response, error) { return handle(request) })
+	r.handlers[methodKey{kv.KindNodeMethod, method.Name}] = newHandler(method, func(_ RangeTarget, request Request) (Response, error) { return handle(request) })
 }
 
-func newHandler[Request, Response any](handle func(RangeTarget, Request) (Response, error)) MethodHandler {
+func newHandler[Request, Response any](method kv.Method[Request, Response], handle func(RangeTarget, Request) (Response, error)) MethodHandler {
 	return func(target RangeTarget, data []byte) ([]byte, error) {
 		var request Request
 		if err := codec.Unmarshal(data, &request); err != nil {
 			return nil, kv.NewError(kv.StatusInvalid, "%v", err)
 		}
 		response, err := handle(target, request)
+		if err == nil && method.IsReadOnly {
+			// The handler may have waited, and then read what was written after a revocation.
+			err = target.Reauthorize()
+		}
 		if err != nil {
 			return nil, err
 		}

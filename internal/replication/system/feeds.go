@@ -78,8 +78,9 @@ type FeedCommand struct {
 	Add         *feedmeta.Descriptor `cbor:"2,keyasint,omitempty"`
 	Activate    feedmeta.ID          `cbor:"3,keyasint,omitempty"`
 	Remove      feedmeta.ID          `cbor:"4,keyasint,omitempty"`
-	// IsInterruption interrupts all feeds.
-	IsInterruption bool `cbor:"5,keyasint,omitempty"`
+	// IsInterruption interrupts the feeds of InterruptedIDs, or all if that is empty.
+	IsInterruption bool          `cbor:"5,keyasint,omitempty"`
+	InterruptedIDs []feedmeta.ID `cbor:"6,keyasint,omitempty" since:"5"`
 }
 
 func (s *State) applyFeedCommand(command *FeedCommand) error {
@@ -101,7 +102,9 @@ func (s *State) applyFeedCommand(command *FeedCommand) error {
 		}
 		feeds.Descriptors[index].IsActive = true
 	case command.IsInterruption:
-		feeds.interruptAllFeeds()
+		feeds.interruptFeeds(func(feed feedmeta.Descriptor) bool {
+			return len(command.InterruptedIDs) == 0 || slices.Contains(command.InterruptedIDs, feed.ID)
+		})
 	case command.Remove != 0:
 		feeds.Descriptors = slices.DeleteFunc(feeds.Descriptors, func(feed feedmeta.Descriptor) bool { return feed.ID == command.Remove })
 		if feeds.ChangeVersion = s.Version; len(feeds.Descriptors) == 0 {

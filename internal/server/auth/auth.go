@@ -190,9 +190,9 @@ func (h *callerHandler) Submit(calls []*kv.Call) {
 			h.submitRun(calls[runStart:index])
 			runStart = index + 1
 			call.Complete(kv.NewErrorResponse(err))
-		} else if call.Kind == kv.KindGet || call.Kind == kv.KindScan {
-			call.Completer = &readCompleter{caller: h.caller, next: call.Completer}
-		} else if call.Kind.IsWrite() || call.Kind == kv.KindRangeMethod {
+		} else if call.Kind == kv.KindGet || call.Kind == kv.KindScan || call.IsValueMethod() {
+			call.Completer, call.Authorization = &readCompleter{caller: h.caller, next: call.Completer}, nil
+		} else {
 			// This also replaces any that the client has sent.
 			call.Authorization = authorization
 		}

@@ -3,6 +3,7 @@ package auth_test
 import (
 	"testing"
 
+	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/server/auth"
 	"github.com/curlew-grid/tierkv/internal/server/auth/authtest"
@@ -51,5 +52,20 @@ func TestRangeMethodCarriesItsUsersAuthorization(t *testing.T) {
 	users.DeleteUser()
 	if err := auth.NewAuthenticator(&users, 0).ReauthorizeWrite(&next.calls[0].Request); kv.GetStatus(err) != kv.StatusUnauthenticated {
 		t.Errorf("the method of a deleted user has error %v, expected a rejection", err)
+	}
+}
+
+func TestValueMethodEndsWithItsUsersRights(t *testing.T) {
+	for method, kind := range map[string]kv.Kind{
+		kv.ReadFeedRangeMethodName: kv.KindRangeMethod, kv.ReadFeedNodeMethodName: kv.KindNodeMethod, kv.ReadSnapshotMethodName: kv.KindNodeMethod,
+	} {
+		var users authtest.Users
+		var next waitingHandler
+		call := &kv.Call{Request: kv.Request{Kind: kind, Method: method, Value: codec.Marshal(kv.Empty{})}, Completer: kv.CompleterFunc(func(*kv.Call) {})}
+		users.NewCaller().NewHandler(&next).Submit([]*kv.Call{call})
+		users.DeleteUser()
+		if next.calls[0].Complete(kv.Response{Value: []byte("after")}); call.Response.Status != kv.StatusUnauthenticated || call.Response.Value != nil {
+			t.Errorf("the response of %s is %+v, expected a rejection", method, call.Response)
+		}
 	}
 }

@@ -52,8 +52,8 @@ func (m *member) confirmDisk(request nodeapi.ConfirmDiskRequest, processID uint6
 		if err := peers.RecordAcceptedLoss(m.Scheduler.Now().Add(surveyTimeout)); err != nil {
 			return done, kv.NewError(kv.StatusRetry, "node %d cannot record the accepted loss: %v", m.NodeID, err)
 		}
-		if m.System.GetSystemState().Feeds.ChangeVersion != 0 {
-			m.Scheduler.Go(func() { changefeed.InterruptFeeds(m.Router) })
+		if feeds := m.System.GetSystemState().Feeds.Descriptors; len(feeds) > 0 {
+			m.Scheduler.Go(func() { changefeed.InterruptFeeds(m.Router, feeds) })
 		}
 	}
 	peers.ConfirmByOperator()

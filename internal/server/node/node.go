@@ -251,11 +251,12 @@ func (n *Node) Submit(calls []*kv.Call) {
 				rangeCalls = append(rangeCalls, call)
 			}
 		} else {
-			methods := n.startupMethods
+			// A node outside a cluster has no user whose rights can change.
+			methods, reauthorize := n.startupMethods, func(*kv.Request) error { return nil }
 			if m != nil {
-				methods = m.methods
+				methods, reauthorize = m.methods, m.ReauthorizeWrite
 			}
-			n.environment.Scheduler.Go(func() { call.Complete(multiraft.RunMethod(methods, call, nodeapi.RangeTarget{})) })
+			n.environment.Scheduler.Go(func() { call.Complete(multiraft.RunMethod(methods, call, nodeapi.RangeTarget{}, reauthorize)) })
 		}
 	}
 	if len(rangeCalls) > 0 {
