@@ -373,14 +373,17 @@ func (r *inputReader) newMergedIterator(
 	chunkBytes := r.options.ObjectSize / 2 / int64(max(maxInputRunCount, len(runs)))
 	iterators := make([]table.Iterator, len(runs))
 	for i, run := range runs {
-		joined, gaps := joinFragments(run)
-		entries := table.Concatenate(table.Forward, len(joined), func(index int) (table.Iterator, error) {
-			reference := joined[index]
-			entries, err := r.openReference(reference, chunkBytes)
-			entries = gaps.Filter(entries, reference.Span, 0, table.Forward)
-			return deletions.Filter(entries, reference.Span, reference.Table.LastDeletion, table.Forward), err
-		})
-		iterators[i] = countingIterator{entries, inputEntryCount}
+		iterators[i] = countingIterator{r.openRun(run, deletions, chunkBytes), inputEntryCount}
 	}
 	return table.Merge(table.Forward, iterators...)
+}
+
+func (r *inputReader) openRun(run manifest.Run, deletions deletion.Map, chunkBytes int64) table.Iterator {
+	joined, gaps := joinFragments(run)
+	return table.Concatenate(table.Forward, len(joined), func(index int) (table.Iterator, error) {
+		reference := joined[index]
+		entries, err := r.openReference(reference, chunkBytes)
+		entries = gaps.Filter(entries, reference.Span, 0, table.Forward)
+		return deletions.Filter(entries, reference.Span, reference.Table.LastDeletion, table.Forward), err
+	})
 }

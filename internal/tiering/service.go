@@ -82,8 +82,8 @@ type metrics struct {
 	compactionBacklogBytes                                 prometheus.Gauge
 }
 
-// Start registers the tiering methods and starts the upload and compaction tasks.
-func Start(services *nodeapi.Services, reader *cold.Reader, clock *quorumclock.Clock, options Options) {
+// Start registers the tiering methods and starts the upload and compaction tasks. It returns CompareHotCopies for the node.
+func Start(services *nodeapi.Services, reader *cold.Reader, clock *quorumclock.Clock, options Options) func(nodeapi.View) error {
 	factory := promauto.With(services.Metrics)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -111,6 +111,7 @@ func Start(services *nodeapi.Services, reader *cold.Reader, clock *quorumclock.C
 	})
 	nodeapi.RegisterNodeMethod(s.Methods, ReclaimObjects, compactions.serveReclaimObjects)
 	nodeapi.RegisterNodeMethod(s.Methods, rebuildReference, startRebuilder(s).serveRebuildReference)
+	return s.compareHotCopies
 }
 
 func (s *service) getTransferDeadline() time.Time {

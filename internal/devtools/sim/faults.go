@@ -73,6 +73,8 @@ type faultState struct {
 	unmountedNodeID keyspace.NodeID
 	isDiskUnmounted bool
 
+	isShufflingCatchUp bool
+
 	hasSetWrongClocks, hasFlippedBits, hasChangedAddress bool
 }
 

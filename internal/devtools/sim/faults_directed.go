@@ -26,6 +26,7 @@ var directedFaults = []action[*cluster]{
 	{"fault at a split step", (*cluster).disruptSplit},
 	{"fault at a move step", (*cluster).disruptMove},
 	{"snapshots during a split", (*cluster).forceSnapshotsDuringSplit},
+	{"catch-up in a random order", (*cluster).shuffleCatchUp},
 	{"read from a deposed leader", (*cluster).readFromDeposedLeader},
 	{"collection before a commit", (*cluster).collectBeforeCommit},
 }

@@ -30,6 +30,8 @@ type rangeIndex struct {
 type observations struct {
 	leaders map[rangeTerm]keyspace.NodeID
 	states  map[rangeIndex]*rangestate.State
+	// contents has the result of hotListChecker.hashContents at each position.
+	contents map[rangePosition]uint64
 	// checksums caches the checksum of each state's encoding; states are immutable.
 	checksums    map[*rangestate.State]uint32
 	newestRoutes *directory.Directory
@@ -38,7 +40,7 @@ type observations struct {
 func newObservations() observations {
 	return observations{
 		leaders: map[rangeTerm]keyspace.NodeID{}, states: map[rangeIndex]*rangestate.State{},
-		checksums: map[*rangestate.State]uint32{}, newestRoutes: directory.New(),
+		checksums: map[*rangestate.State]uint32{}, newestRoutes: directory.New(), contents: map[rangePosition]uint64{},
 	}
 }
 

@@ -78,10 +78,12 @@ func (m *machine) startNode() {
 
 func (m *machine) runNode(process *sched.Process) error {
 	c, network := m.cluster, socket{m.host, process}
+	tuning := c.scenario.Tuning
+	tuning.Raft.InspectView = (&hotListChecker{machine: m, hotTables: map[hotTableID][]tableEntry{}}).inspectView
 	started, err := node.Start(
 		node.Config{
 			Address: m.address, Join: c.listAddresses(), MemoryLimit: c.scenario.MemoryLimit, DiskLimit: cmp.Or(m.diskLimit, c.scenario.DiskLimit),
-			WorkerCount: c.scenario.WorkerCount, Tuning: c.scenario.Tuning,
+			WorkerCount: c.scenario.WorkerCount, Tuning: tuning,
 		},
 		node.Environment{
 			Scheduler: process, FS: auditedDisk{m.disk, m}, VolatileFS: m.volatile, Network: network, Dialer: network,

@@ -163,6 +163,16 @@ var plantedBugs = []struct {
 	{"evict a pending table", []sourceEdit{
 		{"replication/hotlist/hotlist.go", "state.IsUploaded(reference.Generation, reference.Span)", "reference.Generation < state.OpenGeneration"},
 	}},
+	{"an increment omits backfilled tables", []sourceEdit{
+		{"replication/multiraft/backfill.go", "imported[i].LastDeletion = record.BackfillStart.LastDeletion",
+			"imported[i].LastDeletion, imported[i].LastIndex = record.BackfillStart.LastDeletion, replica.InitialPosition.Index"},
+	}},
+	{"a backfill ignores the range deletions during its copy", []sourceEdit{
+		{"replication/multiraft/backfill.go", "= record.BackfillStart.LastDeletion", "= record.Deletions.GetLast()"},
+	}},
+	{"the tables that a snapshot keeps miss range deletions", []sourceEdit{
+		{"replication/multiraft/snapshot_retention.go", "own.Deletions = own.Deletions.Add(deleted)", "_ = deleted"},
+	}},
 	{"forget a kept recovery point", []sourceEdit{
 		{"tiering/gc/collector.go", "slices.Concat(found.lastCopies, state.Recovery.Points)",
 			"slices.Concat(found.lastCopies, state.Recovery.Points[min(1, len(state.Recovery.Points)-1):])"},

@@ -24,6 +24,8 @@ var profiles = []profile{
 	{name: "merge-steps", faults: []string{"fault at a merge step"}},
 	{name: "lagging-replicas", faults: []string{"rotating isolation"}, adjust: (*scenario).shortenLogs},
 	{name: "unsettled-split", faults: []string{"snapshots during a split"}, adjust: (*scenario).shortenLogs},
+	{name: "catch-up", faults: []string{"catch-up in a random order"}, adjust: (*scenario).slowBackfills},
+	{name: "catch-up-with-crashes", faults: []string{"catch-up in a random order", "catch-up in a random order", "kill"}, adjust: (*scenario).slowBackfills},
 	{name: "streams", faults: listNames(streamFaults)},
 	{name: "wrong-clocks", faults: []string{"wrong clocks", "wrong clocks", "kill", "node isolation"}},
 	{name: "retention", faults: []string{"wrong clocks", "clock jump", "kill", "node isolation"}, adjust: func(s *scenario) {
@@ -92,6 +94,14 @@ func (s *scenario) applyProfile(name string) {
 // shortenLogs makes every absence of a replica end in a snapshot.
 func (s *scenario) shortenLogs() {
 	s.Tuning.Raft.LogBudget, s.Tuning.Raft.MaintenanceInterval = 1, 100*time.Millisecond
+}
+
+// slowBackfills keeps uploaded data hot, and a new member cold for seconds.
+func (s *scenario) slowBackfills() {
+	s.shortenLogs()
+	s.MachineCount, s.Tuning.Raft.SnapshotChunkSize = s.Settings.Replicas+1, 2<<10
+	s.Settings.SnapshotRate, s.Settings.HotRetention, s.MaxAdminPause = 64<<10, time.Hour, max(s.MaxAdminPause, 10*time.Second)
+	s.Settings.AutoBalance, s.Settings.AutoSplit, s.DeleteRangePercent = false, false, s.DeleteRangePercent/4
 }
 
 // limitDisks uses large values and little space, so that an outage of the bucket reaches the limit within seconds.

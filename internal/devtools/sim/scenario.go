@@ -84,6 +84,10 @@ func drawScenario(random *rand.Rand) scenario {
 	s.UncertainKeys = []recovery.UncertainKeysChoice{recovery.KeepUncertainKeys, recovery.DropUncertainKeys}[s.ClientCount%2]
 	s.HasImports = s.Settings.RecoveryPoints == 2
 	s.HasFeeds = s.FaultPhaseDuration%3 == 0
+	if s.DiskLimit == 0 && s.MaxFaultPause%10 == 0 {
+		s.slowBackfills()
+		s.Faults = append(s.Faults[:min(len(s.Faults), 1)], "catch-up in a random order", "catch-up in a random order")
+	}
 	return s
 }
 

@@ -124,6 +124,19 @@ func (m *Memory) FlipBit(name string, bitIndex int64) error {
 	return nil
 }
 
+// PeekFile returns up to length bytes of a file from offset, or nil. No fault applies to it.
+func (m *Memory) PeekFile(name string, offset, length int64) (data []byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	node := m.findInode(name)
+	for end := offset + length; node != nil && offset < min(end, node.current.size); {
+		part := node.current.getBlock(offset / BlockSize)[offset%BlockSize:]
+		part = part[:min(int64(len(part)), end-offset, node.current.size-offset)]
+		data, offset = append(data, part...), offset+int64(len(part))
+	}
+	return data
+}
+
 // Clone returns an independent copy without faults. What is unsynced here is unsynced there.
 func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()

@@ -4,7 +4,9 @@ package hotlist
 import (
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
 )
 
@@ -49,4 +51,35 @@ func SelectPending(list []engine.Reference, pairs []rangestate.Pair) []engine.Re
 		return list[start:end:end]
 	}
 	return slices.Concat(selected)
+}
+
+// GetUploadedGenerations gives each key of state the generation before its oldest pending or open one.
+func GetUploadedGenerations(state *rangestate.State) (uploaded deletion.Map) {
+	var covered []keyspace.Span
+	for _, pair := range append(slices.Clip(state.Pending), rangestate.Pair{Generation: state.OpenGeneration, Span: state.Descriptor.Span}) {
+		for _, span := range pair.Span.ListGaps(covered) {
+			uploaded = uploaded.RaiseSpan(span, deletion.Number(max(pair.Generation, 1)-1))
+		}
+		covered = append(covered, pair.Span)
+	}
+	return uploaded
+}
+
+// SelectUploaded returns, newest first, the parts of list whose writes are in the manifest of state.
+func SelectUploaded(list []engine.Reference, state *rangestate.State) (selected []engine.Reference) {
+	for _, reference := range list {
+		if reference.Generation >= state.OpenGeneration {
+			continue
+		}
+		var pendingSpans []keyspace.Span
+		for _, pair := range state.Pending {
+			if pair.Generation == reference.Generation {
+				pendingSpans = append(pendingSpans, pair.Span)
+			}
+		}
+		for _, span := range reference.Span.ListGaps(pendingSpans) {
+			selected = engine.AppendClipped(selected, reference, span)
+		}
+	}
+	return selected
 }

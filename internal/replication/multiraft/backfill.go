@@ -39,6 +39,8 @@ type backfillRequest struct {
 	Replica keyspace.Replica `cbor:"2,keyasint"`
 	// EvictedGenerations are the cold replica's.
 	EvictedGenerations deletion.Map `cbor:"3,keyasint,omitzero"`
+	// StartIndex is that of its replica.BackfillStart. Release 0.4 sends none.
+	StartIndex keyspace.LogIndex `cbor:"4,keyasint,omitempty"`
 }
 
 type backfillResponse struct {
@@ -61,7 +63,7 @@ func (s *hostedReplica) requestBackfill() error {
 			return
 		}
 		descriptor := &r.GetState().Descriptor
-		request = backfillRequest{s.rangeID, keyspace.Replica{ID: r.GetID(), NodeID: m.NodeID}, r.GetHot().EvictedGenerations}
+		request = backfillRequest{s.rangeID, keyspace.Replica{ID: r.GetID(), NodeID: m.NodeID}, r.GetHot().EvictedGenerations, r.BeginBackfill().Index}
 		for _, member := range descriptor.Replicas {
 			switch {
 			case member.NodeID == m.NodeID || member.Role == keyspace.RoleLearner:
@@ -75,6 +77,7 @@ func (s *hostedReplica) requestBackfill() error {
 	if request.RangeID == 0 {
 		return nil
 	}
+	defer s.runWithReplica((*replica.Replica).EndBackfill)
 	var lastErr error
 	for _, nodeID := range sources {
 		if err := s.checkBackfillSource(nodeID); err != nil {
@@ -131,8 +134,15 @@ func (m *Manager) sendBackfill(request backfillRequest) (response backfillRespon
 
 func (s *hostedReplica) offerBackfill(request *backfillRequest) error {
 	m := s.worker.manager
-	needsFlush := false
-	s.runWithReplica(func(r *replica.Replica) { needsFlush = r.HasSealedMemtable() || r.HasUnsavedDeletions() })
+	s.waitUntilApplied(request.StartIndex)
+	var needsFlush bool
+	var trimmedIndex keyspace.LogIndex
+	var trimmed deletion.Map
+	var loadCount uint32
+	s.runWithReplica(func(r *replica.Replica) {
+		needsFlush = r.HasSealedMemtable() || r.HasUnsavedDeletions()
+		trimmedIndex, trimmed, loadCount = r.GetApplied().Index, r.GetHot().Version.GetDeletions(), r.GetLoadCount()
+	})
 	if needsFlush {
 		if err := m.flushReplicas(m.Admission.NewPacer(admission.Flush), s); err != nil {
 			return err
@@ -144,14 +154,18 @@ func (s *hostedReplica) offerBackfill(request *backfillRequest) error {
 	offer := raftSnapshotOffer{ID: snapshotID(m.Scheduler.Random().Uint64()), From: m.NodeID, To: request.Replica.ID, Backfill: request}
 	var view replica.View
 	s.runWithReplica(func(r *replica.Replica) {
-		if r.CanCombineTables() && !r.GetHot().NeedsBackfill {
-			view, offer.Applied = r.AcquireView(), r.GetApplied()
+		if r.CanCombineTables() && !r.GetHot().NeedsBackfill && r.GetLoadCount() == loadCount {
+			view, offer.Applied = r.AcquireView().IncludeUnverified(), r.GetApplied()
 		}
 	})
 	if view.State == nil {
 		return errSnapshotAbandoned
 	}
 	defer view.Release()
+	// Range deletions can be more frequent than trims, so the receiver applies the later ones itself.
+	if offer.TrimmedIndex = trimmedIndex; request.StartIndex == 0 {
+		offer.TrimmedIndex, trimmed = 0, view.Hot.GetDeletions()
+	}
 	span := view.State.Descriptor.Span
 	source := &snapshotSource{rangeID: s.rangeID, version: view.Hot}
 	source.references = slices.DeleteFunc(slices.Clone(view.Hot.GetReferences()), func(reference engine.Reference) bool {
@@ -161,10 +175,13 @@ func (s *hostedReplica) offerBackfill(request *backfillRequest) error {
 	lastLacking := keyspace.Generation(request.EvictedGenerations.FindMax(span))
 	isLacking := func(memtable engine.MemtableSnapshot) bool { return memtable.GetGeneration() <= lastLacking }
 	if view.State.OpenGeneration <= lastLacking || slices.ContainsFunc(view.Memtables, isLacking) ||
-		!hotlist.IsSelfContained(source.references, view.Hot.GetDeletions()) {
+		!hotlist.IsSelfContained(source.references, trimmed) {
 		return fmt.Errorf("the tables of range %d on node %d are incomplete or have deleted keys", s.rangeID, m.NodeID)
 	}
-	offer.BackfillSpan, offer.Hot = span, replicarecord.Hot{References: source.references, EvictedGenerations: view.EvictedGenerations}
+	offer.BackfillSpan, offer.Hot = span, replicarecord.Hot{
+		References: source.references, EvictedGenerations: view.EvictedGenerations,
+		UnverifiedGenerations: view.UnverifiedGenerations, HasUnverifiedField: true,
+	}
 	m.outgoingSnapshots.setSource(offer.ID, source)
 	defer m.outgoingSnapshots.setSource(offer.ID, nil)
 	return m.offerSnapshot(request.Replica.NodeID, offer, source, func() bool { return m.IsNodeAlive(request.Replica.NodeID) })
@@ -185,15 +202,23 @@ func (m *Manager) installBackfill(offer *raftSnapshotOffer) (snapshotResult, err
 	return snapshotResult{}, nil
 }
 
+// waitUntilApplied gives a follower time to learn of a commit, with the next append or heartbeat.
+func (s *hostedReplica) waitUntilApplied(index keyspace.LogIndex) {
+	s.worker.manager.waitUntil(stepTimeout, func() (hasApplied bool) {
+		return !s.runWithReplica(func(r *replica.Replica) { hasApplied = r.GetApplied().Index >= index }) || hasApplied
+	})
+}
+
 func (s *hostedReplica) receiveBackfill(offer *raftSnapshotOffer) error {
 	m := s.worker.manager
-	// A follower learns of a commit with the next append or heartbeat.
-	m.waitUntil(stepTimeout, func() (hasApplied bool) {
-		return !s.runWithReplica(func(r *replica.Replica) { hasApplied = r.GetApplied().Index >= offer.Applied.Index }) || hasApplied
-	})
+	s.waitUntilApplied(offer.Applied.Index)
 	isUsable := false
 	if s.runWithReplica(func(r *replica.Replica) { isUsable = canUseBackfill(r, offer.Backfill, offer) }); !isUsable {
 		return errBackfillObsolete
+	}
+	// The stored list must not reflect a log entry that the rest of the checkpoint lacks.
+	if err := m.flushReplicas(m.Admission.NewPacer(admission.Flush), s); err != nil {
+		return err
 	}
 	// A disk without room would soon evict the tables again.
 	byteCount := sumTableSizes(offer.Hot.References)
@@ -213,16 +238,17 @@ func (s *hostedReplica) receiveBackfill(offer *raftSnapshotOffer) error {
 	return s.finishBackfill(offer.Backfill, offer, imported)
 }
 
-// canUseBackfill reports whether r has applied the entries of offer's tables and no later range deletion or boundary
-// change, and has evicted nothing since request. offer may be nil.
+// canUseBackfill reports whether r has applied the entries of offer's tables, has kept the range deletions whose keys
+// they may hold, and has evicted nothing since request. offer may be nil.
 func canUseBackfill(r *replica.Replica, request *backfillRequest, offer *raftSnapshotOffer) bool {
 	if !r.CanCombineTables() || r.GetID() != request.Replica.ID || !r.GetHot().NeedsBackfill ||
 		engine.HasOverflowTable(r.GetHot().Version.GetReferences()) ||
 		!bytes.Equal(codec.Marshal(r.GetHot().EvictedGenerations), codec.Marshal(request.EvictedGenerations)) {
 		return false
 	}
-	return offer == nil || r.GetState().Descriptor.Span == offer.BackfillSpan && r.GetAdditiveSince() <= offer.Applied.Index &&
-		replica.PrecedesPosition(offer.Applied, r.GetApplied(), r.GetTermStarts())
+	start := r.GetBackfillStart()
+	return offer == nil || r.GetState().Descriptor.Span == offer.BackfillSpan &&
+		start != nil && start.Index <= cmp.Or(offer.TrimmedIndex, offer.Applied.Index) && replica.PrecedesPosition(offer.Applied, r.GetApplied(), r.GetTermStarts())
 }
 
 // finishBackfill ends the replica's cold state, and adds imported, which are the tables of offer or none.
@@ -234,7 +260,10 @@ func (s *hostedReplica) finishBackfill(request *backfillRequest, offer *raftSnap
 		}
 		if record.NeedsBackfill, err = false, nil; len(imported) > 0 {
 			for i := range imported {
-				imported[i].LastDeletion = record.Deletions.GetLast()
+				imported[i].LastDeletion = record.BackfillStart.LastDeletion
+			}
+			if !offer.Hot.HasUnverifiedField || offer.Hot.UnverifiedGenerations.CountSpans() > 0 {
+				record.UnverifiedGenerations = record.UnverifiedGenerations.RaiseAll(record.EvictedGenerations.Clip(offer.BackfillSpan))
 			}
 			record.References, record.EvictedGenerations = slices.Concat(record.References, imported), offer.Hot.EvictedGenerations
 		}
@@ -242,6 +271,7 @@ func (s *hostedReplica) finishBackfill(request *backfillRequest, offer *raftSnap
 	}
 	if m.waitUntil(stepTimeout, func() bool { return len(m.editHotLists([]*hostedReplica{s}, addTables)) == 0 }); err == nil {
 		m.metrics.backfillBytes.Add(float64(sumTableSizes(imported)))
+		m.requestVerification()
 	}
 	return err
 }

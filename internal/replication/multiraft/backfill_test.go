@@ -12,7 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 )
 
-const coldReplicasMetric = "tierkv_cold_replicas"
+const coldReplicasMetric, snapshotsMetric = "tierkv_cold_replicas", "tierkv_snapshots_installed_total"
 
 // runWithUploadedBulk makes a copy of the range's hot tables take 16 s.
 func runWithUploadedBulk(t *testing.T, options nodetest.Options, test func(c testCluster)) {
@@ -182,5 +182,65 @@ func TestBackfillRevivesNoKey(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestBackfillEndsDespiteFrequentRangeDeletions(t *testing.T) {
+	runWithUploadedBulk(t, nodetest.Options{Tuning: fastFlush}, func(c testCluster) {
+		added := c.moveFollower()
+		c.requireColdCount(1)
+		for index := 0; c.SumMetric(coldReplicasMetric) > 0; index++ {
+			if index == 40 {
+				t.Fatal("the replica is still cold after 40 s, and a copy takes 16 s")
+			}
+			key := fmt.Sprintf("k%03d", 20+index)
+			c.DeleteRange(keyspace.NewPrefixSpan(keyspace.Key(key)))
+			if index%2 == 0 {
+				c.PutValue("after the deletion", key)
+			}
+			c.Sleep(time.Second)
+		}
+		c.requireBulkIsHotOn(added)
+		c.requireContentsOn(added)
+	})
+}
+
+func TestSnapshotOfColdLeaderKeepsHotCopies(t *testing.T) {
+	deleted := keyspace.Span{Start: "k030", End: "k040"}
+	for name, test := range map[string]struct {
+		change func(testCluster)
+		isHot  bool
+	}{
+		"range deletion": {func(c testCluster) { c.DeleteRange(deleted); c.PutValue("after the deletion", "k031") }, true},
+		"compaction":     {func(c testCluster) { c.DeleteRange(keyspace.NewPrefixSpan("o")); c.CompactSpan(keyspace.UserSpan) }, true},
+		// The manifest no longer has these deletions.
+		"compacted range deletion": {func(c testCluster) { c.DeleteRange(deleted); c.CompactSpan(keyspace.UserSpan) }, true},
+		"deletion of whole tables": {func(c testCluster) { c.DeleteRange(keyspace.NewPrefixSpan("k")); c.CollectGarbage() }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithUploadedBulk(t, nodetest.Options{Tuning: shortLog}, func(c testCluster) {
+				c.SetSetting("snapshot_rate", "64KiB")
+				leader, cold := c.findMember(c.describeRange(leftKey).Leader), c.moveFollower()
+				returning := c.findOtherVoter(leader, cold)
+				reconnect := c.cutReplica(returning, leftID)
+				c.PutValue("missed", "k035", "k050")
+				test.change(c)
+				c.Sleep(time.Second)
+				c.requireColdCount(1)
+				c.KillNode(leader)
+				snapshotCount := c.SumMetric(snapshotsMetric)
+				reconnect()
+				c.PutValue("later", leftKey)
+				if c.SumMetric(snapshotsMetric) == snapshotCount {
+					t.Fatal("the returning replica has installed no snapshot")
+				}
+				c.Sleep(2 * time.Second)
+				if test.isHot {
+					c.requireBulkIsHotOn(returning)
+				}
+				c.StartNode(leader)
+				c.requireContentsOn(returning)
+			})
+		})
 	}
 }

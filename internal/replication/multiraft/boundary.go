@@ -89,16 +89,14 @@ func (m *Manager) applySplit(parent *checkpointJob, change *replica.BoundaryChan
 		defer child.view.Release()
 		defer m.passFloorToChild(parent.hostedReplica, child.hostedReplica, childState.Descriptor)()
 		child.checkpoint.State, child.checkpoint.Applied, child.checkpoint.Deduplication = childState, replica.InitialPosition, parent.checkpoint.Deduplication
-		child.setReferences(hotlist.SetLastIndex(engine.ClipReferences(parent.hot.References, childState.Descriptor.Span), replica.InitialPosition.Index))
-		child.hot.NeedsBackfill = parent.hot.NeedsBackfill
-		child.hot.Deletions = parent.hot.Deletions.Clip(childState.Descriptor.Span)
-		child.hot.EvictedGenerations = parent.hot.EvictedGenerations.Clip(childState.Descriptor.Span)
+		child.hot = parent.hot
+		child.hot.ClipToSpan(childState.Descriptor.Span)
+		child.setReferences(hotlist.SetLastIndex(child.hot.References, replica.InitialPosition.Index))
 		jobs, entries = append(jobs, child), append(entries, spanEntry{span: childState.Descriptor.Span, hostedReplica: child.hostedReplica})
 	}
 	parent.checkpoint.AdvancePast(change, parentState)
-	parent.setReferences(engine.ClipReferences(parent.hot.References, parentState.Descriptor.Span))
-	parent.hot.Deletions = parent.hot.Deletions.Clip(parentState.Descriptor.Span)
-	parent.hot.EvictedGenerations = parent.hot.EvictedGenerations.Clip(parentState.Descriptor.Span)
+	parent.hot.ClipToSpan(parentState.Descriptor.Span)
+	parent.hasNewHot = true
 	m.commitCheckpoints(jobs)
 	m.spans.replaceSpans(nil, entries...)
 
@@ -173,6 +171,7 @@ func (m *Manager) applyMerge(left *checkpointJob, change *replica.BoundaryChange
 	left.setReferences(hotlist.SetLastIndex(hotlist.MergeReferences(left.hot.References, right.hot.References, merged), change.Position.Index))
 	left.hot.NeedsBackfill = left.hot.NeedsBackfill || right.hot.NeedsBackfill
 	left.hot.Deletions = deletion.Concatenate(left.hot.Deletions, right.hot.Deletions)
+	left.hot.UnverifiedGenerations = deletion.Concatenate(left.hot.UnverifiedGenerations, right.hot.UnverifiedGenerations)
 	left.hot.EvictedGenerations = deletion.Concatenate(
 		left.hot.EvictedGenerations.Clip(leftState.Descriptor.Span), right.hot.EvictedGenerations.Clip(rightState.Descriptor.Span))
 	m.commitCheckpoints([]*checkpointJob{left}, replicarecord.ListRemovalChanges(attempt.RightID, replicarecord.MergedTombstone)...)

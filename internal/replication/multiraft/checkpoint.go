@@ -50,7 +50,7 @@ func (s *hostedReplica) newCheckpointJob(capture replica.Capture) *checkpointJob
 	job := checkpointJobs.Get().(*checkpointJob)
 	*job = checkpointJob{
 		hostedReplica: s, checkpoint: capture.Checkpoint, view: capture.View, sequence: s.worker.lastSequence, previousState: s.durableState,
-		hot: newHotRecord(s.replica.GetHot()), hasNewHot: s.replica.HasUnsavedDeletions(),
+		hot: newHotRecord(s.replica, s.replica.GetHot()), hasNewHot: s.replica.HasUnsavedDeletions(),
 		tailSequence: tailSequence, isFollower: s.isFollower(),
 	}
 	return job
@@ -90,8 +90,15 @@ func (j *checkpointJob) markDurable() replica.HotTier {
 }
 
 func (m *Manager) newHotTier(record replicarecord.Hot) replica.HotTier {
-	version := m.engine.NewVersion(record.References).AttachDeletions(record.Deletions)
-	return replica.HotTier{Version: version, EvictedGenerations: record.GetEvictedGenerations(), NeedsBackfill: record.NeedsBackfill}
+	return describeHotTier(m.engine.NewVersion(record.References), &record)
+}
+
+// describeHotTier takes the version of the references of record.
+func describeHotTier(version *engine.Version, record *replicarecord.Hot) replica.HotTier {
+	return replica.HotTier{
+		Version: version.AttachDeletions(record.Deletions), EvictedGenerations: record.GetEvictedGenerations(),
+		NeedsBackfill: record.NeedsBackfill, UnverifiedGenerations: record.UnverifiedGenerations,
+	}
 }
 
 // writeMemtables writes the jobs' memtables into one synced file and adds the tables to the jobs' hot lists.

@@ -1,6 +1,14 @@
 package multiraft
 
-import "github.com/curlew-grid/tierkv/internal/platform/sched"
+import (
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
+	"github.com/curlew-grid/tierkv/internal/replication/replica"
+	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
+	"github.com/curlew-grid/tierkv/internal/storage/engine"
+)
 
 // EstimateRecordCount adds up the deduplication records of all replicas.
 func (m *Manager) EstimateRecordCount() (count int) {
@@ -17,3 +25,14 @@ func (m *Manager) WrapWorkerSignals(wrap func(sched.Signal) sched.Signal) {
 
 // GetManager returns the Manager that a node's host embeds.
 func (m *Manager) GetManager() *Manager { return m }
+
+// WriteEarlierHotList stores the range's hot list as release 0.4 did, without the references that isOmitted selects.
+// The caller restarts the node before the list changes again.
+func (m *Manager) WriteEarlierHotList(rangeID keyspace.RangeID, isOmitted func(engine.Reference) bool) {
+	s := m.findReplica(rangeID)
+	m.haltOnError("flush", m.flushReplicas(m.Scheduler.NewYielder(), s))
+	var record replicarecord.Hot
+	s.runWithReplica(func(r *replica.Replica) { record = newHotRecord(r, r.GetDurableHot()) })
+	record.References, record.HasUnverifiedField = slices.DeleteFunc(slices.Clone(record.References), isOmitted), false
+	m.commitCheckpoints(nil, replicarecord.NewChange(replicarecord.HotPrefix, rangeID, &record))
+}

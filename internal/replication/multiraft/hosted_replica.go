@@ -337,6 +337,9 @@ func (s *hostedReplica) NotifyChange() {
 	if s.publishRoute(state); s.replica.GetHot().NeedsBackfill {
 		s.queueBackfill()
 	}
+	if s.replica.GetHot().UnverifiedGenerations.CountSpans() > 0 {
+		m.requestVerification()
+	}
 	if !s.hasDriver && s.replica.IsLeader() && hasUnfinishedChange(state) {
 		s.hasDriver, s.learnerDeadline = true, s.worker.now.Add(m.Tuning.LearnerTimeout)
 		m.Scheduler.Go(s.driveChanges)

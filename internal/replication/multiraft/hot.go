@@ -23,7 +23,7 @@ func (m *Manager) editHotLists(hostedReplicas []*hostedReplica, edit func(s *hos
 		records, previous := make([]*replicarecord.Hot, len(locked)), make([]*engine.Version, len(locked))
 		runOnReplicas(locked, func(index int, s *hostedReplica) {
 			hot := s.replica.GetDurableHot()
-			if record := newHotRecord(hot); edit(s, &record) {
+			if record := newHotRecord(s.replica, hot); edit(s, &record) {
 				// Creating and releasing a Version costs cache misses for each table, so both happen outside the worker's mutex.
 				records[index], previous[index] = &record, hot.Version.Acquire()
 			}
@@ -59,6 +59,13 @@ func (m *Manager) editHotLists(hostedReplicas []*hostedReplica, edit func(s *hos
 		}
 	}
 	return allBusy
+}
+
+// newHotRecord returns the record of hot, which is a tier of r.
+func newHotRecord(r *replica.Replica, hot replica.HotTier) replicarecord.Hot {
+	record := replicarecord.NewHot(hot.Version, hot.EvictedGenerations)
+	record.NeedsBackfill, record.UnverifiedGenerations, record.BackfillStart = hot.NeedsBackfill, hot.UnverifiedGenerations, r.GetBackfillStart()
+	return record
 }
 
 func releaseVersions(versions ...*engine.Version) {

@@ -221,7 +221,7 @@ func (s exportSink) Delete(key []byte) {
 
 // writeHotData ends with the writes of the log's tail, since the replica may not have learned of their commit.
 func writeHotData(capture *replica.Capture, output io.Writer) error {
-	view, buffered := &capture.View, bufio.NewWriterSize(output, 64<<10)
+	view, buffered := capture.View.IncludeUnverified(), bufio.NewWriterSize(output, 64<<10)
 	span, sink := view.State.Descriptor.Span, exportSink{json.NewEncoder(buffered)}
 	entries := table.Merge(table.Forward, append(view.OpenMemtables(span, table.Forward), view.Hot.NewIterator(span, table.Forward))...)
 	defer table.Close(entries)

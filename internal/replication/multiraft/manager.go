@@ -46,6 +46,7 @@ type Manager struct {
 	rangeReader    atomic.Value
 	methods        *nodeapi.Registry
 	evictionGuard  nodeapi.EvictionGuard
+	verification   hotVerification
 	handleDigest   func(id rangestate.DigestID, view nodeapi.View)
 
 	budget            budget

@@ -10,7 +10,7 @@ type metrics struct {
 	flushBytes, hotCompactionBytes, evictedBytes, snapshotBytes prometheus.Counter
 	splits, merges, mergeAborts                                 prometheus.Counter
 	installedSnapshots, absorbedReplicas, overflowBytes         prometheus.Counter
-	incrementalSnapshots, backfillBytes                         prometheus.Counter
+	incrementalSnapshots, retainingSnapshots, backfillBytes     prometheus.Counter
 	removedReplicas, damagedReplicas, overloadRefusals          prometheus.Counter
 }
 
@@ -29,6 +29,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		mergeAborts:          newCounter("merge_aborts", "Merges aborted as leader."),
 		installedSnapshots:   newCounter("snapshots_installed", "Snapshots installed."),
 		incrementalSnapshots: newCounter("snapshots_incremental", "Installed snapshots that kept the replica's tables and copied only newer ones."),
+		retainingSnapshots:   newCounter("snapshots_retaining", "Installed snapshots that kept the replica's tables of the generations that they lacked."),
 		backfillBytes:        newCounter("backfill_bytes", "Bytes of uploaded tables that cold replicas received after their snapshots."),
 		absorbedReplicas:     newCounter("replicas_absorbed", "Merged replicas destroyed by a snapshot."),
 		removedReplicas:      newCounter("replicas_removed", "Replicas destroyed after leaving their range."),
@@ -52,5 +53,6 @@ func (m *Manager) registerGauges() {
 		func() int64 { return m.disk.MeasureUsage().BacklogBytes })
 	addGauge("pending_bytes", "Sealed data of the ranges that this node leads that is not uploaded yet.", m.pendingBytes.Load)
 	addGauge("cold_replicas", "Replicas that still lack the hot copies of uploaded data.", m.backfills.countCold)
+	addGauge("unverified_replicas", "Replicas that read uploaded data from the bucket until their hot copies have been compared with it.", m.verification.replicaCount.Load)
 	addGauge("cold_runs_max", "The most runs in the manifest of a local replica.", m.maxRunCount.Load)
 }

@@ -34,6 +34,7 @@ type recoveredReplica struct {
 	tail                     tailReplay
 	// hasStoredTail is set if the checkpoint itself holds entries, which the WAL may lack.
 	hasStoredTail bool
+	hasHotRecord  bool
 }
 
 type recovery struct {
@@ -145,7 +146,7 @@ func newManager(options Options) *Manager {
 		replicaOptions: replica.Options{
 			NodeID: options.NodeID, ElectionStagger: tuning.ElectionStagger, SplitWait: tuning.SplitWait,
 			TransferTimeout: tuning.TransferTimeout, DeduplicationWindow: tuning.DeduplicationWindow,
-			FrequentWriteCount: tuning.FrequentWriteCount, ActiveVersion: options.ActiveVersion,
+			FrequentWriteCount: tuning.FrequentWriteCount, InspectView: tuning.InspectView, ActiveVersion: options.ActiveVersion,
 		},
 	}
 	m.replicaOptions.GetKeyGroups = func() keygroup.Rules { return m.System.GetSystemState().KeyGroups }
@@ -153,6 +154,7 @@ func newManager(options Options) *Manager {
 	// Refused work is retried within two maintenance intervals.
 	m.disk = diskbudget.New(m.measureFiles, 5*tuning.MaintenanceInterval/2)
 	m.backfills.cold, m.coldMembers.lists = map[*hostedReplica]int{}, map[keyspace.NodeID]coldList{}
+	m.verification.requestCount.Store(1)
 	m.metrics = newMetrics(options.Metrics)
 	for range options.WorkerCount {
 		m.workers = append(m.workers, newWorker(m, len(m.workers)))
@@ -165,10 +167,11 @@ func (m *Manager) restoreReplica(recovered *recoveredReplica, version *engine.Ve
 	recovered.checkpoint.IsDisposable = true
 	w.runLocked(func() {
 		w.lastSequence = m.log.GetLastSequence()
-		version = version.AttachDeletions(recovered.hot.Deletions)
-		s := w.addReplica(recovered.checkpoint, replica.HotTier{
-			Version: version, EvictedGenerations: recovered.hot.GetEvictedGenerations(), NeedsBackfill: recovered.hot.NeedsBackfill,
-		})
+		// A replica without a record has installed no snapshot.
+		if state := recovered.checkpoint.State; state != nil && recovered.hasHotRecord {
+			recovered.hot.DistrustEarlierRelease(state)
+		}
+		s := w.addReplica(recovered.checkpoint, describeHotTier(version, &recovered.hot))
 		s.oldestSequence, s.recentSequence = recovered.oldestSequence, recovered.oldestSequence
 		if appliedIndex := recovered.checkpoint.Applied.Index; !recovered.hasStoredTail {
 			s.tail.addMark(tailMark{appliedIndex + 1, recovered.oldestSequence}, appliedIndex)
@@ -214,6 +217,7 @@ func (r *recovery) loadRecord(prefix string, rangeID keyspace.RangeID, value []b
 	case replicarecord.StatePrefix:
 		return codec.Unmarshal(value, &r.ensureReplica(rangeID).checkpoint.State)
 	case replicarecord.HotPrefix:
+		r.ensureReplica(rangeID).hasHotRecord = true
 		return codec.Unmarshal(value, &r.ensureReplica(rangeID).hot)
 	case replicarecord.RaftPrefix:
 		var record replicarecord.Raft

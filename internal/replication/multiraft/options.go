@@ -13,6 +13,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
+	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/directory"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
@@ -105,8 +107,9 @@ type Tuning struct {
 	SnapshotChunkSize int64
 	// CachedReplicaCount is the number of replicas that fit in the cache of a worker's core.
 	CachedReplicaCount int
-	// FrequentWriteCount is as in replica.Options.
+	// FrequentWriteCount and InspectView are as in replica.Options.
 	FrequentWriteCount int
+	InspectView        func(replica.View, consensus.Position)
 }
 
 func (t Tuning) addDefaults() Tuning {

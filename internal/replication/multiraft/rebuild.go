@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
+	"github.com/curlew-grid/tierkv/internal/replication/replicarecord"
 )
 
 // CaptureReplica implements recovery.Replicas.
@@ -39,7 +40,7 @@ func (m *Manager) InstallRange(state *rangestate.State, position consensus.Posit
 	horizon = max(horizon, getPastStamp(m.Scheduler, m.Tuning.DeduplicationWindow))
 	_, err := m.installSnapshot(raftSnapshotOffer{
 		From: m.NodeID, To: state.Descriptor.Replicas[0].ID, State: state, Applied: position, IsRequired: true,
-		Deduplication: rangestate.NewDeduplicator(horizon).AppendEncoded(nil),
+		Deduplication: rangestate.NewDeduplicator(horizon).AppendEncoded(nil), Hot: replicarecord.Hot{HasUnverifiedField: true},
 	})
 	return err
 }

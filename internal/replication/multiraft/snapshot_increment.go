@@ -15,13 +15,15 @@ import (
 // An incremental snapshot keeps the tables of the receiver's last checkpoint, and adds those of the sender that may
 // have later writes. Both lists then hold a suffix of each key's writes, and together leave no gap (I2).
 
-var errBaseUnusable = errors.New("the tables that an incremental snapshot would keep are damaged or in conflict")
+var errBaseUnusable = errors.New("the tables that a snapshot would keep are damaged or in conflict")
 
-// snapshotBase is what an incremental snapshot keeps.
+// snapshotBase is what a snapshot keeps.
 type snapshotBase struct {
 	hot replicarecord.Hot
 	// version holds the tables of hot.
 	version *engine.Version
+	// isIncrement is set unless hot is the result of planRetention.
+	isIncrement bool
 }
 
 // describeIncrements lets the receiver of offer select an increment.
@@ -32,6 +34,16 @@ func (o *raftSnapshotOffer) describeIncrements(additiveSince keyspace.LogIndex) 
 	}
 }
 
+// distrustEarlierRelease corrects an offer of release 0.4, which gives each backfilled table the initial index.
+func (o *raftSnapshotOffer) distrustEarlierRelease() {
+	for i, index := range o.LastIndexes {
+		if !o.Hot.HasUnverifiedField && index == replica.InitialPosition.Index {
+			o.LastIndexes[i] = 0
+		}
+	}
+	o.Hot.DistrustEarlierRelease(o.State)
+}
+
 // planIncrement returns the references to copy and the base to put them on, or a nil base if the replica needs all of
 // offer. The caller releases the base's version.
 func (s *hostedReplica) planIncrement(offer *raftSnapshotOffer) (newer []engine.Reference, base *snapshotBase) {
@@ -40,10 +52,7 @@ func (s *hostedReplica) planIncrement(offer *raftSnapshotOffer) (newer []engine.
 	}
 	offered, span := slices.Clone(offer.Hot.References), offer.State.Descriptor.Span
 	for i := range offered {
-		// Release 0.4 reports the initial index for each backfilled table, whatever writes it holds.
-		if offered[i].LastIndex = offer.LastIndexes[i]; offered[i].LastIndex == replica.InitialPosition.Index {
-			offered[i].LastIndex = 0
-		}
+		offered[i].LastIndex = offer.LastIndexes[i]
 	}
 	var needsFlush bool
 	selectBase := func(r *replica.Replica) {
@@ -59,7 +68,10 @@ func (s *hostedReplica) planIncrement(offer *raftSnapshotOffer) (newer []engine.
 		if s.durableState.Descriptor.Span == span && replica.PrecedesPosition(position, offer.Applied, offer.TermStarts) &&
 			keyspace.Generation(offer.Hot.GetEvictedGenerations().FindMax(span)) < generation &&
 			hotlist.IsSelfContained(newer, offer.Hot.Deletions) && !engine.HasOverflowTable(hot.Version.GetReferences()) {
-			base = &snapshotBase{hot: newHotRecord(hot), version: hot.Version.Acquire()}
+			base = &snapshotBase{hot: newHotRecord(r, hot), version: hot.Version.Acquire(), isIncrement: true}
+			if keyspace.Generation(offer.Hot.UnverifiedGenerations.FindMax(span)) >= generation {
+				base.hot.UnverifiedGenerations = base.hot.UnverifiedGenerations.RaiseAll(offer.Hot.UnverifiedGenerations)
+			}
 		}
 	}
 	m := s.worker.manager
@@ -77,10 +89,4 @@ func (b *snapshotBase) addTables(imported []engine.Reference) replicarecord.Hot 
 		hot.References[i].LastDeletion = hot.Deletions.GetLast()
 	}
 	return hot
-}
-
-func newHotRecord(hot replica.HotTier) replicarecord.Hot {
-	record := replicarecord.NewHot(hot.Version, hot.EvictedGenerations)
-	record.NeedsBackfill = hot.NeedsBackfill
-	return record
 }

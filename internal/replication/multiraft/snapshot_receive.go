@@ -36,6 +36,7 @@ func (m *Manager) installSnapshot(offer raftSnapshotOffer) (snapshotResult, erro
 	if err := m.checkOfferedLineage(offer.State); err != nil {
 		return snapshotResult{}, kv.NewError(kv.StatusFailed, "%v", err)
 	}
+	offer.distrustEarlierRelease()
 	w := m.getWorker(offer.State.Descriptor.ID)
 	var s *hostedReplica
 	w.runLocked(func() { s = w.ensureReplica(offer.State.Descriptor.ID, offer.To) })
@@ -121,6 +122,17 @@ func (s *hostedReplica) receiveSnapshot(offer *raftSnapshotOffer) error {
 		return err
 	}
 	defer m.disk.ReleaseSpace(sumTableSizes(hot.References))
+	if offer.base = s.planRetention(offer, hot); offer.base != nil {
+		defer offer.base.version.Release()
+		// Tables that have deleted keys are rewritten.
+		if m.disk.ReserveOptional(sumTableSizes(hot.References)) {
+			defer m.disk.ReleaseSpace(sumTableSizes(hot.References))
+			if err := s.importToDisk(offer, hot); !errors.Is(err, vfs.ErrNoSpace) {
+				return err
+			}
+		}
+		offer.base = nil
+	}
 	err = s.importToDisk(offer, hot)
 	// The budget knows nothing of quotas, inodes, or space that another process has just taken.
 	if errors.Is(err, vfs.ErrNoSpace) && offer.IsRequired {
@@ -154,6 +166,9 @@ func (s *hostedReplica) importSnapshot(offer *raftSnapshotOffer, hot replicareco
 	defer writer.Close()
 	if hot.References, err = s.importTables(offer, hot.References, writer, paceChunk); err != nil {
 		return err
+	}
+	if offer.base != nil && !hotlist.IsSelfContained(hot.References, hot.Deletions) {
+		return s.commitWithoutDeletedKeys(offer, hot)
 	}
 	return s.commitSnapshot(offer, hot)
 }
@@ -272,8 +287,10 @@ func (s *hostedReplica) commitSnapshot(offer *raftSnapshotOffer, hot replicareco
 		other.destroyReplica(replicarecord.MergedTombstone)
 		m.metrics.absorbedReplicas.Inc()
 	}
-	if m.metrics.installedSnapshots.Inc(); offer.base != nil {
+	if m.metrics.installedSnapshots.Inc(); offer.base != nil && offer.base.isIncrement {
 		m.metrics.incrementalSnapshots.Inc()
+	} else if offer.base != nil {
+		m.metrics.retainingSnapshots.Inc()
 	}
 	return nil
 }

@@ -70,8 +70,10 @@ type raftSnapshotOffer struct {
 	// Backfill, if set, makes the offer an answer to that request, with BackfillSpan instead of State.
 	Backfill     *backfillRequest `cbor:"33,keyasint,omitempty"`
 	BackfillSpan keyspace.Span    `cbor:"34,keyasint,omitzero"`
+	// TrimmedIndex, if set, says that the backfill's tables may still hold the keys of the range deletions after it.
+	TrimmedIndex keyspace.LogIndex `cbor:"35,keyasint,omitempty"`
 
-	// base is set by the receiver of an incremental snapshot.
+	// base is set by a receiver that keeps some of its tables.
 	base *snapshotBase
 }
 
@@ -137,7 +139,8 @@ func (s *hostedReplica) sendSnapshot(to keyspace.Replica, term keyspace.Term) er
 		defer m.outgoingSnapshots.permits.Release(1)
 		s.waitForCatchUpAllowance(to)
 	}
-	var isRequired, maySkipUploaded, isCold bool
+	var isRequired, maySkipUploaded bool
+	var hot replicarecord.Hot
 	var additiveSince keyspace.LogIndex
 	var aliveUntil time.Time
 	isNeeded := func(r *replica.Replica) bool {
@@ -158,7 +161,7 @@ func (s *hostedReplica) sendSnapshot(to keyspace.Replica, term keyspace.Term) er
 	s.runWithReplica(func(r *replica.Replica) {
 		if isNeeded(r) && !r.IsDamaged() {
 			capture, s.logHoldUntil, isRequired = new(r.CaptureSnapshot()), m.getDeadline(stepTimeout), r.NeedsForQuorum(to)
-			additiveSince, isCold = r.GetAdditiveSince(), r.GetHot().NeedsBackfill
+			additiveSince, hot = r.GetAdditiveSince(), newHotRecord(r, r.GetHot())
 		}
 	})
 	if capture == nil {
@@ -174,9 +177,9 @@ func (s *hostedReplica) sendSnapshot(to keyspace.Replica, term keyspace.Term) er
 		ID: snapshotID(m.Scheduler.Random().Uint64()), From: m.NodeID, To: to.ID, IsRequired: isRequired,
 		TermStarts: capture.Checkpoint.TermStarts,
 		Applied:    capture.Checkpoint.Applied, State: capture.Checkpoint.State, Deduplication: capture.Checkpoint.Deduplication,
-		Hot: replicarecord.Hot{References: source.references, EvictedGenerations: capture.View.EvictedGenerations},
+		Hot: hot, MaySkipUploaded: maySkipUploaded,
 	}
-	offer.Hot.Deletions, offer.Hot.NeedsBackfill, offer.MaySkipUploaded = capture.View.Hot.GetDeletions(), isCold, maySkipUploaded
+	offer.Hot.References = source.references
 	offer.describeIncrements(additiveSince)
 	if offer.waitsForBucket() {
 		source.sequentialReader = m.engine.NewSequentialReader(source.references)

@@ -1,6 +1,8 @@
 package nodeapi
 
 import (
+	"errors"
+
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
@@ -32,3 +34,6 @@ func (e *Eviction) PreventsRebuild(reference *manifest.Reference) bool {
 // EvictionGuard reports, for each eviction, whether it must wait.
 // It is thread-safe. It awaits the bucket for EvictionByAge, about a second for EvictionByRequest, and never for EvictionByDiskPressure.
 type EvictionGuard func(cause EvictionCause, evictions []Eviction) (isHeld []bool)
+
+// ErrHotCopiesDiffer is wrapped by the result of a comparison of a replica's uploaded hot tables with the bucket.
+var ErrHotCopiesDiffer = errors.New("the hot copies differ from the bucket")

@@ -5,7 +5,6 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
-	"github.com/curlew-grid/tierkv/internal/storage/engine"
 )
 
 // Checkpoint is everything about a replica except its tables.
@@ -60,6 +59,7 @@ func (r *Replica) beginCheckpoint(records *rangestate.RecordSnapshot) Capture {
 // CaptureSnapshot is CaptureState for a member that will need the log from the captured index on.
 func (r *Replica) CaptureSnapshot() Capture {
 	r.discardedIndex = 0
+	r.inspectView()
 	return r.CaptureState()
 }
 
@@ -86,10 +86,12 @@ func (r *Replica) GetHot() HotTier { return r.hot }
 
 // InstallHot switches to a durable hot list, which includes the oldest flushedCount memtables. It takes over the caller's hold on hot.
 func (r *Replica) InstallHot(hot HotTier, flushedCount int) {
+	r.inspectView()
+	defer r.inspectView()
 	applied := r.hot.Version.GetDeletions()
 	if r.replaceHot(hot, flushedCount); applied.GetLast() > r.durableDeletions.GetLast() {
 		// These range deletions were applied while the list was being written.
-		r.hot.Version = hot.Version.AttachDeletions(engine.PruneDeletions(applied, hot.Version.GetReferences()))
+		r.hot.Version = hot.Version.AttachDeletions(r.backfillStart.PruneDeletions(applied, hot.Version.GetReferences()))
 	}
 }
 
@@ -213,8 +215,18 @@ func (r *Replica) loadData(checkpoint *Checkpoint, hot HotTier) {
 	r.replaceHot(hot, len(r.memtables))
 	r.setState(checkpoint.State)
 	r.termStarts, r.additiveSince = checkpoint.TermStarts, checkpoint.Applied.Index
+	r.backfillStart, r.loadCount = nil, r.loadCount+1
 	r.applied, r.deduplicator, r.load = checkpoint.Applied, *checkpoint.decodedRecords, loadSampler{}
 	checkpoint.decodedRecords = nil
+	r.inspectView()
+}
+
+func (r *Replica) inspectView() {
+	if r.options.InspectView != nil && r.state != nil {
+		view := r.AcquireView()
+		defer view.Release()
+		r.options.InspectView(view, r.applied)
+	}
 }
 
 func decodeDeduplicator(data []byte) (*rangestate.Deduplicator, error) {

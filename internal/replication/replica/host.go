@@ -163,6 +163,8 @@ type Options struct {
 	GetKeyGroups func() keygroup.Rules
 	// VersionBudget, if set, lets leaders cache the versions of newest-wins writes.
 	VersionBudget *versioncache.Budget
+	// InspectView, if set, gets the data before and after each change of the hot list, and that of each snapshot to send. It must not block.
+	InspectView func(view View, applied consensus.Position)
 }
 
 // View is a replica's data at one applied index. Newer sources come first: Memtables in order, then Hot, then State.Manifest.
@@ -170,8 +172,11 @@ type View struct {
 	State     *rangestate.State
 	Memtables []engine.MemtableSnapshot
 	Hot       *engine.Version
-	// EvictedGenerations is as in HotTier.
-	EvictedGenerations deletion.Map
+	// EvictedGenerations is as in HotTier, but includes UnverifiedGenerations, whose tables the reads of Hot skip.
+	EvictedGenerations    deletion.Map
+	UnverifiedGenerations deletion.Map
+	// storedEvictions is HotTier.EvictedGenerations, if there are UnverifiedGenerations.
+	storedEvictions deletion.Map
 	// Applied and TermStarts are as in Checkpoint.
 	Applied    consensus.Position
 	TermStarts []consensus.Position
@@ -185,6 +190,9 @@ type HotTier struct {
 	EvictedGenerations deletion.Map
 	// NeedsBackfill makes the replica cold: a snapshot has left out uploaded tables that other members still hold.
 	NeedsBackfill bool
+	// UnverifiedGenerations gives each key the highest generation whose tables may differ from the manifest's. All of
+	// them are uploaded, so reads take them from the bucket until a comparison has passed.
+	UnverifiedGenerations deletion.Map
 }
 
 // Release drops the view's hold on its hot tables and memtables.

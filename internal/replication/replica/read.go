@@ -145,9 +145,18 @@ func (r *Replica) AcquireView() View {
 
 // AcquireTables returns a view without the memtables.
 func (r *Replica) AcquireTables() View {
-	hot := r.hot.Version.Acquire()
-	if r.state != nil {
-		hot = hot.AttachFloors(r.state.GenerationFloors)
+	view := View{State: r.state, Hot: r.hot.Version.Acquire(), EvictedGenerations: r.hot.EvictedGenerations, Applied: r.applied, TermStarts: r.termStarts}
+	if r.state == nil {
+		return view
 	}
-	return View{State: r.state, Hot: hot, EvictedGenerations: r.hot.EvictedGenerations, Applied: r.applied, TermStarts: r.termStarts}
+	floors := r.state.GenerationFloors
+	if unverified := r.hot.UnverifiedGenerations; unverified.CountSpans() > 0 {
+		view.UnverifiedGenerations, view.storedEvictions = unverified, view.EvictedGenerations
+		view.EvictedGenerations = view.EvictedGenerations.RaiseAll(unverified)
+		for span, generation := range unverified.ListSpans() {
+			floors = floors.RaiseSpan(span, generation+1)
+		}
+	}
+	view.Hot = view.Hot.AttachFloors(floors)
+	return view
 }

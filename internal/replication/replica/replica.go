@@ -91,6 +91,9 @@ type Replica struct {
 	hot HotTier
 	// additiveSince is the result of GetAdditiveSince.
 	additiveSince keyspace.LogIndex
+	// backfillStart and loadCount are the results of GetBackfillStart and GetLoadCount.
+	backfillStart *BackfillStart
+	loadCount     uint32
 	// durableDeletions are the range deletions of the stored hot list. hot.Version also has those applied since.
 	durableDeletions deletion.Map
 	// proposedDeletionBytes is the encoded size of the range deletions that this leader has proposed but not applied.

@@ -40,3 +40,11 @@ func (v *View) SelectEvictedRuns() manifest.Manifest {
 	}
 	return selected
 }
+
+// IncludeUnverified returns the view with the tables of its UnverifiedGenerations, which may lack writes or hold deleted keys.
+func (v View) IncludeUnverified() View {
+	if v.UnverifiedGenerations.CountSpans() > 0 {
+		v.Hot, v.EvictedGenerations = v.Hot.DetachFloors().AttachFloors(v.State.GenerationFloors), v.storedEvictions
+	}
+	return v
+}

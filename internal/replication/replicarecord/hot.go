@@ -2,6 +2,9 @@ package replicarecord
 
 import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/replication/hotlist"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 	"github.com/curlew-grid/tierkv/internal/storage/engine"
 )
@@ -17,11 +20,17 @@ type Hot struct {
 	Deletions deletion.Map `cbor:"15,keyasint,omitzero"`
 	// NeedsBackfill is as in replica.HotTier. It is stored from cluster version 4.
 	NeedsBackfill bool `cbor:"30,keyasint,omitempty"`
+	// UnverifiedGenerations is as in replica.HotTier. HasUnverifiedField is set by every writer that knows the field.
+	// Release 0.4 ignores both, and drops them with its next change of the list.
+	UnverifiedGenerations deletion.Map `cbor:"31,keyasint,omitzero"`
+	HasUnverifiedField    bool         `cbor:"32,keyasint,omitempty"`
+	// BackfillStart, if set, keeps PruneDeletions from dropping what a backfill in progress needs.
+	BackfillStart *replica.BackfillStart `cbor:"-"`
 }
 
 // NewHot returns the record of version.
 func NewHot(version *engine.Version, evicted deletion.Map) Hot {
-	return Hot{References: version.GetReferences(), Deletions: version.GetDeletions(), EvictedGenerations: evicted}
+	return Hot{References: version.GetReferences(), Deletions: version.GetDeletions(), EvictedGenerations: evicted, HasUnverifiedField: true}
 }
 
 // GetEvictedGenerations combines the two fields that give the evicted generations.
@@ -29,8 +38,24 @@ func (r *Hot) GetEvictedGenerations() deletion.Map {
 	return r.EvictedGenerations.RaiseSpan(keyspace.Span{}, deletion.Number(r.EvictedGeneration))
 }
 
+// DistrustEarlierRelease marks all generations that state has uploaded as unverified if release 0.4 wrote the list.
+// Its incremental snapshots could leave out some of their writes, and nothing in the list shows that.
+func (r *Hot) DistrustEarlierRelease(state *rangestate.State) {
+	if !r.HasUnverifiedField {
+		r.UnverifiedGenerations, r.HasUnverifiedField = hotlist.GetUploadedGenerations(state), true
+	}
+}
+
+// ClipToSpan removes everything outside span.
+func (r *Hot) ClipToSpan(span keyspace.Span) {
+	r.References, r.Deletions = engine.ClipReferences(r.References, span), r.Deletions.Clip(span)
+	r.EvictedGenerations, r.UnverifiedGenerations = r.EvictedGenerations.Clip(span), r.UnverifiedGenerations.Clip(span)
+}
+
 // PruneDeletions drops the deleted spans that no reference needs.
-func (r *Hot) PruneDeletions() { r.Deletions = engine.PruneDeletions(r.Deletions, r.References) }
+func (r *Hot) PruneDeletions() {
+	r.Deletions = r.BackfillStart.PruneDeletions(r.Deletions, r.References)
+}
 
 // DropOldest removes count references from the end of the list and returns their bytes.
 func (r *Hot) DropOldest(count int) (byteCount int64) {

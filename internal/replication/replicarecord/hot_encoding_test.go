@@ -16,7 +16,7 @@ import (
 // randomizeFields sets every exported field, including any that a later change adds, to a value of random size.
 func randomizeFields(t testing.TB, random *rand.Rand, value reflect.Value) {
 	switch number := random.Uint64() >> random.IntN(72); {
-	case !value.CanSet():
+	case !value.CanSet() || value.Type() == reflect.TypeOf(Hot{}.BackfillStart):
 	case value.CanInt():
 		value.SetInt(int64(number) ^ -int64(random.IntN(4)/3))
 	case value.CanUint():

@@ -192,7 +192,7 @@ func (n *Node) startServices(m *member) error {
 		return fmt.Errorf("open the block cache: %w", err)
 	}
 	clock := quorumclock.Start(services, n.startTime)
-	tiering.Start(services, coldReader, clock, tuning.Tiering)
+	m.StartHotVerification(tiering.Start(services, coldReader, clock, tuning.Tiering))
 	retention.Start(services, clock, m.guard.IsOwner)
 	gc.Start(services, m.Manager, m.guard.RenewToken)
 	m.SetEvictionGuard(gc.NewEvictionGuard(services))

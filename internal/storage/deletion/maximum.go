@@ -19,6 +19,14 @@ func (m Map) RaiseSpan(span keyspace.Span, number Number) Map {
 	return raised
 }
 
+// RaiseAll returns the map in which each key has the higher of its numbers in m and other.
+func (m Map) RaiseAll(other Map) Map {
+	for span, number := range other.ListSpans() {
+		m = m.RaiseSpan(span, number)
+	}
+	return m
+}
+
 // FindMax returns the highest number of any key in span, or zero.
 func (m Map) FindMax(span keyspace.Span) (highest Number) {
 	for _, leaf := range m.root.appendLeaves(nil, span, 0) {

@@ -167,8 +167,11 @@ func (s *Store) registerMetrics() {
 }
 
 func (s *Store) newHotFile(id FileID) *hotFile {
-	return &hotFile{id: id, name: path.Join(s.options.Directory, fmt.Sprintf("%016x%s", id, fileSuffix)), isDirty: true}
+	return &hotFile{id: id, name: path.Join(s.options.Directory, id.GetFileName()), isDirty: true}
 }
+
+// GetFileName returns the name of a local file in the store's directory.
+func (id FileID) GetFileName() string { return fmt.Sprintf("%016x%s", uint64(id), fileSuffix) }
 
 // registerReferences creates the files and tables that references name.
 func (s *Store) registerReferences(references []Reference) {

@@ -56,6 +56,13 @@ func (v *Version) AttachFloors(floors deletion.Map) *Version {
 	return v
 }
 
+// DetachFloors undoes AttachFloors.
+func (v *Version) DetachFloors() *Version {
+	detached := v.OmitOldest(0)
+	detached.floors = deletion.Map{}
+	return detached
+}
+
 // OmitOldest returns a Version without the oldest count references. A hold on either holds both.
 func (v *Version) OmitOldest(count int) *Version {
 	end := len(v.references) - count

@@ -1,0 +1,92 @@
+package multiraft_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/storage/engine"
+)
+
+const unverifiedReplicasMetric = "tierkv_unverified_replicas"
+
+// upgradeNode restarts member on a hot list of release 0.4 that lacks the tables of omitted, unless that is zero.
+func (c testCluster) upgradeNode(member *nodetest.Member, omitted keyspace.Generation) {
+	manager := member.GetHost().(interface{ GetManager() *multiraft.Manager }).GetManager()
+	manager.WriteEarlierHotList(leftID, func(reference engine.Reference) bool { return reference.Generation == omitted })
+	c.restartNode(member)
+	c.WaitUntil("the node is ready", member.IsReady)
+}
+
+// uploadGeneration returns the generation that holds the writes of change, and no others.
+func (c testCluster) uploadGeneration(change func()) keyspace.Generation {
+	c.TierAll()
+	generation := getLocalState(c.findMember(c.describeRange(leftKey).Leader), leftID).OpenGeneration
+	change()
+	c.TierAll()
+	c.Sleep(time.Second)
+	return generation
+}
+
+func (c testCluster) requireUnverifiedCount(expected float64) {
+	c.t.Helper()
+	if c.Sleep(5 * time.Second); c.SumMetric(unverifiedReplicasMetric) != expected {
+		c.t.Fatalf("%v replicas are unverified, expected %v", c.SumMetric(unverifiedReplicasMetric), expected)
+	}
+}
+
+func TestGapOfEarlierReleaseGivesNoWrongAnswer(t *testing.T) {
+	for name, change := range map[string]func(testCluster){
+		"overwrite": func(c testCluster) { c.PutValue("new", "c") },
+		"addition":  func(c testCluster) { c.PutValue("new", "e") },
+		"deletion":  func(c testCluster) { c.DeleteKeys("c") },
+		"compacted deletion": func(c testCluster) {
+			c.DeleteKeys("c")
+			c.TierAll()
+			c.CompactSpan(keyspace.UserSpan)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, nodetest.Options{NodeCount: 4, LogLevel: slog.LevelError + 1}, func(c testCluster) {
+				upgraded := c.findFollower()
+				c.upgradeNode(upgraded, c.uploadGeneration(func() { change(c) }))
+				c.requireUnverifiedCount(1)
+				c.requireContentsOn(upgraded)
+
+				// Neither a snapshot, a split nor a merge makes the tables visible.
+				c.WaitUntil("the member leads", func() bool { return upgraded.IsReady() && c.requestTransfer(leftKey, upgraded) == nil })
+				added := c.moveFollower()
+				c.SplitAt("b")
+				c.MergeAt("b")
+				c.requireContentsOn(added)
+				c.WaitUntil("the node is ready", added.IsReady)
+				c.EvictAll()
+				c.PutValue("later", "c")
+				c.EvictAll()
+				c.requireUnverifiedCount(0)
+			})
+		})
+	}
+}
+
+func TestHotCopiesOfEarlierReleaseServeAfterTheirComparison(t *testing.T) {
+	runCluster(t, nodetest.Options{}, func(c testCluster) {
+		c.putBulk("old", 20)
+		c.uploadGeneration(func() { c.DeleteKeys("b", "c") })
+		c.DeleteRange(keyspace.NewPrefixSpan("x"))
+		upgraded := c.findFollower()
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.upgradeNode(upgraded, 0)
+		c.requireUnverifiedCount(1)
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.WaitUntil("no replica is unverified", func() bool { return c.SumMetric(unverifiedReplicasMetric) == 0 })
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.restartNode(upgraded)
+		c.requireUnverifiedCount(0)
+		c.requireBulkIsHotOn(upgraded)
+	})
+}

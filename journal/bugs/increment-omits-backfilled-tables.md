@@ -1,0 +1,23 @@
+# An incremental snapshot omitted backfilled tables
+
+**Found by** a model-run test, by reading, and shown on real processes. Millions of random writes and 23,000 seeds had missed it.
+
+**How it showed.** A cold replica evicted writes that a stopped node had missed, got them back by its backfill, and then caught that node up. The node served 900 of 900 keys wrongly: overwritten, missing or deleted. A conditional write or the rebuild of an object made that permanent.
+
+**Cause.** A backfill gave its tables the initial log index as `LastIndex`, as if all preceded the replica's own snapshot. The increment therefore left them out, and the receiver's list had a gap (I2).
+
+**Fix.** They keep the index of the offer. A receiver treats the initial index in an offer of release 0.4 as unknown.
+
+**Gaps that 0.4 has left.** `LastIndex` is not stored, so a restart ends the cause, but not a gap. Each hot record and offer now has a field that 0.4 drops. Without it, all uploaded generations are unverified: reads take them from the bucket until the replica has compared its tables with it. Snapshots, backfills, splits and merges pass the mark on. Rejected:
+- Finding the gap in the metadata. It can lie inside one generation, and hot compactions and complete snapshots erase every trace of the increment.
+- Comparing replicas. Snapshots and backfills pass a gap on, so all can agree.
+- Evicting all uploaded tables at the upgrade. That drops the last copies of any lost object, and leaves every node cold for `hot_retention`.
+- Dropping tables that differ. If 0.4 rebuilt the object from a gap, they are the right ones.
+
+A lost object cannot be compared. It is rebuilt from unverified tables only if at least two replicas have them and all agree.
+
+**Simulator.** It checks each hot list before and after every change, from its own decoding of the tables, and a directed fault shuffles the steps above. A backfill now also follows a checkpoint, since its tables could reflect range deletions that the stored state lacked.
+
+**Tests.** `TestIncrementIncludesBackfilledTables`, `TestGapOfEarlierReleaseGivesNoWrongAnswer`, `TestHotCopiesOfEarlierReleaseServeAfterTheirComparison`, and the planted bug "an increment omits backfilled tables".
+
+**Cost.** After its upgrade, and after each snapshot from a node of 0.4, a replica reads once the cold tables that share generations with its hot ones. Until then its reads of uploaded data need the bucket.
