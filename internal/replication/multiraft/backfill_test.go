@@ -16,9 +16,12 @@ const coldReplicasMetric, snapshotsMetric = "tierkv_cold_replicas", "tierkv_snap
 
 // runWithUploadedBulk makes a copy of the range's hot tables take 16 s.
 func runWithUploadedBulk(t *testing.T, options nodetest.Options, test func(c testCluster)) {
-	options.NodeCount, options.Settings = 5, []string{"snapshot_rate=128KiB"}
+	options.NodeCount = 5
 	runCluster(t, options, func(c testCluster) {
 		c.putBulk("old", bulkKeyCount)
+		// A follower that lags behind those writes would use up this rate for seconds.
+		c.SetSetting("snapshot_rate", "128KiB")
+		c.Sleep(quietPeriod)
 		c.TierAll()
 		c.PutValue("recent", "k001")
 		test(c)

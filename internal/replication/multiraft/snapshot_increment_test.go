@@ -30,7 +30,11 @@ func (c testCluster) putBulk(version string, keyCount int) {
 	for index := range keys {
 		keys[index] = fmt.Sprintf("k%03d", index)
 	}
-	c.PutKeys(keys, func(key string) string { return version + key + newRandomValue(bulkValueSize) })
+	// A retained log is compressed in blocks of several entries, so the values differ.
+	values := newRandomValue(keyCount * bulkValueSize)
+	c.PutKeys(keys, func(key string) string {
+		return version + key + values[slices.Index(keys, key)*bulkValueSize:][:bulkValueSize]
+	})
 	c.Sleep(time.Second)
 }
 
@@ -49,6 +53,8 @@ func TestReturningNodeCopiesOnlyNewerTables(t *testing.T) {
 		c.Sleep(quietPeriod)
 		c.putBulk("old", bulkKeyCount)
 		c.DeleteRange(keyspace.Span{Start: "k060", End: "k062"})
+		// The follower must have applied the range deletion.
+		c.Sleep(time.Second)
 		follower := c.findFollower()
 		c.KillNode(follower)
 		c.Sleep(time.Second)
@@ -98,7 +104,6 @@ func TestSnapshotIsNotIncrementalAcrossARemoval(t *testing.T) {
 
 func TestIncrementIncludesBackfilledTables(t *testing.T) {
 	runWithUploadedBulk(t, nodetest.Options{Tuning: fastFlush}, func(c testCluster) {
-		c.Sleep(quietPeriod)
 		leader, backfilled := c.findMember(c.describeRange(leftKey).Leader), c.moveFollower()
 		returning := c.findOtherVoter(leader, backfilled)
 		c.Sleep(time.Second)
