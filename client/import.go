@@ -19,6 +19,8 @@ type ImportOptions struct {
 	Prefix []byte
 	// AllowDeletedKeys accepts that keys which were deleted before the import began may return.
 	AllowDeletedKeys bool
+	// ReplaceUnfinishedRun lets Import take over from one with other rows that is in progress or has stopped. That one then fails.
+	ReplaceUnfinishedRun bool
 	// WriteTime is the time from which retention counts. It is required under a retention rule.
 	WriteTime time.Time
 	// TemporaryDirectory holds the sorted, compressed rows. The default is that of the system.
@@ -26,7 +28,7 @@ type ImportOptions struct {
 }
 
 func (o ImportOptions) convertOptions() importapi.Options {
-	return importapi.Options{Prefix: keyspace.Key(o.Prefix), AllowsDeletedKeys: o.AllowDeletedKeys, WriteTime: o.WriteTime}
+	return importapi.Options{Prefix: keyspace.Key(o.Prefix), AllowsDeletedKeys: o.AllowDeletedKeys, ReplacesUnfinishedRun: o.ReplaceUnfinishedRun, WriteTime: o.WriteTime}
 }
 
 // runImportStep returns at the end of ctx, when the calls in progress may still take effect.
@@ -47,10 +49,7 @@ func (c *Client) runImportStep(ctx context.Context, run func(importapi.Client) e
 
 // BeginImport makes the cluster remember deletions under the prefix, until an Import of it succeeds or is aborted.
 func (c *Client) BeginImport(ctx context.Context, options ImportOptions) error {
-	return c.runImportStep(ctx, func(client importapi.Client) error {
-		_, _, err := client.BeginImport(options.convertOptions())
-		return err
-	})
+	return c.runImportStep(ctx, func(client importapi.Client) error { return client.BeginImport(options.convertOptions()) })
 }
 
 // AbortImport ends any open import of prefix. The rows that it has loaded stay.
@@ -63,7 +62,15 @@ func (c *Client) AbortImport(ctx context.Context, prefix []byte) error {
 
 // Import adds rows, in any order, straight to the cold tier. It changes only keys that are absent and were not deleted.
 // It reads and checks all rows first, and does not retain their slices. Repeating it after ErrOutcomeUnknown resumes.
+// Success ends the import, so pass all rows that need the deletions since BeginImport to one call.
 func (c *Client) Import(ctx context.Context, options ImportOptions, rows iter.Seq2[Entry, error]) error {
+	var prepared importapi.Options
+	if err := c.runImportStep(ctx, func(client importapi.Client) (err error) {
+		prepared, err = client.PrepareRun(options.convertOptions())
+		return err
+	}); err != nil {
+		return err
+	}
 	sorter, err := importsort.NewSorter(options.TemporaryDirectory)
 	if err != nil {
 		return err
@@ -75,7 +82,7 @@ func (c *Client) Import(ctx context.Context, options ImportOptions, rows iter.Se
 	} else if err != nil {
 		return err
 	}
-	return c.runImportStep(ctx, func(client importapi.Client) error { return client.RunImport(options.convertOptions(), input) })
+	return c.runImportStep(ctx, func(client importapi.Client) error { return client.RunImport(prepared, input) })
 }
 
 func sortRows(ctx context.Context, sorter *importsort.Sorter, prefix []byte, rows iter.Seq2[Entry, error]) (importapi.Input, error) {

@@ -53,4 +53,4 @@ Files with only CR as the line end, and numbers with thousands separators, are r
 
 ## Not built
 
-gRPC and Python calls; a warning in `status` for an import that stays open.
+gRPC and Python calls.

@@ -40,7 +40,11 @@ func TestExportImportsIntoAnotherCluster(t *testing.T) {
 			if result := target.tryCommand(arguments...); result.exitCode != 2 || !strings.Contains(result.errorOutput, "--allow-deleted-keys") {
 				t.Fatalf("an import after a deletion gave %+v", result)
 			}
-			arguments = append(arguments, "--allow-deleted-keys")
+			// All formats have the same rows, so this could be the repeat of a run whose result was lost.
+			if result := target.tryCommand(append(arguments, "--allow-deleted-keys")...); result.exitCode != 2 || !strings.Contains(result.errorOutput, "has finished") {
+				t.Fatalf("the repeat of a finished import gave %+v", result)
+			}
+			target.runCommand("import", "begin", "--prefix", "m/", "--allow-deleted-keys")
 		}
 		if target.runCommand(arguments...); target.runCommand("scan", "--json") != expected {
 			t.Errorf("the rows from %s differ", location)
@@ -58,8 +62,8 @@ func TestImportCommands(t *testing.T) {
 		}
 	}
 	run := "import run --prefix m/ --format csv --key-template m/{{meter}} --value-template {{wh|number}} " + path
-	requireResult("import begin --prefix m/", 0, "")
-	requireResult("import status --json", 0, `[{"prefix":"m/","ranges":1,"ranges_with_rows":0}]`)
+	requireResult("import begin --prefix m/", 0, "until one `import run` succeeds")
+	requireResult("import status --json", 0, `[{"prefix":"m/","ranges":1,"ranges_with_rows":0,"state":"open"}]`)
 	for _, commandLine := range []string{"put m/1 live", "delete m/2", "range tier --evict", "range compact"} {
 		requireResult(commandLine, 0, "")
 	}
@@ -73,7 +77,7 @@ func TestImportCommands(t *testing.T) {
 	if result := c.tryCommand("batch", "write", "--progress", "--file", path+".jsonl"); result.output != "" || !strings.HasPrefix(result.errorOutput, "1 lines succeeded") {
 		t.Errorf("batch write --progress gave %+v", result)
 	}
-	requireResult(run, 0, "Imported 3 rows")
+	requireResult(run, 0, "The import has ended")
 	requireResult("batch get m/1 m/2 m/3", 1, "m/1\tok\tlive\nm/2\tnot found\nm/3\tok\t30\n")
 	requireResult("import abort --prefix m/", 1, "no import")
 	requireResult(run+" --overwrite", 0, "Imported 3 rows")

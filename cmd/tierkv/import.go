@@ -1,11 +1,7 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
-	"slices"
-	"sort"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +31,7 @@ func addImportPrefixFlag(command *cobra.Command, isRequired bool) func() (keyspa
 }
 
 func addDeletedKeysFlag(command *cobra.Command) *bool {
-	return command.Flags().Bool("allow-deleted-keys", false, "accept that keys which were deleted before the import began may return")
+	return command.Flags().Bool("allow-deleted-keys", false, "accept that the import revives every key of its files that was erased before it began")
 }
 
 func newImportClient(current invocation) importapi.Client {
@@ -62,11 +58,12 @@ func newImportStepCommand(use, short string, isPrefixRequired bool, run func(inv
 
 func newImportBeginCommand() *cobra.Command {
 	var allowsDeletedKeys *bool
-	const short = "Remember deletions under a prefix from now on, so that a later import cannot revive a key"
+	const short = "Remember deletions under a prefix until the next successful run, so that it cannot revive a key"
 	command := newImportStepCommand("begin --prefix P", short, true, func(current invocation, prefix keyspace.Key) error {
-		if _, _, err := newImportClient(current).BeginImport(importapi.Options{Prefix: prefix, AllowsDeletedKeys: *allowsDeletedKeys}); err != nil {
+		if err := newImportClient(current).BeginImport(importapi.Options{Prefix: prefix, AllowsDeletedKeys: *allowsDeletedKeys}); err != nil {
 			return err
 		}
+		fmt.Fprintln(current.errorOutput, "The import is open until one `import run` succeeds, so pass all files to that command.")
 		return printWriteResult(current, kv.Response{})
 	})
 	allowsDeletedKeys = addDeletedKeysFlag(command)
@@ -90,6 +87,7 @@ type importStatusJSON struct {
 	PrefixHex        string  `json:"prefix_hex,omitempty"`
 	RangeCount       int     `json:"ranges"`
 	LoadedRangeCount int     `json:"ranges_with_rows"`
+	State            string  `json:"state"`
 }
 
 func newImportStatusCommand() *cobra.Command {
@@ -98,22 +96,11 @@ func newImportStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		slices.SortFunc(status.RangeSpans, func(a, b keyspace.Span) int { return cmp.Compare(a.Start, b.Start) })
-		hasRows := map[keyspace.Key]map[int]bool{}
-		for _, hold := range status.Holds {
-			if hasRows[hold.Prefix] == nil {
-				hasRows[hold.Prefix] = map[int]bool{}
-			}
-			index := sort.Search(len(status.RangeSpans), func(i int) bool { return status.RangeSpans[i].Start > hold.Span.Start })
-			hasRows[hold.Prefix][index] = hasRows[hold.Prefix][index] || hold.InputID != 0
-		}
-		encoded, rows := []importStatusJSON{}, [][]any{{"PREFIX", "RANGES", "WITH ROWS"}}
-		for _, prefix := range slices.Sorted(maps.Keys(hasRows)) {
-			row := importStatusJSON{RangeCount: len(hasRows[prefix])}
-			maps.DeleteFunc(hasRows[prefix], func(_ int, isLoaded bool) bool { return !isLoaded })
-			row.LoadedRangeCount = len(hasRows[prefix])
-			row.Prefix, row.PrefixHex = encodeJSONBytes(prefix)
-			encoded, rows = append(encoded, row), append(rows, []any{formatBytes(prefix), row.RangeCount, row.LoadedRangeCount})
+		encoded, rows := []importStatusJSON{}, [][]any{{"PREFIX", "RANGES", "WITH ROWS", "STATE"}}
+		for _, summary := range status.ListSummaries() {
+			row := importStatusJSON{RangeCount: summary.RangeCount, LoadedRangeCount: summary.LoadedRangeCount, State: summary.State}
+			row.Prefix, row.PrefixHex = encodeJSONBytes(summary.Prefix)
+			encoded, rows = append(encoded, row), append(rows, []any{formatBytes(summary.Prefix), row.RangeCount, row.LoadedRangeCount, row.State})
 		}
 		if current.isJSON {
 			return printJSON(current.output, encoded)

@@ -47,6 +47,7 @@ func newImportRunCommand() *cobra.Command {
 		Short: "Check, sort and load files; repeat it to resume",
 		Long: `Check and sort all rows of the files, and then add them to the cold tier. A FILE is a path or s3://BUCKET/NAME, and may be gzipped.
 The import changes only keys that are absent, and that were not deleted. Repeating the command resumes it.
+A successful run ends the import, and with it the memory of deletions, so pass all files to one command.
 
 Rows have the columns key and value, unless templates build those. In a template, {{COLUMN|FILTER|...}} is a column's text.
 The filters are time [dmy|mdy], trim, digits, pad WIDTH, slice START END, number and json.`,
@@ -64,6 +65,7 @@ The filters are time [dmy|mdy], trim, digits, pad WIDTH, slice START END, number
 	command.Flags().StringVar(&run.memoryText, "sort-memory", "256MiB", "`size` of the memory for rows that are out of order")
 	command.Flags().StringVar(&run.writeTimeText, "write-time", "", "`time` from which retention counts, as 2025-01-31 or in RFC 3339; required under a retention rule")
 	command.Flags().BoolVar(&run.shouldOverwrite, "overwrite", false, "send ordinary puts, which replace values and revive deleted keys")
+	command.Flags().BoolVar(&run.options.ReplacesUnfinishedRun, "replace-unfinished-run", false, "take over from a run with other rows that has not finished, which then fails")
 	addS3Flags(run.s3Flags, &run.s3)
 	command.Flags().AddFlagSet(run.s3Flags)
 	command.RunE = func(command *cobra.Command, names []string) error {
@@ -168,7 +170,10 @@ func (r *importRun) runWithProgress(current invocation, files []importfile.File)
 		case err := <-result:
 			if err != nil {
 				return err
-			} else if current.isJSON {
+			} else if !r.shouldOverwrite {
+				fmt.Fprintln(current.errorOutput, "The import has ended, so deletions under its prefix are no longer remembered for another run.")
+			}
+			if current.isJSON {
 				return printJSON(current.output, map[string]int64{"rows": r.totalCount.Load()})
 			}
 			_, err = fmt.Fprintf(current.output, "Imported %d rows in %.1f s.\n", r.totalCount.Load(), time.Since(startTime).Seconds())
@@ -181,9 +186,11 @@ func (r *importRun) importFiles(current invocation, files []importfile.File) err
 	ctx, client := current.streamContext, newImportClient(current)
 	if !r.shouldOverwrite {
 		// Reading the files can take hours.
-		if err := client.CheckOptions(r.options); err != nil {
+		options, err := client.PrepareRun(r.options)
+		if err != nil {
 			return err
 		}
+		r.options = options
 	}
 	input, err := r.stager.StageFiles(ctx, files)
 	if err != nil && ctx.Err() == nil {

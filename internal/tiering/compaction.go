@@ -116,9 +116,7 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 		if plan.isEmpty() {
 			plan = planCompaction(state, usableCount, options)
 		}
-		// With pending pairs or an import, only their end would prune the map.
-		mayPrune := len(state.Pending) == 0 && len(state.Import.Holds) == 0
-		if plan.isEmpty() && usableCount == len(runs) && usableCount <= maxInputRunCount && leaders[i].HasLargeDeletionMap && mayPrune {
+		if plan.isEmpty() && usableCount == len(runs) && usableCount <= maxInputRunCount && leaders[i].HasLargeDeletionMap && canShrinkDeletions(state) {
 			plan = planFullCompaction(state.Manifest, state.Descriptor.Span)
 		}
 		if plan.isEmpty() && usableCount == len(runs) {

@@ -213,6 +213,12 @@ func hasManyRangeDeletions(m manifest.Manifest) bool {
 	return m.Deletions.IsRewriteDue(0) && m.PruneDeletions().Deletions.IsRewriteDue(m.GetBytes())
 }
 
+// canShrinkDeletions reports whether a rewrite of all runs would prune much of the map. With pending pairs, only their upload does.
+func canShrinkDeletions(state *rangestate.State) bool {
+	deletions := state.Manifest.Deletions
+	return len(state.Pending) == 0 && state.Import.MayPruneDeletions() && 8*state.MeasureHeldDeletions().MemoryBytes <= 7*deletions.GetSize().MemoryBytes
+}
+
 // findRewriteSpan returns the span in which runs must be rewritten to become one. At both ends it leaves out
 // the tables of the oldest run that no newer run overlaps, unless they are smaller than smallBytes.
 func findRewriteSpan(runs []manifest.Run, smallBytes int64) keyspace.Span {

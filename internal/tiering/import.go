@@ -34,12 +34,16 @@ func startImporter(s *service, uploads *uploader) {
 	nodeapi.RegisterRangeMethod(s.Methods, importapi.UploadRange, i.serveUploadRange)
 	nodeapi.RegisterRangeMethod(s.Methods, importapi.LoadRows, i.serveLoadRows)
 	nodeapi.RegisterRangeMethod(s.Methods, importapi.EndRange, i.serveEndRange)
+	nodeapi.RegisterRangeMethod(s.Methods, importapi.ListRecords, serveListRecords)
+	nodeapi.RegisterRangeMethod(s.Methods, importapi.ChangeRecord, i.serveChangeRecord)
 }
 
 func (i *importer) describeRange(state *rangestate.State, span keyspace.Span) importapi.RangeStatus {
 	segments := i.Host.GetSystemState().Retention.Rules.ListSegments().SelectOverlapping(span.Intersect(state.Descriptor.Span))
 	hasLimit := func(segment expiry.Segment) bool { return segment.Duration != expiry.Forever }
-	status := importapi.RangeStatus{Span: state.Descriptor.Span, HasRetention: slices.ContainsFunc(segments, hasLimit), EndedID: state.Import.EndedID}
+	status := importapi.RangeStatus{
+		Span: state.Descriptor.Span, HasRetention: slices.ContainsFunc(segments, hasLimit), EndedID: state.Import.EndedID, StoresRecords: i.storesRecords(),
+	}
 	if forgotten := state.ListForgottenSpans(span); len(forgotten) > 0 {
 		status.ForgottenSpan = &forgotten[0]
 	}
@@ -62,19 +66,42 @@ func (i *importer) serveDescribeRange(target nodeapi.RangeTarget, request import
 }
 
 func (i *importer) serveBeginRange(target nodeapi.RangeTarget, request importapi.BeginRequest) (importapi.RangeStatus, error) {
-	if request.Span != importapi.GetSpan(request.Prefix) || len(request.Prefix) > kv.MaxKeySize {
-		return importapi.RangeStatus{}, kv.NewError(kv.StatusInvalid, "span %.200s is not that of the valid prefix %.80q", request.Span, request.Prefix)
+	state, status := target.State, i.describeRange(target.State, request.Span)
+	if err := checkPrefix(request.Prefix, request.Span); err != nil {
+		return status, err
 	}
 	begin := &rangestate.BeginImport{ID: request.ID, Prefix: request.Prefix, AllowsDeletedKeys: request.AllowsDeletedKeys}
-	status := i.describeRange(target.State, request.Span)
-	if unheld, err := target.State.PlanImport(begin); err != nil {
+	if status.StoresRecords {
+		begin.Fence, begin.AllowsDeletedKeys = new(state.GetImportFence()), request.AllowsDeletedKeys && request.HasRecord
+		if err := i.checkBeginRecord(request, status.ForgottenSpan != nil); err != nil {
+			return status, err
+		}
+	} else if request.HasRecord {
+		return status, kv.NewError(kv.StatusRetry, "node %d has not learned that the upgrade is finalized", i.NodeID)
+	}
+	maxHoldBytes := rangestate.MaxImportHoldBytes
+	if !request.HasRecord {
+		// Nothing else limits these imports, which must leave room for the others.
+		maxHoldBytes /= 8
+	}
+	if unheld, err := state.PlanImport(begin); err != nil {
 		return status, kv.NewError(kv.StatusInvalid, "%v", err)
 	} else if len(unheld) == 0 {
 		return status, nil
-	} else if status.ForgottenSpan != nil && !request.AllowsDeletedKeys {
+	} else if status.ForgottenSpan != nil && !begin.AllowsDeletedKeys {
 		return status, importapi.NewDeletedKeysError(*status.ForgottenSpan)
+	} else if err := checkHoldBytes(state, maxHoldBytes); err != nil {
+		return status, err
 	}
 	return i.commitAndDescribe(target, &rangestate.Command{BeginImport: begin}, request.Span)
+}
+
+func checkHoldBytes(state *rangestate.State, maxBytes int) error {
+	if byteCount := state.Import.MeasureHolds(); byteCount > maxBytes {
+		return kv.NewError(kv.StatusInvalid, "the open imports of range %d take %d bytes, the limit is %d; finish or abort some, which `tierkv import status` lists",
+			state.Descriptor.ID, byteCount, maxBytes)
+	}
+	return nil
 }
 
 func (i *importer) serveEndRange(target nodeapi.RangeTarget, request importapi.SpanRequest) (importapi.RangeStatus, error) {
@@ -84,7 +111,13 @@ func (i *importer) serveEndRange(target nodeapi.RangeTarget, request importapi.S
 	if request.ID == 0 || slices.ContainsFunc(target.State.Import.Holds, isOutside) {
 		return importapi.RangeStatus{}, kv.NewError(kv.StatusInvalid, "import %d is not inside span %.200s", request.ID, request.Span)
 	}
-	return i.commitAndDescribe(target, &rangestate.Command{EndImport: &rangestate.EndImport{ID: request.ID}}, request.Span)
+	end := &rangestate.EndImport{ID: request.ID, IsCounted: i.storesRecords()}
+	if end.IsCounted {
+		if err := i.checkEndRecord(request); err != nil {
+			return importapi.RangeStatus{}, err
+		}
+	}
+	return i.commitAndDescribe(target, &rangestate.Command{EndImport: end}, request.Span)
 }
 
 func (i *importer) serveUploadRange(target nodeapi.RangeTarget, _ importapi.SpanRequest) (importapi.RangeStatus, error) {
@@ -96,11 +129,15 @@ func (i *importer) serveLoadRows(target nodeapi.RangeTarget, request importapi.L
 	state := target.State
 	span := request.Span.Intersect(state.Descriptor.Span)
 	if request.InputID == 0 || len(state.Import.ListUnheldSpans(request.ID, span)) > 0 {
-		return importapi.RangeStatus{}, kv.NewError(kv.StatusFailed, "the import was aborted, or a recovery or restore has replaced %.200s; run it again", span)
+		return importapi.RangeStatus{}, kv.NewError(kv.StatusFailed, "the import has ended, or a recovery or restore has replaced %.200s", span)
 	}
 	holds := slices.DeleteFunc(state.Import.ClipHolds(span), func(hold rangestate.ImportHold) bool { return hold.InputID == request.InputID })
 	if len(holds) == 0 {
 		return i.describeRange(state, request.Span), nil
+	}
+	// Loads with different inputs divide a hold.
+	if err := checkHoldBytes(state, 2*rangestate.MaxImportHoldBytes); err != nil {
+		return importapi.RangeStatus{}, err
 	}
 	if !i.slots.Acquire(1, i.getTransferDeadline()) {
 		return importapi.RangeStatus{}, kv.NewError(kv.StatusRetry, "node %d is busy with other parts of imports", i.NodeID)
@@ -111,7 +148,7 @@ func (i *importer) serveLoadRows(target nodeapi.RangeTarget, request importapi.L
 	}
 	commit := &rangestate.CommitImport{
 		ID: request.ID, InputID: request.InputID, Epoch: state.Descriptor.Epoch, Span: span, Run: run,
-		BeginCount: state.Import.BeginCount,
+		BeginCount: state.Import.BeginCount, RecordsGeneration: i.storesRecords(),
 	}
 	// The tables depend only on the holds, which splits and merges preserve.
 	if replica, isFound := i.Host.GetReplica(state.Descriptor.ID); isFound {

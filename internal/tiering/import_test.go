@@ -26,14 +26,16 @@ type importFixture struct {
 }
 
 func runImportTest(t *testing.T, test func(*importFixture)) {
-	nodetest.Run(t, nodetest.Options{Tuning: smallObjects}, func(c *nodetest.Cluster) {
-		f := &importFixture{Cluster: c, t: t, keys: listKeys(0, 2000), rows: map[string]string{}}
-		getValue := newValueSource(c.Random())
-		for _, key := range f.keys {
-			f.rows[key] = "imported " + getValue(key)
-		}
-		test(f)
-	})
+	nodetest.Run(t, nodetest.Options{Tuning: smallObjects}, func(c *nodetest.Cluster) { test(newImportFixture(t, c)) })
+}
+
+func newImportFixture(t *testing.T, c *nodetest.Cluster) *importFixture {
+	f := &importFixture{Cluster: c, t: t, keys: listKeys(0, 2000), rows: map[string]string{}}
+	getValue := newValueSource(c.Random())
+	for _, key := range f.keys {
+		f.rows[key] = "imported " + getValue(key)
+	}
+	return f
 }
 
 func (f *importFixture) getClient() importapi.Client {
@@ -41,12 +43,11 @@ func (f *importFixture) getClient() importapi.Client {
 }
 
 func (f *importFixture) beginImport() {
-	_, _, err := f.getClient().BeginImport(f.options)
-	f.RequireNoError(err)
+	f.RequireNoError(f.getClient().BeginImport(f.options))
 }
 
 func (f *importFixture) runImport() error {
-	return f.getClient().RunImport(f.options, importapi.NewMemoryInput(1, f.rows, 100))
+	return f.runWithClient(f.getClient())
 }
 
 func (f *importFixture) getSpan(first, end int) keyspace.Span {
@@ -103,8 +104,8 @@ func TestImportHonoursDeletionsSinceItBegan(t *testing.T) {
 		f.CompactSpan(keyspace.UserSpan)
 		f.CollectGarbage()
 		f.SplitAt(keyspace.Key(f.keys[25]))
-		// The Redis protocol sends this condition.
-		request := kv.Request{Kind: kv.KindDelete, Key: []byte(f.keys[50]), Condition: kv.ConditionPresent}
+		// The Redis protocol sends this request.
+		request := kv.Request{Kind: kv.KindDelete, Key: []byte(f.keys[50]), Condition: kv.ConditionPresent, IsCountedDelete: true}
 		if response := f.Router.Execute(request, f.GetDeadline()); response.Status != kv.StatusConditionFailed {
 			t.Errorf("the deletion of an absent key has the status %v", response.Status)
 		}
@@ -143,7 +144,8 @@ func TestImportIsRefusedAfterForgottenDeletion(t *testing.T) {
 				f.SplitAt(keyspace.Key(f.keys[1]))
 				f.MergeAt(keyspace.Key(f.keys[1]))
 				f.requireRefusal("may have been deleted")
-				f.RequireNoError(f.getClient().CheckOptions(importapi.Options{Prefix: "~other"}))
+				_, err := f.getClient().PrepareRun(importapi.Options{Prefix: "~other"})
+				f.RequireNoError(err)
 				f.options.AllowsDeletedKeys = true
 				f.RequireNoError(f.runImport())
 				f.requireImported()
@@ -324,8 +326,7 @@ func TestSnapshotAndConditionalWriteSeeImportAtOneInstant(t *testing.T) {
 func TestOverlappingImportIsRefusedUntilAbort(t *testing.T) {
 	runImportTest(t, func(f *importFixture) {
 		other := importapi.Options{Prefix: keyspace.Key(f.keys[5])}
-		_, _, err := f.getClient().BeginImport(other)
-		f.RequireNoError(err)
+		f.RequireNoError(f.getClient().BeginImport(other))
 		f.requireRefusal("overlaps")
 		if wasOpen, err := f.getClient().AbortImport(other.Prefix); !wasOpen || err != nil {
 			t.Fatalf("the abort gives %t and the error %v", wasOpen, err)

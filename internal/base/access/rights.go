@@ -33,8 +33,10 @@ var methodScopes = map[string]methodScope{
 	kv.ReadSnapshotMethodName:  scopeSpanRead,
 
 	"import.begin_range":    scopeSpanAdmin,
+	"import.change_record":  scopeSpanAdmin,
 	"import.describe_range": scopeSpanAdmin,
 	"import.end_range":      scopeSpanAdmin,
+	"import.list_records":   scopeSpanAdmin,
 	"import.load_rows":      scopeSpanAdmin,
 	"import.upload_range":   scopeSpanAdmin,
 	"feed.get":              scopeUsers,

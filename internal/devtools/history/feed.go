@@ -130,7 +130,7 @@ func (f *Feed) Clone() *Feed { return &Feed{f.keys, maps.Clone(f.changes), maps.
 
 // Imprecision describes where a history differs from the writes that reached the ranges. The zero value allows nothing.
 type Imprecision struct {
-	// HasImports allows the tombstone that a deletion of an absent key leaves for an import, although its condition fails.
+	// HasImports allows the tombstone that a counted deletion of an absent key leaves for an import, although its condition fails.
 	HasImports bool
 	// IsOmitted accepts the values of puts that took effect but are not recorded.
 	IsOmitted func(ValueID) bool
@@ -161,7 +161,7 @@ func checkKeyHistory(key string, changes []feedChange, operations []*Operation, 
 		switch {
 		case !o.IsWrite:
 			isRead[o.Value] = isRead[o.Value] || o.End.Order < start.Order
-		case imprecision.HasImports && o.Status == kv.StatusConditionFailed && o.Condition == kv.ConditionPresent && o.Value == ValueAbsent:
+		case imprecision.HasImports && o.Status == kv.StatusConditionFailed && o.IsCountedDelete:
 			deletes = append(deletes, o)
 		case o.Status != kv.StatusOK && o.Status != kv.StatusUnknown:
 		case o.Value == ValueAbsent:

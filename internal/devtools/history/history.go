@@ -42,6 +42,8 @@ type Operation struct {
 	Condition kv.Condition
 	Expected  ValueID
 	Status    kv.Status
+	// IsCountedDelete is as in kv.Request.
+	IsCountedDelete bool
 	// Lifetime, unless it is zero, is the time from the start of a put after which its value may expire.
 	Lifetime time.Duration
 }

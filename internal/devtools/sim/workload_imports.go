@@ -7,6 +7,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/history"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
 )
@@ -26,7 +27,7 @@ func (c *client) runImport() {
 	}
 	options := importapi.Options{Prefix: drawItem[keyspace.Key](random, "m/", "m/", "m/00"), AllowsDeletedKeys: random.IntN(4) > 0}
 	w.hasAllowedDeletedKeys = w.hasAllowedDeletedKeys || options.AllowsDeletedKeys
-	_, _, err := newClient().BeginImport(options)
+	err := newClient().BeginImport(options)
 	if c.coverage["begin import: "+kv.GetStatus(err).String()]++; err == nil {
 		var beginOrder int64
 		if w.hasAllowedDeletedKeys {
@@ -42,8 +43,9 @@ func (c *client) runImport() {
 				c.recordOperation(key, history.Operation{Start: start, End: start, IsWrite: true, Value: value, Condition: kv.ConditionAbsent, Status: kv.StatusUnknown})
 			}
 		}
-		// A range that a delayed abort has released must not be held again, since beginOrder would be too early.
-		options.AllowsDeletedKeys = false
+		// Before cluster version 5, a delayed abort can release a range. It must not be held again, since beginOrder would be too early.
+		options.AllowsDeletedKeys = options.AllowsDeletedKeys && c.scenario.ClusterVersion >= version.Cluster5
+		options.ReplacesUnfinishedRun = true
 		err = newClient().RunImport(options, importapi.NewMemoryInput(random.Uint64()|1, rows, 1+random.IntN(20)))
 		c.coverage["run import: "+kv.GetStatus(err).String()]++
 	}

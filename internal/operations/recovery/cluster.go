@@ -121,7 +121,7 @@ func (c Client) readSource(sourceID keyspace.ClusterID, pointID keyspace.GCEpoch
 	kept.Points = slices.DeleteFunc(kept.Points, func(point system.RecoveryPoint) bool {
 		return !containsPoint(stored, point)
 	})
-	source.adoption = system.AdoptCluster{Points: kept.Points, Ancestors: newest.State.Recovery.Ancestors}
+	source.adoption = system.AdoptCluster{Points: kept.Points, Ancestors: newest.State.Recovery.Ancestors, Imports: newest.State.Imports.Records}
 	source.clusterVersion = newest.State.GetClusterVersion()
 	switch point, isKept := kept.FindPoint(cmp.Or(pointID, newest.Point.ID)); {
 	case !isKept:

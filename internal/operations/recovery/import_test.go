@@ -1,19 +1,41 @@
 package recovery_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 var importedRows = map[string]string{"a": "imported", "b": "imported", "c": "imported"}
 
+func newImportClient(c *nodetest.Cluster) importapi.Client {
+	return importapi.Client{Router: c.Router, Deadline: c.GetDeadline()}
+}
+
 func runImport(c *nodetest.Cluster, options importapi.Options) error {
-	return importapi.Client{Router: c.Router, Deadline: c.GetDeadline()}.RunImport(options, importapi.NewMemoryInput(1, importedRows, 1))
+	return newImportClient(c).RunImport(options, importapi.NewMemoryInput(1, importedRows, 1))
+}
+
+// requireFailedImport checks that the open import refuses to revive keys, and aborts it.
+func requireFailedImport(t *testing.T, c *nodetest.Cluster) {
+	t.Helper()
+	options := importapi.Options{AllowsDeletedKeys: true}
+	for _, err := range []error{newImportClient(c).BeginImport(options), runImport(c, options)} {
+		if kv.GetStatus(err) != kv.StatusInvalid || !strings.Contains(err.Error(), "has failed") {
+			t.Fatalf("the import gives the error %v, expected its failure", err)
+		}
+	}
+	c.RequireContents()
+	if wasOpen, err := newImportClient(c).AbortImport(""); !wasOpen || err != nil {
+		t.Fatalf("the abort gives %t and the error %v", wasOpen, err)
+	}
 }
 
 func TestRangeRecoveryKeepsImportOfSurvivorOrPoint(t *testing.T) {
@@ -54,6 +76,7 @@ func TestSpanRecoveryFailsImportInProgress(t *testing.T) {
 		}
 		c.ExpectImported(importedRows, "b")
 		c.RequireContents()
+		requireFailedImport(t, c)
 		c.RequireNoError(runImport(c, importapi.Options{AllowsDeletedKeys: true}))
 		c.ExpectImported(importedRows)
 		c.RequireIntact()
@@ -67,6 +90,82 @@ func TestPointWithImportedRowsHasEarlierWrites(t *testing.T) {
 		c.RequireNoError(runImport(c, importapi.Options{}))
 		c.ExpectImported(importedRows, "b")
 		c.RequireNoError(newClient(c).RecoverSpan(keyspace.UserSpan, publishPoint(c)))
+		c.RequireContents()
+	})
+}
+
+func TestRecoveryFailsOpenImport(t *testing.T) {
+	for _, kind := range []string{"span", "range", "cluster"} {
+		t.Run(kind, func(t *testing.T) {
+			nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+				c.RequireNoError(newImportClient(c).BeginImport(importapi.Options{}))
+				c.DeleteRange(keyspace.NewPrefixSpan("b"))
+				pointID, _ := publishAll(c)
+				switch sourceID := c.ReadSystemState().ClusterID; kind {
+				case "span":
+					c.RequireNoError(newClient(c).RecoverSpan(keyspace.NewPrefixSpan("b"), pointID))
+				case "range":
+					killNodes(c, c.Nodes[:2]...)
+					c.RequireNoError(newClient(c).RecoverRanges(nil))
+				case "cluster":
+					killNodes(c, c.Nodes...)
+					c = c.StartEmptyCluster("next-")
+					c.RequireNoError(newClient(c).RecoverCluster(sourceID, 0))
+				}
+				requireFailedImport(t, c)
+			})
+		})
+	}
+}
+
+func TestDelayedBeginHoldsNoRecoveredSpan(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+		deliverAttempts := c.RecordAttempts(func(r *router.Router) error {
+			return importapi.Client{Router: r, Deadline: c.GetDeadline()}.BeginImport(importapi.Options{AllowsDeletedKeys: true})
+		})
+		c.DeleteRange(keyspace.NewPrefixSpan("b"))
+		c.RequireNoError(newClient(c).RecoverSpan(keyspace.NewPrefixSpan("b"), publishPoint(c)))
+		deliverAttempts()
+		requireFailedImport(t, c)
+	})
+}
+
+// importBesideWrites runs an import whose rows a and b are hidden by writes that directly precede their load.
+func importBesideWrites(c *nodetest.Cluster) {
+	client, hasWritten := newImportClient(c), false
+	client.CheckCanceled = func() error {
+		if status, err := newImportClient(c).GetStatus(""); err == nil && len(status.Holds) > 0 && !hasWritten {
+			hasWritten = true
+			c.PutValue("live", "a")
+			c.DeleteKeys("b")
+		}
+		return nil
+	}
+	c.RequireNoError(client.RunImport(importapi.Options{}, importapi.NewMemoryInput(1, importedRows, 3)))
+	c.ExpectImported(importedRows, "b")
+}
+
+func TestPointWithImportedRowsHasConcurrentWrites(t *testing.T) {
+	for _, clusterVersion := range []int{version.PreviousCluster, version.Cluster} {
+		options := newRangeOptions(3)
+		options.ClusterVersion = clusterVersion
+		nodetest.Run(t, options, func(c *nodetest.Cluster) {
+			importBesideWrites(c)
+			c.RequireNoError(newClient(c).RecoverSpan(keyspace.UserSpan, publishPoint(c)))
+			c.RequireContents()
+		})
+	}
+}
+
+func TestPointOmitsImportedRowsIfUploadFails(t *testing.T) {
+	runWithUploadFault(t, func(c *nodetest.Cluster, publishWithoutUpload func()) {
+		c.PutValue("old", "z")
+		_, earlier := publishAll(c)
+		importBesideWrites(c)
+		publishWithoutUpload()
+		point, _ := c.ReadSystemState().Recovery.GetNewestPoint()
+		c.RequireNoError(newClient(c).RecoverSpan(keyspace.UserSpan, point.ID))
+		c.RevertExpected(keyspace.UserSpan, earlier)
 		c.RequireContents()
 	})
 }

@@ -38,6 +38,9 @@ type deletionQueue struct {
 	measuredAt time.Time
 	// size is that at measuredAt, plus the deletions delivered since.
 	size deletion.Size
+	// heldSize is the part of size inside heldSpans, which are those of open imports at measuredAt.
+	heldSize  deletion.Size
+	heldSpans deletion.Map
 }
 
 func (q *deletionQueue) enqueueCall(m *Manager, call *kv.Call) {
@@ -67,7 +70,14 @@ func (q *deletionQueue) advanceQueue() *kv.Call {
 
 func (q *deletionQueue) deliverCalls(m *Manager, first *kv.Call) {
 	for call := first; call != nil; call = q.advanceQueue() {
-		if q.checkBudget(m) {
+		isWithinBudget, isHeld := q.checkBudget(m), q.heldSpans.OverlapsSpan(call.GetSpan(), 0)
+		if isHeld && !m.fitsDeletionBudget(q.heldSize.Add(q.heldSize)) {
+			// No compaction prunes these, so they leave half of the budget to those of other keys.
+			call.Complete(kv.Response{Status: kv.StatusRetry, Message: "too many range deletions await the end of an open import"})
+		} else if isWithinBudget {
+			if isHeld {
+				q.heldSize = q.heldSize.Add(deletion.MeasureSpan(call.GetSpan()))
+			}
 			q.size = q.size.Add(deletion.MeasureSpan(call.GetSpan()))
 			m.getWorker(call.RangeID).enqueueCalls([]*kv.Call{call})
 			m.Admission.AwaitAllowance(admission.RangeDeletion, deletionRunTime)
@@ -130,8 +140,14 @@ func (m *Manager) exceedsRewriteThreshold(deletions deletion.Map) bool {
 // measureDeletions sets q.size. Only a checkpoint prunes a hot map, so it saves those that may cause refusals.
 func (q *deletionQueue) measureDeletions(m *Manager) {
 	var unsaved, full []*hostedReplica
-	q.size = deletion.Size{}
+	q.size, q.heldSize, q.heldSpans = deletion.Size{}, deletion.Size{}, deletion.Map{}
 	m.visitReplicas(func(s *hostedReplica) {
+		if state := s.replica.GetState(); state != nil {
+			q.heldSize = q.heldSize.Add(state.MeasureHeldDeletions())
+			for _, hold := range state.Import.Holds {
+				q.heldSpans = q.heldSpans.Add(hold.Span)
+			}
+		}
 		sizes := s.replica.MeasureDeletions()
 		size := sizes.Due.Add(sizes.SumDeferred())
 		if q.size = q.size.Add(size); size.MemoryBytes == 0 || !s.replica.HasUnsavedDeletions() {

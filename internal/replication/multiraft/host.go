@@ -88,7 +88,7 @@ func (s *hostedReplica) proposeWithHooks(
 			}
 		}
 		if (command.ExpireData != nil || command.CommitImport != nil) && s.expiryHoldCount > 0 {
-			future.Resolve(rangestate.Result{}, kv.NewError(kv.StatusRetry, "range %d is being exported for a backup", s.rangeID))
+			future.Resolve(rangestate.Result{}, kv.NewError(kv.StatusRetry, "range %d is being exported for a backup or a recovery point", s.rangeID))
 			return
 		}
 		isBoundaryChange := command.Split != nil || command.PrepareMerge != nil

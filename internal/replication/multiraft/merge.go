@@ -37,6 +37,8 @@ type setFrozenRequest struct {
 	IsFrozen bool               `cbor:"2,keyasint"`
 	// LeftDeletionBytes is the encoded size of the range deletions in the left manifest.
 	LeftDeletionBytes int64 `cbor:"3,keyasint,omitempty"`
+	// LeftHoldBytes is the size of the left range's import holds.
+	LeftHoldBytes int `cbor:"50,keyasint,omitempty"`
 }
 
 type awaitFrozenRequest struct {
@@ -149,6 +151,7 @@ func (s *hostedReplica) decideMerge(state *rangestate.State) error {
 func (m *Manager) freezeRight(left *rangestate.State, deadline time.Time) error {
 	attempt := left.Merge.Attempt
 	freeze := setFrozenRequest{Attempt: attempt, IsFrozen: true, LeftDeletionBytes: left.Manifest.Deletions.GetSize().EncodedBytes}
+	freeze.LeftHoldBytes = left.Import.MeasureHolds()
 	if _, err := router.CallRange(m.Router, setFrozenMethod, left.Descriptor.Span.End, freeze, deadline); err != nil {
 		return err
 	}
@@ -206,6 +209,9 @@ func (s *hostedReplica) setFrozen(target nodeapi.RangeTarget, request setFrozenR
 		}
 		if request.LeftDeletionBytes+target.State.Manifest.Deletions.GetSize().EncodedBytes > deletion.MaxMergedEncodedBytes {
 			return done, errors.New(replica.DeletionBacklogMessage)
+		}
+		if request.LeftHoldBytes+target.State.Import.MeasureHolds() > rangestate.MaxImportHoldBytes {
+			return done, errors.New("the ranges have too many open imports")
 		}
 		// A flush that is still in progress on a slow disk would prolong the freeze.
 		flushTimeout := s.worker.manager.Tuning.MergeTimeout/2 + mergeSyncCount*s.worker.manager.getMaxSyncLatency(descriptor)

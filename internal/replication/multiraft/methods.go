@@ -55,7 +55,7 @@ func registerReplicaMethod[Request, Response any](m *Manager, method kv.Method[R
 
 func (s *hostedReplica) runMethod(call *kv.Call, state *rangestate.State) {
 	m := s.worker.manager
-	response := RunMethod(m.methods, call, nodeapi.RangeTarget{Key: keyspace.Key(call.Key), State: state}, m.ReauthorizeWrite)
+	response := RunMethod(m.methods, call, nodeapi.RangeTarget{Key: keyspace.Key(call.Key), State: state, Authorization: call.Authorization}, m.ReauthorizeWrite)
 	if response.Status == kv.StatusNotLeader {
 		response.Route = m.Directory.Find(call.Key)
 	}

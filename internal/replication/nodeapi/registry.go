@@ -18,6 +18,8 @@ type RangeTarget struct {
 	State *rangestate.State
 	// CheckRights fails if the caller has lost the right to the call since it arrived. It does not block, and is nil if the caller is a node.
 	CheckRights func() error
+	// Authorization names the caller, and is nil if CheckRights is.
+	Authorization *kv.Authorization
 }
 
 // Reauthorize is CheckRights for any caller.

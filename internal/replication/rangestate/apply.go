@@ -148,9 +148,7 @@ func (s *State) applyCommitUpload(upload *CommitUpload) error {
 	s.Feeds = s.Feeds.replaceSegments(upload.ChangeSegments)
 	// Every other upload in progress includes these pairs and will be refused, so none needs the spans.
 	s.Pending, s.Erasures.Recent = append([]Pair(nil), s.Pending[count:]...), nil
-	if s.Manifest = s.Manifest.AddRun(run); len(s.Import.Holds) == 0 {
-		s.Manifest = s.Manifest.PruneDeletions()
-	}
+	s.Manifest = s.Import.pruneDeletions(s.Manifest.AddRun(run))
 	return s.Import.applyTombstoneDrop(upload.Drop)
 }
 

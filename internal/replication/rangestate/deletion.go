@@ -6,6 +6,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
 
@@ -78,11 +79,19 @@ func ApplyDeleteRange(state *State, deduplicator *Deduplicator, command *DeleteR
 	return kv.StatusOK, &next
 }
 
-// pruneDeletions leaves the range deletions to the next CommitUpload if an upload may be in progress, and to EndImport.
+// pruneDeletions leaves the range deletions to the next CommitUpload if an upload may be in progress.
 func (s *State) pruneDeletions() {
-	if len(s.Pending) == 0 && len(s.Import.Holds) == 0 {
-		s.Manifest = s.Manifest.PruneDeletions()
+	if len(s.Pending) == 0 {
+		s.Manifest = s.Import.pruneDeletions(s.Manifest)
 	}
+}
+
+// MeasureHeldDeletions returns the size of the range deletions inside holds, which no compaction prunes.
+func (s *State) MeasureHeldDeletions() (size deletion.Size) {
+	for _, hold := range s.Import.Holds {
+		size = size.Add(s.Manifest.Deletions.Clip(hold.Span).GetSize())
+	}
+	return size
 }
 
 // clipRun cuts from run the spans that were deleted after the first seenCount.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
@@ -64,5 +65,23 @@ func TestLoadManifestSupersedesEarlierCompactionAndUpload(t *testing.T) {
 	r.requireAccepted(Command{CommitUpload: upload})
 	if runs := r.Manifest.Runs; len(runs) != 1 || runs[0][0].Table.Offset != 1 {
 		t.Errorf("the runs are %+v, expected only the loaded one", runs)
+	}
+}
+
+func TestBeginImportCannotFollowAnEndOrARecovery(t *testing.T) {
+	planned := NewState(keyspace.Descriptor{ID: 2, Span: keyspace.UserSpan, Epoch: 1})
+	begin := &Command{BeginImport: &BeginImport{ID: 1, AllowsDeletedKeys: true, Fence: new(planned.GetImportFence())}}
+	for name, command := range map[string]*Command{
+		"upload":   {IsUploadProgress: true},
+		"end":      {EndImport: &EndImport{ID: 2, IsCounted: true}},
+		"recovery": {RecoverSpan: &RecoverSpan{Epoch: 1, Span: keyspace.UserSpan}},
+	} {
+		result, err := Apply(planned, command, 10, 5)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Apply(result.State, begin, 11, 5); (err == nil) != (name == "upload") {
+			t.Errorf("after the %s, the begin has the error %v", name, err)
+		}
 	}
 }

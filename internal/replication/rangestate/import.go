@@ -14,6 +14,9 @@ import (
 // maxForgottenSpanCount keeps DeletionHistory small, since every checkpoint holds it.
 const maxForgottenSpanCount = 4
 
+// MaxImportHoldBytes bounds ImportState.MeasureHolds, since a snapshot offer carries the holds. The limits of importmeta.Catalog are lower.
+const MaxImportHoldBytes = 2 << 20
+
 // ImportState lets an import add the oldest run of a span without reviving a key (I21).
 type ImportState struct {
 	// Holds are sorted and disjoint.
@@ -26,6 +29,12 @@ type ImportState struct {
 	HasHistory bool `cbor:"4,keyasint,omitempty"`
 	// Forgotten encloses the deleted or expired keys that no tombstone records. Its epochs are zero.
 	Forgotten PurgeList `cbor:"5,keyasint,omitempty"`
+	// EndCount counts the EndImport commands with IsCounted.
+	EndCount uint64 `cbor:"6,keyasint,omitempty" since:"5"`
+	// PrunesOutsideHolds is set from the first BeginImport with a Fence on. Until then, a hold keeps all range deletions of the range.
+	PrunesOutsideHolds bool `cbor:"7,keyasint,omitempty" since:"5"`
+	// CommitGeneration was open at the last CommitImport with RecordsGeneration.
+	CommitGeneration keyspace.Generation `cbor:"8,keyasint,omitempty" since:"5"`
 }
 
 // IsZero reports whether the state is that of cluster version 3.
@@ -47,6 +56,20 @@ type BeginImport struct {
 	ID                uint64       `cbor:"1,keyasint"`
 	Prefix            keyspace.Key `cbor:"2,keyasint"`
 	AllowsDeletedKeys bool         `cbor:"3,keyasint,omitempty"`
+	// Fence is from before the leader read the import's record, so the command cannot follow the import's end or a recovery (I17).
+	Fence *ImportFence `cbor:"4,keyasint,omitempty" since:"5"`
+}
+
+// ImportFence holds the counters that rise when a range loses a hold.
+type ImportFence struct {
+	Epoch         keyspace.Epoch `cbor:"1,keyasint"`
+	RecoveryCount uint64         `cbor:"2,keyasint,omitempty"`
+	EndCount      uint64         `cbor:"3,keyasint,omitempty"`
+}
+
+// GetImportFence returns the fence of a BeginImport that is planned in this state.
+func (s *State) GetImportFence() ImportFence {
+	return ImportFence{Epoch: s.Descriptor.Epoch, RecoveryCount: s.RecoveryCount, EndCount: s.Import.EndCount}
 }
 
 // CommitImport adds Run below all others. The holds of ID must cover Span.
@@ -58,11 +81,15 @@ type CommitImport struct {
 	Run     manifest.Run   `cbor:"5,keyasint,omitempty"`
 	// BeginCount is from the state that Run was built for. A recovery since then would hide its rows.
 	BeginCount uint64 `cbor:"6,keyasint,omitempty"`
+	// RecordsGeneration sets ImportState.CommitGeneration.
+	RecordsGeneration bool `cbor:"7,keyasint,omitempty" since:"5"`
 }
 
 // EndImport removes the holds of ID. What was committed stays.
 type EndImport struct {
 	ID uint64 `cbor:"1,keyasint"`
+	// IsCounted raises ImportState.EndCount.
+	IsCounted bool `cbor:"2,keyasint,omitempty" since:"5"`
 }
 
 // TombstoneDrop tells an upload or compaction's effect on imports.
@@ -81,6 +108,42 @@ func (i *ImportState) HoldsKey(key []byte) bool {
 // HoldsAnyKey reports whether a hold overlaps span.
 func (i *ImportState) HoldsAnyKey(span keyspace.Span) bool {
 	return slices.ContainsFunc(i.Holds, func(hold ImportHold) bool { return hold.Span.Overlaps(span) })
+}
+
+// MeasureHolds returns about the encoded size of the holds.
+func (i *ImportState) MeasureHolds() (byteCount int) {
+	const overheadBytes = 48
+	for _, hold := range i.Holds {
+		byteCount += overheadBytes + len(hold.Prefix) + len(hold.Span.Start) + len(hold.Span.End)
+	}
+	return byteCount
+}
+
+// MayPruneDeletions reports whether the range prunes the range deletions that no hold needs.
+func (i *ImportState) MayPruneDeletions() bool { return len(i.Holds) == 0 || i.PrunesOutsideHolds }
+
+// pruneDeletions is m.PruneDeletions, except for the range deletions that hide rows which an import may still commit.
+func (i *ImportState) pruneDeletions(m manifest.Manifest) manifest.Manifest {
+	if !i.MayPruneDeletions() {
+		return m
+	}
+	pruned := m.PruneDeletions()
+	if len(i.Holds) > 0 && pruned.Deletions.CountSpans() < m.Deletions.CountSpans() {
+		pruned.Deletions = pruned.Deletions.KeepSpans(m.Deletions, func(yield func(keyspace.Span, deletion.Number) bool) {
+			for _, hold := range i.Holds {
+				if !yield(hold.Span, hold.LastDeletion) {
+					return
+				}
+			}
+		})
+	}
+	return pruned
+}
+
+// HasExposedImport reports whether the manifest may have imported rows without the earlier writes that hide them.
+// No recovery point may hold such a manifest. An upload of the open generation ends that.
+func (s *State) HasExposedImport() bool {
+	return s.Import.CommitGeneration >= s.GetNextUploadGeneration()
 }
 
 // ClipHolds returns the parts of the holds inside span.
@@ -166,6 +229,8 @@ func (i ImportState) clipToSpan(span keyspace.Span) ImportState {
 func mergeImports(left, right *State) ImportState {
 	merged := left.Import
 	merged.BeginCount, merged.EndedID = max(merged.BeginCount, right.Import.BeginCount), cmp.Or(merged.EndedID, right.Import.EndedID)
+	merged.PrunesOutsideHolds = merged.PrunesOutsideHolds || right.Import.PrunesOutsideHolds
+	merged.CommitGeneration = max(merged.CommitGeneration, right.Import.CommitGeneration)
 	merged.HasHistory = merged.HasHistory || right.Import.HasHistory
 	merged.replaceHolds(right.Descriptor.Span, slices.Clone(right.Import.Holds)...)
 	for _, forgotten := range right.Import.Forgotten {
@@ -209,6 +274,12 @@ func (s *State) applyBeginImport(command *BeginImport) error {
 	if err != nil || len(unheld) == 0 {
 		return err
 	}
+	if command.Fence != nil {
+		if fence, byteCount := s.GetImportFence(), s.Import.MeasureHolds(); *command.Fence != fence || byteCount > MaxImportHoldBytes {
+			return fmt.Errorf("the import expects fence %+v, not %+v, and holds of at most %d bytes, not %d", *command.Fence, fence, MaxImportHoldBytes, byteCount)
+		}
+		s.Import.PrunesOutsideHolds = true
+	}
 	forgotten := s.ListForgottenSpans(keyspace.NewPrefixSpan(command.Prefix))
 	if len(forgotten) > 0 && !command.AllowsDeletedKeys {
 		return fmt.Errorf("keys in %s may have been deleted", forgotten[0])
@@ -250,7 +321,9 @@ func (s *State) applyCommitImport(command *CommitImport) error {
 			}
 		}
 	}
-	s.Manifest = s.Manifest.AddOldestRun(command.Run)
+	if s.Manifest = s.Manifest.AddOldestRun(command.Run); command.RecordsGeneration && len(command.Run) > 0 {
+		s.Import.CommitGeneration = s.OpenGeneration
+	}
 	return s.Manifest.Validate(s.Descriptor.Span)
 }
 
@@ -259,6 +332,9 @@ func (s *State) applyEndImport(command *EndImport) error {
 	s.Import.Holds = slices.DeleteFunc(slices.Clone(s.Import.Holds), func(hold ImportHold) bool { return hold.ID == command.ID })
 	if s.Import.EndedID = command.ID; len(s.Import.Holds) == 0 {
 		s.Import.Holds = nil
+	}
+	if command.IsCounted {
+		s.Import.EndCount++
 	}
 	if s.pruneDeletions(); len(s.Import.Holds) == holdCount {
 		return nil

@@ -21,7 +21,12 @@ func (r *Replica) IsDeletionMapFull(addedBytes int64) bool {
 
 // hasRoomForDeletion includes the range deletions that are proposed but not applied.
 func (r *Replica) hasRoomForDeletion(span keyspace.Span) bool {
-	return !r.IsDeletionMapFull(r.proposedDeletionBytes + deletion.MeasureSpan(span).EncodedBytes)
+	addedBytes := r.proposedDeletionBytes + deletion.MeasureSpan(span).EncodedBytes
+	if r.state.Import.HoldsAnyKey(span) {
+		// No compaction prunes these, so they leave room for those of other keys.
+		addedBytes += deletion.MaxEncodedBytes / 4
+	}
+	return !r.IsDeletionMapFull(addedBytes)
 }
 
 // proposeDeleteRange logs an admitted call of kind kv.KindDeleteRange.

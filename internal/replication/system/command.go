@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/access"
+	"github.com/curlew-grid/tierkv/internal/base/importmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/settings"
 )
@@ -58,6 +59,8 @@ type Command struct {
 	Feed *FeedCommand `cbor:"160,keyasint,omitempty" since:"4"`
 
 	Snapshot *SnapshotCommand `cbor:"120,keyasint,omitempty" since:"4"`
+
+	ChangeImport *importmeta.Change `cbor:"150,keyasint,omitempty" since:"5"`
 
 	// Ticket is set in an operator's command. One that has been accepted makes the command succeed without an effect.
 	Ticket *Ticket `cbor:"100,keyasint,omitempty"`
@@ -197,6 +200,10 @@ func Apply(state *State, command *Command) (*State, Result, error) {
 		err = next.applyFeedCommand(command.Feed)
 	case command.Snapshot != nil:
 		err = next.applySnapshotCommand(command.Snapshot)
+	case command.ChangeImport != nil:
+		// A rebuilt system range begins with a node's copy of the state.
+		next.Version++
+		next.Imports, err = state.Imports.ApplyChange(*command.ChangeImport)
 	case command.Recovery != nil:
 		err = next.applyRecoveryCommand(command.Recovery)
 	default:

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
+	"github.com/curlew-grid/tierkv/internal/base/importmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 )
 
@@ -112,6 +113,8 @@ type AdoptCluster struct {
 	Ancestors []Ancestor      `cbor:"3,keyasint,omitempty"`
 	// SnapshotEpoch is the highest epoch of the objects of that cluster's named snapshots, if that is above the newest point's.
 	SnapshotEpoch keyspace.GCEpoch `cbor:"4,keyasint,omitempty" since:"4"`
+	// Imports are the records in that cluster's newest point.
+	Imports []importmeta.Record `cbor:"50,keyasint,omitempty" since:"5"`
 }
 
 // FindPoint returns the kept point with the given ID.
@@ -247,7 +250,7 @@ func (s *State) adoptCluster(command *AdoptCluster) error {
 	}
 	added := Ancestor{ClusterID: newest.ClusterID, LastEpoch: max(newest.ID, command.SnapshotEpoch, s.GCEpoch)}
 	s.Recovery.Ancestors = append(slices.Clone(command.Ancestors), added)
-	s.Recovery.Points = command.Points
+	s.Recovery.Points, s.Imports = command.Points, s.Imports.AdoptRecords(command.Imports)
 	// A range at this epoch refuses every object that a node named before it learned of the ancestor.
 	s.GCEpoch, s.GCEpochIssuedAt = added.LastEpoch+2, 0
 	return nil

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/access"
+	"github.com/curlew-grid/tierkv/internal/base/importmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keygroup"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/settings"
@@ -103,6 +104,8 @@ type State struct {
 	Feeds Feeds `cbor:"160,keyasint,omitzero" since:"4"`
 
 	Snapshots Snapshots `cbor:"120,keyasint,omitzero" since:"4"`
+
+	Imports importmeta.Catalog `cbor:"150,keyasint,omitzero" since:"5"`
 }
 
 // NewState returns the state of a new cluster. A zero firstNode.ID means FirstNodeID.

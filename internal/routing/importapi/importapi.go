@@ -2,6 +2,7 @@
 package importapi
 
 import (
+	"github.com/curlew-grid/tierkv/internal/base/importmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
@@ -15,6 +16,27 @@ var (
 	EndRange      = kv.Method[SpanRequest, RangeStatus]{Name: "import.end_range"}
 )
 
+// The methods of the system range, from cluster version 5 on. ChangeRecord returns the new sequence, and fails with
+// kv.StatusConditionFailed if its caller must read the records again.
+var (
+	ListRecords  = kv.Method[SpanRequest, RecordList]{Name: "import.list_records", IsReadOnly: true}
+	ChangeRecord = kv.Method[ChangeRequest, importmeta.Sequence]{Name: "import.change_record"}
+)
+
+// RecordList holds the records that overlap a span.
+type RecordList struct {
+	Records  []importmeta.Record `cbor:"1,keyasint,omitempty"`
+	Sequence importmeta.Sequence `cbor:"2,keyasint,omitempty"`
+	// RecoverySequence rises with each recovery of the cluster.
+	RecoverySequence uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// ChangeRequest changes a record, whose prefix must have the span Span.
+type ChangeRequest struct {
+	Span   keyspace.Span     `cbor:"1,keyasint"`
+	Change importmeta.Change `cbor:"2,keyasint"`
+}
+
 // SpanRequest names an import. In every request, the caller needs the admin right on Span.
 type SpanRequest struct {
 	Span keyspace.Span `cbor:"1,keyasint"`
@@ -27,6 +49,8 @@ type BeginRequest struct {
 	ID                uint64        `cbor:"2,keyasint"`
 	Prefix            keyspace.Key  `cbor:"3,keyasint"`
 	AllowsDeletedKeys bool          `cbor:"4,keyasint,omitempty"`
+	// HasRecord is not set by release 0.4, nor before cluster version 5.
+	HasRecord bool `cbor:"5,keyasint,omitempty"`
 }
 
 // LoadRequest carries all rows of one input inside Span. Its blocks may hold further rows, which are ignored.
@@ -50,6 +74,8 @@ type RangeStatus struct {
 	ForgottenSpan *keyspace.Span `cbor:"4,keyasint,omitempty"`
 	// EndedID is that of the last import that the range has ended.
 	EndedID uint64 `cbor:"5,keyasint,omitempty"`
+	// StoresRecords is set if the leader knows that the system range has the records of imports.
+	StoresRecords bool `cbor:"6,keyasint,omitempty"`
 }
 
 // GetSpan implements rangewalk.Response.

@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
 	"github.com/curlew-grid/tierkv/internal/routing/feedapi"
+	"github.com/curlew-grid/tierkv/internal/routing/importapi"
 	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
 )
 
@@ -71,6 +72,9 @@ var argumentFormats = map[string]func(data []byte) string{
 	}),
 	"feed.delete": newFormat(func(reference feedapi.Reference) string {
 		return strconv.Quote(reference.Name)
+	}),
+	importapi.ChangeRecord.Name: newFormat(func(request importapi.ChangeRequest) string {
+		return fmt.Sprintf("prefix %.80q is %s", request.Change.Record.Prefix, request.Change.Record.Phase)
 	}),
 	"snapshot.create": newFormat(func(request snapshotapi.CreateRequest) string {
 		return fmt.Sprintf("%q of prefix %q for %s", request.Options.Name, request.Options.Prefix, request.Options.TTL)

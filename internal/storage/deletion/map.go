@@ -239,6 +239,26 @@ func (m Map) Prune(tables iter.Seq2[keyspace.Span, Number]) Map {
 	return newMap(m.root.appendLeaves(nil, keyspace.Span{}, minSeen), m.last)
 }
 
+// KeepSpans returns m, which Prune has made of original, with those deletions of original that follow the number of
+// each kept span. The kept spans are sorted and disjoint.
+func (m Map) KeepSpans(original Map, kept iter.Seq2[keyspace.Span, Number]) Map {
+	minSeen := m.last
+	if m.root != nil {
+		minSeen = m.root.minNumber - 1
+	}
+	var leaves []*node
+	var start keyspace.Key
+	for span, seen := range kept {
+		if start < span.Start {
+			leaves = m.root.appendLeaves(leaves, keyspace.Span{Start: start, End: span.Start}, 0)
+		}
+		if leaves, start = original.root.appendLeaves(leaves, span, min(seen, minSeen)), span.End; start == "" {
+			return newMap(leaves, m.last)
+		}
+	}
+	return newMap(m.root.appendLeaves(leaves, keyspace.Span{Start: start}, 0), m.last)
+}
+
 // IsRewriteDue reports whether the map is large enough to justify rewriting tableBytes so that it can be pruned.
 // Each deletion pays for a fixed number of bytes, which keeps the total cost linear in the number of deletions.
 func (m Map) IsRewriteDue(tableBytes int64) bool {

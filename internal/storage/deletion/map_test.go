@@ -187,3 +187,17 @@ func FuzzUnmarshalMap(f *testing.F) {
 		}
 	})
 }
+
+func TestKeepSpansRestoresOnlyLaterDeletionsInsideThem(t *testing.T) {
+	var original Map
+	for _, span := range []keyspace.Span{{Start: "b", End: "c"}, {Start: "c", End: "f"}, {Start: "g", End: "h"}, {Start: "a", End: "b"}, {Start: "x"}} {
+		original = original.Add(span)
+	}
+	pruned := original.Prune(maps.All(map[keyspace.Span]Number{{Start: "a", End: "b"}: 3}))
+	kept := pruned.KeepSpans(original, maps.All(map[keyspace.Span]Number{{Start: "a1", End: "d"}: 1}))
+	for key, expected := range map[string]Number{"a": 4, "a2": 4, "b": 0, "c": 2, "d": 0, "g": 0, "y": 5} {
+		if actual := kept.Find([]byte(key)); actual != expected || kept.GetLast() != 5 {
+			t.Errorf("key %q has deletion %d of %d, expected %d of 5", key, actual, kept.GetLast(), expected)
+		}
+	}
+}

@@ -38,6 +38,8 @@ type advanceResponse struct {
 	CompleteUntil    int64  `cbor:"7,keyasint"`
 	// NeedsUpload is set if Content may lack range deletions, since their upload has not committed.
 	NeedsUpload bool `cbor:"9,keyasint,omitempty"`
+	// HasExposedImport is set, with NeedsUpload, if Content may have imported rows without the writes that hide them.
+	HasExposedImport bool `cbor:"50,keyasint,omitempty"`
 }
 
 func (r advanceResponse) GetSpan() keyspace.Span { return r.Span }

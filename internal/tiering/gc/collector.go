@@ -196,7 +196,16 @@ func (c *collector) getDeadline() time.Time { return c.Scheduler.Now().Add(reque
 // serveAdvanceEpoch answers from the state at the AdvanceGCEpoch entry. An earlier state could miss a commit that the fence still let through.
 func (c *collector) serveAdvanceEpoch(target nodeapi.RangeTarget, advance rangestate.AdvanceGCEpoch) (advanceResponse, error) {
 	// A walk without an epoch stores no point.
-	needsUpload := advance.Epoch != 0 && c.uploadRangeDeletions(target.State) != nil
+	isForPoint, current := advance.Epoch != 0, target.State
+	if isForPoint && len(current.Import.Holds) > 0 {
+		// Rows that were committed between the upload and the entry would need another upload.
+		_, release := c.Host.HoldExpiry(current.Descriptor.ID)
+		defer release()
+		if replica, isFound := c.Host.GetReplica(current.Descriptor.ID); isFound {
+			current = replica.State
+		}
+	}
+	needsUpload := isForPoint && c.uploadRangeDeletions(current) != nil
 	// An upload may commit right after the entry, so a later measurement could miss writes that the manifest lacks.
 	completeUntil := c.getOldestWriteTime(target.State.Descriptor.ID)
 	state, uploadedSpans, err := c.commitAdvance(target.State.Descriptor.ID, advance, needsUpload)
@@ -211,10 +220,11 @@ func (c *collector) serveAdvanceEpoch(target nodeapi.RangeTarget, advance ranges
 		history = recoverypoint.NewLogHistory(view)
 		view.Release()
 	}
+	hasExposedImport := isForPoint && state.HasExposedImport()
 	return advanceResponse{
 		Span: state.Descriptor.Span, Nodes: state.Descriptor.ListNodes(), Uses: listObjectUses(state.Manifest), Purges: state.Purges,
 		Content: recoverypoint.EncodeContent(state, history, uploadedSpans...), IsManualBoundary: state.Descriptor.IsManualBoundary,
-		CompleteUntil: completeUntil, Leader: c.NodeID, NeedsUpload: needsUpload,
+		CompleteUntil: completeUntil, Leader: c.NodeID, NeedsUpload: needsUpload || hasExposedImport, HasExposedImport: hasExposedImport,
 	}, nil
 }
 
@@ -354,6 +364,11 @@ func (c *collector) walkRanges(advance rangestate.AdvanceGCEpoch, writer *recove
 	found := &findings{report: Report{Epoch: advance.Epoch}, purges: purgeIndex{}, allUses: allUses}
 	var covered []keyspace.Span
 	addResponse := func(response advanceResponse, later ...advanceResponse) {
+		if response.HasExposedImport {
+			// The point keeps the range's previous manifest, as if it had not answered.
+			c.Logger.Warn("the recovery point omits a range that could not upload the writes before an import's rows", "span", response.Span)
+			return
+		}
 		covered = append(covered, response.Span)
 		if allUses != nil {
 			for _, use := range response.Uses {

@@ -55,9 +55,10 @@ func (c *collector) getOldestWriteTime(rangeID keyspace.RangeID) int64 {
 
 // uploadRangeDeletions uploads a range with recent range deletions. The manifest keeps only those that its tables need,
 // so only an upload makes a point supersede the deleted writes of a replica that missed them.
+// It also uploads the writes that may hide imported rows.
 // Its timeout leaves the caller time to repeat the call on a new leader. A slower upload needs awaitUploads.
 func (c *collector) uploadRangeDeletions(state *rangestate.State) error {
-	if len(state.Purges) == 0 {
+	if len(state.Purges) == 0 && !state.HasExposedImport() {
 		return nil
 	}
 	_, err := tiering.TierSpan(c.Router, state.Descriptor.Span, false, c.Scheduler.Now().Add(advanceTimeout/4))

@@ -118,7 +118,8 @@ func (c *collector) serveListDeletions(request deletionsRequest) (response delet
 	return response, nil
 }
 
-// serveReadReplicaContent returns the zero value if the replica has changed its span, or is in the middle of a restore.
+// serveReadReplicaContent returns the zero value if the replica has changed its span, is in the middle of a restore, or has a
+// manifest that no point may hold.
 func (c *collector) serveReadReplicaContent(reference replicaReference) (content recoverypoint.ReplicaContent, _ error) {
 	captures := c.replicas.CaptureDetachedCopies(reference.Span)
 	if capture, isFound := c.replicas.CaptureReplica(reference.RangeID); isFound {
@@ -127,7 +128,7 @@ func (c *collector) serveReadReplicaContent(reference replicaReference) (content
 	for _, capture := range captures {
 		capture.View.Release()
 		state := capture.Checkpoint.State
-		if state.Descriptor.ID == reference.RangeID && state.Descriptor.Span == reference.Span && !state.RestoreFence.IsActive {
+		if state.Descriptor.ID == reference.RangeID && state.Descriptor.Span == reference.Span && !state.RestoreFence.IsActive && !state.HasExposedImport() {
 			content = recoverypoint.ReplicaContent{Span: reference.Span, Epoch: state.GCEpoch, Content: recoverypoint.NewContent(state)}
 			content.Content.History = recoverypoint.NewLogHistory(capture.View)
 		}

@@ -1,0 +1,235 @@
+package tiering_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/version"
+	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/operations/upgrade"
+	"github.com/curlew-grid/tierkv/internal/routing/importapi"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+)
+
+// interruptCommand runs command until its call of method with the given index, which fails like all later ones.
+// The result delivers that call, as the network would after a delay.
+func (f *importFixture) interruptCommand(method string, callIndex int, command func(importapi.Client) error) (deliverCall func()) {
+	f.t.Helper()
+	var delayed *kv.Request
+	client := f.getClient()
+	client.Router = f.NewFilteredRouter(func(request *kv.Request) error {
+		if request.Method == method && delayed == nil {
+			if callIndex--; callIndex < 0 {
+				delayed = &kv.Request{Kind: request.Kind, Method: method, Key: slices.Clone(request.Key), Value: slices.Clone(request.Value)}
+			}
+		}
+		if delayed != nil {
+			return kv.NewError(kv.StatusDenied, "the command was killed")
+		}
+		return nil
+	})
+	if err := command(client); err == nil || delayed == nil {
+		f.t.Fatalf("the command has ended with the error %v before its call of %s", err, method)
+	}
+	return func() { f.Router.Execute(*delayed, f.GetDeadline()) }
+}
+
+func (f *importFixture) runWithClient(client importapi.Client) error {
+	return client.RunImport(f.options, importapi.NewMemoryInput(1, f.rows, 100))
+}
+
+func (f *importFixture) abortWithClient(client importapi.Client) error {
+	_, err := client.AbortImport(f.options.Prefix)
+	return err
+}
+
+func (f *importFixture) requireStates(expected ...string) {
+	f.t.Helper()
+	status, err := f.getClient().GetStatus("")
+	f.RequireNoError(err)
+	var actual []string
+	for _, summary := range status.ListSummaries() {
+		actual = append(actual, summary.State)
+	}
+	if !slices.Equal(actual, expected) {
+		f.t.Fatalf("the imports have the states %q, expected %q", actual, expected)
+	}
+}
+
+// beginAndErase opens an import of two ranges with the option that revives keys, and returns the keys that it then erases.
+func (f *importFixture) beginAndErase() []string {
+	f.SplitAt(keyspace.Key(f.keys[1000]))
+	f.options.AllowsDeletedKeys = true
+	f.beginImport()
+	f.DeleteRange(f.getSpan(990, 1010))
+	return f.keys[990:1010]
+}
+
+func TestRefusedDeleteHidesNoImportedRow(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		f.beginImport()
+		request := kv.Request{Kind: kv.KindDelete, Key: []byte(f.keys[50]), Condition: kv.ConditionPresent}
+		if response := f.Router.Execute(request, f.GetDeadline()); response.Status != kv.StatusConditionFailed {
+			t.Errorf("the deletion of an absent key has the status %v", response.Status)
+		}
+		f.RequireNoError(f.runImport())
+		f.requireImported()
+	})
+}
+
+func TestRepeatOfInterruptedLastStepRevivesNoKey(t *testing.T) {
+	for callIndex := range 2 {
+		runImportTest(t, func(f *importFixture) {
+			erased := f.beginAndErase()
+			f.interruptCommand(importapi.EndRange.Name, callIndex, f.runWithClient)
+			f.requireStates("ending")
+			f.RequireNoError(f.runImport())
+			f.requireImported(erased...)
+		})
+	}
+}
+
+func TestRepeatOfFinishedImportNeedsNewBegin(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		erased := f.beginAndErase()
+		f.RequireNoError(f.runImport())
+		f.ExpectImported(f.rows, erased...)
+		f.requireRefusal("has finished")
+		f.beginImport()
+		f.RequireNoError(f.runImport())
+		f.requireImported()
+	})
+}
+
+func TestSecondRunIsRefusedWithSafeAdvice(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		f.beginAndErase()
+		// This run reads its files while another one ends the import.
+		prepared, err := f.getClient().PrepareRun(f.options)
+		f.RequireNoError(err)
+		f.RequireNoError(f.getClient().RunImport(f.options, importapi.NewMemoryInput(3, nil, 1)))
+		f.options = prepared
+		f.requireRefusal("pass all files to one `import run`")
+	})
+}
+
+func TestDelayedAbortEndsNoLaterImport(t *testing.T) {
+	for _, method := range []string{importapi.ChangeRecord.Name, importapi.EndRange.Name} {
+		runImportTest(t, func(f *importFixture) {
+			f.beginImport()
+			deliverCall := f.interruptCommand(method, 0, f.abortWithClient)
+			erased := f.beginAndErase()
+			deliverCall()
+			f.requireStates("open")
+			f.RequireNoError(f.runImport())
+			f.requireImported(erased...)
+		})
+	}
+}
+
+func TestDelayedBeginOpensNoImportAfterAbort(t *testing.T) {
+	for _, method := range []string{importapi.ChangeRecord.Name, importapi.BeginRange.Name} {
+		runImportTest(t, func(f *importFixture) {
+			deliverCall := f.interruptCommand(method, 0, func(client importapi.Client) error { return client.BeginImport(f.options) })
+			f.RequireNoError(f.abortWithClient(f.getClient()))
+			// A range remembers only the last import that it has ended.
+			f.options.Prefix = "other/"
+			f.beginImport()
+			f.RequireNoError(f.abortWithClient(f.getClient()))
+			deliverCall()
+			f.requireStates()
+		})
+	}
+}
+
+func TestCanceledAbortEndsNoImport(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		f.beginImport()
+		client, errCanceled := f.getClient(), errors.New("canceled")
+		client.CheckCanceled = func() error { return errCanceled }
+		if err := f.abortWithClient(client); !errors.Is(err, errCanceled) {
+			t.Errorf("the abort has the error %v", err)
+		}
+		f.requireStates("open")
+	})
+}
+
+func TestRunWithOtherRowsEndsNoUnfinishedRun(t *testing.T) {
+	otherRows := map[string]string{"other": "1"}
+	for _, isReplaced := range []bool{false, true} {
+		runImportTest(t, func(f *importFixture) {
+			erased := f.beginAndErase()
+			f.interruptCommand(importapi.LoadRows.Name, 0, f.runWithClient)
+			f.beginImport()
+			otherOptions := importapi.Options{ReplacesUnfinishedRun: isReplaced}
+			if err := f.getClient().RunImport(otherOptions, importapi.NewMemoryInput(3, otherRows, 1)); isReplaced {
+				f.RequireNoError(err)
+				f.rows = otherRows
+			} else if kv.GetStatus(err) != kv.StatusInvalid || !strings.Contains(err.Error(), "a run with other rows") {
+				t.Fatalf("the second run has the error %v, expected a refusal", err)
+			} else {
+				f.RequireNoError(f.runImport())
+			}
+			f.requireImported(erased...)
+		})
+	}
+}
+
+func TestAbortedRunSaysSo(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		f.options.ReportProgress = func(int64) { f.RequireNoError(f.abortWithClient(f.getClient())) }
+		if err := f.runImport(); kv.GetStatus(err) != kv.StatusFailed || !strings.Contains(err.Error(), "has been aborted") {
+			t.Errorf("the run has the error %v", err)
+		}
+	})
+}
+
+func TestImportContinuesAcrossFinalization(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
+		f := newImportFixture(t, c)
+		erased := f.beginAndErase()
+		f.interruptCommand(importapi.LoadRows.Name, 1, f.runWithClient)
+		f.RequireNoError(upgrade.FinalizeUpgrade(c.Router, c.GetDeadline()))
+		f.requireStates("open")
+		f.RequireNoError(f.runImport())
+		f.requireImported(erased...)
+	})
+}
+
+func TestRepeatOfInterruptedLastStepRevivesNoKeyBeforeFinalization(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
+		f := newImportFixture(t, c)
+		erased := f.beginAndErase()
+		f.interruptCommand(importapi.EndRange.Name, 1, f.runWithClient)
+		f.ExpectImported(f.rows, erased...)
+		f.requireRefusal("may have been deleted")
+	})
+}
+
+func TestClientWithoutRecordsRevivesNoKey(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		beginRange := func(prefix keyspace.Key) kv.Status {
+			request := importapi.BeginRequest{Span: importapi.GetSpan(prefix), ID: 7, Prefix: prefix, AllowsDeletedKeys: true}
+			_, err := router.CallRange(f.Router, importapi.BeginRange, prefix, request, f.GetDeadline())
+			return kv.GetStatus(err)
+		}
+		f.DeleteRange(keyspace.NewPrefixSpan("erased/"))
+		f.options.Prefix = "open/"
+		f.beginImport()
+		for prefix, expected := range map[keyspace.Key]kv.Status{"erased/": kv.StatusInvalid, "open/": kv.StatusInvalid, "new/": kv.StatusOK} {
+			if actual := beginRange(prefix); actual != expected {
+				t.Errorf("its import of prefix %q has the status %v, expected %v", prefix, actual, expected)
+			}
+		}
+		status, err := f.getClient().GetStatus("open/")
+		f.RequireNoError(err)
+		request := importapi.SpanRequest{Span: importapi.GetSpan("open/"), ID: status.Holds[0].ID}
+		if _, err := router.CallRange(f.Router, importapi.EndRange, "open/", request, f.GetDeadline()); kv.GetStatus(err) != kv.StatusInvalid {
+			t.Errorf("its end of an import with a record has the error %v", err)
+		}
+	})
+}
