@@ -82,8 +82,8 @@ func (c *Client) describeZones(ctx context.Context, span keyspace.Span) ([]zonep
 
 func (c *Client) setLeaderZones(ctx context.Context, span keyspace.Span, ranges []zoneplan.Range, getZone func(index int) string) error {
 	return sched.RunParallel(c.router.GetScheduler(), len(ranges), zoneCallConcurrency, func(index int) error {
-		request := zoneplan.Request{Span: span, Zone: getZone(index)}
-		if ranges[index].LeaderZone == request.Zone {
+		request := zoneplan.Request{Span: span, Zone: getZone(index), NextVersion: ranges[index].NextVersion}
+		if ranges[index].LeaderZone == request.Zone && request.NextVersion == 0 {
 			return nil
 		}
 		for rest := ranges[index].Span.Intersect(span); ; {
@@ -91,10 +91,16 @@ func (c *Client) setLeaderZones(ctx context.Context, span keyspace.Span, ranges 
 				Kind: kv.KindRangeMethod, Key: []byte(rest.Start), Method: zoneplan.SetMethod.Name, Value: codec.Marshal(request),
 			})
 			var changed zoneplan.Range
-			if err := cmp.Or(response.GetError(), codec.Unmarshal(response.Value, &changed)); err != nil || changed.Span.ContainsSpan(rest) {
+			if err := cmp.Or(response.GetError(), codec.Unmarshal(response.Value, &changed)); err != nil {
 				return err
 			}
-			if changed.Span.ContainsKey(rest.Start) {
+			switch {
+			case changed.LeaderZone != request.Zone:
+				// Another call, or a merge, has come first.
+				request.NextVersion = changed.NextVersion
+			case changed.Span.ContainsSpan(rest):
+				return nil
+			case changed.Span.ContainsKey(rest.Start):
 				rest.Start = changed.Span.End
 			}
 		}

@@ -7,7 +7,11 @@ import (
 	"testing"
 
 	"github.com/curlew-grid/tierkv/client"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
+	"github.com/curlew-grid/tierkv/internal/routing/zoneplan"
 )
 
 func TestPartitionsKeepTheirLeadersInTheirZones(t *testing.T) {
@@ -60,4 +64,24 @@ func TestPartitionsKeepTheirLeadersInTheirZones(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestDelayedLeaderZoneDoesNotUndoClear(t *testing.T) {
+	c := startCluster(t, clusterOptions{nodeCount: 1, nodeArguments: []string{"--zone", "a"}})
+	callRange := func(method kv.Method[zoneplan.Request, zoneplan.Range], request zoneplan.Request) zoneplan.Range {
+		described, err := router.CallRange(c.GetRouter(), method, "key", request, getDeadline())
+		requireNoError(t, err)
+		return described
+	}
+	delayed := zoneplan.Request{Span: keyspace.UserSpan, Zone: "a"}
+	delayed.NextVersion = callRange(zoneplan.DescribeMethod, delayed).NextVersion
+	requireNoError(t, c.client.ClearLeaderZones(newOperationContext(t), nil))
+	c.runCommand("range", "split", "j")
+	if zone := callRange(zoneplan.SetMethod, delayed).LeaderZone; zone != "" {
+		t.Errorf("the delayed attempt has set the leader zone %q, expected none", zone)
+	}
+	_, err := c.client.PlanPartitions(newOperationContext(t), nil, 1, "a")
+	if zone := callRange(zoneplan.DescribeMethod, delayed).LeaderZone; err != nil || zone != "a" {
+		t.Errorf("a later plan gave the error %v and the leader zone %q, expected a", err, zone)
+	}
 }

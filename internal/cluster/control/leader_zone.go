@@ -5,6 +5,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
@@ -17,6 +18,9 @@ func (s *service) describeZones(target nodeapi.RangeTarget, request zoneplan.Req
 	}
 	described := zoneplan.Range{Span: target.State.Descriptor.Span, LeaderZone: target.State.LeaderZone, Leader: s.NodeID}
 	cluster := s.Host.GetSystemState()
+	if s.ActiveVersion.Supports(version.Cluster5) || request.NextVersion != 0 {
+		described.NextVersion = target.State.LeaderZoneVersion + 1
+	}
 	for _, member := range target.State.Descriptor.Replicas {
 		if member.Role != keyspace.RoleLearner {
 			node, _ := cluster.FindNode(member.NodeID)
@@ -26,16 +30,18 @@ func (s *service) describeZones(target nodeapi.RangeTarget, request zoneplan.Req
 	return described, nil
 }
 
+// setLeaderZone also logs a zone that the range has already, which cancels the delayed attempts of earlier calls.
 func (s *service) setLeaderZone(target nodeapi.RangeTarget, request zoneplan.Request) (zoneplan.Range, error) {
 	described, err := s.describeZones(target, request)
-	if err != nil || described.LeaderZone == request.Zone {
+	isUnchanged := request.NextVersion == 0 && described.LeaderZone == request.Zone
+	if err != nil || isUnchanged || request.NextVersion != 0 && request.NextVersion != described.NextVersion {
 		return described, err
 	}
 	isInZone := func(node system.Node) bool { return node.Zone == request.Zone }
 	if request.Zone != "" && !slices.ContainsFunc(s.Host.GetSystemState().Nodes, isInZone) {
 		return described, kv.NewError(kv.StatusInvalid, "no node is in zone %q", request.Zone)
 	}
-	result, err := s.CommitForCaller(target, &rangestate.Command{SetLeaderZone: &rangestate.SetLeaderZone{Zone: request.Zone}})
+	result, err := s.CommitForCaller(target, &rangestate.Command{SetLeaderZone: &rangestate.SetLeaderZone{Zone: request.Zone, NextVersion: described.NextVersion}})
 	if err != nil {
 		return described, err
 	}

@@ -455,3 +455,23 @@ func TestDelayedInterruptionSparesLaterFeed(t *testing.T) {
 		})
 	}
 }
+
+func TestMergesAfterEarlierTermGapCauseNoGap(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		copied := c.CreateFeed("all", "")
+		c.KillNode(c.Nodes[1])
+		c.KillNode(c.Nodes[2])
+		c.StartNode(c.Nodes[1])
+		c.Sleep(10 * time.Second)
+		c.PutValue("before", "z")
+		c.StartNode(c.Nodes[2])
+		requireLog(t, copied, "z=before")
+		var expected []string
+		for index := range 70 {
+			c.SplitAt("k")
+			expected = putAndLog(c, expected, fmt.Sprint(index), "z")
+			c.MergeAt("k")
+		}
+		requireLog(t, copied, expected...)
+	})
+}

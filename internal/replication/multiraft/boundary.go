@@ -164,7 +164,7 @@ func (m *Manager) applyMerge(left *checkpointJob, change *replica.BoundaryChange
 	defer right.view.Release()
 	leftState, rightState := left.checkpoint.State, right.checkpoint.State
 	// A frozen range has not recorded the term gaps since its freeze.
-	rightState = rightState.AdvanceFeedEpoch(change.Position.Term, engine.CountStoredChanges(right.hot.References, rightState.OpenGeneration))
+	rightState = rightState.AdvanceFrozenFeedEpoch(leftState.Merge, change.Position.Term, engine.CountStoredChanges(right.hot.References, rightState.OpenGeneration))
 	merged := rangestate.Merge(leftState, rightState)
 	left.checkpoint.AdvancePast(change, merged)
 	m.haltOnError("merge deduplication records", left.checkpoint.MergeDeduplication(&right.checkpoint))

@@ -71,7 +71,7 @@ func Apply(state *State, command *Command, index keyspace.LogIndex, term keyspac
 	case command.RaiseEpoch != nil:
 		next.applyRaiseEpoch(command.RaiseEpoch)
 	case command.SetLeaderZone != nil:
-		next.LeaderZone = command.SetLeaderZone.Zone
+		err = next.applySetLeaderZone(command.SetLeaderZone)
 	case command.SettleSplit != nil:
 		err = next.applySettleSplit(command.SettleSplit)
 	case command.SetManualBoundary != nil:

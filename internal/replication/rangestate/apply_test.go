@@ -96,7 +96,7 @@ func (r *testRange) splitAt(key keyspace.Key) *testRange {
 }
 
 func (r *testRange) planMerge(right *testRange) Command {
-	return Command{PrepareMerge: &PrepareMerge{r.Descriptor.Epoch, r.Descriptor.ConfigVersion, right.Descriptor}}
+	return Command{PrepareMerge: &PrepareMerge{Epoch: r.Descriptor.Epoch, ConfigVersion: r.Descriptor.ConfigVersion, Right: right.Descriptor}}
 }
 
 func (r *testRange) prepareMerge(right *testRange) Attempt {

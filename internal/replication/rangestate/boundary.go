@@ -80,6 +80,14 @@ func (s *State) applySettleSplit(settle *SettleSplit) error {
 	return nil
 }
 
+func (s *State) applySetLeaderZone(command *SetLeaderZone) error {
+	if command.NextVersion != 0 && command.NextVersion != s.LeaderZoneVersion+1 {
+		return fmt.Errorf("the leader zone has version %d, expected %d", s.LeaderZoneVersion, command.NextVersion-1)
+	}
+	s.LeaderZone, s.LeaderZoneVersion = command.Zone, max(s.LeaderZoneVersion, command.NextVersion)
+	return nil
+}
+
 func (s *State) applySetManualBoundary(command *SetManualBoundary) {
 	s.Descriptor.IsManualBoundary = command.IsManual
 	if command.FencesMerges {
@@ -102,6 +110,7 @@ func (s *State) applyPrepareMerge(prepare *PrepareMerge, index keyspace.LogIndex
 		return fmt.Errorf("range %d does not have exactly one voter on each of the nodes %v", right.ID, left.ListNodes())
 	}
 	s.Merge.Attempt = Attempt{LeftID: left.ID, PrepareIndex: index, RightID: right.ID, RightEpoch: right.Epoch, RightConfigVersion: right.ConfigVersion}
+	s.Merge.PrepareTerm = prepare.Term
 	return nil
 }
 
@@ -140,7 +149,7 @@ func (s *State) applyUnfreeze(attempt Attempt) error {
 }
 
 func (s *State) checkMerge(expected MergeState) error {
-	if !s.HasMerge() || s.Merge != expected {
+	if expected.PrepareTerm = s.Merge.PrepareTerm; !s.HasMerge() || s.Merge != expected {
 		return fmt.Errorf("the command expects merge state %+v, not %+v", expected, s.Merge)
 	}
 	return nil

@@ -131,6 +131,8 @@ type SettleSplit struct {
 // SetLeaderZone sets State.LeaderZone.
 type SetLeaderZone struct {
 	Zone string `cbor:"1,keyasint,omitempty"`
+	// NextVersion, unless zero, becomes State.LeaderZoneVersion, which it must exceed by one.
+	NextVersion uint64 `cbor:"2,keyasint,omitempty" since:"5"`
 }
 
 // SetManualBoundary sets Descriptor.IsManualBoundary.
@@ -145,6 +147,8 @@ type PrepareMerge struct {
 	Epoch         keyspace.Epoch         `cbor:"1,keyasint"`
 	ConfigVersion keyspace.ConfigVersion `cbor:"2,keyasint"`
 	Right         keyspace.Descriptor    `cbor:"3,keyasint"`
+	// Term, unless zero, is at most that of the entry. It shows whether a term gap lies between the entry and the merge.
+	Term keyspace.Term `cbor:"4,keyasint,omitempty" since:"5"`
 }
 
 // Freeze stops the right range, if it still has the versions that Attempt expects.

@@ -44,7 +44,7 @@ func (f *FeedState) GetEpoch() feedmeta.Epoch {
 }
 
 // AdvanceFeedEpoch returns the state in which an entry of term is applied. changeCount is that of the open generation.
-// Replicas of a frozen range stop at different entries, so only the merge that absorbs it may call this, with its own term.
+// Replicas of a frozen range stop at different entries, so only AdvanceFrozenFeedEpoch may call this for one.
 func (s *State) AdvanceFeedEpoch(term keyspace.Term, changeCount uint32) *State {
 	if s.Feeds == nil || s.Feeds.Term == term {
 		return s
@@ -59,6 +59,15 @@ func (s *State) AdvanceFeedEpoch(term keyspace.Term, changeCount uint32) *State 
 		feeds.Forks = appendFork(previous.Forks, FeedFork{s.Descriptor.Span, previous.Epoch, feedmeta.NewSequence(s.OpenGeneration, changeCount), feeds.Epoch})
 	}
 	return &next
+}
+
+// AdvanceFrozenFeedEpoch returns the state in which an entry of term, in the left range, commits merge and absorbs s.
+// The terms of two ranges are unrelated, so only those of the left one show whether a term gap has followed the freeze.
+func (s *State) AdvanceFrozenFeedEpoch(merge MergeState, term keyspace.Term, changeCount uint32) *State {
+	if s.Feeds != nil && merge.PrepareTerm != 0 && term < merge.PrepareTerm+MinTermGap {
+		term = s.Feeds.Term + 1
+	}
+	return s.AdvanceFeedEpoch(term, changeCount)
 }
 
 // appendFork takes a fork of the whole range.

@@ -23,7 +23,7 @@ func readPosition(state *State, span keyspace.Span, changeCount uint32) feedmeta
 // mergeAtTerm follows multiraft, which applies the left range's term to the frozen right one.
 func mergeAtTerm(left, right *State, term keyspace.Term, changeCount uint32) *State {
 	attempt := Attempt{LeftID: 2}
-	leftCopy, rightCopy := *left.AdvanceFeedEpoch(term, changeCount), *right.AdvanceFeedEpoch(term, changeCount)
+	leftCopy, rightCopy := *left.AdvanceFeedEpoch(term, changeCount), *right.AdvanceFrozenFeedEpoch(MergeState{PrepareTerm: left.Feeds.Term}, term, changeCount)
 	leftCopy.Merge.Attempt, rightCopy.FrozenBy = attempt, attempt
 	return Merge(&leftCopy, &rightCopy)
 }

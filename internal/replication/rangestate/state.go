@@ -34,6 +34,8 @@ type Attempt struct {
 type MergeState struct {
 	Attempt   Attempt `cbor:"1,keyasint"`
 	IsAborted bool    `cbor:"2,keyasint,omitempty"`
+	// PrepareTerm is PrepareMerge.Term.
+	PrepareTerm keyspace.Term `cbor:"3,keyasint,omitempty" since:"5"`
 }
 
 // UnsettledSplit is the log position of a split whose halves a majority is not yet known to hold durably (I6).
@@ -78,6 +80,8 @@ type State struct {
 	MaxDemotedID keyspace.ReplicaID `cbor:"31,keyasint,omitempty" since:"4"`
 	// LeaderZone, if set, is the zone in which placement keeps the leader. A merge prefers that of the left range.
 	LeaderZone string `cbor:"32,keyasint,omitempty" since:"4"`
+	// LeaderZoneVersion rises with each SetLeaderZone, and never falls for a key, so that a delayed one is refused (I17).
+	LeaderZoneVersion uint64 `cbor:"33,keyasint,omitempty" since:"5"`
 	// Feeds is set while a change feed records some of the range's keys.
 	Feeds *FeedState `cbor:"60,keyasint,omitempty" since:"4"`
 	// Snapshot is set from SnapshotBarrier until ReleaseSnapshot. Such a range takes no part in a merge.
@@ -178,7 +182,7 @@ func Merge(left, right *State) *State {
 	merged.Purges = mergePurges(left.Purges, right.Purges)
 	merged.RecoveredSpans = deletion.Concatenate(left.RecoveredSpans, right.RecoveredSpans)
 	merged.RestoreFence = left.RestoreFence.SelectNewer(right.RestoreFence)
-	merged.LeaderZone = cmp.Or(left.LeaderZone, right.LeaderZone)
+	merged.LeaderZone, merged.LeaderZoneVersion = cmp.Or(left.LeaderZone, right.LeaderZone), max(left.LeaderZoneVersion, right.LeaderZoneVersion)
 	merged.Import = mergeImports(left, right)
 	merged.Merge, merged.Erasures = MergeState{}, ErasureLog{}
 	return &merged

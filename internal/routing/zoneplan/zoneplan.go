@@ -21,6 +21,8 @@ type Request struct {
 	Span keyspace.Span `cbor:"1,keyasint"`
 	// Zone is the argument of SetMethod. An empty one removes the leader zone.
 	Zone string `cbor:"2,keyasint,omitempty"`
+	// NextVersion is that of the Range that the caller has read. Unless it is zero or current, SetMethod changes nothing.
+	NextVersion uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // Range is what a plan needs to know of a range.
@@ -29,6 +31,8 @@ type Range struct {
 	LeaderZone string          `cbor:"2,keyasint,omitempty"`
 	Leader     keyspace.NodeID `cbor:"3,keyasint"`
 	Voters     []Voter         `cbor:"4,keyasint"`
+	// NextVersion rises with each SetMethod. It is zero before cluster version 5.
+	NextVersion uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Voter is a member that may lead.
