@@ -49,12 +49,12 @@ func TestExportCommand(t *testing.T) {
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "spans"), []byte(`{"prefix": "m/2/h/02"}`+"\r\n"+`{"end": "m/1/h/02"}`), 0o600))
 	requireExport("csv", "--snapshot bill --format csv --group-prefix h/02 --part 2/2", 0, "Other parts have not finished")
 	requireExport("csv", "--snapshot bill --format csv --group-prefix h/02 --part 1/2", 0, "Exported 2 rows")
-	requireFile("csv/part-00000-00000.csv", "key,value\nm/1/h/02,2\nm/2/h/02,4\n")
+	requireFile("csv/part-00000-00000.csv", `"key","value"`+"\nm/1/h/02,2\nm/2/h/02,4\n")
 	requireExport("csv", "--snapshot bill --format csv", 2, "another snapshot, selection")
 	requireExport("jsonl", "--snapshot bill --format jsonl --json --spans "+filepath.Join(directory, "spans"), 0, `"complete":true`)
 	requireFile("jsonl/part-00000-00000.jsonl", `{"key":"m/1/h/01","value":"1"}`+"\n"+`{"key":"m/2/h/02","value":"4"}`+"\n")
 	requireExport("empty", "--snapshot bill --format csv --prefix m/3/", 0, "Exported 0 rows")
-	requireFile("empty/part-00000-00000.csv", "key,value\n")
+	requireFile("empty/part-00000-00000.csv", `"key","value"`+"\n")
 	for flags, text := range map[string]string{
 		"": "--snapshot is missing", "--snapshot other": "no snapshot", "--snapshot bill --format xml": "--format", "--snapshot bill --part 0/2": "--part",
 		"--snapshot bill --prefix other": "only the keys with prefix", "--snapshot bill --direct": "--s3-bucket", "--snapshot bill --group-start b --group-end a": "above end",

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -24,6 +25,8 @@ type locationFlags struct {
 	s3                 objstore.S3Config
 	s3Flags            *pflag.FlagSet
 	canCreateDirectory bool
+	// usesFirstEndpoint keeps the files on one server, for other programs, which cannot find them by name hash.
+	usesFirstEndpoint bool
 	// address is set by openLocation.
 	address          backup.BucketAddress
 	allowsNodeCopies bool
@@ -87,7 +90,11 @@ func (f *locationFlags) openLocation(scheduler sched.Scheduler) (backup.Location
 	if f.s3.Bucket = parsed.Host; f.allowsNodeCopies {
 		f.address = backup.BucketAddress{Bucket: parsed.Host, Directory: parsed.Path, StorageClass: f.s3.StorageClass, KMSKey: f.s3.KMSKey}
 	}
-	bucket, err := objstore.OpenBucket(scheduler, f.s3)
+	config := f.s3
+	if f.usesFirstEndpoint {
+		config.Endpoint, _, _ = strings.Cut(config.Endpoint, ",")
+	}
+	bucket, err := objstore.OpenBucket(scheduler, config)
 	if err != nil {
 		return nil, err
 	}

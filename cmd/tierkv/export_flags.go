@@ -43,9 +43,10 @@ type exportFlags struct {
 
 func addExportFlags(command *cobra.Command) *exportFlags {
 	f := &exportFlags{location: addLocationFlags(command, "to"), encoding: addHexFlag(command)}
-	f.location.canCreateDirectory = true
+	f.location.canCreateDirectory, f.location.usesFirstEndpoint = true, true
 	flags := command.Flags()
 	flags.Lookup("to").Usage = "`URL` of the export: s3://BUCKET/PREFIX or file:///DIRECTORY"
+	flags.Lookup("s3-endpoint").Usage = "`URL` of an S3-compatible server, or for --direct the cluster's list, whose first server takes an s3:// destination (default: Amazon S3)"
 	flags.StringVar(&f.snapshot, snapshotFlagName, "", "`name` of the snapshot (required)")
 	flags.StringVar((*string)(&f.options.Encoding.Format), "format", "parquet", "`format` of the files: parquet, csv or jsonl")
 	flags.StringVar(&f.prefix, "prefix", "", "only the keys that start with this `key`")

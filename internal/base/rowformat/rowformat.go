@@ -39,12 +39,27 @@ func (o Options) Validate() error {
 type Writer interface {
 	// WriteRow does not retain its arguments. Keys must ascend.
 	WriteRow(key, value []byte) error
+	// IsFull reports whether the file has reached about its target size.
+	IsFull() bool
 	// Close completes the file, and leaves the output open.
 	Close() error
 }
 
-// NewWriter requires valid options.
-func NewWriter(output io.Writer, options Options) Writer {
+// sizedOutput counts the bytes of a file.
+type sizedOutput struct {
+	writer io.Writer
+	// remainingSize is the target size less the bytes written.
+	remainingSize int64
+}
+
+func (o *sizedOutput) Write(data []byte) (int, error) {
+	o.remainingSize -= int64(len(data))
+	return o.writer.Write(data)
+}
+
+// NewWriter requires valid options. Equal arguments and rows give equal bytes.
+func NewWriter(file io.Writer, options Options, targetSize int64) Writer {
+	output := &sizedOutput{file, targetSize}
 	switch options.Format {
 	case Parquet:
 		return newParquetWriter(output)

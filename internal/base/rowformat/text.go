@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/hex"
-	"io"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -12,28 +11,40 @@ import (
 
 const textBufferSize = 64 << 10
 
-// csvWriter follows RFC 4180, with line feeds. With encoding/csv, an export of JSON values takes twice the CPU time.
-type csvWriter struct {
+type textWriter struct {
+	file   *sizedOutput
 	output *bufio.Writer
 	isHex  bool
 }
 
-func newCSVWriter(output io.Writer, isHex bool) *csvWriter {
-	header := "key,value\n"
+func newTextWriter(file *sizedOutput, isHex bool) textWriter {
+	return textWriter{file: file, output: bufio.NewWriterSize(file, textBufferSize), isHex: isHex}
+}
+
+func (w *textWriter) IsFull() bool { return int64(w.output.Buffered()) >= w.file.remainingSize }
+
+func (w *textWriter) Close() error { return w.output.Flush() }
+
+// csvWriter follows RFC 4180, with line feeds. With encoding/csv, an export of JSON values takes twice the CPU time.
+type csvWriter struct{ textWriter }
+
+func newCSVWriter(output *sizedOutput, isHex bool) *csvWriter {
+	// DuckDB takes quotes for data unless one of the first rows has any.
+	header := `"key","value"`
 	if isHex {
-		header = "key_hex,value_hex\n"
+		header = `"key_hex","value_hex"`
 	}
-	w := &csvWriter{output: bufio.NewWriterSize(output, textBufferSize), isHex: isHex}
-	_, _ = w.output.WriteString(header) // It fits the buffer.
+	w := &csvWriter{newTextWriter(output, isHex)}
+	_, _ = w.output.WriteString(header + "\n") // It fits the buffer.
 	return w
 }
 
-// appendField also quotes an empty field, which some readers would take for null, and one with spaces or other readers' separators.
+// appendField also quotes an empty field, which some readers would take for null, and one with spaces or other readers' separators, quotes or comments.
 func (w *csvWriter) appendField(line, data []byte) []byte {
 	switch {
 	case len(data) > 0 && w.isHex:
 		return hex.AppendEncode(line, data)
-	case len(data) > 0 && !bytes.ContainsAny(data, "\",;|\\ \t\r\n"):
+	case len(data) > 0 && !bytes.ContainsAny(data, "\"'#,;|\\ \t\r\n"):
 		return append(line, data...)
 	}
 	line = append(line, '"')
@@ -51,15 +62,10 @@ func (w *csvWriter) WriteRow(key, value []byte) error {
 	return err
 }
 
-func (w *csvWriter) Close() error { return w.output.Flush() }
+type jsonWriter struct{ textWriter }
 
-type jsonWriter struct {
-	output *bufio.Writer
-	isHex  bool
-}
-
-func newJSONWriter(output io.Writer, isHex bool) *jsonWriter {
-	return &jsonWriter{output: bufio.NewWriterSize(output, textBufferSize), isHex: isHex}
+func newJSONWriter(output *sizedOutput, isHex bool) *jsonWriter {
+	return &jsonWriter{newTextWriter(output, isHex)}
 }
 
 // appendField requires that line ends with a field's opening quote and name.
@@ -77,5 +83,3 @@ func (w *jsonWriter) WriteRow(key, value []byte) error {
 	_, err := w.output.Write(append(line, "}\n"...))
 	return err
 }
-
-func (w *jsonWriter) Close() error { return w.output.Flush() }

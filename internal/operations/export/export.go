@@ -1,17 +1,18 @@
 // Package export writes the rows of a named snapshot as files.
 //
 // The snapshot and the options determine the partitions, so processes share nothing but the destination. A partition's
-// record follows its files, and the manifest follows all records. Every write is atomic and may be repeated.
+// record follows its files, and the manifest follows all records. Every write is atomic, and all processes of one plan
+// write the same bytes under each name. So a write may be repeated or late, and nothing needs to be deleted.
 package export
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/rowformat"
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
@@ -27,11 +28,13 @@ const (
 )
 
 // Destination has the methods of backup.Location that an export needs. The root directory is "".
+// It cannot delete: a deletion that is delayed, or whose process is paused, would remove a file of the complete export.
 type Destination interface {
 	ListFiles(directory string) (map[string]int64, error)
+	GetFileSizes(directory string, names []string) (map[string]int64, error)
 	ReadFile(name string, size int64, verify func([]byte) error) ([]byte, error)
 	WriteFile(name string, data []byte) error
-	DeleteFiles(directory string, names []string) error
+	CreateFile(name string, data []byte) error
 }
 
 // Options describes an export, and one process's part of it.
@@ -124,8 +127,7 @@ func (e *Exporter) RunExport(source Source) (report Report, err error) {
 	if e.plan, err = createPlan(e.source, e.options); err != nil {
 		return report, err
 	}
-	fileSizes, err := e.claimDestination()
-	if err != nil {
+	if err := e.claimDestination(); err != nil {
 		return report, err
 	}
 	var indexes []int
@@ -133,21 +135,16 @@ func (e *Exporter) RunExport(source Source) (report Report, err error) {
 		indexes = append(indexes, index)
 	}
 	e.partitionCount.Store(int64(len(indexes)))
-	records, err := e.readRecords(indexes, fileSizes)
+	records, err := e.readFinishedPartitions(indexes)
 	if err != nil {
 		return report, err
-	}
-	if _, hasManifest := fileSizes[ManifestName]; hasManifest && slices.Contains(records, nil) {
-		if err := e.options.Destination.DeleteFiles("", []string{ManifestName}); err != nil {
-			return report, err
-		}
 	}
 	_ = sched.RunParallel(e.scheduler, len(indexes), e.options.Concurrency, func(i int) error {
 		if records[i] != nil {
 			e.countResumed(records[i])
 		} else if e.getFailure() != nil {
 			return nil
-		} else if err := e.writePartition(indexes[i], fileSizes); err != nil {
+		} else if err := e.writePartition(indexes[i]); err != nil {
 			e.CancelExport(err)
 			return nil
 		}
@@ -161,7 +158,7 @@ func (e *Exporter) RunExport(source Source) (report Report, err error) {
 	return report, err
 }
 
-func (e *Exporter) countResumed(record *partitionRecord) {
+func (e *Exporter) countResumed(record *progressRecord) {
 	e.resumedCount.Add(1)
 	for _, file := range record.Files {
 		e.fileCount.Add(1)
@@ -170,62 +167,75 @@ func (e *Exporter) countResumed(record *partitionRecord) {
 	}
 }
 
-// partitionRecord marks a partition as finished.
-type partitionRecord struct {
-	PlanID string `json:"plan"`
-	Files  []File `json:"files"`
-}
-
-func getRecordName(partitionIndex int) string { return fmt.Sprintf("%05d", partitionIndex) }
-
-// readRecords returns nil for a partition whose record is missing or damaged, or whose files differ from fileSizes.
-func (e *Exporter) readRecords(indexes []int, fileSizes map[string]int64) ([]*partitionRecord, error) {
+// readFinishedPartitions returns nil for each partition that must be written. One that the listing omits is written again.
+func (e *Exporter) readFinishedPartitions(indexes []int) ([]*progressRecord, error) {
 	recordSizes, err := e.options.Destination.ListFiles(progressDirectory)
 	if err != nil {
 		return nil, err
 	}
-	records := make([]*partitionRecord, len(indexes))
-	return records, sched.RunParallel(e.scheduler, len(indexes), recordConcurrency, func(i int) error {
-		name := getRecordName(indexes[i])
-		if recordSizes[name] == 0 {
+	records := make([]*progressRecord, len(indexes))
+	return records, sched.RunParallel(e.scheduler, len(indexes), recordConcurrency, func(i int) (err error) {
+		if recordSizes[getRecordName(indexes[i])] > 0 {
+			records[i], err = e.readPartition(indexes[i])
+		}
+		if errors.Is(err, errNoRecord) || objstore.IsDamage(err) {
 			return nil
 		}
-		data, err := e.options.Destination.ReadFile(progressDirectory+"/"+name, recordSizes[name], func([]byte) error { return nil })
-		if err != nil && !objstore.IsDamage(err) {
-			return err
-		}
-		isMissing := func(file File) bool { return fileSizes[file.Name] != file.Bytes }
-		if record := new(partitionRecord); json.Unmarshal(data, record) == nil && record.PlanID == e.plan.id && !slices.ContainsFunc(record.Files, isMissing) {
-			records[i] = record
-		}
-		return nil
+		return err
 	})
 }
 
-// writeManifest lists the destination after the part's last write, so the last part to finish finds all records.
-func (e *Exporter) writeManifest() (isComplete bool, _ error) {
+// collectFiles returns the files of all partitions, unless another part has not finished. It follows this part's last
+// write and uses no listing, so the last part to finish finds all records.
+func (e *Exporter) collectFiles() (files []File, isComplete bool, _ error) {
+	records := make([]*progressRecord, len(e.plan.partitions))
+	var isUnfinished atomic.Bool
+	err := sched.RunParallel(e.scheduler, len(records), recordConcurrency, func(index int) (err error) {
+		partIndex := index % e.options.PartCount
+		if err := e.getFailure(); err != nil || isUnfinished.Load() && partIndex != e.options.PartIndex {
+			return err
+		}
+		records[index], err = e.readPartition(index)
+		if isAbsent := errors.Is(err, errNoRecord); isAbsent && partIndex != e.options.PartIndex {
+			isUnfinished.Store(true)
+			return nil
+		} else if isAbsent || objstore.IsDamage(err) {
+			err = fmt.Errorf("partition %d was finished, but is damaged: %s; run the export again with --part %d/%d", index, err.Error(), partIndex+1, e.options.PartCount)
+		}
+		if err != nil {
+			e.CancelExport(err)
+		}
+		return err
+	})
+	if err != nil || isUnfinished.Load() {
+		return nil, false, err
+	}
+	for _, record := range records {
+		files = append(files, record.Files...)
+	}
+	return files, true, nil
+}
+
+// checkNoOtherFiles fails for a data file that is none of files, whose rows a query of the directory would also return.
+func (e *Exporter) checkNoOtherFiles(files []File) error {
 	fileSizes, err := e.options.Destination.ListFiles("")
-	if err != nil {
-		return false, err
+	for _, file := range files {
+		delete(fileSizes, file.Name)
 	}
-	indexes := make([]int, len(e.plan.partitions))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	records, err := e.readRecords(indexes, fileSizes)
-	if err != nil {
-		return false, err
-	}
-	files := []File{}
-	for index, record := range records {
-		if record != nil {
-			files = append(files, record.Files...)
-		} else if index%e.options.PartCount == e.options.PartIndex {
-			return false, errors.New("the destination does not list all files that were written; run the export again")
+	for name := range fileSizes {
+		if size := int64(-1); err == nil && strings.HasPrefix(name, filePrefix) {
+			if size, err = e.findFile("", name); err == nil && size >= 0 {
+				return kv.NewError(kv.StatusInvalid, "the file %.200q is not of this export; remove it, and run the export again", name)
+			}
 		}
 	}
-	if slices.Contains(records, nil) {
-		return false, nil
+	return err
+}
+
+func (e *Exporter) writeManifest() (isComplete bool, _ error) {
+	files, isComplete, err := e.collectFiles()
+	if !isComplete {
+		return false, err
 	}
 	if len(files) == 0 {
 		// A query of a directory without files would fail, instead of finding no rows.
@@ -234,7 +244,9 @@ func (e *Exporter) writeManifest() (isComplete bool, _ error) {
 			return false, err
 		}
 	}
-	err = e.writeJSON(ManifestName, e.newManifest(files))
+	if err = e.checkNoOtherFiles(files); err == nil {
+		err = e.writeFile(ManifestName, encodeJSON(e.newManifest(files)))
+	}
 	return err == nil, err
 }
 
@@ -248,12 +260,4 @@ func (e *Exporter) newManifest(files []File) Manifest {
 		manifest.RowCount, manifest.Bytes = manifest.RowCount+file.RowCount, manifest.Bytes+file.Bytes
 	}
 	return manifest
-}
-
-func (e *Exporter) writeJSON(name string, value any) error {
-	data, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
-	}
-	return e.options.Destination.WriteFile(name, append(data, '\n'))
 }

@@ -50,6 +50,13 @@ func runExport(c *nodetest.Cluster, source export.Source, options export.Options
 	return report
 }
 
+func requireExportError(t *testing.T, c *nodetest.Cluster, source export.Source, options export.Options, text string) {
+	t.Helper()
+	if _, err := export.NewExporter(c.Process, options).RunExport(source); !strings.Contains(fmt.Sprint(err), text) {
+		t.Errorf("the export gave %v, expected %q", err, text)
+	}
+}
+
 // requireExport checks that the manifest lists all files, and that they hold exactly expected, in order.
 func requireExport(t *testing.T, c *nodetest.Cluster, destination export.Destination, expected nodetest.Contents) {
 	t.Helper()
@@ -246,12 +253,15 @@ func TestPartsShareOneDestination(t *testing.T) {
 		}
 		requireExport(t, c, options.Destination, expected)
 
-		c.RequireNoError(options.Destination.DeleteFiles("", []string{"part-00001-00000.jsonl"}))
-		c.RequireNoError(options.Destination.WriteFile("part-00001-00001.jsonl", []byte("of another release")))
+		location := options.Destination.(backup.Location)
+		c.RequireNoError(location.DeleteFiles("", []string{"part-00001-00000.jsonl"}))
+		requireExportError(t, c, sources[0], options, "--part 2/4")
 		if options.PartIndex, options.PartCount = 0, 1; runExport(c, sources[0], options).ResumedPartitionCount != 2 {
 			t.Error("the export did not repeat only the partition whose file is missing")
 		}
 		requireExport(t, c, options.Destination, expected)
+		c.RequireNoError(location.WriteFile("part-00001-00001.jsonl", []byte("of another program")))
+		requireExportError(t, c, sources[0], options, `"part-00001-00001.jsonl" is not of this export`)
 	})
 }
 

@@ -3,10 +3,8 @@ package export
 import (
 	"bytes"
 	"fmt"
-	"strings"
 	"sync"
 
-	"github.com/curlew-grid/tierkv/internal/base/codec"
 	"github.com/curlew-grid/tierkv/internal/base/rowformat"
 )
 
@@ -26,7 +24,7 @@ type fileWriter struct {
 func (e *Exporter) newFileWriter() *fileWriter {
 	buffer := fileBuffers.Get().(*bytes.Buffer)
 	buffer.Reset()
-	return &fileWriter{exporter: e, buffer: buffer, rows: rowformat.NewWriter(buffer, e.options.Encoding)}
+	return &fileWriter{exporter: e, buffer: buffer, rows: rowformat.NewWriter(buffer, e.options.Encoding, e.options.FileSize)}
 }
 
 func (w *fileWriter) storeFile(name string) (File, error) {
@@ -34,30 +32,23 @@ func (w *fileWriter) storeFile(name string) (File, error) {
 		return File{}, err
 	}
 	e, data := w.exporter, w.buffer.Bytes()
-	if err := e.options.Destination.WriteFile(name, data); err != nil {
-		return File{}, fmt.Errorf("write file %s: %w", name, err)
+	if err := e.writeFile(name, data); err != nil {
+		return File{}, err
 	}
 	e.fileCount.Add(1)
 	e.rowCount.Add(w.rowCount % progressRowCount)
 	e.byteCount.Add(int64(len(data)))
 	defer fileBuffers.Put(w.buffer)
-	return File{Name: name, RowCount: w.rowCount, Bytes: int64(len(data)), Checksum: fmt.Sprintf("%08x", codec.ComputeChecksum(data))}, nil
-}
-
-func getPartitionPrefix(partitionIndex int) string {
-	return filePrefix + getRecordName(partitionIndex) + "-"
+	return File{Name: name, RowCount: w.rowCount, Bytes: int64(len(data)), Checksum: formatChecksum(data)}, nil
 }
 
 func (e *Exporter) getFileName(partitionIndex, fileIndex int) string {
-	return fmt.Sprintf("%s%05d.%s", getPartitionPrefix(partitionIndex), fileIndex, e.options.Encoding.Format)
+	return fmt.Sprintf("%s%s-%05d.%s", filePrefix, getRecordName(partitionIndex), fileIndex, e.options.Encoding.Format)
 }
 
-// writePartition stores the files and then the record of a partition. fileSizes lists the destination's root before the run.
-func (e *Exporter) writePartition(partitionIndex int, fileSizes map[string]int64) error {
-	if err := e.deleteEarlierFiles(partitionIndex, fileSizes); err != nil {
-		return err
-	}
-	record := partitionRecord{PlanID: e.plan.id}
+// writePartition stores the files and then the record of a partition.
+func (e *Exporter) writePartition(partitionIndex int) error {
+	record := progressRecord{PlanID: e.plan.id}
 	var writer *fileWriter
 	finishFile := func() error {
 		file, err := writer.storeFile(e.getFileName(partitionIndex, len(record.Files)))
@@ -71,7 +62,7 @@ func (e *Exporter) writePartition(partitionIndex int, fileSizes map[string]int64
 		if writer.rowCount++; writer.rowCount%progressRowCount == 0 {
 			e.rowCount.Add(progressRowCount)
 		}
-		if err := writer.rows.WriteRow(key, value); err != nil || int64(writer.buffer.Len()) < e.options.FileSize {
+		if err := writer.rows.WriteRow(key, value); err != nil || !writer.rows.IsFull() {
 			return err
 		}
 		return finishFile()
@@ -82,17 +73,5 @@ func (e *Exporter) writePartition(partitionIndex int, fileSizes map[string]int64
 	if err != nil {
 		return err
 	}
-	return e.writeJSON(progressDirectory+"/"+getRecordName(partitionIndex), record)
-}
-
-// deleteEarlierFiles keeps rows from appearing twice if an earlier run, of another release, ended its files elsewhere.
-func (e *Exporter) deleteEarlierFiles(partitionIndex int, fileSizes map[string]int64) error {
-	var names []string
-	prefix := getPartitionPrefix(partitionIndex)
-	for name := range fileSizes {
-		if strings.HasPrefix(name, prefix) {
-			names = append(names, name)
-		}
-	}
-	return e.options.Destination.DeleteFiles("", names)
+	return e.writeFile(progressDirectory+"/"+getRecordName(partitionIndex), encodeRecord(record))
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -50,7 +51,7 @@ func FuzzExportedRowsImportUnchanged(f *testing.F) {
 		expected := []string{"a" + key[:min(len(key), 100)], value, "b", value}
 		for index, format := range slices.Repeat(formats, 2) {
 			var output bytes.Buffer
-			writer := rowformat.NewWriter(&output, rowformat.Options{Format: format, IsHex: index >= len(formats)})
+			writer := rowformat.NewWriter(&output, rowformat.Options{Format: format, IsHex: index >= len(formats)}, math.MaxInt64)
 			for row := range slices.Chunk(expected, 2) {
 				_ = writer.WriteRow([]byte(row[0]), []byte(row[1])) // A buffer does not fail.
 			}
@@ -131,7 +132,7 @@ func TestReadErrorAtAnyOffsetFailsTheFile(t *testing.T) {
 	failure := fmt.Errorf("connection closed: %w", io.EOF)
 	for _, format := range formats {
 		var output bytes.Buffer
-		writer := rowformat.NewWriter(&output, rowformat.Options{Format: format})
+		writer := rowformat.NewWriter(&output, rowformat.Options{Format: format}, math.MaxInt64)
 		parser, err := NewParser(Options{Format: format, TemporaryDirectory: t.TempDir()})
 		if err := errors.Join(err, writer.WriteRow([]byte("a"), []byte("1")), writer.Close()); err != nil {
 			t.Fatal(err)
