@@ -1,5 +1,6 @@
 """Reads exports with pyarrow and DuckDB, and imports the files that those write."""
 
+import itertools
 import json
 import random
 from datetime import timedelta
@@ -27,7 +28,8 @@ def rows(endpoints):
     rows = {f"export/apostrophes/{index:05}": value for index, value in enumerate(values + UNUSUAL_VALUES)}
     rows |= {f"export/plain/{index:05}": value for index, value in enumerate(["007"] * PLAIN_ROW_COUNT + UNUSUAL_VALUES)}
     with tierkv.Client(endpoints, timeout=120) as client:
-        client.batch_write(tierkv.Put(key, value) for key, value in rows.items())
+        for batch in itertools.batched(rows.items(), 10_000):
+            client.batch_write(tierkv.Put(key, value) for key, value in batch)
         client.create_snapshot("exports", ttl=timedelta(hours=1), prefix="export/")
         yield rows
         client.delete_snapshot("exports")

@@ -39,6 +39,8 @@ func (e *Exporter) claimDestination() error {
 		return fmt.Errorf("%s/%s: %w", progressDirectory, claimName, err)
 	} else if claim.PlanID != e.plan.id {
 		return newOtherExportError(planPrefix + claim.PlanID)
+	} else if hasMarker {
+		return nil
 	}
 	if err := e.options.Destination.WriteFile(progressDirectory+"/"+planPrefix+e.plan.id, encodeJSON(e.newManifest(nil))); err != nil {
 		return err

@@ -61,7 +61,8 @@ func (e *Exporter) readRecord(name string) (progressRecord, error) {
 		err = errNoRecord
 	}
 	var data []byte
-	if err == nil && size > 0 {
+	// The client would need dozens of equal reads to call a few bytes corrupt.
+	if err == nil && size >= int64(len(encodeRecord(progressRecord{}))) {
 		data, err = e.options.Destination.ReadFile(progressDirectory+"/"+name, size, func(data []byte) error {
 			_, err := decodeRecord(data)
 			return err

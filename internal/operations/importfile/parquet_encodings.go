@@ -18,6 +18,9 @@ const legacyDictionary = format.PlainDictionary //nolint:staticcheck // Writers 
 
 var errShortPage = errors.New("it has fewer values than its header counts")
 
+// bitCounts has the sizes of the physical types. Type.Length gives 8 for an INT32 with the annotation INT(8).
+var bitCounts = map[parquet.Kind]int{parquet.Boolean: 1, parquet.Int32: 32, parquet.Float: 32, parquet.Int64: 64, parquet.Double: 64, parquet.Int96: 96}
+
 // valueList is the content of a page.
 type valueList struct {
 	count    int
@@ -64,12 +67,11 @@ func decodePlain(columnType parquet.Type, encoding format.Encoding, data []byte,
 		return valueList{}, err
 	}
 	content, offsets := values.Data()
-	// Length is in bits, except for byte arrays.
-	foundCount := 8 * len(content) / max(columnType.Length(), 1)
-	if columnType.Kind() == parquet.FixedLenByteArray {
+	foundCount := len(offsets) - 1
+	if kind := columnType.Kind(); kind == parquet.FixedLenByteArray {
 		foundCount = len(content) / columnType.Length()
-	} else if columnType.Kind() == parquet.ByteArray {
-		foundCount = len(offsets) - 1
+	} else if kind != parquet.ByteArray {
+		foundCount = 8 * len(content) / bitCounts[kind]
 	}
 	// Some writers pad a plain page. The offsets of split streams depend on the count.
 	if count < 0 || foundCount < count || foundCount > count && encoding != format.Plain {

@@ -135,7 +135,7 @@ func TestParquetIsDecodedExactlyOrRefused(t *testing.T) {
 		{columnFile{element: integer, encoding: format.RLEDictionary, dictionary: twoIntegers, page: "\x01\x03\x01"}, "[300 300 7 7] <nil>"},
 		{columnFile{element: integer, encoding: format.RLEDictionary, dictionary: twoIntegers, page: "\x01\x02\x01"}, "fewer values than its header"},
 		{columnFile{element: integer, encoding: format.RLEDictionary, dictionary: twoIntegers, page: "\x02\x04\x02"}, "index or level 2"},
-		{columnFile{element: integer, page: twoIntegers[:4]}, "it has 1 values"},
+		{columnFile{element: newElement(format.Int32, &format.IntType{BitWidth: 16}), page: twoIntegers[:4]}, "it has 1 values"},
 		{columnFile{element: integer, encoding: format.ByteStreamSplit, page: twoLongs}, "it has 4 values"},
 		{columnFile{element: integer, encoding: format.DeltaBinaryPacked, page: "\x80\x01\x04\x02\x00\x00\x41\x00\x00\x00" + strings.Repeat("\x01", 260)}, "deltas have 65 bits"},
 		{columnFile{element: integer, encoding: format.DeltaBinaryPacked, page: "\x80\x01\x04\x02\x00\x00\x10\x00\x00\x00\x01"}, "fewer values than its header"},
