@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,7 +37,10 @@ func TestExportCommand(t *testing.T) {
 	s3Flags := " --s3-path-style --s3-access-key test --s3-secret-key test --s3-endpoint " + c.GetObjectStoreEndpoint()
 	requireExport := func(name, flags string, exitCode int, text string) {
 		t.Helper()
-		result := c.tryCommand(strings.Fields("export --to file://" + filepath.Join(directory, name) + " " + flags)...)
+		if name != "" {
+			flags += " --to file://" + filepath.Join(directory, name)
+		}
+		result := c.tryCommand(strings.Fields("export " + flags)...)
 		if result.exitCode != exitCode || !strings.Contains(result.output+result.errorOutput, text) {
 			t.Fatalf("export %s gave %+v, expected exit code %d and %q", flags, result, exitCode, text)
 		}
@@ -62,6 +67,13 @@ func TestExportCommand(t *testing.T) {
 	} {
 		requireExport("refused", flags, 2, text)
 	}
+
+	secondShard := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		t.Errorf("the second server of the list got %s %s", request.Method, request.URL)
+		response.WriteHeader(http.StatusForbidden)
+	}))
+	defer secondShard.Close()
+	requireExport("", "--snapshot bill --file-size 1 --to s3://tierkv/whole"+s3Flags+","+secondShard.URL, 0, "Exported 4 rows in 4 files")
 
 	c.killNodes(c.Nodes...)
 	directFlags := "--snapshot bill --direct --s3-bucket tierkv" + s3Flags

@@ -53,7 +53,7 @@ Rows have the columns key and value, unless templates build those. In a template
 The filters are time [dmy|mdy], trim, digits, pad WIDTH, slice START END, number and json.`,
 		Example: `  tierkv import run --prefix m/ --format parquet export/*.parquet
   tierkv import run --prefix m/ --format csv readings.csv.gz \
-    --key-template 'm/{{meter|pad 8}}/h/{{read_at|time}}' --value-template '{"wh":{{wh|number}}}'`,
+    --key-template 'm/0042/{{meter|pad 8}}/h/{{read_at|time}}' --value-template '{"wh":{{wh|number}}}'`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	run := &importRun{s3Flags: pflag.NewFlagSet("s3", pflag.ContinueOnError)}

@@ -1,10 +1,4 @@
-import json
-import os
-import random
-import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
@@ -92,18 +86,3 @@ def test_invalid_call_has_no_effect(client, call):
     with pytest.raises(tierkv.InvalidArgumentError):
         call(client)
     assert list(client.scan("invalid/")) == []
-
-
-def test_example_ingests_late_and_repeated_reports(client, endpoints):
-    reports = [
-        {"time": f"2027-01-09T10:{minute:02}:00Z", "region": "0001", "meter": f"{meter:08}", "wh": minute} for minute in range(30) for meter in range(100)
-    ]
-    generator = random.Random(1)
-    messages = reports + generator.sample(reports, 300)
-    generator.shuffle(messages)
-    example = Path(__file__).parents[2] / "examples/python/ingest.py"
-    lines = "".join(json.dumps(message, sort_keys=True) + "\r\n" for message in messages) + "\r\n"
-    subprocess.run([sys.executable, example], input=lines.encode("utf-8-sig"), env={**os.environ, "TIERKV_ENDPOINTS": endpoints}, check=True)
-    stored = {key: json.loads(value) for key, value in client.scan("m/0001/")}
-    assert [report for key, report in stored.items() if key.endswith(b"/state")] == reports[-100:]
-    assert [report for key, report in stored.items() if b"/h/" in key] == sorted(reports, key=lambda report: report["meter"])

@@ -51,7 +51,7 @@ METER_COUNT, DAY_COUNT, READING_WH = 40, 25, 1000
 
 
 def build_reading(meter, month, day, wh):
-    return tierkv.Put(f"m/0042/{meter:08}/h/2027-{month:02}-{day + 1:02}T00:00:00Z", json.dumps({"wh": wh}))
+    return tierkv.Put(f"m/0042/{meter:08}/h/2027{month:02}{day + 1:02}000000", json.dumps({"wh": wh}))
 
 
 def run_corrections(client, stop_event, done_counts):
