@@ -219,17 +219,22 @@ func (e *Exporter) collectFiles() (files []File, isComplete bool, _ error) {
 // checkNoOtherFiles fails for a data file that is none of files, whose rows a query of the directory would also return.
 func (e *Exporter) checkNoOtherFiles(files []File) error {
 	fileSizes, err := e.options.Destination.ListFiles("")
+	if err != nil {
+		return err
+	}
 	for _, file := range files {
 		delete(fileSizes, file.Name)
 	}
 	for name := range fileSizes {
-		if size := int64(-1); err == nil && strings.HasPrefix(name, filePrefix) {
-			if size, err = e.findFile("", name); err == nil && size >= 0 {
-				return kv.NewError(kv.StatusInvalid, "the file %.200q is not of this export; remove it, and run the export again", name)
-			}
+		if !strings.HasPrefix(name, filePrefix) {
+			continue
+		} else if size, err := e.findFile("", name); err != nil {
+			return err
+		} else if size >= 0 {
+			return kv.NewError(kv.StatusInvalid, "the file %.200q is not of this export; remove it, and run the export again", name)
 		}
 	}
-	return err
+	return nil
 }
 
 func (e *Exporter) writeManifest() (isComplete bool, _ error) {
