@@ -116,7 +116,7 @@ type FeedReader struct {
 func (c *Client) OpenFeed(ctx context.Context, name string, options FeedOptions) (*FeedReader, error) {
 	consumer, err := rpc.NewFeedClient(ctx, c.router).OpenFeed(name, feedapi.ReadOptions{
 		Cursor: options.Cursor, Snapshot: options.Snapshot, Prefix: keyspace.Key(options.Prefix), ShouldFollow: options.ShouldFollow,
-		Part: feedmeta.Part{Index: options.PartIndex, Count: options.PartCount}, Consumer: options.Consumer,
+		Part: feedmeta.Part{Index: options.PartIndex, Count: options.PartCount}, Consumer: options.Consumer, StallTimeout: feedapi.DefaultStallTimeout,
 	}, nil)
 	if err != nil {
 		return nil, convertError(ctx, err)
@@ -124,9 +124,10 @@ func (c *Client) OpenFeed(ctx context.Context, name string, options FeedOptions)
 	return &FeedReader{consumer: consumer}, nil
 }
 
-// ReadBatch returns the next changes, or none after a second without any. It waits out failovers and outages.
+// ReadBatch returns the next changes, or none after a second without any. It waits out failovers and outages,
+// but without ShouldFollow returns ErrUnavailable after 30 s without progress.
 // The list is valid until the next call, and its keys and values for ever. An atomic write is never divided.
-// The error is io.EOF at the end. The reader stays usable only after an error that comes from ctx.
+// The error is io.EOF at the end. The reader stays usable only after that timeout, or an error that comes from ctx.
 func (r *FeedReader) ReadBatch(ctx context.Context) ([]Change, error) {
 	changes, err := rpc.ReadFeedBatch(ctx, r.consumer, heartbeatInterval)
 	switch {

@@ -136,6 +136,9 @@ func readCursorFile(path string) ([]byte, error) {
 
 // printChanges succeeds if signalContext ends a read with --follow, which has no other end.
 func (r *feedRead) printChanges(signalContext context.Context, current invocation) error {
+	if current.deadline.IsZero() {
+		r.options.StallTimeout = feedapi.DefaultStallTimeout
+	}
 	consumer, err := feedapi.NewClient(current.router, current.deadline).OpenFeed(r.name, r.options, nil)
 	if err != nil {
 		return err

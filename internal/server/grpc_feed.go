@@ -24,6 +24,8 @@ const (
 	feedOpenTimeout       = 10 * time.Second
 	// cursorTimePerByte spaces the cursors of a stream by their size, up to feedHeartbeatInterval.
 	cursorTimePerByte = 10 * time.Microsecond
+	// maxAttachedCursorSize keeps a cursor and the largest batch within 6 MiB.
+	maxAttachedCursorSize = 256 << 10
 	// memoryPerFeedStream covers the responses that one consumer has requested ahead.
 	memoryPerFeedStream = 64 << 20
 	minFeedStreamLimit  = 8
@@ -90,6 +92,7 @@ func (s *kvService) openFeed(ctx context.Context, request *tierkvv1.ReadFeedRequ
 	options := feedapi.ReadOptions{
 		Cursor: []byte(request.GetCursor()), Snapshot: request.GetSnapshot(), Prefix: keyspace.Key(request.GetPrefix()), ShouldFollow: request.GetFollow(),
 		Part: feedmeta.Part{Index: int(request.GetPartIndex()), Count: int(request.GetPartCount())}, Consumer: request.GetConsumer(),
+		StallTimeout: feedapi.DefaultStallTimeout,
 	}
 	return rpc.NewFeedClient(ctx, s.router).OpenFeed(request.GetName(), options, func(span keyspace.Span) error { return authorizeFeedRead(ctx, span) })
 }
@@ -133,18 +136,32 @@ func (s *kvService) sendChanges(stream tierkvv1.KV_ReadFeedServer, consumer *fee
 		}
 		if err := authorizeFeedRead(ctx, consumer.GetSpan()); err != nil {
 			return convertError(err, codes.Unavailable)
-		} else if err := stream.Send(response); err != nil || isLast {
+		} else if err := sendFeedResponse(stream, response); err != nil || isLast {
 			return err
 		}
 		changes, err = rpc.ReadFeedBatch(ctx, consumer, feedHeartbeatInterval)
 		if isLast = errors.Is(err, io.EOF); errors.Is(err, feedapi.ErrGap) {
 			return status.Error(codes.OutOfRange, err.Error())
+		} else if errors.Is(err, feedapi.ErrStalled) {
+			// Unlike UNAVAILABLE, this does not send the caller to another node.
+			return status.Error(codes.DeadlineExceeded, err.Error())
 		} else if err != nil && !isLast {
 			return convertError(err, codes.Unavailable)
 		} else if len(changes) == 0 && !isLast && !s.node.IsReady() {
 			return status.Error(codes.Unavailable, "the node is not ready; continue on another one")
 		}
 	}
+}
+
+// sendFeedResponse gives a large cursor a message of its own, after the changes that it has passed.
+func sendFeedResponse(stream tierkvv1.KV_ReadFeedServer, response *tierkvv1.ReadFeedResponse) error {
+	if len(response.Cursor) > maxAttachedCursorSize && len(response.Changes) > 0 {
+		if err := stream.Send(&tierkvv1.ReadFeedResponse{Changes: response.Changes}); err != nil {
+			return err
+		}
+		response.Changes = nil
+	}
+	return stream.Send(response)
 }
 
 func newChangeMessages(changes []feedmeta.Change) []*tierkvv1.Change {

@@ -86,7 +86,7 @@ class FeedCalls:
         """Yields every change after cursor, in order for each key, or raises FeedGapError. A batch comes at least once a second, and can be empty.
 
         Without a cursor, it starts right after snapshot, or else at the feed's creation.
-        Without follow, it ends after the changes that were acknowledged before the call.
+        Without follow, it ends after the changes that were acknowledged before the call, or raises UnavailableError after 30 s without progress.
         If its node fails, it continues on another from the last cursor, so some changes can be repeated.
         """
         if not 0 <= part_index < part_count < 1 << 31:

@@ -111,7 +111,9 @@ class Transport:
             except grpc.RpcError as failure:
                 error, endpoint.penalty_end_time = convert_call_error(failure, is_write=False), time.monotonic() + _PENALTY_SECONDS
                 attempts = attempts or _iterate_attempts(time.monotonic() + timeout)
-                if not isinstance(error, errors.UnavailableError) or next(attempts, None) is None:
+                # The node has already waited for its ranges, as another would.
+                is_stalled = failure.code() == grpc.StatusCode.DEADLINE_EXCEEDED
+                if is_stalled or not isinstance(error, errors.UnavailableError) or next(attempts, None) is None:
                     raise error from None
             finally:
                 call.cancel()

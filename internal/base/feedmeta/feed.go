@@ -1,9 +1,6 @@
 package feedmeta
 
 import (
-	"bytes"
-	"encoding/base64"
-	"encoding/binary"
 	"fmt"
 	"regexp"
 
@@ -13,12 +10,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 )
 
-const (
-	// MaxPartCount bounds Part.Count.
-	MaxPartCount = 1024
-	cursorPrefix = "tierkv-cursor-1:"
-	checksumSize = 4
-)
+// MaxPartCount bounds Part.Count.
+const MaxPartCount = 1024
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}$`)
 
@@ -89,41 +82,4 @@ func (p Part) Contains(change Change, groups keygroup.Rules) bool {
 	// A CRC is linear, so keys that count up would fall into few parts without the multiplication.
 	const multiplier = 0x9e3779b97f4a7c15
 	return int(uint64(codec.ComputeChecksum(key))*multiplier>>32*uint64(p.Count)>>32) == p.Index
-}
-
-// Cursor is what a consumer stores in order to continue.
-type Cursor struct {
-	FeedID ID   `cbor:"1,keyasint"`
-	Part   Part `cbor:"2,keyasint,omitzero"`
-	// Positions has the sequence 0 for keys that start at the feed's creation.
-	Positions Positions `cbor:"3,keyasint"`
-	// CompleteUntil is a time, in Unix nanoseconds, before which all acknowledged changes have been read. It only measures lag.
-	CompleteUntil int64 `cbor:"4,keyasint,omitempty"`
-}
-
-// Encode returns one line of ASCII with a checksum.
-func (c Cursor) Encode() []byte {
-	data := codec.Marshal(c)
-	data = binary.LittleEndian.AppendUint32(data, codec.ComputeChecksum(data))
-	return base64.RawURLEncoding.AppendEncode([]byte(cursorPrefix), data)
-}
-
-// DecodeCursor is the inverse of Cursor.Encode. It ignores a byte-order mark and surrounding white space, and fails with kv.StatusInvalid.
-func DecodeCursor(text []byte) (cursor Cursor, _ error) {
-	text, hasPrefix := bytes.CutPrefix(bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff"))), []byte(cursorPrefix))
-	if !hasPrefix {
-		return Cursor{}, kv.NewError(kv.StatusInvalid, "the cursor does not start with %q", cursorPrefix)
-	}
-	data, err := base64.RawURLEncoding.AppendDecode(nil, text)
-	end := len(data) - checksumSize
-	if err != nil || end < 0 || codec.ComputeChecksum(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
-		return Cursor{}, kv.NewError(kv.StatusInvalid, "the cursor is truncated or damaged: its checksum does not match")
-	}
-	if err = codec.Unmarshal(data[:end], &cursor); err == nil {
-		err = cursor.Positions.Validate()
-	}
-	if err != nil {
-		return Cursor{}, kv.NewError(kv.StatusInvalid, "the cursor is invalid: %v", err)
-	}
-	return cursor, cursor.Part.Validate()
 }

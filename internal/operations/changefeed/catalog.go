@@ -43,7 +43,7 @@ func (s *service) serveList(target nodeapi.RangeTarget, _ kv.Empty) (feedapi.Cat
 
 func serveGet(target nodeapi.RangeTarget, name string) (feedapi.Lookup, error) {
 	state := target.State.System
-	lookup := feedapi.Lookup{SystemVersion: uint64(state.Version)}
+	lookup := feedapi.Lookup{SystemVersion: uint64(state.Version), ClusterVersion: state.GetClusterVersion()}
 	if feed, isFound := state.Feeds.FindByName(name); isFound {
 		lookup.Feed = &feed
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
@@ -66,10 +67,29 @@ func (t *consumerTable) serveReport(target nodeapi.RangeTarget, report feedapi.R
 	}
 	if index, isFound := slices.BinarySearchFunc(t.entries, entry, compareConsumers); isFound {
 		t.entries[index] = entry
-	} else if len(t.entries) < maxConsumerCount {
-		t.entries = slices.Insert(t.entries, index, entry)
+	} else if t.entries = slices.Insert(t.entries, index, entry); len(t.entries) > maxConsumerCount {
+		t.evictEntry()
 	}
 	return kv.Empty{}, nil
+}
+
+// evictEntry removes the least lag from the most frequent span of the most frequent feed. A user's reports are within
+// its rights, so many names displace only each other.
+func (t *consumerTable) evictEntry() {
+	type selection struct {
+		feedID feedmeta.ID
+		span   keyspace.Span
+	}
+	feedCounts, spanCounts := map[feedmeta.ID]int{}, map[selection]int{}
+	for _, entry := range t.entries {
+		feedCounts[entry.FeedID]++
+		spanCounts[selection{entry.FeedID, entry.Span}]++
+	}
+	evicted := slices.MaxFunc(t.entries, func(a, b consumerEntry) int {
+		return cmp.Or(cmp.Compare(feedCounts[a.FeedID], feedCounts[b.FeedID]),
+			cmp.Compare(spanCounts[selection{a.FeedID, a.Span}], spanCounts[selection{b.FeedID, b.Span}]), cmp.Compare(b.Lag, a.Lag))
+	})
+	t.entries = slices.DeleteFunc(t.entries, func(entry consumerEntry) bool { return compareConsumers(entry, evicted) == 0 })
 }
 
 func (t *consumerTable) dropExpiredEntries() {

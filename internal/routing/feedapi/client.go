@@ -8,6 +8,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
 )
@@ -85,6 +86,8 @@ type ReadOptions struct {
 	Part   feedmeta.Part
 	// ShouldFollow makes the consumer wait for further changes, instead of ending after those that precede its start.
 	ShouldFollow bool
+	// StallTimeout, unless zero, bounds the wait of a consumer without ShouldFollow while none of its ranges answers.
+	StallTimeout time.Duration
 	// Consumer names the consumer in lists and metrics.
 	Consumer string
 }
@@ -142,7 +145,9 @@ func (c Client) OpenFeed(name string, options ReadOptions, authorize func(keyspa
 	if err != nil {
 		return nil, err
 	}
-	return newConsumer(c.Router, reference, cursor, options), nil
+	consumer := newConsumer(c.Router, reference, cursor, options)
+	consumer.canCompressCursor = lookup.ClusterVersion >= version.Cluster5
+	return consumer, nil
 }
 
 // decodeOwnCursor fails unless the cursor is of the same feed, keys and part as expected.

@@ -61,6 +61,8 @@ type Consumer struct {
 	feed      Reference
 	span      keyspace.Span
 	options   ReadOptions
+	// canCompressCursor is set if every node reads such a cursor.
+	canCompressCursor bool
 
 	// idleShares have caught up. They wait for pollTime or, without ShouldFollow, are finished.
 	idleShares               []*share
@@ -73,6 +75,9 @@ type Consumer struct {
 	pollTime, reportTime     time.Time
 	changes                  []feedmeta.Change
 	err                      error
+	// stallDuration is the time spent waiting since the last success of a call, and stallErr the last failure since then.
+	stallDuration time.Duration
+	stallErr      error
 }
 
 func newConsumer(r *router.Router, feed Reference, cursor feedmeta.Cursor, options ReadOptions) *Consumer {
@@ -97,7 +102,8 @@ func newConsumer(r *router.Router, feed Reference, cursor feedmeta.Cursor, optio
 func (c *Consumer) GetSpan() keyspace.Span { return c.span }
 
 // ReadBatch returns the next changes, or none if deadline passes first. The list is valid until the next call, and its
-// keys and values for ever. The error is io.EOF at the end, and otherwise wraps ErrGap or a *kv.Error. It is final.
+// keys and values for ever. The error is io.EOF at the end, and otherwise wraps ErrGap or a *kv.Error. It is final,
+// unless it wraps ErrStalled.
 func (c *Consumer) ReadBatch(deadline time.Time) ([]feedmeta.Change, error) {
 	for c.changes = c.changes[:0]; c.err == nil; {
 		if len(c.completedCalls) > 0 {
@@ -117,6 +123,9 @@ func (c *Consumer) ReadBatch(deadline time.Time) ([]feedmeta.Change, error) {
 			// The caller may exit at once, which would leave the lag of its start in the list.
 			c.sendReport(now).Wait(now.Add(finalReportTimeout))
 			c.err = io.EOF
+		case c.stallErr != nil && !c.options.ShouldFollow && c.options.StallTimeout > 0 && c.stallDuration >= c.options.StallTimeout:
+			c.stallDuration = 0
+			return nil, fmt.Errorf("%w for %s: %w", ErrStalled, c.options.StallTimeout, c.stallErr)
 		case !deadline.IsZero() && !now.Before(deadline):
 			return nil, nil
 		default:
@@ -128,6 +137,8 @@ func (c *Consumer) ReadBatch(deadline time.Time) ([]feedmeta.Change, error) {
 				wakeTime = deadline
 			}
 			c.completedCalls = c.completions.TakeAll(nil, wakeTime)
+			// A pause of the process is no evidence of a stall.
+			c.stallDuration += min(c.scheduler.Now().Sub(now).Abs(), maxPollInterval)
 		}
 	}
 	return nil, c.err
@@ -200,11 +211,12 @@ func (c *Consumer) finishCall(completed *call) error {
 	case response.Gap != "":
 		return fmt.Errorf("%w: %s", ErrGap, response.Gap)
 	case err == nil:
+		c.stallDuration, c.stallErr = 0, nil
 		c.applyResults(completed, &response)
 	case c.router.IsClosed() || queue.nodeID == 0 && status != kv.StatusRetry:
 		return err
 	case queue.nodeID == 0:
-		c.stalledQueue.shares = append(c.stalledQueue.shares, completed.shares...)
+		c.stalledQueue.shares, c.stallErr = append(c.stalledQueue.shares, completed.shares...), err
 	default:
 		// The router finds the new leaders, or gets the final error.
 		c.rangeQueue.shares, queue.shares = append(append(c.rangeQueue.shares, completed.shares...), queue.shares...), nil
@@ -299,6 +311,9 @@ func (c *Consumer) GetCursor() []byte {
 		for _, position := range s.positions {
 			cursor.Positions = feedmeta.AppendPosition(cursor.Positions, position)
 		}
+	}
+	if c.canCompressCursor {
+		return cursor.EncodeCompactly()
 	}
 	return cursor.Encode()
 }

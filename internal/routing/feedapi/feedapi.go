@@ -15,6 +15,12 @@ import (
 // ErrGap is wrapped by the error of a read that cannot deliver all changes after its cursor.
 var ErrGap = errors.New("the feed has a gap")
 
+// ErrStalled is wrapped by the error at ReadOptions.StallTimeout, together with the last failure.
+var ErrStalled = errors.New("the feed makes no progress")
+
+// DefaultStallTimeout outlasts a failover.
+const DefaultStallTimeout = 30 * time.Second
+
 // Range methods that are routed by keyspace.SystemKey.
 var (
 	// ListMethod is linearizable.
@@ -57,6 +63,8 @@ type Lookup struct {
 	// Feed is nil if none has the name.
 	Feed          *feedmeta.Descriptor `cbor:"1,keyasint,omitempty"`
 	SystemVersion uint64               `cbor:"2,keyasint"`
+	// ClusterVersion is zero from release 0.4.
+	ClusterVersion int `cbor:"3,keyasint,omitempty"`
 }
 
 // Reference names one feed, and never a later one with the same name.
