@@ -60,7 +60,7 @@ func TestInterruptedRecoveryPreservesReturnToSnapshots(t *testing.T) {
 			restored.Nodes = restored.Nodes[2:]
 			returnToSnapshots(c, restored)
 			c.Sleep(5 * time.Second)
-			c.RequireNoError(admin.ConfirmDisks(restored.Router, []keyspace.NodeID{3}, true, c.GetDeadline()))
+			c.RequireNoError(admin.ConfirmDisks(restored.Router, []keyspace.NodeID{restored.Nodes[0].GetNodeID()}, true, c.GetDeadline()))
 			interrupted := restored.NewFilteredRouter(func(request *kv.Request) error {
 				if request.Method == "recovery.create_system_range" {
 					return errors.New("the command was interrupted")

@@ -14,6 +14,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 // staleRecordCluster has a range that ends up on restarted, holder and absent. The last sees no new boot of the first.
@@ -91,6 +93,11 @@ func runWithStaleStop(t *testing.T, test func(*testing.T, *staleRecordCluster)) 
 		"move onto the node": func(c *staleRecordCluster) {
 			c.restarted, c.absent = c.absent, c.restarted
 			c.stopAndCopyDisk()
+			// The leaders must reach the target of the move.
+			for _, key := range []keyspace.Key{"key", keyspace.SystemKey} {
+				_, err := router.CallRange(c.Router, nodeapi.TransferLeadership, key, nodeapi.TransferRequest{NodeID: c.holder.GetNodeID()}, c.GetDeadline())
+				c.RequireNoError(err)
+			}
 			c.SetLinkFaults(nodetest.LinkFaults{IsCut: true}, c.restarted, c.absent)
 			c.startInOutage()
 			c.moveReplica(c.restarted)
