@@ -90,9 +90,14 @@ func (b *Balancer) runLoop() {
 		startTime := b.Scheduler.Now()
 		b.sleepTicks(measurementTicks)
 		self, peers := b.describeNodes()
-		if receivers := listReceivers(self, peers); counts != nil && len(receivers) > 0 && b.runningCount.Load() == 0 {
-			elapsed := max(b.Scheduler.Now().Sub(startTime), admission.DelayTickInterval)
-			b.startTransfers(planTransfers(self, b.measureRanges(counts, elapsed), receivers, roundIndex))
+		if receivers := listReceivers(self, peers); counts != nil && len(receivers) > 0 {
+			if b.runningCount.Load() > 0 {
+				// The imbalance lasts, but the last step has not shown its effect yet.
+				roundIndex--
+			} else {
+				elapsed := max(b.Scheduler.Now().Sub(startTime), admission.DelayTickInterval)
+				b.startTransfers(planTransfers(self, b.measureRanges(counts, elapsed), receivers, roundIndex))
+			}
 			b.remainingOverloadRounds.Store(overloadRounds)
 			continue
 		}

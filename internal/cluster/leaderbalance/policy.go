@@ -16,6 +16,10 @@ const (
 	delayFactor = 1.5
 	// maxReceiverCPUPercent keeps a node that is itself near saturation from getting more load.
 	maxReceiverCPUPercent = 80
+	// From overloadDelay on, a node misses its latency target, so relief costs its requests less than they lose already.
+	// Its steps then grow with its number of ranges, and a peer with 1/overloadDelayFactor of its delay is a receiver at any CPU use.
+	overloadDelay       = 20 * time.Millisecond
+	overloadDelayFactor = 8
 	// minRate is the number of requests per second and node below which load explains no delay.
 	minRate = 500
 	// One round moves between these shares of a node's load. Less would not change its delay.
@@ -25,6 +29,8 @@ const (
 	// The limit on the transfers of one round doubles while an imbalance lasts. A node with thousands of small ranges
 	// therefore reaches minStepShare only after seconds, which a flush or a garbage collection does not last.
 	initialTransferCount, maxDoublingCount = 4, 4
+	// In an overload, that limit starts at 1/overloadCountDivisor of the ranges, and doubles once more.
+	overloadCountDivisor = 256
 	// recoveryStep is the part of its replicas that a node may lead again after each round in which it can accept more.
 	recoveryStep = 0.005
 )
@@ -56,7 +62,8 @@ func listReceivers(self nodeLoad, peers []nodeLoad) (receivers []nodeLoad) {
 		return nil
 	}
 	for _, peer := range peers {
-		if float64(self.delay.Low) >= delayFactor*float64(peer.delay.High) && peer.cpuPercent < maxReceiverCPUPercent {
+		hasCapacity := peer.cpuPercent < maxReceiverCPUPercent || self.delay.Low >= max(overloadDelay, overloadDelayFactor*peer.delay.High)
+		if float64(self.delay.Low) >= delayFactor*float64(peer.delay.High) && hasCapacity {
 			receivers = append(receivers, peer)
 		}
 	}
@@ -93,6 +100,10 @@ func planTransfers(self nodeLoad, ranges []rangeLoad, receivers []nodeLoad, roun
 	if self.delay.Low >= backlogDelay && len(receivers) > 0 && receivers[len(receivers)/2].delay.High < backlogDelay/2 {
 		stepShare, roundIndex = backlogStepShare, roundIndex+2
 	}
+	maxCount := initialTransferCount << min(roundIndex, maxDoublingCount)
+	if self.delay.Low >= overloadDelay {
+		maxCount = max(maxCount, len(ranges)<<min(roundIndex, maxDoublingCount+1)/overloadCountDivisor)
+	}
 	var ownRate, movedRate float64
 	for _, r := range ranges {
 		ownRate += r.rate
@@ -101,7 +112,7 @@ func planTransfers(self nodeLoad, ranges []rangeLoad, receivers []nodeLoad, roun
 	addedRates := make([]float64, len(receivers))
 	slices.SortStableFunc(ranges, func(a, b rangeLoad) int { return cmp.Compare(b.rate, a.rate) })
 	for _, r := range ranges {
-		if r.rate == 0 || len(transfers) == initialTransferCount<<min(roundIndex, maxDoublingCount) {
+		if r.rate == 0 || len(transfers) == maxCount {
 			break
 		}
 		best := -1

@@ -44,6 +44,19 @@ type recovery struct {
 	checkpointSequence wal.Sequence
 }
 
+// measureTierUsage stands in until the evictor's first pass. Otherwise no table would count as uploaded, and the first
+// heartbeats and reports would call a disk at its eviction level full.
+func (r *recovery) measureTierUsage() (backlogBytes, evictableBytes int64) {
+	for _, recovered := range r.replicas {
+		if references, state := recovered.hot.References, recovered.checkpoint.State; state != nil {
+			pendingCount := len(references) - hotlist.CountEvictable(references, state)
+			backlogBytes += engine.SumBytes(references[:pendingCount])
+			evictableBytes += engine.SumBytes(references[pendingCount:])
+		}
+	}
+	return backlogBytes, evictableBytes
+}
+
 // Open recovers the node's replicas from the checkpoint records and the WAL, and connects them to their peers.
 // It completes peerOptions with the callbacks that concern replicas. Damage is an error that wraps codec.ErrCorrupt.
 func Open(options Options, records map[string][]byte, peerOptions peer.Options) (*Manager, error) {
@@ -103,6 +116,7 @@ func Open(options Options, records map[string][]byte, peerOptions peer.Options) 
 		loaded.version = versions[len(rangeIDs)+i]
 	}
 	m.SetRetiredBytes(options.RetiredBytes)
+	m.disk.SetTierUsage(recovered.measureTierUsage())
 	if _, err := m.refreshDiskLimit(); err != nil {
 		return nil, err
 	}

@@ -1,9 +1,12 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
+
+	"github.com/curlew-grid/tierkv/internal/platform/sched"
 )
 
 const (
@@ -16,6 +19,10 @@ const (
 	minPacedBytes = 1 << 20
 	pauseFactor   = 7
 	maxTotalPause = time.Second
+	// Each call to the disk gives up its processor, and on a saturated node then waits for another. So a pass that has
+	// lasted maxSerialDuration frees its other files on lateConcurrency tasks, without pauses.
+	maxSerialDuration = time.Second
+	lateConcurrency   = 32
 )
 
 type extent struct{ start, end int64 }
@@ -48,27 +55,41 @@ func (s *Store) reclaimDirtyFiles(pauseBudget time.Duration) bool {
 	files := s.dirtyFiles
 	s.dirtyFiles = nil
 	s.mutex.Unlock()
-	var lastError error
-	for _, file := range files {
-		startTime, startBytes := s.options.Scheduler.Now(), file.allocatedBytes
-		if err := s.reclaimFile(file); err != nil {
-			lastError = err
-			s.mutex.Lock()
-			if !file.isDirty {
-				s.enqueueFile(file)
-			}
-			s.mutex.Unlock()
-		}
-		pause := min(pauseFactor*s.options.Scheduler.Now().Sub(startTime), pauseBudget)
+	scheduler, errs := s.options.Scheduler, make([]error, len(files))
+	serialCount := 0
+	for passStartTime := scheduler.Now(); serialCount < len(files) && scheduler.Now().Sub(passStartTime).Abs() < maxSerialDuration; serialCount++ {
+		file := files[serialCount]
+		startTime, startBytes := scheduler.Now(), file.allocatedBytes
+		errs[serialCount] = s.reclaimOrEnqueueFile(file)
+		pause := min(pauseFactor*scheduler.Now().Sub(startTime), pauseBudget)
 		if pause > 0 && startBytes-file.allocatedBytes >= minPacedBytes {
 			pauseBudget -= pause
-			s.options.Scheduler.Sleep(pause)
+			scheduler.Sleep(pause)
 		}
 	}
-	if lastError != nil {
-		s.options.Logger.Warn("cannot free the disk space of dead hot tables", "error", lastError)
+	if serialCount < len(files) {
+		_ = sched.RunParallel(scheduler, len(files)-serialCount, lateConcurrency, func(index int) error {
+			errs[serialCount+index] = s.reclaimOrEnqueueFile(files[serialCount+index])
+			return nil
+		})
 	}
-	return lastError == nil
+	err := cmp.Or(errs...)
+	if err != nil {
+		s.options.Logger.Warn("cannot free the disk space of dead hot tables", "error", err)
+	}
+	return err == nil
+}
+
+func (s *Store) reclaimOrEnqueueFile(file *hotFile) error {
+	err := s.reclaimFile(file)
+	if err != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if !file.isDirty {
+			s.enqueueFile(file)
+		}
+	}
+	return err
 }
 
 func (s *Store) reclaimFile(file *hotFile) error {

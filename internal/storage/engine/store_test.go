@@ -310,3 +310,21 @@ func openDiskStore(t testing.TB, options Options) *Store {
 	requireNoError(t, err)
 	return store
 }
+
+// The latency stands for the wait for a processor on a saturated node.
+func TestReclaimKeepsUpWithSlowCalls(t *testing.T) {
+	const fileCount, latency = 500, 20 * time.Millisecond
+	runWithStore(t, func(store *Store, disk *vfs.Memory) {
+		var versions []*Version
+		for range fileCount {
+			versions = append(versions, writeFile(t, store, createEntries(10, 1))...)
+		}
+		disk.SetFaults(vfs.Faults{Latency: latency})
+		for _, version := range versions {
+			version.Release()
+		}
+		if store.options.Scheduler.Sleep(2 * maxSerialDuration); store.GetAllocatedBytes() > 0 {
+			t.Errorf("%d bytes of dead files remain after %s", store.GetAllocatedBytes(), 2*maxSerialDuration)
+		}
+	})
+}

@@ -1,0 +1,13 @@
+# A saturated node did not free its evicted tables (M1)
+
+**Found by** a model-run test of the main job on pinned CPUs.
+
+**How it showed.** After leaders had moved, evicted tables kept 27% of a node's disk limit, and the node refused all writes.
+
+**Cause.** One task freed them serially. Each call to the disk gives up its processor, and then waited in the run queue: a pass over 516 files took 14 s.
+
+**Fix.** A pass that has lasted a second frees its other files on 32 tasks, without pauses, so those waits overlap. A raw system call, which confirmed the cause, would block a processor on a real disk.
+
+**What remains.** Refusals for space do not slow their senders. Shrinking the connection's window, as for an overload, was rejected by reasoning: one full range would throttle the reads and writes of all others.
+
+**Test.** `TestReclaimKeepsUpWithSlowCalls`.
