@@ -69,6 +69,8 @@ func (i *importer) serveBeginRange(target nodeapi.RangeTarget, request importapi
 	state, status := target.State, i.describeRange(target.State, request.Span)
 	if err := checkPrefix(request.Prefix, request.Span); err != nil {
 		return status, err
+	} else if err := i.liftRestoreFence(state); err != nil {
+		return status, err
 	}
 	begin := &rangestate.BeginImport{ID: request.ID, Prefix: request.Prefix, AllowsDeletedKeys: request.AllowsDeletedKeys}
 	if status.StoresRecords {
@@ -94,6 +96,20 @@ func (i *importer) serveBeginRange(target nodeapi.RangeTarget, request importapi
 		return status, err
 	}
 	return i.commitAndDescribe(target, &rangestate.Command{BeginImport: begin}, request.Span)
+}
+
+// liftRestoreFence fails with kv.StatusRetry if the fence is active in state. If the restore has ended, it first logs
+// that, which otherwise only a read or write does.
+func (i *importer) liftRestoreFence(state *rangestate.State) error {
+	if !state.RestoreFence.IsActive {
+		return nil
+	}
+	if fence := state.RestoreFence.SelectNewer(rangestate.NewRestoreFence(i.Host.GetSystemState())); !fence.IsActive {
+		if _, err := i.CommitCommand(state.Descriptor.ID, &rangestate.Command{Fence: &rangestate.Fence{Restore: fence}}); err != nil {
+			return err
+		}
+	}
+	return kv.NewError(kv.StatusRetry, "the cluster is being restored")
 }
 
 func checkHoldBytes(state *rangestate.State, maxBytes int) error {
@@ -137,6 +153,8 @@ func (i *importer) serveLoadRows(target nodeapi.RangeTarget, request importapi.L
 	}
 	// Loads with different inputs divide a hold.
 	if err := checkHoldBytes(state, 2*rangestate.MaxImportHoldBytes); err != nil {
+		return importapi.RangeStatus{}, err
+	} else if err := i.liftRestoreFence(state); err != nil {
 		return importapi.RangeStatus{}, err
 	}
 	if !i.slots.Acquire(1, i.getTransferDeadline()) {

@@ -169,3 +169,16 @@ func TestPointOmitsImportedRowsIfUploadFails(t *testing.T) {
 		c.RequireContents()
 	})
 }
+
+func TestImportBeginsInIdleRangeAfterClusterRecovery(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+		sourceID := c.ReadSystemState().ClusterID
+		publishAll(c)
+		killNodes(c, c.Nodes...)
+		next := c.StartEmptyCluster("next-")
+		next.RequireNoError(newClient(next).RecoverCluster(sourceID, 0))
+		next.RequireNoError(runImport(next, importapi.Options{AllowsDeletedKeys: true}))
+		next.ExpectImported(importedRows)
+		next.RequireContents()
+	})
+}
