@@ -52,7 +52,9 @@ func (p *packer) writeCompaction(
 	state *rangestate.State, source runSource, inputs *inputReader, edit *rangestate.CommitCompaction,
 ) error {
 	runs, segments := source.replaced, p.segments.SelectOverlapping(edit.Span)
-	if segments.CountJoinable(runs) < len(runs) {
+	if source.isDemotion {
+		return p.writeDemotion(state, source, inputs, edit)
+	} else if segments.CountJoinable(runs) < len(runs) {
 		return p.writeAgeGroups(state, source, inputs, edit)
 	}
 	var inputEntryCount int64
@@ -86,7 +88,7 @@ func (p *packer) writeAgeGroups(
 		source.replaced, source.isAgeGroup = edit.Inputs, true
 		source.deeperRuns, source.shallowerRuns = slices.Concat(runs[end:], deeperRuns), slices.Concat(shallowerRuns, runs[:first])
 		if source.entries = openRuns(edit.Inputs); first > 0 {
-			source.entries = newDifferenceIterator(source.entries, openRuns(runs[:first]))
+			source.entries = newMembershipIterator(source.entries, openRuns(runs[:first]), false)
 		}
 		if err := p.writeRun(state, source, &edit.Output); err != nil {
 			return err
@@ -97,36 +99,36 @@ func (p *packer) writeAgeGroups(
 	return nil
 }
 
-// differenceIterator skips the entries whose keys are in excluded.
-type differenceIterator struct {
+// membershipIterator yields the entries whose keys are in others if isMember is set, and otherwise the remaining ones.
+type membershipIterator struct {
 	table.Iterator
-	excluded    table.Iterator
-	hasExcluded bool
+	others             table.Iterator
+	hasOther, isMember bool
 }
 
-func newDifferenceIterator(entries, excluded table.Iterator) table.Iterator {
-	return &differenceIterator{Iterator: entries, excluded: excluded, hasExcluded: excluded.Next()}
+func newMembershipIterator(entries, others table.Iterator, isMember bool) table.Iterator {
+	return &membershipIterator{Iterator: entries, others: others, hasOther: others.Next(), isMember: isMember}
 }
 
-func (it *differenceIterator) Next() bool {
+func (it *membershipIterator) Next() bool {
 	for it.Iterator.Next() {
-		if key, _, _ := it.GetEntry(); !it.isExcluded(key) {
-			return it.excluded.GetError() == nil
+		if key, _, _ := it.GetEntry(); it.isInOthers(key) == it.isMember {
+			return it.others.GetError() == nil
 		}
 	}
 	return false
 }
 
-func (it *differenceIterator) isExcluded(key []byte) bool {
-	for ; it.hasExcluded; it.hasExcluded = it.excluded.Next() {
-		excludedKey, _, _ := it.excluded.GetEntry()
-		if order := bytes.Compare(excludedKey, key); order >= 0 {
+func (it *membershipIterator) isInOthers(key []byte) bool {
+	for ; it.hasOther; it.hasOther = it.others.Next() {
+		otherKey, _, _ := it.others.GetEntry()
+		if order := bytes.Compare(otherKey, key); order >= 0 {
 			return order == 0
 		}
 	}
 	return false
 }
 
-func (it *differenceIterator) GetError() error {
-	return cmp.Or(it.Iterator.GetError(), it.excluded.GetError())
+func (it *membershipIterator) GetError() error {
+	return cmp.Or(it.Iterator.GetError(), it.others.GetError())
 }

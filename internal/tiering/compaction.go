@@ -11,6 +11,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/platform/admission"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
@@ -91,6 +92,7 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 	schedule := NewPurgeSchedule(c.Host.GetSystemState().Settings)
 	yielder := c.Scheduler.NewYielder()
 	isSwept, segments := c.advanceSweeps(leaders), c.Host.GetSystemState().Retention.Rules.ListSegments()
+	mayDemote := c.ActiveVersion.Supports(version.Cluster5) && !c.Host.GetSystemState().Retention.IsPaused
 	isMostlyHidden := c.hiddenBytes.findMostlyHidden(c.service, leaders)
 	for i := range leaders {
 		yielder.YieldIfDue()
@@ -121,6 +123,9 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 		}
 		if plan.isEmpty() && usableCount == len(runs) {
 			plan = planTombstoneRemoval(&leaders[i], now)
+		}
+		if plan.isEmpty() && usableCount == len(runs) && mayDemote {
+			plan = planDemotion(state, options.segments, now)
 		}
 		if plan.isEmpty() {
 			plan = planPurge(state, usableCount, schedule, c.options)
@@ -248,7 +253,7 @@ func prepareEdit(state *rangestate.State, plan compactionPlan) (*rangestate.Comm
 	if err != nil {
 		return nil, runSource{}, fmt.Errorf("%w: %w", rangestate.ErrRefused, err)
 	}
-	source := runSource{older: older, replaced: plan.inputs.Runs}
+	source := runSource{older: older, replaced: plan.inputs.Runs, isDemotion: plan.isDemotion}
 	runs := state.Manifest.Runs
 	source.deeperRuns = slices.Concat(older.Runs, runs[len(runs)-min(plan.depth, len(runs)):])
 	clippedRuns := state.Manifest.Clip(span).Runs

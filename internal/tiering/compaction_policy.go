@@ -34,6 +34,8 @@ type compactionPlan struct {
 	depth int
 	// isJoin replaces the rewrite by an edit of the manifest: see planJoin.
 	isJoin bool
+	// isDemotion divides the one input run: see planDemotion.
+	isDemotion bool
 }
 
 func (p compactionPlan) isEmpty() bool { return len(p.inputs.Runs) == 0 }
@@ -294,5 +296,5 @@ func (p compactionPlan) shortenStepToSegment(step, rest compactionPlan, segments
 }
 
 func (p compactionPlan) clipPlan(span keyspace.Span) compactionPlan {
-	return compactionPlan{span: span, inputs: p.inputs.Clip(span), depth: p.depth}
+	return compactionPlan{span: span, inputs: p.inputs.Clip(span), depth: p.depth, isDemotion: p.isDemotion}
 }

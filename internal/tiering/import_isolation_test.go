@@ -90,22 +90,26 @@ func TestOpenImportKeepsOnlyItsOwnRangeDeletions(t *testing.T) {
 }
 
 func TestRangeDeletionsUnderImportLeaveRoomForOthers(t *testing.T) {
-	runImportTest(t, func(f *importFixture) {
-		deletePrefix := func(prefix string, index int) kv.Status {
-			span := keyspace.NewPrefixSpan(keyspace.Key(fmt.Sprintf("%s%05d%04000d", prefix, index, 0)))
-			return f.Router.Execute(kv.Request{Kind: kv.KindDeleteRange, Key: []byte(span.Start), End: []byte(span.End)}, f.Now().Add(5*time.Second)).Status
-		}
-		f.options.Prefix = "a/"
-		f.beginImport()
-		for index := 0; deletePrefix("a/", index) == kv.StatusOK; index++ {
-			if index > 10_000 {
-				t.Fatal("range deletions under the import have no limit")
+	// The first limit is that of the node, and the second that of the range.
+	for _, memoryLimit := range []int64{256 << 20, 8 << 30} {
+		nodetest.Run(t, nodetest.Options{MemoryLimit: memoryLimit}, func(c *nodetest.Cluster) {
+			f := newImportFixture(t, c)
+			deletePrefix := func(prefix string, index int) kv.Status {
+				span := keyspace.NewPrefixSpan(keyspace.Key(fmt.Sprintf("%s%05d%04000d", prefix, index, 0)))
+				return f.Router.Execute(kv.Request{Kind: kv.KindDeleteRange, Key: []byte(span.Start), End: []byte(span.End)}, f.Now().Add(5*time.Second)).Status
 			}
-		}
-		if status := deletePrefix("b/", 0); status != kv.StatusOK {
-			t.Errorf("a range deletion outside the import has the status %v", status)
-		}
-	})
+			f.options.Prefix = "a/"
+			f.beginImport()
+			for index := 0; deletePrefix("a/", index) == kv.StatusOK; index++ {
+				if index > 10_000 {
+					t.Fatal("range deletions under the import have no limit")
+				}
+			}
+			if status := deletePrefix("b/", 0); status != kv.StatusOK {
+				t.Errorf("a range deletion outside the import has the status %v", status)
+			}
+		})
+	}
 }
 
 func TestOpenImportsAreLimited(t *testing.T) {

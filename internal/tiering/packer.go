@@ -123,6 +123,8 @@ type runSource struct {
 	reportProgress func()
 	// isAgeGroup marks an output of writeAgeGroups. It hides no value in the others, so its purge_age starts anew.
 	isAgeGroup bool
+	// isDemotion selects writeDemotion.
+	isDemotion bool
 	// replaced lists the runs that the new one replaces, so that the block cache can follow.
 	replaced []manifest.Run
 }

@@ -172,6 +172,10 @@ func (s *State) applyCommitCompaction(compaction *CommitCompaction) (err error) 
 			return err
 		}
 	}
+	if err := s.checkEdit(compaction.Epoch, compaction.Span, compaction.Demoted); err != nil {
+		return err
+	}
+	s.Manifest = s.Manifest.AddOldestRun(compaction.Demoted)
 	s.pruneDeletions()
 	return s.Import.applyTombstoneDrop(compaction.Drop)
 }

@@ -102,6 +102,8 @@ type CommitCompaction struct {
 	IsRebuild bool `cbor:"8,keyasint,omitempty"`
 	// IsJoin makes Inputs, which must not overlap, one run of their own references. Output and Older are then ignored.
 	IsJoin bool `cbor:"9,keyasint,omitempty" since:"4"`
+	// Demoted holds the entries of Inputs that Output lacks, whose keys are in no older run. It becomes the oldest run.
+	Demoted manifest.Run `cbor:"51,keyasint,omitempty" since:"5"`
 	// Drop includes the edits of Older.
 	Drop TombstoneDrop `cbor:"50,keyasint,omitzero" since:"4"`
 }
