@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"hash/maphash"
 	"slices"
@@ -63,6 +64,7 @@ type Writer struct {
 	released     chan struct{} // not nil while a caller waits for capacity
 	wakeCount    int           // the pendingCount at which released is closed
 	wakeTimer    *time.Timer   // not nil once capacity is free for a waiting caller
+	waitingSizes list.List     // of the callers that wait for capacity, oldest first
 	flushes      []*flush
 	firstErr     error // since the last Flush
 	isClosed     bool
@@ -176,8 +178,16 @@ func (w *Writer) addPending(size int) uint64 {
 
 // waitForCapacity requires the mutex, which it releases while it waits.
 func (w *Writer) waitForCapacity(ctx context.Context, size int) error {
-	for !w.isClosed && w.pendingCount > 0 && (w.pendingCount >= w.options.MaxPending || w.pendingBytes+size > w.options.MaxPendingBytes) {
+	var waiter *list.Element
+	for !w.isClosed && !w.hasCapacity(size, waiter) {
+		if waiter == nil {
+			waiter = w.waitingSizes.PushBack(size)
+		}
 		if ctx.Err() != nil {
+			if waiter == w.waitingSizes.Front() {
+				w.wakeCallers()
+			}
+			w.waitingSizes.Remove(waiter)
 			return kv.NewError(kv.StatusRetry, "the writer has %d pending writes of %d bytes", w.pendingCount, w.pendingBytes)
 		}
 		if w.released == nil {
@@ -191,10 +201,23 @@ func (w *Writer) waitForCapacity(ctx context.Context, size int) error {
 		}
 		w.mutex.Lock()
 	}
+	if waiter != nil {
+		w.waitingSizes.Remove(waiter)
+	}
 	if w.isClosed {
 		return kv.NewError(kv.StatusRetry, "the writer is closed")
 	}
 	return nil
+}
+
+// hasCapacity keeps room for the caller that has waited longest, since small writes would otherwise take each freed byte.
+// waiter is the caller's own element of waitingSizes, or nil. It requires the mutex.
+func (w *Writer) hasCapacity(size int, waiter *list.Element) bool {
+	count, byteCount := w.pendingCount, w.pendingBytes
+	if oldest := w.waitingSizes.Front(); oldest != nil && oldest != waiter {
+		count, byteCount = count+1, byteCount+oldest.Value.(int)
+	}
+	return count == 0 || count < w.options.MaxPending && byteCount+size <= w.options.MaxPendingBytes
 }
 
 // CompleteOperation implements router.Completer.
