@@ -92,3 +92,21 @@ func TestImportCommands(t *testing.T) {
 	requireNoError(t, goClient.AbortImport(ctx, options.Prefix))
 	requireResult("import status --json", 0, "[]")
 }
+
+func TestImportHonoursRedisDeleteButNoRefusedDelete(t *testing.T) {
+	c, path := startCluster(t, clusterOptions{}), filepath.Join(t.TempDir(), "rows.csv")
+	requireNoError(t, os.WriteFile(path, []byte("key,value\nm/0,1\nm/1,1\nm/2,1\nm/refused,1\n"), 0o600))
+	c.runCommand("import", "begin", "--prefix", "m/")
+	for index, node := range c.Nodes {
+		if count, err := dialRedis(t, node).Del(newOperationContext(t), fmt.Sprint("m/", index)).Result(); count != 0 || err != nil {
+			t.Fatalf("DEL of an absent key counts %d, with the error %v", count, err)
+		}
+	}
+	if result := c.tryCommand("delete", "m/refused", "--if-present"); result.exitCode != 1 {
+		t.Fatalf("the conditional delete gave %+v", result)
+	}
+	c.runCommand("import", "run", "--prefix", "m/", "--format", "csv", path)
+	if actual := c.runCommand("scan"); actual != "m/refused\t1\n" {
+		t.Errorf("the rows are %q, expected only m/refused", actual)
+	}
+}

@@ -2,6 +2,7 @@ package tiering_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,10 @@ import (
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
+func cloneMethodCall(request *kv.Request) kv.Request {
+	return kv.Request{Kind: request.Kind, Method: request.Method, Key: slices.Clone(request.Key), Value: slices.Clone(request.Value)}
+}
+
 // interruptCommand runs command until its call of method with the given index, which fails like all later ones.
 // The result delivers that call, as the network would after a delay.
 func (f *importFixture) interruptCommand(method string, callIndex int, command func(importapi.Client) error) (deliverCall func()) {
@@ -24,7 +29,7 @@ func (f *importFixture) interruptCommand(method string, callIndex int, command f
 	client.Router = f.NewFilteredRouter(func(request *kv.Request) error {
 		if request.Method == method && delayed == nil {
 			if callIndex--; callIndex < 0 {
-				delayed = &kv.Request{Kind: request.Kind, Method: method, Key: slices.Clone(request.Key), Value: slices.Clone(request.Value)}
+				delayed = new(cloneMethodCall(request))
 			}
 		}
 		if delayed != nil {
@@ -230,6 +235,56 @@ func TestClientWithoutRecordsRevivesNoKey(t *testing.T) {
 		request := importapi.SpanRequest{Span: importapi.GetSpan("open/"), ID: status.Holds[0].ID}
 		if _, err := router.CallRange(f.Router, importapi.EndRange, "open/", request, f.GetDeadline()); kv.GetStatus(err) != kv.StatusInvalid {
 			t.Errorf("its end of an import with a record has the error %v", err)
+		}
+	})
+}
+
+// Each command stops at a random call, which may arrive at any later time, also twice.
+func TestInterruptedCommandsReviveNoKey(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		var delayedCalls []kv.Request
+		runInterrupted := func(command func(importapi.Client) error) error {
+			client, remainingCount := f.getClient(), f.Random().IntN(12)
+			client.Router = f.NewFilteredRouter(func(request *kv.Request) error {
+				if !strings.HasPrefix(request.Method, "import.") || request.Method == importapi.DescribeRange.Name || request.Method == importapi.ListRecords.Name {
+					return nil
+				}
+				delayedCalls = append(delayedCalls, cloneMethodCall(request))
+				if remainingCount--; remainingCount < 0 {
+					return kv.NewError(kv.StatusDenied, "the command was killed")
+				}
+				return nil
+			})
+			defer client.Router.Close()
+			err := command(client)
+			for range min(len(delayedCalls), 4) {
+				f.Router.Execute(delayedCalls[max(0, len(delayedCalls)-1-f.Random().IntN(20))], f.GetDeadline())
+			}
+			if key := f.options.Prefix + "c"; f.Random().IntN(2) == 0 {
+				f.SplitAt(key)
+			} else if f.Random().IntN(2) == 0 {
+				f.SplitAt(key)
+				f.MergeAt(key)
+			}
+			return err
+		}
+		beginImport := func(client importapi.Client) error { return client.BeginImport(f.options) }
+		for round := range 20 {
+			prefix := fmt.Sprintf("m/%d/", round)
+			f.options = importapi.Options{Prefix: keyspace.Key(prefix), AllowsDeletedKeys: true}
+			f.rows, delayedCalls = map[string]string{prefix + "a": "1", prefix + "b": "1", prefix + "c": "1", prefix + "d": "1"}, nil
+			_, _ = runInterrupted(beginImport), runInterrupted(f.abortWithClient)
+			for runInterrupted(beginImport) != nil {
+			}
+			f.DeleteRange(keyspace.Span{Start: keyspace.Key(prefix + "b"), End: keyspace.Key(prefix + "d")})
+			for err := runInterrupted(f.runWithClient); err != nil && !strings.Contains(err.Error(), "has finished"); err = runInterrupted(f.runWithClient) {
+				if kv.GetStatus(err) != kv.StatusDenied {
+					t.Fatalf("the run of round %d has the error %v", round, err)
+				}
+			}
+			f.ExpectImported(f.rows, prefix+"b", prefix+"c")
+			f.RequireContents()
+			f.requireStates()
 		}
 	})
 }
