@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
+	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 	"github.com/curlew-grid/tierkv/internal/replication/fencing"
 )
 
@@ -174,6 +176,9 @@ func changeUser(current invocation, change access.Change) error {
 		return err
 	}
 	warnOfLaggingNodes(current, laggingIDs)
+	if change.IsDelete || change.Revoke != nil || change.RemoveToken != nil {
+		storeRevocation(current)
+	}
 	user, isFound := users.Find(change.Name)
 	switch {
 	case current.isJSON && isFound:
@@ -184,6 +189,20 @@ func changeUser(current invocation, change access.Change) error {
 		return printUsers(current, access.Users{user})
 	default:
 		return nil
+	}
+}
+
+// storeRevocation only warns of a failure, since a revocation must succeed in an outage of the bucket.
+func storeRevocation(current invocation) {
+	deadline := current.router.GetScheduler().Now().Add(access.DistributionTimeout)
+	advice := "The cluster stores it as soon as it can"
+	err := recovery.StoreUsers(current.router, deadline)
+	if fencing.IsUnknownMethod(err) {
+		advice, err = "`tierkv gc run` stores it", errors.New("the system leader runs release 0.4")
+	}
+	if err != nil {
+		fmt.Fprintf(current.errorOutput, "Warning: the change is in effect, but not yet in the bucket (%v). %s; "+
+			"a recovery before that would undo it.\n", err, advice)
 	}
 }
 

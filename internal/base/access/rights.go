@@ -116,6 +116,8 @@ var methodScopes = map[string]methodScope{
 	"recovery.list_points":         scopeClusterAdmin,
 	"recovery.list_replicas":       scopeClusterAdmin,
 	"recovery.load_entry":          scopeClusterAdmin,
+	"recovery.read_state_record":   scopeClusterAdmin,
+	"recovery.store_state":         scopeClusterAdmin,
 	"recovery.read_summary":        scopeClusterAdmin,
 	"recovery.store_fence":         scopeClusterAdmin,
 	"snapshot.check_range":         scopeClusterAdmin,

@@ -117,6 +117,29 @@ func (u Users) findIndex(name string) (int, bool) {
 	return slices.BinarySearchFunc(u, name, func(user User, name string) int { return cmp.Compare(user.Name, name) })
 }
 
+// Intersect returns the users, rights, tokens and certificates that both lists accept.
+func (u Users) Intersect(other Users) (common Users) {
+	for _, user := range u {
+		otherUser, isFound := other.Find(user.Name)
+		if !isFound {
+			continue
+		}
+		kept := User{Name: user.Name, RevokedUntil: max(user.RevokedUntil, otherUser.RevokedUntil)}
+		for _, grant := range user.Grants {
+			if grant.Rights &= otherUser.GetGrantedRights(grant.Prefix); grant.Rights != 0 {
+				kept.Grants = append(kept.Grants, grant)
+			}
+		}
+		for _, token := range user.Tokens {
+			if slices.Contains(otherUser.Tokens, token) {
+				kept.Tokens = append(kept.Tokens, token)
+			}
+		}
+		common = append(common, kept)
+	}
+	return common
+}
+
 // Change is one idempotent edit of the user Name. Exactly one of the fields from IsCreate to RemoveToken is set.
 type Change struct {
 	Name        string     `cbor:"1,keyasint"`

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
+	"github.com/curlew-grid/tierkv/internal/base/access"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
@@ -26,6 +28,7 @@ var errNoPoint = kv.NewError(kv.StatusInvalid, "the bucket holds no recovery poi
 type clusterSource struct {
 	selected *recoverypoint.Summary
 	adoption system.AdoptCluster
+	newest   *recoverypoint.Summary
 	// clusterVersion is that of the newest point.
 	clusterVersion int
 }
@@ -122,6 +125,7 @@ func (c Client) readSource(sourceID keyspace.ClusterID, pointID keyspace.GCEpoch
 		return !containsPoint(stored, point)
 	})
 	source.adoption = system.AdoptCluster{Points: kept.Points, Ancestors: newest.State.Recovery.Ancestors, Imports: newest.State.Imports.Records}
+	source.newest = newest
 	source.clusterVersion = newest.State.GetClusterVersion()
 	switch point, isKept := kept.FindPoint(cmp.Or(pointID, newest.Point.ID)); {
 	case !isKept:
@@ -151,7 +155,7 @@ func (c Client) reportClusterLoss(state *system.State, summary *recoverypoint.Su
 	for _, span := range missing {
 		c.reportLoss("All keys of span %s will be lost: its range did not answer for this point.", span)
 	}
-	c.reportLoss("Settings, users and tokens return to that point, even if they were revoked later.")
+	c.reportLoss("Settings return to that point. Users and tokens stay revoked, unless the bucket was down from then until the loss.")
 	if sentence := retention.DescribeAdoption(state.Retention, summary.State.Retention.Rules); sentence != "" {
 		c.reportLoss("%s", sentence)
 	}
@@ -248,5 +252,23 @@ func (c *Client) loadCluster(
 		return nil, err
 	}
 	c.waitForLeaseExpiry(fenceTime)
-	return state, backup.AddUsers(c.Router, summary.State.Users, summary.State.Revocations, c.Deadline, c.newUnchangedCondition(state))
+	users, revocations, err := c.selectUsers(source, state)
+	if err != nil {
+		return nil, err
+	}
+	return state, backup.AddUsers(c.Router, users, revocations, c.Deadline, c.newUnchangedCondition(state))
+}
+
+// selectUsers returns the source's newest users. For an earlier point, which may be chosen to undo their changes,
+// it returns that point's users without what was revoked since.
+func (c Client) selectUsers(source clusterSource, target *system.State) (access.Users, access.Revocations, error) {
+	newest := &source.newest.State
+	record, err := c.readStateRecord(newest.ClusterID, append([]keyspace.NodeID{c.nodeID}, slices.Sorted(maps.Keys(target.GetAddresses()))...))
+	if record.State != nil && record.State.Version > newest.Version {
+		newest = record.State
+	}
+	if source.selected == source.newest {
+		return newest.Users, newest.Revocations, err
+	}
+	return source.selected.State.Users.Intersect(newest.Users), newest.Revocations, err
 }

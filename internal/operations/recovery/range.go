@@ -193,7 +193,7 @@ func (c Client) reportRangeLoss(s *survey, lost []lostSpan, isSystemLost bool) e
 		c.reportLoss("Nodes %v do not answer, and will be removed permanently: their data is never used again.", s.lost)
 	}
 	if isSystemLost {
-		c.reportLoss("The system range will lose the changes of settings and users that no surviving node has learned.")
+		c.reportLoss("The system range will lose the changes of settings and users that neither a surviving node nor the bucket has.")
 		if len(s.state.Retention.Rules) > 0 {
 			c.reportLoss("The retention rules may be outdated, and will remove nothing until `tierkv retention resume`.")
 		}

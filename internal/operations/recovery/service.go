@@ -95,6 +95,8 @@ type Options struct {
 	// StoreRun is tiering.RunStore.StoreRun, and RenewOwnership is ownership.Guard.RenewToken.
 	StoreRun       func(*rangestate.State, table.Iterator) (manifest.Run, error)
 	RenewOwnership func(deadline time.Time) error
+	// IsOwner is that method of ownership.Guard.
+	IsOwner func() bool
 	// WasSuspected is that method of peer.Manager.
 	WasSuspected func() (bool, error)
 	// FenceLostNodes is that method of ownership.Guard.
@@ -110,6 +112,8 @@ type service struct {
 	installMutex *sched.Mutex
 	tokenWatch   ownership.TokenWatch
 	startTime    time.Time
+	// statePermit is held while the state record is stored.
+	statePermit *sched.Semaphore
 }
 
 // Start registers the methods that the commands call.
@@ -119,6 +123,7 @@ func Start(services *nodeapi.Services, options Options) {
 	}}
 	s.options, s.installMutex = options, sched.NewMutex(s.Scheduler)
 	s.extractionPermits = sched.NewSemaphore(s.Scheduler, extractionConcurrency)
+	s.statePermit = sched.NewSemaphore(s.Scheduler, 1)
 	nodeapi.RegisterNodeMethod(s.Methods, listReplicas, s.serveListReplicas)
 	nodeapi.RegisterNodeMethod(s.Methods, checkOwnerStopped, s.serveCheckOwnerStopped)
 	nodeapi.RegisterNodeMethod(s.Methods, applyFence, s.serveApplyFence)
@@ -145,6 +150,9 @@ func Start(services *nodeapi.Services, options Options) {
 	nodeapi.RegisterRangeMethod(s.Methods, confirmPin, serveConfirmPin)
 	nodeapi.RegisterRangeMethod(s.Methods, checkEntry, s.serveCheckEntry)
 	nodeapi.RegisterRangeMethod(s.Methods, loadEntry, s.serveLoadEntry)
+	nodeapi.RegisterRangeMethod(s.Methods, storeState, s.serveStoreState)
+	nodeapi.RegisterNodeMethod(s.Methods, readStateRecord, s.serveReadStateRecord)
+	s.Scheduler.Go(s.runStateRecorder)
 }
 
 func (s *service) getDeadline() time.Time { return s.Scheduler.Now().Add(requestTimeout) }

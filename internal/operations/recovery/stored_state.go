@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/kv"
@@ -12,8 +13,11 @@ import (
 
 // addStoredState updates the survivors' state, which may be hours old, from the bucket and from their replicas.
 func (c Client) addStoredState(s *survey) error {
-	state := *s.state
-	source, err := c.readSource(state.ClusterID, 0)
+	record, err := c.readStateRecord(s.state.ClusterID, s.survivors)
+	if err != nil {
+		return err
+	}
+	source, err := c.readSource(s.state.ClusterID, 0)
 	if err != nil && !errors.Is(err, errNoPoint) {
 		return err
 	}
@@ -23,6 +27,12 @@ func (c Client) addStoredState(s *survey) error {
 	}
 	// After a return to snapshots, the abandoned points are listed until the first token replaces the deleted owner record.
 	hasOwnerRecord := !stored.IsUnowned && (stored.Version != "" || stored.Token != system.OwnerToken{})
+	// The record may be from the start of an adoption that has ended since.
+	hasSeenAdoption := len(s.state.Recovery.Ancestors) > 0 || s.state.Restore.IsRecovery
+	if s.recordedNodeIDs = record.NodeIDs; hasOwnerRecord && record.State != nil && record.State.Version > s.state.Version {
+		s.state = record.State
+	}
+	state := *s.state
 	if newest := source.selected; newest != nil && hasOwnerRecord && !s.hasDiscardedPoint(newest) {
 		if newest.State.Version > state.Version {
 			state = newest.State
@@ -37,7 +47,7 @@ func (c Client) addStoredState(s *survey) error {
 			return !containsPoint(points, point)
 		})
 	}
-	if len(state.Recovery.Ancestors) == 0 && !state.Restore.IsRecovery {
+	if !hasSeenAdoption {
 		if _, err := router.CallNode(c.Router, checkNoAdoption, c.nodeID, kv.Empty{}, c.Deadline); err != nil {
 			return err
 		}
@@ -46,6 +56,17 @@ func (c Client) addStoredState(s *survey) error {
 		state.GCEpoch, state.NextRangeID = max(state.GCEpoch, known.GCEpoch), max(state.NextRangeID, known.Descriptor.ID+1)
 	}
 	s.state = &state
+	return nil
+}
+
+// checkUnknownNodes fails if the bucket has records of a node that joined after the newest known state. It may hold the
+// latest writes, and no survivor has its address.
+func (s *survey) checkUnknownNodes() error {
+	index, _ := slices.BinarySearch(s.recordedNodeIDs, s.state.NextNodeID)
+	if unknownIDs := s.recordedNodeIDs[index:]; len(unknownIDs) > 0 {
+		return fmt.Errorf("nodes %v have joined without the knowledge of any survivor, and may hold later writes. Add their addresses "+
+			"to the endpoints or, if they are permanently lost, delete the objects under %s<node ID>/", unknownIDs, getNodesPrefix(s.state.ClusterID))
+	}
 	return nil
 }
 

@@ -34,6 +34,8 @@ type survey struct {
 
 	isAsked     map[callTarget]bool
 	hasAnswered map[keyspace.NodeID]bool
+	// recordedNodeIDs is stateRecord.NodeIDs, if the system range is lost.
+	recordedNodeIDs []keyspace.NodeID
 	// token is the owner record that confirmSystemLoss has found unchanged.
 	token ownership.TokenObservation
 }
@@ -68,8 +70,8 @@ func (c Client) findAnyState() (*system.State, error) {
 	return first.Wait(time.Time{})
 }
 
-// findSurvivors asks every endpoint and every member, including those that only another member or the newest recovery
-// point knows of. It sets c.nodeID.
+// findSurvivors asks every endpoint and every member, including those that only another member or the bucket
+// knows of. It sets c.nodeID.
 func (c *Client) findSurvivors() (*survey, error) {
 	first, err := c.findAnyState()
 	if err != nil {
@@ -99,7 +101,7 @@ func (c *Client) findSurvivors() (*survey, error) {
 		addresses = listNewAddresses(previous, s.state)
 		surveyed := s.survivors
 		if s.classifyNodes(); len(s.listUnasked(addresses)) == 0 && slices.Equal(surveyed, s.survivors) {
-			return s, nil
+			return s, s.checkUnknownNodes()
 		}
 	}
 }

@@ -202,7 +202,7 @@ func (n *Node) startServices(m *member) error {
 	m.guard.Start(services, m.GetPeers())
 	recovery.Start(services, recovery.Options{
 		Replicas: m.Manager, RenewOwnership: m.guard.RenewToken, FenceLostNodes: m.guard.FenceLostNodes, WasSuspected: m.GetPeers().WasSuspected,
-		StoreRun: tiering.NewRunStore(services, coldReader, tuning.Tiering).StoreRun,
+		StoreRun: tiering.NewRunStore(services, coldReader, tuning.Tiering).StoreRun, IsOwner: m.guard.IsOwner,
 	})
 	backup.Start(services, n.config.MemoryLimit, environment.OpenBucket)
 	m.readiness = control.Start(services, divergence.Start(services).ListFindings, m.guard.DescribeLeaseFailure)
@@ -248,6 +248,11 @@ func (n *Node) followSystemState(m *member, saved *system.State) {
 		}
 		m.GetPeers().SetAddresses(m.discovery.GetAddresses(m.guard.HideFormerAddresses(state)))
 		if m.versions.activateVersion(state.GetClusterVersion()) != nil {
+			return
+		}
+		// The export precedes the record, after which a restart could not tell the reason of the removal.
+		if err := m.exportIfOverlooked(saved, state); err != nil {
+			n.reportFailure(err)
 			return
 		}
 		if state != saved && n.saveRecord(systemKey, codec.Marshal(state)) != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
 	"github.com/curlew-grid/tierkv/internal/replication/peer"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
 )
 
 // outageKey is the checkpoint record of outageWrites.isPending.
@@ -98,4 +99,23 @@ func (n *Node) exportOutageWrites(m *member, reason error, onExport func() error
 	m.Logger.Error("this node has served without the bucket, and its cluster has continued elsewhere, so acknowledged writes may be lost; "+
 		"see \"Lost writes\" in docs/copies.md", "export", multiraft.LostWritesDirectory, "reason", reason)
 	return n.saveOutageRecord(m, false)
+}
+
+// exportIfOverlooked exports the hot data if next is from a rebuilt system range that has removed the node without
+// naming it as lost. The recovery may not have known of the node, which may hold the last copy of its writes (I15).
+func (m *member) exportIfOverlooked(previous, next *system.State) error {
+	nodeID := m.identity.NodeID
+	if next.CountRebuilds() == previous.CountRebuilds() || !next.IsRemoved(nodeID) || next.IsLost(nodeID) {
+		return nil
+	}
+	reason := fmt.Errorf("a recovery has rebuilt the system range without knowing node %d", nodeID)
+	err := m.ExportReplicas()
+	if err == nil {
+		err = m.recordLostWrites(reason)
+	}
+	if err != nil {
+		return fmt.Errorf("%w, and the export of its writes failed; the next start repeats that: %w", reason, err)
+	}
+	m.Logger.Error("acknowledged writes may be lost; see \"Lost writes\" in docs/copies.md", "export", multiraft.LostWritesDirectory, "reason", reason)
+	return nil
 }
