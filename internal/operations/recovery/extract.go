@@ -118,7 +118,7 @@ func (s *service) visitSourceParts(request extractRequest, visit func(sourcePart
 	if err != nil {
 		return err
 	}
-	part := sourcePart{applied: capture.View, tail: tail, pointID: pointID, keyGroups: s.Host.GetSystemState().KeyGroups}
+	part := sourcePart{applied: capture.View.IncludeUnverified(), tail: tail, pointID: pointID, keyGroups: s.Host.GetSystemState().KeyGroups}
 	if part.isWholeSpanMarked, err = s.isWholeSpanMarked(entry, capture.View.State, pointID); err != nil {
 		return err
 	}
