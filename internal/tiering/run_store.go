@@ -13,7 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/tiering/cold"
 )
 
-// RunStore uploads runs for ranges that have no leader to commit them.
+// RunStore uploads and reads runs for ranges that have no leader to commit them.
 type RunStore struct{ service *service }
 
 // NewRunStore takes the arguments of Start.
@@ -34,4 +34,13 @@ func (s RunStore) StoreRun(state *rangestate.State, entries table.Iterator) (run
 		err = packer.storeObject()
 	}
 	return run, err
+}
+
+// OpenManifest returns the newest entry of each key of m, including tombstones. The caller closes it.
+func (s RunStore) OpenManifest(m manifest.Manifest) table.Iterator {
+	inputs, runs := &inputReader{service: s.service}, make([]table.Iterator, len(m.Runs))
+	for index, run := range m.Runs {
+		runs[index] = inputs.openRun(run, m.Deletions, s.service.options.ObjectSize/256)
+	}
+	return table.Merge(table.Forward, runs...)
 }

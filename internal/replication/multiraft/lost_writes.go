@@ -1,36 +1,17 @@
 package multiraft
 
 import (
-	"bufio"
 	"cmp"
-	"encoding/hex"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
-	"path"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
-	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/replication/consensus"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/replication/replica"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
-	"github.com/curlew-grid/tierkv/internal/storage/table"
 )
-
-// LostWritesDirectory keeps the hot data of replicas whose range has continued from a disk that was rolled back.
-// Only an operator deletes it.
-const LostWritesDirectory = "lost-writes"
-
-// exportedWrite is a line of input for `tierkv batch write`.
-type exportedWrite struct {
-	KeyHex   string  `json:"key_hex"`
-	ValueHex *string `json:"value_hex,omitempty"`
-	IsDelete bool    `json:"delete,omitempty"`
-}
 
 // rangeTermStarts has the first committed entry of each of a range's recent terms.
 type rangeTermStarts struct {
@@ -111,7 +92,7 @@ func (s *hostedReplica) exportUnverifiedReplica(warning string) error {
 	// A removal and a snapshot can export the same file at once.
 	s.acquireCheckpointLock()
 	defer s.releaseCheckpointLock()
-	return s.exportReplica()
+	return s.exportReplica(false)
 }
 
 func (s *hostedReplica) checkConflictSaved() (err error) {
@@ -146,7 +127,7 @@ func (s *hostedReplica) saveLostWrites(leaderTermStarts []consensus.Position) er
 		err = m.RecordLostWrites(proof)
 	}
 	if err == nil && s.rangeID != keyspace.SystemRangeID {
-		err = m.exportHotData(&capture, formatExportName(&capture.Checkpoint))
+		err = m.exportCapture(&capture, true)
 	}
 	if err == nil {
 		err = m.discardLostDescendants(capture.View.State.Descriptor, conflictIndex, leaderTermStarts)
@@ -158,86 +139,4 @@ func (s *hostedReplica) saveLostWrites(leaderTermStarts []consensus.Position) er
 	m.Logger.Error("a range has lost acknowledged writes, because another node served from an old copy of its disk", "proof", proof)
 	s.runWithReplica(func(r *replica.Replica) { r.MarkConflictSaved() })
 	return nil
-}
-
-// ExportReplicas writes the hot data of all user ranges to LostWritesDirectory.
-func (m *Manager) ExportReplicas() (err error) {
-	var replicas []*hostedReplica
-	m.visitReplicaFields(func(s *hostedReplica) { replicas = append(replicas, s) })
-	for _, s := range replicas {
-		if err == nil && s.rangeID != keyspace.SystemRangeID {
-			err = s.exportReplica()
-		}
-	}
-	return err
-}
-
-func (s *hostedReplica) exportReplica() error {
-	var capture *replica.Capture
-	s.runWithReplica(func(r *replica.Replica) {
-		if r.GetState() != nil {
-			capture = new(r.CaptureState())
-		}
-	})
-	if capture == nil {
-		return nil
-	}
-	defer capture.View.Release()
-	return s.worker.manager.exportHotData(capture, formatExportName(&capture.Checkpoint))
-}
-
-func formatExportName(saved *replica.Checkpoint) string {
-	return path.Join(LostWritesDirectory, fmt.Sprintf("range-%d-%d-%d.jsonl", saved.RangeID, saved.Applied.Term, saved.Applied.Index))
-}
-
-func (m *Manager) exportHotData(capture *replica.Capture, name string) error {
-	if err := m.FS.CreateDirectory(LostWritesDirectory); err != nil {
-		return err
-	}
-	temporaryName := name + ".tmp"
-	file, err := m.FS.Create(temporaryName)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(writeHotData(capture, vfs.NewAppender(file)), file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, m.FS.Remove(temporaryName))
-	}
-	if err := m.FS.Rename(temporaryName, name); err != nil {
-		return err
-	}
-	return m.FS.SyncDirectory(LostWritesDirectory)
-}
-
-// exportSink implements rangestate.Sink. Its encoder's bufio.Writer keeps the first error for Flush.
-type exportSink struct{ encoder *json.Encoder }
-
-func (s exportSink) Put(key, value []byte) {
-	_ = s.encoder.Encode(exportedWrite{KeyHex: hex.EncodeToString(key), ValueHex: new(hex.EncodeToString(value))})
-}
-
-func (s exportSink) Delete(key []byte) {
-	_ = s.encoder.Encode(exportedWrite{KeyHex: hex.EncodeToString(key), IsDelete: true})
-}
-
-// writeHotData ends with the writes of the log's tail, since the replica may not have learned of their commit.
-func writeHotData(capture *replica.Capture, output io.Writer) error {
-	view, buffered := capture.View.IncludeUnverified(), bufio.NewWriterSize(output, 64<<10)
-	span, sink := view.State.Descriptor.Span, exportSink{json.NewEncoder(buffered)}
-	entries := table.Merge(table.Forward, append(view.OpenMemtables(span, table.Forward), view.Hot.NewIterator(span, table.Forward))...)
-	defer table.Close(entries)
-	for entries.Next() {
-		if key, value, isTombstone := entries.GetEntry(); isTombstone {
-			sink.Delete(key)
-		} else {
-			sink.Put(key, value)
-		}
-	}
-	scope := view.State.GetWriteScope()
-	deduplicator, err := rangestate.DecodeDeduplicator(capture.Checkpoint.Deduplication)
-	for _, entry := range capture.Checkpoint.Entries {
-		if err == nil && rangestate.IsWriteBatch(entry.Data) {
-			_, err = rangestate.ApplyWriteBatch(&scope, deduplicator, entry.Data, sink, nil)
-		}
-	}
-	return errors.Join(err, entries.GetError(), buffered.Flush())
 }

@@ -35,6 +35,7 @@ const (
 // Manager owns the replicas of one node.
 type Manager struct {
 	Options
+	exports        pendingExports
 	openTime       time.Time
 	slowCalls      *slowlog.Recorder
 	replicaOptions replica.Options

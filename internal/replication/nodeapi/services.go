@@ -154,6 +154,8 @@ type NodeLoad struct {
 	IsRolledBack bool `cbor:"30,keyasint,omitempty"`
 	// HasServedAfterRollback is set if an earlier node in this data directory was exposed as an old copy only after it had served.
 	HasServedAfterRollback bool `cbor:"32,keyasint,omitempty"`
+	// HasPendingExport is set while an export of lost writes needs objects that no range may reference.
+	HasPendingExport bool `cbor:"33,keyasint,omitempty"`
 	// HasErasedCheckpoints is set if another process has emptied a checkpoint file, so a restart retires the node.
 	HasErasedCheckpoints bool `cbor:"31,keyasint,omitempty"`
 	// IsCatchingUp is set from a boot until the node holds the writes that it missed.

@@ -2,17 +2,22 @@ package node_test
 
 import (
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
+	"log/slog"
+	"maps"
 	"path"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
 	"github.com/curlew-grid/tierkv/internal/replication/multiraft"
 	"github.com/curlew-grid/tierkv/internal/server/retirement"
+	"github.com/curlew-grid/tierkv/internal/tiering"
 )
 
 // serveFromRollback loses lostCount overwrites that only the second node has. That node, the witness, crashes crashDelay
@@ -112,5 +117,64 @@ func TestSnapshotExposesLostWritesOfWitness(t *testing.T) {
 		}
 		c.PutValue("repeated", "key")
 		c.RequireContents()
+	})
+}
+
+// The witness has evicted lost writes, and holds the range deletion as an unapplied entry.
+func TestExportHasEvictedWritesAndOmitsDeletedKeys(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c *nodetest.Cluster) {
+		restored, witness, lagging := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+		c.PutValue("common", "deleted", "unchanged")
+		c.EvictAll()
+		c.KillNode(lagging)
+		c.Sleep(2 * time.Second)
+		snapshot := restored.TakeSnapshot()
+		c.PutValue("lost", "erased/cold", "evicted", "rewritten")
+		c.DeleteKeys("deleted")
+		// The eviction fails only for the stopped node.
+		_, _ = tiering.TierSpan(c.Router, keyspace.UserSpan, true, c.Now().Add(3*time.Second))
+		c.PutValue("hot", "erased/hot", "rewritten")
+		c.DeleteRange(keyspace.NewPrefixSpan("erased/"))
+		c.KillNode(witness)
+		c.KillNode(restored)
+		restored.RestoreSnapshot(snapshot, true)
+		restored.IsStopAllowed = true
+		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+		c.StartNode(restored)
+		c.StartNode(lagging)
+		c.PutValue("later", "other")
+		c.StartNode(witness)
+		c.WaitUntil("the export is pending", func() bool { return witness.GetHost() != nil && witness.GetHost().GetNodeLoad().HasPendingExport })
+		// The export outlasts a restart, and cycles keep its objects while it cannot be completed.
+		c.KillNode(witness)
+		witness.Disk.SetFaults(vfs.Faults{BeforeOperation: func(operation vfs.Operation, name string) error {
+			if operation == vfs.OperationWrite && strings.Contains(name, ".evicted") {
+				return vfs.ErrNoSpace
+			}
+			return nil
+		}})
+		c.StartNode(witness)
+		c.Bucket.SetFaults(objstore.Faults{})
+		c.Sleep(time.Minute)
+		c.CollectGarbage()
+		c.CollectGarbage()
+		witness.Disk.SetFaults(vfs.Faults{})
+		c.WaitUntil("the export is complete", func() bool { return witness.GetHost() != nil && !witness.GetHost().GetNodeLoad().HasPendingExport })
+
+		actual := map[string]string{}
+		for line := range strings.Lines(readLostWrites(c, witness)) {
+			var fields map[string]any
+			c.RequireNoError(json.Unmarshal([]byte(line), &fields))
+			decodeField := func(name string) string {
+				text, _ := fields[name].(string)
+				decoded, _ := hex.DecodeString(text)
+				return string(decoded)
+			}
+			actual[decodeField("key_hex")+decodeField("start_hex")] = decodeField("value_hex") + decodeField("end_hex")
+		}
+		expected := map[string]string{"deleted": "", "evicted": "lost", "rewritten": "hot", "erased/": "erased0"}
+		if !maps.Equal(actual, expected) {
+			t.Errorf("the export has %q, expected %q", actual, expected)
+		}
 	})
 }

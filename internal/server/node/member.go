@@ -71,6 +71,7 @@ type member struct {
 func (m *member) GetNodeLoad() nodeapi.NodeLoad {
 	load := m.Manager.GetNodeLoad()
 	load.ShedShare, load.HasServedAfterRollback = m.balancer.GetShedShare(), m.hasRollbackRecord.Load()
+	load.HasPendingExport = m.HasPendingExport()
 	return load
 }
 
@@ -200,9 +201,10 @@ func (n *Node) startServices(m *member) error {
 	grouping.Start(services)
 	upgrade.Start(services, m.versions)
 	m.guard.Start(services, m.GetPeers())
+	runStore := tiering.NewRunStore(services, coldReader, tuning.Tiering)
 	recovery.Start(services, recovery.Options{
 		Replicas: m.Manager, RenewOwnership: m.guard.RenewToken, FenceLostNodes: m.guard.FenceLostNodes, WasSuspected: m.GetPeers().WasSuspected,
-		StoreRun: tiering.NewRunStore(services, coldReader, tuning.Tiering).StoreRun, IsOwner: m.guard.IsOwner,
+		StoreRun: runStore.StoreRun, IsOwner: m.guard.IsOwner,
 	})
 	backup.Start(services, n.config.MemoryLimit, environment.OpenBucket)
 	m.readiness = control.Start(services, divergence.Start(services).ListFindings, m.guard.DescribeLeaseFailure)
@@ -227,6 +229,7 @@ func (n *Node) startServices(m *member) error {
 		return m.confirmDisk(request, n.getProcessID())
 	})
 	m.Start(rangeReader, m.methods)
+	m.CompleteExports(multiraft.ColdSource{OpenManifest: runStore.OpenManifest, VisitManifests: m.visitManifests})
 	n.startDegradationMonitor(m)
 	return nil
 }

@@ -88,7 +88,8 @@ func (n *Node) exportOutageWrites(m *member, reason error, onExport func() error
 	}
 	_, err := m.outageWrites.replicasStarted.Wait(time.Time{})
 	if err == nil {
-		err = m.ExportReplicas()
+		// Nothing is uploaded without the bucket.
+		err = m.ExportReplicas(false)
 	}
 	if err == nil {
 		err = onExport()
@@ -109,7 +110,7 @@ func (m *member) exportIfOverlooked(previous, next *system.State) error {
 		return nil
 	}
 	reason := fmt.Errorf("a recovery has rebuilt the system range without knowing node %d", nodeID)
-	err := m.ExportReplicas()
+	err := m.ExportReplicas(true)
 	if err == nil {
 		err = m.recordLostWrites(reason)
 	}

@@ -4,10 +4,14 @@ import (
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/server/retirement"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
+	"github.com/curlew-grid/tierkv/internal/tiering/gc"
 )
 
 // rollbackPollInterval bounds how long status reports a rollback after the operator has deleted its record.
 const rollbackPollInterval = 2 * time.Second
+
+const manifestWalkTimeout = 10 * time.Minute
 
 // watchRollbackRecord reports that a node has served from an old copy, until the record of that is deleted.
 func (m *member) watchRollbackRecord() {
@@ -36,4 +40,9 @@ func (m *member) recordLostWrites(proof error) error {
 		m.Scheduler.Go(m.watchRollbackRecord)
 	}
 	return err
+}
+
+// visitManifests implements multiraft.ColdSource.VisitManifests.
+func (m *member) visitManifests(visit func(manifest.Manifest)) error {
+	return gc.VisitManifests(m.Router, m.Scheduler.Now().Add(manifestWalkTimeout), func(current gc.RangeManifest) { visit(current.Manifest) })
 }

@@ -325,6 +325,7 @@ func (c *collector) findGarbage(options cycleOptions) (*findings, error) {
 	}
 	if err == nil {
 		found.keepPinnedObjects(state)
+		c.keepObjectsOfExports(state, found)
 		err = c.selectGarbage(found, slices.Concat(found.lastCopies, state.Recovery.Points))
 	}
 	if err == nil && found.report.RepairedObjects > 0 {

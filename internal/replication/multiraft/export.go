@@ -1,0 +1,213 @@
+package multiraft
+
+import (
+	"bufio"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/platform/vfs"
+	"github.com/curlew-grid/tierkv/internal/replication/consensus"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/replication/replica"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
+	"github.com/curlew-grid/tierkv/internal/storage/table"
+)
+
+// LostWritesDirectory keeps the writes of replicas whose range has continued without them.
+// Only an operator deletes it.
+const LostWritesDirectory = "lost-writes"
+
+// The files of one replica's export.
+const (
+	writesSuffix    = ".jsonl"
+	deletionsSuffix = ".range-deletions"
+	temporarySuffix = ".tmp"
+)
+
+// exportedWrite is a line of input for `tierkv batch write`.
+type exportedWrite struct {
+	KeyHex   string  `json:"key_hex"`
+	ValueHex *string `json:"value_hex,omitempty"`
+	IsDelete bool    `json:"delete,omitempty"`
+}
+
+type exportedSpan struct {
+	StartHex string `json:"start_hex"`
+	EndHex   string `json:"end_hex"`
+}
+
+func encodeWrite(encoder *json.Encoder, key, value []byte, isDelete bool) error {
+	line := exportedWrite{KeyHex: hex.EncodeToString(key), IsDelete: isDelete}
+	if !isDelete {
+		line.ValueHex = new(hex.EncodeToString(value))
+	}
+	return encoder.Encode(line)
+}
+
+// ExportReplicas writes the data of all user ranges to LostWritesDirectory. mayHaveUploaded is as in exportCapture.
+func (m *Manager) ExportReplicas(mayHaveUploaded bool) (err error) {
+	var replicas []*hostedReplica
+	m.visitReplicaFields(func(s *hostedReplica) { replicas = append(replicas, s) })
+	for _, s := range replicas {
+		if err == nil && s.rangeID != keyspace.SystemRangeID {
+			err = s.exportReplica(mayHaveUploaded)
+		}
+	}
+	return err
+}
+
+func (s *hostedReplica) exportReplica(mayHaveUploaded bool) error {
+	var capture *replica.Capture
+	s.runWithReplica(func(r *replica.Replica) {
+		if r.GetState() != nil {
+			capture = new(r.CaptureState())
+		}
+	})
+	if capture == nil {
+		return nil
+	}
+	defer capture.View.Release()
+	return s.worker.manager.exportCapture(capture, mayHaveUploaded)
+}
+
+// exportCapture exports the hot data, and ends with the log's tail, since the replica may not have learned of its commit.
+// If lost writes may have been uploaded and evicted, a later task adds those, since a snapshot must not wait for the bucket (I5).
+func (m *Manager) exportCapture(capture *replica.Capture, mayHaveUploaded bool) error {
+	saved, view := &capture.Checkpoint, capture.View.IncludeUnverified()
+	baseName := path.Join(LostWritesDirectory, fmt.Sprintf("range-%d-%d-%d", saved.RangeID, saved.Applied.Term, saved.Applied.Index))
+	m.exports.fileMutex.Lock()
+	defer m.exports.fileMutex.Unlock()
+	tail, err := replayTail(saved)
+	if err == nil {
+		err = m.FS.CreateDirectory(LostWritesDirectory)
+	}
+	if err == nil {
+		err = m.replaceExportFile(baseName+writesSuffix, temporarySuffix, func(output io.Writer) error { return writeHotData(&view, tail, output) })
+	}
+	if err == nil && len(view.State.Purges)+len(tail.deletedSpans) > 0 {
+		err = m.replaceExportFile(baseName+deletionsSuffix, temporarySuffix, func(output io.Writer) error {
+			return writeDeletions(view.State, tail, output)
+		})
+	}
+	if err != nil || !mayHaveUploaded {
+		return err
+	}
+	evicted := view.SelectEvictedRuns()
+	for _, span := range tail.deletedSpans {
+		evicted = evicted.DeleteSpan(span, false)
+	}
+	return m.addPendingExport(baseName, evicted)
+}
+
+// replaceExportFile durably gives name the output of write, or leaves it unchanged. suffix names the temporary file.
+func (m *Manager) replaceExportFile(name, suffix string, write func(io.Writer) error) error {
+	temporaryName := name + suffix
+	file, err := m.FS.Create(temporaryName)
+	if err != nil {
+		return err
+	}
+	buffered := bufio.NewWriterSize(vfs.NewAppender(file), 64<<10)
+	if err := errors.Join(write(buffered), buffered.Flush(), file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, m.FS.Remove(temporaryName))
+	}
+	if err := m.FS.Rename(temporaryName, name); err != nil {
+		return err
+	}
+	return m.FS.SyncDirectory(LostWritesDirectory)
+}
+
+// exportedTail is the effect of a replica's unapplied entries. It implements rangestate.Sink.
+type exportedTail struct {
+	// writes omits those that a later entry has removed.
+	writes []tailWrite
+	// deletedSpans lists the range deletions, and hidden has the same spans.
+	deletedSpans []keyspace.Span
+	hidden       deletion.Map
+}
+
+type tailWrite struct {
+	key, value []byte
+	isDelete   bool
+}
+
+func (t *exportedTail) Put(key, value []byte) {
+	t.writes = append(t.writes, tailWrite{key: slices.Clone(key), value: slices.Clone(value)})
+}
+
+func (t *exportedTail) Delete(key []byte) {
+	t.writes = append(t.writes, tailWrite{key: slices.Clone(key), isDelete: true})
+}
+
+func replayTail(saved *replica.Checkpoint) (*exportedTail, error) {
+	tail, state := new(exportedTail), saved.State
+	deduplicator, err := rangestate.DecodeDeduplicator(saved.Deduplication)
+	for _, entry := range saved.Entries {
+		switch {
+		case err != nil || len(entry.Data) == 0:
+		case rangestate.IsWriteBatch(entry.Data):
+			scope := state.GetWriteScope()
+			_, err = rangestate.ApplyWriteBatch(&scope, deduplicator, entry.Data, tail, nil)
+		default:
+			state, err = tail.applyCommand(state, deduplicator, entry)
+		}
+	}
+	return tail, err
+}
+
+// applyCommand keeps the writes before a span recovery, which may have been aborted and can be repeated.
+func (t *exportedTail) applyCommand(state *rangestate.State, deduplicator *rangestate.Deduplicator, entry consensus.Entry) (*rangestate.State, error) {
+	command, err := rangestate.DecodeCommand(entry.Data)
+	if err != nil {
+		return nil, err
+	}
+	if command.DeleteRange == nil {
+		// A refusal returns state.
+		result, _ := rangestate.Apply(state, command, entry.Index, entry.Term)
+		return result.State, nil
+	}
+	_, next := rangestate.ApplyDeleteRange(state, deduplicator, command.DeleteRange)
+	if next == nil {
+		return state, nil
+	}
+	span := command.DeleteRange.Span
+	t.deletedSpans, t.hidden = append(t.deletedSpans, span), t.hidden.Add(span)
+	t.writes = slices.DeleteFunc(t.writes, func(write tailWrite) bool { return span.Contains(write.key) })
+	return next, nil
+}
+
+func writeHotData(view *replica.View, tail *exportedTail, output io.Writer) (err error) {
+	span, encoder := view.State.Descriptor.Span, json.NewEncoder(output)
+	merged := table.Merge(table.Forward, append(view.OpenMemtables(span, table.Forward), view.Hot.NewIterator(span, table.Forward))...)
+	entries := tail.hidden.Filter(merged, span, 0, table.Forward)
+	defer table.Close(entries)
+	for err == nil && entries.Next() {
+		key, value, isTombstone := entries.GetEntry()
+		err = encodeWrite(encoder, key, value, isTombstone)
+	}
+	for index := 0; err == nil && index < len(tail.writes); index++ {
+		write := tail.writes[index]
+		err = encodeWrite(encoder, write.key, write.value, write.isDelete)
+	}
+	return errors.Join(err, entries.GetError())
+}
+
+// writeDeletions lists spans that enclose the recent range deletions, which `tierkv batch write` cannot repeat.
+func writeDeletions(state *rangestate.State, tail *exportedTail, output io.Writer) error {
+	var spans []keyspace.Span
+	for _, purge := range state.Purges {
+		spans = append(spans, purge.Span)
+	}
+	for _, span := range append(spans, tail.deletedSpans...) {
+		line := exportedSpan{StartHex: hex.EncodeToString([]byte(span.Start)), EndHex: hex.EncodeToString([]byte(span.End))}
+		if err := json.NewEncoder(output).Encode(line); err != nil {
+			return err
+		}
+	}
+	return nil
+}
