@@ -91,12 +91,17 @@ func (c *compactor) findDueCompactions(leaders []nodeapi.ReplicaStatus) (tasks [
 	var backlogBytes, upgradeBytes int64
 	schedule := NewPurgeSchedule(c.Host.GetSystemState().Settings)
 	yielder := c.Scheduler.NewYielder()
-	isSwept, segments := c.advanceSweeps(leaders), c.Host.GetSystemState().Retention.Rules.ListSegments()
-	mayDemote := c.ActiveVersion.Supports(version.Cluster5) && !c.Host.GetSystemState().Retention.IsPaused
+	systemState := c.Host.GetSystemState()
+	isSwept, segments := c.advanceSweeps(leaders), systemState.Retention.Rules.ListSegments()
+	mayDemote := c.ActiveVersion.Supports(version.Cluster5) && !systemState.Retention.IsPaused
 	isMostlyHidden := c.hiddenBytes.findMostlyHidden(c.service, leaders)
 	for i := range leaders {
 		yielder.YieldIfDue()
 		state := leaders[i].State
+		// The retention rules of a restore, which say what runs may be joined, arrive after its data.
+		if state.RestoreFence.SelectNewer(rangestate.NewRestoreFence(systemState)).IsActive {
+			continue
+		}
 		runs := state.Manifest.Runs
 		// The runs above a damaged one are still compacted, so that their number stays bounded.
 		usableCount := 0

@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/settings"
 	"github.com/curlew-grid/tierkv/internal/base/version"
+	"github.com/curlew-grid/tierkv/internal/cluster/control"
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/operations/grouping"
 	"github.com/curlew-grid/tierkv/internal/replication/fencing"
@@ -294,6 +295,7 @@ func (s *restorer) loadRange(source Range) error {
 }
 
 // AddUsers adds users, with their rights and tokens, and the revocations of deleted ones to those of a cluster. It may be repeated.
+// It does not wait for each node after each change, since the end of the restore distributes them all.
 func AddUsers(r *router.Router, users access.Users, revocations access.Revocations, deadline time.Time, condition fencing.Condition) error {
 	for _, user := range users {
 		changes := []access.Change{{Name: user.Name, IsCreate: true, RevokedUntil: user.RevokedUntil}}
@@ -304,8 +306,8 @@ func AddUsers(r *router.Router, users access.Users, revocations access.Revocatio
 			changes = append(changes, access.Change{Name: user.Name, AddToken: &token})
 		}
 		for _, change := range changes {
-			if _, err := admin.ChangeUser(r, change, deadline, condition); err != nil {
-				return err
+			if _, err := fencing.CallSystemRange(r, control.ChangeUser, change, deadline, condition); err != nil {
+				return fmt.Errorf("add user %q: %w", user.Name, err)
 			}
 		}
 	}

@@ -245,13 +245,14 @@ func (c *Client) loadCluster(
 	if err := c.loadEntries(request, summary.Entries); err != nil {
 		return nil, err
 	}
+	// An interruption is likeliest here, and a repetition may select another point.
+	c.waitForLeaseExpiry(fenceTime)
 	if err := retention.AdoptRules(c.Router, summary.State.Retention.Rules, c.Deadline, c.newUnchangedCondition(state)); err != nil {
 		return nil, err
 	}
 	if err := grouping.AdoptRules(c.Router, summary.State.KeyGroups, c.Deadline, c.newUnchangedCondition(state)); err != nil {
 		return nil, err
 	}
-	c.waitForLeaseExpiry(fenceTime)
 	users, revocations, err := c.selectUsers(source, state)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/access"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
@@ -45,4 +46,17 @@ func TestCertificatesOfDeletedUsersStayRevoked(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAdoptionOfUsersDoesNotWaitForStoppedNodeAtEachChange(t *testing.T) {
+	nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+		users := access.Users{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+		c.KillNode(c.Nodes[2])
+		c.Sleep(5 * time.Second)
+		startTime := c.Now()
+		c.RequireNoError(backup.AddUsers(c.Router, users, nil, c.GetDeadline(), func() error { return nil }))
+		if duration := c.Now().Sub(startTime); duration >= access.DistributionTimeout || len(c.ReadSystemState().Users) != len(users) {
+			t.Errorf("the adoption took %s of simulated time, and gave the users %v", duration, c.ReadSystemState().Users)
+		}
+	})
 }

@@ -240,6 +240,10 @@ func (s *service) serveLoadEntry(target nodeapi.RangeTarget, request loadRequest
 		Epoch: descriptor.Epoch, RecoveryCount: target.State.RecoveryCount, GCEpoch: epoch,
 		Span: entry.Span, Manifest: content.Manifest, Purges: content.Purges, RecordsSpan: true,
 	}
+	if !request.SetsBoundary && len(content.Manifest.Runs) > 0 {
+		// The objects may hold keys of other spans whose purge has ended since the point.
+		command.Purges = command.Purges.AddSpan(entry.Span)
+	}
 	if request.SetsBoundary && entry.Span.Start == descriptor.Span.Start {
 		command.IsManualBoundary = &entry.IsManualBoundary
 	}

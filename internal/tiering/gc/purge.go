@@ -57,7 +57,10 @@ func (p *purger) selectObjects(found *findings, maxAge keyspace.GCEpoch) (select
 		isSelected := isAged(id) && len(deadSpans) > 0
 		hasAgedObject = hasAgedObject || isSelected
 		isBlocked := func(purgeEpoch keyspace.GCEpoch) bool {
-			return mayPrecedePurge(id.GCEpoch, purgeEpoch) && slices.ContainsFunc(deadSpans, found.purges[purgeEpoch].overlapsSpan)
+			purged := found.purges[purgeEpoch]
+			// A span recovery references objects again whose dead parts may have been erased, and purged, in the meantime.
+			mayBeRecovered := slices.ContainsFunc(parts[id], func(part referencedPart) bool { return purged.overlapsSpan(part.Span) })
+			return mayPrecedePurge(id.GCEpoch, purgeEpoch) && (slices.ContainsFunc(deadSpans, purged.overlapsSpan) || mayBeRecovered && len(deadSpans) > 0)
 		}
 		if !isSelected && readCount < maxDirectoryReadCount && slices.ContainsFunc(purgeEpochs, isBlocked) {
 			readCount++

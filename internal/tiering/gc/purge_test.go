@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/operations/recovery"
 )
 
 // newPurgeOptions has one node, so that all ranges of an upload share an object.
@@ -115,6 +116,31 @@ func TestRemovedValuesLeaveBucketWithinPurgeAge(t *testing.T) {
 			settled := c.ListDataObjects()
 			if c.Sleep(purgeAge + uploadAndCollectionTime); !slices.Equal(c.ListDataObjects(), settled) {
 				t.Fatalf("seed %d: objects without removed values were rewritten", seed)
+			}
+			c.RequireIntact()
+		})
+	}
+}
+
+func TestSpanRecoveryKeepsNoErasedBytesOfOtherSpans(t *testing.T) {
+	for _, isSpanEmptied := range []bool{false, true} {
+		nodetest.Run(t, newPurgeOptions(0), func(c *nodetest.Cluster) {
+			c.SetSetting("recovery_points", "20")
+			c.SplitAt("n")
+			marker := putRandomValues(c, "m/", 1)
+			putRandomValues(c, "n", 40)
+			c.EvictAll()
+			c.Sleep(2 * time.Second)
+			point, _ := c.ReadSystemState().Recovery.GetNewestPoint()
+			expected, span := c.CopyExpected(), keyspace.NewPrefixSpan("n")
+			if c.DeleteRange(keyspace.NewPrefixSpan("m/")); isSpanEmptied {
+				c.DeleteRange(span)
+			}
+			c.Sleep(12 * time.Second)
+			c.RequireNoError(recovery.Client{Router: c.Router}.RecoverSpan(span, point.ID))
+			c.RevertExpected(span, expected)
+			if c.Sleep(30 * time.Second); isInBucket(c, marker) {
+				t.Errorf("isSpanEmptied %t: the erased value is still in the bucket", isSpanEmptied)
 			}
 			c.RequireIntact()
 		})

@@ -48,10 +48,17 @@ func ChangeRules(r *router.Router, change system.ChangeRetention, deadline time.
 	return nil
 }
 
-// AdoptRules gives the rules of another cluster to one that has none. They are paused, since they would remove
+// AdoptRules gives the rules of another cluster to one that has none in force. They are paused, since they would remove
 // the keys that have expired since the backup or recovery point, which may be the reason to restore it.
 func AdoptRules(r *router.Router, rules expiry.Rules, deadline time.Time, conditions ...fencing.Condition) error {
 	current, err := GetRules(r, deadline)
+	// Paused rules may be those of another point or backup, which an interrupted or aborted command has adopted.
+	for err == nil && current.IsPaused && !slices.Equal(current.Rules, rules) {
+		deletion := system.ChangeRetention{Sequence: current.Sequence, Change: expiry.Rule{Prefix: current.Rules[0].Prefix}}
+		if _, err = fencing.CallSystemRange(r, changeRules, deletion, deadline, conditions...); err == nil {
+			current, err = GetRules(r, deadline)
+		}
+	}
 	if err != nil || len(rules) == 0 {
 		return err
 	}
@@ -61,9 +68,11 @@ func AdoptRules(r *router.Router, rules expiry.Rules, deadline time.Time, condit
 // DescribeAdoption says what AdoptRules does to current. It returns the empty string if there are no rules.
 func DescribeAdoption(current system.Retention, rules expiry.Rules) string {
 	switch {
+	case current.IsPaused && !slices.Equal(current.Rules, rules):
+		return "The source's retention rules replace this cluster's paused ones, and remove nothing until `tierkv retention resume`."
 	case len(rules) == 0:
 		return ""
-	case len(current.Rules) == 0 || current.IsPaused && slices.Equal(current.Rules, rules):
+	case len(current.Rules) == 0 || current.IsPaused:
 		return "The source's retention rules are adopted, but remove nothing until `tierkv retention resume`."
 	}
 	return "The source's retention rules are not adopted: this cluster has its own, which apply to the adopted keys."
