@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"maps"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/cluster/ownership"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/platform/vfs"
@@ -124,6 +126,7 @@ func TestSnapshotExposesLostWritesOfWitness(t *testing.T) {
 func TestExportHasEvictedWritesAndOmitsDeletedKeys(t *testing.T) {
 	nodetest.Run(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c *nodetest.Cluster) {
 		restored, witness, lagging := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+		ownerName := ownership.GetObjectName(c.ReadSystemState().ClusterID)
 		c.PutValue("common", "deleted", "unchanged")
 		c.EvictAll()
 		c.KillNode(lagging)
@@ -138,6 +141,10 @@ func TestExportHasEvictedWritesAndOmitsDeletedKeys(t *testing.T) {
 		c.KillNode(witness)
 		c.KillNode(restored)
 		restored.RestoreSnapshot(snapshot, true)
+		// The operator deletes the bucket's evidence of the lost history, as for a return to snapshots.
+		for _, object := range slices.Concat(c.Bucket.ListObjects(ownerName), c.Bucket.ListObjects("nodes/")) {
+			c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+		}
 		restored.IsStopAllowed = true
 		c.Bucket.SetFaults(objstore.Faults{IsDown: true})
 		c.StartNode(restored)
