@@ -52,6 +52,8 @@ type task struct {
 	needsSeal bool
 	// plan is what remains of a compaction.
 	plan compactionPlan
+	// rebuild is the request of a rebuild.
+	rebuild *rebuildRequest
 	// needsFullPlan makes the first step plan again, from all runs in the plan's span.
 	needsFullPlan bool
 	// stepStartKey is where the last step of a compaction began. isResumed marks a request's attempt after a refused step.

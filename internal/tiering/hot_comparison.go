@@ -2,6 +2,7 @@ package tiering
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -20,12 +21,16 @@ func acquireUploadedTables(store *engine.Store, view nodeapi.View) *engine.Versi
 	return store.NewVersion(hotlist.SelectUploaded(view.Hot.GetReferences(), view.State)).AttachDeletions(view.Hot.GetDeletions())
 }
 
-// compareHotCopies is CompareHotCopies with the tables in the bucket.
+// compareHotCopies is CompareHotCopies with the tables in the bucket. It has a damaged one rebuilt for the next attempt.
 func (s *service) compareHotCopies(view nodeapi.View) error {
 	inputs := &inputReader{service: s}
-	return CompareHotCopies(s.Engine, view, s.Admission.NewPacer(admission.Upload), func(run manifest.Run) table.Iterator {
+	err := CompareHotCopies(s.Engine, view, s.Admission.NewPacer(admission.Upload), func(run manifest.Run) table.Iterator {
 		return inputs.openRun(run, view.State.Manifest.Deletions, s.options.ObjectSize/256)
 	})
+	if damage, isDamage := errors.AsType[*DamageError](err); isDamage {
+		return errors.Join(err, RequestRepair(s.Services, damage.Reference))
+	}
+	return err
 }
 
 // CompareHotCopies checks that reads of the uploaded hot tables of view agree with its manifest (I2). It opens only

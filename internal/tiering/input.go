@@ -3,6 +3,7 @@ package tiering
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -142,6 +143,43 @@ func CheckReference(services *nodeapi.Services, reference manifest.Reference, ti
 		cursor.SkipBlocks(len(blocks))
 	}
 	return cursor.GetError()
+}
+
+// FindDamagedReferences is CheckReference for references to one object. It reads neighbouring small tables with one request.
+func FindDamagedReferences(services *nodeapi.Services, references []manifest.Reference, timeout time.Duration) (damaged []manifest.Reference, _ error) {
+	const objectSize = 16 << 20
+	isIntact := map[manifest.Table]bool{}
+	for remaining := references; ; {
+		extents := planExtents(remaining, objectSize)
+		if len(extents) == 0 {
+			break
+		}
+		for _, e := range extents {
+			name := services.GetObjectName(e.tables[0].Object)
+			data, err := services.Objects.Get(objstore.PriorityCollection, name, e.start, e.end-e.start, services.Scheduler.Now().Add(timeout))
+			if err != nil && !objstore.IsDamage(err) {
+				return nil, err
+			}
+			for _, t := range e.tables {
+				isIntact[t] = int64(len(data)) == e.end-e.start && table.VerifyTable(t.Info, bytes.NewReader(data[t.Offset-e.start:][:t.Info.Size])) == nil
+			}
+			objstore.RecycleBuffer(data)
+		}
+		remaining = slices.DeleteFunc(slices.Clone(remaining), func(r manifest.Reference) bool { _, isRead := isIntact[r.Table]; return isRead })
+	}
+	for _, reference := range references {
+		// A second read tells a corrupt transfer from a corrupt object.
+		if isIntact[reference.Table] {
+			continue
+		}
+		err := CheckReference(services, reference, timeout)
+		if _, isDamage := errors.AsType[*DamageError](err); isDamage {
+			damaged = append(damaged, reference)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return damaged, nil
 }
 
 // inputReader reads the inputs of one compaction job. It loads small tables whole, neighbours with one request, and streams the others.

@@ -112,6 +112,8 @@ type runSource struct {
 	oldestGeneration keyspace.Generation
 	writeTimes       manifest.WriteTimes
 	newestGeneration keyspace.Generation
+	// hasExactGenerations is that of an upload.
+	hasExactGenerations bool
 	// deeperRuns holds the runs below replaced, with their references outside its span. They may repeat.
 	deeperRuns []manifest.Run
 	// shallowerRuns holds the runs above replaced.
@@ -140,7 +142,7 @@ func (s *runSource) recordDrop(key []byte) {
 func (s *runSource) setAges(reference *manifest.Reference) {
 	if s.replaced == nil {
 		reference.WriteTimes, reference.NewestGeneration = s.writeTimes, s.newestGeneration
-		reference.Table.OldestGeneration = s.oldestGeneration
+		reference.Table.OldestGeneration, reference.HasExactGenerations = s.oldestGeneration, s.hasExactGenerations
 		return
 	}
 	reference.SetOldestGenerations(s.replaced, s.findNewestExcluded(reference.Span))

@@ -110,7 +110,11 @@ func Start(services *nodeapi.Services, reader *cold.Reader, clock *quorumclock.C
 		return uploads.fenceGuard.hasProtectedJob(epoch) || compactions.fenceGuard.hasProtectedJob(epoch), nil
 	})
 	nodeapi.RegisterNodeMethod(s.Methods, ReclaimObjects, compactions.serveReclaimObjects)
-	nodeapi.RegisterNodeMethod(s.Methods, rebuildReference, startRebuilder(s).serveRebuildReference)
+	rebuilds := startRebuilder(s)
+	nodeapi.RegisterNodeMethod(s.Methods, rebuildReference, rebuilds.serveRebuildReference)
+	nodeapi.RegisterNodeMethod(s.Methods, hashUnverifiedCopy, rebuilds.serveHashUnverifiedCopy)
+	nodeapi.RegisterRangeMethod(s.Methods, repairCorruptTable, s.serveRepairCorruptTable)
+	startSnapshotRepairer(s)
 	return s.compareHotCopies
 }
 

@@ -14,10 +14,10 @@
 - Evicting all uploaded tables at the upgrade. That drops the last copies of any lost object, and leaves every node cold for `hot_retention`.
 - Dropping tables that differ. If 0.4 rebuilt the object from a gap, they are the right ones.
 
-A lost object cannot be compared. It is rebuilt from unverified tables only if at least two replicas have them and all agree.
+A damaged object cannot be compared, and the first version of this fix therefore hid its last copies for ever. It is now rebuilt from unverified tables if at least two replicas have them and all agree.
 
 **Simulator.** It checks each hot list before and after every change, from its own decoding of the tables, and a directed fault shuffles the steps above. A backfill now also follows a checkpoint, since its tables could reflect range deletions that the stored state lacked.
 
-**Tests.** `TestIncrementIncludesBackfilledTables`, `TestGapOfEarlierReleaseGivesNoWrongAnswer`, `TestHotCopiesOfEarlierReleaseServeAfterTheirComparison`, and the planted bug "an increment omits backfilled tables".
+**Tests.** `TestIncrementIncludesBackfilledTables`, `TestGapOfEarlierReleaseGivesNoWrongAnswer`, `TestHotCopiesOfEarlierReleaseServeAfterTheirComparison`, `TestLostObjectIsRebuiltFromUnverifiedCopiesOnlyIfTheyAgree`, and the planted bug "an increment omits backfilled tables".
 
 **Cost.** After its upgrade, and after each snapshot from a node of 0.4, a replica reads once the cold tables that share generations with its hot ones. Until then its reads of uploaded data need the bucket.

@@ -53,6 +53,7 @@ var faults = slices.Concat([]action[*cluster]{
 	{"bucket outage alone", (*cluster).probeBucketOutage},
 	{"bucket errors", (*cluster).failBucketRequests},
 	{"partial objects", (*cluster).damageTransfers},
+	{"lost object", (*cluster).loseObject},
 	{"bucket throttling", (*cluster).throttleBucket},
 	{"slow bucket", (*cluster).slowBucket},
 }, directedFaults, streamFaults, copyFaults)
@@ -73,6 +74,8 @@ type faultState struct {
 	unmountedNodeID keyspace.NodeID
 	isDiskUnmounted bool
 
+	// damagedObjects has the names of all objects that were lost or corrupt for a while.
+	damagedObjects     map[string]bool
 	isShufflingCatchUp bool
 
 	hasSetWrongClocks, hasFlippedBits, hasChangedAddress bool

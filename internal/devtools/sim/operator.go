@@ -136,10 +136,11 @@ func (a *adminCall) verifySpan() {
 	a.checkProblems(report.Problems)
 }
 
-// checkProblems fails the run on any finding that no fault explains: no fault damages a committed object or makes replicas diverge.
+// checkProblems fails the run on any finding that no fault explains: no fault makes replicas diverge.
 func (c *cluster) checkProblems(problems []verify.Problem) {
 	for _, problem := range problems {
-		isExplained := problem.Kind == verify.ProblemHotData && (c.hasFlippedBits || slices.Contains(c.scenario.Faults, "disk errors"))
+		isExplained := problem.Kind == verify.ProblemHotData && (c.hasFlippedBits || slices.Contains(c.scenario.Faults, "disk errors")) ||
+			problem.Kind == verify.ProblemObject && c.damagedObjects[problem.Object]
 		if problem.IsFault() && !isExplained {
 			c.failRun("verify reports: %v", problem)
 		}

@@ -171,7 +171,10 @@ var plantedBugs = []struct {
 		{"replication/multiraft/backfill.go", "= record.BackfillStart.LastDeletion", "= record.Deletions.GetLast()"},
 	}},
 	{"the tables that a snapshot keeps miss range deletions", []sourceEdit{
-		{"replication/multiraft/snapshot_retention.go", "own.Deletions = own.Deletions.Add(deleted)", "_ = deleted"},
+		{"replication/multiraft/snapshot_retention.go", "= own.Deletions.Add(deleted),", "= own.Deletions,"},
+	}},
+	{"a rebuild takes writes that are not uploaded", []sourceEdit{
+		{"tiering/hot_comparison.go", "hotlist.SelectUploaded(view.Hot.GetReferences(), view.State)", "append(hotlist.SelectUploaded(nil, view.State), view.Hot.GetReferences()...)"},
 	}},
 	{"forget a kept recovery point", []sourceEdit{
 		{"tiering/gc/collector.go", "slices.Concat(found.lastCopies, state.Recovery.Points)",

@@ -26,6 +26,11 @@ var profiles = []profile{
 	{name: "unsettled-split", faults: []string{"snapshots during a split"}, adjust: (*scenario).shortenLogs},
 	{name: "catch-up", faults: []string{"catch-up in a random order"}, adjust: (*scenario).slowBackfills},
 	{name: "catch-up-with-crashes", faults: []string{"catch-up in a random order", "catch-up in a random order", "kill"}, adjust: (*scenario).slowBackfills},
+	{name: "lost-objects", faults: []string{"lost object", "lost object", "lost object", "kill"}, adjust: func(s *scenario) {
+		s.Settings.HotRetention, s.Settings.UploadAge, s.MaxFaultPause = time.Hour, min(s.Settings.UploadAge, 2*time.Second), 2*time.Second
+		s.AdminOperations = slices.DeleteFunc(s.AdminOperations, func(name string) bool { return name == "evict" || name == "compact middle" })
+		s.HasSnapshots = true
+	}},
 	{name: "streams", faults: listNames(streamFaults)},
 	{name: "wrong-clocks", faults: []string{"wrong clocks", "wrong clocks", "kill", "node isolation"}},
 	{name: "retention", faults: []string{"wrong clocks", "clock jump", "kill", "node isolation"}, adjust: func(s *scenario) {

@@ -40,7 +40,7 @@ func (c *cluster) auditRecoveryPoints() {
 		store := recoverypoint.Store{Objects: objects, Scheduler: c.process}
 		points, err := store.ListPoints()
 		for index := 0; err == nil && index < len(points); index++ {
-			err = checkRecoveryPoint(store, snapshot, points[index])
+			err = c.checkRecoveryPoint(store, snapshot, points[index])
 		}
 		if err != nil {
 			c.failRun("a recovery point is unusable (I8): %w", err)
@@ -48,7 +48,7 @@ func (c *cluster) auditRecoveryPoints() {
 	}
 }
 
-func checkRecoveryPoint(store recoverypoint.Store, bucket *objstore.Memory, point system.RecoveryPoint) error {
+func (c *cluster) checkRecoveryPoint(store recoverypoint.Store, bucket *objstore.Memory, point system.RecoveryPoint) error {
 	summary, err := store.ReadSummary(point)
 	if err != nil {
 		return err
@@ -60,7 +60,8 @@ func checkRecoveryPoint(store recoverypoint.Store, bucket *objstore.Memory, poin
 		}
 		for reference := range content.Manifest.ListReferences() {
 			id := reference.Table.Object
-			if name := id.GetName(summary.State.GetObjectCluster(id.GCEpoch)); len(bucket.ListObjects(name)) == 0 {
+			name := id.GetName(summary.State.GetObjectCluster(id.GCEpoch))
+			if isLost := c.damagedObjects[name] && c.bucket.deletionNumbers[name] == 0; len(bucket.ListObjects(name)) == 0 && !isLost {
 				return fmt.Errorf("point %d names the deleted object %s", point.ID, name)
 			}
 		}

@@ -118,6 +118,7 @@ func (c *cluster) startCluster(profileName string) {
 	c.workload = newWorkload(c.random, c.scenario.KeyCount)
 	c.groups = groupcheck.NewWorkload(groupPrefix)
 	c.network = &network{process: c.process, maxLatency: c.scenario.NetworkLatency, inspectFrame: c.inspectFrame}
+	c.damagedObjects = map[string]bool{}
 	c.acknowledged = map[replicaKey]acknowledgements{}
 	c.bucket = newBucket(c.process, c.scenario.BucketLatency)
 	for index := range c.scenario.MachineCount {

@@ -117,7 +117,7 @@ func (c *client) recordOperation(key string, o history.Operation) {
 func (c *client) executeRequest(name string, request kv.Request, timeout time.Duration) kv.Response {
 	response := c.router.Execute(request, c.getDeadline(timeout))
 	c.coverage["client "+name+": "+response.Status.String()]++
-	if response.Status == kv.StatusInvalid || response.Status == kv.StatusFailed && !c.hasFlippedBits {
+	if response.Status == kv.StatusInvalid || response.Status == kv.StatusFailed && !c.hasFlippedBits && !c.namesDamagedObject(response.GetError().Error()) {
 		c.failRun("%s of key %q: %v", name, request.Key, response.GetError())
 	}
 	return response

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/routing/snapshotapi"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 	"github.com/curlew-grid/tierkv/internal/tiering/snapshotstore"
 )
 
@@ -108,6 +110,18 @@ func (c *client) listSnapshotObjects() (names []string, _ error) {
 		index, err := store.ReadIndex(descriptor)
 		if err != nil {
 			return nil, err
+		}
+		// A snapshot also keeps the objects that its repairs have replaced.
+		isNamed := map[manifest.Fingerprint]bool{}
+		if len(c.damagedObjects) > 0 {
+			if err := store.VisitFingerprints(snapshotstore.GetLocation(descriptor), func(named manifest.Fingerprint) { isNamed[named] = true }); err != nil {
+				return nil, err
+			}
+		}
+		for _, object := range c.bucket.ListObjects(manifest.GetObjectPrefix(c.clusterID)) {
+			if id, err := manifest.ParseObjectID(path.Base(object.Name)); err == nil && isNamed[id.GetFingerprint()] {
+				names = append(names, object.Name)
+			}
 		}
 		for _, entry := range index.Entries {
 			content, err := store.ReadContent(snapshotstore.GetLocation(descriptor), entry)

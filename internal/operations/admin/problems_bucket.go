@@ -34,7 +34,7 @@ func (s *Status) checkBucket(problems *problemList) {
 		problems.addFailure("objects_lost",
 			"The bucket lacks "+formatCount(findings.LostObjectCount, "referenced object")+" that no replica could rebuild.",
 			findings.FirstLostObject,
-			"`tierkv verify` lists them with their keys. Copy them from a backup or an object version, then run `tierkv gc run`.")
+			"`tierkv verify` and `tierkv snapshot verify` list them with their keys. Copy them from a backup or an object version, then run `tierkv gc run`.")
 	}
 	if nodes := s.selectNodes(func(node *NodeInfo) bool { return node.IsObjectStoreThrottled }); len(nodes) > 0 {
 		problems.addProblem("object_store_throttled", SeverityWarning,

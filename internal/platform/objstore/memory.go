@@ -86,6 +86,15 @@ func (m *Memory) ListObjects(prefix string) []ObjectInfo {
 	return objects
 }
 
+// SetObject stores data, or deletes the object if data is nil. It is not a request, so faults do not apply.
+func (m *Memory) SetObject(name string, data []byte) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if delete(m.objects, name); data != nil {
+		m.storeObject(memoryPut{name: name, data: bytes.Clone(data)})
+	}
+}
+
 // Put implements Store.
 func (m *Memory) Put(name string, data []byte, deadline time.Time) error {
 	return m.putObject(memoryPut{name: name, data: bytes.Clone(data)}, deadline)

@@ -80,7 +80,11 @@ func (m *Manager) runEvictor() {
 		diskUsage := m.disk.MeasureUsage()
 		diskUsage.TableBytes -= m.engine.GetReleasedBytes()
 		if byteCount := diskUsage.GetEvictionTarget(); byteCount > 0 && usage.evictableSince != math.MaxInt64 {
-			result := m.evictExpired(m.narrowWindow(window, now, byteCount), nodeapi.EvictionByDiskPressure)
+			cause := nodeapi.EvictionByDiskPressure
+			if diskUsage.IsEvictionUrgent() {
+				cause = nodeapi.EvictionUrgent
+			}
+			result := m.evictExpired(m.narrowWindow(window, now, byteCount), cause)
 			usage.evictableBytes -= result.evictedBytes
 		} else if hasExpired && !isEvictingByAge.Swap(true) {
 			// The guard waits for the bucket, which must not delay an eviction for disk space.
@@ -155,7 +159,7 @@ func (m *Manager) evictTables(windows retentionWindows, cause nodeapi.EvictionCa
 		references, window := s.replica.GetHot().Version.GetReferences(), windows.selectWindow(s)
 		if count := countExpired(references, s.replica.GetState(), window); count > 0 {
 			record := replicarecord.NewHot(s.replica.GetHot().Version, s.replica.GetHot().EvictedGenerations)
-			eviction := nodeapi.Eviction{State: s.replica.GetState(), Before: record.EvictedGenerations}
+			eviction := nodeapi.Eviction{State: s.replica.GetState(), Before: record.EvictedGenerations, References: references[len(references)-count:]}
 			plans[s] = evictionPlan{eviction.State, window}
 			record.DropOldest(count)
 			eviction.After = record.EvictedGenerations

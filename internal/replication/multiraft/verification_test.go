@@ -1,6 +1,8 @@
 package multiraft_test
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -89,4 +91,36 @@ func TestHotCopiesOfEarlierReleaseServeAfterTheirComparison(t *testing.T) {
 		c.requireUnverifiedCount(0)
 		c.requireBulkIsHotOn(upgraded)
 	})
+}
+
+func TestLostObjectIsRebuiltFromUnverifiedCopiesOnlyIfTheyAgree(t *testing.T) {
+	for _, hasGap := range []bool{false, true} {
+		t.Run(fmt.Sprint("gap ", hasGap), func(t *testing.T) {
+			runCluster(t, nodetest.Options{LogLevel: slog.LevelError + 1}, func(c testCluster) {
+				omitted := c.uploadGeneration(func() { c.PutValue("new", "c", "e") })
+				name := c.GetManifest().Runs[0][0].Table.Object.GetName(c.ReadSystemState().ClusterID)
+				data, err := c.Bucket.Get(name, 0, -1, c.GetDeadline())
+				c.RequireNoError(errors.Join(err, c.Bucket.Delete([]string{name}, c.GetDeadline())))
+				c.Bucket.SetFaults(objstore.Faults{IsDown: true})
+				for index, member := range c.Nodes {
+					if index > 0 || !hasGap {
+						omitted = 0
+					}
+					c.upgradeNode(member, omitted)
+				}
+				c.requireUnverifiedCount(3)
+				if c.Bucket.SetFaults(objstore.Faults{}); !hasGap {
+					c.WaitUntil("no replica is unverified", func() bool { return c.SumMetric(unverifiedReplicasMetric) == 0 })
+				}
+				c.Sleep(time.Minute)
+				if report := c.CollectGarbage(); (report.LostObjects > 0) != hasGap {
+					t.Errorf("the report is %+v", report)
+				}
+				if hasGap {
+					c.RequireNoError(c.Bucket.Put(name, data, c.GetDeadline()))
+				}
+				c.EvictAll()
+			})
+		})
+	}
 }

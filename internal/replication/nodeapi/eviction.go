@@ -2,9 +2,11 @@ package nodeapi
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
+	"github.com/curlew-grid/tierkv/internal/storage/engine"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 )
 
@@ -17,6 +19,8 @@ const (
 	// EvictionByRequest also covers corrupt tables.
 	EvictionByRequest
 	EvictionByDiskPressure
+	// EvictionUrgent is disk pressure that would delay other work if it lasted.
+	EvictionUrgent
 )
 
 // Eviction is a replica's plan to drop hot tables.
@@ -24,6 +28,15 @@ type Eviction struct {
 	State *rangestate.State
 	// Before and After are the replica's evicted generations.
 	Before, After deletion.Map
+	// References are the hot tables to drop.
+	References []engine.Reference
+}
+
+// DropsCopies reports whether the hot tables may hold some writes of a cold reference.
+func (e *Eviction) DropsCopies(cold *manifest.Reference) bool {
+	return e.PreventsRebuild(cold) || slices.ContainsFunc(e.References, func(hot engine.Reference) bool {
+		return cold.Table.OldestGeneration <= hot.Generation && hot.Generation <= cold.NewestGeneration && hot.Span.Overlaps(cold.Span)
+	})
 }
 
 // PreventsRebuild reports whether the replica has the hot copies of a cold reference before the eviction, but not after it.
@@ -32,7 +45,7 @@ func (e *Eviction) PreventsRebuild(reference *manifest.Reference) bool {
 }
 
 // EvictionGuard reports, for each eviction, whether it must wait.
-// It is thread-safe. It awaits the bucket for EvictionByAge, about a second for EvictionByRequest, and never for EvictionByDiskPressure.
+// It is thread-safe. It awaits the bucket for EvictionByAge, and otherwise for about a second unless the bucket is failing.
 type EvictionGuard func(cause EvictionCause, evictions []Eviction) (isHeld []bool)
 
 // ErrHotCopiesDiffer is wrapped by the result of a comparison of a replica's uploaded hot tables with the bucket.

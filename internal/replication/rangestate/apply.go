@@ -160,7 +160,7 @@ func (s *State) applyCommitCompaction(compaction *CommitCompaction) (err error) 
 		return err
 	}
 	for input := range (manifest.Manifest{Runs: compaction.Inputs}).ListReferences() {
-		if compaction.IsRebuild && !input.HasHotCopies(deletion.Map{}, s.GenerationFloors) {
+		if compaction.IsRebuild && !input.CanBeRebuilt(deletion.Map{}, s.GenerationFloors) {
 			return fmt.Errorf("the table that was rebuilt for %s may hold keys that have expired since", input.Span)
 		}
 	}

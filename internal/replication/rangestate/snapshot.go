@@ -43,7 +43,7 @@ type SnapshotState struct {
 }
 
 // IsAwaitingCapture reports whether some writes before a barrier are not uploaded. Meanwhile the range refuses range
-// deletions and expiry, which would remove them, and rebuilt tables, which may hold later writes.
+// deletions and expiry, which would remove them, and rebuilt tables, in which release 0.4 included later writes.
 func (s *State) IsAwaitingCapture() bool {
 	return s.Snapshot != nil && s.Snapshot.PendingGeneration != 0
 }

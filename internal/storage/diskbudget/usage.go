@@ -171,6 +171,11 @@ func (u *Usage) GetEvictionTarget() (byteCount int64) {
 	return byteCount
 }
 
+// IsEvictionUrgent reports whether the node refuses some work until it has evicted.
+func (u *Usage) IsEvictionUrgent() bool {
+	return u.getStoredBytes() > u.getShare(retainedLevel-margin) || u.RefusedBytes > 0 || u.GetState() >= AtLimit
+}
+
 func (u *Usage) canHoldOptionalWork() bool {
 	return u.getStoredBytes()+u.ReservedBytes <= u.getShare(retainedLevel-margin) &&
 		u.getPeakBytes() <= u.getShare(peakLevel)

@@ -211,6 +211,7 @@ func (s *Store) readOverflowFile(id FileID, buffer []byte, offset int64, isBackg
 	case errors.Is(err, codec.ErrCorrupt):
 		return 0, err
 	default:
-		return 0, fmt.Errorf("%w: %w", ErrOverflowUnavailable, err)
+		// A wrapped io.EOF of the connection would pass for the end of the table.
+		return 0, fmt.Errorf("%w: %s", ErrOverflowUnavailable, err.Error())
 	}
 }

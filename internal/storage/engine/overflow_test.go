@@ -3,6 +3,8 @@ package engine
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"testing"
@@ -23,6 +25,7 @@ type memoryOverflowStore struct {
 	files          map[FileID][]byte
 	// failingPutNumber counts from 1.
 	failingPutNumber, putCount, readCount int
+	readErr                               error
 }
 
 func (s *memoryOverflowStore) GetTargetFileSize() int64 { return s.targetFileSize }
@@ -41,7 +44,7 @@ func (s *memoryOverflowStore) ReadFile(id FileID, buffer []byte, offset int64, _
 		return codec.ErrCorrupt
 	}
 	copy(buffer, s.files[id][offset:][:len(buffer)])
-	return nil
+	return s.readErr
 }
 
 func addOverflowStore(store *Store, targetFileSize int64) *memoryOverflowStore {
@@ -143,4 +146,18 @@ func TestAnyFailedPutFailsOverflowWriter(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestClosedConnectionIsNoCorruptOverflowTable(t *testing.T) {
+	runWithStore(t, func(store *Store, _ *vfs.Memory) {
+		bucket := addOverflowStore(store, 32<<20)
+		writer := store.NewOverflowWriter()
+		defer writer.Close()
+		references, _, err := copyTables(t, writer)
+		requireNoError(t, err)
+		bucket.readErr = fmt.Errorf("GET: %w", io.EOF)
+		if err := store.VerifyTable(references[0]); !errors.Is(err, ErrOverflowUnavailable) || errors.Is(err, codec.ErrCorrupt) {
+			t.Errorf("VerifyTable returned %v, expected ErrOverflowUnavailable", err)
+		}
+	})
 }

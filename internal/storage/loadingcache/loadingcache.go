@@ -52,6 +52,15 @@ func (c *Cache[Key, Value]) GetValue(key Key, load func() (_ Value, byteCount in
 	return item.result.Wait(time.Time{})
 }
 
+// Remove makes the next GetValue of key load it again.
+func (c *Cache[Key, Value]) Remove(key Key) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if element, isFound := c.elements[key]; isFound {
+		c.removeElement(element)
+	}
+}
+
 func (c *Cache[Key, Value]) getItem(element *list.Element) *cacheItem[Key, Value] {
 	item, _ := element.Value.(*cacheItem[Key, Value])
 	return item

@@ -36,6 +36,15 @@ func (r *Reference) HasHotCopies(evicted, floors deletion.Map) bool {
 	return true
 }
 
+// CanBeRebuilt is HasHotCopies for a rebuild, which also reads the hot tables below floors if none of them can hold an
+// expired write of its generations. A floor can be that high after an import, or after the expiry of a table that spans a merge.
+func (r *Reference) CanBeRebuilt(evicted, floors deletion.Map) bool {
+	if r.HasExactGenerations {
+		floors = deletion.Map{}
+	}
+	return r.HasHotCopies(evicted, floors)
+}
+
 // SetOldestGenerations sets the oldest generations of a reference that replaces inputs. newestExcluded bounds the
 // generations of the older writes that are not in inputs. Without a merge it is below those of all inputs, and
 // RaisedGenerations stays empty.
@@ -44,6 +53,7 @@ func (r *Reference) SetOldestGenerations(inputs []Run, newestExcluded keyspace.G
 	for _, run := range inputs {
 		overlapping = append(overlapping, run.SelectOverlapping(r.Span)...)
 	}
+	r.HasExactGenerations = !slices.ContainsFunc(overlapping, func(input Reference) bool { return !input.HasExactGenerations }) && len(overlapping) > 0
 	for i := range overlapping {
 		if oldest := overlapping[i].Table.OldestGeneration; i == 0 || oldest < r.Table.OldestGeneration {
 			r.Table.OldestGeneration = oldest
@@ -71,6 +81,7 @@ func (r *Reference) SetOldestGenerations(inputs []Run, newestExcluded keyspace.G
 		covered = append(covered, spansByGeneration[generation]...)
 		for _, span := range r.Span.ListGaps(covered) {
 			if r.RaisedGenerations.CountSpans() >= maxRaisedSpanCount {
+				r.HasExactGenerations = false
 				return
 			}
 			r.RaisedGenerations = r.RaisedGenerations.AddNumbered(span, generations[i+1])

@@ -14,7 +14,7 @@ func (m Manifest) RecoverSpan(span keyspace.Span, recovered Manifest) Manifest {
 	for reference := range recovered.ListReferences() {
 		// No replica has hot copies of the table, and generation 0 says so.
 		reference.Table.LastDeletion, reference.Table.OldestGeneration = convert(reference.Table.LastDeletion), 0
-		reference.NewestGeneration, reference.RaisedGenerations = 0, deletion.Map{}
+		reference.NewestGeneration, reference.RaisedGenerations, reference.HasExactGenerations = 0, deletion.Map{}, false
 	}
 	recovered.Deletions = deletions
 	return m.ReplaceSpan(span, recovered)

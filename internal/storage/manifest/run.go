@@ -57,6 +57,8 @@ type Reference struct {
 	// RaisedGenerations replaces Table.OldestGeneration for the keys whose lower generations belong to other tables.
 	// The sides of a merge numbered their generations independently.
 	RaisedGenerations deletion.Map `cbor:"8,keyasint,omitzero"`
+	// HasExactGenerations guarantees that every older write of a key, expired ones included, is below its oldest generation.
+	HasExactGenerations bool `cbor:"9,keyasint,omitempty" since:"5"`
 }
 
 // GetOldestEpoch returns the GC epoch in which the table's oldest write entered the bucket.
@@ -141,6 +143,18 @@ func (r Run) replaceSpan(span keyspace.Span, replacement Run) Run {
 		after = r.Clip(keyspace.Span{Start: span.End})
 	}
 	return slices.Concat(before, replacement, after)
+}
+
+// ReplaceTable returns the manifest with replacement in place of every part of damaged that it holds.
+func (m Manifest) ReplaceTable(damaged Reference, replacement Run) Manifest {
+	return m.mapRuns(func(run Run) Run {
+		for _, reference := range run.SelectOverlapping(damaged.Span) {
+			if span := reference.Span.Intersect(damaged.Span); reference.Table == damaged.Table {
+				run = run.replaceSpan(span, replacement.Clip(span))
+			}
+		}
+		return run
+	})
 }
 
 // CutSpan returns the run with span cut out of its references.

@@ -21,11 +21,14 @@ const (
 	presenceConcurrency = 16
 	// presenceLifetime, from the end of a request, lets the ranges of an object share it, and spaces the attempts to repair it.
 	presenceLifetime = 5 * time.Second
-	// repairPeriod follows a suspension. Objects may be missing then, so an eviction by disk pressure checks them too.
+	// repairPeriod follows a suspension. Objects may be missing then, so an eviction by disk pressure waits until they are found.
 	repairPeriod = 10 * time.Minute
+	// urgentRepairTimeout is how long an urgent eviction waits for the repair of an object. A full follower may need
+	// the space to learn that the object was replaced.
+	urgentRepairTimeout = 30 * time.Second
 )
 
-// evictionGuard keeps the hot copies of an object that has gone missing since the last cycle, and has it rebuilt.
+// evictionGuard keeps the hot copies of an object that is missing or corrupt, and has it rebuilt.
 // An eviction by age waits until its objects are found, since an earlier process may have uploaded them to a copy of
 // the bucket.
 type evictionGuard struct {
@@ -34,8 +37,12 @@ type evictionGuard struct {
 	hasSeenConflict    atomic.Bool
 	lastSuspensionTime atomic.Pointer[time.Time]
 
+	contents *contentChecker
+
 	mutex  sync.Mutex
 	checks map[manifest.ObjectID]*presenceCheck
+	// damageTimes has the time at which each object was first found damaged, for repairPeriod.
+	damageTimes map[manifest.ObjectID]time.Time
 }
 
 // presenceCheck is a request for an object that is running or has recently ended.
@@ -59,6 +66,7 @@ const (
 // NewEvictionGuard returns the node's guard. Its repairs need Start on all nodes.
 func NewEvictionGuard(services *nodeapi.Services) nodeapi.EvictionGuard {
 	guard := &evictionGuard{Services: services, checks: map[manifest.ObjectID]*presenceCheck{}}
+	guard.contents, guard.damageTimes = newContentChecker(services), map[manifest.ObjectID]time.Time{}
 	return guard.selectHeldEvictions
 }
 
@@ -69,9 +77,9 @@ func (g *evictionGuard) selectHeldEvictions(cause nodeapi.EvictionCause, evictio
 		g.lastSuspensionTime.Store(new(g.Scheduler.Now()))
 		return slices.Repeat([]bool{true}, len(evictions))
 	}
-	// A full follower may need the space to learn that a missing object was replaced.
 	last := g.lastSuspensionTime.Load()
-	if cause == nodeapi.EvictionByDiskPressure && (last == nil || g.Scheduler.Now().Sub(*last) > repairPeriod) {
+	isRoutinePressure := cause >= nodeapi.EvictionByDiskPressure && (last == nil || g.Scheduler.Now().Sub(*last) > repairPeriod)
+	if isRoutinePressure && (g.Objects.IsUnavailable() || g.Objects.HasBucketConflict()) {
 		return isHeld
 	}
 	// An upload may have gone to a copy of the bucket while the objecting witness was silent, and a check would find it there.
@@ -79,18 +87,43 @@ func (g *evictionGuard) selectHeldEvictions(cause nodeapi.EvictionCause, evictio
 		g.hasSeenConflict.Store(true)
 		return slices.Repeat([]bool{true}, len(evictions))
 	}
-	isByAge, isCompared := cause == nodeapi.EvictionByAge, g.Objects.IsBucketCompared()
-	tables, required := listRequiredTables(evictions)
-	presences := g.checkPresences(tables, isByAge)
-	mustBeFound, hasConflict := isByAge || g.hasSeenConflict.Load(), g.Objects.HasBucketConflict()
-	for index, tableIndexes := range required {
+	isByAge, isCompared, deadline := cause == nodeapi.EvictionByAge, g.Objects.IsBucketCompared(), g.Scheduler.Now().Add(presenceTimeout)
+	objects, required := listRequiredObjects(evictions)
+	presences := g.checkPresences(objects, isByAge)
+	var foundObjects [][]manifest.Reference
+	for index, object := range objects {
+		if presences[index] == presenceFound {
+			foundObjects = append(foundObjects, object.rebuildable)
+		}
+	}
+	if isByAge {
+		deadline = time.Time{}
+	}
+	getContent := g.contents.checkContents(foundObjects, deadline)
+	mustBeFound, hasConflict := isByAge || g.hasSeenConflict.Load() && !isRoutinePressure, g.Objects.HasBucketConflict() && !isRoutinePressure
+	for index, references := range required {
 		var missing []fingerprint
-		for _, tableIndex := range tableIndexes {
-			result := presences[tableIndex]
-			mayEvict := result == presenceFound || result == presenceUnknown && !mustBeFound
+		for _, r := range references {
+			// The rest of a table that cannot be rebuilt would be read again at each eviction, and in vain.
+			result, content := presences[r.objectIndex], contentIntact
+			if result == presenceFound && r.isRebuildable {
+				content = getContent(r.Reference)
+			}
+			var mayEvict bool
+			switch {
+			case result >= presenceNewlyMissing || content == contentCorrupt:
+				isOverdue := g.measureDamageAge(r.Table.Object) > urgentRepairTimeout
+				mayEvict = isOverdue && isRoutinePressure && cause == nodeapi.EvictionUrgent
+			case result == presenceUnknown:
+				mayEvict = !mustBeFound && cause != nodeapi.EvictionByDiskPressure
+			case content == contentPending:
+				mayEvict = cause == nodeapi.EvictionUrgent
+			default:
+				mayEvict = content == contentIntact || !isByAge
+			}
 			isHeld[index] = isHeld[index] || !mayEvict || hasConflict || isByAge && !isCompared
 			if result == presenceNewlyMissing {
-				missing = append(missing, tables[tableIndex].Object.GetFingerprint())
+				missing = append(missing, r.Table.Object.GetFingerprint())
 			}
 		}
 		if key := evictions[index].State.Descriptor.Span.Start; len(missing) > 0 {
@@ -103,32 +136,65 @@ func (g *evictionGuard) selectHeldEvictions(cause nodeapi.EvictionCause, evictio
 	return isHeld
 }
 
-// listRequiredTables returns one table of each object whose rebuild an eviction prevents, and each eviction's indexes into them.
-func listRequiredTables(evictions []nodeapi.Eviction) (tables []manifest.Table, required [][]int) {
+// measureDamageAge returns the time since its first call for object.
+func (g *evictionGuard) measureDamageAge(object manifest.ObjectID) time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if _, isKnown := g.damageTimes[object]; !isKnown {
+		g.damageTimes[object] = g.Scheduler.Now()
+		g.Scheduler.Go(func() {
+			g.Scheduler.Sleep(repairPeriod)
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			delete(g.damageTimes, object)
+		})
+	}
+	return g.Scheduler.Now().Sub(g.damageTimes[object])
+}
+
+type requiredReference struct {
+	*manifest.Reference
+	objectIndex   int
+	isRebuildable bool
+}
+
+// requiredObject has any table of an object, and the references to it whose rebuild an eviction prevents.
+type requiredObject struct {
+	table       manifest.Table
+	rebuildable []manifest.Reference
+}
+
+// listRequiredObjects returns the references of which the evictions drop copies, by object and by eviction.
+func listRequiredObjects(evictions []nodeapi.Eviction) (objects []requiredObject, required [][]requiredReference) {
 	indexByObject := map[manifest.ObjectID]int{}
-	required = make([][]int, len(evictions))
+	required = make([][]requiredReference, len(evictions))
 	for index, eviction := range evictions {
 		for reference := range eviction.State.Manifest.ListReferences() {
-			if !eviction.PreventsRebuild(reference) {
+			if !eviction.DropsCopies(reference) {
 				continue
 			}
-			object := reference.Table.Object
-			if _, isListed := indexByObject[object]; !isListed {
-				indexByObject[object], tables = len(tables), append(tables, reference.Table)
+			objectIndex, isListed := indexByObject[reference.Table.Object]
+			if !isListed {
+				objectIndex, objects = len(objects), append(objects, requiredObject{table: reference.Table})
+				indexByObject[reference.Table.Object] = objectIndex
 			}
-			required[index] = append(required[index], indexByObject[object])
+			isRebuildable := eviction.PreventsRebuild(reference)
+			if isRebuildable {
+				objects[objectIndex].rebuildable = append(objects[objectIndex].rebuildable, *reference)
+			}
+			required[index] = append(required[index], requiredReference{reference, objectIndex, isRebuildable})
 		}
 	}
-	return tables, required
+	return objects, required
 }
 
 // checkPresences starts no further request once one has failed or, unless isByAge, has taken presenceTimeout.
-func (g *evictionGuard) checkPresences(tables []manifest.Table, isByAge bool) []presence {
-	presences := make([]presence, len(tables))
+func (g *evictionGuard) checkPresences(objects []requiredObject, isByAge bool) []presence {
+	presences := make([]presence, len(objects))
 	var isUnavailable atomic.Bool
 	isUnavailable.Store(g.Objects.IsLabelAbsent())
-	_ = sched.RunParallel(g.Scheduler, len(tables), presenceConcurrency, func(index int) error {
-		check := g.findCheck(tables[index], !isUnavailable.Load())
+	_ = sched.RunParallel(g.Scheduler, len(objects), presenceConcurrency, func(index int) error {
+		check := g.findCheck(objects[index].table, !isUnavailable.Load())
 		if check == nil {
 			return nil
 		}

@@ -17,10 +17,11 @@ const listingConcurrency = 32
 
 // inspectBucket compares the references with a listing. It finds the unreferenced objects, and repairs missing ones.
 func (c *collector) inspectBucket(state *system.State, found *findings) error {
-	if err := c.classifyObjects(state, found); err != nil {
+	listed, err := c.classifyObjects(state, found)
+	if err != nil {
 		return err
 	}
-	if err := c.repairMissingObjects(found); err != nil {
+	if err := c.repairMissingObjects(state, found, listed); err != nil {
 		return fmt.Errorf("the repair of missing objects did not finish: %w", err)
 	}
 	found.report.IsVersioned = c.detectVersioning(found.newest)
@@ -28,8 +29,8 @@ func (c *collector) inspectBucket(state *system.State, found *findings) error {
 }
 
 // classifyObjects needs one listing if all references are in memory, and otherwise one for each shard.
-// Those do not show a foreign object unless its name starts with two hexadecimal digits.
-func (c *collector) classifyObjects(state *system.State, found *findings) error {
+// Those do not show a foreign object unless its name starts with two hexadecimal digits. listed is empty unless state has a snapshot.
+func (c *collector) classifyObjects(state *system.State, found *findings) (listed []fingerprint, _ error) {
 	listingCount := 1
 	if len(found.allUses.segments) > 0 {
 		listingCount = shardCount
@@ -56,6 +57,9 @@ func (c *collector) classifyObjects(state *system.State, found *findings) error 
 					found.report.ForeignObjects++
 				} else {
 					found.classifyObject(listedObject{id: id, size: object.Size, clusterID: &clusterID}, uses.findUses(id))
+					if len(state.Snapshots.Published) > 0 {
+						listed = append(listed, id.GetFingerprint())
+					}
 				}
 			})
 			if err != nil {
@@ -72,7 +76,7 @@ func (c *collector) classifyObjects(state *system.State, found *findings) error 
 		return nil
 	})
 	found.uses.rewritable.sortUses()
-	return err
+	return listed, err
 }
 
 func (c *collector) visitObjects(prefix string, visit func(objstore.ObjectInfo)) error {

@@ -69,7 +69,7 @@ func (c *collector) serveRepairObjects(target nodeapi.RangeTarget, missing []fin
 
 // repairMissingObjects has the referenced objects that the listing lacks rebuilt, and counts them in the report.
 // Each was stored before its commit, which preceded the walk, so the listing cannot have been too early.
-func (c *collector) repairMissingObjects(found *findings) error {
+func (c *collector) repairMissingObjects(state *system.State, found *findings, listed []fingerprint) error {
 	var mutex sync.Mutex
 	isRepaired, isLost := map[manifest.ObjectID]bool{}, map[manifest.ObjectID]bool{}
 	collectResponse := func(response repairResponse) {
@@ -87,6 +87,18 @@ func (c *collector) repairMissingObjects(found *findings) error {
 		options := rangewalk.Options{Span: missing[index].span, Concurrency: 1, CallTimeout: repairTimeout}
 		return rangewalk.CallAll(c.Router, repairObjects, missing[index].fingerprints, options, collectResponse)
 	})
+	slices.Sort(listed)
+	for _, snapshot := range state.Snapshots.Published {
+		if err == nil {
+			err = c.repairSnapshotObjects(snapshot, listed, func(id manifest.ObjectID, isRebuilt bool) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if isRepaired[id] = true; !isRebuilt {
+					isLost[id] = true
+				}
+			})
+		}
+	}
 	maps.DeleteFunc(isRepaired, func(id manifest.ObjectID, _ bool) bool { return isLost[id] })
 	found.report.RepairedObjects, found.report.LostObjects = len(isRepaired), len(isLost)
 	if len(isRepaired) > 0 {

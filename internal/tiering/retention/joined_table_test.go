@@ -18,7 +18,7 @@ func dropRaisedGenerations(c *nodetest.Cluster) {
 	runs := c.GetManifest().Runs
 	edit := &rangestate.CommitCompaction{Epoch: info.Descriptor.Epoch, Span: info.Descriptor.Span, Inputs: runs, Output: slices.Clone(runs[0])}
 	for i := range edit.Output {
-		edit.Output[i].RaisedGenerations = deletion.Map{}
+		edit.Output[i].RaisedGenerations, edit.Output[i].HasExactGenerations = deletion.Map{}, false
 	}
 	_, err := leader.GetHost().Propose(info.Descriptor.ID, &rangestate.Command{CommitCompaction: edit}).Wait(c.GetDeadline())
 	c.RequireNoError(err)

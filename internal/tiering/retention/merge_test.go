@@ -128,3 +128,32 @@ func TestCompactionAfterMergesDoesNotPostponeExpiry(t *testing.T) {
 		c.RequireIntact()
 	})
 }
+
+func TestTableAboveExpiredTableOfBothMergedSidesIsRebuilt(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{LogLevel: slog.LevelError}, func(c *nodetest.Cluster) {
+		c.PutValue("old", "a", "c")
+		uploadInHighGeneration(c)
+		c.CompactSpan(keyspace.Span{Start: "m"})
+		_, err := tiering.TierSpan(c.Router, keyspace.Span{End: "m"}, false, c.GetDeadline())
+		c.RequireNoError(err)
+		c.Sleep(duration * 3 / 4)
+		c.PutValue("new", "b")
+		c.MergeAt("m")
+		c.CompactSpan(keyspace.UserSpan)
+		if runs := c.GetManifest().Runs; len(runs) != 1 || len(runs[0]) != 1 {
+			t.Fatalf("the runs are %+v, expected one table of both sides", runs)
+		}
+		c.TierAll()
+		c.WaitUntil("the old keys have expired", func() bool { return len(c.GetManifest().Runs) == 1 })
+		c.ExpectAbsent("a", "c", "p")
+		c.SetRetention("", 0)
+		for _, object := range c.ListDataObjects() {
+			c.RequireNoError(c.Bucket.Delete([]string{object.Name}, c.GetDeadline()))
+		}
+		if report := c.CollectGarbage(); report.LostObjects > 0 {
+			t.Fatalf("object %s is lost", report.FirstLostObject)
+		}
+		c.EvictAll()
+		c.RequireIntact()
+	})
+}

@@ -1,6 +1,7 @@
 package snapshotstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"sort"
@@ -108,7 +109,7 @@ func (s Store) ReadContent(location Location, entry Entry) (content Content, _ e
 	if err := content.Manifest.Validate(keyspace.Span{}); err != nil {
 		return Content{}, fmt.Errorf("%w in object %q: %w", codec.ErrCorrupt, name, err)
 	}
-	content.Manifest = content.Manifest.Clip(entry.Span)
+	content.Manifest = s.applyRepairs(location, content.Manifest.Clip(entry.Span))
 	return content, nil
 }
 
@@ -119,5 +120,15 @@ func (s Store) VisitFingerprints(location Location, visit func(manifest.Fingerpr
 	for ; len(packed) >= fingerprintSize; packed = packed[fingerprintSize:] {
 		visit(manifest.Fingerprint(binary.LittleEndian.Uint64(packed)))
 	}
-	return err
+	repairs, _, repairsErr := s.readRepairs(location, true)
+	isVisited := map[manifest.ObjectID]bool{}
+	for _, repair := range repairs {
+		for _, reference := range repair.Replacement {
+			if object := reference.Table.Object; !isVisited[object] {
+				isVisited[object] = true
+				visit(object.GetFingerprint())
+			}
+		}
+	}
+	return cmp.Or(repairsErr, err)
 }

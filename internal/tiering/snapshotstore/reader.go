@@ -7,6 +7,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/snapshotmeta"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
 	"github.com/curlew-grid/tierkv/internal/storage/deletion"
@@ -86,7 +87,17 @@ func (r *Reader) ExecuteRead(descriptor snapshotmeta.Descriptor, request kv.Requ
 	if request.IsReverse {
 		entries = entries[len(entries)-1:]
 	}
-	view, err := r.getView(GetLocation(descriptor), entries[0])
+	response, err := r.readEntry(GetLocation(descriptor), entries[0], span, request)
+	if objstore.IsDamage(err) {
+		// The cached manifest may precede a repair.
+		r.states.Remove(rangeKey{GetLocation(descriptor), entries[0].Span.Start})
+		return r.readEntry(GetLocation(descriptor), entries[0], span, request)
+	}
+	return response, err
+}
+
+func (r *Reader) readEntry(location Location, entry Entry, span keyspace.Span, request kv.Request) (kv.Response, error) {
+	view, err := r.getView(location, entry)
 	if err != nil {
 		return kv.Response{}, err
 	}

@@ -1,0 +1,233 @@
+package tiering
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/base/kv"
+	"github.com/curlew-grid/tierkv/internal/platform/admission"
+	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
+	"github.com/curlew-grid/tierkv/internal/storage/manifest"
+	"github.com/curlew-grid/tierkv/internal/storage/table"
+)
+
+var (
+	// rebuildReference makes a replica upload a replacement for a reference. It returns the edit for the leader to propose.
+	rebuildReference = kv.Method[rebuildRequest, *rangestate.CommitCompaction]{Name: "tiering.rebuild_reference"}
+	// hashUnverifiedCopy returns a hash of the replacement that a replica would write from its unverified hot tables.
+	hashUnverifiedCopy = kv.Method[rebuildRequest, uint64]{Name: "tiering.hash_unverified_copy", IsReadOnly: true}
+)
+
+type rebuildRequest struct {
+	RangeID   keyspace.RangeID   `cbor:"1,keyasint"`
+	Reference manifest.Reference `cbor:"2,keyasint"`
+	// UnverifiedHash, if set, allows unverified hot tables for which hashUnverifiedCopy returns it.
+	UnverifiedHash uint64 `cbor:"3,keyasint,omitempty"`
+	// Snapshot, if set, holds Reference. It requires cluster version 5.
+	Snapshot *snapshotPart `cbor:"4,keyasint,omitempty"`
+}
+
+// rebuilder packs the tables that it rebuilds, since thousands of ranges can share one lost object.
+type rebuilder struct{ dispatcher }
+
+func startRebuilder(s *service) *rebuilder {
+	r := new(rebuilder)
+	r.dispatcher = dispatcher{
+		service: s, kind: "repair", pollInterval: time.Hour, runJob: r.runRebuilds,
+		findDueTasks: func([]nodeapi.ReplicaStatus) []*task { return nil },
+	}
+	// Eviction may soon take the last copy.
+	r.class, r.measureBacklog = admission.Upload, func([]*task) float64 { return 1 }
+	r.startDispatching(1)
+	return r
+}
+
+func (r *rebuilder) serveRebuildReference(request rebuildRequest) (*rangestate.CommitCompaction, error) {
+	replica, isFound := r.Host.GetReplica(request.RangeID)
+	if !isFound {
+		return nil, fmt.Errorf("the node has no data of range %d", request.RangeID)
+	}
+	t := &task{state: replica.State, bytes: request.Reference.Bytes, rebuild: &request}
+	if err := r.executeTask(t); err != nil {
+		// A wrapped status would make the caller retry, instead of asking the next replica.
+		return nil, errors.New(err.Error())
+	}
+	return t.command.CommitCompaction, nil
+}
+
+func (r *rebuilder) serveHashUnverifiedCopy(request rebuildRequest) (uint64, error) {
+	views, err := r.Host.AcquireSealed([]keyspace.RangeID{request.RangeID})
+	if len(views) == 0 {
+		return 0, kv.NewError(kv.StatusFailed, "no hot data of range %d is available (flush error: %v)", request.RangeID, err)
+	}
+	defer views[0].Release()
+	// A verification may have masked a gap by later writes, which a snapshot does not hold.
+	if views[0].UnverifiedGenerations.CountSpans() == 0 || request.Snapshot != nil {
+		return 0, errors.New("the replica has no unverified hot tables that the rebuild may use")
+	}
+	hash, err := r.hashReplacement(views[0].IncludeUnverified(), request.Reference)
+	if err != nil {
+		return 0, errors.New(err.Error())
+	}
+	return hash, nil
+}
+
+func (r *rebuilder) hashReplacement(view nodeapi.View, damaged manifest.Reference) (uint64, error) {
+	hash, pacer := uint64(0), r.Admission.NewPacer(admission.Upload)
+	_, err := r.readReplacement(view, damaged, func(_ *rangestate.CommitCompaction, source runSource) error {
+		for source.entries.Next() {
+			key, value, isTombstone := source.entries.GetEntry()
+			if hash = xxh3.HashSeed(key, hash); !isTombstone {
+				hash = xxh3.HashSeed(value, hash)
+			}
+			pacer.YieldIfDue()
+		}
+		return source.entries.GetError()
+	})
+	return hash | 1, err
+}
+
+// runRebuilds stores the replacement of each task's reference. The ranges' leaders propose the edits.
+func (r *rebuilder) runRebuilds(tasks []*task) {
+	rangeIDs, inputBytes := make([]keyspace.RangeID, len(tasks)), int64(0)
+	for i, t := range tasks {
+		rangeIDs[i], inputBytes = t.getRangeID(), inputBytes+t.bytes
+	}
+	views, acquireErr := r.Host.AcquireSealed(rangeIDs)
+	packer := r.newPacker(objstore.PriorityUpload, r.metrics.repairBytes, inputBytes, admission.Upload)
+	defer packer.releaseBuffer()
+	for _, t := range tasks {
+		index := slices.IndexFunc(views, func(view nodeapi.View) bool { return view.State.Descriptor.ID == t.getRangeID() })
+		if index < 0 {
+			t.err = errors.Join(fmt.Errorf("no hot data of range %d is available", t.getRangeID()), acquireErr)
+			continue
+		}
+		t.command = new(rangestate.Command)
+		t.command.CommitCompaction, t.err = r.writeReplacement(packer, views[index], t.rebuild)
+		views[index].Release()
+	}
+	storeErr := packer.storeObject()
+	for _, t := range tasks {
+		t.err = cmp.Or(t.err, storeErr)
+	}
+}
+
+func (r *rebuilder) writeReplacement(packer *packer, view nodeapi.View, request *rebuildRequest) (_ *rangestate.CommitCompaction, err error) {
+	if request.Snapshot != nil {
+		if view.State, err = request.Snapshot.rewindState(view.State, request.Reference); err != nil {
+			return nil, err
+		}
+	} else if request.UnverifiedHash != 0 {
+		view = view.IncludeUnverified()
+		if hash, err := r.hashReplacement(view, request.Reference); err != nil || hash != request.UnverifiedHash {
+			return nil, cmp.Or(err, errors.New("the unverified hot copies have changed"))
+		}
+	}
+	return r.readReplacement(view, request.Reference, func(edit *rangestate.CommitCompaction, source runSource) error {
+		return packer.writeRun(view.State, source, &edit.Output)
+	})
+}
+
+// readReplacement gives consume the uploaded hot data in the reference's span, from the damaged table's oldest generation on.
+// A newer entry does no harm there, since the manifest already reflects it. Leaving one out could: it may be a tombstone
+// that a compaction has dropped with its key. An older one would reappear after it has expired (I16).
+func (r *rebuilder) readReplacement(
+	view nodeapi.View, damaged manifest.Reference, consume func(*rangestate.CommitCompaction, runSource) error,
+) (*rangestate.CommitCompaction, error) {
+	state := view.State
+	if !damaged.CanBeRebuilt(view.EvictedGenerations, deletion.Map{}) {
+		return nil, errors.New("the hot copies have been evicted, or are not verified")
+	} else if !damaged.CanBeRebuilt(view.EvictedGenerations, state.GenerationFloors) {
+		return nil, errors.New("an earlier release wrote the table, and its hot copies may include expired writes")
+	}
+	index := slices.IndexFunc(state.Manifest.Runs, func(run manifest.Run) bool {
+		found := run.Find([]byte(damaged.Span.Start))
+		return found != nil && found.Table == damaged.Table && found.Span.ContainsSpan(damaged.Span)
+	})
+	if index < 0 {
+		return nil, errors.New("the replica's manifest does not hold the reference")
+	}
+	edit, source, err := prepareEdit(state, newPlan(state.Manifest, index, index+1, damaged.Span))
+	if err != nil {
+		return nil, err
+	}
+	edit.IsRebuild = true
+	uploaded := acquireUploadedTables(r.Engine, view)
+	defer uploaded.Release()
+	source.entries = &tombstoneFilter{
+		Iterator: uploaded.AttachFloors(damaged.GetOldestGenerations()).NewIterator(damaged.Span, table.Forward),
+		isDropped: func(key []byte) (bool, error) {
+			if _, presence, err := uploaded.AttachFloors(state.GenerationFloors).Get(key); presence != table.Absent || err != nil {
+				return false, err
+			}
+			return r.isDroppedTombstone(key, damaged, source)
+		},
+	}
+	defer table.Close(source.entries)
+	return edit, consume(edit, source)
+}
+
+// isDroppedTombstone decides on a hot tombstone below the floors. If the bucket no longer had it, an import may have
+// put a row below it, which it must not hide.
+func (r *rebuilder) isDroppedTombstone(key []byte, damaged manifest.Reference, source runSource) (bool, error) {
+	if damaged.Table.TombstoneCount == 0 {
+		return true, nil
+	}
+	isImported := func(reference *manifest.Reference) bool { return reference.Table.OldestGeneration == 0 }
+	older := slices.Collect(source.older.FindReferences(key))
+	if !slices.ContainsFunc(older, isImported) {
+		return false, nil
+	}
+	// The tombstone changes nothing unless the newest older entry is a value, and was kept if that is no imported one.
+	var presence table.Presence
+	for _, reference := range older {
+		var err error
+		_, presence, err = r.reader.Get(manifest.Manifest{Runs: []manifest.Run{{*reference}}}, key, r.getTransferDeadline(), nil)
+		if err != nil || presence != table.Absent && !isImported(reference) {
+			return false, err
+		} else if presence != table.Absent {
+			break
+		}
+	}
+	if presence != table.Present {
+		return false, nil
+	}
+	newer := manifest.Manifest{Runs: source.shallowerRuns, Deletions: source.older.Deletions}
+	if _, presence, err := r.reader.Get(newer, key, r.getTransferDeadline(), nil); presence != table.Absent || err != nil {
+		return false, err
+	}
+	return false, fmt.Errorf("only the damaged table could tell whether key %q is deleted or has been imported since", key)
+}
+
+// tombstoneFilter skips the tombstones that isDropped selects.
+type tombstoneFilter struct {
+	table.Iterator
+	isDropped func(key []byte) (bool, error)
+	err       error
+}
+
+func (f *tombstoneFilter) Next() bool {
+	for f.err == nil && f.Iterator.Next() {
+		key, _, isSkipped := f.GetEntry()
+		if isSkipped {
+			isSkipped, f.err = f.isDropped(key)
+		}
+		if !isSkipped {
+			return f.err == nil
+		}
+	}
+	return false
+}
+
+func (f *tombstoneFilter) GetError() error { return cmp.Or(f.err, f.Iterator.GetError()) }
+
+func (f *tombstoneFilter) Close() { table.Close(f.Iterator) }
