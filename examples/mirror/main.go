@@ -38,16 +38,18 @@ type mirror struct {
 
 func main() {
 	m := &mirror{}
-	source, target := flag.String("source", "", "comma-separated `addresses` of the cluster with the feed"), flag.String("target", "", "`addresses` of the copy")
-	prefix := flag.String("prefix", "", "the feed's prefix, or a longer `key`")
-	flag.StringVar(&m.feedName, "feed", "", "`name` of the feed")
-	flag.StringVar(&m.cursorPath, "cursor-file", "", "`path` of the file that holds the position")
-	if flag.Parse(); *source == "" || *target == "" || m.feedName == "" || m.cursorPath == "" {
+	var source, target, prefix string
+	addFlag(&source, "source", "comma-separated `addresses` of the cluster with the feed")
+	addFlag(&target, "target", "`addresses` of the copy")
+	addFlag(&prefix, "prefix", "the feed's prefix, or a longer `key`")
+	addFlag(&m.feedName, "feed", "`name` of the feed")
+	addFlag(&m.cursorPath, "cursor-file", "`path` of the file that holds the position")
+	if flag.Parse(); source == "" || target == "" || m.feedName == "" || m.cursorPath == "" || flag.NArg() > 0 {
 		flag.Usage()
 		os.Exit(2)
 	}
 	ctx := context.Background()
-	m.source, m.target, m.prefix = connectCluster(ctx, *source), connectCluster(ctx, *target), []byte(*prefix)
+	m.source, m.target, m.prefix = connectCluster(ctx, source), connectCluster(ctx, target), []byte(prefix)
 	for {
 		err := m.followFeed(ctx)
 		if errors.Is(err, client.ErrFeedGap) {
@@ -58,6 +60,17 @@ func main() {
 		}
 		log.Print("starting again: ", err)
 	}
+}
+
+// addFlag refuses a second value, of which flag.String would keep only the last.
+func addFlag(value *string, name, usage string) {
+	flag.Func(name, usage, func(text string) error {
+		if *value != "" && *value != text {
+			return errors.New("the flag is repeated with different values, expected one")
+		}
+		*value = text
+		return nil
+	})
 }
 
 func connectCluster(ctx context.Context, endpoints string) *client.Client {

@@ -34,6 +34,9 @@ func (s *kvService) BatchGet(ctx context.Context, batch *tierkvv1.BatchGetReques
 	if err := kv.ValidateBatchCount(len(batch.GetKeys())); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
+	if len(batch.GetKeys()) == 0 {
+		sendClusterHeader(ctx, s.router)
+	}
 	requests := make([]kv.Request, len(batch.GetKeys()))
 	for i, key := range batch.GetKeys() {
 		requests[i] = kv.Request{Kind: kv.KindGet, Key: key}

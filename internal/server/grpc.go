@@ -73,6 +73,9 @@ func NewGRPC(ctx context.Context, node Node, authenticator *auth.Authenticator) 
 				return nil, markNoEffect(err)
 			}
 		}
+		if err := checkClusterHeader(info.Header, node.GetRouter()); err != nil {
+			return nil, markNoEffect(err)
+		}
 		ctx = connection.writes.openCall(ctx, info.FullMethodName, connection.frames.openedStreamID)
 		return startRequestTimer(audit.NewContext(ctx, auditLogger), info), nil
 	}

@@ -83,3 +83,14 @@ def test_batch_repeats_only_writes_without_effect_and_keeps_earlier_results():
     assert [b"".join(write.put.key for write in pb.BatchWriteRequest.FromString(request).writes) for request in requests] == [b"abcde", b"be", b"e"]
     results = [result if isinstance(result, bool) else type(result) for result in failure.value.results]
     assert results == [True, True, tierkv.OutcomeUnknownError, False, tierkv.PermissionDeniedError]
+
+
+def test_write_that_finds_its_connection_closed_has_no_effect(monkeypatch):
+    with serve_replies("Put", [pb.PutResponse()]) as (client, _):
+        client.put("key", "value")
+    # The connection closes between the check of its state and the call.
+    monkeypatch.setattr("tierkv._endpoint.Endpoint.is_connected", lambda _: True)
+    with tierkv.Client(client._transport._endpoints[0].address, timeout=1) as new_client:
+        new_client._transport._has_compared_clusters = True
+        with pytest.raises(tierkv.UnavailableError):
+            new_client.put("key", "value")

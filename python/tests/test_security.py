@@ -1,3 +1,4 @@
+import shutil
 import socket
 
 import pytest
@@ -40,3 +41,13 @@ def test_credentials_and_rights(secure_node):
         client.put("m/1", "other")
     with tierkv.Client(address, timeout=1) as client, pytest.raises(tierkv.UnavailableError):
         client.put("m/1", "other")
+
+
+def test_client_rereads_its_tls_files(secure_node):
+    address, token = secure_node
+    run_command("cert", "create", "ca", "--dir", "other")
+    with tierkv.Client(address, ca_file="other/ca.crt", token=token, timeout=120) as client:
+        with pytest.raises(tierkv.UnavailableError):
+            client.with_timeout(0.5).put("m/1", "value")
+        shutil.copyfile("certs/ca.crt", "other/ca.crt")
+        client.put("m/1", "value", if_exists=False)

@@ -10,8 +10,6 @@ from datetime import timedelta
 from pathlib import Path
 from typing import TypeVar, cast
 
-import grpc
-
 from tierkv import errors
 from tierkv._feeds import FeedCalls
 from tierkv._reads import Scanner, Snapshot, SnapshotInfo, convert_snapshot
@@ -50,10 +48,8 @@ class Client(Scanner, FeedCalls):
         if bool(certificate_file) != bool(key_file):
             raise errors.InvalidArgumentError("certificate_file and key_file must be set together")
         self._timeout = _check_timeout(timeout)
-        credentials = None
-        if ca_file:
-            credentials = grpc.ssl_channel_credentials(*(Path(path).read_bytes() if path else None for path in (ca_file, key_file, certificate_file)))
-        self._transport = Transport(addresses, credentials, token and token.strip())
+        tls_paths = [Path(path).absolute() if path else None for path in (ca_file, key_file, certificate_file)] if ca_file else []
+        self._transport = Transport(addresses, tls_paths, token and token.strip())
 
     def __enter__(self) -> Client:
         return self

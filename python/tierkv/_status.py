@@ -19,12 +19,15 @@ _ERROR_CLASSES: dict[grpc.StatusCode, type[errors.Error]] = {
 }
 # No gRPC library or proxy produces these codes.
 _NO_EFFECT_CODES = {grpc.StatusCode.NOT_FOUND, grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.FAILED_PRECONDITION, grpc.StatusCode.ABORTED}
+# The channel's load balancer fails a call with these messages, before any server has accepted it.
+_NOT_SENT_MESSAGES = ("connections to all backends failing", "failed to connect to all addresses")
 _CODES_BY_NUMBER = {code.value[0]: code for code in grpc.StatusCode}
 
 
 def convert_call_error(error: grpc.RpcError, is_write: bool) -> errors.Error:
     """Returns the exception for a failed call, whose status may come from a node, a proxy or the gRPC library."""
-    if is_write and error.code() not in _NO_EFFECT_CODES and not _has_no_effect_detail(error):
+    was_sent = error.code() != grpc.StatusCode.UNAVAILABLE or not (error.details() or "").startswith(_NOT_SENT_MESSAGES)
+    if is_write and was_sent and error.code() not in _NO_EFFECT_CODES and not _has_no_effect_detail(error):
         return errors.OutcomeUnknownError(error.details())
     return _get_error_class(error.code(), is_write, errors.UnavailableError)(error.details())
 

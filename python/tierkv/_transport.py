@@ -1,16 +1,20 @@
 """Sends calls to one of several endpoints, and repeats those that had no effect."""
 
+import contextlib
 import itertools
 import random
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 from typing import Any, TypeVar
 
 import grpc
 from google.protobuf.message import Message
-from google.protobuf.message_factory import GetMessageClass
 
 from tierkv import errors
+from tierkv._endpoint import Endpoint
+from tierkv._fork import fork_guard
 from tierkv._status import convert_call_error, convert_result_error
 from tierkv.v1 import tierkv_pb2 as pb
 
@@ -18,54 +22,33 @@ Item = TypeVar("Item")
 
 # A batch has up to 32 MiB of keys and values.
 _MAX_MESSAGE_BYTES = 33 << 20
-_CHANNEL_OPTIONS = [
-    ("grpc.max_receive_message_length", -1),
-    # Unlike the default policy, this one reconnects without a call, and uses every address of a name.
-    ("grpc.lb_policy_name", "round_robin"),
-    # The default grows to 120 s, which is longer than a rolling restart.
-    ("grpc.max_reconnect_backoff_ms", 1000),
-    # Pings close the connection to a node that is paused or cut off.
-    ("grpc.keepalive_time_ms", 1000),
-    ("grpc.keepalive_timeout_ms", 5000),
-    ("grpc.http2.ping_timeout_ms", 5000),
-    ("grpc.keepalive_permit_without_calls", 1),
-    ("grpc.http2.max_pings_without_data", 0),
-]
 _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 0.002, 0.25
-_MIN_ATTEMPT_SECONDS = 10
+# gRPC takes a deadline that overflows for one that has passed.
+_MIN_ATTEMPT_SECONDS, _MAX_ATTEMPT_SECONDS = 10, 3600
+# Once one endpoint has answered, the first call waits this long for each of the others, to compare their clusters.
+_COMPARISON_SECONDS = 0.5
+_CONNECTING_STATES = (grpc.ChannelConnectivity.IDLE, grpc.ChannelConnectivity.CONNECTING)
+_CLUSTER_HEADER = "tierkv-cluster"
 # Other endpoints are preferred for this long after a failure, since a connected node can be cut off from its peers.
 _PENALTY_SECONDS = 30
 
 
-class _Endpoint:
-    """The channel to one address."""
-
-    def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
-        self.channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS) if credentials else grpc.insecure_channel(address, _CHANNEL_OPTIONS)
-        self.is_connected = False
-        self.penalty_end_time = 0.0
-        self.methods = {
-            method.name: self.channel.unary_unary(f"/{service.full_name}/{method.name}", response_deserializer=GetMessageClass(method.output_type).FromString)
-            for service in pb.DESCRIPTOR.services_by_name.values()
-            for method in service.methods
-        }
-        self.channel.subscribe(self.update_state, try_to_connect=True)
-
-    def update_state(self, state: grpc.ChannelConnectivity) -> None:
-        self.is_connected = state == grpc.ChannelConnectivity.READY
-
-
 class Transport:
-    """Spreads calls over the connected endpoints. Any number of threads can share it."""
+    """Spreads calls over the connected endpoints of one cluster. Any number of threads can share it."""
 
-    def __init__(self, addresses: Sequence[str], credentials: grpc.ChannelCredentials | None, token: str | None) -> None:
-        self._endpoints = [_Endpoint(address, credentials) for address in addresses]
+    def __init__(self, addresses: Sequence[str], tls_paths: Sequence[Path | None], token: str | None) -> None:
+        self._endpoints = [Endpoint(address, tls_paths) for address in addresses]
         self._call_numbers = itertools.count(random.randrange(len(addresses)))
         self._metadata = [("authorization", f"Bearer {token}")] if token else []
+        self._has_compared_clusters = False
+        self._lock = threading.Lock()
+        with fork_guard.track_call():
+            for endpoint in self._endpoints:
+                endpoint.get_state()
 
     def close(self) -> None:
         for endpoint in self._endpoints:
-            endpoint.channel.close()
+            endpoint.close()
 
     def call_method(self, method: str, request: Message, timeout: float, *, is_write: bool) -> Any:
         """Returns the response. Only an UnavailableError is retried, since that call had no effect."""
@@ -99,60 +82,110 @@ class Transport:
         It raises that error once attempts have failed for timeout seconds without a response.
         """
         attempts = None
-        while True:
-            endpoint = self._select_endpoint()
-            start_call = endpoint.channel.unary_stream(f"/tierkv.v1.KV/{method}", response_deserializer=decode)
-            call = start_call(request.SerializeToString(), metadata=self._metadata)
-            try:
-                for response in call:
-                    attempts = None
-                    yield response
-                return
-            except grpc.RpcError as failure:
-                error, endpoint.penalty_end_time = convert_call_error(failure, is_write=False), time.monotonic() + _PENALTY_SECONDS
-                attempts = attempts or _iterate_attempts(time.monotonic() + timeout)
-                # The node has already waited for its ranges, as another would.
-                is_stalled = failure.code() == grpc.StatusCode.DEADLINE_EXCEEDED
-                if is_stalled or not isinstance(error, errors.UnavailableError) or next(attempts, None) is None:
-                    raise error from None
-            finally:
-                call.cancel()
+        with fork_guard.track_call():
+            if not self._has_compared_clusters:
+                self._call_until("BatchGet", pb.BatchGetRequest(), time.monotonic() + timeout, is_write=False)
+            while True:
+                endpoint = self._select_endpoint(time.monotonic() + min(timeout, _MIN_ATTEMPT_SECONDS))
+                start_call = endpoint.get_channel().channel.unary_stream(f"/tierkv.v1.KV/{method}", response_deserializer=decode)
+                call = start_call(request.SerializeToString(), metadata=self._metadata)
+                try:
+                    for response in call:
+                        attempts = None
+                        yield response
+                    return
+                except grpc.RpcError as failure:
+                    error, endpoint.penalty_end_time = _convert_failure(endpoint, failure, is_write=False), time.monotonic() + _PENALTY_SECONDS
+                    attempts = attempts or _iterate_attempts(time.monotonic() + timeout)
+                    # The node has already waited for its ranges, as another would.
+                    is_stalled = failure.code() == grpc.StatusCode.DEADLINE_EXCEEDED
+                    if is_stalled or not isinstance(error, errors.UnavailableError) or next(attempts, None) is None:
+                        raise error from None
+                finally:
+                    call.cancel()
 
     def _call_until(self, method: str, request: Message, deadline: float, is_write: bool) -> Any:
         payload = request.SerializeToString()
         if len(payload) > _MAX_MESSAGE_BYTES:
             raise errors.InvalidArgumentError(f"the request has {len(payload)} bytes; a batch has at most 32 MiB of keys and values, and a value 4 MiB")
-        for remaining_seconds in _iterate_attempts(deadline):
-            endpoint = self._select_endpoint()
-            # A node retries until the end of the attempt, so half of the time is left for other nodes.
-            timeout = remaining_seconds / 2 if remaining_seconds > _MIN_ATTEMPT_SECONDS else remaining_seconds
-            try:
-                return self._call_endpoint(endpoint, method, payload, timeout, is_write)
-            except (errors.UnavailableError, errors.OutcomeUnknownError) as error:
-                endpoint.penalty_end_time, last_error = time.monotonic() + _PENALTY_SECONDS, error
-                if isinstance(error, errors.OutcomeUnknownError):
-                    break
+        with fork_guard.track_call():
+            for remaining_seconds in _iterate_attempts(deadline):
+                # A node retries until the end of the attempt, so half of the time is left for other nodes.
+                timeout = min(remaining_seconds / 2, _MAX_ATTEMPT_SECONDS) if remaining_seconds > _MIN_ATTEMPT_SECONDS else remaining_seconds
+                attempt_deadline = time.monotonic() + timeout
+                endpoint = self._select_endpoint(attempt_deadline)
+                try:
+                    if not self._has_compared_clusters:
+                        self._compare_clusters(endpoint, attempt_deadline)
+                    return self._call_endpoint(endpoint, method, payload, attempt_deadline, is_write)
+                except (errors.UnavailableError, errors.OutcomeUnknownError) as error:
+                    endpoint.penalty_end_time, last_error = time.monotonic() + _PENALTY_SECONDS, error
+                    if isinstance(error, errors.OutcomeUnknownError):
+                        break
         raise last_error
 
-    def _select_endpoint(self) -> _Endpoint:
-        now = time.monotonic()
-        connected = [endpoint for endpoint in self._endpoints if endpoint.is_connected]
-        candidates = [endpoint for endpoint in connected if endpoint.penalty_end_time < now] or connected or self._endpoints
-        return candidates[next(self._call_numbers) % len(candidates)]
+    def _select_endpoint(self, deadline: float) -> Endpoint:
+        """While none is connected, it waits for those that are connecting, since a silent one would hold the call."""
+        call_number = next(self._call_numbers)
+        # Each check of a state releases the interpreter's lock, so the usual case has only one.
+        if (endpoint := self._endpoints[call_number % len(self._endpoints)]).penalty_end_time < time.monotonic() and endpoint.is_connected():
+            return endpoint
+        while True:
+            now, states = time.monotonic(), [endpoint.get_state() for endpoint in self._endpoints]
+            connected = [endpoint for endpoint, state in zip(self._endpoints, states, strict=True) if state == grpc.ChannelConnectivity.READY]
+            if connected or now > deadline or not any(state in _CONNECTING_STATES for state in states):
+                candidates = [endpoint for endpoint in connected if endpoint.penalty_end_time < now] or connected or self._endpoints
+                return candidates[call_number % len(candidates)]
+            time.sleep(_MIN_BACKOFF_SECONDS)
 
-    def _call_endpoint(self, endpoint: _Endpoint, method: str, payload: bytes, timeout: float, is_write: bool) -> Any:
-        deadline = time.monotonic() + timeout
-        if is_write and not endpoint.is_connected:
-            # A write that fails to connect has the same status as one whose connection broke, so a read of no keys connects first.
-            self._call_endpoint(endpoint, "BatchGet", b"", timeout, is_write=False)
+    def _compare_clusters(self, first: Endpoint, deadline: float) -> None:
+        """Makes nodes refuse all later calls unless they are in the cluster of first. Nodes of release 0.4 report none."""
+        cluster_ids = {self._fetch_cluster_id(first, deadline): first.address}
+        end_time = time.monotonic() + min(_COMPARISON_SECONDS, (deadline - time.monotonic()) / 2)
+        pending = [endpoint for endpoint in self._endpoints if endpoint is not first]
+        while pending and time.monotonic() < end_time:
+            if (state := (endpoint := pending.pop(0)).get_state()) in _CONNECTING_STATES:
+                pending.append(endpoint)
+                time.sleep(_MIN_BACKOFF_SECONDS)
+            elif state == grpc.ChannelConnectivity.READY:
+                with contextlib.suppress(errors.Error):
+                    cluster_ids[self._fetch_cluster_id(endpoint, end_time)] = endpoint.address
+        cluster_ids.pop("", None)
+        if len(cluster_ids) > 1:
+            raise errors.InvalidArgumentError(", but ".join(f"endpoint {address} is in cluster {cluster_id}" for cluster_id, address in cluster_ids.items()))
+        with self._lock:
+            if not self._has_compared_clusters:
+                self._metadata = [*self._metadata, *((_CLUSTER_HEADER, cluster_id) for cluster_id in cluster_ids)]
+                self._has_compared_clusters = True
+
+    def _fetch_cluster_id(self, endpoint: Endpoint, deadline: float) -> str:
+        metadata = [*self._metadata, (_CLUSTER_HEADER, "")]
         try:
-            response = endpoint.methods[method](payload, timeout=deadline - time.monotonic(), metadata=self._metadata)
-        except grpc.RpcError as error:
-            raise convert_call_error(error, is_write) from None
+            _, call = endpoint.get_channel().methods["BatchGet"].with_call(b"", timeout=deadline - time.monotonic(), metadata=metadata)
+        except grpc.RpcError as failure:
+            raise _convert_failure(endpoint, failure, is_write=False) from None
+        return str(dict(call.initial_metadata()).get(_CLUSTER_HEADER, ""))
+
+    def _call_endpoint(self, endpoint: Endpoint, method: str, payload: bytes, deadline: float, is_write: bool) -> Any:
+        if is_write and not endpoint.is_connected():
+            # A write that times out while it connects has the same status as one without a response, so a read of no keys connects first.
+            self._call_endpoint(endpoint, "BatchGet", b"", deadline, is_write=False)
+        timeout = deadline - time.monotonic()
+        try:
+            response = endpoint.get_channel().methods[method](payload, timeout=timeout, metadata=self._metadata)
+        except grpc.RpcError as failure:
+            raise _convert_failure(endpoint, failure, is_write) from None
         if deadline - time.monotonic() < timeout / 4:
             # A batch succeeds even if the node has retried all its items in vain.
             endpoint.penalty_end_time = deadline + _PENALTY_SECONDS
         return response
+
+
+def _convert_failure(endpoint: Endpoint, failure: grpc.RpcError, is_write: bool) -> errors.Error:
+    error = convert_call_error(failure, is_write)
+    if isinstance(error, errors.UnauthenticatedError) and endpoint.reload_tls_files():
+        return errors.UnavailableError(f"the TLS files have changed since the connection was made: {error}")
+    return error
 
 
 def _iterate_attempts(deadline: float) -> Iterator[float]:

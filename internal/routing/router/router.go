@@ -111,6 +111,13 @@ func (r *Router) SetClusterID(clusterID keyspace.ClusterID) {
 	r.clusterID = clusterID
 }
 
+// GetClusterID returns zero until the router has a cluster.
+func (r *Router) GetClusterID() keyspace.ClusterID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.clusterID
+}
+
 // Submit starts operations. It never blocks, so the submitter bounds their number. Operations may take effect in any order.
 func (r *Router) Submit(operations ...*Operation) {
 	now := r.scheduler.Now()

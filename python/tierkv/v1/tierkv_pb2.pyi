@@ -21,7 +21,7 @@ class Condition(_message.Message):
     exists: bool
     equals: bytes
     newer: int
-    def __init__(self, exists: _Optional[bool] = ..., equals: _Optional[bytes] = ..., newer: _Optional[int] = ...) -> None: ...
+    def __init__(self, exists: bool = ..., equals: _Optional[bytes] = ..., newer: _Optional[int] = ...) -> None: ...
 
 class GetRequest(_message.Message):
     __slots__ = ("key",)
@@ -73,7 +73,7 @@ class ScanRequest(_message.Message):
     limit: int
     reverse: bool
     prefix: bytes
-    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., limit: _Optional[int] = ..., reverse: _Optional[bool] = ..., prefix: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., limit: _Optional[int] = ..., reverse: bool = ..., prefix: _Optional[bytes] = ...) -> None: ...
 
 class Entry(_message.Message):
     __slots__ = ("key", "value")
@@ -259,7 +259,7 @@ class Feed(_message.Message):
     interrupted: bool
     retained_bytes: int
     consumers: _containers.RepeatedCompositeFieldContainer[FeedConsumer]
-    def __init__(self, name: _Optional[str] = ..., prefix: _Optional[bytes] = ..., create_time: _Optional[int] = ..., active: _Optional[bool] = ..., interrupted: _Optional[bool] = ..., retained_bytes: _Optional[int] = ..., consumers: _Optional[_Iterable[_Union[FeedConsumer, _Mapping]]] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., prefix: _Optional[bytes] = ..., create_time: _Optional[int] = ..., active: bool = ..., interrupted: bool = ..., retained_bytes: _Optional[int] = ..., consumers: _Optional[_Iterable[_Union[FeedConsumer, _Mapping]]] = ...) -> None: ...
 
 class FeedConsumer(_message.Message):
     __slots__ = ("name", "part", "lag_seconds")
@@ -321,7 +321,7 @@ class ReadFeedRequest(_message.Message):
     part_count: int
     follow: bool
     consumer: str
-    def __init__(self, name: _Optional[str] = ..., cursor: _Optional[str] = ..., snapshot: _Optional[str] = ..., prefix: _Optional[bytes] = ..., part_index: _Optional[int] = ..., part_count: _Optional[int] = ..., follow: _Optional[bool] = ..., consumer: _Optional[str] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., cursor: _Optional[str] = ..., snapshot: _Optional[str] = ..., prefix: _Optional[bytes] = ..., part_index: _Optional[int] = ..., part_count: _Optional[int] = ..., follow: bool = ..., consumer: _Optional[str] = ...) -> None: ...
 
 class ReadFeedResponse(_message.Message):
     __slots__ = ("changes", "cursor", "lag_seconds")

@@ -1,0 +1,65 @@
+"""Runs programs that fork, or that call after their main thread has ended."""
+
+import os
+import subprocess
+import sys
+import textwrap
+
+PROLOGUE = """
+import atexit, math, multiprocessing, sys, threading, tierkv
+
+client = tierkv.Client(timeout=120)
+client.put("process/key", "value")
+
+def read_keys(_=None):
+    try:
+        with tierkv.Client(timeout=120) as new_client:
+            return (new_client.get("process/key") + client.get("process/key")).decode()
+    except tierkv.InvalidArgumentError as error:
+        return "spawn" in str(error)
+
+def read_in_workers():
+    with multiprocessing.get_context("fork").Pool(3) as pool:
+        print(*set(pool.map(read_keys, range(6))))
+"""
+
+
+def run_program(endpoints, source):
+    command = [sys.executable, "-W", "ignore", "-c", PROLOGUE + textwrap.dedent(source)]
+    result = subprocess.run(command, env={**os.environ, "TIERKV_ENDPOINTS": endpoints}, capture_output=True, text=True, timeout=120)
+    assert result.returncode == 0, result.stderr
+    return result.stdout.split()
+
+
+def test_forked_workers_and_their_parent_use_new_and_inherited_clients(endpoints):
+    assert run_program(endpoints, "read_in_workers(); print(read_keys())") == ["valuevalue"] * 2
+
+
+def test_worker_that_is_forked_during_a_call_gets_an_error(endpoints):
+    source = """
+        client.create_feed("process", prefix="process/")
+        batches = client.read_feed("process", follow=True)
+        next(batches)
+        read_in_workers()
+        next(batches)
+        batches.close()
+        client.delete_feed("process")
+    """
+    assert run_program(endpoints, source) == ["True"]
+
+
+def test_calls_work_after_the_main_thread_and_at_exit(endpoints):
+    source = """
+        atexit.register(lambda: print(read_keys()))
+        threading.Thread(target=lambda: (threading.main_thread().join(), print(read_keys()))).start()
+    """
+    assert run_program(endpoints, source) == ["valuevalue"] * 2
+
+
+def test_infinite_timeout_works(endpoints):
+    source = """
+        for timeout in (math.inf, sys.maxsize):
+            client.with_timeout(timeout).put("process/other", "1")
+            print(*client.with_timeout(timeout).batch_get(["process/other"]))
+    """
+    assert run_program(endpoints, source) == ["b'1'"] * 2

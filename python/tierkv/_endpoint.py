@@ -1,0 +1,101 @@
+"""The connection to one address."""
+
+import contextlib
+import threading
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import grpc
+from google.protobuf.message_factory import GetMessageClass
+
+from tierkv import errors
+from tierkv._fork import fork_guard
+from tierkv.v1 import tierkv_pb2 as pb
+
+_CHANNEL_OPTIONS = [
+    ("grpc.max_receive_message_length", -1),
+    # Unlike the default policy, this one reconnects without a call, and uses every address of a name.
+    ("grpc.lb_policy_name", "round_robin"),
+    # The default grows to 120 s, which is longer than a rolling restart.
+    ("grpc.max_reconnect_backoff_ms", 1000),
+    # Pings close the connection to a node that is paused or cut off.
+    ("grpc.keepalive_time_ms", 1000),
+    ("grpc.keepalive_timeout_ms", 5000),
+    ("grpc.http2.ping_timeout_ms", 5000),
+    ("grpc.keepalive_permit_without_calls", 1),
+    ("grpc.http2.max_pings_without_data", 0),
+]
+_STATES_BY_NUMBER = {state.value[0]: state for state in grpc.ChannelConnectivity}
+_FILE_CHECK_INTERVAL_SECONDS = 1
+
+
+class Channel:
+    """A gRPC channel and its methods. One that is replaced closes itself after its last call."""
+
+    def __init__(self, address: str, tls_files: Sequence[bytes | None]) -> None:
+        credentials = tls_files and grpc.ssl_channel_credentials(*tls_files)
+        self.channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS) if credentials else grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+        self.methods: dict[str, Any] = {
+            method.name: self.channel.unary_unary(f"/{service.full_name}/{method.name}", response_deserializer=GetMessageClass(method.output_type).FromString)
+            for service in pb.DESCRIPTOR.services_by_name.values()
+            for method in service.methods
+        }
+
+
+class Endpoint:
+    """tls_paths is empty, or has the files of the authority, the key and the certificate. Calls need fork_guard.track_call."""
+
+    def __init__(self, address: str, tls_paths: Sequence[Path | None]) -> None:
+        self.address = address
+        self.penalty_end_time = 0.0
+        self._tls_paths = tls_paths
+        self._tls_files, self._file_check_time = self._read_tls_files(), time.monotonic()
+        self._lock = threading.Lock()
+        self._channel: Channel | None = None
+        self._is_closed = False
+        fork_guard.add_owner(self)
+
+    def _read_tls_files(self) -> list[bytes | None]:
+        return [path.read_bytes() if path else None for path in self._tls_paths]
+
+    def get_channel(self) -> Channel:
+        if channel := self._channel:
+            return channel
+        with self._lock:
+            if self._is_closed:
+                raise errors.InvalidArgumentError("the client is closed")
+            self._channel = self._channel or Channel(self.address, self._tls_files)
+            return self._channel
+
+    def get_state(self) -> grpc.ChannelConnectivity:
+        """Also starts to connect, with the current TLS files."""
+        # The public way, subscribe, is late, and needs threads, which cannot start at exit and keep gRPC from stopping.
+        state = _STATES_BY_NUMBER[self.get_channel().channel._channel.check_connectivity_state(True)]
+        if state != grpc.ChannelConnectivity.READY and time.monotonic() > self._file_check_time + _FILE_CHECK_INTERVAL_SECONDS and self.reload_tls_files():
+            return self.get_state()
+        return state
+
+    def is_connected(self) -> bool:
+        return bool(self.get_state() == grpc.ChannelConnectivity.READY)
+
+    def reload_tls_files(self) -> bool:
+        """Returns whether they have changed, so that the next call opens another channel."""
+        with self._lock, contextlib.suppress(OSError):  # A file can be missing while it is replaced.
+            self._file_check_time = time.monotonic()
+            if (tls_files := self._read_tls_files()) != self._tls_files:
+                self._tls_files, self._channel = tls_files, None
+                return True
+        return False
+
+    def close_channel(self) -> None:
+        with self._lock:
+            channel, self._channel = self._channel, None
+        if channel:
+            channel.channel.close()
+
+    def close(self) -> None:
+        self._is_closed = True
+        if not fork_guard.has_inherited_grpc:
+            self.close_channel()

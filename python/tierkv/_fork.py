@@ -1,0 +1,100 @@
+"""Stops gRPC before a fork. In a child that has inherited its running state, the library hangs or aborts."""
+
+import contextlib
+import os
+import threading
+import time
+import weakref
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Protocol
+
+from tierkv import errors
+
+# gRPC's threads end about a second after its last channel.
+_SHUTDOWN_TIMEOUT_SECONDS = 5
+# If they do not, another library uses gRPC, and forks stop waiting for this long.
+_SHUTDOWN_RETRY_SECONDS = 600
+_GRPC_THREAD_NAMES = ("event_engine", "lifeguard", "grpc_", "default-executo", "resolver-execut")
+
+
+class ChannelOwner(Protocol):
+    def close_channel(self) -> None:
+        """The next call opens another channel."""
+
+
+def _has_grpc_threads() -> bool:
+    """Also returns True on a system that does not list its threads."""
+    names = []
+    with contextlib.suppress(OSError):
+        for thread_id in os.listdir("/proc/self/task"):
+            with contextlib.suppress(OSError):  # The thread has ended.
+                names.append(Path("/proc/self/task", thread_id, "comm").read_text(errors="replace"))
+    return not names or any(name.startswith(_GRPC_THREAD_NAMES) for name in names)
+
+
+class _ForkGuard:
+    """Lets a child use gRPC only if the library was stopped at the fork. It delays no call."""
+
+    def __init__(self) -> None:
+        self.owners: weakref.WeakSet[ChannelOwner] = weakref.WeakSet()
+        self.has_inherited_grpc = False
+        self._lock = threading.RLock()
+        self._call_count = self._started_count = 0
+        self._may_be_running = False
+        self._next_shutdown_time = 0.0
+
+    def add_owner(self, owner: ChannelOwner) -> None:
+        with self._lock:
+            self.owners.add(owner)
+
+    @contextlib.contextmanager
+    def track_call(self) -> Iterator[None]:
+        """Surrounds every use of a channel."""
+        if self.has_inherited_grpc:
+            raise errors.InvalidArgumentError(
+                "this process was forked while gRPC was in use by a call, a feed or another library, and gRPC cannot run in it; "
+                'start workers with multiprocessing.get_context("spawn"), or before those calls'
+            )
+        with self._lock:
+            self._call_count += 1
+            self._started_count += 1
+            self._may_be_running = True
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._call_count -= 1
+
+    def prepare_fork(self) -> None:
+        """Returns with the lock held."""
+        self._lock.acquire()
+        if not self._may_be_running or self._call_count or self.has_inherited_grpc or time.monotonic() < self._next_shutdown_time:
+            return
+        for owner in self.owners:
+            owner.close_channel()
+        started_count, deadline = self._started_count, time.monotonic() + _SHUTDOWN_TIMEOUT_SECONDS
+        while self._started_count == started_count:
+            if not _has_grpc_threads():
+                self._may_be_running = False
+                return
+            if time.monotonic() > deadline:
+                self._next_shutdown_time = time.monotonic() + _SHUTDOWN_RETRY_SECONDS
+                return
+            self._lock.release()
+            try:
+                time.sleep(0.01)
+            finally:
+                self._lock.acquire()
+
+    def resume_parent(self) -> None:
+        self._lock.release()
+
+    def resume_child(self) -> None:
+        self._lock = threading.RLock()
+        self.has_inherited_grpc |= self._may_be_running
+
+
+fork_guard = _ForkGuard()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=fork_guard.prepare_fork, after_in_parent=fork_guard.resume_parent, after_in_child=fork_guard.resume_child)
