@@ -44,9 +44,10 @@ type readServer struct {
 	replicas Replicas
 	reader   *changelog.Reader
 	// Reads that wait for the bucket have permits of their own, so they do not delay the consumers that have caught up.
-	hotPermits, coldPermits *sched.Semaphore
-	sentBytes, gaps         prometheus.Counter
-	isOwner                 func() bool
+	// A read of a key group waits for those of its pieces.
+	hotPermits, coldPermits, groupPermits *sched.Semaphore
+	sentBytes, gaps                       prometheus.Counter
+	isOwner                               func() bool
 	// hasCurrentFeeds is set once the node has read the system state after isOwner returned true.
 	hasCurrentFeeds atomic.Bool
 }
@@ -56,8 +57,9 @@ func startReadServer(services *nodeapi.Services, options Options) {
 	s := &readServer{
 		Services: services, replicas: options.Replicas, reader: changelog.NewReader(services), isOwner: options.IsOwner,
 		hotPermits: sched.NewSemaphore(services.Scheduler, concurrency), coldPermits: sched.NewSemaphore(services.Scheduler, concurrency),
-		sentBytes: factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_feed_sent_bytes_total", Help: "Bytes of changes that the node sent to consumers."}),
-		gaps:      factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_feed_gaps_total", Help: "Reads of a feed that the node answered with a gap."}),
+		groupPermits: sched.NewSemaphore(services.Scheduler, concurrency),
+		sentBytes:    factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_feed_sent_bytes_total", Help: "Bytes of changes that the node sent to consumers."}),
+		gaps:         factory.NewCounter(prometheus.CounterOpts{Name: "tierkv_feed_gaps_total", Help: "Reads of a feed that the node answered with a gap."}),
 	}
 	nodeapi.RegisterRangeMethod(s.Methods, feedapi.ReadRangeMethod, s.serveReadRange)
 	nodeapi.RegisterNodeMethod(s.Methods, feedapi.ReadNodeMethod, s.serveReadNode)
@@ -134,8 +136,13 @@ func (s *readServer) serveReadRange(target nodeapi.RangeTarget, request feedapi.
 	feed, err := s.checkRequest(&request)
 	if err != nil {
 		return response, err
+	} else if request.IsGroup && s.canReadGroups() {
+		return s.serveGroup(request)
 	}
 	read := &changelog.Request{Feed: &feed, Part: request.Part, Positions: request.Reads[0].Positions, AvoidsBucket: true, MaxBytes: pageBytes}
+	if request.IsProbe {
+		read.MaxBytes = 0
+	}
 	buffer := bytepool.Take(pageBufferBytes)
 	readRange := func() error {
 		view, term, isLeader := s.replicas.AcquireLeaderView(target.State.Descriptor.ID)
@@ -149,6 +156,9 @@ func (s *readServer) serveReadRange(target nodeapi.RangeTarget, request feedapi.
 		}
 		route := kv.Route{Descriptor: view.State.Descriptor, Leader: s.NodeID, Term: term}
 		response = feedapi.ReadResponse{Changes: page.Changes, Route: &route, Results: []feedapi.RangeResult{{LastSequence: page.LastSequence, Positions: page.Positions}}}
+		if group := s.findDividedGroup(&request, route.Descriptor.Span, &page, 0); group != nil {
+			response = feedapi.ReadResponse{Changes: page.Changes[:0], Route: &route, DividedGroup: group}
+		}
 		return err
 	}
 	if feed.IsInterrupted {
@@ -194,7 +204,7 @@ func (s *readServer) serveReadNode(request feedapi.ReadRequest) (response feedap
 			s.replicas.AcquireFeedViews(views)
 			for i := range views {
 				if yielder.YieldIfDue(); pageRequest.MaxBytes > 0 {
-					s.appendResult(&response, &views[i], pageRequest)
+					s.appendResult(&response, &views[i], &request, pageRequest)
 				}
 				if views[i].View.State != nil {
 					views[i].View.Release()
@@ -208,12 +218,13 @@ func (s *readServer) serveReadNode(request feedapi.ReadRequest) (response feedap
 }
 
 // appendResult reads one range of a poll, and subtracts its work from request.MaxBytes.
-func (s *readServer) appendResult(response *feedapi.ReadResponse, view *nodeapi.FeedView, request *changelog.Request) {
+func (s *readServer) appendResult(response *feedapi.ReadResponse, view *nodeapi.FeedView, poll *feedapi.ReadRequest, request *changelog.Request) {
 	var result feedapi.RangeResult
 	if request.Positions = view.Positions; view.IsAtLastChange {
 		result.LastSequence = view.Positions[0].Sequence
 	} else if view.View.State != nil {
-		if page, err := s.readPage(&view.View, request, response.Changes); err == nil {
+		page, err := s.readPage(&view.View, request, response.Changes)
+		if err == nil && s.findDividedGroup(poll, view.View.State.Descriptor.Span, &page, len(response.Changes)) == nil {
 			response.Changes, request.MaxBytes, result.LastSequence = page.Changes, request.MaxBytes-page.ReadBytes, page.LastSequence
 			if page.Positions[0] != (feedmeta.Position{Span: view.Positions.GetSpan(), Sequence: page.LastSequence, Epoch: view.Positions[0].Epoch}) {
 				result.Positions = page.Positions

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/curlew-grid/tierkv/internal/base/feedmeta"
+	"github.com/curlew-grid/tierkv/internal/base/keygroup"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 )
 
@@ -18,6 +19,21 @@ type Feeds struct {
 	Descriptors []feedmeta.Descriptor `cbor:"1,keyasint,omitempty"`
 	// ChangeVersion is State.Version after the last addition or removal, and zero if there has never been a feed.
 	ChangeVersion Version `cbor:"2,keyasint,omitempty"`
+	// FormerKeyGroups has the rules that were replaced or deleted while there were feeds, oldest first.
+	FormerKeyGroups []FormerKeyGroup `cbor:"3,keyasint,omitempty" since:"5"`
+}
+
+// FormerKeyGroup is a rule whose atomic writes the feeds may still hold.
+type FormerKeyGroup struct {
+	Rule keygroup.Rule `cbor:"1,keyasint"`
+	// RetireTime is in Unix nanoseconds.
+	RetireTime int64 `cbor:"2,keyasint"`
+}
+
+// retireKeyGroup keeps the newest keygroup.MaxRuleCount rules.
+func (f *Feeds) retireKeyGroup(retired FormerKeyGroup) {
+	formers := slices.DeleteFunc(slices.Clone(f.FormerKeyGroups), func(former FormerKeyGroup) bool { return former.Rule == retired.Rule })
+	f.FormerKeyGroups = append(formers[max(len(formers)+1-keygroup.MaxRuleCount, 0):], retired)
 }
 
 // FindByName returns the feed with the given name.
@@ -108,7 +124,7 @@ func (s *State) applyFeedCommand(command *FeedCommand) error {
 	case command.Remove != 0:
 		feeds.Descriptors = slices.DeleteFunc(feeds.Descriptors, func(feed feedmeta.Descriptor) bool { return feed.ID == command.Remove })
 		if feeds.ChangeVersion = s.Version; len(feeds.Descriptors) == 0 {
-			feeds.Descriptors = nil
+			feeds.Descriptors, feeds.FormerKeyGroups = nil, nil
 		}
 	default:
 		return errors.New("feed command has no known variant")

@@ -11,6 +11,8 @@ type ChangeKeyGroups struct {
 	Change keygroup.Rule `cbor:"1,keyasint"`
 	// Adopted, if set, replaces Change. It has the rules of another cluster; those that conflict with this one's are left out.
 	Adopted keygroup.Rules `cbor:"2,keyasint,omitempty"`
+	// RetireTime, unless zero, makes the feeds keep the rule that Change replaces. The system leader sets it.
+	RetireTime int64 `cbor:"3,keyasint,omitempty" since:"5"`
 }
 
 // ApplyToRules returns the rules after the command.
@@ -30,6 +32,11 @@ func (c *ChangeKeyGroups) ApplyToRules(rules keygroup.Rules) (keygroup.Rules, er
 func (s *State) changeKeyGroups(command *ChangeKeyGroups) error {
 	rules, err := command.ApplyToRules(s.KeyGroups)
 	if err == nil && !slices.Equal(rules, s.KeyGroups) {
+		for _, rule := range s.KeyGroups {
+			if command.RetireTime != 0 && len(s.Feeds.Descriptors) > 0 && !slices.Contains(rules, rule) {
+				s.Feeds.retireKeyGroup(FormerKeyGroup{rule, command.RetireTime})
+			}
+		}
 		s.KeyGroups, s.Version = rules, s.Version+1
 	}
 	return err

@@ -49,6 +49,8 @@ type call struct {
 	queue     *callQueue
 	shares    []*share
 	startTime time.Time
+	// isCancelled is set once the shares have returned to their queue.
+	isCancelled bool
 }
 
 // Consumer reads a feed. It has no task of its own, and requests nothing further until its caller takes a batch.
@@ -181,7 +183,8 @@ func (c *Consumer) drainQueue(queue *callQueue, maxCallCount int, now time.Time,
 	for len(queue.shares) > 0 && queue.inFlightCount < maxCallCount {
 		count := min(len(queue.shares), queue.readCount)
 		next := &call{queue: queue, shares: queue.shares[:count:count], startTime: now}
-		request := ReadRequest{Span: c.span, Feed: c.feed, Part: c.options.Part, Reads: make([]RangeRead, count)}
+		request := ReadRequest{Span: c.span, Feed: c.feed, Part: c.options.Part, Reads: make([]RangeRead, count), CanJoinGroups: true}
+		request.CompleteUntil, request.IsGroup = findCompleteUntil(next.shares), next.shares[0].isGroup
 		for i, s := range next.shares {
 			request.Reads[i] = RangeRead{RangeID: s.rangeID, Positions: s.positions}
 		}
@@ -201,6 +204,9 @@ func (c *Consumer) drainQueue(queue *callQueue, maxCallCount int, now time.Time,
 
 // finishCall leaves the call's shares as they are if it fails, so that the cursor stays valid.
 func (c *Consumer) finishCall(completed *call) error {
+	if completed.isCancelled {
+		return nil
+	}
 	var response ReadResponse
 	err := completed.operation.Response.GetError()
 	if err == nil {
@@ -210,6 +216,10 @@ func (c *Consumer) finishCall(completed *call) error {
 	switch {
 	case response.Gap != "":
 		return fmt.Errorf("%w: %s", ErrGap, response.Gap)
+	case err == nil && response.DividedGroup != nil:
+		c.router.GetDirectory().Update(*response.Route)
+		c.joinGroup(*response.DividedGroup)
+		return nil
 	case err == nil:
 		c.stallDuration, c.stallErr = 0, nil
 		c.applyResults(completed, &response)
@@ -229,7 +239,11 @@ func (c *Consumer) finishCall(completed *call) error {
 // decodeResponse also sets c.changes.
 func (c *Consumer) decodeResponse(completed *call, response *ReadResponse) error {
 	err := codec.Unmarshal(completed.operation.Response.Value, response)
-	if err == nil && response.Gap == "" {
+	if group := response.DividedGroup; err == nil && group != nil {
+		if response.Route == nil || !c.span.ContainsSpan(*group) || !group.Overlaps(completed.shares[0].positions.GetSpan()) {
+			err = fmt.Errorf("it has no route, or its key group %.200s is outside the read", *group)
+		}
+	} else if err == nil && response.Gap == "" {
 		err = validateResults(completed.shares, response.Results)
 	}
 	if err == nil {
@@ -276,6 +290,7 @@ func (c *Consumer) applyResults(completed *call, response *ReadResponse) {
 			c.rangeQueue.shares = append(c.rangeQueue.shares, s)
 			continue
 		}
+		s.isGroup = false
 		if rest := s.advanceTo(result); rest != nil {
 			c.rangeQueue.shares = append(c.rangeQueue.shares, rest)
 		}
@@ -283,7 +298,12 @@ func (c *Consumer) applyResults(completed *call, response *ReadResponse) {
 		if c.options.ShouldFollow || s.targetSequence == 0 {
 			s.targetSequence, s.targetTime = result.LastSequence, completed.startTime.UnixNano()
 		}
-		if s.positions.FindMin(c.span) >= s.targetSequence {
+		isCaughtUp := s.positions.FindMin(c.span) >= s.targetSequence
+		if response.IsGroup {
+			// The sequences of several ranges have no common target.
+			s.isGroup, s.targetSequence = !isCaughtUp, 0
+		}
+		if isCaughtUp {
 			s.completeUntil, c.idleShares = s.targetTime, append(c.idleShares, s)
 		} else {
 			queue.shares = append(queue.shares, s)

@@ -107,6 +107,13 @@ type ReadRequest struct {
 	Feed  Reference     `cbor:"2,keyasint"`
 	Part  feedmeta.Part `cbor:"3,keyasint,omitzero"`
 	Reads []RangeRead   `cbor:"4,keyasint"`
+	// CanJoinGroups is set if the caller reads ReadResponse.DividedGroup. CompleteUntil is the lowest of its positions.
+	CanJoinGroups bool  `cbor:"5,keyasint,omitempty"`
+	CompleteUntil int64 `cbor:"6,keyasint,omitempty"`
+	// IsGroup asks ReadRangeMethod for all keys of a DividedGroup, in whichever ranges they are.
+	IsGroup bool `cbor:"7,keyasint,omitempty"`
+	// IsProbe asks ReadRangeMethod only to replace the sequence 0 by that of the feed's start.
+	IsProbe bool `cbor:"8,keyasint,omitempty"`
 }
 
 // RangeRead asks one range for the changes that follow Positions.
@@ -126,6 +133,11 @@ type ReadResponse struct {
 	Gap string `cbor:"3,keyasint,omitempty"`
 	// Route is set by ReadRangeMethod.
 	Route *kv.Route `cbor:"4,keyasint,omitempty"`
+	// DividedGroup, if set, replaces Changes and Results, which could hold part of an atomic write to these keys.
+	// Only ReadRangeMethod sets it.
+	DividedGroup *keyspace.Span `cbor:"5,keyasint,omitempty"`
+	// IsGroup answers ReadRequest.IsGroup. The result's positions reach its LastSequence only if all ranges have caught up.
+	IsGroup bool `cbor:"6,keyasint,omitempty"`
 }
 
 // RecycleMemory lets a node reuse the memory of Changes once the response is encoded.

@@ -21,6 +21,8 @@ type share struct {
 	leaderID      keyspace.NodeID
 	isAligned     bool
 	routesVersion directory.Version
+	// isGroup is set from Consumer.joinGroup until the share has caught up.
+	isGroup bool
 }
 
 // advanceTo takes the positions of result, and returns a share of the keys that it does not cover, if any.
