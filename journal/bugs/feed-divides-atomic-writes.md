@@ -11,10 +11,10 @@ The leader of its first key reads that share from all its ranges. No stored chan
 A former rule stops counting once the consumer is complete until 10 minutes after its replacement.
 
 **Rejected.** Refusing only a read that ends inside a group of one range leaves the second case. Forbidding splits inside a former group for `feed_retention` blocks the relief for which a rule is made finer. A mark on each change needs new formats of memtables, tables and segments, and costs every atomic write.
-A first version cut all pieces at one sequence, and held up to 8 MB once one of three was independent.
+A first version cut all pieces at one sequence, and held up to 8 MB once one of three was independent. It also read two pieces of one range with two calls, which divided 1 of 11,284 writes on real processes.
 
 **Limits.** Only the first case is fixed before cluster version 5, and programs that were built with 0.4 keep both. A consumer whose clock is over 10 minutes ahead can pass a former rule early. A response that reaches 48 MiB without a safe end is sent as it is.
 
-**Test.** `TestConsumerJoinsGroupWhoseBoundaryHasMoved`, `TestAtomicWritesOfFormerGroupsArriveWhole`, `TestCutsDivideNoWrite`.
+**Test.** `TestConsumerJoinsGroupWhoseBoundaryHasMoved`, `TestGroupInOneRangeIsReadAtOneInstant`, `TestAtomicWritesOfFormerGroupsArriveWhole`, `TestCutsDivideNoWrite`.
 
 **Cost.** Until it has caught up, such a group is read one page at a time, and needs all of its ranges. Other keys are unaffected.

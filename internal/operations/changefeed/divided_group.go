@@ -105,17 +105,8 @@ func (s *readServer) serveGroup(request feedapi.ReadRequest) (response feedapi.R
 
 // readUntilCuts reads until the pieces have cuts that divide no atomic write, and that let the consumer advance.
 func (r *groupReader) readUntilCuts() error {
-	for _, position := range r.start {
-		r.pieces = append(r.pieces, newGroupPiece(position, false))
-	}
-	// A cut must not precede the feed's start in any piece.
-	for index := 0; index < len(r.pieces); index++ {
-		if r.pieces[index].Sequence == 0 {
-			if err := r.readPiece(index, true); err != nil || r.gap != "" {
-				return err
-			}
-			r.start = r.listPositions()
-		}
+	if err := r.probeRanges(); err != nil || r.gap != "" {
+		return err
 	}
 	// fullPageStart is where the first page began that did not reach its range's last change.
 	for fullPageStart := feedmeta.MaxSequence; r.heldBytes <= maxHeldBytes; {
@@ -124,52 +115,74 @@ func (r *groupReader) readUntilCuts() error {
 		if lowest.isCaughtUp || canAdvance && r.pieces.assignCuts(r.changes, r.maxDistance) {
 			break
 		}
-		index := slices.Index(r.pieces, lowest)
-		if err := r.readPiece(index, false); err != nil || r.gap != "" {
+		if err := r.readRange(lowest.Span.Start); err != nil || r.gap != "" {
 			return err
-		} else if !r.pieces[index].isCaughtUp {
+		} else if !r.pieces[r.pieces.findIndex([]byte(lowest.Span.Start))].isCaughtUp {
 			fullPageStart = min(fullPageStart, lowest.Sequence)
 		}
 	}
 	return nil
 }
 
-// readPiece reads one page, which divides the piece if it ends at a range boundary or at several positions.
-func (r *groupReader) readPiece(index int, isProbe bool) error {
-	asked := r.pieces[index].Position
-	request := feedapi.ReadRequest{
-		Span: r.request.Span, Feed: r.request.Feed, Part: r.request.Part, Reads: []feedapi.RangeRead{{Positions: feedmeta.Positions{asked}}}, IsProbe: isProbe,
+// probeRanges divides the group into pieces. It replaces the sequence 0, since a cut must not precede the feed's start.
+func (r *groupReader) probeRanges() error {
+	for rest := r.start.GetSpan(); ; rest.Start = r.ranges[len(r.ranges)-1].Span.End {
+		pieces, served, err := r.readPositions(r.start.Clip(rest), true)
+		if err != nil || r.gap != "" {
+			return err
+		}
+		if len(r.ranges) > 0 && served.Span.Start != rest.Start {
+			return kv.NewError(kv.StatusRetry, "range %d has just merged", served.ID)
+		}
+		if r.pieces, r.ranges = append(r.pieces, pieces...), append(r.ranges, served); served.Span.ContainsSpan(rest) {
+			r.start = r.listPositions()
+			return nil
+		}
 	}
-	response, err := router.CallRange(r.Router, feedapi.ReadRangeMethod, asked.Span.Start, request, r.deadline)
-	if r.gap = response.Gap; err != nil || r.gap != "" {
-		return err
-	}
-	result := response.Results[0]
-	var pieces []groupPiece
-	for _, position := range result.Positions {
-		pieces = append(pieces, newGroupPiece(position, position.Sequence >= result.LastSequence))
-	}
-	if end := result.Positions.GetSpan().End; end != asked.Span.End {
-		asked.Span.Start = end
-		pieces = append(pieces, newGroupPiece(asked, false))
-	}
-	r.pieces, r.heldBytes = slices.Replace(r.pieces, index, index+1, pieces...), r.heldBytes+len(response.Changes)
-	if read := response.Route.Descriptor; !slices.ContainsFunc(r.ranges, func(other keyspace.Descriptor) bool { return isSameEpoch(read, other) }) {
-		r.ranges = append(r.ranges, read)
-	}
-	return feedmeta.VisitChanges(response.Changes, func(change feedmeta.Change) { r.changes = append(r.changes, change) })
 }
 
-func isSameEpoch(a, b keyspace.Descriptor) bool { return a.ID == b.ID && a.Epoch == b.Epoch }
+// readRange reads a page for all pieces in the range of key. Two reads of one range would be two instants.
+func (r *groupReader) readRange(key keyspace.Key) error {
+	expected := r.ranges[slices.IndexFunc(r.ranges, func(other keyspace.Descriptor) bool { return other.Span.ContainsKey(key) })]
+	first := slices.IndexFunc(r.pieces, func(piece groupPiece) bool { return expected.Span.ContainsSpan(piece.Span) })
+	var positions feedmeta.Positions
+	for index := first; index < len(r.pieces) && expected.Span.ContainsSpan(r.pieces[index].Span); index++ {
+		positions = append(positions, r.pieces[index].Position)
+	}
+	pieces, served, err := r.readPositions(positions, false)
+	if err != nil || r.gap != "" {
+		return err
+	}
+	r.pieces = slices.Replace(r.pieces, first, first+len(positions), pieces...)
+	return checkSameEpoch(served, expected)
+}
+
+func (r *groupReader) readPositions(positions feedmeta.Positions, isProbe bool) (pieces groupPieces, served keyspace.Descriptor, _ error) {
+	request := feedapi.ReadRequest{Span: r.request.Span, Feed: r.request.Feed, Part: r.request.Part, Reads: []feedapi.RangeRead{{Positions: positions}}, IsProbe: isProbe}
+	response, err := router.CallRange(r.Router, feedapi.ReadRangeMethod, positions[0].Span.Start, request, r.deadline)
+	if r.gap = response.Gap; err != nil || r.gap != "" {
+		return nil, served, err
+	}
+	for _, position := range response.Results[0].Positions {
+		pieces = append(pieces, newGroupPiece(position, position.Sequence >= response.Results[0].LastSequence))
+	}
+	r.heldBytes += len(response.Changes)
+	return pieces, response.Route.Descriptor, feedmeta.VisitChanges(response.Changes, func(change feedmeta.Change) { r.changes = append(r.changes, change) })
+}
+
+func checkSameEpoch(actual, expected keyspace.Descriptor) error {
+	if actual.ID != expected.ID || actual.Epoch != expected.Epoch {
+		return kv.NewError(kv.StatusRetry, "range %d is being split or merged", expected.ID)
+	}
+	return nil
+}
 
 // checkRanges fails if ranges have merged between the reads. A piece that had caught up would lack the writes since then.
 func (r *groupReader) checkRanges() error {
 	for index := 0; index < len(r.ranges) && len(r.ranges) > 1; index++ {
 		route, err := router.CallRange(r.Router, nodeapi.DescribeRange, r.ranges[index].Span.Start, kv.Empty{}, r.deadline)
-		if err != nil {
+		if err := cmp.Or(err, checkSameEpoch(route.Descriptor, r.ranges[index])); err != nil {
 			return err
-		} else if !isSameEpoch(route.Descriptor, r.ranges[index]) {
-			return kv.NewError(kv.StatusRetry, "range %d is being split or merged", r.ranges[index].ID)
 		}
 	}
 	return nil

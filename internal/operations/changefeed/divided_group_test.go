@@ -97,6 +97,33 @@ func TestConsumerJoinsGroupWhoseBoundaryHasMoved(t *testing.T) {
 	}
 }
 
+func TestGroupInOneRangeIsReadAtOneInstant(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{}, func(c *nodetest.Cluster) {
+		f := &groupFixture{Cluster: c, t: t}
+		c.SplitAt("m/7/i")
+		c.CreateFeed("all", "")
+		c.PutValue("0", "m/7/state")
+		copied := c.NewFeedCopy("all", feedapi.ReadOptions{})
+		copied.TakeLog()
+		// Each consumer has two shares at different positions of the group.
+		var consumers []*feedapi.Consumer
+		for range 20 {
+			consumers = append(consumers, f.openConsumer(copied.Options))
+		}
+		f.setRule(2)
+		c.Go(func() {
+			for range 300 {
+				f.writeAtomically(1, "m/7/history", "m/7/state")
+			}
+		})
+		for _, consumer := range consumers {
+			f.readBatch(consumer)
+		}
+		c.WaitUntil("all writes were sent", func() bool { return len(f.sizes) == 300 })
+		c.Sleep(time.Second)
+	})
+}
+
 // Each history changes the rule, divides and joins the group, and uploads, with backlogs of several pages in between.
 func TestAtomicWritesOfFormerGroupsArriveWhole(t *testing.T) {
 	for seed := range uint64(12) {
