@@ -46,7 +46,7 @@ whatever gc_interval is. Uploads in progress are repeated. The objects of a rang
 The exit code is 1 if an object is lost, or a range with a recent range deletion could not be uploaded.
 
 --grace 0s also drops all earlier recovery points and the temporary snapshots of backups.
-Its exit code is also 1 if other named snapshots keep unreferenced objects.`,
+Its exit code is also 1 if other named snapshots keep unreferenced objects, or a node with overflow objects is down.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command, noTimeout)
@@ -79,6 +79,9 @@ Its exit code is also 1 if other named snapshots keep unreferenced objects.`,
 			case report.PinnedObjects > 0 && *grace == 0 && command.Flags().Changed("grace"):
 				return &exitError{fmt.Errorf("%d unreferenced objects stay, since all nodes have moved or rebooted; unless this is a copy whose original "+
 					"still needs its data, run `tierkv gc unpin` and repeat this command", report.PinnedObjects), exitCheckFailed}
+			case len(report.SilentNodeIDs) > 0 && *grace == 0 && command.Flags().Changed("grace"):
+				return newCheckError("the collection has finished, but the overflow objects of nodes %v, which did not answer, may hold erased values; "+
+					"start or decommission those nodes, and repeat this command", report.SilentNodeIDs)
 			case report.SnapshotObjects > 0 && *grace == 0 && command.Flags().Changed("grace"):
 				return newCheckError("the collection has finished, but %d objects that may hold erased values stay for the snapshots %q; "+
 					"to remove them, run `tierkv snapshot delete` and repeat this command", report.SnapshotObjects, report.SnapshotNames)

@@ -67,11 +67,12 @@ func (c *coordinator) assessRedundancy(cluster *placement.Cluster) *redundancy {
 	return result
 }
 
-// hasConnectedQuorum reports whether some voter that is up reaches a majority that is up.
+// hasConnectedQuorum reports whether some voter that is up reaches a majority that is up. A node with an unconfirmed disk
+// does not count, since its report does not say in which ranges it votes.
 func (c *coordinator) hasConnectedQuorum(descriptor *keyspace.Descriptor, isVoting map[keyspace.NodeID]bool) bool {
 	isUp := func(member keyspace.Replica) bool {
 		_, isUp := isVoting[member.NodeID]
-		return isUp
+		return isUp && !c.nodes[member.NodeID].load.IsUnconfirmed
 	}
 	return slices.ContainsFunc(descriptor.Replicas, func(candidate keyspace.Replica) bool {
 		return candidate.Role != keyspace.RoleLearner && isUp(candidate) && descriptor.HasQuorum(func(member keyspace.Replica) bool {

@@ -39,14 +39,31 @@ func (s *Status) checkQuorumsWithout(stopped []keyspace.NodeID) error {
 	var rangeIDs []keyspace.RangeID
 	ranges, _ := s.ListAllRanges()
 	for _, info := range ranges {
-		if !info.Descriptor.HasQuorum(func(member keyspace.Replica) bool { return !slices.Contains(stopped, member.NodeID) }) {
+		if !keepsQuorumWithout(&info.Descriptor, stopped) {
 			rangeIDs = append(rangeIDs, info.Descriptor.ID)
 		}
 	}
 	if len(rangeIDs) > 0 {
-		return fmt.Errorf("%s would have no majority without %s", formatIDs("range", rangeIDs), formatIDs("node", stopped))
+		return fmt.Errorf("%s would have no majority without %s, now or after a move in progress", formatIDs("range", rangeIDs), formatIDs("node", stopped))
 	}
 	return nil
+}
+
+// keepsQuorumWithout assumes that each learner on a stopped node replaces a voter that keeps running, as its move may do at any moment.
+func keepsQuorumWithout(descriptor *keyspace.Descriptor, stopped []keyspace.NodeID) bool {
+	isRunning := func(member keyspace.Replica) bool { return !slices.Contains(stopped, member.NodeID) }
+	voterCount, runningCount := 0, 0
+	for _, member := range descriptor.Replicas {
+		switch isLearner := member.Role == keyspace.RoleLearner; {
+		case isLearner && !isRunning(member):
+			runningCount--
+		case !isLearner && isRunning(member):
+			voterCount, runningCount = voterCount+1, runningCount+1
+		case !isLearner:
+			voterCount++
+		}
+	}
+	return descriptor.HasQuorum(isRunning) && (descriptor.IsJoint() || 2*runningCount > voterCount)
 }
 
 func waitUntilNoBlockingReason(r *router.Router, findBlockingReason func(*Status) error, onBlockingReason func(error), deadline time.Time) error {

@@ -98,3 +98,14 @@ func TestChangesAndGaugesFollowPlacement(t *testing.T) {
 		c.WaitUntil("a leaderless replica", func() bool { return c.SumMetric("tierkv_replicas_leaderless") > 0 })
 	})
 }
+
+func TestGaugeCountsSystemRangeWithFourOfFiveVoters(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{NodeCount: 5, Settings: []string{"auto_balance=false"}}, func(c *nodetest.Cluster) {
+		voters := c.ListRanges()[0].ListVoters()
+		c.KillNode(c.Nodes[slices.IndexFunc(c.Nodes, func(m *nodetest.Member) bool { return !slices.Contains(voters, m.GetNodeID()) })])
+		c.Sleep(2*telemetry.Interval + 2*time.Second)
+		if count := c.SumMetric("tierkv_led_ranges_under_replicated"); count != 1 {
+			t.Errorf("the gauges sum to %v, expected 1", count)
+		}
+	})
+}

@@ -8,7 +8,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
+	"github.com/curlew-grid/tierkv/internal/cluster/placement"
 	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/replication/system"
 )
 
 // nodeMeasurement is taken once in each Interval, so that a scrape never visits the replicas.
@@ -33,16 +35,24 @@ func measureNode(services *nodeapi.Services) *nodeMeasurement {
 		}
 		measurement.hotBytes += replica.HotBytes
 		measurement.coldBytes += replica.State.Manifest.GetBytes()
-		// The system range has three replicas in a small cluster, whatever the setting is.
 		expectedCount, descriptor := replicaCount, &replica.State.Descriptor
 		if descriptor.ID == keyspace.SystemRangeID {
-			expectedCount = min(replicaCount, 3)
+			expectedCount = placement.GetSystemReplicaCount(countReplicaKeepers(services.Host.GetSystemState()))
 		}
 		if len(descriptor.Replicas)-len(replica.LaggingNodes) < expectedCount {
 			measurement.underReplicatedCount++
 		}
 	}
 	return measurement
+}
+
+func countReplicaKeepers(state *system.State) (count int) {
+	for _, node := range state.Nodes {
+		if node.State.KeepsReplicas() {
+			count++
+		}
+	}
+	return count
 }
 
 func registerGauges(services *nodeapi.Services, latest *atomic.Pointer[nodeMeasurement]) {

@@ -29,10 +29,11 @@ type replicaLag struct {
 // listLagsMethod returns the ranges that the receiver leads and in which the given node is behind.
 var listLagsMethod = kv.Method[keyspace.NodeID, []replicaLag]{Name: "node.list_lags", IsReadOnly: true}
 
-// CheckServing fails unless the node has caught up, can vote, reaches half of its peers and is not shutting down.
+// CheckServing fails unless the node has caught up, can vote, reaches half of its peers or the majorities of most of its ranges, and is not shutting down.
 func (m *Manager) CheckServing() error {
 	peerIDs := m.listPeerIDs()
-	nodeCount, silentCount := len(peerIDs)+1, len(slices.DeleteFunc(peerIDs, m.IsNodeAlive))
+	nodeCount := len(peerIDs) + 1
+	silentIDs := slices.DeleteFunc(peerIDs, m.IsNodeAlive)
 	switch health := m.getHealth(); {
 	case health.IsLeaving:
 		return errors.New("the node is stopping")
@@ -43,10 +44,25 @@ func (m *Manager) CheckServing() error {
 		return errors.New("the disk is not confirmed")
 	case m.isCatchingUp():
 		return errors.New("the node is catching up")
-	case 2*silentCount > nodeCount:
-		return fmt.Errorf("%d of the %d nodes that share its ranges do not answer", silentCount, nodeCount)
+	case 2*len(silentIDs) > nodeCount && !m.reachesMostRanges(silentIDs):
+		return fmt.Errorf("%d of the %d nodes that share its ranges do not answer", len(silentIDs), nodeCount)
 	}
 	return nil
+}
+
+// reachesMostRanges tells a node that is cut off from one beside a large zone that is down. silentIDs is sorted.
+func (m *Manager) reachesMostRanges(silentIDs []keyspace.NodeID) bool {
+	isAlive := func(member keyspace.Replica) bool {
+		_, isSilent := slices.BinarySearch(silentIDs, member.NodeID)
+		return !isSilent
+	}
+	replicaCount, reachedCount := 0, 0
+	m.visitReplicaFields(func(s *hostedReplica) {
+		if replicaCount++; s.route.Descriptor.ID != 0 && s.route.Descriptor.HasQuorum(isAlive) {
+			reachedCount++
+		}
+	})
+	return 2*reachedCount > replicaCount
 }
 
 func (m *Manager) isCatchingUp() bool { return !m.isCaughtUp.Load() || m.isRepairingTables.Load() }

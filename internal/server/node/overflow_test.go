@@ -322,3 +322,17 @@ func TestWritesGetDiskLimitWhileSnapshotWaitsForBucket(t *testing.T) {
 		c.requireRecovery()
 	})
 }
+
+func TestCollectionNamesSilentNodeWithOverflowObjects(t *testing.T) {
+	runDuringOutage(t, 8*followerDiskBytes, func(c outageCluster) {
+		c.overflowFollower()
+		followerID := c.follower.GetNodeID()
+		c.StartNode(c.third)
+		c.WaitUntil("the third node has caught up", func() bool { return !c.third.GetHost().GetNodeLoad().IsCatchingUp })
+		c.KillNode(c.follower)
+		*c.isUploadRefused = false
+		if report := c.CollectGarbage(); !slices.Equal(report.SilentNodeIDs, []keyspace.NodeID{followerID}) {
+			t.Errorf("the report is %+v, expected node %d among the silent ones", report, followerID)
+		}
+	})
+}

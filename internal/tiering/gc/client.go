@@ -81,6 +81,8 @@ type Report struct {
 	PointID keyspace.GCEpoch `cbor:"15,keyasint" json:"recovery_point"`
 	// UnuploadedDeletions counts the spans that may have range deletions which the point's manifests lack.
 	UnuploadedDeletions int `cbor:"16,keyasint,omitempty" json:"unuploaded_deletions,omitempty"`
+	// SilentNodeIDs did not answer, so their overflow objects stay.
+	SilentNodeIDs []keyspace.NodeID `cbor:"25,keyasint,omitempty" json:"silent_overflow_nodes,omitempty"`
 	// PinnedObjects are unreferenced, but stay until UnpinObjects.
 	PinnedObjects int `cbor:"30,keyasint,omitempty" json:"pinned_objects,omitempty"`
 	// SnapshotObjects are referenced by no range, but by the named snapshots SnapshotNames.

@@ -56,6 +56,7 @@ func (c *collector) findOverflowGarbage(cycleState *system.State, found *finding
 		if state := c.Host.GetSystemState(); !state.IsRemoved(nodeID) && !state.IsDecommissioned(nodeID) {
 			if released, err = router.CallNode(c.Router, selectReleasedFiles, nodeID, released, c.Scheduler.Now().Add(releasedFilesTimeout)); err != nil {
 				c.Logger.Info("kept the overflow objects of a node that did not answer", "owner", nodeID, "error", err)
+				found.report.SilentNodeIDs = append(found.report.SilentNodeIDs, nodeID)
 				continue
 			}
 		}
