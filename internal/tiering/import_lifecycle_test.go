@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
@@ -285,6 +286,21 @@ func TestInterruptedCommandsReviveNoKey(t *testing.T) {
 			f.ExpectImported(f.rows, prefix+"b", prefix+"c")
 			f.RequireContents()
 			f.requireStates()
+		}
+	})
+}
+
+// If such a range loses its majority, a point cannot take a replica's manifest, and lacks its range deletions.
+func TestFinishedRunLeavesNoExposedRows(t *testing.T) {
+	runImportTest(t, func(f *importFixture) {
+		f.PutValue("live", f.keys[5])
+		f.interruptCommand(importapi.UploadRange.Name, 0, f.runWithClient)
+		f.RequireNoError(f.runImport())
+		f.Sleep(time.Second)
+		for _, replica := range f.Nodes[0].GetHost().ListReplicas() {
+			if replica.State.HasExposedImport() {
+				t.Errorf("range %d has not uploaded the writes that precede its rows", replica.State.Descriptor.ID)
+			}
 		}
 	})
 }

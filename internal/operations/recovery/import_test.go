@@ -131,8 +131,9 @@ func TestDelayedBeginHoldsNoRecoveredSpan(t *testing.T) {
 }
 
 // importBesideWrites runs an import whose rows a and b are hidden by writes that directly precede their load.
-func importBesideWrites(c *nodetest.Cluster) {
-	client, hasWritten := newImportClient(c), false
+// It calls afterLoad before the run's upload.
+func importBesideWrites(c *nodetest.Cluster, afterLoad func()) {
+	client, hasWritten := importapi.Client{Router: c.Router}, false
 	client.CheckCanceled = func() error {
 		if status, err := newImportClient(c).GetStatus(""); err == nil && len(status.Holds) > 0 && !hasWritten {
 			hasWritten = true
@@ -141,7 +142,8 @@ func importBesideWrites(c *nodetest.Cluster) {
 		}
 		return nil
 	}
-	c.RequireNoError(client.RunImport(importapi.Options{}, importapi.NewMemoryInput(1, importedRows, 3)))
+	options := importapi.Options{ReportProgress: func(int64) { afterLoad() }}
+	c.RequireNoError(client.RunImport(options, importapi.NewMemoryInput(1, importedRows, 3)))
 	c.ExpectImported(importedRows, "b")
 }
 
@@ -150,8 +152,11 @@ func TestPointWithImportedRowsHasConcurrentWrites(t *testing.T) {
 		options := newRangeOptions(3)
 		options.ClusterVersion = clusterVersion
 		nodetest.Run(t, options, func(c *nodetest.Cluster) {
-			importBesideWrites(c)
-			c.RequireNoError(newClient(c).RecoverSpan(keyspace.UserSpan, publishPoint(c)))
+			var pointID keyspace.GCEpoch
+			if importBesideWrites(c, func() { pointID = publishPoint(c) }); clusterVersion < version.Cluster5 {
+				pointID = publishPoint(c)
+			}
+			c.RequireNoError(newClient(c).RecoverSpan(keyspace.UserSpan, pointID))
 			c.RequireContents()
 		})
 	}
@@ -161,8 +166,7 @@ func TestPointOmitsImportedRowsIfUploadFails(t *testing.T) {
 	runWithUploadFault(t, func(c *nodetest.Cluster, publishWithoutUpload func()) {
 		c.PutValue("old", "z")
 		_, earlier := publishAll(c)
-		importBesideWrites(c)
-		publishWithoutUpload()
+		importBesideWrites(c, publishWithoutUpload)
 		point, _ := c.ReadSystemState().Recovery.GetNewestPoint()
 		c.RequireNoError(newClient(c).RecoverSpan(keyspace.UserSpan, point.ID))
 		c.RevertExpected(keyspace.UserSpan, earlier)

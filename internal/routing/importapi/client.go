@@ -84,20 +84,23 @@ func (c Client) RunImport(options Options, input Input) error {
 	return c.releaseHolds(record)
 }
 
+// loadInput ends with an upload, since a recovery point must not hold a row without the earlier write or tombstone that hides it.
 func (c Client) loadInput(id uint64, options Options, input Input, status *Status) error {
-	loads := planLoads(input, status, status.span)
-	if status.storesRecords || len(loads) == 0 {
-		return c.runLoads(id, options, input, loads)
+	if len(input.Blocks) == 0 {
+		return nil
 	}
-	// A recovery point must not hold a row without the earlier write or tombstone that hides it. From cluster version 5 on, the collector ensures that.
+	span := input.Blocks[0].Span.Enclose(input.Blocks[len(input.Blocks)-1].Span)
 	uploadRanges := func() error {
-		span := loads[0].span.Enclose(loads[len(loads)-1].span)
 		_, err := walkRanges(c, UploadRange, SpanRequest{span, id}, span)
 		return err
 	}
-	if err := uploadRanges(); err != nil {
-		return err
-	} else if err := c.runLoads(id, options, input, loads); err != nil {
+	// From cluster version 5 on, the collector protects the points that are stored meanwhile.
+	if !status.storesRecords {
+		if err := uploadRanges(); err != nil {
+			return err
+		}
+	}
+	if err := c.runLoads(id, options, input, planLoads(input, status, status.span)); err != nil {
 		return err
 	}
 	return uploadRanges()
