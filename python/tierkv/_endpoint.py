@@ -29,12 +29,15 @@ _CHANNEL_OPTIONS = [
 ]
 _STATES_BY_NUMBER = {state.value[0]: state for state in grpc.ChannelConnectivity}
 _FILE_CHECK_INTERVAL_SECONDS = 1
+# Each check of a state releases the interpreter's lock, which slows the other threads.
+_STATE_CHECK_INTERVAL_SECONDS = 0.01
 
 
 class Channel:
     """A gRPC channel and its methods. One that is replaced closes itself after its last call."""
 
     def __init__(self, address: str, tls_files: Sequence[bytes | None]) -> None:
+        self.next_check_time = 0.0
         credentials = tls_files and grpc.ssl_channel_credentials(*tls_files)
         self.channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS) if credentials else grpc.insecure_channel(address, _CHANNEL_OPTIONS)
         self.methods: dict[str, Any] = {
@@ -78,7 +81,13 @@ class Endpoint:
         return state
 
     def is_connected(self) -> bool:
-        return bool(self.get_state() == grpc.ChannelConnectivity.READY)
+        channel = self.get_channel()
+        if time.monotonic() < channel.next_check_time:
+            return True
+        if self.get_state() != grpc.ChannelConnectivity.READY:
+            return False
+        channel.next_check_time = time.monotonic() + _STATE_CHECK_INTERVAL_SECONDS
+        return True
 
     def reload_tls_files(self) -> bool:
         """Returns whether they have changed, so that the next call opens another channel."""

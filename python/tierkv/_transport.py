@@ -127,7 +127,6 @@ class Transport:
     def _select_endpoint(self, deadline: float) -> Endpoint:
         """While none is connected, it waits for those that are connecting, since a silent one would hold the call."""
         call_number = next(self._call_numbers)
-        # Each check of a state releases the interpreter's lock, so the usual case has only one.
         if (endpoint := self._endpoints[call_number % len(self._endpoints)]).penalty_end_time < time.monotonic() and endpoint.is_connected():
             return endpoint
         while True:
