@@ -8,8 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
 	"github.com/curlew-grid/tierkv/internal/platform/objstore"
+	"github.com/curlew-grid/tierkv/internal/replication/nodeapi"
+	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
 
 func waitForFreedTables(c *nodetest.Cluster, maxBytes float64) {
@@ -74,5 +77,37 @@ func TestBlockedUploadHoldsNoEvictedTable(t *testing.T) {
 		}
 		isBlocked = false
 		c.RequireIntact()
+	})
+}
+
+func TestFollowersCacheEvictedKeysThatLeaderReadsHot(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{Tuning: smallObjects}, func(c *nodetest.Cluster) {
+		keys := listKeys(0, 2000)
+		c.PutKeys(keys, newValueSource(c.Random()))
+		c.TierAll()
+		c.Sleep(time.Second)
+		var leader *nodetest.Member
+		for _, member := range c.Nodes {
+			if member.GetNodeID() == c.ListRanges()[0].Leader {
+				leader = member
+				continue
+			}
+			_, err := router.CallNode(c.Router, nodeapi.EvictSpan, member.GetNodeID(), nodeapi.EvictRequest{Span: keyspace.UserSpan}, c.GetDeadline())
+			c.RequireNoError(err)
+		}
+		readWorkingSet := func() {
+			for index := 0; index < len(keys); index += 100 {
+				response := c.GetKey(keys[index])
+				c.RequireNoError(response.GetError())
+			}
+		}
+		for range 15 {
+			readWorkingSet()
+			c.Sleep(time.Second)
+		}
+		c.KillNode(leader)
+		if readWorkingSet(); c.SumMetric("tierkv_cold_block_misses_total") > 0 {
+			t.Errorf("the new leader had %v block misses, expected none", c.SumMetric("tierkv_cold_block_misses_total"))
+		}
 	})
 }

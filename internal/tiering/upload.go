@@ -46,6 +46,7 @@ type uploader struct {
 	timeFloor *retention.WriteTimeFloor
 	// encoding is held by the job that builds tables. Two at once would leave a node with four cores none for the network.
 	encoding *sched.Mutex
+	refused  refusedPairs
 }
 
 func startUploader(s *service, c *compactor) *uploader {
@@ -54,6 +55,10 @@ func startUploader(s *service, c *compactor) *uploader {
 	u.class, u.timeFloor = admission.Upload, retention.NewWriteTimeFloor(s.Services, timeFloorTimeout)
 	u.measureBacklog = func([]*task) float64 {
 		load := s.Host.GetNodeLoad()
+		// After a split, a small backlog can keep large shared tables on the disk.
+		if load.IsAtDiskLimit {
+			return 1
+		}
 		return (load.GetBacklogShare() - usualBacklogShare) / (fullBacklogShare - usualBacklogShare)
 	}
 	u.findDueTasks = func(leaders []nodeapi.ReplicaStatus) []*task {
@@ -65,6 +70,11 @@ func startUploader(s *service, c *compactor) *uploader {
 
 // runUploads turns the pending pairs of each range, up to any snapshot barrier, into one run.
 func (u *uploader) runUploads(tasks []*task) {
+	for _, t := range tasks {
+		if u.refused.isRetry(t.state) {
+			defer u.Host.HoldBoundaries(t.getRangeID())()
+		}
+	}
 	u.sealGenerations(tasks)
 	rangeIDs := make([]keyspace.RangeID, len(tasks))
 	var inputBytes int64
@@ -123,6 +133,7 @@ func (u *uploader) runUploads(tasks []*task) {
 		u.slots.Acquire(1, time.Time{})
 	}
 	u.commitEdits(packer, tasks)
+	u.refused.recordRefusals(tasks)
 	for _, t := range tasks {
 		if t.err == nil && t.command != nil {
 			u.compactor.sweeps.recordRun(0)

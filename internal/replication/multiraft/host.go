@@ -127,6 +127,22 @@ func (s *hostedReplica) updateBoundaryHold(err error) {
 	}
 }
 
+// HoldBoundaries implements nodeapi.Host.
+func (m *Manager) HoldBoundaries(rangeID keyspace.RangeID) (release func()) {
+	release = func() {}
+	m.runWithData(rangeID, func(s *hostedReplica) {
+		s.boundaryHoldCount++
+		release = func() { s.runWithReplica(func(*replica.Replica) { s.boundaryHoldCount-- }) }
+	})
+	return release
+}
+
+// isBoundaryHeld requires the worker's mutex.
+func (s *hostedReplica) isBoundaryHeld() bool {
+	m := s.worker.manager
+	return s.worker.now.Before(s.boundaryHoldUntil) || s.boundaryHoldCount > 0 && m.IsBucketHealthy != nil && m.IsBucketHealthy()
+}
+
 // AcquireSealed implements nodeapi.Host.
 func (m *Manager) AcquireSealed(rangeIDs []keyspace.RangeID) ([]nodeapi.View, error) {
 	views := make([]nodeapi.View, len(rangeIDs))

@@ -73,8 +73,9 @@ type hostedReplica struct {
 	// moveTarget holds the nodes of the last membership change that this replica was asked for.
 	moveTarget              []keyspace.NodeID
 	isLeavingColdLeadership bool
-	// boundaryHoldUntil keeps splits and merges from starving manifest edits (I4).
+	// boundaryHoldUntil and boundaryHoldCount keep splits and merges from starving manifest edits (I4).
 	boundaryHoldUntil time.Time
+	boundaryHoldCount int
 	// mergeBackoffUntil delays the attempt that follows an aborted merge.
 	mergeBackoffUntil time.Time
 	expiryHoldCount   int

@@ -106,7 +106,7 @@ func (s *hostedReplica) prepareBoundaryChange(flushTimeout time.Duration, needsA
 	m := s.worker.manager
 	var isHeld, hasMemtable bool
 	state, err := s.waitForLeaderState(func(r *replica.Replica) bool {
-		isHeld, hasMemtable = s.worker.now.Before(s.boundaryHoldUntil), r.GetMemtableBytes() > 0
+		isHeld, hasMemtable = s.isBoundaryHeld(), r.GetMemtableBytes() > 0
 		// A follower that is behind at a burst of splits would need a snapshot for each child.
 		return !isHeld && !r.GetState().HasUnsettledSplit() && !s.hasLaggingMember()
 	})

@@ -71,6 +71,8 @@ type Host interface {
 	CommitWithView(rangeID keyspace.RangeID, command *rangestate.Command, deadline time.Time) (View, error)
 	// HoldExpiry makes Propose refuse ExpireData and CommitImport for a range until release is called. It returns the replica's term, or zero.
 	HoldExpiry(rangeID keyspace.RangeID) (term keyspace.Term, release func())
+	// HoldBoundaries delays the splits and merges of a range until release is called, except while the bucket fails (I5).
+	HoldBoundaries(rangeID keyspace.RangeID) (release func())
 	// AcquireSealed returns, for each range, a state and a hot version that holds all the data of that state's pending pairs.
 	// It first flushes sealed memtables, packed together. Ranges without a local replica are left out. The caller releases each version.
 	// On a full disk it returns the views that need no flush, and an error.

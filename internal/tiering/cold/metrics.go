@@ -7,7 +7,7 @@ import (
 
 type metrics struct {
 	blockHits, blockMisses, sharedFetches                                   prometheus.Counter
-	copiedBlockBytes, refilledBytes, cacheErrors                            prometheus.Counter
+	copiedBlockBytes, warmedBlockBytes, refilledBytes, cacheErrors          prometheus.Counter
 	metadataFromPeers, metadataFromBucket, metadataReadBytes                prometheus.Counter
 	blockCacheBytes, metadataCacheBytes, missingMetadata, liveMetadataBytes prometheus.Gauge
 }
@@ -25,6 +25,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		blockMisses:       newCounter("tierkv_cold_block_misses_total", "Cold blocks that a read needed from the bucket."),
 		sharedFetches:     newCounter("tierkv_cold_shared_fetches_total", "Misses that joined a GET in flight."),
 		copiedBlockBytes:  newCounter("tierkv_cold_copied_block_bytes_total", "Bytes of announced blocks copied from leaders."),
+		warmedBlockBytes:  newCounter("tierkv_cold_warmed_block_bytes_total", "Bytes of blocks fetched for keys that a leader reads from hot tables."),
 		refilledBytes:     newCounter("tierkv_cold_refilled_bytes_total", "Bytes of compaction output cached in place of recently hit input blocks."),
 		cacheErrors:       newCounter("tierkv_cold_cache_errors_total", "Disk errors and damaged records in the caches."),
 		metadataFromPeers: newCounter("tierkv_cold_metadata_copies_total", "Tables whose metadata was copied from another node."),

@@ -66,6 +66,7 @@ type Reader struct {
 	readAhead                            readAheadBudget
 	hits                                 hitTracker
 	popularity                           popularityTracker
+	hotKeys                              hotKeyTracker
 
 	fetchMutex sync.Mutex
 	fetches    map[extent]*fetch
@@ -107,12 +108,16 @@ func startReader(services *nodeapi.Services, options Options, peers peerCaller) 
 		return nil, err
 	}
 	nodeapi.RegisterNodeMethod(services.Methods, announceBlocks, r.handleAnnouncement)
+	nodeapi.RegisterNodeMethod(services.Methods, announceKeys, r.handleAnnouncedKeys)
 	nodeapi.RegisterNodeMethod(services.Methods, copyCached, r.handleCopy)
 	r.repeatRound(func() {
 		r.applyCacheLimits()
 		r.expirePrefetched()
 	})
-	r.repeatRound(r.announceHits)
+	r.repeatRound(func() {
+		r.announceHits()
+		r.announceHotKeys()
+	})
 	r.repeatRound(newMetadataWarmer(r).runRound)
 	return r, nil
 }

@@ -54,6 +54,8 @@ func (r *Reader) GetValue(view nodeapi.View, key []byte, reservation kv.Response
 	var runs manifest.Manifest
 	if err == nil && presence == table.Absent {
 		runs = view.SelectEvictedRuns()
+	} else if err == nil && len(view.State.Manifest.Runs) > 0 {
+		r.Cold.RecordHotRead(key)
 	}
 	isCold := len(runs.Runs) > 0
 	var timing kv.ReadTiming
