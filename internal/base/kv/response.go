@@ -93,6 +93,9 @@ func (r *Response) NeedsBucket() bool {
 	return r.Status == StatusRetry && r.Message == NeedsBucketResponse.Message
 }
 
+// NoBucketMessage starts the refusal of a node method that another node may be able to serve.
+const NoBucketMessage = "the node cannot read the bucket"
+
 // OverloadedResponse refuses a request that its leader lacks the CPU time for. The request had no effect.
 var OverloadedResponse = Response{Status: StatusRetry, Message: "the leader is overloaded"}
 

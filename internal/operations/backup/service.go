@@ -114,7 +114,7 @@ func Start(services *nodeapi.Services, memoryLimit int64, openBucket BucketOpene
 	nodeapi.RegisterRangeMethod(s.Methods, fenceRange, s.serveFenceRange)
 	nodeapi.RegisterRangeMethod(s.Methods, loadManifest, s.serveLoadManifest)
 	nodeapi.RegisterRangeMethod(s.Methods, getRestore, serveGetRestore)
-	nodeapi.RegisterNodeMethod(s.Methods, listObjects, s.serveListObjects)
+	nodeapi.RegisterBucketMethod(s.Services, listObjects, kv.StatusFailed, s.serveListObjects)
 	nodeapi.RegisterNodeMethod(s.Methods, checkVersion, func(caller nodeapi.CallerVersion) (kv.Empty, error) {
 		return kv.Empty{}, caller.CheckSupport(s.ActiveVersion)
 	})

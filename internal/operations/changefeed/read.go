@@ -63,7 +63,7 @@ func startReadServer(services *nodeapi.Services, options Options) {
 	}
 	nodeapi.RegisterRangeMethod(s.Methods, feedapi.ReadRangeMethod, s.serveReadRange)
 	nodeapi.RegisterNodeMethod(s.Methods, feedapi.ReadNodeMethod, s.serveReadNode)
-	nodeapi.RegisterNodeMethod(s.Methods, feedapi.LocateSnapshotMethod, s.serveLocateSnapshot)
+	nodeapi.RegisterBucketMethod(services, feedapi.LocateSnapshotMethod, kv.StatusRetry, s.serveLocateSnapshot)
 }
 
 // findCurrentFeed fails with kv.StatusRetry until the node knows whether a return to old disks has interrupted the feeds.

@@ -55,10 +55,10 @@ func startReadServer(services *nodeapi.Services, ranges *rangeread.Reader) {
 	s.reads = promauto.With(s.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "tierkv_named_snapshot_reads_total", Help: "Gets and scan pages of named snapshots that the node served.",
 	})
-	nodeapi.RegisterNodeMethod(s.Methods, snapshotapi.ReadMethod, s.serveRead)
-	nodeapi.RegisterNodeMethod(s.Methods, snapshotapi.ListPartitionsMethod, s.serveListPartitions)
-	nodeapi.RegisterNodeMethod(s.Methods, ReadRangeMethod, s.serveReadRange)
-	nodeapi.RegisterNodeMethod(s.Methods, snapshotapi.CheckMethod, s.serveCheck)
+	nodeapi.RegisterBucketMethod(services, snapshotapi.ReadMethod, kv.StatusRetry, s.serveRead)
+	nodeapi.RegisterBucketMethod(services, snapshotapi.ListPartitionsMethod, kv.StatusRetry, s.serveListPartitions)
+	nodeapi.RegisterBucketMethod(services, ReadRangeMethod, kv.StatusRetry, s.serveReadRange)
+	nodeapi.RegisterBucketMethod(services, snapshotapi.CheckMethod, kv.StatusFailed, s.serveCheck)
 }
 
 func (s *readServer) refreshSystemState() error {

@@ -77,7 +77,7 @@ func Start(services *nodeapi.Services, options Options) {
 	registerSystemMethod(s, snapshotapi.GetMethod, s.serveGet)
 	registerSystemMethod(s, snapshotapi.CreateMethod, s.serveCreate)
 	registerSystemMethod(s, snapshotapi.DeleteMethod, s.serveDelete)
-	nodeapi.RegisterNodeMethod(s.Methods, getLastEpochMethod, s.serveGetLastEpoch)
+	nodeapi.RegisterBucketMethod(services, getLastEpochMethod, kv.StatusFailed, s.serveGetLastEpoch)
 	startParticipant(services, options.Replicas)
 	startReadServer(services, options.Ranges)
 	scheduler.Go(s.maintainCatalog)

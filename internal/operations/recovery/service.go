@@ -132,15 +132,15 @@ func Start(services *nodeapi.Services, options Options) {
 	nodeapi.RegisterNodeMethod(s.Methods, createRange, s.serveCreateRange)
 	nodeapi.RegisterNodeMethod(s.Methods, extractPiece, s.serveExtractPiece)
 	nodeapi.RegisterNodeMethod(s.Methods, inspectPiece, s.serveInspectPiece)
-	nodeapi.RegisterNodeMethod(s.Methods, findMissingObjects, s.serveFindMissingObjects)
-	nodeapi.RegisterNodeMethod(s.Methods, listPoints, func(kv.Empty) ([]system.RecoveryPoint, error) {
+	nodeapi.RegisterBucketMethod(s.Services, findMissingObjects, kv.StatusFailed, s.serveFindMissingObjects)
+	nodeapi.RegisterBucketMethod(s.Services, listPoints, kv.StatusFailed, func(kv.Empty) ([]system.RecoveryPoint, error) {
 		// The bucket learns of a dropped point only after the system range.
 		points, err := s.points.ListPoints()
 		return slices.DeleteFunc(points, s.Host.GetSystemState().HasDroppedPoint), err
 	})
 	nodeapi.RegisterNodeMethod(s.Methods, checkLastCopies, s.serveCheckLastCopies)
 	nodeapi.RegisterNodeMethod(s.Methods, checkOwnerRecord, s.serveCheckOwnerRecord)
-	nodeapi.RegisterNodeMethod(s.Methods, readSummaryChunk, s.serveReadSummaryChunk)
+	nodeapi.RegisterBucketMethod(s.Services, readSummaryChunk, kv.StatusFailed, s.serveReadSummaryChunk)
 	nodeapi.RegisterNodeMethod(s.Methods, checkSource, s.serveCheckSource)
 	nodeapi.RegisterNodeMethod(s.Methods, checkNoAdoption, func(kv.Empty) (kv.Empty, error) {
 		return kv.Empty{}, s.checkRecoveryFinished(s.ClusterID)

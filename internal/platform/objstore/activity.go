@@ -69,6 +69,19 @@ func (c *Client) GetRequestCounts() RequestCounts {
 // GetRecentFailure returns why the node cannot use the store, or nil.
 func (c *Client) GetRecentFailure() error { return cmp.Or(c.getStoreFailure(), c.CheckNotSuspended()) }
 
+// GetReadFailure returns the error of the last GET, HEAD or listing if that has failed recently, and whether they keep failing.
+func (c *Client) GetReadFailure() (isOutage bool, err error) {
+	now := c.scheduler.Now()
+	c.activity.mutex.Lock()
+	defer c.activity.mutex.Unlock()
+	for _, operation := range []Operation{OperationGet, OperationHead, OperationList} {
+		if run := c.activity.failures[operation]; run.count > 0 && now.Sub(run.lastTime) < failureExpiry && !isOutage {
+			isOutage, err = run.count >= minFailureCount, fmt.Errorf("%s: %w", operation, run.lastError)
+		}
+	}
+	return isOutage, err
+}
+
 // getStoreFailure returns the latest error of an operation whose requests keep failing, of CheckLabel or of the probe, or nil.
 func (c *Client) getStoreFailure() error {
 	if err := c.label.getMismatch(); err != nil {

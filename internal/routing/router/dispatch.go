@@ -151,6 +151,10 @@ func (r *Router) enqueueAtAnyNode(operation *Operation, now time.Time) bool {
 		// A paused node accepts the connection, which would hold the operation for stallTicks.
 		first = max(slices.IndexFunc(addresses, func(address string) bool { return r.hasConnectionInState(address, stateReady) }), 0)
 	}
+	if refusal := r.bucketRefusal.Load(); refusal != nil && operation.Request.Kind == kv.KindNodeMethod && len(addresses) > 0 &&
+		refusal.address == addresses[first%len(addresses)] && now.Sub(refusal.time).Abs() < bucketRefusalTimeout {
+		first++
+	}
 	for i := range addresses {
 		if r.enqueueAt(addresses[(first+i)%len(addresses)], operation, now) {
 			return true
@@ -247,6 +251,10 @@ func (r *Router) handleResponse(operation *Operation, source *connection, now ti
 	}
 	attempts.refusedBy = source
 	attempts.resolveAmbiguity()
+	if operation.Request.Kind == kv.KindNodeMethod && r.recordBucketRefusal(operation, source, now) {
+		r.retryLater(operation, now)
+		return
+	}
 	switch response.Status {
 	case kv.StatusWrongRange, kv.StatusNotLeader:
 		r.handleRedirect(operation, now)

@@ -55,6 +55,9 @@ type Router struct {
 	// recoveries is the newest that any node has reported. It is replaced under mutex.
 	recoveries atomic.Pointer[kv.Recoveries]
 
+	// bucketRefusal is the last kv.NoBucketMessage, or nil.
+	bucketRefusal atomic.Pointer[bucketRefusal]
+
 	observeEffect    func(*kv.Request)
 	forwardingBudget *responsebudget.Budget
 	bucketWindow     BucketWindow
