@@ -14,7 +14,7 @@ from tierkv import errors
 from tierkv._feeds import FeedCalls
 from tierkv._reads import Scanner, Snapshot, SnapshotInfo, convert_snapshot
 from tierkv._transport import Transport
-from tierkv._writes import Delete, Put, Write, build_atomic_batch_request, build_batch_request, encode_text, fill_write
+from tierkv._writes import UNSET, Delete, ExpectedValue, Put, Write, build_atomic_batch_request, build_batch_request, encode_text, fill_write
 from tierkv.v1 import tierkv_pb2 as pb
 
 Result = TypeVar("Result")
@@ -71,14 +71,12 @@ class Client(Scanner, FeedCalls):
         response: pb.GetResponse = self._transport.call_method("Get", pb.GetRequest(key=encode_text(key)), self._timeout, is_write=False)
         return response.value
 
-    def put(
-        self, key: bytes | str, value: bytes | str, *, if_exists: bool | None = None, if_value: bytes | str | None = None, if_newer: int | None = None
-    ) -> None:
+    def put(self, key: bytes | str, value: bytes | str, *, if_exists: bool | None = None, if_value: ExpectedValue = UNSET, if_newer: int | None = None) -> None:
         """Sets key to value, or raises ConditionFailedError. Put describes the conditions."""
         write = fill_write(pb.Write(), Put(key, value, if_exists=if_exists, if_value=if_value, if_newer=if_newer))
         self._transport.call_method("Put", write.put, self._timeout, is_write=True)
 
-    def delete(self, key: bytes | str, *, if_exists: bool | None = None, if_value: bytes | str | None = None) -> None:
+    def delete(self, key: bytes | str, *, if_exists: bool | None = None, if_value: ExpectedValue = UNSET) -> None:
         """Removes key, or raises ConditionFailedError. Without a condition, a missing key is no error."""
         write = fill_write(pb.Write(), Delete(key, if_exists=if_exists, if_value=if_value))
         self._transport.call_method("Delete", write.delete, self._timeout, is_write=True)

@@ -2,9 +2,20 @@
 
 from collections.abc import Sequence
 from dataclasses import KW_ONLY, dataclass
+from enum import Enum, auto
 
 from tierkv.errors import InvalidArgumentError
 from tierkv.v1 import tierkv_pb2 as pb
+
+
+class NoCondition(Enum):
+    """The default of if_value. None is not, since batch_get returns it for a missing key."""
+
+    UNSET = auto()
+
+
+UNSET = NoCondition.UNSET
+ExpectedValue = bytes | str | NoCondition | None
 
 
 def encode_text(data: bytes | str) -> bytes:
@@ -23,7 +34,7 @@ class Put:
     value: bytes | str
     _: KW_ONLY
     if_exists: bool | None = None
-    if_value: bytes | str | None = None
+    if_value: ExpectedValue = UNSET
     if_newer: int | None = None
 
 
@@ -34,7 +45,7 @@ class Delete:
     key: bytes | str
     _: KW_ONLY
     if_exists: bool | None = None
-    if_value: bytes | str | None = None
+    if_value: ExpectedValue = UNSET
 
 
 Write = Put | Delete
@@ -51,14 +62,20 @@ def fill_write(message: pb.Write, write: Write) -> pb.Write:
     else:
         raise TypeError(f"a write must be a Put or a Delete, not {type(write).__name__}")
     request.key = encode_text(write.key)
-    if (if_newer is not None) + (write.if_exists is not None) + (write.if_value is not None) > 1:
+    if_value = None if isinstance(write.if_value, NoCondition) else write.if_value
+    condition_count = (if_newer is not None) + (write.if_exists is not None) + (if_value is not None)
+    if write.if_value is None and condition_count == 0:
+        raise InvalidArgumentError(f"the write of key {write.key!r} has if_value=None; pass if_exists=False to require a missing key, or omit if_value")
+    if isinstance(if_newer, bool):
+        raise InvalidArgumentError(f"if_newer is {if_newer}, expected the number of bytes at the start of the value that are its version")
+    if condition_count > 1:
         raise InvalidArgumentError(f"the write of key {write.key!r} has more than one condition")
     if if_newer is not None:
         request.condition.newer = if_newer
     elif write.if_exists is not None:
         request.condition.exists = write.if_exists
-    elif write.if_value is not None:
-        request.condition.equals = encode_text(write.if_value)
+    elif if_value is not None:
+        request.condition.equals = encode_text(if_value)
     return message
 
 
