@@ -20,7 +20,7 @@ const resultDuration = 50 * time.Microsecond
 
 func newResult(err error) *tierkvv1.Result {
 	converted := status.Convert(err)
-	return &tierkvv1.Result{Code: int32(converted.Code()), Message: converted.Message()}
+	return &tierkvv1.Result{Code: int32(converted.Code()), Message: shortenMessage(converted.Message())}
 }
 
 func checkBatch(requests []kv.Request) error {

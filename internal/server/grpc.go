@@ -127,7 +127,7 @@ func (s *GRPC) serveStreamUntilDrained(service any, stream grpc.ServerStream, _ 
 	go func() { result <- handle(service, stream) }()
 	select {
 	case err := <-result:
-		return err
+		return shortenError(err)
 	case <-s.streamsEnded:
 		return status.Error(codes.Unavailable, "the node is stopping")
 	}

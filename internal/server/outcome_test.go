@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,6 +72,24 @@ func TestKeepalivePingsDoNotEndACall(t *testing.T) {
 		}
 		if ctx.Err() == nil {
 			t.Errorf("the call ended before it was cancelled: %v", err)
+		}
+	})
+}
+
+func TestRefusalOfLongKeysFitsTheHeadersOfClients(t *testing.T) {
+	err := markNoEffect(status.Error(codes.Aborted, "key "+strings.Repeat("€", 9000)+": no leader"))
+	if requireOutcome(t, err, codes.Aborted, true); len(err.Error()) > 2*maxMessageSize || !strings.HasSuffix(err.Error(), "€: no leader") {
+		t.Errorf("the error has %d bytes: %.100v", len(err.Error()), err)
+	}
+	testcheck.RunInBubble(t, func(t *testing.T) {
+		service := tierkvv1.NewKVClient(startServerWithoutCluster(t, grpc.WithMaxHeaderListSize(8<<10)))
+		for _, character := range []string{"\xff", "€"} {
+			prefix := strings.Repeat(character, 1300)
+			_, err := service.DeleteRange(t.Context(), &tierkvv1.DeleteRangeRequest{Start: []byte(prefix + "b"), End: []byte(prefix + "a")})
+			requireOutcome(t, err, codes.InvalidArgument, true)
+			if !strings.Contains(err.Error(), "is above end") {
+				t.Errorf("the error %v lacks its cause", err)
+			}
 		}
 	})
 }

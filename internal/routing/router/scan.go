@@ -93,7 +93,7 @@ func NewScanSpan(prefix, start, end []byte) (keyspace.Span, error) {
 		return keyspace.Span{}, kv.NewError(kv.StatusInvalid, "span bound has %d bytes, expected at most %d", size, kv.MaxBoundSize)
 	}
 	if len(end) > 0 && string(start) > string(end) {
-		return keyspace.Span{}, kv.NewError(kv.StatusInvalid, "span start %q is above end %q", start, end)
+		return keyspace.Span{}, kv.NewError(kv.StatusInvalid, "span start %.100q is above end %.100q", start, end)
 	}
 	return keyspace.NewPrefixSpan(keyspace.Key(prefix)).Intersect(keyspace.Span{Start: keyspace.Key(start), End: keyspace.Key(end)}), nil
 }

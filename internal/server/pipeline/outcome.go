@@ -62,6 +62,9 @@ func (completer *stepCompleter) CompleteOperation(*router.Operation) {
 		p.notifyRun()
 		return
 	}
+	if !s.command.isSizeProbe() {
+		p.options.Failures.recordResult(&s.Request, &s.Response)
+	}
 	if s.Request.Kind.IsWrite() && (s.Response.Status == kv.StatusRetry || s.Response.Status == kv.StatusUnknown) {
 		p.hasTimedOut = true
 	}

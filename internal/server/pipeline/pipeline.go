@@ -43,6 +43,8 @@ type Options struct {
 	IsReadFailureShared bool
 	// UnknownKeys, if set, collects the keys of writes with an unknown outcome, whose writes later pipelines then refuse.
 	UnknownKeys *KeySet
+	// Failures, if set, collects the failures that the steps of later pipelines share.
+	Failures *FailureSet
 	// GetStopDeadline returns zero until the node stops. Steps end by that time; see also IsStopGraceOver.
 	GetStopDeadline func() time.Time
 	// IsAbandoned, if set, reports whether the caller has stopped waiting. Authorize then refuses its steps.

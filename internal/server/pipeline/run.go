@@ -158,7 +158,7 @@ func (p *Pipeline) startSteps(ctx context.Context, deadline time.Time, isStoppin
 	for len(p.ready) > 0 {
 		s := p.ready[0]
 		c, isWrite := s.command, s.Request.Kind.IsWrite()
-		var refusal *kv.Response
+		refusal := p.options.Failures.findFailure(&s.Request)
 		switch {
 		case isStopping && c.index >= p.startedCount:
 			return false
@@ -168,6 +168,7 @@ func (p *Pipeline) startSteps(ctx context.Context, deadline time.Time, isStoppin
 			refusal = c.readFailure
 		case isWrite && p.options.UnknownKeys.containsAnyKey(&s.Request):
 			refusal = &UnorderedResponse
+		case refusal != nil:
 		case s.hasResult && !s.isReserved() && (isExpired || c.hasWaitFailed):
 			refusal = &NoMemoryResponse
 		case isExpired && isStopping:

@@ -38,7 +38,7 @@ type batch struct {
 func newBatch(clusterRouter *router.Router, account *responsebudget.Account, timeout time.Duration) *batch {
 	return &batch{keys: account.NewReservation(), Options: pipeline.Options{
 		Router: clusterRouter, Account: account, Windows: pipeline.NewWindows(), Timeout: timeout, IsReadFailureShared: true,
-		GetStopDeadline: func() time.Time { return time.Time{} }, UnknownKeys: new(pipeline.KeySet),
+		GetStopDeadline: func() time.Time { return time.Time{} }, UnknownKeys: new(pipeline.KeySet), Failures: new(pipeline.FailureSet),
 	}}
 }
 

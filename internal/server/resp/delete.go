@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidwall/redcon"
 
+	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/routing/rpc"
@@ -46,8 +47,12 @@ func (s *session) deleteSpan(prefix, start, end []byte) {
 		s.isClosing = true
 		return
 	}
+	refusal := s.batch.Failures.FindDeletionFailure(span)
 	if s.batch.UnknownKeys.OverlapsSpan(span) {
-		s.addLiteral(redcon.AppendError(nil, getErrorCode(pipeline.UnorderedResponse.Status)+pipeline.UnorderedResponse.Message))
+		refusal = &pipeline.UnorderedResponse
+	}
+	if refusal != nil {
+		s.addLiteral(redcon.AppendError(nil, getErrorCode(refusal.Status)+refusal.Message))
 		return
 	}
 	var mutex sync.Mutex
@@ -57,7 +62,11 @@ func (s *session) deleteSpan(prefix, start, end []byte) {
 		deadline := time.Now().Add(s.batch.Timeout)
 		lastDeadline = deadline
 		mutex.Unlock()
-		return s.executeDeletion(request, deadline)
+		response := s.executeDeletion(request, deadline)
+		mutex.Lock()
+		defer mutex.Unlock()
+		s.batch.Failures.RecordDeletion(keyspace.Span{Start: keyspace.Key(request.Key), End: keyspace.Key(request.End)}, response)
+		return response
 	})
 	if kv.GetStatus(err) == kv.StatusUnknown {
 		s.batch.UnknownKeys.AddSpan(span, lastDeadline)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -44,6 +45,45 @@ func TestFailingKeyDoesNotFailOtherCommands(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFailureIsSharedAcrossAtomicWritesAndRangeDeletions(t *testing.T) {
+	testcheck.SkipUnlessLong(t)
+	const unavailable = `-UNAVAILABLE [^-]+ `
+	for name, commands := range map[string]string{
+		"MSET":           "MSET m/1/a 1 m/1/state 1\nGET m/1/state\n",
+		"DELPREFIX":      "DELPREFIX m/1/\nSET m/1/state 1\n",
+		"SET, DELPREFIX": "SET m/1/state 1\nDELPREFIX m/1/\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := rpctest.StartCluster(t)
+			// Each command that is sent returns a message of its own.
+			var isRepaired atomic.Bool
+			var attemptCount atomic.Int64
+			cluster.SetInterceptor(func(_ keyspace.NodeID, call *kv.Call, serve func() kv.Response) {
+				if strings.HasPrefix(string(call.Key), "m/1/") && !isRepaired.Load() {
+					call.Complete(kv.Response{Status: kv.StatusRetry, Message: fmt.Sprint("attempt ", attemptCount.Add(1))})
+				} else {
+					call.Complete(serve())
+				}
+			})
+			input := io.MultiReader(strings.NewReader(strings.Repeat(commands, 4)+"SET other 1\n"), readerFunc(func() { isRepaired.Store(true) }), strings.NewReader("SET m/1/state 2\n"))
+			actual := runSession(cluster.NewRouter(t), input, 2*time.Second)
+			messages := slices.Compact(slices.Sorted(slices.Values(regexp.MustCompile(`attempt \d+`).FindAllString(actual, -1))))
+			if !regexp.MustCompile(`^(`+unavailable+`){8}\+OK \+OK$`).MatchString(actual) || len(messages) == 0 || len(messages) > 1+strings.Count(commands, "GET") {
+				t.Errorf("replied %s", actual)
+			}
+		})
+	}
+}
+
+// readerFunc is an empty input that calls itself when it is read.
+type readerFunc func()
+
+func (f readerFunc) Read([]byte) (int, error) {
+	f()
+	return 0, io.EOF
 }
 
 func TestReplyLimitAppliesToEachCommand(t *testing.T) {

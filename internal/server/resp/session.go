@@ -83,7 +83,7 @@ func (s *session) serveCommands() {
 			spare = arguments
 		}
 		hasCapacity := !s.isClosing && !s.batch.isFull() && len(s.replies) < maxBatchLength
-		if hasCapacity && (isComplete || s.batch.getStepCount() > 0 && s.reader.waitForMoreInput()) {
+		if hasCapacity && (isComplete || s.batch.getStepCount() > 0 && s.waitForMoreInput()) {
 			continue
 		}
 		// An idle connection must not keep the arguments, which alias earlier buffers.
@@ -116,10 +116,20 @@ func (s *session) addSteps(kind replyKind, request kv.Request, keys [][]byte) {
 	s.isClosing, s.replies = s.flushOutput() != nil || len(s.replies) > 0, nil
 }
 
+// waitForMoreInput also forgets the failures, since the client may have sent that input after their cause had ended.
+func (s *session) waitForMoreInput() bool {
+	hasInput := s.reader.waitForMoreInput()
+	if hasInput {
+		*s.batch.Failures = pipeline.FailureSet{}
+	}
+	return hasInput
+}
+
 // readMore tells the client of a limit that ends the session.
 func (s *session) readMore() error {
 	// The client may have sent the next input after it saw the unknown outcomes. No leader accepts such a write after its deadline.
 	s.batch.UnknownKeys.RemoveExpired()
+	*s.batch.Failures = pipeline.FailureSet{}
 	err := s.reader.readMore()
 	if limit, isLimit := errors.AsType[limitError](err); isLimit {
 		s.addError("%v", limit)
