@@ -29,3 +29,14 @@ Model-run tests found this in five forms: [a repeated last step](bugs/repeated-i
 
 Cluster version 5. An import needs the system range, which each range asks once at the begin and once at the end. A run makes three changes of the system state.
 Before finalization there is no record, so a delayed abort or begin, the repeat of a run that has ended everywhere, and the recovery of all of an import's keys behave as in 0.4.
+
+## What an independent check found
+
+A model-run test of the first version revived keys in four more ways.
+
+| Way | Fix | Test |
+|---|---|---|
+| The input's ID was a hash of the compressed blocks, whose bounds depend on the CPU count and the files. The same command on another machine counted as other rows. | The ID is a sum of the rows' hashes. | `TestInputIDDependsOnlyOnRows` |
+| A backup had no records, so an open import did not fail after `restore`. | The summary holds them. | `TestRecoveryFailsOpenImport` |
+| An import that began before finalization got its record only at its next command. | `upgrade finalize` stores it, marked so that a client of 0.4 can still finish the import. | The same, and `TestClientWithoutRecordsContinuesInheritedImport` |
+| 16 aborts with long prefixes displaced all finished records. | Aborted records have their own limit, and each user displaces its own first. The manual states the bound. | `TestFinishedRecordOutlastsAbortsAndImportsOfOtherUsers` |

@@ -304,3 +304,29 @@ func TestFinishedRunLeavesNoExposedRows(t *testing.T) {
 		}
 	})
 }
+
+func TestClientWithoutRecordsContinuesInheritedImport(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
+		f := newImportFixture(t, c)
+		f.beginImport()
+		f.RequireNoError(upgrade.FinalizeUpgrade(c.Router, c.GetDeadline()))
+		status, err := f.getClient().GetStatus("")
+		f.RequireNoError(err)
+		span, id := importapi.GetSpan(""), status.Holds[0].ID
+		_, err = router.CallRange(f.Router, importapi.BeginRange, "a", importapi.BeginRequest{Span: span, ID: id, AllowsDeletedKeys: true}, f.GetDeadline())
+		f.RequireNoError(err)
+		_, err = router.CallRange(f.Router, importapi.EndRange, "a", importapi.SpanRequest{Span: span, ID: id}, f.GetDeadline())
+		f.RequireNoError(err)
+		f.requireStates()
+	})
+}
+
+func TestRunSpansFinalization(t *testing.T) {
+	nodetest.Run(t, nodetest.Options{ClusterVersion: version.PreviousCluster}, func(c *nodetest.Cluster) {
+		f := newImportFixture(t, c)
+		erased := f.beginAndErase()
+		f.options.ReportProgress = func(int64) { f.RequireNoError(upgrade.FinalizeUpgrade(c.Router, c.GetDeadline())) }
+		f.RequireNoError(f.runImport())
+		f.requireImported(erased...)
+	})
+}

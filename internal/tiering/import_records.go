@@ -72,13 +72,13 @@ func checkPrefix(prefix keyspace.Key, span keyspace.Span) error {
 func (i *importer) storesRecords() bool { return i.ActiveVersion.Supports(version.Cluster5) }
 
 // readActiveRecords asks the system range for the active imports that overlap span.
-func (i *importer) readActiveRecords(span keyspace.Span) ([]importmeta.Record, error) {
+func (i *importer) readActiveRecords(span keyspace.Span) ([]importmeta.Record, importmeta.Sequence, error) {
 	deadline := i.Scheduler.Now().Add(nodeapi.CommitTimeout)
 	list, err := router.CallRange(i.Router, importapi.ListRecords, keyspace.SystemKey, importapi.SpanRequest{Span: span}, deadline)
 	if err != nil {
-		return nil, kv.NewError(kv.StatusRetry, "read the records of imports: %v", err)
+		return nil, 0, kv.NewError(kv.StatusRetry, "read the records of imports: %v", err)
 	}
-	return slices.DeleteFunc(list.Records, func(record importmeta.Record) bool { return !record.IsActive() }), nil
+	return slices.DeleteFunc(list.Records, func(record importmeta.Record) bool { return !record.IsActive() }), list.Sequence, nil
 }
 
 // newNoRecordError refuses a client that neither reads nor stores records.
@@ -88,16 +88,17 @@ func newNoRecordError(subject string) error {
 
 // checkBeginRecord fails unless the records allow request to take a hold. It must follow the read of the command's fence.
 func (i *importer) checkBeginRecord(request importapi.BeginRequest, hasForgottenSpan bool) error {
-	records, err := i.readActiveRecords(request.Span)
+	records, _, err := i.readActiveRecords(request.Span)
 	isBeginning := func(record importmeta.Record) bool {
 		return record.ID == request.ID && record.Prefix == request.Prefix && record.Phase == importmeta.PhaseBeginning
 	}
+	isInherited := func(record importmeta.Record) bool { return record.ID == request.ID && record.IsInherited }
 	switch {
 	case err != nil:
 		return err
 	case request.HasRecord && !slices.ContainsFunc(records, isBeginning):
 		return kv.NewError(kv.StatusConditionFailed, "import %d is no longer beginning", request.ID)
-	case !request.HasRecord && len(records) > 0:
+	case !request.HasRecord && len(records) > 0 && !slices.ContainsFunc(records, isInherited):
 		return newNoRecordError("an import that overlaps an open one")
 	case !request.HasRecord && request.AllowsDeletedKeys && hasForgottenSpan:
 		// Only a record tells a new import from the repeat of one that has ended or failed.
@@ -106,11 +107,21 @@ func (i *importer) checkBeginRecord(request importapi.BeginRequest, hasForgotten
 	return nil
 }
 
-// checkEndRecord fails if the import has a record that has not ended.
+// checkEndRecord fails if the import has a record that has not ended. It ends an inherited one, for a client of release 0.4.
 func (i *importer) checkEndRecord(request importapi.SpanRequest) error {
-	records, err := i.readActiveRecords(request.Span)
-	if slices.ContainsFunc(records, func(record importmeta.Record) bool { return record.ID == request.ID }) {
+	records, sequence, err := i.readActiveRecords(request.Span)
+	index := slices.IndexFunc(records, func(record importmeta.Record) bool { return record.ID == request.ID })
+	if index < 0 {
+		return err
+	}
+	record := records[index]
+	if !record.IsInherited || request.Span != importapi.GetSpan(record.Prefix) {
 		return newNoRecordError("the end of this import")
 	}
-	return err
+	record.Phase = importmeta.PhaseAborted
+	change := importapi.ChangeRequest{Span: request.Span, Change: importmeta.Change{ReadSequence: sequence, Record: record}}
+	if _, err := router.CallRange(i.Router, importapi.ChangeRecord, keyspace.SystemKey, change, i.Scheduler.Now().Add(nodeapi.CommitTimeout)); err != nil {
+		return kv.NewError(kv.StatusRetry, "end the record of the import: %v", err)
+	}
+	return nil
 }

@@ -14,8 +14,9 @@ import (
 
 // These bound the system state. A record counts as its prefix and recordOverheadBytes.
 const (
-	maxActiveBytes, maxUserBytes, maxEndedBytes = 256 << 10, 32 << 10, 64 << 10
-	recordOverheadBytes                         = 64
+	maxActiveBytes, maxUserBytes      = 256 << 10, 32 << 10
+	maxFinishedBytes, maxAbortedBytes = 64 << 10, 16 << 10
+	recordOverheadBytes               = 64
 )
 
 // ErrSuperseded refuses a Change whose caller has not read the last change of its keys (I17).
@@ -57,6 +58,14 @@ type Record struct {
 	UserName string `cbor:"6,keyasint,omitempty"`
 	// Sequence is that of the record's last change.
 	Sequence Sequence `cbor:"7,keyasint,omitempty"`
+	// IsInherited marks an import that was open at finalization, until a command of release 0.5 continues it. A client of 0.4 may still do that.
+	IsInherited bool `cbor:"8,keyasint,omitempty"`
+}
+
+// MarkAdopted returns the record for a cluster that has the data of r's, but not its holds.
+func (r Record) MarkAdopted() Record {
+	r.Phase, r.IsInherited = max(r.Phase, PhaseOpen), false
+	return r
 }
 
 // IsActive reports whether the import has begun and has not ended.
@@ -87,7 +96,8 @@ func (c Catalog) SelectOverlapping(span keyspace.Span) []Record {
 func (c Catalog) ApplyChange(change Change) (Catalog, error) {
 	record := change.Record
 	overlapping := c.SelectOverlapping(keyspace.NewPrefixSpan(record.Prefix))
-	if change.ReadSequence < c.DroppedSequence || change.ReadSequence > c.Sequence ||
+	index := slices.IndexFunc(c.Records, func(r Record) bool { return r.ID == record.ID })
+	if index < 0 && change.ReadSequence < c.DroppedSequence || change.ReadSequence > c.Sequence ||
 		slices.ContainsFunc(overlapping, func(r Record) bool { return r.Sequence > change.ReadSequence }) {
 		return c, ErrSuperseded
 	}
@@ -95,7 +105,7 @@ func (c Catalog) ApplyChange(change Change) (Catalog, error) {
 		return c, fmt.Errorf("ID %d or phase %d of the import is invalid", record.ID, record.Phase)
 	}
 	records := slices.Clone(c.Records)
-	if index := slices.IndexFunc(records, func(r Record) bool { return r.ID == record.ID }); index >= 0 {
+	if index >= 0 {
 		previous := records[index]
 		if previous.Prefix != record.Prefix || !previous.IsActive() || previous.Phase > record.Phase {
 			return c, fmt.Errorf("import %d has another prefix, or cannot enter phase %d", record.ID, record.Phase)
@@ -111,15 +121,15 @@ func (c Catalog) ApplyChange(change Change) (Catalog, error) {
 	c.Sequence++
 	record.Sequence = c.Sequence
 	c.Records = append(records, record)
-	c.dropEndedRecords()
+	c.dropRecords(PhaseFinished, maxFinishedBytes)
+	c.dropRecords(PhaseAborted, maxAbortedBytes)
 	return c, nil
 }
 
 // AdoptRecords returns the catalog with those records of another cluster that fit. No range holds their keys, so the active ones have failed.
 func (c Catalog) AdoptRecords(records []Record) Catalog {
 	for _, record := range records {
-		record.Phase = max(record.Phase, PhaseOpen)
-		c, _ = c.ApplyChange(Change{ReadSequence: c.Sequence, Record: record})
+		c, _ = c.ApplyChange(Change{ReadSequence: c.Sequence, Record: record.MarkAdopted()})
 	}
 	return c
 }
@@ -149,11 +159,20 @@ func checkLimits(records []Record, userName string) error {
 	return nil
 }
 
-// dropEndedRecords modifies c.Records in place.
-func (c *Catalog) dropEndedRecords() {
-	isEnded := func(r Record) bool { return !r.IsActive() }
-	for measureRecords(c.Records, isEnded) > maxEndedBytes {
-		index := slices.IndexFunc(c.Records, isEnded)
-		c.DroppedSequence, c.Records = c.Records[index].Sequence, slices.Delete(c.Records, index, index+1)
+// dropRecords modifies c.Records in place. It takes the oldest records of the user with the most bytes, so that one
+// user's imports do not displace those of the others.
+func (c *Catalog) dropRecords(phase Phase, maxBytes int) {
+	for measureRecords(c.Records, func(r Record) bool { return r.Phase == phase }) > maxBytes {
+		userBytes, largestUser := map[string]int{}, ""
+		for _, record := range c.Records {
+			if record.Phase == phase {
+				if userBytes[record.UserName] += len(record.Prefix) + recordOverheadBytes; userBytes[record.UserName] > userBytes[largestUser] {
+					largestUser = record.UserName
+				}
+			}
+		}
+		index := slices.IndexFunc(c.Records, func(r Record) bool { return r.Phase == phase && r.UserName == largestUser })
+		c.DroppedSequence = max(c.DroppedSequence, c.Records[index].Sequence)
+		c.Records = slices.Delete(c.Records, index, index+1)
 	}
 }

@@ -26,7 +26,7 @@ func TestChangeMustHaveReadTheLastChangeOfItsKeys(t *testing.T) {
 		}
 	}
 	for id := uint64(2); c.Records[0].ID == 1; id++ {
-		c = applyRecord(t, c, Record{ID: id, Prefix: "n/", Phase: PhaseFinished})
+		c = applyRecord(t, c, Record{ID: id, Prefix: "n/", Phase: PhaseAborted})
 	}
 	if _, err := c.ApplyChange(Change{Record: Record{ID: 1 << 40, Prefix: "m/", Phase: PhaseBeginning}}); !errors.Is(err, ErrSuperseded) {
 		t.Errorf("once the abort's record is dropped, a delayed begin has the error %v", err)
@@ -60,5 +60,21 @@ func TestOneUserCannotUseUpTheLimitOfOpenImports(t *testing.T) {
 	}
 	if err := openImports("root"); len(c.Records) != 63 || !strings.Contains(err.Error(), "the cluster") {
 		t.Errorf("%d imports are open at the error %v, expected 63", len(c.Records), err)
+	}
+}
+
+func TestFinishedRecordOutlastsAbortsAndImportsOfOtherUsers(t *testing.T) {
+	c := applyRecord(t, Catalog{}, Record{ID: 1, Prefix: "m/", Phase: PhaseFinished, UserName: "alice"})
+	c = applyRecord(t, c, Record{ID: 2, Prefix: "o/", Phase: PhaseBeginning})
+	readSequence, prefix := c.Sequence, keyspace.Key(strings.Repeat("n", 4096))
+	for id := uint64(10); id < 100; id += 2 {
+		c = applyRecord(t, c, Record{ID: id, Prefix: prefix, Phase: PhaseAborted, UserName: "alice"})
+		c = applyRecord(t, c, Record{ID: id + 1, Prefix: prefix, Phase: PhaseFinished, UserName: "bob"})
+	}
+	if c.Records[0].ID != 1 || len(c.Records) > 20 {
+		t.Errorf("the oldest of %d records is %d, expected 1 of at most 20", len(c.Records), c.Records[0].ID)
+	}
+	if _, err := c.ApplyChange(Change{ReadSequence: readSequence, Record: Record{ID: 2, Prefix: "o/", Phase: PhaseOpen}}); err != nil {
+		t.Errorf("the dropped records of other keys refuse a change: %v", err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/curlew-grid/tierkv/internal/base/importmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
@@ -146,6 +147,7 @@ func (c *creator) beginBackup() error {
 	}
 	c.summary, summary.ClusterID, summary.Users, summary.Revocations = summary, state.ClusterID, state.Users, state.Revocations
 	summary.Settings, summary.RetentionRules, summary.KeyGroups = state.Settings.ListAssignments(), state.Retention.Rules, state.KeyGroups
+	summary.Imports = slices.DeleteFunc(slices.Clone(state.Imports.Records), func(r importmeta.Record) bool { return r.Phase == importmeta.PhaseAborted })
 	if err := c.adoptClusterVersion(state.GetClusterVersion()); err != nil {
 		return err
 	}

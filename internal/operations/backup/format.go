@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/access"
 	"github.com/curlew-grid/tierkv/internal/base/codec"
+	"github.com/curlew-grid/tierkv/internal/base/importmeta"
 	"github.com/curlew-grid/tierkv/internal/base/keygroup"
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/base/settings"
@@ -59,6 +60,8 @@ type Summary struct {
 	// ClusterVersion is the active version of the source, or zero up to version 3.
 	ClusterVersion int            `cbor:"23,keyasint,omitempty"`
 	KeyGroups      keygroup.Rules `cbor:"24,keyasint,omitempty"`
+	// Imports holds the records of the active and finished imports.
+	Imports []importmeta.Record `cbor:"50,keyasint,omitempty"`
 	// SnapshotTime is about the instant that the backup holds, or zero if it was not taken from a snapshot.
 	SnapshotTime time.Time `cbor:"25,keyasint,omitzero"`
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/operations/grouping"
 	"github.com/curlew-grid/tierkv/internal/replication/fencing"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
+	"github.com/curlew-grid/tierkv/internal/routing/importapi"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 	"github.com/curlew-grid/tierkv/internal/tiering/retention"
@@ -211,6 +212,9 @@ func (s *restorer) restoreContent(options RestoreOptions) error {
 	}
 	if err == nil {
 		err = grouping.AdoptRules(s.router, s.KeyGroups, s.Deadline, s.checkCurrent)
+	}
+	if err == nil && s.state.GetClusterVersion() >= version.Cluster5 {
+		err = importapi.Client{Router: s.router, Deadline: s.Deadline}.RestoreRecords(s.Imports)
 	}
 	if err != nil || !options.ShouldRestoreUsers {
 		return err

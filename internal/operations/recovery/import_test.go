@@ -9,6 +9,8 @@ import (
 	"github.com/curlew-grid/tierkv/internal/base/kv"
 	"github.com/curlew-grid/tierkv/internal/base/version"
 	"github.com/curlew-grid/tierkv/internal/devtools/nodetest"
+	"github.com/curlew-grid/tierkv/internal/operations/backup"
+	"github.com/curlew-grid/tierkv/internal/operations/upgrade"
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
@@ -95,14 +97,26 @@ func TestPointWithImportedRowsHasEarlierWrites(t *testing.T) {
 }
 
 func TestRecoveryFailsOpenImport(t *testing.T) {
-	for _, kind := range []string{"span", "range", "cluster"} {
+	for _, kind := range []string{"span", "range", "cluster", "restore", "span after upgrade"} {
 		t.Run(kind, func(t *testing.T) {
-			nodetest.Run(t, newRangeOptions(3), func(c *nodetest.Cluster) {
+			options := newRangeOptions(3)
+			if kind == "span after upgrade" {
+				options.ClusterVersion = version.PreviousCluster
+			}
+			nodetest.Run(t, options, func(c *nodetest.Cluster) {
 				c.RequireNoError(newImportClient(c).BeginImport(importapi.Options{}))
+				c.RequireNoError(upgrade.FinalizeUpgrade(c.Router, c.GetDeadline()))
 				c.DeleteRange(keyspace.NewPrefixSpan("b"))
 				pointID, _ := publishAll(c)
 				switch sourceID := c.ReadSystemState().ClusterID; kind {
-				case "span":
+				case "restore":
+					options := backup.Options{Location: backup.DirectoryLocation(t.TempDir())}
+					_, err := backup.Create(c.Router, options)
+					c.RequireNoError(err)
+					c = c.StartEmptyCluster("next-")
+					_, err = backup.Restore(c.Router, backup.RestoreOptions{Options: options})
+					c.RequireNoError(err)
+				case "span", "span after upgrade":
 					c.RequireNoError(newClient(c).RecoverSpan(keyspace.NewPrefixSpan("b"), pointID))
 				case "range":
 					killNodes(c, c.Nodes[:2]...)

@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-grid/tierkv/internal/operations/admin"
 	"github.com/curlew-grid/tierkv/internal/platform/sched"
 	"github.com/curlew-grid/tierkv/internal/replication/system"
+	"github.com/curlew-grid/tierkv/internal/routing/importapi"
 	"github.com/curlew-grid/tierkv/internal/routing/rangewalk"
 	"github.com/curlew-grid/tierkv/internal/routing/router"
 )
@@ -102,6 +103,9 @@ func FinalizeUpgrade(r *router.Router, deadline time.Time) error {
 	err = callMembers(r, state, func(id keyspace.NodeID) error { return waitUntilActive(r, id, state.Version, deadline) })
 	if err != nil {
 		return kv.NewError(kv.StatusUnknown, "the upgrade is finalized, but not every member has confirmed it: %v", err)
+	}
+	if err := (importapi.Client{Router: r, Deadline: deadline}).InheritOpenImports(); err != nil {
+		return kv.NewError(kv.StatusUnknown, "the upgrade is finalized, but open imports may lack their records: %v; repeat the command", err)
 	}
 	return nil
 }

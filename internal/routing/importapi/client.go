@@ -32,7 +32,7 @@ type Client struct {
 
 // Input is a sequence of blocks in key order.
 type Input struct {
-	// ID is not zero, and is a hash of the rows.
+	// ID is a hash of the rows. It is even and not zero. Those of release 0.4 are odd, and also depend on the blocks.
 	ID     uint64
 	Blocks []BlockInfo
 	// ReadBlock is thread-safe.

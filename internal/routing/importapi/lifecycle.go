@@ -170,7 +170,7 @@ func (o *opening) attemptOpen(status *Status) (importmeta.Record, error) {
 		}
 	}
 	// The change also refuses a delayed abort, so it is stored even if the import was open.
-	record.Phase, record.InputID = importmeta.PhaseOpen, cmp.Or(o.inputID, record.InputID)
+	record.Phase, record.InputID, record.IsInherited = importmeta.PhaseOpen, cmp.Or(o.inputID, record.InputID), false
 	return record, o.storeRecord(status, record)
 }
 
@@ -229,10 +229,10 @@ func (c Client) finishImport(record importmeta.Record, input Input, loadErr erro
 			return newFailureError(kv.StatusFailed, record.Prefix, unheld[0])
 		case loadErr != nil:
 			return loadErr
-		case current.InputID != input.ID || len(planLoads(input, &status, status.span)) > 0:
+		case current.InputID != input.ID && !current.IsInherited || len(planLoads(input, &status, status.span)) > 0:
 			return kv.NewError(kv.StatusFailed, "a run with other rows has loaded the import of prefix %.80q too, so rows of this command may be missing", record.Prefix)
 		}
-		current.Phase, current.RecoverySequence = importmeta.PhaseFinished, status.recoverySequence
+		current.Phase, current.InputID, current.RecoverySequence = importmeta.PhaseFinished, input.ID, status.recoverySequence
 		if err := c.storeRecord(&status, current); !isSuperseded(err) {
 			return err
 		}

@@ -102,7 +102,8 @@ func (s *Status) listImports() []importmeta.Record {
 			}
 			indexes[hold.ID], imports = len(imports), append(imports, record)
 		}
-		if record := &imports[indexes[hold.ID]]; record.Sequence == 0 {
+		// An input ID of release 0.4 cannot be compared.
+		if record := &imports[indexes[hold.ID]]; record.Sequence == 0 && hold.InputID%2 == 0 {
 			record.InputID = cmp.Or(record.InputID, hold.InputID)
 		}
 	}

@@ -4,14 +4,14 @@ package importsort
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-grid/tierkv/internal/routing/importapi"
 )
@@ -29,7 +29,8 @@ func (e *DuplicateError) Error() string {
 type storedBlock struct {
 	importapi.BlockInfo
 	offset int64
-	hash   [sha256.Size]byte
+	// rowHashSum does not depend on how rows are divided into blocks, which varies with the files and the number of Writers.
+	rowHashSum uint64
 }
 
 // run is a non-empty list of blocks in key order.
@@ -83,13 +84,13 @@ func (s *Sorter) Finish(checkCanceled func() error) (importapi.Input, error) {
 		}
 		runs = append(runs[count:], merged)
 	}
-	blocks, hash := slices.Concat(runs...), sha256.New()
+	blocks, rowHashSum := slices.Concat(runs...), uint64(0)
 	input := importapi.Input{ReadBlock: func(index int) ([]byte, error) { return s.readBlock(&blocks[index]) }}
 	for _, block := range blocks {
 		input.Blocks = append(input.Blocks, block.BlockInfo)
-		hash.Write(block.hash[:])
+		rowHashSum += block.rowHashSum
 	}
-	input.ID = binary.BigEndian.Uint64(hash.Sum(nil)) | 1
+	input.ID = max(rowHashSum<<1, 2)
 	return input, nil
 }
 
@@ -99,6 +100,7 @@ type runWriter struct {
 	block              importapi.BlockWriter
 	blocks             run
 	lastKey, lastValue []byte
+	rowHashSum         uint64
 }
 
 // addRow takes a key that does not precede the last.
@@ -109,6 +111,7 @@ func (w *runWriter) addRow(key, value []byte) error {
 		}
 		return nil
 	}
+	w.rowHashSum += xxh3.HashSeed(value, xxh3.Hash(key))
 	if w.lastKey, w.lastValue = append(w.lastKey[:0], key...), append(w.lastValue[:0], value...); w.block.AddRow(key, value) {
 		return w.storeBlock()
 	}
@@ -118,7 +121,7 @@ func (w *runWriter) addRow(key, value []byte) error {
 func (w *runWriter) storeBlock() error {
 	info, data := w.block.FinishBlock()
 	offset := w.sorter.size.Add(int64(len(data))) - int64(len(data))
-	w.blocks = append(w.blocks, storedBlock{info, offset, sha256.Sum256(data)})
+	w.blocks, w.rowHashSum = append(w.blocks, storedBlock{info, offset, w.rowHashSum}), 0
 	if _, err := w.sorter.file.WriteAt(data, offset); err != nil {
 		return fmt.Errorf("store sorted rows: %w", err)
 	}

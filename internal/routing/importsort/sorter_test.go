@@ -72,3 +72,24 @@ func TestRowsAreSortedAndEqualOnesCountOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestInputIDDependsOnlyOnRows(t *testing.T) {
+	var rows [][2]string
+	for index := 2000; index > 0; index-- {
+		rows = append(rows, [2]string{fmt.Sprintf("m/%04d", index), fmt.Sprint(index)})
+	}
+	getID := func(memoryLimit int, rows [][2]string) uint64 {
+		input, err := sortRows(t, memoryLimit, rows)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return input.ID
+	}
+	expected := getID(8<<20, rows)
+	if actual := getID(16<<10, append(rows, rows[len(rows)-1])); actual != expected {
+		t.Errorf("with other blocks the ID is %d, expected %d", actual, expected)
+	}
+	if rows[0][1], rows[1][1] = rows[1][1], rows[0][1]; getID(8<<20, rows) == expected {
+		t.Error("rows with exchanged values have the same ID")
+	}
+}
