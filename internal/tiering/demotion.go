@@ -7,6 +7,7 @@ import (
 
 	"github.com/curlew-grid/tierkv/internal/base/keyspace"
 	"github.com/curlew-grid/tierkv/internal/replication/rangestate"
+	"github.com/curlew-grid/tierkv/internal/storage/deletion"
 	"github.com/curlew-grid/tierkv/internal/storage/expiry"
 	"github.com/curlew-grid/tierkv/internal/storage/manifest"
 	"github.com/curlew-grid/tierkv/internal/storage/table"
@@ -104,7 +105,9 @@ func (p *packer) writeDemotion(state *rangestate.State, source runSource, inputs
 }
 
 // postponeExpiry gives reference the earliest later write times below it, before which it could not expire anyway.
+// The reference then counts as imported rows, since the runs above it must be demoted below it in turn.
 func postponeExpiry(reference *manifest.Reference, olderRuns []manifest.Run) {
+	reference.Table.OldestGeneration, reference.RaisedGenerations = 0, deletion.Map{}
 	own := reference.WriteTimes
 	for _, run := range olderRuns {
 		for _, older := range run.SelectOverlapping(reference.Span) {

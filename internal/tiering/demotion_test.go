@@ -52,12 +52,16 @@ func TestChronologicalImportsExpireInTime(t *testing.T) {
 func TestLiveWritesAboveLaterImportExpireInTime(t *testing.T) {
 	runImportTest(t, func(f *importFixture) {
 		f.SetRetention("", demotionRetention)
-		f.PutValue("live", f.keys[1], f.keys[6], f.keys[1999])
+		f.PutValue("live", f.keys[1], f.keys[6], f.keys[1998], f.keys[1999])
 		f.TierAll()
-		f.Sleep(50 * ageUnit)
+		f.Sleep(13 * ageUnit)
+		// These lie between the two keys that the first writes share with the import.
+		f.PutValue("later", f.keys[7], f.keys[1000])
+		f.TierAll()
+		f.Sleep(37 * ageUnit)
 		f.importPeriod(0, 0)
-		f.Sleep(15 * ageUnit)
-		f.ExpectAbsent(f.keys[1], f.keys[1999])
+		f.Sleep(28 * ageUnit)
+		f.ExpectAbsent(f.keys[1], f.keys[1999], f.keys[7], f.keys[1000])
 		f.RequireContents()
 		f.RequireIntact()
 		f.EvictAll()

@@ -6,7 +6,7 @@ Found by two model-run tests, on real processes.
 
 **Cause.** Each import becomes the oldest run, and a table stays while the span of an older one overlaps it, whose values could reappear.
 
-**Fix.** Once a table has expired and waits only for imported rows, a compaction compares their keys. The keys that only the table has move to a new oldest run, which then expires as usual. The others stay, with the write time of the rows below them.
+**Fix.** Once a table has expired and waits only for imported rows, a compaction compares their keys. The keys that only the table has move to a new oldest run, which then expires as usual. The others stay, with the write time of the rows below them, and count as imported. In the first version they did not, and a model-run check showed that they then blocked all runs above them.
 
 | Option | Verdict |
 |---|---|
